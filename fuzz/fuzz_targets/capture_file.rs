@@ -19,13 +19,13 @@ fn read(file: Result<CaptureFile, CaptureError>) -> (Frames, bool) {
         match file.next_frame() {
             Ok(Some(frame)) => {
                 assert!(clean, "a frame came after the error");
-                frames.push((frame.time_us, (frame.link_type, frame.wire_len, frame.data.to_vec())));
+                frames.push((frame.time, (frame.link_type, frame.wire_len, frame.data.to_vec())));
             }
             Ok(None) => break,
             Err(_) => assert!(std::mem::take(&mut clean), "a second error"),
         }
     }
-    assert!(frames.is_sorted_by_key(|(time_us, _)| time_us));
+    assert!(frames.is_sorted_by_key(|(time, _)| time));
     (frames, clean)
 }
 

@@ -15,7 +15,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
     let (before, after) = others.split_at(others.len() * 3 / 4);
     let play = |connection: &mut Connection, packets: &[(_, crosstap_packet::Packet)]| {
         for (tap, packet) in packets {
-            if packet.segment.time_us >= connection.last_seen_us() {
+            if packet.segment.time >= connection.last_seen() {
                 connection.observe(&mut &[(*tap, &packet.segment)][..], Bound::NONE, &RULES);
             }
         }

@@ -4,39 +4,39 @@
 #![no_main]
 
 use crosstap_conntrack::{Scratch, Tracker};
-use crosstap_fuzz::{RULES, START_US, Script};
+use crosstap_fuzz::{RULES, START, Script};
 use crosstap_packet::{Packet, TapId};
 use crosstap_slice::Encoder;
 use crosstap_timing::{CaptureTime, Micros};
 
 const HASH_KEY: [u8; 16] = [7; 16];
-const STEP_US: Micros = Micros::from_millis(250);
+const STEP: Micros = Micros::from_millis(250);
 
 fn step_of(packet: &(TapId, Packet)) -> CaptureTime {
-    packet.1.segment.time_us.floor(STEP_US)
+    packet.1.segment.time.floor(STEP)
 }
 
 /// Analyses the packets of one step, and adds the records that close to `records`.
 fn analyse(tracker: &mut Tracker, packets: &[(TapId, Packet)], records: &mut Vec<String>) {
-    let start_us = step_of(&packets[0]);
+    let start = step_of(&packets[0]);
     let mut slices = Vec::new();
     for tap in 0..Script::TAPS {
         let own: Vec<Packet> =
             packets.iter().filter(|(seen_at, _)| *seen_at == tap).map(|&(_, packet)| packet).collect();
         if !own.is_empty() {
-            slices.push((tap, Encoder::default().encode(&own, start_us).to_vec()));
+            slices.push((tap, Encoder::default().encode(&own, start).to_vec()));
         }
     }
     let slices: Vec<(TapId, &[u8])> = slices.iter().map(|(tap, bytes)| (*tap, &bytes[..])).collect();
     let out = &mut |record: &_| records.push(format!("{record:?}"));
-    tracker.analyse(&mut Scratch::default(), start_us..start_us + STEP_US, &slices, out);
-    tracker.advance(start_us + STEP_US, out);
+    tracker.analyse(&mut Scratch::default(), start..start + STEP, &slices, out);
+    tracker.advance(start + STEP, out);
 }
 
-fn run_to_end(mut tracker: Tracker, steps: &[&[(TapId, Packet)]], end_us: CaptureTime) -> Vec<String> {
+fn run_to_end(mut tracker: Tracker, steps: &[&[(TapId, Packet)]], end: CaptureTime) -> Vec<String> {
     let mut records = Vec::new();
     steps.iter().for_each(|packets| analyse(&mut tracker, packets, &mut records));
-    tracker.finish(end_us, &mut |record: &_| records.push(format!("{record:?}")));
+    tracker.finish(end, &mut |record: &_| records.push(format!("{record:?}")));
     records.sort();
     records
 }
@@ -46,13 +46,13 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         Tracker::restore(RULES, HASH_KEY, &deltas.iter().map(|delta| &delta[..]).collect::<Vec<_>>())
     };
     if let Ok(tracker) = restore(&[input.to_vec()]) {
-        run_to_end(tracker, &[], START_US);
+        run_to_end(tracker, &[], START);
     }
 
     let script = Script::new(input);
     let steps: Vec<_> = script.packets.chunk_by(|a, b| step_of(a) == step_of(b)).collect();
     let Some(last) = script.packets.last() else { return };
-    let end_us = step_of(last) + STEP_US;
+    let end = step_of(last) + STEP;
     let (before, after) = steps.split_at(steps.len().div_ceil(2));
     let mut tracker = Tracker::new(RULES, HASH_KEY);
     tracker.keep_deltas();
@@ -61,10 +61,10 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         analyse(&mut tracker, packets, &mut Vec::new());
         tracker.take_delta(delta);
     }
-    assert_eq!(run_to_end(restore(&deltas).unwrap(), after, end_us), run_to_end(tracker, after, end_us));
+    assert_eq!(run_to_end(restore(&deltas).unwrap(), after, end), run_to_end(tracker, after, end));
 
     script.damage(&mut deltas[input.len() % before.len()]);
     if let Ok(damaged) = restore(&deltas) {
-        run_to_end(damaged, after, end_us);
+        run_to_end(damaged, after, end);
     }
 });

@@ -14,12 +14,12 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         let word = |index: usize| u32::from_le_bytes(header.as_chunks().0[index]);
         let data;
         (data, rest) = after.split_at(after.len().min(word(2) as usize));
-        let time_us = CaptureTime::from_secs(word(0).into()) + Micros::from_narrow(word(1));
-        let frame = Frame { time_us, link_type, wire_len: word(3), data };
+        let time = CaptureTime::from_secs(word(0).into()) + Micros::from_narrow(word(1));
+        let frame = Frame { time, link_type, wire_len: word(3), data };
 
         let outcome = parser.parse(&frame);
         let mut walked = Parsed::default();
-        let walked = twin.walk_into(&frame, &mut walked).map(|()| walked.packet(time_us));
+        let walked = twin.walk_into(&frame, &mut walked).map(|()| walked.packet(time));
         assert_eq!(outcome, walked, "the short way agrees with the walk");
         let mut search = TcpSearch::default();
         search.add(frame);
@@ -30,7 +30,7 @@ libfuzzer_sys::fuzz_target!(|input: &[u8]| {
         let (key, segment) = (packet.key, packet.segment);
         let (source, destination) = (key.endpoint(segment.sender), key.endpoint(segment.sender.other()));
         assert_eq!(FlowKey::of(source, destination), Some((key, segment.sender)));
-        assert_eq!(segment.time_us, time_us);
+        assert_eq!(segment.time, time);
         assert!(segment.marks.any(Marks::TIMESTAMPS) || (segment.ts_val, segment.ts_ecr) == (0, 0));
         assert!(segment.marks.any(Marks::SACK) || (segment.sack_start, segment.sack_end) == (0, 0));
         assert!(segment.marks.any(Marks::SACK) || !segment.marks.any(Marks::DSACK));

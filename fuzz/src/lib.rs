@@ -6,11 +6,11 @@ use crosstap_packet::{Flags, FlowKey, Marks, Packet, Segment, TapId};
 use crosstap_tcp::Rules;
 use crosstap_timing::{CaptureTime, Micros};
 
-pub const START_US: CaptureTime = CaptureTime::from_secs(1_800_000_000);
+pub const START: CaptureTime = CaptureTime::from_secs(1_800_000_000);
 pub const RULES: Rules = Rules {
-    idle_timeout_us: Micros::from_secs(18),
-    resume_window_us: Micros::from_secs(600),
-    max_skew_us: Micros::from_millis(250),
+    idle_timeout: Micros::from_secs(18),
+    resume_window: Micros::from_secs(600),
+    max_skew: Micros::from_millis(250),
 };
 
 /// Packets on a few keys, in time order, and some damage to do to whatever is made of them.
@@ -25,8 +25,8 @@ impl Script<'_> {
 
     pub fn new(input: &[u8]) -> Script<'_> {
         let (edits, packets) = input.split_at(input.len().min(12));
-        let mut time_us = START_US;
-        let packets = packets.as_chunks().0.iter().map(|bytes| packet(bytes, &mut time_us)).collect();
+        let mut time = START;
+        let packets = packets.as_chunks().0.iter().map(|bytes| packet(bytes, &mut time)).collect();
         Script { packets, edits: edits.as_chunks().0 }
     }
 
@@ -46,9 +46,9 @@ fn number(byte: u8) -> u32 {
     }
 }
 
-fn packet(bytes: &[u8; 12], time_us: &mut CaptureTime) -> (TapId, Packet) {
+fn packet(bytes: &[u8; 12], time: &mut CaptureTime) -> (TapId, Packet) {
     let &[who, wait, flags, marks, seq, ack, len, ts_val, ts_ecr, sack, window, id] = bytes;
-    *time_us += Micros::from_narrow(number(wait) % (1 << 25));
+    *time += Micros::from_narrow(number(wait) % (1 << 25));
     let ip: IpAddr = if who & 1 == 0 { Ipv4Addr::LOCALHOST.into() } else { Ipv6Addr::LOCALHOST.into() };
     let ends = [SocketAddr::new(ip, 80), SocketAddr::new(ip, 1000 + u16::from(who >> 1 & 7))];
     let from = usize::from(who >> 4 & 1);
@@ -57,7 +57,7 @@ fn packet(bytes: &[u8; 12], time_us: &mut CaptureTime) -> (TapId, Packet) {
     let marks = Marks(marks & if Marks(marks).any(Marks::SACK) { 0x1f } else { 0x1f & !Marks::DSACK.0 });
     let announced = |mark, value| if marks.any(mark) { value } else { 0 };
     let segment = Segment {
-        time_us: *time_us,
+        time: *time,
         seq: number(seq),
         ack: number(ack),
         len: number(len),

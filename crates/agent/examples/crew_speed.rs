@@ -27,14 +27,9 @@ fn cpu_ns() -> [i64; 2] {
         .map(|time| time.tv_sec * 1_000_000_000 + time.tv_nsec)
 }
 
-fn true_clocks(now_us: CaptureTime) -> Reading {
-    let cluster = Estimate { offset_us: SignedMicros::ZERO, transit_us: Micros::ZERO };
-    Reading {
-        steady: SteadyTime::ZERO + now_us.since_zero(),
-        wall_us: now_us.as_wall(),
-        has_stepped: false,
-        cluster,
-    }
+fn true_clocks(now: CaptureTime) -> Reading {
+    let cluster = Estimate { offset: SignedMicros::ZERO, transit: Micros::ZERO };
+    Reading { steady: SteadyTime::ZERO + now.since_zero(), wall: now.as_wall(), has_stepped: false, cluster }
 }
 
 fn main() -> anyhow::Result<()> {
@@ -44,28 +39,28 @@ fn main() -> anyhow::Result<()> {
         Vec::from_iter(std::iter::from_fn(|| tap.fill(&mut block).then(|| std::mem::take(&mut block))));
     let frames = Vec::from_iter(blocks.iter().flat_map(Block::frames));
 
-    let (start_us, crew) = (profile.start_us(), Crew::for_this_host()?);
+    let (start, crew) = (profile.start(), Crew::for_this_host()?);
     let sharding = Sharding::new([7; 16], 1024);
-    let mut guard = ClockGuard::new(sharding, 2 * SECOND, SECOND / 4, true_clocks(start_us), start_us);
+    let mut guard = ClockGuard::new(sharding, 2 * SECOND, SECOND / 4, true_clocks(start), start);
     guard.set_sealing_threads(Crew::spare_cores());
     let (began, began_cpu_ns, mut batched) = (Instant::now(), cpu_ns(), 0);
-    for shift_us in (0..LAPS).map(|lap| lap * Micros::from_duration(profile.duration())) {
+    for shift in (0..LAPS).map(|lap| lap * Micros::from_duration(profile.duration())) {
         for round in frames.chunks(ROUND_FRAMES) {
             let some = |places: std::ops::Range<usize>| {
                 places.map(move |at| {
                     if let Some(later) = round.get(at + 12) {
                         crosstap_packet::prefetch_bytes(later.data.as_ptr(), 65);
                     }
-                    (Frame { time_us: round[at].time_us + shift_us, ..round[at] }, false, None)
+                    (Frame { time: round[at].time + shift, ..round[at] }, false, None)
                 })
             };
-            let end_us = round[round.len() - 1].time_us + shift_us;
-            guard.handle_clocks(true_clocks(end_us));
+            let end = round[round.len() - 1].time + shift;
+            guard.handle_clocks(true_clocks(end));
             match &crew {
                 Some(crew) => crew.push(&mut guard, round.len(), some),
                 None => guard.push_all(some(0..round.len())),
             }
-            guard.advance(end_us);
+            guard.advance(end);
             batched +=
                 guard.poll_delivery().iter().flat_map(|it| &it.batches).map(|it| it.packets()).sum::<u64>();
         }

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, anyhow, ensure};
 use crosstap_config::{Config, Identity};
-use crosstap_host::clock::wall_us;
+use crosstap_host::clock::wall_time;
 use crosstap_net::{Client, Service, Tls};
 use crosstap_protocol::messages::{Hello, NodeAddress, SpoolState, TapCounters};
 use crosstap_protocol::tap_buffer::{Capacity, MAX_SLICE_BYTES, TapBuffer};
@@ -25,9 +25,9 @@ use crate::source::{Slicing, Source};
 use crate::spool::{self, Kind, Place, Spool};
 
 /// How often the supervisor looks at the request to stop and at the spool's state. All else wakes it.
-const ROUND: Duration = crosstap_timing::HEARTBEAT_US.to_duration();
+const ROUND: Duration = crosstap_timing::HEARTBEAT.to_duration();
 /// How long a live tap that has stopped waits for its acks. A failover fits in it.
-const FINAL_ACK_WAIT: Duration = crosstap_timing::FINAL_ACK_WAIT_US.to_duration();
+const FINAL_ACK_WAIT: Duration = crosstap_timing::FINAL_ACK_WAIT.to_duration();
 /// How long a recorded tap tries to reach its first node. A live one never gives up.
 const FIRST_CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -73,16 +73,16 @@ impl Agent {
         let credentials = credentials.with_context(|| format!("no credentials for tap {name}"))?;
         let slicing = Slicing {
             sharding: Sharding::new(credentials.hash_key(), config.shards),
-            step_us: Micros::from_duration(config.batch),
+            step: Micros::from_duration(config.batch),
             room: StepRoom::beside(options.capacity.bytes()),
-            max_skew_us: Micros::from_duration(config.max_skew),
-            max_lag_us: Micros::from_duration(config.max_lag),
+            max_skew: Micros::from_duration(config.max_skew),
+            max_lag: Micros::from_duration(config.max_lag),
         };
         let hello = Hello {
             feed: source.feed(),
             live: source.is_live(),
             shards: config.shards,
-            step_us: slicing.step_us,
+            step: slicing.step,
             span: source.span(),
         };
         let tls = Tls::open(config, &credentials.identity)?;
@@ -106,7 +106,7 @@ impl Agent {
             .then(|| HoldFile::create(&options.spool_dir, HoldNote::of(name, hello.feed, &buffer)))
             .transpose()?;
         let history = options.history.as_ref().map(|path| History::open(path, name, hello)).transpose()?;
-        let shared = Arc::new(Shared::new(name, hello, buffer, history, slicing.max_skew_us));
+        let shared = Arc::new(Shared::new(name, hello, buffer, history, slicing.max_skew));
         Ok(Agent {
             shared,
             source,
@@ -141,7 +141,7 @@ impl Agent {
             stop.store(true, Ordering::Relaxed);
         }
         // A tap that has succeeded has its last counters, and stays until the nodes have them too.
-        if result.is_ok() && shared.state.lock().buffer.replaced_from_us().is_none() {
+        if result.is_ok() && shared.state.lock().buffer.replaced_from().is_none() {
             shared.leave();
         }
         runtime.block_on(links.shutdown());
@@ -169,7 +169,7 @@ impl<'a> Supervisor<'a> {
         is_resumable: bool,
         hold_file: Option<HoldFile>,
     ) -> Supervisor<'a> {
-        let spool = Spool::new(&options.spool_dir, &shared.name, shared.hello.step_us, options.spool_bytes);
+        let spool = Spool::new(&options.spool_dir, &shared.name, shared.hello.step, options.spool_bytes);
         let has_mark = shared.hello.live && options.spool_bytes > 0;
         let busy_mark = has_mark.then(|| BusyMark::new(&options.spool_dir, &shared.name));
         shared.state.lock().buffer.was_busy = busy_mark.as_ref().is_some_and(BusyMark::is_set);
@@ -254,11 +254,11 @@ impl<'a> Supervisor<'a> {
         if shared.hello.live {
             shared.changed.wait_while_for(&mut state, |state| state.source_end.is_none(), FINAL_ACK_WAIT);
         }
-        if let Some(from_us) = state.other_agent_from_us() {
-            state.buffer.leave_to_other_agent(from_us);
+        if let Some(from) = state.other_agent_from() {
+            state.buffer.leave_to_other_agent(from);
             shared.collect_acks(&mut state);
         }
-        if state.buffer.replaced_from_us().is_some() {
+        if state.buffer.replaced_from().is_some() {
             tracing::info!(tap = shared.name, "a successor has taken the tap over");
         }
         self.write(state.take_pending_writes());
@@ -271,13 +271,13 @@ impl<'a> Supervisor<'a> {
         let spooled_lost = self.spool.packets;
         if !self.is_resumable {
             let unacked = state.buffer.unacked().cloned();
-            let place = |step_start_us| Place { step_start_us, kind: Kind::Unanswered };
-            self.spool.keep(unacked.map(|(step_start_us, slice)| (place(step_start_us), slice)).collect());
+            let place = |step_start| Place { step_start, kind: Kind::Unanswered };
+            self.spool.keep(unacked.map(|(step_start, slice)| (place(step_start), slice)).collect());
         }
         let counters = state.buffer.counters().clone();
         let mut result = result.and(state.source_end.take().unwrap_or(Ok(())));
         if let Some(history) = &shared.history {
-            history.append([Event::End { counters: counters.clone(), wall_us: wall_us() }]);
+            history.append([Event::End { counters: counters.clone(), wall: wall_time() }]);
             result = result.and(history.check());
         }
         if counters.refused > 0 && fails_by_refusals(shared.hello, counters.counted) {
@@ -317,7 +317,7 @@ struct EndDetector {
 impl EndDetector {
     fn check(&mut self, state: &State) -> Option<anyhow::Result<()>> {
         let State { buffer, .. } = state;
-        if buffer.replaced_from_us().is_some() {
+        if buffer.replaced_from().is_some() {
             return Some(Ok(()));
         }
         if let Some(reason) = buffer.rejection() {
@@ -366,7 +366,7 @@ mod tests {
     #[test]
     fn a_live_tap_of_which_every_packet_is_refused_ends_well() {
         let fails =
-            |live| fails_by_refusals(Hello { feed: 1, live, shards: 1, step_us: MICROSECOND, span: None }, 0);
+            |live| fails_by_refusals(Hello { feed: 1, live, shards: 1, step: MICROSECOND, span: None }, 0);
         assert_eq!([true, false].map(fails), [false, true]);
     }
 }

@@ -70,9 +70,9 @@ impl Fleet {
     }
 
     /// The watermark of the slowest tap whose input has not ended.
-    pub fn watermark_us(&self) -> Option<CaptureTime> {
+    pub fn watermark(&self) -> Option<CaptureTime> {
         let states = self.taps_shared.iter().map(|shared| shared.state.lock());
-        states.filter(|state| !state.finished).map(|state| state.buffer.captured_us()).min()
+        states.filter(|state| !state.finished).map(|state| state.buffer.captured()).min()
     }
 
     /// How many frames all taps have read, and how many packets the cluster has acknowledged.

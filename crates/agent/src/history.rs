@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use crosstap_host::clock::wall_us;
+use crosstap_host::clock::wall_time;
 use crosstap_protocol::messages::{Hello, TapCounters};
 use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_slice::Batch;
@@ -26,29 +26,41 @@ pub struct Line {
 #[serde(tag = "event", rename_all = "snake_case")]
 pub enum Event {
     /// An agent began. The tap's lines up to its next `Start` are that agent's.
-    Start { version: u32, feed: u64, live: bool, wall_us: WallTime },
+    Start {
+        version: u32,
+        feed: u64,
+        live: bool,
+        #[serde(rename = "wall_us")]
+        wall: WallTime,
+    },
     /// Written before any node can see the batch. `slices` holds pairs of shard and packets.
     Pushed {
-        from_us: CaptureTime,
-        to_us: CaptureTime,
+        #[serde(rename = "from_us")]
+        from: CaptureTime,
+        #[serde(rename = "to_us")]
+        to: CaptureTime,
         lossy: bool,
         slices: Vec<(u16, u32)>,
-        wall_us: WallTime,
+        #[serde(rename = "wall_us")]
+        wall: WallTime,
     },
-    /// Written a moment after `wall_us`, so an agent that is killed may leave its last acks out.
+    /// Written a moment after `wall`, so an agent that is killed may leave its last acks out.
     #[serde(rename = "answer")]
     Ack {
         shard: u16,
-        step_us: CaptureTime,
+        #[serde(rename = "step_us")]
+        step: CaptureTime,
         packets: u32,
         #[serde(rename = "verdict", with = "AckStatusName")]
         status: AckStatus,
-        wall_us: WallTime,
+        #[serde(rename = "wall_us")]
+        wall: WallTime,
     },
     End {
         #[serde(rename = "books")]
         counters: TapCounters,
-        wall_us: WallTime,
+        #[serde(rename = "wall_us")]
+        wall: WallTime,
     },
 }
 
@@ -64,13 +76,7 @@ enum AckStatusName {
 impl Event {
     pub(crate) fn pushed(batch: &Batch) -> Event {
         let slices = batch.slices.iter().map(|slice| (slice.shard, slice.packets)).collect();
-        Event::Pushed {
-            from_us: batch.from_us,
-            to_us: batch.to_us,
-            lossy: batch.lossy,
-            slices,
-            wall_us: wall_us(),
-        }
+        Event::Pushed { from: batch.from, to: batch.to, lossy: batch.lossy, slices, wall: wall_time() }
     }
 }
 
@@ -108,7 +114,7 @@ impl History {
             version: VERSION,
             feed: hello.feed,
             live: hello.live,
-            wall_us: wall_us(),
+            wall: wall_time(),
         }]);
         history.check().map(|()| history)
     }

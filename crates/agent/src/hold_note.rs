@@ -20,18 +20,20 @@ pub struct HoldNote {
     pub tap: String,
     pub feed: u64,
     /// From this capture time on it has every packet. `None` unless its latest batch is whole, and once it no longer holds.
-    pub from_us: Option<CaptureTime>,
+    #[serde(rename = "from_us")]
+    pub from: Option<CaptureTime>,
     /// The end of its latest batch.
-    pub until_us: CaptureTime,
+    #[serde(rename = "until_us")]
+    pub until: CaptureTime,
     /// For how long its buffer can hold traffic like the present. `None` if there is none.
-    pub lasts_us: Option<Micros>,
+    #[serde(rename = "lasts_us")]
+    pub lasts: Option<Micros>,
 }
 
 impl HoldNote {
     pub(crate) fn of(tap: &str, feed: u64, buffer: &TapBuffer) -> HoldNote {
-        let (from_us, until_us, lasts_us) =
-            (buffer.holds_from_us(), buffer.captured_us(), buffer.can_hold_us());
-        HoldNote { tap: tap.into(), feed, from_us, until_us, lasts_us }
+        let (from, until, lasts) = (buffer.holds_from(), buffer.captured(), buffer.can_hold());
+        HoldNote { tap: tap.into(), feed, from, until, lasts }
     }
 }
 
@@ -73,7 +75,7 @@ impl HoldFile {
 
 impl Drop for HoldFile {
     fn drop(&mut self) {
-        self.update(HoldNote { from_us: None, ..self.written.clone() });
+        self.update(HoldNote { from: None, ..self.written.clone() });
     }
 }
 

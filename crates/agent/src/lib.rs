@@ -20,7 +20,7 @@ mod spool_queue;
 mod unnamed_tunnels;
 
 pub use agent::{Options, Outcome};
-pub use crosstap_host::clock::wall_us;
+pub use crosstap_host::clock::wall_time;
 pub use fleet::Fleet;
 pub use hold_note::HoldNote;
 pub use source::{Crew, Faults, FrameSink, FrameSource, Pace, Recording, Source};

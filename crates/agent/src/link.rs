@@ -14,15 +14,15 @@ use crate::link_log::{LinkLog, Trouble};
 use crate::shared::Shared;
 
 /// A node sends more than a message a second, so a link that is silent for this long is dead.
-pub const LINK_TIMEOUT: Duration = crosstap_timing::LINK_TIMEOUT_US.to_duration();
+pub const LINK_TIMEOUT: Duration = crosstap_timing::LINK_TIMEOUT.to_duration();
 /// Idle links wake at multiples of this on the wall clock. So all of a process's do so together, and a node gets the
 /// heartbeats of many taps in one wake-up.
-const WAKE_GRID_US: Micros = crosstap_timing::TRANSMIT_POLL_US;
+const WAKE_GRID: Micros = crosstap_timing::TRANSMIT_POLL;
 /// Messages that are ready together leave in one write, until it is this large.
 const SMALL_WRITE_BYTES: usize = 4 << 10;
 const MAX_FRAME_BYTES: usize = 64 << 20;
 /// A handshake that took longer than this allows was held up by something other than distance.
-const MAX_TRANSIT_US: Micros = Micros::from_millis(200);
+const MAX_TRANSIT: Micros = Micros::from_millis(200);
 
 /// Carries messages between the tap's buffer and one node, for as long as its task runs.
 pub struct NodeSession {
@@ -68,8 +68,8 @@ impl Session for NodeSession {
     async fn use_link(&mut self, link: Link, handshake: Duration) {
         let (shared, node) = (&*self.shared, self.node);
         // An upper bound on the time that a message spends on the link.
-        let transit_us =
-            MAX_TRANSIT_US.min(Micros::from_duration(handshake) / crosstap_timing::HANDSHAKE_ROUND_TRIPS);
+        let transit =
+            MAX_TRANSIT.min(Micros::from_duration(handshake) / crosstap_timing::HANDSHAKE_ROUND_TRIPS);
         let name = {
             let mut state = shared.state.lock();
             state.incompatible_nodes.remove(&node);
@@ -87,7 +87,7 @@ impl Session for NodeSession {
             }
         };
         let error = tokio::select! {
-            Err(error) = receive(shared, node, reader, transit_us, handle_heard) => error,
+            Err(error) = receive(shared, node, reader, transit, handle_heard) => error,
             Err(error) = transmit(shared, node, writer, &heard) => error,
         };
         // A node that still hears this agent would take a close for its death.
@@ -100,7 +100,7 @@ impl Session for NodeSession {
         let is_expected = state.buffer.is_leaving()
             || state.buffer.is_holding()
             || state.buffer.rejection().is_some()
-            || state.buffer.replaced_from_us().is_some();
+            || state.buffer.replaced_from().is_some();
         drop(state);
         shared.changed.notify_all();
         if !is_expected {
@@ -127,7 +127,7 @@ async fn receive(
     shared: &Shared,
     node: usize,
     mut reader: Reader,
-    transit_us: Micros,
+    transit: Micros,
     mut handle_heard: impl FnMut(bool),
 ) -> io::Result<()> {
     loop {
@@ -136,7 +136,7 @@ async fn receive(
         let frame = frame.ok_or_else(|| io::Error::other("it closed the connection"))?;
         let message = messages::decode(&frame).map_err(io::Error::other)?;
         let may_free_data = !matches!(message, ToTap::Clocks(_));
-        shared.handle_message(node, message, transit_us);
+        shared.handle_message(node, message, transit);
         handle_heard(may_free_data);
     }
 }
@@ -171,6 +171,6 @@ async fn transmit(shared: &Shared, node: usize, mut writer: Writer, heard: &Noti
 
 fn until_heartbeat(shared: &Shared, node: usize) -> Duration {
     let (due, now) = (shared.state.lock().buffer.next_heartbeat(node), crosstap_host::clock::steady());
-    let wall_us = crosstap_host::clock::wall_us();
-    ((wall_us + due.saturating_since(now) + MICROSECOND).ceil(WAKE_GRID_US) - wall_us).to_duration()
+    let wall = crosstap_host::clock::wall_time();
+    ((wall + due.saturating_since(now) + MICROSECOND).ceil(WAKE_GRID) - wall).to_duration()
 }

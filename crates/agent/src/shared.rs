@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use crosstap_host::clock::{steady, wall_us};
+use crosstap_host::clock::{steady, wall_time};
 use crosstap_protocol::clock::{ClusterClock, Guess, Reading};
 use crosstap_protocol::messages::{Hello, ToNode, ToTap};
 use crosstap_protocol::tap_buffer::{Ack, AckStatus, TapBuffer};
@@ -21,7 +21,7 @@ use crate::unnamed_tunnels::UnnamedTunnels;
 pub struct Shared {
     pub name: String,
     pub hello: Hello,
-    max_skew_us: Micros,
+    max_skew: Micros,
     pub history: Option<History>,
     pub state: Mutex<State>,
     /// Signalled when the source or the supervisor should look at the state again.
@@ -48,7 +48,7 @@ pub struct State {
     /// Whether a silence of the capture would be a gap. `None` if the source does not watch for darkness.
     pub is_busy: Option<bool>,
     /// The `max-lag` in force, once a node has told it.
-    pub max_lag_us: Option<Micros>,
+    pub max_lag: Option<Micros>,
     /// The source is to stop.
     pub closing: bool,
     /// How the source ended, once it has.
@@ -69,10 +69,10 @@ pub struct State {
 impl State {
     /// From when on another agent delivers the tap's packets if this one ends now: its successor, or the predecessor
     /// that it has not replaced yet. A successor that has met no node cannot know that it has one.
-    pub fn other_agent_from_us(&self) -> Option<CaptureTime> {
+    pub fn other_agent_from(&self) -> Option<CaptureTime> {
         let has_predecessor =
             self.buffer.waits_for_predecessor() || (self.buffer.is_holding() && self.awaits_upgrade);
-        self.buffer.replaced_from_us().or(has_predecessor.then_some(CaptureTime::ZERO))
+        self.buffer.replaced_from().or(has_predecessor.then_some(CaptureTime::ZERO))
     }
 
     pub fn take_pending_writes(&mut self) -> PendingWrites {
@@ -112,8 +112,8 @@ pub enum End {
     Clean,
     /// A capture has been read whole. See [`TapBuffer::finish_capture`].
     Captured {
-        covers_until_us: CaptureTime,
-        missing_from_us: Option<CaptureTime>,
+        covers_until: CaptureTime,
+        missing_from: Option<CaptureTime>,
     },
     /// The rest of the input could not be read.
     Broken,
@@ -128,11 +128,11 @@ impl Shared {
         hello: Hello,
         buffer: TapBuffer,
         history: Option<History>,
-        max_skew_us: Micros,
+        max_skew: Micros,
     ) -> Shared {
         let state = State {
             buffer,
-            clock: ClusterClock::new(crosstap_host::clock::id(), max_skew_us, crosstap_host::clock::now()),
+            clock: ClusterClock::new(crosstap_host::clock::id(), max_skew, crosstap_host::clock::now()),
             guess: None,
             has_guessed_wrong: false,
             incompatible_nodes: BTreeSet::new(),
@@ -140,7 +140,7 @@ impl Shared {
             other_addresses: BTreeMap::new(),
             connect_error: None,
             is_busy: None,
-            max_lag_us: None,
+            max_lag: None,
             closing: false,
             source_end: None,
             finished: false,
@@ -152,7 +152,7 @@ impl Shared {
             delivered_packets: 0,
         };
         let (state, changed, pushed) = (Mutex::new(state), Condvar::new(), watch::Sender::new(()));
-        Shared { name: name.into(), hello, max_skew_us, history, state, changed, pushed }
+        Shared { name: name.into(), hello, max_skew, history, state, changed, pushed }
     }
 
     /// Blocks the source until `ready` holds.
@@ -174,7 +174,7 @@ impl Shared {
         let state = &mut *self.state.lock();
         let clocks = state.clock.read_or_guess(crosstap_host::clock::now());
         state.buffer.is_provisional = !state.clock.is_known();
-        state.guess = state.buffer.is_provisional.then(|| Guess::new(&clocks, self.max_skew_us));
+        state.guess = state.buffer.is_provisional.then(|| Guess::new(&clocks, self.max_skew));
         clocks
     }
 
@@ -188,7 +188,7 @@ impl Shared {
         let clocks = state.clock.read_or_guess(crosstap_host::clock::now());
         let Some(guess) = &mut state.guess else { return clocks };
         if !guess.holds(&clocks) {
-            (*guess, state.has_guessed_wrong) = (Guess::new(&clocks, self.max_skew_us), true);
+            (*guess, state.has_guessed_wrong) = (Guess::new(&clocks, self.max_skew), true);
             state.buffer.start_over();
             self.collect_acks(state);
         }
@@ -235,14 +235,14 @@ impl Shared {
         counters.dropped += delivery.strays.iter().map(Batch::packets).sum::<u64>();
         (state.staged, state.delivered_packets) = (staged, delivery.counters.packets);
         for batch in delivery.strays {
-            let place = Place { step_start_us: batch.step(self.hello.step_us).start, kind: Kind::Lost };
+            let place = Place { step_start: batch.step(self.hello.step).start, kind: Kind::Lost };
             batch.slices.into_iter().for_each(|slice| state.spool_queue.push(place, slice));
         }
         delivery.batches.into_iter().for_each(|batch| state.buffer.push(batch, steady()));
         if let Some(end) = delivery.end {
             match end {
-                End::Captured { covers_until_us, missing_from_us } => {
-                    state.buffer.finish_capture(covers_until_us, missing_from_us)
+                End::Captured { covers_until, missing_from } => {
+                    state.buffer.finish_capture(covers_until, missing_from)
                 }
                 End::Clean | End::Broken => state.buffer.finish(end == End::Broken),
             }
@@ -259,7 +259,7 @@ impl Shared {
         Some(message)
     }
 
-    pub fn handle_message(&self, node: usize, message: ToTap, transit_us: Micros) {
+    pub fn handle_message(&self, node: usize, message: ToTap, transit: Micros) {
         let state = &mut *self.state.lock();
         let mut wakes = !matches!(
             message,
@@ -271,11 +271,11 @@ impl Shared {
         }
         if let ToTap::Clocks(clocks) = &message {
             wakes = !state.clock.is_known();
-            state.clock.handle_clocks(node, clocks, transit_us, crosstap_host::clock::now());
+            state.clock.handle_clocks(node, clocks, transit, crosstap_host::clock::now());
             self.review_guess(state);
         }
-        if let ToTap::Welcome { max_lag_us, .. } = message {
-            state.max_lag_us = Some(max_lag_us);
+        if let ToTap::Welcome { max_lag, .. } = message {
+            state.max_lag = Some(max_lag);
         }
         if matches!(message, ToTap::Queued) && !state.buffer.is_queued() {
             tracing::info!(
@@ -291,15 +291,15 @@ impl Shared {
     }
 
     pub fn collect_acks(&self, state: &mut State) {
-        let wall_us = wall_us();
-        while let Some(Ack { step_start_us, slice, status, is_doubtful }) = state.buffer.poll_ack() {
+        let wall = wall_time();
+        while let Some(Ack { step_start, slice, status, is_doubtful }) = state.buffer.poll_ack() {
             if self.history.is_some() {
                 let Slice { shard, packets, .. } = slice;
-                state.acks.push(Event::Ack { shard, step_us: step_start_us, packets, status, wall_us });
+                state.acks.push(Event::Ack { shard, step: step_start, packets, status, wall });
             }
             if matches!(status, AckStatus::Refused | AckStatus::Dropped) {
                 let kind = if is_doubtful { Kind::Doubtful } else { Kind::Lost };
-                state.spool_queue.push(Place { step_start_us, kind }, slice);
+                state.spool_queue.push(Place { step_start, kind }, slice);
             }
         }
         state.spool_queue.shrink_to_fit(state.buffer.room_bytes());

@@ -7,7 +7,7 @@ use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
-use crosstap_host::clock::wall_us;
+use crosstap_host::clock::wall_time;
 use crosstap_protocol::messages::SpoolState;
 use crosstap_slice::{Batch, Slice, tap_of_spool};
 use crosstap_timing::{CaptureTime, Micros};
@@ -38,7 +38,7 @@ impl Kind {
 /// Where a slice belongs in the spool.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Place {
-    pub step_start_us: CaptureTime,
+    pub step_start: CaptureTime,
     pub kind: Kind,
 }
 
@@ -46,7 +46,7 @@ pub struct Place {
 pub struct Spool {
     dir: PathBuf,
     tap: String,
-    step_us: Micros,
+    step: Micros,
     limit_bytes: u64,
     /// What the limit leaves, as far as known without looking at the directory again.
     room_bytes: u64,
@@ -66,12 +66,12 @@ pub fn prepare(dir: &Path) -> anyhow::Result<()> {
 
 impl Spool {
     /// `limit_bytes` covers all of the tap's files in `dir`, whatever their kind and whoever wrote them.
-    pub fn new(dir: &Path, tap: &str, step_us: Micros, limit_bytes: u64) -> Spool {
+    pub fn new(dir: &Path, tap: &str, step: Micros, limit_bytes: u64) -> Spool {
         let (dir, tap) = (dir.into(), tap.into());
         Spool {
             dir,
             tap,
-            step_us,
+            step,
             limit_bytes,
             room_bytes: 0,
             open: BTreeMap::new(),
@@ -120,10 +120,9 @@ impl Spool {
     fn write(&mut self, mut slices: Vec<(Place, Slice)>) -> anyhow::Result<()> {
         slices.sort_by_key(|(place, slice)| (*place, slice.shard));
         for step in slices.chunk_by(|a, b| a.0 == b.0) {
-            let Place { step_start_us: from_us, kind } = step[0].0;
+            let Place { step_start: from, kind } = step[0].0;
             let slices = step.iter().map(|(_, slice)| slice.clone()).collect();
-            let batch =
-                Batch { from_us, to_us: from_us + self.step_us, lossy: true, slices, ..Batch::default() };
+            let batch = Batch { from, to: from + self.step, lossy: true, slices, ..Batch::default() };
             self.append(kind, &batch).with_context(|| self.dir.display().to_string())?;
             self.packets += batch.packets();
         }
@@ -144,8 +143,8 @@ impl Spool {
         {
             file.bytes() - before_bytes
         } else {
-            let name = format!("{}.{}.{}.spool", self.tap, wall_us().as_micros(), kind.as_str());
-            let file = SpoolFile::create(&self.dir, &name, self.step_us, batch)?;
+            let name = format!("{}.{}.{}.spool", self.tap, wall_time().as_micros(), kind.as_str());
+            let file = SpoolFile::create(&self.dir, &name, self.step, batch)?;
             tracing::warn!(tap = self.tap, "keeping {} packets in {}", kind.as_str(), file.path.display());
             let bytes = file.bytes();
             self.open.insert(kind, file);
@@ -173,9 +172,9 @@ mod tests {
 
     use super::*;
 
-    fn slice(step_start_us: CaptureTime) -> Vec<(Place, Slice)> {
+    fn slice(step_start: CaptureTime) -> Vec<(Place, Slice)> {
         vec![(
-            Place { step_start_us, kind: Kind::Lost },
+            Place { step_start, kind: Kind::Lost },
             Slice { shard: 0, packets: 10, bytes: vec![0; 1000].into() },
         )]
     }
@@ -251,7 +250,7 @@ mod tests {
         let mut spool = Spool::new(dir.path(), "a", MILLISECOND, 3500);
         for kind in [Kind::Lost, Kind::Doubtful].repeat(3) {
             spool.keep(vec![(
-                Place { step_start_us: CaptureTime::ZERO, kind },
+                Place { step_start: CaptureTime::ZERO, kind },
                 slice(CaptureTime::ZERO).remove(0).1,
             )]);
         }

@@ -21,14 +21,14 @@ pub struct SpoolFile {
 
 impl SpoolFile {
     /// Makes a file with its first entry, or none at all. It is hidden until then.
-    pub fn create(dir: &Path, name: &str, step_us: Micros, first: &Batch) -> io::Result<SpoolFile> {
+    pub fn create(dir: &Path, name: &str, step: Micros, first: &Batch) -> io::Result<SpoolFile> {
         let (file, hidden) = tempfile::Builder::new().append(true).tempfile_in(dir)?.into_parts();
         let watch = OpenWatch::new(&hidden)
             .inspect_err(|error| {
                 tracing::warn!("cannot watch {name} with inotify, so it takes one batch: {error}")
             })
             .ok();
-        let mut writer = SpoolWriter::new(file, step_us)?;
+        let mut writer = SpoolWriter::new(file, step)?;
         writer.append(first)?;
         writer.get_mut().sync_data()?;
         let (path, whole_bytes) = (dir.join(name), writer.get_mut().metadata()?.len());
@@ -81,8 +81,8 @@ mod tests {
     fn batch(bytes: usize) -> Batch {
         let slices = vec![Slice { shard: 0, packets: 1, bytes: vec![0; bytes].into() }];
         Batch {
-            from_us: CaptureTime::ZERO,
-            to_us: CaptureTime::from_millis(1),
+            from: CaptureTime::ZERO,
+            to: CaptureTime::from_millis(1),
             lossy: true,
             slices,
             ..Batch::default()

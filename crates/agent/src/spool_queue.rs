@@ -81,7 +81,7 @@ mod tests {
         for shard in 0..16 {
             for step_start_us in 0..64 {
                 queue.push(
-                    Place { step_start_us: CaptureTime::from_micros(step_start_us), kind: Kind::Lost },
+                    Place { step_start: CaptureTime::from_micros(step_start_us), kind: Kind::Lost },
                     Slice { shard, ..slice.clone() },
                 );
             }
@@ -92,7 +92,7 @@ mod tests {
     fn writes(queue: &mut SpoolQueue) -> Vec<Vec<u64>> {
         let next = || {
             (!queue.is_empty())
-                .then(|| queue.take_write().iter().map(|slice| slice.0.step_start_us.as_micros()).collect())
+                .then(|| queue.take_write().iter().map(|slice| slice.0.step_start.as_micros()).collect())
         };
         std::iter::from_fn(next).collect()
     }

@@ -5,7 +5,7 @@ use crosstap_slice::ParseCounters;
 use crosstap_timing::{Micros, SteadyTime};
 
 /// The share is that of the last one to two such periods.
-const PERIOD_US: Micros = Micros::from_secs(10);
+const PERIOD: Micros = Micros::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct UnnamedTunnels {
@@ -31,7 +31,7 @@ impl UnnamedTunnels {
             return false;
         }
         let (lately_read, lately_skipped) = (read - self.earlier[1].0, skipped - self.earlier[1].1);
-        if now >= self.period_began + PERIOD_US {
+        if now >= self.period_began + PERIOD {
             (self.earlier, self.period_began) = ([(read, skipped), self.earlier[0]], now);
         }
         let is_much = is_live && 100 * lately_skipped / lately_read.max(1) >= TcpDepths::MUCH_PERCENT;

@@ -69,15 +69,15 @@ impl Destination {
         mut exporter: Exporter,
     ) -> anyhow::Result<()> {
         let mut minutes = MinuteWalk::new(&self.sink, layout::SUMMARIES, 0..u64::MAX, Order::OldestFirst);
-        let mut ends_us = Vec::new();
+        let mut ends = Vec::new();
         while let Some(minute) = self.runtime.block_on(minutes.next())? {
-            ends_us.push(layout::minute_start(minute + 1));
+            ends.push(layout::minute_start(minute + 1));
         }
         for (tap, gap) in gaps {
-            let later = &ends_us[ends_us.partition_point(|&end_us| end_us <= gap.start)..];
-            let mut from_us = gap.start;
-            for &to_us in later.iter().take_while(|&&end_us| end_us < gap.end).chain([&gap.end]) {
-                exporter.note_gap(*tap, std::mem::replace(&mut from_us, to_us)..to_us);
+            let later = &ends[ends.partition_point(|&end| end <= gap.start)..];
+            let mut from = gap.start;
+            for &to in later.iter().take_while(|&&end| end < gap.end).chain([&gap.end]) {
+                exporter.note_gap(*tap, std::mem::replace(&mut from, to)..to);
             }
         }
         self.write("analyze", vec![exporter.cut()])

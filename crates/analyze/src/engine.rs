@@ -65,13 +65,13 @@ pub fn run<W: Output + Send>(
     let written = Mutex::new(Written::default());
     let mut round = Round::default();
     let mut stopped = false;
-    let (mut gaps, mut start_us) = (Vec::new(), CaptureTime::MAX);
+    let (mut gaps, mut start) = (Vec::new(), CaptureTime::MAX);
     loop {
-        start_us = round.steps.first().map_or(start_us, |step| step.span_us.start.min(start_us));
+        start = round.steps.first().map_or(start, |step| step.span.start.min(start));
         let connections = shards.iter().map(|shard| shard.stats().established).sum();
         let quotas = pace.quotas(&round, connections, &mut taps);
         let mut reads =
-            Vec::from_iter(taps.iter_mut().zip(quotas).filter(|(tap, _)| tap.watermark_us().is_some()));
+            Vec::from_iter(taps.iter_mut().zip(quotas).filter(|(tap, _)| tap.watermark().is_some()));
         reads.sort_by_key(|(_, quota)| std::cmp::Reverse(quota.most_bytes));
         let analyses = shards.chunks_mut(shards_per_writer).zip(&mut *writers);
         let reads = reads.into_iter().map(|(tap, quota)| Task::Read(tap, quota));
@@ -102,7 +102,7 @@ pub fn run<W: Output + Send>(
         gaps.append(&mut round.gaps);
         if round.is_last {
             gaps.retain_mut(|(_, gap)| {
-                *gap = gap.start.max(start_us)..gap.end.min(round.horizon_us);
+                *gap = gap.start.max(start)..gap.end.min(round.horizon);
                 !gap.is_empty()
             });
             return Ok(Outcome {
@@ -117,18 +117,14 @@ pub fn run<W: Output + Send>(
                 stopped,
             });
         }
-        progress(Progress {
-            frames: counters.read(),
-            records: written.records,
-            horizon_us: round.horizon_us,
-        });
+        progress(Progress { frames: counters.read(), records: written.records, horizon: round.horizon });
         if stop.load(Ordering::Relaxed) {
             stopped = true;
             taps.iter_mut().for_each(Tap::abandon);
         }
         round = Round::cut(&mut taps, &steps);
         if round.is_last {
-            mark_loss_after_last_packet(&mut round, &gaps, &taps, settings.rules.idle_timeout_us);
+            mark_loss_after_last_packet(&mut round, &gaps, &taps, settings.rules.idle_timeout);
         }
     }
 }
@@ -139,16 +135,15 @@ fn mark_loss_after_last_packet(
     last: &mut Round,
     earlier: &[(TapId, Range<CaptureTime>)],
     taps: &[Tap],
-    idle_us: Micros,
+    idle: Micros,
 ) {
     let is_loss = |(id, gap): &&(TapId, Range<CaptureTime>)| {
-        gap.start.checked_since(last.horizon_us).is_some_and(|after_us| after_us < idle_us)
+        gap.start.checked_since(last.horizon).is_some_and(|after| after < idle)
             && (gap.end < CaptureTime::MAX || !taps[usize::from(*id)].inlet.faults.is_empty())
     };
     let lossy = BTreeSet::from_iter(earlier.iter().chain(&last.gaps).filter(is_loss).map(|&(id, _)| id));
-    last.gaps.extend(
-        lossy.into_iter().map(|id| (id, last.horizon_us.saturating_sub(MICROSECOND)..CaptureTime::MAX)),
-    );
+    last.gaps
+        .extend(lossy.into_iter().map(|id| (id, last.horizon.saturating_sub(MICROSECOND)..CaptureTime::MAX)));
 }
 
 impl<W: Output> Task<'_, W> {

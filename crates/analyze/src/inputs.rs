@@ -41,8 +41,7 @@ impl EarlyReader for IntoBlocks {
 }
 
 fn open_captured(captured: CapturedTap, early: Early<Inlet>) -> Tap {
-    let (clock_correction_us, span, depth) =
-        (captured.clock_offset_us, captured.span(), captured.tunnel_depth);
+    let (clock_correction, span, depth) = (captured.clock_offset, captured.span(), captured.tunnel_depth);
     let (mut inlet, end) = early.unzip();
     let block_bytes = inlet.as_mut().map_or(0, |inlet| inlet.queue().held_bytes());
     let (name, buffer_bytes) = (captured.name.clone(), READER_BYTES.max(block_bytes) + captured.held_bytes());
@@ -56,8 +55,8 @@ fn open_captured(captured: CapturedTap, early: Early<Inlet>) -> Tap {
             |event| {
                 match event {
                     Event::Burst(burst) => {
-                        let (frames, before_us) = inlet.room();
-                        inlet.frames(burst.at_most(frames).before(before_us));
+                        let (frames, before) = inlet.room();
+                        inlet.frames(burst.at_most(frames).before(before));
                     }
                     Event::Frame(frame, restamped) => inlet.frame(frame, restamped),
                     Event::Gap(gap) => {
@@ -66,15 +65,15 @@ fn open_captured(captured: CapturedTap, early: Early<Inlet>) -> Tap {
                     }
                     Event::Fault(fault) => inlet.faults.push(fault),
                     Event::End(end) => {
-                        inlet.covers_until_us = end.covers_until_us;
-                        inlet.gaps().extend(end.missing_from_us.map(|from_us| from_us..CaptureTime::MAX));
+                        inlet.covers_until = end.covers_until;
+                        inlet.gaps().extend(end.missing_from.map(|from| from..CaptureTime::MAX));
                     }
                 }
                 !inlet.is_full()
             },
         )
     });
-    (tap.buffer_bytes, tap.clock_correction_us, tap.span) = (buffer_bytes, clock_correction_us, span);
+    (tap.buffer_bytes, tap.clock_correction, tap.span) = (buffer_bytes, clock_correction, span);
     tap.inlet.feed.set_tunnel_depth(depth);
     if let Some(inlet) = inlet {
         tap.take_over(inlet);

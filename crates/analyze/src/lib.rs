@@ -49,7 +49,7 @@ pub struct Progress {
     pub frames: u64,
     pub records: u64,
     /// The capture time up to which all taps have been analysed.
-    pub horizon_us: CaptureTime,
+    pub horizon: CaptureTime,
 }
 
 #[derive(Debug)]
@@ -118,10 +118,8 @@ impl Analysis {
     pub fn labels(&self, groups: PrefixGroups) -> Labels {
         let mut labels =
             Labels::new(self.taps.iter().map(|tap| (tap.name.clone(), String::new())).collect(), groups);
-        for (id, tap) in
-            (0..).zip(&self.taps).filter(|(_, tap)| tap.clock_correction_us != SignedMicros::ZERO)
-        {
-            labels.set_clock_correction(id, tap.clock_correction_us);
+        for (id, tap) in (0..).zip(&self.taps).filter(|(_, tap)| tap.clock_correction != SignedMicros::ZERO) {
+            labels.set_clock_correction(id, tap.clock_correction);
         }
         labels
     }

@@ -43,7 +43,7 @@ struct Pager<'a> {
 
 impl Pager<'_> {
     fn flush(&mut self) {
-        self.page.sort_by_cached_key(|r| (r.first_seen_us, r.client, r.server));
+        self.page.sort_by_cached_key(|r| (r.first_seen, r.client, r.server));
         if !self.failed {
             self.error = self.page.iter().try_for_each(&mut self.consume).err();
             self.failed = self.error.is_some();

@@ -24,7 +24,7 @@ pub struct Part {
     items: Items,
     /// Those of all its items, in that span or not.
     pub bytes: usize,
-    pub span_us: Range<CaptureTime>,
+    pub span: Range<CaptureTime>,
     is_whole: bool,
 }
 
@@ -36,19 +36,19 @@ pub struct Sorting {
 }
 
 impl Part {
-    pub fn whole(items: Items, bytes: usize, span_us: Range<CaptureTime>) -> Part {
-        Part { items, bytes, span_us, is_whole: true }
+    pub fn whole(items: Items, bytes: usize, span: Range<CaptureTime>) -> Part {
+        Part { items, bytes, span, is_whole: true }
     }
 
     pub fn is_unsorted(&self) -> bool {
         matches!(self.items, Items::Unsorted(_))
     }
 
-    /// Splits off what comes before `end_us`, which lies within its span.
-    pub fn split_before(&mut self, end_us: CaptureTime) -> Part {
+    /// Splits off what comes before `end`, which lies within its span.
+    pub fn split_before(&mut self, end: CaptureTime) -> Part {
         self.is_whole = false;
-        let span_us = std::mem::replace(&mut self.span_us.start, end_us)..end_us;
-        Part { span_us, ..self.clone() }
+        let span = std::mem::replace(&mut self.span.start, end)..end;
+        Part { span, ..self.clone() }
     }
 
     /// Adds a shard's runs, each with a key of its own. If it is unsorted, it takes one of the `rooms`.
@@ -82,8 +82,8 @@ impl Part {
             return all.extend(runs.map(|(key, items)| PlainRun { tap, key, items }));
         }
         all.extend(runs.filter_map(|(key, items)| {
-            let (items, _) = items.divide(items.count_before(self.span_us.end));
-            let (_, items) = items.divide(items.count_before(self.span_us.start));
+            let (items, _) = items.divide(items.count_before(self.span.end));
+            let (_, items) = items.divide(items.count_before(self.span.start));
             (!items.items().is_empty()).then_some(PlainRun { tap, key, items })
         }));
     }

@@ -7,14 +7,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crosstap_packet::Packet;
-use crosstap_slice::{ClosedStep, Cutter, Grid, OpenStep, SkippedTunnels, StepSize, WINDOW_US};
+use crosstap_slice::{ClosedStep, Cutter, Grid, OpenStep, SkippedTunnels, StepSize, WINDOW};
 use crosstap_timing::{CaptureTime, MICROSECOND, SECOND};
 
 use crate::block::{Block, sharding};
 use crate::part::{Items, Part};
 use crate::steps::Steps;
 
-pub const WINDOWS: Grid = Grid::new(WINDOW_US);
+pub const WINDOWS: Grid = Grid::new(WINDOW);
 /// The fewest packets between two looks at the memory.
 const MIN_CHECK_PACKETS: usize = 32;
 /// With a smaller quota, the room that every shard's list keeps would be a large part of it.
@@ -27,7 +27,7 @@ const UNSORTED_BYTES: usize = 2 << 20;
 #[derive(Clone, Copy, Default)]
 pub struct Quota {
     /// A line between two windows.
-    pub until_us: CaptureTime,
+    pub until: CaptureTime,
     /// It stops at an earlier line if it holds this much...
     pub enough_bytes: usize,
     /// ...and anywhere if it holds this much.
@@ -36,7 +36,7 @@ pub struct Quota {
 
 impl Quota {
     pub const ALL: Quota =
-        Quota { until_us: CaptureTime::MAX, enough_bytes: usize::MAX, most_bytes: usize::MAX };
+        Quota { until: CaptureTime::MAX, enough_bytes: usize::MAX, most_bytes: usize::MAX };
 }
 
 pub struct Queue {
@@ -47,13 +47,13 @@ pub struct Queue {
     lent: Vec<Arc<ClosedStep>>,
     /// Items that were made elsewhere, and so are not for `open`.
     items: Vec<Packet>,
-    items_window_end_us: CaptureTime,
-    items_end_us: CaptureTime,
+    items_window_end: CaptureTime,
+    items_end: CaptureTime,
     /// The time of the open block's first packet, if it has one.
-    first_us: Option<CaptureTime>,
+    first: Option<CaptureTime>,
     /// Nothing before this time is still to be sealed.
-    pub watermark_us: CaptureTime,
-    step_us: Range<CaptureTime>,
+    pub watermark: CaptureTime,
+    step: Range<CaptureTime>,
     /// Set before the first packet.
     pub steps: Option<Steps>,
     quota: Quota,
@@ -71,11 +71,11 @@ impl Queue {
             open: OpenStep::new(sharding()),
             lent: Vec::new(),
             items: Vec::new(),
-            items_window_end_us: CaptureTime::ZERO,
-            items_end_us: CaptureTime::ZERO,
-            first_us: None,
-            watermark_us: CaptureTime::ZERO,
-            step_us: CaptureTime::ZERO..CaptureTime::ZERO,
+            items_window_end: CaptureTime::ZERO,
+            items_end: CaptureTime::ZERO,
+            first: None,
+            watermark: CaptureTime::ZERO,
+            step: CaptureTime::ZERO..CaptureTime::ZERO,
             steps: None,
             quota: Quota::default(),
             is_full: true,
@@ -89,7 +89,7 @@ impl Queue {
         let free = self.lent.extract_if(.., |step| Arc::strong_count(step) == 1).filter_map(Arc::into_inner);
         free.max_by_key(ClosedStep::items).into_iter().for_each(|step| self.open.reuse(step));
         self.quota = quota;
-        self.is_full = self.watermark_us >= quota.until_us || self.block_bytes >= quota.enough_bytes;
+        self.is_full = self.watermark >= quota.until || self.block_bytes >= quota.enough_bytes;
     }
 
     /// Seals the open block if the quota leaves it no room. Returns how many packets may come before the next call.
@@ -109,33 +109,33 @@ impl Queue {
     }
 
     /// One past the newest packet's time; zero if there was none.
-    pub fn end_us(&self) -> CaptureTime {
-        self.open.end_us().max(self.items_end_us)
+    pub fn end(&self) -> CaptureTime {
+        self.open.end().max(self.items_end)
     }
 
     /// Where the newest packet's window ends, or zero once it is sealed.
-    pub fn window_end_us(&self) -> CaptureTime {
-        self.open.window_end_us()
+    pub fn window_end(&self) -> CaptureTime {
+        self.open.window_end()
     }
 
     /// Items must come in time order.
     pub fn push_item(&mut self, item: Packet) {
-        let time_us = item.segment.time_us;
-        if time_us >= self.items_window_end_us {
-            self.items_window_end_us = self.enter_window(time_us).end.min(WINDOWS.step_at(time_us).end);
+        let time = item.segment.time;
+        if time >= self.items_window_end {
+            self.items_window_end = self.enter_window(time).end.min(WINDOWS.step_at(time).end);
         }
-        self.items_end_us = self.items_end_us.max(time_us.saturating_add(MICROSECOND));
+        self.items_end = self.items_end.max(time.saturating_add(MICROSECOND));
         self.items.push(item);
     }
 
     pub fn seal(&mut self) {
-        let Some(first_us) = self.first_us.take() else { return };
+        let Some(first) = self.first.take() else { return };
         let sorted = |block: Block| (block.bytes(), Items::Sorted(Arc::new(block)));
         let (bytes, items) = if let Some(last) = self.items.last() {
-            (self.watermark_us, self.items_window_end_us) = (last.segment.time_us, CaptureTime::ZERO);
+            (self.watermark, self.items_window_end) = (last.segment.time, CaptureTime::ZERO);
             sorted(Block::of_items(std::mem::take(&mut self.items)))
         } else {
-            self.watermark_us = self.open.end_us() - MICROSECOND;
+            self.watermark = self.open.end() - MICROSECOND;
             match self.open.size().bytes() {
                 bytes if bytes < UNSORTED_BYTES => sorted(Block::of_step(&mut self.open)),
                 bytes => (bytes, Items::Unsorted(self.lent.push_mut(Arc::new(self.open.detach())).clone())),
@@ -144,7 +144,7 @@ impl Queue {
         if self.quota.most_bytes < ROOMY_BYTES {
             self.open.shrink();
         }
-        self.blocks.push_back(Part::whole(items, bytes, first_us..self.watermark_us + MICROSECOND));
+        self.blocks.push_back(Part::whole(items, bytes, first..self.watermark + MICROSECOND));
         self.block_bytes += bytes;
     }
 
@@ -152,16 +152,16 @@ impl Queue {
     pub fn finish(&mut self) {
         self.seal();
         self.lent.clear();
-        (self.items_end_us, self.open) = (self.end_us(), OpenStep::new(sharding()));
+        (self.items_end, self.open) = (self.end(), OpenStep::new(sharding()));
     }
 
-    /// Removes the items that are stamped before `end_us`.
-    pub fn take_before(&mut self, end_us: CaptureTime) -> Vec<Part> {
-        let whole = self.blocks.partition_point(|part| part.span_us.end <= end_us);
+    /// Removes the items that are stamped before `end`.
+    pub fn take_before(&mut self, end: CaptureTime) -> Vec<Part> {
+        let whole = self.blocks.partition_point(|part| part.span.end <= end);
         let mut taken = Vec::from_iter(self.blocks.drain(..whole));
         self.block_bytes -= taken.iter().map(|part| part.bytes).sum::<usize>();
-        let straddling = self.blocks.front_mut().filter(|part| part.span_us.start < end_us);
-        taken.extend(straddling.map(|part| part.split_before(end_us)));
+        let straddling = self.blocks.front_mut().filter(|part| part.span.start < end);
+        taken.extend(straddling.map(|part| part.split_before(end)));
         taken
     }
 }
@@ -172,33 +172,32 @@ impl Cutter for Queue {
         &mut self.open
     }
 
-    fn enter_window(&mut self, time_us: CaptureTime) -> Range<CaptureTime> {
-        self.is_full |= time_us >= self.quota.until_us
-            || (self.first_us.is_some() && self.held_bytes() >= self.quota.enough_bytes);
-        if self.is_full || time_us >= self.step_us.end {
+    fn enter_window(&mut self, time: CaptureTime) -> Range<CaptureTime> {
+        self.is_full |= time >= self.quota.until
+            || (self.first.is_some() && self.held_bytes() >= self.quota.enough_bytes);
+        if self.is_full || time >= self.step.end {
             self.seal();
-            self.step_us = self.steps.as_ref().expect("the run has begun").at(time_us);
+            self.step = self.steps.as_ref().expect("the run has begun").at(time);
         }
-        if self.first_us.is_none() {
-            (self.first_us, self.watermark_us) =
-                (Some(time_us), self.watermark_us.max(WINDOWS.floor(time_us)));
+        if self.first.is_none() {
+            (self.first, self.watermark) = (Some(time), self.watermark.max(WINDOWS.floor(time)));
         }
-        self.step_us.clone()
+        self.step.clone()
     }
 
     /// Every truncated frame is a gap, so those within a second are joined. No record or report tells them apart.
-    fn add_gap(&mut self, gap_us: Range<CaptureTime>) {
+    fn add_gap(&mut self, gap: Range<CaptureTime>) {
         self.has_shown_gap = true;
         let is_near = |last: &&mut Range<CaptureTime>| {
-            (last.start..last.end.saturating_add(SECOND)).contains(&gap_us.start)
+            (last.start..last.end.saturating_add(SECOND)).contains(&gap.start)
         };
         match self.gaps.last_mut().filter(is_near) {
-            Some(last) => last.end = last.end.max(gap_us.end),
-            None => self.gaps.push(gap_us),
+            Some(last) => last.end = last.end.max(gap.end),
+            None => self.gaps.push(gap),
         }
     }
 
-    fn add_skipped_tunnel(&mut self, time_us: CaptureTime) {
-        self.skipped_tunnels.add(time_us);
+    fn add_skipped_tunnel(&mut self, time: CaptureTime) {
+        self.skipped_tunnels.add(time);
     }
 }

@@ -33,7 +33,7 @@ impl Shard {
         for (tap, gap) in &round.gaps {
             self.tracker.declare_gap(*tap, gap.clone());
         }
-        round.tunnels_us.iter().for_each(|span_us| self.tracker.declare_skipped_tunnels(span_us.clone()));
+        round.tunnels.iter().for_each(|span| self.tracker.declare_skipped_tunnels(span.clone()));
         for step in &round.steps {
             scratch.rooms.resize_with(
                 step.parts.iter().filter(|(_, part)| part.is_unsorted()).count(),
@@ -43,14 +43,14 @@ impl Shard {
             step.parts.iter().for_each(|(tap, part)| part.add_runs(*tap, self.index, &mut rooms, &mut runs));
             if !runs.is_empty() {
                 let keys = if step.parts.len() == 1 { Keys::Distinct } else { Keys::Repeated };
-                self.tracker.analyse_runs(&mut scratch.runs, step.span_us.clone(), &runs, keys, out);
+                self.tracker.analyse_runs(&mut scratch.runs, step.span.clone(), &runs, keys, out);
             }
             scratch.rooms.iter_mut().for_each(|room| room.runs.end_step());
         }
         if round.is_last {
-            self.tracker.finish(round.horizon_us, out);
+            self.tracker.finish(round.horizon, out);
         } else {
-            self.tracker.advance(round.horizon_us, out);
+            self.tracker.advance(round.horizon, out);
         }
     }
 }

@@ -35,39 +35,43 @@ pub fn open(name: String, paths: impl Iterator<Item = PathBuf>) -> anyhow::Resul
         {
             entries.push((files.len(), entry));
         }
-        files.push((path, reader.step_us()));
+        files.push((path, reader.step()));
     }
-    let step_us = files.first().map_or(MICROSECOND, |&(_, step_us)| step_us);
+    let step = files.first().map_or(MICROSECOND, |&(_, step)| step);
     ensure!(
-        files.iter().all(|&(_, files_us)| files_us == step_us),
+        files.iter().all(|&(_, files_step)| files_step == step),
         "the spools of tap {name:?} have different batch lengths; analyze them separately"
     );
-    entries.sort_by_key(|(_, entry)| entry.to_us);
-    let gaps = gaps(entries.iter().map(|(_, entry)| *entry).collect(), step_us);
+    entries.sort_by_key(|(_, entry)| entry.to);
+    let gaps = gaps(entries.iter().map(|(_, entry)| *entry).collect(), step);
     let paths = files.into_iter().map(|(path, _)| path).collect();
-    let mut spools =
-        Spools { paths, entries: entries.into_iter().peekable(), step_us, step: Vec::new().into_iter() };
+    let mut spools = Spools {
+        paths,
+        entries: entries.into_iter().peekable(),
+        step_length: step,
+        step: Vec::new().into_iter(),
+    };
     let mut tap = Tap::new(name, move |inlet| spools.read(inlet));
     (*tap.inlet.gaps(), tap.inlet.faults) = (gaps, faults);
     Ok(tap)
 }
 
 /// All time that no entry covers, or that a lossy one does.
-fn gaps(mut entries: Vec<SpoolEntry>, step_us: Micros) -> Vec<Range<CaptureTime>> {
-    entries.sort_by_key(|entry| entry.from_us);
-    let (mut gaps, mut covered_us) = (Vec::new(), CaptureTime::ZERO);
+fn gaps(mut entries: Vec<SpoolEntry>, step: Micros) -> Vec<Range<CaptureTime>> {
+    entries.sort_by_key(|entry| entry.from);
+    let (mut gaps, mut covered) = (Vec::new(), CaptureTime::ZERO);
     for entry in entries {
-        if entry.from_us > covered_us {
-            gaps.push(covered_us..entry.from_us);
+        if entry.from > covered {
+            gaps.push(covered..entry.from);
         }
         if entry.lossy {
-            gaps.push(entry.from_us..entry.to_us);
+            gaps.push(entry.from..entry.to);
         }
-        covered_us = covered_us.max(entry.to_us);
+        covered = covered.max(entry.to);
     }
     // Only the last batch of a feed ends off the grid.
-    if covered_us.floor(step_us) == covered_us {
-        gaps.push(covered_us..CaptureTime::MAX);
+    if covered.floor(step) == covered {
+        gaps.push(covered..CaptureTime::MAX);
     }
     gaps
 }
@@ -77,7 +81,7 @@ struct Spools {
     paths: Vec<PathBuf>,
     /// The unread entries in time order, each with its file's index.
     entries: Peekable<vec::IntoIter<(usize, SpoolEntry)>>,
-    step_us: Micros,
+    step_length: Micros,
     /// The rest of the current step's packets.
     step: vec::IntoIter<Packet>,
 }
@@ -94,30 +98,30 @@ impl Spools {
     }
 
     fn decode_step(&mut self, inlet: &mut Inlet) -> bool {
-        let step_of = |entry: &SpoolEntry| (entry.to_us - MICROSECOND).floor(self.step_us);
-        let Some(step_start_us) = self.entries.peek().map(|(_, entry)| step_of(entry)) else {
+        let step_of = |entry: &SpoolEntry| (entry.to - MICROSECOND).floor(self.step_length);
+        let Some(step_start) = self.entries.peek().map(|(_, entry)| step_of(entry)) else {
             return false;
         };
         let (mut packets, mut seen) = (Vec::new(), HashSet::new());
-        while let Some((file, entry)) = self.entries.next_if(|(_, entry)| step_of(entry) == step_start_us) {
+        while let Some((file, entry)) = self.entries.next_if(|(_, entry)| step_of(entry) == step_start) {
             let path = &self.paths[file];
             let read = || SpoolReader::new(File::open(path)?)?.read(&entry);
             match read().with_context(|| path.display().to_string()) {
                 // A restarted file tap spools the same slices again.
                 Ok(batch) => {
                     for slice in batch.slices.iter().filter(|slice| seen.insert(slice.bytes.clone())) {
-                        for run in runs(&slice.bytes, batch.step(self.step_us)) {
+                        for run in runs(&slice.bytes, batch.step(self.step_length)) {
                             packets.extend(run.segments().map(|segment| Packet { key: run.key, segment }));
                         }
                     }
                 }
                 Err(error) => {
                     inlet.faults.push(error);
-                    inlet.gaps().push(step_start_us..entry.to_us);
+                    inlet.gaps().push(step_start..entry.to);
                 }
             }
         }
-        packets.sort_by_key(|packet| packet.segment.time_us);
+        packets.sort_by_key(|packet| packet.segment.time);
         self.step = packets.into_iter();
         true
     }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crosstap_conntrack::Schedule;
-use crosstap_slice::{Grid, MAX_STEP_US, WINDOW_US};
+use crosstap_slice::{Grid, MAX_STEP, WINDOW};
 use crosstap_timing::CaptureTime;
 
 /// A step is about half the idle timeout, so that connections close while a slow capture is read. It is made of whole
@@ -16,12 +16,12 @@ pub struct Steps {
 
 impl Steps {
     pub fn new(schedule: Schedule) -> Steps {
-        let windows = (schedule.at(CaptureTime::ZERO).idle_timeout_us / 2).min(MAX_STEP_US) / WINDOW_US;
-        Steps { grid: Grid::new(windows.max(1) * WINDOW_US), schedule }
+        let windows = (schedule.at(CaptureTime::ZERO).idle_timeout / 2).min(MAX_STEP) / WINDOW;
+        Steps { grid: Grid::new(windows.max(1) * WINDOW), schedule }
     }
 
-    pub fn at(&self, time_us: CaptureTime) -> Range<CaptureTime> {
-        let (step, period) = (self.grid.step_at(time_us), self.schedule.period_around(time_us));
+    pub fn at(&self, time: CaptureTime) -> Range<CaptureTime> {
+        let (step, period) = (self.grid.step_at(time), self.schedule.period_around(time));
         step.start.max(period.start)..step.end.min(period.end)
     }
 }

@@ -15,7 +15,7 @@ pub struct Tap {
     pub(crate) name: String,
     /// What the source holds while it is open.
     pub(crate) buffer_bytes: usize,
-    pub(crate) clock_correction_us: SignedMicros,
+    pub(crate) clock_correction: SignedMicros,
     /// Its end is in the inlet.
     pub(crate) span: CaptureSpan,
     source: Option<Source>,
@@ -29,7 +29,7 @@ impl Tap {
         Tap {
             name: name.into(),
             buffer_bytes: 0,
-            clock_correction_us: SignedMicros::ZERO,
+            clock_correction: SignedMicros::ZERO,
             span: CaptureSpan::complete(CaptureTime::ZERO),
             source: Some(Box::new(source)),
             inlet: Inlet::with(Feed::with(Queue::new())),
@@ -37,8 +37,8 @@ impl Tap {
     }
 
     /// What its source takes off its timestamps.
-    pub fn clock_correction_us(&self) -> SignedMicros {
-        self.clock_correction_us
+    pub fn clock_correction(&self) -> SignedMicros {
+        self.clock_correction
     }
 
     /// Goes on from an inlet that has had all frames, so that the source has only its end to give.
@@ -48,8 +48,8 @@ impl Tap {
     }
 
     /// Every item before this time is in a block. `None` once the source has ended.
-    pub(crate) fn watermark_us(&self) -> Option<CaptureTime> {
-        self.source.as_ref().map(|_| self.inlet.feed.batcher.watermark_us)
+    pub(crate) fn watermark(&self) -> Option<CaptureTime> {
+        self.source.as_ref().map(|_| self.inlet.feed.batcher.watermark)
     }
 
     pub(crate) fn read(&mut self, quota: Quota) {
@@ -74,7 +74,7 @@ impl Tap {
 
     /// The time that it covers, as far as that is known.
     pub(crate) fn span(&self) -> CaptureSpan {
-        CaptureSpan { until_us: self.inlet.covers_until_us, ..self.span }
+        CaptureSpan { until: self.inlet.covers_until, ..self.span }
     }
 
     fn close(&mut self) {
@@ -87,8 +87,8 @@ impl Tap {
                 "tap {name} went dark or has truncated frames, or its mirror lost some, so records of those times are partial"
             );
         }
-        if let Some(from_us) = self.inlet.lost_since_us.take() {
-            self.inlet.gaps().push(from_us..CaptureTime::MAX);
+        if let Some(from) = self.inlet.lost_since.take() {
+            self.inlet.gaps().push(from..CaptureTime::MAX);
         }
     }
 }
@@ -98,10 +98,10 @@ pub struct Inlet {
     pub(crate) feed: Feed<Queue>,
     /// It looks at its memory once it has counted so many packets.
     check_at_packets: u64,
-    last_item_us: CaptureTime,
-    lost_since_us: Option<CaptureTime>,
+    last_item: CaptureTime,
+    lost_since: Option<CaptureTime>,
     /// The end of the tap's span, once its capture has ended.
-    pub(crate) covers_until_us: CaptureTime,
+    pub(crate) covers_until: CaptureTime,
     pub(crate) faults: Vec<anyhow::Error>,
 }
 
@@ -110,9 +110,9 @@ impl Inlet {
         Inlet {
             feed,
             check_at_packets: 0,
-            last_item_us: CaptureTime::ZERO,
-            lost_since_us: None,
-            covers_until_us: CaptureTime::MAX,
+            last_item: CaptureTime::ZERO,
+            lost_since: None,
+            covers_until: CaptureTime::MAX,
             faults: Vec::new(),
         }
     }
@@ -139,16 +139,16 @@ impl Inlet {
     /// How many frames it can take without getting full before the last, and before what time.
     #[inline]
     pub(crate) fn room(&self) -> (u64, CaptureTime) {
-        (self.check_at_packets.saturating_sub(self.counters().packets), self.feed.batcher.window_end_us())
+        (self.check_at_packets.saturating_sub(self.counters().packets), self.feed.batcher.window_end())
     }
 
     /// Adds a packet that was parsed elsewhere.
     pub fn packet(&mut self, mut packet: Packet) {
         let segment = &mut packet.segment;
-        if !(self.last_item_us..CaptureTime::MAX).contains(&segment.time_us) {
-            (segment.time_us, segment.marks) = (self.last_item_us, segment.marks | Marks::RESTAMPED);
+        if !(self.last_item..CaptureTime::MAX).contains(&segment.time) {
+            (segment.time, segment.marks) = (self.last_item, segment.marks | Marks::RESTAMPED);
         }
-        self.last_item_us = segment.time_us;
+        self.last_item = segment.time;
         let counters = self.feed.counters_mut();
         counters.packets += 1;
         counters.restamped += u64::from(segment.marks.any(Marks::RESTAMPED));
@@ -164,7 +164,7 @@ impl Inlet {
 
     fn begin_loss(&mut self) {
         self.feed.flush();
-        self.lost_since_us.get_or_insert(self.end_us().saturating_sub(MICROSECOND));
+        self.lost_since.get_or_insert(self.end().saturating_sub(MICROSECOND));
         self.check_at_packets = self.counters().packets + 1;
     }
 
@@ -179,9 +179,9 @@ impl Inlet {
     fn check_now(&mut self) {
         let &ParseCounters { packets, restamped, .. } = self.counters();
         self.check_at_packets = packets + self.queue().check_room(restamped < packets) as u64;
-        if let Some(from_us) = self.lost_since_us.take() {
-            let end_us = self.end_us();
-            self.gaps().push(from_us..end_us);
+        if let Some(from) = self.lost_since.take() {
+            let end = self.end();
+            self.gaps().push(from..end);
         }
     }
 
@@ -190,8 +190,8 @@ impl Inlet {
     }
 
     /// One past the newest packet's time; zero if there was none.
-    pub(crate) fn end_us(&self) -> CaptureTime {
-        self.feed.batcher.end_us()
+    pub(crate) fn end(&self) -> CaptureTime {
+        self.feed.batcher.end()
     }
 
     pub(crate) fn queue(&mut self) -> &mut Queue {

@@ -13,7 +13,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut interface = Interface::open(&name, InterfaceOptions::default())?;
     let (mut parser, mut packet) = (Parser::default(), Parsed::default());
     let (mut frames, mut packets, mut stand_ins, mut dropped) = (0u64, 0, 0, 0);
-    let (start, end_us) = (thread_cpu_time(), interface.started_us() + Micros::from_secs(5));
+    let (start, end) = (thread_cpu_time(), interface.started() + Micros::from_secs(5));
     loop {
         let round = interface.poll()?;
         dropped += round.dropped;
@@ -22,7 +22,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
             packets += u64::from(parser.parse_into(&frame, std::hint::black_box(&mut packet)).is_ok());
             stand_ins += u64::from(restamped);
         }
-        if round.watermark_us >= end_us {
+        if round.watermark >= end {
             break;
         }
     }

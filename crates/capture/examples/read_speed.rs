@@ -13,7 +13,7 @@ const RUNS: usize = 7;
 fn main() -> Result<(), CaptureError> {
     for path in std::env::args_os().skip(1).map(PathBuf::from) {
         let read_ns = best_ns_per_frame(&path, |frame| {
-            black_box(frame.time_us.as_micros() + frame.data.len() as u64);
+            black_box(frame.time.as_micros() + frame.data.len() as u64);
         })?;
         // Packets are queued, as a tap queues them for encoding.
         let (mut parser, mut queue, mut queued) = (Parser::default(), [Parsed::default(); 128], 0);

@@ -21,23 +21,23 @@ pub(crate) struct Bookmarks {
 impl Bookmarks {
     /// Offers a record that follows so many `blocks` which are no records. The stream's first record must be offered.
     /// Such a block may change how later records are read, so no bookmark lies beyond one that follows a record.
-    pub fn offer(&mut self, time_us: CaptureTime, offset: u64, blocks: u64) {
+    pub fn offer(&mut self, time: CaptureTime, offset: u64, blocks: u64) {
         match self.places.last() {
             None => self.leading_blocks = blocks,
             Some(&(_, last)) if offset - last < FIRST_SPACING_BYTES << self.thinnings => return,
             Some(_) if blocks > self.leading_blocks => return,
             Some(_) => {}
         }
-        self.places.push((time_us, offset));
+        self.places.push((time, offset));
         while self.places.len() == MAX_BOOKMARKS {
             self.thinnings += 1;
             self.places.dedup_by_key(|&mut (_, offset)| offset / (FIRST_SPACING_BYTES << self.thinnings));
         }
     }
 
-    /// Bytes that hold only whole records from before `time_us`. The stream's timestamps must be in order.
-    pub fn bytes_before(&self, time_us: CaptureTime) -> Option<Range<u64>> {
-        let earlier = &self.places[..self.places.partition_point(|&(us, _)| us < time_us)];
+    /// Bytes that hold only whole records from before `time`. The stream's timestamps must be in order.
+    pub fn bytes_before(&self, time: CaptureTime) -> Option<Range<u64>> {
+        let earlier = &self.places[..self.places.partition_point(|&(instant, _)| instant < time)];
         Some(earlier.first()?.1..earlier.last()?.1)
     }
 }

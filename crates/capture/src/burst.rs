@@ -11,19 +11,19 @@ pub struct Burst<'a> {
     records: Buffered<'a>,
     passage: Passage<'a>,
     /// Taken off the times that it gives out.
-    offset_us: SignedMicros,
+    offset: SignedMicros,
 }
 
 impl<'a> Burst<'a> {
     #[inline(always)]
     pub(crate) fn new(records: Buffered<'a>, passage: Passage<'a>) -> Burst<'a> {
-        Burst { records, passage, offset_us: SignedMicros::ZERO }
+        Burst { records, passage, offset: SignedMicros::ZERO }
     }
 
     /// Takes this much off every time, those of later calls included.
     #[inline(always)]
-    pub fn corrected(self, offset_us: SignedMicros) -> Burst<'a> {
-        Burst { offset_us, ..self }
+    pub fn corrected(self, offset: SignedMicros) -> Burst<'a> {
+        Burst { offset, ..self }
     }
 
     #[inline(always)]
@@ -33,15 +33,15 @@ impl<'a> Burst<'a> {
     }
 
     #[inline(always)]
-    pub fn before(mut self, time_us: CaptureTime) -> Burst<'a> {
-        self.passage.end_us = self.passage.end_us.min(time_us.saturating_add_signed(self.offset_us));
+    pub fn before(mut self, time: CaptureTime) -> Burst<'a> {
+        self.passage.end = self.passage.end.min(time.saturating_add_signed(self.offset));
         self
     }
 
     /// Ends at any longer silence.
     #[inline(always)]
-    pub fn with_silences_up_to(mut self, silence_us: Micros) -> Burst<'a> {
-        self.passage.silence_us = self.passage.silence_us.min(silence_us);
+    pub fn with_silences_up_to(mut self, silence: Micros) -> Burst<'a> {
+        self.passage.silence = self.passage.silence.min(silence);
         self
     }
 }
@@ -52,8 +52,8 @@ impl<'a> Iterator for Burst<'a> {
     #[inline(always)]
     fn next(&mut self) -> Option<Frame<'a>> {
         let record = self.records.front()?;
-        let time_us = self.passage.pass(record.time_us?)?.wrapping_add_signed(-self.offset_us);
+        let time = self.passage.pass(record.time?)?.wrapping_add_signed(-self.offset);
         let Record { link_type, wire_len, .. } = record;
-        Some(Frame { time_us, link_type, wire_len, data: self.records.take(&record) })
+        Some(Frame { time, link_type, wire_len, data: self.records.take(&record) })
     }
 }

@@ -23,7 +23,7 @@ pub(crate) fn is_in_true_order<'a>(
     let mut votes = 0;
     for packet in after.filter_map(|frame| parser.parse(&frame).ok()) {
         let written_before = newest.get(&packet.key).into_iter().flatten().flatten();
-        for other in written_before.filter(|other| other.time_us > packet.segment.time_us) {
+        for other in written_before.filter(|other| other.time > packet.segment.time) {
             votes += sending_order(&packet.segment, other) as i32;
         }
     }

@@ -9,11 +9,11 @@ use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 use crate::bookmarks::Bookmarks;
 use crate::order::{Order, OrderFinder};
 use crate::records::{Record, Records, Stated, When};
-use crate::timeline::JUMP_US;
+use crate::timeline::JUMP;
 use crate::{Fault, Interfaces};
 
 /// Statistics that reach this far beyond the frames that they are about are on another clock, or in another unit.
-const ABSURD_US: Micros = JUMP_US.times(86_400);
+const ABSURD: Micros = JUMP.times(86_400);
 
 #[derive(Clone, Debug, Default)]
 pub struct Contents {
@@ -25,7 +25,7 @@ pub struct Contents {
     pub order: Order,
     pub dropped: Vec<Dropped>,
     /// By interface: when its capture began and ended, if its statistics say so and can be believed.
-    stated_us: Vec<[Option<CaptureTime>; 2]>,
+    stated: Vec<[Option<CaptureTime>; 2]>,
     /// No fault ended it.
     pub ends_cleanly: bool,
     /// Its compression is damaged, so that any of its frames may be wrong.
@@ -40,7 +40,7 @@ pub struct Dropped {
     pub interface: String,
     pub frames: u64,
     /// From zero if it begins with the file, and to `MAX` if it ends with the file.
-    pub span_us: Range<CaptureTime>,
+    pub span: Range<CaptureTime>,
     /// A frame has reported them, so they may lie anywhere since its interface's last.
     pub is_before_frame: bool,
 }
@@ -52,11 +52,11 @@ const WHOLE_FILE: Range<CaptureTime> = CaptureTime::ZERO..CaptureTime::MAX;
 struct Seen {
     order: OrderFinder,
     depth: DepthFinder,
-    last_us: CaptureTime,
+    last: CaptureTime,
     /// The first timestamp since the interface's last statistics.
-    since_us: Option<CaptureTime>,
+    since: Option<CaptureTime>,
     /// The first timestamp of all, once statistics have followed it.
-    first_us: Option<CaptureTime>,
+    first: Option<CaptureTime>,
     /// Later frames are shifted, so no timestamp tells where a frame will lie.
     has_stepped_back: bool,
     /// The place in [`Contents::dropped`] of the last drops that a frame reported.
@@ -82,30 +82,30 @@ impl Seen {
         self.depth.add(parser, record.frame(data));
         self.order.add(record.frame(data));
         self.long_fractions += u64::from(record.has_long_fraction);
-        if let Some(time_us) = record.time_us {
-            self.has_stepped_back |= time_us + JUMP_US < self.last_us;
-            self.since_us.get_or_insert(time_us);
-            self.last_us = time_us;
+        if let Some(time) = record.time {
+            self.has_stepped_back |= time + JUMP < self.last;
+            self.since.get_or_insert(time);
+            self.last = time;
         }
     }
 
     /// Notes the drops that its next `record` reports. Those within a second of the last join them.
     fn add_drops(&mut self, record: &Record, interface: String, all: &mut Vec<Dropped>) {
-        let span_us = match record.time_us {
-            Some(time_us) if !self.has_stepped_back && time_us + JUMP_US >= self.last_us => {
-                self.last_us.min(time_us)..self.last_us.max(time_us) + MICROSECOND
+        let span = match record.time {
+            Some(time) if !self.has_stepped_back && time + JUMP >= self.last => {
+                self.last.min(time)..self.last.max(time) + MICROSECOND
             }
             _ => WHOLE_FILE,
         };
         let frames = record.dropped.into();
         match self.last_drops.map(|at| &mut all[at]) {
-            Some(last) if span_us.start <= last.span_us.end.saturating_add(JUMP_US) => {
+            Some(last) if span.start <= last.span.end.saturating_add(JUMP) => {
                 last.frames = last.frames.saturating_add(frames);
-                last.span_us = last.span_us.start.min(span_us.start)..last.span_us.end.max(span_us.end);
+                last.span = last.span.start.min(span.start)..last.span.end.max(span.end);
             }
             _ => {
                 self.last_drops = Some(all.len());
-                all.push(Dropped { interface, frames, span_us, is_before_frame: true });
+                all.push(Dropped { interface, frames, span, is_before_frame: true });
             }
         }
     }
@@ -113,37 +113,30 @@ impl Seen {
     /// The times that statistics give are believed only if they enclose the frames since the statistics before.
     fn span_of_statistics(
         &mut self,
-        from_us: Option<CaptureTime>,
-        to_us: Option<CaptureTime>,
+        from: Option<CaptureTime>,
+        to: Option<CaptureTime>,
     ) -> Range<CaptureTime> {
-        self.first_us = self.first_us.or(self.since_us);
-        match self.since_us.take().zip(to_us) {
-            Some((first_us, to_us)) if self.is_enclosed(first_us, from_us, to_us) => {
-                from_us.unwrap_or(CaptureTime::ZERO).min(first_us)..to_us.max(self.last_us) + MICROSECOND
+        self.first = self.first.or(self.since);
+        match self.since.take().zip(to) {
+            Some((first, to)) if self.is_enclosed(first, from, to) => {
+                from.unwrap_or(CaptureTime::ZERO).min(first)..to.max(self.last) + MICROSECOND
             }
             _ => WHOLE_FILE,
         }
     }
 
-    /// Whether its frames from `first_us` on lie between two times that statistics give.
-    fn is_enclosed(&self, first_us: CaptureTime, from_us: Option<CaptureTime>, to_us: CaptureTime) -> bool {
-        let is_after =
-            |later_us: CaptureTime, us: CaptureTime| (later_us + JUMP_US).wrapping_since(us) < ABSURD_US;
-        !self.has_stepped_back
-            && from_us.is_none_or(|from_us| is_after(first_us, from_us))
-            && is_after(to_us, self.last_us)
+    /// Whether its frames from `first` on lie between two times that statistics give.
+    fn is_enclosed(&self, first: CaptureTime, from: Option<CaptureTime>, to: CaptureTime) -> bool {
+        let is_after = |later: CaptureTime, time: CaptureTime| (later + JUMP).wrapping_since(time) < ABSURD;
+        !self.has_stepped_back && from.is_none_or(|from| is_after(first, from)) && is_after(to, self.last)
     }
 
     /// The start and end that statistics give. They are not this file's if it holds fewer frames than were captured, as
     /// the last file of a rotation does.
-    fn believe(&self, Stated { start_us, end_us, frames }: Stated) -> [Option<CaptureTime>; 2] {
-        let first_us = self.first_us.or(self.since_us);
-        let fits = |end_us| first_us.is_none_or(|first_us| self.is_enclosed(first_us, start_us, end_us));
-        if frames <= self.order.order.frames && end_us.is_some_and(fits) {
-            [start_us, end_us]
-        } else {
-            [None; 2]
-        }
+    fn believe(&self, Stated { start, end, frames }: Stated) -> [Option<CaptureTime>; 2] {
+        let first = self.first.or(self.since);
+        let fits = |end| first.is_none_or(|first| self.is_enclosed(first, start, end));
+        if frames <= self.order.order.frames && end.is_some_and(fits) { [start, end] } else { [None; 2] }
     }
 }
 
@@ -178,14 +171,14 @@ impl Contents {
             let found = records.seek();
             seen.resize(records.interfaces().count(), Seen::default());
             for drops in Vec::from_iter(records.drain_drops()) {
-                let When::Between { from_us, to_us } = drops.when else { continue };
-                let span_us = seen[drops.interface as usize].span_of_statistics(from_us, to_us);
+                let When::Between { from, to } = drops.when else { continue };
+                let span = seen[drops.interface as usize].span_of_statistics(from, to);
                 if drops.frames > 0 {
                     let interface = records.interfaces().label(drops.interface);
                     contents.dropped.push(Dropped {
                         interface,
                         frames: drops.frames,
-                        span_us,
+                        span,
                         is_before_frame: false,
                     });
                 }
@@ -201,7 +194,7 @@ impl Contents {
                 seen[record.interface as usize].add_drops(&record, interface, &mut contents.dropped);
             }
             contents.bookmarks.offer(
-                record.time_us.unwrap_or(CaptureTime::ZERO),
+                record.time.unwrap_or(CaptureTime::ZERO),
                 records.offset(),
                 records.blocks(),
             );
@@ -216,7 +209,7 @@ impl Contents {
         let all = all.as_ref().or(first_interface.map(|first| &seen[first as usize].order));
         contents.order = all.map_or_else(Order::default, |all| all.order);
         let long_fractions: u64 = seen.iter().map(|seen| seen.long_fractions).sum();
-        contents.stated_us = (0..)
+        contents.stated = (0..)
             .zip(&seen)
             .map(|(number, seen)| seen.believe(records.interfaces().stated(number)))
             .collect();
@@ -227,10 +220,10 @@ impl Contents {
         if 2 * long_fractions > contents.order.frames { Err(Fault::WrongUnit) } else { Ok(contents) }
     }
 
-    /// Bytes of the decompressed stream that can be left out without changing any frame from `time_us` on, or its time.
+    /// Bytes of the decompressed stream that can be left out without changing any frame from `time` on, or its time.
     /// There are none if any time needs a repair, since that depends on the frames before it.
-    pub fn bytes_before(&self, time_us: CaptureTime) -> Option<Range<u64>> {
-        self.bookmarks.bytes_before(time_us).filter(|_| self.order.is_perfect())
+    pub fn bytes_before(&self, time: CaptureTime) -> Option<Range<u64>> {
+        self.bookmarks.bytes_before(time).filter(|_| self.order.is_perfect())
     }
 
     /// The numbers of those of `interfaces` that have frames.
@@ -241,19 +234,19 @@ impl Contents {
     }
 
     /// When the capture of all of `interfaces` had begun, if the file says so.
-    pub fn stated_start_us(&self, interfaces: &Interfaces) -> Option<CaptureTime> {
-        self.stated_us(interfaces, 0)?.into_iter().max()
+    pub fn stated_start(&self, interfaces: &Interfaces) -> Option<CaptureTime> {
+        self.stated(interfaces, 0)?.into_iter().max()
     }
 
     /// Until when the capture of all of `interfaces` went on, if the file says so.
-    pub fn stated_end_us(&self, interfaces: &Interfaces) -> Option<CaptureTime> {
-        self.stated_us(interfaces, 1)?.into_iter().min()
+    pub fn stated_end(&self, interfaces: &Interfaces) -> Option<CaptureTime> {
+        self.stated(interfaces, 1)?.into_iter().min()
     }
 
-    fn stated_us(&self, interfaces: &Interfaces, edge: usize) -> Option<Vec<CaptureTime>> {
+    fn stated(&self, interfaces: &Interfaces, edge: usize) -> Option<Vec<CaptureTime>> {
         let own =
-            self.interfaces.iter().zip(&self.stated_us).filter(|((label, _), _)| interfaces.contains(label));
-        own.map(|(_, stated_us)| stated_us[edge]).collect()
+            self.interfaces.iter().zip(&self.stated).filter(|((label, _), _)| interfaces.contains(label));
+        own.map(|(_, stated)| stated[edge]).collect()
     }
 
     /// The order of some interfaces' frames.

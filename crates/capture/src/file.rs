@@ -42,13 +42,13 @@ pub struct CaptureFile {
 pub struct Origin {
     /// Counts the [`Notice::Interface`](crate::Notice::Interface)s from zero.
     pub interface: u32,
-    pub stamp_us: Option<CaptureTime>,
+    pub stamp: Option<CaptureTime>,
 }
 
 impl Origin {
     #[inline(always)]
     fn of(record: &Record) -> Origin {
-        Origin { interface: record.interface, stamp_us: record.time_us }
+        Origin { interface: record.interface, stamp: record.time }
     }
 }
 
@@ -146,10 +146,10 @@ impl CaptureFile {
 
     /// Says whether another file follows, and when its first frame is stamped. If one does, the frames
     /// that wait to be sorted stay behind at this file's end, for [`CaptureFile::go_on_with`].
-    pub fn expect_file(&mut self, first_us: Option<CaptureTime>) {
-        self.continues = first_us.is_some();
-        self.timeline.hold_from(first_us);
-        self.overlap.expect_file(first_us);
+    pub fn expect_file(&mut self, first: Option<CaptureTime>) {
+        self.continues = first.is_some();
+        self.timeline.hold_from(first);
+        self.overlap.expect_file(first);
     }
 
     /// Calls `listener` as soon as an interface or drops are read of, though no frame may follow for long.
@@ -197,10 +197,10 @@ impl CaptureFile {
         }
         if let Some(record) = self.records.buffered()
             && self.seam == Seam::None
-            && let Some(time_us) = self.timeline.pass(record.time_us)
+            && let Some(time) = self.timeline.pass(record.time)
         {
             let Record { link_type, wire_len, .. } = record;
-            let frame = Frame { time_us, link_type, wire_len, data: self.records.take(&record) };
+            let frame = Frame { time, link_type, wire_len, data: self.records.take(&record) };
             return Ok(Some((frame, self.timeline.repair(), Origin::of(&record))));
         }
         // The frame is built here, in line, so that on both paths it stays in registers.
@@ -220,8 +220,8 @@ impl CaptureFile {
     }
 
     /// The time of the frame last given out.
-    pub fn last_us(&self) -> CaptureTime {
-        self.timeline.given_us()
+    pub fn last(&self) -> CaptureTime {
+        self.timeline.given()
     }
 
     /// What was done about the timestamp of the frame just returned.
@@ -236,13 +236,13 @@ impl CaptureFile {
     }
 
     /// The timestamp that reading has reached, before any shift.
-    pub fn reached_us(&self) -> CaptureTime {
-        self.timeline.reached_us()
+    pub fn reached(&self) -> CaptureTime {
+        self.timeline.reached()
     }
 
     /// The longest time between two frames so far, gaps aside. If traffic is steady, only since it has been.
-    pub fn usual_silence_us(&self) -> Micros {
-        self.timeline.usual_silence_us()
+    pub fn usual_silence(&self) -> Micros {
+        self.timeline.usual_silence()
     }
 
     fn is_wanted(&mut self, interface: u32) -> bool {

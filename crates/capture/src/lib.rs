@@ -25,9 +25,9 @@ pub use input::{Compression, decompressed};
 #[cfg(target_os = "linux")]
 pub use live::{ArrivalStamps, Interface, InterfaceOptions, Round};
 pub use order::Order;
-pub use overlap::MAX_OVERLAP_US;
+pub use overlap::MAX_OVERLAP;
 pub use records::{Listener, Notice};
-pub use silences::{PAUSE_US, STEADY_US};
+pub use silences::{PAUSE, STEADY};
 pub use sorter::Sorting;
 pub use split::split;
 pub use timeline::Repair;

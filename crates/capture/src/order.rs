@@ -6,7 +6,7 @@ use crosstap_packet::{Frame, Parser};
 use crosstap_timing::{CaptureTime, Micros};
 
 use crate::sorter::{MAX_HELD_BYTES, held_bytes};
-use crate::timeline::JUMP_US;
+use crate::timeline::JUMP;
 
 /// How exactly lateness is measured.
 const MARK_BYTES: usize = 16 << 10;
@@ -21,13 +21,13 @@ const MAX_SAMPLES: usize = 64;
 pub struct Order {
     pub frames: u64,
     /// The highest timestamp.
-    pub last_us: CaptureTime,
+    pub last: CaptureTime,
     /// The timestamp of a frame near the middle. Unlike a mean, it is not moved by a wild one.
-    pub middle_us: CaptureTime,
+    pub middle: CaptureTime,
     /// What a sorter must hold to put every frame in its place. Zero if they are all in order.
     pub late_bytes: usize,
     /// The most by which a frame raised the highest timestamp.
-    pub longest_silence_us: Micros,
+    pub longest_silence: Micros,
     leaps_back: u64,
     lacks_stamps: bool,
 }
@@ -47,13 +47,13 @@ impl Order {
 #[derive(Clone, Default)]
 pub(crate) struct OrderFinder {
     pub order: Order,
-    previous_us: CaptureTime,
+    previous: CaptureTime,
     /// What a sorter would hold of all frames so far.
     bytes: usize,
     /// The highest timestamp before each of the latest [`MARK_BYTES`] began, and the bytes until then.
     marks: VecDeque<(CaptureTime, usize)>,
     next_mark_bytes: usize,
-    samples_us: Vec<CaptureTime>,
+    samples: Vec<CaptureTime>,
     /// A frame is a sample if its number has none of these bits.
     sample_mask: u64,
 }
@@ -61,43 +61,41 @@ pub(crate) struct OrderFinder {
 impl OrderFinder {
     /// A frame without a timestamp has time zero.
     #[inline(always)]
-    pub fn add(&mut self, Frame { time_us, link_type, wire_len, data }: Frame) {
+    pub fn add(&mut self, Frame { time, link_type, wire_len, data }: Frame) {
         if self.bytes >= self.next_mark_bytes {
             self.mark();
         }
         (self.order.frames, self.bytes) = (self.order.frames + 1, self.bytes + held_bytes(data.len()));
-        if time_us == CaptureTime::ZERO {
+        if time == CaptureTime::ZERO {
             self.order.lacks_stamps = true;
             return;
         }
         if self.order.frames & self.sample_mask == 0 {
-            self.sample(time_us);
+            self.sample(time);
         }
-        if time_us < self.order.last_us {
-            self.add_late(time_us);
+        if time < self.order.last {
+            self.add_late(time);
             self.order.leaps_back +=
-                u64::from(time_us + JUMP_US < self.previous_us && is_tcp(link_type, wire_len, data));
-        } else if time_us - self.order.last_us > self.order.longest_silence_us
-            && self.order.last_us > CaptureTime::ZERO
-        {
-            self.order.longest_silence_us = time_us - self.order.last_us;
+                u64::from(time + JUMP < self.previous && is_tcp(link_type, wire_len, data));
+        } else if time - self.order.last > self.order.longest_silence && self.order.last > CaptureTime::ZERO {
+            self.order.longest_silence = time - self.order.last;
         }
-        (self.order.last_us, self.previous_us) = (self.order.last_us.max(time_us), time_us);
+        (self.order.last, self.previous) = (self.order.last.max(time), time);
     }
 
     #[cold]
-    fn sample(&mut self, time_us: CaptureTime) {
-        self.samples_us.push(time_us);
-        self.order.middle_us = self.samples_us[self.samples_us.len() / 2];
-        if self.samples_us.len() == MAX_SAMPLES {
-            self.samples_us = self.samples_us.iter().skip(1).step_by(2).copied().collect();
+    fn sample(&mut self, time: CaptureTime) {
+        self.samples.push(time);
+        self.order.middle = self.samples[self.samples.len() / 2];
+        if self.samples.len() == MAX_SAMPLES {
+            self.samples = self.samples.iter().skip(1).step_by(2).copied().collect();
             self.sample_mask = self.sample_mask << 1 | 1;
         }
     }
 
     #[cold]
     fn mark(&mut self) {
-        self.marks.push_back((self.order.last_us, self.bytes));
+        self.marks.push_back((self.order.last, self.bytes));
         self.next_mark_bytes = self.bytes + MARK_BYTES;
         if self.marks.len() > MAX_HELD_BYTES / MARK_BYTES + 1 {
             self.marks.pop_front();
@@ -105,8 +103,8 @@ impl OrderFinder {
     }
 
     #[cold]
-    fn add_late(&mut self, time_us: CaptureTime) {
-        let earlier = self.marks.partition_point(|&(last_us, _)| last_us <= time_us);
+    fn add_late(&mut self, time: CaptureTime) {
+        let earlier = self.marks.partition_point(|&(last, _)| last <= time);
         let (_, since_bytes) = self.marks[earlier.saturating_sub(1)];
         self.order.late_bytes = self.order.late_bytes.max(self.bytes - since_bytes).min(MAX_HELD_BYTES);
     }
@@ -115,5 +113,5 @@ impl OrderFinder {
 /// Taking a frame's fields one by one lets the caller keep them in registers.
 #[cold]
 fn is_tcp(link_type: u16, wire_len: u32, data: &[u8]) -> bool {
-    Parser::default().parse(&Frame { time_us: CaptureTime::ZERO, link_type, wire_len, data }).is_ok()
+    Parser::default().parse(&Frame { time: CaptureTime::ZERO, link_type, wire_len, data }).is_ok()
 }

@@ -9,7 +9,7 @@ use crate::records::Record;
 
 /// A file may begin this long before its predecessor ends, as when a capture from several queues is
 /// rotated. Any more, and the two are not one tap's consecutive files.
-pub const MAX_OVERLAP_US: Micros = SECOND;
+pub const MAX_OVERLAP: Micros = SECOND;
 
 /// Frames by the hash of their timestamp and bytes, each with how often it came.
 type Frames = HashMap<u64, u32>;
@@ -20,12 +20,12 @@ pub(crate) struct Overlap {
     previous: Frames,
     /// This file's frames from the time of the next one's first.
     current: Frames,
-    next_file_us: Option<CaptureTime>,
+    next_file: Option<CaptureTime>,
 }
 
 impl Overlap {
-    pub fn expect_file(&mut self, first_us: Option<CaptureTime>) {
-        self.next_file_us = first_us;
+    pub fn expect_file(&mut self, first: Option<CaptureTime>) {
+        self.next_file = first;
     }
 
     pub fn change_file(&mut self) {
@@ -34,16 +34,15 @@ impl Overlap {
 
     /// Notes a frame, and says whether the previous file held it too.
     pub fn repeats(&mut self, record: &Record, bytes: &[u8]) -> bool {
-        let Some(time_us) = record.time_us.filter(|&time_us| time_us > CaptureTime::ZERO) else {
+        let Some(time) = record.time.filter(|&time| time > CaptureTime::ZERO) else {
             return false;
         };
-        let may_recur =
-            self.next_file_us.is_some_and(|first_us| time_us.wrapping_since(first_us) <= MAX_OVERLAP_US);
+        let may_recur = self.next_file.is_some_and(|first| time.wrapping_since(first) <= MAX_OVERLAP);
         if self.previous.is_empty() && !may_recur {
             return false;
         }
         let mut hasher = DefaultHasher::new();
-        (time_us, record.wire_len, bytes).hash(&mut hasher);
+        (time, record.wire_len, bytes).hash(&mut hasher);
         let hash = hasher.finish();
         if may_recur {
             *self.current.entry(hash).or_default() += 1;

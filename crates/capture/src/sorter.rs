@@ -49,9 +49,9 @@ pub(crate) fn held_bytes(len: usize) -> usize {
 /// A copy of a frame, ordered by time and then by position in the file.
 #[derive(Default, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Held {
-    pub time_us: CaptureTime,
+    pub time: CaptureTime,
     pub position: u64,
-    /// `time_us` is not the frame's own.
+    /// `time` is not the frame's own.
     pub restamped: bool,
     /// Frames may be missing before it, or the clock stepped there.
     pub after_gap: bool,
@@ -74,7 +74,7 @@ pub(crate) enum Seam {
 
 impl Held {
     pub fn frame(&self) -> Frame<'_> {
-        Frame { time_us: self.time_us, link_type: self.link_type, wire_len: self.wire_len, data: &self.data }
+        Frame { time: self.time, link_type: self.link_type, wire_len: self.wire_len, data: &self.data }
     }
 
     fn bytes(&self) -> usize {
@@ -93,19 +93,19 @@ pub(crate) struct Sorter {
 impl Sorter {
     pub fn push(&mut self, frame: Held) {
         self.bytes += frame.bytes();
-        if self.in_order.back().is_some_and(|last| last.time_us > frame.time_us) {
+        if self.in_order.back().is_some_and(|last| last.time > frame.time) {
             self.late.push(Reverse(frame));
         } else {
             self.in_order.push_back(frame);
         }
     }
 
-    pub fn first_us(&self) -> Option<CaptureTime> {
+    pub fn first(&self) -> Option<CaptureTime> {
         self.in_order
             .front()
             .into_iter()
             .chain(self.late.peek().map(|late| &late.0))
-            .map(|held| held.time_us)
+            .map(|held| held.time)
             .min()
     }
 

@@ -46,7 +46,7 @@ fn write_section(out: &mut Vec<u8>, label: &str, link_type: u16) -> io::Result<(
 
 fn write_packet(out: &mut Vec<u8>, record: &Record, data: &[u8]) {
     // A time that is out of range reads as none.
-    let time_us = record.time_us.unwrap_or(CaptureTime::MAX).as_micros();
+    let time_us = record.time.unwrap_or(CaptureTime::MAX).as_micros();
     let header = [0, (time_us >> 32) as u32, time_us as u32, data.len() as u32, record.wire_len];
     let drops = [option(pcapng::DROP_COUNT, 8), record.dropped, 0];
     write_block(out, pcapng::ENHANCED_PACKET, &header, data, if record.dropped > 0 { &drops } else { &[] });

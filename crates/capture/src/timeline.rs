@@ -15,9 +15,9 @@ use crate::silences::Silences;
 use crate::sorter::{Held, Seam, Sorter, Sorting};
 
 /// Frames up to this far out of order are sorted. A longer step, either way, is a jump.
-pub(crate) const JUMP_US: Micros = SECOND;
+pub(crate) const JUMP: Micros = SECOND;
 /// A shorter step back is taken for disorder between receive queues, and is too short to leave a gap.
-const SMALL_STEP_US: Micros = Micros::from_millis(10);
+const SMALL_STEP: Micros = Micros::from_millis(10);
 /// How many frames from before a small step back are compared with those after it.
 const COMPARED_FRAMES: usize = 256;
 /// A silence between joined files is a gap if it is this many times as long as is usual, after
@@ -25,32 +25,32 @@ const COMPARED_FRAMES: usize = 256;
 const SEAM_GAP_FACTOR: u64 = 4;
 const FRAMES_BEFORE_SEAM_GAP: u64 = 16;
 /// A clock that starts at zero, as in a simulator, has its second frame within this time.
-const NEAR_ZERO_US: CaptureTime = CaptureTime::ZERO.plus(HOUR);
+const NEAR_ZERO: CaptureTime = CaptureTime::ZERO.plus(HOUR);
 /// Frames are held until this many in a row were in order: after a jump, and after a small step back.
 const CALM_AFTER_JUMP: u32 = 1024;
 const CALM_AFTER_DISORDER: u32 = 65_536;
 /// The end of pcap's range, in 2106. No shift carries a time past it.
-pub(crate) const MAX_TIME_US: CaptureTime = CaptureTime::from_secs(1 << 32);
+pub(crate) const MAX_TIME: CaptureTime = CaptureTime::from_secs(1 << 32);
 
 /// How long a frame may wait for later ones.
 #[derive(Clone, Copy)]
 pub(crate) struct Patience {
-    sort_window_us: Micros,
+    sort_window: Micros,
     /// A frame this far ahead of the one before is held until `witnesses` later frames show whether the clock
     /// really moved or its timestamp is wrong.
-    doubted_jump_us: Micros,
+    doubted_jump: Micros,
     witnesses: usize,
 }
 
 impl Patience {
-    pub const FILE: Patience = Patience { sort_window_us: JUMP_US, doubted_jump_us: JUMP_US, witnesses: 64 };
+    pub const FILE: Patience = Patience { sort_window: JUMP, doubted_jump: JUMP, witnesses: 64 };
     /// On a pipe the next frame may be long in coming, so only a frame with a wildly wrong timestamp waits
     /// for it.
     pub const PIPE: Patience =
-        Patience { sort_window_us: Micros::ZERO, doubted_jump_us: JUMP_US.times(3600), witnesses: 1 };
+        Patience { sort_window: Micros::ZERO, doubted_jump: JUMP.times(3600), witnesses: 1 };
 
     fn sorts(&self) -> bool {
-        self.sort_window_us > Micros::ZERO
+        self.sort_window > Micros::ZERO
     }
 }
 
@@ -62,13 +62,13 @@ pub struct Repair {
     /// Frames are missing since the one before, or the time between the two is not known.
     pub after_gap: bool,
     /// What is being added to the capture's timestamps, because its clock stepped back.
-    pub shift_us: Micros,
+    pub shift: Micros,
 }
 
 pub(crate) struct Timeline {
     patience: Patience,
     pub sorting: Sorting,
-    first_stamp_us: Option<CaptureTime>,
+    first_stamp: Option<CaptureTime>,
     /// The frames that are held at the start, as far as they have come, needed no holding.
     pub starts_calmly: bool,
     /// That is taken for granted, and they are not held. Then `starts_calmly` tells of all frames so far.
@@ -78,24 +78,24 @@ pub(crate) struct Timeline {
     /// Between two frames that were given out with no gap between them.
     silences: Silences,
     /// Frames from this timestamp on are held, because the next file may have some to go between them.
-    hold_from_us: CaptureTime,
+    hold_from: CaptureTime,
     /// Where the clock stood when it stepped back a little. Frames keep that time until it is back there.
-    floor_us: CaptureTime,
+    floor: CaptureTime,
     /// The position before which no further small step is looked into.
     next_step_check: u64,
     /// How many frames in a row came far too late to be sorted.
     unsortable: u32,
     /// The latest believed timestamp since the clock last stepped back.
-    clock_us: Option<CaptureTime>,
+    clock: Option<CaptureTime>,
     /// What is added to timestamps since the clock stepped back, and what was before that step.
-    shift_us: Micros,
-    earlier_shift_us: Micros,
+    shift: Micros,
+    earlier_shift: Micros,
     /// The timestamp of the frame last taken in, and the time of the frame last given out.
-    taken_us: CaptureTime,
-    given_us: CaptureTime,
+    taken: CaptureTime,
+    given: CaptureTime,
     restamped: bool,
     after_gap: bool,
-    /// Nothing is held. Only `given_us` is kept up to date, and the clock is `shift_us` behind it.
+    /// Nothing is held. Only `given` is kept up to date, and the clock is `shift` behind it.
     passing: bool,
     calm_needed: u32,
     position: u64,
@@ -106,21 +106,21 @@ pub(crate) struct Timeline {
 
 /// Passes frames for a [`Timeline`], and tells it the last one's time when it is dropped.
 pub(crate) struct Passage<'a> {
-    last_us: CaptureTime,
-    shift_us: Micros,
+    last: CaptureTime,
+    shift: Micros,
     /// It takes no frame after a longer silence, and none from this time on.
-    pub silence_us: Micros,
-    pub end_us: CaptureTime,
-    given_us: &'a mut CaptureTime,
+    pub silence: Micros,
+    pub end: CaptureTime,
+    given: &'a mut CaptureTime,
 }
 
 impl Passage<'_> {
     #[inline(always)]
-    pub fn pass(&mut self, stamp_us: CaptureTime) -> Option<CaptureTime> {
-        let time_us = stamp_us + self.shift_us;
-        (time_us.wrapping_since(self.last_us) <= self.silence_us && time_us < self.end_us).then(|| {
-            self.last_us = time_us;
-            time_us
+    pub fn pass(&mut self, stamp: CaptureTime) -> Option<CaptureTime> {
+        let time = stamp + self.shift;
+        (time.wrapping_since(self.last) <= self.silence && time < self.end).then(|| {
+            self.last = time;
+            time
         })
     }
 }
@@ -128,7 +128,7 @@ impl Passage<'_> {
 impl Drop for Passage<'_> {
     #[inline(always)]
     fn drop(&mut self) {
-        *self.given_us = self.last_us;
+        *self.given = self.last;
     }
 }
 
@@ -137,20 +137,20 @@ impl Timeline {
         Timeline {
             patience,
             sorting: Sorting::UNPREPARED,
-            first_stamp_us: None,
+            first_stamp: None,
             starts_calmly: true,
             trusts_start: false,
             has_restarted: false,
             silences: Silences::default(),
-            hold_from_us: MAX_TIME_US,
-            floor_us: CaptureTime::ZERO,
+            hold_from: MAX_TIME,
+            floor: CaptureTime::ZERO,
             next_step_check: 0,
             unsortable: 0,
-            clock_us: None,
-            shift_us: Micros::ZERO,
-            earlier_shift_us: Micros::ZERO,
-            taken_us: CaptureTime::ZERO,
-            given_us: CaptureTime::ZERO,
+            clock: None,
+            shift: Micros::ZERO,
+            earlier_shift: Micros::ZERO,
+            taken: CaptureTime::ZERO,
+            given: CaptureTime::ZERO,
             restamped: false,
             after_gap: false,
             passing: false,
@@ -165,93 +165,93 @@ impl Timeline {
     /// Of the frame last given out.
     #[inline]
     pub fn repair(&self) -> Repair {
-        Repair { restamped: self.restamped, after_gap: self.after_gap, shift_us: self.shift_us }
+        Repair { restamped: self.restamped, after_gap: self.after_gap, shift: self.shift }
     }
 
-    pub fn hold_from(&mut self, stamp_us: Option<CaptureTime>) {
-        self.hold_from_us = stamp_us.unwrap_or(MAX_TIME_US).min(MAX_TIME_US);
+    pub fn hold_from(&mut self, stamp: Option<CaptureTime>) {
+        self.hold_from = stamp.unwrap_or(MAX_TIME).min(MAX_TIME);
     }
 
     /// The timestamp that the capture has reached. One stray frame does not move it.
-    pub fn reached_us(&self) -> CaptureTime {
+    pub fn reached(&self) -> CaptureTime {
         if self.passing {
-            return self.given_us - self.shift_us;
+            return self.given - self.shift;
         }
-        let newest = self.unjudged.iter().rev().take(2).map(|frame| frame.time_us).min();
-        newest.max(self.clock_us).unwrap_or(CaptureTime::ZERO)
+        let newest = self.unjudged.iter().rev().take(2).map(|frame| frame.time).min();
+        newest.max(self.clock).unwrap_or(CaptureTime::ZERO)
     }
 
     /// The time of a frame that follows the last one closely, while none is held. Any other frame
     /// must go through [`Timeline::hold`].
     #[inline(always)]
-    pub fn pass(&mut self, stamp_us: Option<CaptureTime>) -> Option<CaptureTime> {
-        let stamp_us = stamp_us?;
-        let time_us = stamp_us + self.shift_us;
-        let silence_us = time_us.wrapping_since(self.given_us);
-        if !self.passing || silence_us > JUMP_US || time_us >= self.hold_from_us {
+    pub fn pass(&mut self, stamp: Option<CaptureTime>) -> Option<CaptureTime> {
+        let stamp = stamp?;
+        let time = stamp + self.shift;
+        let silence = time.wrapping_since(self.given);
+        if !self.passing || silence > JUMP || time >= self.hold_from {
             return None;
         }
-        self.silences.add(silence_us, time_us);
-        (self.given_us, self.restamped, self.after_gap) = (time_us, false, false);
-        Some(time_us)
+        self.silences.add(silence, time);
+        (self.given, self.restamped, self.after_gap) = (time, false, false);
+        Some(time)
     }
 
     /// For frames that [`Timeline::pass`] would take and that change nothing but the time.
     #[inline(always)]
     pub fn passage(&mut self) -> Option<Passage<'_>> {
         (self.passing && !self.restamped && !self.after_gap).then(|| Passage {
-            last_us: self.given_us,
-            shift_us: self.shift_us,
-            silence_us: self.silences.routine_us,
-            end_us: self.hold_from_us,
-            given_us: &mut self.given_us,
+            last: self.given,
+            shift: self.shift,
+            silence: self.silences.routine,
+            end: self.hold_from,
+            given: &mut self.given,
         })
     }
 
     /// The time of the frame last given out.
-    pub fn given_us(&self) -> CaptureTime {
-        self.given_us
+    pub fn given(&self) -> CaptureTime {
+        self.given
     }
 
-    pub fn usual_silence_us(&self) -> Micros {
-        self.silences.usual_us(self.given_us)
+    pub fn usual_silence(&self) -> Micros {
+        self.silences.usual(self.given)
     }
 
     pub fn hold(&mut self, record: &Record, bytes: &[u8], seam: Seam, after_gap: bool) {
         let Record { link_type, wire_len, .. } = *record;
         // Writers that have no clock leave zeros.
-        let stamp_us = record.time_us.filter(|&stamp_us| stamp_us > CaptureTime::ZERO || self.position == 0);
+        let stamp = record.time.filter(|&stamp| stamp > CaptureTime::ZERO || self.position == 0);
         if std::mem::take(&mut self.passing) {
-            self.taken_us = self.given_us - self.shift_us;
-            self.clock_us = Some(self.taken_us);
+            self.taken = self.given - self.shift;
+            self.clock = Some(self.taken);
         }
-        let now_us = stamp_us.unwrap_or(self.taken_us);
-        self.calm_needed = if now_us.abs_diff(self.taken_us) > JUMP_US {
+        let now = stamp.unwrap_or(self.taken);
+        self.calm_needed = if now.abs_diff(self.taken) > JUMP {
             self.calm_needed.max(CALM_AFTER_JUMP)
-        } else if now_us < self.taken_us && self.patience.sorts() {
+        } else if now < self.taken && self.patience.sorts() {
             CALM_AFTER_DISORDER
         } else {
             self.calm_needed.saturating_sub(1)
         };
         if self.position <= CALM_AFTER_JUMP.into() || self.trusts_start {
-            let follows = seam == Seam::None && now_us.wrapping_since(self.taken_us) <= JUMP_US;
+            let follows = seam == Seam::None && now.wrapping_since(self.taken) <= JUMP;
             self.starts_calmly &=
-                stamp_us > Some(CaptureTime::ZERO) && !after_gap && (self.position == 0 || follows);
+                stamp > Some(CaptureTime::ZERO) && !after_gap && (self.position == 0 || follows);
             if self.trusts_start && self.position == 0 {
                 (self.position, self.calm_needed) = (CALM_AFTER_JUMP.into(), 0);
             }
         }
-        if now_us >= self.hold_from_us || self.sorting.holds_always {
+        if now >= self.hold_from || self.sorting.holds_always {
             self.calm_needed = self.calm_needed.max(CALM_AFTER_JUMP);
         }
-        self.taken_us = now_us;
+        self.taken = now;
         self.position += 1;
         let spare = Some(std::mem::take(&mut self.released.data));
         let fits = |spare: &Vec<u8>| (bytes.len()..=bytes.len() * 3 / 2).contains(&spare.capacity());
         let mut data = spare.filter(fits).unwrap_or_default();
         bytes.clone_into(&mut data);
-        let (position, restamped) = (self.position, stamp_us.is_none());
-        let frame = Held { time_us: now_us, position, restamped, after_gap, seam, link_type, wire_len, data };
+        let (position, restamped) = (self.position, stamp.is_none());
+        let frame = Held { time: now, position, restamped, after_gap, seam, link_type, wire_len, data };
         self.unjudged.push_back(frame);
     }
 
@@ -265,11 +265,11 @@ impl Timeline {
         }
         let Some(first) = self.sorter.pop() else { return false };
         self.after_gap = self.finds_gap_before(&first);
-        self.given_us = first.time_us.min(MAX_TIME_US).max(self.given_us);
-        self.restamped = first.restamped || self.given_us != first.time_us;
-        let is_empty = self.unjudged.is_empty() && self.sorter.first_us().is_none();
-        let has_clock = self.clock_us.is_some_and(|clock_us| clock_us > CaptureTime::ZERO);
-        self.passing = is_empty && self.calm_needed == 0 && has_clock && self.given_us == self.now_us();
+        self.given = first.time.min(MAX_TIME).max(self.given);
+        self.restamped = first.restamped || self.given != first.time;
+        let is_empty = self.unjudged.is_empty() && self.sorter.first().is_none();
+        let has_clock = self.clock.is_some_and(|clock| clock > CaptureTime::ZERO);
+        self.passing = is_empty && self.calm_needed == 0 && has_clock && self.given == self.now();
         if self.passing {
             (self.unjudged, self.sorter) = Default::default();
         }
@@ -278,27 +278,27 @@ impl Timeline {
     }
 
     fn finds_gap_before(&mut self, frame: &Held) -> bool {
-        let is_unsortable = frame.time_us + SMALL_STEP_US < self.given_us;
+        let is_unsortable = frame.time + SMALL_STEP < self.given;
         self.unsortable = if is_unsortable { self.unsortable.saturating_add(1) } else { 0 };
-        let silence_us = if self.given_us == CaptureTime::ZERO {
+        let silence = if self.given == CaptureTime::ZERO {
             Micros::ZERO
         } else {
-            frame.time_us.saturating_since(self.given_us)
+            frame.time.saturating_since(self.given)
         };
         let is_seam_gap = frame.seam == Seam::Header
             && frame.position > FRAMES_BEFORE_SEAM_GAP
-            && silence_us > SMALL_STEP_US.max(SEAM_GAP_FACTOR * self.usual_silence_us());
+            && silence > SMALL_STEP.max(SEAM_GAP_FACTOR * self.usual_silence());
         // One late frame is a stray. Several mean that the clock stepped, or that their order is lost.
         let is_gap = frame.after_gap || is_seam_gap || self.unsortable == 2;
         if !is_gap {
-            self.silences.add(silence_us, frame.time_us);
+            self.silences.add(silence, frame.time);
         }
         is_gap
     }
 
     fn is_due(&self, draining: bool) -> bool {
-        self.sorter.first_us().is_some_and(|first_us| {
-            self.now_us().saturating_since(first_us) >= self.patience.sort_window_us
+        self.sorter.first().is_some_and(|first| {
+            self.now().saturating_since(first) >= self.patience.sort_window
                 || self.sorter.bytes() > self.sorting.max_bytes
                 || (draining && self.unjudged.is_empty())
         })
@@ -306,19 +306,19 @@ impl Timeline {
 
     #[inline(always)]
     pub fn released(&self) -> Frame<'_> {
-        Frame { time_us: self.given_us, ..self.released.frame() }
+        Frame { time: self.given, ..self.released.frame() }
     }
 
-    fn now_us(&self) -> CaptureTime {
-        self.clock_us.unwrap_or(CaptureTime::ZERO) + self.shift_us
+    fn now(&self) -> CaptureTime {
+        self.clock.unwrap_or(CaptureTime::ZERO) + self.shift
     }
 
     /// Gives the oldest unjudged frame its time and moves it to the sorter, if enough is known.
     fn judge_next(&mut self, draining: bool) -> bool {
         let Some(front) = self.unjudged.front() else { return false };
-        let doubted = match self.clock_us {
-            Some(clock_us) if front.time_us + JUMP_US < clock_us => self.patience.sorts(),
-            Some(clock_us) => front.time_us > clock_us + self.patience.doubted_jump_us,
+        let doubted = match self.clock {
+            Some(clock) if front.time + JUMP < clock => self.patience.sorts(),
+            Some(clock) => front.time > clock + self.patience.doubted_jump,
             None => self.patience.sorts(),
         };
         let may_have_stepped = !doubted && self.may_have_stepped(front);
@@ -328,15 +328,15 @@ impl Timeline {
         let has_stepped = may_have_stepped && self.has_stepped();
         let Some(mut frame) = self.unjudged.pop_front() else { return false };
         if has_stepped {
-            (self.floor_us, frame.after_gap) = (self.clock_us.unwrap_or(CaptureTime::ZERO), true);
+            (self.floor, frame.after_gap) = (self.clock.unwrap_or(CaptureTime::ZERO), true);
         }
-        if frame.restamped || (doubted && self.is_outvoted(frame.time_us)) {
-            frame.time_us = self.clock_us.or_else(|| self.witnesses().min()).unwrap_or(CaptureTime::ZERO);
+        if frame.restamped || (doubted && self.is_outvoted(frame.time)) {
+            frame.time = self.clock.or_else(|| self.witnesses().min()).unwrap_or(CaptureTime::ZERO);
             frame.restamped = true;
         } else {
             self.follow_clock(&mut frame);
         }
-        frame.time_us += self.shift_us;
+        frame.time += self.shift;
         self.sorter.push(frame);
         true
     }
@@ -345,9 +345,7 @@ impl Timeline {
         self.patience.sorts()
             && frame.seam == Seam::None
             && frame.position >= self.next_step_check
-            && self
-                .clock_us
-                .is_some_and(|clock_us| frame.time_us + SMALL_STEP_US < clock_us && clock_us > self.floor_us)
+            && self.clock.is_some_and(|clock| frame.time + SMALL_STEP < clock && clock > self.floor)
             && self.sorter.newest().next().is_some_and(|newest| newest.position + 1 == frame.position)
     }
 
@@ -355,54 +353,50 @@ impl Timeline {
     fn has_stepped(&mut self) -> bool {
         self.next_step_check = self.position;
         let after = self.unjudged.iter().take(self.patience.witnesses).filter(|frame| !frame.restamped);
-        let after = after.map(|held| Frame { time_us: held.time_us + self.shift_us, ..held.frame() });
+        let after = after.map(|held| Frame { time: held.time + self.shift, ..held.frame() });
         is_in_true_order(self.sorter.newest().take(COMPARED_FRAMES).map(Held::frame), after)
     }
 
     fn witnesses(&self) -> impl Iterator<Item = CaptureTime> {
         let next = self.unjudged.iter().take(self.patience.witnesses);
-        next.filter(|frame| !frame.restamped).map(|frame| frame.time_us)
+        next.filter(|frame| !frame.restamped).map(|frame| frame.time)
     }
 
-    /// Whether the following frames mostly return to where the clock was, and do not go on from `stamp_us`.
-    fn is_outvoted(&self, stamp_us: CaptureTime) -> bool {
-        if stamp_us == CaptureTime::ZERO && self.clock_us.is_none() {
+    /// Whether the following frames mostly return to where the clock was, and do not go on from `stamp`.
+    fn is_outvoted(&self, stamp: CaptureTime) -> bool {
+        if stamp == CaptureTime::ZERO && self.clock.is_none() {
             let next = self.unjudged.front();
-            return next.is_none_or(|next| next.restamped || next.time_us > NEAR_ZERO_US);
+            return next.is_none_or(|next| next.restamped || next.time > NEAR_ZERO);
         }
-        let near_clock_us = self.clock_us.unwrap_or(CaptureTime::ZERO).saturating_sub(JUMP_US);
-        let votes = |range: Range<CaptureTime>| self.witnesses().filter(|us| range.contains(us)).count();
-        if stamp_us < near_clock_us {
-            votes(near_clock_us..CaptureTime::MAX) > votes(CaptureTime::ZERO..near_clock_us)
+        let near_clock = self.clock.unwrap_or(CaptureTime::ZERO).saturating_sub(JUMP);
+        let votes = |range: Range<CaptureTime>| self.witnesses().filter(|time| range.contains(time)).count();
+        if stamp < near_clock {
+            votes(near_clock..CaptureTime::MAX) > votes(CaptureTime::ZERO..near_clock)
         } else {
-            let near_stamp_us = stamp_us.saturating_sub(JUMP_US);
-            votes(near_clock_us..near_stamp_us) > votes(near_stamp_us..CaptureTime::MAX)
+            let near_stamp = stamp.saturating_sub(JUMP);
+            votes(near_clock..near_stamp) > votes(near_stamp..CaptureTime::MAX)
         }
     }
 
     /// Moves the clock to a believed timestamp.
     fn follow_clock(&mut self, frame: &mut Held) {
-        let stamp_us = frame.time_us;
-        let first_stamp_us = *self.first_stamp_us.get_or_insert(stamp_us);
-        let (clock_us, now_us, shift_us) = (self.clock_us.unwrap_or(stamp_us), self.now_us(), self.shift_us);
-        self.clock_us = Some(clock_us.max(stamp_us));
-        if stamp_us + JUMP_US < clock_us {
+        let stamp = frame.time;
+        let first_stamp = *self.first_stamp.get_or_insert(stamp);
+        let (clock, now, shift) = (self.clock.unwrap_or(stamp), self.now(), self.shift);
+        self.clock = Some(clock.max(stamp));
+        if stamp + JUMP < clock {
             // Time goes on from where it was, so the intervals after the step stay true.
-            (self.earlier_shift_us, self.shift_us) =
-                (shift_us, now_us.min(MAX_TIME_US).max(stamp_us) - stamp_us);
-            (self.clock_us, self.floor_us, frame.after_gap) = (Some(stamp_us), CaptureTime::ZERO, true);
-            self.has_restarted |= frame.seam == Seam::Header || stamp_us.abs_diff(first_stamp_us) < JUMP_US;
-        } else if stamp_us > clock_us + JUMP_US {
+            (self.earlier_shift, self.shift) = (shift, now.min(MAX_TIME).max(stamp) - stamp);
+            (self.clock, self.floor, frame.after_gap) = (Some(stamp), CaptureTime::ZERO, true);
+            self.has_restarted |= frame.seam == Seam::Header || stamp.abs_diff(first_stamp) < JUMP;
+        } else if stamp > clock + JUMP {
             // If the clock has caught up again, the shift is no longer needed.
-            let fits = |&shift_us: &Micros| stamp_us + shift_us + JUMP_US >= now_us;
-            self.shift_us = [Micros::ZERO, self.earlier_shift_us]
-                .into_iter()
-                .find(fits)
-                .unwrap_or(shift_us)
-                .min(shift_us);
+            let fits = |&shift: &Micros| stamp + shift + JUMP >= now;
+            self.shift =
+                [Micros::ZERO, self.earlier_shift].into_iter().find(fits).unwrap_or(shift).min(shift);
         }
-        frame.after_gap |= self.shift_us != shift_us;
-        frame.restamped = self.shift_us != shift_us || stamp_us < self.floor_us;
-        frame.time_us = stamp_us.max(self.floor_us);
+        frame.after_gap |= self.shift != shift;
+        frame.restamped = self.shift != shift || stamp < self.floor;
+        frame.time = stamp.max(self.floor);
     }
 }

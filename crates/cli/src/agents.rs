@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
-use crosstap_agent::{Fleet, Options, Outcome, Recording, Source, wall_us};
+use crosstap_agent::{Fleet, Options, Outcome, Recording, Source, wall_time};
 use crosstap_config::{Config, DEFAULT_SITE, TapEntry};
 use crosstap_inputs::{CapturedTap, Grouped};
 use crosstap_protocol::tap_buffer::Capacity;
@@ -80,7 +80,7 @@ pub fn open_inputs(
 ) -> anyhow::Result<Grouped> {
     process::allow_many_files()?;
     let options =
-        crosstap_inputs::Options { max_skew_us: Micros::from_duration(max_skew), threads, memory_bytes };
+        crosstap_inputs::Options { max_skew: Micros::from_duration(max_skew), threads, memory_bytes };
     let grouped = crosstap_inputs::open_until(arguments, options, stop_pipes)?;
     grouped.inputs().captured.iter().filter_map(CapturedTap::describe).for_each(|text| eprintln!("{text}"));
     Ok(grouped)
@@ -128,8 +128,8 @@ pub fn generate(profile: &Profile) -> Vec<(TapEntry, Recording)> {
 }
 
 /// A start time for live traffic that leaves agents a moment to connect.
-pub fn soon_us() -> CaptureTime {
-    wall_us().as_capture().ceil(SECOND) + SECOND
+pub fn soon() -> CaptureTime {
+    wall_time().as_capture().ceil(SECOND) + SECOND
 }
 
 pub fn names_its_start(profile: &Profile) -> bool {

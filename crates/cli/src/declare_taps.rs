@@ -18,7 +18,7 @@ pub fn declare_replayed(config: &Config, taps: &[(TapEntry, Source)]) -> anyhow:
     // A tap that is declared here and then turned away would be missing from every later record.
     let is_live = |tap: &&TapStatus| {
         tap.state == TapState::Live
-            || (tap.state == TapState::Missing && (tap.lag_us.is_some() || tap.waived_us.is_some()))
+            || (tap.state == TapState::Missing && (tap.lag.is_some() || tap.waived.is_some()))
     };
     if let Some(live) = known.iter().find(is_live) {
         anyhow::ensure!(

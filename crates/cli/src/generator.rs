@@ -19,24 +19,24 @@ const LOTS_AHEAD: usize = 6;
 pub fn recording(profile: &Profile, traffic: &Traffic, tap: usize) -> Recording {
     // Another release may generate other frames.
     let identity = format!("{} {profile} {tap}", env!("CARGO_PKG_VERSION"));
-    let span_us = profile.start_us()..profile.end_us();
-    Recording::supplied(&identity, Generator { traffic: traffic.clone(), tap, span_us })
+    let span = profile.start()..profile.end();
+    Recording::supplied(&identity, Generator { traffic: traffic.clone(), tap, span })
 }
 
 struct Generator {
     traffic: Traffic,
     tap: usize,
-    span_us: Range<CaptureTime>,
+    span: Range<CaptureTime>,
 }
 
 impl FrameSource for Generator {
-    fn span_us(&self) -> Range<CaptureTime> {
-        self.span_us.clone()
+    fn span(&self) -> Range<CaptureTime> {
+        self.span.clone()
     }
 
     fn run(&self, sink: &mut FrameSink) -> Duration {
         let is_live = sink.is_live();
-        let each = |block: &Block| sink.push(block.frames(), block.watermark_us());
+        let each = |block: &Block| sink.push(block.frames(), block.watermark());
         if is_live { self.run_pipelined(each) } else { self.run_inline(each) }
     }
 }

@@ -26,9 +26,9 @@ pub fn quoted(text: &str) -> Cow<'_, str> {
     shlex::try_quote(text).unwrap_or(text.into())
 }
 
-pub fn system_time(time_us: CaptureTime) -> SystemTime {
+pub fn system_time(time: CaptureTime) -> SystemTime {
     // The formatter ends with the year 9999.
-    SystemTime::UNIX_EPOCH + time_us.since_zero().to_duration().min(Duration::from_secs(253_402_300_799))
+    SystemTime::UNIX_EPOCH + time.since_zero().to_duration().min(Duration::from_secs(253_402_300_799))
 }
 
 /// Spaces out lines of progress on standard error, more widely if that is a log.
@@ -64,9 +64,9 @@ pub fn check_whole(mut problems: Vec<Problem>) -> anyhow::Result<()> {
 
 /// Says that an answer is empty, with what tells an empty or old sink from a wrong filter.
 pub async fn explain_empty(sink: &Sink, address: &str) -> anyhow::Result<()> {
-    match crosstap_report::latest_minute_us(sink).await? {
-        Some(minute_us) => {
-            let minute = humantime::format_rfc3339_seconds(system_time(minute_us));
+    match crosstap_report::latest_minute(sink).await? {
+        Some(latest) => {
+            let minute = humantime::format_rfc3339_seconds(system_time(latest));
             eprintln!("crosstap: nothing in {address} matches; its latest minute is {minute}");
         }
         None => eprintln!("crosstap: {address} holds no records yet"),

@@ -61,8 +61,8 @@ fn survivors_keep_their_budget_through_a_failover_in_a_syn_burst() {
     let full = wait_for(&mut cluster, "fill its tables", &|status| status.totals.evicted_records > 800_000);
     cluster.nodes[0].kill().unwrap();
     // The chains of deltas are at their longest one idle timeout after the commits have become more frequent.
-    let until_us = full.committed_us + 20 * SECOND;
-    let end = wait_for(&mut cluster, "go on without a node", &|status| status.committed_us > until_us);
+    let until = full.committed + 20 * SECOND;
+    let end = wait_for(&mut cluster, "go on without a node", &|status| status.committed > until);
 
     assert_eq!(end.nodes.iter().map(|node| node.shards).collect::<Vec<_>>(), [0, 512, 512]);
     for pid in survivors {
@@ -78,8 +78,8 @@ fn rolling_up_a_minute_of_a_syn_burst_leaves_the_leader_near_the_others() {
     let (_turn, dir) = (TURN.lock(), tempfile::tempdir().unwrap());
     let (mut cluster, _agent) = start_burst(dir.path());
     let begun = cluster.wait_for("commit", LIMIT, |status| status.totals.packets > 0).unwrap();
-    let until_us = begun.committed_us + MINUTE;
-    cluster.wait_for("run for a minute", LIMIT, |status| status.committed_us > until_us).unwrap();
+    let until = begun.committed + MINUTE;
+    cluster.wait_for("run for a minute", LIMIT, |status| status.committed > until).unwrap();
 
     let mut peaks_mib =
         [0, 1, 2].map(|index| read_status(cluster.nodes[index].pid().unwrap(), "VmHWM:") >> 10);

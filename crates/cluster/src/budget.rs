@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crosstap_packet::batch::SegmentBatch;
-use crosstap_timing::{CaptureTime, DEFAULT_IDLE_TIMEOUT_US};
+use crosstap_timing::{CaptureTime, DEFAULT_IDLE_TIMEOUT};
 
 use crate::settings::Tuning;
 use crate::state::ClusterState;
@@ -101,8 +101,8 @@ impl StepSizes {
     /// Enough to span the steps that are still arriving, and a lull.
     const KEPT: usize = 16;
 
-    pub fn add(&mut self, step_start_us: CaptureTime, bytes: u64) {
-        *self.0.entry(step_start_us).or_default() += bytes;
+    pub fn add(&mut self, step_start: CaptureTime, bytes: u64) {
+        *self.0.entry(step_start).or_default() += bytes;
         if self.0.len() > StepSizes::KEPT {
             self.0.pop_first();
         }
@@ -155,7 +155,7 @@ impl Tuning {
         // Longer steps make fewer deltas, and leave their reserve to the tables. The least budgets need it all the same.
         let shards = u64::from(cluster.layout.shards);
         let spared_deltas =
-            RESERVED_DELTAS.saturating_sub(DEFAULT_IDLE_TIMEOUT_US / cluster.layout.step_us + SPARE_DELTAS);
+            RESERVED_DELTAS.saturating_sub(DEFAULT_IDLE_TIMEOUT / cluster.layout.step + SPARE_DELTAS);
         let spared_bytes = (spared_deltas * shards * OBJECT_REF_BYTES)
             .min(self.usable_bytes.saturating_sub(LEAST_USABLE_BYTES) / 8);
         let rest_bytes = rest_bytes + spared_bytes;
@@ -182,9 +182,9 @@ impl Tuning {
 impl Tuning {
     pub(crate) fn with_usable_bytes(usable_bytes: u64) -> Tuning {
         Tuning {
-            max_lag_us: Default::default(),
-            commit_interval_us: Default::default(),
-            failure_timeout_us: Default::default(),
+            max_lag: Default::default(),
+            commit_interval: Default::default(),
+            failure_timeout: Default::default(),
             workers: 1,
             memory_bytes: 0,
             usable_bytes,
@@ -227,7 +227,7 @@ pub(crate) mod tests {
         let object = ObjectRef { id, len, checksum: 0, holders: Default::default() };
         let mut cluster = ClusterState::sample(&[CaptureTime::ZERO, CaptureTime::ZERO]);
         std::sync::Arc::make_mut(&mut cluster.shards[0]).chain =
-            vec![Delta { object, position_us: CaptureTime::ZERO, open_connections: 0 }; deltas];
+            vec![Delta { object, position: CaptureTime::ZERO, open_connections: 0 }; deltas];
         cluster
     }
 
@@ -267,8 +267,8 @@ pub(crate) mod tests {
             Tuning::with_usable_bytes(usable_bytes(256 * MIB, 1024, 14, 2).unwrap()),
             ClusterState::sample(&[CaptureTime::ZERO; 1024]),
         );
-        let table_mib = [250, 2000].map(Micros::from_millis).map(|step_us| {
-            cluster.layout.step_us = step_us;
+        let table_mib = [250, 2000].map(Micros::from_millis).map(|step| {
+            cluster.layout.step = step;
             tuning.table_bytes(&cluster, 512, 0) / MIB
         });
         assert_eq!(table_mib, [106, 120]);

@@ -10,28 +10,28 @@ use serde::{Deserialize, Serialize};
 pub struct Layout {
     pub shards: u16,
     /// The length of a batch. Its multiples are the grid.
-    pub step_us: Micros,
+    pub step: Micros,
 }
 
 impl Layout {
-    /// The grid line at or below `time_us`.
-    pub fn floor(&self, time_us: CaptureTime) -> CaptureTime {
-        Grid::new(self.step_us).floor(time_us)
+    /// The grid line at or below `time`.
+    pub fn floor(&self, time: CaptureTime) -> CaptureTime {
+        Grid::new(self.step).floor(time)
     }
 
-    /// The grid line at or above `time_us`.
-    pub fn ceil(&self, time_us: CaptureTime) -> CaptureTime {
-        Grid::new(self.step_us).ceil(time_us)
+    /// The grid line at or above `time`.
+    pub fn ceil(&self, time: CaptureTime) -> CaptureTime {
+        Grid::new(self.step).ceil(time)
     }
 }
 
 /// What each node may choose anew at every start.
 #[derive(Clone, Copy, Debug)]
 pub struct Tuning {
-    /// Unless the cluster state has [another](crate::state::Settings::max_lag_us).
-    pub max_lag_us: Micros,
-    pub commit_interval_us: Micros,
-    pub failure_timeout_us: Micros,
+    /// Unless the cluster state has [another](crate::state::Settings::max_lag).
+    pub max_lag: Micros,
+    pub commit_interval: Micros,
+    pub failure_timeout: Micros,
     pub workers: usize,
     pub memory_bytes: u64,
     /// The [part of it](crate::budget::usable_bytes) that the logic may fill.

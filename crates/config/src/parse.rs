@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use crosstap_timing::{MAX_LAG_MARGIN_US, MIN_FAILURE_TIMEOUT_US, Micros};
+use crosstap_timing::{MAX_LAG_MARGIN, MIN_FAILURE_TIMEOUT, Micros};
 use humantime::format_duration;
 use serde::Deserialize;
 use toml::Spanned;
@@ -133,7 +133,7 @@ pub(crate) fn parse(text: &str, dir: PathBuf) -> Result<Config, Fault> {
             "failure-timeout",
             &file.failure_timeout,
             default.failure_timeout,
-            MIN_FAILURE_TIMEOUT_US.to_duration()..=s(600),
+            MIN_FAILURE_TIMEOUT.to_duration()..=s(600),
         )?,
         sink: match &file.sink {
             Some(sink) => self::sink(sink, &dir)?,
@@ -157,7 +157,7 @@ pub(crate) fn parse(text: &str, dir: PathBuf) -> Result<Config, Fault> {
         Setting { key: "idle-timeout", written: &file.idle_timeout, value: config.idle_timeout };
     let max_lag = Setting { key: "max-lag", written: &file.max_lag, value: config.max_lag };
     let max_skew = Setting { key: "max-skew", written: &file.max_skew, value: config.max_skew };
-    shorter(batch, MAX_LAG_MARGIN_US, max_lag, "every tap would count as late")?;
+    shorter(batch, MAX_LAG_MARGIN, max_lag, "every tap would count as late")?;
     shorter(max_skew, Micros::ZERO, max_lag, "a tap with a slow clock would count as late")?;
     shorter(max_skew, Micros::ZERO, idle_timeout, "skew would split connections")?;
     Ok(config)
@@ -224,8 +224,8 @@ struct Setting<'a> {
     value: Duration,
 }
 
-fn shorter(short: Setting, margin_us: Micros, long: Setting, otherwise: &str) -> Result<(), Fault> {
-    let margin = margin_us.to_duration();
+fn shorter(short: Setting, least_margin: Micros, long: Setting, otherwise: &str) -> Result<(), Fault> {
+    let margin = least_margin.to_duration();
     if short.value + margin < long.value {
         return Ok(());
     }

@@ -37,7 +37,7 @@ pub struct Answer {
 pub struct ShardAnswer {
     pub shard: ShardId,
     /// The capture time that its figures reach.
-    pub position_us: CaptureTime,
+    pub position: CaptureTime,
     /// The open pieces that match, and the later pieces that have the wanted endpoints.
     pub records: Vec<Record>,
 }

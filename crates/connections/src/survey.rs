@@ -17,7 +17,7 @@ const RUNS_LISTED: usize = 32;
 pub struct Survey {
     pub pieces: OpenPieces,
     /// The capture time that the figures of all answering shards reach. `None` before any packet.
-    pub position_us: Option<CaptureTime>,
+    pub position: Option<CaptureTime>,
     /// Whether more connections match than were sent.
     pub has_more: bool,
     /// Why connections or figures may be missing otherwise.
@@ -54,7 +54,7 @@ impl Survey {
             all.is_sink_behind |= answer.is_sink_behind;
         }
         // Two nodes may answer for a shard that is moving. The one that has got further replaces the other.
-        all.shards.sort_by_key(|answer| answer.position_us);
+        all.shards.sort_by_key(|answer| answer.position);
         let shards: BTreeMap<ShardId, ShardAnswer> =
             all.shards.into_iter().map(|answer| (answer.shard, answer)).collect();
         let silent: Vec<u16> = (0..shard_count).filter(|&id| !shards.contains_key(&ShardId(id))).collect();
@@ -71,9 +71,9 @@ impl Survey {
         ];
         let taps = all.taps.into_iter().map(|name| (name, String::new())).collect();
         Survey {
-            position_us: shards
+            position: shards
                 .values()
-                .map(|answer| answer.position_us)
+                .map(|answer| answer.position)
                 .min()
                 .filter(|&time| time > CaptureTime::ZERO),
             pieces: OpenPieces {
@@ -111,8 +111,8 @@ mod tests {
         CaptureTime::from_secs(second)
     }
 
-    fn answer(shards: &[u16], position_us: CaptureTime) -> Result<Answer, String> {
-        let shard = |&id| ShardAnswer { shard: ShardId(id), position_us, records: Vec::new() };
+    fn answer(shards: &[u16], position: CaptureTime) -> Result<Answer, String> {
+        let shard = |&id| ShardAnswer { shard: ShardId(id), position, records: Vec::new() };
         Ok(Answer { shards: shards.iter().map(shard).collect(), ..Answer::default() })
     }
 
@@ -130,6 +130,6 @@ mod tests {
             2,
             vec![answer(&[0, 1], at(9)), answer(&[1], at(7)), Err("node n3: no answer".into())],
         );
-        assert_eq!((survey.position_us, survey.doubts), (Some(at(9)), vec![]));
+        assert_eq!((survey.position, survey.doubts), (Some(at(9)), vec![]));
     }
 }

@@ -16,7 +16,7 @@ use crate::{ANSWER_TIME, Answer, Question, Survey};
 /// All nodes together are asked for at most this many matches.
 const MAX_ROWS: usize = 200_000;
 /// The time to connect, and again the time for an answer to arrive once it is ready.
-const TRANSIT_TIME: Duration = crosstap_timing::STATUS_TIMEOUT_US.to_duration();
+const TRANSIT_TIME: Duration = crosstap_timing::STATUS_TIMEOUT.to_duration();
 
 pub struct Surveyor {
     admin: AdminClient,

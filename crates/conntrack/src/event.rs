@@ -44,12 +44,12 @@ impl CloseCause {
     }
 
     #[inline]
-    pub fn closed_us(self, last_seen_us: CaptureTime, time: &Timeline) -> CaptureTime {
+    pub fn closed(self, last_seen: CaptureTime, time: &Timeline) -> CaptureTime {
         match self {
-            CloseCause::Idle => time.deadline_us(last_seen_us),
-            CloseCause::Displaced(now_us) => now_us + MICROSECOND,
-            CloseCause::EndOfFeed => time.horizon_us(),
-            CloseCause::Evicted => time.clock_us(),
+            CloseCause::Idle => time.deadline(last_seen),
+            CloseCause::Displaced(now) => now + MICROSECOND,
+            CloseCause::EndOfFeed => time.horizon(),
+            CloseCause::Evicted => time.clock(),
         }
     }
 }

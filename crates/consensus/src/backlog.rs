@@ -22,7 +22,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// How long an entry may take to commit. A sound link needs two round trips at most.
 const PATIENCE: Duration = Duration::from_secs(1);
 /// The first entry of a term may take this much longer, since it waits for new links and for the logs to be compared.
-const FIRST_ENTRY: Duration = crosstap_timing::NEW_LINK_US.times(2).to_duration();
+const FIRST_ENTRY: Duration = crosstap_timing::NEW_LINK.times(2).to_duration();
 /// It may also take this many times as long as the leader's own disk did. Where all disks are slow, nobody would do
 /// better, and an election might not finish.
 const DISK_FACTOR: u32 = 4;

@@ -5,7 +5,7 @@ use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use crosstap_net::Tls;
-use crosstap_timing::{ELECTION_MAX_US, ELECTION_MIN_US, QUIET_LEADER_US, RAFT_HEARTBEAT_US};
+use crosstap_timing::{ELECTION_MAX, ELECTION_MIN, QUIET_LEADER, RAFT_HEARTBEAT};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant as _, SnapshotPolicy};
 use tokio::sync::watch;
@@ -18,9 +18,9 @@ use crate::store::{Record, Store};
 use crate::types::{Name, Raft};
 use crate::{Error, Machine, Peer, Readiness, membership};
 
-const HEARTBEAT_MS: u64 = RAFT_HEARTBEAT_US.as_millis();
-const ELECTION_MIN_MS: u64 = ELECTION_MIN_US.as_millis();
-const ELECTION_MAX_MS: u64 = ELECTION_MAX_US.as_millis();
+const HEARTBEAT_MS: u64 = RAFT_HEARTBEAT.as_millis();
+const ELECTION_MIN_MS: u64 = ELECTION_MIN.as_millis();
+const ELECTION_MAX_MS: u64 = ELECTION_MAX.as_millis();
 /// After this much silence, every follower has begun to look for another leader.
 const LEADER_SILENCE: Duration = Duration::from_millis(2 * ELECTION_MAX_MS);
 const HAND_OVER_TIMEOUT: Duration = Duration::from_millis(500);
@@ -230,7 +230,7 @@ fn raft_config(may_campaign: bool) -> Result<Arc<openraft::Config>, Error> {
         enable_elect: may_campaign,
         enable_leader_restore: Some(may_campaign),
         // A leader without a quorum stops its heartbeats, so that the followers it still reaches may vote.
-        quorum_loss_probe_interval: Some(QUIET_LEADER_US.as_millis()),
+        quorum_loss_probe_interval: Some(QUIET_LEADER.as_millis()),
         // The leader sends a peer what it has lost. The boot rule is what makes that safe.
         allow_log_reversion: Some(true),
         backoff: Some("20ms 50ms 100ms ...100ms".into()),

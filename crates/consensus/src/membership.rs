@@ -18,7 +18,7 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 const GRACE: Duration = Duration::from_secs(2);
 const MARK_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// A peer is caught up if it answered this recently and lacks at most this many entries.
-const CAUGHT_UP_SILENCE: Duration = crosstap_timing::ELECTION_MAX_US.to_duration();
+const CAUGHT_UP_SILENCE: Duration = crosstap_timing::ELECTION_MAX.to_duration();
 const CAUGHT_UP_ENTRIES: u64 = 100;
 
 impl<M: Machine> Consensus<M> {

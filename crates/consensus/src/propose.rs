@@ -12,7 +12,7 @@ use crate::types::{self, Command};
 use crate::{Error, Machine};
 
 const MAX_COMMAND_BYTES: usize = 16 << 20;
-const TIMEOUT: Duration = crosstap_timing::PROPOSAL_US.to_duration();
+const TIMEOUT: Duration = crosstap_timing::PROPOSAL.to_duration();
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
 
 pub fn encode(command: &impl Serialize) -> Result<Command, Error> {

@@ -14,7 +14,7 @@ use crate::{Consensus, Machine};
 /// How long it then stays out of elections, which its longer log would win.
 const STAND_BACK: Duration = Duration::from_secs(4);
 /// Time for the entries that are on their way to reach the heir, which declines without them.
-const LAST_ENTRIES: Duration = crosstap_timing::ROUND_TRIP_US.to_duration();
+const LAST_ENTRIES: Duration = crosstap_timing::ROUND_TRIP.to_duration();
 
 impl<M: Machine> Consensus<M> {
     /// If this node leads, asks another voter to take over: `heir`, unless that is behind or not given. If the others

@@ -19,7 +19,7 @@ use crosstap_record::Record;
 use crosstap_report::text::{Value, record_columns, shown_values};
 use crosstap_report::{
     Explanation, JoinLimits, Joined, Kind, RecordFilter, RecordStore, ReportError, Table, community_id,
-    find_connections, find_records, latest_minute_us, pause_notes, reached_us, report_with_open,
+    find_connections, find_records, latest_minute, pause_notes, reached, report_with_open,
 };
 use crosstap_sink::{Order, Sink, SinkError};
 use crosstap_timing::CaptureTime;
@@ -78,19 +78,18 @@ async fn describe_sink(
     parameters: Parameters,
 ) -> Result<Json<serde_json::Value>, Refusal> {
     let asked: Period = options(parameters)?;
-    let latest_us = latest_minute_us(&api.sink).await?;
-    let reached_us =
-        OptionFuture::from(latest_us.map(|minute_us| reached_us(&api.sink, minute_us))).await.transpose()?;
-    let now_us = crosstap_host::clock::wall_us().as_capture();
-    let Shown { minutes, finished } = asked.resolve(latest_us, now_us)?;
+    let latest = latest_minute(&api.sink).await?;
+    let reached = OptionFuture::from(latest.map(|minute| reached(&api.sink, minute))).await.transpose()?;
+    let now = crosstap_host::clock::wall_time().as_capture();
+    let Shown { minutes, finished } = asked.resolve(latest, now)?;
     let text = Value::Time;
     let span = |minutes: Range<u64>| json!({ "from": text(minute_start(minutes.start)), "to": text(minute_start(minutes.end)) });
     Ok(Json(json!({
         "address": api.sink.address(),
-        "latest_minute": latest_us.map(text),
+        "latest_minute": latest.map(text),
         "period": minutes.map(span),
         "pin": finished.map(span),
-        "silent_seconds": reached_us.and_then(|reached_us| silent_seconds(reached_us, now_us)),
+        "silent_seconds": reached.and_then(|reached| silent_seconds(reached, now)),
     })))
 }
 
@@ -170,7 +169,7 @@ async fn open_connections(
     let filter: RecordFilter = options(with_endpoints(parameters))?;
     let Some(ask) = &api.open else { return Ok(Json(serde_json::Value::Null)) };
     let _turn = api.turns.acquire().await;
-    let Survey { pieces, position_us, has_more, mut doubts } =
+    let Survey { pieces, position, has_more, mut doubts } =
         ask(filter.clone(), RECORDS_SHOWN).await.map_err(|error| match error.downcast::<ReportError>() {
             Ok(error) => error.into(),
             Err(error) => Refusal(StatusCode::BAD_GATEWAY, format!("{error:#}")),
@@ -183,7 +182,7 @@ async fn open_connections(
         "stopped_by": (has_more || found.count > RECORDS_SHOWN).then_some("count"),
         "rows": rows,
         "words": words,
-        "as_of": position_us.map(Value::Time),
+        "as_of": position.map(Value::Time),
         "doubts": doubts,
     })))
 }
@@ -222,11 +221,8 @@ impl Latest {
     /// Stops once it has enough.
     async fn add_records(&mut self, api: &Api, filter: RecordFilter) -> Result<(), ReportError> {
         // What was open in a past range may end at any later time, but mostly soon.
-        let order = if filter.active && filter.time.to_us.is_some() {
-            Order::OldestFirst
-        } else {
-            Order::NewestFirst
-        };
+        let order =
+            if filter.active && filter.time.to.is_some() { Order::OldestFirst } else { Order::NewestFirst };
         let mut search = match &api.table {
             Some(table) => filter.check().map(|()| table.find(filter, order, Some(RECORDS_SHOWN + 1)))?,
             None => Box::pin(find_records(&api.sink, filter, order)?),
@@ -242,7 +238,7 @@ impl Latest {
 
     fn add(&mut self, record: &Record, labels: &Labels, pieces: Option<usize>) {
         self.count += 1;
-        let key = (record.last_seen_us, self.count);
+        let key = (record.last_seen, self.count);
         if self.count <= RECORDS_SHOWN
             || self.rows.first_entry().filter(|row| *row.key() < key).map(|row| row.remove()).is_some()
         {

@@ -69,7 +69,7 @@ async fn scrape(State(metrics): State<Arc<Metrics>>) -> impl IntoResponse {
     let (made, answer) = match kept.take().filter(|(made, _)| made.elapsed() < KEPT_FOR) {
         Some(kept) => kept,
         None => {
-            let traffic = latest_traffic(&metrics.sink, crosstap_host::clock::wall_us().as_capture()).await;
+            let traffic = latest_traffic(&metrics.sink, crosstap_host::clock::wall_time().as_capture()).await;
             (Instant::now(), traffic.map(page).map_err(|error| error.to_string()))
         }
     };
@@ -81,8 +81,8 @@ async fn scrape(State(metrics): State<Arc<Metrics>>) -> impl IntoResponse {
 
 fn page(traffic: Option<Traffic>) -> String {
     let mut registry = Registry::with_prefix("crosstap_traffic");
-    if let Some(Traffic { end_us, sampled_ratio, places, links, omitted }) = traffic {
-        let end = [(Vec::new(), end_us.since_zero().as_secs() as f64)];
+    if let Some(Traffic { end: end_time, sampled_ratio, places, links, omitted }) = traffic {
+        let end = [(Vec::new(), end_time.since_zero().as_secs() as f64)];
         add(
             &mut registry,
             "minute_end_seconds",

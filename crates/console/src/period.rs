@@ -11,7 +11,7 @@ use crosstap_timing::{CaptureTime, MINUTE, Micros};
 /// A running cluster's latest minute ended less than this many minutes ago.
 const SILENT_MINUTES: u64 = 2;
 /// Its latest sample is younger than this. The page asks every 10 s, and so warns within 30.
-const OLD_US: Micros = TapHealth::INTERVAL_US.times(2);
+const OLD: Micros = TapHealth::INTERVAL.times(2);
 
 /// The times in the page's address.
 #[derive(clap::Args)]
@@ -33,29 +33,32 @@ pub struct Shown {
 }
 
 impl Period {
-    pub fn resolve(&self, latest_us: Option<CaptureTime>, now_us: CaptureTime) -> Result<Shown, ReportError> {
-        let end_us = latest_us.map(|latest_us| latest_us + MINUTE);
-        let to_us = self.time.to_us.or(end_us);
-        let from_us =
-            self.time.from_us.or(to_us.map(|to_us| to_us.saturating_sub(Micros::from_duration(self.range))));
-        let time = TimeRange { from_us, to_us };
+    pub fn resolve(
+        &self,
+        latest: Option<CaptureTime>,
+        current_time: CaptureTime,
+    ) -> Result<Shown, ReportError> {
+        let end = latest.map(|latest| latest + MINUTE);
+        let to = self.time.to.or(end);
+        let from = self.time.from.or(to.map(|to| to.saturating_sub(Micros::from_duration(self.range))));
+        let time = TimeRange { from, to };
         if time.is_backwards() {
             return Err(ReportError::Question(
                 "The range must begin before it ends, or before the sink does.",
             ));
         }
-        let (minutes, now) = (to_us.map(|_| time.minutes()), minute_of(now_us));
+        let (minutes, now) = (to.map(|_| time.minutes()), minute_of(current_time));
         let filling = now.saturating_sub(1)..now + SILENT_MINUTES;
         let is_live =
-            self.time.to_us.is_none() && latest_us.is_some_and(|us| filling.contains(&minute_of(us)));
+            self.time.to.is_none() && latest.is_some_and(|instant| filling.contains(&minute_of(instant)));
         let finished = minutes.clone().map(|all| if is_live { all.start..filling.start } else { all });
         Ok(Shown { minutes, finished: finished.filter(|minutes| !minutes.is_empty()) })
     }
 }
 
 /// How old the sink's newest data is, if a running cluster would have written more since.
-pub fn silent_seconds(reached_us: CaptureTime, now_us: CaptureTime) -> Option<u64> {
-    now_us.checked_since(reached_us).filter(|&age_us| age_us > OLD_US).map(Micros::as_secs)
+pub fn silent_seconds(reached: CaptureTime, now: CaptureTime) -> Option<u64> {
+    now.checked_since(reached).filter(|&age| age > OLD).map(Micros::as_secs)
 }
 
 #[cfg(test)]

@@ -55,8 +55,7 @@ impl Batches {
             if missing_taps.is_empty() { 0 } else { *self.missing.entry(missing_taps.into()).or_insert(new) };
         for row in rows {
             let is_v6 = matches!(row.key, FlowKey::V6(_));
-            let kind =
-                (row.shape.number() | u128::from(is_v6) << 120, minute_of(row.last_seen_us()), missing);
+            let kind = (row.shape.number() | u128::from(is_v6) << 120, minute_of(row.last_seen()), missing);
             let place = match self.latest {
                 Some((latest, place)) if latest == kind => place,
                 _ => self.find(kind, missing_taps),

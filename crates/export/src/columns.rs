@@ -133,8 +133,8 @@ pub fn visit(record: &Record, visitor: &mut impl Visitor) {
     v.cell("", "server_port", number(Some(r.server.port())));
     v.cell("", "roles_guessed", Cell::Flag(Some(r.roles_guessed)));
     v.cell("", "client_isn", number(r.client_isn));
-    v.cell("", "first_seen", Cell::Time(Some(signed(r.first_seen_us.as_micros()))));
-    v.cell("", "last_seen", Cell::Time(Some(signed(r.last_seen_us.as_micros()))));
+    v.cell("", "first_seen", Cell::Time(Some(signed(r.first_seen.as_micros()))));
+    v.cell("", "last_seen", Cell::Time(Some(signed(r.last_seen.as_micros()))));
     v.cell("", "handshake", Cell::Word(Vocabulary::Handshake, Some(r.handshake as u16)));
     v.cell("", "ending", Cell::Word(Vocabulary::Ending, Some(r.ending as u16)));
     v.cell("", "path", Cell::Word(Vocabulary::Path, Some(r.path as u16)));
@@ -152,7 +152,7 @@ pub fn visit(record: &Record, visitor: &mut impl Visitor) {
     v.cell("", "rtt_taps", Cell::TapPair(r.rtt_taps));
     visit_direction("c2s_", &r.c2s, v);
     visit_direction("s2c_", &r.s2c, v);
-    v.cell("", "resumed_from", Cell::Time(r.resumed_from_us.map(CaptureTime::as_micros).map(signed)));
+    v.cell("", "resumed_from", Cell::Time(r.resumed_from.map(CaptureTime::as_micros).map(signed)));
     v.cell("", "partial_scope", Cell::Word(Vocabulary::Scope, r.partial_scope().map(|scope| scope as u16)));
 }
 
@@ -207,8 +207,8 @@ pub fn assemble(row: &mut impl Row) -> Record {
         server: SocketAddr::new(row.address(), required(row)),
         roles_guessed: row.scalar() == Some(1),
         client_isn: optional(row),
-        first_seen_us: CaptureTime::from_micros(required(row)),
-        last_seen_us: CaptureTime::from_micros(required(row)),
+        first_seen: CaptureTime::from_micros(required(row)),
+        last_seen: CaptureTime::from_micros(required(row)),
         handshake: Handshake::ALL[required::<usize>(row)],
         ending: Ending::ALL[required::<usize>(row)],
         path: Path::ALL[required::<usize>(row)],
@@ -228,7 +228,7 @@ pub fn assemble(row: &mut impl Row) -> Record {
         rtt_taps: tap_pair(row),
         c2s: assemble_direction(row),
         s2c: assemble_direction(row),
-        resumed_from_us: optional(row).map(CaptureTime::from_micros),
+        resumed_from: optional(row).map(CaptureTime::from_micros),
     }
 }
 

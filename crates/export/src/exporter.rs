@@ -88,13 +88,13 @@ impl Exporter {
     }
 
     /// Notes for the reports that the feed of `tap`, which must be in the labels, was missing.
-    pub fn note_gap(&mut self, tap: TapId, gap_us: Range<CaptureTime>) {
-        self.writer.gaps.note(tap, gap_us);
+    pub fn note_gap(&mut self, tap: TapId, gap: Range<CaptureTime>) {
+        self.writer.gaps.note(tap, gap);
     }
 
     /// Notes for the reports that a shard was paused.
-    pub fn note_pause(&mut self, shard: PausedShard, span_us: Range<CaptureTime>) {
-        self.writer.pauses.note(shard, span_us);
+    pub fn note_pause(&mut self, shard: PausedShard, span: Range<CaptureTime>) {
+        self.writer.pauses.note(shard, span);
     }
 
     /// Books traffic that a pause has made partial. It goes into no row.
@@ -166,7 +166,7 @@ impl Writer {
         like: &Record,
         write: impl FnOnce(&mut RowGroupBuilder, &Labels, &mut Scratch) -> T,
     ) -> T {
-        let minute = layout::minute_of(like.last_seen_us);
+        let minute = layout::minute_of(like.last_seen);
         let day = minute / DAY_MINUTES;
         self.chunk.record_minutes.insert(minute);
         let open = &mut self.open.entry(day).or_default()[Shape::of(like) as usize];

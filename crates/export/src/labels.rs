@@ -20,7 +20,7 @@ pub struct Labels {
     names: Names,
     /// By tap.
     name_ids: Vec<NameIds>,
-    clock_corrections_us: BTreeMap<NameId, SignedMicros>,
+    clock_corrections: BTreeMap<NameId, SignedMicros>,
     /// By tap: its place in the order of the names.
     ranks: OnceLock<Vec<u16>>,
 }
@@ -56,13 +56,13 @@ impl Labels {
         self.ranks.take();
     }
 
-    /// Notes for the summaries that `correction_us` was taken off the tap's timestamps.
-    pub fn set_clock_correction(&mut self, tap: TapId, correction_us: SignedMicros) {
-        self.clock_corrections_us.insert(self.name_ids(tap).tap, correction_us);
+    /// Notes for the summaries that `correction` was taken off the tap's timestamps.
+    pub fn set_clock_correction(&mut self, tap: TapId, correction: SignedMicros) {
+        self.clock_corrections.insert(self.name_ids(tap).tap, correction);
     }
 
-    pub(crate) fn clock_corrections_us(&self) -> &BTreeMap<NameId, SignedMicros> {
-        &self.clock_corrections_us
+    pub(crate) fn clock_corrections(&self) -> &BTreeMap<NameId, SignedMicros> {
+        &self.clock_corrections
     }
 
     pub(crate) fn names(&self) -> &Names {

@@ -40,14 +40,14 @@ pub const DAY_MINUTES: u64 = 24 * 60;
 /// The last minute of the year 9999. Later times are filed under it.
 const LAST_MINUTE: u64 = 253_402_300_799 / 60;
 
-/// The number of the minute, counted from the Unix epoch, that holds `time_us`.
-pub fn minute_of(time_us: CaptureTime) -> u64 {
-    (time_us.since_zero() / MINUTE).min(LAST_MINUTE)
+/// The number of the minute, counted from the Unix epoch, that holds `time`.
+pub fn minute_of(time: CaptureTime) -> u64 {
+    (time.since_zero() / MINUTE).min(LAST_MINUTE)
 }
 
-/// How many minutes begin before `end_us`.
-pub fn minutes_until(end_us: CaptureTime) -> u64 {
-    end_us.as_micros().div_ceil(MINUTE.as_micros())
+/// How many minutes begin before `end`.
+pub fn minutes_until(end: CaptureTime) -> u64 {
+    end.as_micros().div_ceil(MINUTE.as_micros())
 }
 
 /// When a minute begins. The open end of a range of minutes, `u64::MAX`, gives the latest time.

@@ -8,7 +8,7 @@ use rustix::time::clock_gettime;
 use siphasher::sip::SipHasher13;
 
 /// A clock that is set before the Unix epoch reads zero.
-pub fn wall_us() -> WallTime {
+pub fn wall_time() -> WallTime {
     WallTime::ZERO + Micros::from_duration(SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default())
 }
 
@@ -22,9 +22,9 @@ pub fn now() -> Now {
         // Losing the CPU between two clocks would look like a step.
         let before = steady();
         let uptime = Duration::try_from(clock_gettime(rustix::time::ClockId::Boottime)).unwrap_or_default();
-        let (wall_us, steady) = (wall_us(), steady());
+        let (wall, steady) = (wall_time(), steady());
         if steady - before < MILLISECOND {
-            return Now { steady, uptime_us: Micros::from_duration(uptime), wall_us };
+            return Now { steady, uptime: Micros::from_duration(uptime), wall };
         }
     }
 }

@@ -46,7 +46,7 @@ pub type Early<T> = Option<(T, EarlyEnd)>;
 /// For [`CapturedTap::read_rest`].
 #[derive(Clone, Copy)]
 pub struct EarlyEnd {
-    pub(crate) last_us: CaptureTime,
+    pub(crate) last: CaptureTime,
 }
 
 /// Whether the taps are all small, and together fit an eighth of the memory.
@@ -99,7 +99,7 @@ impl<C: Cutter> Attempt<C> {
 
     /// The file has ended without a fault. A restart is left for the real reading to report.
     pub fn handle_end(&mut self, capture: &CaptureFile) {
-        self.end = (!capture.has_restarted()).then(|| EarlyEnd { last_us: capture.last_us() });
+        self.end = (!capture.has_restarted()).then(|| EarlyEnd { last: capture.last() });
     }
 
     pub fn finish<R: EarlyReader<Cutter = C>>(self, reader: &R, tap: &CapturedTap) -> Early<R::Output> {

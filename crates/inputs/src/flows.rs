@@ -2,7 +2,7 @@
 
 use std::hash::BuildHasher;
 
-use crosstap_capture::STEADY_US;
+use crosstap_capture::STEADY;
 use crosstap_packet::{Brief, Flags, Flow, Parsed, Side};
 use crosstap_timing::{CaptureTime, Micros};
 use foldhash::HashMap;
@@ -19,8 +19,8 @@ pub struct Flows {
     pub directions: HashMap<Flow, Direction>,
     /// SYNs and SYN-ACKs.
     openings: [u64; 2],
-    span_us: Option<(CaptureTime, CaptureTime)>,
-    pub longest_silence_us: Micros,
+    span: Option<(CaptureTime, CaptureTime)>,
+    pub longest_silence: Micros,
 }
 
 /// Stands for a direction, alike at every tap.
@@ -91,20 +91,20 @@ impl Direction {
 impl Flows {
     /// Returns what is known of the packet, if its direction was being followed already.
     #[inline(always)]
-    pub fn add(&mut self, packet: &Parsed, time_us: CaptureTime) -> Option<Known> {
-        self.add_if(packet, time_us, !self.is_full())
+    pub fn add(&mut self, packet: &Parsed, time: CaptureTime) -> Option<Known> {
+        self.add_if(packet, time, !self.is_full())
     }
 
     /// Follows only directions that `other` has.
-    pub fn add_shared_with(&mut self, packet: &Parsed, time_us: CaptureTime, other: &Flows) {
-        self.add_if(packet, time_us, other.directions.contains_key(&packet.flow));
+    pub fn add_shared_with(&mut self, packet: &Parsed, time: CaptureTime, other: &Flows) {
+        self.add_if(packet, time, other.directions.contains_key(&packet.flow));
     }
 
     #[inline(always)]
-    fn add_if(&mut self, packet: &Parsed, time_us: CaptureTime, takes_new: bool) -> Option<Known> {
+    fn add_if(&mut self, packet: &Parsed, time: CaptureTime, takes_new: bool) -> Option<Known> {
         let (flow, brief) = (&packet.flow, &packet.brief());
-        let last_us = std::mem::replace(&mut self.span_us.get_or_insert((time_us, time_us)).1, time_us);
-        self.longest_silence_us = self.longest_silence_us.max(time_us.saturating_since(last_us));
+        let last = std::mem::replace(&mut self.span.get_or_insert((time, time)).1, time);
+        self.longest_silence = self.longest_silence.max(time.saturating_since(last));
         if brief.flags().any(Flags::SYN) {
             self.openings[usize::from(brief.flags().any(Flags::ACK))] += 1;
         }
@@ -142,22 +142,22 @@ impl Flows {
         self.directions.len() >= MAX_DIRECTIONS
     }
 
-    pub fn first_us(&self) -> Option<CaptureTime> {
-        self.span_us.map(|(first_us, _)| first_us)
+    pub fn first(&self) -> Option<CaptureTime> {
+        self.span.map(|(first, _)| first)
     }
 
-    pub fn last_us(&self) -> Option<CaptureTime> {
-        self.span_us.map(|(_, last_us)| last_us)
+    pub fn last(&self) -> Option<CaptureTime> {
+        self.span.map(|(_, last)| last)
     }
 
     /// The shortest silence that cannot be chance, if traffic is steady.
-    pub fn improbable_silence_us(&self) -> Option<Micros> {
-        let (first_us, last_us) = self.span_us?;
+    pub fn improbable_silence(&self) -> Option<Micros> {
+        let (first, last) = self.span?;
         let connections = self.openings[0].max(self.openings[1]).max(self.directions.len() as u64 / 2);
-        let span_us = last_us.saturating_since(first_us);
+        let span = last.saturating_since(first);
         // An idle spell is left out, unless the rest is a mere burst.
-        let busy_us = Some(span_us.saturating_sub(self.longest_silence_us)).filter(|&us| us >= STEADY_US);
-        let interval_us = busy_us.unwrap_or(span_us) / connections.max(1);
-        (connections >= STEADY_CONNECTIONS).then_some(interval_us * STEADY_CONNECTIONS)
+        let busy = Some(span.saturating_sub(self.longest_silence)).filter(|&duration| duration >= STEADY);
+        let interval = busy.unwrap_or(span) / connections.max(1);
+        (connections >= STEADY_CONNECTIONS).then_some(interval * STEADY_CONNECTIONS)
     }
 }

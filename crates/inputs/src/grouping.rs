@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use anyhow::{bail, ensure};
-use crosstap_capture::{CaptureFile, Interfaces, MAX_OVERLAP_US};
+use crosstap_capture::{CaptureFile, Interfaces, MAX_OVERLAP};
 use crosstap_timing::{CaptureTime, SignedMicros};
 use rayon::prelude::*;
 
@@ -20,8 +20,8 @@ pub type Files = Vec<Arc<Input>>;
 const MAX_READERS: usize = 16;
 
 /// The taps, in name order.
-pub fn group(lists: Vec<List<Arc<Input>>>, tolerance_us: SignedMicros) -> anyhow::Result<Vec<CapturedTap>> {
-    let grouper = Grouper { tolerance_us };
+pub fn group(lists: Vec<List<Arc<Input>>>, tolerance: SignedMicros) -> anyhow::Result<Vec<CapturedTap>> {
+    let grouper = Grouper { tolerance };
     let (mut named, mut listed) = (BTreeMap::<String, Files>::new(), Vec::new());
     let mut found = BTreeMap::<String, Vec<Files>>::new();
     let is_alone = lists.len() == 1;
@@ -69,13 +69,12 @@ fn clash(one: &Input, other: &Input, name: &str) -> anyhow::Error {
 
 /// By their first frames, since a shell puts `cap10` before `cap2`. Files without a frame come last.
 pub fn in_order(mut files: Files) -> Files {
-    files
-        .sort_by_cached_key(|file| (file.head.first_us.unwrap_or(CaptureTime::MAX), names::rank(&file.path)));
+    files.sort_by_cached_key(|file| (file.head.first.unwrap_or(CaptureTime::MAX), names::rank(&file.path)));
     files
 }
 
 struct Grouper {
-    tolerance_us: SignedMicros,
+    tolerance: SignedMicros,
 }
 
 impl Grouper {
@@ -86,7 +85,7 @@ impl Grouper {
         });
         for files in alike {
             let groups = self.sequences(files);
-            overlaps::refuse_split_rotation(&groups, self.tolerance_us)?;
+            overlaps::refuse_split_rotation(&groups, self.tolerance)?;
             for files in groups {
                 let name = names::rotation_name(&Vec::from_iter(files.iter().map(|file| &*file.path)));
                 found.entry(name).or_default().push(files);
@@ -97,10 +96,10 @@ impl Grouper {
 
     /// Files whose names differ in other letters may be a rotation too, or two taps across a route change.
     fn warn_of_successors(&self, taps: &[CapturedTap]) {
-        let mut taps = Vec::from_iter(taps.iter().filter(|tap| tap.files[0].head.first_us.is_some()));
-        taps.sort_by_key(|tap| tap.files[0].head.first_us);
+        let mut taps = Vec::from_iter(taps.iter().filter(|tap| tap.files[0].head.first.is_some()));
+        taps.sort_by_key(|tap| tap.files[0].head.first);
         let succeeds = |pair: &&[&CapturedTap]| {
-            let last = pair[0].files.iter().rfind(|file| file.head.first_us.is_some());
+            let last = pair[0].files.iter().rfind(|file| file.head.first.is_some());
             last.is_some_and(|last| self.is_sequence(&[last.clone(), pair[1].files[0].clone()]))
         };
         if let Some([earlier, later]) = taps.windows(2).find(succeeds) {
@@ -138,12 +137,12 @@ impl Grouper {
 
     fn is_sequence(&self, files: &[Arc<Input>]) -> bool {
         // Files without a frame come last. They do not break what the others show to be a rotation.
-        let timed = files.partition_point(|file| file.head.first_us.is_some());
+        let timed = files.partition_point(|file| file.head.first.is_some());
         let files = if timed > 1 { &files[..timed] } else { files };
         let follow = |pair: &[Arc<Input>]| self.follows(&pair[0], &pair[1]);
         // Captures of the same time show it at once, so that is tried before any file is read to its end.
         let overlap = |pair: &[Arc<Input>]| {
-            pair[1].head.first_us.is_some_and(|first_us| first_us + MAX_OVERLAP_US < pair[0].head.reached_us)
+            pair[1].head.first.is_some_and(|first| first + MAX_OVERLAP < pair[0].head.reached)
         };
         let is_one_run = || names::is_one_run(&Vec::from_iter(files.iter().map(|file| &*file.path)));
         !files.windows(2).any(overlap)
@@ -155,34 +154,34 @@ impl Grouper {
         /// Each is compared with every other.
         const MAX_STARTS: usize = 6;
         let is_after_silence = |&at: &usize| {
-            let silent_from_us =
-                files[at].head.first_us.map(|us| us.saturating_sub(self.tolerance_us.unsigned_abs()));
-            at == 0 || silent_from_us.is_some_and(|from_us| files[at - 1].end_by(from_us).is_some())
+            let silent_from =
+                files[at].head.first.map(|time| time.saturating_sub(self.tolerance.unsigned_abs()));
+            at == 0 || silent_from.is_some_and(|from| files[at - 1].end_by(from).is_some())
         };
         let starts = Vec::from_iter((0..files.len()).filter(is_after_silence).take(MAX_STARTS));
         // Neighbours have been compared already.
         let mut pairs =
             starts.iter().flat_map(|&a| starts.iter().filter(move |&&b| b > a + 1).map(move |&b| (a, b)));
-        pairs.any(|(a, b)| clocks::show_the_same_traffic(&files[a], &files[b], self.tolerance_us))
+        pairs.any(|(a, b)| clocks::show_the_same_traffic(&files[a], &files[b], self.tolerance))
     }
 
     fn follows(&self, earlier: &Arc<Input>, later: &Arc<Input>) -> bool {
-        if earlier.head.first_us.is_none() || later.head.first_us.is_none() {
+        if earlier.head.first.is_none() || later.head.first.is_none() {
             // Nothing tells an idle tap from an idle part of a rotation, but a counter or a date does.
             let has_long_number =
                 |file: &Input| Numbered::of(&file.path).numbers.iter().any(|n| names::digits(n) >= 4);
             return has_long_number(later)
                 || names::default_name(&earlier.path) == names::default_name(&later.path);
         }
-        follows_in_time(earlier, later) && !clocks::show_the_same_traffic(earlier, later, self.tolerance_us)
+        follows_in_time(earlier, later) && !clocks::show_the_same_traffic(earlier, later, self.tolerance)
     }
 }
 
 pub fn follows_in_time(earlier: &Input, later: &Input) -> bool {
-    earlier.head.first_us.zip(later.head.first_us).is_some_and(|(earlier_us, later_us)| {
+    earlier.head.first.zip(later.head.first).is_some_and(|(earlier_time, later_time)| {
         // Frames from several queues overlap a little where the file is changed.
-        let overlap_us = MAX_OVERLAP_US.min(later_us.saturating_since(earlier_us) / 10);
-        later_us > earlier_us && earlier.end_by(later_us + overlap_us).is_some()
+        let overlap = MAX_OVERLAP.min(later_time.saturating_since(earlier_time) / 10);
+        later_time > earlier_time && earlier.end_by(later_time + overlap).is_some()
     })
 }
 
@@ -209,9 +208,9 @@ fn without_copies(files: Files) -> anyhow::Result<Files> {
     }
     let mut kept = Files::new();
     for mut file in in_order(files) {
-        let same_start = kept.iter_mut().rev().take_while(|other| other.head.first_us == file.head.first_us);
+        let same_start = kept.iter_mut().rev().take_while(|other| other.head.first == file.head.first);
         let mut original = None;
-        for other in same_start.filter(|other| other.head.first_us.is_some()) {
+        for other in same_start.filter(|other| other.head.first.is_some()) {
             if !is_start_of(&file, other) {
                 if !is_start_of(other, &file) {
                     continue;
@@ -235,7 +234,7 @@ fn is_start_of(part: &Input, whole: &Input) -> bool {
     let mut is_same = true;
     part.look_at_frames(&Interfaces::All, |frame| {
         let other = whole.next_frame().ok().flatten();
-        is_same = other.is_some_and(|other| (other.time_us, other.data) == (frame.time_us, frame.data));
+        is_same = other.is_some_and(|other| (other.time, other.data) == (frame.time, frame.data));
         is_same
     });
     is_same

@@ -37,7 +37,7 @@ pub struct Input {
     pub head: Head,
     /// The empty files that were left out of its folder. One may be a lost part of its rotation.
     pub empty_neighbours: Arc<[PathBuf]>,
-    last_us: OnceLock<CaptureTime>,
+    last: OnceLock<CaptureTime>,
     parts: OnceLock<Arc<Parts>>,
 }
 
@@ -45,9 +45,9 @@ pub struct Input {
 #[derive(Default)]
 pub struct Head {
     /// `None` if there is no frame.
-    pub first_us: Option<CaptureTime>,
+    pub first: Option<CaptureTime>,
     /// The highest timestamp, without what a step back adds to later ones.
-    pub reached_us: CaptureTime,
+    pub reached: CaptureTime,
     /// See [`CaptureFile::has_restarted`].
     pub restarts: bool,
     /// See [`CaptureFile::starts_calmly`].
@@ -120,7 +120,7 @@ impl Input {
     }
 
     fn new(copy: Option<Arc<Parts>>, path: PathBuf) -> Result<Input, CaptureError> {
-        let (contents, head, empty_neighbours, last_us, parts) = Default::default();
+        let (contents, head, empty_neighbours, last, parts) = Default::default();
         let mut input = Input {
             path,
             copy,
@@ -129,7 +129,7 @@ impl Input {
             contents,
             head,
             empty_neighbours,
-            last_us,
+            last,
             parts,
         };
         match input.look() {
@@ -159,19 +159,19 @@ impl Input {
     fn look_at_head(&mut self, trusts: bool) -> Option<CaptureFile> {
         self.head.starts_calmly = trusts;
         let (mut head, mut frames, mut repeats, mut is_coarse) = (Head::default(), 0, 0, true);
-        let (mut search, mut bytes, mut last_us) = (TcpSearch::default(), 0, CaptureTime::ZERO);
-        let capture = self.look_at_stamps(&Interfaces::All, |frame, stamp_us| {
+        let (mut search, mut bytes, mut last) = (TcpSearch::default(), 0, CaptureTime::ZERO);
+        let capture = self.look_at_stamps(&Interfaces::All, |frame, stamp| {
             search.add(*frame);
             bytes += frame.data.len() as u64 + RECORD_HEADER_BYTES;
-            repeats += u64::from(head.first_us.is_some() && frame.time_us == last_us);
-            is_coarse &= frame.time_us.floor(SECOND) == frame.time_us;
-            head.first_us.get_or_insert(frame.time_us);
-            (head.reached_us, last_us, frames) = (head.reached_us.max(stamp_us), frame.time_us, frames + 1);
+            repeats += u64::from(head.first.is_some() && frame.time == last);
+            is_coarse &= frame.time.floor(SECOND) == frame.time;
+            head.first.get_or_insert(frame.time);
+            (head.reached, last, frames) = (head.reached.max(stamp), frame.time, frames + 1);
             frames < HEAD_FRAMES
         });
         head.restarts = capture.as_ref().is_some_and(CaptureFile::has_restarted);
         head.starts_calmly = capture.as_ref().is_some_and(CaptureFile::starts_calmly);
-        head.lacks_clock = 2 * repeats > frames && (is_coarse || head.first_us == Some(last_us));
+        head.lacks_clock = 2 * repeats > frames && (is_coarse || head.first == Some(last));
         head.is_readable = search.is_done() && search.warning().is_none();
         head.frame_bytes = bytes / frames.max(1);
         self.head = head;
@@ -193,7 +193,7 @@ impl Input {
 
     /// Whether it is cut or damaged before its first frame ends, so that only its name tells where it belongs.
     pub fn is_lost(&self) -> bool {
-        self.head.first_us.is_none() && !self.contents.ends_cleanly
+        self.head.first.is_none() && !self.contents.ends_cleanly
     }
 
     pub fn is_pipe(&self) -> bool {
@@ -228,19 +228,18 @@ impl Input {
         self.open_preview_from(CaptureTime::ZERO, interfaces)
     }
 
-    /// Its bytes without most of the records from before `from_us`, if it is a file that can be entered in the middle.
-    fn bytes_from(&self, from_us: CaptureTime) -> Option<Box<dyn Read + Send>> {
+    /// Its bytes without most of the records from before `from`, if it is a file that can be entered in the middle.
+    fn bytes_from(&self, from: CaptureTime) -> Option<Box<dyn Read + Send>> {
         let can_seek = self.compression.is_none() && !self.is_pipe();
-        let skipped = self.contents.bytes_before(from_us).filter(|_| can_seek)?;
+        let skipped = self.contents.bytes_before(from).filter(|_| can_seek)?;
         let mut rest = File::open(&self.path).ok()?;
         rest.seek(SeekFrom::Start(skipped.end)).ok()?;
         Some(Box::new(self.bytes().ok()?.take(skipped.start).chain(rest.take(self.size_bytes - skipped.end))))
     }
 
-    /// Opens it for a look that needs no frame from before `from_us`. It may still give some.
-    pub fn open_preview_from(&self, from_us: CaptureTime, interfaces: &Interfaces) -> Option<CaptureFile> {
-        let reader =
-            self.part(interfaces).or_else(|| self.bytes_from(from_us)).or_else(|| self.bytes().ok())?;
+    /// Opens it for a look that needs no frame from before `from`. It may still give some.
+    pub fn open_preview_from(&self, from: CaptureTime, interfaces: &Interfaces) -> Option<CaptureFile> {
+        let reader = self.part(interfaces).or_else(|| self.bytes_from(from)).or_else(|| self.bytes().ok())?;
         let mut capture = CaptureFile::sorting("", reader, interfaces.clone()).ok()?;
         capture.expect(self.sorting(interfaces));
         if self.head.starts_calmly {
@@ -269,31 +268,31 @@ impl Input {
         mut each: impl FnMut(&Frame, CaptureTime) -> bool,
     ) -> Option<CaptureFile> {
         let mut capture = self.open_preview(interfaces)?;
-        while let Ok(Some((frame, Repair { shift_us, .. }))) = capture.next_with_repair()
-            && each(&frame, frame.time_us.saturating_sub(shift_us))
+        while let Ok(Some((frame, Repair { shift, .. }))) = capture.next_with_repair()
+            && each(&frame, frame.time.saturating_sub(shift))
             && capture.burst().is_none_or(|mut burst| {
                 burst.all(
                     #[inline(always)]
-                    |frame| each(&frame, frame.time_us.saturating_sub(shift_us)),
+                    |frame| each(&frame, frame.time.saturating_sub(shift)),
                 )
             })
         {}
         Some(capture)
     }
 
-    /// The highest timestamp that is believed, unless that is after `limit_us`.
-    pub fn end_by(&self, limit_us: CaptureTime) -> Option<CaptureTime> {
-        if self.last_us.get().is_none() && self.head.reached_us <= limit_us {
-            let mut last_us = CaptureTime::ZERO;
-            self.look_at_stamps(&Interfaces::All, |_, stamp_us| {
-                last_us = last_us.max(stamp_us);
-                last_us <= limit_us
+    /// The highest timestamp that is believed, unless that is after `limit`.
+    pub fn end_by(&self, limit: CaptureTime) -> Option<CaptureTime> {
+        if self.last.get().is_none() && self.head.reached <= limit {
+            let mut last = CaptureTime::ZERO;
+            self.look_at_stamps(&Interfaces::All, |_, stamp| {
+                last = last.max(stamp);
+                last <= limit
             });
-            if last_us <= limit_us {
-                _ = self.last_us.set(last_us);
+            if last <= limit {
+                _ = self.last.set(last);
             }
         }
-        self.last_us.get().copied().filter(|&last_us| last_us <= limit_us)
+        self.last.get().copied().filter(|&last| last <= limit)
     }
 
     /// Opens it for the real reading.
@@ -334,16 +333,16 @@ mod tests {
             std::fs::write(&file, Vec::from_iter(parts.concat().into_iter().flat_map(u32::to_le_bytes)))
                 .unwrap();
             let input = Input::new(None, file.path().into()).unwrap();
-            let frames_from = |from_us| {
-                let mut capture = input.open_preview_from(from_us, &Interfaces::All).unwrap();
-                let next = || capture.next_frame().unwrap().map(|frame| (frame.time_us, frame.data.to_vec()));
+            let frames_from = |from| {
+                let mut capture = input.open_preview_from(from, &Interfaces::All).unwrap();
+                let next = || capture.next_frame().unwrap().map(|frame| (frame.time, frame.data.to_vec()));
                 Vec::from_iter(std::iter::from_fn(next))
             };
             let all = frames_from(CaptureTime::ZERO);
-            let (from_us, _) = all[FRAMES as usize * 3 / 4];
-            let later = frames_from(from_us);
+            let (from, _) = all[FRAMES as usize * 3 / 4];
+            let later = frames_from(from);
             assert_eq!(all.len(), FRAMES as usize);
-            assert!(all.ends_with(&later) && later[0].0 < from_us);
+            assert!(all.ends_with(&later) && later[0].0 < from);
             assert_eq!(later.len() < all.len() / 2, can_skip);
         }
     }

@@ -41,7 +41,7 @@ pub use crate::tap::CapturedTap;
 #[derive(Clone, Copy)]
 pub struct Options {
     /// How far a tap's clock may be off.
-    pub max_skew_us: Micros,
+    pub max_skew: Micros,
     /// At least one.
     pub threads: usize,
     /// The process's budget. Small taps are read early only if they fit an eighth of it.
@@ -59,7 +59,7 @@ pub struct Inputs {
 pub struct Grouped {
     inputs: Inputs,
     pool: rayon::ThreadPool,
-    tolerance_us: SignedMicros,
+    tolerance: SignedMicros,
     memory_bytes: u64,
 }
 
@@ -86,7 +86,7 @@ pub fn open_until(
     let pool = rayon::ThreadPoolBuilder::new().num_threads(options.threads).build();
     let pool = pool.with_context(|| format!("cannot start {} threads", options.threads))?;
     // Two taps may be off in opposite directions.
-    let tolerance_us = options.max_skew_us.signed() * 2;
+    let tolerance = options.max_skew.signed() * 2;
     let captured = pool.install(|| {
         let folders = Vec::from_iter(lists.iter().map(List::taps_folder));
         let lists = input::survey(lists, &stop)?;
@@ -101,7 +101,7 @@ pub fn open_until(
                 bail!("{} holds no capture: its files are empty or something else", folder.display());
             }
         }
-        let mut taps = grouping::group(lists, tolerance_us)?;
+        let mut taps = grouping::group(lists, tolerance)?;
         tunnels::choose_depths(&mut taps)?;
         taps.iter().try_for_each(unreadable::check).map(|()| taps)
     })?;
@@ -109,12 +109,7 @@ pub fn open_until(
     if let Some(tap) = captured.iter().find(|tap| spooled.contains_key(&tap.name)) {
         bail!("tap {:?} has both spools and captures; give them different names", tap.name);
     }
-    Ok(Grouped {
-        inputs: Inputs { captured, spooled },
-        pool,
-        tolerance_us,
-        memory_bytes: options.memory_bytes,
-    })
+    Ok(Grouped { inputs: Inputs { captured, spooled }, pool, tolerance, memory_bytes: options.memory_bytes })
 }
 
 impl Grouped {
@@ -134,21 +129,20 @@ impl Grouped {
 
     /// Also returns what `reader` has made of each captured tap, if that can stand for its frames.
     pub fn align_reading<R: EarlyReader>(self, reader: &R) -> (Inputs, Vec<Early<R::Output>>) {
-        let Grouped { mut inputs, pool, tolerance_us, memory_bytes } = self;
+        let Grouped { mut inputs, pool, tolerance, memory_bytes } = self;
         let taps = &mut inputs.captured;
         let early = pool.install(|| {
             if taps.len() < 2 {
                 return Vec::from_iter(taps.iter().map(|_| None));
             }
-            let early = clocks::align(taps, tolerance_us, memory_bytes, reader);
-            let is_right =
-                |tap: &CapturedTap| tap.clock_offset_us == SignedMicros::ZERO && tap.gaps.is_empty();
+            let early = clocks::align(taps, tolerance, memory_bytes, reader);
+            let is_right = |tap: &CapturedTap| tap.clock_offset == SignedMicros::ZERO && tap.gaps.is_empty();
             early.into_iter().zip(&*taps).map(|(early, tap)| early.filter(|_| is_right(tap))).collect()
         });
         (inputs, early)
     }
 }
 
-fn seconds(span_us: Micros) -> String {
-    format!("{:.3} s", span_us.as_secs_f64())
+fn seconds(span: Micros) -> String {
+    format!("{:.3} s", span.as_secs_f64())
 }

@@ -19,21 +19,24 @@ const LENGTH_PARTS: u64 = 8;
 
 /// For each of a tap's files, in time order: whether most last equally long, and one more would fit before it.
 pub fn holes(files: &[Arc<Input>]) -> Vec<bool> {
-    let starts_us = Vec::from_iter(files.iter().map_while(|file| file.head.first_us));
-    let mut lengths_us = Vec::from_iter(starts_us.windows(2).map(|pair| pair[1].saturating_since(pair[0])));
-    lengths_us.sort_unstable();
-    let usual_us = lengths_us.get(lengths_us.len().saturating_sub(1) / 2).copied().unwrap_or_default();
-    let usual = lengths_us.iter().filter(|us| us.abs_diff(usual_us) < usual_us / LENGTH_PARTS).count();
-    let (is_even, least_us) =
-        (usual > 1 && 2 * usual >= lengths_us.len(), usual_us - usual_us / LENGTH_PARTS);
+    let starts = Vec::from_iter(files.iter().map_while(|file| file.head.first));
+    let mut lengths = Vec::from_iter(starts.windows(2).map(|pair| pair[1].saturating_since(pair[0])));
+    lengths.sort_unstable();
+    let usual_length = lengths.get(lengths.len().saturating_sub(1) / 2).copied().unwrap_or_default();
+    let usual = lengths
+        .iter()
+        .filter(|duration| duration.abs_diff(usual_length) < usual_length / LENGTH_PARTS)
+        .count();
+    let (is_even, least) =
+        (usual > 1 && 2 * usual >= lengths.len(), usual_length - usual_length / LENGTH_PARTS);
     let is_hole = |at: usize| {
-        let (earlier, later, idle) = (&files[at - 1], &files[at], &files[starts_us.len()..]);
-        let last_us = earlier.contents.order_of(&Interfaces::All).last_us;
-        starts_us[at].saturating_since(starts_us[at - 1]) >= 2 * least_us
-            && starts_us[at].saturating_since(last_us) >= least_us
+        let (earlier, later, idle) = (&files[at - 1], &files[at], &files[starts.len()..]);
+        let last = earlier.contents.order_of(&Interfaces::All).last;
+        starts[at].saturating_since(starts[at - 1]) >= 2 * least
+            && starts[at].saturating_since(last) >= least
             && !idle.iter().any(|file| names::is_between(&earlier.path, &file.path, &later.path))
     };
-    (0..files.len()).map(|at| is_even && (1..starts_us.len()).contains(&at) && is_hole(at)).collect()
+    (0..files.len()).map(|at| is_even && (1..starts.len()).contains(&at) && is_hole(at)).collect()
 }
 
 /// Whether traffic is missing between two consecutive files. It reads `earlier` again.
@@ -41,26 +44,26 @@ pub fn holes(files: &[Arc<Input>]) -> Vec<bool> {
 /// If their counters say that `later` is the next, a silence alone is not enough.
 pub fn is_missing_between(earlier: &Input, later: &Input, interfaces: &Interfaces, is_next: bool) -> bool {
     let (mut after, mut before, mut packet) = (Flows::default(), Flows::default(), Parsed::default());
-    let (mut parser, mut frames, mut first_us, mut last_us) = (Parser::default(), 0, None, CaptureTime::ZERO);
+    let (mut parser, mut frames, mut first_time, mut last) = (Parser::default(), 0, None, CaptureTime::ZERO);
     let later_capture = later.look_at_frames(interfaces, |frame| {
-        first_us.get_or_insert(frame.time_us);
+        first_time.get_or_insert(frame.time);
         if parser.parse_into(frame, &mut packet).is_ok() {
-            after.add(&packet, frame.time_us);
+            after.add(&packet, frame.time);
         }
         frames += 1;
         frames < HEAD_FRAMES
     });
     let earlier_capture = earlier.look_at_frames(interfaces, |frame| {
-        last_us = frame.time_us;
+        last = frame.time;
         if parser.parse_into(frame, &mut packet).is_ok() {
-            before.add_shared_with(&packet, frame.time_us, &after);
+            before.add_shared_with(&packet, frame.time, &after);
         }
         true
     });
-    let (Some(first_us), Some(_)) = (first_us, before.first_us()) else { return false };
-    let silences_us = [later_capture, earlier_capture].into_iter().flatten().map(|c| c.usual_silence_us());
-    let silence_us = first_us.saturating_since(last_us);
-    let is_unusual = silence_us > UNUSUAL * silences_us.max().unwrap_or(Micros::ZERO);
+    let (Some(first_time), Some(_)) = (first_time, before.first()) else { return false };
+    let silences = [later_capture, earlier_capture].into_iter().flatten().map(|c| c.usual_silence());
+    let silence = first_time.saturating_since(last);
+    let is_unusual = silence > UNUSUAL * silences.max().unwrap_or(Micros::ZERO);
 
     let (mut carried_on, mut skipped, mut unexplained) = (0, 0, false);
     for (id, now) in after.directions.iter().filter(|(_, now)| !now.opened) {
@@ -82,7 +85,7 @@ pub fn is_missing_between(earlier: &Input, later: &Input, interfaces: &Interface
                 longest_step > 0 && u64::from(ahead(first, highest)) > UNUSUAL * longest_step
             });
     }
-    let is_steady = before.improbable_silence_us().is_some_and(|improbable_us| silence_us > improbable_us);
+    let is_steady = before.improbable_silence().is_some_and(|improbable| silence > improbable);
     // One connection in a few may skip bytes that the network has just lost.
     (skipped > 0 && 2 * skipped >= carried_on) || (is_unusual && (unexplained || (is_steady && !is_next)))
 }

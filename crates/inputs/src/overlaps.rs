@@ -8,7 +8,7 @@ use std::ops::RangeInclusive;
 use std::sync::Arc;
 
 use anyhow::{anyhow, ensure};
-use crosstap_capture::MAX_OVERLAP_US;
+use crosstap_capture::MAX_OVERLAP;
 use crosstap_timing::{CaptureTime, Micros, SignedMicros};
 
 use crate::grouping::{Files, follows_in_time, in_order, split_by};
@@ -20,21 +20,21 @@ use crate::{clocks, seconds};
 /// Refuses a tap with a file that begins before the one before it ends.
 pub fn refuse_within_tap(tap: &CapturedTap) -> anyhow::Result<()> {
     for [earlier, later] in tap.files.array_windows() {
-        let Some(first_us) = later.head.first_us else { break };
-        if earlier.contents.order_of(&tap.interfaces).last_us <= first_us + MAX_OVERLAP_US {
+        let Some(first) = later.head.first else { break };
+        if earlier.contents.order_of(&tap.interfaces).last <= first + MAX_OVERLAP {
             continue;
         }
         // That highest timestamp may be a stray, or from before a step back.
         let Some(mut capture) = earlier.open_preview(&tap.interfaces) else { continue };
-        capture.expect_file(Some(first_us));
+        capture.expect_file(Some(first));
         while let Ok(Some(_)) = capture.next_frame() {}
-        let overlap_us = capture.reached_us().saturating_since(first_us);
+        let overlap = capture.reached().saturating_since(first);
         ensure!(
-            overlap_us <= MAX_OVERLAP_US,
+            overlap <= MAX_OVERLAP,
             "{} begins {} before {} ends, so they cannot both be tap {}; write a NAME= for each if they are two taps'; \
              if a timestamp is stray or the clock stepped back, join the files with `mergecap -a`",
             later.name(),
-            seconds(overlap_us),
+            seconds(overlap),
             earlier.name(),
             tap.name,
         );
@@ -44,14 +44,14 @@ pub fn refuse_within_tap(tap: &CapturedTap) -> anyhow::Result<()> {
 
 /// Takes like-named files, in groups that are to be a tap each. Where their names could be one rotation's, some groups
 /// must run together, and each of the others must have its middle in the time of one of those.
-pub fn refuse_split_rotation(groups: &[Files], tolerance_us: SignedMicros) -> anyhow::Result<()> {
+pub fn refuse_split_rotation(groups: &[Files], tolerance: SignedMicros) -> anyhow::Result<()> {
     let timed =
-        |files: &Files| Files::from_iter(files.iter().filter(|file| file.head.first_us.is_some()).cloned());
+        |files: &Files| Files::from_iter(files.iter().filter(|file| file.head.first.is_some()).cloned());
     let groups = Vec::from_iter(groups.iter().map(timed).filter(|files| !files.is_empty()));
     let group_of = BTreeMap::from_iter(
         groups.iter().enumerate().flat_map(|(at, files)| files.iter().map(move |file| (&file.path, at))),
     );
-    let runs = Vec::from_iter(groups.iter().map(|files| Run::of(files, tolerance_us.unsigned_abs())));
+    let runs = Vec::from_iter(groups.iter().map(|files| Run::of(files, tolerance.unsigned_abs())));
     let serial = Serial::of(group_of.keys().map(|path| path.as_path()));
     for files in split_by(in_order(groups.concat()), |file| serial.rest(&file.path)) {
         let members = BTreeSet::from_iter(files.iter().map(|file| group_of[&file.path]));
@@ -61,7 +61,7 @@ pub fn refuse_split_rotation(groups: &[Files], tolerance_us: SignedMicros) -> an
         let together = Vec::from_iter(members.iter().filter(runs_with_another).map(|&at| &runs[at]));
         let is_tap = |&at: &usize| {
             together.iter().any(|run| run.holds(&runs[at]))
-                || others(at).any(|other| other.is_on_another_clock(&runs[at], serial.is_date, tolerance_us))
+                || others(at).any(|other| other.is_on_another_clock(&runs[at], serial.is_date, tolerance))
         };
         let splits = || files.array_windows().filter(|[a, b]| group_of[&a.path] != group_of[&b.path]);
         if let Some(first) = splits().next().filter(|_| !members.iter().all(is_tap)) {
@@ -82,42 +82,40 @@ pub fn refuse_split_rotation(groups: &[Files], tolerance_us: SignedMicros) -> an
 struct Run {
     first: Arc<Input>,
     /// Widened by what clocks may differ.
-    span_us: RangeInclusive<CaptureTime>,
-    middle_us: CaptureTime,
+    span: RangeInclusive<CaptureTime>,
+    middle: CaptureTime,
 }
 
 impl Run {
-    fn of(files: &Files, tolerance_us: Micros) -> Run {
+    fn of(files: &Files, tolerance: Micros) -> Run {
         let orders = || files.iter().map(|file| file.contents.order);
         let frames: u128 = orders().map(|order| u128::from(order.frames)).sum();
         let sum_us: u128 =
-            orders().map(|order| u128::from(order.frames) * u128::from(order.middle_us.as_micros())).sum();
-        let (first_us, last_us) = (files[0].head.first_us, orders().map(|order| order.last_us).max());
+            orders().map(|order| u128::from(order.frames) * u128::from(order.middle.as_micros())).sum();
+        let (first, last) = (files[0].head.first, orders().map(|order| order.last).max());
         Run {
             first: files[0].clone(),
-            span_us: first_us.unwrap_or(CaptureTime::ZERO).saturating_sub(tolerance_us)
-                ..=last_us.unwrap_or(CaptureTime::ZERO) + tolerance_us,
-            middle_us: CaptureTime::from_micros((sum_us / frames.max(1)) as u64),
+            span: first.unwrap_or(CaptureTime::ZERO).saturating_sub(tolerance)
+                ..=last.unwrap_or(CaptureTime::ZERO) + tolerance,
+            middle: CaptureTime::from_micros((sum_us / frames.max(1)) as u64),
         }
     }
 
     fn holds(&self, other: &Run) -> bool {
-        self.span_us.contains(&other.middle_us)
+        self.span.contains(&other.middle)
     }
 
     /// Whether they run together once a clock is corrected. Dated files that adjoin prove nothing, since what a later
     /// one resends also looks like the same traffic.
-    fn is_on_another_clock(&self, other: &Run, is_dated: bool, tolerance_us: SignedMicros) -> bool {
+    fn is_on_another_clock(&self, other: &Run, is_dated: bool, tolerance: SignedMicros) -> bool {
         let mut pair = [&self.first, &other.first];
-        pair.sort_by_key(|file| file.head.first_us);
-        !(is_dated && adjoins(pair[0], pair[1]))
-            && clocks::show_the_same_traffic(pair[0], pair[1], tolerance_us)
+        pair.sort_by_key(|file| file.head.first);
+        !(is_dated && adjoins(pair[0], pair[1])) && clocks::show_the_same_traffic(pair[0], pair[1], tolerance)
     }
 }
 
 /// Whether a file follows after a silence that is shorter than the one before it lasts.
 fn adjoins(earlier: &Input, later: &Input) -> bool {
-    let halfway_us =
-        earlier.head.first_us.zip(later.head.first_us).map(|(a, b)| a.min(b) + a.abs_diff(b) / 2);
-    follows_in_time(earlier, later) && halfway_us.is_some_and(|us| earlier.end_by(us).is_none())
+    let halfway = earlier.head.first.zip(later.head.first).map(|(a, b)| a.min(b) + a.abs_diff(b) / 2);
+    follows_in_time(earlier, later) && halfway.is_some_and(|time| earlier.end_by(time).is_none())
 }

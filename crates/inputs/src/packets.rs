@@ -22,7 +22,7 @@ impl Packets {
         mut each: impl FnMut(&Parsed, CaptureTime),
     ) -> u64 {
         let (Packets { parser, group }, mut all) = (self, 0);
-        let (packets, times_us) = &mut **group;
+        let (packets, times) = &mut **group;
         dispatch!(Level::new(), simd => {
             let (mut frames, mut has_ended) = (frames, false);
             while !has_ended {
@@ -32,14 +32,14 @@ impl Packets {
                         has_ended = true;
                         break;
                     };
-                    (times_us[len], all) = (frame.time_us, all + 1);
+                    (times[len], all) = (frame.time, all + 1);
                     let packet = &mut packets[len];
                     if parse_plain(simd, &frame, 0, packet).unwrap_or_else(|| parser.walk_into(&frame, packet)).is_ok() {
                         len += 1;
                     }
                 }
                 for at in 0..len {
-                    each(&packets[at], times_us[at]);
+                    each(&packets[at], times[at]);
                 }
             }
         });

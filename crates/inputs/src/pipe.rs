@@ -63,10 +63,9 @@ impl Pipe {
     pub fn wait_for_frame(&mut self) -> Result<Option<CaptureTime>, CaptureError> {
         loop {
             let capture = CaptureFile::from_reader(&self.name, Box::new(self.received.clone()));
-            let first_us =
-                capture.and_then(|mut capture| Ok(capture.next_frame()?.map(|frame| frame.time_us)));
-            match first_us {
-                Ok(Some(first_us)) => return Ok(Some(first_us)),
+            let first = capture.and_then(|mut capture| Ok(capture.next_frame()?.map(|frame| frame.time)));
+            match first {
+                Ok(Some(first)) => return Ok(Some(first)),
                 _ if self.received.get_ref().len() < START_BYTES && self.receive() => {}
                 Err(error @ CaptureError { fault: Fault::Foreign | Fault::OtherFormat(_), .. })
                     if self.error.is_none() =>

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use anyhow::anyhow;
-use crosstap_capture::{Burst, CaptureFile, Dropped, Interfaces, MAX_OVERLAP_US, PAUSE_US};
+use crosstap_capture::{Burst, CaptureFile, Dropped, Interfaces, MAX_OVERLAP, PAUSE};
 use crosstap_packet::Frame;
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
@@ -36,9 +36,9 @@ pub enum Event<'a> {
 #[derive(Clone, Copy)]
 pub struct End {
     /// The end of its [span](CapturedTap::span).
-    pub covers_until_us: CaptureTime,
+    pub covers_until: CaptureTime,
     /// Where a gap begins that lasts for as long as other taps go on.
-    pub missing_from_us: Option<CaptureTime>,
+    pub missing_from: Option<CaptureTime>,
     /// The rest of it could not be read.
     pub is_broken: bool,
 }
@@ -65,12 +65,10 @@ impl Reader {
     pub(crate) fn new(mut tap: CapturedTap) -> Reader {
         // The gaps that the files tell of by their own timestamps.
         let (mut gaps, mut told) = (std::mem::take(&mut tap.gaps), Vec::new());
-        let first_us = tap.first_us().unwrap_or(CaptureTime::ZERO);
+        let first = tap.first().unwrap_or(CaptureTime::ZERO);
         for (at, file) in tap.files.iter().enumerate() {
             let dropped = file.contents.dropped.iter().filter(|d| tap.interfaces.contains(&d.interface));
-            told.extend(
-                dropped.map(|dropped| within_neighbours(span_us(dropped, &tap.files[..at]), &tap, at)),
-            );
+            told.extend(dropped.map(|dropped| within_neighbours(span(dropped, &tap.files[..at]), &tap, at)));
             if file.contents.is_corrupt {
                 let name = file.name();
                 tracing::warn!(
@@ -106,8 +104,8 @@ impl Reader {
             gaps.push(CaptureTime::ZERO..CaptureTime::MAX);
         }
         // A gap that began at time zero would show as decades in a cluster's status.
-        gaps.iter_mut().filter(|gap| gap.start == CaptureTime::ZERO).for_each(|gap| gap.start = first_us);
-        let timed = || tap.files.iter().filter(|file| file.head.first_us.is_some());
+        gaps.iter_mut().filter(|gap| gap.start == CaptureTime::ZERO).for_each(|gap| gap.start = first);
+        let timed = || tap.files.iter().filter(|file| file.head.first.is_some());
         let paths: Vec<_> = tap.paths().collect();
         let (mut skips, follows) = (names::skips(&paths), names::follows(&paths));
         for (at, is_hole) in missing_file::holes(&tap.files).into_iter().enumerate() {
@@ -133,13 +131,13 @@ impl Reader {
             has_ended: false,
             warnings: 0,
             lacks_clock: timed().next().is_some() && timed().all(|file| file.head.lacks_clock),
-            clock: TapClock::new(tap.clock_offset_us, gaps, step_finder),
+            clock: TapClock::new(tap.clock_offset, gaps, step_finder),
             tap,
         }
     }
 
-    pub(crate) fn after(mut self, EarlyEnd { last_us }: EarlyEnd) -> Reader {
-        self.clock.skip_to(last_us);
+    pub(crate) fn after(mut self, EarlyEnd { last }: EarlyEnd) -> Reader {
+        self.clock.skip_to(last);
         Reader { next: self.tap.files.len(), ..self }
     }
 
@@ -164,10 +162,10 @@ impl Reader {
             let end = loop {
                 match capture.next_with_repair() {
                     Ok(Some((mut frame, repair))) => {
-                        let ordinary_us = clock.pass(frame.time_us, repair);
-                        let is_special = ordinary_us.is_none();
-                        frame.time_us = match ordinary_us {
-                            Some(time_us) => time_us,
+                        let ordinary = clock.pass(frame.time, repair);
+                        let is_special = ordinary.is_none();
+                        frame.time = match ordinary {
+                            Some(time) => time,
                             None => clock.advance(frame, repair, &mut |gap| _ = each(Event::Gap(gap))),
                         };
                         frames_left -= 1;
@@ -222,16 +220,15 @@ impl Reader {
         };
         self.next += 1;
         let previous = Arc::clone(&self.tap.files[self.current]);
-        let reached_us = self.capture.as_ref().map_or(CaptureTime::ZERO, CaptureFile::reached_us);
-        let is_file_missing = !self.has_fault && self.is_missing_between(&previous, &file, reached_us);
+        let reached = self.capture.as_ref().map_or(CaptureTime::ZERO, CaptureFile::reached);
+        let is_file_missing = !self.has_fault && self.is_missing_between(&previous, &file, reached);
         let mut next = match file.open(&self.tap.interfaces) {
             Ok(next) => next,
             Err(error) => return self.fail(error.into(), each),
         };
         next.expect(self.tap.sorting(self.next - 1));
         if is_file_missing {
-            let silence =
-                seconds(file.head.first_us.unwrap_or(CaptureTime::ZERO).saturating_since(reached_us));
+            let silence = seconds(file.head.first.unwrap_or(CaptureTime::ZERO).saturating_since(reached));
             let (name, previous) = (file.name(), previous.name());
             self.warn(format!(
                 "{silence} are missing between {previous} and {name}, so records near them are partial"
@@ -239,7 +236,7 @@ impl Reader {
         }
         // A file without a frame does not end the gap that a fault began.
         let after_gap = is_file_missing || self.has_fault;
-        self.has_fault &= file.head.first_us.is_none();
+        self.has_fault &= file.head.first.is_none();
         match &mut self.capture {
             Some(capture) => capture.go_on_with(next, after_gap),
             None if self.tap.files.len() == 1 && file.head.starts_calmly => {
@@ -248,15 +245,15 @@ impl Reader {
             None => self.capture = Some(next),
         }
         self.current = self.next - 1;
-        let next_us = self.tap.files.get(self.next).and_then(|file| file.head.first_us);
-        self.capture.iter_mut().for_each(|capture| capture.expect_file(next_us));
+        let next_time = self.tap.files.get(self.next).and_then(|file| file.head.first);
+        self.capture.iter_mut().for_each(|capture| capture.expect_file(next_time));
     }
 
-    fn is_missing_between(&self, previous: &Input, file: &Input, reached_us: CaptureTime) -> bool {
-        let (Some(capture), Some(first_us)) = (&self.capture, file.head.first_us) else { return false };
-        let (silence_us, usual_us) = (first_us.saturating_since(reached_us), capture.usual_silence_us());
+    fn is_missing_between(&self, previous: &Input, file: &Input, reached: CaptureTime) -> bool {
+        let (Some(capture), Some(first)) = (&self.capture, file.head.first) else { return false };
+        let (silence, usual) = (first.saturating_since(reached), capture.usual_silence());
         self.skips[self.next - 1]
-            || (silence_us > (usual_us / 2).min(PAUSE_US)
+            || (silence > (usual / 2).min(PAUSE)
                 && missing_file::is_missing_between(
                     previous,
                     file,
@@ -275,8 +272,8 @@ impl Reader {
     fn end(&mut self, each: &mut dyn FnMut(Event) -> bool) {
         self.has_ended = true;
         let (clock, name) = (&self.clock, &self.tap.name);
-        if clock.shift_us > Micros::ZERO {
-            let shift = seconds(clock.shift_us);
+        if clock.shift > Micros::ZERO {
+            let shift = seconds(clock.shift);
             tracing::warn!("tap {name}: its clock stepped back, so later times are shifted by {shift}");
         }
         if clock.unplanned_gaps > 0 {
@@ -285,20 +282,20 @@ impl Reader {
         }
         self.capture = None;
         let is_broken = self.has_fault;
-        let missing_from_us = if is_broken { Some(clock.last_us()) } else { clock.unfinished_gap_us() };
+        let missing_from = if is_broken { Some(clock.last()) } else { clock.unfinished_gap() };
         // What a broken capture lacks is a gap, which says more.
-        let covers_until_us =
-            if self.tap.is_complete || is_broken { CaptureTime::MAX } else { self.covers_until_us() };
-        each(Event::End(End { covers_until_us, missing_from_us, is_broken }));
+        let covers_until =
+            if self.tap.is_complete || is_broken { CaptureTime::MAX } else { self.covers_until() };
+        each(Event::End(End { covers_until, missing_from, is_broken }));
     }
 
     /// Just after the last frame, or the end that its file states.
-    fn covers_until_us(&self) -> CaptureTime {
-        let last = self.tap.files.iter().rfind(|file| file.head.first_us.is_some()).or(self.tap.files.last());
-        let stated_us = last.and_then(|file| file.contents.stated_end_us(&self.tap.interfaces));
-        stated_us
-            .map_or(CaptureTime::ZERO, |us| us.saturating_add_signed(-self.clock.offset_us))
-            .max(self.clock.last_us())
+    fn covers_until(&self) -> CaptureTime {
+        let last = self.tap.files.iter().rfind(|file| file.head.first.is_some()).or(self.tap.files.last());
+        let stated = last.and_then(|file| file.contents.stated_end(&self.tap.interfaces));
+        stated
+            .map_or(CaptureTime::ZERO, |time| time.saturating_add_signed(-self.clock.offset))
+            .max(self.clock.last())
             + MICROSECOND
     }
 }
@@ -307,28 +304,28 @@ const RESTARTS: &str = "it goes back over time that it has covered, as captures 
     order or from different taps. Give them as separate files";
 
 /// Drops before an interface's first frame in a file reach back to its last in the `earlier` ones.
-fn span_us(dropped: &Dropped, earlier: &[Arc<Input>]) -> Range<CaptureTime> {
-    if !dropped.is_before_frame || dropped.span_us.start > CaptureTime::ZERO {
-        return dropped.span_us.clone();
+fn span(dropped: &Dropped, earlier: &[Arc<Input>]) -> Range<CaptureTime> {
+    if !dropped.is_before_frame || dropped.span.start > CaptureTime::ZERO {
+        return dropped.span.clone();
     }
     let own = Interfaces::Only(dropped.interface.clone());
     let last = earlier.iter().rev().map(|file| file.contents.order_of(&own)).find(|order| order.frames > 0);
-    let first_us = || earlier.first()?.head.first_us;
-    last.map(|order| order.last_us).or_else(first_us).unwrap_or(CaptureTime::ZERO)..dropped.span_us.end
+    let first = || earlier.first()?.head.first;
+    last.map(|order| order.last).or_else(first).unwrap_or(CaptureTime::ZERO)..dropped.span.end
 }
 
 /// A span of the timestamps of a tap's file, on the corrected clock. An open end reaches to the neighbouring file.
-fn within_neighbours(span_us: Range<CaptureTime>, tap: &CapturedTap, at: usize) -> Range<CaptureTime> {
-    let start_us = match span_us.start {
+fn within_neighbours(span: Range<CaptureTime>, tap: &CapturedTap, at: usize) -> Range<CaptureTime> {
+    let start = match span.start {
         CaptureTime::ZERO => tap.files[..at].last().and_then(|file| file.end_by(CaptureTime::MAX)),
-        start_us => Some(start_us),
+        start => Some(start),
     };
-    let end_us = match span_us.end {
-        CaptureTime::MAX => tap.files.get(at + 1).and_then(|file| Some(file.head.first_us? + MAX_OVERLAP_US)),
-        end_us => Some(end_us),
+    let end = match span.end {
+        CaptureTime::MAX => tap.files.get(at + 1).and_then(|file| Some(file.head.first? + MAX_OVERLAP)),
+        end => Some(end),
     };
-    start_us.map_or(CaptureTime::ZERO, |us| tap.corrected(us))
-        ..end_us.map_or(CaptureTime::MAX, |us| tap.corrected(us))
+    start.map_or(CaptureTime::ZERO, |time| tap.corrected(time))
+        ..end.map_or(CaptureTime::MAX, |time| tap.corrected(time))
 }
 
 fn known_drops(file: &Input, tap: &CapturedTap) -> u64 {

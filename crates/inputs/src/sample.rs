@@ -21,24 +21,24 @@ pub struct Sample {
     pub sightings: Vec<Sighting>,
     pub flows: Flows,
     /// The first frame of any kind.
-    pub first_us: Option<CaptureTime>,
-    pub longest_silence_us: Micros,
+    pub first: Option<CaptureTime>,
+    pub longest_silence: Micros,
     /// There are no more frames to look at, and whether that is because the tap has none.
     pub is_exhausted: bool,
     pub is_whole: bool,
 }
 
 impl Sample {
-    /// Leaves out the frames that are stamped before `from_us`.
+    /// Leaves out the frames that are stamped before `from`.
     pub fn take(
-        from_us: CaptureTime,
+        from: CaptureTime,
         files: &[Arc<Input>],
         interfaces: &Interfaces,
         max_frames: u64,
         max_sightings: usize,
     ) -> Sample {
         let (mut attempt, mut sieve) = (<Attempt>::without_feed(), Sieve::new(max_sightings, 0));
-        Sample::fill(&mut attempt, &mut sieve, from_us, files, interfaces, max_frames)
+        Sample::fill(&mut attempt, &mut sieve, from, files, interfaces, max_frames)
     }
 
     /// The same for a tap's start, whose frames also go to `attempt`.
@@ -62,20 +62,17 @@ impl Sample {
     fn fill(
         attempt: &mut Attempt<impl Cutter>,
         sieve: &mut Sieve,
-        from_us: CaptureTime,
+        from: CaptureTime,
         files: &[Arc<Input>],
         interfaces: &Interfaces,
         max_frames: u64,
     ) -> Sample {
         let mut sample = Sample::default();
-        let (mut frames, mut last_us) = (0, CaptureTime::MAX);
-        let begun =
-            files.partition_point(|file| file.head.first_us.is_some_and(|first_us| first_us < from_us));
+        let (mut frames, mut last) = (0, CaptureTime::MAX);
+        let begun = files.partition_point(|file| file.head.first.is_some_and(|first| first < from));
         for file in &files[begun.saturating_sub(1)..] {
-            let (mut timed, mut capture) = (
-                (!file.head.lacks_clock).then_some(&mut *sieve),
-                file.open_preview_from(from_us, interfaces),
-            );
+            let (mut timed, mut capture) =
+                ((!file.head.lacks_clock).then_some(&mut *sieve), file.open_preview_from(from, interfaces));
             while frames < max_frames
                 && let Some(capture) = &mut capture
                 && let Ok(next) = capture.next_with_repair()
@@ -85,20 +82,19 @@ impl Sample {
                     break;
                 };
                 attempt.handle_repair(repair);
-                if frame.time_us < from_us {
-                    capture.burst().into_iter().for_each(|burst| burst.before(from_us).for_each(drop));
+                if frame.time < from {
+                    capture.burst().into_iter().for_each(|burst| burst.before(from).for_each(drop));
                     continue;
                 }
-                sample.first_us.get_or_insert(frame.time_us);
-                sample.longest_silence_us =
-                    sample.longest_silence_us.max(frame.time_us.saturating_since(last_us));
+                sample.first.get_or_insert(frame.time);
+                sample.longest_silence = sample.longest_silence.max(frame.time.saturating_since(last));
                 frames += sample.add_all(std::iter::once(frame), attempt, timed.as_deref_mut());
                 if let Some(burst) = capture.burst() {
                     let burst =
-                        burst.at_most(max_frames - frames).with_silences_up_to(sample.longest_silence_us);
+                        burst.at_most(max_frames - frames).with_silences_up_to(sample.longest_silence);
                     frames += sample.add_all(burst, attempt, timed.as_deref_mut());
                 }
-                last_us = capture.last_us();
+                last = capture.last();
             }
             if frames == max_frames {
                 return Sample { sightings: sieve.finish(), ..sample };
@@ -118,8 +114,8 @@ impl Sample {
         attempt.parse(
             frames,
             #[inline(always)]
-            |packet, time_us| {
-                let known = self.flows.add(packet, time_us);
+            |packet, time| {
+                let known = self.flows.add(packet, time);
                 if let Some(sieve) = &mut sieve {
                     let Known { name, is_stale } = if let Some(known) = known {
                         known
@@ -128,7 +124,7 @@ impl Sample {
                     };
                     sieve.add(Sighted {
                         segment: packet.brief(),
-                        time_us,
+                        time,
                         name,
                         is_known: known.is_some(),
                         is_stale,

@@ -12,7 +12,7 @@ use crate::flows::Name;
 
 /// Two sightings with one hash that are further apart than this are a retransmission, and not a mirror port's
 /// duplicates.
-const REPEAT_US: Micros = Micros::from_millis(50);
+const REPEAT: Micros = Micros::from_millis(50);
 /// So many packets are noted at a time.
 const CHOSEN_PACKETS: usize = 32;
 
@@ -32,7 +32,7 @@ pub enum Role {
 pub struct Sighting {
     pub hash: u64,
     pub role: Role,
-    pub time_us: CaptureTime,
+    pub time: CaptureTime,
     pub ttl: u8,
     /// Nobody can tell which of its sendings another tap saw (Karn's rule, RFC 6298 section 3).
     pub is_repeated: bool,
@@ -99,7 +99,7 @@ impl Sieve {
         }
     }
 
-    fn note_numbers(&mut self, Sighted { ref segment, time_us, name, is_known, is_stale }: Sighted) {
+    fn note_numbers(&mut self, Sighted { ref segment, time, name, is_known, is_stale }: Sighted) {
         let (own, other, numbers) = (name.sender as u8, name.sender.other() as u8, Numbers::of(segment));
         let (flags, has_timestamps) = (segment.flags(), segment.marks().any(Marks::TIMESTAMPS));
         let is_distinct = segment.ip_id() != 0 || has_timestamps;
@@ -111,7 +111,7 @@ impl Sieve {
                 self.note(Sighting {
                     hash,
                     role,
-                    time_us,
+                    time,
                     ttl: segment.ttl(),
                     // Nothing tells it from an earlier packet that the sample may lack, as with keep-alives.
                     is_repeated: role == Role::Itself && is_stale && !is_distinct,
@@ -149,7 +149,7 @@ impl Sieve {
             .sightings
             .entry(self.hasher.hash_one(new.hash), is_alike, |old| self.hasher.hash_one(old.hash));
         let first = entry.or_insert(new).into_mut();
-        first.is_repeated |= (new.role != Role::Answer) & (new.time_us > first.time_us + REPEAT_US);
+        first.is_repeated |= (new.role != Role::Answer) & (new.time > first.time + REPEAT);
         if self.sightings.len() > self.max_sightings {
             self.halve();
         }
@@ -165,7 +165,7 @@ impl Sieve {
 #[derive(Clone, Copy, Default)]
 pub struct Sighted {
     pub segment: Brief,
-    pub time_us: CaptureTime,
+    pub time: CaptureTime,
     pub name: Name,
     /// Its direction has had an earlier packet.
     pub is_known: bool,

@@ -25,14 +25,14 @@ pub struct CapturedTap {
     pub(crate) files: Vec<Arc<Input>>,
     pub(crate) interfaces: Interfaces,
     /// How far the tap's clock is ahead. It is taken off every timestamp.
-    pub clock_offset_us: SignedMicros,
+    pub clock_offset: SignedMicros,
     /// See [`Parser::depth`](crosstap_packet::Parser::depth).
     pub tunnel_depth: u8,
     /// What is known beforehand to be missing, on the corrected clock.
     pub(crate) gaps: Vec<Range<CaptureTime>>,
     /// The user states that it covers the whole run.
     pub is_complete: bool,
-    pub(crate) first_stamp_us: Option<CaptureTime>,
+    pub(crate) first_stamp: Option<CaptureTime>,
     pub(crate) step_finder: Option<StepFinder>,
 }
 
@@ -40,10 +40,10 @@ impl CapturedTap {
     pub(crate) fn new(name: String, files: Vec<Arc<Input>>, interfaces: Interfaces) -> CapturedTap {
         CapturedTap {
             name,
-            first_stamp_us: files.first().and_then(|file| file.head.first_us),
+            first_stamp: files.first().and_then(|file| file.head.first),
             files,
             interfaces,
-            clock_offset_us: SignedMicros::ZERO,
+            clock_offset: SignedMicros::ZERO,
             tunnel_depth: 0,
             gaps: Vec::new(),
             is_complete: false,
@@ -65,24 +65,24 @@ impl CapturedTap {
     }
 
     /// When its first frame came, on the corrected clock.
-    pub fn first_us(&self) -> Option<CaptureTime> {
-        Some(self.corrected(self.first_stamp_us?))
+    pub fn first(&self) -> Option<CaptureTime> {
+        Some(self.corrected(self.first_stamp?))
     }
 
     /// The time that it covers, on the corrected clock. Only its [`Reader`] can tell the end.
     pub fn span(&self) -> CaptureSpan {
-        let first_us = self.first_us().unwrap_or(CaptureTime::MAX);
-        let stated_us = self.files.first().and_then(|file| file.contents.stated_start_us(&self.interfaces));
-        let from_us = stated_us.map_or(first_us, |stated_us| self.corrected(stated_us).min(first_us));
+        let first = self.first().unwrap_or(CaptureTime::MAX);
+        let stated = self.files.first().and_then(|file| file.contents.stated_start(&self.interfaces));
+        let from = stated.map_or(first, |stated| self.corrected(stated).min(first));
         CaptureSpan {
-            from_us: if self.is_complete { CaptureTime::ZERO } else { from_us },
-            until_us: CaptureTime::MAX,
-            first_us,
+            from: if self.is_complete { CaptureTime::ZERO } else { from },
+            until: CaptureTime::MAX,
+            first,
         }
     }
 
-    pub(crate) fn corrected(&self, time_us: CaptureTime) -> CaptureTime {
-        time_us.saturating_add_signed(-self.clock_offset_us)
+    pub(crate) fn corrected(&self, time: CaptureTime) -> CaptureTime {
+        time.saturating_add_signed(-self.clock_offset)
     }
 
     /// How its files were grouped, for the user. `None` if it is just one file.
@@ -111,7 +111,7 @@ impl CapturedTap {
     /// What reading one of its files must be ready for.
     pub(crate) fn sorting(&self, at: usize) -> Sorting {
         let overlaps = |pair: &[Arc<Input>]| {
-            pair[1].head.first_us.is_some_and(|us| us < pair[0].contents.order_of(&self.interfaces).last_us)
+            pair[1].head.first.is_some_and(|time| time < pair[0].contents.order_of(&self.interfaces).last)
         };
         let (own, around) =
             (self.files[at].sorting(&self.interfaces), at.saturating_sub(1)..self.files.len().min(at + 2));
@@ -139,8 +139,8 @@ impl CapturedTap {
         }
         // Settings that change no frame are left out, so that the hash does not depend on which other taps
         // are read with this one.
-        if self.interfaces != Interfaces::All || self.clock_offset_us != SignedMicros::ZERO {
-            (&self.interfaces, self.clock_offset_us).hash(hasher);
+        if self.interfaces != Interfaces::All || self.clock_offset != SignedMicros::ZERO {
+            (&self.interfaces, self.clock_offset).hash(hasher);
         }
         Ok(!self.files.iter().any(|file| file.is_pipe()))
     }

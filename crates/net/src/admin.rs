@@ -15,17 +15,17 @@ use tokio::time::{Instant, sleep, timeout, timeout_at};
 use crate::{Client, Identity, Service, Target, Tls};
 
 pub const MAX_ADMIN_FRAME_BYTES: usize = 64 << 20;
-pub(crate) const STATUS_TIMEOUT: Duration = crosstap_timing::STATUS_TIMEOUT_US.to_duration();
+pub(crate) const STATUS_TIMEOUT: Duration = crosstap_timing::STATUS_TIMEOUT.to_duration();
 
 /// Long enough to outlast an election.
-const CHANGE_TIMEOUT: Duration = crosstap_timing::CHANGE_TIMEOUT_US.to_duration();
+const CHANGE_TIMEOUT: Duration = crosstap_timing::CHANGE_TIMEOUT.to_duration();
 /// Long enough for nodes that are started together with the command.
 const FOUNDING_TIMEOUT: Duration = Duration::from_secs(30);
 pub(crate) const RETRY: Duration = Duration::from_millis(200);
 
 /// How many nodes are asked what is revoked, how long they have, and for how long their word is enough.
 const WITNESSES: usize = 5;
-const WITNESS_TIMEOUT: Duration = crosstap_timing::NEW_LINK_US.to_duration();
+const WITNESS_TIMEOUT: Duration = crosstap_timing::NEW_LINK.to_duration();
 const WITNESS_INTERVAL: Duration = Duration::from_secs(20);
 
 /// A failure that waiting may cure, unlike a refused connection or certificate.

@@ -9,7 +9,7 @@ use tokio::time::{Instant, sleep, sleep_until, timeout};
 
 use crate::{Link, Service, Tls};
 
-const ON_DEMAND_TIMEOUT: Duration = crosstap_timing::NEW_LINK_US.to_duration();
+const ON_DEMAND_TIMEOUT: Duration = crosstap_timing::NEW_LINK.to_duration();
 const RETRY_AFTER_FAILURE: Duration = Duration::from_millis(200);
 const RETRY_BESIDE_HUNG: Duration = Duration::from_millis(500);
 /// When a cut heals, every attempt under way makes a TLS handshake, on all links at once.

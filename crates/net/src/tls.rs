@@ -25,12 +25,12 @@ use crate::link::Stream;
 use crate::trust::{End, Files, Herald, Peer, Refusal, Revocations, Scope, Trust, clock_s, denied};
 use crate::{Link, Service, direct, outdated};
 
-const HANDSHAKE_TIMEOUT: Duration = crosstap_timing::LINK_TIMEOUT_US.to_duration();
+const HANDSHAKE_TIMEOUT: Duration = crosstap_timing::LINK_TIMEOUT.to_duration();
 /// A link ends when the peer's kernel has acknowledged nothing, or has kept its window shut, for this long.
-const DEAD_PEER_TIMEOUT: Duration = crosstap_timing::LINK_TIMEOUT_US.to_duration();
+const DEAD_PEER_TIMEOUT: Duration = crosstap_timing::LINK_TIMEOUT.to_duration();
 const ATTEMPT_INTERVAL: Duration = Duration::from_millis(100);
-const ATTEMPT_TIMEOUT: Duration = crosstap_timing::SYN_TIMEOUT_US.to_duration();
-const KEEPALIVE_INTERVAL: Duration = crosstap_timing::KEEPALIVE_US.to_duration();
+const ATTEMPT_TIMEOUT: Duration = crosstap_timing::SYN_TIMEOUT.to_duration();
+const KEEPALIVE_INTERVAL: Duration = crosstap_timing::KEEPALIVE.to_duration();
 
 /// The kernel would queue megabytes. On a busy link a heartbeat behind them arrives seconds old.
 #[cfg(target_os = "linux")]

@@ -16,7 +16,7 @@ use crate::listener::Services;
 use crate::{certificates, settings};
 
 const MARK_WAIT: Duration = Duration::from_secs(3);
-const RELEASE_WAIT: Duration = crosstap_timing::PROPOSAL_US.to_duration();
+const RELEASE_WAIT: Duration = crosstap_timing::PROPOSAL.to_duration();
 
 pub async fn serve(caller: &Identity, link: Link, services: &Services) -> anyhow::Result<()> {
     let (mut reader, mut writer) = link.split();
@@ -165,9 +165,9 @@ mod tests {
     /// A node whose logic answers questions by this state.
     fn node_with(cluster: &ClusterState) -> Handle {
         let tuning = Tuning {
-            max_lag_us: MICROSECOND,
-            commit_interval_us: MICROSECOND,
-            failure_timeout_us: MICROSECOND,
+            max_lag: MICROSECOND,
+            commit_interval: MICROSECOND,
+            failure_timeout: MICROSECOND,
             workers: 1,
             memory_bytes: 1 << 30,
             usable_bytes: 1 << 30,

@@ -77,8 +77,8 @@ async fn await_earlier_pieces(
     mut state: watch::Receiver<Arc<Replica>>,
 ) -> Option<()> {
     let latest_resumption = |answer: &ShardAnswer| {
-        let later = answer.records.iter().filter(|record| record.resumed_from_us.is_some());
-        Some((answer.shard, later.map(|record| record.first_seen_us).max()?))
+        let later = answer.records.iter().filter(|record| record.resumed_from.is_some());
+        Some((answer.shard, later.map(|record| record.first_seen).max()?))
     };
     let resumed: Vec<_> = shards.iter().filter_map(latest_resumption).collect();
     if resumed.is_empty() {
@@ -86,7 +86,7 @@ async fn await_earlier_pieces(
     }
     let is_committed = |replica: &Arc<Replica>| {
         let cluster = replica.0.current();
-        resumed.iter().all(|&(shard, time_us)| cluster.shard(shard).position_us > time_us)
+        resumed.iter().all(|&(shard, time)| cluster.shard(shard).position > time)
     };
     let cluster = state.wait_for(is_committed).await.ok()?.0.current();
     let files: BTreeSet<_> = cluster.outbox().map(|file| file.object.id).collect();
@@ -140,9 +140,9 @@ impl Search {
         match inspection.run(&mut self.scan, &mut part) {
             Scanned::Part => {}
             Scanned::Void => self.forget_shard(),
-            Scanned::Whole { shard, position_us } => {
+            Scanned::Whole { shard, position } => {
                 let records = std::mem::take(&mut self.found).into_values().collect();
-                _ = self.finished.send(ShardAnswer { shard, position_us, records });
+                _ = self.finished.send(ShardAnswer { shard, position, records });
             }
         }
         !self.finished.is_closed()
@@ -171,7 +171,7 @@ impl Inspector for Part<'_> {
         let is_kept = match question.filter.passes(&record, self.labels) {
             _ if self.found.contains_key(&name) => true,
             true => matches.take(),
-            false => record.resumed_from_us.is_some() && to_join.take(),
+            false => record.resumed_from.is_some() && to_join.take(),
         };
         if is_kept {
             self.found.insert(name, record);

@@ -18,7 +18,7 @@ use crosstap_net::{Client, Link, Reader, Retry, Service, Session, Target, Tls};
 use crosstap_protocol::admin::NodeSpec;
 use crosstap_protocol::ids::ObjectKey;
 use crosstap_protocol::messages;
-use crosstap_timing::{COPY_NOTICE_US, Micros};
+use crosstap_timing::{COPY_NOTICE, Micros};
 use futures::future::try_join_all;
 use futures::stream::{Stream, StreamExt, try_unfold};
 use serde::{Deserialize, Serialize};
@@ -82,8 +82,8 @@ pub async fn serve(
             let reply = match messages::decode(&frame)? {
                 Request::Store(stripe) => {
                     let turn = stores.clone().acquire_owned().await?;
-                    let tell_both_ends = |for_us| {
-                        note_arriving(for_us);
+                    let tell_both_ends = |duration| {
+                        note_arriving(duration);
                         // A full queue means that the peer still waits for an earlier answer, and not for this one.
                         if let Ok(place) = started.try_reserve() {
                             place.send(tokio::spawn(async { Some(vec![Bytes::from_static(ARRIVING)]) }));
@@ -123,7 +123,7 @@ async fn receive_pack(reader: &mut Reader, note_arriving: impl Fn(Micros)) -> an
     let began = crosstap_host::clock::steady();
     loop {
         let before_bytes = reader.partial_bytes();
-        match timeout(COPY_NOTICE_US.to_duration(), reader.recv(MAX_PACK_BYTES)).await {
+        match timeout(COPY_NOTICE.to_duration(), reader.recv(MAX_PACK_BYTES)).await {
             Ok(frame) => return frame?.context("a pack file is missing"),
             Err(_) if reader.partial_bytes() > before_bytes => {
                 note_arriving(crosstap_host::clock::steady() - began)

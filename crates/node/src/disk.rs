@@ -20,7 +20,7 @@ const READS_AT_ONCE: usize = 4;
 const WRITES_AT_ONCE: usize = 4;
 
 /// Threads that are all busy, and have taken no job for this long, are hung.
-const HUNG_US: Micros = Micros::from_secs(5);
+const HUNG: Micros = Micros::from_secs(5);
 
 #[derive(Clone)]
 struct Queue {
@@ -122,7 +122,7 @@ fn start_threads(name: &str, count: usize) -> io::Result<Queue> {
         let next = move || lock(&jobs).recv().ok();
         let serve = move || {
             for job in std::iter::from_fn(next) {
-                *lock(&hung_at[index]) = Some(crosstap_host::clock::steady() + HUNG_US);
+                *lock(&hung_at[index]) = Some(crosstap_host::clock::steady() + HUNG);
                 job();
                 *lock(&hung_at[index]) = None;
             }
@@ -149,7 +149,7 @@ mod tests {
         let hung: Vec<_> = (0..WRITES_AT_ONCE).map(|_| hang(gate.clone())).collect();
         gate.wait();
         let now = crosstap_host::clock::steady();
-        assert!(disk.writes.is_hung(now + HUNG_US) && !disk.reads.is_hung(now + HUNG_US));
+        assert!(disk.writes.is_hung(now + HUNG) && !disk.reads.is_hung(now + HUNG));
 
         disk.writes.hung_at.iter().for_each(|at| *lock(at) = Some(SteadyTime::ZERO));
         assert!(disk.write(Pack::of(&[])).now_or_never().is_some_and(|written| written.is_err()));

@@ -33,7 +33,7 @@ use crate::reports::Reporter;
 use crate::sink::NodeSink;
 use crate::workers::Threads;
 
-const TICK: Duration = crosstap_timing::TICK_US.to_duration();
+const TICK: Duration = crosstap_timing::TICK.to_duration();
 
 pub struct Driver {
     pub me: NodeId,
@@ -162,12 +162,12 @@ impl Driver {
                 }
                 Output::Store { request, node, objects } => self.store(request, node, objects),
                 Output::Fetch { request, node, key, len } => self.fetch(request, node, key, len),
-                Output::Publish { request, path, bytes, allowance_us, may_be_there } => {
-                    let upload = self.sink.publish(path, bytes, allowance_us.to_duration(), may_be_there);
+                Output::Publish { request, path, bytes, allowance, may_be_there } => {
+                    let upload = self.sink.publish(path, bytes, allowance.to_duration(), may_be_there);
                     self.answer(async move {
                         let held = upload.await;
-                        let held_us = held.map_or(Micros::ZERO, Micros::from_duration);
-                        Input::Published { request, durable: held.is_some(), held_us }
+                        let held_for = held.map_or(Micros::ZERO, Micros::from_duration);
+                        Input::Published { request, durable: held.is_some(), held: held_for }
                     });
                 }
                 Output::Sink(job) => self.check_sink(job),
@@ -219,8 +219,8 @@ impl Driver {
                     marked.map(move |is_written| Input::Sink(SinkEvent::Marked { mark, is_written })),
                 );
             }
-            SinkJob::Ask { mark, node, limit_us } => {
-                let (peer, limit) = (&self.node.cluster().member(node).spec, limit_us.to_duration());
+            SinkJob::Ask { mark, node, limit: limit_time } => {
+                let (peer, limit) = (&self.node.cluster().member(node).spec, limit_time.to_duration());
                 let answer = self.witnesses.check_mark(peer, mark, limit);
                 self.answer(
                     answer.map(move |answer| Input::Sink(SinkEvent::Answered { mark, node, answer })),

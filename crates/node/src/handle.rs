@@ -3,10 +3,10 @@
 use crosstap_cluster::node::{Input, LinkId, Node};
 use crosstap_protocol::messages::{Report, ToTap};
 use crosstap_protocol::status::Status;
-use crosstap_timing::{HEARTBEAT_US, MICROSECOND, Micros, SteadyTime, TICK_US};
+use crosstap_timing::{HEARTBEAT, MICROSECOND, Micros, SteadyTime, TICK};
 use tokio::sync::{mpsc, oneshot};
 
-const REPORT_WAIT_US: Micros = HEARTBEAT_US.times(4);
+const REPORT_WAIT: Micros = HEARTBEAT.times(4);
 
 pub enum Event {
     Input(Input),
@@ -54,8 +54,8 @@ impl Handle {
         question: impl FnOnce(&Node, SteadyTime) -> T + Send + 'static,
     ) -> Option<T> {
         let since = self.ask(Node::now).await? + MICROSECOND;
-        for _ in 0..REPORT_WAIT_US / TICK_US {
-            tokio::time::sleep(TICK_US.to_duration()).await;
+        for _ in 0..REPORT_WAIT / TICK {
+            tokio::time::sleep(TICK.to_duration()).await;
             if self.ask(move |node| node.has_heard_all_since(since)).await? {
                 break;
             }

@@ -57,9 +57,8 @@ mod tests {
             address: (*name).into(),
             voter: true,
         };
-        let rules =
-            Rules { idle_timeout_us: MICROSECOND, resume_window_us: MICROSECOND, max_skew_us: MICROSECOND };
-        let layout = Layout { shards: 1, step_us: MICROSECOND };
+        let rules = Rules { idle_timeout: MICROSECOND, resume_window: MICROSECOND, max_skew: MICROSECOND };
+        let layout = Layout { shards: 1, step: MICROSECOND };
         let mut cluster =
             ClusterState::genesis(layout, rules.into(), names.iter().map(spec).collect(), Vec::new());
         Arc::make_mut(cluster.members.last_mut().unwrap()).membership = last;

@@ -82,8 +82,8 @@ async fn serve(socket: TcpStream, id: LinkId, services: Services) {
         (Identity::Node(name), Service::Copies) => {
             let state = consensus.state();
             let member = || state.borrow().0.current().node_named(name);
-            let note_arriving = |for_us| {
-                member().into_iter().for_each(|from| node.input(Input::CopyArriving { from, for_us }))
+            let note_arriving = |duration| {
+                member().into_iter().for_each(|from| node.input(Input::CopyArriving { from, duration }))
             };
             copies::serve(name, link, disk, sink, &joiner, || member().is_some(), note_arriving).await
         }

@@ -112,7 +112,7 @@ fn check(status: &Status) -> Result<(), &'static str> {
         Err("it hears no leader")
     } else if !status.unreadable_shards.is_empty() {
         Err("shards have stopped, because no copy of their state can be read")
-    } else if !status.ready && status.time_ahead_us.is_some() {
+    } else if !status.ready && status.time_ahead.is_some() {
         Err("the cluster's time is ahead of the clocks; see `crosstap status`")
     } else if !status.ready {
         Err("it is joining, or a shard has no running owner")
@@ -196,20 +196,16 @@ impl Page {
         );
         self.counter("cluster_committed_bytes", "Bytes committed, one copy of each", totals.committed_bytes);
         let gauges = [
-            (
-                "worst_delay_seconds",
-                "The longest that a record has taken",
-                totals.worst_delay_us.as_secs_f64(),
-            ),
+            ("worst_delay_seconds", "The longest that a record has taken", totals.worst_delay.as_secs_f64()),
             (
                 "committed_seconds",
                 "Capture time that every shard has committed",
-                status.committed_us.since_zero().as_secs_f64(),
+                status.committed.since_zero().as_secs_f64(),
             ),
             (
                 "time_ahead_seconds",
                 "How far that is in the future",
-                status.time_ahead_us.unwrap_or_default().as_secs_f64(),
+                status.time_ahead.unwrap_or_default().as_secs_f64(),
             ),
             ("overdue_records", "Records past their deadline in the outbox", status.overdue_records as f64),
             ("outbox_files", "Files that the sink does not have yet", status.outbox_files as f64),
@@ -230,8 +226,7 @@ impl Page {
         let labels = |node: &NodeStatus| vec![("node", node.name.clone()), ("site", node.site.clone())];
         let up = members.clone().map(|node| (labels(node), node.up.into()));
         self.gauges("cluster_member_up", "Whether the cluster counts on this node", up);
-        let errors =
-            members.map(|node| (labels(node), node.clock_error_us.unwrap_or_default().as_secs_f64()));
+        let errors = members.map(|node| (labels(node), node.clock_error.unwrap_or_default().as_secs_f64()));
         self.gauges(
             "cluster_member_clock_error_seconds",
             "How far a wrong clock is ahead, or else 0",
@@ -252,9 +247,9 @@ impl Page {
         let with = |tap, key, value: &str| [labels(tap), vec![(key, value.into())]].concat();
         let states = taps.iter().map(|tap| (with(tap, "state", tap.state.as_str()), 1.0));
         self.gauges("tap_state", "1 for the state that the tap is in", states);
-        let lags = taps.iter().filter_map(|tap| Some((labels(tap), tap.lag_us?.as_secs_f64())));
+        let lags = taps.iter().filter_map(|tap| Some((labels(tap), tap.lag?.as_secs_f64())));
         self.gauges("tap_lag_seconds", "How far the tap is behind the others", lags);
-        let gaps = taps.iter().map(|tap| (labels(tap), tap.gap_us.as_secs_f64()));
+        let gaps = taps.iter().map(|tap| (labels(tap), tap.gap.as_secs_f64()));
         self.counters("tap_gap_seconds", "Capture time in which any of the tap's packets are missing", gaps);
 
         let refused = taps.iter().map(|tap| (labels(tap), tap.all_refused.into()));

@@ -23,11 +23,11 @@ pub fn node_spec(node: &NodeEntry) -> NodeSpec {
 }
 
 pub fn genesis(config: &Config) -> ClusterState {
-    let layout = Layout { shards: config.shards, step_us: Micros::from_duration(config.batch) };
+    let layout = Layout { shards: config.shards, step: Micros::from_duration(config.batch) };
     let rules = Rules {
-        idle_timeout_us: Micros::from_duration(config.idle_timeout),
-        resume_window_us: Micros::from_duration(config.resume_window),
-        max_skew_us: Micros::from_duration(config.max_skew),
+        idle_timeout: Micros::from_duration(config.idle_timeout),
+        resume_window: Micros::from_duration(config.resume_window),
+        max_skew: Micros::from_duration(config.max_skew),
     };
     let nodes = config.nodes.iter().map(node_spec);
     let taps = config.taps.iter().map(|tap| TapSpec { name: tap.name.clone(), site: tap.site.clone() });
@@ -50,9 +50,9 @@ pub fn tuning(options: &NodeOptions) -> anyhow::Result<Tuning> {
     );
     let workers = options.workers.map_or(affordable, |workers| workers.get());
     Ok(Tuning {
-        max_lag_us: Micros::from_duration(config.max_lag),
-        commit_interval_us: Micros::from_duration(config.commit_interval),
-        failure_timeout_us: Micros::from_duration(config.failure_timeout),
+        max_lag: Micros::from_duration(config.max_lag),
+        commit_interval: Micros::from_duration(config.commit_interval),
+        failure_timeout: Micros::from_duration(config.failure_timeout),
         workers,
         memory_bytes,
         usable_bytes: budget::usable_bytes(memory_bytes, config.shards, config.taps.len(), workers)?,

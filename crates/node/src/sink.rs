@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, anyhow};
 use bytes::Bytes;
 use crosstap_cluster::node::Input;
-use crosstap_cluster::publish::{Answer, LONGEST_ANSWER_US, SinkEvent, SinkUse};
+use crosstap_cluster::publish::{Answer, LONGEST_ANSWER, SinkEvent, SinkUse};
 use crosstap_sink::{Fingerprint, Sink};
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -33,7 +33,7 @@ const HUNG_AFTER: Duration = Duration::from_secs(10);
 /// A sink that takes a probe may still refuse records, so it counts as down for this long after it did.
 const DOWN_AFTER_FAILURE: Duration = Duration::from_secs(10);
 /// The operator's command must get its answer before it gives up.
-const MOVE_TIMEOUT: Duration = crosstap_timing::CHANGE_TIMEOUT_US.divided_by(2).to_duration();
+const MOVE_TIMEOUT: Duration = crosstap_timing::CHANGE_TIMEOUT.divided_by(2).to_duration();
 
 #[derive(Clone)]
 pub struct NodeSink(Arc<Shared>);
@@ -232,7 +232,7 @@ impl NodeSink {
                 Err(error) => error.is_not_found().then_some(false),
             }
         };
-        let sees_mark = place.mark_reads.sees(node, mark, LONGEST_ANSWER_US.to_duration(), read).await?;
+        let sees_mark = place.mark_reads.sees(node, mark, LONGEST_ANSWER.to_duration(), read).await?;
         Some(Answer { sink: using.id, sees_mark, is_sure: using.is_shared })
     }
 

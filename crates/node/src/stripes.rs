@@ -16,7 +16,7 @@ const LEAST_STRIPE_BYTES: usize = 512 << 10;
 /// Each commit in flight has two pack files for a peer, and those of the commit before may still be on their way.
 const UNFINISHED_PER_PEER: usize = 2 * (MAX_COMMITS_IN_FLIGHT + 1);
 /// By then a stripe's fellows have been lost with their links.
-const PATIENCE_US: Micros = Micros::from_secs(120);
+const PATIENCE: Micros = Micros::from_secs(120);
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Stripe {
@@ -57,7 +57,7 @@ struct Unfinished {
 impl Joiner {
     /// Returns all stripes in order, if this was the last to arrive.
     pub fn add(&mut self, peer: &str, stripe: Stripe, bytes: Bytes, now: SteadyTime) -> Option<Vec<Bytes>> {
-        self.0.retain(|pack| now - pack.since < PATIENCE_US);
+        self.0.retain(|pack| now - pack.since < PATIENCE);
         let known = self.0.iter().position(|pack| pack.peer == peer && pack.sending == stripe.sending);
         let at = known.unwrap_or_else(|| {
             let own: Vec<_> = (0..self.0.len()).filter(|&at| self.0[at].peer == peer).collect();
@@ -107,7 +107,7 @@ mod tests {
         assert!(!add("b", 0, 1, NOW));
         assert!((0..=UNFINISHED_PER_PEER as u64).all(|sending| !add("a", sending, 0, NOW)));
         assert_eq!([add("a", 1, 1, NOW), add("a", 0, 1, NOW), add("b", 0, 0, NOW)], [true, false, true]);
-        assert!(!add("a", 4, 1, NOW + PATIENCE_US));
+        assert!(!add("a", 4, 1, NOW + PATIENCE));
         assert_eq!(joiner.0.len(), 1);
     }
 }

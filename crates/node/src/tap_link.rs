@@ -19,7 +19,7 @@ use crate::quota::{Limits, Quota};
 /// A tap that leaves this many messages unread is cut off. It catches up when it reconnects.
 const TAP_BACKLOG: usize = 1024;
 
-const SENDING_INTERVAL: Duration = crosstap_timing::HEARTBEAT_US.times(2).to_duration();
+const SENDING_INTERVAL: Duration = crosstap_timing::HEARTBEAT.times(2).to_duration();
 
 /// Room for a hello or a heartbeat.
 const STRANGER_FRAME_BYTES: usize = 4 << 10;
@@ -27,7 +27,7 @@ const STRANGER_FRAME_BYTES: usize = 4 << 10;
 const STRANGER_PACE: Duration = Duration::from_millis(10);
 const UNPACED_FRAMES: u64 = 8;
 /// How long a link lasts without a welcome, or after a rejection. An agent that waits for a leader connects again.
-const STRANGER_TIMEOUT: Duration = crosstap_timing::LINK_TIMEOUT_US.times(2).to_duration();
+const STRANGER_TIMEOUT: Duration = crosstap_timing::LINK_TIMEOUT.times(2).to_duration();
 /// How many links may wait for a welcome, with one tap's key and with all.
 const STRANGERS: Limits = Limits { each: 16, all: 16_384 };
 

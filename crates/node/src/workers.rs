@@ -144,9 +144,9 @@ impl Shared {
         if is_large {
             self.node.input(Input::LargeStep { worker, step: None });
         }
-        let took_us = Micros::from_duration(began.elapsed());
+        let took = Micros::from_duration(began.elapsed());
         let mut state = self.lock();
-        state.workers.finish(finished, took_us);
+        state.workers.finish(finished, took);
         state.searches.owed_to_work = state.searches.owed_to_work.saturating_sub(began.elapsed());
         state
     }

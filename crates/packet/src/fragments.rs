@@ -11,7 +11,7 @@ use crate::layer::Rest;
 pub(crate) const HEAD_LEN: usize = 256;
 /// A datagram waits for its other fragments for one to two generations. Fragments travel back to
 /// back, and a long wait would let a reused IP ID join two datagrams.
-const GENERATION_US: Micros = SECOND;
+const GENERATION: Micros = SECOND;
 /// A generation also ends at this size, which keeps the table under 25 MB.
 const GENERATION_DATAGRAMS: usize = 14_000;
 
@@ -22,20 +22,20 @@ type Key = (Addresses, u8, u32);
 pub(crate) struct Fragments {
     young: HashMap<Key, Partial>,
     old: HashMap<Key, Partial>,
-    young_since_us: CaptureTime,
+    young_since: CaptureTime,
 }
 
 impl Fragments {
     /// Removes and returns what is known of the fragment's datagram.
-    pub fn take(&mut self, datagram: &Datagram<'_>, fragment: Fragment, time_us: CaptureTime) -> Partial {
-        let age_us = time_us.abs_diff(self.young_since_us);
-        if age_us >= GENERATION_US || self.young.len() >= GENERATION_DATAGRAMS {
-            if age_us >= 2 * GENERATION_US {
+    pub fn take(&mut self, datagram: &Datagram<'_>, fragment: Fragment, time: CaptureTime) -> Partial {
+        let age = time.abs_diff(self.young_since);
+        if age >= GENERATION || self.young.len() >= GENERATION_DATAGRAMS {
+            if age >= 2 * GENERATION {
                 self.young.clear();
             }
             std::mem::swap(&mut self.young, &mut self.old);
             self.young.clear();
-            self.young_since_us = time_us;
+            self.young_since = time;
         }
         let key = key(datagram, fragment);
         self.young.remove(&key).or_else(|| self.old.remove(&key)).unwrap_or_else(Partial::new)

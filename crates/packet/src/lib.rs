@@ -51,7 +51,7 @@ pub use way::{Way, Wrapping};
 #[derive(Clone, Copy, Debug)]
 pub struct Frame<'a> {
     /// Capture time in microseconds since the Unix epoch.
-    pub time_us: CaptureTime,
+    pub time: CaptureTime,
     /// The pcap `LINKTYPE_` number; 1 is Ethernet.
     pub link_type: u16,
     /// The frame's length on the wire, which `data` may fall short of.

@@ -45,9 +45,9 @@ pub struct Brief {
 
 impl Parsed {
     #[inline(always)]
-    pub fn packet(&self, time_us: CaptureTime) -> Packet {
+    pub fn packet(&self, time: CaptureTime) -> Packet {
         let (key, sender) = self.flow.key();
-        Packet { key: key.flow_key(), segment: Segment { time_us, sender, ..self.segment() } }
+        Packet { key: key.flow_key(), segment: Segment { time, sender, ..self.segment() } }
     }
 
     #[inline(always)]

@@ -43,7 +43,7 @@ impl Parser {
     pub fn parse(&mut self, frame: &Frame<'_>) -> Result<Packet, Skip> {
         let mut parsed = Parsed::default();
         self.parse_into(frame, &mut parsed)?;
-        Ok(parsed.packet(frame.time_us))
+        Ok(parsed.packet(frame.time))
     }
 
     /// [`Parser::parse`] straight into the packet's place in a queue. Copying a packet that was just
@@ -77,7 +77,7 @@ impl Parser {
     #[inline(always)]
     pub fn walk_into(&mut self, frame: &Frame<'_>, out: &mut Parsed) -> Result<(), Skip> {
         // Passing the fields one by one lets the caller keep the frame in registers.
-        self.parse_any(frame.link_type, frame.data, frame.wire_len, frame.time_us, out)
+        self.parse_any(frame.link_type, frame.data, frame.wire_len, frame.time, out)
     }
 
     #[inline(never)]
@@ -86,15 +86,14 @@ impl Parser {
         link: u16,
         data: &[u8],
         wire_len: u32,
-        time_us: CaptureTime,
+        time: CaptureTime,
         out: &mut Parsed,
     ) -> Outcome {
         let Parser { depth, fragments, trailer, way } = self;
         way.clear();
         let frame = Rest::of(data, wire_len);
         let (layer, rest) = link::first(link, frame).map_err(|skip| frame.blame(skip))?;
-        let mut walk =
-            Walk { fragments, trailer, way, depth: *depth, is_read: true, time_us, headers: 0, out };
+        let mut walk = Walk { fragments, trailer, way, depth: *depth, is_read: true, time, headers: 0, out };
         match walk.layers(layer, rest) {
             // Nothing that a stranger sends may look like a lost segment.
             Err(skip) if !walk.is_read && skip != Skip::Tunnel => Err(Skip::NotTcp),
@@ -113,7 +112,7 @@ struct Walk<'a> {
     depth: u8,
     /// False inside a tunnel that is not read. The walk goes on only to see whether there is TCP, and changes nothing.
     is_read: bool,
-    time_us: CaptureTime,
+    time: CaptureTime,
     headers: u32,
     out: &'a mut Parsed,
 }
@@ -210,7 +209,7 @@ impl Walk<'_> {
                 return Err(Skip::Fragment);
             }
         }
-        let mut partial = self.fragments.take(datagram, fragment, self.time_us);
+        let mut partial = self.fragments.take(datagram, fragment, self.time);
         partial.add(fragment, datagram.payload);
         let outcome = partial.payload().and_then(|payload| self.reassembled(datagram, payload));
         if outcome.is_none() || partial.count_sighting() {

@@ -115,10 +115,10 @@ impl Row {
 
     /// `extra` is the row's own, or else [`Extra::NONE`].
     #[inline(always)]
-    pub fn segment(&self, extra: &Extra, step_start_us: CaptureTime, sender: Side) -> Segment {
+    pub fn segment(&self, extra: &Extra, step_start: CaptureTime, sender: Side) -> Segment {
         let [seq, ack, ts_val, ts_ecr, sizes, control, clock, _] = self.0;
         Segment {
-            time_us: step_start_us.wrapping_add(Micros::from_narrow(self.time())),
+            time: step_start.wrapping_add(Micros::from_narrow(self.time())),
             seq,
             ack,
             ts_val,

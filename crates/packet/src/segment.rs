@@ -20,7 +20,7 @@ pub struct Packet {
 #[repr(C)]
 pub struct Segment {
     /// Capture time in microseconds since the Unix epoch. It never decreases within one tap.
-    pub time_us: CaptureTime,
+    pub time: CaptureTime,
     pub seq: u32,
     pub ack: u32,
     pub ts_val: u32,
@@ -97,7 +97,7 @@ bit_set! {
         DSACK = 0x04,
         /// The snap length cut the options off, so an absent option proves nothing.
         OPTIONS_CUT = 0x08,
-        /// The capture's clock misbehaved and `time_us` is a stand-in: take no RTT sample from it.
+        /// The capture's clock misbehaved and `time` is a stand-in: take no RTT sample from it.
         RESTAMPED = 0x10,
     }
 }

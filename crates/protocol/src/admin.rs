@@ -79,7 +79,7 @@ pub enum Admin {
     /// As `RetireTapsAt`, for one tap. Only logs of earlier releases hold it.
     RetireTapAt {
         name: String,
-        at_us: CaptureTime,
+        at: CaptureTime,
     },
     /// As `RetireNode`, although a node that is down may hold last copies. They can then be abandoned.
     RetireLostNode(String),
@@ -95,7 +95,7 @@ pub enum Admin {
     /// What the leader makes of either: the taps count as missing up to the capture time of the order.
     RetireTapsAt {
         names: Vec<String>,
-        at_us: CaptureTime,
+        at: CaptureTime,
     },
 }
 
@@ -113,8 +113,8 @@ impl Admin {
 /// New values for some of the settings that can change on a running cluster.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SettingsChange {
-    pub idle_timeout_us: Option<Micros>,
-    pub resume_window_us: Option<Micros>,
+    pub idle_timeout: Option<Micros>,
+    pub resume_window: Option<Micros>,
     pub max_lag: Option<MaxLag>,
 }
 

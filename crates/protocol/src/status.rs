@@ -21,9 +21,11 @@ pub struct Status {
     pub shards: u16,
     pub settings: SettingsStatus,
     /// All capture time before this is committed by every shard.
-    pub committed_us: CaptureTime,
+    #[serde(rename = "committed_us")]
+    pub committed: CaptureTime,
     /// How far the cluster has committed into the future, by the clocks of its nodes and taps.
-    pub time_ahead_us: Option<Micros>,
+    #[serde(rename = "time_ahead_us")]
+    pub time_ahead: Option<Micros>,
     /// Its late records and worst delay include the overdue ones.
     pub totals: Totals,
     /// Records that are past their deadline, and still in the outbox.
@@ -41,7 +43,8 @@ pub struct Status {
     /// So many of the highest shards are paused for overload.
     pub paused_shards: u16,
     /// The capture time from which some have been, if any are.
-    pub paused_since_us: Option<CaptureTime>,
+    #[serde(rename = "paused_since_us")]
+    pub paused_since: Option<CaptureTime>,
     pub nodes: Vec<NodeStatus>,
     pub taps: Vec<TapStatus>,
     /// How many shards their owners cannot load, although a running node may have their state.
@@ -62,12 +65,16 @@ pub struct Status {
 /// The latest values of the settings that `admin set` changes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SettingsStatus {
-    pub idle_timeout_us: Micros,
-    pub resume_window_us: Micros,
+    #[serde(rename = "idle_timeout_us")]
+    pub idle_timeout: Micros,
+    #[serde(rename = "resume_window_us")]
+    pub resume_window: Micros,
     /// The capture time from which those two hold. Zero if they always have.
-    pub from_us: CaptureTime,
-    pub max_lag_us: Micros,
-    /// Whether `max_lag_us` is from the configuration file of the node that answered.
+    #[serde(rename = "from_us")]
+    pub from: CaptureTime,
+    #[serde(rename = "max_lag_us")]
+    pub max_lag: Micros,
+    /// Whether `max_lag` is from the configuration file of the node that answered.
     pub max_lag_from_file: bool,
 }
 
@@ -79,27 +86,22 @@ impl Status {
 
     /// What shows that data is being lost or delayed now, although the cluster may be ready.
     pub fn harms(&self) -> Vec<String> {
-        let Outcomes {
-            taps_losing_packets,
-            taps_with_new_gaps,
-            is_evicting,
-            commits_trail_us,
-            outbox_wait_us,
-        } = self.outcomes;
+        let Outcomes { taps_losing_packets, taps_with_new_gaps, is_evicting, commits_trail, outbox_wait } =
+            self.outcomes;
         let counts = nonzero([
             (self.stopped_shards.len() as u64, "shards stopped by a panic or a hang"),
             (self.paused_shards.into(), "shards paused for overload"),
             (
-                self.time_ahead_us.unwrap_or(Micros::ZERO) / SECOND,
+                self.time_ahead.unwrap_or(Micros::ZERO) / SECOND,
                 "seconds by which the cluster's time is ahead",
             ),
             (self.overdue_records, "records overdue in the outbox"),
             (self.count_taps(|tap| tap.state == TapState::Missing), "taps missing"),
             (taps_losing_packets as u64, "taps whose packets are refused or dropped"),
             (taps_with_new_gaps as u64, "live taps with new gaps"),
-            (commits_trail_us.unwrap_or(Micros::ZERO) / SECOND, "seconds by which commits trail"),
+            (commits_trail.unwrap_or(Micros::ZERO) / SECOND, "seconds by which commits trail"),
             (
-                outbox_wait_us.unwrap_or(Micros::ZERO) / SECOND,
+                outbox_wait.unwrap_or(Micros::ZERO) / SECOND,
                 "seconds for which a file has waited for the sink",
             ),
             (self.unreadable_files.len() as u64, "unpublished files that cannot be read"),
@@ -164,9 +166,11 @@ pub struct Outcomes {
     pub taps_with_new_gaps: usize,
     pub is_evicting: bool,
     /// How far commits are behind, if that is too far.
-    pub commits_trail_us: Option<Micros>,
+    #[serde(rename = "commits_trail_us")]
+    pub commits_trail: Option<Micros>,
     /// How long the oldest file has been in the outbox, if that is too long.
-    pub outbox_wait_us: Option<Micros>,
+    #[serde(rename = "outbox_wait_us")]
+    pub outbox_wait: Option<Micros>,
 }
 
 /// A shard that refuses all packets, because its analysis panicked.
@@ -175,7 +179,8 @@ pub struct StoppedShard {
     pub shard: ShardId,
     #[serde(rename = "epoch")]
     pub assigned_version: u64,
-    pub since_us: CaptureTime,
+    #[serde(rename = "since_us")]
+    pub since: CaptureTime,
     pub reason: String,
     /// Whether its open connections are held back too.
     pub frozen: bool,
@@ -200,7 +205,8 @@ pub struct NodeStatus {
     /// How much it is rated to carry, beside a typical node.
     pub capacity_percent: u8,
     /// How far its clock is ahead of most others, if that is beyond `max-skew` either way. Known like `load`.
-    pub clock_error_us: Option<SignedMicros>,
+    #[serde(rename = "clock_error_us")]
+    pub clock_error: Option<SignedMicros>,
     /// Known like `load`.
     pub long_step: Option<LongStep>,
     /// Whether it may be given shards. It is admitted once every live tap has reached it.
@@ -216,13 +222,17 @@ pub struct TapStatus {
     pub state: TapState,
     /// The id of its current or latest feed.
     pub feed: Option<u64>,
-    pub watermark_us: Option<CaptureTime>,
+    #[serde(rename = "watermark_us")]
+    pub watermark: Option<CaptureTime>,
     /// How far its watermark is behind that of the other running taps.
-    pub lag_us: Option<Micros>,
+    #[serde(rename = "lag_us")]
+    pub lag: Option<Micros>,
     /// The cluster has gone on without the tap up to here.
-    pub waived_us: Option<CaptureTime>,
+    #[serde(rename = "waived_us")]
+    pub waived: Option<CaptureTime>,
     /// The capture time in which any shard lacks some of its packets.
-    pub gap_us: Micros,
+    #[serde(rename = "gap_us")]
+    pub gap: Micros,
     /// As of the agent's last heartbeat. They start from zero with each agent.
     pub books: Option<TapCounters>,
     pub spool: Option<SpoolState>,
@@ -290,7 +300,8 @@ pub struct Totals {
     /// Records of live taps that reached the sink after their deadline.
     pub late_records: u64,
     /// The longest that a record of live taps took from its last packet to the sink.
-    pub worst_delay_us: Micros,
+    #[serde(rename = "worst_delay_us")]
+    pub worst_delay: Micros,
     /// Deltas and files, one copy of each.
     pub committed_bytes: u64,
 }
@@ -303,7 +314,7 @@ impl Totals {
         self.evicted_records += other.evicted_records;
         self.evicted_dormant += other.evicted_dormant;
         self.late_records += other.late_records;
-        self.worst_delay_us = self.worst_delay_us.max(other.worst_delay_us);
+        self.worst_delay = self.worst_delay.max(other.worst_delay);
         self.committed_bytes += other.committed_bytes;
     }
 }

@@ -17,7 +17,7 @@ pub struct Bare {
     pub client: Side,
     /// The server's counts only if the handshake is half open.
     pub isns: [u32; 2],
-    pub first_seen_us: CaptureTime,
+    pub first_seen: CaptureTime,
     /// From the first packet to the last.
     pub span_us: u32,
     /// With `rtt_taps`, it counts only if the shape is timed.
@@ -90,8 +90,8 @@ impl Bare {
     }
 
     #[inline(always)]
-    pub fn last_seen_us(&self) -> CaptureTime {
-        self.first_seen_us + Micros::from_micros(self.span_us.into())
+    pub fn last_seen(&self) -> CaptureTime {
+        self.first_seen + Micros::from_micros(self.span_us.into())
     }
 
     /// The same as [`Record::partial_scope_under`].
@@ -116,13 +116,13 @@ impl Bare {
             server: self.server().into(),
             roles_guessed: false,
             client_isn: Some(self.isns[0]),
-            first_seen_us: self.first_seen_us,
-            last_seen_us: self.last_seen_us(),
+            first_seen: self.first_seen,
+            last_seen: self.last_seen(),
             handshake,
             ending,
             path,
             partial_reasons: self.shape.partial_reasons,
-            resumed_from_us: None,
+            resumed_from: None,
             missing_taps,
             handshake_rtt_us: None,
             rtt_min_us: None,

@@ -23,7 +23,7 @@ pub struct RecordBatch {
 /// When and how a record closed. That is all that counters need.
 #[derive(Clone, Copy)]
 pub struct Closing {
-    pub last_seen_us: CaptureTime,
+    pub last_seen: CaptureTime,
     pub ending: Ending,
     pub partial_reasons: PartialReasons,
 }
@@ -115,12 +115,12 @@ impl RecordBatch {
     #[inline]
     pub fn closings(&self) -> impl Iterator<Item = Closing> {
         let narrow = self.narrow.iter().map(|row| Closing {
-            last_seen_us: row.last_seen_us(),
+            last_seen: row.last_seen(),
             ending: row.shape.ending,
             partial_reasons: row.shape.partial_reasons,
         });
-        narrow.chain(self.wide.iter().map(|&Record { last_seen_us, ending, partial_reasons, .. }| Closing {
-            last_seen_us,
+        narrow.chain(self.wide.iter().map(|&Record { last_seen, ending, partial_reasons, .. }| Closing {
+            last_seen,
             ending,
             partial_reasons,
         }))

@@ -11,7 +11,7 @@ use crate::{Direction, Handshake, PartialScope, Path, Record};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Booking<'a> {
     /// A time in the minute.
-    pub time_us: CaptureTime,
+    pub time: CaptureTime,
     pub client: SocketAddr,
     pub server: SocketAddr,
     /// Client to server, then server to client, as in `traffic`.
@@ -46,7 +46,7 @@ impl<'a> Booking<'a> {
     #[inline(always)]
     pub fn blank(record: &'a Record) -> Booking<'a> {
         Booking {
-            time_us: record.last_seen_us,
+            time: record.last_seen,
             client: record.client,
             server: record.server,
             taps: [&record.c2s.taps, &record.s2c.taps],
@@ -102,7 +102,7 @@ impl Opening {
         let Record { handshake, path, handshake_rtt_us, rtt_min_us, .. } = *record;
         let sides = Sides::of(record);
         let opening = Opening { handshake, path, handshake_rtt_us, rtt_min_us, sides, may_be_two_way: false };
-        record.resumed_from_us.is_none().then_some(opening)
+        record.resumed_from.is_none().then_some(opening)
     }
 
     /// For a count that may be replaced.

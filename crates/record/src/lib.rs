@@ -29,8 +29,8 @@ pub struct Record {
     pub server: SocketAddr,
     pub roles_guessed: bool,
     pub client_isn: Option<u32>,
-    pub first_seen_us: CaptureTime,
-    pub last_seen_us: CaptureTime,
+    pub first_seen: CaptureTime,
+    pub last_seen: CaptureTime,
     pub handshake: Handshake,
     pub ending: Ending,
     pub path: Path,
@@ -51,8 +51,8 @@ pub struct Record {
     pub rtt_taps: Option<(TapId, TapId)>,
     pub c2s: Direction,
     pub s2c: Direction,
-    /// In a later piece of a connection, the `first_seen_us` of its first piece.
-    pub resumed_from_us: Option<CaptureTime>,
+    /// In a later piece of a connection, the `first_seen` of its first piece.
+    pub resumed_from: Option<CaptureTime>,
 }
 
 impl Record {

@@ -43,7 +43,7 @@ fn late_answer(piece: &Record) -> Option<Handshake> {
     if !piece.is_attempt() {
         // Version 1 judged a piece without those before it, so only its data or its FIN proves anything.
         let carries_on = piece.c2s.bytes > 0 || piece.s2c.bytes > 0 || piece.ending == Ending::Fin;
-        return (carries_on || piece.resumed_from_us.is_some()).then_some(Handshake::Inferred);
+        return (carries_on || piece.resumed_from.is_some()).then_some(Handshake::Inferred);
     }
     // A SYN-ACK gives the server's stream a position, and a reset does not.
     match (piece.s2c.packets, piece.s2c.last_seq) {

@@ -45,7 +45,7 @@ pub struct Passage {
     pub lossy_directions: i8,
     /// If the direction was stopped here at the last booking: when it was last seen to be. What it has
     /// retransmitted since it got through again was lost by then.
-    pub stalled_us: Option<CaptureTime>,
+    pub stalled: Option<CaptureTime>,
     /// One packet's time from tap to tap, each by its own clock.
     pub delay_us: Option<i32>,
     pub fate: Fate,
@@ -60,9 +60,9 @@ pub enum Fate {
     #[default]
     Unknown,
     /// They reached the downstream tap.
-    Crossed { until_us: CaptureTime },
+    Crossed { until: CaptureTime },
     /// They reached neither the downstream tap nor the receiver, however often they were retransmitted.
-    Stopped { since_us: CaptureTime },
+    Stopped { since: CaptureTime },
     /// They went on, and the downstream tap did not show them.
     Bypassed,
 }
@@ -84,11 +84,11 @@ impl Passage {
     /// Whether its loss is that of a stall. The sender's retries prove such a loss, so it counts even while a tap
     /// has a gap. The tap behind a dead link is dark, and so it usually has one.
     pub fn is_of_stall(&self) -> bool {
-        self.is_stopped() || self.stalled_us.is_some()
+        self.is_stopped() || self.stalled.is_some()
     }
 
     /// When its losses were sent, if that was before this period.
-    pub fn lost_earlier_us(&self) -> Option<CaptureTime> {
-        self.stalled_us.filter(|_| !self.is_stopped() && self.lost > 0)
+    pub fn lost_earlier(&self) -> Option<CaptureTime> {
+        self.stalled.filter(|_| !self.is_stopped() && self.lost > 0)
     }
 }

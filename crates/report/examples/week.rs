@@ -18,7 +18,7 @@ use crosstap_record::{Fate, LinkBooking, Output, Passage, Record};
 use crosstap_report::{By, Kind, Query, TimeRange, report};
 use crosstap_sink::{Sink, digest_all, roll_up};
 use crosstap_testkit::{PushWhole, RecordMaker, S3Server, cpu_seconds};
-use crosstap_timing::{BOOKING_PERIOD_US, CaptureTime, MICROSECOND, MINUTE};
+use crosstap_timing::{BOOKING_PERIOD, CaptureTime, MICROSECOND, MINUTE};
 
 const NODES: usize = 21;
 const TAPS: u16 = 140;
@@ -37,7 +37,7 @@ async fn main() {
         Some(server) => Sink::open_s3(&format!("s3://{}", S3Server::BUCKET), server.settings()).unwrap(),
         None => Sink::open(&address).unwrap(),
     };
-    let start = minute_of(RecordMaker::new(0, TAPS).time_us) + UNDIGESTED_MINUTES + 10;
+    let start = minute_of(RecordMaker::new(0, TAPS).time) + UNDIGESTED_MINUTES + 10;
     let end = start + 7 * DAY_MINUTES;
     if sink.folders(SUMMARIES).await.unwrap().is_empty() {
         let sums = minute_sums();
@@ -55,7 +55,7 @@ async fn main() {
     let questions = Kind::value_variants().iter().map(|&kind| (kind, None)).chain(others);
     for (kind, by) in questions.chain([(Kind::Handshakes, Some(By::Prefix))]) {
         for (range, from) in [("hour", end - 60), ("week", start)] {
-            let time = TimeRange { from_us: Some(minute_start(from)), to_us: Some(minute_start(end)) };
+            let time = TimeRange { from: Some(minute_start(from)), to: Some(minute_start(end)) };
             for _ in 0..3 {
                 timed(&format!("{range} {kind:?} {by:?}"), async || {
                     let table = report(&sink, kind, &Query { by, time, ..Query::default() }).await.unwrap();
@@ -73,24 +73,24 @@ fn minute_sums() -> Vec<u8> {
     let mut sums = Summary::default();
     for node in 0..NODES {
         let mut maker = RecordMaker::new(node as u64, TAPS);
-        maker.spacing_us = MICROSECOND;
+        maker.spacing = MICROSECOND;
         let mut exporter =
             Exporter::new(Arc::new(Labels::new(maker.tap_names_and_sites(), PrefixGroups::default())));
-        cross_busy_links(&mut exporter, maker.time_us, &maker.next().unwrap());
+        cross_busy_links(&mut exporter, maker.time, &maker.next().unwrap());
         maker.take(RECORDS_PER_COMMIT).for_each(|record| exporter.push_whole(&record));
         sums.add_file(&seal("", vec![exporter.cut()])[1].bytes, None, Wanted::ALL).unwrap();
     }
     sums.encode(&[])
 }
 
-fn cross_busy_links(exporter: &mut Exporter, start_us: CaptureTime, model: &Record) {
-    for first_seen_us in (0..MINUTE / BOOKING_PERIOD_US).map(|period| start_us + period * BOOKING_PERIOD_US) {
-        let until_us = first_seen_us + BOOKING_PERIOD_US - MICROSECOND;
-        let record = &Record { first_seen_us, last_seen_us: until_us, ..model.clone() };
+fn cross_busy_links(exporter: &mut Exporter, start: CaptureTime, model: &Record) {
+    for first_seen in (0..MINUTE / BOOKING_PERIOD).map(|period| start + period * BOOKING_PERIOD) {
+        let until = first_seen + BOOKING_PERIOD - MICROSECOND;
+        let record = &Record { first_seen, last_seen: until, ..model.clone() };
         for up in 0..TAPS {
             let passage = |step| Passage {
                 packets: 1,
-                fate: Fate::Crossed { until_us },
+                fate: Fate::Crossed { until },
                 ..Passage::between(up, (up + step) % TAPS)
             };
             let passages = [(1..=BUSY_LINKS_PER_TAP).map(passage).collect(), Default::default()];
@@ -101,18 +101,13 @@ fn cross_busy_links(exporter: &mut Exporter, start_us: CaptureTime, model: &Reco
 
 /// The first of the `commits` has all the sums.
 async fn write_minute(sink: &Sink, minute: u64, sums: &[u8], commits: usize) {
-    let health = |(tap, site)| TapHealth {
-        tap,
-        site,
-        lag_us: Some(minute % 1000 * MICROSECOND),
-        ..TapHealth::default()
-    };
+    let health =
+        |(tap, site)| TapHealth { tap, site, lag: Some(minute % 1000 * MICROSECOND), ..TapHealth::default() };
     let taps = Vec::from_iter(RecordMaker::new(0, TAPS).tap_names_and_sites().into_iter().map(health));
-    let times_us = (0..MINUTE / TapHealth::INTERVAL_US)
-        .map(|sample| minute_start(minute) + sample * TapHealth::INTERVAL_US + MICROSECOND);
-    let mut files = Vec::from_iter(
-        times_us.map(|time_us| health_file(&format!("n0-{}", time_us.as_micros()), time_us, &taps)),
-    );
+    let times = (0..MINUTE / TapHealth::INTERVAL)
+        .map(|sample| minute_start(minute) + sample * TapHealth::INTERVAL + MICROSECOND);
+    let mut files =
+        Vec::from_iter(times.map(|time| health_file(&format!("n0-{}", time.as_micros()), time, &taps)));
     for number in 0..commits {
         let name = format!("n{}-f6ae-1-{minute}{:02}", number % NODES, number / NODES);
         let own = if number == 0 { sums.to_vec() } else { Summary::default().encode(&[]) };

@@ -43,20 +43,20 @@ struct Losses {
     lost: u64,
     /// Of the directions that lost them.
     packets: u64,
-    last_seen_us: CaptureTime,
+    last_seen: CaptureTime,
 }
 
 impl Query {
     /// The connections that it ranks, if it asks who lost segments on a link.
     pub fn ranked_connections(&self) -> Option<RecordFilter> {
         let minutes = self.time.minutes();
-        let (from_us, to_us) = (
+        let (from, to) = (
             Some(minute_start(minutes.start)),
             Some(minute_start(minutes.end)).filter(|&end| end < CaptureTime::MAX),
         );
         self.ranks_addresses().then(|| RecordFilter {
             link: self.link.clone(),
-            time: TimeRange { from_us, to_us },
+            time: TimeRange { from, to },
             active: true,
             established: self.established,
             ..RecordFilter::default()
@@ -79,13 +79,11 @@ pub async fn rank(
     if let Some(OpenPieces { records, labels }) = &open.pieces {
         for record in records.iter().filter(|record| filter.passes(record, labels)) {
             ranking.add(record, labels).open += u64::from(record.ending == Ending::Idle);
-            counted.insert((record.client, record.server), record.first_seen_us..=record.last_seen_us);
+            counted.insert((record.client, record.server), record.first_seen..=record.last_seen);
         }
     }
     let is_counted = |record: &Record| {
-        counted
-            .get(&(record.client, record.server))
-            .is_some_and(|times_us| times_us.contains(&record.first_seen_us))
+        counted.get(&(record.client, record.server)).is_some_and(|times| times.contains(&record.first_seen))
     };
     let mut search = pin!(find_records(sink, filter.clone(), Order::OldestFirst)?);
     while let Some(found) = search.try_next().await? {
@@ -119,7 +117,7 @@ impl Ranking<'_> {
         };
         let row = self.rows.entry(key).or_default();
         row.records += 1;
-        row.last_seen_us = row.last_seen_us.max(record.last_seen_us);
+        row.last_seen = row.last_seen.max(record.last_seen);
         for direction in [&record.c2s, &record.s2c] {
             if self.filter.lost_on_link(direction, labels) {
                 row.lost += u64::from(direction.lost_between_taps.unwrap_or(0));
@@ -138,7 +136,7 @@ impl Ranking<'_> {
                 count(row.lost),
                 count(row.packets),
                 count(row.records),
-                Value::Time(row.last_seen_us),
+                Value::Time(row.last_seen),
                 if open.pieces.is_some() { count(row.open) } else { Value::Null },
             ]
         };

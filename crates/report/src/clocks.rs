@@ -11,37 +11,36 @@ use crosstap_timing::SignedMicros;
 
 pub struct Offset {
     /// How far the tap's clock is ahead of its peers': the median over them.
-    pub ahead_us: SignedMicros,
+    pub ahead: SignedMicros,
     /// The median, over its peers, of how far the bounds lie from their middle.
-    pub error_us: Option<SignedMicros>,
+    pub error: Option<SignedMicros>,
 }
 
 /// Only taps that share asymmetric connections with another have an offset, or else all if a clock was
 /// corrected. The offsets are those of the captures' own clocks, before any correction.
 pub fn offsets(summary: &Summary) -> HashMap<NameId, Offset> {
-    let (links, corrections_us) = (&summary.tables.links, &summary.clock_corrections_us);
-    let correction_us = |tap: NameId| corrections_us.get(&tap).copied().unwrap_or_default();
-    let corrected_us = |tap, peer| correction_us(tap).saturating_sub(correction_us(peer));
+    let (links, corrections) = (&summary.tables.links, &summary.clock_corrections);
+    let correction = |tap: NameId| corrections.get(&tap).copied().unwrap_or_default();
+    let corrected = |tap, peer| correction(tap).saturating_sub(correction(peer));
     let widen = |delay_us: i32| SignedMicros::from_micros(delay_us.into());
     let mut estimates = HashMap::<NameId, (Vec<SignedMicros>, Vec<SignedMicros>)>::new();
     for &((peer, tap), ref link) in links.rows() {
         let back_us = links.get((tap, peer)).and_then(|back| back.least_delay_us);
-        if let Some((forth_us, back_us)) = link.least_delay_us.map(widen).zip(back_us.map(widen)) {
+        if let Some((forth, back_delay)) = link.least_delay_us.map(widen).zip(back_us.map(widen)) {
             let (middles, errors) = estimates.entry(tap).or_default();
-            middles.push(corrected_us(tap, peer).saturating_add((forth_us - back_us) / 2));
+            middles.push(corrected(tap, peer).saturating_add((forth - back_delay) / 2));
             // The bounds cross if a clock moved within the range.
-            errors.push((forth_us + back_us).unsigned_abs().signed() / 2);
+            errors.push((forth + back_delay).unsigned_abs().signed() / 2);
         }
     }
-    let offset = |(middles, errors)| Offset { ahead_us: median(middles), error_us: Some(median(errors)) };
+    let offset = |(middles, errors)| Offset { ahead: median(middles), error: Some(median(errors)) };
     let mut offsets: HashMap<_, _> =
         estimates.into_iter().map(|(tap, estimates)| (tap, offset(estimates))).collect();
     let taps = || summary.tables.aggregates(Scope::Tap).rows().iter().map(|&((tap, _), _)| tap);
-    for tap in taps().filter(|_| !corrections_us.is_empty()) {
-        let ahead_us: Vec<_> =
-            taps().filter(|&peer| peer != tap).map(|peer| corrected_us(tap, peer)).collect();
-        if !ahead_us.is_empty() {
-            offsets.entry(tap).or_insert(Offset { ahead_us: median(ahead_us), error_us: None });
+    for tap in taps().filter(|_| !corrections.is_empty()) {
+        let ahead: Vec<_> = taps().filter(|&peer| peer != tap).map(|peer| corrected(tap, peer)).collect();
+        if !ahead.is_empty() {
+            offsets.entry(tap).or_insert(Offset { ahead: median(ahead), error: None });
         }
     }
     offsets

@@ -7,7 +7,7 @@ use crosstap_sink::{Expired, Source};
 use crosstap_timing::{MICROSECOND, MINUTE, Micros};
 
 use crate::text::Value;
-use crate::time::now_us;
+use crate::time::now;
 use crate::{By, Query, ReportError, Table, TimeRange};
 
 macro_rules! with_earlier {
@@ -37,27 +37,26 @@ const COMPARED: [(&str, &str); 16] = with_earlier!(
 /// The same question about an earlier period.
 pub struct Earlier {
     pub query: Query,
-    shift_us: Micros,
+    shift: Micros,
 }
 
 impl Earlier {
     /// `None` unless `query` asks for a comparison.
     pub fn of(query: &Query, by: By) -> Result<Option<Earlier>, ReportError> {
         let Some(shift) = query.compare else { return Ok(None) };
-        let shift_us = Micros::from_duration(shift);
-        let from_us = query.time.from_us.ok_or(ReportError::Question("a comparison needs --from"))?;
-        let from_us = from_us
-            .checked_sub(shift_us)
+        let offset = Micros::from_duration(shift);
+        let from = query.time.from.ok_or(ReportError::Question("a comparison needs --from"))?;
+        let from = from
+            .checked_sub(offset)
             .ok_or(ReportError::Question("the earlier period would begin before 1970"))?;
-        if shift_us.is_zero() || !(shift_us % (by.unit().map_or(1, |unit| unit.minutes) * MINUTE)).is_zero() {
+        if offset.is_zero() || !(offset % (by.unit().map_or(1, |unit| unit.minutes) * MINUTE)).is_zero() {
             return Err(ReportError::Question(
                 "--compare must be whole minutes, or whole hours, days or weeks if the rows are",
             ));
         }
-        let to_us =
-            query.time.to_us.unwrap_or_else(now_us).saturating_sub(shift_us).max(from_us + MICROSECOND);
-        let time = TimeRange { from_us: Some(from_us), to_us: Some(to_us) };
-        Ok(Some(Earlier { query: Query { time, limit: None, ..query.clone() }, shift_us }))
+        let to = query.time.to.unwrap_or_else(now).saturating_sub(offset).max(from + MICROSECOND);
+        let time = TimeRange { from: Some(from), to: Some(to) };
+        Ok(Some(Earlier { query: Query { time, limit: None, ..query.clone() }, shift: offset }))
     }
 
     /// Adds the columns of `earlier`, which answers its query, to `table`. Rows that only it has come last, up to `limit`.
@@ -67,8 +66,8 @@ impl Earlier {
         let (compared, names): (Vec<_>, Vec<&str>) =
             COMPARED.into_iter().filter_map(|(column, name)| Some((position(column)?, name))).unzip();
         for row in &mut earlier.rows {
-            if let [Value::Time(start_us)] = &mut row[..keys] {
-                *start_us += self.shift_us;
+            if let [Value::Time(start)] = &mut row[..keys] {
+                *start += self.shift;
             }
         }
         let key = |row: &[Value]| Vec::from_iter(row[..keys].iter().map(Value::for_table));

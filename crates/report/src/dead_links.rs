@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use crosstap_export::layout::{minute_of, minute_start};
 use crosstap_export::summary::{LinkStats, Merge, Stops, Summary};
-use crosstap_timing::{BOOKING_PERIOD_US, CaptureTime, DEFAULT_COMMIT_INTERVAL_US, MINUTE, Micros, SECOND};
+use crosstap_timing::{BOOKING_PERIOD, CaptureTime, DEFAULT_COMMIT_INTERVAL, MINUTE, Micros, SECOND};
 
 use crate::Query;
 use crate::text::Value;
@@ -20,9 +20,9 @@ pub const LOOK_BACK_MINUTES: u64 = 15;
 /// Packets that were stopped in this many seconds, with none crossing in between, make a link dead.
 const DEAD_SECONDS: u32 = 4;
 /// Connections stop together if they do so within this time.
-const TOGETHER_US: Micros = Micros::from_secs(10);
+const TOGETHER: Micros = Micros::from_secs(10);
 /// For so long after a booking period, some nodes' part of it may be in the sink and others' not.
-const SETTLING_US: Micros = DEFAULT_COMMIT_INTERVAL_US.times(2).plus(SECOND);
+const SETTLING: Micros = DEFAULT_COMMIT_INTERVAL.times(2).plus(SECOND);
 /// A lossy mirror makes a few directions seem to have bypassed a dead link. After a route change, a few
 /// stall because their receiver has gone. Only so clear a majority tells the two apart.
 const STOPPED_PER_BYPASSED: u64 = 8;
@@ -30,9 +30,9 @@ const STOPPED_PER_BYPASSED: u64 = 8;
 /// A time in which a link dropped everything.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct DeadLink {
-    pub since_us: CaptureTime,
+    pub since: CaptureTime,
     /// `None` if nothing has been seen to get through since.
-    pub until_us: Option<CaptureTime>,
+    pub until: Option<CaptureTime>,
     pub up: String,
     pub down: String,
 }
@@ -43,10 +43,10 @@ impl DeadLink {
     }
 
     pub fn note(&self) -> String {
-        let time = |time_us: CaptureTime| Value::Time(time_us).for_table();
-        let (name, since) = (self.name(), time(self.since_us));
-        match self.until_us {
-            Some(until_us) => format!("Link {name} was dead from {since} to {}.", time(until_us)),
+        let time = |instant: CaptureTime| Value::Time(instant).for_table();
+        let (name, since) = (self.name(), time(self.since));
+        match self.until {
+            Some(until) => format!("Link {name} was dead from {since} to {}.", time(until)),
             None => format!("Link {name} is dead: it has dropped everything since {since}."),
         }
     }
@@ -55,12 +55,12 @@ impl DeadLink {
         format!(
             "Link {} may have died by {}. The summaries that would tell are missing, damaged or too far before the range.",
             self.name(),
-            Value::Time(self.since_us).for_table()
+            Value::Time(self.since).for_table()
         )
     }
 
-    pub fn overlaps(&self, from_us: CaptureTime, to_us: CaptureTime) -> bool {
-        self.since_us < to_us && self.until_us.is_none_or(|until_us| until_us > from_us)
+    pub fn overlaps(&self, from: CaptureTime, to: CaptureTime) -> bool {
+        self.since < to && self.until.is_none_or(|until| until > from)
     }
 }
 
@@ -68,7 +68,7 @@ impl DeadLink {
 #[derive(Default)]
 pub struct DeadLinkFinder {
     /// The present, whose summaries are still coming in.
-    unsettled_us: Range<CaptureTime>,
+    unsettled: Range<CaptureTime>,
     links: BTreeMap<(String, String), Watch>,
     sites: BTreeMap<String, String>,
     /// The minutes that lack a file.
@@ -76,9 +76,9 @@ pub struct DeadLinkFinder {
 }
 
 impl DeadLinkFinder {
-    pub fn at(now_us: CaptureTime) -> DeadLinkFinder {
-        let settled_us = now_us.saturating_sub(SETTLING_US);
-        DeadLinkFinder { unsettled_us: settled_us.floor(BOOKING_PERIOD_US)..now_us, ..Default::default() }
+    pub fn at(now: CaptureTime) -> DeadLinkFinder {
+        let settled = now.saturating_sub(SETTLING);
+        DeadLinkFinder { unsettled: settled.floor(BOOKING_PERIOD)..now, ..Default::default() }
     }
 
     /// What crossed a link in these minutes may be in a missing file, so no link is sure to have died in them.
@@ -103,8 +103,8 @@ impl DeadLinkFinder {
         self.sites.extend(summary.sites.iter().map(|(&tap, &site)| (name(tap), name(site))));
         for ((up, down), link) in summary.tables.links.rows().iter().filter(|(_, link)| link.has_fates()) {
             let watch = self.links.entry((name(*up), name(*down))).or_default();
-            for now_us in telling_seconds(link).map(|second| minute_start(minute) + second * SECOND) {
-                watch.add_second(now_us, link, !self.unsettled_us.contains(&now_us));
+            for now in telling_seconds(link).map(|second| minute_start(minute) + second * SECOND) {
+                watch.add_second(now, link, !self.unsettled.contains(&now));
             }
         }
     }
@@ -124,8 +124,8 @@ impl DeadLinkFinder {
             // Connections that are stopped have begun to be. If no summary says when, the one that did is not there.
             let stall = watch.stall().filter(|stall| !(watch.has_stops && is_whole(stall)));
             let spells = watch.spells.iter().map(|spell| (spell, is_whole(spell)));
-            for (&Spell { since_us, until_us, .. }, is_sure) in spells.chain(stall.iter().zip([false])) {
-                let link = DeadLink { since_us, until_us, up: up.clone(), down: down.clone() };
+            for (&Spell { since, until, .. }, is_sure) in spells.chain(stall.iter().zip([false])) {
+                let link = DeadLink { since, until, up: up.clone(), down: down.clone() };
                 if link.overlaps(minute_start(query.time.minutes().start), CaptureTime::MAX)
                     && passes(&query.link, Some(&link.name()))
                 {
@@ -161,8 +161,8 @@ struct Watch {
 }
 
 struct Spell {
-    since_us: CaptureTime,
-    until_us: Option<CaptureTime>,
+    since: CaptureTime,
+    until: Option<CaptureTime>,
     /// The minutes that showed it to have begun.
     evidence: Range<u64>,
 }
@@ -171,9 +171,9 @@ struct Spell {
 #[derive(Default)]
 struct Silence {
     /// The second in which it did.
-    start_us: CaptureTime,
+    start: CaptureTime,
     /// When connections to several receivers began to stop.
-    stopped_since_us: Option<CaptureTime>,
+    stopped_since: Option<CaptureTime>,
     /// Counted from then on.
     stopped_seconds: u32,
     stopped_directions: u64,
@@ -187,60 +187,59 @@ struct Silence {
 impl Watch {
     /// The present silence, if it would be a spell but for its stops.
     fn stall(&self) -> Option<Spell> {
-        let Silence { start_us, stopped_since_us, stalled, .. } = self.silence;
-        let (since_us, _) =
-            stalled.filter(|&(_, seconds)| seconds >= DEAD_SECONDS && stopped_since_us.is_none())?;
-        Some(Spell { since_us, until_us: None, evidence: minute_of(start_us)..minute_of(since_us) + 1 })
+        let Silence { start, stopped_since, stalled, .. } = self.silence;
+        let (since, _) =
+            stalled.filter(|&(_, seconds)| seconds >= DEAD_SECONDS && stopped_since.is_none())?;
+        Some(Spell { since, until: None, evidence: minute_of(start)..minute_of(since) + 1 })
     }
 
-    fn add_second(&mut self, now_us: CaptureTime, link: &LinkStats, is_settled: bool) {
-        let second = now_us.since_zero() % MINUTE / SECOND;
+    fn add_second(&mut self, now: CaptureTime, link: &LinkStats, is_settled: bool) {
+        let second = now.since_zero() % MINUTE / SECOND;
         let has_crossed = link.crossed_seconds >> second & 1 == 1;
         // Two taps' clocks can put the last crossing into the second after the stops.
-        let kept_us = if has_crossed { SECOND } else { TOGETHER_US };
-        self.recent.retain(|&(since_us, _)| since_us + kept_us >= now_us);
+        let kept = if has_crossed { SECOND } else { TOGETHER };
+        self.recent.retain(|&(since, _)| since + kept >= now);
         if has_crossed {
-            self.end_spell(now_us);
+            self.end_spell(now);
             let stopped_directions = self.recent.iter().map(|(_, stops)| u64::from(stops.directions)).sum();
-            self.silence = Silence { start_us: now_us, stopped_directions, ..Silence::default() };
+            self.silence = Silence { start: now, stopped_directions, ..Silence::default() };
         }
         let silence = &mut self.silence;
         if let Some(stops) = link.stops.get(&(second as u8)) {
             silence.stopped_directions += u64::from(stops.directions);
-            self.recent.push_back((now_us, stops.clone()));
+            self.recent.push_back((now, stops.clone()));
             self.has_stops = true;
         }
         let mut together = Stops::default();
         self.recent.iter().for_each(|(_, stops)| together.merge(stops));
         if together.has_several_receivers() {
-            silence.stopped_since_us.get_or_insert(self.recent[0].0.max(silence.start_us));
+            silence.stopped_since.get_or_insert(self.recent[0].0.max(silence.start));
         }
 
-        let bypassed_now =
-            u64::from(link.bypassed[(now_us.since_zero() % MINUTE / BOOKING_PERIOD_US) as usize]);
+        let bypassed_now = u64::from(link.bypassed[(now.since_zero() % MINUTE / BOOKING_PERIOD) as usize]);
         let bypassed = silence.bypassed_directions + bypassed_now;
-        if now_us + SECOND == now_us.floor(BOOKING_PERIOD_US) + BOOKING_PERIOD_US {
+        if now + SECOND == now.floor(BOOKING_PERIOD) + BOOKING_PERIOD {
             silence.bypassed_directions = bypassed;
         }
         if bypassed > 0 && bypassed * STOPPED_PER_BYPASSED >= silence.stopped_directions {
             silence.stalled = None;
-            self.end_spell(now_us);
+            self.end_spell(now);
         } else if link.stopped_seconds >> second & 1 == 1 && is_settled && !has_crossed {
-            let Some(since_us) = silence.stopped_since_us else {
-                silence.stalled.get_or_insert((now_us, 0)).1 += 1;
+            let Some(since) = silence.stopped_since else {
+                silence.stalled.get_or_insert((now, 0)).1 += 1;
                 return;
             };
             silence.stopped_seconds += 1;
             if silence.stopped_seconds == DEAD_SECONDS {
-                let evidence = minute_of(since_us)..minute_of(now_us) + 1;
-                self.spells.push(Spell { since_us, until_us: None, evidence });
+                let evidence = minute_of(since)..minute_of(now) + 1;
+                self.spells.push(Spell { since, until: None, evidence });
             }
         }
     }
 
-    fn end_spell(&mut self, now_us: CaptureTime) {
+    fn end_spell(&mut self, now: CaptureTime) {
         if let Some(spell) = self.spells.last_mut() {
-            spell.until_us.get_or_insert(now_us);
+            spell.until.get_or_insert(now);
         }
     }
 }

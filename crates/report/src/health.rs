@@ -22,11 +22,11 @@ pub struct Feeds {
     taps: BTreeMap<String, Feed>,
     drops: DropSums,
     /// The time of the earliest sample of any tap.
-    first_us: Option<CaptureTime>,
+    first: Option<CaptureTime>,
     /// And of the latest within the range.
-    last_us: Option<CaptureTime>,
+    last: Option<CaptureTime>,
     /// The range's start, until its first minute is added.
-    start_us: Option<CaptureTime>,
+    start: Option<CaptureTime>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -34,13 +34,13 @@ struct Feed {
     is_sampled: bool,
     /// A sample in the range has its agent's running totals.
     has_agents_totals: bool,
-    max_lag_us: Option<Micros>,
+    max_lag: Option<Micros>,
     /// Of gaps, refusals and drops.
     totals: [Total; 3],
     /// When its latest sample was taken, openings apart.
-    taken_us: CaptureTime,
+    taken: CaptureTime,
     /// The end of the latest second in which it had a gap.
-    missing_until_us: CaptureTime,
+    missing_until: CaptureTime,
     /// Whether it was missing for all the time between its latest two samples.
     is_away: bool,
 }
@@ -58,33 +58,31 @@ struct Total {
 }
 
 impl Feeds {
-    /// Starts from the totals of the latest minute before the range, which starts at `start_us`.
-    pub fn after(before: Option<&(u64, Summary)>, start_us: CaptureTime) -> Feeds {
+    /// Starts from the totals of the latest minute before the range, which starts at `start`.
+    pub fn after(before: Option<&(u64, Summary)>, start: CaptureTime) -> Feeds {
         let mut feeds = Feeds::default();
         before.inspect(|(minute, before)| feeds.add(*minute, before));
-        let is_stale = feeds.end_short_of(start_us);
-        (feeds.last_us, feeds.start_us, feeds.drops) = (None, Some(start_us), DropSums::default());
+        let is_stale = feeds.end_short_of(start);
+        (feeds.last, feeds.start, feeds.drops) = (None, Some(start), DropSums::default());
         for feed in feeds.taps.values_mut() {
             let totals =
                 feed.totals.map(|Total { latest, .. }| Total { latest, is_stale, ..Total::default() });
-            *feed = Feed { totals, is_sampled: false, has_agents_totals: false, max_lag_us: None, ..*feed };
+            *feed = Feed { totals, is_sampled: false, has_agents_totals: false, max_lag: None, ..*feed };
         }
         feeds
     }
 
     pub fn add(&mut self, minute: u64, summary: &Summary) {
         self.drops.add(summary);
-        let start_us = self.start_us.take();
+        let start = self.start.take();
         let carried: Vec<_> = (self.taps.iter())
-            .filter_map(|(name, feed)| {
-                Some((name.clone(), feed.gap_before(start_us?, name, minute, summary)))
-            })
+            .filter_map(|(name, feed)| Some((name.clone(), feed.gap_before(start?, name, minute, summary))))
             .collect();
         let name = |tap| summary.names.get(tap).unwrap_or_default().to_owned();
         let rows = summary.tables.health.rows();
-        let times_us = || rows.iter().flat_map(|(_, samples)| samples).map(|sample| sample.time_us);
-        self.first_us = self.first_us.or_else(|| times_us().min());
-        self.last_us = self.last_us.max(times_us().max());
+        let times_us = || rows.iter().flat_map(|(_, samples)| samples).map(|sample| sample.time);
+        self.first = self.first.or_else(|| times_us().min());
+        self.last = self.last.max(times_us().max());
         // A retired tap has no samples, and is not new when it returns.
         for ((tap, _), _) in summary.tables.absences.rows().iter().filter(|(_, absence)| absence.retired) {
             self.taps.entry(name(*tap)).or_default();
@@ -93,21 +91,21 @@ impl Feeds {
             let mut samples = samples.clone();
             samples.sort_unstable();
             // A tap that was not sampled when others were is new, so its totals began at zero.
-            let is_new = samples.first().map(|sample| sample.time_us) > self.first_us;
+            let is_new = samples.first().map(|sample| sample.time) > self.first;
             let totals = [Total { latest: is_new.then_some(0), ..Total::default() }; 3];
             let feed = self.taps.entry(name(*tap)).or_insert(Feed { totals, ..Feed::default() });
             samples.iter().for_each(|sample| feed.add(sample));
         }
-        for (tap, carried_us) in carried {
-            self.taps.entry(tap).or_default().totals[GAP].correct(carried_us, u64::saturating_sub);
+        for (tap, carried_gap) in carried {
+            self.taps.entry(tap).or_default().totals[GAP].correct(carried_gap, u64::saturating_sub);
         }
         for ((tap, _), absence) in summary.tables.absences.rows() {
             let Some(feed) = self.taps.get_mut(&name(*tap)) else { continue };
             if absence.retired {
                 // No further sample will come.
-                feed.missing_until_us = CaptureTime::ZERO;
+                feed.missing_until = CaptureTime::ZERO;
             } else if let Some(last) = absence.missing_seconds.checked_ilog2() {
-                feed.missing_until_us = minute_start(minute) + u64::from(last + 1) * SECOND;
+                feed.missing_until = minute_start(minute) + u64::from(last + 1) * SECOND;
             }
         }
     }
@@ -117,29 +115,28 @@ impl Feeds {
     }
 
     /// Whether the samples cease too soon to give the totals at that time, as they do while the sink is away.
-    pub fn end_short_of(&self, time_us: CaptureTime) -> bool {
-        self.last_us.is_some_and(|last_us| last_us.saturating_add(TapHealth::REACH_US) < time_us)
+    pub fn end_short_of(&self, time: CaptureTime) -> bool {
+        self.last.is_some_and(|last| last.saturating_add(TapHealth::REACH) < time)
     }
 
     /// Whether the run that took the samples was over before the next minute. `minutes` are the last in the
     /// range that has summaries, and the first after it.
     pub fn end_with_their_run(&self, minutes: [u64; 2]) -> bool {
-        let sampled = self.last_us.map_or(0, minute_of);
+        let sampled = self.last.map_or(0, minute_of);
         minutes[0] <= sampled && minutes[1] > sampled + 1
     }
 
-    /// Ends the range at `end_us`, with what the first minute after it shows, if the run has one.
-    pub fn close(&mut self, end_us: CaptureTime, later: Option<&(u64, Summary)>) {
-        if self.end_short_of(end_us) {
+    /// Ends the range at `end`, with what the first minute after it shows, if the run has one.
+    pub fn close(&mut self, end: CaptureTime, later: Option<&(u64, Summary)>) {
+        if self.end_short_of(end) {
             return later.into_iter().for_each(|(_, later)| self.confirm(later));
         }
         for (name, feed) in &mut self.taps {
-            let sampled_us = later.and_then(|(minute, later)| feed.gap_before(end_us, name, *minute, later));
+            let sampled = later.and_then(|(minute, later)| feed.gap_before(end, name, *minute, later));
             // Until the next sample, only a gap that has simply gone on is known.
-            let goes_on = feed.is_away && feed.missing_until_us == end_us;
-            let carried_us =
-                sampled_us.unwrap_or(if goes_on { end_us - feed.taken_us } else { Micros::ZERO });
-            feed.totals[GAP].correct(Some(carried_us), u64::saturating_add);
+            let goes_on = feed.is_away && feed.missing_until == end;
+            let carried = sampled.unwrap_or(if goes_on { end - feed.taken } else { Micros::ZERO });
+            feed.totals[GAP].correct(Some(carried), u64::saturating_add);
         }
     }
 
@@ -175,7 +172,7 @@ impl Feeds {
         let show =
             |value: Option<u64>, unit: u64| value.map_or(Value::Null, |value| count(value.div_ceil(unit)));
         vec![
-            ("max_lag_ms", show(feed.max_lag_us.map(Micros::as_micros), 1000)),
+            ("max_lag_ms", show(feed.max_lag.map(Micros::as_micros), 1000)),
             ("feed_gap_ms", show(gap_us, 1000)),
             ("refused", show(refused, 1)),
             ("dropped", show(dropped, 1)),
@@ -190,34 +187,34 @@ impl Feed {
     }
 
     fn has_unsampled_gap(&self) -> bool {
-        self.missing_until_us > self.taken_us
+        self.missing_until > self.taken
     }
 
-    /// How much gap the tap's next sample adds from before `edge_us`: what the seconds that it misses from there on
+    /// How much gap the tap's next sample adds from before `edge`: what the seconds that it misses from there on
     /// cannot hold. `later` is the summary of `minute`, the first from there on.
-    fn gap_before(&self, edge_us: CaptureTime, name: &str, minute: u64, later: &Summary) -> Option<Micros> {
+    fn gap_before(&self, edge: CaptureTime, name: &str, minute: u64, later: &Summary) -> Option<Micros> {
         if !self.has_unsampled_gap() {
             return Some(Micros::ZERO);
         }
         let key = (later.names.find(name)?, NO_NAME);
         let next = later.tables.health.get(key)?.iter().filter(|sample| !sample.is_opening()).min()?;
-        let seconds = next.time_us.saturating_since(minute_start(minute)).div_ceil(SECOND).min(60);
+        let seconds = next.time.saturating_since(minute_start(minute)).div_ceil(SECOND).min(60);
         let missing = later.tables.absences.get(key).map_or(0, |absence| absence.missing_seconds);
-        let after_us = u64::from((missing & ((1 << seconds) - 1)).count_ones()) * SECOND;
-        let rise_us = next.gap_us.saturating_sub(self.latest_gap()?);
-        Some(rise_us.saturating_sub(after_us).min(edge_us.saturating_since(self.taken_us)))
+        let after = u64::from((missing & ((1 << seconds) - 1)).count_ones()) * SECOND;
+        let rise = next.gap.saturating_sub(self.latest_gap()?);
+        Some(rise.saturating_sub(after).min(edge.saturating_since(self.taken)))
     }
 
     fn add(&mut self, sample: &HealthSample) {
         self.is_sampled = true;
         self.has_agents_totals |= sample.refused.or(sample.dropped).is_some();
         // In version 3, one that follows an agent's restart is written as several, microseconds apart.
-        if !sample.is_opening() && sample.time_us > self.taken_us + MILLISECOND {
-            let rise_us = sample.gap_us.saturating_sub(self.latest_gap().unwrap_or_default());
-            self.is_away = rise_us + SECOND > sample.time_us - self.taken_us;
-            self.taken_us = sample.time_us;
+        if !sample.is_opening() && sample.time > self.taken + MILLISECOND {
+            let rise = sample.gap.saturating_sub(self.latest_gap().unwrap_or_default());
+            self.is_away = rise + SECOND > sample.time - self.taken;
+            self.taken = sample.time;
         }
-        self.max_lag_us = self.max_lag_us.max(sample.lag_us);
+        self.max_lag = self.max_lag.max(sample.lag);
         for (total, now) in self.totals.iter_mut().zip(totals_of(sample)) {
             // Every agent that has been heard tells its refusals.
             total.is_untold = now.is_none() && (total.is_untold || sample.refused.is_some());
@@ -227,7 +224,7 @@ impl Feed {
 }
 
 fn totals_of(sample: &HealthSample) -> [Option<u64>; 3] {
-    [Some(sample.gap_us.as_micros()), sample.refused, sample.dropped]
+    [Some(sample.gap.as_micros()), sample.refused, sample.dropped]
 }
 
 impl Total {

@@ -34,7 +34,7 @@ pub use affected::StillOpen;
 pub use community_id::community_id;
 pub use explain::Explanation;
 pub use joined::{JoinLimits, Joined, OpenPieces, find_connections};
-pub use load::{latest_minute_us, reached_us};
+pub use load::{latest_minute, reached};
 pub use lookup::{Found, RecordFilter, find_records};
 pub use pauses::pause_notes;
 pub use query::{By, Kind, Query};

@@ -74,7 +74,7 @@ impl<'a> View<'a> {
             Reverse(match self.kind {
                 Kind::Rtt => (false, link.and_then(delay_mean_us)),
                 _ => (
-                    self.latest_spell(ends).is_some_and(|dead| dead.until_us.is_none()),
+                    self.latest_spell(ends).is_some_and(|dead| dead.until.is_none()),
                     link.map(|link| link.lost.0),
                 ),
             })
@@ -164,7 +164,7 @@ impl<'a> View<'a> {
     /// Those that are still dead come first, and then the latest.
     pub fn dead_link_notes(self) -> Vec<String> {
         let mut links: Vec<_> = self.dead_links.iter().collect();
-        links.sort_by_key(|dead| (dead.until_us.is_some(), Reverse(dead.since_us)));
+        links.sort_by_key(|dead| (dead.until.is_some(), Reverse(dead.since)));
         let mut notes: Vec<_> = links.iter().take(DEAD_LINKS_NOTED).map(|dead| dead.note()).collect();
         if let more @ 1.. = links.len() - notes.len() {
             notes.push(format!("Links were dead {more} more times: see `crosstap report loss --by link`."));
@@ -178,11 +178,11 @@ impl<'a> View<'a> {
     }
 
     fn spell_cells(self, dead: Option<&DeadLink>) -> Cells {
-        let time = |time_us: Option<CaptureTime>| time_us.map_or(Value::Null, Value::Time);
+        let time = |instant: Option<CaptureTime>| instant.map_or(Value::Null, Value::Time);
         match self.kind {
             Kind::Loss | Kind::Links => vec![
-                ("dead_since", time(dead.map(|dead| dead.since_us))),
-                ("dead_until", time(dead.and_then(|dead| dead.until_us))),
+                ("dead_since", time(dead.map(|dead| dead.since))),
+                ("dead_until", time(dead.and_then(|dead| dead.until))),
             ],
             _ => Vec::new(),
         }

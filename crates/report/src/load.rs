@@ -9,7 +9,7 @@ use crosstap_timing::{CaptureTime, MINUTE};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 
 use crate::report::SMALLEST;
-use crate::time::now_us;
+use crate::time::now;
 
 /// Each holds a table of tap pairs, about 5 MB for 140 taps.
 pub const MINUTES_AT_ONCE: usize = 16;
@@ -94,9 +94,9 @@ pub async fn latest_before(
 
 /// The start of the latest minute with a summary. One from the future, as a wrong clock would make it, is
 /// taken only if there is no other.
-pub async fn latest_minute_us(sink: &Sink) -> Result<Option<CaptureTime>, SinkError> {
+pub async fn latest_minute(sink: &Sink) -> Result<Option<CaptureTime>, SinkError> {
     const ALLOWED_AHEAD_MINUTES: u64 = 10;
-    for end in [minute_of(now_us()) + ALLOWED_AHEAD_MINUTES, u64::MAX] {
+    for end in [minute_of(now()) + ALLOWED_AHEAD_MINUTES, u64::MAX] {
         if let Some(minute) = MinuteWalk::new(sink, SUMMARIES, 0..end, Order::NewestFirst).next().await? {
             return Ok(Some(minute_start(minute)));
         }
@@ -106,13 +106,13 @@ pub async fn latest_minute_us(sink: &Sink) -> Result<Option<CaptureTime>, SinkEr
 
 /// The time up to which the sink has data, given the start of its latest minute. That is the time of the leader's latest
 /// sample, or without one the minute's end.
-pub async fn reached_us(sink: &Sink, latest_us: CaptureTime) -> Result<CaptureTime, SinkError> {
-    for minute_us in [latest_us, latest_us.saturating_sub(MINUTE)] {
-        let summary = read_minute(sink, minute_of(minute_us), SMALLEST).await?;
+pub async fn reached(sink: &Sink, latest: CaptureTime) -> Result<CaptureTime, SinkError> {
+    for minute in [latest, latest.saturating_sub(MINUTE)] {
+        let summary = read_minute(sink, minute_of(minute), SMALLEST).await?;
         let samples = summary.tables.health.rows().iter().flat_map(|(_, samples)| samples);
-        if let Some(time_us) = samples.map(|sample| sample.time_us).max() {
-            return Ok(time_us.max(latest_us));
+        if let Some(time) = samples.map(|sample| sample.time).max() {
+            return Ok(time.max(latest));
         }
     }
-    Ok(latest_us + MINUTE)
+    Ok(latest + MINUTE)
 }

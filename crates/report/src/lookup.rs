@@ -121,10 +121,10 @@ impl RecordFilter {
         Ok(Expired::read(sink).await?.note(Source::Records, &self.time.minutes()))
     }
 
-    /// When the records that pass were last seen, if none stayed open for more than `margin_us` after the range.
-    pub(crate) fn last_seen(&self, margin_us: Micros) -> TimeRange {
-        let margin_us = if self.active { margin_us } else { Micros::ZERO };
-        TimeRange { to_us: self.time.to_us.and_then(|to_us| to_us.checked_add(margin_us)), ..self.time }
+    /// When the records that pass were last seen, if none stayed open for more than `margin` after the range.
+    pub(crate) fn last_seen(&self, margin: Micros) -> TimeRange {
+        let margin = if self.active { margin } else { Micros::ZERO };
+        TimeRange { to: self.time.to.and_then(|to| to.checked_add(margin)), ..self.time }
     }
 
     /// Judges by the addresses and the port alone. The order of the endpoints does not matter.
@@ -150,9 +150,9 @@ impl RecordFilter {
             && saw(&self.c2s_tap, &record.c2s.taps)
             && saw(&self.s2c_tap, &record.s2c.taps)
             && (self.link.is_none() || lost_on_link(&record.c2s) || lost_on_link(&record.s2c))
-            && self.time.overlaps(
-                if self.active { record.first_seen_us } else { record.last_seen_us }..=record.last_seen_us,
-            )
+            && self
+                .time
+                .overlaps(if self.active { record.first_seen } else { record.last_seen }..=record.last_seen)
             && self.passes_handshake(record.handshake)
             && self.path.is_none_or(|path| path == record.path)
             && (!self.retransmitted || record.c2s.retransmissions.max(record.s2c.retransmissions) > Some(0))
@@ -180,7 +180,7 @@ impl RecordFilter {
         let mut require = |columns: &[&str], test| all.push(Condition::new(columns, test));
         let word = |word: &str| CellTest::Among(vec![word.to_owned()]);
         let positive = || CellTest::Between(1..=i64::MAX);
-        let signed = |time_us: CaptureTime| i64::try_from(time_us.as_micros()).unwrap_or(i64::MAX);
+        let signed = |time: CaptureTime| i64::try_from(time.as_micros()).unwrap_or(i64::MAX);
         if self.partial || self.partial_scope.is_some() {
             require(&["partial"], positive());
         }
@@ -205,12 +205,12 @@ impl RecordFilter {
         if self.retransmitted {
             require(&["c2s_retransmissions", "s2c_retransmissions"], positive());
         }
-        if let Some(from_us) = self.time.from_us {
-            require(&["last_seen"], CellTest::Between(signed(from_us)..=i64::MAX));
+        if let Some(from) = self.time.from {
+            require(&["last_seen"], CellTest::Between(signed(from)..=i64::MAX));
         }
-        if let Some(to_us) = self.time.to_us {
+        if let Some(to) = self.time.to {
             let column = if self.active { "first_seen" } else { "last_seen" };
-            require(&[column], CellTest::Between(0..=signed(to_us)));
+            require(&[column], CellTest::Between(0..=signed(to)));
         }
         for port in self.endpoints.iter().map(SocketAddr::port).chain(self.port).map(i64::from) {
             require(&["client_port", "server_port"], CellTest::Between(port..=port));

@@ -145,11 +145,13 @@ pub fn percentiles(round_trips: Option<&RoundTrips>, aggregate: &Aggregate) -> C
         round_trips.filter(|_| is_known).unwrap_or(&none);
     let mut cells = Vec::new();
     for (columns, times) in PERCENTILES.into_iter().zip([end_to_end, client, server]) {
-        cells.extend(columns.into_iter().zip(
-            PERCENTS.map(|percent| {
-                times.percentile_us(percent).map(Micros::as_micros).map_or(Value::Null, count)
-            }),
-        ));
+        cells.extend(
+            columns.into_iter().zip(
+                PERCENTS.map(|percent| {
+                    times.percentile(percent).map(Micros::as_micros).map_or(Value::Null, count)
+                }),
+            ),
+        );
     }
     cells.push((
         "two_clocks_pct",

@@ -7,7 +7,7 @@ use std::ops::Range;
 use crosstap_export::TapHealth;
 use crosstap_export::layout::{minute_of, minute_start};
 use crosstap_export::summary::{Absence, NO_NAME, NameId, Summary};
-use crosstap_timing::{CaptureTime, DEFAULT_COMMIT_INTERVAL_US, MINUTE, Micros, SECOND};
+use crosstap_timing::{CaptureTime, DEFAULT_COMMIT_INTERVAL, MINUTE, Micros, SECOND};
 
 use crate::Query;
 use crate::measures::Cells;
@@ -35,25 +35,25 @@ type Spell = (Cause, Range<CaptureTime>);
 pub struct MissingTaps {
     /// By name.
     taps: BTreeMap<String, Tap>,
-    range_us: Range<CaptureTime>,
-    latest_minute_us: CaptureTime,
+    range: Range<CaptureTime>,
+    latest_minute: CaptureTime,
     /// How far the cluster had come at the leader's latest sample.
-    sampled_us: Option<CaptureTime>,
+    sampled: Option<CaptureTime>,
 }
 
 #[derive(Default)]
 struct Tap {
     site: Option<String>,
     /// Those of one cause are in order, and do not touch.
-    spells_us: BTreeMap<Cause, Vec<Range<CaptureTime>>>,
+    spells: BTreeMap<Cause, Vec<Range<CaptureTime>>>,
     /// Earlier minutes have shown where its first gap began.
     is_traced: bool,
 }
 
 impl MissingTaps {
     pub fn within(minutes: Range<u64>) -> MissingTaps {
-        let range_us = minute_start(minutes.start)..minute_start(minutes.end);
-        MissingTaps { range_us, ..MissingTaps::default() }
+        let range = minute_start(minutes.start)..minute_start(minutes.end);
+        MissingTaps { range, ..MissingTaps::default() }
     }
 
     pub fn in_minute(minute: u64, summary: &Summary) -> MissingTaps {
@@ -70,101 +70,90 @@ impl MissingTaps {
 
     /// Takes only what a minute says of itself.
     pub fn add_own_minute(&mut self, minute: u64, summary: &Summary) {
-        let start_us = minute_start(minute);
+        let start = minute_start(minute);
         for &((tap, _), absence) in summary.tables.absences.rows() {
             for second in (0..60).filter(|second| absence.missing_seconds >> second & 1 == 1) {
-                self.extend(summary, tap, Cause::Gap, start_us + second * SECOND, SECOND);
+                self.extend(summary, tap, Cause::Gap, start + second * SECOND, SECOND);
             }
             if absence.has_untimed_gap {
-                self.extend(summary, tap, Cause::Untimed, start_us, MINUTE);
+                self.extend(summary, tap, Cause::Untimed, start, MINUTE);
             }
             if absence.retired {
-                self.extend(summary, tap, Cause::Retired, start_us, MINUTE);
+                self.extend(summary, tap, Cause::Retired, start, MINUTE);
             }
         }
         let samples = summary.tables.health.rows().iter().flat_map(|(_, samples)| samples);
-        self.sampled_us = samples
-            .filter(|sample| !sample.is_opening())
-            .map(|sample| sample.time_us)
-            .max()
-            .or(self.sampled_us);
-        self.latest_minute_us = start_us;
+        self.sampled =
+            samples.filter(|sample| !sample.is_opening()).map(|sample| sample.time).max().or(self.sampled);
+        self.latest_minute = start;
     }
 
     /// Takes what a minute, which may lie after the range, says of the gaps that lead up to it.
     pub fn add_earlier_minutes(&mut self, minute: u64, summary: &Summary) {
         for &((tap, _), absence) in summary.tables.absences.rows() {
-            let from_us = minute_start(minute.saturating_sub(absence.earlier_minutes));
-            let length_us = minute_start(minute).min(self.range_us.end).saturating_since(from_us);
-            if !length_us.is_zero() {
-                self.extend(summary, tap, Cause::Gap, from_us, length_us);
+            let from = minute_start(minute.saturating_sub(absence.earlier_minutes));
+            let length = minute_start(minute).min(self.range.end).saturating_since(from);
+            if !length.is_zero() {
+                self.extend(summary, tap, Cause::Gap, from, length);
             }
         }
     }
 
     /// The latest minute before the range that may hold more of a gap that was under way when the range began.
     pub fn minute_to_trace(&self) -> Option<u64> {
-        let starts_us = self.taps.values().filter_map(|tap| tap.open_start_us(self.range_us.start));
-        starts_us.max().map(|start_us| minute_of(start_us) - 1)
+        let starts = self.taps.values().filter_map(|tap| tap.open_start(self.range.start));
+        starts.max().map(|start| minute_of(start) - 1)
     }
 
     /// Takes the summary of the [`minute_to_trace`](Self::minute_to_trace).
     pub fn trace(&mut self, minute: u64, summary: &Summary) {
-        let end_us = minute_start(minute + 1);
-        for (name, tap) in self.taps.iter_mut().filter(|(_, tap)| tap.open_start_us(end_us) == Some(end_us)) {
+        let end = minute_start(minute + 1);
+        for (name, tap) in self.taps.iter_mut().filter(|(_, tap)| tap.open_start(end) == Some(end)) {
             let absence =
                 summary.names.find(name).and_then(|tap| summary.tables.absences.get((tap, NO_NAME)));
             let Absence { missing_seconds, earlier_minutes, .. } = absence.copied().unwrap_or_default();
             let last_seconds = u64::from((missing_seconds << (u64::BITS - 60)).leading_ones());
             tap.is_traced = last_seconds < 60;
-            let start_us = if tap.is_traced {
-                end_us - last_seconds * SECOND
+            let start = if tap.is_traced {
+                end - last_seconds * SECOND
             } else {
                 minute_start(minute.saturating_sub(earlier_minutes))
             };
-            tap.spells_us.entry(Cause::Gap).and_modify(|spells_us| spells_us[0].start = start_us);
+            tap.spells.entry(Cause::Gap).and_modify(|spells| spells[0].start = start);
         }
     }
 
     /// Whether a spell may have begun before its start.
-    fn may_be_older(&self, tap: &str, (cause, spell_us): &Spell) -> bool {
+    fn may_be_older(&self, tap: &str, (cause, spell): &Spell) -> bool {
         match cause {
-            Cause::Gap => self.taps[tap].open_start_us(self.range_us.start) == Some(spell_us.start),
-            Cause::Untimed | Cause::Retired => spell_us.start == self.range_us.start,
+            Cause::Gap => self.taps[tap].open_start(self.range.start) == Some(spell.start),
+            Cause::Untimed | Cause::Retired => spell.start == self.range.start,
         }
     }
 
     /// Whether a spell lasts as far as the range shows: to its end, or to where the cluster has come. A sample can
     /// reach the sink before the commit that it follows, and without a recent one the run may have gone on unseen.
-    fn is_ongoing(&self, (cause, spell_us): &Spell) -> bool {
-        let is_present = |sampled_us| {
-            spell_us.start <= sampled_us + TapHealth::INTERVAL_US
-                && sampled_us <= spell_us.end + DEFAULT_COMMIT_INTERVAL_US
-                && self.latest_minute_us <= spell_us.end
+    fn is_ongoing(&self, (cause, spell): &Spell) -> bool {
+        let is_present = |sampled| {
+            spell.start <= sampled + TapHealth::INTERVAL
+                && sampled <= spell.end + DEFAULT_COMMIT_INTERVAL
+                && self.latest_minute <= spell.end
         };
-        *cause != Cause::Untimed
-            && (self.range_us.end == spell_us.end || self.sampled_us.is_some_and(is_present))
+        *cause != Cause::Untimed && (self.range.end == spell.end || self.sampled.is_some_and(is_present))
     }
 
-    fn extend(
-        &mut self,
-        summary: &Summary,
-        tap: NameId,
-        cause: Cause,
-        from_us: CaptureTime,
-        length_us: Micros,
-    ) {
+    fn extend(&mut self, summary: &Summary, tap: NameId, cause: Cause, from: CaptureTime, length: Micros) {
         let own = self.taps.entry(summary.names.get(tap).unwrap_or_default().to_owned()).or_default();
         if own.site.is_none() {
             let site = summary.sites.get(&tap).and_then(|&site| summary.names.get(site));
             own.site = site.filter(|site| !site.is_empty()).map(String::from);
         }
-        let spells_us = own.spells_us.entry(cause).or_default();
-        let mut spell_us = from_us..from_us + length_us;
-        while let Some(last) = spells_us.pop_if(|last| last.end >= spell_us.start) {
-            spell_us = spell_us.start.min(last.start)..spell_us.end.max(last.end);
+        let spells = own.spells.entry(cause).or_default();
+        let mut spell = from..from + length;
+        while let Some(last) = spells.pop_if(|last| last.end >= spell.start) {
+            spell = spell.start.min(last.start)..spell.end.max(last.end);
         }
-        spells_us.push(spell_us);
+        spells.push(spell);
     }
 
     pub fn has_missing(&self) -> bool {
@@ -174,12 +163,12 @@ impl MissingTaps {
     /// Of the taps that were missing.
     pub fn names_and_sites(&self) -> impl Iterator<Item = (&str, Option<&str>)> {
         let missing =
-            self.taps.iter().filter(|(_, tap)| tap.spells_us.keys().any(|&cause| cause != Cause::Retired));
+            self.taps.iter().filter(|(_, tap)| tap.spells.keys().any(|&cause| cause != Cause::Retired));
         missing.map(|(name, tap)| (name.as_str(), tap.site.as_deref()))
     }
 
     pub fn has_retired(&self) -> bool {
-        self.taps.values().any(|tap| tap.spells_us.contains_key(&Cause::Retired))
+        self.taps.values().any(|tap| tap.spells.contains_key(&Cause::Retired))
     }
 
     /// The taps that have spells of these causes, with those spells in order. The longest away comes first.
@@ -195,14 +184,14 @@ impl MissingTaps {
     /// The columns that every report's rows end with.
     pub fn cells(&self) -> Cells {
         let (missing, retired) = (self.spells(&[Cause::Gap, Cause::Untimed]), self.spells(&[Cause::Retired]));
-        let times_us = || self.taps.values().filter_map(|tap| tap.spells_us.get(&Cause::Gap)).flatten();
+        let times = || self.taps.values().filter_map(|tap| tap.spells.get(&Cause::Gap)).flatten();
         let names = |taps: &[(&str, _)]| {
             Value::List(taps.iter().take(TAPS_NAMED).map(|&(name, _)| name.to_owned()).collect())
         };
         vec![
             ("missing_taps", names(&missing)),
-            ("missing_from", times_us().map(|spell_us| spell_us.start).min().map_or(Value::Null, time)),
-            ("missing_to", times_us().map(|spell_us| spell_us.end).max().map_or(Value::Null, time)),
+            ("missing_from", times().map(|spell| spell.start).min().map_or(Value::Null, time)),
+            ("missing_to", times().map(|spell| spell.end).max().map_or(Value::Null, time)),
             ("retired_taps", names(&retired)),
         ]
     }
@@ -219,7 +208,7 @@ impl MissingTaps {
                 spells.into_iter().map(move |spell| (name, tap.site.as_deref(), spell))
             })
             .collect();
-        spells.sort_by_key(|(.., (_, spell_us))| spell_us.start);
+        spells.sort_by_key(|(.., (_, times))| times.start);
         spells
             .into_iter()
             .map(|(name, site, spell)| {
@@ -238,8 +227,8 @@ impl MissingTaps {
         let mut taps = self.spells(&[Cause::Gap, Cause::Untimed]);
         taps.extend(self.spells(if with_retired { &[Cause::Retired] } else { &[] }));
         let note = |(name, spells): &(&str, Vec<Spell>)| {
-            let phrase = |spell @ (cause, spell_us): &Spell| {
-                let [from, to] = [spell_us.start, spell_us.end].map(|time_us| time(time_us).for_table());
+            let phrase = |spell @ (cause, times): &Spell| {
+                let [from, to] = [times.start, times.end].map(|instant| time(instant).for_table());
                 let from = if self.may_be_older(name, spell) { format!("{from} or earlier") } else { from };
                 match (cause, self.is_ongoing(spell)) {
                     (Cause::Gap, true) => format!("missing since {from} and not back by {to}"),
@@ -266,34 +255,33 @@ impl MissingTaps {
 }
 
 impl Tap {
-    /// The start of its first gap, if that is the start of a minute up to `latest_us` and the minute before is unread.
-    fn open_start_us(&self, latest_us: CaptureTime) -> Option<CaptureTime> {
-        let start_us = self.spells_us.get(&Cause::Gap)?.first()?.start;
-        (!self.is_traced && CaptureTime::ZERO < start_us && start_us <= latest_us).then_some(start_us)
+    /// The start of its first gap, if that is the start of a minute up to `latest` and the minute before is unread.
+    fn open_start(&self, latest: CaptureTime) -> Option<CaptureTime> {
+        let start = self.spells.get(&Cause::Gap)?.first()?.start;
+        (!self.is_traced && CaptureTime::ZERO < start && start <= latest).then_some(start)
     }
 
     fn spells(&self, causes: &[Cause]) -> Vec<Spell> {
-        let of = |cause| self.spells_us.get(&cause).into_iter().flatten();
-        let mut spells: Vec<_> = (causes.iter())
-            .flat_map(|&cause| of(cause).map(move |spell_us| (cause, spell_us.clone())))
-            .collect();
-        spells.sort_by_key(|(_, spell_us)| spell_us.start);
+        let of = |cause| self.spells.get(&cause).into_iter().flatten();
+        let mut spells: Vec<_> =
+            (causes.iter()).flat_map(|&cause| of(cause).map(move |spell| (cause, spell.clone()))).collect();
+        spells.sort_by_key(|(_, spell)| spell.start);
         spells
     }
 }
 
-fn row(tap: &str, site: Option<&str>, is_exact: bool, is_ongoing: bool, (cause, spell_us): Spell) -> Cells {
+fn row(tap: &str, site: Option<&str>, is_exact: bool, is_ongoing: bool, (cause, spell): Spell) -> Cells {
     vec![
         ("tap", Value::Text(tap.to_owned())),
         ("site", site.map_or(Value::Null, |site| Value::Text(site.to_owned()))),
         ("state", Value::Text(if cause == Cause::Retired { "retired" } else { "missing" }.to_owned())),
-        ("from", time(spell_us.start)),
-        ("to", time(spell_us.end)),
+        ("from", time(spell.start)),
+        ("to", time(spell.end)),
         ("exact", Value::Flag(is_exact)),
         ("ongoing", Value::Flag(is_ongoing)),
     ]
 }
 
-fn time(time_us: CaptureTime) -> Value {
-    Value::Time(time_us)
+fn time(time: CaptureTime) -> Value {
+    Value::Time(time)
 }

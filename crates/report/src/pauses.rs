@@ -30,10 +30,10 @@ pub async fn pause_notes(sink: &Sink, time: TimeRange, shard: Option<u16>) -> Re
         pauses.merge(&part.sums.tables.pauses);
         is_known &= part.sums.problems.is_empty();
     }
-    let window_us = time.from_us.unwrap_or(CaptureTime::ZERO)..time.to_us.unwrap_or(CaptureTime::MAX);
+    let window = time.from.unwrap_or(CaptureTime::ZERO)..time.to.unwrap_or(CaptureTime::MAX);
     shard.inspect(|&shard| pauses.keep_only(shard));
     let mut notes =
-        notes(&pauses, window_us, "Packets of a paused shard are in no record, and the taps spool them.");
+        notes(&pauses, window, "Packets of a paused shard are in no record, and the taps spool them.");
     notes.extend((!is_known).then(|| UNKNOWN.to_owned()));
     Ok(notes)
 }
@@ -78,19 +78,19 @@ fn percent(sample: Sample) -> f64 {
     if sample.is_whole() { 100.0 } else { ((sample.percent() * 10.0).round() / 10.0).min(99.9) }
 }
 
-fn notes(pauses: &Pauses, window_us: Range<CaptureTime>, effect: &str) -> Vec<String> {
-    let spells = pauses.spells(window_us);
+fn notes(pauses: &Pauses, window: Range<CaptureTime>, effect: &str) -> Vec<String> {
+    let spells = pauses.spells(window);
     let (earlier, latest) = spells.split_at(spells.len().saturating_sub(MOST_NOTES));
-    let time = |time_us: CaptureTime| Value::Time(time_us).for_table();
+    let time = |instant: CaptureTime| Value::Time(instant).for_table();
     let of_earlier = earlier.first().map(|first| {
-        format!("Shards were also paused {} times from {} on.", earlier.len(), time(first.span_us.start))
+        format!("Shards were also paused {} times from {} on.", earlier.len(), time(first.span.start))
     });
-    let describe = |PausedSpell { span_us, shards, all_shards }: &PausedSpell| {
+    let describe = |PausedSpell { span, shards, all_shards }: &PausedSpell| {
         let which = match shards[..] {
             [only] => format!("Shard {only} of {all_shards} was"),
             _ => format!("Shards, up to {} of {all_shards}, were", shards.len()),
         };
-        format!("{which} paused for overload from {} to {}. {effect}", time(span_us.start), time(span_us.end))
+        format!("{which} paused for overload from {} to {}. {effect}", time(span.start), time(span.end))
     };
     latest.iter().map(describe).chain(of_earlier).collect()
 }

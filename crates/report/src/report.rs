@@ -15,7 +15,7 @@ use crate::measures::forget_rates;
 use crate::missing::MissingTaps;
 use crate::moves::Moves;
 use crate::notes::Doubts;
-use crate::time::now_us;
+use crate::time::now;
 use crate::time_rows::TimeRows;
 use crate::view::{NO_KEY, View};
 use crate::worst_minutes::WorstMinutes;
@@ -86,7 +86,7 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
     let range = expired.kept(Source::Summaries, &query.time.minutes());
     let looked_back =
         expired.kept(Source::Summaries, &(range.start.saturating_sub(LOOK_BACK_MINUTES)..range.start));
-    let mut finder = DeadLinkFinder::at(now_us());
+    let mut finder = DeadLinkFinder::at(now());
     if names_dead_links {
         look_back(sink, looked_back.clone(), &mut finder).await?;
     }
@@ -153,11 +153,11 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
     }
     trace_gaps(sink, &mut missing).await?;
     // If nothing follows, the run is over, and so are its gaps and drops.
-    let end_us = minute_start(range.end);
-    if range.end < u64::MAX && (feeds.end_short_of(end_us) || feeds.has_unsampled_gap()) {
+    let end = minute_start(range.end);
+    if range.end < u64::MAX && (feeds.end_short_of(end) || feeds.has_unsampled_gap()) {
         let later = std::pin::pin!(load::each_minute(sink, range.end..u64::MAX, SMALLEST)).try_next().await?;
         let later = later.filter(|(minute, _)| !feeds.end_with_their_run([last_minute, *minute]));
-        feeds.close(end_us, later.as_ref());
+        feeds.close(end, later.as_ref());
     }
     finder.doubt(found.doubtful);
     let mut earlier_doubt = None;

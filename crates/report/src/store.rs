@@ -20,7 +20,7 @@ pub trait RecordStore: Sync {
     fn missing(&self, time: TimeRange) -> BoxFuture<'_, Result<Vec<Problem>, SinkError>>;
 
     /// Until when a record can continue one of format version 1.
-    fn version_1_reach_us(&self) -> BoxFuture<'_, Result<CaptureTime, SinkError>>;
+    fn version_1_reach(&self) -> BoxFuture<'_, Result<CaptureTime, SinkError>>;
 
     /// Where it is, as users know it.
     fn address(&self) -> &str;
@@ -35,8 +35,8 @@ impl RecordStore for Sink {
         audit(self, time.minutes(), Source::Records).boxed()
     }
 
-    fn version_1_reach_us(&self) -> BoxFuture<'_, Result<CaptureTime, SinkError>> {
-        version_1::reach_us(self).boxed()
+    fn version_1_reach(&self) -> BoxFuture<'_, Result<CaptureTime, SinkError>> {
+        version_1::reach(self).boxed()
     }
 
     fn address(&self) -> &str {

@@ -12,29 +12,28 @@ use crosstap_timing::{CaptureTime, DurationError, Micros, parse_duration};
 pub struct TimeRange {
     /// Only events, or records last seen, at or after TIME: "2027-01-05 09:30" (UTC), RFC 3339, or an age such as 15m
     #[arg(long = "from", value_name = "TIME", value_parser = parse_time)]
-    pub from_us: Option<CaptureTime>,
+    pub from: Option<CaptureTime>,
     /// Only events, or records last seen, before TIME
     #[arg(long = "to", value_name = "TIME", value_parser = parse_time)]
-    pub to_us: Option<CaptureTime>,
+    pub to: Option<CaptureTime>,
 }
 
 impl TimeRange {
-    pub(crate) fn overlaps(&self, times_us: RangeInclusive<CaptureTime>) -> bool {
-        self.from_us.is_none_or(|from_us| from_us <= *times_us.end())
-            && self.to_us.is_none_or(|to_us| *times_us.start() < to_us)
+    pub(crate) fn overlaps(&self, times: RangeInclusive<CaptureTime>) -> bool {
+        self.from.is_none_or(|from| from <= *times.end()) && self.to.is_none_or(|to| *times.start() < to)
     }
 
     pub fn is_backwards(&self) -> bool {
-        self.from_us.zip(self.to_us).is_some_and(|(from_us, to_us)| from_us >= to_us)
+        self.from.zip(self.to).is_some_and(|(from, to)| from >= to)
     }
 
     /// Every minute that the range touches.
     pub fn minutes(&self) -> Range<u64> {
-        minute_of(self.from_us.unwrap_or(CaptureTime::ZERO))..self.to_us.map_or(u64::MAX, minutes_until)
+        minute_of(self.from.unwrap_or(CaptureTime::ZERO))..self.to.map_or(u64::MAX, minutes_until)
     }
 }
 
-pub(crate) fn now_us() -> CaptureTime {
+pub(crate) fn now() -> CaptureTime {
     CaptureTime::ZERO
         + Micros::from_duration(SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default())
 }
@@ -43,7 +42,7 @@ pub(crate) fn now_us() -> CaptureTime {
 pub fn parse_time(text: &str) -> Result<CaptureTime, String> {
     let text = text.trim();
     match parse_duration(text) {
-        Ok(age) => return Ok(now_us().saturating_sub(Micros::from_duration(age))),
+        Ok(age) => return Ok(now().saturating_sub(Micros::from_duration(age))),
         Err(error @ DurationError::Ambiguous) => return Err(error.to_string()),
         Err(_) => {}
     }

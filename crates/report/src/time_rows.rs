@@ -126,11 +126,11 @@ impl OpenRow {
 impl Row {
     /// Also returns whether the row is shown.
     fn finish(self, unit: Unit, view: View) -> (Cells, bool) {
-        let [start_us, end_us] = [self.minutes.start, self.minutes.end].map(minute_start);
+        let [start, end] = [self.minutes.start, self.minutes.end].map(minute_start);
         let dead_links =
-            &Vec::from_iter(view.dead_links.iter().filter(|dead| dead.overlaps(start_us, end_us)).cloned());
+            &Vec::from_iter(view.dead_links.iter().filter(|dead| dead.overlaps(start, end)).cloned());
         let dead = View { dead_links, ..view }.dead_link_cells(None);
         let is_shown = self.is_shown || !(dead.is_empty() || dead_links.is_empty());
-        ([vec![(unit.column, Value::Time(start_us))], self.measures, dead, self.last].concat(), is_shown)
+        ([vec![(unit.column, Value::Time(start))], self.measures, dead, self.last].concat(), is_shown)
     }
 }

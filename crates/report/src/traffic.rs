@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use crosstap_export::layout::{minute_of, minute_start};
 use crosstap_export::summary::{Aggregate, Key, LinkStats, Sample, Scope, Summary, Wanted};
 use crosstap_sink::{Sink, SinkError, Source, inspect, read_minute};
-use crosstap_timing::{CaptureTime, DEFAULT_IDLE_TIMEOUT_US, MINUTE, Micros, SECOND};
+use crosstap_timing::{CaptureTime, DEFAULT_IDLE_TIMEOUT, MINUTE, Micros, SECOND};
 
 use crate::dead_links::{DeadLink, DeadLinkFinder, LOOK_BACK_MINUTES};
 use crate::measures::{
@@ -19,7 +19,7 @@ use crate::view::View;
 use crate::{By, Kind, Query, load};
 
 /// A minute's last connections are counted this long after its end.
-const COUNTED_WITHIN_US: Micros = DEFAULT_IDLE_TIMEOUT_US.plus(SECOND);
+const COUNTED_WITHIN: Micros = DEFAULT_IDLE_TIMEOUT.plus(SECOND);
 /// A sink whose latest minute is older than this is taken to have all that it will get.
 const FINISHED_AFTER_MINUTES: u64 = 5;
 
@@ -35,7 +35,7 @@ const MOST_LINKS: usize = 1000;
 
 /// One minute's figures.
 pub struct Traffic {
-    pub end_us: CaptureTime,
+    pub end: CaptureTime,
     /// The share of the traffic that the figures rest on. It is under 1 while shards are paused.
     pub sampled_ratio: f64,
     /// The total, and then taps, sites and prefix groups.
@@ -82,11 +82,11 @@ impl TrafficRow {
     }
 }
 
-/// Reads the latest minute that is finished at `now_us`. `None` if there is none yet.
-pub async fn latest_traffic(sink: &Sink, now_us: CaptureTime) -> Result<Option<Traffic>, SinkError> {
-    let Some((number, is_last)) = finished_minute(sink, now_us).await? else { return Ok(None) };
+/// Reads the latest minute that is finished at `now`. `None` if there is none yet.
+pub async fn latest_traffic(sink: &Sink, now: CaptureTime) -> Result<Option<Traffic>, SinkError> {
+    let Some((number, is_last)) = finished_minute(sink, now).await? else { return Ok(None) };
     let looked_back = number.saturating_sub(LOOK_BACK_MINUTES)..number;
-    let mut finder = DeadLinkFinder::at(now_us);
+    let mut finder = DeadLinkFinder::at(now);
     let (summary, before, found, ()) = futures::try_join!(
         read_minute(sink, number, Wanted { servers: false, ..Wanted::ALL }),
         load::latest_before(sink, number, SMALLEST),
@@ -96,14 +96,14 @@ pub async fn latest_traffic(sink: &Sink, now_us: CaptureTime) -> Result<Option<T
     finder.add(number, &summary);
     finder.doubt(found.doubtful);
     let minute = Minute {
-        start_us: minute_start(number),
+        start: minute_start(number),
         sample: Sample::of_minute(number, &summary),
         lacks_files: finder.first_doubtful(&(number..number + 1)).is_some(),
         is_at_an_end: is_last || before.is_none_or(|(before, _)| before + 1 < number),
     };
     let (query, missing) = (&Query::default(), &MissingTaps::in_minute(number, &summary));
     let [dead_links, doubted_links] = &finder.finish(query).map(|mut links| {
-        links.retain(|dead| dead.overlaps(minute.start_us, minute.start_us + MINUTE));
+        links.retain(|dead| dead.overlaps(minute.start, minute.start + MINUTE));
         links
     });
     let (kind, by, scope) = (Kind::Loss, By::Link, Scope::Total);
@@ -123,7 +123,7 @@ pub async fn latest_traffic(sink: &Sink, now_us: CaptureTime) -> Result<Option<T
     omitted.push(("link", links.len().saturating_sub(MOST_LINKS)));
     links.truncate(MOST_LINKS);
     Ok(Some(Traffic {
-        end_us: minute.start_us + MINUTE,
+        end: minute.start + MINUTE,
         sampled_ratio: minute.sample.percent() / 100.0,
         places,
         links,
@@ -135,30 +135,28 @@ pub async fn latest_traffic(sink: &Sink, now_us: CaptureTime) -> Result<Option<T
 ///
 /// The leader's samples say how far the cluster has come. The wall clock would not do: while the cluster waits for a
 /// tap or replaces a node, a minute that is half written would read as a drop in traffic.
-async fn finished_minute(sink: &Sink, now_us: CaptureTime) -> Result<Option<(u64, bool)>, SinkError> {
-    let Some(latest) = load::latest_minute_us(sink).await?.map(minute_of) else { return Ok(None) };
-    let (mut reached_us, mut with_traffic) = (None, None);
+async fn finished_minute(sink: &Sink, now: CaptureTime) -> Result<Option<(u64, bool)>, SinkError> {
+    let Some(latest) = load::latest_minute(sink).await?.map(minute_of) else { return Ok(None) };
+    let (mut reached, mut with_traffic) = (None, None);
     for minute in (latest.saturating_sub(2)..=latest).rev() {
         let summary = read_minute(sink, minute, SMALLEST).await?;
-        reached_us = reached_us.or(sampled_us(&summary));
+        reached = reached.or(sampled(&summary));
         with_traffic = with_traffic.or(has_traffic(&summary).then_some(minute));
         let is_written = with_traffic == Some(minute) || !summary.sites.is_empty();
-        if is_written && reached_us >= Some(minute_start(minute + 1) + COUNTED_WITHIN_US) {
+        if is_written && reached >= Some(minute_start(minute + 1) + COUNTED_WITHIN) {
             return Ok(Some((minute, false)));
         }
     }
-    Ok(with_traffic
-        .filter(|_| latest + FINISHED_AFTER_MINUTES < minute_of(now_us))
-        .map(|minute| (minute, true)))
+    Ok(with_traffic.filter(|_| latest + FINISHED_AFTER_MINUTES < minute_of(now)).map(|minute| (minute, true)))
 }
 
-fn sampled_us(summary: &Summary) -> Option<CaptureTime> {
+fn sampled(summary: &Summary) -> Option<CaptureTime> {
     let samples = summary.tables.health.rows().iter().flat_map(|(_, samples)| samples);
-    samples.filter(|sample| !sample.is_opening()).map(|sample| sample.time_us).max()
+    samples.filter(|sample| !sample.is_opening()).map(|sample| sample.time).max()
 }
 
 struct Minute {
-    start_us: CaptureTime,
+    start: CaptureTime,
     sample: Sample,
     /// A summary is missing, damaged or abandoned.
     lacks_files: bool,

@@ -201,12 +201,12 @@ impl<'a> View<'a> {
         cells.extend(feeds.cells(name));
         cells.push((
             "clock_offset_us",
-            offset.map_or(Value::Null, |offset| Value::Number(offset.ahead_us.as_micros())),
+            offset.map_or(Value::Null, |offset| Value::Number(offset.ahead.as_micros())),
         ));
         cells.push((
             "clock_error_us",
             offset
-                .and_then(|offset| offset.error_us)
+                .and_then(|offset| offset.error)
                 .map(SignedMicros::as_micros)
                 .map_or(Value::Null, Value::Number),
         ));

@@ -24,7 +24,7 @@ async fn main() {
         let (mut labels, mut records) = (Labels::default(), Vec::new());
         let sink = Sink::open_existing(&address).unwrap();
         read_records(&sink, &mut labels, |record| records.push(record)).await.unwrap();
-        records.sort_by_key(|record| record.last_seen_us);
+        records.sort_by_key(|record| record.last_seen);
         records.truncate(WORKERS * RECORDS_PER_CUT);
         return measure(&address, &records, labels);
     }
@@ -36,7 +36,7 @@ async fn main() {
     ];
     for (name, unanswered, with_data, ipv6) in mixes {
         let mut maker = RecordMaker::new(7, 140);
-        (maker.unanswered, maker.with_data, maker.ipv6, maker.spacing_us) =
+        (maker.unanswered, maker.with_data, maker.ipv6, maker.spacing) =
             (unanswered, with_data, ipv6, 10 * MICROSECOND);
         let labels = Labels::new(maker.tap_names_and_sites(), PrefixGroups::default());
         measure(name, &maker.take(WORKERS * RECORDS_PER_CUT).collect::<Vec<_>>(), labels);

@@ -25,9 +25,9 @@ const TIMED_PACKETS: usize = 6000;
 fn main() -> anyhow::Result<()> {
     let arguments: Vec<_> = std::env::args().skip(1).collect();
     let ([batch_ms, shards], sources) = arguments.split_first_chunk().context("too few arguments")?;
-    let (step_us, mut inputs) = (Micros::from_millis(batch_ms.parse()?), Vec::new());
+    let (step, mut inputs) = (Micros::from_millis(batch_ms.parse()?), Vec::new());
     for source in sources {
-        inputs.extend(steps::cut(source, step_us, shards.parse()?)?);
+        inputs.extend(steps::cut(source, step, shards.parse()?)?);
     }
     let packets: usize = inputs.iter().map(|(_, packets)| packets.len()).sum();
     let at_once = (TIMED_PACKETS * inputs.len()).div_ceil(packets);
@@ -46,7 +46,7 @@ fn main() -> anyhow::Result<()> {
                 let sorted = inputs
                     .iter()
                     .zip(&mut sorters)
-                    .map(|((start_us, own), sorter)| sorter.sort_packets(own, *start_us));
+                    .map(|((start, own), sorter)| sorter.sort_packets(own, *start));
                 let (sorted, mut slices) = (Vec::from_iter(sorted), Vec::new());
                 timed(&mut best_ns[0], || {
                     slices.extend(sorted.iter().map(|sorted| writer.write_sorted(sorted)))
@@ -57,7 +57,7 @@ fn main() -> anyhow::Result<()> {
                 timed(&mut best_ns[2], || {
                     for slice in &slices {
                         reader.read(
-                            CaptureTime::ZERO..CaptureTime::ZERO + step_us,
+                            CaptureTime::ZERO..CaptureTime::ZERO + step,
                             &[(0, slice)],
                             &mut batch,
                             |batch| {

@@ -21,7 +21,7 @@ use crosstap_traffic::{Block, Traffic};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-const STEP_US: Micros = Micros::from_secs(2);
+const STEP: Micros = Micros::from_secs(2);
 /// Each case plays about so many packets.
 const PACKETS: usize = 10_000_000;
 /// So many frames are brought into the processor's cache at a time, as a capture or the generator leaves them.
@@ -62,7 +62,7 @@ fn second_step(profile: &str, wrapping: &str) -> anyhow::Result<Vec<Wrapped>> {
     let mut first_step = None;
     while tap.fill(&mut block) {
         for frame in block.frames() {
-            match (frame.time_us - *first_step.get_or_insert(frame.time_us.floor(STEP_US))) / STEP_US {
+            match (frame.time - *first_step.get_or_insert(frame.time.floor(STEP))) / STEP {
                 0 => continue,
                 1 => {}
                 _ => return Ok(bursts),
@@ -81,7 +81,7 @@ fn second_step(profile: &str, wrapping: &str) -> anyhow::Result<Vec<Wrapped>> {
 fn measure(name: &str, bursts: &[Wrapped], shards: u16) -> anyhow::Result<()> {
     let packets: usize = bursts.iter().map(|burst| burst.frames.len()).sum();
     ensure!(packets > 0, "the first tap sees no traffic");
-    let mut feed = Feed::new(Sharding::new(rand::random(), shards), STEP_US);
+    let mut feed = Feed::new(Sharding::new(rand::random(), shards), STEP);
     feed.set_tunnel_depth(1);
     let (mut near, mut steps, mut bytes) = (Wrapped::default(), Vec::new(), 0);
     for step in 0..2 + (PACKETS / packets).clamp(3, 100) as u64 {
@@ -89,11 +89,11 @@ fn measure(name: &str, bursts: &[Wrapped], shards: u16) -> anyhow::Result<()> {
         for burst in bursts {
             near.bytes.clone_from(&burst.bytes);
             near.frames.clone_from(&burst.frames);
-            near.frames.iter_mut().for_each(|frame| frame.0 += step * STEP_US);
+            near.frames.iter_mut().for_each(|frame| frame.0 += step * STEP);
             timed(&mut logging, || push(&mut feed, &near));
         }
         let batches = timed(&mut sealing, || {
-            feed.batcher.advance(bursts[0].frames[0].0 + (step + 1) * STEP_US);
+            feed.batcher.advance(bursts[0].frames[0].0 + (step + 1) * STEP);
             Vec::from_iter(std::iter::from_fn(|| feed.batcher.poll_batch()))
         });
         ensure!(
@@ -150,13 +150,13 @@ impl Wrapped {
         self.bytes.extend_from_slice(addresses);
         parts.iter().for_each(|part| self.bytes.extend_from_slice(part));
         let added = self.bytes.len() - start - frame.data.len();
-        self.frames.push((frame.time_us, frame.wire_len + added as u32, start..self.bytes.len()));
+        self.frames.push((frame.time, frame.wire_len + added as u32, start..self.bytes.len()));
         Ok(())
     }
 
     fn frames(&self) -> impl Iterator<Item = Frame<'_>> {
-        self.frames.iter().map(|(time_us, wire_len, place)| Frame {
-            time_us: *time_us,
+        self.frames.iter().map(|(time, wire_len, place)| Frame {
+            time: *time,
             link_type: 1,
             wire_len: *wire_len,
             data: &self.bytes[place.clone()],

@@ -21,13 +21,9 @@ impl Default for Activity {
 
 impl Activity {
     #[inline(always)]
-    pub fn handle_packet(&mut self, packet: &Parsed, time_us: CaptureTime) {
+    pub fn handle_packet(&mut self, packet: &Parsed, time: CaptureTime) {
         let [kind, closes] = Activity::kind(packet);
-        self.note(
-            Activity::connection(&packet.flow),
-            kind.into(),
-            time_us.as_micros() << 1 | u64::from(closes),
-        );
+        self.note(Activity::connection(&packet.flow), kind.into(), time.as_micros() << 1 | u64::from(closes));
     }
 
     /// The same for both directions.
@@ -76,7 +72,7 @@ impl Activity {
     }
 
     /// When each one began.
-    pub fn starts_us(&self) -> impl Iterator<Item = CaptureTime> {
+    pub fn starts(&self) -> impl Iterator<Item = CaptureTime> {
         self.0.as_chunks().0.iter().map(|&[_, _, syn, _]| time_of(syn))
     }
 }

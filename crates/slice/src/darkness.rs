@@ -9,67 +9,64 @@ use crosstap_timing::{CaptureTime, Micros, SECOND};
 
 use crate::activity::Activity;
 
-/// Traffic is steady once it has gone on for `STEADY_US` with no pause longer than `PAUSE_US`.
-const PAUSE_US: Micros = Micros::from_millis(300);
-const STEADY_US: Micros = Micros::from_secs(3);
+/// Traffic is steady once it has gone on for `STEADY` with no pause longer than `PAUSE`.
+const PAUSE: Micros = Micros::from_millis(300);
+const STEADY: Micros = Micros::from_secs(3);
 /// After darkness or a flap this much will do, since a mirror may fail again at once. A flap is an unusual silence that is
-/// too short to be darkness. If steady TCP goes on after either, it keeps that name for `STEADY_US` in any case.
-const STEADY_AGAIN_US: Micros = SECOND;
+/// too short to be darkness. If steady TCP goes on after either, it keeps that name for `STEADY` in any case.
+const STEADY_AGAIN: Micros = SECOND;
 /// Steady traffic is busy if so many connections had a packet in so much time before its last frame.
-const BUSY: [(usize, Micros); 2] = [(5, PAUSE_US), (8, SECOND)];
+const BUSY: [(usize, Micros); 2] = [(5, PAUSE), (8, SECOND)];
 /// One of them must be open, or else the traffic may simply be over. But short connections are often all closed. So it is
 /// enough that this many began in the last second, if the traffic has been steady for longer than a burst.
 const ARRIVALS: usize = 16;
-const LASTING_US: Micros = Micros::from_secs(20);
+const LASTING: Micros = Micros::from_secs(20);
 /// A busy tap is dark if it shows no frame for this long. Its watermark waits for the answer, so this is
 /// as long as a drained link's control frames can be waited for.
-const DARK_US: Micros = Micros::from_secs(3);
+const DARK: Micros = Micros::from_secs(3);
 /// A shorter silence is darkness if TCP goes on after it, and it is `UNUSUAL` times as long as any pause.
-const SHORTEST_DARK_US: Micros = SECOND;
+const SHORTEST_DARK: Micros = SECOND;
 const UNUSUAL: u64 = 10;
 
 const _: () = {
-    assert!(!PAUSE_US.times(UNUSUAL).exceeds(DARK_US), "darkness is unusual on every steady tap");
-    assert!(
-        SHORTEST_DARK_US.exceeds(PAUSE_US.times(3)),
-        "connections that all wait for one timeout are not dark"
-    );
+    assert!(!PAUSE.times(UNUSUAL).exceeds(DARK), "darkness is unusual on every steady tap");
+    assert!(SHORTEST_DARK.exceeds(PAUSE.times(3)), "connections that all wait for one timeout are not dark");
 };
 
 /// Takes every frame of a tap in time order, and names the times in which it was dark.
 pub(crate) struct Darkness {
-    pub first_frame_us: Option<CaptureTime>,
-    pub last_frame_us: CaptureTime,
+    pub first_frame: Option<CaptureTime>,
+    pub last_frame: CaptureTime,
     /// Whether the tap was busy before these frames began, so that they are steady until their first pause.
     pub was_busy: bool,
     /// From when the traffic counts as steady, unless it pauses first.
-    steady_from_us: CaptureTime,
+    steady_from: CaptureTime,
     /// Likewise, as lasting.
-    lasting_from_us: CaptureTime,
-    longest_pause_us: Micros,
+    lasting_from: CaptureTime,
+    longest_pause: Micros,
     /// Until when the traffic counts as steady because it was so before a dropout.
-    grace_until_us: CaptureTime,
+    grace_until: CaptureTime,
     suspect: Option<Suspect>,
 }
 
 /// A silence that was darkness or a flap if TCP follows it at once.
 struct Suspect {
-    span_us: Range<CaptureTime>,
+    span: Range<CaptureTime>,
     /// Whether the traffic before it was steady without grace.
     was_steady: bool,
-    lasting_from_us: CaptureTime,
+    lasting_from: CaptureTime,
 }
 
 impl Darkness {
     pub fn new() -> Darkness {
         Darkness {
-            first_frame_us: None,
-            last_frame_us: CaptureTime::ZERO,
+            first_frame: None,
+            last_frame: CaptureTime::ZERO,
             was_busy: false,
-            steady_from_us: CaptureTime::MAX,
-            lasting_from_us: CaptureTime::MAX,
-            longest_pause_us: Micros::ZERO,
-            grace_until_us: CaptureTime::ZERO,
+            steady_from: CaptureTime::MAX,
+            lasting_from: CaptureTime::MAX,
+            longest_pause: Micros::ZERO,
+            grace_until: CaptureTime::ZERO,
             suspect: None,
         }
     }
@@ -77,22 +74,21 @@ impl Darkness {
     /// The last frame's time, and the longest silence that is not worth judging, unless any is.
     #[inline(always)]
     pub fn routine(&self) -> Option<(CaptureTime, Micros)> {
-        self.suspect.is_none().then_some((self.last_frame_us, self.longest_pause_us))
+        self.suspect.is_none().then_some((self.last_frame, self.longest_pause))
     }
 
     /// Takes frames up to this time, which all kept to the [`routine`](Self::routine).
     #[inline(always)]
-    pub fn pass_frames(&mut self, last_us: CaptureTime) {
-        self.last_frame_us = last_us;
+    pub fn pass_frames(&mut self, last: CaptureTime) {
+        self.last_frame = last;
     }
 
     /// Takes a frame if it ends no silence worth judging, as nearly all do. Otherwise call `handle_frame`.
     #[inline(always)]
-    pub fn pass_frame(&mut self, time_us: CaptureTime) -> bool {
-        let passes =
-            time_us <= self.last_frame_us.wrapping_add(self.longest_pause_us) && self.suspect.is_none();
+    pub fn pass_frame(&mut self, time: CaptureTime) -> bool {
+        let passes = time <= self.last_frame.wrapping_add(self.longest_pause) && self.suspect.is_none();
         if passes {
-            self.last_frame_us = self.last_frame_us.max(time_us);
+            self.last_frame = self.last_frame.max(time);
         }
         passes
     }
@@ -102,96 +98,92 @@ impl Darkness {
     #[inline(always)]
     pub fn handle_frame(
         &mut self,
-        time_us: CaptureTime,
+        time: CaptureTime,
         is_packet: bool,
         activity: &Activity,
     ) -> Option<Range<CaptureTime>> {
-        if self.pass_frame(time_us) {
+        if self.pass_frame(time) {
             return None;
         }
-        let dark_us = self.judge_silence(time_us, is_packet, activity);
-        self.last_frame_us = self.last_frame_us.max(time_us);
-        dark_us
+        let dark = self.judge_silence(time, is_packet, activity);
+        self.last_frame = self.last_frame.max(time);
+        dark
     }
 
-    /// Says what is known once every frame before `now_us` is in: the time before which no darkness will
+    /// Says what is known once every frame before `now` is in: the time before which no darkness will
     /// turn out to have begun, and the darkness that goes on at that time. `is_busy` is [`Self::is_busy`].
     pub fn at(
         &self,
-        now_us: CaptureTime,
+        now: CaptureTime,
         is_busy: impl FnOnce() -> bool,
     ) -> (CaptureTime, Option<Range<CaptureTime>>) {
-        if let Some(Suspect { span_us, .. }) = &self.suspect
-            && now_us <= span_us.end + PAUSE_US
+        if let Some(Suspect { span, .. }) = &self.suspect
+            && now <= span.end + PAUSE
         {
-            return (span_us.start.min(now_us), None);
+            return (span.start.min(now), None);
         }
-        match now_us.saturating_since(self.last_frame_us) {
-            _ if !is_busy() => (now_us, None),
-            silence_us if silence_us < DARK_US => (self.last_frame_us.min(now_us), None),
-            _ => (now_us, Some(self.last_frame_us..now_us)),
+        match now.saturating_since(self.last_frame) {
+            _ if !is_busy() => (now, None),
+            silence if silence < DARK => (self.last_frame.min(now), None),
+            _ => (now, Some(self.last_frame..now)),
         }
     }
 
     /// False if [`at`](Self::at) would surely find no darkness.
     #[inline(always)]
-    pub fn may_be_dark(&self, now_us: CaptureTime) -> bool {
-        now_us.saturating_since(self.last_frame_us) >= DARK_US
+    pub fn may_be_dark(&self, now: CaptureTime) -> bool {
+        now.saturating_since(self.last_frame) >= DARK
     }
 
     #[cold]
     fn judge_silence(
         &mut self,
-        time_us: CaptureTime,
+        time: CaptureTime,
         is_packet: bool,
         activity: &Activity,
     ) -> Option<Range<CaptureTime>> {
-        self.first_frame_us.get_or_insert(time_us);
-        let silence_us = time_us.saturating_since(self.last_frame_us);
-        if silence_us <= PAUSE_US {
-            self.longest_pause_us = self.longest_pause_us.max(silence_us);
+        self.first_frame.get_or_insert(time);
+        let silence = time.saturating_since(self.last_frame);
+        if silence <= PAUSE {
+            self.longest_pause = self.longest_pause.max(silence);
         } else {
-            let is_unusual = silence_us >= UNUSUAL * self.longest_pause_us;
+            let is_unusual = silence >= UNUSUAL * self.longest_pause;
             self.suspect = (is_unusual && self.is_busy(activity)).then(|| Suspect {
-                span_us: self.last_frame_us..time_us,
-                was_steady: self.has_gone_on(self.steady_from_us),
-                lasting_from_us: self.lasting_from_us,
+                span: self.last_frame..time,
+                was_steady: self.has_gone_on(self.steady_from),
+                lasting_from: self.lasting_from,
             });
-            (self.steady_from_us, self.longest_pause_us) = (time_us.saturating_add(STEADY_US), Micros::ZERO);
-            self.lasting_from_us = time_us.saturating_add(LASTING_US);
+            (self.steady_from, self.longest_pause) = (time.saturating_add(STEADY), Micros::ZERO);
+            self.lasting_from = time.saturating_add(LASTING);
         }
-        self.suspect.take_if(|suspect| time_us > suspect.span_us.end.saturating_add(PAUSE_US));
-        let Suspect { span_us, was_steady, lasting_from_us } = self
-            .suspect
-            .take_if(|Suspect { span_us, .. }| is_packet || span_us.end - span_us.start >= DARK_US)?;
-        self.steady_from_us = time_us.saturating_add(STEADY_AGAIN_US);
+        self.suspect.take_if(|suspect| time > suspect.span.end.saturating_add(PAUSE));
+        let Suspect { span, was_steady, lasting_from } =
+            self.suspect.take_if(|Suspect { span, .. }| is_packet || span.end - span.start >= DARK)?;
+        self.steady_from = time.saturating_add(STEADY_AGAIN);
         if was_steady && is_packet {
-            self.grace_until_us = time_us.saturating_add(STEADY_US);
+            self.grace_until = time.saturating_add(STEADY);
         }
-        let is_dark = span_us.end - span_us.start >= SHORTEST_DARK_US;
-        self.lasting_from_us =
-            if is_dark { lasting_from_us.min(self.steady_from_us) } else { lasting_from_us };
-        is_dark.then_some(span_us)
+        let is_dark = span.end - span.start >= SHORTEST_DARK;
+        self.lasting_from = if is_dark { lasting_from.min(self.steady_from) } else { lasting_from };
+        is_dark.then_some(span)
     }
 
-    fn has_gone_on(&self, from_us: CaptureTime) -> bool {
+    fn has_gone_on(&self, from: CaptureTime) -> bool {
         let never_paused =
-            self.first_frame_us.is_some_and(|us| us.saturating_add(STEADY_US) == self.steady_from_us);
-        from_us <= self.last_frame_us || (self.was_busy && never_paused)
+            self.first_frame.is_some_and(|time| time.saturating_add(STEADY) == self.steady_from);
+        from <= self.last_frame || (self.was_busy && never_paused)
     }
 
     /// Whether steady traffic of many connections was in mid-flight at the last frame, or new ones kept coming.
     pub fn is_busy(&self, activity: &Activity) -> bool {
-        let within = |span_us: Micros| {
-            activity
-                .connections()
-                .filter(move |(last_us, _)| last_us.saturating_add(span_us) >= self.last_frame_us)
+        let within = |span: Micros| {
+            activity.connections().filter(move |(last, _)| last.saturating_add(span) >= self.last_frame)
         };
-        let arrivals = || activity.starts_us().filter(|us| us.saturating_add(SECOND) >= self.last_frame_us);
-        (self.has_gone_on(self.steady_from_us) || self.last_frame_us < self.grace_until_us)
-            && BUSY.into_iter().any(|(connections, span_us)| within(span_us).count() >= connections)
-            && (within(PAUSE_US).any(|(_, is_closed)| !is_closed)
-                || (self.has_gone_on(self.lasting_from_us) && arrivals().count() >= ARRIVALS))
+        let arrivals = || activity.starts().filter(|time| time.saturating_add(SECOND) >= self.last_frame);
+        (self.has_gone_on(self.steady_from) || self.last_frame < self.grace_until)
+            && BUSY.into_iter().any(|(connections, span)| within(span).count() >= connections)
+            && (within(PAUSE).any(|(_, is_closed)| !is_closed)
+                || (self.has_gone_on(self.lasting_from) && arrivals().count() >= ARRIVALS))
     }
 }
 
@@ -209,10 +201,10 @@ mod tests {
         dark_ms: Vec<(u64, u64)>,
     }
 
-    const START_US: CaptureTime = CaptureTime::from_secs(1_800_000_000);
+    const START: CaptureTime = CaptureTime::from_secs(1_800_000_000);
 
-    fn ms(time_us: CaptureTime) -> u64 {
-        (time_us - START_US) / MILLISECOND
+    fn ms(time: CaptureTime) -> u64 {
+        (time - START) / MILLISECOND
     }
 
     impl Tap {
@@ -230,21 +222,21 @@ mod tests {
         }
 
         fn frame(&mut self, time_ms: u64, tcp: Option<(u16, Flags)>) {
-            let time_us = START_US + time_ms * MILLISECOND;
-            let dark_us = self.darkness.handle_frame(time_us, tcp.is_some(), &self.activity);
+            let time = START + time_ms * MILLISECOND;
+            let dark = self.darkness.handle_frame(time, tcp.is_some(), &self.activity);
             if let Some((port, flags)) = tcp {
                 let key = FlowKey::of(([10, 0, 0, 1], port).into(), ([10, 0, 0, 2], 80).into()).unwrap().0;
                 let packet = Packet { key, segment: Segment { flags, ..Segment::default() } };
-                self.activity.handle_packet(&Parsed::from(&packet), time_us);
+                self.activity.handle_packet(&Parsed::from(&packet), time);
             }
-            self.dark_ms.extend(dark_us.map(|us| (ms(us.start), ms(us.end))));
+            self.dark_ms.extend(dark.map(|instant| (ms(instant.start), ms(instant.end))));
         }
 
         /// The watermark, and since when the tap is dark.
         fn at(&self, now_ms: u64) -> (u64, Option<u64>) {
-            let (watermark_us, dark_us) =
-                self.darkness.at(START_US + now_ms * MILLISECOND, || self.darkness.is_busy(&self.activity));
-            (ms(watermark_us), dark_us.map(|us| ms(us.start)))
+            let (watermark, dark) =
+                self.darkness.at(START + now_ms * MILLISECOND, || self.darkness.is_busy(&self.activity));
+            (ms(watermark), dark.map(|time| ms(time.start)))
         }
     }
 
@@ -365,8 +357,8 @@ mod tests {
             let darkness = Darkness { was_busy, ..Darkness::new() };
             let mut tap = Tap { darkness, activity: Activity::default(), dark_ms: Vec::new() };
             tap.traffic(0..200, 20);
-            let dark_us = tap.darkness.at(START_US + 4 * SECOND, || tap.darkness.is_busy(&tap.activity)).1;
-            assert_eq!(dark_us.map(|us| ms(us.start)), was_busy.then_some(190));
+            let dark = tap.darkness.at(START + 4 * SECOND, || tap.darkness.is_busy(&tap.activity)).1;
+            assert_eq!(dark.map(|time| ms(time.start)), was_busy.then_some(190));
             tap.traffic(300..400, 20);
             tap.traffic(900..1100, 20);
             assert!(!tap.darkness.is_busy(&tap.activity));

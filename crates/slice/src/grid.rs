@@ -7,40 +7,40 @@ use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 /// Its lines are the multiples of the step, counted from the Unix epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Grid {
-    step_us: Micros,
+    step: Micros,
 }
 
 impl Grid {
     /// # Panics
-    /// If `step_us` is zero.
+    /// If `step` is zero.
     #[inline]
-    pub const fn new(step_us: Micros) -> Grid {
-        assert!(!step_us.is_zero(), "a grid's step cannot be zero");
-        Grid { step_us }
+    pub const fn new(step: Micros) -> Grid {
+        assert!(!step.is_zero(), "a grid's step cannot be zero");
+        Grid { step }
     }
 
     #[inline]
-    pub fn step_us(self) -> Micros {
-        self.step_us
+    pub fn step(self) -> Micros {
+        self.step
     }
 
-    /// The line at or below `time_us`.
+    /// The line at or below `time`.
     #[inline]
-    pub fn floor(self, time_us: CaptureTime) -> CaptureTime {
-        time_us.floor(self.step_us)
+    pub fn floor(self, time: CaptureTime) -> CaptureTime {
+        time.floor(self.step)
     }
 
-    /// The line at or above `time_us`, or the last line if that would overflow.
+    /// The line at or above `time`, or the last line if that would overflow.
     #[inline]
-    pub fn ceil(self, time_us: CaptureTime) -> CaptureTime {
-        self.floor(time_us.saturating_add(self.step_us - MICROSECOND))
+    pub fn ceil(self, time: CaptureTime) -> CaptureTime {
+        self.floor(time.saturating_add(self.step - MICROSECOND))
     }
 
-    /// The step that holds `time_us`.
+    /// The step that holds `time`.
     #[inline]
-    pub fn step_at(self, time_us: CaptureTime) -> Range<CaptureTime> {
-        let start_us = self.floor(time_us);
-        start_us..start_us.saturating_add(self.step_us)
+    pub fn step_at(self, time: CaptureTime) -> Range<CaptureTime> {
+        let start = self.floor(time);
+        start..start.saturating_add(self.step)
     }
 }
 
@@ -53,18 +53,15 @@ mod tests {
     #[test]
     fn a_line_belongs_to_the_step_that_it_starts() {
         let at = CaptureTime::from_micros;
-        assert_eq!([199, 200, 201].map(at).map(|time_us| GRID.floor(time_us)), [100, 200, 200].map(at));
-        assert_eq!([199, 200, 201].map(at).map(|time_us| GRID.ceil(time_us)), [200, 200, 300].map(at));
-        assert_eq!(
-            [199, 200].map(at).map(|time_us| GRID.step_at(time_us)),
-            [at(100)..at(200), at(200)..at(300)]
-        );
+        assert_eq!([199, 200, 201].map(at).map(|time| GRID.floor(time)), [100, 200, 200].map(at));
+        assert_eq!([199, 200, 201].map(at).map(|time| GRID.ceil(time)), [200, 200, 300].map(at));
+        assert_eq!([199, 200].map(at).map(|time| GRID.step_at(time)), [at(100)..at(200), at(200)..at(300)]);
     }
 
     #[test]
     fn the_end_of_time_does_not_overflow() {
-        let last_line_us = CaptureTime::MAX - 15 * MICROSECOND;
-        assert_eq!(GRID.ceil(CaptureTime::MAX), last_line_us);
-        assert_eq!(GRID.step_at(CaptureTime::MAX), last_line_us..CaptureTime::MAX);
+        let last_line = CaptureTime::MAX - 15 * MICROSECOND;
+        assert_eq!(GRID.ceil(CaptureTime::MAX), last_line);
+        assert_eq!(GRID.step_at(CaptureTime::MAX), last_line..CaptureTime::MAX);
     }
 }

@@ -19,7 +19,7 @@ use bytes::{Buf, BufMut, Bytes};
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
 use crate::codec::upgrade;
-use crate::{Batch, MAX_STEP_US, Slice, SliceError, check};
+use crate::{Batch, MAX_STEP, Slice, SliceError, check};
 
 const MAGIC: &[u8; 8] = b"XTAPSPOL";
 const VERSION: u8 = 3;
@@ -62,10 +62,10 @@ pub struct SpoolWriter<W> {
 }
 
 impl<W: Write> SpoolWriter<W> {
-    pub fn new(mut out: W, step_us: Micros) -> io::Result<Self> {
+    pub fn new(mut out: W, step: Micros) -> io::Result<Self> {
         let mut head = MAGIC.to_vec();
         head.put_u8(VERSION);
-        head.put_u64_le(step_us.as_micros());
+        head.put_u64_le(step.as_micros());
         out.write_all(&with_checksum(head))?;
         Ok(SpoolWriter { out })
     }
@@ -79,8 +79,8 @@ impl<W: Write> SpoolWriter<W> {
             body.put_slice(&slice.bytes);
         }
         let mut head = Vec::new();
-        head.put_u64_le(batch.from_us.as_micros());
-        head.put_u64_le(batch.to_us.as_micros());
+        head.put_u64_le(batch.from.as_micros());
+        head.put_u64_le(batch.to.as_micros());
         head.put_u8(batch.lossy.into());
         head.put_u64_le(body.len() as u64);
         head.put_u32_le(crc32fast::hash(&body));
@@ -110,8 +110,8 @@ fn without_checksum(head: &[u8], offset: u64) -> Result<&[u8], SpoolError> {
 /// Where one batch lies in a spool.
 #[derive(Clone, Copy, Debug)]
 pub struct SpoolEntry {
-    pub from_us: CaptureTime,
-    pub to_us: CaptureTime,
+    pub from: CaptureTime,
+    pub to: CaptureTime,
     pub lossy: bool,
     body_offset: u64,
     body_bytes: u64,
@@ -121,7 +121,7 @@ pub struct SpoolEntry {
 /// Lists a spool's entries without reading their bodies, so that they can be read in time order.
 pub struct SpoolReader<R> {
     input: R,
-    step_us: Micros,
+    step: Micros,
     next_offset: u64,
     file_bytes: u64,
 }
@@ -137,15 +137,15 @@ impl<R: Read + Seek> SpoolReader<R> {
             _ if head.len() < FILE_HEAD_BYTES => return Err(SpoolError::Truncated(0)),
             _ => {}
         }
-        let step_us = Micros::from_micros((&without_checksum(&head, 0)?[MAGIC.len() + 1..]).get_u64_le());
-        if !(MICROSECOND..=MAX_STEP_US).contains(&step_us) {
+        let step = Micros::from_micros((&without_checksum(&head, 0)?[MAGIC.len() + 1..]).get_u64_le());
+        if !(MICROSECOND..=MAX_STEP).contains(&step) {
             return Err(SpoolError::Damaged(0));
         }
-        Ok(SpoolReader { input, step_us, next_offset: FILE_HEAD_BYTES as u64, file_bytes })
+        Ok(SpoolReader { input, step, next_offset: FILE_HEAD_BYTES as u64, file_bytes })
     }
 
-    pub fn step_us(&self) -> Micros {
-        self.step_us
+    pub fn step(&self) -> Micros {
+        self.step
     }
 
     /// The next entry in file order. A torn tail is an error that comes after all whole entries.
@@ -161,14 +161,14 @@ impl<R: Read + Seek> SpoolReader<R> {
         self.input.read_exact(&mut head)?;
         let mut fields = without_checksum(&head, offset)?;
         let entry = SpoolEntry {
-            from_us: CaptureTime::from_micros(fields.get_u64_le()),
-            to_us: CaptureTime::from_micros(fields.get_u64_le()),
+            from: CaptureTime::from_micros(fields.get_u64_le()),
+            to: CaptureTime::from_micros(fields.get_u64_le()),
             lossy: fields.get_u8() != 0,
             body_offset,
             body_bytes: fields.get_u64_le(),
             body_checksum: fields.get_u32_le(),
         };
-        if entry.from_us >= entry.to_us {
+        if entry.from >= entry.to {
             return Err(SpoolError::Damaged(offset));
         }
         if entry.body_bytes > room {
@@ -192,15 +192,9 @@ impl<R: Read + Seek> SpoolReader<R> {
             let shard = body.try_get_u16_le().map_err(|_| damaged())?;
             let len = body.try_get_u32_le().map_err(|_| damaged())? as usize;
             let bytes = (len <= body.len()).then(|| body.split_to(len)).ok_or_else(damaged)?;
-            let bytes = upgrade(bytes, self.step_us)?;
+            let bytes = upgrade(bytes, self.step)?;
             slices.push(Slice { shard, packets: check(&bytes)?, bytes });
         }
-        Ok(Batch {
-            from_us: entry.from_us,
-            to_us: entry.to_us,
-            lossy: entry.lossy,
-            slices,
-            ..Batch::default()
-        })
+        Ok(Batch { from: entry.from, to: entry.to, lossy: entry.lossy, slices, ..Batch::default() })
     }
 }

@@ -12,9 +12,9 @@ use crosstap_timing::Micros;
 use crosstap_traffic::{Block, Profile, Traffic};
 
 const RULES: Rules = Rules {
-    idle_timeout_us: Micros::from_secs(18),
-    resume_window_us: Micros::from_secs(600),
-    max_skew_us: Micros::from_millis(250),
+    idle_timeout: Micros::from_secs(18),
+    resume_window: Micros::from_secs(600),
+    max_skew: Micros::from_millis(250),
 };
 const REPEATS: usize = 7;
 
@@ -73,7 +73,7 @@ fn generate(profile: &Profile) -> Vec<(FlowKey, Sightings)> {
             flows.entry(item.key).or_default().push((index as TapId, item.segment));
         }
     }
-    flows.values_mut().for_each(|sightings| sightings.sort_by_key(|(_, segment)| segment.time_us));
+    flows.values_mut().for_each(|sightings| sightings.sort_by_key(|(_, segment)| segment.time));
     flows.into_iter().collect()
 }
 

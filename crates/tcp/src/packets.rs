@@ -11,7 +11,7 @@ pub trait Packets {
     fn left(&self) -> usize;
 
     /// `None` if no packet is left within `bound`'s time.
-    fn next_time_us(&self, bound: Bound) -> Option<CaptureTime>;
+    fn next_time(&self, bound: Bound) -> Option<CaptureTime>;
 
     /// Shows `take` the next packet, if there is one, and drops it if that returns true.
     fn offer(&mut self, take: impl FnOnce(TapId, &Segment) -> bool) -> bool;
@@ -65,16 +65,16 @@ pub trait Packets {
 #[derive(Clone, Copy, Debug)]
 pub struct Bound {
     /// The latest time that it takes.
-    pub last_us: CaptureTime,
+    pub last: CaptureTime,
     pub packets: usize,
 }
 
 impl Bound {
-    pub const NONE: Bound = Bound { last_us: CaptureTime::MAX, packets: usize::MAX };
+    pub const NONE: Bound = Bound { last: CaptureTime::MAX, packets: usize::MAX };
 
     #[inline(always)]
     pub fn is_timely(self, segment: &Segment) -> bool {
-        segment.time_us <= self.last_us
+        segment.time <= self.last
     }
 }
 
@@ -85,8 +85,8 @@ impl Packets for &[Sighting<'_>] {
     }
 
     #[inline(always)]
-    fn next_time_us(&self, bound: Bound) -> Option<CaptureTime> {
-        self.first().map(|(_, segment)| segment.time_us).filter(|&time_us| time_us <= bound.last_us)
+    fn next_time(&self, bound: Bound) -> Option<CaptureTime> {
+        self.first().map(|(_, segment)| segment.time).filter(|&time| time <= bound.last)
     }
 
     #[inline(always)]
@@ -106,8 +106,8 @@ impl Packets for KeyLanes<'_> {
     }
 
     #[inline(always)]
-    fn next_time_us(&self, bound: Bound) -> Option<CaptureTime> {
-        self.next_lane().map(|lane| self.front(lane).1.time_us).filter(|&time_us| time_us <= bound.last_us)
+    fn next_time(&self, bound: Bound) -> Option<CaptureTime> {
+        self.next_lane().map(|lane| self.front(lane).1.time).filter(|&time| time <= bound.last)
     }
 
     #[inline(always)]

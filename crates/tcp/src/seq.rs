@@ -119,8 +119,8 @@ impl SeqNumber {
 
 impl ShortTime {
     #[inline(always)]
-    pub fn of(time_us: CaptureTime) -> ShortTime {
-        ShortTime(time_us.as_micros() as u32)
+    pub fn of(time: CaptureTime) -> ShortTime {
+        ShortTime(time.as_micros() as u32)
     }
 
     /// Stands for the time of something that has not happened yet. Zero would lie in the near future now and then.
@@ -190,7 +190,7 @@ impl SegmentExt for Segment {
 
     #[inline(always)]
     fn short_time(&self) -> ShortTime {
-        ShortTime::of(self.time_us)
+        ShortTime::of(self.time)
     }
 }
 

@@ -8,9 +8,9 @@ use crosstap_timing::{CaptureTime, Micros};
 use crate::{Connection, Pieces, Rules, Siblings};
 
 const RULES: Rules = Rules {
-    idle_timeout_us: Micros::from_secs(18),
-    resume_window_us: Micros::from_secs(600),
-    max_skew_us: Micros::from_millis(250),
+    idle_timeout: Micros::from_secs(18),
+    resume_window: Micros::from_secs(600),
+    max_skew: Micros::from_millis(250),
 };
 
 thread_local!(static STEPS: Cell<usize> = const { Cell::new(0) });
@@ -28,7 +28,7 @@ fn steps_of(work: impl FnOnce()) -> usize {
 
 fn segment(micros: u64, sender: Side, flags: Flags, seq: u32, ack: u32) -> Segment {
     Segment {
-        time_us: CaptureTime::from_micros(micros),
+        time: CaptureTime::from_micros(micros),
         sender,
         flags,
         seq,

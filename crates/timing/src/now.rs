@@ -10,8 +10,8 @@ pub struct Now {
     /// Never steps, and stands still while the host is suspended.
     pub steady: SteadyTime,
     /// Never steps, and runs on while the host is suspended.
-    pub uptime_us: Micros,
-    pub wall_us: WallTime,
+    pub uptime: Micros,
+    pub wall: WallTime,
 }
 
 /// Whose clock it is. Processes on one host share a clock, so their agreement proves nothing.

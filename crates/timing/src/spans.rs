@@ -11,10 +11,10 @@ use crate::CaptureTime;
 pub struct Spans(Vec<Range<CaptureTime>>);
 
 impl Spans {
-    /// All time before `end_us`.
-    pub fn before(end_us: CaptureTime) -> Spans {
+    /// All time before `end`.
+    pub fn before(end: CaptureTime) -> Spans {
         let mut spans = Spans::default();
-        spans.insert(CaptureTime::ZERO..end_us);
+        spans.insert(CaptureTime::ZERO..end);
         spans
     }
 
@@ -28,8 +28,8 @@ impl Spans {
         self.0.splice(first..last, [merged]);
     }
 
-    pub fn contains(&self, time_us: CaptureTime) -> bool {
-        self.0.iter().any(|span| span.contains(&time_us))
+    pub fn contains(&self, time: CaptureTime) -> bool {
+        self.0.iter().any(|span| span.contains(&time))
     }
 
     pub fn iter(&self) -> impl Iterator<Item = Range<CaptureTime>> {
@@ -45,9 +45,9 @@ impl Spans {
         Spans(self.within(window).collect())
     }
 
-    /// Drops the intervals that end at or before `time_us`.
-    pub fn forget_before(&mut self, time_us: CaptureTime) {
-        self.0.retain(|span| span.end > time_us);
+    /// Drops the intervals that end at or before `time`.
+    pub fn forget_before(&mut self, time: CaptureTime) {
+        self.0.retain(|span| span.end > time);
     }
 }
 

@@ -16,11 +16,11 @@ pub fn write(packets: &[Packet], path: &Path) -> Result<()> {
     let (mut file, mut parser) = (BufWriter::new(File::create(path)?), Parser::default());
     file.write_all([0xa1b2_c3d4, 0x4_0002, 0, 0, 256, ETHERNET.into()].map(u32::to_le_bytes).as_flattened())?;
     for packet in packets {
-        let (data, time_us) = (headers(packet), packet.segment.time_us);
+        let (data, time) = (headers(packet), packet.segment.time);
         let (len, wire_len) = (data.len() as u32, data.len() as u32 + packet.segment.len);
-        let read = parser.parse(&Frame { time_us, link_type: ETHERNET, wire_len, data: &data });
+        let read = parser.parse(&Frame { time, link_type: ETHERNET, wire_len, data: &data });
         ensure!(read == Ok(*packet), "{packet:?} would be read as {read:?}");
-        let since_1970 = time_us.since_zero();
+        let since_1970 = time.since_zero();
         let record = [since_1970.as_secs() as u32, (since_1970 % SECOND).as_narrow(), len, wire_len];
         file.write_all(record.map(u32::to_le_bytes).as_flattened())?;
         file.write_all(&data)?;

@@ -35,12 +35,12 @@ pub fn add_to(scenario: &mut Scenario, feeds: &[Feed]) {
 /// One side's longest time and the other's shortest, so that the clocks' offset cancels.
 fn peak_us([low, high]: &[Vec<&Segment>; 2]) -> Option<u32> {
     let extremes = |times: Vec<SignedMicros>| Some((*times.iter().min()?, *times.iter().max()?));
-    let (low, high) = (extremes(side_times_us(low, high))?, extremes(side_times_us(high, low))?);
+    let (low, high) = (extremes(side_times(low, high))?, extremes(side_times(high, low))?);
     (low.1 + high.0).max(low.0 + high.1).as_micros().try_into().ok()
 }
 
 /// The time from each segment to the pure ACK or SYN-ACK of exactly its end. Loss recovery voids all that is in flight.
-fn side_times_us(sent: &[&Segment], answers: &[&Segment]) -> Vec<SignedMicros> {
+fn side_times(sent: &[&Segment], answers: &[&Segment]) -> Vec<SignedMicros> {
     let span = |segment: &Segment| segment.len + u32::from(segment.flags.any(Flags::SYN | Flags::FIN));
     let is_after = |one: u32, other: u32| one.wrapping_sub(other).cast_signed() > 0;
     let (mut flight, mut next) = (VecDeque::new(), None);
@@ -49,7 +49,7 @@ fn side_times_us(sent: &[&Segment], answers: &[&Segment]) -> Vec<SignedMicros> {
         if next.is_some_and(|next| is_after(next, segment.seq)) {
             while flight.pop_back_if(|&mut (own, _)| is_after(own, segment.seq)).is_some() {}
         } else {
-            flight.push_back((end, segment.time_us));
+            flight.push_back((end, segment.time));
         }
         next = next.filter(|&next| is_after(next, end)).or(Some(end));
     }
@@ -59,9 +59,9 @@ fn side_times_us(sent: &[&Segment], answers: &[&Segment]) -> Vec<SignedMicros> {
     {
         let is_pure = answer.len == 0 && !answer.flags.any(Flags::FIN);
         let has_sack = answer.marks.any(Marks::SACK);
-        while let Some((end, sent_us)) = flight.pop_front_if(|&mut (end, _)| !is_after(end, answer.ack)) {
+        while let Some((end, sent_time)) = flight.pop_front_if(|&mut (end, _)| !is_after(end, answer.ack)) {
             if end == answer.ack && is_pure && !has_sack && !is_recovering {
-                times.push(answer.time_us.signed_since(sent_us));
+                times.push(answer.time.signed_since(sent_time));
             }
         }
         is_recovering = has_sack || (acked.replace(answer.ack) == Some(answer.ack) && is_pure);

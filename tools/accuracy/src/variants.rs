@@ -12,7 +12,7 @@ use crate::lab::{IDLE_TIMEOUT, Scenario, Score};
 use crate::{Feed, Records};
 
 /// The delay from a tap to one that is added behind it.
-const HOP_US: Micros = Micros::from_micros(1_500);
+const HOP: Micros = Micros::from_micros(1_500);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Change {
@@ -91,8 +91,8 @@ impl Variant {
         let last = feeds.len().saturating_sub(1);
         let shifted = if twins.is_empty() { &mut feeds[last..] } else { &mut twins[..] };
         for packet in shifted.iter_mut().flat_map(|feed| &mut feed.packets) {
-            packet.segment.time_us =
-                packet.segment.time_us.saturating_add_signed(SignedMicros::from_millis(self.offset_ms));
+            packet.segment.time =
+                packet.segment.time.saturating_add_signed(SignedMicros::from_millis(self.offset_ms));
         }
         feeds.extend(twins);
         feeds
@@ -112,7 +112,7 @@ impl Variant {
                 let later = |mut packet: Packet| {
                     let ports =
                         [Side::Low, Side::High].map(|side| u64::from(packet.key.endpoint(side).port()));
-                    packet.segment.time_us += match self.change {
+                    packet.segment.time += match self.change {
                         Change::LateMirror => MILLISECOND * (1 + (ports[0] + ports[1]) % 49),
                         Change::MergedMirror => Micros::ZERO,
                         _ => 20 * MICROSECOND,
@@ -120,7 +120,7 @@ impl Variant {
                     packet
                 };
                 feed.packets = feed.packets.iter().flat_map(|&packet| [packet, later(packet)]).collect();
-                feed.packets.sort_by_key(|packet| packet.segment.time_us);
+                feed.packets.sort_by_key(|packet| packet.segment.time);
                 if self.change == Change::MergedMirror {
                     feed.packets = merged(feed.packets.drain(..));
                 }
@@ -132,7 +132,7 @@ impl Variant {
 
 fn routed(packet: &Packet) -> Packet {
     let mut segment = packet.segment;
-    segment.time_us += HOP_US;
+    segment.time += HOP;
     segment.ttl = segment.ttl.saturating_sub(1);
     segment.mss = segment.mss.min(1_452);
     Packet { segment, ..*packet }
@@ -149,7 +149,7 @@ fn merged(packets: impl Iterator<Item = Packet>) -> Vec<Packet> {
             && is_data(segment.flags, segment.len)
             && (frame.seq.wrapping_add(frame.len), frame.ack, frame.ts_val)
                 == (segment.seq, segment.ack, segment.ts_val)
-            && segment.time_us - frame.time_us < MILLISECOND
+            && segment.time - frame.time < MILLISECOND
         {
             frame.len += segment.len;
         } else {

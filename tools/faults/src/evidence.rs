@@ -35,8 +35,8 @@ pub const ARRIVALS: &str = "arrivals.jsonl";
 pub const STATUSES: &str = "statuses.jsonl";
 
 /// The wall clock, as capture time. The taps of a run are live and on right clocks, so all evidence shares one time line.
-pub fn now_us() -> CaptureTime {
-    crosstap_agent::wall_us().as_capture()
+pub fn now() -> CaptureTime {
+    crosstap_agent::wall_time().as_capture()
 }
 
 /// What the tester did, and what that excuses. Whatever no note excuses must be perfect.
@@ -46,34 +46,77 @@ pub enum Note {
     /// The first note. The profile names its start.
     Traffic { version: u32, profile: String },
     /// `failover` says that every shard must answer taps again within the failover limit.
-    Fault { what: String, wall_us: CaptureTime, failover: bool },
+    Fault {
+        what: String,
+        #[serde(rename = "wall_us")]
+        wall: CaptureTime,
+        failover: bool,
+    },
     /// The tap had no agent, or lost packets by itself.
-    TapDown { tap: String, from_us: CaptureTime, until_us: CaptureTime },
+    TapDown {
+        tap: String,
+        #[serde(rename = "from_us")]
+        from: CaptureTime,
+        #[serde(rename = "until_us")]
+        until: CaptureTime,
+    },
     /// The tap was stalled or cut off, and kept its packets. That excuses a gap only if it lasted for `max-lag`.
-    TapSilent { tap: String, from_us: CaptureTime, until_us: CaptureTime },
+    TapSilent {
+        tap: String,
+        #[serde(rename = "from_us")]
+        from: CaptureTime,
+        #[serde(rename = "until_us")]
+        until: CaptureTime,
+    },
     /// The tap ran throughout, but more than `max-lag` behind the others.
     TapTooLate { tap: String },
-    /// The tap was not declared before its first counted packet. `admin add-tap` ran from `from_us` until `until_us`.
-    TapAdded { tap: String, from_us: CaptureTime, until_us: CaptureTime },
+    /// The tap was not declared before its first counted packet. `admin add-tap` ran from `from` until `until`.
+    TapAdded {
+        tap: String,
+        #[serde(rename = "from_us")]
+        from: CaptureTime,
+        #[serde(rename = "until_us")]
+        until: CaptureTime,
+    },
     /// The tap was not declared after its last counted packet.
     TapRetired { tap: String },
     /// Nothing could be exported, because the sink or too many nodes were down.
-    Outage { from_us: CaptureTime, until_us: CaptureTime },
+    Outage {
+        #[serde(rename = "from_us")]
+        from: CaptureTime,
+        #[serde(rename = "until_us")]
+        until: CaptureTime,
+    },
     /// Both copies of some shards were lost, and then abandoned.
-    StateLost { from_us: CaptureTime, until_us: CaptureTime },
-    /// The nodes could not carry all the traffic, and had caught up by `until_us`. Shards may be paused from `from_us` on.
-    Overload { from_us: CaptureTime, until_us: CaptureTime },
+    StateLost {
+        #[serde(rename = "from_us")]
+        from: CaptureTime,
+        #[serde(rename = "until_us")]
+        until: CaptureTime,
+    },
+    /// The nodes could not carry all the traffic, and had caught up by `until`. Shards may be paused from `from` on.
+    Overload {
+        #[serde(rename = "from_us")]
+        from: CaptureTime,
+        #[serde(rename = "until_us")]
+        until: CaptureTime,
+    },
     /// The nodes had too little memory for the traffic.
     MemoryShort,
     /// The traffic has connections that fall silent for longer than the idle timeout, and then go on.
     ConnectionsResume,
-    /// `admin set` was run. `from_us` is the capture time from which `status` says that the timeouts hold.
+    /// `admin set` was run. `from` is the capture time from which `status` says that the timeouts hold.
     Set {
-        wall_us: CaptureTime,
-        from_us: CaptureTime,
-        idle_timeout_us: Option<Micros>,
-        resume_window_us: Option<Micros>,
-        max_lag_us: Option<Micros>,
+        #[serde(rename = "wall_us")]
+        wall: CaptureTime,
+        #[serde(rename = "from_us")]
+        from: CaptureTime,
+        #[serde(rename = "idle_timeout_us")]
+        idle_timeout: Option<Micros>,
+        #[serde(rename = "resume_window_us")]
+        resume_window: Option<Micros>,
+        #[serde(rename = "max_lag_us")]
+        max_lag: Option<Micros>,
     },
 }
 
@@ -81,27 +124,30 @@ pub enum Note {
 pub struct Arrival {
     pub path: String,
     /// When the listing that first showed the file returned.
-    pub wall_us: CaptureTime,
+    #[serde(rename = "wall_us")]
+    pub wall: CaptureTime,
     /// When the file was written, by the store's clock.
-    pub stored_us: Option<CaptureTime>,
+    #[serde(rename = "stored_us")]
+    pub stored: Option<CaptureTime>,
     /// Set on a second line for a file that was gone or different at the end of the run.
     pub altered: bool,
 }
 
 impl Arrival {
     /// An outage of the sink also hides from the watcher what was stored just before it.
-    fn time_us(&self, notes: &[Note]) -> CaptureTime {
-        let hidden_from_us = notes.iter().filter_map(|note| match *note {
-            Note::Outage { from_us, .. } if self.stored_us? <= from_us => Some(from_us),
+    fn time(&self, notes: &[Note]) -> CaptureTime {
+        let hidden_from = notes.iter().filter_map(|note| match *note {
+            Note::Outage { from, .. } if self.stored? <= from => Some(from),
             _ => None,
         });
-        hidden_from_us.fold(self.wall_us, Ord::min)
+        hidden_from.fold(self.wall, Ord::min)
     }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Sample {
-    pub wall_us: CaptureTime,
+    #[serde(rename = "wall_us")]
+    pub wall: CaptureTime,
     pub status: Status,
 }
 
@@ -116,7 +162,7 @@ pub struct Agent {
 #[derive(Clone, Debug)]
 pub struct Spooled {
     pub tap: TapId,
-    pub step_us: CaptureTime,
+    pub step: CaptureTime,
     pub slice: Slice,
     /// Its spool warns that it may be in a record all the same.
     pub is_doubtful: bool,
@@ -171,20 +217,20 @@ impl Evidence {
         let (mut records, mut summaries, mut altered_files) = (Vec::new(), Vec::new(), Vec::new());
         let mut closings = Closings::default();
         for arrival in read_lines::<Arrival>(&dir.join(ARRIVALS))? {
-            let (wall_us, Arrival { path, altered, .. }) = (arrival.time_us(&notes), arrival);
+            let (wall, Arrival { path, altered, .. }) = (arrival.time(&notes), arrival);
             if altered {
                 altered_files.push(path);
                 continue;
             }
             let bytes = fs::read(dir.join(ARRIVED).join(&path)).context(path.clone())?;
             if path.ends_with(".summary") {
-                summaries.push((path, bytes, wall_us));
+                summaries.push((path, bytes, wall));
                 continue;
             }
             let file = RecordPath::parse(&path).with_context(|| format!("{path} is no record file"))?;
             let keep = |record| {
                 closings.add(&file, &record);
-                records.push((record, wall_us));
+                records.push((record, wall));
             };
             decode_records(bytes.into(), &mut labels, keep).context(path)?;
         }
@@ -207,24 +253,24 @@ impl Evidence {
         })
     }
 
-    pub fn step_us(&self) -> Micros {
+    pub fn step(&self) -> Micros {
         Micros::from_duration(self.config.batch)
     }
 
-    /// The `max-lag` that was last set before `time_us`.
-    pub fn max_lag_us(&self, time_us: CaptureTime) -> Micros {
-        let set_us = self.notes.iter().rev().find_map(|note| match *note {
-            Note::Set { wall_us, max_lag_us, .. } if wall_us < time_us => max_lag_us,
+    /// The `max-lag` that was last set before `time`.
+    pub fn max_lag(&self, time: CaptureTime) -> Micros {
+        let set = self.notes.iter().rev().find_map(|note| match *note {
+            Note::Set { wall, max_lag, .. } if wall < time => max_lag,
             _ => None,
         });
-        set_us.unwrap_or(Micros::from_duration(self.config.max_lag))
+        set.unwrap_or(Micros::from_duration(self.config.max_lag))
     }
 
     pub fn deadline(&self) -> Deadline {
         let mut deadline = Deadline::default();
         for note in &self.notes {
-            if let Note::Set { from_us, idle_timeout_us: Some(idle_us), .. } = *note {
-                deadline.order_idle_timeout(from_us, idle_us);
+            if let Note::Set { from, idle_timeout: Some(idle), .. } = *note {
+                deadline.order_idle_timeout(from, idle);
             }
         }
         deadline
@@ -233,16 +279,17 @@ impl Evidence {
     /// The configuration's timeouts, and those that were set since.
     pub fn schedule(&self) -> Schedule {
         let Config { idle_timeout, resume_window, max_skew, .. } = self.config;
-        let [idle_timeout_us, resume_window_us, max_skew_us] =
+        let [idle, window, max_skew_time] =
             [idle_timeout, resume_window, max_skew].map(Micros::from_duration);
-        let mut schedule = Schedule::from(Rules { idle_timeout_us, resume_window_us, max_skew_us });
+        let mut schedule =
+            Schedule::from(Rules { idle_timeout: idle, resume_window: window, max_skew: max_skew_time });
         for note in &self.notes {
-            if let Note::Set { from_us, idle_timeout_us, resume_window_us, .. } = *note {
+            if let Note::Set { from, idle_timeout: idle, resume_window: window, .. } = *note {
                 let old = schedule.latest();
                 schedule.change(Period {
-                    from_us,
-                    idle_timeout_us: idle_timeout_us.unwrap_or(old.idle_timeout_us),
-                    resume_window_us: resume_window_us.unwrap_or(old.resume_window_us),
+                    from,
+                    idle_timeout: idle.unwrap_or(old.idle_timeout),
+                    resume_window: window.unwrap_or(old.resume_window),
                 });
             }
         }
@@ -265,12 +312,7 @@ fn read_spools(dir: &Path, labels: &Labels) -> anyhow::Result<Vec<Spooled>> {
             let mut reader = SpoolReader::new(File::open(file.path())?)?;
             while let Some(entry) = reader.next_entry()? {
                 let slices = reader.read(&entry)?.slices.into_iter();
-                spooled.extend(slices.map(|slice| Spooled {
-                    tap,
-                    step_us: entry.from_us,
-                    slice,
-                    is_doubtful,
-                }));
+                spooled.extend(slices.map(|slice| Spooled { tap, step: entry.from, slice, is_doubtful }));
             }
             Ok(())
         };

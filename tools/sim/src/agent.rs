@@ -18,29 +18,29 @@ use crate::host::ProcessId;
 use crate::links::Stream;
 use crate::network::Party;
 use crate::scenario::Kind;
-use crate::world::{Event, QUANTUM_US, World};
+use crate::world::{Event, QUANTUM, World};
 
-const LINK_TIMEOUT_US: Micros = Micros::from_secs(5);
-const RECONNECT_US: Micros = Micros::from_millis(200);
+const LINK_TIMEOUT: Micros = Micros::from_secs(5);
+const RECONNECT: Micros = Micros::from_millis(200);
 
 pub struct Agent {
     pub tap: usize,
-    pub started_us: SteadyTime,
+    pub started: SteadyTime,
     /// `None` once the agent has exited or was killed.
     pub buffer: Option<TapBuffer>,
     /// The index of the tap's next batch.
     next_batch: usize,
     pub clocks: AgentClocks,
     pub finished: bool,
-    pub narrow_until_us: SteadyTime,
-    pub stalled_until_us: SteadyTime,
+    pub narrow_until: SteadyTime,
+    pub stalled_until: SteadyTime,
     /// Batches before this time lose their packets to the capture.
-    pub losing_until_us: CaptureTime,
+    pub losing_until: CaptureTime,
     /// By the buffer's index of the node.
     lines: Vec<Line>,
     pub pushed: Vec<Batch>,
     /// The batches that its guard kept past their end, in case the mirror had gone dark, and when it let them go.
-    pub held_us: Vec<(Range<CaptureTime>, CaptureTime)>,
+    pub held: Vec<(Range<CaptureTime>, CaptureTime)>,
     pub acks: Vec<Ack>,
     /// The step and shard of each slice that it still held when it stopped.
     pub unacked: Vec<(CaptureTime, u16)>,
@@ -49,7 +49,7 @@ pub struct Agent {
     /// While this is set, no node takes its calls.
     pub is_of_other_release: bool,
     /// The end of the latest step that it has discarded while it held, although the cluster had not committed it.
-    pub discarded_until_us: CaptureTime,
+    pub discarded_until: CaptureTime,
 }
 
 impl Agent {
@@ -62,16 +62,16 @@ impl Agent {
 }
 
 enum Line {
-    Down { retry_us: SteadyTime },
+    Down { retry: SteadyTime },
     Up(Connection),
 }
 
 struct Connection {
     link: LinkId,
     peer: ProcessId,
-    heard_us: SteadyTime,
+    heard: SteadyTime,
     /// A narrow link is busy with a data message until then.
-    busy_until_us: SteadyTime,
+    busy_until: SteadyTime,
     to_node: VecDeque<(SteadyTime, ToNode)>,
     to_tap: VecDeque<(SteadyTime, ToTap)>,
 }
@@ -94,7 +94,7 @@ impl World<'_> {
             live,
             shards: layout.shards,
             span: None,
-            step_us: layout.step_us,
+            step: layout.step,
         };
         let nodes = (0..self.scenario.nodes)
             .map(|node| NodeAddress { name: node.to_string(), address: String::new() });
@@ -103,52 +103,51 @@ impl World<'_> {
         if takes_over {
             buffer.hold(self.clock_id(Party::Tap(tap)).host);
         }
-        let (batches, mut next_batch, mut losing_until_us) =
-            (&self.workload.batches[tap], 0, CaptureTime::ZERO);
-        let clock_us = self.capture_clock_us(tap);
+        let (batches, mut next_batch, mut losing_until) = (&self.workload.batches[tap], 0, CaptureTime::ZERO);
+        let clock = self.capture_clock(tap);
         let is_late =
             self.scenario.has_fault(tap, Kind::TapAdded) || self.agents.iter().any(|agent| agent.tap == tap);
         if live && is_late && self.scenario.wrong_clock.is_none() {
-            next_batch = batches.partition_point(|batch| batch.from_us < clock_us).max(1);
+            next_batch = batches.partition_point(|batch| batch.from < clock).max(1);
             // As on an interface, the earlier steps are sealed at once, and the one in which it starts at that one's end.
             if takes_over {
-                (next_batch, losing_until_us) = (next_batch - 1, batches[next_batch - 1].to_us + MICROSECOND);
+                (next_batch, losing_until) = (next_batch - 1, batches[next_batch - 1].to + MICROSECOND);
             }
             buffer.push(
                 Batch {
-                    from_us: CaptureTime::ZERO,
-                    to_us: batches[next_batch - 1].to_us,
+                    from: CaptureTime::ZERO,
+                    to: batches[next_batch - 1].to,
                     lossy: true,
                     ..Batch::default()
                 },
-                self.now_us,
+                self.now,
             );
         }
         self.agents.push(Agent {
             tap,
-            started_us: self.now_us,
+            started: self.now,
             buffer: Some(buffer),
             next_batch,
             clocks: self.agent_clocks(tap),
             finished: false,
-            narrow_until_us: SteadyTime::ZERO,
-            stalled_until_us: SteadyTime::ZERO,
-            losing_until_us,
+            narrow_until: SteadyTime::ZERO,
+            stalled_until: SteadyTime::ZERO,
+            losing_until,
             lines: Vec::new(),
             pushed: Vec::new(),
-            held_us: Vec::new(),
+            held: Vec::new(),
             acks: Vec::new(),
             unacked: Vec::new(),
             rejection: None,
             is_of_other_release: false,
-            discarded_until_us: CaptureTime::ZERO,
+            discarded_until: CaptureTime::ZERO,
         });
     }
 
     pub fn stop_agent(&mut self, index: usize) {
         let agent = &mut self.agents[index];
         if let Some(buffer) = agent.buffer.take() {
-            agent.unacked = buffer.unacked().map(|(step_us, slice)| (*step_us, slice.shard)).collect();
+            agent.unacked = buffer.unacked().map(|(step, slice)| (*step, slice.shard)).collect();
             let counters = buffer.counters();
             let pushed: u64 = agent.pushed.iter().map(Batch::packets).sum();
             assert_eq!(
@@ -165,8 +164,8 @@ impl World<'_> {
     }
 
     /// Capture time as the tap has it now.
-    fn capture_clock_us(&self, tap: usize) -> CaptureTime {
-        (self.capture_time_us(self.now_us)).saturating_sub(self.tap_lag_us[tap])
+    fn capture_clock(&self, tap: usize) -> CaptureTime {
+        (self.capture_time(self.now)).saturating_sub(self.tap_lag[tap])
     }
 
     pub fn send_to_tap(&mut self, link: LinkId, message: ToTap) {
@@ -174,8 +173,8 @@ impl World<'_> {
         let agent = &mut self.agents[agent];
         if let Line::Up(connection) = &mut agent.lines[line] {
             self.figures.tap_messages += 1;
-            let delay_us = self.network.delay_us(Party::Node(connection.peer.node), Party::Tap(agent.tap));
-            connection.to_tap.push_back((self.now_us + delay_us, message));
+            let delay = self.network.delay(Party::Node(connection.peer.node), Party::Tap(agent.tap));
+            connection.to_tap.push_back((self.now + delay, message));
         }
     }
 
@@ -189,7 +188,7 @@ impl World<'_> {
     }
 
     pub fn step_agent(&mut self, index: usize) {
-        if self.agents[index].buffer.is_none() || self.now_us < self.agents[index].stalled_until_us {
+        if self.agents[index].buffer.is_none() || self.now < self.agents[index].stalled_until {
             return;
         }
         if self.scenario.wrong_clock.is_some() {
@@ -200,39 +199,36 @@ impl World<'_> {
         let agent = &mut self.agents[index];
         let mut buffer = agent.buffer.take().expect("it is running");
         let mut lines = std::mem::take(&mut agent.lines);
-        lines.resize_with(buffer.nodes().len(), || Line::Down { retry_us: SteadyTime::ZERO });
+        lines.resize_with(buffer.nodes().len(), || Line::Down { retry: SteadyTime::ZERO });
         for (slot, line) in lines.iter_mut().enumerate() {
             match line {
-                Line::Down { retry_us } if self.now_us >= *retry_us => {
-                    *line = self.connect(index, slot, &mut buffer)
-                }
+                Line::Down { retry } if self.now >= *retry => *line = self.connect(index, slot, &mut buffer),
                 Line::Down { .. } => {}
                 Line::Up(connection) => {
                     if !self.exchange(index, slot, connection, &mut buffer) {
                         self.close(connection);
                         buffer.handle_disconnected(slot);
-                        *line = Line::Down { retry_us: self.now_us };
+                        *line = Line::Down { retry: self.now };
                     }
                 }
             }
         }
-        if buffer.may_take_over(self.now_us) {
+        if buffer.may_take_over(self.now) {
             buffer.take_over();
         }
-        let replaced_from_us = buffer.replaced_from_us();
-        replaced_from_us.into_iter().for_each(|from_us| buffer.leave_to_other_agent(from_us));
+        let replaced_from = buffer.replaced_from();
+        replaced_from.into_iter().for_each(|from| buffer.leave_to_other_agent(from));
         let agent = &mut self.agents[index];
         while let Some(ack) = buffer.poll_ack() {
-            let is_discarded = ack.status == AckStatus::Overlap && buffer.holds_from_us().is_some();
-            if is_discarded && ack.step_start_us >= self.raft.cluster.lowest_position_us() {
-                agent.discarded_until_us = ack.step_start_us + self.scenario.layout.step_us;
+            let is_discarded = ack.status == AckStatus::Overlap && buffer.holds_from().is_some();
+            if is_discarded && ack.step_start >= self.raft.cluster.lowest_position() {
+                agent.discarded_until = ack.step_start + self.scenario.layout.step;
             }
             agent.acks.push(ack);
         }
         agent.rejection = buffer.rejection().map(String::from);
-        let exits = agent.rejection.is_some()
-            || replaced_from_us.is_some()
-            || (agent.finished && buffer.is_settled());
+        let exits =
+            agent.rejection.is_some() || replaced_from.is_some() || (agent.finished && buffer.is_settled());
         (agent.buffer, agent.lines) = (Some(buffer), lines);
         if exits {
             self.trace(format_args!("an agent of tap {} exits", self.agents[index].tap));
@@ -244,11 +240,11 @@ impl World<'_> {
         if self.agents[index].finished {
             return;
         }
-        let ((batches, has_ended), now) = (self.capture_frames(index), self.now_us);
-        let true_us = self.capture_time_us(self.now_us);
+        let ((batches, has_ended), now) = (self.capture_frames(index), self.now);
+        let true_time = self.capture_time(self.now);
         let agent = &mut self.agents[index];
-        let held = batches.iter().filter(|batch| !batch.lossy && batch.to_us + QUANTUM_US < true_us);
-        agent.held_us.extend(held.map(|batch| (batch.from_us..batch.to_us, true_us)));
+        let held = batches.iter().filter(|batch| !batch.lossy && batch.to + QUANTUM < true_time);
+        agent.held.extend(held.map(|batch| (batch.from..batch.to, true_time)));
         let buffer = agent.buffer.as_mut().expect("it is running");
         agent.pushed.extend(batches.iter().cloned());
         batches.into_iter().for_each(|batch| buffer.push(batch, now));
@@ -260,15 +256,15 @@ impl World<'_> {
 
     pub fn capture(&mut self, index: usize) {
         let tap = self.agents[index].tap;
-        let (clock_us, live, now) = (self.capture_clock_us(tap), self.scenario.is_live(tap), self.now_us);
+        let (clock, live, now) = (self.capture_clock(tap), self.scenario.is_live(tap), self.now);
         let agent = &mut self.agents[index];
         let (buffer, batches) =
             (agent.buffer.as_mut().expect("it is running"), &self.workload.batches[agent.tap]);
         while let Some(batch) = batches.get(agent.next_batch)
             && !agent.finished
-            && if live { batch.to_us <= clock_us } else { buffer.has_room() }
+            && if live { batch.to <= clock } else { buffer.has_room() }
         {
-            let lost = live && batch.to_us < agent.losing_until_us;
+            let lost = live && batch.to < agent.losing_until;
             let batch =
                 if lost { Batch { lossy: true, slices: Vec::new(), ..batch.clone() } } else { batch.clone() };
             agent.pushed.push(batch.clone());
@@ -286,10 +282,10 @@ impl World<'_> {
         let host: &crate::host::Host = &self.hosts[node];
         if host.process.is_none()
             || self.agents[index].is_of_other_release
-            || self.now_us < host.paused_until_us
+            || self.now < host.paused_until
             || !self.network.connects(Party::Tap(tap), Party::Node(node))
         {
-            return Line::Down { retry_us: self.now_us + RECONNECT_US };
+            return Line::Down { retry: self.now + RECONNECT };
         }
         self.last_link += 1;
         let (link, peer) = (self.last_link, self.current_process(node));
@@ -299,8 +295,8 @@ impl World<'_> {
         Line::Up(Connection {
             link,
             peer,
-            heard_us: self.now_us,
-            busy_until_us: SteadyTime::ZERO,
+            heard: self.now,
+            busy_until: SteadyTime::ZERO,
             to_node: VecDeque::new(),
             to_tap: VecDeque::new(),
         })
@@ -314,22 +310,21 @@ impl World<'_> {
         connection: &mut Connection,
         buffer: &mut TapBuffer,
     ) -> bool {
-        let (tap, node, now_us) =
-            (Party::Tap(self.agents[index].tap), Party::Node(connection.peer.node), self.now_us);
+        let (tap, node, current_time) =
+            (Party::Tap(self.agents[index].tap), Party::Node(connection.peer.node), self.now);
         let (outward, inward) = (self.network.reaches(tap, node), self.network.reaches(node, tap));
-        while inward && let Some((_, message)) = connection.to_tap.pop_front_if(|(at_us, _)| *at_us <= now_us)
+        while inward && let Some((_, message)) = connection.to_tap.pop_front_if(|(at, _)| *at <= current_time)
         {
-            connection.heard_us = now_us;
+            connection.heard = current_time;
             if let ToTap::Clocks(clocks) = &message
                 && self.scenario.wrong_clock.is_some()
             {
-                let (transit_us, now) =
-                    (self.network.delay_us(node, tap) + 2 * QUANTUM_US, self.read_clocks(tap));
-                self.agents[index].clocks.cluster.handle_clocks(slot, clocks, transit_us, now);
+                let (transit, now) = (self.network.delay(node, tap) + 2 * QUANTUM, self.read_clocks(tap));
+                self.agents[index].clocks.cluster.handle_clocks(slot, clocks, transit, now);
             }
-            buffer.handle_message(slot, message, self.now_us);
+            buffer.handle_message(slot, message, self.now);
         }
-        let is_narrow = now_us < self.agents[index].narrow_until_us;
+        let is_narrow = current_time < self.agents[index].narrow_until;
         let (stream, inbound) = (Stream::Tap(connection.link), &self.hosts[connection.peer.node].inbound);
         let room = match inbound.bytes_per_second {
             Some(_) => 2 * usize::from(!inbound.is_carrying(stream)),
@@ -337,20 +332,20 @@ impl World<'_> {
             None => 64,
         };
         while connection.to_node.len() < room
-            && let Some(mut message) = buffer.poll_transmit(slot, self.now_us)
+            && let Some(mut message) = buffer.poll_transmit(slot, self.now)
         {
             let now = self.read_clocks(tap);
             self.agents[index].clocks.cluster.stamp(&mut message, || now);
             self.figures.tap_messages += 1;
-            connection.to_node.push_back((now_us + self.network.delay_us(tap, node), message));
+            connection.to_node.push_back((current_time + self.network.delay(tap, node), message));
         }
         while outward
-            && now_us >= connection.busy_until_us
-            && let Some((_, message)) = connection.to_node.pop_front_if(|(at_us, _)| *at_us <= now_us)
+            && current_time >= connection.busy_until
+            && let Some((_, message)) = connection.to_node.pop_front_if(|(at, _)| *at <= current_time)
         {
             if is_narrow && matches!(message, ToNode::Data(_)) {
-                connection.busy_until_us =
-                    (now_us + 2 * self.scenario.layout.step_us).min(self.agents[index].narrow_until_us);
+                connection.busy_until =
+                    (current_time + 2 * self.scenario.layout.step).min(self.agents[index].narrow_until);
             }
             let frame = bytes::Bytes::from(message.encode().concat());
             let message = ToNode::decode(&frame).expect("a tap's messages are well formed");
@@ -359,6 +354,6 @@ impl World<'_> {
             self.transfer(connection.peer.node, stream, frame.len() as u64, Micros::ZERO, event);
         }
         let was_reset = inward && self.has_died(connection.peer);
-        !was_reset && now_us < connection.heard_us + LINK_TIMEOUT_US
+        !was_reset && current_time < connection.heard + LINK_TIMEOUT
     }
 }

@@ -9,11 +9,11 @@ use crate::workload::Workload;
 use crate::world::World;
 
 /// Exports are steady from here on.
-const STEADY_US: SteadyTime = at(30);
-const OUTAGE_US: SteadyTime = at(50);
-const OUTAGE_OVER_US: SteadyTime = at(100);
+const STEADY: SteadyTime = at(30);
+const OUTAGE: SteadyTime = at(50);
+const OUTAGE_OVER: SteadyTime = at(100);
 /// Before the traffic ends.
-const END_US: SteadyTime = at(250);
+const END: SteadyTime = at(250);
 
 fn scenario(nodes: usize, faults: Vec<Fault>) -> Scenario {
     let mut scenario = Scenario {
@@ -26,8 +26,8 @@ fn scenario(nodes: usize, faults: Vec<Fault>) -> Scenario {
     scenario
 }
 
-fn stored_bytes_at(world: &mut World, time_us: SteadyTime) -> f64 {
-    world.run_until(time_us).unwrap();
+fn stored_bytes_at(world: &mut World, time: SteadyTime) -> f64 {
+    world.run_until(time).unwrap();
     world.sink.values().map(|(bytes, _)| bytes.len() as f64).sum()
 }
 
@@ -37,41 +37,31 @@ fn outbox_bytes(world: &World) -> f64 {
 
 #[test]
 fn the_outbox_takes_room_that_the_disk_has_gained_since_the_start() {
-    let outage = Fault {
-        at_us: OUTAGE_US,
-        for_us: OUTAGE_OVER_US - OUTAGE_US,
-        kind: Kind::SinkOutage,
-        node: None,
-        tap: 0,
-    };
+    let outage =
+        Fault { at: OUTAGE, duration: OUTAGE_OVER - OUTAGE, kind: Kind::SinkOutage, node: None, tap: 0 };
     let mut scenario = scenario(1, vec![outage]);
     scenario.tuning.outbox_bytes = 1;
     let workload = Workload::new(&scenario);
     let world = &mut World::new(&scenario, &workload, false);
-    world.run_until(STEADY_US).unwrap();
+    world.run_until(STEADY).unwrap();
     world.post(world.current_process(0), Micros::ZERO, crosstap_cluster::node::Input::OutboxRoom(u64::MAX));
-    world.run_until(OUTAGE_OVER_US).unwrap();
-    assert!(world.raft.cluster.lowest_position_us() > world.capture_time_us(OUTAGE_OVER_US - 10 * SECOND));
+    world.run_until(OUTAGE_OVER).unwrap();
+    assert!(world.raft.cluster.lowest_position() > world.capture_time(OUTAGE_OVER - 10 * SECOND));
 }
 
 #[test]
 fn after_an_outage_the_outbox_shrinks_on_a_link_with_little_headroom() {
-    let outage = Fault {
-        at_us: OUTAGE_US,
-        for_us: OUTAGE_OVER_US - OUTAGE_US,
-        kind: Kind::SinkOutage,
-        node: None,
-        tap: 0,
-    };
+    let outage =
+        Fault { at: OUTAGE, duration: OUTAGE_OVER - OUTAGE, kind: Kind::SinkOutage, node: None, tap: 0 };
     for (nodes, headroom) in [(1, 1.15), (3, 1.15), (7, 1.15), (3, 2.0)] {
         let scenario = scenario(nodes, vec![outage]);
         let workload = Workload::new(&scenario);
         let world = &mut World::new(&scenario, &workload, false);
-        let steady = -stored_bytes_at(world, STEADY_US) + stored_bytes_at(world, OUTAGE_US);
-        let steady = steady / (OUTAGE_US - STEADY_US).as_secs_f64();
+        let steady = -stored_bytes_at(world, STEADY) + stored_bytes_at(world, OUTAGE);
+        let steady = steady / (OUTAGE - STEADY).as_secs_f64();
         world.sink_link.bytes_per_second = Some(headroom * steady);
-        let (before, backlog) = (stored_bytes_at(world, OUTAGE_OVER_US), outbox_bytes(world));
-        let useful = (stored_bytes_at(world, END_US) - before) / world.sink_link.carried_bytes;
+        let (before, backlog) = (stored_bytes_at(world, OUTAGE_OVER), outbox_bytes(world));
+        let useful = (stored_bytes_at(world, END) - before) / world.sink_link.carried_bytes;
         let left = outbox_bytes(world) / backlog;
         println!(
             "{nodes} nodes, headroom {headroom}: {useful:.2} of the bytes were new, {left:.2} of the outbox is left"
@@ -85,22 +75,21 @@ fn after_an_outage_the_outbox_shrinks_on_a_link_with_little_headroom() {
 
 #[test]
 fn a_backlog_is_reported_a_few_files_at_a_time_while_the_log_takes_none() {
-    const OVER_US: SteadyTime = at(200);
-    let outage =
-        Fault { at_us: STEADY_US, for_us: OVER_US - STEADY_US, kind: Kind::SinkOutage, node: None, tap: 0 };
+    const OVER: SteadyTime = at(200);
+    let outage = Fault { at: STEADY, duration: OVER - STEADY, kind: Kind::SinkOutage, node: None, tap: 0 };
     let scenario = scenario(3, vec![outage]);
     let workload = Workload::new(&scenario);
     let world = &mut World::new(&scenario, &workload, false);
-    world.run_until(OVER_US - SECOND).unwrap();
+    world.run_until(OVER - SECOND).unwrap();
     assert!(world.raft.cluster.outbox().count() > 300);
     world.raft.is_stalled = true;
-    world.run_until(OVER_US + 20 * SECOND).unwrap();
+    world.run_until(OVER + 20 * SECOND).unwrap();
     let before = world.raft.proposals;
-    world.run_until(OVER_US + 21 * SECOND).unwrap();
+    world.run_until(OVER + 21 * SECOND).unwrap();
     let proposals = world.raft.proposals - before;
     assert!((1..150).contains(&proposals), "{proposals} in a second");
     world.raft.is_stalled = false;
-    world.run_until(END_US).unwrap();
+    world.run_until(END).unwrap();
     assert!(world.raft.cluster.outbox().count() < 20);
 }
 
@@ -109,7 +98,7 @@ fn assert_on_time(change: impl Fn(&mut World)) {
         Scenario { profile: "lone-syns,taps=1,pps=200,duration=80s".into(), ..scenario(3, Vec::new()) };
     let workload = Workload::new(&scenario);
     let world = &mut World::new(&scenario, &workload, false);
-    world.run_until(STEADY_US).unwrap();
+    world.run_until(STEADY).unwrap();
     change(world);
     world.run().unwrap();
     check::promises(world).unwrap();
@@ -117,7 +106,7 @@ fn assert_on_time(change: impl Fn(&mut World)) {
 
 #[test]
 fn records_are_on_time_if_the_sink_takes_seconds_to_answer() {
-    assert_on_time(|world| world.sink_link.delay_us = 3 * SECOND);
+    assert_on_time(|world| world.sink_link.delay = 3 * SECOND);
 }
 
 #[test]

@@ -12,8 +12,8 @@ use crate::world::World;
 fn a_long_idle_timeout_keeps_few_deltas_and_survives_failovers() {
     for seed in 0..3 {
         let kill = |(node, at_s)| Fault {
-            at_us: at(at_s),
-            for_us: 5 * SECOND,
+            at: at(at_s),
+            duration: 5 * SECOND,
             kind: Kind::Kill,
             node: Some(node),
             tap: 0,
@@ -25,9 +25,8 @@ fn a_long_idle_timeout_keeps_few_deltas_and_survives_failovers() {
             faults: [(0, 25), (1, 50), (2, 75)].map(kill).into(),
             ..Scenario::calm(seed, 3, 3, 96)
         };
-        scenario.rules.idle_timeout_us = [3600, 40, 3600][seed as usize] * SECOND;
-        (scenario.layout.step_us, scenario.tuning.commit_interval_us) =
-            (250 * MILLISECOND, 250 * MILLISECOND);
+        scenario.rules.idle_timeout = [3600, 40, 3600][seed as usize] * SECOND;
+        (scenario.layout.step, scenario.tuning.commit_interval) = (250 * MILLISECOND, 250 * MILLISECOND);
         let workload = Workload::new(&scenario);
         let mut world = World::new(&scenario, &workload, false);
         for second in 1..90 {

@@ -12,7 +12,7 @@ use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::{Ending, PartialReason, Record};
 use crosstap_slice::{Sharding, runs};
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
-use crosstap_verify::{Closings, earlier_tries_us, early_pieces_add_up, exposure_us, is_in_reference};
+use crosstap_verify::{Closings, earlier_tries, early_pieces_add_up, exposure, is_in_reference};
 
 use crate::deadlines::{Deadlines, worst};
 use crate::gaps::{Gap, every_give_up_has_a_cause, overlap, possible_gaps};
@@ -62,18 +62,18 @@ type Exported = BTreeMap<FlowKey, Vec<(Record, CaptureTime)>>;
 pub fn promises(world: &mut World) -> Result<(), Violation> {
     let (mut labels, mut arrivals) = (world.workload.labels(), Vec::new());
     let (mut exported, mut closings) = (Exported::new(), Closings::default());
-    for (name, (bytes, arrived_us)) in world.sink.iter().filter(|(path, _)| path.ends_with(".parquet")) {
+    for (name, (bytes, arrived)) in world.sink.iter().filter(|(path, _)| path.ends_with(".parquet")) {
         let path = RecordPath::parse(name).expect("record files are named by the layout");
-        let (at_us, changes_before) = (world.capture_time_us(*arrived_us), world.raft.changes_before[name]);
+        let (at, changes_before) = (world.capture_time(*arrived), world.raft.changes_before[name]);
         let keep = |record: Record| {
             closings.add(&path, &record);
-            arrivals.push(Arrival { seen_us: record.last_seen_us, at_us, changes_before });
-            exported.entry(key_of(&record)).or_default().push((record, at_us));
+            arrivals.push(Arrival { seen: record.last_seen, at, changes_before });
+            exported.entry(key_of(&record)).or_default().push((record, at));
         };
         decode_records(bytes.clone(), &mut labels, keep).expect("the sink's files can be read");
     }
     let records = || exported.values().flatten().map(|(record, _)| record);
-    world.figures.resumed_records = records().filter(|record| record.resumed_from_us.is_some()).count();
+    world.figures.resumed_records = records().filter(|record| record.resumed_from.is_some()).count();
     world.figures.records = records().count();
     world.figures.partial_records = records().filter(|record| !record.partial_reasons.is_empty()).count();
 
@@ -99,8 +99,7 @@ pub fn promises(world: &mut World) -> Result<(), Violation> {
 pub fn recordings_stay_apart(before: &[Tap], cluster: &ClusterState) -> Result<(), Violation> {
     let (was_live, is_live) = (before.iter().any(Tap::is_live), cluster.taps.iter().any(Tap::is_live));
     let intrudes = |(old, new): &(&Tap, &Tap)| {
-        let is_awaited =
-            new.until_us.is_none_or(|until_us| until_us > cluster.highest_position_us().max(new.from_us));
+        let is_awaited = new.until.is_none_or(|until| until > cluster.highest_position().max(new.from));
         new.feed.is_some_and(|feed| !feed.live)
             && ((is_live && is_awaited) || (was_live && is_live && old.feed != new.feed) || old.is_live())
     };
@@ -116,7 +115,7 @@ fn key_of(record: &Record) -> FlowKey {
 
 fn one_record_each(exported: &Exported) -> Result<(), Violation> {
     let mut seen = BTreeSet::new();
-    let identity = |r: &Record| (r.client, r.server, r.client_isn, r.first_seen_us, r.last_seen_us);
+    let identity = |r: &Record| (r.client, r.server, r.client_isn, r.first_seen, r.last_seen);
     match exported.values().flatten().find(|(record, _)| !seen.insert(identity(record))) {
         Some((record, _)) => Err(Violation::Duplicate(format!("{record:?}"))),
         None => Ok(()),
@@ -132,9 +131,9 @@ fn another_agent_has_every_overlap(world: &World) -> Result<(), Violation> {
                 world.agents.iter().filter(|&other| other.tap == agent.tap && !std::ptr::eq(other, agent));
             let of_step = others
                 .flat_map(|other| &other.pushed)
-                .filter(|batch| layout.floor(batch.to_us - MICROSECOND) == ack.step_start_us);
+                .filter(|batch| layout.floor(batch.to - MICROSECOND) == ack.step_start);
             if !of_step.flat_map(|batch| &batch.slices).any(|slice| slice.shard == ack.slice.shard) {
-                let id = (agent.tap, ack.step_start_us, ack.slice.shard);
+                let id = (agent.tap, ack.step_start, ack.slice.shard);
                 return Err(Violation::Miscounted(format!(
                     "{id:?} was left to another agent, but none pushed it"
                 )));
@@ -152,14 +151,14 @@ fn acknowledged_packets_count_once(world: &World, exported: &Exported) -> Result
     let mut acknowledged = BTreeSet::new();
     for agent in &world.agents {
         let statuses: BTreeMap<_, _> =
-            agent.acks.iter().map(|a| ((a.step_start_us, a.slice.shard), a.status)).collect();
+            agent.acks.iter().map(|a| ((a.step_start, a.slice.shard), a.status)).collect();
         for (batch, slice) in
             agent.pushed.iter().flat_map(|batch| batch.slices.iter().map(move |s| (batch, s)))
         {
-            let step_us = layout.floor(batch.to_us - MICROSECOND);
-            let (status, id) = (statuses.get(&(step_us, slice.shard)), (agent.tap, step_us, slice.shard));
+            let step = layout.floor(batch.to - MICROSECOND);
+            let (status, id) = (statuses.get(&(step, slice.shard)), (agent.tap, step, slice.shard));
             let (_, must, may) = slices.entry(id).or_insert((slice, false, false));
-            let is_abandoned = step_us < world.abandoned_before_us;
+            let is_abandoned = step < world.abandoned_before;
             *must |= status == Some(&AckStatus::Counted) && !is_abandoned;
             // An abandoned shard has forgotten what it counted, and refuses it all.
             *may |= status.is_none_or(|&status| {
@@ -176,8 +175,8 @@ fn acknowledged_packets_count_once(world: &World, exported: &Exported) -> Result
         }
     }
     let mut bounds: BTreeMap<FlowKey, (u64, u64)> = exported.keys().map(|&key| (key, (0, 0))).collect();
-    for ((_, step_us, _), (slice, must, may)) in slices {
-        for run in runs(&slice.bytes, step_us..step_us + layout.step_us) {
+    for ((_, step, _), (slice, must, may)) in slices {
+        for run in runs(&slice.bytes, step..step + layout.step) {
             let (least, most) = bounds.entry(run.key).or_default();
             *least += u64::from(run.packets) * u64::from(must);
             *most += u64::from(run.packets) * u64::from(may);
@@ -261,34 +260,32 @@ fn partial_records_have_a_cause(world: &World, exported: &Exported) -> Result<()
     for (key, records) in exported {
         let shard = ShardId(sharding.shard_of(key));
         let has_gap = |tap: usize| {
-            let is_near = |gap: &Range<CaptureTime>, record| overlap(gap, &exposure_us(record, &schedule));
-            gaps.iter().any(|Gap { tap: of, span_us, .. }| {
-                *of == tap && records.iter().any(|(record, _)| is_near(span_us, record))
+            let is_near = |gap: &Range<CaptureTime>, record| overlap(gap, &exposure(record, &schedule));
+            gaps.iter().any(|Gap { tap: of, span, .. }| {
+                *of == tap && records.iter().any(|(record, _)| is_near(span, record))
             })
         };
         let of_key = || records.iter().map(|(record, _)| record);
         let names_a_healthy_tap = of_key().any(|record| {
             record.missing_taps.iter().any(|&tap| !has_gap(tap.into()) && !early.may_name(tap, record))
         });
-        let lacks_cause = |(record, arrived_us): &(Record, CaptureTime), reason| match reason {
+        let lacks_cause = |(record, arrived): &(Record, CaptureTime), reason| match reason {
             PartialReason::AfterGap => {
-                let tries_us = earlier_tries_us(record, &schedule);
-                !gaps.iter().any(|gap| overlap(&gap.span_us, &tries_us))
-                    && !world.pauses.touch(shard, &tries_us)
-                    && world.abandoned_before_us == CaptureTime::ZERO
+                let tries = earlier_tries(record, &schedule);
+                !gaps.iter().any(|gap| overlap(&gap.span, &tries))
+                    && !world.pauses.touch(shard, &tries)
+                    && world.abandoned_before == CaptureTime::ZERO
                     && world.bug.is_none()
             }
             PartialReason::TapGap | PartialReason::EarlierTapGap => {
                 names_a_healthy_tap || !(0..world.scenario.taps).any(has_gap)
             }
             PartialReason::Evicted | PartialReason::AfterEviction => !world.scenario.cramped,
-            PartialReason::TapBehind => {
-                names_a_healthy_tap || !early.has_cause(record, *arrived_us, of_key())
-            }
+            PartialReason::TapBehind => names_a_healthy_tap || !early.has_cause(record, *arrived, of_key()),
             PartialReason::StateLost => {
-                world.abandoned_before_us == CaptureTime::ZERO
+                world.abandoned_before == CaptureTime::ZERO
                     && world.bug.is_none()
-                    && !of_key().any(|record| world.pauses.touch(shard, &exposure_us(record, &schedule)))
+                    && !of_key().any(|record| world.pauses.touch(shard, &exposure(record, &schedule)))
             }
             // No simulated tap reads a capture.
             PartialReason::Unwatched | PartialReason::SkippedTunnel => true,
@@ -321,13 +318,13 @@ fn evictions_are_counted(world: &World, exported: &Exported) -> Result<(), Viola
 
 fn records_are_on_time(world: &mut World, exported: &Exported) -> Result<(), Violation> {
     let Some(deadlines) = Deadlines::of(world) else { return Ok(()) };
-    let (deadline, mut worst_us, mut violations) = (world.deadline(), Micros::ZERO, Vec::new());
-    for (record, arrived_us) in exported.values().flatten() {
-        match deadlines.delay_us(record.last_seen_us, deadline.allowed_us(record.last_seen_us), *arrived_us) {
-            Ok(delay_us) => worst_us = worst_us.max(delay_us),
+    let (deadline, mut worst_delay, mut violations) = (world.deadline(), Micros::ZERO, Vec::new());
+    for (record, arrived) in exported.values().flatten() {
+        match deadlines.delay(record.last_seen, deadline.allowed(record.last_seen), *arrived) {
+            Ok(delay) => worst_delay = worst_delay.max(delay),
             Err(overdue) => violations.push(overdue.into_violation(Violation::Late, &format!("{record:?}"))),
         }
     }
-    world.figures.worst_delay_us = worst_us;
+    world.figures.worst_delay = worst_delay;
     worst(violations)
 }

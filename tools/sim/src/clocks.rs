@@ -9,23 +9,23 @@ use crosstap_timing::{CaptureTime, Micros, SECOND, SignedMicros, SteadyTime};
 use crate::Violation;
 use crate::network::Party;
 use crate::workload::HASH_KEY;
-use crate::world::{TRAFFIC_STARTS_US, World};
+use crate::world::{TRAFFIC_STARTS, World};
 
 /// A tap is declared from up to 5 s ahead, and the cluster's time may go there.
-const AHEAD_US: Micros = Micros::from_secs(6);
+const AHEAD: Micros = Micros::from_secs(6);
 
 /// By now every tap has started, and has received the others' clocks.
-const ALL_HEARD_US: SteadyTime = TRAFFIC_STARTS_US.plus(Micros::from_secs(2));
+const ALL_HEARD: SteadyTime = TRAFFIC_STARTS.plus(Micros::from_secs(2));
 
 /// An agent's clocks. Its frames pass the guard only in scenarios with a wrong clock.
 pub struct AgentClocks {
     pub cluster: ClusterClock,
     guard: Option<ClockGuard>,
     /// The true time from which the agent has frames, and the index of the next.
-    began_us: CaptureTime,
+    began: CaptureTime,
     next_frame: usize,
     /// When the guard last dropped a packet.
-    dropped_us: Option<SteadyTime>,
+    dropped: Option<SteadyTime>,
 }
 
 impl World<'_> {
@@ -37,17 +37,15 @@ impl World<'_> {
         }
     }
 
-    fn error_us(&self, party: Party, at_us: SteadyTime) -> SignedMicros {
+    fn error(&self, party: Party, at: SteadyTime) -> SignedMicros {
         let wrong = self.scenario.wrong_clock.as_ref().filter(|wrong| wrong.host == self.host_of(party));
-        wrong
-            .filter(|wrong| wrong.span_us.contains(&at_us))
-            .map_or(SignedMicros::ZERO, |wrong| wrong.error_us)
+        wrong.filter(|wrong| wrong.span.contains(&at)).map_or(SignedMicros::ZERO, |wrong| wrong.error)
     }
 
     pub fn read_clocks(&self, party: Party) -> Now {
-        let true_us = self.capture_time_us(self.now_us) + self.scenario.replay_age_us;
-        let wall_us = true_us.as_wall().saturating_add_signed(self.error_us(party, self.now_us));
-        Now { steady: self.now_us, uptime_us: self.now_us.since_zero(), wall_us }
+        let true_time = self.capture_time(self.now) + self.scenario.replay_age;
+        let wall = true_time.as_wall().saturating_add_signed(self.error(party, self.now));
+        Now { steady: self.now, uptime: self.now.since_zero(), wall }
     }
 
     /// For a process that starts now.
@@ -56,52 +54,50 @@ impl World<'_> {
             Party::Node(node) => 2 * node,
             Party::Tap(tap) => 2 * tap + 1,
         };
-        ClockId { host: self.host_of(party) as u64, process: self.now_us.as_micros() << 16 | number as u64 }
+        ClockId { host: self.host_of(party) as u64, process: self.now.as_micros() << 16 | number as u64 }
     }
 
     pub fn agent_clocks(&self, tap: usize) -> AgentClocks {
-        let (party, began_us) = (Party::Tap(tap), self.capture_time_us(self.now_us));
+        let (party, began) = (Party::Tap(tap), self.capture_time(self.now));
         AgentClocks {
             cluster: ClusterClock::new(
                 self.clock_id(party),
-                self.scenario.rules.max_skew_us,
+                self.scenario.rules.max_skew,
                 self.read_clocks(party),
             ),
             guard: None,
-            began_us,
-            next_frame: self.workload.frames[tap].partition_point(|frame| frame.time_us < began_us),
-            dropped_us: None,
+            began,
+            next_frame: self.workload.frames[tap].partition_point(|frame| frame.time < began),
+            dropped: None,
         }
     }
 
     /// Does what a live agent does with an interface. Returns the batches, and whether the traffic has ended.
     pub fn capture_frames(&mut self, index: usize) -> (Vec<Batch>, bool) {
         let (tap, layout, workload) = (self.agents[index].tap, self.scenario.layout, self.workload);
-        let (now, true_us) = (self.read_clocks(Party::Tap(tap)), self.capture_time_us(self.now_us));
-        let stamp_us = |time_us: CaptureTime| {
-            time_us.saturating_add_signed(self.error_us(Party::Tap(tap), self.now_us - (true_us - time_us)))
+        let (now, true_time) = (self.read_clocks(Party::Tap(tap)), self.capture_time(self.now));
+        let stamp = |time: CaptureTime| {
+            time.saturating_add_signed(self.error(Party::Tap(tap), self.now - (true_time - time)))
         };
         let clocks = &self.agents[index].clocks;
-        let due =
-            workload.frames[tap][clocks.next_frame..].iter().take_while(|frame| frame.time_us < true_us);
-        let due: Vec<_> =
-            due.map(|frame| Frame { time_us: stamp_us(frame.time_us), ..frame.borrow() }).collect();
-        let began_us = stamp_us(clocks.began_us);
+        let due = workload.frames[tap][clocks.next_frame..].iter().take_while(|frame| frame.time < true_time);
+        let due: Vec<_> = due.map(|frame| Frame { time: stamp(frame.time), ..frame.borrow() }).collect();
+        let began = stamp(clocks.began);
 
         let clocks = &mut self.agents[index].clocks;
         let Some(reading) = clocks.cluster.read(now) else { return (Vec::new(), false) };
         let guard = clocks.guard.get_or_insert_with(|| {
             let sharding = Sharding::new(HASH_KEY, layout.shards);
-            ClockGuard::new(sharding, layout.step_us, self.scenario.rules.max_skew_us, reading, began_us)
+            ClockGuard::new(sharding, layout.step, self.scenario.rules.max_skew, reading, began)
         });
         guard.handle_clocks(reading);
         due.iter().for_each(|frame| guard.push(frame, false));
-        guard.advance(now.wall_us.as_capture());
+        guard.advance(now.wall.as_capture());
         clocks.next_frame += due.len();
-        if guard.skew_us().is_some() {
-            clocks.dropped_us = Some(self.now_us);
+        if guard.skew().is_some() {
+            clocks.dropped = Some(self.now);
         }
-        let has_ended = true_us >= workload.end_us;
+        let has_ended = true_time >= workload.end;
         let guarded = if has_ended { Some(guard.close()) } else { guard.poll_delivery() };
         (guarded.map_or(Vec::new(), |Guarded { batches, .. }| batches), has_ended)
     }
@@ -109,16 +105,13 @@ impl World<'_> {
     /// Neither the committed position nor the time that it may go to without a tap is in the future.
     pub fn time_is_not_ahead(&self) -> Result<(), Violation> {
         // The misled tap's watermark stays ahead, and only the other taps hold the cluster back.
-        if self.scenario.misleads_a_tap() && self.capture_time_us(self.now_us) >= self.workload.end_us {
+        if self.scenario.misleads_a_tap() && self.capture_time(self.now) >= self.workload.end {
             return Ok(());
         }
         let cluster = &self.raft.cluster;
-        let reach_us =
-            cluster.taps.iter().map(|tap| tap.given_up_us).fold(cluster.highest_position_us(), Ord::max);
-        match reach_us.checked_since(self.capture_time_us(self.now_us)) {
-            Some(ahead_us) if ahead_us > AHEAD_US => {
-                Err(Violation::RanAway(format!("by {} us", ahead_us.as_micros())))
-            }
+        let reach = cluster.taps.iter().map(|tap| tap.given_up).fold(cluster.highest_position(), Ord::max);
+        match reach.checked_since(self.capture_time(self.now)) {
+            Some(ahead) if ahead > AHEAD => Err(Violation::RanAway(format!("by {} us", ahead.as_micros()))),
             _ => Ok(()),
         }
     }
@@ -128,30 +121,30 @@ impl World<'_> {
         let Some(wrong) = &self.scenario.wrong_clock else { return Ok(()) };
         // Until a third host is heard, a new cluster cannot tell that it is the earlier of two that is wrong.
         let is_tied = self.scenario.nodes <= 2
-            && wrong.span_us.start == SteadyTime::ZERO
-            && wrong.error_us < SignedMicros::ZERO;
-        let from_us = if is_tied { self.capture_time_us(ALL_HEARD_US) } else { CaptureTime::ZERO };
+            && wrong.span.start == SteadyTime::ZERO
+            && wrong.error < SignedMicros::ZERO;
+        let from = if is_tied { self.capture_time(ALL_HEARD) } else { CaptureTime::ZERO };
         for agent in &self.agents {
             let is_healthy = wrong.tap_hosts[agent.tap] != wrong.host;
-            let excused_us = match (is_healthy, is_tied) {
-                (true, true) => ALL_HEARD_US,
+            let excused = match (is_healthy, is_tied) {
+                (true, true) => ALL_HEARD,
                 (true, false) => SteadyTime::ZERO,
                 (false, _) if self.scenario.misleads_a_tap() => SteadyTime::MAX,
-                (false, _) => wrong.span_us.end.saturating_add(SECOND).max(ALL_HEARD_US),
+                (false, _) => wrong.span.end.saturating_add(SECOND).max(ALL_HEARD),
             };
-            if let Some(at_us) = agent.clocks.dropped_us.filter(|&at_us| at_us > excused_us) {
+            if let Some(at) = agent.clocks.dropped.filter(|&at| at > excused) {
                 return Err(Violation::NeedlesslyLost(format!(
                     "tap {} dropped at {} us",
                     agent.tap,
-                    at_us.as_micros()
+                    at.as_micros()
                 )));
             }
             if let Some(ack) = agent
                 .acks
                 .iter()
-                .find(|a| is_healthy && a.step_start_us >= from_us && a.status != AckStatus::Counted)
+                .find(|a| is_healthy && a.step_start >= from && a.status != AckStatus::Counted)
             {
-                let (tap, status, step_us) = (agent.tap, ack.status, ack.step_start_us.as_micros());
+                let (tap, status, step_us) = (agent.tap, ack.status, ack.step_start.as_micros());
                 return Err(Violation::NeedlesslyLost(format!("tap {tap}: {status:?} at {step_us}")));
             }
         }

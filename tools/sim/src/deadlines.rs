@@ -6,28 +6,28 @@
 use std::ops::Range;
 
 use crosstap_timing::{CaptureTime, Micros, SECOND};
-use crosstap_verify::DEADLINE_US;
+use crosstap_verify::DEADLINE;
 
 use crate::Violation;
-use crate::gaps::UNCOMMITTED_US;
+use crate::gaps::UNCOMMITTED;
 use crate::scenario::Kind;
-use crate::silence::{LINK_TIMEOUT_US, Silence};
+use crate::silence::{LINK_TIMEOUT, Silence};
 use crate::world::World;
 
 /// Deadlines begin this long before the end of a packet's batch, so that with batches of this length they run from
 /// the packet itself.
-const EARLY_US: Micros = Micros::from_millis(250);
+const EARLY: Micros = Micros::from_millis(250);
 /// How long after an outage the records that it held up may take.
-const CATCH_UP_US: Micros = Micros::from_secs(10);
+const CATCH_UP: Micros = Micros::from_secs(10);
 /// How long a record may take once the cluster can know that it is overdue.
-const OVERDUE_US: Micros = Micros::from_secs(5);
+const OVERDUE: Micros = Micros::from_secs(5);
 /// A batch that is on its way for this long is not heard if the tap is cut off meanwhile.
-const TRANSIT_US: Micros = Micros::from_millis(100);
+const TRANSIT: Micros = Micros::from_millis(100);
 /// The default `max-lag`, and a second to go on without the tap.
-const DEFAULT_WAIT_US: Micros = Micros::from_secs(25);
+const DEFAULT_WAIT: Micros = Micros::from_secs(25);
 
 pub struct Overdue {
-    pub delay_us: Micros,
+    pub delay: Micros,
     /// It has the marks of the open bug in journal/bugs/refused-within-max-lag.md.
     pub waited_for_a_site: bool,
 }
@@ -35,7 +35,7 @@ pub struct Overdue {
 impl Overdue {
     /// `violation` makes the one for any other cause.
     pub fn into_violation(self, violation: fn(String) -> Violation, what: &str) -> Violation {
-        let text = format!("{} us after its deadline began: {what}", self.delay_us.as_micros());
+        let text = format!("{} us after its deadline began: {what}", self.delay.as_micros());
         match self.waited_for_a_site {
             true => Violation::LateForASite(format!("records waited for the site, one until {text}")),
             false => violation(text),
@@ -54,8 +54,8 @@ pub fn worst(violations: impl IntoIterator<Item = Violation>) -> Result<(), Viol
 pub struct Deadlines<'a> {
     world: &'a World<'a>,
     /// From when on a tap is late, and by how much.
-    lags_us: Vec<(CaptureTime, Micros)>,
-    waits_us: Vec<Range<CaptureTime>>,
+    lags: Vec<(CaptureTime, Micros)>,
+    waits: Vec<Range<CaptureTime>>,
 }
 
 impl<'a> Deadlines<'a> {
@@ -66,106 +66,95 @@ impl<'a> Deadlines<'a> {
 
     pub fn new(world: &'a World) -> Deadlines<'a> {
         let scenario = world.scenario;
-        let lags_us = scenario.faults.iter().filter_map(|fault| {
-            let lag_us = match fault.kind {
+        let lags = scenario.faults.iter().filter_map(|fault| {
+            let lag = match fault.kind {
                 Kind::TapLate => 3 * SECOND,
                 Kind::TapVeryLate => 8 * SECOND,
                 // A tap on a narrow link falls behind by half of the time that passes.
-                Kind::TapNarrow => fault.for_us / 2,
+                Kind::TapNarrow => fault.duration / 2,
                 _ => return None,
             };
-            Some((world.capture_time_us(fault.at_us) - scenario.layout.step_us, lag_us))
+            Some((world.capture_time(fault.at) - scenario.layout.step, lag))
         });
-        let waits_us = world.silences().into_iter().map(|Silence { span_us, .. }| {
+        let waits = world.silences().into_iter().map(|Silence { span, .. }| {
             // Other faults can put off the give-up, and the return of the tap's links.
-            let until_us = match scenario.storm {
-                true => span_us.end + LINK_TIMEOUT_US,
-                false => span_us.end.min(world.max_lag_reached_us(span_us.start, Micros::ZERO).1 + SECOND),
+            let until = match scenario.storm {
+                true => span.end + LINK_TIMEOUT,
+                false => span.end.min(world.max_lag_reached(span.start, Micros::ZERO).1 + SECOND),
             };
-            world.capture_time_us(span_us.start)..world.capture_time_us(until_us)
+            world.capture_time(span.start)..world.capture_time(until)
         });
-        Deadlines { world, lags_us: lags_us.collect(), waits_us: waits_us.collect() }
+        Deadlines { world, lags: lags.collect(), waits: waits.collect() }
     }
 
-    /// When the deadline of `time_us` would begin if no tap were silent.
-    fn passed_us(&self, time_us: CaptureTime) -> CaptureTime {
+    /// When the deadline of `time` would begin if no tap were silent.
+    fn passed(&self, time: CaptureTime) -> CaptureTime {
         let layout = self.world.scenario.layout;
-        let sent_us = layout.floor(time_us) + layout.step_us - EARLY_US;
-        self.lags_us.iter().fold(sent_us, |passed_us, &(from_us, lag_us)| {
-            if from_us <= passed_us.max(time_us) { passed_us.max(sent_us + lag_us) } else { passed_us }
-        })
+        let sent = layout.floor(time) + layout.step - EARLY;
+        self.lags.iter().fold(
+            sent,
+            |passed, &(from, lag)| {
+                if from <= passed.max(time) { passed.max(sent + lag) } else { passed }
+            },
+        )
     }
 
-    /// When the deadline of `time_us` begins. A silence holds up only the batches that had not been heard.
-    pub fn start_us(&self, time_us: CaptureTime) -> CaptureTime {
-        let passed_us = self.passed_us(time_us);
-        let waits_us =
-            self.waits_us.iter().filter(|wait_us| wait_us.start <= passed_us + EARLY_US + TRANSIT_US);
-        waits_us.map(|wait_us| wait_us.end).fold(passed_us, Ord::max)
+    /// When the deadline of `time` begins. A silence holds up only the batches that had not been heard.
+    pub fn start(&self, time: CaptureTime) -> CaptureTime {
+        let passed = self.passed(time);
+        let waits = self.waits.iter().filter(|wait| wait.start <= passed + EARLY + TRANSIT);
+        waits.map(|wait| wait.end).fold(passed, Ord::max)
     }
 
-    /// The delay of something that happened at `time_us`. It is an error if it is over `allowed_us`.
-    pub fn delay_us(
-        &self,
-        time_us: CaptureTime,
-        allowed_us: Micros,
-        arrived_us: CaptureTime,
-    ) -> Result<Micros, Overdue> {
-        let passed_us = self.passed_us(time_us);
-        let delay_us = arrived_us.saturating_since(self.start_us(time_us));
-        let late_us = delay_us.saturating_sub(allowed_us);
-        if self.was_held_by_an_outage(arrived_us, late_us) {
+    /// The delay of something that happened at `time`. It is an error if it is over `allowed`.
+    pub fn delay(&self, time: CaptureTime, allowed: Micros, arrived: CaptureTime) -> Result<Micros, Overdue> {
+        let passed = self.passed(time);
+        let delay = arrived.saturating_since(self.start(time));
+        let late = delay.saturating_sub(allowed);
+        if self.was_held_by_an_outage(arrived, late) {
             return Ok(Micros::ZERO);
         }
-        if late_us == Micros::ZERO {
-            return Ok(delay_us);
+        if late == Micros::ZERO {
+            return Ok(delay);
         }
-        if self.was_just_ordered(time_us, arrived_us) {
+        if self.was_just_ordered(time, arrived) {
             return Ok(Micros::ZERO);
         }
-        Err(Overdue {
-            delay_us,
-            waited_for_a_site: self.was_lost_with_a_site(passed_us, allowed_us, arrived_us),
-        })
+        Err(Overdue { delay, waited_for_a_site: self.was_lost_with_a_site(passed, allowed, arrived) })
     }
 
-    fn was_held_by_an_outage(&self, arrived_us: CaptureTime, late_us: Micros) -> bool {
+    fn was_held_by_an_outage(&self, arrived: CaptureTime, late: Micros) -> bool {
         let scenario = self.world.scenario;
         scenario.faults.iter().filter(|fault| fault.kind.stops_export()).any(|fault| {
-            let from_us = self.world.capture_time_us(fault.at_us);
-            let until_us = from_us + fault.for_us;
+            let from = self.world.capture_time(fault.at);
+            let until = from + fault.duration;
             // A cramped cluster's commits hold about one step each, which limits how fast it catches up. It must
             // still gain a second in every two.
             let is_catching_up = scenario.cramped
-                && late_us > Micros::ZERO
-                && late_us + arrived_us.saturating_since(until_us) / 2 < fault.for_us;
-            from_us <= arrived_us && (arrived_us < until_us + CATCH_UP_US || is_catching_up)
+                && late > Micros::ZERO
+                && late + arrived.saturating_since(until) / 2 < fault.duration;
+            from <= arrived && (arrived < until + CATCH_UP || is_catching_up)
         })
     }
 
     /// No order can make a record due before it is given.
-    fn was_just_ordered(&self, time_us: CaptureTime, arrived_us: CaptureTime) -> bool {
-        self.world.backdated_orders_us().any(|order_us| {
-            !order_us.is_empty() && time_us < order_us.start && arrived_us < order_us.end + OVERDUE_US
-        })
+    fn was_just_ordered(&self, time: CaptureTime, arrived: CaptureTime) -> bool {
+        self.world
+            .backdated_orders()
+            .any(|order| !order.is_empty() && time < order.start && arrived < order.end + OVERDUE)
     }
 
     /// What a site's nodes had not committed is in no table, and has to wait for the site's taps. Only a short idle
     /// timeout or a long `max-lag` makes it late. This only names the cause, and excuses nothing.
-    fn was_lost_with_a_site(
-        &self,
-        passed_us: CaptureTime,
-        allowed_us: Micros,
-        arrived_us: CaptureTime,
-    ) -> bool {
+    fn was_lost_with_a_site(&self, passed: CaptureTime, allowed: Micros, arrived: CaptureTime) -> bool {
         let cuts = self.world.scenario.faults.iter().filter(|fault| fault.kind == Kind::CutSite);
-        cuts.map(|cut| self.world.capture_time_us(cut.at_us)).any(|cut_us| {
-            let explains = |wait_us: &Range<CaptureTime>| {
-                wait_us.contains(&cut_us)
-                    && (allowed_us < DEADLINE_US || wait_us.end > cut_us + DEFAULT_WAIT_US)
-                    && arrived_us < wait_us.end + OVERDUE_US
+        cuts.map(|cut| self.world.capture_time(cut.at)).any(|cut_time| {
+            let explains = |wait: &Range<CaptureTime>| {
+                wait.contains(&cut_time)
+                    && (allowed < DEADLINE || wait.end > cut_time + DEFAULT_WAIT)
+                    && arrived < wait.end + OVERDUE
             };
-            (cut_us - UNCOMMITTED_US..cut_us).contains(&passed_us) && self.waits_us.iter().any(explains)
+            (cut_time - UNCOMMITTED..cut_time).contains(&passed) && self.waits.iter().any(explains)
         })
     }
 }

@@ -14,9 +14,9 @@ use crate::network::Party;
 use crate::world::{Event, World};
 
 /// When a store's link counts as dead.
-const STORE_TIMEOUT_US: Micros = Micros::from_secs(5);
+const STORE_TIMEOUT: Micros = Micros::from_secs(5);
 /// TCP sends again what a cut has dropped after this time, and then waits twice as long each time.
-const RESEND_US: Micros = Micros::from_millis(250);
+const RESEND: Micros = Micros::from_millis(250);
 
 /// Holds only what is synced. A write that is under way dies with its process.
 #[derive(Default)]
@@ -24,7 +24,7 @@ pub struct Disk {
     pub packs: BTreeMap<PackId, Vec<Object>>,
     /// The slices that were being analysed when a shard panicked.
     pub kept: BTreeMap<String, Bytes>,
-    pub delay_us: Micros,
+    pub delay: Micros,
     pub full: bool,
 }
 
@@ -35,7 +35,7 @@ pub struct Call {
     pub from: ProcessId,
     pub to: ProcessId,
     /// For how long cuts have held a store or its answer up.
-    pub held_us: Micros,
+    pub held: Micros,
 }
 
 impl World<'_> {
@@ -45,15 +45,15 @@ impl World<'_> {
         }
         let failure = Input::Stored { request: call.request, synced: false };
         let full = self.hosts[call.to.node].disk.full;
-        if let Some(wait_us) = self.obstacle_us(call, STORE_TIMEOUT_US).or(full.then_some(Micros::ZERO)) {
-            return self.post(call.from, wait_us, failure);
+        if let Some(wait) = self.obstacle(call, STORE_TIMEOUT).or(full.then_some(Micros::ZERO)) {
+            return self.post(call.from, wait, failure);
         }
         let host = &mut self.hosts[call.to.node];
         let pack = match &mut host.process {
             Some(process) => {
                 process.next_pack += 1;
                 let keys = objects.iter().map(Object::key).collect();
-                process.post(self.now_us, Input::Holding { pack: process.next_pack - 1, keys });
+                process.post(self.now, Input::Holding { pack: process.next_pack - 1, keys });
                 process.next_pack - 1
             }
             None => host.disk.packs.last_key_value().map_or(0, |(pack, _)| pack + 1),
@@ -67,27 +67,27 @@ impl World<'_> {
         if !self.network.reaches(from, to) {
             return self.resend(call, Event::AnswerStore);
         }
-        let is_reset = call.held_us > Micros::ZERO && self.has_died(call.to);
+        let is_reset = call.held > Micros::ZERO && self.has_died(call.to);
         let answer = Input::Stored { request: call.request, synced: !is_reset };
-        self.post(call.from, self.network.delay_us(from, to), answer);
+        self.post(call.from, self.network.delay(from, to), answer);
     }
 
     /// Tries `again` what a cut has dropped, or fails the store if its link is dead by then.
     fn resend(&mut self, call: Call, again: impl FnOnce(Call) -> Event) {
-        let wait_us = call.held_us + RESEND_US;
-        let held_us = call.held_us + wait_us;
-        if self.scenario.stores_outlast_cuts && held_us < STORE_TIMEOUT_US && !self.has_died(call.from) {
-            return self.schedule(wait_us, again(Call { held_us, ..call }));
+        let wait = call.held + RESEND;
+        let held = call.held + wait;
+        if self.scenario.stores_outlast_cuts && held < STORE_TIMEOUT && !self.has_died(call.from) {
+            return self.schedule(wait, again(Call { held, ..call }));
         }
         let failure = Input::Stored { request: call.request, synced: false };
-        self.post(call.from, STORE_TIMEOUT_US - call.held_us, failure);
+        self.post(call.from, STORE_TIMEOUT - call.held, failure);
     }
 
     pub fn read(&mut self, call: Call, key: ObjectKey) {
-        let (request, timeout_us) = (call.request, 2 * SECOND);
+        let (request, timeout) = (call.request, 2 * SECOND);
         let failure = Input::Fetched { request, object: None };
-        if let Some(wait_us) = self.obstacle_us(call, timeout_us) {
-            return self.post(call.from, wait_us, failure);
+        if let Some(wait) = self.obstacle(call, timeout) {
+            return self.post(call.from, wait, failure);
         }
         let (mut object, mut damaged) = (None, Vec::new());
         for (&pack, objects) in &self.hosts[call.to.node].disk.packs {
@@ -100,34 +100,28 @@ impl World<'_> {
         damaged
             .into_iter()
             .for_each(|pack| self.post(call.to, Micros::ZERO, Input::Damaged { pack, object_id: key.id }));
-        self.reply(call, Input::Fetched { request, object }, failure, timeout_us);
+        self.reply(call, Input::Fetched { request, object }, failure, timeout);
     }
 
     /// How long the caller waits for its failure, if the call cannot be served.
-    fn obstacle_us(&self, call: Call, timeout_us: Micros) -> Option<Micros> {
+    fn obstacle(&self, call: Call, timeout: Micros) -> Option<Micros> {
         let host = &self.hosts[call.to.node];
-        if !self.network.calls(call.from.node, call.to.node) || self.now_us < host.paused_until_us {
-            return Some(timeout_us);
+        if !self.network.calls(call.from.node, call.to.node) || self.now < host.paused_until {
+            return Some(timeout);
         }
         (!host.powered || self.has_died(call.to)).then_some(Micros::ZERO)
     }
 
-    fn reply(&mut self, call: Call, success: Input, failure: Input, timeout_us: Micros) {
+    fn reply(&mut self, call: Call, success: Input, failure: Input, timeout: Micros) {
         let (from, to) = (Party::Node(call.to.node), Party::Node(call.from.node));
-        let delay_us = self.network.delay_us(from, to);
+        let delay = self.network.delay(from, to);
         match &success {
-            _ if !self.network.reaches(from, to) => self.post(call.from, timeout_us, failure),
+            _ if !self.network.reaches(from, to) => self.post(call.from, timeout, failure),
             Input::Fetched { object: Some(object), .. } if from != to => {
                 let (stream, bytes) = (Stream::Fetches(call.to.node), object.bytes.len() as u64);
-                self.transfer(
-                    call.from.node,
-                    stream,
-                    bytes,
-                    delay_us,
-                    Event::Post(call.from, success.into()),
-                );
+                self.transfer(call.from.node, stream, bytes, delay, Event::Post(call.from, success.into()));
             }
-            _ => self.post(call.from, delay_us, success),
+            _ => self.post(call.from, delay, success),
         }
     }
 }

@@ -13,8 +13,8 @@ use crosstap_timing::{CaptureTime, Micros};
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct End {
     /// The shard had analysed all steps before this.
-    pub position_us: CaptureTime,
-    pub at_us: CaptureTime,
+    pub position: CaptureTime,
+    pub at: CaptureTime,
 }
 
 #[derive(Default)]
@@ -28,7 +28,7 @@ pub struct Ends {
 #[derive(Default)]
 pub struct WorkersEnds {
     /// Where the input ends, while all taps that the workers know have ended.
-    known_us: Option<CaptureTime>,
+    known: Option<CaptureTime>,
     /// A shard may have gone past that with the slices of a tap that has been retired since, and then ends where it stands.
     has_retired_tap: bool,
     reached: BTreeMap<ShardId, BTreeSet<End>>,
@@ -51,8 +51,7 @@ impl WorkersEnds {
     pub fn note_job(&mut self, job: &Job, ends: &mut Ends) {
         match job {
             Job::Taps { taps, .. } => {
-                self.known_us =
-                    taps.iter().try_fold(CaptureTime::ZERO, |end_us, tap| Some(tap.until_us?.max(end_us)));
+                self.known = taps.iter().try_fold(CaptureTime::ZERO, |end, tap| Some(tap.until?.max(end)));
                 self.has_retired_tap = taps.iter().any(|tap| tap.retired);
             }
             Job::Reset { .. } => self.reached.clear(),
@@ -65,14 +64,14 @@ impl WorkersEnds {
     }
 
     /// Takes the next task. A shard that ends while its workers know of a running tap is not noted, and so differs from the reference.
-    pub fn next_task(&mut self, worker: &mut Workers, step_us: Micros) -> Option<Task> {
-        let Some(known_us) = self.known_us else { return worker.next_task() };
+    pub fn next_task(&mut self, worker: &mut Workers, step: Micros) -> Option<Task> {
+        let Some(known) = self.known else { return worker.next_task() };
         let before: BTreeMap<_, _> = worker.ended_shards().collect();
         let task = worker.next_task();
-        for (shard, position_us) in worker.ended_shards().filter(|(shard, _)| !before.contains_key(shard)) {
-            let is_past = self.has_retired_tap && position_us >= known_us + step_us;
-            let at_us = if is_past { position_us } else { known_us };
-            self.reached.entry(shard).or_default().insert(End { position_us: position_us.max(at_us), at_us });
+        for (shard, position) in worker.ended_shards().filter(|(shard, _)| !before.contains_key(shard)) {
+            let is_past = self.has_retired_tap && position >= known + step;
+            let at = if is_past { position } else { known };
+            self.reached.entry(shard).or_default().insert(End { position: position.max(at), at });
         }
         task
     }
@@ -93,10 +92,10 @@ mod tests {
     #[test]
     fn records_that_were_closed_at_an_end_which_their_shard_never_reached_are_wrong() {
         let mut scenario = Scenario::from_seed(1_860_614);
-        scenario.faults.retain(|fault| fault.at_us < at(21));
+        scenario.faults.retain(|fault| fault.at < at(21));
         // A tap stays retired until the others have long finished, so every shard reaches that first end.
         let retirement = scenario.faults.iter_mut().find(|fault| fault.kind == Kind::TapRetired);
-        retirement.unwrap().for_us = 25 * SECOND;
+        retirement.unwrap().duration = 25 * SECOND;
         let workload = Workload::new(&scenario);
         let mut world = World::new(&scenario, &workload, false);
         world.run().unwrap();

@@ -13,7 +13,7 @@ use crate::world::{Event, World};
 impl World<'_> {
     pub fn begin(&mut self, mut fault: Fault) {
         let node = *fault.node.get_or_insert(self.raft.leader.unwrap_or(0));
-        let until_us = self.now_us + fault.for_us;
+        let until = self.now + fault.duration;
         self.begun.push(fault);
         if matches!(fault.kind, Kind::TapAbsent | Kind::TapAdded) {
             if fault.kind == Kind::TapAdded && self.others_feed(fault.tap) {
@@ -27,10 +27,8 @@ impl World<'_> {
         self.network.cuts.extend(self.cut(fault, node));
         match fault.kind {
             Kind::Kill => self.kill(node),
-            Kind::Pause => self.hosts[node].paused_until_us = until_us,
-            Kind::SlowDisk => {
-                self.hosts[node].disk.delay_us = self.rng.random_duration(SECOND / 2..4 * SECOND)
-            }
+            Kind::Pause => self.hosts[node].paused_until = until,
+            Kind::SlowDisk => self.hosts[node].disk.delay = self.rng.random_duration(SECOND / 2..4 * SECOND),
             Kind::FullDisk => self.hosts[node].disk.full = true,
             Kind::EmptyDisk => {
                 self.kill(node);
@@ -46,11 +44,11 @@ impl World<'_> {
                 }
             }
             Kind::PowerCut => (0..self.hosts.len()).for_each(|node| self.kill(node)),
-            Kind::SinkOutage => self.sink_down_until_us = self.sink_down_until_us.max(until_us),
-            Kind::TapLate => self.tap_lag_us[fault.tap] = 3 * SECOND,
-            Kind::TapVeryLate => self.tap_lag_us[fault.tap] = 8 * SECOND,
-            Kind::TapStall => self.agents[agent].stalled_until_us = until_us,
-            Kind::TapLosesPackets => self.agents[agent].losing_until_us = self.capture_time_us(until_us),
+            Kind::SinkOutage => self.sink_down_until = self.sink_down_until.max(until),
+            Kind::TapLate => self.tap_lag[fault.tap] = 3 * SECOND,
+            Kind::TapVeryLate => self.tap_lag[fault.tap] = 8 * SECOND,
+            Kind::TapStall => self.agents[agent].stalled_until = until,
+            Kind::TapLosesPackets => self.agents[agent].losing_until = self.capture_time(until),
             Kind::TapUsurped if was_running => self.start_agent(fault.tap),
             Kind::TapRestart | Kind::TapAndNodeDie => {
                 if fault.kind == Kind::TapAndNodeDie {
@@ -58,7 +56,7 @@ impl World<'_> {
                 }
                 self.stop_agent(agent);
                 if was_running {
-                    self.schedule(fault.for_us, Event::StartAgent(fault.tap));
+                    self.schedule(fault.duration, Event::StartAgent(fault.tap));
                 }
             }
             Kind::Join => {
@@ -75,23 +73,23 @@ impl World<'_> {
             Kind::TapBreaks => self.agents[agent].break_off(),
             Kind::TapEndsAndDies => {
                 self.agents[agent].break_off();
-                fault.for_us = self.rng.random_duration(Micros::ZERO..100 * MILLISECOND);
+                fault.duration = self.rng.random_duration(Micros::ZERO..100 * MILLISECOND);
             }
-            Kind::TapNarrow => self.agents[agent].narrow_until_us = until_us,
+            Kind::TapNarrow => self.agents[agent].narrow_until = until,
             Kind::BothCopiesLost => {
                 let shard = self.raft.cluster.shard(ShardId(0));
                 for node in [shard.owner, shard.standby].into_iter().flatten().map(NodeId::index) {
                     self.kill(node);
                     self.hosts[node].disk.packs.clear();
                     self.schedule(
-                        fault.for_us,
+                        fault.duration,
                         Event::End(Fault { kind: Kind::Kill, node: Some(node), ..fault }),
                     );
                 }
             }
             _ => {}
         }
-        self.schedule(fault.for_us, Event::End(fault));
+        self.schedule(fault.duration, Event::End(fault));
     }
 
     fn latest_agent(&self, tap: usize) -> usize {
@@ -115,7 +113,7 @@ impl World<'_> {
             Kind::Kill | Kind::EmptyDisk | Kind::RolledBackDisk | Kind::TapAndNodeDie => {
                 self.hosts[node].powered = true
             }
-            Kind::SlowDisk => self.hosts[node].disk.delay_us = Micros::ZERO,
+            Kind::SlowDisk => self.hosts[node].disk.delay = Micros::ZERO,
             Kind::FullDisk => self.hosts[node].disk.full = false,
             Kind::PowerCut => self.hosts.iter_mut().for_each(|host| host.powered = true),
             Kind::TapRetired if self.others_feed(fault.tap) => {

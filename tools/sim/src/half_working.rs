@@ -14,11 +14,11 @@ use crate::time::at;
 use crate::workload::Workload;
 use crate::world::World;
 
-const FAULT_US: SteadyTime = at(30);
+const FAULT: SteadyTime = at(30);
 /// Long enough for a node that has stalled to be tried again.
-const END_US: SteadyTime = FAULT_US.plus(Micros::from_secs(50));
+const END: SteadyTime = FAULT.plus(Micros::from_secs(50));
 
-/// `fault` acts on the node that it is given until `END_US`, and returns the nodes that it has hit. That node is the
+/// `fault` acts on the node that it is given until `END`, and returns the nodes that it has hit. That node is the
 /// leader, then another voter, then a node without a vote.
 fn play(fault: impl Fn(&mut World, usize) -> Vec<usize>) {
     for (seed, nodes, role) in (0..6).map(|seed| (seed, [5, 9][seed as usize / 3], seed % 3)) {
@@ -29,13 +29,13 @@ fn play(fault: impl Fn(&mut World, usize) -> Vec<usize>) {
         };
         let workload = Workload::new(&scenario);
         let world = &mut World::new(&scenario, &workload, false);
-        world.run_until(FAULT_US + seed * 330 * MILLISECOND).unwrap();
+        world.run_until(FAULT + seed * 330 * MILLISECOND).unwrap();
         let (leader, before) = (world.raft.leader.unwrap(), world.raft.cluster.clone());
         let node = [leader, (leader + 1) % scenario.voters(), nodes - 1][role as usize];
         let hit = BTreeSet::from_iter(fault(world, node));
-        world.run_until(END_US).unwrap();
+        world.run_until(END).unwrap();
         world.network.cuts.clear();
-        world.hosts[node].disk.delay_us = Micros::ZERO;
+        world.hosts[node].disk.delay = Micros::ZERO;
         world.run().unwrap();
 
         let (case, cluster) =
@@ -79,14 +79,14 @@ fn a_node_that_crashes_over_and_over_holds_nothing_up() {
     for life_ms in [100, 800, 2000] {
         play(|world, node| {
             // The middle life is long enough to boot and report, but not to commit.
-            world.hosts[node].disk.delay_us = 900 * MILLISECOND;
-            while world.now_us < END_US {
+            world.hosts[node].disk.delay = 900 * MILLISECOND;
+            while world.now < END {
                 world.kill(node);
                 // A leader that restarts waits for an election.
                 world.raft.leader.take_if(|leader| *leader == node);
-                world.run_until(world.now_us + 700 * MILLISECOND).unwrap();
+                world.run_until(world.now + 700 * MILLISECOND).unwrap();
                 world.hosts[node].powered = true;
-                world.run_until(world.now_us + life_ms * MILLISECOND).unwrap();
+                world.run_until(world.now + life_ms * MILLISECOND).unwrap();
             }
             vec![node]
         });
@@ -96,7 +96,7 @@ fn a_node_that_crashes_over_and_over_holds_nothing_up() {
 #[test]
 fn a_node_whose_disk_hangs_holds_nothing_up() {
     play(|world, node| {
-        world.hosts[node].disk.delay_us = END_US - FAULT_US;
+        world.hosts[node].disk.delay = END - FAULT;
         vec![node]
     });
 }
@@ -106,7 +106,7 @@ fn the_nodes_of_a_site_that_no_tap_reaches_lose_their_shards_together() {
     play(|world, node| {
         let site: Vec<_> = (0..world.scenario.nodes).filter(|other| other % 3 == node % 3).collect();
         world.network.cuts.extend(site.iter().map(|&node| Cut::NodeFromTaps(node)));
-        world.run_until(world.now_us + 5 * SECOND).unwrap();
+        world.run_until(world.now + 5 * SECOND).unwrap();
         let counts = world.raft.cluster.shard_counts();
         assert!(site.iter().all(|&node| counts[node] == 0), "{site:?} still have shards: {counts:?}");
         site
@@ -117,7 +117,7 @@ fn the_nodes_of_a_site_that_no_tap_reaches_lose_their_shards_together() {
 fn a_leader_that_is_fenced_leaves_its_office() {
     play(|world, node| {
         world.network.cuts.push(Cut::NodeFromTaps(node));
-        world.run_until(world.now_us + 5 * SECOND).unwrap();
+        world.run_until(world.now + 5 * SECOND).unwrap();
         assert_ne!(world.raft.leader, Some(node));
         vec![node]
     });
@@ -132,13 +132,13 @@ fn a_tap_that_most_nodes_go_on_without_is_missing_to_the_leader_that_hears_it() 
     world.run_until(at(20)).unwrap();
     let leader = world.raft.leader.unwrap();
     world.network.cuts.extend((0..3).filter(|&node| node != leader).map(|node| Cut::NodeFromTap(node, 0)));
-    let states_at = |world: &mut World, time_us| {
-        world.run_until(time_us).unwrap();
+    let states_at = |world: &mut World, time| {
+        world.run_until(time).unwrap();
         let statuses = world.hosts[..3].iter().map(|host| host.process.as_ref().unwrap().node.status());
         Vec::from_iter(statuses.map(|status| (status.taps[0].state, status.taps[1].state)))
     };
-    for time_us in at(50).steps_until(at(60), 330 * MILLISECOND) {
-        assert_eq!(states_at(world, time_us), [(TapState::Missing, TapState::Live); 3], "{time_us:?}");
+    for time in at(50).steps_until(at(60), 330 * MILLISECOND) {
+        assert_eq!(states_at(world, time), [(TapState::Missing, TapState::Live); 3], "{time:?}");
     }
     world.network.cuts.clear();
     assert_eq!(states_at(world, at(70)), [(TapState::Live, TapState::Live); 3]);

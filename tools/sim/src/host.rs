@@ -22,12 +22,12 @@ use crate::sink::Upload;
 use crate::time::RandomTimes;
 use crate::world::{Event, World};
 
-const TICK_US: Micros = Micros::from_millis(50);
+const TICK: Micros = Micros::from_millis(50);
 
 #[derive(Default)]
 pub struct Host {
     pub powered: bool,
-    pub paused_until_us: SteadyTime,
+    pub paused_until: SteadyTime,
     /// Counts the processes, so that nothing meant for one reaches the next.
     pub life: u64,
     pub process: Option<Process>,
@@ -46,19 +46,19 @@ pub struct Process {
     workers: Threads,
     inbox: BTreeMap<(SteadyTime, u64), Input>,
     posted: u64,
-    next_tick_us: SteadyTime,
+    next_tick: SteadyTime,
     pub next_pack: PackId,
     pub state_version: u64,
-    pub state_due_us: SteadyTime,
+    pub state_due: SteadyTime,
     pub leader: Option<usize>,
-    pub leader_heard_us: SteadyTime,
+    pub leader_heard: SteadyTime,
     pub sink: Option<SinkUse>,
 }
 
 impl Process {
-    pub fn post(&mut self, at_us: SteadyTime, input: Input) {
+    pub fn post(&mut self, at: SteadyTime, input: Input) {
         self.posted += 1;
-        self.inbox.insert((at_us, self.posted), input);
+        self.inbox.insert((at, self.posted), input);
     }
 }
 
@@ -69,7 +69,7 @@ pub enum Bug {
     /// One shard's slices from this capture time on, once the tracker has taken them in.
     InSlices {
         shard: ShardId,
-        from_us: CaptureTime,
+        from: CaptureTime,
     },
     /// Every record, since the workers are not told the taps' names.
     InRecords,
@@ -77,9 +77,9 @@ pub enum Bug {
 }
 
 impl Bug {
-    fn strike(bug: Option<Bug>, analysed: ShardId, step_us: CaptureTime) {
-        if let Some(Bug::InSlices { shard, from_us }) = bug {
-            assert!(analysed != shard || step_us < from_us, "a planted bug");
+    fn strike(bug: Option<Bug>, analysed: ShardId, step: CaptureTime) {
+        if let Some(Bug::InSlices { shard, from }) = bug {
+            assert!(analysed != shard || step < from, "a planted bug");
         }
     }
 }
@@ -102,13 +102,13 @@ impl World<'_> {
 
     pub fn kill(&mut self, node: usize) {
         let host = &mut self.hosts[node];
-        (host.powered, host.process, host.life, host.paused_until_us) =
+        (host.powered, host.process, host.life, host.paused_until) =
             (false, None, host.life + 1, SteadyTime::ZERO);
     }
 
     pub fn step_host(&mut self, node: usize) {
-        let now_us = self.now_us;
-        if !self.hosts[node].powered || now_us < self.hosts[node].paused_until_us {
+        let current_time = self.now;
+        if !self.hosts[node].powered || current_time < self.hosts[node].paused_until {
             return;
         }
         if self.hosts[node].process.is_none() && self.leader_for(node).is_some() {
@@ -116,13 +116,13 @@ impl World<'_> {
         }
         let now = self.read_clocks(Party::Node(node));
         let Some(process) = &mut self.hosts[node].process else { return };
-        if now_us >= process.next_tick_us {
-            process.next_tick_us = now_us + TICK_US;
+        if current_time >= process.next_tick {
+            process.next_tick = current_time + TICK;
             let sample = process.clock.sample(now);
-            process.post(now_us, Input::Clock(sample));
-            process.post(now_us, Input::Tick);
+            process.post(current_time, Input::Clock(sample));
+            process.post(current_time, Input::Tick);
         }
-        while let Some(entry) = process.inbox.first_entry().filter(|entry| entry.key().0 <= now_us) {
+        while let Some(entry) = process.inbox.first_entry().filter(|entry| entry.key().0 <= current_time) {
             process.node.handle(now.steady, entry.remove());
         }
         let outputs: Vec<_> = std::iter::from_fn(|| process.node.poll()).collect();
@@ -137,13 +137,13 @@ impl World<'_> {
             .collect();
         while actions.iter().any(|&left| left > 0) {
             for (thread, left) in actions.iter_mut().enumerate().filter(|(_, left)| **left > 0) {
-                let observe = |shard, step_us| Bug::strike(self.bug, shard, step_us);
-                let has_acted = process.workers.act(thread, now_us, *speed, &mut self.ends, observe);
+                let observe = |shard, step| Bug::strike(self.bug, shard, step);
+                let has_acted = process.workers.act(thread, current_time, *speed, &mut self.ends, observe);
                 *left = if has_acted { *left - 1 } else { 0 };
             }
         }
         while let Some(done) = process.workers.poll() {
-            process.post(now_us, Input::FromWorker(done));
+            process.post(current_time, Input::FromWorker(done));
         }
         if process.node.cluster().member(NodeId(node as u16)).membership == Membership::Retired {
             self.kill(node);
@@ -151,7 +151,7 @@ impl World<'_> {
     }
 
     fn boot(&mut self, node: usize) {
-        let (cluster, tuning, now_us) = (self.raft.cluster.clone(), self.scenario.tuning, self.now_us);
+        let (cluster, tuning, now) = (self.raft.cluster.clone(), self.scenario.tuning, self.now);
         if !cluster.nodes().any(|(member, _)| member.index() == node) {
             return;
         }
@@ -167,23 +167,23 @@ impl World<'_> {
                 tuning,
                 Default::default(),
                 self.rng.random(),
-                now_us,
+                now,
             ),
             clock,
             inbox: BTreeMap::new(),
             posted: 0,
-            next_tick_us: SteadyTime::ZERO,
+            next_tick: SteadyTime::ZERO,
             next_pack: host.disk.packs.last_key_value().map_or(0, |(pack, _)| pack + 1),
-            state_due_us: now_us,
+            state_due: now,
             leader: None,
-            leader_heard_us: SteadyTime::ZERO,
+            leader_heard: SteadyTime::ZERO,
             sink: None,
         };
         let configured = self.places.configured.get(&node).map_or(FIRST_SINK, String::as_str);
-        process.post(now_us, Input::Sink(SinkEvent::Configured(configured.into())));
-        process.post(now_us, Input::Voters(NodeId::all().take(self.scenario.voters()).collect()));
+        process.post(now, Input::Sink(SinkEvent::Configured(configured.into())));
+        process.post(now, Input::Voters(NodeId::all().take(self.scenario.voters()).collect()));
         for (&pack, objects) in &host.disk.packs {
-            process.post(now_us, Input::Holding { pack, keys: objects.iter().map(Object::key).collect() });
+            process.post(now, Input::Holding { pack, keys: objects.iter().map(Object::key).collect() });
         }
         host.process = Some(process);
     }
@@ -194,7 +194,7 @@ impl World<'_> {
             request,
             from,
             to: self.current_process(to.index()),
-            held_us: Micros::ZERO,
+            held: Micros::ZERO,
         };
         match output {
             Output::ToWorker(mut job) => {
@@ -213,7 +213,7 @@ impl World<'_> {
                         self.figures.reports += 1;
                         let to = self.current_process(voter);
                         let input = Input::Report { from: NodeId(node as u16), report: (*report).clone() };
-                        self.post(to, self.network.delay_us(me, Party::Node(voter)), input);
+                        self.post(to, self.network.delay(me, Party::Node(voter)), input);
                     }
                 }
             }
@@ -233,27 +233,21 @@ impl World<'_> {
             }
             Output::Store { request, node: to, objects } => {
                 let call = call(request, to);
-                let delay_us = self.hosts[call.to.node].disk.delay_us
+                let delay = self.hosts[call.to.node].disk.delay
                     + self.rng.random_duration(20 * MILLISECOND..80 * MILLISECOND);
                 if call.to.node == node {
-                    return self.schedule(delay_us, Event::Sync(call, objects));
+                    return self.schedule(delay, Event::Sync(call, objects));
                 }
                 let bytes = objects.iter().map(|object| object.bytes.len() as u64).sum();
-                self.transfer(
-                    call.to.node,
-                    Stream::Stores(node),
-                    bytes,
-                    delay_us,
-                    Event::Sync(call, objects),
-                );
+                self.transfer(call.to.node, Stream::Stores(node), bytes, delay, Event::Sync(call, objects));
             }
             Output::Fetch { request, node: to, key, .. } => {
                 let call = call(request, to);
-                self.schedule(self.network.delay_us(me, Party::Node(call.to.node)), Event::Read(call, key));
+                self.schedule(self.network.delay(me, Party::Node(call.to.node)), Event::Read(call, key));
             }
-            Output::Publish { request, path, bytes, allowance_us, may_be_there } => {
+            Output::Publish { request, path, bytes, allowance, may_be_there } => {
                 let place = self.place_of(node).expect("it has been told where to publish");
-                self.start_upload(Upload { from, request, place, path, bytes, may_be_there }, allowance_us)
+                self.start_upload(Upload { from, request, place, path, bytes, may_be_there }, allowance)
             }
             Output::Sink(job) => self.check_sink(from, job),
             Output::Scrub { objects } => {
@@ -262,27 +256,24 @@ impl World<'_> {
                     let object = disk.packs.get(&pack)?.iter().find(|object| object.id == object_id)?;
                     (!is_intact(object)).then_some(Input::Damaged { pack, object_id })
                 });
-                let (inputs, delay_us): (Vec<_>, _) =
-                    (damaged.chain([Input::Scrubbed]).collect(), disk.delay_us);
-                inputs.into_iter().for_each(|input| self.post(from, delay_us, input));
+                let (inputs, delay): (Vec<_>, _) = (damaged.chain([Input::Scrubbed]).collect(), disk.delay);
+                inputs.into_iter().for_each(|input| self.post(from, delay, input));
             }
             Output::Keep { name, bytes } => drop(self.hosts[node].disk.kept.insert(name, bytes)),
             Output::Delete { pack } => drop(self.hosts[node].disk.packs.remove(&pack)),
         }
     }
 
-    pub fn post(&mut self, ProcessId { node, life }: ProcessId, delay_us: Micros, input: Input) {
+    pub fn post(&mut self, ProcessId { node, life }: ProcessId, delay: Micros, input: Input) {
         if let Input::FromTap { link, message: ToNode::Heartbeat(_) } = input
-            && let Some(blackout_us) = self.blackouts_us.last()
+            && let Some(blackout) = self.blackouts.last()
             && let Some(&(agent, _)) = self.links.get(&link)
         {
-            self.heard_again_us
-                .entry((self.agents[agent].tap, blackout_us.end))
-                .or_insert(self.now_us + delay_us);
+            self.heard_again.entry((self.agents[agent].tap, blackout.end)).or_insert(self.now + delay);
         }
         let host = &mut self.hosts[node];
         if let Some(process) = host.process.as_mut().filter(|_| host.life == life) {
-            process.post(self.now_us + delay_us, input);
+            process.post(self.now + delay, input);
         }
     }
 }

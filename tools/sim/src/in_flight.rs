@@ -11,7 +11,7 @@ use crate::host::Bug;
 use crate::scenario::{Fault, Kind, Scenario};
 use crate::time::at;
 use crate::workload::Workload;
-use crate::world::{QUANTUM_US, World};
+use crate::world::{QUANTUM, World};
 
 const VICTIM: ShardId = ShardId(1);
 
@@ -21,7 +21,7 @@ fn with_a_full_pipeline(strike: impl Fn(&mut World, usize), afterwards: impl Fn(
         profile: "carrier,packets=20,data=30%,taps=3,pps=600,duration=40s".into(),
         ..Scenario::calm(0, 3, 3, 6)
     };
-    (scenario.layout.step_us, scenario.tuning.commit_interval_us) = (250 * MILLISECOND, 250 * MILLISECOND);
+    (scenario.layout.step, scenario.tuning.commit_interval) = (250 * MILLISECOND, 250 * MILLISECOND);
     let workload = Workload::new(&scenario);
     let world = &mut World::new(&scenario, &workload, false);
     world.run_until(at(25)).unwrap();
@@ -36,8 +36,8 @@ fn with_a_full_pipeline(strike: impl Fn(&mut World, usize), afterwards: impl Fn(
     strike(world, owner.index());
     world.run_until(at(28)).unwrap();
     world.raft.is_stalled = false;
-    while world.now_us < at(35) {
-        world.run_until(world.now_us + QUANTUM_US).unwrap();
+    while world.now < at(35) {
+        world.run_until(world.now + QUANTUM).unwrap();
         assert!(!world.raft.cluster.objects().any(|object| in_flight.contains(&object.id.commit)));
     }
     assert!(in_flight.iter().all(|&commit| world.raft.cluster.is_decided(commit)));
@@ -49,8 +49,8 @@ fn with_a_full_pipeline(strike: impl Fn(&mut World, usize), afterwards: impl Fn(
 fn a_fencing_voids_every_commit_in_flight() {
     let pause = |world: &mut World, node| {
         world.begin(Fault {
-            at_us: world.now_us,
-            for_us: 6 * SECOND,
+            at: world.now,
+            duration: 6 * SECOND,
             kind: Kind::Pause,
             node: Some(node),
             tap: 0,
@@ -62,7 +62,7 @@ fn a_fencing_voids_every_commit_in_flight() {
 #[test]
 fn a_panic_voids_every_commit_in_flight() {
     let plant =
-        |world: &mut World, _| world.bug = Some(Bug::InSlices { shard: VICTIM, from_us: CaptureTime::ZERO });
+        |world: &mut World, _| world.bug = Some(Bug::InSlices { shard: VICTIM, from: CaptureTime::ZERO });
     with_a_full_pipeline(plant, |world| {
         assert!(world.raft.cluster.stopped.keys().eq([&VICTIM]));
         check::promises(world).unwrap();
@@ -72,7 +72,7 @@ fn a_panic_voids_every_commit_in_flight() {
 /// A batch takes several commits here, and their stores together take longer than the batch lasts.
 #[test]
 fn records_are_on_time_through_a_kill_with_little_memory_and_slow_disks() {
-    let kill = Fault { at_us: at(30), for_us: 30 * SECOND, kind: Kind::Kill, node: Some(2), tap: 0 };
+    let kill = Fault { at: at(30), duration: 30 * SECOND, kind: Kind::Kill, node: Some(2), tap: 0 };
     let mut scenario = Scenario {
         profile: "carrier,packets=20,data=30%,taps=3,pps=3000,duration=60s".into(),
         faults: vec![kill],
@@ -83,7 +83,7 @@ fn records_are_on_time_through_a_kill_with_little_memory_and_slow_disks() {
     scenario.tuning.outbox_bytes = u64::MAX;
     let workload = Workload::new(&scenario);
     let world = &mut World::new(&scenario, &workload, false);
-    world.hosts.iter_mut().for_each(|host| host.disk.delay_us = 400 * MILLISECOND);
+    world.hosts.iter_mut().for_each(|host| host.disk.delay = 400 * MILLISECOND);
     world.run().unwrap();
     let totals = world.raft.cluster.totals;
     assert!(totals.evicted_records > 0 && totals.late_records == 0, "{totals:?}");

@@ -1,18 +1,18 @@
 //! Holds the late count and the worst delay in `status` against the times at which files reached the sink.
 
 use crosstap_protocol::status::Totals;
-use crosstap_timing::{CaptureTime, HEARTBEAT_US, MICROSECOND, Micros, SECOND, SteadyTime};
+use crosstap_timing::{CaptureTime, HEARTBEAT, MICROSECOND, Micros, SECOND, SteadyTime};
 
 use crate::Violation;
 use crate::deadlines::Deadlines;
 use crate::gaps::possible_gaps;
 use crate::scenario::Kind;
-use crate::world::{TRAFFIC_STARTS_US, World};
+use crate::world::{TRAFFIC_STARTS, World};
 
 /// A record in the sink. Its last packet and its arrival are both in capture time.
 pub struct Arrival {
-    pub seen_us: CaptureTime,
-    pub at_us: CaptureTime,
+    pub seen: CaptureTime,
+    pub at: CaptureTime,
     /// How many changes of the settings had been ordered when it was committed. No later one moves its deadline.
     pub changes_before: usize,
 }
@@ -34,58 +34,50 @@ pub fn none_is_uncounted(world: &World, arrivals: &[Arrival]) -> Result<(), Viol
         return Ok(());
     }
     let (deadlines, gaps) = (Deadlines::new(world), possible_gaps(world));
-    let start_us = |seen_us| {
+    let start = |seen| {
         if are_taps_spared {
-            return scenario.layout.ceil(seen_us + MICROSECOND);
+            return scenario.layout.ceil(seen + MICROSECOND);
         }
         // The cluster counts from when it gave a tap up, which is within that tap's gap.
-        let absences =
-            gaps.iter().filter(|gap| gap.give_up_from_us.is_some() && gap.span_us.start <= seen_us);
-        let heard_us = deadlines.start_us(seen_us) + SECOND / 4;
-        absences.map(|gap| gap.span_us.end).fold(heard_us, Ord::max)
+        let absences = gaps.iter().filter(|gap| gap.give_up_from.is_some() && gap.span.start <= seen);
+        let heard = deadlines.start(seen) + SECOND / 4;
+        absences.map(|gap| gap.span.end).fold(heard, Ord::max)
     };
     // No watermark passes anything before the last of the first agents has started, up to a second into the traffic.
-    let starts_us =
-        world.agents.iter().map(|agent| agent.started_us).filter(|&us| us <= TRAFFIC_STARTS_US + SECOND);
-    let fed_us = world.capture_time_us(starts_us.max().unwrap_or(SteadyTime::ZERO));
-    let error_us = 2 * HEARTBEAT_US + SECOND / 4;
-    let latest_start_us = |seen_us| {
+    let starts =
+        world.agents.iter().map(|agent| agent.started).filter(|&time| time <= TRAFFIC_STARTS + SECOND);
+    let fed = world.capture_time(starts.max().unwrap_or(SteadyTime::ZERO));
+    let error = 2 * HEARTBEAT + SECOND / 4;
+    let latest_start = |seen| {
         // In a lull, a busy tap's watermark waits to see whether its mirror has gone dark.
-        let held = world.agents.iter().flat_map(|agent| &agent.held_us);
-        let released_us = held.filter(|(batch_us, _)| batch_us.contains(&seen_us)).map(|&(_, at_us)| at_us);
+        let held = world.agents.iter().flat_map(|agent| &agent.held);
+        let released = held.filter(|(batch, _)| batch.contains(&seen)).map(|&(_, at)| at);
         // A wrong clock can stamp a packet before there was any traffic.
-        let start_us =
-            released_us.fold(start_us(seen_us), Ord::max).max(world.capture_time_us(TRAFFIC_STARTS_US));
-        (start_us + error_us).max(fed_us + HEARTBEAT_US)
+        let start = released.fold(start(seen), Ord::max).max(world.capture_time(TRAFFIC_STARTS));
+        (start + error).max(fed + HEARTBEAT)
     };
     // Only a tap that holds the shards up has records exported before the time that an order is dated to.
     let may_be_early = !are_taps_spared || scenario.faults.iter().any(|fault| cuts_taps(fault.kind));
     let earlier = world.deadlines_before_backdated_orders();
     let in_force =
         Vec::from_iter((0..=world.changes.len()).map(|count| world.deadline_after(&world.changes[..count])));
-    let least = arrivals.iter().fold(
-        (0, Micros::ZERO),
-        |(late, worst_us), &Arrival { seen_us, at_us, changes_before }| {
-            let (delay_us, allowed_us) = (
-                at_us.saturating_since(latest_start_us(seen_us)),
-                in_force[changes_before].allowed_us(seen_us),
-            );
+    let least =
+        arrivals.iter().fold((0, Micros::ZERO), |(late, worst), &Arrival { seen, at, changes_before }| {
+            let (delay, allowed) =
+                (at.saturating_since(latest_start(seen)), in_force[changes_before].allowed(seen));
             // A record that was exported before an order shortened its timeout is held to the one that it had then.
-            let was_in_time = earlier
-                .iter()
-                .any(|(from_us, then)| seen_us < *from_us && delay_us <= then.allowed_us(seen_us));
+            let was_in_time = earlier.iter().any(|(from, then)| seen < *from && delay <= then.allowed(seen));
             let may_precede = world
-                .backdated_orders_us()
-                .any(|us| !us.is_empty() && seen_us < us.start && at_us <= us.end + allowed_us + error_us);
-            let is_late = delay_us > allowed_us && !(may_be_early && was_in_time && may_precede);
-            (late + u64::from(is_late), delay_us.max(worst_us))
-        },
-    );
-    let Totals { late_records, worst_delay_us, .. } = world.raft.cluster.totals;
-    if late_records < least.0 || worst_delay_us < least.1 {
+                .backdated_orders()
+                .any(|time| !time.is_empty() && seen < time.start && at <= time.end + allowed + error);
+            let is_late = delay > allowed && !(may_be_early && was_in_time && may_precede);
+            (late + u64::from(is_late), delay.max(worst))
+        });
+    let Totals { late_records, worst_delay, .. } = world.raft.cluster.totals;
+    if late_records < least.0 || worst_delay < least.1 {
         return Err(Violation::UncountedLateness(format!(
             "{:?} is below {:?}",
-            (late_records, worst_delay_us.as_micros()),
+            (late_records, worst_delay.as_micros()),
             (least.0, least.1.as_micros())
         )));
     }
@@ -108,8 +100,8 @@ mod tests {
     /// The traffic runs from the 6th second to the 66th. Each fault has its start and length in seconds.
     fn scenario(faults: &[(Kind, u64, u64)]) -> Scenario {
         let fault = |&(kind, start, length)| Fault {
-            at_us: at(start),
-            for_us: length * SECOND,
+            at: at(start),
+            duration: length * SECOND,
             kind,
             node: None,
             tap: 0,
@@ -125,10 +117,10 @@ mod tests {
     }
 
     /// The number of late records and the worst delay, from each record's last packet and delay.
-    fn expected(world: &World, delays_us: impl Iterator<Item = (CaptureTime, Micros)>) -> (u64, Micros) {
+    fn expected(world: &World, delays: impl Iterator<Item = (CaptureTime, Micros)>) -> (u64, Micros) {
         let deadline = world.deadline();
-        delays_us.fold((0, Micros::ZERO), |(late, worst_us), (seen_us, us)| {
-            (late + u64::from(us > deadline.allowed_us(seen_us)), worst_us.max(us))
+        delays.fold((0, Micros::ZERO), |(late, worst), (seen, duration)| {
+            (late + u64::from(duration > deadline.allowed(seen)), worst.max(duration))
         })
     }
 
@@ -136,67 +128,67 @@ mod tests {
         world.hosts[world.raft.leader.unwrap()].process.as_ref().unwrap().node.status()
     }
 
-    /// Each record's last packet and delay. `delay_us` gives the delay from the last packet and the arrival, both in capture time.
-    fn delays_us(
+    /// Each record's last packet and delay. `delay` gives the delay from the last packet and the arrival, both in capture time.
+    fn delays(
         world: &World,
-        delay_us: impl Fn(CaptureTime, CaptureTime) -> Micros,
+        delay: impl Fn(CaptureTime, CaptureTime) -> Micros,
     ) -> Vec<(CaptureTime, Micros)> {
-        let mut delays_us = Vec::new();
-        for (_, (bytes, at_us)) in world.sink.iter().filter(|(path, _)| path.ends_with(".parquet")) {
-            let at_us = world.capture_time_us(*at_us);
+        let mut delays = Vec::new();
+        for (_, (bytes, at)) in world.sink.iter().filter(|(path, _)| path.ends_with(".parquet")) {
+            let at = world.capture_time(*at);
             let keep = |record: crosstap_record::Record| {
-                delays_us.push((record.last_seen_us, delay_us(record.last_seen_us, at_us)))
+                delays.push((record.last_seen, delay(record.last_seen, at)))
             };
             decode_records(bytes.clone(), &mut Labels::default(), keep).unwrap();
         }
-        delays_us
+        delays
     }
 
-    /// `delay_us` gives a record's true delay. Returns the late count.
+    /// `delay` gives a record's true delay. Returns the late count.
     #[track_caller]
     fn assert_agrees(
         world: &World,
         totals: Totals,
-        delay_us: impl Fn(CaptureTime, CaptureTime) -> Micros,
+        delay: impl Fn(CaptureTime, CaptureTime) -> Micros,
     ) -> u64 {
-        let delays_us = delays_us(world, delay_us);
+        let delays = delays(world, delay);
         let least = expected(
             world,
-            delays_us.iter().map(|&(seen_us, us)| (seen_us, us.saturating_sub(SECOND * 3 / 4))),
+            delays.iter().map(|&(seen, duration)| (seen, duration.saturating_sub(SECOND * 3 / 4))),
         );
-        let most = expected(world, delays_us.iter().map(|&(seen_us, us)| (seen_us, us + SECOND * 3 / 4)));
+        let most = expected(world, delays.iter().map(|&(seen, duration)| (seen, duration + SECOND * 3 / 4)));
         assert!((least.0..=most.0).contains(&totals.late_records), "{totals:?} {least:?} {most:?}");
-        assert!((least.1..=most.1).contains(&totals.worst_delay_us), "{totals:?} {least:?} {most:?}");
+        assert!((least.1..=most.1).contains(&totals.worst_delay), "{totals:?} {least:?} {most:?}");
         totals.late_records
     }
 
     fn late_records(
         scenario: &Scenario,
-        delay_us: impl Fn(&World, CaptureTime, CaptureTime) -> Micros,
+        delay: impl Fn(&World, CaptureTime, CaptureTime) -> Micros,
     ) -> (u64, u64) {
         let workload = Workload::new(scenario);
         let mut world = World::new(scenario, &workload, false);
         world.run().unwrap();
         check::promises(&mut world).unwrap();
         let totals = world.raft.cluster.totals;
-        (assert_agrees(&world, totals, |seen_us, at_us| delay_us(&world, seen_us, at_us)), totals.records)
+        (assert_agrees(&world, totals, |seen, at| delay(&world, seen, at)), totals.records)
     }
 
     /// A watermark passes a packet at the end of its batch.
-    fn batch_end_us(world: &World, seen_us: CaptureTime) -> CaptureTime {
-        world.scenario.layout.ceil(seen_us + MICROSECOND)
+    fn batch_end(world: &World, seen: CaptureTime) -> CaptureTime {
+        world.scenario.layout.ceil(seen + MICROSECOND)
     }
 
-    fn since_last_batch(world: &World, seen_us: CaptureTime, at_us: CaptureTime) -> Micros {
-        at_us - batch_end_us(world, seen_us)
+    fn since_last_batch(world: &World, seen: CaptureTime, at: CaptureTime) -> Micros {
+        at - batch_end(world, seen)
     }
 
     /// For a packet in a stall between these seconds, the delay since its end.
     fn since_stall(from: u64, until: u64) -> impl Fn(&World, CaptureTime, CaptureTime) -> Micros {
-        move |world, seen_us, at_us| {
-            let stall_us = world.capture_time_us(at(from))..world.capture_time_us(at(until));
-            let sent_us = batch_end_us(world, seen_us);
-            at_us - if stall_us.contains(&sent_us) { stall_us.end } else { sent_us }
+        move |world, seen, when| {
+            let stall = world.capture_time(at(from))..world.capture_time(at(until));
+            let sent = batch_end(world, seen);
+            when - if stall.contains(&sent) { stall.end } else { sent }
         }
     }
 
@@ -213,7 +205,7 @@ mod tests {
     fn nodes_that_restart_over_and_over_count_their_files_from_their_first_upload() {
         let cuts = Vec::from_iter((25..55).step_by(3).map(|start| (Kind::PowerCut, start, 0)));
         let mut scenario = scenario(&cuts);
-        scenario.faults.iter_mut().for_each(|fault| fault.for_us = SECOND / 2);
+        scenario.faults.iter_mut().for_each(|fault| fault.duration = SECOND / 2);
         assert_eq!(late_records(&scenario, since_last_batch).0, 0);
     }
 
@@ -223,10 +215,9 @@ mod tests {
         // The host is a node's, or has only a tap.
         for (host, error_ms) in [(0, 400), (0, -400), (0, 60_000), (0, -60_000), (100, 400), (100, -400)] {
             let mut scenario = scenario(&cuts);
-            scenario.faults.iter_mut().for_each(|fault| fault.for_us = SECOND / 2);
-            let (tap_hosts, error_us) = (vec![100, 101, 102], SignedMicros::from_millis(error_ms));
-            scenario.wrong_clock =
-                Some(WrongClock { tap_hosts, host, error_us, span_us: at(0)..SteadyTime::MAX });
+            scenario.faults.iter_mut().for_each(|fault| fault.duration = SECOND / 2);
+            let (tap_hosts, error) = (vec![100, 101, 102], SignedMicros::from_millis(error_ms));
+            scenario.wrong_clock = Some(WrongClock { tap_hosts, host, error, span: at(0)..SteadyTime::MAX });
             assert_eq!(late_records(&scenario, since_last_batch).0, 0, "host {host}, {error_ms} ms");
         }
     }
@@ -235,19 +226,18 @@ mod tests {
     #[test]
     fn a_restart_of_all_nodes_just_after_a_give_up_moves_no_deadline() {
         let mut scenario = scenario(&[(Kind::TapStall, 20, 70), (Kind::PowerCut, 47, 14)]);
-        scenario.tuning.max_lag_us = 24 * SECOND;
+        scenario.tuning.max_lag = 24 * SECOND;
         let workload = Workload::new(&scenario);
         let mut world = World::new(&scenario, &workload, false);
         world.run_until(at(80)).unwrap();
         // No deadline of what was open began before the give-up.
-        let given_up_us = world.give_ups[0].at_us;
-        let after_us = given_up_us + 30 * SECOND;
+        let given_up = world.give_ups[0].at;
+        let after = given_up + 30 * SECOND;
         for (_, (bytes, _)) in
-            world.sink.iter().filter(|(path, file)| path.ends_with(".parquet") && file.1 > after_us)
+            world.sink.iter().filter(|(path, file)| path.ends_with(".parquet") && file.1 > after)
         {
-            let is_new = |record: crosstap_record::Record| {
-                assert!(record.last_seen_us > world.capture_time_us(at(50)))
-            };
+            let is_new =
+                |record: crosstap_record::Record| assert!(record.last_seen > world.capture_time(at(50)));
             decode_records(bytes.clone(), &mut Labels::default(), is_new).unwrap();
         }
         assert_eq!(world.raft.cluster.totals.late_records, 0, "records that were on time count as late");
@@ -257,11 +247,11 @@ mod tests {
     fn nodes_that_restart_in_a_second_stall_know_the_deadlines_of_the_first() {
         let mut scenario =
             scenario(&[(Kind::TapStall, 20, 19), (Kind::TapStall, 49, 19), (Kind::PowerCut, 62, 1)]);
-        scenario.tuning.max_lag_us = 24 * SECOND;
-        let delay_us = |world: &World, seen_us, at_us| {
-            since_stall(20, 39)(world, seen_us, at_us).min(since_stall(49, 68)(world, seen_us, at_us))
+        scenario.tuning.max_lag = 24 * SECOND;
+        let delay = |world: &World, seen, at| {
+            since_stall(20, 39)(world, seen, at).min(since_stall(49, 68)(world, seen, at))
         };
-        assert_eq!(late_records(&scenario, delay_us).0, 0);
+        assert_eq!(late_records(&scenario, delay).0, 0);
     }
 
     #[test]
@@ -282,12 +272,12 @@ mod tests {
         let mut world = World::new(&scenario, &workload, false);
         for second in 10..18 {
             world.run_until(at(second)).unwrap();
-            world.network.tap_delay_us += SECOND / 2;
+            world.network.tap_delay += SECOND / 2;
         }
         world.run().unwrap();
         assert!(
-            assert_agrees(&world, world.raft.cluster.totals, |seen_us, at_us| since_last_batch(
-                &world, seen_us, at_us
+            assert_agrees(&world, world.raft.cluster.totals, |seen, when| since_last_batch(
+                &world, seen, when
             )) > 100
         );
     }
@@ -300,19 +290,19 @@ mod tests {
         let workload = Workload::new(&scenario);
         let mut world = World::new(&scenario, &workload, false);
         world.run_until(at(42)).unwrap();
-        assert_eq!(status(&world).nodes[0].clock_error_us, None);
+        assert_eq!(status(&world).nodes[0].clock_error, None);
     }
 
     #[test]
     fn a_lone_node_with_a_wrong_clock_measures_delays_rightly_while_it_hears_no_tap() {
-        for error_us in [3_600, -3_600].map(SignedMicros::from_secs) {
+        for error in [3_600, -3_600].map(SignedMicros::from_secs) {
             // Its files reach the sink in the cut, or just after the pause.
             for fault in [(Kind::CutFromTaps, 38, 15), (Kind::Pause, 38, 15)] {
                 let mut scenario = Scenario { nodes: 1, ..scenario(&[fault, (Kind::SinkOutage, 20, 26)]) };
                 scenario.faults[0].node = Some(0);
                 let tap_hosts = vec![100, 101, 102];
                 scenario.wrong_clock =
-                    Some(WrongClock { tap_hosts, host: 0, error_us, span_us: at(0)..SteadyTime::MAX });
+                    Some(WrongClock { tap_hosts, host: 0, error, span: at(0)..SteadyTime::MAX });
                 assert!(late_records(&scenario, since_last_batch).0 > 0);
             }
         }
@@ -322,7 +312,7 @@ mod tests {
     fn a_paced_replay_of_old_traffic_is_as_late_as_live_traffic() {
         for (start, length) in [(30, 2), (30, 25), (50, 40), (64, 3), (64, 30)] {
             let faults = [(Kind::PowerCut, start, length)];
-            late_records(&Scenario { replay_age_us: 369 * DAY, ..scenario(&faults) }, since_last_batch);
+            late_records(&Scenario { replay_age: 369 * DAY, ..scenario(&faults) }, since_last_batch);
         }
     }
 
@@ -331,9 +321,9 @@ mod tests {
         // The tap falls behind long before the open records, or after them.
         for late_at in [7, 39] {
             let scenario = scenario(&[(Kind::TapVeryLate, late_at, 1), (Kind::PowerCut, 40, 20)]);
-            let (late, _) = late_records(&scenario, |world, seen_us, at_us| {
-                let is_behind = batch_end_us(world, seen_us) > world.capture_time_us(at(late_at));
-                since_last_batch(world, seen_us, at_us).saturating_sub(u64::from(is_behind) * 8 * SECOND)
+            let (late, _) = late_records(&scenario, |world, seen, when| {
+                let is_behind = batch_end(world, seen) > world.capture_time(at(late_at));
+                since_last_batch(world, seen, when).saturating_sub(u64::from(is_behind) * 8 * SECOND)
             });
             assert!(late > 100);
         }
@@ -343,8 +333,8 @@ mod tests {
     fn a_late_taps_lag_is_not_counted_if_all_taps_end_during_an_outage() {
         for (start, length) in [(50, 40), (60, 20), (64, 30)] {
             let scenario = scenario(&[(Kind::TapVeryLate, 7, 1), (Kind::PowerCut, start, length)]);
-            let (late, _) = late_records(&scenario, |world, seen_us, at_us| {
-                since_last_batch(world, seen_us, at_us).saturating_sub(8 * SECOND)
+            let (late, _) = late_records(&scenario, |world, seen, at| {
+                since_last_batch(world, seen, at).saturating_sub(8 * SECOND)
             });
             assert!(late > 100);
         }
@@ -356,8 +346,8 @@ mod tests {
             let workload = Workload::new(&scenario);
             let mut world = World::new(&scenario, &workload, false);
             world.run().unwrap();
-            let Totals { late_records, worst_delay_us, .. } = world.raft.cluster.totals;
-            assert!(late_records == 0 && worst_delay_us < 17 * SECOND, "{late_records}, {worst_delay_us:?}");
+            let Totals { late_records, worst_delay, .. } = world.raft.cluster.totals;
+            assert!(late_records == 0 && worst_delay < 17 * SECOND, "{late_records}, {worst_delay:?}");
         }
     }
 
@@ -372,8 +362,8 @@ mod tests {
     /// `idle-timeout` is 45 s from about the 35th second to the 53rd, and `usual_ms` before and after.
     fn with_a_longer_timeout(usual_ms: u64, faults: &[(Kind, u64, u64)]) -> Scenario {
         let mut scenario = scenario(faults);
-        scenario.rules.idle_timeout_us = usual_ms * MILLISECOND;
-        let set = |us| SettingsChange { idle_timeout_us: Some(us), ..Default::default() };
+        scenario.rules.idle_timeout = usual_ms * MILLISECOND;
+        let set = |duration| SettingsChange { idle_timeout: Some(duration), ..Default::default() };
         scenario.changes = vec![(at(30), set(45 * SECOND)), (at(48), set(usual_ms * MILLISECOND))];
         scenario
     }
@@ -386,14 +376,14 @@ mod tests {
     #[test]
     fn records_that_take_over_30_s_under_a_longer_timeout_are_not_late() {
         let scenario = cramped(with_a_longer_timeout(18_000, &[]));
-        let worst_us = std::cell::Cell::new(Micros::ZERO);
-        let delay_us = |world: &World, seen_us, at_us: CaptureTime| {
-            let delay_us = at_us.saturating_since(batch_end_us(world, seen_us));
-            worst_us.set(delay_us.max(worst_us.get()));
-            delay_us
+        let worst = std::cell::Cell::new(Micros::ZERO);
+        let delay = |world: &World, seen, at: CaptureTime| {
+            let delay = at.saturating_since(batch_end(world, seen));
+            worst.set(delay.max(worst.get()));
+            delay
         };
-        assert_eq!(late_records(&scenario, delay_us).0, 0);
-        assert!(worst_us.get() > 33 * SECOND);
+        assert_eq!(late_records(&scenario, delay).0, 0);
+        assert!(worst.get() > 33 * SECOND);
     }
 
     #[test]
@@ -412,9 +402,8 @@ mod tests {
         let workload = Workload::new(&scenario);
         let mut world = World::new(&scenario, &workload, false);
         world.run().unwrap();
-        let least_us =
-            |seen_us, at_us: CaptureTime| at_us.saturating_since(batch_end_us(&world, seen_us) + SECOND);
-        let late = expected(&world, delays_us(&world, least_us).into_iter()).0;
+        let least = |seen, at: CaptureTime| at.saturating_since(batch_end(&world, seen) + SECOND);
+        let late = expected(&world, delays(&world, least).into_iter()).0;
         assert!(world.raft.cluster.totals.late_records >= late, "late records are not counted");
     }
 
@@ -424,7 +413,7 @@ mod tests {
         for more in [&[][..], &[(Kind::SinkOutage, 25, 40)], &[(Kind::PowerCut, 35, 3)]] {
             for kind in [Kind::CutTapsOff, Kind::CutSite] {
                 let mut scenario = Scenario { sites: 3, ..scenario(&[&[(kind, 15, 42)], more].concat()) };
-                scenario.tuning.max_lag_us = 60 * SECOND;
+                scenario.tuning.max_lag = 60 * SECOND;
                 assert!(late_records(&scenario, since_last_batch).0 > 100);
             }
         }
@@ -436,7 +425,7 @@ mod tests {
             let faults =
                 [(Kind::TapStall, 20, 21), (Kind::PowerCut, start, length), (Kind::SinkOutage, 22, 50)];
             let mut scenario = scenario(&faults);
-            scenario.tuning.max_lag_us = 60 * SECOND;
+            scenario.tuning.max_lag = 60 * SECOND;
             assert!(late_records(&scenario, since_stall(20, 41)).0 > 100);
         }
     }
@@ -446,7 +435,7 @@ mod tests {
         // Some of these fall between an upload and the entry that says so.
         for at_ms in (40_100..40_500).step_by(50) {
             let mut scenario = scenario(&[(Kind::PowerCut, 0, 25)]);
-            scenario.faults[0].at_us = SteadyTime::from_millis(at_ms);
+            scenario.faults[0].at = SteadyTime::from_millis(at_ms);
             late_records(&scenario, since_last_batch);
         }
     }
@@ -473,8 +462,8 @@ mod tests {
         let waiting = status(&world);
         assert!(world.sink.is_empty() && waiting.warnings()[0].contains("overdue"));
         world.run().unwrap();
-        let late = assert_agrees(&world, waiting.totals, |seen_us, _| {
-            since_last_batch(&world, seen_us, world.capture_time_us(at(80)))
+        let late = assert_agrees(&world, waiting.totals, |seen, _| {
+            since_last_batch(&world, seen, world.capture_time(at(80)))
         });
         assert!(late > 100 && late == waiting.overdue_records);
     }
@@ -486,7 +475,7 @@ mod tests {
         let mut world = World::new(&scenario, &workload, false);
         world.run().unwrap();
         let totals = world.raft.cluster.totals;
-        assert!(world.now_us > at(100) && totals.records > 0);
-        assert_eq!((totals.late_records, totals.worst_delay_us), (0, Micros::ZERO));
+        assert!(world.now > at(100) && totals.records > 0);
+        assert_eq!((totals.late_records, totals.worst_delay), (0, Micros::ZERO));
     }
 }

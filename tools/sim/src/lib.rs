@@ -87,8 +87,8 @@ mod tests {
     #[test]
     fn a_tap_that_stalls_while_the_cluster_pushes_back_keeps_its_earlier_packets() {
         let fault = |kind, start: u64, length: u64| Fault {
-            at_us: at(start),
-            for_us: length * SECOND,
+            at: at(start),
+            duration: length * SECOND,
             kind,
             node: None,
             tap: 0,
@@ -101,7 +101,7 @@ mod tests {
                 faults: vec![fault(Kind::SinkOutage, 10, 60), fault(Kind::TapStall, 55, 7)],
                 ..Scenario::calm(seed, 3, 3, 8)
             };
-            scenario.tuning.max_lag_us = 5 * SECOND;
+            scenario.tuning.max_lag = 5 * SECOND;
             (scenario.tuning.outbox_bytes, scenario.tuning.usable_bytes) = (5000, 100_000);
             let workload = workload::Workload::new(&scenario);
             let mut world = world::World::new(&scenario, &workload, false);
@@ -109,8 +109,8 @@ mod tests {
             check::promises(&mut world).unwrap();
             let acks = world.agents.iter().flat_map(|agent| &agent.acks);
             let refused = acks.filter(|ack| ack.status == AckStatus::Refused);
-            let earliest_us = refused.map(|ack| ack.step_start_us).min().unwrap_or(CaptureTime::MAX);
-            assert!(earliest_us >= world.capture_time_us(at(54)), "seed {seed}: {earliest_us:?}");
+            let earliest = refused.map(|ack| ack.step_start).min().unwrap_or(CaptureTime::MAX);
+            assert!(earliest >= world.capture_time(at(54)), "seed {seed}: {earliest:?}");
         }
     }
 }

@@ -5,9 +5,9 @@ use std::collections::{BTreeMap, VecDeque};
 
 use crosstap_cluster::node::{Input, LinkId};
 use crosstap_protocol::ids::NodeId;
-use crosstap_timing::{COPY_NOTICE_US, Micros, SECOND};
+use crosstap_timing::{COPY_NOTICE, Micros, SECOND};
 
-use crate::world::{Event, QUANTUM_US, World};
+use crate::world::{Event, QUANTUM, World};
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Stream {
@@ -37,7 +37,7 @@ impl Inbound {
 
     /// Returns what has arrived in one quantum.
     fn carry(&mut self) -> Vec<(Micros, Event)> {
-        let mut spare_bytes = self.bytes_per_second.map_or(u64::MAX, |rate| rate * QUANTUM_US / SECOND);
+        let mut spare_bytes = self.bytes_per_second.map_or(u64::MAX, |rate| rate * QUANTUM / SECOND);
         let mut arrived = Vec::new();
         while !self.streams.is_empty() && spare_bytes >= self.streams.len() as u64 {
             let share_bytes = spare_bytes / self.streams.len() as u64;
@@ -54,8 +54,8 @@ impl Inbound {
 }
 
 impl World<'_> {
-    /// Counts `bytes` on their way into `node`. `event` happens `delay_us` after they have arrived.
-    pub fn transfer(&mut self, node: usize, stream: Stream, bytes: u64, delay_us: Micros, event: Event) {
+    /// Counts `bytes` on their way into `node`. `event` happens `delay` after they have arrived.
+    pub fn transfer(&mut self, node: usize, stream: Stream, bytes: u64, delay: Micros, event: Event) {
         *match stream {
             Stream::Tap(_) => &mut self.figures.tap_bytes,
             Stream::Stores(_) => &mut self.figures.stored_bytes,
@@ -64,11 +64,11 @@ impl World<'_> {
         let inbound = &mut self.hosts[node].inbound;
         match event {
             event if inbound.bytes_per_second.is_some() || inbound.is_carrying(stream) => {
-                let transfer = Transfer { left_bytes: bytes, then: (delay_us, event) };
+                let transfer = Transfer { left_bytes: bytes, then: (delay, event) };
                 inbound.streams.entry(stream).or_default().push_back(transfer);
             }
-            Event::Post(to, input) => self.post(to, delay_us, *input),
-            event => self.schedule(delay_us, event),
+            Event::Post(to, input) => self.post(to, delay, *input),
+            event => self.schedule(delay, event),
         }
     }
 
@@ -76,11 +76,9 @@ impl World<'_> {
         for node in 0..self.hosts.len() {
             let (inbound, process) = (&self.hosts[node].inbound, self.current_process(node));
             let sending = inbound.streams.keys().filter_map(|&stream| match stream {
-                Stream::Tap(link) if self.now_us.is_multiple_of(SECOND / 2) => {
-                    Some(Input::TapSending { link })
-                }
-                Stream::Stores(from) if self.now_us.is_multiple_of(COPY_NOTICE_US) => {
-                    Some(Input::CopyArriving { from: NodeId(from as u16), for_us: COPY_NOTICE_US })
+                Stream::Tap(link) if self.now.is_multiple_of(SECOND / 2) => Some(Input::TapSending { link }),
+                Stream::Stores(from) if self.now.is_multiple_of(COPY_NOTICE) => {
+                    Some(Input::CopyArriving { from: NodeId(from as u16), duration: COPY_NOTICE })
                 }
                 _ => None,
             });
@@ -90,7 +88,7 @@ impl World<'_> {
                 .inbound
                 .carry()
                 .into_iter()
-                .for_each(|(delay_us, event)| self.schedule(delay_us, event));
+                .for_each(|(delay, event)| self.schedule(delay, event));
         }
     }
 }

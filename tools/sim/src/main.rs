@@ -45,8 +45,8 @@ struct Timing {
 impl Timing {
     fn scenario(self, seed: u64) -> Scenario {
         let mut scenario = Scenario::from_seed(seed);
-        self.batch_ms.inspect(|&ms| scenario.layout.step_us = ms * MILLISECOND);
-        self.commit_ms.inspect(|&ms| scenario.tuning.commit_interval_us = ms * MILLISECOND);
+        self.batch_ms.inspect(|&ms| scenario.layout.step = ms * MILLISECOND);
+        self.commit_ms.inspect(|&ms| scenario.tuning.commit_interval = ms * MILLISECOND);
         scenario.stores_outlast_cuts = self.stores_outlast_cuts;
         scenario
     }
@@ -71,7 +71,7 @@ fn seeds(first: u64, count: u64, timing: Timing) -> ExitCode {
             let seed = first + offset;
             match check(&timing.scenario(seed)) {
                 Ok(figures) => {
-                    worst_delay_us.fetch_max(figures.worst_delay_us.as_micros(), Relaxed);
+                    worst_delay_us.fetch_max(figures.worst_delay.as_micros(), Relaxed);
                     resumed.fetch_add(figures.resumed_records as u64, Relaxed);
                     whole.fetch_add(figures.is_whole.into(), Relaxed);
                 }

@@ -12,7 +12,7 @@ use crate::world::{Event, World};
 
 /// The address in every node's configuration, unless a test gives it another.
 pub const FIRST_SINK: &str = "first";
-const REQUEST_US: Micros = Micros::from_millis(20);
+const REQUEST: Micros = Micros::from_millis(20);
 
 #[derive(Default)]
 pub struct Places {
@@ -38,25 +38,25 @@ impl World<'_> {
     }
 
     pub fn check_sink(&mut self, from: ProcessId, job: SinkJob) {
-        let (me, request_us) = (from.node, REQUEST_US + self.sink_link.delay_us);
+        let (me, request) = (from.node, REQUEST + self.sink_link.delay);
         match job {
             SinkJob::Use(using) => self.hosts[me].process.as_mut().expect("it is running").sink = Some(using),
             SinkJob::Mark { mark } => {
                 let place = self.place_of(me).filter(|_| self.reaches_sink(me));
                 let is_written = place.map(|place| self.places.marks.insert((place, me), mark)).is_some();
-                self.post(from, request_us, Input::Sink(SinkEvent::Marked { mark, is_written }));
+                self.post(from, request, Input::Sink(SinkEvent::Marked { mark, is_written }));
             }
-            SinkJob::Ask { mark, node, limit_us } => {
+            SinkJob::Ask { mark, node, limit } => {
                 let peer = node.index();
                 let is_heard = self.network.calls(me, peer)
                     && self.network.reaches(Party::Node(peer), Party::Node(me))
-                    && self.now_us >= self.hosts[peer].paused_until_us;
-                let round_trip_us = 2 * self.network.delay_us(Party::Node(me), Party::Node(peer));
-                let (delay_us, answer) = match round_trip_us + request_us {
-                    took_us if is_heard && took_us <= limit_us => (took_us, self.read_mark(peer, me, mark)),
-                    _ => (limit_us, None),
+                    && self.now >= self.hosts[peer].paused_until;
+                let round_trip = 2 * self.network.delay(Party::Node(me), Party::Node(peer));
+                let (delay, answer) = match round_trip + request {
+                    took if is_heard && took <= limit => (took, self.read_mark(peer, me, mark)),
+                    _ => (limit, None),
                 };
-                self.post(from, delay_us, Input::Sink(SinkEvent::Answered { mark, node, answer }));
+                self.post(from, delay, Input::Sink(SinkEvent::Answered { mark, node, answer }));
             }
             SinkJob::Refuse(_) => self.schedule(Micros::ZERO, Event::Exit(me)),
         }
@@ -88,8 +88,8 @@ mod tests {
         steps: impl FnOnce(&mut World),
     ) -> usize {
         let fault = |&(kind, node, start, length): &(_, _, u64, u64)| Fault {
-            at_us: at(start),
-            for_us: length * SECOND,
+            at: at(start),
+            duration: length * SECOND,
             kind,
             node,
             tap: 0,
@@ -110,9 +110,9 @@ mod tests {
         world.places.strays
     }
 
-    fn move_sink(world: &mut World, at_us: SteadyTime) {
+    fn move_sink(world: &mut World, at: SteadyTime) {
         let order = Admin::MoveSink { address: "second".into(), own_addresses: BTreeMap::new() };
-        world.schedule(at_us - world.now_us, Event::Order(order));
+        world.schedule(at - world.now, Event::Order(order));
     }
 
     #[test]

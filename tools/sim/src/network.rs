@@ -25,10 +25,10 @@ pub enum Cut {
 pub struct Network {
     pub sites: usize,
     /// One way, between two sites.
-    pub distance_us: Micros,
+    pub distance: Micros,
     pub cuts: Vec<Cut>,
     /// How much longer every message from a tap takes, as when all nodes are starved.
-    pub tap_delay_us: Micros,
+    pub tap_delay: Micros,
 }
 
 impl Network {
@@ -37,9 +37,9 @@ impl Network {
         index % self.sites
     }
 
-    pub fn delay_us(&self, from: Party, to: Party) -> Micros {
-        let distance_us = if self.site(from) == self.site(to) { MILLISECOND / 5 } else { self.distance_us };
-        distance_us + if matches!(from, Party::Tap(_)) { self.tap_delay_us } else { Micros::ZERO }
+    pub fn delay(&self, from: Party, to: Party) -> Micros {
+        let distance = if self.site(from) == self.site(to) { MILLISECOND / 5 } else { self.distance };
+        distance + if matches!(from, Party::Tap(_)) { self.tap_delay } else { Micros::ZERO }
     }
 
     pub fn reaches(&self, from: Party, to: Party) -> bool {

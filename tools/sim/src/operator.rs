@@ -10,9 +10,9 @@ use crate::time::at;
 use crate::world::{Event, World};
 
 /// By now the records of live traffic are long overdue, so a cluster that waited for this is found late.
-pub const RETIRE_THE_DEAD_US: SteadyTime = at(160);
+pub const RETIRE_THE_DEAD: SteadyTime = at(160);
 
-const LOOK_FOR_LOSSES_US: Micros = Micros::from_secs(20);
+const LOOK_FOR_LOSSES: Micros = Micros::from_secs(20);
 
 impl World<'_> {
     /// The next order goes in when it can. A node is retired only once it is drained.
@@ -21,7 +21,7 @@ impl World<'_> {
         let Some(leader) = self.raft.leader.filter(|&leader| self.leader_for(leader).is_some()) else {
             return;
         };
-        if self.now_us.is_multiple_of(LOOK_FOR_LOSSES_US) {
+        if self.now.is_multiple_of(LOOK_FOR_LOSSES) {
             self.abandon_losses(leader);
             self.admit_beside_the_dead(leader);
             self.retire_the_dead();
@@ -66,8 +66,8 @@ impl World<'_> {
     }
 
     fn abandon_losses(&mut self, leader: usize) {
-        let is_loss = |kind, at_us| kind == Kind::BothCopiesLost && at_us < self.now_us;
-        if !self.scenario.faults.iter().any(|fault| is_loss(fault.kind, fault.at_us)) {
+        let is_loss = |kind, at| kind == Kind::BothCopiesLost && at < self.now;
+        if !self.scenario.faults.iter().any(|fault| is_loss(fault.kind, fault.at)) {
             return;
         }
         let Some(process) = &self.hosts[leader].process else { return };
@@ -76,7 +76,7 @@ impl World<'_> {
         let order = Admin::Abandon { shards, files };
         // It is refused until the holders are back, and have said that they lack the data.
         if is_needed && process.node.risk_of(&order, SteadyTime::ZERO).is_none() {
-            self.abandoned_before_us = self.raft.cluster.highest_position_us();
+            self.abandoned_before = self.raft.cluster.highest_position();
             self.give(order);
         }
     }
@@ -99,13 +99,13 @@ impl World<'_> {
     }
 
     fn retire_the_dead(&mut self) {
-        if self.now_us < RETIRE_THE_DEAD_US {
+        if self.now < RETIRE_THE_DEAD {
             return;
         }
         for (id, tap) in self.raft.cluster.clone().taps.iter().enumerate() {
             if self.scenario.kills_for_good(id)
                 && !self.has_agent(id)
-                && !tap.is_over(self.raft.cluster.lowest_position_us())
+                && !tap.is_over(self.raft.cluster.lowest_position())
             {
                 self.orders.push(Admin::RetireTap(tap.spec.name.clone()));
             }

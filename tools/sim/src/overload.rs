@@ -74,10 +74,10 @@ impl<'a> Run<'a> {
 
     /// From now on, the usual traffic is `load` times what the nodes can take.
     fn load(&mut self, limit: Limit, load: f64) {
-        let Workload { start_us, end_us, batches, .. } = self.world.workload;
+        let Workload { start, end, batches, .. } = self.world.workload;
         let packets: u64 = batches.iter().flatten().map(|batch| batch.packets()).sum();
-        let us_per_packet = (*end_us - *start_us).as_micros() as f64 / packets as f64;
-        let us_per_step = self.world.scenario.layout.step_us.as_micros() as f64 / f64::from(SHARDS);
+        let us_per_packet = (*end - *start).as_micros() as f64 / packets as f64;
+        let us_per_step = self.world.scenario.layout.step.as_micros() as f64 / f64::from(SHARDS);
         let threads = self.world.scenario.nodes * self.world.scenario.tuning.workers;
         for host in &mut self.world.hosts {
             host.speed = Default::default();
@@ -94,20 +94,14 @@ impl<'a> Run<'a> {
     }
 
     fn fault(&mut self, kind: Kind, seconds: u64) {
-        self.world.begin(Fault {
-            at_us: self.world.now_us,
-            for_us: seconds * SECOND,
-            kind,
-            node: None,
-            tap: 0,
-        });
+        self.world.begin(Fault { at: self.world.now, duration: seconds * SECOND, kind, node: None, tap: 0 });
     }
 
     /// For a minute.
     fn narrow_all_taps(&mut self) {
-        let (at_us, for_us) = (self.world.now_us, 60 * SECOND);
+        let (at, duration) = (self.world.now, 60 * SECOND);
         for tap in 0..TAPS {
-            self.world.begin(Fault { at_us, for_us, kind: Kind::TapNarrow, node: None, tap });
+            self.world.begin(Fault { at, duration, kind: Kind::TapNarrow, node: None, tap });
         }
     }
 
@@ -120,8 +114,7 @@ impl<'a> Run<'a> {
     }
 
     fn backlog_s(&self) -> u64 {
-        (self.world.capture_time_us(self.world.now_us) - self.world.raft.cluster.lowest_position_us())
-            / SECOND
+        (self.world.capture_time(self.world.now) - self.world.raft.cluster.lowest_position()) / SECOND
     }
 
     fn has_dropped(&self) -> bool {
@@ -140,20 +133,20 @@ impl<'a> Run<'a> {
     /// Of all connections that ended in these seconds, the share that got a whole record within 30 s.
     fn share_whole_and_punctual(&self, from_s: u64, until_s: u64) -> f64 {
         let world = &self.world;
-        let span_us = world.capture_time_us(at(from_s))..world.capture_time_us(at(until_s));
+        let span = world.capture_time(at(from_s))..world.capture_time(at(until_s));
         let mut good = 0;
-        for (_, (bytes, arrived_us)) in world.sink.iter().filter(|(path, _)| path.ends_with(".parquet")) {
+        for (_, (bytes, arrived)) in world.sink.iter().filter(|(path, _)| path.ends_with(".parquet")) {
             decode_records(bytes.clone(), &mut Labels::default(), |record| {
                 good += usize::from(
-                    span_us.contains(&record.last_seen_us)
+                    span.contains(&record.last_seen)
                         && record.partial_reasons.iter().all(is_inherent)
-                        && world.capture_time_us(*arrived_us) <= record.last_seen_us + 30 * SECOND,
+                        && world.capture_time(*arrived) <= record.last_seen + 30 * SECOND,
                 );
             })
             .unwrap();
         }
         let all = Reference::new(world, world.schedule_of_timeouts()).records;
-        good as f64 / all.iter().filter(|record| span_us.contains(&record.last_seen_us)).count() as f64
+        good as f64 / all.iter().filter(|record| span.contains(&record.last_seen)).count() as f64
     }
 }
 
@@ -192,7 +185,7 @@ fn too_narrow_links_pause_shards_too() {
 #[test]
 fn faults_during_a_pause_break_no_promise_and_a_shard_that_panicked_does_not_return() {
     const LAST: ShardId = ShardId(SHARDS - 1);
-    let fault = |kind, at_s: u64| Fault { at_us: at(at_s), for_us: 3 * SECOND, kind, node: None, tap: 0 };
+    let fault = |kind, at_s: u64| Fault { at: at(at_s), duration: 3 * SECOND, kind, node: None, tap: 0 };
     let setup = setup(420, 70, |scenario| {
         scenario.faults = vec![
             fault(Kind::Kill, 100),
@@ -203,7 +196,7 @@ fn faults_during_a_pause_break_no_promise_and_a_shard_that_panicked_does_not_ret
     });
     let run = &mut Run::start(&setup);
     run.world.pauses.are_allowed = true;
-    run.world.bug = Some(Bug::InSlices { shard: LAST, from_us: run.world.capture_time_us(at(50)) });
+    run.world.bug = Some(Bug::InSlices { shard: LAST, from: run.world.capture_time(at(50)) });
     run.load(Limit::Processor, 1.5);
     run.until(175);
     assert!(run.paused() > 0, "a new leader goes on from what it has seen");
@@ -220,7 +213,7 @@ fn pauses_nothing(buffer_s: u64, edit: impl FnOnce(&mut Scenario), trouble: impl
     let run = &mut Run::start(&setup);
     run.load(Limit::Processor, 0.6);
     trouble(run);
-    let backlogs_s = (run.world.now_us.since_zero().as_secs()..SECONDS).map(|second| {
+    let backlogs_s = (run.world.now.since_zero().as_secs()..SECONDS).map(|second| {
         run.until(second);
         run.backlog_s()
     });
@@ -245,7 +238,7 @@ fn a_site_cut_pauses_nothing_however_long_its_taps_are_waited_for() {
     pauses_nothing(40, |_| {}, |run| run.fault(Kind::CutSite, 20));
     pauses_nothing(
         160,
-        |scenario| scenario.tuning.max_lag_us = 200 * SECOND,
+        |scenario| scenario.tuning.max_lag = 200 * SECOND,
         |run| run.fault(Kind::CutSite, 140),
     );
 }
@@ -282,10 +275,10 @@ fn an_upgrade_pauses_nothing() {
 #[test]
 fn one_tap_on_a_narrow_link_pauses_nothing() {
     let narrow =
-        Fault { at_us: at(STEADY_S), for_us: 170 * SECOND, kind: Kind::TapNarrow, node: None, tap: 0 };
+        Fault { at: at(STEADY_S), duration: 170 * SECOND, kind: Kind::TapNarrow, node: None, tap: 0 };
     pauses_nothing(
         120,
-        |scenario| (scenario.tuning.max_lag_us, scenario.faults) = (200 * SECOND, vec![narrow]),
+        |scenario| (scenario.tuning.max_lag, scenario.faults) = (200 * SECOND, vec![narrow]),
         |_| {},
     );
 }
@@ -304,23 +297,23 @@ fn overload_pauses_nothing_while_it_can_wait_in_recordings_or_in_large_buffers()
 
 /// Lets `slow_down` build a backlog for a minute. `status` must count the records that come over 30 s after their batch.
 fn counts_late_records(slow_down: impl FnOnce(&mut Run)) {
-    let setup = setup(STEADY_S + 80, 130, |scenario| scenario.tuning.max_lag_us = 60 * SECOND);
+    let setup = setup(STEADY_S + 80, 130, |scenario| scenario.tuning.max_lag = 60 * SECOND);
     let run = &mut Run::start(&setup);
     slow_down(run);
     run.until(STEADY_S + 60);
     run.load(Limit::Processor, 0.0);
     run.world.run().unwrap();
 
-    let (world, mut delays_us) = (&run.world, Vec::new());
-    for (_, (bytes, arrived_us)) in world.sink.iter().filter(|(path, _)| path.ends_with(".parquet")) {
+    let (world, mut delays) = (&run.world, Vec::new());
+    for (_, (bytes, arrived)) in world.sink.iter().filter(|(path, _)| path.ends_with(".parquet")) {
         decode_records(bytes.clone(), &mut Labels::default(), |record| {
-            let sealed_us = world.scenario.layout.ceil(record.last_seen_us + MICROSECOND);
-            delays_us.push(world.capture_time_us(*arrived_us).saturating_since(sealed_us));
+            let sealed = world.scenario.layout.ceil(record.last_seen + MICROSECOND);
+            delays.push(world.capture_time(*arrived).saturating_since(sealed));
         })
         .unwrap();
     }
     let [surely, maybe] =
-        [31, 29].map(|seconds| delays_us.iter().filter(|&&us| us > seconds * SECOND).count() as u64);
+        [31, 29].map(|seconds| delays.iter().filter(|&&duration| duration > seconds * SECOND).count() as u64);
     let counted = world.raft.cluster.totals.late_records;
     assert!(surely > 0, "the backlog is too short");
     assert!((surely..=maybe).contains(&counted), "status counts {counted} of {surely} to {maybe} records");
@@ -341,11 +334,11 @@ fn records_that_wait_for_narrow_taps_count_as_late() {
 
 #[test]
 fn status_says_that_commits_trail_while_all_watermarks_are_held_back() {
-    let setup = setup(STEADY_S + 60, 130, |scenario| scenario.tuning.max_lag_us = 60 * SECOND);
+    let setup = setup(STEADY_S + 60, 130, |scenario| scenario.tuning.max_lag = 60 * SECOND);
     let run = &mut Run::start(&setup);
     run.narrow_all_taps();
     run.until(STEADY_S + 55);
-    let said_s = run.leaders_status().outcomes.commits_trail_us.unwrap_or_default() / SECOND;
+    let said_s = run.leaders_status().outcomes.commits_trail.unwrap_or_default() / SECOND;
     // Heartbeats queue behind slices, so the nodes know of less than the whole backlog.
     assert!((run.backlog_s() / 2..=run.backlog_s()).contains(&said_s), "{said_s} s of {}", run.backlog_s());
 }
@@ -366,7 +359,7 @@ fn two_taps_on_full_links(inspect: impl FnOnce(&mut Run)) {
 #[test]
 fn a_nodes_full_link_does_not_hold_the_watermarks_of_two_taps_back() {
     two_taps_on_full_links(|run| {
-        let least_us = run.world.capture_time_us(run.world.now_us - 6 * SECOND);
-        assert!(run.leaders_status().taps.iter().all(|tap| tap.watermark_us >= Some(least_us)));
+        let least = run.world.capture_time(run.world.now - 6 * SECOND);
+        assert!(run.leaders_status().taps.iter().all(|tap| tap.watermark >= Some(least)));
     });
 }

@@ -25,8 +25,8 @@ const VICTIM: ShardId = ShardId(4);
 
 fn scenario(seed: u64, faults: &[(Kind, u64)]) -> Scenario {
     let fault = |&(kind, start): &(Kind, u64)| Fault {
-        at_us: at(start),
-        for_us: 3 * SECOND,
+        at: at(start),
+        duration: 3 * SECOND,
         kind,
         node: None,
         tap: 0,
@@ -45,7 +45,7 @@ fn uncounted(world: &World) -> BTreeSet<(ShardId, CaptureTime)> {
     let acks = world.agents.iter().flat_map(|agent| &agent.acks);
     assert!(acks.clone().all(|ack| ack.status != AckStatus::Dropped));
     acks.filter(|ack| ack.status == AckStatus::Refused)
-        .map(|a| (ShardId(a.slice.shard), a.step_start_us))
+        .map(|a| (ShardId(a.slice.shard), a.step_start))
         .collect()
 }
 
@@ -67,20 +67,18 @@ fn a_slice_that_panics_stops_its_shard_alone_and_is_kept() {
         scenario.profile.push_str(",skew=0,duration=240s");
         let workload = Workload::new(&scenario);
         let mut world = World::new(&scenario, &workload, false);
-        let from_us = world.capture_time_us(at(30));
-        world.bug = Some(Bug::InSlices { shard: VICTIM, from_us });
+        let from = world.capture_time(at(30));
+        world.bug = Some(Bug::InSlices { shard: VICTIM, from });
         world.run_until(at(45)).unwrap();
         let owner = world.raft.cluster.shard(VICTIM).owner.unwrap().index();
-        world.begin(Fault { at_us: at(45), for_us: 3 * SECOND, kind: Kind::Kill, node: Some(owner), tap: 0 });
+        world.begin(Fault { at: at(45), duration: 3 * SECOND, kind: Kind::Kill, node: Some(owner), tap: 0 });
         world.run().unwrap();
         check::promises(&mut world).unwrap();
 
         let status = world.hosts[(owner + 1) % 3].process.as_ref().unwrap().node.status();
         let [stop] = &status.stopped_shards[..] else { panic!("{:?}", status.stopped_shards) };
         assert_eq!((stop.shard, stop.frozen), (VICTIM, false));
-        assert!(
-            uncounted(&world).iter().all(|&(shard, step_us)| shard == VICTIM && step_us >= stop.since_us)
-        );
+        assert!(uncounted(&world).iter().all(|&(shard, step)| shard == VICTIM && step >= stop.since));
         let refused = world.agents[0].acks.iter().filter(|ack| ack.status == AckStatus::Refused);
         let refused_bytes: usize = refused.map(|ack| ack.slice.bytes.len()).sum();
         assert!(refused_bytes as u64 > scenario.live_buffer_bytes, "{refused_bytes} would not fill a buffer");
@@ -98,7 +96,7 @@ fn a_slice_that_panics_stops_its_shard_alone_and_is_kept() {
             (name.split('.').next().unwrap(), spool.read(&entry).unwrap().slices.remove(0).bytes)
         });
         let sent = workload.tap_names.iter().zip(&workload.batches).filter_map(|(name, batches)| {
-            let batch = batches.iter().find(|batch| batch.from_us == from_us)?;
+            let batch = batches.iter().find(|batch| batch.from == from)?;
             Some((name.as_str(), batch.slices.iter().find(|slice| slice.shard == VICTIM.0)?.bytes.clone()))
         });
         assert_eq!(kept.collect::<BTreeSet<_>>(), sent.collect());
@@ -110,8 +108,8 @@ fn a_resumed_shard_makes_whole_records_again() {
     let scenario = scenario(0, &[]);
     let workload = Workload::new(&scenario);
     let mut world = World::new(&scenario, &workload, false);
-    let from_us = world.capture_time_us(at(30));
-    world.bug = Some(Bug::InSlices { shard: VICTIM, from_us });
+    let from = world.capture_time(at(30));
+    world.bug = Some(Bug::InSlices { shard: VICTIM, from });
     world.run_until(at(40)).unwrap();
     assert_eq!(world.raft.cluster.mode(VICTIM), ShardMode::Stopped);
     world.bug = Some(Bug::Fixed);
@@ -120,8 +118,8 @@ fn a_resumed_shard_makes_whole_records_again() {
     check::promises(&mut world).unwrap();
 
     assert!(world.raft.cluster.stopped.is_empty());
-    assert!(uncounted(&world).last().unwrap().1 < world.capture_time_us(at(40)));
-    let later = |record: &&Record| record.first_seen_us > world.capture_time_us(at(60));
+    assert!(uncounted(&world).last().unwrap().1 < world.capture_time(at(40)));
+    let later = |record: &&Record| record.first_seen > world.capture_time(at(60));
     let records = records_of(&world, VICTIM);
     assert!(records.iter().filter(later).count() > 50);
     // The run ends within a handshake's back-off. `promises` has compared these with the reference.
@@ -147,10 +145,10 @@ fn connections_that_panic_as_they_close_are_frozen_and_exported_after_the_fix() 
     check::promises(&mut world).unwrap();
 
     for shard in (0..SHARDS).map(ShardId) {
-        let began_early = |record: &Record| record.first_seen_us < world.capture_time_us(at(15));
+        let began_early = |record: &Record| record.first_seen < world.capture_time(at(15));
         assert!(records_of(&world, shard).iter().any(began_early));
         let refused = uncounted(&world).into_iter().filter(|&(other, _)| other == shard);
-        let refused_us = refused.count() as u64 * scenario.layout.step_us;
-        assert!(refused_us > 38 * SECOND, "a frozen shard goes on answering");
+        let refused_time = refused.count() as u64 * scenario.layout.step;
+        assert!(refused_time > 38 * SECOND, "a frozen shard goes on answering");
     }
 }

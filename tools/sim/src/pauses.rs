@@ -12,7 +12,7 @@ use crate::gaps::overlap;
 use crate::world::World;
 
 /// How long owners and taps may take to learn that a pause has begun or ended.
-const NEWS_US: Micros = Micros::from_secs(2);
+const NEWS: Micros = Micros::from_secs(2);
 
 #[derive(Default)]
 pub struct Pauses {
@@ -23,17 +23,17 @@ pub struct Pauses {
 
 /// Both reach to `CaptureTime::MAX` while the pause lasts.
 struct Spell {
-    may_refuse_us: Range<CaptureTime>,
-    must_refuse_us: Range<CaptureTime>,
+    may_refuse: Range<CaptureTime>,
+    must_refuse: Range<CaptureTime>,
 }
 
 impl Pauses {
-    pub fn touch(&self, shard: ShardId, window_us: &Range<CaptureTime>) -> bool {
-        self.of(shard).any(|spell| overlap(&spell.may_refuse_us, window_us))
+    pub fn touch(&self, shard: ShardId, window: &Range<CaptureTime>) -> bool {
+        self.of(shard).any(|spell| overlap(&spell.may_refuse, window))
     }
 
-    pub fn spans_us(&self) -> impl Iterator<Item = Range<CaptureTime>> {
-        self.of_shards.values().flatten().map(|spell| spell.may_refuse_us.clone())
+    pub fn spans(&self) -> impl Iterator<Item = Range<CaptureTime>> {
+        self.of_shards.values().flatten().map(|spell| spell.may_refuse.clone())
     }
 
     fn of(&self, shard: ShardId) -> impl Iterator<Item = &Spell> {
@@ -44,19 +44,19 @@ impl Pauses {
 impl World<'_> {
     /// Call it after each `Pause` command.
     pub fn note_pauses(&mut self) -> Result<(), Violation> {
-        let (cluster, known_us) = (&self.raft.cluster, self.capture_time_us(self.now_us) + NEWS_US);
+        let (cluster, known) = (&self.raft.cluster, self.capture_time(self.now) + NEWS);
         for (id, shard) in cluster.shards() {
             let spells = self.pauses.of_shards.entry(id).or_default();
             match (
-                spells.last_mut().filter(|spell| spell.may_refuse_us.end == CaptureTime::MAX),
+                spells.last_mut().filter(|spell| spell.may_refuse.end == CaptureTime::MAX),
                 cluster.is_paused(id),
             ) {
                 (None, true) => spells.push(Spell {
-                    may_refuse_us: shard.position_us..CaptureTime::MAX,
-                    must_refuse_us: known_us..CaptureTime::MAX,
+                    may_refuse: shard.position..CaptureTime::MAX,
+                    must_refuse: known..CaptureTime::MAX,
                 }),
                 (Some(spell), false) => {
-                    (spell.may_refuse_us.end, spell.must_refuse_us.end) = (known_us, shard.position_us)
+                    (spell.may_refuse.end, spell.must_refuse.end) = (known, shard.position)
                 }
                 _ => {}
             }
@@ -65,7 +65,7 @@ impl World<'_> {
             return Err(Violation::NeedlessPause(format!(
                 "{:?} at {} s",
                 cluster.pause,
-                self.now_us.since_zero().as_secs()
+                self.now.since_zero().as_secs()
             )));
         }
         Ok(())
@@ -74,10 +74,10 @@ impl World<'_> {
     pub fn paused_shards_acknowledge_nothing(&self) -> Result<(), Violation> {
         let counted =
             self.agents.iter().flat_map(|agent| &agent.acks).filter(|ack| ack.status == AckStatus::Counted);
-        let mut counted = counted.map(|ack| (ShardId(ack.slice.shard), ack.step_start_us));
-        match counted.find(|(shard, step_us)| {
-            self.pauses.of(*shard).any(|spell| spell.must_refuse_us.contains(step_us))
-        }) {
+        let mut counted = counted.map(|ack| (ShardId(ack.slice.shard), ack.step_start));
+        match counted
+            .find(|(shard, step)| self.pauses.of(*shard).any(|spell| spell.must_refuse.contains(step)))
+        {
             Some(slice) => Err(Violation::Miscounted(format!("{slice:?} was acknowledged in a pause"))),
             None => Ok(()),
         }

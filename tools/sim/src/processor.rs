@@ -28,13 +28,13 @@ pub struct Threads {
     running: Vec<Option<Running>>,
     scratch: Scratch,
     ends: WorkersEnds,
-    step_us: Micros,
+    step: Micros,
 }
 
 struct Running {
     finished: Finished,
-    began_us: SteadyTime,
-    takes_us: Micros,
+    began: SteadyTime,
+    takes: Micros,
 }
 
 impl Threads {
@@ -45,7 +45,7 @@ impl Threads {
             running: (0..tuning.workers).map(|_| None).collect(),
             scratch: Scratch::default(),
             ends: WorkersEnds::default(),
-            step_us: cluster.layout.step_us,
+            step: cluster.layout.step,
         }
     }
 
@@ -53,7 +53,7 @@ impl Threads {
     pub fn act(
         &mut self,
         thread: usize,
-        now_us: SteadyTime,
+        now: SteadyTime,
         speed: Speed,
         ends: &mut Ends,
         observe: impl FnOnce(ShardId, CaptureTime),
@@ -62,18 +62,17 @@ impl Threads {
         if let Some(job) = self.jobs.pop_front() {
             self.ends.note_job(&job, ends);
             self.workers.handle(job);
-        } else if let Some(task) = running.take_if(|task| task.began_us + task.takes_us <= now_us) {
-            self.workers.finish(task.finished, task.takes_us);
+        } else if let Some(task) = running.take_if(|task| task.began + task.takes <= now) {
+            self.workers.finish(task.finished, task.takes);
         } else if running.is_none()
-            && let Some(task) = self.ends.next_task(&mut self.workers, self.step_us)
+            && let Some(task) = self.ends.next_task(&mut self.workers, self.step)
         {
             let finished = task.run_observed(&mut self.scratch, observe);
             let (packets, delta_bytes) = finished.effort();
             let takes_us = packets as f64 * speed.us_per_packet
                 + packets.min(1) as f64 * speed.us_per_step
                 + delta_bytes as f64 * speed.cut_us_per_byte;
-            *running =
-                Some(Running { finished, began_us: now_us, takes_us: Micros::from_micros(takes_us as u64) });
+            *running = Some(Running { finished, began: now, takes: Micros::from_micros(takes_us as u64) });
         } else {
             return false;
         }

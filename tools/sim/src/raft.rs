@@ -19,13 +19,13 @@ use crate::time::RandomTimes;
 use crate::world::{Event, World};
 
 /// A node goes on naming a leader for this long after it last heard from it.
-const LEADER_MEMORY_US: Micros = Micros::from_millis(1100);
+const LEADER_MEMORY: Micros = Micros::from_millis(1100);
 
 pub struct Raft {
     pub cluster: Arc<ClusterState>,
     pub leader: Option<usize>,
     /// When the next leader is elected, while this one lacks a majority.
-    pub election_us: Option<SteadyTime>,
+    pub election: Option<SteadyTime>,
     /// The leader stays, but takes no entry, as if it were overloaded.
     pub is_stalled: bool,
     /// Also those that never arrived.
@@ -39,7 +39,7 @@ impl Raft {
         Raft {
             cluster: Arc::new(genesis),
             leader: None,
-            election_us: None,
+            election: None,
             is_stalled: false,
             proposals: 0,
             changes_before: BTreeMap::new(),
@@ -49,7 +49,7 @@ impl Raft {
 
 impl World<'_> {
     fn is_awake(&self, node: usize) -> bool {
-        self.hosts[node].powered && self.now_us >= self.hosts[node].paused_until_us
+        self.hosts[node].powered && self.now >= self.hosts[node].paused_until
     }
 
     /// Whether `a`'s calls to `b` are answered.
@@ -67,45 +67,38 @@ impl World<'_> {
 
     /// The leader, if it can commit and `node` can hear it.
     pub fn leader_for(&self, node: usize) -> Option<usize> {
-        self.raft.leader.filter(|&leader| self.raft.election_us.is_none() && self.calls(leader, node))
+        self.raft.leader.filter(|&leader| self.raft.election.is_none() && self.calls(leader, node))
     }
 
     pub fn step_raft(&mut self) {
         if self.raft.leader.is_some_and(|leader| self.has_majority(leader)) {
-            self.raft.election_us = None;
-        } else if self.now_us
-            >= *self
-                .raft
-                .election_us
-                .get_or_insert(self.now_us + self.rng.random_duration(SECOND..2 * SECOND))
+            self.raft.election = None;
+        } else if self.now
+            >= *self.raft.election.get_or_insert(self.now + self.rng.random_duration(SECOND..2 * SECOND))
         {
             let candidates: Vec<_> =
                 (0..self.scenario.voters()).filter(|&node| self.has_majority(node)).collect();
             self.raft.leader = candidates.choose(&mut self.rng).copied();
-            self.raft.election_us = self.raft.leader.is_none().then_some(self.now_us + SECOND / 2);
+            self.raft.election = self.raft.leader.is_none().then_some(self.now + SECOND / 2);
             self.trace(format_args!("the leader is {:?}", self.raft.leader));
         }
         for node in 0..self.hosts.len() {
-            let (leader, now_us, cluster) = (self.leader_for(node), self.now_us, self.raft.cluster.clone());
-            let delay_us = leader
-                .map_or(Micros::ZERO, |leader| self.network.delay_us(Party::Node(leader), Party::Node(node)));
+            let (leader, now, cluster) = (self.leader_for(node), self.now, self.raft.cluster.clone());
+            let delay = leader
+                .map_or(Micros::ZERO, |leader| self.network.delay(Party::Node(leader), Party::Node(node)));
             let host = &mut self.hosts[node];
             let Some(process) = &mut host.process else { continue };
             if leader.is_some() {
-                process.leader_heard_us = now_us;
+                process.leader_heard = now;
                 if cluster.version > std::mem::replace(&mut process.state_version, cluster.version) {
-                    process.state_due_us =
-                        process.state_due_us.max(now_us + 2 * delay_us + host.disk.delay_us / 4);
-                    process.post(process.state_due_us, Input::ClusterState(cluster));
+                    process.state_due = process.state_due.max(now + 2 * delay + host.disk.delay / 4);
+                    process.post(process.state_due, Input::ClusterState(cluster));
                 }
             }
-            let named =
-                leader.or(process.leader.filter(|_| now_us < process.leader_heard_us + LEADER_MEMORY_US));
+            let named = leader.or(process.leader.filter(|_| now < process.leader_heard + LEADER_MEMORY));
             if named != std::mem::replace(&mut process.leader, named) {
-                process.post(
-                    process.state_due_us.max(now_us),
-                    Input::Leader(named.map(|node| NodeId(node as u16))),
-                );
+                process
+                    .post(process.state_due.max(now), Input::Leader(named.map(|node| NodeId(node as u16))));
             }
         }
     }
@@ -113,26 +106,26 @@ impl World<'_> {
     pub fn propose(&mut self, node: usize, command: Command) {
         self.raft.proposals += 1;
         let Some(leader) = self.leader_for(node).filter(|&leader| self.calls(node, leader)) else { return };
-        let delay_us = self.network.delay_us(Party::Node(node), Party::Node(leader))
+        let delay = self.network.delay(Party::Node(node), Party::Node(leader))
             + self.rng.random_duration(Micros::ZERO..50 * MILLISECOND);
         if self.rng.random_bool(0.03) {
-            let much_later_us = self.rng.random_duration(Micros::ZERO..5 * SECOND);
-            self.schedule(much_later_us, Event::Append(command.clone()));
+            let much_later = self.rng.random_duration(Micros::ZERO..5 * SECOND);
+            self.schedule(much_later, Event::Append(command.clone()));
         }
         self.repeat_later(&command);
         if self.rng.random_bool(0.99) {
-            self.schedule(delay_us, Event::Append(command));
+            self.schedule(delay, Event::Append(command));
         }
     }
 
     pub fn repeat_later(&mut self, command: &Command) {
-        for delay_us in self.repeats.delays_us(command) {
-            self.schedule(delay_us, Event::Append(command.clone()));
+        for delay in self.repeats.delays(command) {
+            self.schedule(delay, Event::Append(command.clone()));
         }
     }
 
     pub fn append(&mut self, command: &Command) {
-        if self.raft.election_us.is_some() || self.raft.is_stalled {
+        if self.raft.election.is_some() || self.raft.is_stalled {
             return;
         }
         self.violation = self.violation.take().or(self.repeats.check(&self.raft.cluster, command).err());

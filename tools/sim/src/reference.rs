@@ -30,14 +30,14 @@ impl Declarations {
         self.spans.resize(cluster.taps.len(), Vec::new());
         for (spans, tap) in self.spans.iter_mut().zip(cluster.taps.iter()) {
             spans.pop_if(|(version, _)| *version == tap.declared_version);
-            spans.iter_mut().for_each(|(_, span)| span.end = span.end.min(tap.from_us));
-            let until_us = tap.until_us.filter(|_| !tap.broken).unwrap_or(CaptureTime::MAX);
-            spans.push((tap.declared_version, tap.from_us..until_us));
+            spans.iter_mut().for_each(|(_, span)| span.end = span.end.min(tap.from));
+            let until = tap.until.filter(|_| !tap.broken).unwrap_or(CaptureTime::MAX);
+            spans.push((tap.declared_version, tap.from..until));
         }
     }
 
-    fn cover(&self, tap: usize, time_us: CaptureTime) -> bool {
-        self.spans.get(tap).is_some_and(|spans| spans.iter().any(|(_, span)| span.contains(&time_us)))
+    fn cover(&self, tap: usize, time: CaptureTime) -> bool {
+        self.spans.get(tap).is_some_and(|spans| spans.iter().any(|(_, span)| span.contains(&time)))
     }
 }
 
@@ -64,8 +64,8 @@ impl Reference {
         let (mut counted, mut unacked) = (BTreeSet::new(), BTreeSet::new());
         for agent in &world.agents {
             let acks = agent.acks.iter().filter(|ack| ack.status == AckStatus::Counted);
-            counted.extend(acks.map(|ack| (agent.tap, ack.step_start_us, ack.slice.shard)));
-            unacked.extend(agent.unacked.iter().map(|&(step_us, shard)| (agent.tap, step_us, shard)));
+            counted.extend(acks.map(|ack| (agent.tap, ack.step_start, ack.slice.shard)));
+            unacked.extend(agent.unacked.iter().map(|&(step_start, shard)| (agent.tap, step_start, shard)));
         }
 
         let mut steps: BTreeMap<CaptureTime, Vec<(TapId, &[u8])>> = BTreeMap::new();
@@ -73,28 +73,28 @@ impl Reference {
         for (tap, batch) in
             batches.iter().enumerate().flat_map(|(tap, all)| all.iter().map(move |b| (tap, b)))
         {
-            let step_us = layout.floor(batch.to_us - MICROSECOND);
-            let step = steps.entry(step_us).or_default();
+            let step_start = layout.floor(batch.to - MICROSECOND);
+            let step = steps.entry(step_start).or_default();
             for slice in &batch.slices {
-                let id = (tap, step_us, slice.shard);
-                if taps_stay || world.declarations.cover(tap, step_us) || counted.contains(&id) {
+                let id = (tap, step_start, slice.shard);
+                if taps_stay || world.declarations.cover(tap, step_start) || counted.contains(&id) {
                     step.push((tap as TapId, &slice.bytes[..]));
                     continue;
                 }
-                for run in runs(&slice.bytes, step_us..step_us + layout.step_us) {
+                for run in runs(&slice.bytes, step_start..step_start + layout.step) {
                     if unacked.contains(&id) {
                         undecided.insert(run.key);
                         continue;
                     }
                     let packets = left_out.entry(run.key).or_default();
-                    packets.extend(run.segments().map(|segment| (segment.time_us, tap as TapId)));
+                    packets.extend(run.segments().map(|segment| (segment.time, tap as TapId)));
                 }
             }
         }
-        let end_us = if taps_stay {
-            batches.iter().filter_map(|all| all.last()).map(|batch| batch.to_us).max()
+        let end_time = if taps_stay {
+            batches.iter().filter_map(|all| all.last()).map(|batch| batch.to).max()
         } else {
-            world.raft.cluster.taps.iter().filter_map(|tap| tap.until_us).max()
+            world.raft.cluster.taps.iter().filter_map(|tap| tap.until).max()
         };
         steps.retain(|_, slices| !slices.is_empty());
         let track = |ends: &BTreeSet<End>| {
@@ -102,23 +102,23 @@ impl Reference {
             let (mut records, mut exporter) = (Vec::new(), Exporter::new(world.workload.labels().into()));
             let mut kept = (&mut records, &mut exporter);
             let mut ends = ends.iter().peekable();
-            for (&step_us, slices) in &steps {
-                while let Some(end) = ends.next_if(|end| end.position_us <= step_us) {
-                    tracker.finish(end.at_us, &mut kept);
+            for (&step_start, slices) in &steps {
+                while let Some(end) = ends.next_if(|end| end.position <= step_start) {
+                    tracker.finish(end.at, &mut kept);
                 }
-                tracker.analyse(&mut scratch, step_us..step_us + layout.step_us, slices, &mut kept);
+                tracker.analyse(&mut scratch, step_start..step_start + layout.step, slices, &mut kept);
             }
-            ends.for_each(|end| tracker.finish(end.at_us, &mut kept));
-            tracker.finish(end_us.unwrap_or(CaptureTime::ZERO), &mut kept);
+            ends.for_each(|end| tracker.finish(end.at, &mut kept));
+            tracker.finish(end_time.unwrap_or(CaptureTime::ZERO), &mut kept);
             (records, exporter)
         };
         let mut histories =
             BTreeSet::from_iter((0..layout.shards).map(|shard| world.ends.of(ShardId(shard))));
-        histories.retain(|ends| ends.iter().any(|end| Some(end.at_us) != end_us));
+        histories.retain(|ends| ends.iter().any(|end| Some(end.at) != end_time));
         let with_other_ends = histories.iter().map(|ends| (ends.clone(), track(ends).0)).collect();
         let ends_in_the_past =
             world.raft.cluster.taps.iter().any(|tap| {
-                !taps_stay && (Some(tap.from_us) > end_us || (tap.retired && tap.until_us == end_us))
+                !taps_stay && (Some(tap.from) > end_time || (tap.retired && tap.until == end_time))
             });
         let (records, mut exporter) = track(&BTreeSet::new());
         let files = seal("reference", vec![exporter.cut()]);
@@ -137,10 +137,9 @@ impl Reference {
     /// Whether a tap that is in the record had more packets on its key, in the time in which they could have
     /// joined it, while the tap was not declared.
     pub fn lacks_part_of_a_tap(&self, key: &FlowKey, record: &Record, schedule: &Schedule) -> bool {
-        let window_us =
-            schedule.silent_before_us(record.first_seen_us)..schedule.deadline_us(record.last_seen_us);
-        self.left_out.get(key).into_iter().flatten().any(|(time_us, tap)| {
-            window_us.contains(time_us) && (record.c2s.taps.contains(tap) || record.s2c.taps.contains(tap))
+        let window = schedule.silent_before(record.first_seen)..schedule.deadline(record.last_seen);
+        self.left_out.get(key).into_iter().flatten().any(|(time, tap)| {
+            window.contains(time) && (record.c2s.taps.contains(tap) || record.s2c.taps.contains(tap))
         })
     }
 }

@@ -13,7 +13,7 @@ use crate::Violation;
 use crate::time::RandomTimes;
 
 /// As long as a run's traffic, so that a copy may come after anything.
-const LONGEST_DELAY_US: Micros = Micros::from_secs(80);
+const LONGEST_DELAY: Micros = Micros::from_secs(80);
 
 pub struct Repeats {
     /// Its own, so that a seed's other draws stay as they are.
@@ -28,14 +28,14 @@ impl Repeats {
     }
 
     /// When copies of a proposal arrive. Those that are rare in a run always get some.
-    pub fn delays_us(&mut self, command: &Command) -> Vec<Micros> {
+    pub fn delays(&mut self, command: &Command) -> Vec<Micros> {
         let is_rare = match command {
             Command::Advance { .. } | Command::Copied { .. } => false,
             Command::Taps { changes, .. } => changes.iter().any(|(_, change)| !is_give_up(change)),
             _ => true,
         };
         let copies = if is_rare { 3 } else { usize::from(self.rng.random_bool(0.1)) };
-        (0..copies).map(|_| self.rng.random_duration(Micros::ZERO..LONGEST_DELAY_US)).collect()
+        (0..copies).map(|_| self.rng.random_duration(Micros::ZERO..LONGEST_DELAY)).collect()
     }
 
     /// Call it with the cluster state before the command is applied.

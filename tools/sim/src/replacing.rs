@@ -7,18 +7,18 @@ use crate::check;
 use crate::scenario::{Fault, Kind, Scenario};
 use crate::time::at;
 use crate::workload::Workload;
-use crate::world::{QUANTUM_US, World};
+use crate::world::{QUANTUM, World};
 
 /// Asks as `crosstap status` does, again and again, until the answer is the one that is wanted.
 fn await_status(world: &mut World, is_wanted: fn(&Status) -> bool) {
-    let (mut since, until_us) = (world.now_us + MICROSECOND, world.now_us + 60 * SECOND);
+    let (mut since, until) = (world.now + MICROSECOND, world.now + 60 * SECOND);
     loop {
-        world.run_until(world.now_us + QUANTUM_US).unwrap();
-        assert!(world.now_us < until_us && !world.raft.cluster.is_finished(), "there is no go-ahead");
+        world.run_until(world.now + QUANTUM).unwrap();
+        assert!(world.now < until && !world.raft.cluster.is_finished(), "there is no go-ahead");
         let leader = world.raft.leader.and_then(|leader| world.hosts[leader].process.as_ref());
         if let Some(node) = leader.map(|process| &process.node).filter(|node| node.has_heard_all_since(since))
         {
-            let asked = std::mem::replace(&mut since, world.now_us + MICROSECOND);
+            let asked = std::mem::replace(&mut since, world.now + MICROSECOND);
             if is_wanted(&node.status_since(asked)) {
                 return;
             }
@@ -43,7 +43,7 @@ fn replace_disks_in_turn(is_go_ahead: fn(&Status) -> bool) {
         let mut world = World::new(&scenario, &workload, false);
         world.run_until(at(30)).unwrap();
         for node in 0..nodes {
-            world.begin(Fault { at_us: world.now_us, for_us: SECOND / 10, kind, node: Some(node), tap: 0 });
+            world.begin(Fault { at: world.now, duration: SECOND / 10, kind, node: Some(node), tap: 0 });
             await_status(&mut world, is_go_ahead);
             for object in world.raft.cluster.objects() {
                 let has =

@@ -12,8 +12,8 @@ fn an_outage_before_a_wait_is_not_held_against_the_tap_after_a_second_restart() 
     let faults =
         [(Kind::Kill, 20, 15), (Kind::OneWay, 34, 11), (Kind::TapStall, 40, 16), (Kind::Kill, 45, 3)];
     let fault = |(kind, start, length)| Fault {
-        at_us: at(start),
-        for_us: length * SECOND,
+        at: at(start),
+        duration: length * SECOND,
         kind,
         node: Some(0),
         tap: 0,

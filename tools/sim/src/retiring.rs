@@ -13,21 +13,16 @@ use crate::world::World;
 
 /// Each fault is its kind, and its start and length in seconds.
 fn scenario(faults: &[(Kind, u64, u64)]) -> Scenario {
-    let fault = |&(kind, start, length)| Fault {
-        at_us: at(start),
-        for_us: length * SECOND,
-        kind,
-        node: None,
-        tap: 0,
-    };
+    let fault =
+        |&(kind, start, length)| Fault { at: at(start), duration: length * SECOND, kind, node: None, tap: 0 };
     let mut scenario = Scenario {
         profile: "carrier,packets=20,data=30%,taps=3,pps=200,duration=130s".into(),
         storm: true,
         faults: faults.iter().map(fault).collect(),
         ..Scenario::calm(1, 4, 3, 6)
     };
-    scenario.tuning.max_lag_us = 600 * SECOND;
-    scenario.rules.resume_window_us = scenario.rules.idle_timeout_us;
+    scenario.tuning.max_lag = 600 * SECOND;
+    scenario.rules.resume_window = scenario.rules.idle_timeout;
     scenario
 }
 
@@ -42,14 +37,14 @@ fn assert_holds_from(second: u64, scenario: &Scenario, prepare: impl FnOnce(&mut
     let mut others = world.agents.iter().filter(|agent| agent.tap != 0).flat_map(|agent| &agent.acks);
     assert!(others.all(|ack| ack.status == AckStatus::Counted), "another tap's packets were refused");
 
-    let (order_us, mut counts) = (world.capture_time_us(at(second)), [0, 0]);
-    let window_us = scenario.rules.resume_window_us + 2 * SECOND;
+    let (order, mut counts) = (world.capture_time(at(second)), [0, 0]);
+    let window = scenario.rules.resume_window + 2 * SECOND;
     let mut check = |record: Record| {
         let is_marked = record.missing_taps.contains(&0);
-        if (world.capture_time_us(at(20))..order_us).contains(&record.first_seen_us) {
+        if (world.capture_time(at(20))..order).contains(&record.first_seen) {
             assert!(is_marked, "the retirement is dated before its order");
             counts[0] += 1;
-        } else if record.first_seen_us > order_us + window_us {
+        } else if record.first_seen > order + window {
             assert!(!is_marked, "the retirement is dated after its order");
             counts[1] += 1;
         }
@@ -74,17 +69,17 @@ fn a_retirement_is_not_dated_back_by_a_restart_while_no_tap_is_heard() {
 
 #[test]
 fn nor_forward_to_the_wall_clock_if_the_traffic_is_old() {
-    assert_holds_from(90, &Scenario { replay_age_us: 30 * DAY, ..scenario(&RESTART) }, |_| {});
+    assert_holds_from(90, &Scenario { replay_age: 30 * DAY, ..scenario(&RESTART) }, |_| {});
 }
 
 #[test]
 fn nor_if_the_order_comes_before_the_shards_are_loaded() {
-    assert_holds_from(80, &Scenario { replay_age_us: 30 * DAY, ..scenario(&RESTART) }, |_| {});
+    assert_holds_from(80, &Scenario { replay_age: 30 * DAY, ..scenario(&RESTART) }, |_| {});
 }
 
 #[test]
 fn nor_by_a_leader_without_shards() {
-    let scenario = Scenario { replay_age_us: 30 * DAY, ..scenario(&RESTART) };
+    let scenario = Scenario { replay_age: 30 * DAY, ..scenario(&RESTART) };
     assert_holds_from(90, &scenario, |world| {
         world.orders.push(Admin::DrainNode(world.raft.cluster.members[0].spec.name.clone()));
         world.run_until(at(88)).unwrap();

@@ -1,37 +1,37 @@
 //! An agent that is paused between sealing a batch and sending it. See journal/bugs/paused-as-it-seals.md.
 
 use crosstap_export::{Labels, decode_records};
-use crosstap_timing::{DEFAULT_MAX_LAG_US, MICROSECOND, Micros, SECOND};
+use crosstap_timing::{DEFAULT_MAX_LAG, MICROSECOND, Micros, SECOND};
 
 use crate::scenario::Scenario;
 use crate::time::at;
 use crate::workload::Workload;
 use crate::world::World;
 
-const DEADLINE_US: Micros = Micros::from_secs(30);
+const DEADLINE: Micros = Micros::from_secs(30);
 
 /// The records of that batch that reach the sink late, and how many records `status` counts as late.
-fn late_and_counted(max_lag_us: Micros) -> (u64, u64) {
+fn late_and_counted(max_lag: Micros) -> (u64, u64) {
     let profile = "carrier,packets=20,data=30%,taps=3,pps=600,duration=90s".into();
     let mut scenario = Scenario { profile, ..Scenario::calm(1, 3, 3, 8) };
-    scenario.tuning.max_lag_us = max_lag_us;
+    scenario.tuning.max_lag = max_lag;
     let workload = Workload::new(&scenario);
     let mut world = World::new(&scenario, &workload, false);
     world.run_until(at(31)).unwrap();
-    let end_us = scenario.layout.ceil(world.capture_time_us(at(31)) + MICROSECOND);
-    let sealed_us = at(31) + (end_us - world.capture_time_us(at(31)));
-    world.run_until(sealed_us - SECOND / 10).unwrap();
-    world.agents[0].stalled_until_us = sealed_us + 40 * SECOND;
-    world.run_until(sealed_us + SECOND / 10).unwrap();
+    let end = scenario.layout.ceil(world.capture_time(at(31)) + MICROSECOND);
+    let sealed = at(31) + (end - world.capture_time(at(31)));
+    world.run_until(sealed - SECOND / 10).unwrap();
+    world.agents[0].stalled_until = sealed + 40 * SECOND;
+    world.run_until(sealed + SECOND / 10).unwrap();
     world.capture(0);
-    assert_eq!(world.agents[0].pushed.last().unwrap().to_us, end_us);
+    assert_eq!(world.agents[0].pushed.last().unwrap().to, end);
     world.run().unwrap();
 
     let mut late = 0;
-    for (_, (bytes, at_us)) in world.sink.iter().filter(|(path, _)| path.ends_with(".parquet")) {
+    for (_, (bytes, when)) in world.sink.iter().filter(|(path, _)| path.ends_with(".parquet")) {
         let count = |record: crosstap_record::Record| {
-            let is_of_batch = scenario.layout.ceil(record.last_seen_us + MICROSECOND) == end_us;
-            late += u64::from(is_of_batch && *at_us > sealed_us + DEADLINE_US);
+            let is_of_batch = scenario.layout.ceil(record.last_seen + MICROSECOND) == end;
+            late += u64::from(is_of_batch && *when > sealed + DEADLINE);
         };
         decode_records(bytes.clone(), &mut Labels::default(), count).unwrap();
     }
@@ -47,7 +47,7 @@ fn records_that_an_agent_holds_up_as_it_seals_a_batch_are_all_counted_as_late() 
 
 #[test]
 fn a_pause_as_an_agent_seals_a_batch_keeps_the_deadline_with_the_default_max_lag() {
-    assert_eq!(late_and_counted(DEFAULT_MAX_LAG_US), (0, 0));
+    assert_eq!(late_and_counted(DEFAULT_MAX_LAG), (0, 0));
 }
 
 /// Packets that only the paused agent holds cannot be both waited for and on time.

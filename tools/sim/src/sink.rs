@@ -12,7 +12,7 @@ use crate::time::RandomTimes;
 use crate::world::{Event, World};
 
 /// The default of `AWS_TIMEOUT`.
-const TIMEOUT_US: Micros = Micros::from_secs(10);
+const TIMEOUT: Micros = Micros::from_secs(10);
 
 pub struct Upload {
     pub from: ProcessId,
@@ -28,7 +28,7 @@ pub struct SinkLink {
     /// `None` is no limit.
     pub bytes_per_second: Option<f64>,
     /// The time that the sink takes to answer, beyond the usual.
-    pub delay_us: Micros,
+    pub delay: Micros,
     /// A node that cannot reach the sink.
     pub unreachable_from: Option<usize>,
     transfers: Vec<Transfer>,
@@ -39,23 +39,22 @@ pub struct SinkLink {
 struct Transfer {
     upload: Upload,
     left_bytes: f64,
-    deadline_us: SteadyTime,
+    deadline: SteadyTime,
 }
 
 impl World<'_> {
-    pub fn start_upload(&mut self, upload: Upload, allowance_us: Micros) {
+    pub fn start_upload(&mut self, upload: Upload, allowance: Micros) {
         if self.sink_link.bytes_per_second.is_some() && self.reaches_sink(upload.from.node) {
-            let (left_bytes, deadline_us) =
-                (upload.bytes.len() as f64, self.now_us + allowance_us.max(TIMEOUT_US));
-            self.sink_link.transfers.push(Transfer { upload, left_bytes, deadline_us });
+            let (left_bytes, deadline) = (upload.bytes.len() as f64, self.now + allowance.max(TIMEOUT));
+            self.sink_link.transfers.push(Transfer { upload, left_bytes, deadline });
         } else {
             self.await_answer(upload);
         }
     }
 
-    pub fn step_sink_link(&mut self, elapsed_us: Micros) {
+    pub fn step_sink_link(&mut self, elapsed: Micros) {
         let mut transfers = std::mem::take(&mut self.sink_link.transfers);
-        let capacity = self.sink_link.bytes_per_second.unwrap_or(f64::INFINITY) * elapsed_us.as_secs_f64();
+        let capacity = self.sink_link.bytes_per_second.unwrap_or(f64::INFINITY) * elapsed.as_secs_f64();
         let share = capacity / transfers.len() as f64;
         transfers.retain(|transfer| !self.has_died(transfer.upload.from));
         for mut transfer in transfers {
@@ -63,12 +62,12 @@ impl World<'_> {
             transfer.left_bytes -= share;
             if transfer.left_bytes <= 0.0 {
                 self.await_answer(transfer.upload);
-            } else if self.now_us >= transfer.deadline_us {
+            } else if self.now >= transfer.deadline {
                 let Upload { from, request, .. } = transfer.upload;
                 self.post(
                     from,
                     Micros::ZERO,
-                    Input::Published { request, durable: false, held_us: Micros::ZERO },
+                    Input::Published { request, durable: false, held: Micros::ZERO },
                 );
             } else {
                 self.sink_link.transfers.push(transfer);
@@ -77,8 +76,8 @@ impl World<'_> {
     }
 
     fn await_answer(&mut self, upload: Upload) {
-        let delay_us = self.sink_link.delay_us + self.rng.random_duration(Micros::ZERO..200 * MILLISECOND);
-        self.schedule(delay_us, Event::Upload(upload));
+        let delay = self.sink_link.delay + self.rng.random_duration(Micros::ZERO..200 * MILLISECOND);
+        self.schedule(delay, Event::Upload(upload));
     }
 
     pub fn finish_upload(&mut self, upload: Upload) -> Result<(), Violation> {
@@ -86,18 +85,14 @@ impl World<'_> {
         let arrives = self.reaches_sink(from.node);
         if self.raft.cluster.sink.address(&from.node.to_string()) != Some(&place) {
             self.places.strays += usize::from(arrives);
-        } else if arrives && self.sink.entry(path.clone()).or_insert((bytes.clone(), self.now_us)).0 != bytes
-        {
+        } else if arrives && self.sink.entry(path.clone()).or_insert((bytes.clone(), self.now)).0 != bytes {
             return Err(Violation::Duplicate(format!("{path} was published with other bytes")));
         }
         // An upload can succeed without its sender learning of it.
         let durable = arrives && self.rng.random_bool(0.98);
-        let held_us = self
-            .sink
-            .get(&path)
-            .filter(|_| may_be_there)
-            .map_or(Micros::ZERO, |&(_, at_us)| self.now_us - at_us);
-        self.post(from, Micros::ZERO, Input::Published { request, durable, held_us });
+        let held =
+            self.sink.get(&path).filter(|_| may_be_there).map_or(Micros::ZERO, |&(_, at)| self.now - at);
+        self.post(from, Micros::ZERO, Input::Published { request, durable, held });
         Ok(())
     }
 
@@ -105,7 +100,7 @@ impl World<'_> {
         // The only voter has no other voter to be cut off from, so the other node stands for one.
         let cut_off = (0..self.scenario.voters().max(2))
             .all(|other| other == node || !self.network.connects(Party::Node(node), Party::Node(other)));
-        self.now_us >= self.sink_down_until_us
+        self.now >= self.sink_down_until
             && !(cut_off && self.scenario.nodes > 1)
             && self.sink_link.unreachable_from != Some(node)
     }

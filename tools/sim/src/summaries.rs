@@ -25,10 +25,10 @@ pub fn check(
     let files = world
         .sink
         .iter()
-        .map(|(path, (bytes, arrived_us))| (path.as_str(), &bytes[..], world.capture_time_us(*arrived_us)));
+        .map(|(path, (bytes, arrived))| (path.as_str(), &bytes[..], world.capture_time(*arrived)));
     let summaries = Summaries::of(files).map_err(Violation::Misbooked)?;
     // What an operator has given up was booked in part.
-    if world.abandoned_before_us > CaptureTime::ZERO {
+    if world.abandoned_before > CaptureTime::ZERO {
         return Ok(());
     }
     let mut differences =
@@ -36,14 +36,14 @@ pub fn check(
     if world.scenario.wrong_clock.is_none() {
         world.figures.is_whole =
             is_whole(world, records) && !reference.ends_in_the_past && reference.undecided.is_empty();
-        let mut gaps_us: Vec<_> = possible_gaps(world).into_iter().map(|gap| gap.span_us).collect();
-        gaps_us.extend(world.pauses.spans_us());
-        gaps_us.extend(
+        let mut gaps: Vec<_> = possible_gaps(world).into_iter().map(|gap| gap.span).collect();
+        gaps.extend(world.pauses.spans());
+        gaps.extend(
             (world.scenario.cramped || world.bug.is_some()).then_some(CaptureTime::ZERO..CaptureTime::MAX),
         );
         differences.extend(match world.figures.is_whole {
             true => summaries.differences(&reference.summaries, &world.early_exports().waits),
-            false => summaries.differences_in_traffic(&reference.summaries, &gaps_us, records),
+            false => summaries.differences_in_traffic(&reference.summaries, &gaps, records),
         });
     }
     if let Some(difference) = differences.into_iter().next() {
@@ -52,11 +52,10 @@ pub fn check(
     let Some(deadlines) = Deadlines::of(world) else { return Ok(()) };
     let arrivals =
         summaries.arrivals(records.iter().copied(), &packet_times(world), closings, &world.deadline());
-    worst(arrivals.into_iter().filter_map(|Arrival { time_us, arrived_us, allowed_us }| {
-        let overdue = deadlines.delay_us(time_us, allowed_us, arrived_us).err()?;
+    worst(arrivals.into_iter().filter_map(|Arrival { time, arrived, allowed }| {
+        let overdue = deadlines.delay(time, allowed, arrived).err()?;
         Some(
-            overdue
-                .into_violation(Violation::LateSummary, &format!("what happened at {}", time_us.as_micros())),
+            overdue.into_violation(Violation::LateSummary, &format!("what happened at {}", time.as_micros())),
         )
     }))
 }
@@ -68,11 +67,11 @@ fn packet_times(world: &World) -> PacketTimes {
     for tap in 0..world.scenario.taps {
         let acks = world.agents.iter().filter(|agent| agent.tap == tap).flat_map(|agent| &agent.acks);
         let counted = acks.filter(|ack| ack.status == AckStatus::Counted);
-        let counted: HashSet<_> = counted.map(|ack| (ack.step_start_us, ack.slice.shard)).collect();
+        let counted: HashSet<_> = counted.map(|ack| (ack.step_start, ack.slice.shard)).collect();
         let mut parser = Parser::default();
         for frame in frames(traffic, tap) {
             let Packet { key, segment } = parser.parse(&frame.borrow()).expect("generated frames are TCP");
-            if counted.contains(&(layout.floor(segment.time_us), sharding.shard_of(&key))) {
+            if counted.contains(&(layout.floor(segment.time), sharding.shard_of(&key))) {
                 times.add(&key, &segment);
             }
         }

@@ -10,7 +10,7 @@ use crate::workload::Workload;
 use crate::world::World;
 
 const TAPS: usize = 3;
-const BEGIN_US: SteadyTime = at(20);
+const BEGIN: SteadyTime = at(20);
 
 fn scenario(seed: u64, faults: Vec<Fault>) -> Scenario {
     Scenario {
@@ -24,7 +24,7 @@ fn scenario(seed: u64, faults: Vec<Fault>) -> Scenario {
 fn play(scenario: &Scenario, operate: impl FnOnce(&mut World), inspect: impl FnOnce(&World)) {
     let workload = Workload::new(scenario);
     let mut world = World::new(scenario, &workload, false);
-    world.run_until(BEGIN_US).unwrap();
+    world.run_until(BEGIN).unwrap();
     operate(&mut world);
     let result = world.run().and_then(|()| check::promises(&mut world));
     result.unwrap_or_else(|violation| panic!("{:?}: {violation:?}", scenario.faults));
@@ -38,7 +38,7 @@ fn has_acks(world: &World, status: AckStatus) -> bool {
 /// With no gap, the checks have held every record against the run without faults.
 fn assert_seamless(world: &World) {
     let faults = &world.scenario.faults;
-    (0..TAPS as u16).for_each(|tap| assert_eq!(world.raft.cluster.gap_us(tap), Micros::ZERO, "{faults:?}"));
+    (0..TAPS as u16).for_each(|tap| assert_eq!(world.raft.cluster.gap(tap), Micros::ZERO, "{faults:?}"));
     assert!(world.give_ups.is_empty(), "{faults:?}");
     assert!(world.agents.iter().all(|agent| agent.rejection.is_none()), "{faults:?}");
     assert!(!has_acks(world, AckStatus::Refused) && !has_acks(world, AckStatus::Dropped), "{faults:?}");
@@ -50,7 +50,7 @@ fn agents_that_are_replaced_in_turn_leave_no_gap_and_nothing_to_spool() {
     let operate = |world: &mut World| {
         for turn in 0..2 * TAPS {
             world.start_successor(turn % TAPS);
-            world.run_until(world.now_us + 5300 * MILLISECOND).unwrap();
+            world.run_until(world.now + 5300 * MILLISECOND).unwrap();
         }
     };
     play(&scenario(0, Vec::new()), operate, |world| {
@@ -65,7 +65,7 @@ fn the_checks_catch_an_overlap_from_before_the_successor_began() {
     let scenario = scenario(0, Vec::new());
     let workload = Workload::new(&scenario);
     let mut world = World::new(&scenario, &workload, false);
-    world.run_until(BEGIN_US).unwrap();
+    world.run_until(BEGIN).unwrap();
     world.start_successor(0);
     world.run().unwrap();
     world.agents[0].acks[0].status = AckStatus::Overlap;
@@ -79,11 +79,11 @@ fn a_fault_of_the_nodes_at_any_moment_of_a_takeover_leaves_no_gap() {
         [Kind::Kill, Kind::Pause, Kind::Isolate, Kind::CutFromOneTap, Kind::CutTapsOff, Kind::PowerCut];
     for seed in 0..8 * kinds.len() {
         let (kind, moment) = (kinds[seed % kinds.len()], (seed / kinds.len()) as u64);
-        let at_us = BEGIN_US + moment * 700 * MILLISECOND;
+        let at = BEGIN + moment * 700 * MILLISECOND;
         let node = [None, Some(2)][moment as usize % 2];
-        let scenario = scenario(seed as u64, vec![Fault { at_us, for_us: 6 * SECOND, kind, node, tap: 0 }]);
+        let scenario = scenario(seed as u64, vec![Fault { at, duration: 6 * SECOND, kind, node, tap: 0 }]);
         let operate = |world: &mut World| {
-            world.run_until(BEGIN_US + 300 * MILLISECOND).unwrap();
+            world.run_until(BEGIN + 300 * MILLISECOND).unwrap();
             world.start_successor(0);
         };
         play(&scenario, operate, assert_seamless);
@@ -92,22 +92,22 @@ fn a_fault_of_the_nodes_at_any_moment_of_a_takeover_leaves_no_gap() {
 
 #[test]
 fn a_successor_whose_predecessor_has_died_registers_before_the_tap_is_given_up_on() {
-    let death = Fault { at_us: BEGIN_US, for_us: Micros::ZERO, kind: Kind::TapDies, node: None, tap: 0 };
+    let death = Fault { at: BEGIN, duration: Micros::ZERO, kind: Kind::TapDies, node: None, tap: 0 };
     let operate = |world: &mut World| {
-        world.run_until(BEGIN_US + SECOND).unwrap();
+        world.run_until(BEGIN + SECOND).unwrap();
         world.start_successor(0);
-        world.run_until(world.now_us + SECOND / 2).unwrap();
+        world.run_until(world.now + SECOND / 2).unwrap();
         assert_eq!(world.raft.cluster.taps[0].incarnation, 2);
     };
     play(&scenario(0, vec![death]), operate, |world| {
-        assert!(world.give_ups.is_empty() && world.raft.cluster.gap_us(0) > Micros::ZERO);
+        assert!(world.give_ups.is_empty() && world.raft.cluster.gap(0) > Micros::ZERO);
     });
 }
 
 /// The new agents hold for 20 s before the nodes stop. Their buffers last for about `buffer_s`.
 fn upgrade(downtime_s: u64, buffer_s: u64, inspect: impl FnOnce(&World)) {
-    let (at_us, for_us) = (BEGIN_US + 20 * SECOND, downtime_s * SECOND);
-    let scenario = scenario(1, vec![Fault { at_us, for_us, kind: Kind::PowerCut, node: None, tap: 0 }]);
+    let (at, duration) = (BEGIN + 20 * SECOND, downtime_s * SECOND);
+    let scenario = scenario(1, vec![Fault { at, duration, kind: Kind::PowerCut, node: None, tap: 0 }]);
     let operate = |world: &mut World| {
         for tap in 0..TAPS {
             let slices = world.workload.batches[tap].iter().flat_map(|batch| &batch.slices);
@@ -117,10 +117,10 @@ fn upgrade(downtime_s: u64, buffer_s: u64, inspect: impl FnOnce(&World)) {
             world.start_agent_with(tap, true, cost_bytes * buffer_s / 60);
             world.agents[TAPS + tap].is_of_other_release = true;
         }
-        world.run_until(at_us + SECOND).unwrap();
+        world.run_until(at + SECOND).unwrap();
         assert!(has_acks(world, AckStatus::Overlap), "the buffers have filled");
         world.agents.iter_mut().for_each(|agent| agent.is_of_other_release ^= true);
-        world.run_until(at_us + for_us + 10 * SECOND).unwrap();
+        world.run_until(at + duration + 10 * SECOND).unwrap();
         (0..TAPS).for_each(|old| world.stop_agent(old));
     };
     play(&scenario, operate, inspect);
@@ -135,7 +135,7 @@ fn an_upgrade_leaves_no_gap_although_the_new_agents_have_discarded_committed_tim
 fn time_that_a_new_agent_has_discarded_before_it_was_committed_is_a_gap_and_is_not_called_lost() {
     upgrade(15, 12, |world| {
         assert!(
-            (0..TAPS as u16).all(|tap| (MICROSECOND..20 * SECOND).contains(&world.raft.cluster.gap_us(tap)))
+            (0..TAPS as u16).all(|tap| (MICROSECOND..20 * SECOND).contains(&world.raft.cluster.gap(tap)))
         );
         assert!(!has_acks(world, AckStatus::Refused) && !has_acks(world, AckStatus::Dropped));
     });

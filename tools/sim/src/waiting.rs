@@ -4,9 +4,7 @@ use std::collections::BTreeSet;
 
 use crosstap_protocol::admin::Admin;
 use crosstap_protocol::tap_buffer::AckStatus;
-use crosstap_timing::{
-    CaptureTime, DEFAULT_MAX_LAG_US, ELECTION_MAX_US, MILLISECOND, Micros, SECOND, SteadyTime,
-};
+use crosstap_timing::{CaptureTime, DEFAULT_MAX_LAG, ELECTION_MAX, MILLISECOND, Micros, SECOND, SteadyTime};
 
 use crate::scenario::{Fault, Kind, Scenario};
 use crate::time::at;
@@ -22,31 +20,31 @@ struct Outcome {
     /// The site in which the first fault's node is.
     site: usize,
     /// When the cluster first gave a tap up.
-    first_give_up_us: Option<SteadyTime>,
+    first_give_up: Option<SteadyTime>,
     /// As `status` counts them.
     late_records: u64,
     /// The longest time without a new record file.
-    longest_wait_us: Micros,
+    longest_wait: Micros,
 }
 
 /// Each fault is its kind, its node (`None` is the leader), and its start and length in seconds.
 fn play(faults: &[(Kind, Option<usize>, u64, u64)]) -> Outcome {
-    play_with(DEFAULT_MAX_LAG_US, faults)
+    play_with(DEFAULT_MAX_LAG, faults)
 }
 
-fn play_with(max_lag_us: Micros, faults: &[(Kind, Option<usize>, u64, u64)]) -> Outcome {
-    play_faults(max_lag_us, faults.iter().map(fault).collect())
+fn play_with(max_lag: Micros, faults: &[(Kind, Option<usize>, u64, u64)]) -> Outcome {
+    play_faults(max_lag, faults.iter().map(fault).collect())
 }
 
 fn fault(&(kind, node, start, length): &(Kind, Option<usize>, u64, u64)) -> Fault {
-    Fault { at_us: at(start), for_us: length * SECOND, kind, node, tap: 0 }
+    Fault { at: at(start), duration: length * SECOND, kind, node, tap: 0 }
 }
 
-fn play_faults(max_lag_us: Micros, faults: Vec<Fault>) -> Outcome {
-    play_scenario(&scenario(max_lag_us, faults))
+fn play_faults(max_lag: Micros, faults: Vec<Fault>) -> Outcome {
+    play_scenario(&scenario(max_lag, faults))
 }
 
-fn scenario(max_lag_us: Micros, faults: Vec<Fault>) -> Scenario {
+fn scenario(max_lag: Micros, faults: Vec<Fault>) -> Scenario {
     let mut scenario = Scenario {
         sites: 3,
         profile: "carrier,packets=20,data=30%,taps=6,pps=200,duration=110s".into(),
@@ -54,7 +52,7 @@ fn scenario(max_lag_us: Micros, faults: Vec<Fault>) -> Scenario {
         faults,
         ..Scenario::calm(1, 6, 6, 12)
     };
-    scenario.tuning.max_lag_us = max_lag_us;
+    scenario.tuning.max_lag = max_lag;
     scenario
 }
 
@@ -66,19 +64,16 @@ fn play_scenario(scenario: &Scenario) -> Outcome {
     let taps = world.raft.cluster.taps.iter().enumerate();
     let refused =
         world.agents.iter().filter(|agent| agent.acks.iter().any(|a| a.status != AckStatus::Counted));
-    let arrivals_us: BTreeSet<_> = world.sink.values().map(|&(_, at_us)| at_us).collect();
-    let waits = arrivals_us.iter().zip(arrivals_us.iter().skip(1)).map(|(&last, &next)| next - last);
+    let arrivals: BTreeSet<_> = world.sink.values().map(|&(_, at)| at).collect();
+    let waits = arrivals.iter().zip(arrivals.iter().skip(1)).map(|(&last, &next)| next - last);
     Outcome {
         figures: world.figures,
-        given_up: taps
-            .filter(|(_, tap)| tap.given_up_us > CaptureTime::ZERO)
-            .map(|(tap, _)| tap % 3)
-            .collect(),
+        given_up: taps.filter(|(_, tap)| tap.given_up > CaptureTime::ZERO).map(|(tap, _)| tap % 3).collect(),
         refused: refused.map(|agent| agent.tap % 3).collect(),
         site: world.begun[0].node.unwrap() % 3,
-        first_give_up_us: world.give_ups.first().map(|give_up| give_up.at_us),
+        first_give_up: world.give_ups.first().map(|give_up| give_up.at),
         late_records: world.raft.cluster.totals.late_records,
-        longest_wait_us: waits.max().unwrap(),
+        longest_wait: waits.max().unwrap(),
     }
 }
 
@@ -102,10 +97,10 @@ fn a_tap_that_stalls_for_4_s_marks_nothing() {
 
 #[test]
 fn a_tap_that_stalls_within_max_lag_costs_no_packet_and_no_deadline() {
-    for (max_lag_us, seconds) in
-        [(DEFAULT_MAX_LAG_US, 12), (DEFAULT_MAX_LAG_US, 22), (30 * SECOND, 28), (60 * SECOND, 55)]
+    for (max_lag, seconds) in
+        [(DEFAULT_MAX_LAG, 12), (DEFAULT_MAX_LAG, 22), (30 * SECOND, 28), (60 * SECOND, 55)]
     {
-        assert_only_early(play_with(max_lag_us, &[(Kind::TapStall, None, 30, seconds)]));
+        assert_only_early(play_with(max_lag, &[(Kind::TapStall, None, 30, seconds)]));
     }
 }
 
@@ -114,7 +109,7 @@ fn a_tap_that_stalls_within_max_lag_costs_no_packet_and_no_deadline() {
 fn one_owner_that_misses_a_tap_for_over_max_lag_cannot_give_it_up() {
     for node in [None, Some(4)] {
         let mut scenario = scenario(3 * SECOND, vec![fault(&(Kind::CutFromOneTap, node, 30, 20))]);
-        scenario.tuning.failure_timeout_us = 5 * SECOND;
+        scenario.tuning.failure_timeout = 5 * SECOND;
         let Outcome { figures, given_up, refused, .. } = play_scenario(&scenario);
         assert_eq!((figures.is_whole, given_up.len(), refused.len()), (true, 0, 0));
     }
@@ -129,7 +124,7 @@ fn a_site_that_is_cut_off_for_20_s_costs_no_packet_and_no_deadline() {
 
 /// The site's nodes have a batch from every tap, and have not committed it.
 fn cut_after_a_batch(seconds: u64) -> Fault {
-    Fault { at_us: SteadyTime::from_millis(32_050), ..fault(&(Kind::CutSite, None, 0, seconds)) }
+    Fault { at: SteadyTime::from_millis(32_050), ..fault(&(Kind::CutSite, None, 0, seconds)) }
 }
 
 #[test]
@@ -148,14 +143,14 @@ fn a_long_site_cut_keeps_the_deadline_with_a_long_max_lag() {
 
 #[test]
 fn a_long_site_cut_keeps_the_deadline_with_the_default_max_lag() {
-    assert_eq!(play_faults(DEFAULT_MAX_LAG_US, vec![cut_after_a_batch(45)]).late_records, 0);
+    assert_eq!(play_faults(DEFAULT_MAX_LAG, vec![cut_after_a_batch(45)]).late_records, 0);
 }
 
 /// The node has the tap's last batch, and has not committed it.
-fn play_a_kill_as_a_tap_stalls(max_lag_us: Micros) -> Outcome {
+fn play_a_kill_as_a_tap_stalls(max_lag: Micros) -> Outcome {
     let faults = [(Kind::TapStall, None, 0, 45), (Kind::Kill, None, 0, 60)];
-    let faults = faults.iter().map(|each| Fault { at_us: SteadyTime::from_millis(32_050), ..fault(each) });
-    play_faults(max_lag_us, faults.collect())
+    let faults = faults.iter().map(|each| Fault { at: SteadyTime::from_millis(32_050), ..fault(each) });
+    play_faults(max_lag, faults.collect())
 }
 
 #[test]
@@ -174,15 +169,15 @@ fn a_node_that_fails_as_a_tap_falls_silent_keeps_the_deadline_with_a_long_max_la
 
 #[test]
 fn a_node_that_fails_as_a_tap_falls_silent_keeps_the_deadline_with_the_default_max_lag() {
-    assert_eq!(play_a_kill_as_a_tap_stalls(DEFAULT_MAX_LAG_US).late_records, 0);
+    assert_eq!(play_a_kill_as_a_tap_stalls(DEFAULT_MAX_LAG).late_records, 0);
 }
 
 /// The same price: within `max-lag` no packet is refused.
 #[test]
 #[should_panic(expected = "records missed the shorter deadline")]
 fn a_site_cut_keeps_the_deadline_of_a_short_idle_timeout() {
-    let mut scenario = scenario(DEFAULT_MAX_LAG_US, vec![cut_after_a_batch(20)]);
-    scenario.rules.idle_timeout_us = 4 * SECOND;
+    let mut scenario = scenario(DEFAULT_MAX_LAG, vec![cut_after_a_batch(20)]);
+    scenario.rules.idle_timeout = 4 * SECOND;
     let Outcome { late_records, refused, .. } = play_scenario(&scenario);
     assert!(refused.is_empty());
     assert_eq!(late_records, 0, "records missed the shorter deadline");
@@ -194,24 +189,24 @@ fn a_failover_may_take_all_its_time_just_as_busy_connections_come_due() {
     let workload = Workload::new(&scenario);
     let mut world = World::new(&scenario, &workload, false);
     world.run_until(SteadyTime::from_millis(56_200)).unwrap();
-    world.begin(Fault { at_us: world.now_us, ..fault(&(Kind::Kill, None, 0, 60)) });
+    world.begin(Fault { at: world.now, ..fault(&(Kind::Kill, None, 0, 60)) });
     // The deadline's budget has 3.9 s for a failover, of which the new leader needs a heartbeat.
-    world.raft.election_us = Some(world.now_us + 3650 * MILLISECOND);
+    world.raft.election = Some(world.now + 3650 * MILLISECOND);
     world.run().unwrap();
     assert_eq!(world.raft.cluster.totals.late_records, 0, "the failover made records late");
 }
 
-/// The leader is killed at several moments around the give-up, and the next is elected after `election_us`.
-fn late_records_as_the_default_wait_ends(election_us: Micros) -> u64 {
+/// The leader is killed at several moments around the give-up, and the next is elected after `election`.
+fn late_records_as_the_default_wait_ends(election: Micros) -> u64 {
     // A tap that stalls at the end of a batch is given up on latest.
-    let stall = Fault { at_us: SteadyTime::from_millis(31_900), ..fault(&(Kind::TapStall, None, 0, 45)) };
-    let scenario = scenario(DEFAULT_MAX_LAG_US, vec![stall]);
+    let stall = Fault { at: SteadyTime::from_millis(31_900), ..fault(&(Kind::TapStall, None, 0, 45)) };
+    let scenario = scenario(DEFAULT_MAX_LAG, vec![stall]);
     let workload = Workload::new(&scenario);
     let late_records = |at_ms: u64| {
         let mut world = World::new(&scenario, &workload, false);
         world.run_until(SteadyTime::from_millis(at_ms)).unwrap();
-        world.begin(Fault { at_us: world.now_us, ..fault(&(Kind::Kill, None, 0, 60)) });
-        world.raft.election_us = Some(world.now_us + election_us);
+        world.begin(Fault { at: world.now, ..fault(&(Kind::Kill, None, 0, 60)) });
+        world.raft.election = Some(world.now + election);
         world.run().unwrap();
         world.raft.cluster.totals.late_records
     };
@@ -220,7 +215,7 @@ fn late_records_as_the_default_wait_ends(election_us: Micros) -> u64 {
 
 #[test]
 fn a_split_vote_may_come_just_as_a_wait_ends_that_has_spared_the_busy_connections() {
-    assert_eq!(late_records_as_the_default_wait_ends(3 * ELECTION_MAX_US), 0);
+    assert_eq!(late_records_as_the_default_wait_ends(3 * ELECTION_MAX), 0);
 }
 
 #[test]
@@ -247,8 +242,8 @@ fn a_nodes_links_may_all_go_dead_unnoticed_while_a_tap_falls_behind() {
 fn cut_a_node_off_as_a_tap_falls_behind(stores_outlast_cuts: bool) {
     let late_records = |at_ms| {
         let cut = Fault {
-            at_us: SteadyTime::from_millis(at_ms),
-            for_us: SECOND,
+            at: SteadyTime::from_millis(at_ms),
+            duration: SECOND,
             ..fault(&(Kind::OneWay, Some(1), 0, 0))
         };
         let faults = vec![fault(&(Kind::TapVeryLate, Some(0), 22, 1)), cut];
@@ -280,9 +275,9 @@ fn a_site_cut_beside_a_late_tap_keeps_the_deadline() {
 #[test]
 fn the_leader_may_die_just_as_held_up_records_come_due() {
     for at_ms in [53_790, 54_120, 54_560, 55_000, 56_000] {
-        let kill = Fault { at_us: SteadyTime::from_millis(at_ms), ..fault(&(Kind::Kill, None, 0, 60)) };
+        let kill = Fault { at: SteadyTime::from_millis(at_ms), ..fault(&(Kind::Kill, None, 0, 60)) };
         let faults = vec![fault(&(Kind::TapStall, None, 31, 45)), kill];
-        assert_eq!(play_faults(DEFAULT_MAX_LAG_US, faults).late_records, 0, "at {at_ms} ms");
+        assert_eq!(play_faults(DEFAULT_MAX_LAG, faults).late_records, 0, "at {at_ms} ms");
     }
 }
 
@@ -291,8 +286,8 @@ fn a_restart_of_all_nodes_does_not_begin_the_wait_afresh() {
     for restart_at in [36, 42, 50] {
         let outcome = play(&[(Kind::TapStall, None, 30, 60), (Kind::PowerCut, None, restart_at, 1)]);
         // After a restart, nodes find a leader and give the taps 3 s to connect.
-        let latest_us = (at(30) + DEFAULT_MAX_LAG_US + SECOND).max(at(restart_at + 8));
-        assert!(outcome.first_give_up_us.is_some_and(|us| us <= latest_us), "{:?}", outcome.first_give_up_us);
+        let latest = (at(30) + DEFAULT_MAX_LAG + SECOND).max(at(restart_at + 8));
+        assert!(outcome.first_give_up.is_some_and(|time| time <= latest), "{:?}", outcome.first_give_up);
     }
 }
 
@@ -302,10 +297,10 @@ fn only_the_taps_of_a_site_that_stays_away_are_given_up_on() {
         let outcome = play(&[(Kind::CutSite, node, 30, 60)]);
         assert_eq!([outcome.given_up, outcome.refused], [[outcome.site].into(), [outcome.site].into()]);
         assert!(outcome.figures.partial_records > 0);
-        let waited_us = outcome.first_give_up_us.unwrap() - at(30);
-        assert!(waited_us.abs_diff(DEFAULT_MAX_LAG_US) < SECOND, "{waited_us:?}");
+        let waited = outcome.first_give_up.unwrap() - at(30);
+        assert!(waited.abs_diff(DEFAULT_MAX_LAG) < SECOND, "{waited:?}");
         assert!(
-            outcome.late_records == 0 && outcome.figures.worst_delay_us < 30 * SECOND,
+            outcome.late_records == 0 && outcome.figures.worst_delay < 30 * SECOND,
             "{:?}",
             outcome.figures
         );
@@ -316,14 +311,14 @@ fn only_the_taps_of_a_site_that_stays_away_are_given_up_on() {
 fn a_killed_agent_is_not_waited_for() {
     let outcome = play(&[(Kind::TapDies, None, 30, 0)]);
     assert_eq!(outcome.given_up, [0].into());
-    assert!(outcome.figures.worst_delay_us < 24 * SECOND, "{:?}", outcome.figures);
+    assert!(outcome.figures.worst_delay < 24 * SECOND, "{:?}", outcome.figures);
 }
 
 #[test]
 fn a_tap_that_was_given_up_on_is_not_waited_for_again_after_a_power_cut() {
     let outcome = play(&[(Kind::TapDies, None, 30, 0), (Kind::PowerCut, None, 50, 2)]);
     assert_eq!(outcome.given_up, [0].into());
-    assert!(outcome.longest_wait_us < 12 * SECOND, "{:?}", outcome.longest_wait_us);
+    assert!(outcome.longest_wait < 12 * SECOND, "{:?}", outcome.longest_wait);
 }
 
 #[test]
@@ -344,7 +339,7 @@ fn a_backlog_at_a_tap_is_waited_for_until_max_lag_if_no_node_has_failed() {
         faults: faults.iter().map(fault).collect(),
         ..Scenario::calm(1, 3, 2, 6)
     };
-    (scenario.tuning.max_lag_us, scenario.tuning.usable_bytes) = (60 * SECOND, 4 << 20);
+    (scenario.tuning.max_lag, scenario.tuning.usable_bytes) = (60 * SECOND, 4 << 20);
     let workload = Workload::new(&scenario);
     let mut world = World::new(&scenario, &workload, false);
     world.run().unwrap();
@@ -355,8 +350,8 @@ fn a_backlog_at_a_tap_is_waited_for_until_max_lag_if_no_node_has_failed() {
 
 #[test]
 fn a_tap_is_not_retired_as_of_a_time_long_past() {
-    let refusal = |max_lag_us| {
-        let scenario = scenario(max_lag_us, vec![fault(&(Kind::TapStall, None, 15, 90))]);
+    let refusal = |max_lag| {
+        let scenario = scenario(max_lag, vec![fault(&(Kind::TapStall, None, 15, 90))]);
         let workload = Workload::new(&scenario);
         let mut world = World::new(&scenario, &workload, false);
         world.run_until(at(90)).unwrap();
@@ -364,7 +359,7 @@ fn a_tap_is_not_retired_as_of_a_time_long_past() {
         leader.risk_of(&Admin::RetireTap(workload.tap_names[0].clone()), SteadyTime::ZERO)
     };
     assert!(refusal(600 * SECOND).is_some_and(|reason| reason.contains("through that time without")));
-    assert_eq!(refusal(DEFAULT_MAX_LAG_US), None);
+    assert_eq!(refusal(DEFAULT_MAX_LAG), None);
 }
 
 #[test]
@@ -382,48 +377,48 @@ fn distant_nodes_catch_up_in_time_after_a_cut_of_22_s() {
     for (kind, at_ms) in
         [Kind::CutSite, Kind::CutTapsOff].into_iter().flat_map(|kind| [(kind, 30_500), (kind, 31_700)])
     {
-        let cut = Fault { at_us: SteadyTime::from_millis(at_ms), ..fault(&(kind, Some(1), 0, 22)) };
-        let scenario = scenario(DEFAULT_MAX_LAG_US, vec![cut]);
+        let cut = Fault { at: SteadyTime::from_millis(at_ms), ..fault(&(kind, Some(1), 0, 22)) };
+        let scenario = scenario(DEFAULT_MAX_LAG, vec![cut]);
         let workload = Workload::new(&scenario);
         let mut world = World::new(&scenario, &workload, false);
         // Raft's model has fewer round trips than the real one, so this is twice what may be.
-        world.network.distance_us = 280 * MILLISECOND;
+        world.network.distance = 280 * MILLISECOND;
         world.run().unwrap();
         assert_eq!(world.raft.cluster.totals.late_records, 0, "{kind:?} at {at_ms} ms");
     }
 }
 
 /// The longest that a shard's commits stand still around 30 s, with the distance of the test above.
-fn longest_stop_us(faults: &[(Kind, Option<usize>, u64, u64)]) -> Micros {
-    let scenario = scenario(DEFAULT_MAX_LAG_US, faults.iter().map(fault).collect());
+fn longest_stop(faults: &[(Kind, Option<usize>, u64, u64)]) -> Micros {
+    let scenario = scenario(DEFAULT_MAX_LAG, faults.iter().map(fault).collect());
     let workload = Workload::new(&scenario);
     let mut world = World::new(&scenario, &workload, false);
-    world.network.distance_us = 280 * MILLISECOND;
-    let (mut moved, mut longest_us) = ((CaptureTime::ZERO, at(0)), Micros::ZERO);
-    for time_us in at(20).steps_until(at(45), 50 * MILLISECOND) {
-        world.run_until(time_us).unwrap();
-        if world.raft.cluster.lowest_position_us() > moved.0 {
-            moved = (world.raft.cluster.lowest_position_us(), time_us);
+    world.network.distance = 280 * MILLISECOND;
+    let (mut moved, mut longest) = ((CaptureTime::ZERO, at(0)), Micros::ZERO);
+    for time in at(20).steps_until(at(45), 50 * MILLISECOND) {
+        world.run_until(time).unwrap();
+        if world.raft.cluster.lowest_position() > moved.0 {
+            moved = (world.raft.cluster.lowest_position(), time);
         }
-        longest_us = longest_us.max(time_us - moved.1);
+        longest = longest.max(time - moved.1);
     }
-    longest_us
+    longest
 }
 
 #[test]
 #[should_panic(expected = "taps wait over 4 s for their answers")]
 fn taps_are_answered_within_4_s_of_a_distant_leaders_death() {
-    assert!(longest_stop_us(&[]) < 3 * SECOND);
-    let stop_us = longest_stop_us(&[(Kind::Kill, None, 30, 60)]);
-    assert!(stop_us <= 4 * SECOND, "taps wait over 4 s for their answers: {stop_us:?}");
+    assert!(longest_stop(&[]) < 3 * SECOND);
+    let stop = longest_stop(&[(Kind::Kill, None, 30, 60)]);
+    assert!(stop <= 4 * SECOND, "taps wait over 4 s for their answers: {stop:?}");
 }
 
 #[test]
 fn a_node_that_restarts_in_a_stall_exports_early_though_that_tap_was_once_given_up_on() {
     for node in [None, Some(2)] {
         let stall = |start, length| fault(&(Kind::TapStall, Some(0), start, length));
-        let kill = Fault { at_us: SteadyTime::from_millis(75_800), ..fault(&(Kind::Kill, node, 0, 1)) };
-        let outcome = play_faults(DEFAULT_MAX_LAG_US, vec![stall(15, 28), stall(75, 20), kill]);
+        let kill = Fault { at: SteadyTime::from_millis(75_800), ..fault(&(Kind::Kill, node, 0, 1)) };
+        let outcome = play_faults(DEFAULT_MAX_LAG, vec![stall(15, 28), stall(75, 20), kill]);
         assert_eq!(outcome.late_records, 0, "{node:?}");
     }
 }

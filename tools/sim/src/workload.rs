@@ -11,8 +11,8 @@ use crate::Scenario;
 pub const HASH_KEY: [u8; 16] = *b"a simulated key.";
 
 pub struct Workload {
-    pub start_us: CaptureTime,
-    pub end_us: CaptureTime,
+    pub start: CaptureTime,
+    pub end: CaptureTime,
     pub traffic: Traffic,
     pub tap_names: Vec<String>,
     /// By tap. Every step has its batch, as from a live tap.
@@ -22,7 +22,7 @@ pub struct Workload {
 }
 
 pub struct OwnedFrame {
-    pub time_us: CaptureTime,
+    pub time: CaptureTime,
     link_type: u16,
     wire_len: u32,
     data: Vec<u8>,
@@ -30,7 +30,7 @@ pub struct OwnedFrame {
 
 impl OwnedFrame {
     pub fn borrow(&self) -> Frame<'_> {
-        Frame { time_us: self.time_us, link_type: self.link_type, wire_len: self.wire_len, data: &self.data }
+        Frame { time: self.time, link_type: self.link_type, wire_len: self.wire_len, data: &self.data }
     }
 }
 
@@ -42,15 +42,8 @@ impl Workload {
             (0..scenario.taps).map(|tap| batch(scenario, &profile, &traffic, tap)).collect();
         let frames = (0..scenario.taps)
             .map(|tap| scenario.wrong_clock.as_ref().map_or(Vec::new(), |_| frames(&traffic, tap)));
-        let (start_us, end_us) = (profile.start_us(), profile.end_us());
-        Workload {
-            start_us,
-            end_us,
-            tap_names: traffic.tap_names(),
-            batches,
-            frames: frames.collect(),
-            traffic,
-        }
+        let (start, end) = (profile.start(), profile.end());
+        Workload { start, end, tap_names: traffic.tap_names(), batches, frames: frames.collect(), traffic }
     }
 
     pub fn labels(&self) -> Labels {
@@ -63,8 +56,8 @@ impl Workload {
 
 pub fn frames(traffic: &Traffic, tap: usize) -> Vec<OwnedFrame> {
     let (mut source, mut block, mut frames) = (traffic.tap(tap), Block::default(), Vec::new());
-    let own = |Frame { time_us, link_type, wire_len, data }: Frame| OwnedFrame {
-        time_us,
+    let own = |Frame { time, link_type, wire_len, data }: Frame| OwnedFrame {
+        time,
         link_type,
         wire_len,
         data: data.into(),
@@ -76,16 +69,16 @@ pub fn frames(traffic: &Traffic, tap: usize) -> Vec<OwnedFrame> {
 }
 
 fn batch(scenario: &Scenario, profile: &Profile, traffic: &Traffic, tap: usize) -> Vec<Batch> {
-    let step_us = scenario.layout.step_us;
-    let mut batcher = Batcher::new(Sharding::new(HASH_KEY, scenario.layout.shards), step_us);
+    let step = scenario.layout.step;
+    let mut batcher = Batcher::new(Sharding::new(HASH_KEY, scenario.layout.shards), step);
     let (mut source, mut block, mut parser) = (traffic.tap(tap), Block::default(), Parser::default());
-    let mut next_step_us = profile.start_us();
+    let mut next_step = profile.start();
     loop {
         let more = source.fill(&mut block);
         for frame in block.frames() {
-            while next_step_us <= frame.time_us {
-                batcher.advance(next_step_us);
-                next_step_us += step_us;
+            while next_step <= frame.time {
+                batcher.advance(next_step);
+                next_step += step;
             }
             batcher.push(&parser.parse(&frame).expect("generated frames are TCP"));
         }

@@ -23,7 +23,7 @@ use crate::gaps::GiveUp;
 use crate::host::{Bug, Host, ProcessId};
 use crate::marks::{FIRST_SINK, Places};
 use crate::network::{Network, Party};
-use crate::operator::RETIRE_THE_DEAD_US;
+use crate::operator::RETIRE_THE_DEAD;
 use crate::pauses::Pauses;
 use crate::raft::Raft;
 use crate::reference::Declarations;
@@ -34,20 +34,20 @@ use crate::sink::{SinkLink, Upload};
 use crate::time::{RandomTimes, at};
 use crate::workload::Workload;
 
-pub const QUANTUM_US: Micros = Micros::from_millis(10);
+pub const QUANTUM: Micros = Micros::from_millis(10);
 
 /// The traffic starts once the cluster has had time to form.
-pub const TRAFFIC_STARTS_US: SteadyTime = at(6);
+pub const TRAFFIC_STARTS: SteadyTime = at(6);
 
 /// Every fault is over long before this.
-const GIVE_UP_US: SteadyTime = at(300);
+const GIVE_UP: SteadyTime = at(300);
 
 pub struct World<'a> {
     pub scenario: &'a Scenario,
     pub workload: &'a Workload,
     tracing: bool,
     pub rng: StdRng,
-    pub now_us: SteadyTime,
+    pub now: SteadyTime,
     events: BTreeMap<(SteadyTime, u64), Event>,
     scheduled: u64,
     pub network: Network,
@@ -62,16 +62,16 @@ pub struct World<'a> {
     /// The faults so far, each with the node that it hit.
     pub begun: Vec<Fault>,
     /// When no node was running, in order.
-    pub blackouts_us: Vec<Range<SteadyTime>>,
+    pub blackouts: Vec<Range<SteadyTime>>,
     /// By tap and the end of a blackout, when its first heartbeat after that reached a node.
-    pub heard_again_us: BTreeMap<(usize, SteadyTime), SteadyTime>,
-    pub tap_lag_us: Vec<Micros>,
+    pub heard_again: BTreeMap<(usize, SteadyTime), SteadyTime>,
+    pub tap_lag: Vec<Micros>,
     /// By tap, the id of the file that its next agent would read.
     pub feeds: Vec<u64>,
     pub declarations: Declarations,
     pub ends: Ends,
     /// The operator has given up state or files with packets from before this capture time.
-    pub abandoned_before_us: CaptureTime,
+    pub abandoned_before: CaptureTime,
     /// The agent and the line of each open link.
     pub links: BTreeMap<LinkId, (usize, usize)>,
     pub last_link: LinkId,
@@ -79,10 +79,10 @@ pub struct World<'a> {
     pub changes: Vec<AppliedChange>,
     pub give_ups: Vec<GiveUp>,
     /// By tap, when its latest feed was registered.
-    pub registered_us: Vec<SteadyTime>,
+    pub registered: Vec<SteadyTime>,
     /// Each file, with the time at which it first arrived. The operator copies them along as soon as the sink is moved.
     pub sink: BTreeMap<String, (Bytes, SteadyTime)>,
-    pub sink_down_until_us: SteadyTime,
+    pub sink_down_until: SteadyTime,
     pub sink_link: SinkLink,
     pub places: Places,
     pub bug: Option<Bug>,
@@ -92,15 +92,15 @@ pub struct World<'a> {
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Figures {
-    pub simulated_us: Micros,
+    pub simulated: Micros,
     pub records: usize,
     pub partial_records: usize,
     pub resumed_records: usize,
     /// Whether nothing was missing, so that every row of the summaries was compared.
     pub is_whole: bool,
-    pub worst_delay_us: Micros,
+    pub worst_delay: Micros,
     /// The longest time for which some shard had no running owner.
-    pub longest_failover_us: Micros,
+    pub longest_failover: Micros,
     pub log_entries: u64,
     pub log_bytes: u64,
     pub reports: u64,
@@ -134,14 +134,14 @@ impl<'a> World<'a> {
             workload,
             tracing,
             rng: StdRng::seed_from_u64(!scenario.seed),
-            now_us: SteadyTime::ZERO,
+            now: SteadyTime::ZERO,
             events: BTreeMap::new(),
             scheduled: 0,
             network: Network {
                 sites: scenario.sites,
-                distance_us: 20 * MILLISECOND,
+                distance: 20 * MILLISECOND,
                 cuts: Vec::new(),
-                tap_delay_us: Micros::ZERO,
+                tap_delay: Micros::ZERO,
             },
             raft: Raft::new(ClusterState::genesis(
                 scenario.layout,
@@ -156,21 +156,21 @@ impl<'a> World<'a> {
             violation: None,
             agents: Vec::new(),
             begun: Vec::new(),
-            blackouts_us: Vec::new(),
-            heard_again_us: BTreeMap::new(),
-            tap_lag_us: vec![Micros::ZERO; scenario.taps],
+            blackouts: Vec::new(),
+            heard_again: BTreeMap::new(),
+            tap_lag: vec![Micros::ZERO; scenario.taps],
             feeds: vec![1; scenario.taps],
             declarations: Declarations::default(),
             ends: Ends::default(),
-            abandoned_before_us: CaptureTime::ZERO,
+            abandoned_before: CaptureTime::ZERO,
             links: BTreeMap::new(),
             last_link: 0,
             orders: Vec::new(),
             changes: Vec::new(),
             give_ups: Vec::new(),
-            registered_us: vec![SteadyTime::ZERO; scenario.taps],
+            registered: vec![SteadyTime::ZERO; scenario.taps],
             sink: BTreeMap::new(),
-            sink_down_until_us: SteadyTime::ZERO,
+            sink_down_until: SteadyTime::ZERO,
             sink_link: SinkLink::default(),
             places: Places::default(),
             bug: None,
@@ -189,16 +189,14 @@ impl<'a> World<'a> {
         let sink = Arc::make_mut(&mut Arc::make_mut(&mut world.raft.cluster).sink);
         (0..=scenario.nodes).for_each(|node| sink.note_address(sink.id(), &node.to_string(), FIRST_SINK));
         for tap in declared.filter(|&tap| !scenario.has_fault(tap, Kind::TapAbsent)) {
-            let start_us = world.rng.random_instant(TRAFFIC_STARTS_US - SECOND..TRAFFIC_STARTS_US + SECOND);
-            world.schedule(start_us.since_zero(), Event::StartAgent(tap));
+            let start = world.rng.random_instant(TRAFFIC_STARTS - SECOND..TRAFFIC_STARTS + SECOND);
+            world.schedule(start.since_zero(), Event::StartAgent(tap));
         }
+        scenario.faults.iter().for_each(|&fault| world.schedule(fault.at.since_zero(), Event::Begin(fault)));
         scenario
-            .faults
+            .changes
             .iter()
-            .for_each(|&fault| world.schedule(fault.at_us.since_zero(), Event::Begin(fault)));
-        scenario.changes.iter().for_each(|&(at_us, change)| {
-            world.schedule(at_us.since_zero(), Event::Order(Admin::Set(change)))
-        });
+            .for_each(|&(at, change)| world.schedule(at.since_zero(), Event::Order(Admin::Set(change))));
         world
     }
 
@@ -211,18 +209,18 @@ impl<'a> World<'a> {
         }
     }
 
-    pub fn capture_time_us(&self, now_us: SteadyTime) -> CaptureTime {
-        self.workload.start_us.saturating_add_signed(now_us.signed_since(TRAFFIC_STARTS_US))
+    pub fn capture_time(&self, now: SteadyTime) -> CaptureTime {
+        self.workload.start.saturating_add_signed(now.signed_since(TRAFFIC_STARTS))
     }
 
-    pub fn schedule(&mut self, delay_us: Micros, event: Event) {
+    pub fn schedule(&mut self, delay: Micros, event: Event) {
         self.scheduled += 1;
-        self.events.insert((self.now_us + delay_us, self.scheduled), event);
+        self.events.insert((self.now + delay, self.scheduled), event);
     }
 
     pub fn trace(&self, what: fmt::Arguments) {
         if self.tracing {
-            println!("{:8.3} {what}", self.now_us.since_zero().as_secs_f64());
+            println!("{:8.3} {what}", self.now.since_zero().as_secs_f64());
         }
     }
 
@@ -231,46 +229,39 @@ impl<'a> World<'a> {
         self.run_until(SteadyTime::MAX)
     }
 
-    pub fn run_until(&mut self, until_us: SteadyTime) -> Result<(), Violation> {
-        let mut owned_us = None;
+    pub fn run_until(&mut self, until: SteadyTime) -> Result<(), Violation> {
+        let mut owned = None;
         // Recorded traffic stands still until a dead tap is retired.
         let waits = (0..self.scenario.taps).any(|tap| self.scenario.kills_for_good(tap));
-        let overload_us = if self.pauses.are_allowed {
-            self.workload.end_us - self.workload.start_us
-        } else {
-            Micros::ZERO
-        };
-        let give_up_us =
-            GIVE_UP_US + overload_us + if waits { RETIRE_THE_DEAD_US.since_zero() } else { Micros::ZERO };
-        while !self.is_finished() && self.now_us < until_us {
-            if self.now_us > give_up_us {
+        let overload =
+            if self.pauses.are_allowed { self.workload.end - self.workload.start } else { Micros::ZERO };
+        let give_up = GIVE_UP + overload + if waits { RETIRE_THE_DEAD.since_zero() } else { Micros::ZERO };
+        while !self.is_finished() && self.now < until {
+            if self.now > give_up {
                 let cluster = &self.raft.cluster;
                 self.trace(format_args!("{cluster:#?}"));
                 return Err(Violation::Stuck(format!(
                     "committed up to {}",
-                    cluster.lowest_position_us().as_micros()
+                    cluster.lowest_position().as_micros()
                 )));
             }
-            self.now_us += QUANTUM_US;
+            self.now += QUANTUM;
             self.step_raft();
             self.step_links();
-            while let Some(entry) = self.events.first_entry().filter(|entry| entry.key().0 <= self.now_us) {
+            while let Some(entry) = self.events.first_entry().filter(|entry| entry.key().0 <= self.now) {
                 let event = entry.remove();
                 self.happen(event)?;
             }
-            self.step_sink_link(QUANTUM_US);
+            self.step_sink_link(QUANTUM);
             self.step_operator();
             (0..self.agents.len()).for_each(|agent| self.step_agent(agent));
             (0..self.hosts.len()).for_each(|node| self.step_host(node));
             self.note_blackout();
             self.violation.take().map_or(Ok(()), Err)?;
-            if self.scenario.live
-                && self.scenario.recorded_tap.is_none()
-                && self.now_us.is_multiple_of(SECOND)
-            {
+            if self.scenario.live && self.scenario.recorded_tap.is_none() && self.now.is_multiple_of(SECOND) {
                 self.time_is_not_ahead()?;
             }
-            if self.now_us.is_multiple_of(4 * SECOND) {
+            if self.now.is_multiple_of(4 * SECOND) {
                 for host in &mut self.hosts {
                     host.backups.push_back(host.disk.packs.clone());
                     host.backups.drain(..host.backups.len().saturating_sub(2));
@@ -278,19 +269,19 @@ impl<'a> World<'a> {
             }
             let is_running = |node: NodeId| self.hosts[node.index()].process.is_some();
             if self.raft.cluster.shards().all(|(_, shard)| shard.owner.is_some_and(is_running)) {
-                let unowned_us = self.now_us - owned_us.replace(self.now_us).unwrap_or(self.now_us);
-                self.figures.longest_failover_us = self.figures.longest_failover_us.max(unowned_us);
+                let unowned = self.now - owned.replace(self.now).unwrap_or(self.now);
+                self.figures.longest_failover = self.figures.longest_failover.max(unowned);
             }
         }
-        self.figures.simulated_us = self.now_us.since_zero();
+        self.figures.simulated = self.now.since_zero();
         Ok(())
     }
 
     fn note_blackout(&mut self) {
         if self.hosts.iter().all(|host| host.process.is_none()) {
-            let going_on = self.blackouts_us.pop_if(|blackout_us| blackout_us.end == self.now_us);
-            let from_us = going_on.map_or(self.now_us, |blackout_us| blackout_us.start);
-            self.blackouts_us.push(from_us..self.now_us + QUANTUM_US);
+            let going_on = self.blackouts.pop_if(|blackout| blackout.end == self.now);
+            let from = going_on.map_or(self.now, |blackout| blackout.start);
+            self.blackouts.push(from..self.now + QUANTUM);
         }
     }
 

@@ -2,10 +2,10 @@ use crosstap_sim::{
     FIRST_CLOCKS_SEED, FIRST_DEFAULTS_SEED, FIRST_OPERATIONS_SEED, FIRST_SETTINGS_SEED, FIRST_WAITING_SEED,
     Scenario, run,
 };
-use crosstap_timing::{DEFAULT_BATCH_US, MILLISECOND, Micros};
+use crosstap_timing::{DEFAULT_BATCH, MILLISECOND, Micros};
 
 /// The default of the first two releases, which their clusters keep.
-const SHORT_BATCH_US: Micros = Micros::from_millis(250);
+const SHORT_BATCH: Micros = Micros::from_millis(250);
 
 #[test]
 fn a_second_recording_of_one_tap_that_outlasts_all_others_ends() {
@@ -20,9 +20,9 @@ fn check(seeds: impl Iterator<Item = u64>) {
 fn check_both_batches(seeds: impl Iterator<Item = u64>) {
     for mut scenario in seeds.map(Scenario::from_seed) {
         check_scenario(&scenario);
-        scenario.layout.step_us = match scenario.layout.step_us {
-            DEFAULT_BATCH_US => SHORT_BATCH_US,
-            SHORT_BATCH_US => DEFAULT_BATCH_US,
+        scenario.layout.step = match scenario.layout.step {
+            DEFAULT_BATCH => SHORT_BATCH,
+            SHORT_BATCH => DEFAULT_BATCH,
             _ => continue,
         };
         check_scenario(&scenario);
@@ -31,7 +31,7 @@ fn check_both_batches(seeds: impl Iterator<Item = u64>) {
 
 fn check_scenario(scenario: &Scenario) {
     if let Err(violation) = run(scenario, false) {
-        let (seed, batch_ms) = (scenario.seed, scenario.layout.step_us / MILLISECOND);
+        let (seed, batch_ms) = (scenario.seed, scenario.layout.step / MILLISECOND);
         panic!("{violation:?}\nreplay it: cargo run -p crosstap-sim -- replay {seed} --batch-ms {batch_ms}");
     }
 }
@@ -115,7 +115,7 @@ fn a_seed_with_a_long_site_cut_keeps_its_deadlines() {
 #[should_panic(expected = "LateForASite")]
 fn a_seed_with_a_long_site_cut_keeps_its_deadlines_with_short_batches() {
     let mut scenario = Scenario::from_seed(4_000_928);
-    scenario.layout.step_us = SHORT_BATCH_US;
+    scenario.layout.step = SHORT_BATCH;
     check_scenario(&scenario);
 }
 

@@ -7,13 +7,13 @@ use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-/// An endless iterator of records in order of `last_seen_us`.
+/// An endless iterator of records in order of `last_seen`.
 pub struct RecordMaker {
     rng: SmallRng,
     pub taps: u16,
-    pub time_us: CaptureTime,
+    pub time: CaptureTime,
     /// The mean time between two records.
-    pub spacing_us: Micros,
+    pub spacing: Micros,
     /// The share of records that are a lone SYN.
     pub unanswered: f64,
     /// Of the others, the share that carries data.
@@ -27,8 +27,8 @@ impl RecordMaker {
         RecordMaker {
             rng: SmallRng::seed_from_u64(seed),
             taps,
-            time_us: CaptureTime::from_micros(1_800_000_000_000_000),
-            spacing_us: 50 * MICROSECOND,
+            time: CaptureTime::from_micros(1_800_000_000_000_000),
+            spacing: 50 * MICROSECOND,
             unanswered: 0.7,
             with_data: 0.3,
             ipv6: 0.3,
@@ -115,7 +115,7 @@ impl RecordMaker {
             (true, _) => Handshake::Complete,
         };
         record.ending = if data { Ending::Fin } else { Ending::Reset };
-        record.first_seen_us -= Micros::from_narrow(self.skewed(if data { 60_000_000 } else { 100_000 }));
+        record.first_seen -= Micros::from_narrow(self.skewed(if data { 60_000_000 } else { 100_000 }));
         if record.handshake == Handshake::Midstream {
             (record.client_isn, record.roles_guessed) = (None, true);
         } else if data && self.rng.random_bool(0.05) {
@@ -146,7 +146,7 @@ impl Iterator for RecordMaker {
     type Item = Record;
 
     fn next(&mut self) -> Option<Record> {
-        self.time_us += Micros::from_micros(self.rng.random_range(0..=2 * self.spacing_us.as_micros()));
+        self.time += Micros::from_micros(self.rng.random_range(0..=2 * self.spacing.as_micros()));
         let (client, server) = self.endpoints();
         let answered = !self.rng.random_bool(self.unanswered);
         let data = answered && self.rng.random_bool(self.with_data);
@@ -157,8 +157,8 @@ impl Iterator for RecordMaker {
             server,
             roles_guessed: false,
             client_isn: c2s.first_seq,
-            first_seen_us: self.time_us,
-            last_seen_us: self.time_us,
+            first_seen: self.time,
+            last_seen: self.time,
             handshake: Handshake::Unanswered,
             ending: Ending::Idle,
             path: Path::NoReply,
@@ -175,7 +175,7 @@ impl Iterator for RecordMaker {
             rtt_taps: None,
             c2s,
             s2c: Direction::default(),
-            resumed_from_us: None,
+            resumed_from: None,
         };
         if answered {
             self.answer(&mut record, data);
@@ -201,10 +201,10 @@ pub fn awkward_records(count: usize) -> Vec<Record> {
         records.extend(maker.by_ref().take(100));
     }
     let mut extreme = records[0].clone();
-    (extreme.first_seen_us, extreme.client_rtt_us, extreme.rtt_samples) =
+    (extreme.first_seen, extreme.client_rtt_us, extreme.rtt_samples) =
         (CaptureTime::ZERO, Some(i32::MIN), u32::MAX);
     (extreme.c2s.sightings, extreme.c2s.taps) = (i64::MAX as u64, (0..300).collect());
-    extreme.resumed_from_us = Some(CaptureTime::from_micros(1));
+    extreme.resumed_from = Some(CaptureTime::from_micros(1));
     records.insert(count / 2, extreme);
     records
 }

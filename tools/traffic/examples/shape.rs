@@ -9,7 +9,7 @@ use crosstap_packet::Parser;
 use crosstap_timing::Micros;
 use crosstap_traffic::{Block, Profile, Traffic};
 
-const BATCH_US: Micros = Micros::from_millis(250);
+const BATCH: Micros = Micros::from_millis(250);
 
 fn main() -> Result<(), Box<dyn Error>> {
     let mut arguments = std::env::args().skip(1);
@@ -21,7 +21,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     while tap.fill(&mut block) {
         for frame in block.frames() {
             let packet = parser.parse(&frame).map_err(|skip| skip.as_str())?;
-            *runs.entry((frame.time_us.floor(BATCH_US), packet.key)).or_default() += 1;
+            *runs.entry((frame.time.floor(BATCH), packet.key)).or_default() += 1;
             wire_bytes += u64::from(frame.wire_len);
         }
     }

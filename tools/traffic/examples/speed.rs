@@ -22,7 +22,7 @@ fn main() -> Result<(), Box<dyn Error>> {
     while tap.fill(&mut block) {
         warm_up.get_or_insert_with(|| began.elapsed());
         for frame in block.frames() {
-            let (frames, bytes) = &mut seconds[(frame.time_us - profile.start_us()).as_secs() as usize];
+            let (frames, bytes) = &mut seconds[(frame.time - profile.start()).as_secs() as usize];
             *frames += 1;
             *bytes += u64::from(frame.wire_len);
         }

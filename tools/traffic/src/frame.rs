@@ -91,8 +91,8 @@ const REACH: usize = 256 + 16 + 28;
 pub struct Block {
     slots: Vec<u8>,
     len: usize,
-    from_us: CaptureTime,
-    watermark_us: CaptureTime,
+    from: CaptureTime,
+    watermark: CaptureTime,
 }
 
 impl Block {
@@ -102,7 +102,7 @@ impl Block {
         self.slots.as_chunks::<SLOT_BYTES>().0[..self.len].iter().map(|slot| {
             let number = |at: usize| u16::from_ne_bytes([slot[SNAP_LEN + at], slot[SNAP_LEN + at + 1]]);
             Frame {
-                time_us: self.from_us + Micros::from_micros(number(4).into()),
+                time: self.from + Micros::from_micros(number(4).into()),
                 link_type: 1,
                 wire_len: number(2).into(),
                 data: &slot[..number(0).into()],
@@ -111,16 +111,16 @@ impl Block {
     }
 
     /// This block's frames are stamped before this, and no later block's are.
-    pub fn watermark_us(&self) -> CaptureTime {
-        self.watermark_us
+    pub fn watermark(&self) -> CaptureTime {
+        self.watermark
     }
 
     pub(crate) fn render<'a>(
         &mut self,
-        span_us: std::ops::Range<CaptureTime>,
+        span: std::ops::Range<CaptureTime>,
         sightings: impl ExactSizeIterator<Item = &'a Sighting>,
     ) {
-        (self.from_us, self.watermark_us, self.len) = (span_us.start, span_us.end, sightings.len());
+        (self.from, self.watermark, self.len) = (span.start, span.end, sightings.len());
         self.slots.resize(self.slots.len().max(self.len * SLOT_BYTES + REACH), 0);
         let mut free = &mut self.slots[..];
         for sighting in sightings {

@@ -96,12 +96,12 @@ impl Profile {
         format!("{self},{settings}").parse()
     }
 
-    /// This profile, moved to start at `start_us`.
-    pub fn starting_at(&self, start_us: CaptureTime) -> Result<Profile, ProfileError> {
+    /// This profile, moved to start at `start`.
+    pub fn starting_at(&self, start: CaptureTime) -> Result<Profile, ProfileError> {
         self.with(&format!(
             "start={}.{:06}",
-            start_us.since_zero().as_secs(),
-            (start_us.since_zero() % crosstap_timing::SECOND).as_micros()
+            start.since_zero().as_secs(),
+            (start.since_zero() % crosstap_timing::SECOND).as_micros()
         ))
     }
 
@@ -110,13 +110,13 @@ impl Profile {
     }
 
     /// No frame is stamped before this.
-    pub fn start_us(&self) -> CaptureTime {
+    pub fn start(&self) -> CaptureTime {
         CaptureTime::ZERO + Micros::from_duration(self.settings.start)
     }
 
     /// Every frame is stamped before this.
-    pub fn end_us(&self) -> CaptureTime {
-        self.start_us() + Micros::from_duration(self.duration())
+    pub fn end(&self) -> CaptureTime {
+        self.start() + Micros::from_duration(self.duration())
     }
 
     pub fn duration(&self) -> Duration {

@@ -44,7 +44,7 @@ pub struct TapTraffic {
 /// A block's packets, not yet sorted or written as frames. Reuse it from one `draft` to the next.
 #[derive(Default)]
 pub struct Draft {
-    span_us: Range<CaptureTime>,
+    span: Range<CaptureTime>,
     block_shift: u32,
     chunks: Vec<Vec<Sighting>>,
     /// The addresses of the next block's sightings, which are fetched from memory while this one is rendered.
@@ -64,7 +64,7 @@ impl Draft {
             lines.start += size_of::<Sighting>();
         };
         block.render(
-            self.span_us.clone(),
+            self.span.clone(),
             in_time_order(&self.chunks, self.block_shift).into_iter().inspect(fetch),
         );
     }
@@ -131,17 +131,16 @@ impl TapTraffic {
     /// The first half of [`fill`](Self::fill). The second, [`Draft::render`], may run on another thread.
     pub fn draft(&mut self, draft: &mut Draft) -> bool {
         self.recycle(draft);
-        let start_us = CaptureTime::ZERO + Micros::from_duration(self.mix.settings.start);
+        let start = CaptureTime::ZERO + Micros::from_duration(self.mix.settings.start);
         let end_us = self.mix.end_ns / US;
         let from_us = (self.pending.next_slot() << self.block_shift).min(end_us);
         let until_us = (from_us + (1 << self.block_shift)).min(end_us);
         while self.sleeping.next_slot() << WAKE_SHIFT < until_us * US {
             self.wake_next_slot();
         }
-        let span_us =
-            start_us + Micros::from_micros(from_us as u64)..start_us + Micros::from_micros(until_us as u64);
+        let span = start + Micros::from_micros(from_us as u64)..start + Micros::from_micros(until_us as u64);
         *draft = Draft {
-            span_us,
+            span,
             block_shift: self.block_shift,
             chunks: self.pending.pop(),
             next: self.pending.next_addresses(),

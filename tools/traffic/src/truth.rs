@@ -49,8 +49,8 @@ pub struct Truth {
     pub client: SocketAddr,
     pub server: SocketAddr,
     pub client_isn: u32,
-    pub first_seen_us: CaptureTime,
-    pub last_seen_us: CaptureTime,
+    pub first_seen: CaptureTime,
+    pub last_seen: CaptureTime,
     /// What the sighted packets prove.
     pub handshake: Handshake,
     /// Whether its first sighted packet repeats a SYN or SYN-ACK, and its first try was before the run's start.
@@ -65,7 +65,7 @@ pub struct Truth {
 /// A second or more in which no tap saw a connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Silence {
-    pub length_us: Micros,
+    pub length: Micros,
     pub sightings_before: u64,
 }
 
@@ -185,7 +185,7 @@ impl<'a> TruthCounter<'a> {
 
     fn finish(self, key: FlowKey, connection: &Connection, mix: &Mix) -> Option<Truth> {
         let (first_ns, last_ns) = self.seen_ns?;
-        let start_us = CaptureTime::ZERO + Micros::from_duration(mix.settings.start);
+        let start = CaptureTime::ZERO + Micros::from_duration(mix.settings.start);
         let handshake = match (self.syn, self.later) {
             ([true, true], [true, _]) => Handshake::Complete,
             _ if self.refusal => Handshake::Refused,
@@ -200,8 +200,8 @@ impl<'a> TruthCounter<'a> {
             client: connection.ends.endpoint(0),
             server: connection.ends.endpoint(1),
             client_isn: connection.client_isn,
-            first_seen_us: start_us + Micros::from_micros((first_ns / US) as u64),
-            last_seen_us: start_us + Micros::from_micros((last_ns / US) as u64),
+            first_seen: start + Micros::from_micros((first_ns / US) as u64),
+            last_seen: start + Micros::from_micros((last_ns / US) as u64),
             handshake,
             backs_off_at_start: self.starts_with_retry? && self.tried_before_start,
             rtt_us: (connection.rtt_ns() / US) as u32,
@@ -229,7 +229,7 @@ impl Observer for TruthCounter<'_> {
             if let length_us @ 1_000_000.. = stamp_ns / US - last_ns / US {
                 let sightings_before = way.sightings() + opposite_sightings;
                 self.silences
-                    .push(Silence { length_us: Micros::from_micros(length_us as u64), sightings_before });
+                    .push(Silence { length: Micros::from_micros(length_us as u64), sightings_before });
             }
             let at = &mut way.at_taps[place];
             *at = TapSightings { tap, sightings: at.sightings + 1, bytes: at.bytes + len };

@@ -20,9 +20,9 @@ fn main() -> anyhow::Result<()> {
 
     let options = Options::default();
     let rules = Rules {
-        idle_timeout_us: Micros::from_duration(options.idle_timeout),
-        resume_window_us: 600 * SECOND,
-        max_skew_us: 250 * MILLISECOND,
+        idle_timeout: Micros::from_duration(options.idle_timeout),
+        resume_window: 600 * SECOND,
+        max_skew: 250 * MILLISECOND,
     };
     let settings = Settings { rules, threads: rayon::current_num_threads(), memory_bytes };
     Analysis::new(taps(&traffic), settings)?.export(address, labels(&traffic))?;

@@ -8,7 +8,7 @@ use crate::Options;
 use crate::entry::Entry;
 
 /// No stack repeats a SYN sooner.
-const FIRST_RETRY_US: Micros = SECOND;
+const FIRST_RETRY: Micros = SECOND;
 
 /// How a record stands to the earlier records of its true connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -30,13 +30,13 @@ pub enum Link {
 
 /// `earlier` are the records of `truth` before `piece`, and `of_key` all on its key.
 pub fn link(truth: &Truth, piece: &Entry, earlier: &[&Entry], of_key: &[Entry], options: Options) -> Link {
-    let Some(resumed_from_us) = piece.resumed_from_us else {
+    let Some(resumed_from) = piece.resumed_from else {
         let Some(previous) = earlier.last() else { return Link::Right };
-        let silence_us = piece.first_seen_us.saturating_since(previous.last_seen_us);
-        let is_too_late = silence_us >= Micros::from_duration(options.resume_window);
+        let silence = piece.first_seen.saturating_since(previous.last_seen);
+        let is_too_late = silence >= Micros::from_duration(options.resume_window);
         let is_one_try = |record: &&Entry| {
             matches!(record.handshake, Handshake::Unanswered | Handshake::HalfOpen)
-                && record.last_seen_us < record.first_seen_us + FIRST_RETRY_US
+                && record.last_seen < record.first_seen + FIRST_RETRY
         };
         return if is_too_late || previous.version_1 || piece.partial {
             Link::Forgotten
@@ -47,8 +47,8 @@ pub fn link(truth: &Truth, piece: &Entry, earlier: &[&Entry], of_key: &[Entry], 
         };
     };
     let began_it = |first: &Entry| {
-        first.resumed_from_us.is_none()
-            && first.first_seen_us == resumed_from_us
+        first.resumed_from.is_none()
+            && first.first_seen == resumed_from
             && (first.client_side, first.roles_guessed) == (piece.client_side, piece.roles_guessed)
             && first.client_isn == piece.client_isn
     };

@@ -57,7 +57,7 @@ pub async fn compare_sinks(first: &Sink, second: &Sink) -> Result<Difference, Si
         let pick = move |record, _: &Footer| keys.contains(&hash(key_of(&record))).then_some(record);
         for (sink, side) in [(first, &mut difference.first), (second, &mut difference.second)] {
             side.examples = scanner.collect(sink, pick.clone()).await?.0;
-            side.examples.sort_by_key(|record| (key_of(record), record.first_seen_us));
+            side.examples.sort_by_key(|record| (key_of(record), record.first_seen));
         }
     }
     Ok(difference)

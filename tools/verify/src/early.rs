@@ -8,21 +8,21 @@ use crosstap_record::{Ending, PartialReason, Record};
 use crosstap_timing::{CaptureTime, Micros};
 
 use crate::entry::key_of;
-use crate::{DEADLINE_US, Deadline};
+use crate::{DEADLINE, Deadline};
 
 /// A tap that holds the cluster up for no longer than this is no reason.
-pub const HARMLESS_US: Micros = Micros::from_secs(4);
+pub const HARMLESS: Micros = Micros::from_secs(4);
 /// No record is exported early while it has more than this left of its time.
-const LEAD_US: Micros = Micros::from_secs(5);
+const LEAD: Micros = Micros::from_secs(5);
 /// A busy node may export so much sooner still, since it can foresee that it will not close the record in time.
-const BUSY_LEAD_US: Micros = Micros::from_secs(4);
+const BUSY_LEAD: Micros = Micros::from_secs(4);
 
 /// A time in which a tap held the cluster up, in capture time.
 pub struct Wait {
     pub tap: TapId,
-    pub span_us: Range<CaptureTime>,
+    pub span: Range<CaptureTime>,
     /// From where the shards may have stood when it began, until they must have caught up.
-    pub backlog_us: Range<CaptureTime>,
+    pub backlog: Range<CaptureTime>,
 }
 
 pub struct EarlyExports {
@@ -39,14 +39,12 @@ pub fn is_behind(record: &Record) -> bool {
 
 impl Wait {
     pub(crate) fn is_long(&self) -> bool {
-        self.span_us.end - self.span_us.start > HARMLESS_US
+        self.span.end - self.span.start > HARMLESS
     }
 
-    /// Whether what happened in `times_us` can have come due before it was booked.
-    pub(crate) fn may_book_early(&self, times_us: Range<CaptureTime>) -> bool {
-        self.is_long()
-            && self.backlog_us.start < times_us.end + DEADLINE_US
-            && times_us.start < self.backlog_us.end
+    /// Whether what happened in `times` can have come due before it was booked.
+    pub(crate) fn may_book_early(&self, times: Range<CaptureTime>) -> bool {
+        self.is_long() && self.backlog.start < times.end + DEADLINE && times.start < self.backlog.end
     }
 }
 
@@ -56,20 +54,17 @@ impl EarlyExports {
     pub fn has_cause<'a>(
         &self,
         record: &Record,
-        arrived_us: CaptureTime,
+        arrived: CaptureTime,
         of_key: impl IntoIterator<Item = &'a Record>,
     ) -> bool {
-        let seen_us = record.last_seen_us;
-        let lead_us = LEAD_US + if self.has_busy_workers { BUSY_LEAD_US } else { Micros::ZERO };
-        let was_due = arrived_us + lead_us >= seen_us + self.deadline.least_allowed_us(seen_us)
-            && record
-                .missing_taps
-                .iter()
-                .any(|&tap| self.held_up(tap, seen_us..self.schedule.deadline_us(seen_us)));
+        let seen = record.last_seen;
+        let lead = LEAD + if self.has_busy_workers { BUSY_LEAD } else { Micros::ZERO };
+        let was_due = arrived + lead >= seen + self.deadline.least_allowed(seen)
+            && record.missing_taps.iter().any(|&tap| self.held_up(tap, seen..self.schedule.deadline(seen)));
         let goes_on = |earlier: &Record| {
             is_behind(earlier)
-                && earlier.last_seen_us < seen_us
-                && record.first_seen_us < self.schedule.deadline_us(earlier.last_seen_us)
+                && earlier.last_seen < seen
+                && record.first_seen < self.schedule.deadline(earlier.last_seen)
         };
         was_due || of_key.into_iter().any(goes_on)
     }
@@ -77,18 +72,18 @@ impl EarlyExports {
     /// Whether a record may name `tap` for that reason.
     pub fn may_name(&self, tap: TapId, record: &Record) -> bool {
         // Waits that follow each other closely are named together.
-        let since_us = self.schedule.silent_before_us(self.schedule.silent_before_us(record.first_seen_us));
-        let until_us = record.last_seen_us + self.deadline.allowed_us(record.last_seen_us);
-        is_behind(record) && self.held_up(tap, since_us..until_us)
+        let since = self.schedule.silent_before(self.schedule.silent_before(record.first_seen));
+        let until = record.last_seen + self.deadline.allowed(record.last_seen);
+        is_behind(record) && self.held_up(tap, since..until)
     }
 
-    /// Whether `tap` can have held up the analysis of any of `times_us`.
-    fn held_up(&self, tap: TapId, times_us: Range<CaptureTime>) -> bool {
+    /// Whether `tap` can have held up the analysis of any of `times`.
+    fn held_up(&self, tap: TapId, times: Range<CaptureTime>) -> bool {
         self.waits.iter().any(|wait| {
             wait.tap == tap
                 && wait.is_long()
-                && wait.backlog_us.start < times_us.end
-                && times_us.start < wait.backlog_us.end
+                && wait.backlog.start < times.end
+                && times.start < wait.backlog.end
         })
     }
 }
@@ -119,16 +114,15 @@ pub fn early_pieces_add_up(exported: &[&Record], reference: &[&Record]) -> Resul
     {
         return Ok(());
     }
-    let origin_us = |record: &Record| record.resumed_from_us.unwrap_or(record.first_seen_us);
+    let origin = |record: &Record| record.resumed_from.unwrap_or(record.first_seen);
     let lies_in = |piece: &Record, whole: &Record| {
-        whole.first_seen_us <= piece.first_seen_us && piece.last_seen_us <= whole.last_seen_us
+        whole.first_seen <= piece.first_seen && piece.last_seen <= whole.last_seen
     };
     let mut pieces: Vec<_> = exported.iter().copied().filter(|record| is_behind(record)).collect();
-    pieces.sort_by_key(|piece| piece.first_seen_us);
+    pieces.sort_by_key(|piece| piece.first_seen);
     let cut: Vec<_> = reference.iter().copied().filter(|whole| !exported.contains(whole)).collect();
     // Two records of one direction each can turn out to be one connection. Its pieces then have two origins.
-    let is_own =
-        |piece: &Record, whole: &Record| lies_in(piece, whole) && origin_us(piece) == origin_us(whole);
+    let is_own = |piece: &Record, whole: &Record| lies_in(piece, whole) && origin(piece) == origin(whole);
     let owners = |piece: &Record| cut.iter().filter(|whole| is_own(piece, whole)).count();
     if let Some(stray) = pieces.iter().find(|piece| {
         let is_one_way = piece.c2s.sightings == 0 || piece.s2c.sightings == 0;
@@ -175,12 +169,12 @@ fn add_up(pieces: &[&Record], whole: &Record) -> bool {
             && (0..inferred.len()).all(|at| of_pieces().map(|sent| sent.1[at]).sum::<u64>() >= inferred[at])
     };
     let follows = |pair: &[&Record]| {
-        pair[0].last_seen_us < pair[1].first_seen_us
-            && pair[1].resumed_from_us.is_some()
+        pair[0].last_seen < pair[1].first_seen
+            && pair[1].resumed_from.is_some()
             && (pair[1].client, pair[1].client_isn) == (first.client, first.client_isn)
     };
-    (first.first_seen_us, first.resumed_from_us) == (whole.first_seen_us, whole.resumed_from_us)
-        && (last.last_seen_us, ending(last)) == (whole.last_seen_us, ending(whole))
+    (first.first_seen, first.resumed_from) == (whole.first_seen, whole.resumed_from)
+        && (last.last_seen, ending(last)) == (whole.last_seen, ending(whole))
         && pieces.windows(2).all(follows)
         && [whole.client, whole.server].into_iter().all(sender_adds_up)
 }

@@ -25,9 +25,9 @@ pub struct Entry {
     pub handshake: Handshake,
     pub client_isn: Option<u32>,
     pub rtt_min_us: Option<u32>,
-    pub first_seen_us: CaptureTime,
-    pub last_seen_us: CaptureTime,
-    pub resumed_from_us: Option<CaptureTime>,
+    pub first_seen: CaptureTime,
+    pub last_seen: CaptureTime,
+    pub resumed_from: Option<CaptureTime>,
     /// Whether its file has no `resumed_from`.
     pub version_1: bool,
     /// From the record's client, then from its server.
@@ -73,9 +73,9 @@ impl Entry {
             handshake: record.handshake,
             client_isn: record.client_isn,
             rtt_min_us: record.rtt_min_us,
-            first_seen_us: record.first_seen_us,
-            last_seen_us: record.last_seen_us,
-            resumed_from_us: record.resumed_from_us,
+            first_seen: record.first_seen,
+            last_seen: record.last_seen,
+            resumed_from: record.resumed_from,
             version_1: false,
             ways: [&record.c2s, &record.s2c].map(Way::of),
         })
@@ -125,12 +125,12 @@ impl fmt::Display for Entry {
         write!(
             f,
             " at {}..{}, {}",
-            self.first_seen_us.as_micros(),
-            self.last_seen_us.as_micros(),
+            self.first_seen.as_micros(),
+            self.last_seen.as_micros(),
             self.handshake.as_str()
         )?;
-        if let Some(resumed_from_us) = self.resumed_from_us {
-            write!(f, ", resumed from {}", resumed_from_us.as_micros())?;
+        if let Some(resumed_from) = self.resumed_from {
+            write!(f, ", resumed from {}", resumed_from.as_micros())?;
         }
         for way in &self.ways {
             let taps: Vec<_> = way.taps().collect();

@@ -10,7 +10,7 @@ use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
 use crate::compare::hash;
 
-const BUCKET_US: Micros = Micros::from_millis(10);
+const BUCKET: Micros = Micros::from_millis(10);
 
 /// The times of the counted packets. Those that look alike are taken once, be they copies or retransmissions, so
 /// the summaries have at least as many.
@@ -23,17 +23,17 @@ pub struct PacketTimes {
 
 impl PacketTimes {
     pub fn add(&mut self, key: &FlowKey, segment: &Segment) {
-        let Segment { sender, seq, ack, len, flags, time_us, .. } = *segment;
+        let Segment { sender, seq, ack, len, flags, time, .. } = *segment;
         if self.seen.insert(hash((key, sender as u8, seq, ack, len, flags.0))) {
-            *self.counts.entry((time_us + MICROSECOND).ceil(BUCKET_US) - MICROSECOND).or_default() += 1;
+            *self.counts.entry((time + MICROSECOND).ceil(BUCKET) - MICROSECOND).or_default() += 1;
         }
     }
 
     /// Times in order, each with the number of packets until then.
     pub(crate) fn running_totals(&self) -> impl Iterator<Item = (CaptureTime, i64)> {
-        self.counts.iter().scan(0, |total, (&time_us, count)| {
+        self.counts.iter().scan(0, |total, (&time, count)| {
             *total += count;
-            Some((time_us, *total))
+            Some((time, *total))
         })
     }
 }
@@ -45,8 +45,8 @@ pub struct Closings(pub(crate) BTreeMap<String, CaptureTime>);
 impl Closings {
     /// Takes a record with the path of its file.
     pub fn add(&mut self, path: &RecordPath, record: &Record) {
-        let summary = summary_path(layout::minute_of(record.last_seen_us), &path.name);
-        let earliest_us = self.0.entry(summary).or_insert(CaptureTime::MAX);
-        *earliest_us = record.last_seen_us.min(*earliest_us);
+        let summary = summary_path(layout::minute_of(record.last_seen), &path.name);
+        let earliest = self.0.entry(summary).or_insert(CaptureTime::MAX);
+        *earliest = record.last_seen.min(*earliest);
     }
 }

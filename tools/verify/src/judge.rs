@@ -45,9 +45,9 @@ pub fn key(truths: &[Truth], entries: &[Entry], options: Options, report: &mut R
                 Link::Broken => report.fault(Fault::Chain, describe),
             }
         }
-        let apart_us = Micros::from_duration(options.idle_timeout);
+        let apart = Micros::from_duration(options.idle_timeout);
         let explained = |pair: &[&Entry]| {
-            pair[1].first_seen_us >= pair[0].last_seen_us + apart_us || (pair[0].partial && pair[1].partial)
+            pair[1].first_seen >= pair[0].last_seen + apart || (pair[0].partial && pair[1].partial)
         };
         if pieces.is_empty() {
             if accounted && (options.gaps || entries.iter().any(|entry| entry.partial)) {
@@ -60,7 +60,7 @@ pub fn key(truths: &[Truth], entries: &[Entry], options: Options, report: &mut R
         } else if pieces.iter().any(|piece| !piece.roles_guessed && !piece.partial && swapped(truth, piece)) {
             report.fault(Fault::Roles, describe);
         } else if !adds_up(truth, &pieces) {
-            let is_cut_short = options.gaps && ends_at_a_silence(truth, &pieces, apart_us);
+            let is_cut_short = options.gaps && ends_at_a_silence(truth, &pieces, apart);
             if accounted && (is_cut_short || pieces.iter().any(|piece| piece.partial)) {
                 report.excused += 1;
             } else {
@@ -77,22 +77,21 @@ pub fn key(truths: &[Truth], entries: &[Entry], options: Options, report: &mut R
 
 /// The connection whose packet began this record.
 fn owner(truths: &[Truth], entry: &Entry) -> Option<usize> {
-    let covers = |truth: &Truth| (truth.first_seen_us..=truth.last_seen_us).contains(&entry.first_seen_us);
+    let covers = |truth: &Truth| (truth.first_seen..=truth.last_seen).contains(&entry.first_seen);
     let candidates = truths.iter().enumerate().filter(|(_, truth)| covers(truth));
-    let likeness = |truth: &Truth| {
-        (truth.first_seen_us == entry.first_seen_us, Some(truth.client_isn) == entry.client_isn)
-    };
+    let likeness =
+        |truth: &Truth| (truth.first_seen == entry.first_seen, Some(truth.client_isn) == entry.client_isn);
     candidates.max_by_key(|(_, truth)| likeness(truth)).map(|(index, _)| index)
 }
 
 /// Whether these are all the pieces before some silence. They are rightly whole if a gap hid the rest.
-fn ends_at_a_silence(truth: &Truth, pieces: &[&Entry], apart_us: Micros) -> bool {
+fn ends_at_a_silence(truth: &Truth, pieces: &[&Entry], apart: Micros) -> bool {
     let sightings: u64 = pieces.iter().map(|piece| piece.totals().sightings).sum();
-    pieces[0].first_seen_us == truth.first_seen_us
+    pieces[0].first_seen == truth.first_seen
         && truth
             .silences
             .iter()
-            .any(|silence| silence.length_us >= apart_us && silence.sightings_before == sightings)
+            .any(|silence| silence.length >= apart && silence.sightings_before == sightings)
 }
 
 fn swapped(truth: &Truth, entry: &Entry) -> bool {
@@ -157,10 +156,10 @@ fn measure(truth: &Truth, pieces: &[&Entry], report: &mut Report) {
 }
 
 fn describe(truth: &Truth) -> String {
-    let Truth { client, server, first_seen_us, last_seen_us, handshake, c2s, s2c, .. } = truth;
+    let Truth { client, server, first_seen, last_seen, handshake, c2s, s2c, .. } = truth;
     let [c2s, s2c] = [c2s, s2c].map(|way| {
         format!("{} sightings of {} B at taps {:?}", way.sightings(), way.sighted_bytes(), way.taps())
     });
-    let (first, last) = (first_seen_us.as_micros(), last_seen_us.as_micros());
+    let (first, last) = (first_seen.as_micros(), last_seen.as_micros());
     format!("{client} > {server} at {first}..{last}, {}, {c2s}, {s2c}", handshake.as_str())
 }

@@ -21,15 +21,15 @@ use crosstap_analyze::Tap;
 use crosstap_export::{Exporter, Footer, Labels, PrefixGroups, seal};
 use crosstap_record::{Output, Record, RecordBatch};
 use crosstap_sink::{Sink, SinkError};
-use crosstap_timing::{DEFAULT_IDLE_TIMEOUT_US, DEFAULT_RESUME_WINDOW_US};
+use crosstap_timing::{DEFAULT_IDLE_TIMEOUT, DEFAULT_RESUME_WINDOW};
 use crosstap_traffic::{Block, Sample, Traffic, key_hash};
-pub use deadline::{DEADLINE_US, Deadline};
-pub use early::{EarlyExports, HARMLESS_US, Wait, early_pieces_add_up, is_behind, may_split};
+pub use deadline::{DEADLINE, Deadline};
+pub use early::{EarlyExports, HARMLESS, Wait, early_pieces_add_up, is_behind, may_split};
 use entry::Entry;
 pub use events::{Closings, PacketTimes};
 use rayon::prelude::*;
 pub use report::{Agreement, Fault, Measure, Report, Totals};
-pub use resumption::{earlier_tries_us, exposure_us, is_in_reference};
+pub use resumption::{earlier_tries, exposure, is_in_reference};
 use scan::Scanner;
 pub use summaries::{Arrival, Summaries};
 
@@ -49,8 +49,8 @@ impl Default for Options {
     fn default() -> Options {
         Options {
             sample: Sample::ALL,
-            idle_timeout: DEFAULT_IDLE_TIMEOUT_US.to_duration(),
-            resume_window: DEFAULT_RESUME_WINDOW_US.to_duration(),
+            idle_timeout: DEFAULT_IDLE_TIMEOUT.to_duration(),
+            resume_window: DEFAULT_RESUME_WINDOW.to_duration(),
             gaps: false,
         }
     }
@@ -109,7 +109,7 @@ pub async fn extract(from: &Sink, sample: Sample, to: &Sink) -> Result<Totals, S
     exporter.write(&RecordBatch::from_iter(records.iter().cloned()));
     // Named by its content, so that machines' extracts never collide and a repeat adds no second file.
     let identities =
-        records.iter().map(|record| compare::hash((record.client, record.server, record.first_seen_us)));
+        records.iter().map(|record| compare::hash((record.client, record.server, record.first_seen)));
     let name = format!("sample-{:016x}", identities.fold(all.sightings, u64::wrapping_add));
     for file in seal(&name, vec![exporter.cut()]) {
         if file.path.starts_with(crosstap_export::layout::RECORDS) {
@@ -126,7 +126,7 @@ fn check(mut entries: Vec<Entry>, all: Totals, traffic: &Traffic, options: Optio
         // Unless feeds had gaps, every capture was complete, so that doubt excuses nothing.
         entry.partial &= options.gaps || !entry.is_only_unwatched;
     }
-    entries.par_sort_unstable_by_key(|entry| (entry.hash, entry.key, entry.first_seen_us));
+    entries.par_sort_unstable_by_key(|entry| (entry.hash, entry.key, entry.first_seen));
     // The entries of each range of hashes start at a known place, so a key is found without a search.
     let range_of = |hash: u64| {
         ((u128::from(hash.saturating_mul(options.sample.0.get())) * entries.len() as u128) >> 64) as usize
@@ -152,7 +152,7 @@ fn check(mut entries: Vec<Entry>, all: Totals, traffic: &Traffic, options: Optio
     let mut report = parts.fold(Report::default, judge_part).reduce(Report::default, Report::merge);
 
     for (entry, claimed) in entries.iter().zip(claimed) {
-        report.counted += u64::from(entry.resumed_from_us.is_none());
+        report.counted += u64::from(entry.resumed_from.is_none());
         if !claimed.into_inner() {
             report.fault(Fault::Extra, || entry.to_string());
         }

@@ -8,23 +8,23 @@ use crosstap_timing::{CaptureTime, Micros};
 
 /// The time in which a missing packet may have changed a record. A later piece builds on all earlier ones, and
 /// one that was picked up midway may have had an earlier piece.
-pub fn exposure_us(record: &Record, schedule: &Schedule) -> Range<CaptureTime> {
-    let mut since_us = record.resumed_from_us.unwrap_or(record.first_seen_us);
-    let remembered_us = schedule.forgotten_before_us(since_us);
-    let is_picked_up = record.handshake == Handshake::Midstream && record.resumed_from_us.is_none();
-    if is_picked_up && remembered_us < schedule.silent_before_us(since_us) {
-        since_us = remembered_us;
+pub fn exposure(record: &Record, schedule: &Schedule) -> Range<CaptureTime> {
+    let mut since = record.resumed_from.unwrap_or(record.first_seen);
+    let remembered = schedule.forgotten_before(since);
+    let is_picked_up = record.handshake == Handshake::Midstream && record.resumed_from.is_none();
+    if is_picked_up && remembered < schedule.silent_before(since) {
+        since = remembered;
     }
-    schedule.silent_before_us(since_us)..schedule.deadline_us(record.last_seen_us)
+    schedule.silent_before(since)..schedule.deadline(record.last_seen)
 }
 
 /// The time in which a missing packet may have been an earlier try of a record's handshake.
-pub fn earlier_tries_us(record: &Record, schedule: &Schedule) -> Range<CaptureTime> {
+pub fn earlier_tries(record: &Record, schedule: &Schedule) -> Range<CaptureTime> {
     /// As the promise states it.
-    const LONGEST_BACK_OFF_US: Micros = Micros::from_secs(280);
-    let began_us = record.resumed_from_us.unwrap_or(record.first_seen_us);
-    let remembered_us = schedule.forgotten_before_us(schedule.forgotten_before_us(began_us));
-    schedule.silent_before_us(remembered_us.max(began_us.saturating_sub(LONGEST_BACK_OFF_US)))..began_us
+    const LONGEST_BACK_OFF: Micros = Micros::from_secs(280);
+    let began = record.resumed_from.unwrap_or(record.first_seen);
+    let remembered = schedule.forgotten_before(schedule.forgotten_before(began));
+    schedule.silent_before(remembered.max(began.saturating_sub(LONGEST_BACK_OFF)))..began
 }
 
 /// Whether a record is one of the fault-free run's, given in `reference` for its key. The reason `after_gap` leaves
@@ -33,32 +33,32 @@ pub fn earlier_tries_us(record: &Record, schedule: &Schedule) -> Range<CaptureTi
 pub fn is_in_reference(record: &Record, reference: &[&Record]) -> bool {
     let mut bare = record.clone();
     bare.partial_reasons.0 &= !(1 << PartialReason::AfterGap as u8);
-    let origin_us = |record: &Record| record.resumed_from_us.unwrap_or(record.first_seen_us);
+    let origin = |record: &Record| record.resumed_from.unwrap_or(record.first_seen);
     let packets = |record: &Record| {
         let mut ways = [(record.client, &record.c2s), (record.server, &record.s2c)]
             .map(|(sender, way)| (sender, way.taps.clone(), way.sightings, way.sighted_bytes, way.bytes));
         ways.sort_unstable();
-        (record.first_seen_us, record.last_seen_us, ways)
+        (record.first_seen, record.last_seen, ways)
     };
     let continues_attempt = |piece: &&Record| {
         let mut earlier = reference
             .iter()
-            .filter(|other| origin_us(other) == origin_us(piece) && other.first_seen_us < origin_us(record));
+            .filter(|other| origin(other) == origin(piece) && other.first_seen < origin(record));
         // A server that missed the handshake's last step repeats its SYN-ACK although the connection was established.
         let repeats_answer = record.handshake == Handshake::HalfOpen && record.c2s.sightings == 0;
-        origin_us(piece) < origin_us(record)
+        origin(piece) < origin(record)
             && packets(piece) == packets(record)
             && (repeats_answer || earlier.all(|other| other.is_attempt()))
     };
     // An attempt is remembered for a limited time after its first known try, so for longer if a gap hid the real one.
     let outlasts_attempt = |piece: &&Record| {
         let tries = || reference.iter().filter(|other| other.client_isn == record.client_isn);
-        piece.resumed_from_us.is_none()
-            && record.resumed_from_us.is_some()
+        piece.resumed_from.is_none()
+            && record.resumed_from.is_some()
             && packets(piece) == packets(record)
             && tries().all(|other| other.is_attempt())
-            && tries().any(|other| other.first_seen_us < origin_us(record))
-            && tries().any(|other| (other.first_seen_us..=other.last_seen_us).contains(&origin_us(record)))
+            && tries().any(|other| other.first_seen < origin(record))
+            && tries().any(|other| (other.first_seen..=other.last_seen).contains(&origin(record)))
     };
     reference.contains(&&bare)
         || (bare != *record

@@ -10,10 +10,10 @@ use crosstap_record::{PartialReason, Path, Record, Traffic};
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
 use crate::early::split;
-use crate::{Closings, DEADLINE_US, Deadline, PacketTimes, Wait};
+use crate::{Closings, DEADLINE, Deadline, PacketTimes, Wait};
 
 /// A packet's copy at another tap, or a later one at the same, may be this far from it.
-const COPIES_APART_US: Micros = Micros::from_secs(2);
+const COPIES_APART: Micros = Micros::from_secs(2);
 /// When a summary arrives that is not in the sink. Durations can still be added to it.
 const NEVER: CaptureTime = CaptureTime::from_micros(u64::MAX / 4);
 const SCOPES: [Scope; 5] = [Scope::Total, Scope::Tap, Scope::Site, Scope::Pair, Scope::Group];
@@ -23,7 +23,7 @@ const SCOPES: [Scope; 5] = [Scope::Total, Scope::Tap, Scope::Site, Scope::Pair, 
 pub struct Summaries {
     minutes: BTreeMap<u64, Minute>,
     /// When each file reached the sink, by its path.
-    arrivals_us: BTreeMap<String, CaptureTime>,
+    arrivals: BTreeMap<String, CaptureTime>,
 }
 
 #[derive(Default)]
@@ -33,12 +33,12 @@ struct Minute {
     files: Vec<(CaptureTime, Aggregate)>,
 }
 
-/// Something that had happened by `time_us` of capture time was in a summary in the sink at `arrived_us`.
+/// Something that had happened by `time` of capture time was in a summary in the sink at `arrived`.
 pub struct Arrival {
-    pub time_us: CaptureTime,
-    pub arrived_us: CaptureTime,
+    pub time: CaptureTime,
+    pub arrived: CaptureTime,
     /// How long it may take once the slowest tap's watermark has passed it.
-    pub allowed_us: Micros,
+    pub allowed: Micros,
 }
 
 impl Summaries {
@@ -47,16 +47,16 @@ impl Summaries {
         files: impl IntoIterator<Item = (&'a str, &'a [u8], CaptureTime)>,
     ) -> Result<Summaries, String> {
         let mut summaries = Summaries::default();
-        for (path, bytes, arrived_us) in files.into_iter().filter(|(path, ..)| path.ends_with(".summary")) {
+        for (path, bytes, arrived) in files.into_iter().filter(|(path, ..)| path.ends_with(".summary")) {
             let folder = path.split_once('/').and_then(|(_, rest)| rest.rsplit_once('/'));
             let minutes = folder.and_then(|(folder, _)| layout::folder_minutes(folder));
             let minute =
                 summaries.minutes.entry(minutes.ok_or(format!("{path} is in no minute"))?.start).or_default();
             let mut file = Summary::default();
             file.add_file(bytes, Some(path), Wanted::ALL).map_err(|error| format!("{path}: {error}"))?;
-            minute.files.push((arrived_us, total(&file)));
+            minute.files.push((arrived, total(&file)));
             minute.summary.merge(&file);
-            summaries.arrivals_us.insert(path.into(), arrived_us);
+            summaries.arrivals.insert(path.into(), arrived);
         }
         Ok(summaries)
     }
@@ -103,8 +103,8 @@ impl Summaries {
         }
         for record in records {
             for &tap in &record.missing_taps {
-                counts.entry((layout::minute_of(record.last_seen_us), labels.tap_name(tap))).or_default()
-                    [1] += 1;
+                counts.entry((layout::minute_of(record.last_seen), labels.tap_name(tap))).or_default()[1] +=
+                    1;
             }
         }
         let describe = |((minute, tap), [own, wanted]): ((u64, &str), [u64; 2])| {
@@ -143,22 +143,21 @@ impl Summaries {
         rows.chain(counts).collect()
     }
 
-    /// Where the packets and bytes differ in a minute that none of `gaps_us` can have changed. A later gap only
+    /// Where the packets and bytes differ in a minute that none of `gaps` can have changed. A later gap only
     /// moves them from what is used to what is left out. After one, partial connections may be misjudged.
     pub fn differences_in_traffic(
         &self,
         reference: &Summaries,
-        gaps_us: &[Range<CaptureTime>],
+        gaps: &[Range<CaptureTime>],
         records: &[&Record],
     ) -> Vec<String> {
         let is_clear = |minute: &u64| {
-            let span_us = minute_start(*minute).saturating_sub(COPIES_APART_US)
-                ..minute_start(minute + 1) + COPIES_APART_US;
-            let is_alive =
-                |record: &Record| record.first_seen_us < span_us.end && record.last_seen_us >= span_us.start;
+            let span =
+                minute_start(*minute).saturating_sub(COPIES_APART)..minute_start(minute + 1) + COPIES_APART;
+            let is_alive = |record: &Record| record.first_seen < span.end && record.last_seen >= span.start;
             let has_partial = || records.iter().any(|record| lacks_packets(record) && is_alive(record));
-            let mut earlier = gaps_us.iter().filter(|gap| gap.start < span_us.end);
-            earlier.all(|gap| gap.end <= span_us.start && !has_partial())
+            let mut earlier = gaps.iter().filter(|gap| gap.start < span.end);
+            earlier.all(|gap| gap.end <= span.start && !has_partial())
         };
         let minutes: BTreeSet<_> = self.minutes.keys().chain(reference.minutes.keys()).copied().collect();
         let differs = |minute| {
@@ -182,64 +181,62 @@ impl Summaries {
         deadline: &Deadline,
     ) -> Vec<Arrival> {
         // Unlike a record's, this deadline does not move with the idle timeout.
-        let counted =
-            self.arrivals_by_minute_us(records).into_iter().chain(self.arrivals_of_packets_us(packets));
-        let counted =
-            counted.map(|(time_us, arrived_us)| Arrival { time_us, arrived_us, allowed_us: DEADLINE_US });
-        let closed = closings.0.iter().map(|(path, &time_us)| Arrival {
-            time_us,
-            arrived_us: self.arrivals_us.get(path).copied().unwrap_or(NEVER),
-            allowed_us: deadline.allowed_us(time_us).max(DEADLINE_US),
+        let counted = self.arrivals_by_minute(records).into_iter().chain(self.arrivals_of_packets(packets));
+        let counted = counted.map(|(time, arrived)| Arrival { time, arrived, allowed: DEADLINE });
+        let closed = closings.0.iter().map(|(path, &time)| Arrival {
+            time,
+            arrived: self.arrivals.get(path).copied().unwrap_or(NEVER),
+            allowed: deadline.allowed(time).max(DEADLINE),
         });
         counted.chain(closed).collect()
     }
 
     /// Pairs of the time of the n-th packet, and when n were counted.
-    fn arrivals_of_packets_us(&self, packets: &PacketTimes) -> Vec<(CaptureTime, CaptureTime)> {
+    fn arrivals_of_packets(&self, packets: &PacketTimes) -> Vec<(CaptureTime, CaptureTime)> {
         let mut files: Vec<_> = self.minutes.values().flat_map(|minute| &minute.files).collect();
-        files.sort_by_key(|(arrived_us, _)| arrived_us);
+        files.sort_by_key(|(arrived, _)| arrived);
         let (mut totals, mut all) = (packets.running_totals().peekable(), Aggregate::default());
-        let mut arrivals_us = Vec::new();
-        for (arrived_us, added) in files {
+        let mut arrivals = Vec::new();
+        for (arrived, added) in files {
             all.merge(added);
-            while let Some((time_us, _)) = totals.next_if(|&(_, total)| total <= sum_of(&all, "packets")) {
-                arrivals_us.push((time_us, *arrived_us));
+            while let Some((time, _)) = totals.next_if(|&(_, total)| total <= sum_of(&all, "packets")) {
+                arrivals.push((time, *arrived));
             }
         }
-        arrivals_us
+        arrivals
     }
 
     /// Pairs of a capture time, and when something that had happened by then reached the sink: for each file
     /// with packets the end of its minute, and for the n-th connection of a minute when n were counted.
-    fn arrivals_by_minute_us<'a>(
+    fn arrivals_by_minute<'a>(
         &self,
         records: impl IntoIterator<Item = &'a Record>,
     ) -> Vec<(CaptureTime, CaptureTime)> {
-        let (mut starts_us, mut end_us) = (BTreeMap::<u64, Vec<CaptureTime>>::new(), CaptureTime::ZERO);
+        let (mut starts, mut end) = (BTreeMap::<u64, Vec<CaptureTime>>::new(), CaptureTime::ZERO);
         for record in records {
-            end_us = end_us.max(record.last_seen_us);
-            let minute = starts_us.entry(layout::minute_of(record.first_seen_us)).or_default();
-            minute.extend(record.resumed_from_us.is_none().then_some(record.first_seen_us));
+            end = end.max(record.last_seen);
+            let minute = starts.entry(layout::minute_of(record.first_seen)).or_default();
+            minute.extend(record.resumed_from.is_none().then_some(record.first_seen));
         }
-        let mut arrivals_us = Vec::new();
+        let mut arrivals = Vec::new();
         for (minute, Minute { files, .. }) in &self.minutes {
             let mut files: Vec<_> = files.iter().collect();
-            files.sort_by_key(|(arrived_us, _)| arrived_us);
-            let mut starts_us = starts_us.remove(minute).unwrap_or_default();
-            starts_us.sort_unstable();
+            files.sort_by_key(|(arrived, _)| arrived);
+            let mut starts = starts.remove(minute).unwrap_or_default();
+            starts.sort_unstable();
             let (mut all, mut known) = (Aggregate::default(), 0);
-            for (arrived_us, added) in files {
+            for (arrived, added) in files {
                 let packets = sum_of(&all, "packets");
                 all.merge(added);
                 if sum_of(&all, "packets") > packets {
-                    arrivals_us.push((end_us.min(minute_start(minute + 1) - MICROSECOND), *arrived_us));
+                    arrivals.push((end.min(minute_start(minute + 1) - MICROSECOND), *arrived));
                 }
-                let reached = (sum_of(&all, "connections").max(0) as usize).clamp(known, starts_us.len());
-                arrivals_us.extend(starts_us[known..reached].iter().map(|&start_us| (start_us, *arrived_us)));
+                let reached = (sum_of(&all, "connections").max(0) as usize).clamp(known, starts.len());
+                arrivals.extend(starts[known..reached].iter().map(|&start| (start, *arrived)));
                 known = reached;
             }
         }
-        arrivals_us
+        arrivals
     }
 
     /// Each row that is not empty, as text.
@@ -304,7 +301,7 @@ fn lacks_packets(record: &Record) -> bool {
 fn sums_of(records: &[&Record]) -> BTreeMap<&'static str, i64> {
     let mut sums = BTreeMap::new();
     for record in records {
-        *sums.entry("connections").or_default() += i64::from(record.resumed_from_us.is_none());
+        *sums.entry("connections").or_default() += i64::from(record.resumed_from.is_none());
         for traffic in Traffic::of(record) {
             for (column, count) in Traffic::COLUMNS.into_iter().zip(traffic.counts) {
                 *sums.entry(column).or_default() += count;

@@ -7,27 +7,22 @@ use crosstap_timing::{CaptureTime, Micros};
 
 pub(super) struct Holdback {
     /// How late the interface's counters may be.
-    delay_us: Micros,
+    delay: Micros,
     /// A batch that ends after this leaves only as a gap.
-    vouched_us: CaptureTime,
+    vouched: CaptureTime,
     held: VecDeque<Batch>,
     /// Every report from before this time has been heard, though the capture's frames may trail it.
-    heard_us: CaptureTime,
+    heard: CaptureTime,
 }
 
 impl Holdback {
-    pub fn new(delay_us: Micros) -> Holdback {
-        Holdback {
-            delay_us,
-            vouched_us: CaptureTime::MAX,
-            held: VecDeque::new(),
-            heard_us: CaptureTime::ZERO,
-        }
+    pub fn new(delay: Micros) -> Holdback {
+        Holdback { delay, vouched: CaptureTime::MAX, held: VecDeque::new(), heard: CaptureTime::ZERO }
     }
 
-    /// A pipe has vouched for the time before `vouched_us`.
-    pub fn handle_time(&mut self, now_us: CaptureTime, vouched_us: CaptureTime) {
-        (self.heard_us, self.vouched_us) = (now_us, vouched_us);
+    /// A pipe has vouched for the time before `vouched`.
+    pub fn handle_time(&mut self, now: CaptureTime, vouched: CaptureTime) {
+        (self.heard, self.vouched) = (now, vouched);
     }
 
     /// The capture has had a loss, which may lie in any batch that is held.
@@ -35,19 +30,18 @@ impl Holdback {
         self.held.iter_mut().for_each(|batch| batch.lossy = true);
     }
 
-    /// Whether all losses of the oldest batch are known once the capture has come to `reached_us`.
-    pub fn is_due(&self, reached_us: CaptureTime) -> bool {
-        let reached_us =
-            self.held.back().map_or(CaptureTime::ZERO, |last| last.to_us).max(reached_us).max(self.heard_us);
+    /// Whether all losses of the oldest batch are known once the capture has come to `reached`.
+    pub fn is_due(&self, reached: CaptureTime) -> bool {
+        let reached = self.held.back().map_or(CaptureTime::ZERO, |last| last.to).max(reached).max(self.heard);
         self.held.front().is_some_and(|batch| {
-            batch.to_us + self.delay_us <= reached_us && (batch.lossy || batch.to_us <= self.vouched_us)
+            batch.to + self.delay <= reached && (batch.lossy || batch.to <= self.vouched)
         })
     }
 
     /// Takes the next batches, and returns those whose losses are all known.
-    pub fn pass(&mut self, batches: Vec<Batch>, reached_us: CaptureTime) -> Vec<Batch> {
+    pub fn pass(&mut self, batches: Vec<Batch>, reached: CaptureTime) -> Vec<Batch> {
         self.held.extend(batches);
-        std::iter::from_fn(|| self.is_due(reached_us).then(|| self.held.pop_front())?).collect()
+        std::iter::from_fn(|| self.is_due(reached).then(|| self.held.pop_front())?).collect()
     }
 
     /// Takes the last batches, and returns all. What the held ones lack will never be known.
@@ -66,14 +60,14 @@ mod tests {
     }
 
     /// Which of ten batches of 100 µs are lossy, if a loss is reported after the fifth.
-    fn lossy(delay_us: Micros) -> Vec<u64> {
+    fn lossy(delay: Micros) -> Vec<u64> {
         let batch = |at: u64| Batch {
-            from_us: instant(100 * at),
-            to_us: instant(100 * at + 100),
+            from: instant(100 * at),
+            to: instant(100 * at + 100),
             lossy: false,
             ..Batch::default()
         };
-        let (mut holdback, mut passed) = (Holdback::new(delay_us), Vec::new());
+        let (mut holdback, mut passed) = (Holdback::new(delay), Vec::new());
         for at in 0..10 {
             if at == 5 {
                 holdback.handle_loss();
@@ -81,8 +75,8 @@ mod tests {
             passed.extend(holdback.pass(vec![batch(at)], CaptureTime::ZERO));
         }
         passed.extend(holdback.close(Vec::new()));
-        assert!(passed.iter().map(|batch| batch.from_us.as_micros() / 100).eq(0..10));
-        passed.iter().filter(|batch| batch.lossy).map(|batch| batch.from_us.as_micros() / 100).collect()
+        assert!(passed.iter().map(|batch| batch.from.as_micros() / 100).eq(0..10));
+        passed.iter().filter(|batch| batch.lossy).map(|batch| batch.from.as_micros() / 100).collect()
     }
 
     #[test]
@@ -95,24 +89,16 @@ mod tests {
     fn a_batch_that_comes_late_has_waited_already() {
         let mut holdback = Holdback::new(Micros::from_micros(250));
         holdback.handle_time(instant(450), instant(450));
-        let batch = |from_us| Batch {
-            from_us,
-            to_us: from_us + Micros::from_micros(200),
-            lossy: false,
-            ..Batch::default()
-        };
+        let batch =
+            |from| Batch { from, to: from + Micros::from_micros(200), lossy: false, ..Batch::default() };
         assert_eq!(holdback.pass(vec![batch(CaptureTime::ZERO), batch(instant(200))], instant(400)).len(), 1);
     }
 
     #[test]
     fn a_batch_does_not_wait_for_the_end_of_a_later_one() {
         let mut holdback = Holdback::new(Micros::from_micros(250));
-        let batch = |from_us| Batch {
-            from_us,
-            to_us: from_us + Micros::from_micros(200),
-            lossy: false,
-            ..Batch::default()
-        };
+        let batch =
+            |from| Batch { from, to: from + Micros::from_micros(200), lossy: false, ..Batch::default() };
         assert!(holdback.pass(vec![batch(CaptureTime::ZERO), batch(instant(200))], instant(449)).is_empty());
         assert_eq!(holdback.pass(Vec::new(), instant(450)).len(), 1);
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crosstap_capture::{Interface, InterfaceOptions, Round};
-use crosstap_host::clock::wall_us;
+use crosstap_host::clock::wall_time;
 use crosstap_packet::{Frame, TcpSearch};
 use crosstap_protocol::clock::{ClockGuard, Guarded, describe_time_ahead};
 use crosstap_timing::{CaptureTime, Micros, SignedMicros};
@@ -37,11 +37,11 @@ pub(super) struct LiveFeed {
 }
 
 impl LiveFeed {
-    pub fn start(shared: &Arc<Shared>, slicing: &Slicing, began_us: CaptureTime) -> LiveFeed {
-        shared.state.lock().buffer.first_frame_us = CaptureTime::MAX;
+    pub fn start(shared: &Arc<Shared>, slicing: &Slicing, began: CaptureTime) -> LiveFeed {
+        shared.state.lock().buffer.first_frame = CaptureTime::MAX;
         let clocks = shared.start_guessing();
         let mut guard =
-            ClockGuard::new(slicing.sharding.clone(), slicing.step_us, slicing.max_skew_us, clocks, began_us);
+            ClockGuard::new(slicing.sharding.clone(), slicing.step, slicing.max_skew, clocks, began);
         guard.set_room(slicing.room);
         guard.set_sealing_threads(Crew::spare_cores());
         let feed = LiveFeed {
@@ -59,9 +59,9 @@ impl LiveFeed {
     }
 
     /// Holds batches back until an interface's drop counters cover them, and asks the nodes to allow for that.
-    pub fn wait_for_counters(&mut self, delay_us: Micros) {
-        self.holdback = Holdback::new(delay_us);
-        self.shared.state.lock().buffer.source_delay_us = delay_us;
+    pub fn wait_for_counters(&mut self, delay: Micros) {
+        self.holdback = Holdback::new(delay);
+        self.shared.state.lock().buffer.source_delay = delay;
     }
 
     #[inline]
@@ -74,8 +74,8 @@ impl LiveFeed {
 
     fn handle_round(&mut self, round: &Round, crew: Option<&Crew>) {
         self.check_clocks();
-        if let Some(until_us) = round.gap_until_us {
-            self.handle_loss(until_us);
+        if let Some(until) = round.gap_until {
+            self.handle_loss(until);
         }
         *self.capture_drops.get_or_insert(0) += round.dropped;
         for (frame, ..) in round.frames() {
@@ -88,7 +88,7 @@ impl LiveFeed {
             Some(crew) => crew.push(&mut self.guard, round.frame_count(), |places| round.some_frames(places)),
             None => self.guard.push_all(round.frames()),
         }
-        self.advance(round.watermark_us);
+        self.advance(round.watermark);
     }
 
     #[cold]
@@ -108,14 +108,14 @@ impl LiveFeed {
         }
     }
 
-    pub fn handle_loss(&mut self, until_us: CaptureTime) {
+    pub fn handle_loss(&mut self, until: CaptureTime) {
         self.holdback.handle_loss();
         self.guard.handle_late_loss();
-        self.guard.declare_gap(until_us);
+        self.guard.declare_gap(until);
     }
 
     pub fn check_clocks(&mut self) {
-        let earlier_skew_us = self.guard.skew_us();
+        let earlier_skew = self.guard.skew();
         let (clocks, has_guessed_wrong) = self.shared.read_clocks();
         if has_guessed_wrong {
             let mut guarded = self.guard.start_over(clocks);
@@ -127,17 +127,17 @@ impl LiveFeed {
             );
         }
         self.guard.handle_clocks(clocks);
-        self.report_skew(earlier_skew_us);
+        self.report_skew(earlier_skew);
     }
 
-    fn report_skew(&self, earlier_skew_us: Option<SignedMicros>) {
+    fn report_skew(&self, earlier_skew: Option<SignedMicros>) {
         let tap = &self.shared.name;
-        match (earlier_skew_us, self.guard.skew_us()) {
-            (None, Some(skew_us)) => tracing::error!(
+        match (earlier_skew, self.guard.skew()) {
+            (None, Some(skew)) => tracing::error!(
                 tap,
                 "this host's clock is {:+.3} s off the cluster's, beyond max-skew; dropping packets until that is fixed. \
                  If nodes and taps share a clock that has just been set right, stop them all and start them again",
-                skew_us.as_secs_f64()
+                skew.as_secs_f64()
             ),
             (Some(_), None) => tracing::info!(tap, "this host's clock agrees with the cluster's again"),
             _ => {}
@@ -145,14 +145,14 @@ impl LiveFeed {
     }
 
     fn report_position(&mut self) {
-        let ahead_us = {
+        let ahead = {
             let clock = &mut self.shared.state.lock().clock;
-            clock.read(crosstap_host::clock::now()).and_then(|clocks| clock.position_ahead_us(&clocks))
+            clock.read(crosstap_host::clock::now()).and_then(|clocks| clock.position_ahead(&clocks))
         };
-        if !std::mem::replace(&mut self.said_cluster_is_ahead, ahead_us.is_some())
-            && let Some(ahead_us) = ahead_us
+        if !std::mem::replace(&mut self.said_cluster_is_ahead, ahead.is_some())
+            && let Some(ahead) = ahead
         {
-            tracing::error!(tap = self.shared.name, "{}", describe_time_ahead(ahead_us));
+            tracing::error!(tap = self.shared.name, "{}", describe_time_ahead(ahead));
         }
     }
 
@@ -160,7 +160,7 @@ impl LiveFeed {
         let (is_busy, tap) = (self.guard.is_busy(), &self.shared.name);
         let mut state = self.shared.state.lock();
         self.guard.set_was_busy(state.buffer.was_busy);
-        state.buffer.first_frame_us = self.guard.first_frame_us().unwrap_or(CaptureTime::MAX);
+        state.buffer.first_frame = self.guard.first_frame().unwrap_or(CaptureTime::MAX);
         let awaits_frame = state.buffer.awaits_first_frame();
         state.is_busy = Some(is_busy || awaits_frame);
         let is_dark = self.guard.is_dark()
@@ -177,15 +177,14 @@ impl LiveFeed {
         }
     }
 
-    /// The capture has shown every frame that it stamped before `time_us`.
-    pub fn advance(&mut self, time_us: CaptureTime) {
-        self.guard.advance(time_us);
+    /// The capture has shown every frame that it stamped before `time`.
+    pub fn advance(&mut self, time: CaptureTime) {
+        self.guard.advance(time);
         self.report_darkness();
-        let reached_us = self.guard.reached_us();
-        let held =
-            |guard: &mut ClockGuard| self.holdback.is_due(reached_us).then(|| guard.deliver_counters());
+        let reached = self.guard.reached();
+        let held = |guard: &mut ClockGuard| self.holdback.is_due(reached).then(|| guard.deliver_counters());
         if let Some(mut guarded) = self.guard.poll_delivery().or_else(|| held(&mut self.guard)) {
-            guarded.batches = self.holdback.pass(guarded.batches, reached_us);
+            guarded.batches = self.holdback.pass(guarded.batches, reached);
             self.hand_over(guarded);
             self.report_position();
         }
@@ -218,15 +217,15 @@ pub fn capture(
     slicing: &Slicing,
 ) -> anyhow::Result<()> {
     let crew = Crew::for_this_host()?;
-    let mut feed = LiveFeed::start(shared, slicing, interface.started_us());
-    feed.wait_for_counters(interface.counter_delay_us());
+    let mut feed = LiveFeed::start(shared, slicing, interface.started());
+    feed.wait_for_counters(interface.counter_delay());
     feed.guard.trust_all_frames();
-    let (mut was_up, mut had_lro, mut closing_us) = (true, false, None);
+    let (mut was_up, mut had_lro, mut closing) = (true, false, None);
     let mut next_round = None;
     let mut rounds = || loop {
         let round = next_round.take().unwrap_or_else(|| interface.poll())?;
         // The interface's own watermark cannot follow a clock that has been set back.
-        let is_set_back = round.watermark_us > wall_us().as_capture() + slicing.max_skew_us;
+        let is_set_back = round.watermark > wall_time().as_capture() + slicing.max_skew;
         match crew.as_ref().filter(|_| round.frame_count() >= CREW_FRAMES && !is_set_back) {
             Some(crew) => {
                 next_round = Some(crew.beside(|| feed.handle_round(&round, Some(crew)), || interface.poll()))
@@ -245,13 +244,13 @@ pub fn capture(
         }
         // What the rings held when the tap was told to stop is still read.
         if shared.state.lock().closing
-            && *closing_us.get_or_insert_with(|| wall_us().as_capture()) <= round.watermark_us
+            && *closing.get_or_insert_with(|| wall_time().as_capture()) <= round.watermark
         {
             return Ok(());
         }
         if is_set_back {
             interface = Interface::open(name, options)?;
-            feed.handle_loss(interface.started_us());
+            feed.handle_loss(interface.started());
         }
     };
     let end = rounds();

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crosstap_capture::{Notice, Origin, Repair};
-use crosstap_host::clock::wall_us;
+use crosstap_host::clock::wall_time;
 use crosstap_packet::Frame;
 use crosstap_timing::{CaptureTime, MICROSECOND};
 use parking_lot::Mutex;
@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use super::Slicing;
 use super::holdback::Holdback;
 use super::live::LiveFeed;
-use super::pipe_pace::{Doubt, PIPE_DELAY_US, PipePace, Progress};
+use super::pipe_pace::{Doubt, PIPE_DELAY, PipePace, Progress};
 use super::recording::Capture;
 use crate::shared::Shared;
 
@@ -23,22 +23,21 @@ const ROUND: Duration = Duration::from_millis(20);
 
 /// When the pipe ends, the link's traffic goes on unseen. So the tap counts as missing, not as finished.
 pub fn read(mut pipe: Capture, shared: &Arc<Shared>, slicing: &Slicing) -> anyhow::Result<()> {
-    let mut feed =
-        LiveFeed::start(shared, slicing, pipe.first_us().unwrap_or_else(|| wall_us().as_capture()));
+    let mut feed = LiveFeed::start(shared, slicing, pipe.first().unwrap_or_else(|| wall_time().as_capture()));
     tracing::warn!(
         tap = shared.name,
         "a pipe may not tell in time what its capture drops, so records may lack packets without being partial; \
          use --interface if you can"
     );
     if pipe.may_have_statistics() {
-        feed.holdback = Holdback::new(PIPE_DELAY_US);
+        feed.holdback = Holdback::new(PIPE_DELAY);
     }
     // It is empty once the feed is closed.
-    let slot = Arc::new(Mutex::new(Some(LivePipe::new(feed, slicing, wall_us().as_capture()))));
+    let slot = Arc::new(Mutex::new(Some(LivePipe::new(feed, slicing, wall_time().as_capture()))));
     let (reader_slot, notices_slot) = (Arc::clone(&slot), Arc::clone(&slot));
     pipe.listen(Box::new(move |notice| {
         if let Some(live) = &mut *notices_slot.lock() {
-            live.handle_notice(notice, wall_us().as_capture());
+            live.handle_notice(notice, wall_time().as_capture());
         }
     }));
     let reader = std::thread::spawn(move || {
@@ -56,7 +55,7 @@ pub fn read(mut pipe: Capture, shared: &Arc<Shared>, slicing: &Slicing) -> anyho
     while !reader.is_finished() && shared.sleep(ROUND).is_ok() {
         let Some(live) = &mut *slot.lock() else { break };
         live.feed.check_clocks();
-        live.handle_round(wall_us().as_capture());
+        live.handle_round(wall_time().as_capture());
     }
     let ended = reader.is_finished();
     let live = slot.lock().take();
@@ -85,8 +84,8 @@ struct LivePipe {
 }
 
 impl LivePipe {
-    fn new(feed: LiveFeed, slicing: &Slicing, now_us: CaptureTime) -> LivePipe {
-        let pace = PipePace::new(slicing.step_us, slicing.max_skew_us, slicing.max_lag_us, now_us);
+    fn new(feed: LiveFeed, slicing: &Slicing, now: CaptureTime) -> LivePipe {
+        let pace = PipePace::new(slicing.step, slicing.max_skew, slicing.max_lag, now);
         LivePipe { feed, pace, labels: Vec::new(), doubt: None }
     }
 
@@ -94,16 +93,16 @@ impl LivePipe {
     fn handle_frame(&mut self, frame: &Frame, repair: Repair, origin: Origin) {
         let feed = &mut self.feed;
         // Undoes the reader's repair of clock steps, because the guard has to see them.
-        let frame = Frame { time_us: frame.time_us.saturating_sub(repair.shift_us), ..*frame };
-        if feed.guard.is_ahead(frame.time_us) {
+        let frame = Frame { time: frame.time.saturating_sub(repair.shift), ..*frame };
+        if feed.guard.is_ahead(frame.time) {
             feed.check_clocks();
         }
         if repair.after_gap {
-            feed.guard.declare_gap(frame.time_us.saturating_add(MICROSECOND));
+            feed.guard.declare_gap(frame.time.saturating_add(MICROSECOND));
         }
         feed.push(&frame, repair.restamped);
-        if let Some(stamp_us) = origin.stamp_us.filter(|&us| !feed.guard.is_ahead(us)) {
-            self.pace.handle_frame(origin.interface as usize, stamp_us);
+        if let Some(stamp) = origin.stamp.filter(|&time| !feed.guard.is_ahead(time)) {
+            self.pace.handle_frame(origin.interface as usize, stamp);
         }
     }
 
@@ -113,36 +112,32 @@ impl LivePipe {
         if self.labels.len() != 1 || !self.feed.search.is_done() {
             return;
         }
-        let (latest_us, mut stamps_us, mut ahead) = (self.feed.guard.latest_us(), None, None);
+        let (latest, mut stamps, mut ahead) = (self.feed.guard.latest(), None, None);
         let timely = frames.map_while(|frame| {
-            if frame.time_us > latest_us {
+            if frame.time > latest {
                 ahead = Some(frame);
                 return None;
             }
-            stamps_us.get_or_insert([frame.time_us; 2])[1] = frame.time_us;
+            stamps.get_or_insert([frame.time; 2])[1] = frame.time;
             Some((frame, false, None))
         });
         self.feed.guard.push_all(timely.fuse());
-        stamps_us.into_iter().flatten().for_each(|stamp_us| self.pace.handle_frame(0, stamp_us));
+        stamps.into_iter().flatten().for_each(|stamp| self.pace.handle_frame(0, stamp));
         if let Some(frame) = ahead {
-            self.handle_frame(
-                &frame,
-                Repair::default(),
-                Origin { interface: 0, stamp_us: Some(frame.time_us) },
-            );
+            self.handle_frame(&frame, Repair::default(), Origin { interface: 0, stamp: Some(frame.time) });
         }
     }
 
-    fn handle_notice(&mut self, notice: Notice, now_us: CaptureTime) {
+    fn handle_notice(&mut self, notice: Notice, now: CaptureTime) {
         match notice {
             Notice::Interface(label) => {
                 self.labels.push(label);
                 self.pace.handle_interfaces(self.labels.len());
             }
-            Notice::DropsBeforeFrame(frames) => self.handle_drops(frames, now_us),
+            Notice::DropsBeforeFrame(frames) => self.handle_drops(frames, now),
             Notice::Statistics { interface, frames } => {
-                self.handle_drops(frames, now_us);
-                if !self.pace.handle_statistics(interface as usize, now_us) && frames > 0 {
+                self.handle_drops(frames, now);
+                if !self.pace.handle_statistics(interface as usize, now) && frames > 0 {
                     tracing::warn!(
                         tap = self.feed.shared.name,
                         "its capture tells of {frames} dropped frames too late; records that have closed may lack \
@@ -154,11 +149,11 @@ impl LivePipe {
     }
 
     /// The drops lie after their interface's last frame or statistics, and the batches from there on are still held.
-    fn handle_drops(&mut self, frames: u64, now_us: CaptureTime) {
+    fn handle_drops(&mut self, frames: u64, now: CaptureTime) {
         let before = self.feed.capture_drops.unwrap_or(0);
         let total = *self.feed.capture_drops.insert(before.saturating_add(frames));
         if frames > 0 {
-            self.feed.handle_loss(now_us);
+            self.feed.handle_loss(now);
         }
         if total.checked_ilog2() > before.checked_ilog2() {
             let tap = &self.feed.shared.name;
@@ -166,17 +161,16 @@ impl LivePipe {
         }
     }
 
-    fn handle_round(&mut self, now_us: CaptureTime) {
+    fn handle_round(&mut self, now: CaptureTime) {
         let LivePipe { feed, pace, .. } = self;
-        pace.max_lag_us = feed.shared.state.lock().max_lag_us.unwrap_or(pace.max_lag_us);
-        let Progress { vouched_us, reached_us, doubt } = pace.handle_round(now_us, feed.guard.is_busy());
+        pace.max_lag = feed.shared.state.lock().max_lag.unwrap_or(pace.max_lag);
+        let Progress { vouched, reached, doubt } = pace.handle_round(now, feed.guard.is_busy());
         if doubt.is_some() {
-            feed.handle_loss(now_us);
+            feed.handle_loss(now);
         }
-        feed.is_stuck =
-            matches!(doubt, Some((Doubt::Overdue, _))) && feed.guard.last_frame_us() >= pace.fresh_us();
-        feed.holdback.handle_time(now_us, vouched_us);
-        feed.advance(reached_us);
+        feed.is_stuck = matches!(doubt, Some((Doubt::Overdue, _))) && feed.guard.last_frame() >= pace.fresh();
+        feed.holdback.handle_time(now, vouched);
+        feed.advance(reached);
         self.report(doubt);
     }
 

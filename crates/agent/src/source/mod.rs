@@ -15,7 +15,7 @@ use std::sync::Arc;
 use anyhow::Context;
 pub use crew::Crew;
 use crosstap_capture::{Interface, InterfaceOptions};
-use crosstap_host::clock::wall_us;
+use crosstap_host::clock::wall_time;
 use crosstap_inputs::{CapturedTap, Pipe, is_pipe};
 use crosstap_protocol::ids::{new_feed, with_steps};
 use crosstap_slice::{Feed, Grid, Sharding, StepRoom};
@@ -28,7 +28,7 @@ use playback::Playback;
 use recording::Capture;
 
 /// A pipe whose first frame is stamped this close to the present is live.
-const LIVE_PIPE_WITHIN_US: Micros = Micros::from_secs(10);
+const LIVE_PIPE_WITHIN: Micros = Micros::from_secs(10);
 
 /// One tap's input, open and ready to run.
 pub struct Source {
@@ -48,21 +48,21 @@ enum Kind {
 #[derive(Clone)]
 pub(crate) struct Slicing {
     pub sharding: Sharding,
-    pub step_us: Micros,
+    pub step: Micros,
     pub room: StepRoom,
-    pub max_skew_us: Micros,
-    pub max_lag_us: Micros,
+    pub max_skew: Micros,
+    pub max_lag: Micros,
 }
 
 impl Slicing {
     fn feed(&self) -> Feed {
-        let mut feed = Feed::new(self.sharding.clone(), self.step_us);
+        let mut feed = Feed::new(self.sharding.clone(), self.step);
         feed.batcher.set_room(self.room);
         feed
     }
 
-    fn floor(&self, time_us: CaptureTime) -> CaptureTime {
-        Grid::new(self.step_us).floor(time_us)
+    fn floor(&self, time: CaptureTime) -> CaptureTime {
+        Grid::new(self.step).floor(time)
     }
 }
 
@@ -73,7 +73,7 @@ impl Source {
             crosstap_packet::tunnel_ends().map_or_else(String::new, |ends| format!(" {ends:?}"));
         let ports = crosstap_packet::tunnel_ports().map_or_else(String::new, |ports| format!(" {ports:?}"));
         let outages_us = Vec::from_iter(
-            faults.outages_us.iter().map(|outage| outage.start.as_micros()..outage.end.as_micros()),
+            faults.outages.iter().map(|outage| outage.start.as_micros()..outage.end.as_micros()),
         );
         let describe = |id| format!("{id} {outages_us:?}{tunnel_ends}{ports}");
         let resumable_feed =
@@ -87,16 +87,16 @@ impl Source {
     }
 
     /// Reads a pipe for tap `name`. It is live if its first frame is recent, and else a recording.
-    pub fn pipe(name: &str, path: &Path, clock_offset_us: SignedMicros) -> anyhow::Result<Source> {
+    pub fn pipe(name: &str, path: &Path, clock_offset: SignedMicros) -> anyhow::Result<Source> {
         let mut pipe = Pipe::open(path, Arc::default());
-        let first_us = pipe.wait_for_frame()?;
-        if first_us.is_some_and(|first_us| first_us.abs_diff(wall_us().as_capture()) < LIVE_PIPE_WITHIN_US) {
+        let first = pipe.wait_for_frame()?;
+        if first.is_some_and(|first| first.abs_diff(wall_time().as_capture()) < LIVE_PIPE_WITHIN) {
             anyhow::ensure!(
-                clock_offset_us == SignedMicros::ZERO,
+                clock_offset == SignedMicros::ZERO,
                 "{} is live, so its clock cannot be corrected",
                 pipe.name
             );
-            return Ok(Source::new(None, Kind::LivePipe(Box::new(Capture::new(pipe, first_us)?))));
+            return Ok(Source::new(None, Kind::LivePipe(Box::new(Capture::new(pipe, first)?))));
         }
         tracing::info!(
             tap = name,
@@ -105,7 +105,7 @@ impl Source {
             pipe.name
         );
         let mut tap = CapturedTap::of_pipe(name, path, pipe)?;
-        tap.clock_offset_us = clock_offset_us;
+        tap.clock_offset = clock_offset;
         Ok(Source::recorded(Recording::captured(tap)?, None, Faults::default()))
     }
 

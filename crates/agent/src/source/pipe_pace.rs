@@ -6,25 +6,25 @@
 use crosstap_timing::{CaptureTime, Micros, SECOND};
 
 /// How long a capture tool may buffer a frame. libpcap hands frames over at least once a second.
-pub(super) const PIPE_DELAY_US: Micros = Micros::from_secs(2);
+pub(super) const PIPE_DELAY: Micros = Micros::from_secs(2);
 /// A frame is fresh if it is no older than this and `max-skew`.
-const TRANSIT_US: Micros = Micros::from_millis(200);
+const TRANSIT: Micros = Micros::from_millis(200);
 /// Rounds that are this far apart show that the agent did not run, and so heard no silence.
-const ASLEEP_US: Micros = SECOND.divided_by(2);
+const ASLEEP: Micros = SECOND.divided_by(2);
 
 /// What a round has found.
 pub(super) struct Progress {
     /// Batches that end by this time may leave as they are. Later ones wait, unless they are a gap.
-    pub vouched_us: CaptureTime,
+    pub vouched: CaptureTime,
     /// No frame from before this time is waited for.
-    pub reached_us: CaptureTime,
+    pub reached: CaptureTime,
     /// An interface that makes a gap of all that has not left, up to the present.
     pub doubt: Option<(Doubt, usize)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Doubt {
-    /// No fresh frame has followed an old one within [`PIPE_DELAY_US`]. Either their clock is behind, or the tool was held
+    /// No fresh frame has followed an old one within [`PIPE_DELAY`]. Either their clock is behind, or the tool was held
     /// up, and its own buffer may have overflowed.
     OldFrames,
     /// It has given no fresh frame for as long as the cluster can wait.
@@ -34,104 +34,102 @@ pub(super) enum Doubt {
 #[derive(Default)]
 struct Interface {
     /// The stamp of its latest fresh frame.
-    fresh_us: CaptureTime,
+    fresh: CaptureTime,
     /// The oldest and newest stamps since that frame's round.
-    stamps_us: Option<(CaptureTime, CaptureTime)>,
-    /// Where `fresh_us` stood at its last statistics. The next may report drops from there on.
-    statistics_us: Option<CaptureTime>,
+    stamps: Option<(CaptureTime, CaptureTime)>,
+    /// Where `fresh` stood at its last statistics. The next may report drops from there on.
+    statistics: Option<CaptureTime>,
     /// Its last two statistics were too far apart to be waited for.
     has_rare_statistics: bool,
 }
 
 /// All times are the wall clock's.
 pub(super) struct PipePace {
-    step_us: Micros,
-    max_skew_us: Micros,
-    pub max_lag_us: Micros,
+    step: Micros,
+    max_skew: Micros,
+    pub max_lag: Micros,
     /// The first is there from the start, since a capture has one before it is described.
     interfaces: Vec<Interface>,
-    round_us: CaptureTime,
+    round: CaptureTime,
     has_frame: bool,
-    silent_from_us: CaptureTime,
+    silent_from: CaptureTime,
 }
 
 impl PipePace {
-    pub fn new(step_us: Micros, max_skew_us: Micros, max_lag_us: Micros, now_us: CaptureTime) -> PipePace {
-        let first = Interface { fresh_us: now_us.saturating_sub(PIPE_DELAY_US), ..Interface::default() };
-        let (interfaces, round_us, silent_from_us) = (vec![first], now_us, now_us);
-        PipePace { step_us, max_skew_us, max_lag_us, interfaces, round_us, has_frame: false, silent_from_us }
+    pub fn new(step: Micros, max_skew: Micros, max_lag: Micros, now: CaptureTime) -> PipePace {
+        let first = Interface { fresh: now.saturating_sub(PIPE_DELAY), ..Interface::default() };
+        let (interfaces, round, silent_from) = (vec![first], now, now);
+        PipePace { step, max_skew, max_lag, interfaces, round, has_frame: false, silent_from }
     }
 
     /// The pipe has described so many interfaces. Each is waited for, since one that drops everything gives no frame.
     pub fn handle_interfaces(&mut self, count: usize) {
-        let fresh_us = self.interfaces[0].fresh_us;
-        self.interfaces.resize_with(count, || Interface { fresh_us, ..Interface::default() });
+        let fresh = self.interfaces[0].fresh;
+        self.interfaces.resize_with(count, || Interface { fresh, ..Interface::default() });
     }
 
     /// Takes every frame, be it TCP or not.
     #[inline]
-    pub fn handle_frame(&mut self, interface: usize, stamp_us: CaptureTime) {
-        let stamps_us = &mut self.interfaces[interface].stamps_us;
-        let (oldest_us, newest_us) = stamps_us.unwrap_or((stamp_us, stamp_us));
-        (*stamps_us, self.has_frame) = (Some((oldest_us.min(stamp_us), newest_us.max(stamp_us))), true);
+    pub fn handle_frame(&mut self, interface: usize, stamp: CaptureTime) {
+        let stamps = &mut self.interfaces[interface].stamps;
+        let (oldest, newest) = stamps.unwrap_or((stamp, stamp));
+        (*stamps, self.has_frame) = (Some((oldest.min(stamp), newest.max(stamp))), true);
     }
 
     /// Returns whether all the time since the interface's last statistics has waited for these.
-    pub fn handle_statistics(&mut self, interface: usize, now_us: CaptureTime) -> bool {
-        let (patience_us, interface) = (self.patience_us(), &mut self.interfaces[interface]);
-        let were_awaited = interface.awaits_statistics_from_us(now_us, patience_us).is_some();
-        let last_us = interface.statistics_us.replace(interface.fresh_us);
-        interface.has_rare_statistics = last_us.is_some_and(|us| us.abs_diff(now_us) > patience_us);
+    pub fn handle_statistics(&mut self, interface: usize, now: CaptureTime) -> bool {
+        let (patience, interface) = (self.patience(), &mut self.interfaces[interface]);
+        let were_awaited = interface.awaits_statistics_from(now, patience).is_some();
+        let last = interface.statistics.replace(interface.fresh);
+        interface.has_rare_statistics = last.is_some_and(|time| time.abs_diff(now) > patience);
         were_awaited
     }
 
     /// Call it many times a second. The silence of a tap that `is_busy` is a gap in any case, so it is not waited out.
-    pub fn handle_round(&mut self, now_us: CaptureTime, is_busy: bool) -> Progress {
-        let has_slept = std::mem::replace(&mut self.round_us, now_us).abs_diff(now_us) > ASLEEP_US;
+    pub fn handle_round(&mut self, now: CaptureTime, is_busy: bool) -> Progress {
+        let has_slept = std::mem::replace(&mut self.round, now).abs_diff(now) > ASLEEP;
         if std::mem::take(&mut self.has_frame) || has_slept {
-            self.silent_from_us = now_us;
+            self.silent_from = now;
         }
-        let (patience_us, mut vouched_us, mut doubt) = (self.patience_us(), CaptureTime::MAX, None);
+        let (patience, mut vouched, mut doubt) = (self.patience(), CaptureTime::MAX, None);
         for (number, interface) in self.interfaces.iter_mut().enumerate() {
-            let own_doubt = interface.review(now_us, self.max_skew_us, patience_us);
+            let own_doubt = interface.review(now, self.max_skew, patience);
             doubt = doubt.max(own_doubt.map(|doubt| (doubt, number)));
-            let awaited_us = interface.awaits_statistics_from_us(now_us, patience_us);
-            vouched_us = vouched_us.min(interface.fresh_us).min(awaited_us.unwrap_or(CaptureTime::MAX));
+            let awaited = interface.awaits_statistics_from(now, patience);
+            vouched = vouched.min(interface.fresh).min(awaited.unwrap_or(CaptureTime::MAX));
         }
         // A backlog comes in pieces. Passing one would give its frames wrong times.
-        let is_silent = now_us.abs_diff(self.silent_from_us) >= PIPE_DELAY_US;
-        let wait_us = if is_silent && (is_busy || doubt.is_some()) { PIPE_DELAY_US } else { patience_us };
-        Progress { vouched_us, reached_us: vouched_us.max(now_us.saturating_sub(wait_us)), doubt }
+        let is_silent = now.abs_diff(self.silent_from) >= PIPE_DELAY;
+        let wait = if is_silent && (is_busy || doubt.is_some()) { PIPE_DELAY } else { patience };
+        Progress { vouched, reached: vouched.max(now.saturating_sub(wait)), doubt }
     }
 
     /// The latest stamp for which every interface has given a fresh frame.
-    pub fn fresh_us(&self) -> CaptureTime {
-        self.interfaces.iter().map(|interface| interface.fresh_us).min().unwrap_or(CaptureTime::ZERO)
+    pub fn fresh(&self) -> CaptureTime {
+        self.interfaces.iter().map(|interface| interface.fresh).min().unwrap_or(CaptureTime::ZERO)
     }
 
     /// How long a batch can be held. It must leave before the cluster gives the tap up, or it would be refused.
-    fn patience_us(&self) -> Micros {
-        let room_us = self.max_lag_us.saturating_sub(self.step_us);
-        room_us - SECOND.min(room_us / 2)
+    fn patience(&self) -> Micros {
+        let room = self.max_lag.saturating_sub(self.step);
+        room - SECOND.min(room / 2)
     }
 }
 
 impl Interface {
-    fn review(&mut self, now_us: CaptureTime, max_skew_us: Micros, patience_us: Micros) -> Option<Doubt> {
-        let due_us = now_us.saturating_sub(max_skew_us);
-        let has_old_frames = self.stamps_us.is_some_and(|(oldest_us, _)| oldest_us + PIPE_DELAY_US < due_us);
-        if let Some((_, stamp_us)) =
-            self.stamps_us.take_if(|(_, newest_us)| due_us <= *newest_us + TRANSIT_US)
-        {
-            self.fresh_us = stamp_us;
+    fn review(&mut self, now: CaptureTime, max_skew: Micros, patience: Micros) -> Option<Doubt> {
+        let due = now.saturating_sub(max_skew);
+        let has_old_frames = self.stamps.is_some_and(|(oldest, _)| oldest + PIPE_DELAY < due);
+        if let Some((_, stamp)) = self.stamps.take_if(|(_, newest)| due <= *newest + TRANSIT) {
+            self.fresh = stamp;
         }
         // The host's clock can be set back.
-        let is_overdue = self.fresh_us.abs_diff(now_us) > patience_us;
+        let is_overdue = self.fresh.abs_diff(now) > patience;
         is_overdue.then_some(Doubt::Overdue).or(has_old_frames.then_some(Doubt::OldFrames))
     }
 
     /// Statistics that do not come in time make no gap. The pipe is then like one that never tells its drops.
-    fn awaits_statistics_from_us(&self, now_us: CaptureTime, patience_us: Micros) -> Option<CaptureTime> {
-        self.statistics_us.filter(|us| !self.has_rare_statistics && us.abs_diff(now_us) <= patience_us)
+    fn awaits_statistics_from(&self, now: CaptureTime, patience: Micros) -> Option<CaptureTime> {
+        self.statistics.filter(|time| !self.has_rare_statistics && time.abs_diff(now) <= patience)
     }
 }

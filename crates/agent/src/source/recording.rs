@@ -18,7 +18,7 @@ use super::playback::FrameSink;
 /// Frames that the caller supplies, in time order.
 pub trait FrameSource: Send {
     /// The capture time that the frames lie in.
-    fn span_us(&self) -> Range<CaptureTime>;
+    fn span(&self) -> Range<CaptureTime>;
 
     /// Pushes every frame, unless `sink` refuses more. Returns the CPU time that making the frames took.
     fn run(&self, sink: &mut FrameSink) -> Duration;
@@ -88,7 +88,7 @@ impl Recording {
     fn of_capture(tap: CapturedTap, early: Early<Batches>) -> anyhow::Result<Recording> {
         let mut hasher = SipHasher13::new();
         let is_recognised = tap.identify(&mut hasher)?;
-        if is_recognised && tap.first_us().is_none() {
+        if is_recognised && tap.first().is_none() {
             // An idle link's captures all have the same bytes, and each is of another run.
             for path in tap.paths().filter(|path| path.is_file()) {
                 (path.canonicalize()?, path.metadata()?.modified()?).hash(&mut hasher);
@@ -110,10 +110,10 @@ impl Recording {
     }
 
     /// When the traffic begins, unless there is none.
-    pub fn first_us(&self) -> Option<CaptureTime> {
+    pub fn first(&self) -> Option<CaptureTime> {
         match &self.frames {
-            Frames::Captured(capture, _) => capture.first_us(),
-            Frames::Supplied(source) => Some(source.span_us().start),
+            Frames::Captured(capture, _) => capture.first(),
+            Frames::Supplied(source) => Some(source.span().start),
         }
     }
 }
@@ -121,18 +121,18 @@ impl Recording {
 /// A live pipe, whose frames are passed on as they come.
 pub(super) struct Capture {
     file: CaptureFile,
-    first_us: Option<CaptureTime>,
+    first: Option<CaptureTime>,
 }
 
 impl Capture {
     /// Waits for the capture's header.
-    pub fn new(pipe: Pipe, first_us: Option<CaptureTime>) -> Result<Capture, CaptureError> {
-        Ok(Capture { file: CaptureFile::from_reader(pipe.name.clone(), Box::new(pipe))?, first_us })
+    pub fn new(pipe: Pipe, first: Option<CaptureTime>) -> Result<Capture, CaptureError> {
+        Ok(Capture { file: CaptureFile::from_reader(pipe.name.clone(), Box::new(pipe))?, first })
     }
 
     /// The first frame's timestamp, if it had come when the pipe was opened.
-    pub fn first_us(&self) -> Option<CaptureTime> {
-        self.first_us
+    pub fn first(&self) -> Option<CaptureTime> {
+        self.first
     }
 
     /// See [`CaptureFile::may_have_statistics`].
@@ -157,7 +157,7 @@ impl Capture {
             && each(&frame, repair, origin)
         {
             if let Some(burst) = self.file.burst() {
-                rest(burst.corrected(repair.shift_us.signed()));
+                rest(burst.corrected(repair.shift.signed()));
             }
         }
         Ok(())

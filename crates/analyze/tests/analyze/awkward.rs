@@ -9,8 +9,8 @@ use crosstap_timing::CaptureTime;
 use crate::drive::{AMPLE_BYTES, RULES, analyse, taps, traffic};
 
 /// The `n`th data segment of one of a few connections.
-fn data(connection: u8, n: u64, time_us: CaptureTime) -> Packet {
-    let segment = Segment { time_us, seq: 100 * n as u32, len: 100, flags: Flags::ACK, ..Segment::default() };
+fn data(connection: u8, n: u64, time: CaptureTime) -> Packet {
+    let segment = Segment { time, seq: 100 * n as u32, len: 100, flags: Flags::ACK, ..Segment::default() };
     Packet { key: FlowKey::V4([10, 0, 0, 1, 200, connection, 10, 0, 0, 2, 0, 80]), segment }
 }
 

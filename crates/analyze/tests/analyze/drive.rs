@@ -12,9 +12,9 @@ use crosstap_traffic::{Block, Traffic};
 
 /// Short, so that short traffic has connections that close, and some that resume.
 pub const RULES: Rules = Rules {
-    idle_timeout_us: Micros::from_millis(1_500),
-    resume_window_us: Micros::from_secs(3),
-    max_skew_us: Micros::from_millis(250),
+    idle_timeout: Micros::from_millis(1_500),
+    resume_window: Micros::from_secs(3),
+    max_skew: Micros::from_millis(250),
 };
 pub const AMPLE_BYTES: usize = 1 << 30;
 
@@ -51,8 +51,8 @@ pub fn analyse(taps: Vec<Tap>, threads: usize, memory_bytes: usize) -> (Vec<Reco
     (records, outcome)
 }
 
-pub fn batches(traffic: &Traffic, tap: usize, shards: u16, step_us: Micros) -> Vec<Batch> {
-    let mut feed = Feed::new(Sharding::new([7; 16], shards), step_us);
+pub fn batches(traffic: &Traffic, tap: usize, shards: u16, step: Micros) -> Vec<Batch> {
+    let mut feed = Feed::new(Sharding::new([7; 16], shards), step);
     let (mut tap, mut block, mut more) = (traffic.tap(tap), Block::default(), true);
     while more {
         more = tap.fill(&mut block);
@@ -62,25 +62,24 @@ pub fn batches(traffic: &Traffic, tap: usize, shards: u16, step_us: Micros) -> V
     std::iter::from_fn(|| feed.batcher.poll_batch()).collect()
 }
 
-pub fn through_slices(traffic: &Traffic, shards: u16, step_us: Micros) -> Vec<Record> {
+pub fn through_slices(traffic: &Traffic, shards: u16, step: Micros) -> Vec<Record> {
     let feeds: Vec<_> =
-        (0..traffic.tap_names().len()).map(|tap| batches(traffic, tap, shards, step_us)).collect();
+        (0..traffic.tap_names().len()).map(|tap| batches(traffic, tap, shards, step)).collect();
     let mut work = BTreeMap::<(u16, CaptureTime), Vec<(TapId, &[u8])>>::new();
     for (tap, batch) in (0..).zip(&feeds).flat_map(|(tap, feed)| feed.iter().map(move |batch| (tap, batch))) {
         for slice in &batch.slices {
-            work.entry((slice.shard, batch.step(step_us).start)).or_default().push((tap, &slice.bytes));
+            work.entry((slice.shard, batch.step(step).start)).or_default().push((tap, &slice.bytes));
         }
     }
-    let end_us = feeds.iter().flatten().map(|batch| batch.to_us).max().unwrap();
+    let end = feeds.iter().flatten().map(|batch| batch.to).max().unwrap();
     let (mut records, mut scratch) = (Vec::new(), Scratch::default());
     let out = &mut |record: &Record| records.push(record.clone());
     for shard in 0..shards {
         let mut tracker = Tracker::new(RULES, [9; 16]);
-        for (&(_, start_us), slices) in work.range((shard, CaptureTime::ZERO)..(shard + 1, CaptureTime::ZERO))
-        {
-            tracker.analyse(&mut scratch, start_us..start_us + step_us, slices, out);
+        for (&(_, start), slices) in work.range((shard, CaptureTime::ZERO)..(shard + 1, CaptureTime::ZERO)) {
+            tracker.analyse(&mut scratch, start..start + step, slices, out);
         }
-        tracker.finish(end_us, out);
+        tracker.finish(end, out);
     }
     records
 }
@@ -88,7 +87,7 @@ pub fn through_slices(traffic: &Traffic, shards: u16, step_us: Micros) -> Vec<Re
 #[track_caller]
 pub fn assert_same_records(mut left: Vec<Record>, mut right: Vec<Record>) {
     for records in [&mut left, &mut right] {
-        records.sort_by_key(|r| (r.first_seen_us, r.client, r.server, r.client_isn, r.last_seen_us));
+        records.sort_by_key(|r| (r.first_seen, r.client, r.server, r.client_isn, r.last_seen));
     }
     left.iter().zip(&right).for_each(|(left, right)| assert_eq!(left, right));
     assert_eq!(left.len(), right.len());

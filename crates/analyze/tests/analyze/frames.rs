@@ -56,7 +56,7 @@ fn tap(name: &str, sent: &[Sent], sees: fn(&Sent) -> bool) -> Tap {
         let (data, wire_len) = (&bytes[..bytes.len().min(96)], bytes.len() as u32);
         inlet.frame(
             &Frame {
-                time_us: CaptureTime::from_millis(10 * count),
+                time: CaptureTime::from_millis(10 * count),
                 link_type: link_type::ETHERNET,
                 wire_len,
                 data,

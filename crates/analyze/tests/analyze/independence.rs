@@ -1,4 +1,4 @@
-use crosstap_slice::WINDOW_US;
+use crosstap_slice::WINDOW;
 use crosstap_timing::Micros;
 use rand::prelude::*;
 
@@ -12,16 +12,13 @@ fn records_do_not_depend_on_batch_length_shards_threads_or_rounds() {
         let traffic = traffic(&format!("{preset},seed={seed},taps={tap_count},pps=10k,duration=5s"));
         let (expected, _) = analyse(taps(&traffic), 1, AMPLE_BYTES);
         assert!(expected.len() > 100);
-        for step_us in [
-            WINDOW_US,
+        for step in [
+            WINDOW,
             Micros::from_secs(2),
             Micros::from_micros(rng.random_range(1000..20_000)),
             Micros::from_micros(rng.random_range(500_000..4_000_000)),
         ] {
-            assert_same_records(
-                through_slices(&traffic, rng.random_range(1..200), step_us),
-                expected.clone(),
-            );
+            assert_same_records(through_slices(&traffic, rng.random_range(1..200), step), expected.clone());
         }
         // Little memory makes the rounds small.
         let (records, outcome) = analyse(taps(&traffic), rng.random_range(2..9), 24 << 20);
@@ -35,7 +32,7 @@ fn steps_so_large_that_the_workers_sort_them_give_the_same_records() {
     for (tap_count, threads) in [(1, 1), (2, 3)] {
         let traffic =
             traffic(&format!("carrier,taps={tap_count},pps={tap_count}50k,packets=20,duration=1500ms"));
-        let expected = through_slices(&traffic, 4, WINDOW_US);
+        let expected = through_slices(&traffic, 4, WINDOW);
         assert_same_records(analyse(taps(&traffic), threads, AMPLE_BYTES).0, expected);
     }
 }

@@ -11,23 +11,23 @@ use rand::prelude::*;
 
 use crate::drive::{AMPLE_BYTES, RULES, analyse, assert_same_records, batches, taps, traffic};
 
-const STEP_US: Micros = Micros::from_millis(250);
+const STEP: Micros = Micros::from_millis(250);
 
 fn feed() -> (Traffic, Vec<Batch>) {
     let traffic = traffic("carrier,taps=1,pps=2k,packets=20,duration=10s");
-    let batches = batches(&traffic, 0, 16, STEP_US);
+    let batches = batches(&traffic, 0, 16, STEP);
     (traffic, batches)
 }
 
 fn write(path: &Path, batches: &[Batch]) -> PathBuf {
-    let mut writer = SpoolWriter::new(File::create(path).unwrap(), STEP_US).unwrap();
+    let mut writer = SpoolWriter::new(File::create(path).unwrap(), STEP).unwrap();
     batches.iter().for_each(|batch| _ = writer.append(batch).unwrap());
     path.into()
 }
 
 fn read(paths: Vec<PathBuf>) -> (Vec<Record>, Outcome) {
     let arguments = Vec::from_iter(paths.iter().map(|path| format!("a={}", path.display())));
-    let options = Options { max_skew_us: RULES.max_skew_us, threads: 1, memory_bytes: 0 };
+    let options = Options { max_skew: RULES.max_skew, threads: 1, memory_bytes: 0 };
     analyse(open_taps(crosstap_inputs::open(&arguments, options).unwrap(), RULES).unwrap(), 2, AMPLE_BYTES)
 }
 
@@ -73,7 +73,7 @@ fn spools_are_not_all_held_open() {
     for (number, batch) in batches.chunks(1).enumerate() {
         write(&folder.join(format!("a.{number}.lost.spool")), batch);
     }
-    let options = Options { max_skew_us: RULES.max_skew_us, threads: 1, memory_bytes: 0 };
+    let options = Options { max_skew: RULES.max_skew, threads: 1, memory_bytes: 0 };
     let inputs = crosstap_inputs::open(&[format!("a={}", folder.display())], options).unwrap();
     let spooled = open_taps(inputs, RULES).unwrap();
     let open = std::fs::read_dir("/proc/self/fd").unwrap().filter_map(|fd| fd.ok()?.path().read_link().ok());
@@ -107,7 +107,7 @@ fn spools_belong_to_the_taps_that_wrote_them_though_their_names_have_dots() {
     ] {
         write(&dir.path().join(format!("{name}.spool")), &[]);
     }
-    let options = Options { max_skew_us: RULES.max_skew_us, threads: 1, memory_bytes: 0 };
+    let options = Options { max_skew: RULES.max_skew, threads: 1, memory_bytes: 0 };
     let spooled = crosstap_inputs::open(&[dir.path()], options).unwrap().inputs().spooled.clone();
     let files = Vec::from_iter(spooled.iter().map(|(tap, paths)| (&tap[..], paths.len())));
     assert_eq!(files, [("10.0.0.1", 1), ("edge.ber", 1), ("edge.osl", 2), ("moved", 1)]);

@@ -16,9 +16,9 @@ use tempfile::TempDir;
 pub const SECOND: i64 = 1_000_000;
 pub const START_US: i64 = 1_767_225_600 * SECOND;
 pub const RULES: Rules = Rules {
-    idle_timeout_us: Micros::from_secs(18),
-    resume_window_us: Micros::from_secs(600),
-    max_skew_us: Micros::from_millis(250),
+    idle_timeout: Micros::from_secs(18),
+    resume_window: Micros::from_secs(600),
+    max_skew: Micros::from_millis(250),
 };
 
 #[derive(Clone)]
@@ -84,7 +84,7 @@ pub fn generated(profile: &str) -> Vec<Vec<Frame>> {
         while more {
             more = tap.fill(&mut block);
             frames.extend(block.frames().map(|frame| Frame {
-                time_us: frame.time_us.as_micros() as i64,
+                time_us: frame.time.as_micros() as i64,
                 is_clients: false,
                 wire_len: frame.wire_len,
                 data: frame.data.into(),
@@ -258,10 +258,10 @@ impl Folder {
         let arguments: Vec<_> = paths.unwrap_or(arguments).split(' ').map(argument).collect();
         let inputs = crosstap_inputs::open(
             &arguments,
-            Options { max_skew_us: RULES.max_skew_us, threads: 2, memory_bytes },
+            Options { max_skew: RULES.max_skew, threads: 2, memory_bytes },
         )?;
         let taps = open_taps(inputs.with_complete(paths.is_some()), RULES)?;
-        let offsets_us = taps.iter().map(|tap| tap.clock_correction_us().as_micros()).collect();
+        let offsets_us = taps.iter().map(|tap| tap.clock_correction().as_micros()).collect();
         let settings = Settings { rules: RULES, threads: 2, memory_bytes: 1 << 30 };
         let mut records = Vec::new();
         let outcome = Analysis::new(taps, settings)?.for_each(|record| {

@@ -140,7 +140,7 @@ fn zero_timestamps_among_true_ones_move_nothing() {
         frames[zeros].iter_mut().for_each(|frame| frame.time_us = 0);
         let run = Folder::of(&[("a", pcap(&frames))]).run("a");
         assert_eq!(run.totals(), [1, 0, 100_000, 0, 0]);
-        assert!(run.records[0].first_seen_us.as_micros() >= START_US as u64);
+        assert!(run.records[0].first_seen.as_micros() >= START_US as u64);
         assert!(run.records[0].rtt_min_us.is_none_or(|rtt_us| rtt_us == 20_000));
     }
 }
@@ -159,7 +159,7 @@ fn a_step_forward_after_the_sample_is_corrected_and_a_silence_is_not() {
     }
     let both = run(&stepped(&taps[0], 5 * SECOND), &stepped(&taps[1], 5 * SECOND));
     assert_eq!(
-        both.records.iter().map(|record| record.last_seen_us.as_micros() as i64 / SECOND).max(),
+        both.records.iter().map(|record| record.last_seen.as_micros() as i64 / SECOND).max(),
         Some(START_US / SECOND + 64)
     );
 }
@@ -175,8 +175,7 @@ fn a_step_in_a_lull_is_corrected_whether_or_not_senders_show_their_clocks() {
         for step_us in [2 * SECOND, 60 * SECOND] {
             let stepped = [during(&frames, 0..16), shifted(&during(&frames, 16..99), step_us)].concat();
             let run = Folder::of(&[("a", pcap(&frames)), ("b", pcap(&shifted(&stepped, 1000)))]).run("a b");
-            let last_s =
-                run.records.iter().map(|record| record.last_seen_us.as_micros() as i64 / SECOND).max();
+            let last_s = run.records.iter().map(|record| record.last_seen.as_micros() as i64 / SECOND).max();
             assert_eq!(last_s, Some(START_US / SECOND + 26));
         }
     }
@@ -256,7 +255,7 @@ fn what_sorting_needs_comes_out_of_the_budget() {
     frames.iter_mut().for_each(|frame| frame.data.resize(1054, 0));
     let fits = |frames: &[Frame]| {
         let folder = Folder::of(&[("a", pcap(frames))]);
-        let options = Options { max_skew_us: RULES.max_skew_us, threads: 1, memory_bytes: 0 };
+        let options = Options { max_skew: RULES.max_skew, threads: 1, memory_bytes: 0 };
         let taps = open_taps(crosstap_inputs::open(&[folder.path("a")], options).unwrap(), RULES).unwrap();
         let settings = Settings { rules: RULES, threads: 1, memory_bytes: 6 << 20 };
         Analysis::new(taps, settings).unwrap().for_each(|_| Ok(())).is_ok()
@@ -435,10 +434,7 @@ fn assert_no_usable_record_is_stretched(run: &Run) {
     assert!(!run.records.is_empty());
     let mut usable =
         run.records.iter().filter(|record| record.partial_scope() != Some(PartialScope::OwnTaps));
-    assert_eq!(
-        usable.find(|record| record.last_seen_us - record.first_seen_us >= Micros::from_secs(2)),
-        None
-    );
+    assert_eq!(usable.find(|record| record.last_seen - record.first_seen >= Micros::from_secs(2)), None);
 }
 
 fn assert_whole_records_have_both_sides(run: &Run) {
@@ -446,7 +442,7 @@ fn assert_whole_records_have_both_sides(run: &Run) {
     // The first and the last second have connections that are cut in two.
     let inner_us = (START_US + SECOND) as u64..(START_US + 139 * SECOND) as u64;
     let whole = run.records.iter().filter(|record| record.partial_reasons.is_empty());
-    let mut whole = whole.filter(|record| inner_us.contains(&record.first_seen_us.as_micros())).peekable();
+    let mut whole = whole.filter(|record| inner_us.contains(&record.first_seen.as_micros())).peekable();
     assert!(whole.peek().is_some());
     assert_eq!(whole.find(|record| (record.c2s.packets, record.s2c.packets) != (43, 43)), None);
 }
@@ -545,7 +541,7 @@ fn a_long_queue_between_taps_in_series_is_no_gap() {
         frame.data[22] -= 1;
     }
     // The queue holds packets for longer than clocks explain from 76 s on.
-    let is_queued = |record: &Record| record.last_seen_us.as_micros() > (START_US + 76 * SECOND) as u64;
+    let is_queued = |record: &Record| record.last_seen.as_micros() > (START_US + 76 * SECOND) as u64;
     assert_spares_bystanders(&run_sorted(&[&a], &[&b]), is_queued);
 }
 

@@ -44,11 +44,9 @@ fn captures_that_stop_a_moment_apart_are_partial_only_where_a_packet_came_near_t
         let run = two_taps(&before(a, 15 * SECOND), &b);
         // The whole records are those of captures that stop together.
         run.assert_right_or_partial(&two_taps(&before(a, stop_us - START_US + 1), &b));
-        let (start_us, near_us) =
-            (run.records[0].first_seen_us + Micros::from_millis(10), 2 * RULES.max_skew_us);
+        let (start, near) = (run.records[0].first_seen + Micros::from_millis(10), 2 * RULES.max_skew);
         let is_near = |record: &Record| {
-            record.first_seen_us < start_us + near_us
-                || (record.last_seen_us + near_us).as_micros() > stop_us as u64
+            record.first_seen < start + near || (record.last_seen + near).as_micros() > stop_us as u64
         };
         assert_eq!(run.marked(), Vec::from_iter(run.records.iter().map(is_near)));
     }
@@ -120,7 +118,7 @@ fn a_busy_capture_that_stops_early_by_more_than_clocks_explain_marks_what_came_m
     b.sort_by_key(|frame| frame.time_us);
     let (run, stop_us) = (two_taps(&before(&half(0), 15 * SECOND), &b), b.last().unwrap().time_us);
     let mut later =
-        run.records.iter().filter(|record| record.last_seen_us.as_micros() > stop_us as u64).peekable();
+        run.records.iter().filter(|record| record.last_seen.as_micros() > stop_us as u64).peekable();
     assert!(later.peek().is_some() && later.all(|record| record.missing_taps.contains(&1)));
 }
 

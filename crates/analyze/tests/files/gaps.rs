@@ -506,7 +506,7 @@ fn drops_after_a_clock_step_are_a_gap_at_their_corrected_time() {
             .records
             .iter()
             .zip(run.partial())
-            .filter(|(record, _)| is_late(record.first_seen_us.as_micros()));
+            .filter(|(record, _)| is_late(record.first_seen.as_micros()));
         late.all(|(_, is_partial)| is_partial)
     };
     assert!(is_marked(150) && !is_marked(0));

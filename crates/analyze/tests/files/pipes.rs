@@ -69,8 +69,8 @@ fn the_clocks_of_long_pipes_are_compared_beyond_their_starts() {
         let run = run_both(&[("a", pcap(&a)), ("b", pcap(&b))], "a b");
         let usable =
             run.records.iter().filter(|record| record.partial_scope() != Some(PartialScope::OwnTaps));
-        let longest_us = usable.map(|record| record.last_seen_us - record.first_seen_us).max();
-        assert!(longest_us.unwrap() < Micros::from_secs(2), "{longest_us:?}");
+        let longest = usable.map(|record| record.last_seen - record.first_seen).max();
+        assert!(longest.unwrap() < Micros::from_secs(2), "{longest:?}");
     }
 }
 
@@ -117,7 +117,7 @@ fn a_stop_ends_a_quiet_pipe_after_all_that_was_read() {
             pipe
         }
     });
-    let options = Options { max_skew_us: RULES.max_skew_us, threads: 1, memory_bytes: 0 };
+    let options = Options { max_skew: RULES.max_skew, threads: 1, memory_bytes: 0 };
     let taps = open_taps(crosstap_inputs::open_until(&[path], options, stop).unwrap(), RULES).unwrap();
     let analysis = Analysis::new(taps, Settings { rules: RULES, threads: 1, memory_bytes: 1 << 30 });
     let mut partial = Vec::new();

@@ -16,7 +16,7 @@ fn is_unwatched(record: &Record) -> bool {
 /// When the first and the last of some records began, in milliseconds.
 fn began_ms<'a>(records: impl Iterator<Item = &'a Record>) -> [i64; 2] {
     let times_ms =
-        Vec::from_iter(records.map(|record| (record.first_seen_us.as_micros() as i64 - START_US) / 1000));
+        Vec::from_iter(records.map(|record| (record.first_seen.as_micros() as i64 - START_US) / 1000));
     [times_ms[0], times_ms[times_ms.len() - 1]]
 }
 

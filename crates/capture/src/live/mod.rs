@@ -35,7 +35,7 @@ const ROUND: Duration = Duration::from_millis(5);
 /// How long a frame may take from its timestamp to its ring, and still be put in order.
 const IN_FLIGHT_NS: u64 = 20_000_000;
 /// ixgbe, like other drivers, fetches its card's drop counters every 2 s, and its timer may be late.
-const CARD_COUNTER_DELAY_US: Micros = Micros::from_millis(2_500);
+const CARD_COUNTER_DELAY: Micros = Micros::from_millis(2_500);
 /// A round takes at most so many of a ring's blocks, so that the kernel gets the first of a backlog back early.
 const ROUND_BLOCKS: usize = 128;
 /// A ring that has been read this far ahead of another gives one block a round, since its frames would only wait.
@@ -63,9 +63,9 @@ impl Default for InterfaceOptions {
 /// let mut interface = Interface::open("eth1", InterfaceOptions::default())?;
 /// loop {
 ///     let round = interface.poll()?;
-///     if let Some(until_us) = round.gap_until_us { /* first declare the gap */ }
+///     if let Some(until_us) = round.gap_until { /* first declare the gap */ }
 ///     for (frame, restamped, segment_len) in round.frames() { /* then parse */ }
-///     /* then advance to round.watermark_us */
+///     /* then advance to round.watermark */
 /// }
 /// # Ok::<(), crosstap_capture::CaptureError>(())
 /// ```
@@ -84,7 +84,7 @@ pub struct Interface {
     waiting: Merge,
     /// Those of the rounds that may still be in use, each with its watermark.
     given: VecDeque<(Arc<Frames>, u64)>,
-    started_us: CaptureTime,
+    started: CaptureTime,
     /// Every frame before this time has been given out.
     watermark_ns: u64,
     last_round: Instant,
@@ -150,7 +150,7 @@ impl Interface {
             losses: Losses::default(),
             waiting: Merge::new(options.rings),
             given: VecDeque::new(),
-            started_us: CaptureTime::from_micros(wall_clock_ns() / 1000 + 1),
+            started: CaptureTime::from_micros(wall_clock_ns() / 1000 + 1),
             watermark_ns: opening_ns,
             last_round: Instant::now(),
             last_round_ns: opening_ns,
@@ -160,13 +160,13 @@ impl Interface {
     }
 
     /// The time from which every frame is either captured or in a gap.
-    pub fn started_us(&self) -> CaptureTime {
-        self.started_us
+    pub fn started(&self) -> CaptureTime {
+        self.started
     }
 
     /// How long after a loss the interface may report it.
-    pub fn counter_delay_us(&self) -> Micros {
-        if self.is_card { CARD_COUNTER_DELAY_US } else { Micros::ZERO }
+    pub fn counter_delay(&self) -> Micros {
+        if self.is_card { CARD_COUNTER_DELAY } else { Micros::ZERO }
     }
 
     /// Waits at most 5 ms and returns the next round, whose watermark moves on a quiet interface too.
@@ -185,16 +185,16 @@ impl Interface {
             self.check_link(now_ns).map_err(|fault| CaptureError { name: self.name.clone(), fault })?;
         let dropped = dropped + self.collect(now_ns);
         self.waiting.take_before(self.watermark_ns, &mut list);
-        let watermark_us = CaptureTime::from_micros(self.watermark_ns.saturating_sub(1) / 1000);
+        let watermark = CaptureTime::from_micros(self.watermark_ns.saturating_sub(1) / 1000);
         let has_lro = self.rings[0].socket.has_lro(self.index);
         let is_inexact = has_lro && list.iter().any(|frame| frame.segment_len.is_some());
         let is_gap = dropped > 0 || !is_up || !self.was_up || is_inexact;
-        let gap_until_us = is_gap.then(|| CaptureTime::from_micros(wall_clock_ns() / 1000 + 1));
+        let gap_until = is_gap.then(|| CaptureTime::from_micros(wall_clock_ns() / 1000 + 1));
         self.was_up = is_up;
         let rings = self.rings.iter().map(|ring| Arc::clone(&ring.memory)).collect();
         let frames = Arc::new(Frames { list, rings, link_type: self.link_type });
         self.given.push_back((Arc::clone(&frames), self.watermark_ns));
-        Ok(Round { gap_until_us, dropped, is_up, has_lro, frames, watermark_us })
+        Ok(Round { gap_until, dropped, is_up, has_lro, frames, watermark })
     }
 
     /// Gives the kernel the blocks of the rounds that have been dropped. Returns an empty list with the memory of one.
@@ -262,7 +262,7 @@ impl Interface {
                 let (link_type, wire_len, data) = (self.link_type, found.wire_len, found.data);
                 let skip = || {
                     Parser::to_depth(0)
-                        .parse(&Frame { time_us: CaptureTime::ZERO, link_type, wire_len, data })
+                        .parse(&Frame { time: CaptureTime::ZERO, link_type, wire_len, data })
                         .err()
                 };
                 let segment_len = match found.merged {

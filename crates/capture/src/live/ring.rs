@@ -257,6 +257,6 @@ mod tests {
     fn the_default_rings_hold_light_traffic_for_longer_than_the_default_max_lag() {
         let InterfaceOptions { rings, buffer_bytes } = InterfaceOptions::default();
         let lasts_us = (buffer_bytes / rings / BLOCK_BYTES) as u64 * u64::from(RETIRE_MS) * 1000;
-        assert!(lasts_us > crosstap_timing::DEFAULT_MAX_LAG_US.as_micros(), "{lasts_us} us");
+        assert!(lasts_us > crosstap_timing::DEFAULT_MAX_LAG.as_micros(), "{lasts_us} us");
     }
 }

@@ -17,7 +17,7 @@ const USUAL_HEADER_BYTES: u16 = 14 + 40 + 32;
 /// What an interface has to tell since the last round. Take its gap first, then its frames, then its watermark.
 pub struct Round {
     /// Frames may be missing between the last round's watermark, less the interface's `counter_delay_us`, and this time.
-    pub gap_until_us: Option<CaptureTime>,
+    pub gap_until: Option<CaptureTime>,
     /// Frames that the card, its driver or the rings lost.
     pub dropped: u64,
     /// False while the interface is disabled or has no carrier. That time is a gap too.
@@ -25,7 +25,7 @@ pub struct Round {
     /// The card merges segments in a way that cannot be undone (LRO). A round with merged frames is then a gap too.
     pub has_lro: bool,
     /// No later round has an earlier frame.
-    pub watermark_us: CaptureTime,
+    pub watermark: CaptureTime,
     pub(super) frames: Arc<Frames>,
 }
 
@@ -78,7 +78,7 @@ impl Round {
             // SAFETY: the ring has found the frame, and its block is held while this round exists.
             let data = unsafe { rings[usize::from(waiting.ring)].bytes(waiting.offset, waiting.len.into()) };
             let frame = Frame {
-                time_us: CaptureTime::from_micros(waiting.time_ns / 1000),
+                time: CaptureTime::from_micros(waiting.time_ns / 1000),
                 link_type,
                 wire_len: waiting.wire_len,
                 data,

@@ -52,7 +52,7 @@ impl<'a> Header<'a> {
 
     /// The timestamp is seconds in 32.32 fixed point. Writers round it either way, so a whole
     /// microsecond comes back only through the nearest nanosecond.
-    fn time_us(&self) -> CaptureTime {
+    fn time(&self) -> CaptureTime {
         let stamp = u64::from_le_bytes(*self.0.first_chunk().expect("the header is longer"));
         let nanos = ((stamp & 0xffff_ffff) * 1_000_000_000 + (1 << 31)) >> 32;
         CaptureTime::from_secs(stamp >> 32) + Micros::from_micros((nanos / 1000).min(999_999))
@@ -72,9 +72,9 @@ impl<'a> Header<'a> {
 /// ERF has no magic number, so its headers must make sense up to the second that is no padding. `None` if more
 /// bytes are needed.
 pub(super) fn is_start(start: &[u8], ended: bool) -> Option<bool> {
-    const YEAR_US: Micros = Micros::from_secs(31_536_000);
+    const YEAR: Micros = Micros::from_secs(31_536_000);
     const MAX_PADDING_BYTES: usize = 1 << 20;
-    let (mut at, mut first_us) = (0, None);
+    let (mut at, mut first) = (0, None);
     while at < MAX_PADDING_BYTES {
         let Some(header) = start.get(at..).and_then(Header::new) else {
             return ended.then_some(at > 0 && at == start.len());
@@ -83,9 +83,9 @@ pub(super) fn is_start(start: &[u8], ended: bool) -> Option<bool> {
             return Some(false);
         }
         if header.kind() != kind::PAD
-            && let Some(first_us) = first_us.replace(header.time_us())
+            && let Some(first) = first.replace(header.time())
         {
-            return Some(header.time_us().abs_diff(first_us) < YEAR_US);
+            return Some(header.time().abs_diff(first) < YEAR);
         }
         at += header.len();
     }
@@ -137,7 +137,7 @@ pub(super) fn unwrap(outer: Record, unread: &[u8]) -> Result<(Record, usize), Ot
     let at = (at + subheader_len).min(bytes.len());
     let wire_len = header.field(14);
     let record = Record {
-        time_us: Some(header.time_us()),
+        time: Some(header.time()),
         link_type,
         wire_len: wire_len.into(),
         dropped: outer.dropped.max(lost.into()),

@@ -35,14 +35,14 @@ pub(crate) enum When {
     /// Between the record just taken and its interface's previous one.
     BeforeRecord,
     /// At any time in this span, which is open where the capture does not say.
-    Between { from_us: Option<CaptureTime>, to_us: Option<CaptureTime> },
+    Between { from: Option<CaptureTime>, to: Option<CaptureTime> },
 }
 
 /// What an interface's statistics say of its whole capture.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Stated {
-    pub start_us: Option<CaptureTime>,
-    pub end_us: Option<CaptureTime>,
+    pub start: Option<CaptureTime>,
+    pub end: Option<CaptureTime>,
     /// How many frames were captured and not dropped. Zero if they do not say.
     pub frames: u64,
 }
@@ -111,7 +111,7 @@ impl InterfaceTable {
     /// Keeps the first start time, and the latest of the rest.
     pub(super) fn state(&mut self, interface: u32, latest: Stated) {
         let stated = &mut self.all[interface as usize].stated;
-        *stated = Stated { start_us: stated.start_us.or(latest.start_us), ..latest };
+        *stated = Stated { start: stated.start.or(latest.start), ..latest };
     }
 
     #[cold]

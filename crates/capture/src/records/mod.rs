@@ -30,7 +30,7 @@ const MAX_FRAME_LEN: usize = 1 << 20;
 #[derive(Clone, Copy, Default)]
 pub(crate) struct Record {
     /// `None` if the record has no timestamp, or an impossible one.
-    pub time_us: Option<CaptureTime>,
+    pub time: Option<CaptureTime>,
     pub link_type: u16,
     pub wire_len: u32,
     /// Its number in [`Records::interfaces`].
@@ -50,7 +50,7 @@ impl Record {
     #[inline(always)]
     pub fn frame<'a>(&self, data: &'a [u8]) -> Frame<'a> {
         Frame {
-            time_us: self.time_us.unwrap_or(CaptureTime::ZERO),
+            time: self.time.unwrap_or(CaptureTime::ZERO),
             link_type: self.link_type,
             wire_len: self.wire_len,
             data,
@@ -218,7 +218,7 @@ impl Records {
         }
         // Rebuilt field by field: a copy of the whole would force the record above out of registers too.
         let record = self.front().ok()?;
-        (record.dropped == 0).then_some(Record { time_us: Some(record.time_us?), ..record })
+        (record.dropped == 0).then_some(Record { time: Some(record.time?), ..record })
     }
 
     /// Moves past the record at the front, and returns its frame's bytes.

@@ -99,7 +99,7 @@ impl Pcap {
         let fraction = self.order.u32(header, 4);
         let micros = if self.nanoseconds { fraction / 1000 } else { fraction };
         Ok(Record {
-            time_us: Some(
+            time: Some(
                 CaptureTime::from_secs(self.order.u32(header, 0).into()) + Micros::from_narrow(micros),
             ),
             link_type: self.link_type,

@@ -6,7 +6,7 @@ use std::collections::HashMap;
 use crosstap_timing::{CaptureTime, SignedMicros};
 
 use super::{ByteOrder, InterfaceTable, Other, Record, Stated, When, pcap};
-use crate::timeline::MAX_TIME_US;
+use crate::timeline::MAX_TIME;
 
 pub const INTERFACE_DESCRIPTION: u32 = 1;
 const OBSOLETE_PACKET: u32 = 2;
@@ -41,10 +41,10 @@ struct InterfaceDescription {
     snap_len: u32,
     /// `if_tsresol`: a tick is 10^-n seconds, or 2^-n if the high bit is set.
     resolution: u8,
-    offset_us: SignedMicros,
+    offset: SignedMicros,
     /// The totals of `isb_ifdrop` and `isb_osdrop`, and when they were last given.
     dropped: [u64; 2],
-    statistics_us: Option<CaptureTime>,
+    statistics: Option<CaptureTime>,
 }
 
 pub(super) fn is_header(start: &[u8]) -> bool {
@@ -96,7 +96,7 @@ impl Section {
                     if kind == ENHANCED_PACKET { order.u32(header, 8) } else { order.u16(header, 8).into() };
                 let interface = self.interface(id)?;
                 let (data_len, wire_len) = (order.u32(header, 20) as usize, order.u32(header, 24));
-                let (time_us, link_type) = (interface.time_us(ticks(order, header, 12)), interface.link_type);
+                let (time, link_type) = (interface.time(ticks(order, header, 12)), interface.link_type);
                 let dropped = if kind == OBSOLETE_PACKET {
                     Some(order.u16(header, 10)).filter(|&count| count != u16::MAX).unwrap_or(0).into()
                 } else {
@@ -106,7 +106,7 @@ impl Section {
                     }
                 };
                 Record {
-                    time_us,
+                    time,
                     link_type,
                     wire_len,
                     interface: interface.number,
@@ -122,7 +122,7 @@ impl Section {
                 let (interface, wire_len) = (self.interface(0)?, order.u32(header, 8));
                 let data_len = wire_len.min(interface.snap_len) as usize;
                 Record {
-                    time_us: None,
+                    time: None,
                     link_type: interface.link_type,
                     wire_len,
                     interface: interface.number,
@@ -180,7 +180,7 @@ impl Section {
                 }
                 (RESOLUTION, &[resolution]) => interface.resolution = resolution,
                 (OFFSET, value) if let Ok(seconds) = value.try_into() => {
-                    interface.offset_us =
+                    interface.offset =
                         SignedMicros::from_micros((order.u64(seconds) as i64).saturating_mul(1_000_000));
                 }
                 _ => {}
@@ -206,16 +206,15 @@ impl Section {
         let order = self.order;
         let (header, bytes) = block.split_first_chunk::<20>()?;
         let interface = self.interfaces.get_mut(order.u32(header, 8) as usize)?;
-        let time_us = |bytes: &[u8]| {
-            interface.time_us(ticks(order, bytes, 0)).filter(|&time_us| time_us > CaptureTime::ZERO)
-        };
-        let (mut start_us, mut to_us, mut received) = (None, time_us(&header[12..]), None::<u64>);
+        let time =
+            |bytes: &[u8]| interface.time(ticks(order, bytes, 0)).filter(|&time| time > CaptureTime::ZERO);
+        let (mut start, mut to, mut received) = (None, time(&header[12..]), None::<u64>);
         let (mut totals, mut frames, mut has_counters) = (interface.dropped, 0u64, false);
         for (code, value) in options(order, bytes).map_while(Result::ok) {
             let Ok(value) = <[u8; 8]>::try_from(value) else { continue };
             match code {
-                START_TIME => start_us = time_us(&value),
-                END_TIME => to_us = to_us.max(time_us(&value)),
+                START_TIME => start = time(&value),
+                END_TIME => to = to.max(time(&value)),
                 // Some writers give all ones for a counter that they do not have.
                 _ if value == [0xff; 8] => {}
                 RECEIVED | ACCEPTED | DELIVERED => {
@@ -232,11 +231,11 @@ impl Section {
             }
         }
         let kept = totals.into_iter().fold(received.unwrap_or(0), u64::saturating_sub);
-        interfaces.state(interface.number, Stated { start_us, end_us: to_us, frames: kept });
+        interfaces.state(interface.number, Stated { start, end: to, frames: kept });
         if has_counters {
-            let from_us = interface.statistics_us.or(start_us);
-            (interface.dropped, interface.statistics_us) = (totals, to_us.or(from_us));
-            interfaces.dropped_in_statistics(interface.number, frames, When::Between { from_us, to_us });
+            let from = interface.statistics.or(start);
+            (interface.dropped, interface.statistics) = (totals, to.or(from));
+            interfaces.dropped_in_statistics(interface.number, frames, When::Between { from, to });
         }
         Some(())
     }
@@ -270,16 +269,16 @@ fn drop_count(order: ByteOrder, bytes: &[u8]) -> u32 {
 
 impl InterfaceDescription {
     #[inline(always)]
-    fn time_us(&self, ticks: u64) -> Option<CaptureTime> {
+    fn time(&self, ticks: u64) -> Option<CaptureTime> {
         let micros = match self.resolution {
             6 => ticks,
             9 => ticks / 1000,
             resolution => to_micros(ticks, resolution)?,
         };
         micros
-            .checked_add_signed(self.offset_us.as_micros())
+            .checked_add_signed(self.offset.as_micros())
             .map(CaptureTime::from_micros)
-            .filter(|&time_us| time_us <= MAX_TIME_US)
+            .filter(|&time| time <= MAX_TIME)
     }
 }
 

@@ -44,7 +44,7 @@ impl Snoop {
         }
         Ok(Record {
             has_long_fraction: false,
-            time_us: Some(CaptureTime::from_secs(seconds.into()) + Micros::from_narrow(micros)),
+            time: Some(CaptureTime::from_secs(seconds.into()) + Micros::from_narrow(micros)),
             link_type: link_type::ETHERNET,
             wire_len,
             interface: self.interface,

@@ -108,8 +108,7 @@ fn statistics_report_what_is_new_since_the_last() {
         statistics(1, 40, 4, 6),
         statistics(9, 50, 1, 1),
     ]);
-    let between =
-        |frames, from_us, to_us| Drops { interface: 1, frames, when: When::Between { from_us, to_us } };
+    let between = |frames, from, to| Drops { interface: 1, frames, when: When::Between { from, to } };
     let expected = [
         (1, between(3, None, Some(CaptureTime::from_micros(10)))),
         (1, before_record(1, 2)),

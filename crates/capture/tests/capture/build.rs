@@ -8,7 +8,7 @@ use crosstap_timing::{CaptureTime, SECOND};
 use flate2::Compression;
 use flate2::write::GzEncoder;
 
-pub const START_US: CaptureTime = CaptureTime::from_secs(1_700_000_000);
+pub const START: CaptureTime = CaptureTime::from_secs(1_700_000_000);
 
 #[derive(Clone, Copy)]
 pub struct Writer {
@@ -41,15 +41,15 @@ impl Writer {
     }
 
     /// A pcap file whose frames hold their own positions.
-    pub fn pcap(self, times_us: &[CaptureTime]) -> Vec<u8> {
-        let record = |(&us, position): (&CaptureTime, u32)| {
+    pub fn pcap(self, times: &[CaptureTime]) -> Vec<u8> {
+        let record = |(&time, position): (&CaptureTime, u32)| {
             self.pcap_record(
-                us.since_zero().as_secs(),
-                (us.since_zero() % SECOND).as_micros(),
+                time.since_zero().as_secs(),
+                (time.since_zero() % SECOND).as_micros(),
                 &position.to_le_bytes(),
             )
         };
-        self.pcap_header(false, 1).into_iter().chain(times_us.iter().zip(0..).flat_map(record)).collect()
+        self.pcap_header(false, 1).into_iter().chain(times.iter().zip(0..).flat_map(record)).collect()
     }
 
     pub fn block(self, kind: u64, body: &[u8]) -> Vec<u8> {
@@ -84,7 +84,7 @@ pub fn gzip(bytes: &[u8]) -> Vec<u8> {
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Seen {
-    pub time_us: CaptureTime,
+    pub time: CaptureTime,
     pub link_type: u16,
     pub data: Vec<u8>,
     pub restamped: bool,
@@ -102,7 +102,7 @@ fn drain_with_bursts(
 ) -> (Vec<Seen>, Option<CaptureError>) {
     let seen = |frame: Frame, restamped| {
         assert_eq!(frame.wire_len, 1500);
-        Seen { time_us: frame.time_us, link_type: frame.link_type, data: frame.data.to_vec(), restamped }
+        Seen { time: frame.time, link_type: frame.link_type, data: frame.data.to_vec(), restamped }
     };
     let mut frames = Vec::new();
     let error = file.and_then(|mut file| {

@@ -39,7 +39,7 @@ const KINDS: [(&str, Compress); 5] =
     [("gzip", gzip), ("zstd", zstd), ("xz", xz), ("lz4", lz4), ("bzip2", bzip2)];
 
 fn capture() -> Vec<u8> {
-    LITTLE.pcap(&Vec::from_iter((0..FRAMES as u64).map(|index| START_US + index * 10 * MICROSECOND)))
+    LITTLE.pcap(&Vec::from_iter((0..FRAMES as u64).map(|index| START + index * 10 * MICROSECOND)))
 }
 
 #[test]

@@ -8,14 +8,14 @@ use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SECOND};
 
 use crate::build::*;
 
-const START_S: u64 = START_US.since_zero().as_secs();
+const START_S: u64 = START.since_zero().as_secs();
 
 fn seen(after_us: u64, link_type: u16, data: &[u8]) -> Seen {
-    Seen { time_us: START_US + after_us * MICROSECOND, link_type, data: data.to_vec(), restamped: false }
+    Seen { time: START + after_us * MICROSECOND, link_type, data: data.to_vec(), restamped: false }
 }
 
 fn times(count: u64) -> Vec<CaptureTime> {
-    (0..count).map(|index| START_US + index * 10 * MICROSECOND).collect()
+    (0..count).map(|index| START + index * 10 * MICROSECOND).collect()
 }
 
 #[test]
@@ -37,9 +37,9 @@ fn pcapng_with_several_sections_interfaces_and_clocks() {
         LITTLE.section(),
         LITTLE.interface(1, 6, 0),
         LITTLE.interface(113, 9, -100),
-        LITTLE.packet(0, START_US.as_micros() + 1, b"a"),
+        LITTLE.packet(0, START.as_micros() + 1, b"a"),
         LITTLE.block(0x0bad, b"a block of another program"),
-        LITTLE.packet(1, ((START_US + 100 * SECOND).as_micros() + 2) * 1000, b"bb"),
+        LITTLE.packet(1, ((START + 100 * SECOND).as_micros() + 2) * 1000, b"bb"),
     ];
     let obsolete_header = BIG.fields(&[(2, 2), (0, 2), (0, 4), (700, 4), (5, 4), (1500, 4)]);
     let second = [
@@ -109,7 +109,7 @@ fn erf_alone_and_inside_pcap_and_pcapng() {
     ];
     let expected = [(500_000, 1), (500_001, 1), (750_000, 50), (750_000, 50), (750_000, 101), (750_000, 197)];
     let in_pcap = records.iter().flat_map(|record| BIG.pcap_record(START_S, 0, record));
-    let in_pcapng = records.iter().flat_map(|record| BIG.packet(0, START_US.as_micros(), record));
+    let in_pcapng = records.iter().flat_map(|record| BIG.packet(0, START.as_micros(), record));
     for bytes in [
         records.concat(),
         gzip(&records.concat()),
@@ -140,7 +140,7 @@ fn gzip_members_may_end_anywhere() {
 #[test]
 fn files_joined_with_cat_read_as_one() {
     let pcapng =
-        [LITTLE.section(), LITTLE.interface(228, 6, 0), LITTLE.packet(0, START_US.as_micros() + 2, b"c")]
+        [LITTLE.section(), LITTLE.interface(228, 6, 0), LITTLE.packet(0, START.as_micros() + 2, b"c")]
             .concat();
     let pcap = |writer: Writer, link_type, us, data| {
         [writer.pcap_header(false, link_type), writer.pcap_record(START_S, us, data)].concat()
@@ -156,8 +156,7 @@ fn files_joined_with_cat_read_as_one() {
 #[test]
 fn a_cut_anywhere_gives_the_whole_frames_and_then_says_so() {
     let pcap = [LITTLE.pcap_header(false, 1), LITTLE.pcap_record(START_S, 0, b"abc")];
-    let pcapng =
-        [[BIG.section(), BIG.interface(1, 6, 0)].concat(), BIG.packet(0, START_US.as_micros(), b"abc")];
+    let pcapng = [[BIG.section(), BIG.interface(1, 6, 0)].concat(), BIG.packet(0, START.as_micros(), b"abc")];
     for [header, record] in [pcap, pcapng] {
         let bytes = [header.clone(), record.repeat(3)].concat();
         for cut in (4..24).chain(header.len()..=bytes.len()) {
@@ -222,14 +221,9 @@ fn trickle(bytes: Vec<u8>) -> CaptureFile {
 
 #[test]
 fn a_pipe_gives_each_frame_without_waiting_for_the_next() {
-    let times_us = [
-        START_US,
-        START_US + Micros::from_micros(5),
-        START_US + Micros::from_micros(3),
-        START_US + 600 * SECOND,
-    ];
-    for count in 1..=times_us.len() {
-        let bytes = LITTLE.pcap(&times_us[..count]);
+    let times = [START, START + Micros::from_micros(5), START + Micros::from_micros(3), START + 600 * SECOND];
+    for count in 1..=times.len() {
+        let bytes = LITTLE.pcap(&times[..count]);
         for mut pipe in [trickle(gzip(&bytes)), trickle(bytes)] {
             (0..count).for_each(|_| assert!(pipe.next_frame().unwrap().is_some()));
         }
@@ -238,9 +232,9 @@ fn a_pipe_gives_each_frame_without_waiting_for_the_next() {
 
 #[test]
 fn a_bogus_length_is_refused_without_reading_on() {
-    let pcap = [LITTLE.pcap(&[START_US]), LITTLE.fields(&[(START_S, 4), (0, 4), (1 << 30, 4), (60, 4)])];
+    let pcap = [LITTLE.pcap(&[START]), LITTLE.fields(&[(START_S, 4), (0, 4), (1 << 30, 4), (60, 4)])];
     let start =
-        [LITTLE.section(), LITTLE.interface(1, 6, 0), LITTLE.packet(0, START_US.as_micros(), b"a")].concat();
+        [LITTLE.section(), LITTLE.interface(1, 6, 0), LITTLE.packet(0, START.as_micros(), b"a")].concat();
     let block = |len| [start.clone(), LITTLE.fields(&[(6, 4), (len, 4), (0, 4)])];
     for parts in [pcap, block(1 << 30), block(0), block(12)] {
         let mut pipe = trickle(parts.concat());

@@ -49,7 +49,7 @@ fn transfer(listener: &TcpListener, hosts: &[&str]) {
     });
 }
 
-fn now_us() -> CaptureTime {
+fn now() -> CaptureTime {
     CaptureTime::ZERO + Micros::from_duration(SystemTime::UNIX_EPOCH.elapsed().unwrap())
 }
 
@@ -60,23 +60,23 @@ struct Seen {
     merged: u64,
     longest_frame: usize,
     dropped: u64,
-    gap_until_us: CaptureTime,
+    gap_until: CaptureTime,
     is_up: bool,
 }
 
 /// Polls until the watermark has passed the present, and checks the order of everything.
 fn catch_up(interface: &mut Interface) -> Result<Seen, CaptureError> {
-    let (until_us, start) = (now_us(), Instant::now());
-    let (mut seen, mut parser, mut time_us) = (Seen::default(), Parser::default(), CaptureTime::ZERO);
-    while time_us <= until_us {
+    let (until, start) = (now(), Instant::now());
+    let (mut seen, mut parser, mut time) = (Seen::default(), Parser::default(), CaptureTime::ZERO);
+    while time <= until {
         assert!(start.elapsed() < Duration::from_secs(60), "the watermark is stuck");
         let round = interface.poll()?;
         seen.dropped += round.dropped;
-        seen.gap_until_us = round.gap_until_us.unwrap_or(seen.gap_until_us);
+        seen.gap_until = round.gap_until.unwrap_or(seen.gap_until);
         seen.is_up = round.is_up;
         for (frame, _, segment_len) in round.frames() {
-            assert!(frame.time_us >= time_us);
-            time_us = frame.time_us;
+            assert!(frame.time >= time);
+            time = frame.time;
             seen.frames += 1;
             seen.longest_frame = seen.longest_frame.max(frame.data.len());
             seen.merged += u64::from(segment_len.is_some());
@@ -85,8 +85,8 @@ fn catch_up(interface: &mut Interface) -> Result<Seen, CaptureError> {
                 (packet, _) => seen.packets.extend(packet),
             }
         }
-        assert!(round.watermark_us >= time_us);
-        time_us = round.watermark_us;
+        assert!(round.watermark >= time);
+        time = round.watermark;
     }
     Ok(seen)
 }
@@ -142,14 +142,14 @@ fn two_captures_of_an_interface_give_every_frame_the_same_time() {
     sender.set_broadcast(true).unwrap();
     (0..FRAMES).for_each(|_| _ = sender.send_to(&[0; 1000], "10.9.0.255:9").unwrap());
     let [first, second] = interfaces.map(|mut interface| {
-        let (mut times_us, began) = (Vec::new(), Instant::now());
-        while times_us.len() < FRAMES && began.elapsed() < Duration::from_secs(60) {
+        let (mut times, began) = (Vec::new(), Instant::now());
+        while times.len() < FRAMES && began.elapsed() < Duration::from_secs(60) {
             let round = interface.poll().unwrap();
-            times_us.extend(
-                round.frames().filter(|(frame, ..)| frame.wire_len > 1000).map(|(frame, ..)| frame.time_us),
+            times.extend(
+                round.frames().filter(|(frame, ..)| frame.wire_len > 1000).map(|(frame, ..)| frame.time),
             );
         }
-        times_us
+        times
     });
     assert_eq!(first.iter().zip(&second).filter(|(first, second)| first == second).count(), FRAMES);
 }
@@ -192,7 +192,7 @@ fn counts_loopback_frames_once_and_reuses_its_blocks() {
     for _ in 0..20 {
         send_on_loopback(1000);
         let seen = catch_up(&mut interface).unwrap();
-        assert_eq!((seen.frames, seen.dropped, seen.gap_until_us), (1000, 0, CaptureTime::ZERO));
+        assert_eq!((seen.frames, seen.dropped, seen.gap_until), (1000, 0, CaptureTime::ZERO));
     }
     assert_eq!(catch_up(&mut interface).unwrap().frames, 0);
 }
@@ -204,15 +204,15 @@ fn overflow_is_counted_and_declared_as_a_gap() {
     }
     let mut interface = Interface::open("lo", InterfaceOptions { rings: 2, buffer_bytes: 2 << 20 }).unwrap();
     send_on_loopback(20_000);
-    let sent_us = now_us();
+    let sent = now();
     let seen = catch_up(&mut interface).unwrap();
-    assert!(seen.dropped > 0 && seen.gap_until_us >= sent_us);
+    assert!(seen.dropped > 0 && seen.gap_until >= sent);
     assert_eq!(seen.frames + seen.dropped, 20_000);
 
     catch_up(&mut interface).unwrap();
     send_on_loopback(10);
     let seen = catch_up(&mut interface).unwrap();
-    assert_eq!((seen.frames, seen.gap_until_us), (10, CaptureTime::ZERO));
+    assert_eq!((seen.frames, seen.gap_until), (10, CaptureTime::ZERO));
 }
 
 #[test]
@@ -244,9 +244,9 @@ fn an_outage_is_a_gap_and_capture_resumes() {
     }
     let mut interface = Interface::open("lo", SMALL).unwrap();
     ip("link set lo down");
-    let down_us = now_us();
+    let down = now();
     let seen = catch_up(&mut interface).unwrap();
-    assert!(!seen.is_up && seen.gap_until_us >= down_us);
+    assert!(!seen.is_up && seen.gap_until >= down);
     assert!(matches!(Interface::open("lo", SMALL).err().unwrap().fault, Fault::InterfaceDown));
 
     ip("link set lo up");
@@ -254,9 +254,9 @@ fn an_outage_is_a_gap_and_capture_resumes() {
     let seen = catch_up(&mut interface).unwrap();
     assert!(seen.is_up && seen.frames == 10);
 
-    let flap_us = now_us();
+    let flap = now();
     ip("link set lo down; link set lo up");
-    assert!(catch_up(&mut interface).unwrap().gap_until_us >= flap_us);
+    assert!(catch_up(&mut interface).unwrap().gap_until >= flap);
 }
 
 #[test]
@@ -313,10 +313,10 @@ fn frames_that_the_interface_drops_are_a_gap() {
     catch_up(&mut interface).unwrap();
     let too_long = frame(&[0x88, 0x47], 1508);
     (0..5).for_each(|_| _ = wire.write(&too_long));
-    let sent_us = now_us();
+    let sent = now();
     let seen = catch_up(&mut interface).unwrap();
     assert_eq!((seen.frames, seen.dropped), (0, 5));
-    assert!(seen.gap_until_us >= sent_us);
+    assert!(seen.gap_until >= sent);
 }
 
 #[test]
@@ -330,7 +330,7 @@ fn frames_that_only_the_hosts_own_stack_drops_are_no_gap() {
     let kinds = [&[0x88, 0xb5][..], &[0x81, 0, 0, 5, 0x88, 0xb5], &[0x88, 0xa8, 0, 5, 0x81, 0, 0, 6, 8, 0]];
     kinds.repeat(100).iter().for_each(|kind| wire.write_all(&frame(kind, 100)).unwrap());
     let seen = catch_up(&mut interface).unwrap();
-    assert_eq!((seen.frames, seen.dropped, seen.gap_until_us), (300, 0, CaptureTime::ZERO));
+    assert_eq!((seen.frames, seen.dropped, seen.gap_until), (300, 0, CaptureTime::ZERO));
 }
 
 /// They would pass for signs of life from a dark mirror.
@@ -365,7 +365,7 @@ fn an_ingress_hook_makes_no_gap_and_hides_none() {
         (0..too_long).for_each(|_| _ = wire.write(&frame(&[0x88, 0x47], 1508)));
         let seen = catch_up(&mut interface).unwrap();
         catch_up(&mut interface).unwrap();
-        (seen.frames, seen.dropped, seen.gap_until_us > CaptureTime::ZERO)
+        (seen.frames, seen.dropped, seen.gap_until > CaptureTime::ZERO)
     };
     assert_eq!([0, 0, 5].map(&mut send_with), [(300, 0, false), (300, 0, false), (300, 5, true)]);
 }
@@ -377,7 +377,7 @@ fn software_interfaces_report_their_losses_at_once() {
     }
     raw_pair();
     for name in ["lo", "b"] {
-        assert_eq!(Interface::open(name, SMALL).unwrap().counter_delay_us(), Micros::ZERO);
+        assert_eq!(Interface::open(name, SMALL).unwrap().counter_delay(), Micros::ZERO);
     }
 }
 
@@ -390,9 +390,9 @@ fn a_loss_of_carrier_between_two_rounds_is_a_gap() {
     let mut interface = Interface::open("b", SMALL).unwrap();
     catch_up(&mut interface).unwrap();
     ip("link set dev a down; link set dev a up");
-    let flapped_us = now_us();
+    let flapped = now();
     let seen = catch_up(&mut interface).unwrap();
-    assert!(seen.is_up && seen.gap_until_us >= flapped_us);
+    assert!(seen.is_up && seen.gap_until >= flapped);
 }
 
 #[test]

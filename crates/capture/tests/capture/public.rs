@@ -20,10 +20,10 @@ fn add(totals: &mut Totals, source: SocketAddr, destination: SocketAddr, packets
 
 fn read(path: &Path) -> Totals {
     let mut file = CaptureFile::open(path).unwrap();
-    let (mut parser, mut totals, mut time_us) = (Parser::default(), Totals::new(), CaptureTime::ZERO);
+    let (mut parser, mut totals, mut time) = (Parser::default(), Totals::new(), CaptureTime::ZERO);
     while let Some(frame) = file.next_frame().unwrap() {
-        assert!(frame.time_us >= time_us, "{}", path.display());
-        time_us = frame.time_us;
+        assert!(frame.time >= time, "{}", path.display());
+        time = frame.time;
         if let Ok(packet) = parser.parse(&frame) {
             let (key, sender) = (packet.key, packet.segment.sender);
             add(

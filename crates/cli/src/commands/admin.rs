@@ -178,8 +178,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Action::Revoke { parties, cut_off } => {
             crate::certificates::revoke(&client, &config, &parties, cut_off).await?
         }
-        Action::Set { idle_timeout: idle_timeout_us, resume_window: resume_window_us, max_lag } => {
-            client.change(Admin::Set(SettingsChange { idle_timeout_us, resume_window_us, max_lag })).await?;
+        Action::Set { idle_timeout, resume_window, max_lag } => {
+            client.change(Admin::Set(SettingsChange { idle_timeout, resume_window, max_lag })).await?;
             println!("The cluster has {}.", super::status::describe_settings(&client.status().await?));
         }
         Action::ResumeShards => {
@@ -251,7 +251,7 @@ fn tap_spec(config: &Config, name: &str, site: Option<&str>) -> anyhow::Result<T
 async fn reset_time(client: &AdminClient) -> anyhow::Result<()> {
     let status = client.status().await?;
     ensure!(
-        status.time_ahead_us.is_some(),
+        status.time_ahead.is_some(),
         "the cluster's time is not ahead of its nodes' clocks, so nothing was reset"
     );
     check_exportable(&status).context("nothing was reset")?;

@@ -76,7 +76,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             .load()?;
     crosstap_host::memory::limit_spare_memory(settings.memory_bytes as u64)
         .context("cannot watch the memory in use")?;
-    let max_skew = settings.rules.max_skew_us.to_duration();
+    let max_skew = settings.rules.max_skew.to_duration();
     let stop_pipes = Arc::<AtomicBool>::default();
     let mut destination = None;
     if crosstap_inputs::has_pipe(&args.files)? {
@@ -139,9 +139,9 @@ impl Args {
             self.memory.map_or_else(crosstap_host::memory::default_budget_bytes, |size| Ok(size.0))?;
         Ok(Settings {
             rules: Rules {
-                idle_timeout_us: Micros::from_duration(idle_timeout),
-                resume_window_us: Micros::from_duration(resume_window),
-                max_skew_us: Micros::from_duration(max_skew),
+                idle_timeout: Micros::from_duration(idle_timeout),
+                resume_window: Micros::from_duration(resume_window),
+                max_skew: Micros::from_duration(max_skew),
             },
             threads: self.threads.map_or_else(std::thread::available_parallelism, Ok)?.get(),
             memory_bytes: memory_bytes.try_into()?,
@@ -159,9 +159,9 @@ fn output_error(error: std::io::Error) -> anyhow::Error {
 
 fn progress_printer() -> impl FnMut(Progress) + Send {
     let mut progress = output::ProgressTimer::start();
-    move |Progress { frames, records, horizon_us }| {
+    move |Progress { frames, records, horizon }| {
         if progress.is_due() {
-            let time = output::system_time(horizon_us);
+            let time = output::system_time(horizon);
             eprintln!(
                 "at {}: {frames} frames read, {records} records",
                 humantime::format_rfc3339_seconds(time)

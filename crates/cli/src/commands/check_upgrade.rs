@@ -8,13 +8,13 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use crosstap_agent::{HoldNote, wall_us};
+use crosstap_agent::{HoldNote, wall_time};
 use crosstap_protocol::status::TapState;
-use crosstap_timing::{CaptureTime, DEFAULT_BATCH_US, Micros, SECOND};
+use crosstap_timing::{CaptureTime, DEFAULT_BATCH, Micros, SECOND};
 use serde::Deserialize;
 
 /// A status whose committed time is older than this is from long ago, or from a cluster that is in trouble.
-const OLDEST_STATUS_US: Micros = Micros::from_secs(60);
+const OLDEST_STATUS: Micros = Micros::from_secs(60);
 
 #[derive(clap::Args)]
 #[command(after_help = "Example:
@@ -46,7 +46,8 @@ enum Step {
 #[derive(Deserialize)]
 struct PrintedStatus {
     ready: bool,
-    committed_us: CaptureTime,
+    #[serde(rename = "committed_us")]
+    committed: CaptureTime,
     taps: Vec<PrintedTap>,
 }
 
@@ -60,8 +61,8 @@ struct PrintedTap {
 struct Upgrade {
     status: PrintedStatus,
     notes: Vec<HoldNote>,
-    now_us: CaptureTime,
-    downtime_us: Micros,
+    now: CaptureTime,
+    downtime: Micros,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -76,8 +77,8 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let upgrade = Upgrade {
         status,
         notes,
-        now_us: wall_us().as_capture(),
-        downtime_us: Micros::from_duration(args.downtime),
+        now: wall_time().as_capture(),
+        downtime: Micros::from_duration(args.downtime),
     };
     let obstacles = upgrade.obstacles(args.step);
     ensure!(obstacles.is_empty(), "not safe:\n  {}", obstacles.join("\n  "));
@@ -102,12 +103,12 @@ impl Upgrade {
         if !self.status.ready {
             return vec!["the cluster is not ready".into()];
         }
-        let age_us = self.now_us.saturating_since(self.status.committed_us);
-        if age_us > OLDEST_STATUS_US && self.status.taps.iter().any(|tap| tap.state == TapState::Live) {
-            return vec![format!("the status is old, or commits trail by {} s", age_us / SECOND)];
+        let age = self.now.saturating_since(self.status.committed);
+        if age > OLDEST_STATUS && self.status.taps.iter().any(|tap| tap.state == TapState::Live) {
+            return vec![format!("the status is old, or commits trail by {} s", age / SECOND)];
         }
         let obstacle = |tap: &PrintedTap| {
-            let note = self.notes.iter().filter(|note| note.tap == tap.name).max_by_key(|note| note.until_us);
+            let note = self.notes.iter().filter(|note| note.tap == tap.name).max_by_key(|note| note.until);
             let reason = match (tap.state, note, step) {
                 (TapState::Silent, ..) => Some("is silent, and may be given up on".into()),
                 (TapState::Awaited | TapState::File | TapState::Finished | TapState::Retired, ..) => None,
@@ -124,21 +125,21 @@ impl Upgrade {
     }
 
     fn why_not_held(&self, note: &HoldNote) -> Option<String> {
-        let committed_us = self.status.committed_us;
+        let committed = self.status.committed;
         // The nodes may commit a batch just before the note has it.
-        let is_current = note.until_us.saturating_add(DEFAULT_BATCH_US) >= committed_us;
-        let Some(from_us) = note.from_us.filter(|_| is_current) else {
+        let is_current = note.until.saturating_add(DEFAULT_BATCH) >= committed;
+        let Some(from) = note.from.filter(|_| is_current) else {
             return Some(
                 "has no new agent that holds all its packets, or that agent's note is older than the status"
                     .into(),
             );
         };
-        if from_us >= committed_us {
+        if from >= committed {
             return Some("has a new agent whose packets do not reach back before the committed time".into());
         }
-        let needed_us = self.now_us.saturating_since(committed_us).saturating_add(self.downtime_us);
-        note.lasts_us.filter(|&lasts_us| lasts_us < needed_us).map(|lasts_us| {
-            let [lasts_s, needed_s] = [lasts_us / SECOND, needed_us.div_ceil(SECOND)];
+        let needed = self.now.saturating_since(committed).saturating_add(self.downtime);
+        note.lasts.filter(|&lasts| lasts < needed).map(|lasts| {
+            let [lasts_s, needed_s] = [lasts / SECOND, needed.div_ceil(SECOND)];
             format!("has to hold {needed_s} s, but its new agent's --buffer lasts for {lasts_s} s")
         })
     }
@@ -153,18 +154,18 @@ mod tests {
     /// The one obstacle, if any, after a change to an upgrade in which the nodes may be stopped.
     fn obstacle(step: Step, change: fn(&mut Upgrade)) -> String {
         let taps = vec![PrintedTap { name: "a".into(), state: TapState::Live, feed: Some(1) }];
-        let (from_us, lasts_us) = (Some(CaptureTime::from_secs(98)), Some(34 * SECOND));
+        let (from, lasts) = (Some(CaptureTime::from_secs(98)), Some(34 * SECOND));
         let mut upgrade = Upgrade {
-            status: PrintedStatus { ready: true, committed_us: CaptureTime::from_secs(100), taps },
+            status: PrintedStatus { ready: true, committed: CaptureTime::from_secs(100), taps },
             notes: vec![HoldNote {
                 tap: "a".into(),
                 feed: 2,
-                from_us,
-                until_us: CaptureTime::from_secs(102),
-                lasts_us,
+                from,
+                until: CaptureTime::from_secs(102),
+                lasts,
             }],
-            now_us: CaptureTime::from_secs(104),
-            downtime_us: 30 * SECOND,
+            now: CaptureTime::from_secs(104),
+            downtime: 30 * SECOND,
         };
         change(&mut upgrade);
         upgrade.obstacles(step).concat()
@@ -175,16 +176,15 @@ mod tests {
         let obstacle = |change| obstacle(Step::StopNodes, change);
         assert_eq!(obstacle(|_| {}), "");
         assert!(
-            obstacle(|it| it.notes[0].from_us = Some(CaptureTime::from_secs(100)))
-                .contains("do not reach back")
+            obstacle(|it| it.notes[0].from = Some(CaptureTime::from_secs(100))).contains("do not reach back")
         );
-        assert!(obstacle(|it| it.downtime_us += MICROSECOND).contains("lasts for 34 s"));
-        assert!(obstacle(|it| it.notes[0].until_us = CaptureTime::from_secs(96)).contains("no new agent"));
-        assert!(obstacle(|it| it.notes[0].from_us = None).contains("no new agent"));
+        assert!(obstacle(|it| it.downtime += MICROSECOND).contains("lasts for 34 s"));
+        assert!(obstacle(|it| it.notes[0].until = CaptureTime::from_secs(96)).contains("no new agent"));
+        assert!(obstacle(|it| it.notes[0].from = None).contains("no new agent"));
         assert!(obstacle(|it| it.notes[0].tap = "b".into()).contains("no note"));
         assert!(obstacle(|it| it.status.taps[0].state = TapState::Silent).contains("silent"));
         assert!(obstacle(|it| it.status.ready = false).contains("not ready"));
-        assert!(obstacle(|it| it.now_us += 60 * SECOND).contains("status is old"));
+        assert!(obstacle(|it| it.now += 60 * SECOND).contains("status is old"));
         assert_eq!(obstacle(|it| (it.status.taps[0].state, it.notes) = (TapState::Missing, Vec::new())), "");
     }
 

@@ -27,7 +27,7 @@ pub struct Args {
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let (config, limit) = (args.config.load()?, args.listing.limit());
     let sink = Sink::open_marked(&config.sink, None)?;
-    let Survey { pieces, position_us, has_more, mut doubts } =
+    let Survey { pieces, position, has_more, mut doubts } =
         Surveyor::new(AdminClient::reader(&config, Identity::Admin)?)
             .with_shards(ShardFinder::new(&config)?)
             .ask(&args.filter, limit)
@@ -41,8 +41,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if has_more && printed < limit {
         doubts.push("more connections match than the nodes send at once. Narrow the search".into());
     }
-    if let Some(position_us) = position_us.filter(|_| args.listing.is_table()) {
-        let time = humantime::format_rfc3339_seconds(output::system_time(position_us));
+    if let Some(position) = position.filter(|_| args.listing.is_table()) {
+        let time = humantime::format_rfc3339_seconds(output::system_time(position));
         eprintln!("crosstap: packets up to {time} are counted");
     }
     doubts.iter().for_each(|doubt| eprintln!("crosstap: {doubt}"));

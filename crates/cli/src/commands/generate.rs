@@ -73,7 +73,7 @@ fn write_capture(mut tap: TapTraffic, path: &Path) -> anyhow::Result<u64> {
     while tap.fill(&mut block) {
         for frame in block.frames() {
             writer.write_packet(&PcapPacket::new(
-                frame.time_us.since_zero().to_duration(),
+                frame.time.since_zero().to_duration(),
                 frame.wire_len,
                 frame.data,
             )?)?;
@@ -99,9 +99,9 @@ fn write_truth(traffic: &Traffic, names: &[String], path: &Path) -> std::io::Res
     writeln!(out)?;
     let mut connections = 0;
     for truth in traffic.truth(Sample::ALL) {
-        let Truth { client, server, client_isn, first_seen_us, last_seen_us, handshake, rtt_us, .. } = truth;
+        let Truth { client, server, client_isn, first_seen, last_seen, handshake, rtt_us, .. } = truth;
         write!(out, "{},{},{},{},", client.ip(), client.port(), server.ip(), server.port())?;
-        let [first_seen_us, last_seen_us] = [first_seen_us, last_seen_us].map(|time| time.as_micros());
+        let [first_seen_us, last_seen_us] = [first_seen, last_seen].map(|time| time.as_micros());
         write!(out, "{client_isn},{first_seen_us},{last_seen_us},{},{rtt_us}", handshake.as_str())?;
         for way in [&truth.c2s, &truth.s2c] {
             let taps: Vec<_> = way.taps().iter().map(|&tap| names[usize::from(tap)].as_str()).collect();

@@ -59,7 +59,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let config = args.config.load()?;
     let recordings = match args.generate.as_ref() {
         Some(profile) if args.live && !agents::names_its_start(profile) => {
-            agents::generate(&profile.starting_at(crosstap_agent::wall_us().as_capture())?)
+            agents::generate(&profile.starting_at(crosstap_agent::wall_time().as_capture())?)
         }
         Some(profile) => agents::generate(profile),
         None => {
@@ -83,17 +83,17 @@ impl Args {
             let is_known = recordings.iter().any(|(tap, _)| tap.name == *name);
             ensure!(is_known, "--lag, --stall or --outage names tap {name}, which is not being replayed");
         }
-        let origin_us =
-            recordings.iter().filter_map(|(_, recording)| recording.first_us()).min().unwrap_or_default();
-        let pace = Pace::starting_at(origin_us);
+        let origin =
+            recordings.iter().filter_map(|(_, recording)| recording.first()).min().unwrap_or_default();
+        let pace = Pace::starting_at(origin);
         let source = |(tap, recording): (TapEntry, Recording)| {
             let windows = |all: &[(String, Range<Micros>)]| {
                 let own = all.iter().filter(|(name, _)| *name == tap.name);
-                own.map(|(_, window)| origin_us + window.start..origin_us + window.end).collect()
+                own.map(|(_, window)| origin + window.start..origin + window.end).collect()
             };
             let lag =
                 self.lag.iter().rfind(|(name, _)| *name == tap.name).map_or(Duration::ZERO, |(_, lag)| *lag);
-            let faults = Faults { lag, stalls_us: windows(&self.stall), outages_us: windows(&self.outage) };
+            let faults = Faults { lag, stalls: windows(&self.stall), outages: windows(&self.outage) };
             let source = if self.live {
                 Source::as_if_live(recording, pace, faults).into_replay()
             } else {

@@ -79,7 +79,7 @@ async fn ship(args: Args) -> anyhow::Result<()> {
     let options = Options {
         name: args.name.unwrap_or_else(|| destination.shipper_name()),
         share: args.share,
-        from_us: args.from,
+        from: args.from,
         follows: !args.once,
         files_at_once: args.workers.get().into(),
         pseudonyms: args.pseudonyms.load()?.map(Arc::new),

@@ -55,8 +55,8 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
         writeln!(out, "WARNING    {harm}")?;
     }
     writeln!(out, "settings   {}", describe_settings(status))?;
-    if status.committed_us > CaptureTime::ZERO {
-        let time = humantime::format_rfc3339_millis(output::system_time(status.committed_us));
+    if status.committed > CaptureTime::ZERO {
+        let time = humantime::format_rfc3339_millis(output::system_time(status.committed));
         writeln!(out, "committed  {} packets, up to {time}", totals.packets)?;
     }
     writeln!(
@@ -66,7 +66,7 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
         totals.partial_records,
         totals.evicted_records,
         totals.late_records,
-        totals.worst_delay_us.as_secs_f64()
+        totals.worst_delay.as_secs_f64()
     )?;
     if totals.evicted_dormant > 0 {
         writeln!(out, "dormant    {} evicted, so their connections may count again", totals.evicted_dormant)?;
@@ -101,12 +101,12 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
             writeln!(out, "{:<11}{}: {effect}", state.as_str(), crosstap_config::some_of(&taps))?;
         }
     }
-    for (node, error_us) in status.nodes.iter().filter_map(|node| Some((node, node.clock_error_us?))) {
-        let error_s = (error_us.as_micros() as f64 / 1e5).round() / 10.0;
+    for (node, error) in status.nodes.iter().filter_map(|node| Some((node, node.clock_error?))) {
+        let error_s = (error.as_micros() as f64 / 1e5).round() / 10.0;
         writeln!(out, "clock      {} is {error_s:+} s off the other nodes and taps", node.name)?;
     }
-    if let Some(ahead_us) = status.time_ahead_us {
-        writeln!(out, "AHEAD      {}", describe_time_ahead(ahead_us))?;
+    if let Some(ahead) = status.time_ahead {
+        writeln!(out, "AHEAD      {}", describe_time_ahead(ahead))?;
     }
     let mut print_taps = |label: &str, is_chosen: fn(&TapStatus) -> bool, effect: &str| {
         let taps: Vec<_> = status.taps.iter().filter(|tap| is_chosen(tap)).map(|tap| &*tap.name).collect();
@@ -152,16 +152,16 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
         )?;
     }
     for node in &status.nodes {
-        let Some(LongStep { shard, packets, key, taken_us, hangs, .. }) = &node.long_step else { continue };
-        let (label, name, taken_s) = (if *hangs { "HANGS" } else { "busy" }, &node.name, taken_us.as_secs());
+        let Some(LongStep { shard, packets, key, taken, hangs, .. }) = &node.long_step else { continue };
+        let (label, name, taken_s) = (if *hangs { "HANGS" } else { "busy" }, &node.name, taken.as_secs());
         writeln!(
             out,
             "{label:<11}{name} has been on one batch of shard {shard} for {taken_s} s: {packets} packets, the most between {key}"
         )?;
     }
-    if let Some(since_us) = status.paused_since_us {
+    if let Some(since_time) = status.paused_since {
         let (paused, all) = (status.paused_shards, status.shards);
-        let since = humantime::format_rfc3339_seconds(output::system_time(since_us));
+        let since = humantime::format_rfc3339_seconds(output::system_time(since_time));
         writeln!(
             out,
             "PAUSED     the highest {paused} of {all} shards, for overload since {since}.\n           \
@@ -172,12 +172,13 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
 }
 
 pub fn describe_settings(status: &Status) -> String {
-    let SettingsStatus { idle_timeout_us, resume_window_us, from_us, max_lag_us, .. } = status.settings;
-    let [idle_timeout, resume_window, max_lag] = [idle_timeout_us, resume_window_us, max_lag_us]
-        .map(|setting| humantime::format_duration(setting.to_duration()));
-    let from = match from_us {
+    let SettingsStatus { idle_timeout: idle, resume_window: window, from: from_time, max_lag: lag, .. } =
+        status.settings;
+    let [idle_timeout, resume_window, max_lag] =
+        [idle, window, lag].map(|setting| humantime::format_duration(setting.to_duration()));
+    let from = match from_time {
         CaptureTime::ZERO => String::new(),
-        _ => format!(" from {}", humantime::format_rfc3339_millis(output::system_time(from_us))),
+        _ => format!(" from {}", humantime::format_rfc3339_millis(output::system_time(from_time))),
     };
     let source = if status.settings.max_lag_from_file { "from the file" } else { "by `admin set`" };
     format!("idle-timeout {idle_timeout} and resume-window {resume_window}{from}; max-lag {max_lag} {source}")
@@ -201,7 +202,7 @@ fn print_tunnels(out: &mut impl Write, taps: &[TapStatus]) -> io::Result<()> {
 }
 
 fn print_stopped(out: &mut impl Write, shards: &[StoppedShard]) -> io::Result<()> {
-    let Some(first) = shards.iter().min_by_key(|stop| stop.since_us) else { return Ok(()) };
+    let Some(first) = shards.iter().min_by_key(|stop| stop.since) else { return Ok(()) };
     let list = |frozen_only: bool| {
         let chosen = shards.iter().filter(|stop| stop.frozen || !frozen_only);
         let numbers: Vec<_> = chosen.map(|stop| stop.shard.to_string()).collect();
@@ -261,7 +262,7 @@ fn node_row(node: &NodeStatus, status: &Status) -> Vec<Value> {
 
 fn tap_row(tap: &TapStatus) -> Vec<Value> {
     let mut row = Vec::from([&*tap.name, &tap.site, tap.state.as_str()].map(text));
-    row.extend([tap.lag_us, Some(tap.gap_us)].map(|time| number(time.map(Micros::as_millis))));
+    row.extend([tap.lag, Some(tap.gap)].map(|time| number(time.map(Micros::as_millis))));
     let counters = tap.books.as_ref().map_or(vec![None; 7], |b| {
         let books = [b.read, b.skipped.total(), b.counted, b.refused, b.dropped, b.pending];
         books.map(Some).into_iter().chain([b.capture_drops]).collect()

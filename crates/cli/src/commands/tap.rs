@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
-use crosstap_agent::{Faults, Fleet, Pace, Recording, Source, wall_us};
+use crosstap_agent::{Faults, Fleet, Pace, Recording, Source, wall_time};
 use crosstap_capture::{ArrivalStamps, InterfaceOptions};
 use crosstap_config::{Config, Identity, NodeEntry};
 use crosstap_timing::{Micros, SignedMicros};
@@ -153,11 +153,11 @@ impl Args {
             let name = self.interface.as_deref().context("no source is given")?;
             return Source::interface(name, InterfaceOptions { buffer_bytes, ..default });
         }
-        let clock_offset_us = self.clock_offset.unwrap_or_default();
+        let clock_offset = self.clock_offset.unwrap_or_default();
         match &self.read[..] {
             [path] if self.live => return Source::live_pipe(path),
             [path] if !path.is_dir() && crosstap_inputs::is_pipe(path).unwrap_or(false) => {
-                return Source::pipe(name, path, clock_offset_us);
+                return Source::pipe(name, path, clock_offset);
             }
             _ => ensure!(!self.live, "--live takes one pipe"),
         }
@@ -166,7 +166,7 @@ impl Args {
         let mut taps =
             agents::open_captures(&Vec::from_iter(self.read.iter().map(named)), config)?.align().captured;
         let mut tap = taps.pop().context("there is no capture to read")?;
-        tap.clock_offset_us = clock_offset_us;
+        tap.clock_offset = clock_offset;
         Ok(Source::recorded(Recording::captured(tap)?, None, Faults::default()))
     }
 
@@ -182,12 +182,12 @@ impl Args {
             ensure!(
                 indices.len() == profile.taps(),
                 "live taps must agree on when their traffic begins: give every one a profile like `{profile},start={}`",
-                wall_us().since_zero().as_secs() + 10
+                wall_time().since_zero().as_secs() + 10
             );
-            profile = profile.starting_at(agents::soon_us())?;
+            profile = profile.starting_at(agents::soon())?;
         }
         ensure!(
-            !self.live || profile.end_us() > wall_us().as_capture(),
+            !self.live || profile.end() > wall_time().as_capture(),
             "the traffic of `{profile}` is already over"
         );
         let (traffic, pace) = (Traffic::new(&profile), Pace::wall_clock());

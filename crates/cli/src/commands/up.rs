@@ -85,11 +85,11 @@ impl Args {
             crosstap_node::mark_existing_sink(&config.dir, &config)?;
             cluster.change(Admin::MoveSink { address, own_addresses: Default::default() })?;
         }
-        for (name, option, wanted, actual_us) in [
-            ("an idle timeout", "--idle-timeout", self.timeouts.idle_timeout, settings.idle_timeout_us),
-            ("a resume window", "--resume-window", self.timeouts.resume_window, settings.resume_window_us),
+        for (name, option, wanted, setting) in [
+            ("an idle timeout", "--idle-timeout", self.timeouts.idle_timeout, settings.idle_timeout),
+            ("a resume window", "--resume-window", self.timeouts.resume_window, settings.resume_window),
         ] {
-            let actual = actual_us.to_duration();
+            let actual = setting.to_duration();
             ensure!(
                 wanted.is_none_or(|wanted| wanted == actual),
                 "the cluster in {dir} has {name} of {actual:?}; leave out {option}, and change it with `crosstap admin set`"

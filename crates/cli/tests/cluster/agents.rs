@@ -206,9 +206,9 @@ fn a_recording_that_follows_on_within_a_finished_batch_has_those_packets_spooled
     let first_run = read(&rig.sink(), &mut Labels::default());
     assert!(first_run.iter().all(|record| record.partial_reasons.is_empty()));
 
-    let time_us = |at: usize| CaptureTime::from_secs(word(at) as u64) + word(at + 4) as u64 * MICROSECOND;
-    let batch_end_us = (time_us(last) + MICROSECOND).ceil(Micros::from_duration(rig.cluster.config.batch));
-    let refused = frames.take_while(|&at| time_us(at) < batch_end_us).count() as u64;
+    let time = |at: usize| CaptureTime::from_secs(word(at) as u64) + word(at + 4) as u64 * MICROSECOND;
+    let batch_end = (time(last) + MICROSECOND).ceil(Micros::from_duration(rig.cluster.config.batch));
+    let refused = frames.take_while(|&at| time(at) < batch_end).count() as u64;
     let counters =
         fail_with(&mut rig.command("tap --name a --read 2.pcap --spool spool"), "packets were refused");
     rig.cluster.wait_until_finished().unwrap();
@@ -223,12 +223,12 @@ fn a_recording_that_follows_on_within_a_finished_batch_has_those_packets_spooled
     analysis.succeeds();
     let spooled = read(&analysed, &mut Labels::default());
     assert_eq!(sightings(&spooled), refused);
-    assert!(spooled.iter().all(|record| record.last_seen_us < batch_end_us));
+    assert!(spooled.iter().all(|record| record.last_seen < batch_end));
 
     // Each record that a refused packet could have belonged to names the gap.
     let ends = |record: &Record| BTreeSet::from([record.client, record.server]);
     records.retain(|record| {
-        record.first_seen_us < batch_end_us + Micros::from_duration(IDLE_TIMEOUT)
+        record.first_seen < batch_end + Micros::from_duration(IDLE_TIMEOUT)
             && spooled.iter().any(|lost| ends(lost) == ends(record))
     });
     assert!(!records.is_empty());
@@ -266,27 +266,26 @@ fn an_outage_marks_its_records_and_packets_from_the_past_are_refused_and_spooled
         printed_counter(&counters, "lost") > 0
             && printed_counter(&counters, "counted") == sightings(&records)
     );
-    let outage_us = records.iter().map(|record| record.first_seen_us).min().unwrap() + 1_250 * MILLISECOND;
+    let outage = records.iter().map(|record| record.first_seen).min().unwrap() + 1_250 * MILLISECOND;
     let (early, late): (Vec<_>, Vec<_>) =
-        records.iter().partition(|record| record.first_seen_us < outage_us + 3 * SECOND);
-    let touched = early.iter().filter(|record| record.first_seen_us < outage_us);
+        records.iter().partition(|record| record.first_seen < outage + 3 * SECOND);
+    let touched = early.iter().filter(|record| record.first_seen < outage);
     assert!(touched.clone().count() > 0 && touched.clone().all(|record| !record.partial_reasons.is_empty()));
     // A later piece is as exposed as its first, and one that was picked up midway may have had an earlier piece.
-    let began_us = |record: &Record| match record.handshake {
-        Handshake::Midstream => record.resumed_from_us.unwrap_or_default(),
-        _ => record.first_seen_us,
+    let began = |record: &Record| match record.handshake {
+        Handshake::Midstream => record.resumed_from.unwrap_or_default(),
+        _ => record.first_seen,
     };
     let mut marks = BTreeSet::new();
     for record in late {
         let is_first_piece = |first: &&&Record| {
-            (first.client, first.server, first.first_seen_us)
-                == (record.client, record.server, began_us(record))
+            (first.client, first.server, first.first_seen) == (record.client, record.server, began(record))
         };
-        let is_exposed = began_us(record) < outage_us
+        let is_exposed = began(record) < outage
             || early.iter().find(is_first_piece).is_some_and(|first| !first.missing_taps.is_empty());
         assert_eq!(!record.missing_taps.is_empty(), is_exposed, "{record:?}");
         assert!(is_exposed || record.partial_reasons.iter().eq([PartialReason::AfterGap]), "{record:?}");
-        marks.insert((record.resumed_from_us.is_some(), is_exposed));
+        marks.insert((record.resumed_from.is_some(), is_exposed));
     }
     assert!([(false, false), (true, false), (true, true)].iter().all(|mark| marks.contains(mark)));
 
@@ -347,10 +346,10 @@ fn a_tap_is_not_retired_while_the_cluster_trails_it_by_over_a_minute() {
     let settings = Config { batch, commit_interval: batch, max_lag, ..Config::default() };
     let mut rig = Rig::with_settings(1, &["a"], settings);
     let _tap = LivePipe::start(&mut rig.command("tap --name a --read - --live"));
-    rig.cluster.wait_for("commit", LIMIT, |status| status.committed_us > CaptureTime::ZERO).unwrap();
+    rig.cluster.wait_for("commit", LIMIT, |status| status.committed > CaptureTime::ZERO).unwrap();
     succeed(&mut rig.command("admin add-tap b --site main"));
     let trails = |status: &crosstap_protocol::status::Status| {
-        status.taps[0].watermark_us > Some(status.committed_us + 62 * SECOND)
+        status.taps[0].watermark > Some(status.committed + 62 * SECOND)
     };
     rig.cluster.wait_for("wait for b", 2 * LIMIT, trails).unwrap();
     fail_with(&mut rig.command("admin retire-tap a"), "would go through that time without a");

@@ -72,8 +72,8 @@ fn every_certificate_is_rotated_under_live_traffic_and_no_link_of_a_tap_closes()
     let (old_agent, _pipe) = LivePipe::start(&mut command_in(&old, "tap --name a --read - --live"));
     assert!(old_agent.fails().contains("tap a is revoked"));
 
-    let past_us = capture_now() + 2 * Micros::from_duration(IDLE_TIMEOUT);
-    let status = wait(&mut rig, "go on", |status| status.committed_us > past_us);
+    let past = capture_now() + 2 * Micros::from_duration(IDLE_TIMEOUT);
+    let status = wait(&mut rig, "go on", |status| status.committed > past);
     assert!(status.certificates.len() >= 6 && status.certificates.iter().all(|used| used.generation > 0));
     assert_eq!((status.totals.partial_records, status.totals.late_records), (0, 0));
     assert_eq!(fences(&rig), fences_before);

@@ -63,7 +63,7 @@ fn start_tap(rig: &mut Rig, mut command: Command) -> (Job, LivePipe) {
     let (tap, pipe) = LivePipe::start(&mut command);
     wait(rig, "hear the tap", |status| {
         let tap = &status.taps[0];
-        tap.feed != earlier_feed && tap.watermark_us.is_some() && packets(status) == 0
+        tap.feed != earlier_feed && tap.watermark.is_some() && packets(status) == 0
     });
     (tap, pipe)
 }
@@ -90,7 +90,7 @@ fn assert_counts(rig: &mut Rig, pipe: &mut LivePipe) {
         packets(status) > packets(&before) && counters(status).pending == 0
     });
     assert_eq!(counters(&status).counted, counters(&before).counted + 1, "{status:?}");
-    assert!(status.committed_us < capture_now() + SECOND && status.time_ahead_us.is_none(), "{status:?}");
+    assert!(status.committed < capture_now() + SECOND && status.time_ahead.is_none(), "{status:?}");
 }
 
 #[test]
@@ -98,7 +98,7 @@ fn a_node_an_hour_ahead_moves_nothing_while_another_is_down() {
     let mut rig = Rig::start(3, &["a"], IDLE_TIMEOUT);
     let clock = ShiftedClock::new(HOUR_S);
     let _node = clock.restart_node(&mut rig, 1);
-    wait(&mut rig, "hear the node", |status| status.ready && status.nodes[1].clock_error_us.is_some());
+    wait(&mut rig, "hear the node", |status| status.ready && status.nodes[1].clock_error.is_some());
     rig.cluster.nodes[2].kill().unwrap();
     let command = rig.command(LIVE_TAP);
     let (_tap, mut pipe) = start_tap(&mut rig, command);
@@ -118,27 +118,26 @@ fn a_lone_hosts_clock_that_steps_ahead_and_back_costs_only_that_time() {
     let _node = clock.restart_node(&mut rig, 0);
     let command = clock.give_to(rig.command(LIVE_TAP));
     let (_tap, mut pipe) = start_tap(&mut rig, command);
-    let stepped_us = capture_now();
+    let stepped = capture_now();
     clock.set(HOUR_S);
     pipe.set_clock(Some(HOUR_S));
-    pipe.write_all(&pcap_syn(stepped_us + 3600 * SECOND, 2)).unwrap();
-    let status = wait(&mut rig, "go on", |status| status.committed_us > stepped_us + SECOND);
+    pipe.write_all(&pcap_syn(stepped + 3600 * SECOND, 2)).unwrap();
+    let status = wait(&mut rig, "go on", |status| status.committed > stepped + SECOND);
     assert_eq!(counters(&status).dropped, 1, "{status:?}");
     clock.set(0);
     pipe.set_clock(Some(0));
-    let restored_us = capture_now();
-    wait(&mut rig, "go on", |status| status.taps[0].watermark_us > Some(restored_us));
+    let restored = capture_now();
+    wait(&mut rig, "go on", |status| status.taps[0].watermark > Some(restored));
     assert_counts(&mut rig, &mut pipe);
 }
 
 #[test]
 fn a_replay_ends_before_a_frame_from_the_future() {
     let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
-    let (past_us, future_us) = (capture_now() - 60 * SECOND, CaptureTime::from_secs(4_000_000_000));
+    let (past, future) = (capture_now() - 60 * SECOND, CaptureTime::from_secs(4_000_000_000));
     // So many frames that no reader can take them for one bad timestamp.
-    let times_us =
-        (0..5).map(|n| past_us + n * MICROSECOND).chain((0..200).map(|n| future_us + n * MICROSECOND));
-    let frames = times_us.flat_map(|time_us| pcap_syn(time_us, 1));
+    let times = (0..5).map(|n| past + n * MICROSECOND).chain((0..200).map(|n| future + n * MICROSECOND));
+    let frames = times.flat_map(|time| pcap_syn(time, 1));
     let file: Vec<_> = PCAP_HEADER.map(u32::to_le_bytes).concat().into_iter().chain(frames).collect();
     std::fs::write(rig.dir.path().join("a.pcap"), file).unwrap();
     let text = fail_with(&mut rig.command("replay a.pcap"), "refused from a frame dated 2096-10-02");
@@ -169,7 +168,7 @@ fn a_cluster_whose_time_is_ahead_says_so_and_can_be_reset() {
     rig.cluster.nodes[0].start().unwrap();
     let command = rig.command(LIVE_TAP);
     let (tap, _pipe) = start_tap(&mut rig, command);
-    let status = wait(&mut rig, "notice", |status| status.time_ahead_us.is_some() && status.leader.is_some());
+    let status = wait(&mut rig, "notice", |status| status.time_ahead.is_some() && status.leader.is_some());
     assert!(!status.ready && status.taps[0].state != TapState::Retired, "{status:?}");
     assert!(succeed(&mut rig.command("status")).contains("crosstap admin reset-time"));
     await_reply(&rig, 0, "/health", "not ready: the cluster's time is ahead");
@@ -201,7 +200,7 @@ fn died_ahead() -> Rig {
 fn a_reset_marks_the_connections_that_it_cuts() {
     let mut rig = died_ahead();
     rig.cluster.nodes[0].start().unwrap();
-    wait(&mut rig, "notice", |status| status.time_ahead_us.is_some());
+    wait(&mut rig, "notice", |status| status.time_ahead.is_some());
     succeed(&mut rig.command("admin reset-time"));
     let records = rig.wait_for_export(1);
     assert!(!records[0].partial_reasons.is_empty(), "{records:?}");
@@ -210,18 +209,18 @@ fn a_reset_marks_the_connections_that_it_cuts() {
 #[test]
 fn a_file_that_was_refused_while_the_time_was_ahead_is_counted_after_a_reset() {
     let (mut rig, clock) = (Rig::start(1, &["a"], IDLE_TIMEOUT), ShiftedClock::new(HOUR_S));
-    for (name, time_us) in
+    for (name, time) in
         [("ahead.pcap", capture_now() + 3000 * SECOND), ("today.pcap", capture_now() - 60 * SECOND)]
     {
         let mut file = PCAP_HEADER.map(u32::to_le_bytes).concat();
-        file.extend(pcap_syn(time_us, 1));
+        file.extend(pcap_syn(time, 1));
         std::fs::write(rig.dir.path().join(name), file).unwrap();
     }
     let node = clock.restart_node(&mut rig, 0);
     succeed(&mut clock.give_to(rig.command("tap --name a --read ahead.pcap")));
     drop(node);
     rig.cluster.nodes[0].start().unwrap();
-    wait(&mut rig, "notice", |status| status.time_ahead_us.is_some());
+    wait(&mut rig, "notice", |status| status.time_ahead.is_some());
     let mut today = rig.command("tap --name a --read today.pcap");
     assert_eq!(printed_counter(&Job::start(&mut today).fails(), "refused"), 1);
     succeed(&mut rig.command("admin reset-time"));
@@ -233,7 +232,7 @@ fn a_reset_that_could_not_export_every_connection_is_refused_before_it_retires_a
     let mut rig = died_ahead();
     std::fs::remove_dir_all(rig.cluster.config.dir.join("data/n1/pieces")).unwrap();
     rig.cluster.nodes[0].start().unwrap();
-    wait(&mut rig, "notice", |status| status.time_ahead_us.is_some() && !status.unreadable_shards.is_empty());
+    wait(&mut rig, "notice", |status| status.time_ahead.is_some() && !status.unreadable_shards.is_empty());
     fail_with(&mut rig.command("admin reset-time"), "no readable copy");
     assert_ne!(wait(&mut rig, "answer", |_| true).taps[0].state, TapState::Retired);
 }

@@ -58,10 +58,10 @@ impl Clients {
     fn write(&mut self, client: u8, is_from_client: bool, flags: u8, (seq, ack): (u32, u32), len: u16) {
         let mut ends = [([10, 0, 0, client], 5000u16, 70_000), ([10, 0, 1, 1], 80, 900_000)];
         ends.rotate_left(usize::from(!is_from_client));
-        let ([from, to], time_us) = (ends, capture_now());
+        let ([from, to], time) = (ends, capture_now());
         let head = [
-            time_us.since_zero().as_secs() as u32,
-            (time_us.since_zero() % SECOND).as_narrow(),
+            time.since_zero().as_secs() as u32,
+            (time.since_zero() % SECOND).as_narrow(),
             40,
             40 + u32::from(len),
         ];

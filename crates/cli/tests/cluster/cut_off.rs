@@ -49,7 +49,7 @@ fn a_node_that_a_dead_tap_has_not_reached_idles_until_it_is_admitted() {
     rig.cluster.nodes[1].start().unwrap();
     let is_idle = |status: &Status| status.nodes[1].up && status.nodes[1].awaited_taps == ["a"];
     rig.cluster.wait_for("say why n2 idles", LIMIT, is_idle).unwrap();
-    std::thread::sleep(2 * crosstap_timing::PROBATION_US.to_duration());
+    std::thread::sleep(2 * crosstap_timing::PROBATION.to_duration());
     assert_eq!(rig.cluster.status().unwrap().nodes[1].shards, 0);
     assert!(succeed(&mut rig.command("status")).contains("`crosstap admin admit-node n2`"));
 

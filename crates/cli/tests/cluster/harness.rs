@@ -200,5 +200,5 @@ pub fn captures(dir: &Path) -> Vec<PathBuf> {
 
 /// The timestamp that a packet would get if it were captured now.
 pub fn capture_now() -> CaptureTime {
-    crosstap_agent::wall_us().as_capture()
+    crosstap_agent::wall_time().as_capture()
 }

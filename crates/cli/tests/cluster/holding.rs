@@ -63,12 +63,12 @@ fn an_agent_that_starts_while_the_cluster_is_down_holds_its_packets_for_it() {
 
 #[test]
 fn the_time_in_which_a_full_buffer_drops_one_shards_packets_counts_in_full_as_the_taps_gap() {
-    const BATCH_US: Micros = Micros::from_millis(250);
+    const BATCH: Micros = Micros::from_millis(250);
     /// A pipe's feed begins up to this long before its agent.
-    const LEAD_US: Micros = Micros::from_secs(2).plus(BATCH_US);
-    let (mut rig, began_us) = (Rig::start(1, &["a"], IDLE_TIMEOUT), capture_now() - LEAD_US);
+    const LEAD: Micros = Micros::from_secs(2).plus(BATCH);
+    let (mut rig, began) = (Rig::start(1, &["a"], IDLE_TIMEOUT), capture_now() - LEAD);
     let (_tap, mut pipe) = LivePipe::start(&mut rig.command(&format!("{LIVE_TAP} --buffer 1KiB")));
-    rig.cluster.wait_for("commit", LIMIT, |status| status.committed_us > CaptureTime::ZERO).unwrap();
+    rig.cluster.wait_for("commit", LIMIT, |status| status.committed > CaptureTime::ZERO).unwrap();
     rig.cluster.nodes[0].kill().unwrap();
     let path = rig.dir.path().join("history");
     let dropped_steps = || {
@@ -79,29 +79,29 @@ fn the_time_in_which_a_full_buffer_drops_one_shards_packets_counts_in_full_as_th
     wait_until("the overflow", || {
         pipe.write_all(&pcap_syn(capture_now(), 1)).is_ok() && dropped_steps() >= 20
     });
-    let ended_us = capture_now();
+    let ended = capture_now();
     rig.cluster.nodes[0].start().unwrap();
-    let status = rig.cluster.wait_for("catch up", LIMIT, |status| status.committed_us > ended_us).unwrap();
-    let gap_us = status.taps[0].gap_us;
+    let status = rig.cluster.wait_for("catch up", LIMIT, |status| status.committed > ended).unwrap();
+    let gap = status.taps[0].gap;
     // A silent pipe is missing time too, from a little before its agent's start.
-    let missing_us = || {
+    let missing = || {
         let steps = crosstap_agent::history::read(&path).unwrap().into_iter().flat_map(|line| {
-            let span_us = match line.event {
-                Event::Pushed { from_us, to_us, lossy: true, .. } if from_us > CaptureTime::ZERO => {
-                    from_us..to_us
+            let span = match line.event {
+                Event::Pushed { from, to, lossy: true, .. } if from > CaptureTime::ZERO => from..to,
+                Event::Ack { step: step_time, status: AckStatus::Dropped, .. } => {
+                    step_time..step_time + BATCH
                 }
-                Event::Ack { step_us, status: AckStatus::Dropped, .. } => step_us..step_us + BATCH_US,
                 _ => CaptureTime::ZERO..CaptureTime::ZERO,
             };
-            (0..span_us.end.saturating_since(span_us.start).div_ceil(BATCH_US))
-                .map(move |step| span_us.start + step * BATCH_US)
+            (0..span.end.saturating_since(span.start).div_ceil(BATCH))
+                .map(move |step| span.start + step * BATCH)
         });
-        std::collections::BTreeSet::from_iter(steps.filter(|&us| us < status.committed_us)).len() as u64
-            * BATCH_US
+        std::collections::BTreeSet::from_iter(steps.filter(|&time| time < status.committed)).len() as u64
+            * BATCH
     };
-    assert!((20 * BATCH_US..capture_now() - began_us).contains(&gap_us), "{gap_us:?}");
+    assert!((20 * BATCH..capture_now() - began).contains(&gap), "{gap:?}");
     // The history is written a moment late.
-    wait_until(&format!("a history that explains a gap of {gap_us:?}"), || gap_us <= missing_us());
+    wait_until(&format!("a history that explains a gap of {gap:?}"), || gap <= missing());
 }
 
 struct KilledOnDrop(Child);
@@ -149,7 +149,7 @@ fn under_nohup_the_agent_outlives_its_terminal() {
     let KilledOnDrop(agent) = &mut agent_without_a_terminal(&rig, "--ignore-signal=HUP");
     let _pipe = feed(&rig, agent.stdin.take().unwrap());
     kill_process(Pid::from_child(agent), Signal::HUP).unwrap();
-    let later_us = capture_now() + SECOND;
-    let goes_on = |status: &Status| status.taps[0].watermark_us > Some(later_us);
+    let later = capture_now() + SECOND;
+    let goes_on = |status: &Status| status.taps[0].watermark > Some(later);
     rig.cluster.wait_for("hear its tap again", LIMIT, goes_on).unwrap();
 }

@@ -31,8 +31,8 @@ pub fn wait_past_lead_in(rig: &mut Rig) {
 /// A pcap header for raw IP.
 pub const PCAP_HEADER: [u32; 6] = [0xa1b2_c3d4, 0x0004_0002, 0, 0, 65_535, 101];
 
-pub fn pcap_syn(time_us: CaptureTime, port: u8) -> Vec<u8> {
-    let head = [time_us.since_zero().as_secs() as u32, (time_us.since_zero() % SECOND).as_narrow(), 40, 40]
+pub fn pcap_syn(time: CaptureTime, port: u8) -> Vec<u8> {
+    let head = [time.since_zero().as_secs() as u32, (time.since_zero() % SECOND).as_narrow(), 40, 40]
         .map(u32::to_le_bytes)
         .concat();
     let ip = [0x45, 0, 0, 40, 0, 0, 0, 0, 64, 6, 0, 0, 10, 0, 0, 1, 10, 0, 0, 2];
@@ -49,7 +49,7 @@ fn a_live_pipe_exports_while_it_has_only_control_frames_and_spools_what_was_not_
     assert_eq!(rig.wait_for_export(1).len(), 1);
     pipe.write_all(&pcap_syn(capture_now(), 2)).unwrap();
     let mut records = rig.wait_for_export(2);
-    records.sort_by_key(|record| record.first_seen_us);
+    records.sort_by_key(|record| record.first_seen);
     let scopes: Vec<_> = records.iter().map(|record| record.partial_scope()).collect();
     assert_eq!(scopes, [Some(PartialScope::OwnTaps), Some(PartialScope::Origin)]);
 
@@ -81,11 +81,11 @@ fn write_busy_traffic(pipe: &mut LivePipe) {
     // The frames follow the clock, but are stamped evenly, so that a pause of this thread does not show. A control frame
     // that overtook them would show it.
     pipe.set_clock(None);
-    let began_us = capture_now();
+    let began = capture_now();
     for number in 0..250 {
-        let time_us = began_us + u64::from(number) * 20 * MILLISECOND;
-        thread::sleep(time_us.saturating_since(capture_now()).to_duration());
-        pipe.write_all(&pcap_syn(time_us, number)).unwrap();
+        let time = began + u64::from(number) * 20 * MILLISECOND;
+        thread::sleep(time.saturating_since(capture_now()).to_duration());
+        pipe.write_all(&pcap_syn(time, number)).unwrap();
     }
     pipe.set_clock(Some(0));
 }
@@ -99,7 +99,7 @@ fn a_dark_mirror_is_missing_and_marks_records_that_close_before_the_tap_can_know
     let is = |state| move |status: &Status| status.taps[0].state == state;
     rig.cluster.wait_for("miss the tap", LIMIT, is(TapState::Missing)).unwrap();
     let mut records = rig.wait_for_export(250);
-    records.sort_by_key(|record| record.first_seen_us);
+    records.sort_by_key(|record| record.first_seen);
     let has_gap: Vec<_> = records.iter().map(|record| !record.missing_taps.is_empty()).collect();
     // The last 100 would have been open for another packet when the darkness began.
     assert!(!has_gap[100..130].contains(&true) && !has_gap[150..].contains(&false), "{has_gap:?}");
@@ -114,14 +114,12 @@ fn live_tap(rig: &Rig, spool: &str) -> Command {
 
 /// Returns the tap's state once the new agent has passed some time.
 fn start(rig: &mut Rig, spool: &str) -> (Job, LivePipe, TapState) {
-    let ((tap, pipe), later_us) = (LivePipe::start(&mut live_tap(rig, spool)), capture_now() + SECOND);
-    (tap, pipe, wait_for_watermark(rig, later_us).taps[0].state)
+    let ((tap, pipe), later) = (LivePipe::start(&mut live_tap(rig, spool)), capture_now() + SECOND);
+    (tap, pipe, wait_for_watermark(rig, later).taps[0].state)
 }
 
-fn wait_for_watermark(rig: &mut Rig, time_us: CaptureTime) -> Status {
-    rig.cluster
-        .wait_for("hear the agent", LIMIT, |status| status.taps[0].watermark_us > Some(time_us))
-        .unwrap()
+fn wait_for_watermark(rig: &mut Rig, time: CaptureTime) -> Status {
+    rig.cluster.wait_for("hear the agent", LIMIT, |status| status.taps[0].watermark > Some(time)).unwrap()
 }
 
 /// Leaves the tap dark, and its node restarted. Both `spool` and the node remember.
@@ -168,10 +166,10 @@ fn becomes_live(rig: &mut Rig) -> bool {
 fn a_mirror_stays_dark_if_its_agent_moves_while_all_nodes_restart() {
     let mut rig = rig_after_darkness();
     let _agent = start(&mut rig, "elsewhere");
-    let later_us = capture_now() + 5 * SECOND;
+    let later = capture_now() + 5 * SECOND;
     let goes_on = |status: &Status| {
         assert_eq!(status.taps[0].state, TapState::Missing, "the darkness is forgotten");
-        status.taps[0].watermark_us > Some(later_us)
+        status.taps[0].watermark > Some(later)
     };
     rig.cluster.wait_for("hear the agent go on", LIMIT, goes_on).unwrap();
 }
@@ -199,7 +197,7 @@ fn a_silent_pipe_is_waited_for_as_long_as_the_clusters_max_lag_says() {
     pipe.set_clock(None);
     let waits = |status: &Status| {
         let tap = &status.taps[0];
-        tap.state != TapState::Missing && tap.watermark_us < Some(capture_now() - 7 * SECOND)
+        tap.state != TapState::Missing && tap.watermark < Some(capture_now() - 7 * SECOND)
     };
     rig.cluster.wait_for("wait for the tap", LIMIT, waits).unwrap();
 }
@@ -215,10 +213,10 @@ fn a_tap_that_is_paused_while_it_judges_a_silence_and_is_given_up_on_spools_its_
     pipe.set_clock(None);
     thread::sleep(Duration::from_secs(2));
     tap.process.signal(Signal::STOP).unwrap();
-    let paused_us = capture_now();
-    pipe.write_all(&pcap_syn(paused_us, 254)).unwrap();
-    other_pipe.write_all(&pcap_syn(paused_us, 255)).unwrap();
-    let has_gone_on = |status: &Status| status.committed_us > paused_us + 3 * SECOND;
+    let paused = capture_now();
+    pipe.write_all(&pcap_syn(paused, 254)).unwrap();
+    other_pipe.write_all(&pcap_syn(paused, 255)).unwrap();
+    let has_gone_on = |status: &Status| status.committed > paused + 3 * SECOND;
     let counted = rig.cluster.wait_for("give the tap up", LIMIT, has_gone_on).unwrap().totals.packets;
     tap.process.signal(Signal::CONT).unwrap();
     pipe.set_clock(Some(0));

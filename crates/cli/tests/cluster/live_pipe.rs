@@ -63,10 +63,10 @@ impl Write for LivePipe {
 }
 
 /// The capturing host may have sent it, so it does not show that the mirror works.
-fn pcap_igmp(time_us: CaptureTime) -> Vec<u8> {
+fn pcap_igmp(time: CaptureTime) -> Vec<u8> {
     const PROTOCOL_AT: usize = 16 + 9;
     const IGMP: u8 = 2;
-    let mut frame = pcap_syn(time_us, 0);
+    let mut frame = pcap_syn(time, 0);
     frame[PROTOCOL_AT] = IGMP;
     frame
 }

@@ -17,7 +17,7 @@ use crate::live_pipe::LivePipe;
 
 const IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 /// 2026-01-01 00:00.
-const START_US: CaptureTime = CaptureTime::from_secs(1_767_225_600);
+const START: CaptureTime = CaptureTime::from_secs(1_767_225_600);
 
 fn report(sink: &Path, words: &str) -> Vec<Value> {
     let output = crosstap(&format!("report {words} --format jsonl")).arg(sink).output().unwrap();
@@ -25,9 +25,9 @@ fn report(sink: &Path, words: &str) -> Vec<Value> {
     serde_json::Deserializer::from_slice(&output.stdout).into_iter().map(Result::unwrap).collect()
 }
 
-fn pcap(times_us: impl Iterator<Item = CaptureTime>, port: u8) -> Vec<u8> {
+fn pcap(times: impl Iterator<Item = CaptureTime>, port: u8) -> Vec<u8> {
     let header = PCAP_HEADER.map(u32::to_le_bytes).concat();
-    header.into_iter().chain(times_us.flat_map(|time_us| pcap_syn(time_us, port))).collect()
+    header.into_iter().chain(times.flat_map(|time| pcap_syn(time, port))).collect()
 }
 
 fn spells(sink: &Path) -> Value {
@@ -39,8 +39,8 @@ fn spells(sink: &Path) -> Value {
 fn a_gap_is_reported_to_the_second() {
     let mut rig = Rig::start(1, &["a", "b"], IDLE_TIMEOUT);
     let write = |name: &str, port: u8, seconds: u64| {
-        let times_us = (0..10 * seconds).map(|tenth| START_US + tenth * 100 * MILLISECOND);
-        std::fs::write(rig.dir.path().join(name), pcap(times_us, port)).unwrap();
+        let times = (0..10 * seconds).map(|tenth| START + tenth * 100 * MILLISECOND);
+        std::fs::write(rig.dir.path().join(name), pcap(times, port)).unwrap();
     };
     write("a.pcap", 1, 200);
     write("b.pcap", 2, 200);
@@ -94,18 +94,14 @@ fn a_stalled_tap_has_a_gap_up_to_the_order_that_retires_it() {
     let rig = &mut Rig::with_settings(1, &["a", "b"], settings);
     let [_a, (mut b, _pipe)] = ["a", "b"]
         .map(|name| LivePipe::start(&mut rig.command(&format!("tap --name {name} --live --read -"))));
-    let is_fed =
-        |status: &Status| status.committed_us > CaptureTime::ZERO && status.taps[1].watermark_us.is_some();
+    let is_fed = |status: &Status| status.committed > CaptureTime::ZERO && status.taps[1].watermark.is_some();
     rig.cluster.wait_for("commit", LIMIT, is_fed).unwrap();
     b.process.signal(Signal::STOP).unwrap();
-    let trails = |status: &Status| {
-        status.taps[1].state == TapState::Silent && status.taps[1].lag_us > Some(4 * SECOND)
-    };
-    let before_us = rig.cluster.wait_for("wait for b", LIMIT, trails).unwrap().taps[1].gap_us;
+    let trails =
+        |status: &Status| status.taps[1].state == TapState::Silent && status.taps[1].lag > Some(4 * SECOND);
+    let before = rig.cluster.wait_for("wait for b", LIMIT, trails).unwrap().taps[1].gap;
     succeed(&mut rig.command("admin retire-tap b"));
-    rig.cluster
-        .wait_for("book the gap", LIMIT, |status| status.taps[1].gap_us > before_us + 3 * SECOND)
-        .unwrap();
+    rig.cluster.wait_for("book the gap", LIMIT, |status| status.taps[1].gap > before + 3 * SECOND).unwrap();
 }
 
 #[test]

@@ -41,7 +41,7 @@ fn hello(rig: &Rig) -> ToNode {
         feed: 1,
         live: true,
         shards: config.shards,
-        step_us: Micros::from_duration(config.batch),
+        step: Micros::from_duration(config.batch),
         span: None,
     })
 }
@@ -49,9 +49,9 @@ fn hello(rig: &Rig) -> ToNode {
 fn clock_of(host: u64) -> ToNode {
     let clock = ClockSample {
         id: ClockId { host, process: host },
-        wall_us: crosstap_agent::wall_us(),
-        jump_us: SignedMicros::ZERO,
-        steady_for_us: Micros::ZERO,
+        wall: crosstap_agent::wall_time(),
+        jump: SignedMicros::ZERO,
+        steady_for: Micros::ZERO,
     };
     ToNode::Heartbeat(Heartbeat { clock: Some(clock), ..Heartbeat::default() })
 }
@@ -90,15 +90,11 @@ fn it_gets_a_small_frame_and_a_deadline() {
         greeter.send(&hello(&rig).encode()).await.unwrap();
         let (large, mut writer) = connect(&rig, "retired").await;
         let (gaps, slice) = Default::default();
-        let parts = vec![Part { shard: ShardId(0), covers_us: MICROSECOND, gaps, slice, packets: 0 }; 10_000];
+        let parts = vec![Part { shard: ShardId(0), covers: MICROSECOND, gaps, slice, packets: 0 }; 10_000];
         _ = writer
             .send(
-                &ToNode::Data(Data {
-                    step_start_us: CaptureTime::ZERO,
-                    settled_us: CaptureTime::ZERO,
-                    parts,
-                })
-                .encode(),
+                &ToNode::Data(Data { step_start: CaptureTime::ZERO, settled: CaptureTime::ZERO, parts })
+                    .encode(),
             )
             .await;
         for reader in [large, silent, rejected] {

@@ -42,7 +42,7 @@ fn the_file_counts_until_a_setting_is_set() {
     }
     let values_s = |rig: &mut Rig| {
         let shown = settings(rig);
-        [shown.idle_timeout_us, shown.resume_window_us, shown.max_lag_us].map(|us| us / SECOND)
+        [shown.idle_timeout, shown.resume_window, shown.max_lag].map(|duration| duration / SECOND)
     };
     assert_eq!(values_s(&mut rig), [2, 600, 24]);
     restart_with(&mut rig, "max-lag = '45s'");
@@ -76,14 +76,14 @@ fn a_longer_timeout_spares_what_is_open_and_a_shorter_one_closes_it() {
     // A control frame could pass the times of the next two.
     pipe.set_clock(None);
     succeed(&mut rig.command("admin set --idle-timeout 1h"));
-    let from_us = settings(&mut rig).from_us;
+    let from = settings(&mut rig).from;
     // Each of these waits for its own time. The first is overdue when the change comes, and the second not.
-    for (time_us, port) in [(from_us - SECOND * 3 / 2, 1), (from_us - SECOND / 2, 2)] {
-        thread::sleep(time_us.saturating_since(capture_now()).to_duration());
-        pipe.write_all(&pcap_syn(time_us, port)).unwrap();
+    for (time, port) in [(from - SECOND * 3 / 2, 1), (from - SECOND / 2, 2)] {
+        thread::sleep(time.saturating_since(capture_now()).to_duration());
+        pipe.write_all(&pcap_syn(time, port)).unwrap();
     }
     pipe.set_clock(Some(0));
-    let is_past = |status: &Status| status.committed_us > from_us + 3 * SECOND;
+    let is_past = |status: &Status| status.committed > from + 3 * SECOND;
     assert_eq!(rig.cluster.wait_for("go on", LIMIT, is_past).unwrap().totals.records, 2);
 
     for node in &mut rig.cluster.nodes {

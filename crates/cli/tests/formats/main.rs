@@ -265,7 +265,7 @@ fn a_cluster_that_has_stored_nothing_over_anothers_pieces_keeps_its_data_directo
 }
 
 /// Covers the Raft log and snapshot, the bundles, the open connections in them, the outbox and a file's feed id.
-fn carry_on(samples: &Samples, max_lag_us: Micros) -> Table {
+fn carry_on(samples: &Samples, max_lag: Micros) -> Table {
     let _turn = Samples::take_turn("cluster");
     let start =
         |name| Job::start(&mut samples.command(&format!("node --name {name} --memory 256MiB --workers 2")));
@@ -280,7 +280,7 @@ fn carry_on(samples: &Samples, max_lag_us: Micros) -> Table {
     }
     let status = samples.wait_for("cluster", |status| status["finished"] == true);
     let settings = ["idle_timeout_us", "resume_window_us", "max_lag_us"].map(|key| &status["settings"][key]);
-    assert_eq!(settings, [20_000_000, 600_000_000, max_lag_us.as_micros()]);
+    assert_eq!(settings, [20_000_000, 600_000_000, max_lag.as_micros()]);
 
     let (found, expected) = (samples.print("records cluster/records"), samples.answer("whole-run.csv.gz"));
     found.assert_equals(&expected, &facts());
@@ -306,8 +306,8 @@ fn a_killed_cluster_of_version_3_knows_its_dormant_connections_and_books_nothing
     assert_dormant_connections_carry_on(Samples::copy("v3"), 24 * SECOND);
 }
 
-fn assert_dormant_connections_carry_on(samples: Samples, max_lag_us: Micros) {
-    let (found, expected) = (carry_on(&samples, max_lag_us), samples.answer("whole-run.csv.gz"));
+fn assert_dormant_connections_carry_on(samples: Samples, max_lag: Micros) {
+    let (found, expected) = (carry_on(&samples, max_lag), samples.answer("whole-run.csv.gz"));
     found.assert_equals(&expected, &["client_ip", "client_port", "first_seen", "resumed_from"]);
     let bytes =
         |record: &Row| ["c2s_bytes", "s2c_bytes"].map(|column| record[column].parse::<u64>().unwrap());

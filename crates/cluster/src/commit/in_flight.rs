@@ -49,7 +49,7 @@ impl InFlight {
             released,
             shards: Vec::new(),
             files: Vec::new(),
-            counters: WorkCounters::new(cx.cluster.layout.step_us, &cx.cluster.settings.schedule),
+            counters: WorkCounters::new(cx.cluster.layout.step, &cx.cluster.settings.schedule),
             phase: Phase::Cutting,
         }
     }
@@ -69,7 +69,7 @@ impl InFlight {
     }
 
     /// How long it has taken, less an allowance for its size and for the copies that its own had to queue behind.
-    pub fn age_us(&self, now: SteadyTime) -> Micros {
+    pub fn age(&self, now: SteadyTime) -> Micros {
         (now - self.started_at)
             .saturating_sub((self.ahead_bytes + self.bytes) / SLOWEST_BYTES_PER_US * MICROSECOND)
     }
@@ -117,12 +117,12 @@ impl InFlight {
         &mut self,
         cx: &mut Context,
         slow_disks: &mut SlowDisks,
-        start_us: impl Fn(&ClusterState, CaptureTime) -> Option<WallTime>,
+        start: impl Fn(&ClusterState, CaptureTime) -> Option<WallTime>,
     ) {
         if let Phase::Storing(replication) = &mut self.phase
             && let Some(stored) = replication.poll(cx, slow_disks)
         {
-            let files = self.outbox_files(&cx.cluster, &stored, start_us);
+            let files = self.outbox_files(&cx.cluster, &stored, start);
             self.phase = Phase::Stored(self.describe(&stored, files));
         }
     }
@@ -135,7 +135,7 @@ impl InFlight {
             assigned_version,
             delta: Delta {
                 object: stored[&cut.delta.id].clone(),
-                position_us: cut.position_us,
+                position: cut.position,
                 open_connections: cut.open_connections,
             },
             is_whole: cut.is_whole,
@@ -156,7 +156,7 @@ impl InFlight {
         &self,
         cluster: &ClusterState,
         stored: &BTreeMap<ObjectId, ObjectRef>,
-        start_us: impl Fn(&ClusterState, CaptureTime) -> Option<WallTime>,
+        start: impl Fn(&ClusterState, CaptureTime) -> Option<WallTime>,
     ) -> Vec<OutboxFile> {
         let file = |(path, id): &(String, ObjectId)| OutboxFile {
             object: stored[id].clone(),
@@ -167,12 +167,12 @@ impl InFlight {
         let mut by_end_minute: BTreeMap<_, _> = (files.iter_mut())
             .filter_map(|file| Some((RecordPath::parse(&file.path)?.minutes.end, &mut file.deadlines)))
             .collect();
-        for &(ref span_us, records) in &self.counters.last_seen {
-            let seen_us = span_us.start;
-            if let Some(start_us) = start_us(cluster, seen_us)
-                && let Some((_, deadlines)) = by_end_minute.range_mut(minute_of(seen_us) + 1..).next()
+        for &(ref span, records) in &self.counters.last_seen {
+            let seen = span.start;
+            if let Some(start) = start(cluster, seen)
+                && let Some((_, deadlines)) = by_end_minute.range_mut(minute_of(seen) + 1..).next()
             {
-                deadlines.push(Deadline { start_us, silence: Silence::SinceUs(seen_us), records });
+                deadlines.push(Deadline { start, silence: Silence::SinceUs(seen), records });
             }
         }
         files

@@ -13,7 +13,7 @@ use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
 
 use crosstap_protocol::ids::{CommitId, CommitRange, ShardId};
-use crosstap_timing::{CaptureTime, Micros, RETRY_US, SteadyTime, WallTime};
+use crosstap_timing::{CaptureTime, Micros, RETRY, SteadyTime, WallTime};
 use in_flight::InFlight;
 pub(crate) use timer::CommitTimer;
 
@@ -77,7 +77,7 @@ impl Commits {
         self.in_flight.iter_mut().for_each(|commit| commit.handle_stored(cx, request, synced));
     }
 
-    /// Starts the copies that are lacking, and returns the commits to propose now, in one entry. `start_us` gives the start of a
+    /// Starts the copies that are lacking, and returns the commits to propose now, in one entry. `start` gives the start of a
     /// record's deadline from its last packet's time.
     ///
     /// Proposals can overtake each other, and a commit that comes before its turn gets its node fenced. So every proposal
@@ -85,9 +85,9 @@ impl Commits {
     pub fn poll(
         &mut self,
         cx: &mut Context,
-        start_us: impl Fn(&ClusterState, CaptureTime) -> Option<WallTime>,
+        start: impl Fn(&ClusterState, CaptureTime) -> Option<WallTime>,
     ) -> Option<Vec<Commit>> {
-        self.in_flight.iter_mut().for_each(|commit| commit.store(cx, &mut self.slow_disks, &start_us));
+        self.in_flight.iter_mut().for_each(|commit| commit.store(cx, &mut self.slow_disks, &start));
         let (mut ready, mut deltas) = (Vec::new(), 0);
         for commit in self.in_flight.iter().map_while(InFlight::stored) {
             deltas += commit.shards.len();
@@ -97,7 +97,7 @@ impl Commits {
         if self.proposed.is_some_and(|(proposed, retry_at)| newest <= proposed && cx.now < retry_at) {
             return None;
         }
-        self.proposed = Some((newest, cx.now + RETRY_US));
+        self.proposed = Some((newest, cx.now + RETRY));
         Some(ready.into_iter().cloned().collect())
     }
 
@@ -116,16 +116,16 @@ impl Commits {
     }
 
     /// How long the oldest has taken, less an allowance for its size.
-    pub fn age_us(&self, now: SteadyTime) -> Micros {
-        self.in_flight.front().map_or(Micros::ZERO, |commit| commit.age_us(now))
+    pub fn age(&self, now: SteadyTime) -> Micros {
+        self.in_flight.front().map_or(Micros::ZERO, |commit| commit.age(now))
     }
 
     /// The same for the oldest that is not yet stored.
-    pub fn unstored_us(&self, now: SteadyTime) -> Micros {
+    pub fn unstored(&self, now: SteadyTime) -> Micros {
         self.in_flight
             .iter()
             .find(|commit| commit.stored().is_none())
-            .map_or(Micros::ZERO, |commit| commit.age_us(now))
+            .map_or(Micros::ZERO, |commit| commit.age(now))
     }
 
     fn storing_bytes(&self) -> u64 {

@@ -38,7 +38,7 @@ impl Case {
         let is_whole = long_chains == [SHARD];
         let shards = vec![ShardCut {
             shard: SHARD,
-            position_us: CaptureTime::from_micros(commit.sequence),
+            position: CaptureTime::from_micros(commit.sequence),
             open_connections: 0,
             delta: Object::new(ObjectId { commit, content: Content::Delta(SHARD) }, vec![0; bytes].into()),
             is_whole,
@@ -74,7 +74,7 @@ impl Case {
         Arc::make_mut(&mut self.cx.cluster).apply(&Command::Advance { commits, published: Vec::new() });
         assert!(self.cx.cluster.member(ME).up, "the node is fenced");
         std::iter::from_fn(|| self.commits.pop_accepted(&self.cx.cluster))
-            .map(|cuts| cuts[0].position_us.as_micros())
+            .map(|cuts| cuts[0].position.as_micros())
             .collect()
     }
 }
@@ -113,7 +113,7 @@ fn proposals_may_be_lost_or_overtake_each_other() {
     let [first, second, _lost] = [1, 2, 3].map(|sequence| case.store(sequence));
     assert_eq!([case.apply(second), case.apply(first)], [vec![1, 2], vec![]]);
     assert_eq!(case.poll(), []);
-    case.cx.now += RETRY_US;
+    case.cx.now += RETRY;
     assert_eq!(sequences(&case.poll()), [3]);
 }
 
@@ -134,7 +134,7 @@ fn a_commit_is_not_called_stalled_for_the_time_that_a_large_one_before_it_needs(
     case.seal(0);
     let first = case.store(1);
     case.apply(first);
-    assert_eq!(case.commits.age_us(case.cx.now + SECOND), Micros::from_millis(950));
+    assert_eq!(case.commits.age(case.cx.now + SECOND), Micros::from_millis(950));
 }
 
 #[test]
@@ -143,7 +143,7 @@ fn voided_commits_are_never_proposed_though_their_stores_succeed() {
     (0..3).for_each(|_| _ = case.seal(10));
     case.store(1);
     case.commits.void();
-    case.cx.now += RETRY_US;
+    case.cx.now += RETRY;
     assert_eq!([case.store(2), case.store(3)], [[], []]);
 }
 

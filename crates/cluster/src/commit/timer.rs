@@ -7,47 +7,47 @@
 use crosstap_timing::{CaptureTime, Micros, SteadyTime};
 
 pub(crate) struct CommitTimer {
-    interval_us: Micros,
-    step_us: Micros,
+    interval: Micros,
+    step: Micros,
     /// The position of the slowest shard.
-    analysed_us: CaptureTime,
+    analysed: CaptureTime,
     /// Where that was at the last cut, or where a shard that has been loaded since began.
-    cut_us: CaptureTime,
+    cut: CaptureTime,
     started_at: Option<SteadyTime>,
     /// When the first change since then was reported.
     changed_at: Option<SteadyTime>,
 }
 
 impl CommitTimer {
-    pub fn new(interval_us: Micros, step_us: Micros) -> CommitTimer {
+    pub fn new(interval: Micros, step: Micros) -> CommitTimer {
         CommitTimer {
-            interval_us,
-            step_us,
-            analysed_us: CaptureTime::ZERO,
-            cut_us: CaptureTime::ZERO,
+            interval,
+            step,
+            analysed: CaptureTime::ZERO,
+            cut: CaptureTime::ZERO,
             started_at: None,
             changed_at: None,
         }
     }
 
-    pub fn handle_progress(&mut self, now: SteadyTime, analysed_us: CaptureTime, has_changes: bool) {
-        self.cut_us = if has_changes { self.cut_us.min(analysed_us) } else { analysed_us };
-        self.analysed_us = analysed_us;
+    pub fn handle_progress(&mut self, now: SteadyTime, analysed: CaptureTime, has_changes: bool) {
+        self.cut = if has_changes { self.cut.min(analysed) } else { analysed };
+        self.analysed = analysed;
         self.changed_at = has_changes.then(|| self.changed_at.unwrap_or(now));
     }
 
     pub fn handle_start(&mut self, now: SteadyTime) {
         (self.started_at, self.changed_at) = (Some(now), None);
-        self.cut_us = self.analysed_us;
+        self.cut = self.analysed;
     }
 
     pub fn is_due(&self, now: SteadyTime, is_live: impl FnOnce() -> bool) -> bool {
-        let CommitTimer { interval_us, step_us, analysed_us, cut_us, started_at, changed_at } = *self;
+        let CommitTimer { interval, step, analysed, cut, started_at, changed_at } = *self;
         let Some(changed_at) = changed_at else { return false };
-        let is_last_step = analysed_us > cut_us && analysed_us + step_us > cut_us + interval_us;
+        let is_last_step = analysed > cut && analysed + step > cut + interval;
         // The interval tends to end while a batch is being analysed, which then gets some time to finish.
-        let is_overdue = started_at.is_none_or(|started_at| now >= started_at + interval_us)
-            && now >= changed_at + step_us.min(interval_us) / 2;
+        let is_overdue = started_at.is_none_or(|started_at| now >= started_at + interval)
+            && now >= changed_at + step.min(interval) / 2;
         is_overdue || (is_last_step && is_live())
     }
 }

@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 
 use crosstap_protocol::ids::NodeId;
 use crosstap_protocol::messages::{Report, Usage};
-use crosstap_timing::{RAISE_CAPACITY_US, SteadyTime, USAGE_WINDOW_US};
+use crosstap_timing::{RAISE_CAPACITY, SteadyTime, USAGE_WINDOW};
 
 use crate::state::{ClusterState, FULL_CAPACITY};
 
@@ -44,12 +44,12 @@ impl Capacities {
     ) -> Vec<(NodeId, u8)> {
         let overloaded = reports.iter().filter(|(_, report)| busy_percent(report) > Some(100));
         let are_most_overloaded = 2 * overloaded.count() > reports.len();
-        let lower_after_us = if cluster.pause.shards > 0 || are_most_overloaded {
+        let lower_after = if cluster.pause.shards > 0 || are_most_overloaded {
             // Overloaded nodes work in fits, and each move adds to their load.
-            RAISE_CAPACITY_US
+            RAISE_CAPACITY
         } else {
             // One bad window may be a hiccup, so a second one has to agree.
-            cluster.layout.step_us.max(USAGE_WINDOW_US) + USAGE_WINDOW_US
+            cluster.layout.step.max(USAGE_WINDOW) + USAGE_WINDOW
         };
         let (mut earlier, mut changes) = (std::mem::take(&mut self.doubts), Vec::new());
         for (node, measured) in measure(cluster, reports) {
@@ -65,7 +65,7 @@ impl Capacities {
                 .filter(|doubt| doubt.rating == rating && (doubt.nearest < rating) == is_lower);
             let mut doubt = doubt.unwrap_or(Doubt { since: now, nearest: measured, rating });
             doubt.nearest = std::cmp::min_by_key(doubt.nearest, measured, |value| value.abs_diff(rating));
-            if now >= doubt.since + if is_lower { lower_after_us } else { RAISE_CAPACITY_US } {
+            if now >= doubt.since + if is_lower { lower_after } else { RAISE_CAPACITY } {
                 changes.push((node, doubt.nearest));
             }
             self.doubts.insert(node, doubt);

@@ -20,18 +20,17 @@ impl HungShards {
     pub fn handle_hang(&mut self, node: NodeId, step: &LongStep) {
         let new = || Hang { step: step.clone(), first: node, is_repeated: false };
         let hang = self.0.entry(step.shard).or_insert_with(new);
-        if step.start_us > hang.step.start_us {
+        if step.start > hang.step.start {
             *hang = new();
         }
-        hang.is_repeated |= step.start_us == hang.step.start_us && node != hang.first;
+        hang.is_repeated |= step.start == hang.step.start && node != hang.first;
     }
 
     /// Forgets the batches that their shards have passed or will refuse. Returns the command that stops the shards
     /// which are still due.
     pub fn review(&mut self, cluster: &ClusterState) -> Option<Command> {
         self.0.retain(|&shard, hang| {
-            let is_ahead =
-                cluster.shards.get(shard.index()).is_some_and(|it| it.position_us <= hang.step.start_us);
+            let is_ahead = cluster.shards.get(shard.index()).is_some_and(|it| it.position <= hang.step.start);
             is_ahead && cluster.mode(shard) == ShardMode::Running
         });
         let failure = |Hang { step, .. }: &Hang| ShardFailure {

@@ -4,18 +4,18 @@
 
 use crosstap_protocol::ids::NodeId;
 use crosstap_protocol::messages::Report;
-use crosstap_timing::{HEARTBEAT_US, Micros, RECONNECT_US, RETRY_US, ROUND_TRIP_US, SteadyTime};
+use crosstap_timing::{HEARTBEAT, Micros, RECONNECT, RETRY, ROUND_TRIP, SteadyTime};
 
 /// A voter says that it hears the nodes whose last report is newer than this.
-pub const HEARD_US: Micros = HEARTBEAT_US.times(2);
+pub const HEARD: Micros = HEARTBEAT.times(2);
 /// A voter may say so for this long after a dead node's last report reached the leader: it may have had one report
 /// more, and both that and its own take time.
-pub const HEARSAY_US: Micros = HEARD_US.plus(HEARTBEAT_US).plus(ROUND_TRIP_US);
+pub const HEARSAY: Micros = HEARD.plus(HEARTBEAT).plus(ROUND_TRIP);
 /// How long a leader that has asked another voter to take over leaves the nodes alone that it does not hear.
-const HAND_OVER_US: Micros = RETRY_US.times(2);
+const HAND_OVER: Micros = RETRY.times(2);
 
 /// How long a leader's copy of the cluster state may lack what another node's has.
-const OUTDATED_US: Micros = Micros::from_secs(2);
+const OUTDATED: Micros = Micros::from_secs(2);
 
 /// Asks Raft for another leader, if possible `heir`. Nothing may come of it.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -39,7 +39,7 @@ pub struct Leadership {
 impl Leadership {
     pub fn handle_hearing(&mut self, hears_quorum: bool, now: SteadyTime) {
         // The other voters of a new leader may still be starting, or connecting.
-        let deaf_at = self.deaf_at.get_or_insert(now + RECONNECT_US);
+        let deaf_at = self.deaf_at.get_or_insert(now + RECONNECT);
         if hears_quorum {
             *deaf_at = now;
         } else if now >= *deaf_at {
@@ -51,7 +51,7 @@ impl Leadership {
     pub fn handle_versions(&mut self, own: u64, latest: u64, now: SteadyTime) {
         self.lacking =
             self.lacking.filter(|&(version, _)| version > own).or((latest > own).then_some((latest, now)));
-        if self.lacking.is_some_and(|(_, since)| now >= since + OUTDATED_US) {
+        if self.lacking.is_some_and(|(_, since)| now >= since + OUTDATED) {
             self.step_down(None, "its copy of the cluster state is out of date", now);
         }
     }
@@ -59,7 +59,7 @@ impl Leadership {
     /// Says whether fencing must wait, because `heir` is asked to take over.
     pub fn defers_to(&mut self, heir: Option<NodeId>, now: SteadyTime) -> bool {
         self.outdone_since = heir.map(|_| self.outdone_since.unwrap_or(now));
-        let defers = self.outdone_since.is_some_and(|since| now < since + HAND_OVER_US);
+        let defers = self.outdone_since.is_some_and(|since| now < since + HAND_OVER);
         if defers {
             self.step_down(heir, "another voter hears nodes that it does not", now);
         }
@@ -71,7 +71,7 @@ impl Leadership {
             if self.next_request == SteadyTime::ZERO {
                 tracing::warn!("this node leads, and tries to step down: {reason}");
             }
-            (self.next_request, self.request) = (now + RETRY_US, Some(StepDown { heir }));
+            (self.next_request, self.request) = (now + RETRY, Some(StepDown { heir }));
         }
     }
 }
@@ -85,5 +85,5 @@ pub fn hears_more(
     silent: &[(NodeId, SteadyTime)],
 ) -> bool {
     heard.iter().all(|node| report.hears.contains(node))
-        && silent.iter().any(|(node, since)| at > *since + HEARSAY_US && report.hears.contains(node))
+        && silent.iter().any(|(node, since)| at > *since + HEARSAY && report.hears.contains(node))
 }

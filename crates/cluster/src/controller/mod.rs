@@ -21,7 +21,7 @@ use std::ops::Range;
 use capacity::Capacities;
 use hung_shards::HungShards;
 pub use leadership::StepDown;
-use leadership::{HEARD_US, HEARSAY_US, Leadership};
+use leadership::{HEARD, HEARSAY, Leadership};
 use moves::Moves;
 use node_monitor::{NodeMonitor, Symptoms};
 pub(crate) use overload::Feeds;
@@ -36,7 +36,7 @@ use crosstap_packet::TapId;
 use crosstap_protocol::ids::{NodeId, ShardId};
 use crosstap_protocol::messages::Report;
 use crosstap_timing::{
-    COOL_DOWN_US, CUT_OFF_US, HEARTBEAT_US, Micros, RETRY_US, SECOND, STALL_US, STARTUP_WAIT_US, SteadyTime,
+    COOL_DOWN, CUT_OFF, HEARTBEAT, Micros, RETRY, SECOND, STALL, STARTUP_WAIT, SteadyTime,
 };
 
 /// A commit has stalled only if it has also taken this many times as long as most nodes' do. When all links are
@@ -45,8 +45,8 @@ const STALL_FACTOR: u64 = 4;
 
 pub struct Controller {
     me: NodeId,
-    failure_timeout_us: Micros,
-    commit_interval_us: Micros,
+    failure_timeout: Micros,
+    commit_interval: Micros,
     /// Raft's, which may differ from those that are declared.
     pub voters: Vec<NodeId>,
     leadership: Leadership,
@@ -73,8 +73,8 @@ impl Controller {
     pub fn new(me: NodeId, tuning: &Tuning) -> Controller {
         Controller {
             me,
-            failure_timeout_us: tuning.failure_timeout_us,
-            commit_interval_us: tuning.commit_interval_us,
+            failure_timeout: tuning.failure_timeout,
+            commit_interval: tuning.commit_interval,
             voters: Vec::new(),
             leadership: Leadership::default(),
             capacities: Capacities::default(),
@@ -108,18 +108,18 @@ impl Controller {
     }
 
     pub fn fresh_report(&self, node: NodeId, now: SteadyTime) -> Option<&Report> {
-        self.nodes.get(&node)?.fresh_report(now, self.failure_timeout_us)
+        self.nodes.get(&node)?.fresh_report(now, self.failure_timeout)
     }
 
     /// The nodes whose reports arrive at the moment.
     pub fn heard_nodes(&self, now: SteadyTime) -> Vec<NodeId> {
-        let heard = self.nodes.iter().filter(|(_, monitor)| monitor.fresh_report(now, HEARD_US).is_some());
+        let heard = self.nodes.iter().filter(|(_, monitor)| monitor.fresh_report(now, HEARD).is_some());
         heard.map(|(&node, _)| node).collect()
     }
 
     /// Whether most voters' reports arrive. If they do not, this node may itself be the one that is cut off.
     pub fn hears_quorum(&self, now: SteadyTime) -> bool {
-        self.most_voters(|voter| voter.fresh_report(now, self.failure_timeout_us).is_some())
+        self.most_voters(|voter| voter.fresh_report(now, self.failure_timeout).is_some())
     }
 
     fn most_voters(&self, test: impl Fn(&NodeMonitor) -> bool) -> bool {
@@ -154,22 +154,22 @@ impl Controller {
             return Vec::new();
         };
         // Just after a partition has healed, some reports are still on their way.
-        if now < leading_since + HEARTBEAT_US {
+        if now < leading_since + HEARTBEAT {
             return Vec::new();
         }
-        let timeout_us = self.failure_timeout_us;
-        let report_of = |node| Some((node, self.nodes.get(&node)?.fresh_report(now, timeout_us)?));
+        let timeout = self.failure_timeout;
+        let report_of = |node| Some((node, self.nodes.get(&node)?.fresh_report(now, timeout)?));
         let reports: Vec<_> = cluster.nodes().filter_map(|(node, _)| report_of(node)).collect();
-        let findings = self.tap_monitor.review(cluster, &reports, timeout_us, now);
+        let findings = self.tap_monitor.review(cluster, &reports, timeout, now);
         let TapFindings { give_ups, cut_off, excuses } = findings;
         let ratings = self.capacities.review(cluster, &reports, now);
         let mut commands = Vec::new();
         if let Some(stop) = stop.filter(|_| now >= self.next_stop) {
-            self.next_stop = now + RETRY_US;
+            self.next_stop = now + RETRY;
             commands.push(stop);
         }
         if !give_ups.is_empty() && now >= self.next_give_up {
-            self.next_give_up = now + HEARTBEAT_US;
+            self.next_give_up = now + HEARTBEAT;
             commands.push(Command::Taps { seen_version: cluster.version, changes: give_ups });
         }
 
@@ -178,15 +178,14 @@ impl Controller {
         let defers = self.leadership.defers_to(self.better_leader(cluster, &silent, now), now);
         // When this node stops getting reports, some are overdue a moment before the voters' are. And only
         // a report from so much later can show that a voter still hears the node.
-        let is_unproven =
-            |since: SteadyTime| !self.most_voters(|voter| voter.heard_at() > since + HEARSAY_US);
+        let is_unproven = |since: SteadyTime| !self.most_voters(|voter| voter.heard_at() > since + HEARSAY);
         for &(node, _) in silent.iter().filter(|&&(_, since)| defers || is_unproven(since)) {
             health[node.index()] = Health::Suspect;
         }
         let is_absent = |(node, _): (NodeId, _)| health[node.index()] < Health::Healthy;
         let is_new_cluster = cluster.shard(ShardId(0)).owner.is_none();
         let awaits_nodes =
-            is_new_cluster && now < leading_since + STARTUP_WAIT_US && cluster.nodes().any(is_absent);
+            is_new_cluster && now < leading_since + STARTUP_WAIT && cluster.nodes().any(is_absent);
         if !awaits_nodes {
             commands.extend(self.place(cluster, &health, ratings, now));
         }
@@ -200,7 +199,7 @@ impl Controller {
         feeds: Option<Feeds>,
         now: SteadyTime,
     ) -> Option<Command> {
-        let report_of = |(node, _)| self.nodes.get(&node)?.fresh_report(now, self.failure_timeout_us);
+        let report_of = |(node, _)| self.nodes.get(&node)?.fresh_report(now, self.failure_timeout);
         let reports: Vec<_> = cluster.nodes().filter_map(report_of).collect();
         let shards = self.overload.review(cluster, feeds, &reports, now);
         (self.leading_since.is_some() && shards != cluster.pause.shards)
@@ -215,13 +214,13 @@ impl Controller {
     fn silent_nodes(&self, cluster: &ClusterState, now: SteadyTime) -> Vec<(NodeId, SteadyTime)> {
         let up = cluster.nodes().filter(|(_, member)| member.up);
         let silences = up.map(|(node, _)| (node, self.nodes[&node].silent_since(self.awake_since)));
-        silences.filter(|&(_, since)| now >= since + self.failure_timeout_us).collect()
+        silences.filter(|&(_, since)| now >= since + self.failure_timeout).collect()
     }
 
     /// The nodes' commit intervals differ while a change is rolled out.
-    fn longest_interval_us(&self, now: SteadyTime) -> Micros {
+    fn longest_interval(&self, now: SteadyTime) -> Micros {
         let reports = self.nodes.keys().filter_map(|&node| self.fresh_report(node, now));
-        reports.map(|report| report.commit_interval_us).fold(self.commit_interval_us, Micros::max)
+        reports.map(|report| report.commit_interval).fold(self.commit_interval, Micros::max)
     }
 
     /// A voter that would have fewer nodes to fence.
@@ -282,7 +281,7 @@ impl Controller {
             }
             Command::Place { placed_version, fence, shards }
         };
-        (self.placed_version, self.next_placement) = (placed_version, now + RETRY_US);
+        (self.placed_version, self.next_placement) = (placed_version, now + RETRY);
         Some(command)
     }
 
@@ -291,34 +290,31 @@ impl Controller {
         cluster: &ClusterState,
         cut_off: &BTreeSet<NodeId>,
         excuses: &BTreeSet<TapId>,
-        leading_for_us: Micros,
+        leading_for: Micros,
         now: SteadyTime,
     ) -> Vec<Health> {
         let counts = cluster.shard_counts();
         let owners = cluster.nodes().filter(|&(node, _)| counts[node.index()] > 0);
         let heard = owners.filter(|&(node, _)| self.fresh_report(node, now).is_some());
         let heard: Vec<_> = heard.map(|(node, _)| &self.nodes[&node]).collect();
-        let limit_us = |longest_us: fn(&NodeMonitor, SteadyTime) -> Micros| {
-            let mut usual_us: Vec<_> = heard.iter().map(|monitor| longest_us(monitor, now)).collect();
-            usual_us.sort_unstable();
+        let limit = |longest: fn(&NodeMonitor, SteadyTime) -> Micros| {
+            let mut usual: Vec<_> = heard.iter().map(|monitor| longest(monitor, now)).collect();
+            usual.sort_unstable();
             // The lower median, so that one of two nodes can stall.
-            let usual_us =
-                usual_us.get(usual_us.len().saturating_sub(1) / 2).copied().unwrap_or(Micros::ZERO);
+            let usual = usual.get(usual.len().saturating_sub(1) / 2).copied().unwrap_or(Micros::ZERO);
             // Whatever has caused an election may have held commits up too.
-            if leading_for_us > 2 * SECOND { STALL_US.max(STALL_FACTOR * usual_us) } else { Micros::MAX }
+            if leading_for > 2 * SECOND { STALL.max(STALL_FACTOR * usual) } else { Micros::MAX }
         };
         // Copies need no leader. So a slow leader, which slows all commits, excuses no slow copy, not even its own.
-        let (stall_us, store_stall_us) =
-            (limit_us(NodeMonitor::longest_commit_us), limit_us(NodeMonitor::longest_store_us));
+        let (stall, store_stall) = (limit(NodeMonitor::longest_commit), limit(NodeMonitor::longest_store));
         // What a stored commit took before this term was spent waiting for a leader.
-        let has_stalled = |report: &Report| {
-            report.commit_age_us.min(leading_for_us) > stall_us || report.unstored_us > store_stall_us
-        };
+        let has_stalled =
+            |report: &Report| report.commit_age.min(leading_for) > stall || report.unstored > store_stall;
 
-        let report_of = |node| self.nodes.get(&node)?.fresh_report(now, self.failure_timeout_us);
+        let report_of = |node| self.nodes.get(&node)?.fresh_report(now, self.failure_timeout);
         // Nodes that go by the clock commit up to an interval apart.
-        let limit_us = stall_us.max(2 * self.longest_interval_us(now));
-        let stuck = self.progress.review(cluster, report_of, excuses, limit_us, now);
+        let limit = stall.max(2 * self.longest_interval(now));
+        let stuck = self.progress.review(cluster, report_of, excuses, limit, now);
 
         let mut health = vec![Health::Gone; cluster.members.len()];
         let (mut failing, mut crashing) = (Vec::new(), Vec::new());
@@ -330,15 +326,15 @@ impl Controller {
             if counts[index] == 0 && was_owner_in.is_some_and(|epoch| epoch != member.epoch) {
                 // No symptom shows sooner than this, so a node that fails until then had failed before.
                 if now >= self.cool_down.end {
-                    self.cool_down.start = now + self.failure_timeout_us + CUT_OFF_US;
+                    self.cool_down.start = now + self.failure_timeout + CUT_OFF;
                 }
-                self.cool_down.end = now + COOL_DOWN_US;
+                self.cool_down.end = now + COOL_DOWN;
             }
             if !member.up {
                 monitor.down_at = now;
             }
-            let is_silent = now >= monitor.silent_since(self.awake_since) + self.failure_timeout_us;
-            let report = monitor.fresh_report(now, self.failure_timeout_us);
+            let is_silent = now >= monitor.silent_since(self.awake_since) + self.failure_timeout;
+            let report = monitor.fresh_report(now, self.failure_timeout);
             let booted = report.is_some_and(|report| report.epoch == Some(member.epoch));
             let symptoms = Symptoms {
                 gone: !member.up || is_silent,

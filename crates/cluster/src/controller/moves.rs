@@ -24,7 +24,7 @@ const FETCH_BYTES_PER_US: u64 = 10;
 
 /// How long a large shard waits for its target to hold the state. A target whose disk is passed over as slow always
 /// lacks the newest delta.
-const PATIENCE_US: Micros = Micros::from_secs(20);
+const PATIENCE: Micros = Micros::from_secs(20);
 
 #[derive(Default)]
 pub struct Moves {
@@ -105,7 +105,7 @@ impl Moves {
             let may_fetch = pace.fetched_bytes + lacking_bytes
                 <= (now - pace.since + SECOND).as_micros() * FETCH_BYTES_PER_US;
             let is_ready =
-                lacking_bytes <= QUICK_FETCH_BYTES || now >= self.planned[&shard].planned_at + PATIENCE_US;
+                lacking_bytes <= QUICK_FETCH_BYTES || now >= self.planned[&shard].planned_at + PATIENCE;
             if room > 0
                 && is_ready
                 && may_fetch

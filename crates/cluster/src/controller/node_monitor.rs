@@ -2,17 +2,15 @@
 
 use super::placement::Health;
 use crosstap_protocol::messages::Report;
-use crosstap_timing::{
-    COOL_DOWN_US, CUT_OFF_US, Micros, PROBATION_US, STALL_US, STALLED_PROBATION_US, SteadyTime,
-};
+use crosstap_timing::{COOL_DOWN, CUT_OFF, Micros, PROBATION, STALL, STALLED_PROBATION, SteadyTime};
 
 /// A node keeps its shards through a restart only if it had run for this long since the one before.
-const STAYS_UP_US: Micros = Micros::from_secs(10);
+const STAYS_UP: Micros = Micros::from_secs(10);
 /// A node that fails only while it has shards looks well without them. So each time that it loses them again within
-/// `RELAPSE_US`, its probation is this many times as long, up to a limit.
+/// `RELAPSE`, its probation is this many times as long, up to a limit.
 const PROBATION_FACTOR: u64 = 4;
-const MAX_PROBATION_US: Micros = STALLED_PROBATION_US;
-const RELAPSE_US: Micros = Micros::from_secs(600);
+const MAX_PROBATION: Micros = STALLED_PROBATION;
+const RELAPSE: Micros = Micros::from_secs(600);
 
 #[derive(Default)]
 pub struct NodeMonitor {
@@ -43,19 +41,19 @@ pub struct NodeMonitor {
 /// The greatest age that has lately been reported.
 #[derive(Default)]
 struct Longest {
-    age_us: Micros,
+    age: Micros,
     at: SteadyTime,
 }
 
 impl Longest {
-    fn note(&mut self, age_us: Micros, now: SteadyTime) {
-        if age_us >= self.age_us(now) {
-            *self = Longest { age_us, at: now };
+    fn note(&mut self, age: Micros, now: SteadyTime) {
+        if age >= self.age(now) {
+            *self = Longest { age, at: now };
         }
     }
 
-    fn age_us(&self, now: SteadyTime) -> Micros {
-        if now < self.at + COOL_DOWN_US { self.age_us } else { Micros::ZERO }
+    fn age(&self, now: SteadyTime) -> Micros {
+        if now < self.at + COOL_DOWN { self.age } else { Micros::ZERO }
     }
 }
 
@@ -90,15 +88,14 @@ impl NodeMonitor {
     /// What a commit took before `led_since` was spent waiting for a leader, and says nothing of the node's load.
     pub fn handle_report(&mut self, report: Report, led_since: Option<SteadyTime>, now: SteadyTime) {
         // A process that wakes after it was replaced at another address reports until it hears of that.
-        let has_successor =
-            self.fresh_report(now, STALL_US).is_some_and(|last| last.process != report.process);
+        let has_successor = self.fresh_report(now, STALL).is_some_and(|last| last.process != report.process);
         if has_successor && report.epoch.is_some_and(|epoch| epoch < self.last_epoch) {
             return;
         }
         self.last_epoch = report.epoch.unwrap_or(self.last_epoch);
-        let age_us = led_since.map_or(Micros::ZERO, |since| report.commit_age_us.min(now - since));
-        self.longest_commit.note(age_us, now);
-        self.longest_store.note(report.unstored_us, now);
+        let age = led_since.map_or(Micros::ZERO, |since| report.commit_age.min(now - since));
+        self.longest_commit.note(age, now);
+        self.longest_store.note(report.unstored, now);
         if self.last_report.as_ref().is_some_and(|last| last.report.process != report.process) {
             self.restarted_again = self.is_newly_restarted(now);
             self.restarted_at = Some(now);
@@ -109,7 +106,7 @@ impl NodeMonitor {
     }
 
     fn is_newly_restarted(&self, now: SteadyTime) -> bool {
-        self.restarted_at.is_some_and(|at| now < at + STAYS_UP_US)
+        self.restarted_at.is_some_and(|at| now < at + STAYS_UP)
     }
 
     pub fn heard_at(&self) -> SteadyTime {
@@ -123,20 +120,20 @@ impl NodeMonitor {
 
     /// How long its commits have lately taken. The one in flight alone would say too little: it may have just begun, and
     /// a node that waits for slices on a full link has none.
-    pub fn longest_commit_us(&self, now: SteadyTime) -> Micros {
-        let in_flight_us = self.last_report.as_ref().map_or(Micros::ZERO, |last| last.report.commit_age_us);
-        in_flight_us.max(self.longest_commit.age_us(now))
+    pub fn longest_commit(&self, now: SteadyTime) -> Micros {
+        let in_flight = self.last_report.as_ref().map_or(Micros::ZERO, |last| last.report.commit_age);
+        in_flight.max(self.longest_commit.age(now))
     }
 
     /// How long its commits have lately taken to get their copies.
-    pub fn longest_store_us(&self, now: SteadyTime) -> Micros {
-        self.longest_store.age_us(now)
+    pub fn longest_store(&self, now: SteadyTime) -> Micros {
+        self.longest_store.age(now)
     }
 
-    pub fn fresh_report(&self, now: SteadyTime, timeout_us: Micros) -> Option<&Report> {
+    pub fn fresh_report(&self, now: SteadyTime, timeout: Micros) -> Option<&Report> {
         self.last_report
             .as_ref()
-            .filter(|last_report| now - last_report.at < timeout_us)
+            .filter(|last_report| now - last_report.at < timeout)
             .map(|last_report| &last_report.report)
     }
 
@@ -146,14 +143,14 @@ impl NodeMonitor {
         if has_shards || was_owner_in.is_none_or(|before| before == epoch) {
             return;
         }
-        let earlier_us = self.earned_probation_us(now);
-        let probation_us = earlier_us.map_or(PROBATION_US, |us| MAX_PROBATION_US.min(us * PROBATION_FACTOR));
-        self.last_failure = Some((now, probation_us));
-        self.stable_from = self.stable_from.max(now + probation_us);
+        let earlier = self.earned_probation(now);
+        let probation = earlier.map_or(PROBATION, |duration| MAX_PROBATION.min(duration * PROBATION_FACTOR));
+        self.last_failure = Some((now, probation));
+        self.stable_from = self.stable_from.max(now + probation);
     }
 
-    fn earned_probation_us(&self, now: SteadyTime) -> Option<Micros> {
-        self.last_failure.filter(|&(at, _)| now < at + RELAPSE_US).map(|(_, probation_us)| probation_us)
+    fn earned_probation(&self, now: SteadyTime) -> Option<Micros> {
+        self.last_failure.filter(|&(at, _)| now < at + RELAPSE).map(|(_, probation)| probation)
     }
 
     pub fn forget_symptoms(&mut self) {
@@ -161,12 +158,12 @@ impl NodeMonitor {
     }
 
     pub fn diagnose(&mut self, symptoms: Symptoms, now: SteadyTime) -> Diagnosis {
-        let lasted = |since: &mut Option<SteadyTime>, holds: bool, limit_us: Micros| {
+        let lasted = |since: &mut Option<SteadyTime>, holds: bool, limit: Micros| {
             *since = holds.then(|| since.unwrap_or(now));
-            since.is_some_and(|since| now >= since + limit_us)
+            since.is_some_and(|since| now >= since + limit)
         };
-        let stays_cut_off = lasted(&mut self.cut_off_since, symptoms.cut_off, CUT_OFF_US);
-        let stalled = lasted(&mut self.out_of_date_since, symptoms.out_of_date, STALL_US) || symptoms.slow;
+        let stays_cut_off = lasted(&mut self.cut_off_since, symptoms.cut_off, CUT_OFF);
+        let stalled = lasted(&mut self.out_of_date_since, symptoms.out_of_date, STALL) || symptoms.slow;
         let crashing = self.restarted_again && self.is_newly_restarted(now);
         self.complaint = match symptoms {
             Symptoms { gone: true, .. } => "no report has come from it for failure-timeout",
@@ -186,9 +183,9 @@ impl NodeMonitor {
             Health::Stable
         };
         if health < Health::Healthy {
-            let least_us = if stalled { STALLED_PROBATION_US } else { PROBATION_US };
-            let probation_us = least_us.max(self.earned_probation_us(now).unwrap_or(Micros::ZERO));
-            self.stable_from = self.stable_from.max(now + probation_us);
+            let least = if stalled { STALLED_PROBATION } else { PROBATION };
+            let probation = least.max(self.earned_probation(now).unwrap_or(Micros::ZERO));
+            self.stable_from = self.stable_from.max(now + probation);
         }
         Diagnosis { health, failing: stays_cut_off || stalled, crashing }
     }
@@ -208,7 +205,7 @@ mod tests {
         }
         let symptoms =
             Symptoms { gone: false, booted: true, cut_off: false, out_of_date: false, slow: false };
-        (monitor.fresh_report(now, STALL_US).unwrap().process, monitor.diagnose(symptoms, now).crashing)
+        (monitor.fresh_report(now, STALL).unwrap().process, monitor.diagnose(symptoms, now).crashing)
     }
 
     #[test]
@@ -250,9 +247,9 @@ mod tests {
     fn a_commit_that_waited_for_the_last_leader_excuses_no_slow_one_once_it_is_over() {
         let (mut monitor, at) = (NodeMonitor::default(), SteadyTime::from_secs);
         let mut longest_s = |second, age_s, led_since: Option<u64>| {
-            let report = Report { commit_age_us: age_s * SECOND, ..Report::default() };
+            let report = Report { commit_age: age_s * SECOND, ..Report::default() };
             monitor.handle_report(report, led_since.map(at), at(second));
-            monitor.longest_commit_us(at(second)) / SECOND
+            monitor.longest_commit(at(second)) / SECOND
         };
         assert_eq!(
             [longest_s(19, 7, None), longest_s(21, 9, Some(20)), longest_s(22, 0, Some(20))],

@@ -252,7 +252,7 @@ mod tests {
                 checksum: 0,
                 holders: shard.owner.into_iter().chain(shard.standby).collect(),
             };
-            shard.chain.push(Delta { object, position_us: CaptureTime::ZERO, open_connections: 0 });
+            shard.chain.push(Delta { object, position: CaptureTime::ZERO, open_connections: 0 });
             shard.chain.drain(..shard.chain.len().saturating_sub(3));
         }
     }

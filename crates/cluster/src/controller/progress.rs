@@ -23,52 +23,51 @@ pub struct Progress {
 
 #[derive(Clone, Copy)]
 struct Standstill {
-    position_us: CaptureTime,
+    position: CaptureTime,
     /// When most nodes had passed it, and so had the next packets.
     since: SteadyTime,
     /// How far they had come then.
-    typical_us: CaptureTime,
+    typical: CaptureTime,
 }
 
 impl Progress {
-    /// The nodes whose slowest shard has stood still for `limit_us`, plus an allowance for their shards' size.
+    /// The nodes whose slowest shard has stood still for `limit`, plus an allowance for their shards' size.
     /// `excuses` are the taps whose silence is not the fault of a node that misses them.
     pub fn review<'a>(
         &mut self,
         cluster: &'a ClusterState,
         report_of: impl Fn(NodeId) -> Option<&'a Report>,
         excuses: &BTreeSet<TapId>,
-        limit_us: Micros,
+        limit: Micros,
         now: SteadyTime,
     ) -> Vec<NodeId> {
-        let mut lowest_us = vec![None; cluster.members.len()];
+        let mut lowest = vec![None; cluster.members.len()];
         for (_, shard) in cluster.shards() {
-            if let Some(lowest_us) = shard.owner.map(|owner| &mut lowest_us[owner.index()]) {
-                *lowest_us = Some(shard.position_us.min(lowest_us.unwrap_or(CaptureTime::MAX)));
+            if let Some(lowest) = shard.owner.map(|owner| &mut lowest[owner.index()]) {
+                *lowest = Some(shard.position.min(lowest.unwrap_or(CaptureTime::MAX)));
             }
         }
-        let typical_us = crate::median(lowest_us.iter().flatten().copied()).unwrap_or(CaptureTime::ZERO);
+        let typical = crate::median(lowest.iter().flatten().copied()).unwrap_or(CaptureTime::ZERO);
         let shards_of = |node| cluster.shards().filter(move |(_, shard)| shard.owner == Some(node));
-        let standstill = |(node, lowest_us): (NodeId, Option<CaptureTime>)| {
-            let position_us = lowest_us.filter(|&us| us < typical_us)?;
-            let earlier = self.trailing.get(&node).filter(|earlier| earlier.position_us == position_us);
-            let standstill = earlier.copied().unwrap_or(Standstill { position_us, since: now, typical_us });
+        let standstill = |(node, lowest): (NodeId, Option<CaptureTime>)| {
+            let position = lowest.filter(|&time| time < typical)?;
+            let earlier = self.trailing.get(&node).filter(|earlier| earlier.position == position);
+            let standstill = earlier.copied().unwrap_or(Standstill { position, since: now, typical });
             let are_lost = || {
                 let census = Census::new(cluster, &report_of);
-                shards_of(node)
-                    .all(|(id, shard)| shard.position_us > position_us || census.is_beyond_loading(id))
+                shards_of(node).all(|(id, shard)| shard.position > position || census.is_beyond_loading(id))
             };
             // A loss starts the clock afresh so early that a shard has time to load once it is abandoned.
             let is_excused = report_of(node)
-                .is_some_and(|report| waits_for_others(cluster, report, excuses, position_us))
-                || (now - standstill.since > limit_us / 4 && are_lost());
+                .is_some_and(|report| waits_for_others(cluster, report, excuses, position))
+                || (now - standstill.since > limit / 4 && are_lost());
             (!is_excused).then_some((node, standstill))
         };
-        self.trailing = NodeId::all().zip(lowest_us).filter_map(standstill).collect();
+        self.trailing = NodeId::all().zip(lowest).filter_map(standstill).collect();
         let is_stuck = |&(&node, standstill): &(&NodeId, &Standstill)| {
             let bytes = || shards_of(node).map(|(_, shard)| shard.state_bytes()).sum::<u64>();
-            typical_us.saturating_since(standstill.typical_us) > limit_us / 2
-                && now - standstill.since > limit_us + bytes() / SLOWEST_BYTES_PER_US * MICROSECOND
+            typical.saturating_since(standstill.typical) > limit / 2
+                && now - standstill.since > limit + bytes() / SLOWEST_BYTES_PER_US * MICROSECOND
         };
         self.trailing.iter().filter(is_stuck).map(|(&node, _)| node).collect()
     }
@@ -79,9 +78,9 @@ fn waits_for_others(
     cluster: &ClusterState,
     report: &Report,
     excuses: &BTreeSet<TapId>,
-    position_us: CaptureTime,
+    position: CaptureTime,
 ) -> bool {
-    let silent = report.lags.iter().filter(|lag| lag.silent_us > Micros::ZERO && excuses.contains(&lag.tap));
+    let silent = report.lags.iter().filter(|lag| lag.silent > Micros::ZERO && excuses.contains(&lag.tap));
     let mut taps = silent.filter_map(|lag| cluster.taps.get(usize::from(lag.tap)));
-    report.awaits_sink || taps.any(|tap| !tap.is_over(position_us) && tap.given_up_us <= position_us)
+    report.awaits_sink || taps.any(|tap| !tap.is_over(position) && tap.given_up <= position)
 }

@@ -11,14 +11,14 @@ use crosstap_packet::TapId;
 use crate::state::{ClusterState, TapChange};
 use crosstap_protocol::ids::NodeId;
 use crosstap_protocol::messages::{LagReport, Report};
-use crosstap_timing::{CaptureTime, Micros, RECONNECT_US, SILENT_US, SteadyTime};
+use crosstap_timing::{CaptureTime, Micros, RECONNECT, SILENT, SteadyTime};
 
 /// A full link loses packets, and TCP waits twice as long after each loss in a row: 3.6 s for four. Fencing such a node
 /// would only fill the others' links. So while links stutter, a silence must last this much longer to count.
-const STUTTER_US: Micros = Micros::from_secs(2);
+const STUTTER: Micros = Micros::from_secs(2);
 /// In a stutter, an owner misses a tap and then hears it again. Links count as stuttering while there have been two
 /// within this time. One alone says nothing of the next, and a full link has dozens.
-const STUTTER_MEMORY_US: Micros = Micros::from_secs(60);
+const STUTTER_MEMORY: Micros = Micros::from_secs(60);
 
 #[derive(Default)]
 pub struct TapMonitor {
@@ -50,10 +50,10 @@ impl TapMonitor {
 
     fn note_stutter(&mut self, now: SteadyTime) {
         // The links that one break has held up do not all go on at once.
-        if self.last_stutter.is_none_or(|last| now >= last + STUTTER_US)
+        if self.last_stutter.is_none_or(|last| now >= last + STUTTER)
             && let Some(last) = self.last_stutter.replace(now)
         {
-            self.stutters_until = last + STUTTER_MEMORY_US;
+            self.stutters_until = last + STUTTER_MEMORY;
         }
     }
 
@@ -61,7 +61,7 @@ impl TapMonitor {
         &mut self,
         cluster: &ClusterState,
         reports: &[(NodeId, &Report)],
-        failure_timeout_us: Micros,
+        failure_timeout: Micros,
         now: SteadyTime,
     ) -> TapFindings {
         // A node that comes back from a partition has missed every tap on the other side, so only reports of
@@ -75,39 +75,39 @@ impl TapMonitor {
         }
 
         let is_heard = |(tap, node): &(TapId, NodeId)| {
-            let is_silent = |lag: &LagReport| lag.tap == *tap && lag.silent_us > Micros::ZERO;
+            let is_silent = |lag: &LagReport| lag.tap == *tap && lag.silent > Micros::ZERO;
             reports.get(node).is_some_and(|report| !report.lags.iter().any(is_silent))
         };
         if std::mem::take(&mut self.missed).iter().any(is_heard) {
             self.note_stutter(now);
         }
         let owns_shards = |node: &NodeId| reports[node].shards > 0;
-        let mut silences_us: BTreeMap<NodeId, Vec<Micros>> = BTreeMap::new();
+        let mut silences: BTreeMap<NodeId, Vec<Micros>> = BTreeMap::new();
         for (&tap, lags) in &by_tap {
-            let silent = lags.iter().filter(|(_, lag)| lag.silent_us > Micros::ZERO);
+            let silent = lags.iter().filter(|(_, lag)| lag.silent > Micros::ZERO);
             if is_most(silent.clone().count()) {
                 self.silent_at.insert(tap, now);
-            } else if self.silent_at.get(&tap).is_none_or(|&silent_at| now >= silent_at + RECONNECT_US) {
+            } else if self.silent_at.get(&tap).is_none_or(|&silent_at| now >= silent_at + RECONNECT) {
                 let owners = silent.clone().map(|&(node, _)| node).filter(owns_shards);
                 self.missed.extend(owners.map(|node| (tap, node)));
-                silent.for_each(|(node, lag)| silences_us.entry(*node).or_default().push(lag.silent_us));
+                silent.for_each(|(node, lag)| silences.entry(*node).or_default().push(lag.silent));
             }
         }
         self.missed_at.extend(self.missed.iter().map(|&(_, node)| (node, now)));
-        self.missed_at.retain(|_, missed_at| now < *missed_at + STUTTER_MEMORY_US);
+        self.missed_at.retain(|_, missed_at| now < *missed_at + STUTTER_MEMORY);
         let most_miss_taps = is_most(reports.keys().filter(|node| self.missed_at.contains_key(node)).count());
-        let is_away = |tap| self.silent_at.get(tap).is_some_and(|&silent_at| now < silent_at + RECONNECT_US);
+        let is_away = |tap| self.silent_at.get(tap).is_some_and(|&silent_at| now < silent_at + RECONNECT);
         let mut excuses: BTreeSet<_> =
             by_tap.keys().filter(|tap| most_miss_taps || is_away(*tap)).copied().collect();
 
-        let limit_us = failure_timeout_us + if now < self.stutters_until { STUTTER_US } else { Micros::ZERO };
-        let running = cluster.taps.iter().filter(|tap| tap.until_us.is_none()).count();
-        silences_us.retain(|_, silences_us| {
-            let over = |limit_us| silences_us.iter().filter(|&&silent_us| silent_us > limit_us).count();
+        let limit = failure_timeout + if now < self.stutters_until { STUTTER } else { Micros::ZERO };
+        let running = cluster.taps.iter().filter(|tap| tap.until.is_none()).count();
+        silences.retain(|_, silences| {
+            let over = |limit| silences.iter().filter(|&&silence| silence > limit).count();
             // A full link holds up its streams one at a time.
-            over(limit_us) > 0 || over(failure_timeout_us) > (running / 2).max(1)
+            over(limit) > 0 || over(failure_timeout) > (running / 2).max(1)
         });
-        let mut cut_off: BTreeSet<_> = silences_us.into_keys().collect();
+        let mut cut_off: BTreeSet<_> = silences.into_keys().collect();
         // If most nodes are cut off from some tap, too few would be left to take over. So owners keep their
         // shards, and one owner's vote is enough to give a tap up.
         let owners_stay = is_most(cut_off.len());
@@ -116,11 +116,10 @@ impl TapMonitor {
         let has_owners = reports.keys().any(owns_shards);
         for lags in by_tap.values().filter(|_| has_owners) {
             let (owners, others): (Vec<_>, Vec<_>) = lags.iter().partition(|(node, _)| owns_shards(node));
-            if owners.iter().all(|(_, lag)| lag.give_up_us == CaptureTime::ZERO) {
-                let limit_us = failure_timeout_us
-                    + owners.iter().map(|(_, lag)| lag.silent_us).max().unwrap_or(Micros::ZERO);
-                cut_off
-                    .extend(others.iter().filter(|(_, lag)| lag.silent_us > limit_us).map(|(node, _)| node));
+            if owners.iter().all(|(_, lag)| lag.give_up == CaptureTime::ZERO) {
+                let limit =
+                    failure_timeout + owners.iter().map(|(_, lag)| lag.silent).max().unwrap_or(Micros::ZERO);
+                cut_off.extend(others.iter().filter(|(_, lag)| lag.silent > limit).map(|(node, _)| node));
             }
         }
 
@@ -128,29 +127,28 @@ impl TapMonitor {
             let incarnation = cluster.taps.get(usize::from(tap)).filter(|tap| !tap.retired)?.incarnation;
             let (known, stale_until) = self.feeds.entry(tap).or_insert((incarnation, now));
             if std::mem::replace(known, incarnation) != incarnation {
-                *stale_until = now + SILENT_US;
+                *stale_until = now + SILENT;
             }
             if now < *stale_until {
                 return None;
             }
             // An agent that any node still hears has only lost some links.
             let is_unheard =
-                lags.iter().filter(|(_, lag)| lag.silent_us > Micros::ZERO).count() == reports.len();
+                lags.iter().filter(|(_, lag)| lag.silent > Micros::ZERO).count() == reports.len();
             let votes = lags
                 .iter()
-                .filter(|(_, lag)| lag.give_up_us > CaptureTime::ZERO && (is_unheard || !lag.hung_up));
+                .filter(|(_, lag)| lag.give_up > CaptureTime::ZERO && (is_unheard || !lag.hung_up));
             // A dying process resets the links on which it has a message unread. One that it closed vouches for those.
             let is_vouched = votes.clone().any(|(_, lag)| lag.hung_up);
-            let seconds = lags
-                .iter()
-                .filter(|(_, lag)| is_vouched && lag.hung_up && lag.give_up_us == CaptureTime::ZERO);
+            let seconds =
+                lags.iter().filter(|(_, lag)| is_vouched && lag.hung_up && lag.give_up == CaptureTime::ZERO);
             let backers = votes.clone().chain(seconds);
             let has_owners_vote = backers.clone().any(|(node, _)| owns_shards(node));
             let has_votes = (is_most(backers.count()) && (has_owners_vote || !has_owners))
                 || (owners_stay && has_owners_vote);
-            let before_us = cluster.layout.floor(crate::median(votes.map(|(_, lag)| lag.give_up_us))?);
-            (has_votes && before_us > cluster.taps[usize::from(tap)].given_up_us)
-                .then_some((tap, TapChange::GiveUp { before_us }))
+            let before = cluster.layout.floor(crate::median(votes.map(|(_, lag)| lag.give_up))?);
+            (has_votes && before > cluster.taps[usize::from(tap)].given_up)
+                .then_some((tap, TapChange::GiveUp { before }))
         });
         TapFindings { give_ups: give_ups.collect(), cut_off, excuses }
     }
@@ -162,8 +160,8 @@ mod tests {
     use crosstap_timing::SECOND;
 
     const SILENT: LagReport =
-        LagReport { tap: 0, silent_us: Micros::from_secs(20), hung_up: false, give_up_us: CaptureTime::ZERO };
-    const OVERDUE: LagReport = LagReport { give_up_us: CaptureTime::from_secs(50), ..SILENT };
+        LagReport { tap: 0, silent: Micros::from_secs(20), hung_up: false, give_up: CaptureTime::ZERO };
+    const OVERDUE: LagReport = LagReport { give_up: CaptureTime::from_secs(50), ..SILENT };
     const HUNG_UP: LagReport = LagReport { hung_up: true, ..OVERDUE };
 
     /// Whether the tap is given up on, and who is cut off. Three nodes report, each with its epoch; 0 is current.
@@ -213,12 +211,12 @@ mod tests {
         };
         assert_eq!(with_owner(None), (false, vec![1, 2]));
         assert_eq!(
-            with_owner(Some(LagReport { silent_us: 5 * SECOND, ..SILENT })),
+            with_owner(Some(LagReport { silent: 5 * SECOND, ..SILENT })),
             (false, vec![1, 2]),
             "a stall"
         );
         assert_eq!(with_owner(Some(SILENT)), (false, vec![]), "all lost it together");
-        assert_eq!(with_owner(Some(LagReport { silent_us: 5 * SECOND, ..OVERDUE })), (true, vec![]));
+        assert_eq!(with_owner(Some(LagReport { silent: 5 * SECOND, ..OVERDUE })), (true, vec![]));
     }
 
     #[test]
@@ -256,7 +254,7 @@ mod tests {
     const WELL: (u64, Option<LagReport>) = (0, None);
 
     fn silent(seconds: u64) -> (u64, Option<LagReport>) {
-        (0, Some(LagReport { silent_us: seconds * SECOND, ..SILENT }))
+        (0, Some(LagReport { silent: seconds * SECOND, ..SILENT }))
     }
 
     /// The second node, which has so many shards, has missed a tap until each of these seconds.
@@ -299,7 +297,7 @@ mod tests {
             let reports = [missed, 0, 0].map(|missed| Report {
                 epoch: Some(0),
                 shards: 1,
-                lags: (0..missed).map(|tap| LagReport { tap, silent_us: 2 * SECOND, ..SILENT }).collect(),
+                lags: (0..missed).map(|tap| LagReport { tap, silent: 2 * SECOND, ..SILENT }).collect(),
                 ..Report::default()
             });
             let reports: Vec<_> = NodeId::all().zip(&reports).collect();

@@ -3,7 +3,7 @@ use std::sync::Arc;
 use super::*;
 use crate::copies::rule::tests::cluster;
 use crosstap_protocol::messages::{LagReport, LongStep};
-use crosstap_timing::{CaptureTime, DEFAULT_FAILURE_TIMEOUT_US, MICROSECOND, MILLISECOND};
+use crosstap_timing::{CaptureTime, DEFAULT_FAILURE_TIMEOUT, MICROSECOND, MILLISECOND};
 
 /// What a leader does in 30 s, in a cluster of five nodes with a shard each. Nothing that it asks for takes effect.
 #[derive(Default)]
@@ -16,9 +16,9 @@ struct Outcome {
 
 fn tuning() -> Tuning {
     Tuning {
-        max_lag_us: 24 * SECOND,
-        commit_interval_us: 2 * SECOND,
-        failure_timeout_us: DEFAULT_FAILURE_TIMEOUT_US,
+        max_lag: 24 * SECOND,
+        commit_interval: 2 * SECOND,
+        failure_timeout: DEFAULT_FAILURE_TIMEOUT,
         workers: 1,
         memory_bytes: 0,
         usable_bytes: 0,
@@ -34,20 +34,20 @@ fn play(voters: usize, beat: impl Fn(Micros, NodeId, &mut ClusterState, &mut Rep
     (cluster.layout.shards, cluster.shards) = (5, (0..5).map(shard).collect());
     let (mut controller, mut outcome) = (Controller::new(NodeId(0), &tuning()), Outcome::default());
     controller.voters = NodeId::all().take(voters).collect();
-    for now_us in (1..120).map(|beat| beat * HEARTBEAT_US) {
-        let now = SteadyTime::ZERO + now_us;
+    for current_time in (1..120).map(|beat| beat * HEARTBEAT) {
+        let now = SteadyTime::ZERO + current_time;
         for node in NodeId::all().take(5) {
             let mut report = Report { epoch: Some(0), shards: 1, ..Report::default() };
-            if beat(now_us, node, &mut cluster, &mut report) {
+            if beat(current_time, node, &mut cluster, &mut report) {
                 controller.handle_report(node, report, now);
             }
         }
         for command in controller.tick(&cluster, true, now) {
             let Command::Place { fence, .. } = command else { panic!("no tap is given up on") };
-            fence.iter().for_each(|node| _ = outcome.fenced.entry(node.0).or_insert(now_us / SECOND));
+            fence.iter().for_each(|node| _ = outcome.fenced.entry(node.0).or_insert(current_time / SECOND));
         }
         outcome.step_down =
-            outcome.step_down.or(controller.poll_step_down().map(|asked| (asked, now_us / SECOND)));
+            outcome.step_down.or(controller.poll_step_down().map(|asked| (asked, current_time / SECOND)));
     }
     outcome
 }
@@ -56,16 +56,16 @@ fn fenced_if(beat: impl Fn(Micros, NodeId, &mut ClusterState, &mut Report) -> bo
     play(5, beat).fenced.into_keys().collect()
 }
 
-fn commit(cluster: &mut ClusterState, node: NodeId, position_us: CaptureTime) {
-    Arc::make_mut(&mut cluster.shards[node.index()]).position_us = position_us;
+fn commit(cluster: &mut ClusterState, node: NodeId, position: CaptureTime) {
+    Arc::make_mut(&mut cluster.shards[node.index()]).position = position;
 }
 
 #[test]
 fn a_slow_commit_gets_a_node_fenced_only_if_the_others_are_far_quicker() {
     // Each node's commits follow each other, and take so many seconds.
     let fenced = |commits_s: [u64; 5]| {
-        fenced_if(|now_us, node, _, report| {
-            report.commit_age_us = MICROSECOND + now_us % (commits_s[node.index()] * SECOND);
+        fenced_if(|now, node, _, report| {
+            report.commit_age = MICROSECOND + now % (commits_s[node.index()] * SECOND);
             true
         })
     };
@@ -77,11 +77,11 @@ fn a_slow_commit_gets_a_node_fenced_only_if_the_others_are_far_quicker() {
 #[test]
 fn a_node_is_not_fenced_while_a_large_batch_holds_its_commit_up() {
     for (works_s, fenced) in [(30, [].into()), (20, [(4, 20)].into())] {
-        let outcome = play(5, |now_us, node, cluster, report| {
+        let outcome = play(5, |now, node, cluster, report| {
             if node.0 == 4 {
-                (report.commit_age_us, report.is_working) = (now_us, now_us < works_s * SECOND);
+                (report.commit_age, report.is_working) = (now, now < works_s * SECOND);
             } else {
-                commit(cluster, node, CaptureTime::ZERO + now_us);
+                commit(cluster, node, CaptureTime::ZERO + now);
             }
             true
         });
@@ -101,10 +101,10 @@ fn a_shard_is_stopped_once_one_batch_has_hung_two_nodes() {
             let (now, key) = (SteadyTime::from_secs(second), "a and b".into());
             let long_step = LongStep {
                 shard: ShardId(1),
-                start_us: CaptureTime::from_secs(start_s),
+                start: CaptureTime::from_secs(start_s),
                 packets: 9,
                 key,
-                taken_us: Micros::ZERO,
+                taken: Micros::ZERO,
                 hangs: node > 0,
             };
             controller.handle_report(
@@ -132,9 +132,9 @@ fn a_shard_is_stopped_once_one_batch_has_hung_two_nodes() {
 fn the_time_that_a_commit_waited_for_a_leader_gets_no_node_fenced() {
     // Node 4's commit began 4 s before the term, and the new leader's log reaches it at that second.
     for (reached_s, fenced) in [(4, [].into()), (30, [(4, 5)].into())] {
-        let outcome = play(3, |now_us, node, _, report| {
-            let waits = node.0 == 4 && now_us <= reached_s * SECOND;
-            report.commit_age_us = if waits { now_us + 4 * SECOND } else { Micros::ZERO };
+        let outcome = play(3, |now, node, _, report| {
+            let waits = node.0 == 4 && now <= reached_s * SECOND;
+            report.commit_age = if waits { now + 4 * SECOND } else { Micros::ZERO };
             true
         });
         assert_eq!(outcome.fenced, fenced);
@@ -163,10 +163,10 @@ fn a_voter_that_does_not_lead_notes_a_nodes_failures_for_its_probation() {
 #[test]
 fn a_leader_on_a_narrow_link_goes_in_time_though_it_slows_the_others_commits() {
     // From 10 s on, its own commit never gets its copies. The others' go through it, and take 2.5 s.
-    let outcome = play(5, |now_us, node, _, report| {
-        let own_us = now_us.saturating_sub(10 * SECOND);
-        report.commit_age_us = if node.0 == 0 { own_us } else { now_us % (5 * SECOND / 2) };
-        report.unstored_us = if node.0 == 0 { own_us } else { report.commit_age_us.min(HEARTBEAT_US) };
+    let outcome = play(5, |now, node, _, report| {
+        let own = now.saturating_sub(10 * SECOND);
+        report.commit_age = if node.0 == 0 { own } else { now % (5 * SECOND / 2) };
+        report.unstored = if node.0 == 0 { own } else { report.commit_age.min(HEARTBEAT) };
         true
     });
     let goes_at_s = outcome.step_down.map_or(outcome.fenced[&0], |(_, second)| second);
@@ -176,9 +176,9 @@ fn a_leader_on_a_narrow_link_goes_in_time_though_it_slows_the_others_commits() {
 #[test]
 fn a_new_leader_does_not_time_a_stalled_copy_afresh_and_spares_it_where_all_are_slow() {
     let fenced = |slow_from: u16| {
-        let outcome = play(5, |now_us, node, _, report| {
-            report.unstored_us = if node.0 >= slow_from { now_us + STALL_US } else { Micros::ZERO };
-            report.commit_age_us = report.unstored_us;
+        let outcome = play(5, |now, node, _, report| {
+            report.unstored = if node.0 >= slow_from { now + STALL } else { Micros::ZERO };
+            report.commit_age = report.unstored;
             true
         });
         outcome.fenced
@@ -189,9 +189,9 @@ fn a_new_leader_does_not_time_a_stalled_copy_afresh_and_spares_it_where_all_are_
 #[test]
 fn a_leader_whose_reports_falter_fences_no_node_before_a_voter_could_say_that_it_hears_it() {
     // The two other voters' reports stall a second after that node's, and have not yet been missed when that is.
-    let outcome = play(3, |now_us, node, _, _| match node.0 {
-        1 | 2 => !(11 * SECOND + MICROSECOND..12 * SECOND).contains(&now_us),
-        4 => !(10 * SECOND + MICROSECOND..12 * SECOND).contains(&now_us),
+    let outcome = play(3, |now, node, _, _| match node.0 {
+        1 | 2 => !(11 * SECOND + MICROSECOND..12 * SECOND).contains(&now),
+        4 => !(10 * SECOND + MICROSECOND..12 * SECOND).contains(&now),
         _ => true,
     });
     assert_eq!(outcome.fenced, [].into());
@@ -202,9 +202,9 @@ fn a_leader_whose_reports_falter_fences_no_node_before_a_voter_could_say_that_it
 #[should_panic(expected = "a node is fenced that is no slower than the others")]
 fn no_node_is_fenced_for_meeting_first_what_all_disks_do() {
     // Every commit takes 7 s, but for those that the first four nodes make in the first 6 s.
-    let fenced = fenced_if(|now_us, node, _, report| {
-        let slow_us = now_us.checked_sub(if node.0 < 4 { 6 * SECOND } else { Micros::ZERO });
-        report.commit_age_us = MICROSECOND + slow_us.map_or(now_us % SECOND, |us| us % (7 * SECOND));
+    let fenced = fenced_if(|now, node, _, report| {
+        let slow = now.checked_sub(if node.0 < 4 { 6 * SECOND } else { Micros::ZERO });
+        report.commit_age = MICROSECOND + slow.map_or(now % SECOND, |duration| duration % (7 * SECOND));
         true
     });
     assert!(fenced.is_empty(), "a node is fenced that is no slower than the others");
@@ -213,9 +213,9 @@ fn no_node_is_fenced_for_meeting_first_what_all_disks_do() {
 #[test]
 fn a_node_that_has_just_booted_has_the_failure_timeout_for_its_first_report() {
     for (first_report_s, fenced) in [(11, [].into()), (12, [4].into())] {
-        let found = fenced_if(|now_us, node, cluster, _| {
-            Arc::make_mut(&mut cluster.members[4]).up = now_us >= 10 * SECOND;
-            node.0 < 4 || now_us >= first_report_s * SECOND
+        let found = fenced_if(|now, node, cluster, _| {
+            Arc::make_mut(&mut cluster.members[4]).up = now >= 10 * SECOND;
+            node.0 < 4 || now >= first_report_s * SECOND
         });
         assert_eq!(found, fenced);
     }
@@ -224,16 +224,16 @@ fn a_node_that_has_just_booted_has_the_failure_timeout_for_its_first_report() {
 #[test]
 fn a_leader_that_stops_getting_reports_steps_down_and_fences_nobody() {
     // The voters' last reports come a little later than the others'.
-    let last_us = |node: NodeId| 10 * SECOND + if node.0 < 3 { HEARTBEAT_US } else { Micros::ZERO };
-    let outcome = play(3, |now_us, node, _, _| node.0 == 0 || now_us <= last_us(node));
+    let last = |node: NodeId| 10 * SECOND + if node.0 < 3 { HEARTBEAT } else { Micros::ZERO };
+    let outcome = play(3, |now, node, _, _| node.0 == 0 || now <= last(node));
     assert_eq!((outcome.step_down, outcome.fenced), (Some((StepDown { heir: None }, 11)), [].into()));
 }
 
 #[test]
 fn a_leader_on_a_lossy_link_steps_down_though_its_own_reports_are_lost_too() {
-    let outcome = play(3, |now_us, node, _, report| {
+    let outcome = play(3, |now, node, _, report| {
         report.hears = (1..5).map(NodeId).filter(|_| node.0 == 2).collect();
-        node.0 < 4 || now_us <= 10 * SECOND
+        node.0 < 4 || now <= 10 * SECOND
     });
     assert_eq!(outcome.step_down, Some((StepDown { heir: Some(NodeId(2)) }, 11)));
 }
@@ -242,10 +242,10 @@ fn a_leader_on_a_lossy_link_steps_down_though_its_own_reports_are_lost_too() {
 fn a_leader_steps_down_for_a_voter_that_still_hears_a_silent_node() {
     // The voter hears that node until then, and itself reports until then.
     let outcome = |hears_until_ms: u64, reports_until_ms: u64| {
-        play(3, |now_us, node, _, report| {
-            let heard = if now_us <= hears_until_ms * MILLISECOND { 5 } else { 4 };
+        play(3, |now, node, _, report| {
+            let heard = if now <= hears_until_ms * MILLISECOND { 5 } else { 4 };
             report.hears = NodeId::all().take(if node.0 == 2 { heard } else { 0 }).collect();
-            now_us <= [30_000, 30_000, reports_until_ms, 30_000, 10_000][node.index()] * MILLISECOND
+            now <= [30_000, 30_000, reports_until_ms, 30_000, 10_000][node.index()] * MILLISECOND
         })
     };
     let cut = outcome(30_000, 30_000);
@@ -259,9 +259,9 @@ fn a_leader_steps_down_for_a_voter_that_still_hears_a_silent_node() {
 #[test]
 fn a_leader_whose_state_stays_behind_the_voters_steps_down() {
     for (behind_s, step_down) in [(1, None), (3, Some((StepDown { heir: None }, 2)))] {
-        let outcome = play(3, |now_us, _, cluster, report| {
+        let outcome = play(3, |now, _, cluster, report| {
             (report.state_version, cluster.version) =
-                (now_us.as_micros(), now_us.saturating_sub(behind_s * SECOND).as_micros());
+                (now.as_micros(), now.saturating_sub(behind_s * SECOND).as_micros());
             true
         });
         assert_eq!(outcome.step_down, step_down);
@@ -270,9 +270,9 @@ fn a_leader_whose_state_stays_behind_the_voters_steps_down() {
 
 #[test]
 fn voters_that_raft_does_not_count_yet_keep_no_dead_node_from_being_fenced() {
-    let outcome = play(3, |now_us, node, cluster, _| {
+    let outcome = play(3, |now, node, cluster, _| {
         Arc::make_mut(&mut cluster.members[node.index()]).up = node.0 < 3;
-        node.0 < 2 || (node.0 == 2 && now_us <= 10 * SECOND)
+        node.0 < 2 || (node.0 == 2 && now <= 10 * SECOND)
     });
     assert_eq!((outcome.step_down, outcome.fenced), (None, [(2, 11)].into()));
 }
@@ -280,9 +280,8 @@ fn voters_that_raft_does_not_count_yet_keep_no_dead_node_from_being_fenced() {
 #[test]
 fn a_node_keeps_its_shards_through_a_restart_but_not_through_two_in_a_row() {
     for (restarts_s, fenced) in [([5, 16], [].into()), ([5, 14], [(4, 14)].into())] {
-        let outcome = play(5, |now_us, node, _, report| {
-            report.process =
-                restarts_s.iter().filter(|&&s| node.0 == 4 && now_us >= s * SECOND).count() as u64;
+        let outcome = play(5, |now, node, _, report| {
+            report.process = restarts_s.iter().filter(|&&s| node.0 == 4 && now >= s * SECOND).count() as u64;
             true
         });
         assert_eq!(outcome.fenced, fenced);
@@ -293,9 +292,9 @@ fn a_node_keeps_its_shards_through_a_restart_but_not_through_two_in_a_row() {
 fn a_node_whose_shard_stands_still_is_fenced_only_if_most_others_go_on_and_it_could() {
     // From 10 s on, so many nodes stand still, and the others run on until then.
     let fenced = |standing: u16, others_until_s: u64, excuse: &dyn Fn(&mut Report)| {
-        let outcome = play(5, |now_us, node, cluster, report| {
+        let outcome = play(5, |now, node, cluster, report| {
             let until_s = if node.0 < standing { 10 } else { others_until_s };
-            commit(cluster, node, CaptureTime::from_secs((now_us / (2 * SECOND) * 2).min(until_s)));
+            commit(cluster, node, CaptureTime::from_secs((now / (2 * SECOND) * 2).min(until_s)));
             (node.0 == 0).then(|| excuse(report));
             true
         });
@@ -313,10 +312,10 @@ fn a_node_whose_shard_stands_still_is_fenced_only_if_most_others_go_on_and_it_co
 fn a_node_is_held_to_its_own_commit_interval_and_not_to_the_leaders() {
     // Node 4 commits every 20 s, and says that its interval is so many seconds.
     let fenced = |interval_s: u64| {
-        fenced_if(|now_us, node, cluster, report| {
+        fenced_if(|now, node, cluster, report| {
             let (every_s, interval_s) = if node.0 == 4 { (20, interval_s) } else { (2, 2) };
-            report.commit_interval_us = interval_s * SECOND;
-            commit(cluster, node, (CaptureTime::ZERO + now_us).floor(every_s * SECOND));
+            report.commit_interval = interval_s * SECOND;
+            commit(cluster, node, (CaptureTime::ZERO + now).floor(every_s * SECOND));
             true
         })
     };
@@ -327,12 +326,11 @@ fn a_node_is_held_to_its_own_commit_interval_and_not_to_the_leaders() {
 fn a_silent_tap_excuses_a_shard_that_stands_still_unless_only_its_node_misses_taps() {
     // Node 0 stands still from 10 s on. `misses` says whether a node has missed the tap for a moment.
     let fenced = |misses: fn(u16, u64) -> bool| {
-        let outcome = play(5, |now_us, node, cluster, report| {
+        let outcome = play(5, |now, node, cluster, report| {
             let until_s = if node.0 == 0 { 10 } else { 30 };
-            commit(cluster, node, CaptureTime::from_secs((now_us / (2 * SECOND) * 2).min(until_s)));
-            let silent =
-                LagReport { tap: 0, silent_us: SECOND, hung_up: false, give_up_us: CaptureTime::ZERO };
-            report.lags.extend(misses(node.0, now_us / SECOND).then_some(silent));
+            commit(cluster, node, CaptureTime::from_secs((now / (2 * SECOND) * 2).min(until_s)));
+            let silent = LagReport { tap: 0, silent: SECOND, hung_up: false, give_up: CaptureTime::ZERO };
+            report.lags.extend(misses(node.0, now / SECOND).then_some(silent));
             true
         });
         outcome.fenced
@@ -349,13 +347,13 @@ fn a_silent_tap_excuses_a_shard_that_stands_still_unless_only_its_node_misses_ta
 
 #[test]
 fn a_shard_that_was_lost_has_time_to_start_again() {
-    let outcome = play(5, |now_us, node, cluster, report| {
+    let outcome = play(5, |now, node, cluster, report| {
         commit(
             cluster,
             node,
-            if node.0 == 0 && now_us < 23 * SECOND { CaptureTime::ZERO } else { CaptureTime::ZERO + now_us },
+            if node.0 == 0 && now < 23 * SECOND { CaptureTime::ZERO } else { CaptureTime::ZERO + now },
         );
-        report.undecodable_shards.extend((node.0 == 0 && now_us < 20 * SECOND).then_some(ShardId(0)));
+        report.undecodable_shards.extend((node.0 == 0 && now < 20 * SECOND).then_some(ShardId(0)));
         true
     });
     assert_eq!(outcome.fenced, [].into());
@@ -365,15 +363,15 @@ fn a_shard_that_was_lost_has_time_to_start_again() {
 fn a_takeover_excuses_only_the_symptoms_that_it_can_have_caused() {
     // Node 4 loses its shard at 10 s.
     for (stalled_s, fenced_s) in [(11, 11), (13, 20)] {
-        let outcome = play(5, |now_us, node, cluster, report| {
-            if now_us == 10 * SECOND && node.0 == 0 {
+        let outcome = play(5, |now, node, cluster, report| {
+            if now == 10 * SECOND && node.0 == 0 {
                 Arc::make_mut(&mut cluster.members[4]).epoch = 2;
                 Arc::make_mut(&mut cluster.shards[4]).owner = Some(NodeId(0));
             }
             (report.epoch, report.shards) =
                 (Some(cluster.member(node).epoch), cluster.shard_counts()[node.index()]);
-            report.commit_age_us =
-                if node.0 == 3 && now_us >= stalled_s * SECOND { 6 * SECOND } else { Micros::ZERO };
+            report.commit_age =
+                if node.0 == 3 && now >= stalled_s * SECOND { 6 * SECOND } else { Micros::ZERO };
             true
         });
         assert_eq!(outcome.fenced, [(3, fenced_s)].into());
@@ -383,14 +381,14 @@ fn a_takeover_excuses_only_the_symptoms_that_it_can_have_caused() {
 #[test]
 fn a_leader_that_was_cut_off_does_not_take_that_for_stuttering_links_when_it_leads_again() {
     // It is cut off from 5 s to 10 s, and from the tap alone after 20 s. Another link stutters once.
-    let outcome = play(3, |now_us, node, _, report| {
-        let is_cut = (5 * SECOND..10 * SECOND).contains(&now_us);
-        let silent_us = now_us.saturating_sub(if is_cut { 5 * SECOND } else { 20 * SECOND });
-        let lag = LagReport { tap: 0, silent_us, hung_up: false, give_up_us: CaptureTime::ZERO };
-        report.lags.extend((node.0 == 0 && silent_us > Micros::ZERO).then_some(lag));
+    let outcome = play(3, |now, node, _, report| {
+        let is_cut = (5 * SECOND..10 * SECOND).contains(&now);
+        let silent = now.saturating_sub(if is_cut { 5 * SECOND } else { 20 * SECOND });
+        let lag = LagReport { tap: 0, silent, hung_up: false, give_up: CaptureTime::ZERO };
+        report.lags.extend((node.0 == 0 && silent > Micros::ZERO).then_some(lag));
         report
             .lags
-            .extend((node.0 == 3 && now_us == 15 * SECOND).then_some(LagReport { silent_us: SECOND, ..lag }));
+            .extend((node.0 == 3 && now == 15 * SECOND).then_some(LagReport { silent: SECOND, ..lag }));
         node.0 == 0 || !is_cut
     });
     assert_eq!(outcome.fenced, [(0, 22)].into());
@@ -399,17 +397,17 @@ fn a_leader_that_was_cut_off_does_not_take_that_for_stuttering_links_when_it_lea
 #[test]
 fn a_node_that_misses_a_tap_is_fenced_as_soon_after_a_link_has_stuttered() {
     // Node 3 misses the tap from 5 s to 6 s, and node 4 from 20 s on.
-    let outcome = play(3, |now_us, node, _, report| {
-        let silent_us = match node.0 {
-            3 if now_us <= 6 * SECOND => now_us.saturating_sub(5 * SECOND),
-            4 => now_us.saturating_sub(20 * SECOND),
+    let outcome = play(3, |now, node, _, report| {
+        let silent = match node.0 {
+            3 if now <= 6 * SECOND => now.saturating_sub(5 * SECOND),
+            4 => now.saturating_sub(20 * SECOND),
             _ => Micros::ZERO,
         };
-        report.lags.extend((silent_us > Micros::ZERO).then_some(LagReport {
+        report.lags.extend((silent > Micros::ZERO).then_some(LagReport {
             tap: 0,
-            silent_us,
+            silent,
             hung_up: false,
-            give_up_us: CaptureTime::ZERO,
+            give_up: CaptureTime::ZERO,
         }));
         true
     });
@@ -428,7 +426,7 @@ fn voters_get_shards(report: &Report, running: usize, are_admitted: bool) -> boo
     let mut controller = Controller::new(NodeId(0), &tuning());
     controller.voters = NodeId::all().take(3).collect();
     (1..40).any(|beat| {
-        let now = SteadyTime::ZERO + beat * HEARTBEAT_US;
+        let now = SteadyTime::ZERO + beat * HEARTBEAT;
         for node in NodeId::all().take(running) {
             let shards = if node.0 < 3 { 0 } else { 3 };
             controller.handle_report(node, Report { epoch: Some(0), shards, ..report.clone() }, now);
@@ -451,8 +449,7 @@ fn only_nodes_that_are_admitted_get_shards_however_few_owners_are_left() {
 
 #[test]
 fn a_node_that_does_not_hear_a_tap_that_is_given_up_gets_no_first_shard() {
-    let lag =
-        LagReport { tap: 0, silent_us: 60 * SECOND, hung_up: false, give_up_us: CaptureTime::from_secs(60) };
+    let lag = LagReport { tap: 0, silent: 60 * SECOND, hung_up: false, give_up: CaptureTime::from_secs(60) };
     let report = Report { lags: vec![lag], ..Report::default() };
     assert!(!voters_get_shards(&report, 5, false), "nodes that have never heard the tap get shards");
     assert!(voters_get_shards(&report, 5, true), "one dead tap keeps a restarted node idle");

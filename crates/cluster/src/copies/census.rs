@@ -266,7 +266,7 @@ mod tests {
             let mut cluster = cluster(sites);
             let object = ObjectRef { id: DELTA, len: 1, checksum: 0, holders: [0, 1].map(NodeId).into() };
             let shard = Arc::make_mut(&mut cluster.shards[0]);
-            shard.chain = vec![Delta { object, position_us: CaptureTime::ZERO, open_connections: 0 }];
+            shard.chain = vec![Delta { object, position: CaptureTime::ZERO, open_connections: 0 }];
             shard.owner = Some(NodeId(2));
             let inventory = Some(Inventory { is_checked: true, ..Inventory::default() });
             let report = Report { epoch: Some(0), inventory, ..Report::default() };
@@ -372,7 +372,7 @@ mod tests {
         case.inventory(0).lacking.push(DELTA);
         case.inventory(1).lacking.push(DELTA);
         assert!(case.census().refusal_reason(&abandon).is_some());
-        Arc::make_mut(&mut case.cluster.taps)[0].until_us = Some(CaptureTime::ZERO);
+        Arc::make_mut(&mut case.cluster.taps)[0].until = Some(CaptureTime::ZERO);
         assert_eq!(case.census().refusal_reason(&abandon), None);
         case.reports[0] = Some(Report::default());
         assert!(case.census().refusal_reason(&abandon).is_some());

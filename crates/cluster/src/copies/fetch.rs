@@ -5,7 +5,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::node::{Context, Output, RequestId};
 use crate::object::Object;
 use crosstap_protocol::ids::{NodeId, ObjectId};
-use crosstap_timing::{HEARTBEAT_US, MICROSECOND, STORE_WAIT_US, SteadyTime};
+use crosstap_timing::{HEARTBEAT, MICROSECOND, STORE_WAIT, SteadyTime};
 
 /// What each byte adds to the time that this node's disk may take with a read before another is asked too.
 const READ_BYTES_PER_US: u64 = 20;
@@ -50,7 +50,7 @@ impl OwnReads {
     fn is_hung(&self, now: SteadyTime) -> bool {
         let oldest = self.pending.values().next();
         oldest.is_some_and(|(_, len)| {
-            now >= self.oldest_since + STORE_WAIT_US + len / READ_BYTES_PER_US * MICROSECOND
+            now >= self.oldest_since + STORE_WAIT + len / READ_BYTES_PER_US * MICROSECOND
         })
     }
 }
@@ -139,7 +139,7 @@ impl Fetcher {
             }
             None => {
                 want.asked.clear();
-                (want.due, want.failed_rounds) = (Some(cx.now + HEARTBEAT_US), want.failed_rounds + 1);
+                (want.due, want.failed_rounds) = (Some(cx.now + HEARTBEAT), want.failed_rounds + 1);
             }
         }
     }
@@ -164,7 +164,7 @@ mod tests {
         let mut cluster = cluster("ab");
         Arc::make_mut(&mut cluster.shards[0]).chain = (objects.iter())
             .map(|object| object.to_ref([0, 1].map(NodeId).into()))
-            .map(|object| Delta { object, position_us: CaptureTime::ZERO, open_connections: 0 })
+            .map(|object| Delta { object, position: CaptureTime::ZERO, open_connections: 0 })
             .collect();
         let (mut fetcher, mut cx) = (Fetcher::default(), Context::for_test(NodeId(0), cluster));
         objects[..2].iter().for_each(|object| fetcher.want(&mut cx, object.id));
@@ -172,8 +172,8 @@ mod tests {
     }
 
     /// The requests since the last call, each with the node that it went to.
-    fn asked_after(us: Micros, fetcher: &mut Fetcher, cx: &mut Context) -> (Vec<RequestId>, Vec<u16>) {
-        cx.now += us;
+    fn asked_after(duration: Micros, fetcher: &mut Fetcher, cx: &mut Context) -> (Vec<RequestId>, Vec<u16>) {
+        cx.now += duration;
         fetcher.tick(cx);
         let request = |output| match output {
             Output::Fetch { request, node, .. } => (request, node.0),

@@ -17,13 +17,13 @@ use crosstap_protocol::messages::Inventory;
 use crosstap_protocol::status::Membership;
 use crosstap_timing::{Micros, SECOND, SteadyTime};
 
-const SURVEY_US: Micros = SECOND;
+const SURVEY: Micros = SECOND;
 
 /// A holder that is down for less than this is expected back with its disk.
-const ABSENCE_US: Micros = Micros::from_secs(10);
+const ABSENCE: Micros = Micros::from_secs(10);
 
 /// If no lacking copy is made for this long, one more node tries each. The first may have a full disk.
-const STALL_US: Micros = Micros::from_secs(10);
+const STALL: Micros = Micros::from_secs(10);
 
 const REPAIRS_AT_ONCE: usize = 1024;
 
@@ -53,8 +53,8 @@ pub(crate) struct Copies {
 }
 
 /// A survey goes through every delta of every shard. With very many, it must leave the node time to answer.
-fn survey_interval_us(cx: &Context) -> Micros {
-    SURVEY_US * (1 + cx.cluster.shards.len() as u64 / 10_000)
+fn survey_interval(cx: &Context) -> Micros {
+    SURVEY * (1 + cx.cluster.shards.len() as u64 / 10_000)
 }
 
 impl Copies {
@@ -74,7 +74,7 @@ impl Copies {
 
     pub fn inventory(&mut self, cx: &Context) -> Inventory {
         if cx.now >= self.next_look {
-            self.next_look = cx.now + survey_interval_us(cx);
+            self.next_look = cx.now + survey_interval(cx);
             let undecided = |&commits: &CommitRange| {
                 std::iter::successors(Some(commits), CommitRange::rest)
                     .find(|rest| !cx.cluster.is_decided(rest.first))
@@ -159,7 +159,7 @@ impl Copies {
             let objects = std::mem::take(&mut self.fetched);
             self.store(cx, cx.me, objects);
         } else if cx.now >= self.next_survey {
-            self.next_survey = cx.now + survey_interval_us(cx);
+            self.next_survey = cx.now + survey_interval(cx);
             self.repair(cx, fetcher, budget_bytes);
         }
     }
@@ -227,7 +227,7 @@ impl Copies {
         }
         if is_moving {
             self.stall_from = cx.now;
-        } else if cx.now >= self.stall_from + STALL_US {
+        } else if cx.now >= self.stall_from + STALL {
             self.stall_from = cx.now;
             self.short.values_mut().for_each(|stalls| *stalls += 1);
         }
@@ -240,7 +240,7 @@ impl Copies {
     fn holders(&self, cx: &Context, object: &ObjectRef) -> SmallVec<[NodeId; 2]> {
         holders_where(object, |node| {
             cx.cluster.member(node).membership == Membership::Active
-                && self.down_since.get(&node).is_none_or(|&since| cx.now < since + ABSENCE_US)
+                && self.down_since.get(&node).is_none_or(|&since| cx.now < since + ABSENCE)
         })
     }
 
@@ -278,11 +278,11 @@ mod tests {
     use crosstap_protocol::ids::ShardId;
     use crosstap_timing::{CaptureTime, MICROSECOND};
 
-    fn repairer(sites: &str, holders: &[u16], down: &[u16], down_for_us: Micros) -> Option<u16> {
+    fn repairer(sites: &str, holders: &[u16], down: &[u16], down_for: Micros) -> Option<u16> {
         let mut cluster = cluster(sites);
         down.iter()
             .for_each(|&node| std::sync::Arc::make_mut(&mut cluster.members[usize::from(node)]).up = false);
-        let cx = Context { now: SteadyTime::ZERO + down_for_us, ..Context::for_test(NodeId(0), cluster) };
+        let cx = Context { now: SteadyTime::ZERO + down_for, ..Context::for_test(NodeId(0), cluster) };
         let id = ObjectId {
             commit: CommitId { node: NodeId(0), epoch: 1, sequence: 1 },
             content: Content::File(0),
@@ -307,9 +307,9 @@ mod tests {
 
     #[test]
     fn a_holder_is_replaced_once_it_has_stayed_away() {
-        assert_eq!(repairer("aabb", &[0, 2], &[2], ABSENCE_US - MICROSECOND), None);
-        assert_eq!(repairer("aabb", &[0, 2], &[2], ABSENCE_US), Some(3));
-        assert_eq!(repairer("aab", &[0, 2], &[2], ABSENCE_US), Some(1));
+        assert_eq!(repairer("aabb", &[0, 2], &[2], ABSENCE - MICROSECOND), None);
+        assert_eq!(repairer("aabb", &[0, 2], &[2], ABSENCE), Some(3));
+        assert_eq!(repairer("aab", &[0, 2], &[2], ABSENCE), Some(1));
     }
 
     /// A cluster whose only object is a delta of node 0's first commit, on nodes 0 and 1. Node 1 is this one.
@@ -321,7 +321,7 @@ mod tests {
         std::sync::Arc::make_mut(&mut cluster.members[0]).last_commit = 1;
         std::sync::Arc::make_mut(&mut cluster.shards[0]).chain = vec![crate::state::Delta {
             object: object.to_ref([NodeId(0), NodeId(1)].into()),
-            position_us: CaptureTime::from_secs(1),
+            position: CaptureTime::from_secs(1),
             open_connections: 0,
         }];
         (Context::for_test(NodeId(1), cluster), object)
@@ -353,7 +353,7 @@ mod tests {
         // Where the object is stored in one round, if only the given node has room, and who is then named as a holder.
         let mut round = |state: &ClusterState, roomy: u16| {
             let (fetcher, mut tried, mut named) = (&mut Fetcher::default(), Vec::new(), Vec::new());
-            (cx.cluster, cx.now) = (state.clone().into(), cx.now + SURVEY_US);
+            (cx.cluster, cx.now) = (state.clone().into(), cx.now + SURVEY);
             copies.tick(&mut cx, fetcher, 100);
             copies.handle_fetched(&object, Some(NodeId(0)));
             copies.tick(&mut cx, fetcher, 100);
@@ -388,7 +388,7 @@ mod tests {
         cx.cluster = state.into();
         let mut named = Vec::new();
         for _ in 0..4 {
-            cx.now += SURVEY_US;
+            cx.now += SURVEY;
             let fetcher = &mut Fetcher::default();
             copies.tick(&mut cx, fetcher, 100);
             copies.handle_fetched(&object, Some(NodeId(0)));
@@ -467,14 +467,14 @@ mod tests {
         assert_eq!(doubted_and_lacking(&cx), (vec![1, 2, 3, 4], vec![]));
         cx.cluster = committed;
         assert_eq!(doubted_and_lacking(&cx), (vec![1, 2, 3, 4], vec![]));
-        cx.now += SURVEY_US;
+        cx.now += SURVEY;
         assert_eq!(doubted_and_lacking(&cx), (vec![2, 3, 4], vec![object.id]));
         std::sync::Arc::make_mut(&mut cx.cluster).apply(&Command::Boot {
             node: NodeId(0),
             epoch: 0,
             nonce: 1,
         });
-        cx.now += SURVEY_US;
+        cx.now += SURVEY;
         assert_eq!(doubted_and_lacking(&cx), (vec![], vec![object.id]));
     }
 
@@ -502,7 +502,7 @@ mod tests {
                 let object = Object::new(ObjectId { commit, ..object.id }, object.bytes.clone());
                 crate::state::Delta {
                     object: object.to_ref([NodeId(0)].into_iter().collect()),
-                    position_us: CaptureTime::from_secs(1),
+                    position: CaptureTime::from_secs(1),
                     open_connections: 0,
                 }
             };
@@ -534,7 +534,7 @@ mod tests {
 
     #[test]
     fn surveys_are_rarer_with_very_many_shards() {
-        let waits_us = |shards| {
+        let waits = |shards| {
             let ((mut cx, _), mut copies) = (holder_of_a_delta(), Copies::default());
             let state = std::sync::Arc::make_mut(&mut cx.cluster);
             state.shards.resize(shards, cluster("ab").shards[0].clone());
@@ -542,6 +542,6 @@ mod tests {
             copies.tick(&mut cx, &mut Fetcher::default(), 0);
             [copies.next_look - cx.now, copies.next_survey - cx.now]
         };
-        assert_eq!([waits_us(1024), waits_us(65_535)], [[SECOND; 2], [7 * SECOND; 2]]);
+        assert_eq!([waits(1024), waits(65_535)], [[SECOND; 2], [7 * SECOND; 2]]);
     }
 }

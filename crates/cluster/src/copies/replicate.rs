@@ -10,7 +10,7 @@ use crate::object::Object;
 use crate::state::{FULL_CAPACITY, ObjectRef};
 use crosstap_protocol::ids::{Content, NodeId, ObjectId};
 use crosstap_protocol::status::Membership;
-use crosstap_timing::{HEARTBEAT_US, MICROSECOND, Micros, STORE_WAIT_US, SteadyTime};
+use crosstap_timing::{HEARTBEAT, MICROSECOND, Micros, STORE_WAIT, SteadyTime};
 
 /// What each byte of a store adds to the time that a disk may take before another is tried too.
 const STORE_BYTES_PER_US: u64 = 20;
@@ -27,7 +27,7 @@ const CROWD: usize = 3;
 const LARGE_FILE_BYTES: usize = 4 << 20;
 
 /// How long a disk that was slow or failed is the last choice.
-const SLOW_DISK_US: Micros = Micros::from_secs(20);
+const SLOW_DISK: Micros = Micros::from_secs(20);
 
 /// The nodes whose disks were lately slow or failed, each with the time until which it is the last choice.
 pub(crate) type SlowDisks = BTreeMap<NodeId, SteadyTime>;
@@ -42,7 +42,7 @@ pub(crate) struct Replication {
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
 struct Finished {
-    took_us: Micros,
+    took: Micros,
     bytes: u64,
 }
 
@@ -98,7 +98,7 @@ impl Replication {
     pub fn handle_stored(&mut self, cx: &Context, request: RequestId, synced: bool) {
         if synced && let Some(attempt) = self.attempts.remove(&request) {
             attempt.groups.iter().for_each(|&group| self.groups[group].holders.push(attempt.node));
-            let finished = Finished { took_us: cx.now - attempt.since, bytes: attempt.bytes };
+            let finished = Finished { took: cx.now - attempt.since, bytes: attempt.bytes };
             self.finished.extend((attempt.node != cx.me).then_some(finished));
             self.finished.sort_unstable();
         } else if let Some(attempt) = self.attempts.get_mut(&request) {
@@ -122,13 +122,13 @@ impl Replication {
             });
             return Some(stored.collect());
         }
-        self.attempts.retain(|_, attempt| !attempt.failed || cx.now < attempt.since + HEARTBEAT_US);
+        self.attempts.retain(|_, attempt| !attempt.failed || cx.now < attempt.since + HEARTBEAT);
         let usual = self.usual(cx);
         let is_pending = |attempt: &Attempt| {
             let factor = SLOW_FACTOR * (attempt.bytes / usual.bytes.max(1)).clamp(1, MOST_SIZE_FACTOR);
-            let wait_us = (STORE_WAIT_US + attempt.bytes / STORE_BYTES_PER_US * MICROSECOND)
-                .max(factor * usual.took_us);
-            !attempt.failed && cx.now < attempt.since + wait_us && cx.cluster.member(attempt.node).up
+            let wait =
+                (STORE_WAIT + attempt.bytes / STORE_BYTES_PER_US * MICROSECOND).max(factor * usual.took);
+            !attempt.failed && cx.now < attempt.since + wait && cx.cluster.member(attempt.node).up
         };
         let mut expected: Vec<_> = self.groups.iter().map(|group| group.holders.to_vec()).collect();
         let mut tried = expected.clone();
@@ -137,7 +137,7 @@ impl Replication {
             if is_pending(attempt) {
                 attempt.groups.iter().for_each(|&group| expected[group].push(attempt.node));
             } else {
-                slow_disks.insert(attempt.node, cx.now + SLOW_DISK_US);
+                slow_disks.insert(attempt.node, cx.now + SLOW_DISK);
             }
         }
         let mut stores: BTreeMap<(NodeId, bool), Vec<usize>> = BTreeMap::new();
@@ -164,7 +164,7 @@ impl Replication {
         let disks: BTreeSet<_> = waiting.clone().map(|attempt| attempt.node).collect();
         let others = cx.cluster.nodes().filter(|&(node, member)| member.up && node != cx.me).count();
         let unfinished = match self.finished.last() {
-            _ if disks.len() >= CROWD.min(others) => Finished { took_us: cx.now - self.started_at, bytes: 0 },
+            _ if disks.len() >= CROWD.min(others) => Finished { took: cx.now - self.started_at, bytes: 0 },
             slowest => slowest.copied().unwrap_or_default(),
         };
         let median = self.finished.get((self.finished.len() + waiting.count()).saturating_sub(1) / 2);
@@ -245,8 +245,8 @@ mod tests {
         }
 
         /// The file's holders, once it has enough.
-        fn poll(&mut self, elapsed_us: Micros) -> Option<Vec<u16>> {
-            self.cx.now = SteadyTime::ZERO + elapsed_us;
+        fn poll(&mut self, elapsed: Micros) -> Option<Vec<u16>> {
+            self.cx.now = SteadyTime::ZERO + elapsed;
             let stored = self.replication.poll(&mut self.cx, &mut self.slow_disks);
             for output in self.cx.outputs.drain(..) {
                 let Output::Store { request, node, .. } = output else { panic!("it only stores") };
@@ -432,7 +432,7 @@ mod tests {
         let mut case = Case::new("a", 1);
         case.poll(Micros::ZERO);
         case.answer(0, false);
-        assert_eq!((case.poll(HEARTBEAT_US - MICROSECOND), case.asked()), (None, vec![]));
-        assert_eq!((case.poll(HEARTBEAT_US), case.asked()), (None, vec![0]));
+        assert_eq!((case.poll(HEARTBEAT - MICROSECOND), case.asked()), (None, vec![]));
+        assert_eq!((case.poll(HEARTBEAT), case.asked()), (None, vec![0]));
     }
 }

@@ -96,7 +96,7 @@ pub(crate) mod tests {
 
     /// One running node for each letter, which is its site.
     pub fn cluster(sites: &str) -> ClusterState {
-        let layout = Layout { shards: 1, step_us: SECOND };
+        let layout = Layout { shards: 1, step: SECOND };
         let spec = |(number, site): (usize, char)| NodeSpec {
             name: format!("n{number}"),
             site: site.into(),

@@ -14,7 +14,7 @@ const ONE_IN: usize = 4;
 const BYTES_PER_US: u64 = 8;
 
 /// A disk that has not returned a sample after this long cannot be counted on.
-const HUNG_US: Micros = Micros::from_secs(10);
+const HUNG: Micros = Micros::from_secs(10);
 
 #[derive(Default)]
 pub(crate) struct Scrubber {
@@ -65,7 +65,7 @@ impl Scrubber {
 
     /// Whether, for all that is known, every object that is held can be read.
     pub fn is_checked(&self, now: SteadyTime) -> bool {
-        self.mode == Mode::Sampling && self.started_at.is_none_or(|started_at| now < started_at + HUNG_US)
+        self.mode == Mode::Sampling && self.started_at.is_none_or(|started_at| now < started_at + HUNG)
     }
 
     pub fn handle_damaged(&mut self) {
@@ -76,8 +76,8 @@ impl Scrubber {
 
     /// A slow disk is left alone for nine tenths of the time.
     pub fn handle_scrubbed(&mut self, now: SteadyTime) {
-        let took_us = self.started_at.take().map_or(Micros::ZERO, |started_at| now - started_at);
-        self.due = self.due.max(now + 9 * took_us);
+        let took = self.started_at.take().map_or(Micros::ZERO, |started_at| now - started_at);
+        self.due = self.due.max(now + 9 * took);
         if self.mode == Mode::ReadingAll {
             self.mode = Mode::Sampling;
         }
@@ -99,7 +99,7 @@ mod tests {
             content: Content::Delta(ShardId(0)),
         };
         let object = |id| ObjectRef { id, len: 4_000_000, checksum: 0, holders: Default::default() };
-        let delta = |id| Delta { object: object(id), position_us: CaptureTime::ZERO, open_connections: 0 };
+        let delta = |id| Delta { object: object(id), position: CaptureTime::ZERO, open_connections: 0 };
         let mut cluster = cluster("a");
         std::sync::Arc::make_mut(&mut cluster.shards[0]).chain = (0..100).map(id).map(delta).collect();
         let held =
@@ -110,9 +110,9 @@ mod tests {
     fn read_at(
         scrubber: &mut Scrubber,
         (cx, held): &mut (Context, BTreeMap<PackId, Vec<ObjectKey>>),
-        now_us: Micros,
+        now: Micros,
     ) -> Vec<(PackId, ObjectId)> {
-        cx.now = SteadyTime::ZERO + now_us;
+        cx.now = SteadyTime::ZERO + now;
         scrubber.tick(cx, held);
         match cx.outputs.pop_front() {
             Some(Output::Scrub { objects }) => objects,
@@ -131,7 +131,7 @@ mod tests {
         assert!(!scrubber.is_checked(disk.0.now));
         scrubber.handle_scrubbed(disk.0.now);
         assert_eq!(read_at(scrubber, disk, SECOND).len(), 2);
-        assert!(scrubber.is_checked(disk.0.now) && !scrubber.is_checked(disk.0.now + HUNG_US));
+        assert!(scrubber.is_checked(disk.0.now) && !scrubber.is_checked(disk.0.now + HUNG));
     }
 
     #[test]
@@ -149,13 +149,13 @@ mod tests {
     #[test]
     fn after_any_damage_everything_is_read_at_once_and_only_once() {
         let (scrubber, disk) = (&mut sampling(), &mut loaded_disk());
-        for (now_us, objects) in [(Micros::ZERO, 2), (MICROSECOND, 100)] {
-            assert_eq!(read_at(scrubber, disk, now_us).len(), objects);
+        for (now, objects) in [(Micros::ZERO, 2), (MICROSECOND, 100)] {
+            assert_eq!(read_at(scrubber, disk, now).len(), objects);
             scrubber.handle_damaged();
             scrubber.handle_scrubbed(disk.0.now);
         }
         assert_eq!(
-            [2 * MICROSECOND, SECOND + MICROSECOND].map(|now_us| read_at(scrubber, disk, now_us).len()),
+            [2 * MICROSECOND, SECOND + MICROSECOND].map(|now| read_at(scrubber, disk, now).len()),
             [0, 2]
         );
     }

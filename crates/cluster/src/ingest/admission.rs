@@ -3,7 +3,7 @@
 //! While a tap is away, a node that it cannot reach looks like any other. With shards, that node would have the tap's
 //! packets refused when it is back. Admission is part of the cluster state, so a restart in a tap's outage costs no shards.
 
-use crosstap_timing::{RETRY_US, SteadyTime};
+use crosstap_timing::{RETRY, SteadyTime};
 
 use crate::node::{Context, Output};
 use crate::state::Command;
@@ -26,7 +26,7 @@ impl Admission {
     pub fn ask(&mut self, cx: &mut Context) {
         let me = cx.cluster.member(cx.me);
         if !me.admitted && cx.now >= self.next_request && self.addresses.contains(&me.spec.address) {
-            self.next_request = cx.now + RETRY_US;
+            self.next_request = cx.now + RETRY;
             cx.emit(Output::Propose(Command::Admit { node: cx.me, address: me.spec.address.clone() }));
         }
     }

@@ -8,7 +8,7 @@ use crosstap_protocol::messages::{Heartbeat, MinuteLosses};
 use crosstap_timing::{HOUR, Micros, SteadyTime};
 
 /// A count is kept for this long after it was last heard. That outlasts a change of leader in an outage of the sink.
-const KEPT_US: Micros = HOUR;
+const KEPT: Micros = HOUR;
 
 /// By minute and tap.
 pub type DropsByMinute = BTreeMap<(u64, TapId), FeedDrops>;
@@ -36,7 +36,7 @@ impl LossHistory {
                 own.counts.pop_first();
             }
         }
-        own.counts.retain(|_, (_, heard)| now < *heard + KEPT_US);
+        own.counts.retain(|_, (_, heard)| now < *heard + KEPT);
     }
 
     /// All that is known. Every tap that has been heard has a count in the `present` minute, if only of zero.

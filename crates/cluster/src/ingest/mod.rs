@@ -89,7 +89,7 @@ impl Ingest {
                 return Some(Arrival::Heartbeat(tap, beat));
             }
             (ToNode::Data(data), Some(feed)) => {
-                let is_on_grid = data.step_start_us == cx.cluster.layout.floor(data.step_start_us);
+                let is_on_grid = data.step_start == cx.cluster.layout.floor(data.step_start);
                 if is_on_grid && self.turns.handle_data(link, &data, cx.now).is_ok() {
                     return Some(Arrival::Data(feed, data));
                 }
@@ -106,8 +106,8 @@ impl Ingest {
         None
     }
 
-    pub fn handle_copy_arriving(&mut self, from: NodeId, for_us: Micros, now: SteadyTime) {
-        self.turns.handle_copy_arriving(from, for_us, now);
+    pub fn handle_copy_arriving(&mut self, from: NodeId, duration: Micros, now: SteadyTime) {
+        self.turns.handle_copy_arriving(from, duration, now);
     }
 
     /// Call it after a tap's message, and whenever the analysis has moved on. `awaited` is the first slices that it
@@ -122,8 +122,8 @@ impl Ingest {
 
     /// Brings the links up to date with the cluster state and the time. `leads` says that the state is known to be
     /// current.
-    pub fn review(&mut self, cx: &mut Context, shards: &Shards, max_lag_us: Micros, leads: bool) {
-        self.sessions.review(cx, shards, &mut self.turns, max_lag_us, leads);
+    pub fn review(&mut self, cx: &mut Context, shards: &Shards, max_lag: Micros, leads: bool) {
+        self.sessions.review(cx, shards, &mut self.turns, max_lag, leads);
         self.turns.set_cluster_size(ClusterSize::of(&cx.cluster));
         self.turns.tick(cx.now, |link, message| cx.emit(Output::ToTap { link, message }));
     }
@@ -166,8 +166,8 @@ impl Ingest {
     }
 
     /// For how long, since the process started, some tap has had to wait for room on the node's link.
-    pub fn link_busy_us(&self) -> Micros {
-        self.turns.link_busy_us()
+    pub fn link_busy(&self) -> Micros {
+        self.turns.link_busy()
     }
 
     pub fn losses(&self) -> &LossHistory {

@@ -8,9 +8,9 @@ use crosstap_protocol::messages::TapCounters;
 use crosstap_timing::{Micros, SteadyTime};
 
 /// Longer than a commit or a failover, in which a tap may hear only of the refusals of some shards.
-const LASTING_US: Micros = Micros::from_secs(5);
+const LASTING: Micros = Micros::from_secs(5);
 /// After this long without a refusal, the tap is merely quiet.
-const FORGET_US: Micros = Micros::from_secs(30);
+const FORGET: Micros = Micros::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct Refusals(BTreeMap<TapId, Seen>);
@@ -37,7 +37,7 @@ impl Refusals {
 
     pub fn are_total(&self, tap: TapId, now: SteadyTime) -> bool {
         let rose = self.0.get(&tap).and_then(|seen| seen.rose);
-        rose.is_some_and(|(first, last)| last >= first + LASTING_US && now < last + FORGET_US)
+        rose.is_some_and(|(first, last)| last >= first + LASTING && now < last + FORGET)
     }
 }
 

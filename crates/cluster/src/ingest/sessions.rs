@@ -13,7 +13,7 @@ use crate::state::{ClusterState, Command, Tap, TapChange};
 use crosstap_protocol::ids::{ShardId, differ_in_steps, is_replay};
 use crosstap_protocol::messages::{DarkTaps, FeedEnd, Heartbeat, Hello, Holding, NodeAddress, ToTap};
 use crosstap_slice::CaptureSpan;
-use crosstap_timing::{CaptureTime, LEADER_FIRST_US, Micros, RETRY_US, SteadyTime};
+use crosstap_timing::{CaptureTime, LEADER_FIRST, Micros, RETRY, SteadyTime};
 
 #[derive(Default)]
 pub(super) struct TapSessions {
@@ -23,7 +23,7 @@ pub(super) struct TapSessions {
     pub dark: DarkTaps,
     /// What the taps were last welcomed with.
     nodes: Vec<NodeAddress>,
-    max_lag_us: Micros,
+    max_lag: Micros,
     /// When the run goes on without the taps that it still expects.
     skip_at: Option<SteadyTime>,
 }
@@ -37,12 +37,12 @@ struct TapSession {
     registered: Option<RegisteredFeed>,
     /// Where its input ends, until the cluster state has that.
     end: Option<FeedEnd>,
-    covers_until_us: Option<CaptureTime>,
+    covers_until: Option<CaptureTime>,
     waiting: Option<Waiting>,
     /// See [`Successor::is_queued`].
     is_queued: bool,
-    told_until_us: Option<CaptureTime>,
-    watermark_us: CaptureTime,
+    told_until: Option<CaptureTime>,
+    watermark: CaptureTime,
 }
 
 /// The tap that a link feeds, and which of that tap's successive feeds it is.
@@ -70,7 +70,7 @@ struct Review<'a> {
     takeovers: &'a Takeovers,
     dark: &'a DarkTaps,
     nodes: &'a [NodeAddress],
-    max_lag_us: Micros,
+    max_lag: Micros,
     /// Whether either of those has changed.
     has_news: bool,
     changes: Vec<(TapId, TapChange)>,
@@ -138,13 +138,13 @@ impl TapSessions {
     /// Ends the session if its agent cuts slices in another way than the cluster.
     fn check_layout(&mut self, cx: &mut Context, id: LinkId, hello: Hello) {
         let layout = cx.cluster.layout;
-        if (hello.shards, hello.step_us) != (layout.shards, layout.step_us) {
+        if (hello.shards, hello.step) != (layout.shards, layout.step) {
             let reason = format!(
                 "the cluster has {} shards and {} ms batches, but this tap's configuration says {} and {} ms",
                 layout.shards,
-                layout.step_us.as_millis(),
+                layout.step.as_millis(),
                 hello.shards,
-                hello.step_us.as_millis()
+                hello.step.as_millis()
             );
             cx.emit(Output::ToTap { link: id, message: ToTap::Rejected(reason) });
             self.close(id);
@@ -153,8 +153,8 @@ impl TapSessions {
 
     pub fn handle_heartbeat(&mut self, link: LinkId, beat: &Heartbeat) {
         if let Some(session) = self.sessions.get_mut(&link) {
-            (session.end, session.watermark_us) = (beat.end, beat.watermark_us);
-            session.covers_until_us = beat.covers_until_us;
+            (session.end, session.watermark) = (beat.end, beat.watermark);
+            session.covers_until = beat.covers_until;
             if let Some(RegisteredFeed { tap, incarnation }) = session.registered {
                 if let Some((hello, tally)) = session.hello.zip(beat.tally) {
                     self.takeovers.handle_tally(tap, hello.feed, tally);
@@ -176,7 +176,7 @@ impl TapSessions {
         cx: &mut Context,
         shards: &Shards,
         turns: &mut Turns,
-        max_lag_us: Micros,
+        max_lag: Micros,
         leads: bool,
     ) {
         let nodes = || cx.cluster.nodes().map(|(_, member)| (&member.spec.name, &member.spec.address));
@@ -184,7 +184,7 @@ impl TapSessions {
         if nodes_changed {
             self.nodes = nodes().map(|(n, a)| NodeAddress { name: n.clone(), address: a.clone() }).collect();
         }
-        let has_news = std::mem::replace(&mut self.max_lag_us, max_lag_us) != max_lag_us || nodes_changed;
+        let has_news = std::mem::replace(&mut self.max_lag, max_lag) != max_lag || nodes_changed;
         let mut review = Review {
             shards,
             turns,
@@ -198,7 +198,7 @@ impl TapSessions {
             takeovers: &self.takeovers,
             dark: &self.dark,
             nodes: &self.nodes,
-            max_lag_us,
+            max_lag,
             has_news,
             changes: Vec::new(),
         };
@@ -206,9 +206,9 @@ impl TapSessions {
         // Among live taps they are given up on like any other.
         let expected = || (0..).zip(cx.cluster.taps.iter()).filter(|(_, tap)| tap.is_expected());
         let waits = leads && expected().next().is_some() && !cx.cluster.has_live_tap();
-        self.skip_at = waits.then(|| self.skip_at.unwrap_or(cx.now + max_lag_us));
+        self.skip_at = waits.then(|| self.skip_at.unwrap_or(cx.now + max_lag));
         if self.skip_at.is_some_and(|skip_at| cx.now >= skip_at) {
-            self.skip_at = Some(cx.now + RETRY_US);
+            self.skip_at = Some(cx.now + RETRY);
             review.changes.extend(expected().map(|(id, _)| (id, TapChange::Skip)));
         }
         if !review.changes.is_empty() {
@@ -238,12 +238,11 @@ impl TapSession {
         let Some(hello) = self.hello else { return true };
         let cluster = cx.cluster.clone();
         let waiting = self.waiting.unwrap_or(Waiting { since: cx.now, next_proposal: SteadyTime::ZERO });
-        let has_waited = cx.now - waiting.since > LEADER_FIRST_US;
+        let has_waited = cx.now - waiting.since > LEADER_FIRST;
         let tap_id = self.tap_id(&cluster);
         let tap = tap_id.map(|tap| &cluster.taps[usize::from(tap)]);
         // A recording that is fed again may go further than it did before.
-        let goes_on =
-            !hello.live && tap.and_then(|tap| tap.until_us).is_some_and(|us| us < self.watermark_us);
+        let goes_on = !hello.live && tap.and_then(|tap| tap.until).is_some_and(|time| time < self.watermark);
         if let Some(reason) = rejection(&cluster, tap, hello, goes_on, review.leads && has_waited) {
             let farewell =
                 tap_id.zip(tap).and_then(|(id, tap)| review.takeovers.for_predecessor(id, tap, hello));
@@ -259,19 +258,19 @@ impl TapSession {
         let is_current = tap.feed.is_some_and(|feed| feed.id == hello.feed);
         let change = if is_current {
             self.welcome(cx, id, tap_id, tap, review);
-            let end = self.end.filter(|_| tap.until_us.is_none());
+            let end = self.end.filter(|_| tap.until.is_none());
             let finish = end.map(|end| TapChange::Finish { feed: hello.feed, end });
             finish.or(goes_on.then_some(TapChange::Resume { feed: hello.feed }))
         } else {
             let is_attended = tap.feed.is_some_and(|feed| review.feeds.contains(&(tap_id, feed.id)));
-            if is_attended && tap.until_us.is_some() && !std::mem::replace(&mut self.is_queued, true) {
+            if is_attended && tap.until.is_some() && !std::mem::replace(&mut self.is_queued, true) {
                 cx.emit(Output::ToTap { link: id, message: ToTap::Queued });
             }
             let departure = review.departures.get(&tap_id).copied();
             let departure = departure.filter(|left| tap.feed.is_some_and(|feed| feed.id == left.feed));
-            let successor = Successor { is_queued: self.is_queued, waited_us: cx.now - waiting.since };
+            let successor = Successor { is_queued: self.is_queued, waited: cx.now - waiting.since };
             let is_vacant =
-                has_waited && !is_attended && successor.may_take_over(departure, review.max_lag_us, cx.now);
+                has_waited && !is_attended && successor.may_take_over(departure, review.max_lag, cx.now);
             Some(TapChange::Join { feed: hello.feed, live: hello.live, is_vacant })
         };
         self.waiting = change.and(Some(waiting));
@@ -282,11 +281,11 @@ impl TapSession {
             && cx.now >= waiting.next_proposal
             && (review.leads || has_waited)
         {
-            self.waiting = Some(Waiting { next_proposal: cx.now + RETRY_US, ..waiting });
+            self.waiting = Some(Waiting { next_proposal: cx.now + RETRY, ..waiting });
             let cover = |span| TapChange::Cover { feed: hello.feed, span };
             let changes = if is_current {
-                let until_us = self.covers_until_us.unwrap_or(CaptureTime::MAX);
-                [hello.span.map(|span| cover(CaptureSpan { until_us, ..span })), Some(change)]
+                let until = self.covers_until.unwrap_or(CaptureTime::MAX);
+                [hello.span.map(|span| cover(CaptureSpan { until, ..span })), Some(change)]
             } else {
                 [Some(change), hello.span.map(cover)]
             };
@@ -304,18 +303,18 @@ impl TapSession {
         {
             cx.emit(Output::ToTap { link, message });
         }
-        let (took_over, until_us) = (tap.feed.is_some_and(|feed| feed.took_over), tap.until_us);
-        if std::mem::replace(&mut self.told_until_us, until_us) != until_us || is_new || review.has_news {
+        let (took_over, until) = (tap.feed.is_some_and(|feed| feed.took_over), tap.until);
+        if std::mem::replace(&mut self.told_until, until) != until || is_new || review.has_news {
             let message = ToTap::Welcome {
                 took_over,
                 has_predecessor: tap.incarnation > 1,
                 was_dark: review.dark.get(&tap_id).is_some_and(|&dark| dark < tap.incarnation),
-                from_us: tap.from_us,
-                given_up_us: tap.recovered_from_us,
-                until_us,
+                from: tap.from,
+                given_up: tap.recovered_from,
+                until,
                 nodes: review.nodes.to_vec(),
                 version: cx.cluster.version,
-                max_lag_us: review.max_lag_us,
+                max_lag: review.max_lag,
             };
             cx.emit(Output::ToTap { link, message });
         }

@@ -3,7 +3,7 @@
 //! An agent that is paused or cut off is as silent as one whose host has died. A successor that was started beside it
 //! is waiting its turn, and one that was started in its absence is meant to replace it.
 
-use crosstap_timing::{Micros, RECONNECT_US, SteadyTime};
+use crosstap_timing::{Micros, RECONNECT, SteadyTime};
 
 /// How a feed's last link to this node ended.
 #[derive(Clone, Copy)]
@@ -19,14 +19,14 @@ pub(super) struct Departure {
 pub(super) struct Successor {
     /// Whether any node has had both agents connected at once.
     pub is_queued: bool,
-    pub waited_us: Micros,
+    pub waited: Micros,
 }
 
 impl Successor {
-    pub fn may_take_over(&self, departure: Option<Departure>, max_lag_us: Micros, now: SteadyTime) -> bool {
+    pub fn may_take_over(&self, departure: Option<Departure>, max_lag: Micros, now: SteadyTime) -> bool {
         // A killed agent's link may be reset, or closed by a proxy. So may that of a running one, which then comes back.
-        let is_gone = |left: Departure| left.by_agent || (left.by_peer && now - left.at > max_lag_us);
-        departure.is_some_and(is_gone) || (!self.is_queued && self.waited_us > RECONNECT_US)
+        let is_gone = |left: Departure| left.by_agent || (left.by_peer && now - left.at > max_lag);
+        departure.is_some_and(is_gone) || (!self.is_queued && self.waited > RECONNECT)
     }
 }
 

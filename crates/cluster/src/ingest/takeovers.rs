@@ -48,6 +48,6 @@ impl Takeovers {
         let is_replaced = hello.live
             && tap.feed.is_some_and(|feed| feed.id == successor.hello.feed && feed.took_over)
             && tap.fenced.last() == Some(&hello.feed);
-        is_replaced.then(|| ToTap::Replaced { from_us: successor.from_us.unwrap_or(CaptureTime::MAX) })
+        is_replaced.then(|| ToTap::Replaced { from: successor.from.unwrap_or(CaptureTime::MAX) })
     }
 }

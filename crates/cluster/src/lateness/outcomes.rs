@@ -12,21 +12,21 @@ use super::LagTracker;
 use crate::state::ClusterState;
 
 /// How long data may wait unremarked, and for how long a loss is shown.
-const PATIENCE_US: Micros = Micros::from_secs(10);
+const PATIENCE: Micros = Micros::from_secs(10);
 /// What is left of that for a late tap and the commit itself, after a batch and an interval of the default length.
-const SLACK_US: Micros = Micros::from_secs(6);
+const SLACK: Micros = Micros::from_secs(6);
 
 /// What a node knows of the cluster at one moment.
 struct Sight<'a> {
-    committed_us: CaptureTime,
+    committed: CaptureTime,
     /// Whether a live tap is open.
     is_live: bool,
     /// In capture time, if one is and has been heard.
-    present_us: Option<CaptureTime>,
+    present: Option<CaptureTime>,
     /// The furthest that any tap has sent.
-    sent_us: CaptureTime,
+    sent: CaptureTime,
     /// How far commits trail by design: a batch and a commit interval.
-    cycle_us: Micros,
+    cycle: Micros,
     evictions: u64,
     outbox: &'a mut dyn Iterator<Item = ObjectId>,
 }
@@ -37,12 +37,12 @@ pub(crate) struct OutcomeWatch {
     /// For each live tap, also the capture time at which it was first seen live. Time before its start is no loss.
     gaps: BTreeMap<TapId, (CaptureTime, Rises)>,
     evictions: Rises,
-    committed_us: CaptureTime,
+    committed: CaptureTime,
     /// When commits last moved, or had nothing to do.
     moved_at: Option<SteadyTime>,
     /// When no live tap was last seen open. Commits stand still without one, so no live packet has waited longer.
     not_live_at: Option<SteadyTime>,
-    commits_trail_us: Option<Micros>,
+    commits_trail: Option<Micros>,
     /// When each file of the outbox was first seen there.
     files: BTreeMap<ObjectId, SteadyTime>,
 }
@@ -62,7 +62,7 @@ impl Rises {
     }
 
     fn is_rising(&self, now: SteadyTime) -> bool {
-        self.rose_at.is_some_and(|at| now < at + PATIENCE_US)
+        self.rose_at.is_some_and(|at| now < at + PATIENCE)
     }
 }
 
@@ -71,7 +71,7 @@ impl OutcomeWatch {
         &mut self,
         cluster: &ClusterState,
         lags: &LagTracker,
-        commit_interval_us: Micros,
+        commit_interval: Micros,
         now: SteadyTime,
     ) {
         for id in 0..cluster.taps.len() {
@@ -79,21 +79,21 @@ impl OutcomeWatch {
                 self.handle_counters(id as TapId, &beat.counters, now);
             }
         }
-        let committed_us = cluster.lowest_position_us();
+        let committed = cluster.lowest_position();
         for (id, tap) in cluster.taps.iter().enumerate() {
-            let reached_us = lags.present_us(now).max(lags.of(id).watermark_us());
-            let gaps_us = cluster.gap_us(id as TapId);
-            self.handle_gaps(id as TapId, reached_us.filter(|_| tap.is_live()), gaps_us, committed_us, now);
+            let reached = lags.present(now).max(lags.of(id).watermark());
+            let gaps = cluster.gap(id as TapId);
+            self.handle_gaps(id as TapId, reached.filter(|_| tap.is_live()), gaps, committed, now);
         }
-        let taps = || cluster.taps.iter().enumerate().filter(|(_, tap)| !tap.is_over(committed_us));
-        let sent_us = taps().filter_map(|(id, tap)| tap.until_us.or(lags.of(id).watermark_us()));
+        let taps = || cluster.taps.iter().enumerate().filter(|(_, tap)| !tap.is_over(committed));
+        let sent = taps().filter_map(|(id, tap)| tap.until.or(lags.of(id).watermark()));
         let is_live = taps().any(|(_, tap)| tap.is_live());
         let sight = Sight {
-            committed_us,
+            committed,
             is_live,
-            present_us: lags.present_us(now).max(lags.typical_captured_us(cluster, now)).filter(|_| is_live),
-            sent_us: sent_us.max().unwrap_or(CaptureTime::ZERO),
-            cycle_us: cluster.layout.step_us + commit_interval_us,
+            present: lags.present(now).max(lags.typical_captured(cluster, now)).filter(|_| is_live),
+            sent: sent.max().unwrap_or(CaptureTime::ZERO),
+            cycle: cluster.layout.step + commit_interval,
             evictions: cluster.totals.evicted_records + cluster.totals.evicted_dormant,
             outbox: &mut cluster.outbox().map(|file| file.object.id),
         };
@@ -105,40 +105,40 @@ impl OutcomeWatch {
         self.losses.entry(tap).or_default().handle(lost.into_iter().fold(0, u64::saturating_add), now);
     }
 
-    /// `live_at_us` is the present if the tap is live, and `gaps_us` the length of its committed gaps.
+    /// `live_at` is the present if the tap is live, and `gaps` the length of its committed gaps.
     fn handle_gaps(
         &mut self,
         tap: TapId,
-        live_at_us: Option<CaptureTime>,
-        gaps_us: Micros,
-        committed_us: CaptureTime,
+        live_at: Option<CaptureTime>,
+        gaps: Micros,
+        committed: CaptureTime,
         now: SteadyTime,
     ) {
-        let Some(present_us) = live_at_us else {
+        let Some(present) = live_at else {
             self.gaps.remove(&tap);
             return;
         };
-        let (from_us, rises) = self.gaps.entry(tap).or_insert((present_us, Rises::default()));
+        let (from, rises) = self.gaps.entry(tap).or_insert((present, Rises::default()));
         // The cluster's time can be set back.
-        *from_us = present_us.min(*from_us);
-        if committed_us > *from_us {
-            rises.handle(gaps_us.as_micros(), now);
+        *from = present.min(*from);
+        if committed > *from {
+            rises.handle(gaps.as_micros(), now);
         }
     }
 
     fn review(&mut self, sight: Sight, now: SteadyTime) {
         self.evictions.handle(sight.evictions, now);
-        let has_moved = std::mem::replace(&mut self.committed_us, sight.committed_us) != sight.committed_us;
-        let is_idle = sight.present_us.is_none() && sight.sent_us <= sight.committed_us;
+        let has_moved = std::mem::replace(&mut self.committed, sight.committed) != sight.committed;
+        let is_idle = sight.present.is_none() && sight.sent <= sight.committed;
         let moved_at = *self.moved_at.insert(self.moved_at.filter(|_| !has_moved && !is_idle).unwrap_or(now));
         self.not_live_at = if sight.is_live { self.not_live_at } else { Some(now) };
-        let live_for_us = self.not_live_at.map_or(Micros::MAX, |at| now - at);
+        let live_for = self.not_live_at.map_or(Micros::MAX, |at| now - at);
         // Recorded traffic has no present, and neither has a position before the first commit.
-        let trail_us = match sight.present_us.filter(|_| sight.committed_us > CaptureTime::ZERO) {
-            Some(present_us) => present_us.saturating_since(sight.committed_us).min(live_for_us),
+        let trail = match sight.present.filter(|_| sight.committed > CaptureTime::ZERO) {
+            Some(present) => present.saturating_since(sight.committed).min(live_for),
             None => now - moved_at,
         };
-        self.commits_trail_us = (trail_us > PATIENCE_US.max(sight.cycle_us + SLACK_US)).then_some(trail_us);
+        self.commits_trail = (trail > PATIENCE.max(sight.cycle + SLACK)).then_some(trail);
         self.files = sight.outbox.map(|id| (id, *self.files.get(&id).unwrap_or(&now))).collect();
     }
 
@@ -147,8 +147,13 @@ impl OutcomeWatch {
             taps_losing_packets: self.losses.values().filter(|losses| losses.is_rising(now)).count(),
             taps_with_new_gaps: self.gaps.values().filter(|(_, gaps)| gaps.is_rising(now)).count(),
             is_evicting: self.evictions.is_rising(now),
-            commits_trail_us: self.commits_trail_us,
-            outbox_wait_us: self.files.values().min().map(|&at| now - at).filter(|&us| us > PATIENCE_US),
+            commits_trail: self.commits_trail,
+            outbox_wait: self
+                .files
+                .values()
+                .min()
+                .map(|&at| now - at)
+                .filter(|&duration| duration > PATIENCE),
         }
     }
 }
@@ -188,10 +193,10 @@ mod tests {
         let is_troubled = |&second: &u64| {
             let (now, state) = (SteadyTime::from_secs(second), story(second));
             watch.handle_counters(3, &TapCounters { dropped: state.lost, ..TapCounters::default() }, now);
-            let present_us = state.present.map(CaptureTime::from_secs);
+            let present = state.present.map(CaptureTime::from_secs);
             watch.handle_gaps(
                 3,
-                present_us,
+                present,
                 Micros::from_micros(state.gaps),
                 CaptureTime::from_secs(state.committed),
                 now,
@@ -201,11 +206,11 @@ mod tests {
                 content: Content::File(0),
             };
             let sight = Sight {
-                committed_us: CaptureTime::from_secs(state.committed),
+                committed: CaptureTime::from_secs(state.committed),
                 is_live: state.present.is_some(),
-                present_us,
-                sent_us: CaptureTime::from_secs(state.sent),
-                cycle_us: 4 * SECOND,
+                present,
+                sent: CaptureTime::from_secs(state.sent),
+                cycle: 4 * SECOND,
                 evictions: state.evictions,
                 outbox: &mut state.files.map(file),
             };

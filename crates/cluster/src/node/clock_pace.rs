@@ -2,7 +2,7 @@
 //!
 //! That is a message on every link. So it goes with each report only while a tap may need it, and less often otherwise.
 
-use crosstap_timing::{CALM_CLOCKS_US, RECONNECT_US, SteadyTime};
+use crosstap_timing::{CALM_CLOCKS, RECONNECT, SteadyTime};
 
 #[derive(Default)]
 pub(super) struct ClockPace {
@@ -14,7 +14,7 @@ impl ClockPace {
     /// Call it when a link is new, when clocks step or disagree, and when a tap asks for a turn, since such a tap
     /// times its link by the messages that it hears.
     pub fn quicken(&mut self, now: SteadyTime) {
-        self.calm_from = now + RECONNECT_US;
+        self.calm_from = now + RECONNECT;
     }
 
     /// `has_reported` says whether the node has made a report in this tick.
@@ -28,7 +28,7 @@ impl ClockPace {
     }
 
     pub fn handle_sent(&mut self, now: SteadyTime) {
-        self.due_at = now + CALM_CLOCKS_US;
+        self.due_at = now + CALM_CLOCKS;
     }
 }
 

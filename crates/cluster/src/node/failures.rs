@@ -7,7 +7,7 @@ use crosstap_slice::{Batch, SpoolWriter};
 use super::io::{Context, Output};
 use crate::state::{ClusterState, Command, ShardFailure};
 use crate::worker::Failure;
-use crosstap_timing::{HEARTBEAT_US, RETRY_US, SteadyTime};
+use crosstap_timing::{HEARTBEAT, RETRY, SteadyTime};
 
 /// The cluster state keeps this much of a panic's message. The log has all of it.
 const REASON_CHARS: usize = 300;
@@ -28,32 +28,32 @@ impl Failures {
     pub fn add(
         &mut self,
         cx: &mut Context,
-        Failure { shard, reason, step_start_us, slices }: Failure,
+        Failure { shard, reason, step_start, slices }: Failure,
         assigned_version: u64,
     ) {
         tracing::error!("shard {shard} is being stopped, because its analysis panicked: {reason}");
-        let length_us = cx.cluster.layout.step_us;
+        let length = cx.cluster.layout.step;
         for (tap, slice) in slices {
             let batch = Batch {
-                from_us: step_start_us,
-                to_us: step_start_us + length_us,
+                from: step_start,
+                to: step_start + length,
                 lossy: true,
-                tunnels_us: Vec::new(),
+                tunnels: Vec::new(),
                 slices: vec![slice],
             };
             let mut bytes = Vec::new();
-            SpoolWriter::new(&mut bytes, length_us)
+            SpoolWriter::new(&mut bytes, length)
                 .and_then(|mut spool| spool.append(&batch))
                 .expect("a slice fits in a frame, and so in a spool");
             let tap = &cx.cluster.taps[usize::from(tap)].spec.name;
             cx.emit(Output::Keep {
-                name: format!("{tap}.{}.shard{shard}.spool", step_start_us.as_micros()),
+                name: format!("{tap}.{}.shard{shard}.spool", step_start.as_micros()),
                 bytes: bytes.into(),
             });
         }
         if self.is_empty() {
             // Waits a moment, so that shards which hit the same bug together cost only one reload.
-            self.due = cx.now + HEARTBEAT_US;
+            self.due = cx.now + HEARTBEAT;
         }
         self.shards.push(ShardFailure {
             shard,
@@ -64,7 +64,7 @@ impl Failures {
 
     pub fn tick(&mut self, cx: &mut Context) {
         if !self.is_empty() && cx.now >= self.due {
-            self.due = cx.now + RETRY_US;
+            self.due = cx.now + RETRY;
             cx.emit(Output::Propose(Command::Stop(self.shards.clone())));
         }
     }

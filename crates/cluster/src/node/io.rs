@@ -49,10 +49,10 @@ pub enum Input {
     TapSending {
         link: LinkId,
     },
-    /// More of a peer's copy has arrived in the last [`COPY_NOTICE_US`](crosstap_timing::COPY_NOTICE_US), but not all.
+    /// More of a peer's copy has arrived in the last [`COPY_NOTICE`](crosstap_timing::COPY_NOTICE), but not all.
     CopyArriving {
         from: NodeId,
-        for_us: Micros,
+        duration: Micros,
     },
     TapClosed {
         link: LinkId,
@@ -97,7 +97,7 @@ pub enum Input {
         request: RequestId,
         durable: bool,
         /// For how long the sink has had the file from an earlier upload, if that is known.
-        held_us: Micros,
+        held: Micros,
     },
     Sink(SinkEvent),
 }
@@ -140,7 +140,7 @@ pub enum Output {
         path: String,
         bytes: Bytes,
         /// It may take this long, even if the sink's own time limit is shorter.
-        allowance_us: Micros,
+        allowance: Micros,
         /// Whether an earlier upload may have arrived, by this process or by one that failed before it could say so.
         may_be_there: bool,
     },

@@ -7,12 +7,12 @@ use std::collections::BTreeMap;
 
 use crosstap_packet::{FlowKey, Side};
 use crosstap_protocol::messages::LongStep;
-use crosstap_timing::{CaptureTime, Micros, SECOND, STALL_US, SteadyTime};
+use crosstap_timing::{CaptureTime, Micros, SECOND, STALL, SteadyTime};
 
 use crate::worker::LargeStep;
 
 /// A step that has taken this long is reported.
-const LONG_US: Micros = SECOND;
+const LONG: Micros = SECOND;
 /// A worker that takes longer than this for each packet, a hundred times the usual, is taken to hang.
 const SLOWEST_PER_PACKET: Micros = Micros::from_micros(10);
 
@@ -33,7 +33,7 @@ struct Running {
 
 impl Running {
     fn hangs(&self, now: SteadyTime) -> bool {
-        now - self.since > STALL_US + self.step.packets * SLOWEST_PER_PACKET
+        now - self.since > STALL + self.step.packets * SLOWEST_PER_PACKET
     }
 }
 
@@ -43,32 +43,25 @@ impl LongSteps {
     }
 
     pub fn end(&mut self, worker: usize, now: SteadyTime) {
-        if self.running.remove(&worker).is_some_and(|running| now - running.since >= LONG_US) {
+        if self.running.remove(&worker).is_some_and(|running| now - running.since >= LONG) {
             self.ended_at = Some(now);
         }
     }
 
     /// Whether work that is getting on explains why the node's commit is late.
     pub fn is_working(&self, now: SteadyTime) -> bool {
-        let is_long = |running: &Running| now - running.since >= LONG_US;
+        let is_long = |running: &Running| now - running.since >= LONG;
         !self.running.values().any(|running| running.hangs(now))
-            && (self.running.values().any(is_long) || self.ended_at.is_some_and(|at| now - at < STALL_US))
+            && (self.running.values().any(is_long) || self.ended_at.is_some_and(|at| now - at < STALL))
     }
 
     /// The step that hangs, or else the one that has taken longest.
     pub fn longest(&mut self, now: SteadyTime) -> Option<LongStep> {
-        let long = self.running.values_mut().filter(|running| now - running.since >= LONG_US);
+        let long = self.running.values_mut().filter(|running| now - running.since >= LONG);
         let running = long.max_by_key(|running| (running.hangs(now), now - running.since))?;
         let key = running.busiest_key.get_or_insert_with(|| busiest_key(&running.step)).clone();
-        let LargeStep { shard, start_us, packets, .. } = running.step;
-        Some(LongStep {
-            shard,
-            start_us,
-            packets,
-            key,
-            taken_us: now - running.since,
-            hangs: running.hangs(now),
-        })
+        let LargeStep { shard, start, packets, .. } = running.step;
+        Some(LongStep { shard, start, packets, key, taken: now - running.since, hangs: running.hangs(now) })
     }
 }
 
@@ -106,7 +99,7 @@ mod tests {
         let mut steps = LongSteps::default();
         steps.begin(
             0,
-            LargeStep { shard: ShardId(7), start_us: CaptureTime::ZERO, packets: 1_000_000, slices },
+            LargeStep { shard: ShardId(7), start: CaptureTime::ZERO, packets: 1_000_000, slices },
             at(0),
         );
         steps

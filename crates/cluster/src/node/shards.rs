@@ -14,7 +14,7 @@ use crate::settings::Tuning;
 use crate::worker::{AckState, Job, ShardCut, ShardState};
 use crosstap_protocol::ids::{Content, ObjectId, ShardId};
 use crosstap_protocol::messages::{Data, ShardAck};
-use crosstap_timing::{CaptureTime, HEARTBEAT_US, SteadyTime};
+use crosstap_timing::{CaptureTime, HEARTBEAT, SteadyTime};
 
 pub(crate) struct Shards {
     tuning: Tuning,
@@ -43,9 +43,9 @@ enum State {
         deltas: BTreeMap<ObjectId, Bytes>,
     },
     Loading,
-    /// `ack_states` are the committed ones, as of `committed_us`.
+    /// `ack_states` are the committed ones, as of `committed`.
     Serving {
-        committed_us: CaptureTime,
+        committed: CaptureTime,
         ack_states: Vec<AckState>,
     },
     /// Handed over in a commit in flight.
@@ -109,7 +109,7 @@ impl Shards {
     }
 
     fn share_memory(&mut self, cx: &mut Context) {
-        self.next_budget = cx.now + HEARTBEAT_US;
+        self.next_budget = cx.now + HEARTBEAT;
         let step_bytes = self.step_sizes.largest_bytes();
         let shard_bytes =
             self.tuning.shard_bytes(self.smallest, &cx.cluster, self.owned.len(), step_bytes) as usize;
@@ -161,8 +161,7 @@ impl Shards {
         else {
             return;
         };
-        let state =
-            ShardState { shard: id, position_us: shard.position_us, deltas, mode: cx.cluster.mode(id) };
+        let state = ShardState { shard: id, position: shard.position, deltas, mode: cx.cluster.mode(id) };
         tracing::debug!("loading shard {id}");
         cx.emit(Output::ToWorker(Job::LoadShard(state)));
         self.set_state(id, State::Loading);
@@ -171,7 +170,7 @@ impl Shards {
     pub fn handle_loaded(&mut self, cx: &Context, id: ShardId, ack_states: Result<Vec<AckState>, String>) {
         tracing::debug!("loaded shard {id}");
         let state = match ack_states {
-            Ok(ack_states) => State::Serving { committed_us: cx.cluster.shard(id).position_us, ack_states },
+            Ok(ack_states) => State::Serving { committed: cx.cluster.shard(id).position, ack_states },
             Err(reason) => {
                 tracing::error!("shard {id} cannot be loaded: {reason}");
                 State::Unreadable
@@ -183,14 +182,14 @@ impl Shards {
     pub fn handle_committed(&mut self, cuts: Vec<ShardCut>) {
         for cut in cuts {
             if let Some(&Owned { state: State::Serving { .. }, .. }) = self.owned.get(&cut.shard) {
-                let (committed_us, ack_states) = (cut.position_us, cut.ack_states);
-                self.set_state(cut.shard, State::Serving { committed_us, ack_states });
+                let (committed, ack_states) = (cut.position, cut.ack_states);
+                self.set_state(cut.shard, State::Serving { committed, ack_states });
             }
         }
     }
 
     /// The committed position of the served shard that is furthest behind.
-    pub fn committed_us(&self) -> Option<CaptureTime> {
+    pub fn committed(&self) -> Option<CaptureTime> {
         self.positions.keys().next().copied()
     }
 
@@ -225,18 +224,18 @@ impl Shards {
 
     /// The ack for one feed, or `None` if the shard is not being served or the feed has been replaced.
     pub fn shard_ack(&self, cx: &Context, shard: ShardId, tap: TapId, incarnation: u32) -> Option<ShardAck> {
-        let Owned { assigned_version, state: State::Serving { committed_us, ack_states, .. } } =
+        let Owned { assigned_version, state: State::Serving { committed, ack_states, .. } } =
             self.owned.get(&shard)?
         else {
             return None;
         };
         let unknown = AckState::default();
         let refused =
-            ack_states.get(usize::from(tap)).unwrap_or(&unknown).refused(incarnation, *committed_us)?;
+            ack_states.get(usize::from(tap)).unwrap_or(&unknown).refused(incarnation, *committed)?;
         Some(ShardAck {
             shard,
             assigned_version: *assigned_version,
-            committed_us: *committed_us,
+            committed: *committed,
             refused,
             is_paused: cx.cluster.is_paused(shard),
         })
@@ -249,7 +248,7 @@ impl Shards {
     /// Passes the parts for served shards to the workers. Parts for other shards are dropped: the tap sends them again
     /// when their owner sends it an ack.
     pub fn route(&mut self, cx: &mut Context, tap: TapId, incarnation: u32, mut data: Data) {
-        self.step_sizes.add(data.step_start_us, data.parts.iter().map(|part| part.slice.len() as u64).sum());
+        self.step_sizes.add(data.step_start, data.parts.iter().map(|part| part.slice.len() as u64).sum());
         let is_served = |owned: &Owned| matches!(owned.state, State::Serving { .. });
         data.parts.retain(|part| self.owned.get(&part.shard).is_some_and(is_served));
         cx.emit(Output::ToWorker(Job::Data { tap, incarnation, data }));
@@ -259,11 +258,11 @@ impl Shards {
         let Some(owned) = self.owned.get_mut(&id) else { return };
         let old = std::mem::replace(&mut owned.state, state);
         for (state, change) in [(&old, -1), (&owned.state, 1)] {
-            if let State::Serving { committed_us, .. } = *state {
-                let count = self.positions.entry(committed_us).or_default();
+            if let State::Serving { committed, .. } = *state {
+                let count = self.positions.entry(committed).or_default();
                 *count = count.strict_add_signed(change);
                 if *count == 0 {
-                    self.positions.remove(&committed_us);
+                    self.positions.remove(&committed);
                 }
             }
         }
@@ -288,12 +287,12 @@ mod tests {
             (Shards::new(tuning), Context::for_test(NodeId(0), ClusterState::sample(&[CaptureTime::ZERO])));
         let slice = Bytes::from(vec![0; MIB as usize]);
         let mut table_bytes_after = |steps: std::ops::Range<u64>, taps: TapId| {
-            for (step_start_us, tap) in
+            for (step_start, tap) in
                 steps.flat_map(|step| (0..taps).map(move |tap| (CaptureTime::from_micros(step), tap)))
             {
                 let part = Part {
                     shard: ShardId(0),
-                    covers_us: MICROSECOND,
+                    covers: MICROSECOND,
                     gaps: Default::default(),
                     slice: slice.clone(),
                     packets: 0,
@@ -302,10 +301,10 @@ mod tests {
                     &mut cx,
                     tap,
                     0,
-                    Data { step_start_us, settled_us: CaptureTime::ZERO, parts: vec![part] },
+                    Data { step_start, settled: CaptureTime::ZERO, parts: vec![part] },
                 );
             }
-            cx.now += HEARTBEAT_US;
+            cx.now += HEARTBEAT;
             shards.sync(&mut cx);
             shards.shard_bytes.unwrap() as u64
         };

@@ -10,7 +10,7 @@ use crate::settings::Tuning;
 use crate::state::Member;
 
 /// The leader's word outlasts an election, after which shards move.
-const MEMORY_US: Micros = Micros::from_secs(30);
+const MEMORY: Micros = Micros::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct SmallestNode {
@@ -41,7 +41,7 @@ impl SmallestNode {
 
     fn tuning(&self, own: Tuning, now: SteadyTime) -> Option<Tuning> {
         let (usable_bytes, _) =
-            self.named.filter(|&(bytes, at)| bytes < own.usable_bytes && now < at + MEMORY_US)?;
+            self.named.filter(|&(bytes, at)| bytes < own.usable_bytes && now < at + MEMORY)?;
         Some(Tuning { usable_bytes, ..own })
     }
 }

@@ -45,7 +45,7 @@ impl Node {
     pub fn status_since(&self, since: SteadyTime) -> Status {
         let census = self.census(since);
         let (cluster, now) = (&*self.cx.cluster, self.cx.now);
-        let (committed_us, counts) = (cluster.lowest_position_us(), cluster.shard_counts());
+        let (committed, counts) = (cluster.lowest_position(), cluster.shard_counts());
         let reports = || cluster.nodes().filter_map(|(node, _)| self.controller.fresh_report(node, now));
         // Without a majority nobody can be fenced, so dead nodes are still marked as up.
         let is_up = |node| {
@@ -64,7 +64,7 @@ impl Node {
             load: self.controller.fresh_report(node, now).map(|report| report.load),
             usage: self.controller.fresh_report(node, now).and_then(|report| report.usage),
             capacity_percent: member.capacity,
-            clock_error_us: self.clocks.error_us(cluster, node, now),
+            clock_error: self.clocks.error(cluster, node, now),
             long_step: self
                 .controller
                 .fresh_report(node, now)
@@ -72,20 +72,20 @@ impl Node {
             admitted: member.admitted,
             awaited_taps: self.taps_awaited_by(node),
         });
-        let (front_us, highest_us) =
-            (self.lags.front_us(cluster, self.clocks.latest_us(cluster, now)), cluster.highest_position_us());
+        let (front, highest) =
+            (self.lags.front(cluster, self.clocks.latest(cluster, now)), cluster.highest_position());
         // This node may hear a tap that the shards of others go on without.
         let is_passed_over = |id: usize, tap: &Tap| {
             let mut lags = reports().flat_map(|report| &report.lags);
-            tap.given_up_us >= committed_us.max(tap.recovered_from_us + MICROSECOND)
-                && lags.any(|lag| usize::from(lag.tap) == id && lag.give_up_us > CaptureTime::ZERO)
+            tap.given_up >= committed.max(tap.recovered_from + MICROSECOND)
+                && lags.any(|lag| usize::from(lag.tap) == id && lag.give_up > CaptureTime::ZERO)
         };
         let taps = cluster.taps.iter().enumerate().map(|(id, tap)| {
             let lag = self.lags.of(id);
             TapStatus {
                 name: tap.spec.name.clone(),
                 site: tap.spec.site.clone(),
-                state: match tap_state(tap, self.lags.silence_us(id, now), lag.watermark_us(), highest_us) {
+                state: match tap_state(tap, self.lags.silence(id, now), lag.watermark(), highest) {
                     TapState::Live | TapState::Silent if is_passed_over(id, tap) => TapState::Missing,
                     TapState::Live if lag.last_heartbeat().is_some_and(|beat| beat.is_dark) => {
                         TapState::Missing
@@ -93,13 +93,13 @@ impl Node {
                     state => state,
                 },
                 feed: tap.feed.map(|feed| feed.id),
-                watermark_us: lag.watermark_us(),
-                lag_us: front_us
-                    .zip(lag.watermark_us())
-                    .filter(|_| tap.until_us.is_none())
-                    .map(|(front_us, own_us)| front_us.saturating_since(own_us)),
-                waived_us: (tap.given_up_us > CaptureTime::ZERO && !tap.retired).then_some(tap.given_up_us),
-                gap_us: cluster.gap_us(id as u16),
+                watermark: lag.watermark(),
+                lag: front
+                    .zip(lag.watermark())
+                    .filter(|_| tap.until.is_none())
+                    .map(|(front, own)| front.saturating_since(own)),
+                waived: (tap.given_up > CaptureTime::ZERO && !tap.retired).then_some(tap.given_up),
+                gap: cluster.gap(id as u16),
                 books: lag.last_heartbeat().map(|beat| beat.counters.clone()),
                 spool: lag.last_heartbeat().map(|beat| beat.spool),
                 all_refused: self.ingest.loses_all(id as u16, now),
@@ -114,22 +114,22 @@ impl Node {
         let stopped_shards = cluster.stopped.iter().map(|(&shard, stop)| StoppedShard {
             shard,
             assigned_version: cluster.shard(shard).assigned_version,
-            since_us: stop.since_us,
+            since: stop.since,
             reason: stop.reason.clone(),
             frozen: cluster.mode(shard) == ShardMode::Frozen,
         });
         let paused_shards = cluster.layout.shards - cluster.unpaused_shards();
-        let time_ahead_us = self.clocks.ahead_us(cluster, highest_us, now);
+        let time_ahead = self.clocks.ahead(cluster, highest, now);
         let is_refused = |(id, tap): (usize, &Tap)| {
             tap.is_live()
-                && self.lags.silence_us(id, now) <= SECOND
-                && self.lags.of(id).watermark_us().is_some_and(|watermark_us| watermark_us < committed_us)
+                && self.lags.silence(id, now) <= SECOND
+                && self.lags.of(id).watermark().is_some_and(|watermark| watermark < committed)
         };
         let totals = self.totals_with_overdue();
         let ready = self.epoch.is_some()
             && self.leader.is_some()
             && served
-            && !(time_ahead_us.is_some() && cluster.taps.iter().enumerate().any(is_refused))
+            && !(time_ahead.is_some() && cluster.taps.iter().enumerate().any(is_refused))
             && reports().all(|report| report.unreadable_shards.is_empty());
         let restart_obstacle = match self.leader {
             None => Some("there is no leader".into()),
@@ -145,8 +145,8 @@ impl Node {
             finished: self.epoch.is_some() && cluster.is_finished(),
             shards: cluster.layout.shards,
             settings: self.settings_status(),
-            committed_us,
-            time_ahead_us,
+            committed,
+            time_ahead,
             totals,
             overdue_records: totals.late_records - cluster.totals.late_records,
             outbox_files: cluster.outbox().count(),
@@ -158,7 +158,7 @@ impl Node {
             unreadable_files: lost_files.map(|file| file.id).collect(),
             stopped_shards: stopped_shards.collect(),
             paused_shards,
-            paused_since_us: (paused_shards > 0).then_some(cluster.pause.since_us),
+            paused_since: (paused_shards > 0).then_some(cluster.pause.since),
             nodes: nodes.collect(),
             taps: taps.collect(),
             outcomes: self.outcomes.outcomes(now),
@@ -173,40 +173,35 @@ impl Node {
 
     fn settings_status(&self) -> SettingsStatus {
         let settings = &self.cx.cluster.settings;
-        let Period { from_us, idle_timeout_us, resume_window_us } = settings.schedule.latest();
+        let Period { from, idle_timeout, resume_window } = settings.schedule.latest();
         SettingsStatus {
-            idle_timeout_us,
-            resume_window_us,
-            from_us,
-            max_lag_us: self.lags.max_lag_us(),
+            idle_timeout,
+            resume_window,
+            from,
+            max_lag: self.lags.max_lag(),
             max_lag_from_file: !matches!(settings.set.max_lag, Some(MaxLag::Micros(_))),
         }
     }
 
     fn totals_with_overdue(&self) -> Totals {
         let (cluster, mut totals) = (&self.cx.cluster, self.cx.cluster.totals);
-        let Some(wall_us) = self.clocks.deadline_time_us(self.cx.now) else { return totals };
-        let waiting = cluster.outbox().map(|file| Lateness::of(file, cluster, wall_us));
-        for Lateness { late_records, worst_delay_us } in waiting.filter(|file| file.late_records > 0) {
-            totals.add(&Totals { late_records, worst_delay_us, ..Totals::default() });
+        let Some(wall) = self.clocks.deadline_time(self.cx.now) else { return totals };
+        let waiting = cluster.outbox().map(|file| Lateness::of(file, cluster, wall));
+        for Lateness { late_records, worst_delay } in waiting.filter(|file| file.late_records > 0) {
+            totals.add(&Totals { late_records, worst_delay, ..Totals::default() });
         }
         totals
     }
 }
 
-fn tap_state(
-    tap: &Tap,
-    silence_us: Micros,
-    watermark_us: Option<CaptureTime>,
-    position_us: CaptureTime,
-) -> TapState {
+fn tap_state(tap: &Tap, silence: Micros, watermark: Option<CaptureTime>, position: CaptureTime) -> TapState {
     match tap.feed {
         _ if tap.retired => TapState::Retired,
         _ if tap.broken => TapState::Missing,
-        _ if tap.until_us.is_some() => TapState::Finished,
-        _ if tap.is_given_up(watermark_us, position_us) => TapState::Missing,
+        _ if tap.until.is_some() => TapState::Finished,
+        _ if tap.is_given_up(watermark, position) => TapState::Missing,
         None => TapState::Awaited,
-        Some(_) if silence_us > SECOND => TapState::Silent,
+        Some(_) if silence > SECOND => TapState::Silent,
         Some(feed) if feed.live => TapState::Live,
         Some(_) => TapState::File,
     }

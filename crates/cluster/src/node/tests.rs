@@ -7,7 +7,7 @@ use crosstap_protocol::ids::{CommitId, Content, ObjectId, ShardId};
 use crosstap_protocol::messages::{Heartbeat, Hello, Report, ToNode};
 use crosstap_protocol::seals::Seal;
 use crosstap_protocol::status::Membership;
-use crosstap_timing::{CaptureTime, DEFAULT_FAILURE_TIMEOUT_US, Micros, SECOND};
+use crosstap_timing::{CaptureTime, DEFAULT_FAILURE_TIMEOUT, Micros, SECOND};
 
 use super::*;
 use crate::budget::tests::cluster_with_chain;
@@ -16,13 +16,13 @@ use crate::state::{Deadline, ObjectRef, OutboxFile, Silence, SinkId};
 use crate::worker::{Dates, Job};
 
 /// The wall clock when the node starts.
-const START_US: CaptureTime = CaptureTime::from_secs(1_800_000_000);
+const START: CaptureTime = CaptureTime::from_secs(1_800_000_000);
 
 fn start(cluster: ClusterState) -> Node {
     let tuning = Tuning {
-        max_lag_us: 60 * SECOND,
-        commit_interval_us: 2 * SECOND,
-        failure_timeout_us: DEFAULT_FAILURE_TIMEOUT_US,
+        max_lag: 60 * SECOND,
+        commit_interval: 2 * SECOND,
+        failure_timeout: DEFAULT_FAILURE_TIMEOUT,
         workers: 1,
         memory_bytes: 1 << 30,
         usable_bytes: 1 << 30,
@@ -36,23 +36,23 @@ fn outputs(node: &mut Node) -> impl Iterator<Item = Output> {
 }
 
 /// The node votes on its own clock and a tap's, which is right.
-fn vote(node: &mut Node, own_behind_us: Micros) {
+fn vote(node: &mut Node, own_behind: Micros) {
     let now = node.now();
-    let sample = |host, behind_us| -> ClockSample {
-        let uptime_us = now.since_zero();
-        let read = Now { steady: now, uptime_us, wall_us: START_US.as_wall() + uptime_us - behind_us };
+    let sample = |host, behind| -> ClockSample {
+        let uptime = now.since_zero();
+        let read = Now { steady: now, uptime, wall: START.as_wall() + uptime - behind };
         HostClock::new(ClockId { host, process: host }, read).sample(read)
     };
-    node.clocks.handle_own(sample(99, own_behind_us), now);
-    node.clocks.handle_node(NodeId(0), Some(sample(99, own_behind_us)), now);
+    node.clocks.handle_own(sample(99, own_behind), now);
+    node.clocks.handle_node(NodeId(0), Some(sample(99, own_behind)), now);
     node.clocks.handle_tap(0, Some(sample(0, Micros::ZERO)), now);
     node.clocks.vote(&node.cx.cluster, now);
 }
 
-/// The tap has sent all up to `watermark_us`, and sealed the last of it `age_us` ago.
-fn hear(node: &mut Node, watermark_us: CaptureTime, age_us: Micros) {
-    let seals = vec![Seal { ends_us: watermark_us..=watermark_us, age_us }];
-    let beat = Heartbeat { watermark_us, seals, ..Heartbeat::default() };
+/// The tap has sent all up to `watermark`, and sealed the last of it `age` ago.
+fn hear(node: &mut Node, watermark: CaptureTime, age: Micros) {
+    let seals = vec![Seal { ends: watermark..=watermark, age }];
+    let beat = Heartbeat { watermark, seals, ..Heartbeat::default() };
     node.lags.handle_heartbeat(&node.cx.cluster, node.cx.now, 0, beat);
 }
 
@@ -75,7 +75,7 @@ fn due(node: &mut Node) -> Due {
 #[test]
 fn a_welcome_says_how_new_its_list_of_nodes_is() {
     let mut node = start(ClusterState { version: 77, ..ClusterState::sample(&[CaptureTime::ZERO]) });
-    let hello = Hello { feed: 1, live: true, shards: 1, step_us: SECOND, span: None };
+    let hello = Hello { feed: 1, live: true, shards: 1, step: SECOND, span: None };
     let opened = Input::TapOpened { link: 0, name: "t".into() };
     for input in [opened, Input::FromTap { link: 0, message: ToNode::Hello(hello) }, Input::Tick] {
         node.handle(SteadyTime::ZERO, input);
@@ -95,13 +95,9 @@ fn a_new_node_reports_a_file_as_published_as_soon_as_a_tap_confirms_its_clock() 
     let file = OutboxFile {
         object: ObjectRef { id: object.id, len: 7, checksum: object.checksum, holders },
         path: "file".into(),
-        deadlines: vec![Deadline {
-            start_us: START_US.as_wall(),
-            silence: Silence::LengthUs(SECOND),
-            records: 1,
-        }],
+        deadlines: vec![Deadline { start: START.as_wall(), silence: Silence::LengthUs(SECOND), records: 1 }],
     };
-    let mut cluster = ClusterState::sample(&[START_US]);
+    let mut cluster = ClusterState::sample(&[START]);
     Arc::make_mut(&mut cluster.members[0]).outbox.insert(object.id, file.into());
     Arc::make_mut(&mut cluster.members[0]).up = true;
     let mut node = start(cluster);
@@ -115,7 +111,7 @@ fn a_new_node_reports_a_file_as_published_as_soon_as_a_tap_confirms_its_clock() 
     });
     node.handle(
         SteadyTime::ZERO,
-        Input::Published { request: request.unwrap(), durable: true, held_us: Micros::ZERO },
+        Input::Published { request: request.unwrap(), durable: true, held: Micros::ZERO },
     );
     let is_reported = |node: &mut Node| {
         node.poll_outbox();
@@ -129,33 +125,33 @@ fn a_new_node_reports_a_file_as_published_as_soon_as_a_tap_confirms_its_clock() 
 
 #[test]
 fn records_come_due_in_a_stall_as_soon_at_a_node_whose_clock_is_behind() {
-    let [right, behind] = [Micros::ZERO, 15 * SECOND].map(|own_behind_us| {
-        let mut node = start(ClusterState::sample(&[START_US]));
+    let [right, behind] = [Micros::ZERO, 15 * SECOND].map(|own_behind| {
+        let mut node = start(ClusterState::sample(&[START]));
         for second in 0..40 {
-            let position_us = START_US + second.min(10) * SECOND;
-            node.cx.cluster = Arc::new(ClusterState::sample(&[position_us]));
-            (second <= 10).then(|| hear(&mut node, position_us, Micros::ZERO));
-            vote(&mut node, own_behind_us);
+            let position = START + second.min(10) * SECOND;
+            node.cx.cluster = Arc::new(ClusterState::sample(&[position]));
+            (second <= 10).then(|| hear(&mut node, position, Micros::ZERO));
+            vote(&mut node, own_behind);
             pass_a_second(&mut node);
         }
-        due(&mut node).bookings_before_us
+        due(&mut node).bookings_before
     });
-    assert!(right > START_US + 9 * SECOND);
+    assert!(right > START + 9 * SECOND);
     assert_eq!(behind, right);
 }
 
 #[test]
 fn a_stall_brings_nothing_due_at_a_node_that_started_in_it() {
-    let stand_us = START_US - 20 * SECOND;
-    let mut node = start(ClusterState::sample(&[stand_us]));
+    let stand = START - 20 * SECOND;
+    let mut node = start(ClusterState::sample(&[stand]));
     (0..20).for_each(|_| pass_a_second(&mut node));
-    hear(&mut node, stand_us, 40 * SECOND);
+    hear(&mut node, stand, 40 * SECOND);
     node.cx.now += SECOND;
-    hear(&mut node, START_US + 21 * SECOND, Micros::ZERO);
+    hear(&mut node, START + 21 * SECOND, Micros::ZERO);
     pass_a_second(&mut node);
-    let seen_us = stand_us + 10 * SECOND;
-    assert!(node.lags.delay_us(seen_us, node.now()) > 30 * SECOND, "by what it has witnessed, that is due");
-    assert!(due(&mut node).bookings_before_us <= seen_us);
+    let seen = stand + 10 * SECOND;
+    assert!(node.lags.delay(seen, node.now()) > 30 * SECOND, "by what it has witnessed, that is due");
+    assert!(due(&mut node).bookings_before <= seen);
 }
 
 #[test]
@@ -199,19 +195,18 @@ fn a_small_node_does_not_load_a_shard_that_outgrew_it_before_it_joined() {
 
 #[test]
 fn a_node_without_shards_reports_no_lag_since_it_cannot_renew_it() {
-    let mut node = start(ClusterState::sample(&[START_US]));
-    node.lags.inherit(Dates { least_lag_us: Some(SECOND), held_us: Vec::new() });
-    let reported_us = |node: &mut Node| {
+    let mut node = start(ClusterState::sample(&[START]));
+    node.lags.inherit(Dates { least_lag: Some(SECOND), held: Vec::new() });
+    let reported = |node: &mut Node| {
         node.report();
-        let lag_us =
-            |output| if let Output::Report(report) = output { Some(report.least_lag_us) } else { None };
-        outputs(node).filter_map(lag_us).last().unwrap()
+        let lag = |output| if let Output::Report(report) = output { Some(report.least_lag) } else { None };
+        outputs(node).filter_map(lag).last().unwrap()
     };
     node.shards.sync(&mut node.cx);
     node.shards.handle_loaded(&node.cx, ShardId(0), Ok(Vec::new()));
-    assert_eq!(reported_us(&mut node), Some(SECOND));
+    assert_eq!(reported(&mut node), Some(SECOND));
     node.shards.release(&[ShardId(0)]);
-    assert_eq!(reported_us(&mut node), None);
+    assert_eq!(reported(&mut node), None);
 }
 
 #[test]
@@ -239,7 +234,7 @@ fn shards_get_no_less_room_when_their_node_takes_over_those_of_the_small_one() {
 
 #[test]
 fn a_node_asks_for_admission_once_it_has_heard_every_live_tap_and_only_for_its_own_address() {
-    let mut node = start(ClusterState::sample(&[START_US]));
+    let mut node = start(ClusterState::sample(&[START]));
     let is_admitted = |node: &mut Node| {
         node.cx.now += 10 * SECOND;
         node.ask_for_admission();
@@ -251,7 +246,7 @@ fn a_node_asks_for_admission_once_it_has_heard_every_live_tap_and_only_for_its_o
         node.cluster().member(NodeId(0)).admitted
     };
     assert!(!is_admitted(&mut node));
-    hear(&mut node, START_US, Micros::ZERO);
+    hear(&mut node, START, Micros::ZERO);
     assert!(is_admitted(&mut node));
 
     let spec = NodeSpec { address: "elsewhere".into(), ..node.cluster().member(NodeId(0)).spec.clone() };

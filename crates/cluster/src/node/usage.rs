@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use crosstap_protocol::messages::Usage;
-use crosstap_timing::{Micros, SteadyTime, USAGE_WINDOW_US};
+use crosstap_timing::{Micros, SteadyTime, USAGE_WINDOW};
 
 use crate::worker::Effort;
 
@@ -19,19 +19,19 @@ const WINDOWS: usize = 5;
 pub(super) struct Reading {
     pub at: SteadyTime,
     pub effort: Effort,
-    pub link_busy_us: Micros,
+    pub link_busy: Micros,
 }
 
 pub(super) struct UsageMeter {
-    step_us: Micros,
+    step: Micros,
     threads: u64,
     /// Where the last windows begin and end, the oldest first.
     edges: VecDeque<Reading>,
 }
 
 impl UsageMeter {
-    pub fn new(step_us: Micros, threads: usize) -> UsageMeter {
-        UsageMeter { step_us, threads: threads as u64, edges: VecDeque::new() }
+    pub fn new(step: Micros, threads: usize) -> UsageMeter {
+        UsageMeter { step, threads: threads as u64, edges: VecDeque::new() }
     }
 
     /// A window ends once it has lasted long enough, and holds a batch for each of the node's `shards`.
@@ -40,7 +40,7 @@ impl UsageMeter {
             return self.edges.clear();
         }
         let has_ended = |start: &Reading| {
-            reading.at >= start.at + USAGE_WINDOW_US
+            reading.at >= start.at + USAGE_WINDOW
                 && reading.effort.steps >= start.effort.steps + shards as u64
         };
         if self.edges.back().is_none_or(has_ended) {
@@ -51,18 +51,18 @@ impl UsageMeter {
 
     /// What so many shards take, if each costs what one has lately.
     pub fn usage(&self, shards: usize) -> Option<Usage> {
-        let percent = |busy_us: fn(&Reading) -> Micros| {
+        let percent = |busy: fn(&Reading) -> Micros| {
             let windows = self.edges.iter().zip(self.edges.iter().skip(1));
             let mut all = Vec::from_iter(windows.map(|(start, end)| {
-                let analysed_us = (end.effort.steps - start.effort.steps) * self.step_us;
-                100 * (busy_us(end) - busy_us(start)) * shards as u64 / analysed_us
+                let analysed = (end.effort.steps - start.effort.steps) * self.step;
+                100 * (busy(end) - busy(start)) * shards as u64 / analysed
             }));
             all.sort_unstable();
             all.get(all.len().saturating_sub(1) / 2).copied()
         };
         Some(Usage {
-            workers_percent: percent(|reading| reading.effort.busy_us)? / self.threads,
-            link_percent: percent(|reading| reading.link_busy_us)?,
+            workers_percent: percent(|reading| reading.effort.busy)? / self.threads,
+            link_percent: percent(|reading| reading.link_busy)?,
         })
     }
 }
@@ -77,9 +77,9 @@ mod tests {
     fn meter(readings: &[(u64, u64)]) -> UsageMeter {
         let mut meter = UsageMeter::new(2 * SECOND, 2);
         for &(second, steps) in readings {
-            let effort = Effort { steps, busy_us: steps * SECOND / 10 };
+            let effort = Effort { steps, busy: steps * SECOND / 10 };
             let at = SteadyTime::from_secs(second);
-            meter.read(Reading { at, effort, link_busy_us: effort.busy_us }, 10);
+            meter.read(Reading { at, effort, link_busy: effort.busy }, 10);
         }
         meter
     }
@@ -98,13 +98,9 @@ mod tests {
     fn two_dear_batches_in_five_do_not_show_but_three_do() {
         let (mut meter, mut effort) = (UsageMeter::new(2 * SECOND, 1), Effort::default());
         let percents = [0, 1, 1, 1, 2, 2, 2].map(|busy_s| {
-            effort = Effort { steps: effort.steps + 1, busy_us: effort.busy_us + busy_s * SECOND };
+            effort = Effort { steps: effort.steps + 1, busy: effort.busy + busy_s * SECOND };
             meter.read(
-                Reading {
-                    at: SteadyTime::ZERO + effort.steps * 2 * SECOND,
-                    effort,
-                    link_busy_us: Micros::ZERO,
-                },
+                Reading { at: SteadyTime::ZERO + effort.steps * 2 * SECOND, effort, link_busy: Micros::ZERO },
                 1,
             );
             meter.usage(1).map_or(0, |usage| usage.workers_percent)

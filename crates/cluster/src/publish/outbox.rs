@@ -4,7 +4,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use super::uploads::{HEAD_START_US, Uploads};
+use super::uploads::{HEAD_START, Uploads};
 
 use crate::copies::Fetcher;
 use crate::lateness::deadlines::Lateness;
@@ -12,16 +12,16 @@ use crate::node::{Context, Output, RequestId};
 use crate::object::Object;
 use crate::state::{Command, OutboxFile, Publication, SinkId};
 use crosstap_protocol::ids::{CommitId, ObjectId};
-use crosstap_timing::{Micros, RETRY_US, SteadyTime, WallTime};
+use crosstap_timing::{Micros, RETRY, SteadyTime, WallTime};
 
 /// So many files at most are reported and not yet struck off. Each report is a call to the leader, on a link of its own.
 const MAX_REPORTED: usize = 16;
 
 /// The leader sends every entry to every node. So for each other node, the report of an upload waits this long for a
 /// commit to carry it. With 200 nodes it then needs no entry of its own.
-const REPORT_WAIT_PER_NODE_US: Micros = Micros::from_millis(10);
+const REPORT_WAIT_PER_NODE: Micros = Micros::from_millis(10);
 /// But it goes this long after the file's commit at the latest, before the other holder would upload the file again.
-const LATEST_REPORT_US: Micros = HEAD_START_US.minus(Micros::from_millis(600));
+const LATEST_REPORT: Micros = HEAD_START.minus(Micros::from_millis(600));
 
 pub(crate) struct Outbox {
     /// No further file is read while more than half of this many bytes are being read or uploaded.
@@ -54,10 +54,10 @@ enum State {
         request: RequestId,
         began_at: SteadyTime,
     },
-    /// By `at` the sink had held it for `held_us`.
+    /// By `at` the sink had held it for `held`.
     Uploaded {
         at: SteadyTime,
-        held_us: Micros,
+        held: Micros,
     },
     /// From `due` on it is reported, or reported again, in an entry of its own.
     Published {
@@ -121,23 +121,22 @@ impl Outbox {
 
     /// A file is reported as published only once the wall clock is known, since its delay is measured by
     /// that. Recorded traffic has no delay.
-    pub fn poll(&mut self, cx: &mut Context, fetcher: &mut Fetcher, wall_us: impl Fn() -> Option<WallTime>) {
+    pub fn poll(&mut self, cx: &mut Context, fetcher: &mut Fetcher, wall: impl Fn() -> Option<WallTime>) {
         self.start_uploads(cx, fetcher);
         let mut is_any_due = false;
         for (&id, File { state, seen_at, .. }) in &mut self.files {
-            if let State::Uploaded { at, held_us } = *state
+            if let State::Uploaded { at, held } = *state
                 && let file = outbox_file(cx, id)
-                && let Some(wall_us) = wall_us().or(file.deadlines.is_empty().then_some(WallTime::ZERO))
+                && let Some(wall) = wall().or(file.deadlines.is_empty().then_some(WallTime::ZERO))
             {
-                let arrived_us = wall_us.saturating_sub(cx.now - at).saturating_sub(held_us);
-                let Lateness { late_records, worst_delay_us: delay_us } =
-                    Lateness::of(file, &cx.cluster, arrived_us);
+                let arrived = wall.saturating_sub(cx.now - at).saturating_sub(held);
+                let Lateness { late_records, worst_delay: delay } = Lateness::of(file, &cx.cluster, arrived);
                 // `status` calls records late once their deadline passes with their file still in the outbox.
-                let has_time = Lateness::of(file, &cx.cluster, wall_us + HEAD_START_US).late_records == 0;
+                let has_time = Lateness::of(file, &cx.cluster, wall + HEAD_START).late_records == 0;
                 let others = if has_time { cx.cluster.nodes().skip(1).count() as u64 } else { 0 };
                 *state = State::Published {
-                    publication: Publication { sink: self.sink, file: id, delay_us, late_records },
-                    due: (at + others * REPORT_WAIT_PER_NODE_US).min(*seen_at + LATEST_REPORT_US),
+                    publication: Publication { sink: self.sink, file: id, delay, late_records },
+                    due: (at + others * REPORT_WAIT_PER_NODE).min(*seen_at + LATEST_REPORT),
                     is_reported: false,
                 };
             }
@@ -157,7 +156,7 @@ impl Outbox {
         let others = self.files.values_mut().filter(|file| !file.state.awaits_leader(now));
         let reports = others.filter_map(|file| {
             let State::Published { publication, due, is_reported } = &mut file.state else { return None };
-            (*due, *is_reported) = (now + RETRY_US, true);
+            (*due, *is_reported) = (now + RETRY, true);
             Some(*publication)
         });
         reports.take(MAX_REPORTED.saturating_sub(on_their_way)).collect()
@@ -185,13 +184,13 @@ impl Outbox {
     /// another node, which may be unable to reach the sink. It takes the newest, because that node may be
     /// working through a backlog from the oldest.
     fn next_file(&self, cx: &Context) -> Option<ObjectId> {
-        let head_start_us = self.uploads.head_start_us(cx.now);
+        let head_start = self.uploads.head_start(cx.now);
         let turn = |(&id, file): (&ObjectId, &File)| {
             let State::Waiting { since } = file.state else { return None };
             if file.is_own {
                 Some((Turn::Own(since), id))
             } else {
-                (cx.now >= since + head_start_us).then_some((Turn::Helping(Reverse(since)), id))
+                (cx.now >= since + head_start).then_some((Turn::Helping(Reverse(since)), id))
             }
         };
         self.files.iter().filter_map(turn).min().map(|(_, id)| id)
@@ -205,16 +204,16 @@ impl Outbox {
                 return;
             }
             let (path, bytes) = (outbox_file(cx, object.id).path.clone(), object.bytes);
-            let allowance_us = self.uploads.allowance_us(cx.now, bytes.len() as u64);
+            let allowance = self.uploads.allowance(cx.now, bytes.len() as u64);
             let CommitId { node, epoch, .. } = object.id.commit;
             let may_be_there = *has_failed || (node, epoch) != (cx.me, cx.cluster.member(cx.me).epoch);
             let request =
-                cx.request(|request| Output::Publish { request, path, bytes, allowance_us, may_be_there });
+                cx.request(|request| Output::Publish { request, path, bytes, allowance, may_be_there });
             *state = State::Uploading { request, began_at: cx.now };
         }
     }
 
-    pub fn handle_published(&mut self, cx: &Context, answered: RequestId, durable: bool, held_us: Micros) {
+    pub fn handle_published(&mut self, cx: &Context, answered: RequestId, durable: bool, held: Micros) {
         for (&id, File { state, has_failed, .. }) in &mut self.files {
             if let State::Uploading { request, began_at } = *state
                 && request == answered
@@ -223,7 +222,7 @@ impl Outbox {
                 *has_failed |= !durable;
                 // A file that failed goes to the back, so that one which always fails holds up no other.
                 *state = if durable {
-                    State::Uploaded { at: cx.now, held_us }
+                    State::Uploaded { at: cx.now, held }
                 } else {
                     State::Waiting { since: cx.now }
                 };

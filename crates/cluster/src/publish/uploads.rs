@@ -4,23 +4,23 @@
 //! with bytes that never count. So the bytes on their way grow from one file's, as in TCP's slow start, and the
 //! time limit stays well ahead of the time that they have lately taken.
 
-use crosstap_timing::{MILLISECOND, Micros, RETRY_US, SteadyTime};
+use crosstap_timing::{MILLISECOND, Micros, RETRY, SteadyTime};
 
 const MAX_AT_ONCE: usize = 8;
 
 /// The least time that other holders wait before they upload a file in its first holder's place.
-pub(super) const HEAD_START_US: Micros = Micros::from_secs(3);
+pub(super) const HEAD_START: Micros = Micros::from_secs(3);
 
 /// An upload may take this many times as long as recent ones. The window at most doubles from one round to
 /// the next, and so does an upload's duration.
 const MARGIN: u64 = 4;
 
 /// An upload's duration is remembered for at least this long.
-const MEMORY_US: Micros = Micros::from_secs(60);
+const MEMORY: Micros = Micros::from_secs(60);
 
 /// A hung sink cannot be told from a slow link, so the time limit is capped at this plus
 /// `SLOWEST_PER_BYTE` for each byte.
-const MAX_ALLOWANCE_US: Micros = Micros::from_secs(60);
+const MAX_ALLOWANCE: Micros = Micros::from_secs(60);
 const SLOWEST_PER_BYTE: Micros = MILLISECOND;
 
 #[derive(Default)]
@@ -43,31 +43,31 @@ impl Uploads {
     }
 
     /// How long an upload may take, unless the sink's own time limit is longer.
-    pub fn allowance_us(&self, now: SteadyTime, bytes: u64) -> Micros {
-        let wanted_us = (MARGIN * self.succeeded.get(now)).max(2 * self.failed.get(now));
-        wanted_us.min(MAX_ALLOWANCE_US + bytes * SLOWEST_PER_BYTE)
+    pub fn allowance(&self, now: SteadyTime, bytes: u64) -> Micros {
+        let wanted = (MARGIN * self.succeeded.get(now)).max(2 * self.failed.get(now));
+        wanted.min(MAX_ALLOWANCE + bytes * SLOWEST_PER_BYTE)
     }
 
     /// How long to leave a file to its first holder. While this node's uploads are slow, that one's may be too.
-    pub fn head_start_us(&self, now: SteadyTime) -> Micros {
-        let (until, duration_us) = self.slowest;
-        HEAD_START_US.max(if now < until { MARGIN * duration_us } else { Micros::ZERO })
+    pub fn head_start(&self, now: SteadyTime) -> Micros {
+        let (until, duration) = self.slowest;
+        HEAD_START.max(if now < until { MARGIN * duration } else { Micros::ZERO })
     }
 
     pub fn handle_end(&mut self, now: SteadyTime, began_at: SteadyTime, bytes: u64, durable: bool) {
         if durable {
             self.window_bytes += bytes.min((MAX_AT_ONCE as u64 * bytes).saturating_sub(self.window_bytes));
-            let duration_us = now - began_at;
-            self.succeeded.add(now, duration_us);
-            self.slowest = self.slowest.max((now + duration_us, duration_us));
+            let duration = now - began_at;
+            self.succeeded.add(now, duration);
+            self.slowest = self.slowest.max((now + duration, duration));
         } else {
-            (self.window_bytes, self.resume_at) = (self.window_bytes / 2, now + RETRY_US);
+            (self.window_bytes, self.resume_at) = (self.window_bytes / 2, now + RETRY);
             self.failed.add(now, now - began_at);
         }
     }
 }
 
-/// The longest duration in this period of [`MEMORY_US`] and the one before.
+/// The longest duration in this period of [`MEMORY`] and the one before.
 #[derive(Default)]
 struct RecentMax {
     /// Periods with their longest durations, by the period's parity.
@@ -75,15 +75,15 @@ struct RecentMax {
 }
 
 impl RecentMax {
-    fn add(&mut self, now: SteadyTime, duration_us: Micros) {
-        let period = now.since_zero() / MEMORY_US;
+    fn add(&mut self, now: SteadyTime, duration: Micros) {
+        let period = now.since_zero() / MEMORY;
         let slot = &mut self.periods[(period % 2) as usize];
-        *slot = (period, duration_us).max(*slot);
+        *slot = (period, duration).max(*slot);
     }
 
     fn get(&self, now: SteadyTime) -> Micros {
-        let recent = self.periods.iter().filter(|(period, _)| period + 1 >= now.since_zero() / MEMORY_US);
-        recent.map(|&(_, duration_us)| duration_us).max().unwrap_or(Micros::ZERO)
+        let recent = self.periods.iter().filter(|(period, _)| period + 1 >= now.since_zero() / MEMORY);
+        recent.map(|&(_, duration)| duration).max().unwrap_or(Micros::ZERO)
     }
 }
 
@@ -104,7 +104,7 @@ mod tests {
         assert_eq!(at_once(&uploads, START), MAX_AT_ONCE);
         (0..5).for_each(|_| uploads.handle_end(START, START, 1000, false));
         (0..100).for_each(|_| uploads.handle_end(START, START, 50, true));
-        assert_eq!([START, START + RETRY_US].map(|now| at_once(&uploads, now)), [0, 1]);
+        assert_eq!([START, START + RETRY].map(|now| at_once(&uploads, now)), [0, 1]);
         for expected in [1, 2, 3, 4, 5, 6, 7, 8, 8] {
             uploads.handle_end(START + SECOND, START, 1000, true);
             assert_eq!(at_once(&uploads, START + SECOND), expected);
@@ -117,21 +117,21 @@ mod tests {
         uploads.handle_end(START + 59 * SECOND, START + 54 * SECOND, 1, true);
         uploads.handle_end(START + 61 * SECOND, START + 61 * SECOND, 1, true);
         let limits = |second: u64| {
-            (uploads.allowance_us(START + second * SECOND, 0), uploads.head_start_us(START + second * SECOND))
+            (uploads.allowance(START + second * SECOND, 0), uploads.head_start(START + second * SECOND))
         };
-        assert_eq!([limits(63), limits(120)], [(20 * SECOND, 20 * SECOND), (Micros::ZERO, HEAD_START_US)]);
-        assert_eq!([limits(64), limits(119)], [(20 * SECOND, HEAD_START_US); 2], "the sink is fast again");
+        assert_eq!([limits(63), limits(120)], [(20 * SECOND, 20 * SECOND), (Micros::ZERO, HEAD_START)]);
+        assert_eq!([limits(64), limits(119)], [(20 * SECOND, HEAD_START); 2], "the sink is fast again");
     }
 
     #[test]
     fn each_timeout_doubles_the_allowance_up_to_what_the_files_size_excuses() {
-        let (mut uploads, mut now, mut limit_us) = (Uploads::default(), START, 10 * SECOND);
+        let (mut uploads, mut now, mut limit) = (Uploads::default(), START, 10 * SECOND);
         for expected in [20, 40, 80, 160, 160] {
             let began_at = now;
-            now += limit_us;
+            now += limit;
             uploads.handle_end(now, began_at, 1, false);
-            limit_us = uploads.allowance_us(now, 100_000);
-            assert_eq!((limit_us, uploads.head_start_us(now)), (expected * SECOND, HEAD_START_US));
+            limit = uploads.allowance(now, 100_000);
+            assert_eq!((limit, uploads.head_start(now)), (expected * SECOND, HEAD_START));
         }
     }
 }

@@ -11,7 +11,7 @@ use super::*;
 use crate::copies::rule::{CopyRule, holders_where};
 
 /// What a shard's open connections did in this time before its position may be in no summary yet.
-const UNBOOKED_US: Micros = Micros::from_secs(20);
+const UNBOOKED: Micros = Micros::from_secs(20);
 
 impl ClusterState {
     /// Why `admin` would be refused, in words for the operator.
@@ -56,8 +56,8 @@ impl ClusterState {
                     .then(|| format!("node {name} still holds shards or copies; drain it first"))
             }
             Admin::AddTaps(specs) => {
-                let lowest_us = self.lowest_position_us();
-                let mut leaving = self.taps.iter().filter(|tap| tap.retired && !tap.is_over(lowest_us));
+                let lowest = self.lowest_position();
+                let mut leaving = self.taps.iter().filter(|tap| tap.retired && !tap.is_over(lowest));
                 if let Some(tap) = leaving.find(|tap| specs.iter().any(|spec| spec.name == tap.spec.name)) {
                     let name = &tap.spec.name;
                     return Some(format!("tap {name} is still being retired; try again in a few seconds"));
@@ -128,11 +128,9 @@ impl ClusterState {
             }
             Admin::AddTaps(specs) => self.add_taps(specs.clone()),
             Admin::RetireTap(name) => self.retire_tap(name),
-            Admin::RetireTapAt { name, at_us } => self.retire_tap_at(name, *at_us),
+            Admin::RetireTapAt { name, at } => self.retire_tap_at(name, *at),
             Admin::RetireTaps(names) => names.iter().for_each(|name| self.retire_tap(name)),
-            Admin::RetireTapsAt { names, at_us } => {
-                names.iter().for_each(|name| self.retire_tap_at(name, *at_us))
-            }
+            Admin::RetireTapsAt { names, at } => names.iter().for_each(|name| self.retire_tap_at(name, *at)),
             Admin::ResumeShards => self.resume_shards(),
             Admin::ResetTime(specs) => {
                 // A file's feed has the same id whenever it is sent. A live agent that may still run stays out.
@@ -166,10 +164,10 @@ impl ClusterState {
     }
 
     fn abandon_shard(&mut self, id: ShardId) {
-        let Shard { owner, position_us, ref chain, .. } = *self.shard(id);
+        let Shard { owner, position, ref chain, .. } = *self.shard(id);
         if chain.last().is_some_and(|delta| delta.open_connections > 0) {
-            let minutes = minute_of(position_us.saturating_sub(UNBOOKED_US))
-                ..=minute_of(position_us.saturating_sub(MICROSECOND));
+            let minutes = minute_of(position.saturating_sub(UNBOOKED))
+                ..=minute_of(position.saturating_sub(MICROSECOND));
             self.abandoned_minutes.extend(minutes);
         }
         self.shard_mut(id).chain.clear();
@@ -209,28 +207,27 @@ impl ClusterState {
 
     pub(super) fn add_taps(&mut self, mut specs: Vec<TapSpec>) {
         specs.sort_by(|a, b| a.name.cmp(&b.name));
-        let (from_us, lowest_us, declared_version) =
-            (self.added_tap_start_us(), self.lowest_position_us(), self.version);
+        let (from, lowest, declared_version) = (self.added_tap_start(), self.lowest_position(), self.version);
         for spec in specs {
             match self.tap_named(&spec.name) {
                 Some(id) => {
                     let tap = self.changed_tap_mut(id);
                     (tap.spec, tap.retired) = (spec, false);
                     // Waiting for it from now on keeps taps that are added together from missing each other's start.
-                    if tap.is_over(lowest_us) {
-                        tap.reopen(from_us, declared_version);
+                    if tap.is_over(lowest) {
+                        tap.reopen(from, declared_version);
                     }
                 }
                 None => Arc::make_mut(&mut self.taps).push(Tap {
                     spec,
-                    from_us,
-                    until_us: None,
+                    from,
+                    until: None,
                     declared_version,
                     changed_version: declared_version,
-                    given_up_us: CaptureTime::ZERO,
-                    recovered_from_us: CaptureTime::ZERO,
+                    given_up: CaptureTime::ZERO,
+                    recovered_from: CaptureTime::ZERO,
                     broken: false,
-                    missing_from_us: None,
+                    missing_from: None,
                     retired: false,
                     feed: None,
                     incarnation: 0,
@@ -245,7 +242,7 @@ impl ClusterState {
     fn reset_time(&mut self, specs: &[TapSpec]) {
         for id in (0..self.layout.shards).map(ShardId) {
             let shard = self.shard_mut(id);
-            (shard.position_us, shard.chain) = (CaptureTime::ZERO, Vec::new());
+            (shard.position, shard.chain) = (CaptureTime::ZERO, Vec::new());
         }
         self.stopped.clear();
         self.settings.reset_time();
@@ -255,29 +252,29 @@ impl ClusterState {
         for id in 0..self.taps.len() as TapId {
             let tap = self.changed_tap_mut(id);
             tap.reopen(CaptureTime::ZERO, version);
-            tap.until_us = Some(CaptureTime::ZERO);
+            tap.until = Some(CaptureTime::ZERO);
         }
         self.add_taps(specs.to_vec());
     }
 
     /// The date moves no shard on, so it cannot have another tap's packets refused.
-    fn retire_tap_at(&mut self, name: &str, at_us: CaptureTime) {
+    fn retire_tap_at(&mut self, name: &str, at: CaptureTime) {
         let Some(id) = self.tap_named(name).filter(|&id| !self.taps[usize::from(id)].retired) else { return };
         let tap = &self.taps[usize::from(id)];
-        let end_us = tap.until_us.filter(|_| !tap.broken).unwrap_or(CaptureTime::MAX);
+        let end = tap.until.filter(|_| !tap.broken).unwrap_or(CaptureTime::MAX);
         // One that was never fed had no part in the run.
-        let missing_until_us = if tap.feed.is_some() { at_us.min(end_us) } else { CaptureTime::ZERO };
+        let missing_until = if tap.feed.is_some() { at.min(end) } else { CaptureTime::ZERO };
         self.retire_tap(name);
         let tap = self.tap_mut(id);
-        tap.given_up_us = tap.given_up_us.max(missing_until_us);
+        tap.given_up = tap.given_up.max(missing_until);
     }
 
     fn retire_tap(&mut self, name: &str) {
         let Some(id) = self.tap_named(name) else { return };
-        let highest_us = self.highest_position_us();
+        let highest = self.highest_position();
         let tap = self.changed_tap_mut(id);
-        let until_us = tap.until_us.map_or(highest_us, |until_us| until_us.min(highest_us));
-        (tap.retired, tap.broken, tap.until_us, tap.given_up_us) = (true, false, Some(until_us), until_us);
-        tap.missing_from_us = None;
+        let until = tap.until.map_or(highest, |until| until.min(highest));
+        (tap.retired, tap.broken, tap.until, tap.given_up) = (true, false, Some(until), until);
+        tap.missing_from = None;
     }
 }

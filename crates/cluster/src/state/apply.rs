@@ -10,9 +10,9 @@ use super::*;
 
 /// How far above the committed positions a new feed or timeout starts while taps are feeding, to clear what is
 /// analysed but not yet committed.
-const UNCOMMITTED_MARGIN_US: Micros = Micros::from_secs(5);
+const UNCOMMITTED_MARGIN: Micros = Micros::from_secs(5);
 /// The same for a tap that is added, whose packets are refused until then. With the default batch, the margin above is rounded up to 6 s.
-const ADDED_TAP_MARGIN_US: Micros = Micros::from_secs(4);
+const ADDED_TAP_MARGIN: Micros = Micros::from_secs(4);
 
 impl ClusterState {
     pub fn apply(&mut self, command: &Command) {
@@ -149,7 +149,7 @@ impl ClusterState {
     /// Adds a committed delta to a shard's chain, and drops those that it makes needless.
     fn append_delta(&mut self, id: ShardId, mut delta: Delta) {
         let frozen_deltas = self.stopped.get(&id).and_then(|stop| stop.frozen_deltas);
-        let silent_before_us = self.settings.schedule.silent_before_us(delta.position_us);
+        let silent_before = self.settings.schedule.silent_before(delta.position);
         let shard = self.shard_mut(id);
         if let Some(count) = frozen_deltas {
             // A frozen shard's delta holds only ack states. It replaces the last such delta, and those with
@@ -157,9 +157,9 @@ impl ClusterState {
             shard.chain.truncate(count);
             delta.open_connections = shard.chain.last().map_or(0, |last| last.open_connections);
         } else {
-            shard.chain.retain(|old| old.position_us >= silent_before_us);
+            shard.chain.retain(|old| old.position >= silent_before);
         }
-        shard.position_us = delta.position_us;
+        shard.position = delta.position;
         // The chain has just been cloned, and `push` alone would double its size.
         shard.chain.reserve_exact(1);
         shard.chain.push(delta);
@@ -168,20 +168,20 @@ impl ClusterState {
     fn is_valid(&self, commit: &Commit) -> bool {
         let owns = |shard| self.shard(shard).owner == Some(commit.id.node);
         let unknown_taps = self.taps.iter().filter(|tap| tap.declared_version > commit.state_version);
-        let unknown_timeouts_us = self.settings.unknown_from_us(commit.state_version);
-        let limit_us =
-            unknown_taps.map(|tap| tap.from_us).chain(unknown_timeouts_us).min().unwrap_or(CaptureTime::MAX);
+        let unknown_timeouts_us = self.settings.unknown_from(commit.state_version);
+        let limit =
+            unknown_taps.map(|tap| tap.from).chain(unknown_timeouts_us).min().unwrap_or(CaptureTime::MAX);
         commit.released.iter().all(|&shard| owns(shard))
             && commit.shards.iter().all(|part| {
                 owns(part.shard)
                     && self.shard(part.shard).assigned_version == part.assigned_version
-                    && part.delta.position_us <= limit_us
+                    && part.delta.position <= limit
             })
     }
 
-    fn strike_off(&mut self, Publication { sink, file, delay_us, late_records }: Publication) {
+    fn strike_off(&mut self, Publication { sink, file, delay, late_records }: Publication) {
         if sink == self.sink.id() && self.member_mut(file.commit.node).outbox.remove(&file).is_some() {
-            self.totals.add(&Totals { worst_delay_us: delay_us, late_records, ..Totals::default() });
+            self.totals.add(&Totals { worst_delay: delay, late_records, ..Totals::default() });
         }
     }
 
@@ -215,36 +215,36 @@ impl ClusterState {
             TapChange::Admit { feed, live } => self.admit(id, feed, live),
             TapChange::Join { feed, live, is_vacant } => self.join(id, feed, live, is_vacant),
             TapChange::Finish { feed, end } => {
-                if tap.until_us.is_none() && tap.feed.is_some_and(|current| current.id == feed) {
+                if tap.until.is_none() && tap.feed.is_some_and(|current| current.id == feed) {
                     let tap = self.changed_tap_mut(id);
-                    (tap.until_us, tap.broken) = (Some(end.until_us), end.broken);
-                    tap.missing_from_us = end.missing_from_us;
+                    (tap.until, tap.broken) = (Some(end.until), end.broken);
+                    tap.missing_from = end.missing_from;
                 }
             }
             TapChange::Resume { feed } => {
                 let is_current =
                     tap.feed.is_some_and(|current| current.id == feed) && !tap.fenced.contains(&feed);
-                let is_over = tap.is_over(self.lowest_position_us());
+                let is_over = tap.is_over(self.lowest_position());
                 if is_current && is_over && tap.can_resume(self.layout) && !self.has_live_tap() {
                     let tap = self.changed_tap_mut(id);
-                    (tap.until_us, tap.broken) = (None, false);
+                    (tap.until, tap.broken) = (None, false);
                 }
             }
             TapChange::Skip => {
                 if tap.is_expected() && !self.has_live_tap() {
-                    let until_us = tap.from_us.max(self.highest_position_us());
+                    let until = tap.from.max(self.highest_position());
                     let tap = self.changed_tap_mut(id);
-                    (tap.until_us, tap.broken, tap.missing_from_us) = (Some(until_us), true, None);
+                    (tap.until, tap.broken, tap.missing_from) = (Some(until), true, None);
                 }
             }
             TapChange::Cover { feed, span } => {
-                if tap.until_us.is_none() && tap.feed.is_some_and(|current| current.id == feed) {
+                if tap.until.is_none() && tap.feed.is_some_and(|current| current.id == feed) {
                     self.tap_mut(id).span = Some(span);
                 }
             }
-            TapChange::GiveUp { before_us } => {
-                if before_us > tap.given_up_us && tap.feed.is_none_or(|feed| feed.live) {
-                    self.tap_mut(id).given_up_us = before_us;
+            TapChange::GiveUp { before } => {
+                if before > tap.given_up && tap.feed.is_none_or(|feed| feed.live) {
+                    self.tap_mut(id).given_up = before;
                 }
             }
         }
@@ -257,28 +257,28 @@ impl ClusterState {
     }
 
     fn join(&mut self, id: TapId, feed: u64, live: bool, is_vacant: bool) {
-        let (lowest_us, version) = (self.lowest_position_us(), self.version);
+        let (lowest, version) = (self.lowest_position(), self.version);
         let tap = &self.taps[usize::from(id)];
         let is_new = tap.feed.is_some_and(|present| present.id != feed) && !tap.fenced.contains(&feed);
-        if is_vacant && is_new && !(live || self.has_live_tap() || tap.retired || tap.is_over(lowest_us)) {
+        if is_vacant && is_new && !(live || self.has_live_tap() || tap.retired || tap.is_over(lowest)) {
             // It takes over as if that end had never been announced.
             let tap = self.changed_tap_mut(id);
-            (tap.until_us, tap.broken, tap.missing_from_us) = (None, false, None);
+            (tap.until, tap.broken, tap.missing_from) = (None, false, None);
         }
         // Taps that `replay` has begun a run without stay out of it.
-        let was_over = self.taps.iter().all(|tap| tap.is_over(lowest_us) || tap.is_expected());
+        let was_over = self.taps.iter().all(|tap| tap.is_over(lowest) || tap.is_expected());
         self.admit(id, feed, live);
-        let Tap { from_us, until_us, .. } = self.taps[usize::from(id)];
-        let from_us = from_us.max(self.highest_position_us());
-        for other in (0..self.taps.len() as TapId).filter(|_| was_over && until_us.is_none()) {
+        let Tap { from, until, .. } = self.taps[usize::from(id)];
+        let from = from.max(self.highest_position());
+        for other in (0..self.taps.len() as TapId).filter(|_| was_over && until.is_none()) {
             let tap = &self.taps[usize::from(other)];
             // One that broke off stays missing, and may be resumed.
             let (has_finished, was_skipped) =
                 (tap.feed.is_some() && !tap.broken, tap.feed.is_none() && tap.broken);
             if other != id && (has_finished || was_skipped) && !tap.retired {
                 let tap = self.changed_tap_mut(other);
-                tap.reopen(from_us, version);
-                tap.missing_from_us = Some(from_us);
+                tap.reopen(from, version);
+                tap.missing_from = Some(from);
             }
         }
     }
@@ -307,13 +307,12 @@ impl ClusterState {
     fn turn_recording_away(&mut self, id: TapId) {
         let tap = &self.taps[usize::from(id)];
         let Some(feed) = tap.feed.filter(|feed| !feed.live && !tap.fenced.contains(&feed.id)) else { return };
-        if tap.retired || tap.is_over(self.lowest_position_us()) {
+        if tap.retired || tap.is_over(self.lowest_position()) {
             return;
         }
-        let until_us = tap.until_us.unwrap_or(CaptureTime::MAX).min(self.highest_position_us());
+        let until = tap.until.unwrap_or(CaptureTime::MAX).min(self.highest_position());
         let tap = self.changed_tap_mut(id);
-        (tap.until_us, tap.given_up_us, tap.broken, tap.missing_from_us) =
-            (Some(until_us), until_us, true, None);
+        (tap.until, tap.given_up, tap.broken, tap.missing_from) = (Some(until), until, true, None);
         tap.fence_feed();
         // A later feed takes over from it, and so declares the time between as a gap.
         tap.feed = Some(feed);
@@ -321,45 +320,45 @@ impl ClusterState {
 
     fn register(&mut self, id: TapId, feed: u64, live: bool) {
         let tap = &self.taps[usize::from(id)];
-        let reopens = tap.until_us.is_some();
+        let reopens = tap.until.is_some();
         if tap.retired
             || tap.fenced.contains(&feed)
             || tap.feed.is_some_and(|current| current.id == feed)
-            || (reopens && !tap.is_over(self.lowest_position_us()))
+            || (reopens && !tap.is_over(self.lowest_position()))
         {
             return;
         }
-        let (from_us, version) = (self.uncommitted_time_us(), self.version);
+        let (from, version) = (self.uncommitted_time(), self.version);
         let tap = self.changed_tap_mut(id);
         if tap.broken {
             // It has been missing ever since, so it stays declared and the new feed takes over.
-            (tap.until_us, tap.broken) = (None, false);
+            (tap.until, tap.broken) = (None, false);
         } else if reopens {
-            tap.reopen(from_us, version);
+            tap.reopen(from, version);
         }
         let took_over = tap.feed.is_some();
         tap.fence_feed();
         tap.incarnation += 1;
-        tap.recovered_from_us = tap.given_up_us;
+        tap.recovered_from = tap.given_up;
         tap.feed = Some(Feed { id: feed, live, took_over });
     }
 
     /// A time above every shard's horizon. Where a shard turns out to be past it, its commit is refused.
-    pub(super) fn uncommitted_time_us(&self) -> CaptureTime {
-        self.past_committed_us(UNCOMMITTED_MARGIN_US)
+    pub(super) fn uncommitted_time(&self) -> CaptureTime {
+        self.past_committed(UNCOMMITTED_MARGIN)
     }
 
     /// Such a time for a tap that is added.
-    pub(super) fn added_tap_start_us(&self) -> CaptureTime {
-        self.past_committed_us(ADDED_TAP_MARGIN_US)
+    pub(super) fn added_tap_start(&self) -> CaptureTime {
+        self.past_committed(ADDED_TAP_MARGIN)
     }
 
-    fn past_committed_us(&self, margin_us: Micros) -> CaptureTime {
-        let highest_us = self.highest_position_us();
-        if self.has_live_tap() && highest_us > CaptureTime::ZERO {
-            self.layout.ceil(highest_us + margin_us)
+    fn past_committed(&self, margin: Micros) -> CaptureTime {
+        let highest = self.highest_position();
+        if self.has_live_tap() && highest > CaptureTime::ZERO {
+            self.layout.ceil(highest + margin)
         } else {
-            highest_us
+            highest
         }
     }
 }

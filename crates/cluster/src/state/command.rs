@@ -86,7 +86,7 @@ pub struct Publication {
     pub sink: SinkId,
     pub file: ObjectId,
     /// These two are as in [`Totals`].
-    pub delay_us: Micros,
+    pub delay: Micros,
     pub late_records: u64,
 }
 
@@ -131,7 +131,7 @@ pub enum TapChange {
     /// A feed has reached the end of its input.
     Finish { feed: u64, end: FeedEnd },
     /// The leader gives up waiting for a tap's slices before this time.
-    GiveUp { before_us: CaptureTime },
+    GiveUp { before: CaptureTime },
     /// A new feed takes the tap over, and recordings stay apart from live taps: a recorded feed is void while any
     /// live one is unfinished, and a live feed turns away every recording that the shards still wait for.
     Admit { feed: u64, live: bool },

@@ -15,15 +15,15 @@ use super::ClusterState;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MissedTime {
-    total_us: Micros,
+    total: Micros,
     /// The part of it that a shard may still report again.
     recent: Spans,
 }
 
 impl MissedTime {
     fn add(&mut self, gap: Range<CaptureTime>) {
-        let known_us: Micros = self.recent.within(gap.clone()).map(|span| span.end - span.start).sum();
-        self.total_us = self.total_us.saturating_add(gap.end - gap.start - known_us);
+        let known: Micros = self.recent.within(gap.clone()).map(|span| span.end - span.start).sum();
+        self.total = self.total.saturating_add(gap.end - gap.start - known);
         self.recent.insert(gap);
     }
 }
@@ -31,10 +31,9 @@ impl MissedTime {
 impl ClusterState {
     /// The capture time in which any shard lacks some of the tap's packets. Releases up to 0.6.0 kept only a sum, so
     /// their share is the mean over the shards.
-    pub fn gap_us(&self, tap: TapId) -> Micros {
-        let earlier_us =
-            self.gaps_us.get(&tap).map_or(Micros::ZERO, |&sum_us| sum_us / u64::from(self.layout.shards));
-        earlier_us.saturating_add(self.missed.get(&tap).map_or(Micros::ZERO, |missed| missed.total_us))
+    pub fn gap(&self, tap: TapId) -> Micros {
+        let earlier = self.gaps.get(&tap).map_or(Micros::ZERO, |&sum| sum / u64::from(self.layout.shards));
+        earlier.saturating_add(self.missed.get(&tap).map_or(Micros::ZERO, |missed| missed.total))
     }
 
     /// Takes a commit's gaps, before its shards move on.
@@ -43,10 +42,10 @@ impl ClusterState {
             return;
         }
         // Time beyond every shard is left from before a reset.
-        let open_us = self.lowest_position_us()..self.highest_position_us().saturating_add(MICROSECOND);
+        let open = self.lowest_position()..self.highest_position().saturating_add(MICROSECOND);
         for (&tap, gaps) in gaps {
             let missed = self.missed.entry(tap).or_default();
-            missed.recent = missed.recent.clipped(open_us.clone());
+            missed.recent = missed.recent.clipped(open.clone());
             gaps.within(CaptureTime::ZERO..CaptureTime::MAX).for_each(|gap| missed.add(gap));
         }
     }
@@ -61,14 +60,14 @@ mod tests {
     #[test]
     fn time_counts_once_whether_one_shard_lacks_it_or_all_do() {
         let mut cluster = ClusterState::sample(&[CaptureTime::ZERO; 4]);
-        cluster.gaps_us.insert(0, Micros::from_micros(4000));
+        cluster.gaps.insert(0, Micros::from_micros(4000));
         let at = CaptureTime::from_micros;
         let mut commit = |shard, gap: Range<u64>, position_us| {
             let mut spans = Spans::default();
             spans.insert(at(gap.start)..at(gap.end));
             cluster.add_missed(&BTreeMap::from([(0, spans)]));
-            cluster.shard_mut(ShardId(shard)).position_us = at(position_us);
-            cluster.gap_us(0).as_micros() - 1000
+            cluster.shard_mut(ShardId(shard)).position = at(position_us);
+            cluster.gap(0).as_micros() - 1000
         };
         assert_eq!([commit(0, 10..20, 30), commit(1, 15..40, 50), commit(2, 10..20, 30)], [10, 30, 30]);
         assert_eq!([commit(3, 5..12, 60), commit(0, 30..45, 50)], [35, 40]);

@@ -62,7 +62,7 @@ pub struct ClusterState {
     pub shards: Vec<Arc<Shard>>,
     pub totals: Totals,
     /// For each tap that has had gaps, their length summed over all shards. Only commits of earlier releases add to it.
-    pub gaps_us: BTreeMap<TapId, Micros>,
+    pub gaps: BTreeMap<TapId, Micros>,
     pub admin_log: Arc<AdminLog>,
     pub stopped: BTreeMap<ShardId, Stop>,
     /// For each tap that has had gaps in this release.
@@ -103,7 +103,7 @@ pub struct Shard {
     /// Asks the owner to hand the shard over at its next commit.
     pub moving_to: Option<NodeId>,
     /// All capture time before this is analysed and committed.
-    pub position_us: CaptureTime,
+    pub position: CaptureTime,
     /// The deltas that make up the shard's state, oldest first. Empty at a position above zero if an
     /// operator has given the state up.
     pub chain: Vec<Delta>,
@@ -126,7 +126,7 @@ impl ClusterState {
             taps: Arc::default(),
             shards: (0..layout.shards).map(|_| Arc::default()).collect(),
             totals: Totals::default(),
-            gaps_us: BTreeMap::new(),
+            gaps: BTreeMap::new(),
             missed: BTreeMap::new(),
             admin_log: Arc::default(),
             stopped: BTreeMap::new(),
@@ -174,18 +174,18 @@ impl ClusterState {
     }
 
     /// The committed position of the shard that is furthest behind.
-    pub fn lowest_position_us(&self) -> CaptureTime {
-        self.shards.iter().map(|shard| shard.position_us).min().unwrap_or(CaptureTime::ZERO)
+    pub fn lowest_position(&self) -> CaptureTime {
+        self.shards.iter().map(|shard| shard.position).min().unwrap_or(CaptureTime::ZERO)
     }
 
-    pub fn highest_position_us(&self) -> CaptureTime {
-        self.shards.iter().map(|shard| shard.position_us).max().unwrap_or(CaptureTime::ZERO)
+    pub fn highest_position(&self) -> CaptureTime {
+        self.shards.iter().map(|shard| shard.position).max().unwrap_or(CaptureTime::ZERO)
     }
 
     /// Whether every tap has ended, so that no delta will be replaced.
     pub fn is_idle(&self) -> bool {
-        let lowest_us = self.lowest_position_us();
-        !self.taps.is_empty() && self.taps.iter().all(|tap| tap.is_over(lowest_us))
+        let lowest = self.lowest_position();
+        !self.taps.is_empty() && self.taps.iter().all(|tap| tap.is_over(lowest))
     }
 
     /// Whether every tap has ended, and every connection's record has reached the sink.

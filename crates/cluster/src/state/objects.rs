@@ -26,7 +26,7 @@ impl ObjectRef {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Delta {
     pub object: ObjectRef,
-    pub position_us: CaptureTime,
+    pub position: CaptureTime,
     pub open_connections: u64,
 }
 
@@ -43,7 +43,7 @@ pub struct OutboxFile {
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Deadline {
     /// On the wall clock.
-    pub start_us: WallTime,
+    pub start: WallTime,
     pub silence: Silence,
     pub records: u64,
 }
@@ -59,10 +59,10 @@ pub enum Silence {
 }
 
 impl Silence {
-    pub fn length_us(self, schedule: &Schedule) -> Micros {
+    pub fn length(self, schedule: &Schedule) -> Micros {
         match self {
-            Silence::SinceUs(since_us) => schedule.deadline_us(since_us) - since_us,
-            Silence::LengthUs(length_us) => length_us,
+            Silence::SinceUs(since) => schedule.deadline(since) - since,
+            Silence::LengthUs(length) => length,
         }
     }
 }

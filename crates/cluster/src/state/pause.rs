@@ -14,7 +14,7 @@ use crosstap_timing::CaptureTime;
 pub struct Pause {
     pub shards: u16,
     /// The committed position when the first of them was paused.
-    pub since_us: CaptureTime,
+    pub since: CaptureTime,
     /// The state version at which their number was last set.
     pub changed_version: u64,
 }
@@ -32,9 +32,8 @@ impl ClusterState {
 
     pub(super) fn set_pause(&mut self, changed_version: u64, shards: u16) {
         if changed_version == self.pause.changed_version && shards < self.layout.shards {
-            let since_us =
-                if self.pause.shards > 0 { self.pause.since_us } else { self.lowest_position_us() };
-            self.pause = Pause { shards, since_us, changed_version: self.version };
+            let since = if self.pause.shards > 0 { self.pause.since } else { self.lowest_position() };
+            self.pause = Pause { shards, since, changed_version: self.version };
         }
     }
 }
@@ -49,7 +48,7 @@ mod tests {
         let mut cluster = ClusterState::sample(&[CaptureTime::from_micros(7); 4]);
         let pause = Command::Pause { changed_version: 0, shards: 3 };
         cluster.apply(&pause);
-        assert_eq!((cluster.unpaused_shards(), cluster.pause.since_us), (1, CaptureTime::from_micros(7)));
+        assert_eq!((cluster.unpaused_shards(), cluster.pause.since), (1, CaptureTime::from_micros(7)));
         cluster.apply(&Command::Pause { changed_version: cluster.pause.changed_version, shards: 0 });
         cluster.apply(&pause);
         assert_eq!(cluster.unpaused_shards(), 4);
@@ -60,7 +59,7 @@ mod tests {
         let mut cluster = ClusterState::sample(&[CaptureTime::from_micros(7); 4]);
         cluster.apply(&Command::Pause { changed_version: 0, shards: 3 });
         (0..cluster.taps.len() as u16)
-            .for_each(|tap| cluster.tap_mut(tap).until_us = Some(CaptureTime::from_micros(9)));
+            .for_each(|tap| cluster.tap_mut(tap).until = Some(CaptureTime::from_micros(9)));
         assert!(!cluster.is_paused(ShardId(3)));
     }
 }

@@ -22,43 +22,43 @@ impl Settings {
         Settings { schedule, changes: Vec::new(), set: SettingsChange::default() }
     }
 
-    /// `configured_us` is the value in the node's own file.
-    pub fn max_lag_us(&self, configured_us: Micros) -> Micros {
+    /// `configured` is the value in the node's own file.
+    pub fn max_lag(&self, configured: Micros) -> Micros {
         match self.set.max_lag {
-            Some(MaxLag::Micros(max_lag_us)) => max_lag_us,
-            Some(MaxLag::FromFile) | None => configured_us,
+            Some(MaxLag::Micros(max_lag)) => max_lag,
+            Some(MaxLag::FromFile) | None => configured,
         }
     }
 
     /// The capture times from which a node that knew only `state_version` would analyse by the wrong timeouts.
-    pub(super) fn unknown_from_us(&self, state_version: u64) -> impl Iterator<Item = CaptureTime> {
-        self.changes.iter().filter(move |&&(version, _)| version > state_version).map(|&(_, from_us)| from_us)
+    pub(super) fn unknown_from(&self, state_version: u64) -> impl Iterator<Item = CaptureTime> {
+        self.changes.iter().filter(move |&&(version, _)| version > state_version).map(|&(_, from)| from)
     }
 
     /// When capture time starts over, the latest timeouts hold from its start.
     pub(super) fn reset_time(&mut self) {
-        self.schedule.change(Period { from_us: CaptureTime::ZERO, ..self.schedule.latest() });
+        self.schedule.change(Period { from: CaptureTime::ZERO, ..self.schedule.latest() });
         self.changes.clear();
     }
 }
 
 impl ClusterState {
     pub(super) fn change_settings(&mut self, change: SettingsChange) {
-        let ahead_us = self.uncommitted_time_us();
+        let ahead = self.uncommitted_time();
         let Settings { schedule, changes, set } = &mut self.settings;
-        set.idle_timeout_us = change.idle_timeout_us.or(set.idle_timeout_us);
-        set.resume_window_us = change.resume_window_us.or(set.resume_window_us);
+        set.idle_timeout = change.idle_timeout.or(set.idle_timeout);
+        set.resume_window = change.resume_window.or(set.resume_window);
         set.max_lag = change.max_lag.or(set.max_lag);
         let old = schedule.latest();
         let new = Period {
-            idle_timeout_us: change.idle_timeout_us.unwrap_or(old.idle_timeout_us),
-            resume_window_us: change.resume_window_us.unwrap_or(old.resume_window_us),
+            idle_timeout: change.idle_timeout.unwrap_or(old.idle_timeout),
+            resume_window: change.resume_window.unwrap_or(old.resume_window),
             ..old
         };
         if new != old {
-            let from_us = ahead_us.max(old.from_us);
-            schedule.change(Period { from_us, ..new });
-            changes.push((self.version, from_us));
+            let from = ahead.max(old.from);
+            schedule.change(Period { from, ..new });
+            changes.push((self.version, from));
         }
     }
 }

@@ -21,7 +21,7 @@ pub struct ShardFailure {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Stop {
     /// The capture time from which its slices are refused.
-    pub since_us: CaptureTime,
+    pub since: CaptureTime,
     /// The message of the latest panic.
     pub reason: String,
     /// Set once it is [`ShardMode::Frozen`]: how many deltas at the start of its chain hold its connections.
@@ -52,9 +52,9 @@ impl ClusterState {
             return;
         }
         let stop = match self.stopped.get(&failure.shard) {
-            None => Stop { since_us: shard.position_us, reason: failure.reason.clone(), frozen_deltas: None },
+            None => Stop { since: shard.position, reason: failure.reason.clone(), frozen_deltas: None },
             Some(stop) => Stop {
-                since_us: stop.since_us,
+                since: stop.since,
                 reason: failure.reason.clone(),
                 frozen_deltas: stop.frozen_deltas.or(Some(shard.chain.len())),
             },

@@ -12,23 +12,23 @@ const FENCED_FEEDS_KEPT: usize = 8;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Tap {
     pub spec: TapSpec,
-    /// Shards wait for this tap in `from_us..until_us`.
-    pub from_us: CaptureTime,
-    pub until_us: Option<CaptureTime>,
-    /// The state version that set `from_us`.
+    /// Shards wait for this tap in `from..until`.
+    pub from: CaptureTime,
+    pub until: Option<CaptureTime>,
+    /// The state version that set `from`.
     pub declared_version: u64,
     /// The state version at which it was last declared or retired, or a feed began or ended.
     pub changed_version: u64,
     /// Shards may pass the time before this without the tap's slices, and so make a gap. For a retired tap it is
-    /// the time of the order, which `until_us` precedes by as much as the commits trailed.
-    pub given_up_us: CaptureTime,
+    /// the time of the order, which `until` precedes by as much as the commits trailed.
+    pub given_up: CaptureTime,
     /// What that was when its feed was registered. A new agent is back, even to a node that has never heard it.
-    pub recovered_from_us: CaptureTime,
-    /// Whether its input broke off, so that it counts as missing after `until_us`.
+    pub recovered_from: CaptureTime,
+    /// Whether its input broke off, so that it counts as missing after `until`.
     pub broken: bool,
     /// Its capture ended within a gap. From this time on it counts as missing, for as long
     /// as a recorded tap goes on that ran beside it. Also see [`is_expected`](Tap::is_expected).
-    pub missing_from_us: Option<CaptureTime>,
+    pub missing_from: Option<CaptureTime>,
     pub retired: bool,
     /// The feed that is registered now.
     pub feed: Option<Feed>,
@@ -52,10 +52,10 @@ pub struct Feed {
 
 impl Tap {
     /// Declares a tap that is over anew, with no feed yet.
-    pub(super) fn reopen(&mut self, from_us: CaptureTime, version: u64) {
-        (self.from_us, self.until_us, self.declared_version) = (from_us, None, version);
-        (self.given_up_us, self.broken, self.missing_from_us) = (CaptureTime::ZERO, false, None);
-        self.recovered_from_us = CaptureTime::ZERO;
+    pub(super) fn reopen(&mut self, from: CaptureTime, version: u64) {
+        (self.from, self.until, self.declared_version) = (from, None, version);
+        (self.given_up, self.broken, self.missing_from) = (CaptureTime::ZERO, false, None);
+        self.recovered_from = CaptureTime::ZERO;
         self.fence_feed();
     }
 
@@ -69,21 +69,21 @@ impl Tap {
 
     /// Whether it is waited for only because another tap has begun a new run.
     pub fn is_expected(&self) -> bool {
-        self.feed.is_none() && self.until_us.is_none() && self.missing_from_us.is_some()
+        self.feed.is_none() && self.until.is_none() && self.missing_from.is_some()
     }
 
     /// Whether it has a live feed that has not ended.
     pub fn is_live(&self) -> bool {
-        self.until_us.is_none() && self.feed.is_some_and(|feed| feed.live)
+        self.until.is_none() && self.feed.is_some_and(|feed| feed.live)
     }
 
     /// Whether its input broke off between two steps. A shard takes no more of a step that it has had.
     pub fn can_resume(&self, layout: Layout) -> bool {
-        self.broken && self.until_us.is_some_and(|until_us| until_us == layout.floor(until_us))
+        self.broken && self.until.is_some_and(|until| until == layout.floor(until))
     }
 
     /// Whether every shard is past the tap's end, given the lowest committed position.
-    pub fn is_over(&self, lowest_position_us: CaptureTime) -> bool {
-        self.until_us.is_some_and(|until_us| until_us <= lowest_position_us.max(self.from_us))
+    pub fn is_over(&self, lowest_position: CaptureTime) -> bool {
+        self.until.is_some_and(|until| until <= lowest_position.max(self.from))
     }
 }

@@ -4,16 +4,16 @@ use crosstap_tcp::Rules;
 use crosstap_timing::SECOND;
 
 pub(crate) const RULES: Rules = Rules {
-    idle_timeout_us: Micros::from_secs(18),
-    resume_window_us: Micros::from_secs(600),
-    max_skew_us: Micros::ZERO,
+    idle_timeout: Micros::from_secs(18),
+    resume_window: Micros::from_secs(600),
+    max_skew: Micros::ZERO,
 };
 
 impl ClusterState {
-    /// One live tap, and two nodes with a shard at each of `positions_us`: the first half on the first node.
-    pub(crate) fn sample(positions_us: &[CaptureTime]) -> ClusterState {
-        let shards = positions_us.len() as u16;
-        let layout = Layout { shards, step_us: SECOND };
+    /// One live tap, and two nodes with a shard at each of `positions`: the first half on the first node.
+    pub(crate) fn sample(positions: &[CaptureTime]) -> ClusterState {
+        let shards = positions.len() as u16;
+        let layout = Layout { shards, step: SECOND };
         let node = |name: &str| NodeSpec {
             name: name.into(),
             site: String::new(),
@@ -23,9 +23,9 @@ impl ClusterState {
         let mut cluster =
             ClusterState::genesis(layout, RULES.into(), vec![node("a"), node("b")], vec![tap()]);
         cluster.change_tap_now(0, TapChange::Register { feed: 1, live: true });
-        for (id, &position_us) in (0..).zip(positions_us) {
+        for (id, &position) in (0..).zip(positions) {
             let shard = cluster.shard_mut(ShardId(id));
-            (shard.owner, shard.position_us) = (Some(NodeId(id * 2 / shards)), position_us);
+            (shard.owner, shard.position) = (Some(NodeId(id * 2 / shards)), position);
         }
         cluster
     }
@@ -62,21 +62,21 @@ fn a_tap_that_is_added_again_is_waited_for_or_the_operator_is_told() {
     let add = Admin::AddTaps(vec![tap()]);
     assert!(cluster.refusal_reason(&add).is_some(), "a shard has yet to reach the tap's end");
 
-    cluster.shard_mut(ShardId(0)).position_us = CaptureTime::from_secs(12);
+    cluster.shard_mut(ShardId(0)).position = CaptureTime::from_secs(12);
     cluster.administer_now(add);
     let tap = &cluster.taps[0];
-    assert_eq!((tap.retired, tap.from_us, tap.until_us), (false, CaptureTime::from_secs(12), None));
+    assert_eq!((tap.retired, tap.from, tap.until), (false, CaptureTime::from_secs(12), None));
 }
 
 #[test]
 fn an_added_tap_starts_two_default_batches_past_the_commits_and_three_in_an_old_log() {
     let mut cluster = ClusterState::sample(&[CaptureTime::from_secs(10), CaptureTime::from_secs(12)]);
-    cluster.layout.step_us = crosstap_timing::DEFAULT_BATCH_US;
+    cluster.layout.step = crosstap_timing::DEFAULT_BATCH;
     let mut old = v2::ClusterState::from(&cluster);
     let add = cluster.administer_now(Admin::AddTaps(vec![TapSpec { name: "u".into(), ..tap() }]));
     old.apply(&super::v2::Command::Admin(add));
     assert_eq!(
-        [cluster, old.upgrade()].map(|state| state.taps[1].from_us),
+        [cluster, old.upgrade()].map(|state| state.taps[1].from),
         [16, 18].map(CaptureTime::from_secs)
     );
 }
@@ -89,7 +89,7 @@ fn a_retirement_in_the_log_of_release_0_5_0_does_what_it_did() {
     stored.apply(&crosstap_protocol::messages::decode(&[1, 6, 0, 7, 4, 1, b't']).unwrap());
     let tap = &stored.current().taps[0];
     assert_eq!(
-        (tap.retired, tap.until_us, tap.given_up_us),
+        (tap.retired, tap.until, tap.given_up),
         (true, Some(CaptureTime::from_secs(12)), CaptureTime::from_secs(12))
     );
 }
@@ -99,15 +99,15 @@ fn a_retirements_date_counts_once_and_only_for_time_that_a_feed_owed() {
     let given_up_s = |edit: fn(&mut Tap)| {
         let mut cluster = ClusterState::sample(&[CaptureTime::from_secs(10), CaptureTime::from_secs(12)]);
         edit(cluster.tap_mut(0));
-        for at_us in [30, 40].map(CaptureTime::from_secs) {
-            cluster.administer_now(Admin::RetireTapAt { name: "t".into(), at_us });
+        for at in [30, 40].map(CaptureTime::from_secs) {
+            cluster.administer_now(Admin::RetireTapAt { name: "t".into(), at });
         }
-        assert_eq!(cluster.taps[0].until_us, Some(CaptureTime::from_secs(12)));
-        cluster.taps[0].given_up_us.since_zero().as_secs()
+        assert_eq!(cluster.taps[0].until, Some(CaptureTime::from_secs(12)));
+        cluster.taps[0].given_up.since_zero().as_secs()
     };
     assert_eq!(given_up_s(|_| {}), 30);
-    assert_eq!(given_up_s(|tap| tap.until_us = Some(CaptureTime::from_secs(20))), 20);
-    assert_eq!(given_up_s(|tap| (tap.until_us, tap.broken) = (Some(CaptureTime::from_secs(20)), true)), 30);
+    assert_eq!(given_up_s(|tap| tap.until = Some(CaptureTime::from_secs(20))), 20);
+    assert_eq!(given_up_s(|tap| (tap.until, tap.broken) = (Some(CaptureTime::from_secs(20)), true)), 30);
     assert_eq!(given_up_s(|tap| tap.feed = None), 12);
 }
 
@@ -181,7 +181,7 @@ fn a_delayed_registration_does_not_oust_a_later_agent() {
 #[test]
 fn a_copy_of_a_give_up_does_not_outlive_the_taps_retirement() {
     let mut cluster = ClusterState::sample(&[CaptureTime::from_secs(1), CaptureTime::from_secs(1)]);
-    let give_up = cluster.change_tap_now(0, TapChange::GiveUp { before_us: CaptureTime::from_secs(9) });
+    let give_up = cluster.change_tap_now(0, TapChange::GiveUp { before: CaptureTime::from_secs(9) });
     cluster.administer_now(Admin::RetireTap("t".into()));
     cluster.administer_now(Admin::AddTaps(vec![tap()]));
     cluster.assert_ignores(give_up);
@@ -191,7 +191,7 @@ fn a_copy_of_a_give_up_does_not_outlive_the_taps_retirement() {
 fn time_starts_over_only_when_every_feed_has_ended_and_old_agents_stay_out() {
     let mut cluster = ClusterState::sample(&[CaptureTime::from_secs(9000); 2]);
     cluster.apply(&Command::Boot { node: NodeId(0), epoch: 0, nonce: 1 });
-    cluster.change_tap_now(0, TapChange::GiveUp { before_us: CaptureTime::from_secs(9001) });
+    cluster.change_tap_now(0, TapChange::GiveUp { before: CaptureTime::from_secs(9001) });
     let early = cluster.administer_now(Admin::ResetTime(vec![tap()]));
     assert!(matches!(cluster.admin_log.outcome(&early), Some(AdminOutcome::Refused(_))));
 
@@ -199,11 +199,11 @@ fn time_starts_over_only_when_every_feed_has_ended_and_old_agents_stay_out() {
     cluster.administer_now(Admin::ResetTime(vec![tap()]));
     let tap = &cluster.taps[0];
     assert_eq!(
-        (tap.retired, tap.from_us, tap.until_us, tap.given_up_us),
+        (tap.retired, tap.from, tap.until, tap.given_up),
         (false, CaptureTime::ZERO, None, CaptureTime::ZERO)
     );
     assert_eq!(
-        (cluster.highest_position_us(), cluster.member(NodeId(0)).up, &tap.fenced[..]),
+        (cluster.highest_position(), cluster.member(NodeId(0)).up, &tap.fenced[..]),
         (CaptureTime::ZERO, false, &[1][..])
     );
 }
@@ -226,9 +226,9 @@ fn a_live_feed_ends_the_wait_for_a_recording_that_announced_its_end_and_never_se
     let mut cluster = ClusterState::sample(&[CaptureTime::from_secs(1), CaptureTime::from_secs(1)]);
     cluster.change_tap_now(0, TapChange::Register { feed: 2, live: false });
     let end = crosstap_protocol::messages::FeedEnd {
-        until_us: CaptureTime::from_secs(9),
+        until: CaptureTime::from_secs(9),
         broken: false,
-        missing_from_us: None,
+        missing_from: None,
     };
     cluster.change_tap_now(0, TapChange::Finish { feed: 2, end });
     (0..2).for_each(|_| drop(cluster.change_tap_now(0, TapChange::Admit { feed: 3, live: true })));
@@ -238,9 +238,9 @@ fn a_live_feed_ends_the_wait_for_a_recording_that_announced_its_end_and_never_se
 #[test]
 fn a_feed_that_begins_a_new_run_has_the_other_finished_taps_waited_for() {
     let end = crosstap_protocol::messages::FeedEnd {
-        until_us: CaptureTime::from_secs(1),
+        until: CaptureTime::from_secs(1),
         broken: false,
-        missing_from_us: None,
+        missing_from: None,
     };
     for live in [false, true] {
         let mut cluster = ClusterState::sample(&[CaptureTime::from_secs(1), CaptureTime::from_secs(1)]);
@@ -248,7 +248,7 @@ fn a_feed_that_begins_a_new_run_has_the_other_finished_taps_waited_for() {
         let finished = cluster.taps[0].clone();
         cluster.taps = vec![finished.clone(), finished.clone(), Tap { retired: true, ..finished }].into();
         let is_awaited =
-            |cluster: &ClusterState| Vec::from_iter(cluster.taps.iter().map(|tap| tap.until_us.is_none()));
+            |cluster: &ClusterState| Vec::from_iter(cluster.taps.iter().map(|tap| tap.until.is_none()));
         cluster.change_tap_now(
             0,
             TapChange::Join { feed: cluster.taps[0].feed.unwrap().id, live, is_vacant: true },
@@ -258,7 +258,7 @@ fn a_feed_that_begins_a_new_run_has_the_other_finished_taps_waited_for() {
         assert_eq!(is_awaited(&cluster), [true, true, false]);
         cluster.change_tap_now(1, TapChange::Join { feed: 78, live, is_vacant: true });
         assert_eq!(cluster.taps[1].feed, Some(Feed { id: 78, live, took_over: false }));
-        assert_eq!(cluster.taps[1].from_us, cluster.taps[0].from_us);
+        assert_eq!(cluster.taps[1].from, cluster.taps[0].from);
     }
 }
 
@@ -268,9 +268,9 @@ fn a_run_expects_the_others_after_a_truncated_or_refused_file_and_misses_those_t
     cluster.taps = vec![cluster.taps[0].clone(); 2].into();
     let finish = |cluster: &mut ClusterState, id: TapId, broken| {
         let end = crosstap_protocol::messages::FeedEnd {
-            until_us: CaptureTime::from_secs(1),
+            until: CaptureTime::from_secs(1),
             broken,
-            missing_from_us: None,
+            missing_from: None,
         };
         let feed = cluster.taps[usize::from(id)].feed.unwrap().id;
         cluster.change_tap_now(id, TapChange::Finish { feed, end });
@@ -295,15 +295,15 @@ fn a_recording_waits_for_the_rest_of_its_predecessor_only_while_that_has_an_agen
     let mut cluster = ClusterState::sample(&[CaptureTime::from_secs(1), CaptureTime::from_secs(1)]);
     cluster.change_tap_now(0, TapChange::Register { feed: 2, live: false });
     let end = crosstap_protocol::messages::FeedEnd {
-        until_us: CaptureTime::from_secs(9),
+        until: CaptureTime::from_secs(9),
         broken: false,
-        missing_from_us: None,
+        missing_from: None,
     };
     cluster.change_tap_now(0, TapChange::Finish { feed: 2, end });
     for (feed, is_vacant, expected) in [(2, true, 2), (3, false, 2), (3, true, 3)] {
         cluster.change_tap_now(0, TapChange::Join { feed, live: false, is_vacant });
         assert_eq!(
-            (cluster.taps[0].feed.unwrap().id, cluster.taps[0].until_us.is_some()),
+            (cluster.taps[0].feed.unwrap().id, cluster.taps[0].until.is_some()),
             (expected, expected == 2)
         );
     }
@@ -316,11 +316,7 @@ fn the_last_minutes_of_an_abandoned_shard_stay_until_they_are_marked() {
     for (shard, open_connections) in [(ShardId(0), 1), (ShardId(1), 0)] {
         let id = ObjectId { commit, content: crosstap_protocol::ids::Content::Delta(shard) };
         let object = ObjectRef { id, len: 0, checksum: 0, holders: Default::default() };
-        cluster.shard_mut(shard).chain.push(Delta {
-            object,
-            position_us: CaptureTime::ZERO,
-            open_connections,
-        });
+        cluster.shard_mut(shard).chain.push(Delta { object, position: CaptureTime::ZERO, open_connections });
     }
     cluster
         .administer_now(Admin::Abandon { shards: vec![(ShardId(0), 0), (ShardId(1), 0)], files: Vec::new() });

@@ -13,7 +13,7 @@ use crosstap_protocol::spans::Spans;
 use crosstap_protocol::status::Totals;
 
 /// Longer steps are cut into several buckets of last packets.
-const BUCKET_US: Micros = Micros::from_millis(250);
+const BUCKET: Micros = Micros::from_millis(250);
 
 /// Over half a minute's worth. A commit that spans more gets wider buckets, since the cluster state holds them all.
 const MAX_BUCKETS: usize = 128;
@@ -25,7 +25,7 @@ pub struct WorkCounters {
     /// Spans of time, each with the number of records that were last seen in it, oldest first.
     pub last_seen: Vec<(Range<CaptureTime>, u64)>,
     /// How long one of those is at most.
-    bucket_us: Micros,
+    bucket: Micros,
     /// A bucket also ends where a change of the timeout makes the deadlines jump.
     pub schedule: Schedule,
 }
@@ -33,16 +33,16 @@ pub struct WorkCounters {
 impl WorkCounters {
     /// The buckets follow the grid, as watermarks do. Where a tap fell silent, deadlines on the two sides of a
     /// grid line begin far apart.
-    pub fn new(step_us: Micros, schedule: &Schedule) -> WorkCounters {
-        let mut bucket_us = step_us;
-        while bucket_us > BUCKET_US && bucket_us.as_micros().is_multiple_of(2) {
-            bucket_us = bucket_us / 2;
+    pub fn new(step: Micros, schedule: &Schedule) -> WorkCounters {
+        let mut bucket = step;
+        while bucket > BUCKET && bucket.as_micros().is_multiple_of(2) {
+            bucket = bucket / 2;
         }
         WorkCounters {
             totals: Totals::default(),
             gaps: BTreeMap::new(),
             last_seen: Vec::new(),
-            bucket_us,
+            bucket,
             schedule: schedule.clone(),
         }
     }
@@ -53,34 +53,29 @@ impl WorkCounters {
             gaps.within(CaptureTime::ZERO..CaptureTime::MAX)
                 .for_each(|gap| self.gaps.entry(tap).or_default().insert(gap));
         }
-        other.last_seen.iter().for_each(|(span_us, records)| self.count_last_seen(span_us.start, *records));
+        other.last_seen.iter().for_each(|(span, records)| self.count_last_seen(span.start, *records));
     }
 
     #[inline]
-    fn count_last_seen(&mut self, time_us: CaptureTime, records: u64) {
-        let index = self.last_seen.partition_point(|(span_us, _)| span_us.end <= time_us);
-        match self.last_seen.get_mut(index).filter(|(span_us, _)| span_us.start <= time_us) {
+    fn count_last_seen(&mut self, time: CaptureTime, records: u64) {
+        let index = self.last_seen.partition_point(|(span, _)| span.end <= time);
+        match self.last_seen.get_mut(index).filter(|(span, _)| span.start <= time) {
             Some((_, count)) => *count += records,
-            None => self.add_bucket(index, time_us, records),
+            None => self.add_bucket(index, time, records),
         }
     }
 
     #[cold]
-    fn add_bucket(&mut self, index: usize, time_us: CaptureTime, records: u64) {
-        let start_us = Grid::new(self.bucket_us).floor(time_us);
-        let span_us =
-            self.schedule.jumps_us().fold(start_us..start_us + self.bucket_us, |span_us, jump_us| {
-                if jump_us <= time_us {
-                    span_us.start.max(jump_us)..span_us.end
-                } else {
-                    span_us.start..span_us.end.min(jump_us)
-                }
-            });
-        self.last_seen.insert(index, (span_us, records));
-        if self.last_seen.len() > MAX_BUCKETS + self.schedule.jumps_us().count() {
-            self.bucket_us = 2 * self.bucket_us;
-            for (span_us, records) in std::mem::take(&mut self.last_seen) {
-                self.count_last_seen(span_us.start, records);
+    fn add_bucket(&mut self, index: usize, time: CaptureTime, records: u64) {
+        let start = Grid::new(self.bucket).floor(time);
+        let span = self.schedule.jumps().fold(start..start + self.bucket, |span, jump| {
+            if jump <= time { span.start.max(jump)..span.end } else { span.start..span.end.min(jump) }
+        });
+        self.last_seen.insert(index, (span, records));
+        if self.last_seen.len() > MAX_BUCKETS + self.schedule.jumps().count() {
+            self.bucket = 2 * self.bucket;
+            for (span, records) in std::mem::take(&mut self.last_seen) {
+                self.count_last_seen(span.start, records);
             }
         }
     }
@@ -92,7 +87,7 @@ impl Output for WorkCounters {
         batch.closings().for_each(|row| {
             self.totals.partial_records += u64::from(!row.partial_reasons.is_empty());
             self.totals.evicted_records += u64::from(row.ending == Ending::Evicted);
-            self.count_last_seen(row.last_seen_us, 1);
+            self.count_last_seen(row.last_seen, 1);
         });
     }
 }
@@ -105,28 +100,24 @@ mod tests {
 
     #[test]
     fn no_bucket_holds_packets_of_two_steps() {
-        for step_us in [100, 250, 2000].map(|ms| ms * MILLISECOND) {
-            let mut counters = WorkCounters::new(step_us, &RULES.into());
-            let line_us = CaptureTime::ZERO + 7 * step_us;
-            [line_us, line_us - MICROSECOND, line_us + MICROSECOND]
+        for step in [100, 250, 2000].map(|ms| ms * MILLISECOND) {
+            let mut counters = WorkCounters::new(step, &RULES.into());
+            let line = CaptureTime::ZERO + 7 * step;
+            [line, line - MICROSECOND, line + MICROSECOND]
                 .into_iter()
-                .for_each(|us| counters.count_last_seen(us, 1));
-            let bucket_us = step_us.min(BUCKET_US);
-            assert_eq!(
-                counters.last_seen,
-                [(line_us - bucket_us..line_us, 1), (line_us..line_us + bucket_us, 2)]
-            );
+                .for_each(|time| counters.count_last_seen(time, 1));
+            let bucket = step.min(BUCKET);
+            assert_eq!(counters.last_seen, [(line - bucket..line, 1), (line..line + bucket, 2)]);
         }
     }
 
     #[test]
     fn every_record_of_a_file_can_be_counted_late() {
-        let [mut first, mut second] = [(); 2].map(|()| WorkCounters::new(BUCKET_US, &RULES.into()));
+        let [mut first, mut second] = [(); 2].map(|()| WorkCounters::new(BUCKET, &RULES.into()));
         (0..60_000).for_each(|ms| first.count_last_seen(CaptureTime::from_millis(ms), 1));
         (0..100).for_each(|second_of| second.count_last_seen(CaptureTime::from_secs(second_of), 1));
         first.add(&second);
-        let before =
-            |time_us| first.last_seen.iter().filter(|b| b.0.start < time_us).map(|b| b.1).sum::<u64>();
+        let before = |time| first.last_seen.iter().filter(|b| b.0.start < time).map(|b| b.1).sum::<u64>();
         assert_eq!(before(CaptureTime::MAX), 60_100);
         assert!((30_030..31_200).contains(&before(CaptureTime::from_secs(30))));
         assert!(first.last_seen.len() <= MAX_BUCKETS);

@@ -22,13 +22,13 @@ pub struct AckState {
 }
 
 impl AckState {
-    /// Which time before `position_us` is refused to a feed. `None` if the feed has been replaced, since only
+    /// Which time before `position` is refused to a feed. `None` if the feed has been replaced, since only
     /// the latest feed's state is kept.
-    pub fn refused(&self, incarnation: u32, position_us: CaptureTime) -> Option<Spans> {
+    pub fn refused(&self, incarnation: u32, position: CaptureTime) -> Option<Spans> {
         match incarnation.cmp(&self.incarnation) {
             std::cmp::Ordering::Less => None,
             std::cmp::Ordering::Equal => Some(self.uncounted.clone()),
-            std::cmp::Ordering::Greater => Some(Spans::before(position_us)),
+            std::cmp::Ordering::Greater => Some(Spans::before(position)),
         }
     }
 }
@@ -45,29 +45,29 @@ pub enum Reach {
 #[derive(Default)]
 pub struct Coverage {
     /// By tap: all time before this has been received or passed.
-    received_us: Vec<CaptureTime>,
+    received: Vec<CaptureTime>,
     ack_states: Vec<AckState>,
     /// Gaps that taps have declared, and the shard has not reached yet.
     pending_gaps: Vec<(TapId, Range<CaptureTime>)>,
     /// The tap that held the shard back when it was last asked.
     blocker: usize,
-    passed_us: CaptureTime,
+    passed: CaptureTime,
 }
 
 impl Coverage {
-    pub fn new(ack_states: Vec<AckState>, position_us: CaptureTime) -> Coverage {
-        let received_us = vec![position_us; ack_states.len()];
-        Coverage { received_us, ack_states, passed_us: position_us, ..Coverage::default() }
+    pub fn new(ack_states: Vec<AckState>, position: CaptureTime) -> Coverage {
+        let received = vec![position; ack_states.len()];
+        Coverage { received, ack_states, passed: position, ..Coverage::default() }
     }
 
-    pub fn grow(&mut self, taps: usize, position_us: CaptureTime) {
-        self.received_us.resize(taps, position_us);
+    pub fn grow(&mut self, taps: usize, position: CaptureTime) {
+        self.received.resize(taps, position);
         self.ack_states.resize_with(taps, AckState::default);
     }
 
     /// Never below the shard's position.
-    pub fn received_us(&self, tap: usize) -> CaptureTime {
-        self.received_us[tap]
+    pub fn received(&self, tap: usize) -> CaptureTime {
+        self.received[tap]
     }
 
     /// Extends a tap's coverage over `span`, and returns the part that is new.
@@ -79,15 +79,15 @@ impl Coverage {
         span: Range<CaptureTime>,
         gaps: &Gaps,
     ) -> Option<Range<CaptureTime>> {
-        let (received_us, ack_state) =
-            (&mut self.received_us[usize::from(tap)], &mut self.ack_states[usize::from(tap)]);
-        if incarnation < ack_state.incarnation || !span.contains(received_us) {
+        let (received, ack_state) =
+            (&mut self.received[usize::from(tap)], &mut self.ack_states[usize::from(tap)]);
+        if incarnation < ack_state.incarnation || !span.contains(received) {
             return None;
         }
         if incarnation > ack_state.incarnation {
-            *ack_state = AckState { incarnation, uncounted: Spans::before(*received_us) };
+            *ack_state = AckState { incarnation, uncounted: Spans::before(*received) };
         }
-        let new = std::mem::replace(received_us, span.end)..span.end;
+        let new = std::mem::replace(received, span.end)..span.end;
         gaps.unread.within(new.clone()).for_each(|unread| ack_state.uncounted.insert(unread));
         self.pending_gaps.extend(gaps.missed.within(new.clone()).map(|gap| (tap, gap)));
         Some(new)
@@ -97,7 +97,7 @@ impl Coverage {
     /// rest. Shards do not wait for such slices, so it would be chance which of them were counted, and no gap
     /// would mark the others.
     pub fn confine(&mut self, id: TapId, tap: &Tap, span: Range<CaptureTime>) -> Range<CaptureTime> {
-        let declared = span.start.max(tap.from_us)..span.end.min(tap.until_us.unwrap_or(CaptureTime::MAX));
+        let declared = span.start.max(tap.from)..span.end.min(tap.until.unwrap_or(CaptureTime::MAX));
         let uncounted = &mut self.ack_states[usize::from(id)].uncounted;
         uncounted.insert(span.start..declared.start.min(span.end));
         uncounted.insert(declared.end.max(span.start)..span.end);
@@ -110,82 +110,74 @@ impl Coverage {
     }
 
     /// Forgets refusals for which the tap has had its ack.
-    pub fn forget_refusals(&mut self, tap: TapId, incarnation: u32, settled_us: CaptureTime) {
+    pub fn forget_refusals(&mut self, tap: TapId, incarnation: u32, settled: CaptureTime) {
         let ack_state = &mut self.ack_states[usize::from(tap)];
         if ack_state.incarnation == incarnation {
-            ack_state.uncounted.forget_before(settled_us);
+            ack_state.uncounted.forget_before(settled);
         }
     }
 
-    /// Whether no tap holds the shard below `time_us`. Asking after every data message costs one pass over the
+    /// Whether no tap holds the shard below `time`. Asking after every data message costs one pass over the
     /// taps per step, since the search goes on where it stopped.
-    pub fn reaches(&mut self, taps: &[Tap], time_us: CaptureTime) -> bool {
+    pub fn reaches(&mut self, taps: &[Tap], time: CaptureTime) -> bool {
         let mut order = (self.blocker..taps.len()).chain(0..self.blocker);
-        let blocker = order.find(|&tap| self.reach_us(taps, tap).is_some_and(|reach_us| reach_us < time_us));
+        let blocker = order.find(|&tap| self.reach_of_tap(taps, tap).is_some_and(|reach| reach < time));
         self.blocker = blocker.unwrap_or(0);
         blocker.is_none() && !taps.is_empty()
     }
 
     pub fn reach(&self, taps: &[Tap]) -> Reach {
-        match (0..taps.len()).filter_map(|tap| self.reach_us(taps, tap)).min() {
-            Some(reach_us) => Reach::Open(reach_us),
-            None => {
-                Reach::Ended(taps.iter().filter_map(|tap| tap.until_us).max().unwrap_or(CaptureTime::ZERO))
-            }
+        match (0..taps.len()).filter_map(|tap| self.reach_of_tap(taps, tap)).min() {
+            Some(reach) => Reach::Open(reach),
+            None => Reach::Ended(taps.iter().filter_map(|tap| tap.until).max().unwrap_or(CaptureTime::ZERO)),
         }
     }
 
     /// `None` once the tap has nothing more to give.
-    fn reach_us(&self, taps: &[Tap], tap: usize) -> Option<CaptureTime> {
-        let Tap { from_us, until_us, given_up_us, .. } = taps[tap];
-        let reach_us = self.received_us[tap].max(given_up_us).max(from_us);
-        until_us.is_none_or(|until_us| reach_us < until_us).then_some(reach_us)
+    fn reach_of_tap(&self, taps: &[Tap], tap: usize) -> Option<CaptureTime> {
+        let Tap { from, until, given_up, .. } = taps[tap];
+        let reach = self.received[tap].max(given_up).max(from);
+        until.is_none_or(|until| reach < until).then_some(reach)
     }
 
-    /// Goes on to `to_us`, with or without each tap, and names every gap on the way.
-    pub fn pass(
-        &mut self,
-        taps: &[Tap],
-        to_us: CaptureTime,
-        mut on_gap: impl FnMut(TapId, Range<CaptureTime>),
-    ) {
-        let span = std::mem::replace(&mut self.passed_us, to_us)..to_us;
+    /// Goes on to `to`, with or without each tap, and names every gap on the way.
+    pub fn pass(&mut self, taps: &[Tap], to: CaptureTime, mut on_gap: impl FnMut(TapId, Range<CaptureTime>)) {
+        let span = std::mem::replace(&mut self.passed, to)..to;
         // A connection that is open when a tap comes or goes has only some of that tap's packets.
         for (id, tap) in (0..).zip(taps) {
             // All the time up to its start is a gap, since it may have been retired only just now.
-            if !span.is_empty() && span.start <= tap.from_us && joins_others(taps, tap) {
-                on_gap(id, span.start..span.end.min(tap.from_us + MICROSECOND));
+            if !span.is_empty() && span.start <= tap.from && joins_others(taps, tap) {
+                on_gap(id, span.start..span.end.min(tap.from + MICROSECOND));
             }
-            if let Some(left_us) = self.left_us(id, tap).filter(|us| (span.start..=span.end).contains(us)) {
-                on_gap(id, left_us - MICROSECOND..left_us + MICROSECOND);
+            if let Some(left) = self.left(id, tap).filter(|time| (span.start..=span.end).contains(time)) {
+                on_gap(id, left - MICROSECOND..left + MICROSECOND);
             }
             self.before_order(taps, id, &span).into_iter().for_each(|gap| on_gap(id, gap));
         }
         let retired = (0..).zip(taps).filter(|(_, tap)| tap.retired);
-        let left_us: BTreeMap<_, _> =
-            retired.filter_map(|(id, tap)| Some((id, self.left_us(id, tap)?))).collect();
+        let left: BTreeMap<_, _> = retired.filter_map(|(id, tap)| Some((id, self.left(id, tap)?))).collect();
         let mut report = |id: TapId, gap: Range<CaptureTime>| {
             let tap = &taps[usize::from(id)];
-            let end_us = left_us.get(&id).copied().or(tap.until_us.filter(|_| !tap.broken));
-            let gap = gap.start.max(tap.from_us)..gap.end.min(to_us).min(end_us.unwrap_or(CaptureTime::MAX));
+            let end = left.get(&id).copied().or(tap.until.filter(|_| !tap.broken));
+            let gap = gap.start.max(tap.from)..gap.end.min(to).min(end.unwrap_or(CaptureTime::MAX));
             if !gap.is_empty() {
                 on_gap(id, gap);
             }
         };
         self.pending_gaps.retain_mut(|(tap, gap)| {
             report(*tap, gap.clone());
-            gap.start = gap.start.max(to_us);
+            gap.start = gap.start.max(to);
             gap.start < gap.end
         });
         let mut early_ends = Vec::new();
-        for (tap, received_us) in self.received_us.iter_mut().enumerate().filter(|(_, r)| **r < to_us) {
-            let missed = std::mem::replace(received_us, to_us)..to_us;
+        for (tap, received) in self.received.iter_mut().enumerate().filter(|(_, r)| **r < to) {
+            let missed = std::mem::replace(received, to)..to;
             self.ack_states[tap].uncounted.insert(missed.clone());
             let gap = after_early_end(taps, &taps[tap], &missed);
             early_ends.extend(gap.map(|gap| (tap as TapId, gap)));
             // A broken feed's gap starts a microsecond early, so that it overlaps the open connections even
             // if no other feed goes on.
-            let breaks_off = taps[tap].broken && taps[tap].until_us == Some(missed.start);
+            let breaks_off = taps[tap].broken && taps[tap].until == Some(missed.start);
             report(
                 tap as TapId,
                 missed.start.saturating_sub(u64::from(breaks_off) * MICROSECOND)..missed.end,
@@ -193,49 +185,49 @@ impl Coverage {
         }
         early_ends.into_iter().for_each(|(tap, gap)| on_gap(tap, gap));
         // The shard may end here, and what a broken feed lacks must still mark the open connections.
-        for (id, _) in (0..).zip(taps).filter(|(_, tap)| tap.broken && tap.until_us == Some(to_us)) {
-            on_gap(id, to_us.saturating_sub(MICROSECOND)..to_us + MICROSECOND);
+        for (id, _) in (0..).zip(taps).filter(|(_, tap)| tap.broken && tap.until == Some(to)) {
+            on_gap(id, to.saturating_sub(MICROSECOND)..to + MICROSECOND);
         }
     }
 
-    /// The shard ends at `end_us`. A retired tap that it had taken more time from must still mark the open connections.
-    pub fn end(&self, taps: &[Tap], end_us: CaptureTime, mut on_gap: impl FnMut(TapId, Range<CaptureTime>)) {
-        for (id, _) in (0..).zip(taps).filter(|&(id, tap)| self.left_us(id, tap) > Some(self.passed_us)) {
-            on_gap(id, end_us.saturating_sub(MICROSECOND)..end_us + MICROSECOND);
+    /// The shard ends at `end`. A retired tap that it had taken more time from must still mark the open connections.
+    pub fn end(&self, taps: &[Tap], end: CaptureTime, mut on_gap: impl FnMut(TapId, Range<CaptureTime>)) {
+        for (id, _) in (0..).zip(taps).filter(|&(id, tap)| self.left(id, tap) > Some(self.passed)) {
+            on_gap(id, end.saturating_sub(MICROSECOND)..end + MICROSECOND);
         }
     }
 
     /// The part of `span` that this shard passes without a retired tap, though the order came later. Taps that were
     /// declared since begin a new run, and do not miss it.
     fn before_order(&self, taps: &[Tap], id: TapId, span: &Range<CaptureTime>) -> Option<Range<CaptureTime>> {
-        let tap = Some(&taps[usize::from(id)]).filter(|tap| tap.retired && tap.given_up_us > span.start)?;
+        let tap = Some(&taps[usize::from(id)]).filter(|tap| tap.retired && tap.given_up > span.start)?;
         let ran_beside = (0..).zip(taps).filter(|(_, other)| other.declared_version < tap.changed_version);
-        let others_until_us = ran_beside.map(|(id, other)| self.end_us(id, other)).max()?;
-        let from_us = span.start.max(tap.from_us).max(self.end_us(id, tap));
-        Some(from_us..span.end.min(tap.given_up_us).min(others_until_us)).filter(|gap| !gap.is_empty())
+        let others_until = ran_beside.map(|(id, other)| self.end_of_tap(id, other)).max()?;
+        let from = span.start.max(tap.from).max(self.end_of_tap(id, tap));
+        Some(from..span.end.min(tap.given_up).min(others_until)).filter(|gap| !gap.is_empty())
     }
 
     /// This shard counts none of the tap's slices from here on.
-    fn end_us(&self, id: TapId, tap: &Tap) -> CaptureTime {
-        self.left_us(id, tap).or(tap.until_us).unwrap_or(CaptureTime::MAX)
+    fn end_of_tap(&self, id: TapId, tap: &Tap) -> CaptureTime {
+        self.left(id, tap).or(tap.until).unwrap_or(CaptureTime::MAX)
     }
 
-    /// Where this shard stops counting a retired tap, unless a gap began before that. It is after `until_us` if
+    /// Where this shard stops counting a retired tap, unless a gap began before that. It is after `until` if
     /// the shard had taken more before it learnt of the retirement.
-    fn left_us(&self, id: TapId, tap: &Tap) -> Option<CaptureTime> {
-        let until_us = tap.until_us.filter(|_| tap.retired)?;
-        let (received_us, ack_state) = (self.received_us[usize::from(id)], &self.ack_states[usize::from(id)]);
+    fn left(&self, id: TapId, tap: &Tap) -> Option<CaptureTime> {
+        let until = tap.until.filter(|_| tap.retired)?;
+        let (received, ack_state) = (self.received[usize::from(id)], &self.ack_states[usize::from(id)]);
         let last_uncounted =
-            ack_state.uncounted.within(CaptureTime::ZERO..received_us).find(|span| span.end == received_us);
-        Some(last_uncounted.map_or(received_us, |span| span.start))
-            .filter(|&left_us| left_us >= until_us && left_us > tap.from_us)
+            ack_state.uncounted.within(CaptureTime::ZERO..received).find(|span| span.end == received);
+        Some(last_uncounted.map_or(received, |span| span.start))
+            .filter(|&left| left >= until && left > tap.from)
     }
 
-    /// The ack states as of `position_us`. What was received beyond it would not survive a failover.
-    pub fn ack_states(&self, position_us: CaptureTime) -> Vec<AckState> {
+    /// The ack states as of `position`. What was received beyond it would not survive a failover.
+    pub fn ack_states(&self, position: CaptureTime) -> Vec<AckState> {
         let clip = |a: &AckState| AckState {
             incarnation: a.incarnation,
-            uncounted: a.uncounted.clipped(CaptureTime::ZERO..position_us),
+            uncounted: a.uncounted.clipped(CaptureTime::ZERO..position),
         };
         self.ack_states.iter().map(clip).collect()
     }
@@ -243,17 +235,17 @@ impl Coverage {
 
 /// Whether `tap` was added while others ran. Taps that begin together, as in a replay, miss nothing of each other.
 fn joins_others(taps: &[Tap], tap: &Tap) -> bool {
-    let runs = |other: &Tap| other.until_us.is_none_or(|until_us| until_us > tap.from_us);
-    runs(tap) && taps.iter().any(|other| other.from_us < tap.from_us && runs(other))
+    let runs = |other: &Tap| other.until.is_none_or(|until| until > tap.from);
+    runs(tap) && taps.iter().any(|other| other.from < tap.from && runs(other))
 }
 
 /// The part of `span` in which a tap is missing because its capture ended within a gap, and others go on.
 fn after_early_end(taps: &[Tap], tap: &Tap, span: &Range<CaptureTime>) -> Option<Range<CaptureTime>> {
-    let (missing_from_us, until_us) = (tap.missing_from_us?, tap.until_us?);
-    let ran_beside = |other: &&Tap| other.from_us < until_us && other.feed.is_some_and(|feed| !feed.live);
-    let others_until_us =
-        taps.iter().filter(ran_beside).map(|other| other.until_us.unwrap_or(CaptureTime::MAX)).max()?;
-    Some(span.start.max(missing_from_us)..span.end.min(others_until_us)).filter(|gap| !gap.is_empty())
+    let (missing_from, until) = (tap.missing_from?, tap.until?);
+    let ran_beside = |other: &&Tap| other.from < until && other.feed.is_some_and(|feed| !feed.live);
+    let others_until =
+        taps.iter().filter(ran_beside).map(|other| other.until.unwrap_or(CaptureTime::MAX)).max()?;
+    Some(span.start.max(missing_from)..span.end.min(others_until)).filter(|gap| !gap.is_empty())
 }
 
 #[cfg(test)]
@@ -263,18 +255,18 @@ mod tests {
 
     #[test]
     fn a_capture_that_ends_within_a_gap_is_missing_while_a_recording_beside_it_goes_on() {
-        let gaps = |from_us, until_us, live| {
-            let tap = |from_us, until_us, live| Tap {
-                from_us,
-                until_us,
+        let gaps = |from, until, live| {
+            let tap = |from, until, live| Tap {
+                from,
+                until,
                 feed: Some(Feed { id: 1, live, took_over: false }),
                 ..ClusterState::sample(&[CaptureTime::ZERO]).taps[0].clone()
             };
-            let early = Tap { missing_from_us: Some(at(2)), ..tap(CaptureTime::ZERO, Some(at(1)), false) };
+            let early = Tap { missing_from: Some(at(2)), ..tap(CaptureTime::ZERO, Some(at(1)), false) };
             let mut coverage = Coverage::new(vec![AckState::default(); 2], CaptureTime::ZERO);
             coverage.receive(0, 1, CaptureTime::ZERO..at(1), &Gaps::default());
             let mut gaps = Vec::new();
-            coverage.pass(&[early, tap(from_us, until_us, live)], at(9), |tap, gap| {
+            coverage.pass(&[early, tap(from, until, live)], at(9), |tap, gap| {
                 gaps.extend(
                     (tap == 0).then_some((gap.start.since_zero().as_secs(), gap.end.since_zero().as_secs())),
                 );
@@ -292,11 +284,11 @@ mod tests {
         CaptureTime::from_secs(second)
     }
 
-    fn declared(from_us: CaptureTime, until_us: Option<CaptureTime>) -> Tap {
+    fn declared(from: CaptureTime, until: Option<CaptureTime>) -> Tap {
         Tap {
-            from_us,
-            until_us,
-            retired: until_us.is_some(),
+            from,
+            until,
+            retired: until.is_some(),
             ..ClusterState::sample(&[CaptureTime::ZERO]).taps[0].clone()
         }
     }
@@ -337,7 +329,7 @@ mod tests {
             assert_eq!(gaps_in(&mut coverage, &[declared(CaptureTime::ZERO, None)], 0..4), []);
             coverage
         };
-        let failed_over = |from: &Coverage, at_us| Coverage::new(from.ack_states(at_us), at_us);
+        let failed_over = |from: &Coverage, when| Coverage::new(from.ack_states(when), when);
         assert_eq!(gaps_in(&mut failed_over(&running(), at(4)), &retired, 4..9), [(0, 4)]);
 
         let mut coverage = running();
@@ -363,7 +355,7 @@ mod tests {
     fn a_retired_tap_is_missing_up_to_its_order_while_the_taps_beside_it_go_on() {
         let gaps = |other: Tap| {
             let retired =
-                Tap { given_up_us: at(7), changed_version: 9, ..declared(CaptureTime::ZERO, Some(at(2))) };
+                Tap { given_up: at(7), changed_version: 9, ..declared(CaptureTime::ZERO, Some(at(2))) };
             let mut coverage = Coverage::new(vec![AckState::default(); 2], CaptureTime::ZERO);
             coverage.receive(0, 1, CaptureTime::ZERO..at(4), &Gaps::default());
             coverage.receive(1, 1, CaptureTime::ZERO..at(9), &Gaps::default());
@@ -390,7 +382,7 @@ mod tests {
     #[test]
     fn a_feed_that_breaks_off_on_a_grid_line_leaves_a_gap() {
         let tap = Tap {
-            until_us: Some(at(1)),
+            until: Some(at(1)),
             broken: true,
             ..ClusterState::sample(&[CaptureTime::ZERO]).taps[0].clone()
         };

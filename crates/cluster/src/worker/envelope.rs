@@ -15,19 +15,13 @@ pub struct Envelope {
     pub wait: Wait,
     pub dates: Dates,
     /// The end of the last step that the shard was paused in.
-    pub paused_until_us: CaptureTime,
+    pub paused_until: CaptureTime,
 }
 
 impl Envelope {
     /// The start of a delta. The tracker's changes follow it.
     pub fn encode(&self) -> Vec<u8> {
-        let head = (
-            &self.ack_states,
-            &self.wait,
-            &self.dates.least_lag_us,
-            &self.dates.held_us,
-            self.paused_until_us,
-        );
+        let head = (&self.ack_states, &self.wait, &self.dates.least_lag, &self.dates.held, self.paused_until);
         postcard::to_extend(&head, vec![DELTA_FORMAT]).expect("they have no unserialisable parts")
     }
 
@@ -46,15 +40,15 @@ impl Envelope {
     fn read<'a>(&mut self, format: u8, mut rest: &'a [u8]) -> postcard::Result<&'a [u8]> {
         (self.ack_states, rest) = postcard::take_from_bytes(rest)?;
         if format >= 2 {
-            ((self.wait, self.dates.least_lag_us), rest) = postcard::take_from_bytes(rest)?;
+            ((self.wait, self.dates.least_lag), rest) = postcard::take_from_bytes(rest)?;
         }
-        self.dates.held_us.clear();
+        self.dates.held.clear();
         // An `Option` is encoded like a list of none or one.
         if format >= 3 {
-            (self.dates.held_us, rest) = postcard::take_from_bytes(rest)?;
+            (self.dates.held, rest) = postcard::take_from_bytes(rest)?;
         }
         if format >= 4 {
-            (self.paused_until_us, rest) = postcard::take_from_bytes(rest)?;
+            (self.paused_until, rest) = postcard::take_from_bytes(rest)?;
         }
         Ok(rest)
     }
@@ -69,15 +63,15 @@ mod tests {
     fn every_envelope_gives_its_dates() {
         let open = |delta: &[u8]| Envelope::open(&[Bytes::copy_from_slice(delta)]).unwrap().0;
         let dates = |Envelope { dates, .. }| {
-            let held = dates.held_us.iter().map(|(batch, start)| (batch.as_micros(), start.as_micros()));
-            (dates.least_lag_us.map(Micros::as_micros), Vec::from_iter(held))
+            let held = dates.held.iter().map(|(batch, start)| (batch.as_micros(), start.as_micros()));
+            (dates.least_lag.map(Micros::as_micros), Vec::from_iter(held))
         };
         // No ack state, no wait, and a least lag of 9 us.
         let [second, third] = [&[2, 0, 0, 0, 0, 0, 1, 9][..], &[3, 0, 0, 0, 0, 0, 1, 9, 1, 3, 70]];
         assert_eq!(dates(open(second)), (Some(9), vec![]));
         assert_eq!(dates(open(third)), (Some(9), vec![(3, 70)]));
         let mut envelope = open(third);
-        envelope.dates.held_us.push((CaptureTime::from_micros(5), WallTime::from_micros(90)));
+        envelope.dates.held.push((CaptureTime::from_micros(5), WallTime::from_micros(90)));
         assert_eq!(dates(open(&envelope.encode())), (Some(9), vec![(3, 70), (5, 90)]));
     }
 }

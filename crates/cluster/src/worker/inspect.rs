@@ -37,7 +37,7 @@ pub struct Inspection {
     schedule: Arc<Schedule>,
     /// Names the taps in its records.
     pub labels: Arc<Labels>,
-    position_us: CaptureTime,
+    position: CaptureTime,
 }
 
 /// What has become of a shard in one [`Inspection`].
@@ -46,7 +46,7 @@ pub enum Scanned {
     /// More of it is to come.
     Part,
     /// It has shown all its connections, as they stood at about this capture time.
-    Whole { shard: ShardId, position_us: CaptureTime },
+    Whole { shard: ShardId, position: CaptureTime },
     /// Its scan has panicked, so what it has shown is void.
     Void,
 }
@@ -72,7 +72,7 @@ impl Workers {
             }
             Some(shard) if shard.is_lent() || self.is_commit_waiting() => NextPart::Later,
             Some(shard) => NextPart::Ready(Inspection {
-                position_us: shard.position_us,
+                position: shard.position,
                 loan: self.shard(id).lend(),
                 schedule: self.schedule.clone(),
                 labels: self.labels.clone(),
@@ -100,7 +100,7 @@ impl Inspection {
         let tracker = &mut self.loan.catch_up(&self.schedule).tracker;
         let scanned = match crosstap_host::panic::contain(|| tracker.inspect(&mut scan.cursor, inspector)) {
             Ok(false) => return Scanned::Part,
-            Ok(true) => Scanned::Whole { shard: self.loan.shard, position_us: self.position_us },
+            Ok(true) => Scanned::Whole { shard: self.loan.shard, position: self.position },
             Err(_) => Scanned::Void,
         };
         scan.leave_shard();

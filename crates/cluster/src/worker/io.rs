@@ -60,7 +60,7 @@ pub enum Job {
 /// A shard's committed state, from which a worker loads it.
 pub struct ShardState {
     pub shard: ShardId,
-    pub position_us: CaptureTime,
+    pub position: CaptureTime,
     /// Oldest first.
     pub deltas: Vec<Bytes>,
     pub mode: ShardMode,
@@ -91,7 +91,7 @@ pub enum Outcome {
 /// One batch of one shard, with so many packets that its analysis may take long.
 pub struct LargeStep {
     pub shard: ShardId,
-    pub start_us: CaptureTime,
+    pub start: CaptureTime,
     pub packets: u64,
     pub slices: Vec<Bytes>,
 }
@@ -100,7 +100,7 @@ pub struct LargeStep {
 pub struct Failure {
     pub shard: ShardId,
     pub reason: String,
-    pub step_start_us: CaptureTime,
+    pub step_start: CaptureTime,
     /// Those of that step, if it was being analysed.
     pub slices: Vec<(TapId, Slice)>,
 }
@@ -108,7 +108,7 @@ pub struct Failure {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Progress {
     /// The position of the shard that is furthest behind.
-    pub analysed_us: Option<CaptureTime>,
+    pub analysed: Option<CaptureTime>,
     /// The first shard that is there.
     pub slowest: Option<ShardId>,
     pub changed: bool,
@@ -126,13 +126,13 @@ pub struct Effort {
     /// Each is one shard's.
     pub steps: u64,
     /// Summed over the threads.
-    pub busy_us: Micros,
+    pub busy: Micros,
 }
 
 impl Progress {
     /// The first slices that the workers have yet to analyse.
     pub fn awaited(&self) -> Option<Place> {
-        self.analysed_us.zip(self.slowest)
+        self.analysed.zip(self.slowest)
     }
 }
 
@@ -144,7 +144,7 @@ pub struct Cut {
 
 pub struct ShardCut {
     pub shard: ShardId,
-    pub position_us: CaptureTime,
+    pub position: CaptureTime,
     pub open_connections: u64,
     pub delta: Object,
     /// Whether that needs no earlier delta.

@@ -163,10 +163,10 @@ impl Workers {
                 for part in data.parts {
                     let id = part.shard;
                     let Some(shard) = self.shards.get_mut(&id) else { continue };
-                    shard.receive(&self.taps, tap, incarnation, data.step_start_us, part);
-                    shard.coverage.forget_refusals(tap, incarnation, data.settled_us);
+                    shard.receive(&self.taps, tap, incarnation, data.step_start, part);
+                    shard.coverage.forget_refusals(tap, incarnation, data.settled);
                     if shard.is_ready(&self.taps) {
-                        self.ready.insert((shard.position_us, id));
+                        self.ready.insert((shard.position, id));
                     }
                 }
             }
@@ -179,7 +179,7 @@ impl Workers {
 
     /// The shards whose connections the end of all feeds has closed, each with its position.
     pub fn ended_shards(&self) -> impl Iterator<Item = (ShardId, CaptureTime)> {
-        self.shards.iter().filter(|(_, shard)| shard.ended).map(|(&id, shard)| (id, shard.position_us))
+        self.shards.iter().filter(|(_, shard)| shard.ended).map(|(&id, shard)| (id, shard.position))
     }
 
     pub fn poll(&mut self) -> Option<Done> {
@@ -198,9 +198,9 @@ impl Workers {
     }
 
     fn set_schedule(&mut self, schedule: Schedule) {
-        let Some(from_us) = schedule.departs_from_us(&self.schedule) else { return };
+        let Some(from) = schedule.departs_from(&self.schedule) else { return };
         self.schedule = Arc::new(schedule);
-        if self.shards.values().any(|shard| shard.position_us > from_us) {
+        if self.shards.values().any(|shard| shard.position > from) {
             self.emit(Outcome::Overtaken);
         }
     }
@@ -210,21 +210,20 @@ impl Workers {
             self.taps.get(id).is_none_or(|known| known.declared_version != taps[id].declared_version)
         };
         let new: Vec<_> = (0..taps.len()).filter(is_new).collect();
-        let goes_on = !new.is_empty() || taps.iter().any(|tap| tap.until_us.is_none());
+        let goes_on = !new.is_empty() || taps.iter().any(|tap| tap.until.is_none());
         self.spans = spans::of_present_run(&taps);
         (self.taps, self.labels) = (taps, labels);
         self.ready.clear();
         for (&id, shard) in &mut self.shards {
-            shard.coverage.grow(self.taps.len(), shard.position_us);
+            shard.coverage.grow(self.taps.len(), shard.position);
             shard.ended &= !goes_on;
             if shard.is_ready(&self.taps) {
-                self.ready.insert((shard.position_us, id));
+                self.ready.insert((shard.position, id));
             }
         }
         // What an earlier feed has covered would be refused to the new one, and leave no gap.
-        let is_overtaken = |&id: &usize| {
-            self.shards.values().any(|shard| shard.coverage.received_us(id) > self.taps[id].from_us)
-        };
+        let is_overtaken =
+            |&id: &usize| self.shards.values().any(|shard| shard.coverage.received(id) > self.taps[id].from);
         if new.iter().any(is_overtaken) {
             self.emit(Outcome::Overtaken);
         }
@@ -240,7 +239,7 @@ impl Workers {
         assert!(self.cutting.is_none(), "one commit is cut at a time");
         long_chains.retain(|id| self.shards.get(id).is_some_and(|shard| shard.changed || shard.is_lent()));
         long_chains.truncate(self.shards.len().div_ceil(WHOLE_ONE_IN));
-        let counters = WorkCounters::new(self.layout.step_us, &self.schedule);
+        let counters = WorkCounters::new(self.layout.step, &self.schedule);
         self.cutting = Some(Cutting {
             commit,
             dates,

@@ -28,8 +28,8 @@ pub struct Output {
 }
 
 impl Output {
-    pub fn new(labels: &Arc<Labels>, step_us: Micros, schedule: &Schedule) -> Output {
-        let counters = WorkCounters::new(step_us, schedule);
+    pub fn new(labels: &Arc<Labels>, step: Micros, schedule: &Schedule) -> Output {
+        let counters = WorkCounters::new(step, schedule);
         Output {
             exporter: Exporter::new(labels.clone()),
             labels: labels.clone(),
@@ -47,16 +47,16 @@ impl Output {
         }
     }
 
-    pub fn note_gap(&mut self, tap: TapId, gap_us: Range<CaptureTime>) {
+    pub fn note_gap(&mut self, tap: TapId, gap: Range<CaptureTime>) {
         // The time before a tap's first start reaches back to 1970, and is no outage.
-        if gap_us.start > CaptureTime::ZERO {
-            self.counters.gaps.entry(tap).or_default().insert(gap_us.clone());
-            self.exporter.note_gap(tap, gap_us);
+        if gap.start > CaptureTime::ZERO {
+            self.counters.gaps.entry(tap).or_default().insert(gap.clone());
+            self.exporter.note_gap(tap, gap);
         }
     }
 
-    pub fn note_pause(&mut self, shard: PausedShard, span_us: Range<CaptureTime>) {
-        self.exporter.note_pause(shard, span_us);
+    pub fn note_pause(&mut self, shard: PausedShard, span: Range<CaptureTime>) {
+        self.exporter.note_pause(shard, span);
     }
 
     fn is_cut_by_pause(&self, scope: Option<PartialScope>) -> bool {

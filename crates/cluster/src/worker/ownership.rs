@@ -30,7 +30,7 @@ pub fn is_sharded_under(
     for (id, delta) in deltas {
         let state = ShardState {
             shard: id,
-            position_us: CaptureTime::ZERO,
+            position: CaptureTime::ZERO,
             deltas: vec![delta],
             mode: ShardMode::Running,
         };

@@ -44,11 +44,11 @@ impl Workers {
                     self.loads.pop_front().map(|state| Work::Load { state, hash_key: self.hash_key })
                 }
                 Next::Shrink(id) => {
-                    let position_us = self.shards[&id].position_us;
+                    let position = self.shards[&id].position;
                     let budget_bytes = self.tables.allow(id);
-                    Some(self.track(id, Change::Shrink { position_us, budget_bytes }))
+                    Some(self.track(id, Change::Shrink { position, budget_bytes }))
                 }
-                Next::Step(position_us, id) => Some(self.step(position_us, id)),
+                Next::Step(position, id) => Some(self.step(position, id)),
             };
             if let Some(work) = work {
                 return Some(Task { boot_nonce: self.boot_nonce, schedule: self.schedule.clone(), work });
@@ -91,10 +91,7 @@ impl Workers {
         if let Some(id) = self.unreviewed.iter().rfind(|id| self.is_free(id)) {
             return Some(Next::Review(*id));
         }
-        self.ready
-            .iter()
-            .find(|(_, id)| self.is_free(id))
-            .map(|&(position_us, id)| Next::Step(position_us, id))
+        self.ready.iter().find(|(_, id)| self.is_free(id)).map(|&(position, id)| Next::Step(position, id))
     }
 
     fn is_free(&self, id: &ShardId) -> bool {
@@ -123,19 +120,19 @@ impl Workers {
         let room_bytes = self.output_budget_bytes / (8 * self.threads);
         let output = self.gathered_for(id).outputs.pop();
         let output = output.unwrap_or_else(|| {
-            Output::new(&self.labels, self.layout.step_us, &self.schedule).with_summary_room(room_bytes)
+            Output::new(&self.labels, self.layout.step, &self.schedule).with_summary_room(room_bytes)
         });
         Work::Track { loan: self.shard(id).lend(), change, output, labels: self.labels.clone() }
     }
 
-    fn step(&mut self, position_us: CaptureTime, id: ShardId) -> Work {
-        self.ready.remove(&(position_us, id));
-        self.stepping.insert((position_us, id));
+    fn step(&mut self, position: CaptureTime, id: ShardId) -> Work {
+        self.ready.remove(&(position, id));
+        self.stepping.insert((position, id));
         let shard = self.shards.get_mut(&id).expect("ready shards are loaded");
         let step = shard.plan_step(&self.taps, id >= self.first_paused);
-        self.minutes.extend((step.to_us > position_us).then_some(minute_of(step.to_us)));
+        self.minutes.extend((step.to > position).then_some(minute_of(step.to)));
         if shard.is_ready(&self.taps) {
-            self.ready.insert((step.to_us, id));
+            self.ready.insert((step.to, id));
         }
         let budget_bytes = self.tables.allow(id);
         self.track(id, Change::Step { step, budget_bytes, spans: self.spans.clone() })
@@ -172,7 +169,7 @@ impl Workers {
         Some(Work::Delta {
             loan: shard.lend(),
             commit: cutting.commit,
-            position_us: shard.position_us,
+            position: shard.position,
             envelope,
             extent,
         })
@@ -189,24 +186,24 @@ impl Workers {
     fn remove(&mut self, id: ShardId) {
         let Some(shard) = self.shards.remove(&id) else { return };
         self.delta_bytes -= shard.delta_bytes;
-        self.ready.remove(&(shard.position_us, id));
+        self.ready.remove(&(shard.position, id));
         self.stepping.retain(|&(_, other)| other != id);
         self.unreviewed.retain(|&other| other != id);
         self.tables.remove(id);
         self.chores.push_back(Work::Free(vec![shard]));
     }
 
-    /// `took_us` is how long the task ran, by the wall clock, so that it includes waits for a processor.
-    pub fn finish(&mut self, Finished { boot_nonce, result }: Finished, took_us: Micros) {
+    /// `took` is how long the task ran, by the wall clock, so that it includes waits for a processor.
+    pub fn finish(&mut self, Finished { boot_nonce, result }: Finished, took: Micros) {
         if boot_nonce != self.boot_nonce {
             return;
         }
         if matches!(result, Ok(Product::Delta { .. } | Product::Encoded(..) | Product::Sealed(_))) {
-            self.effort.busy_us += took_us;
+            self.effort.busy += took;
         }
         match result {
             Ok(Product::Loaded { state, result }) => self.handle_loaded(state, result),
-            Ok(Product::Tracked(tracked)) => self.handle_tracked(tracked, took_us),
+            Ok(Product::Tracked(tracked)) => self.handle_tracked(tracked, took),
             Ok(Product::Delta { loan, cut }) => {
                 let id = self.take_back(loan);
                 self.cutting().gathered.bytes += cut.delta.bytes.len();
@@ -232,21 +229,21 @@ impl Workers {
     }
 
     fn handle_loaded(&mut self, state: ShardState, result: Result<(Box<Tables>, Envelope), String>) {
-        let ShardState { shard: id, position_us, mode, .. } = state;
+        let ShardState { shard: id, position, mode, .. } = state;
         let (wait, dates) = result
             .as_ref()
             .map(|(_, envelope)| (envelope.wait.clone(), envelope.dates.clone()))
             .unwrap_or_default();
         let ack_states = result.map(|(tables, envelope)| {
-            let mut shard = Shard::new(id, self.layout, mode, position_us, tables, envelope);
+            let mut shard = Shard::new(id, self.layout, mode, position, tables, envelope);
             self.tables.add(id, shard.sizes.table_bytes);
-            shard.coverage.grow(self.taps.len(), position_us);
+            shard.coverage.grow(self.taps.len(), position);
             if shard.is_ready(&self.taps) {
-                self.ready.insert((position_us, id));
+                self.ready.insert((position, id));
             }
             // It is added to the last report. To look at all shards for each would stall a failover of many.
             shard.add_to(&mut self.progress);
-            let ack_states = shard.coverage.ack_states(position_us);
+            let ack_states = shard.coverage.ack_states(position);
             self.shards.insert(id, shard);
             ack_states
         });
@@ -254,7 +251,7 @@ impl Workers {
         self.emit(Outcome::Loaded { shard: id, ack_states, wait, dates });
     }
 
-    fn handle_tracked(&mut self, tracked: Tracked, took_us: Micros) {
+    fn handle_tracked(&mut self, tracked: Tracked, took: Micros) {
         let delta_bytes = tracked.loan.tables.tracker.delta_bytes_estimate();
         let id = self.take_back(tracked.loan);
         self.delta_bytes += delta_bytes;
@@ -270,11 +267,11 @@ impl Workers {
         let is_last_of_its_kind = match tracked.change {
             Change::Step { step, budget_bytes, .. } => {
                 self.tables.settle(id, table_bytes, budget_bytes);
-                self.effort.busy_us += took_us;
+                self.effort.busy += took;
                 self.effort.steps += 1;
-                self.stepping.remove(&(step.from_us, id));
+                self.stepping.remove(&(step.from, id));
                 let firsts = self.ready.first().into_iter().chain(self.stepping.first());
-                firsts.min().is_none_or(|&(position_us, _)| position_us > step.from_us)
+                firsts.min().is_none_or(|&(position, _)| position > step.from)
             }
             Change::Shrink { budget_bytes, .. } => {
                 self.tables.settle(id, table_bytes, budget_bytes);

@@ -11,13 +11,11 @@ pub fn of_present_run(taps: &[Tap]) -> CaptureSpans {
     if taps.iter().all(|tap| tap.span.is_none()) {
         return CaptureSpans::default();
     }
-    let begins_run = |from_us: &CaptureTime| {
-        !taps
-            .iter()
-            .any(|tap| tap.from_us < *from_us && tap.until_us.is_none_or(|until_us| until_us > *from_us))
+    let begins_run = |from: &CaptureTime| {
+        !taps.iter().any(|tap| tap.from < *from && tap.until.is_none_or(|until| until > *from))
     };
-    let began_us = taps.iter().map(|tap| tap.from_us).filter(begins_run).max().unwrap_or(CaptureTime::ZERO);
-    let fed = (0..).zip(taps).filter(|(_, tap)| tap.from_us >= began_us).filter_map(|(id, tap)| {
+    let began = taps.iter().map(|tap| tap.from).filter(begins_run).max().unwrap_or(CaptureTime::ZERO);
+    let fed = (0..).zip(taps).filter(|(_, tap)| tap.from >= began).filter_map(|(id, tap)| {
         let span = tap.span.or((!tap.feed?.live).then(|| CaptureSpan::complete(CaptureTime::ZERO)));
         Some(span.map(|span| (id, span)))
     });

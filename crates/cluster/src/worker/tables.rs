@@ -9,7 +9,7 @@ use crosstap_export::summary::PausedShard;
 use crosstap_packet::TapId;
 use crosstap_protocol::ids::ShardId;
 use crosstap_slice::Slice;
-use crosstap_timing::{BOOKING_PERIOD_US, CaptureTime, DEFAULT_IDLE_TIMEOUT_US, Micros};
+use crosstap_timing::{BOOKING_PERIOD, CaptureTime, DEFAULT_IDLE_TIMEOUT, Micros};
 
 use super::ShardState;
 use super::envelope::Envelope;
@@ -17,7 +17,7 @@ use super::output::Output;
 use crate::state::ShardMode;
 
 /// A connection that is picked up after a pause has been counted so long after its first packet.
-const COUNTED_WITHIN_US: Micros = DEFAULT_IDLE_TIMEOUT_US.plus(BOOKING_PERIOD_US);
+const COUNTED_WITHIN: Micros = DEFAULT_IDLE_TIMEOUT.plus(BOOKING_PERIOD);
 
 pub struct Tables {
     pub tracker: Tracker,
@@ -48,7 +48,7 @@ pub struct Loan {
     pub shard: ShardId,
     pub tables: Box<Tables>,
     /// The times of skipped tunnels that the shard has heard of since its last loan.
-    pub tunnels_us: Vec<Range<CaptureTime>>,
+    pub tunnels: Vec<Range<CaptureTime>>,
 }
 
 /// Work that may close connections.
@@ -60,7 +60,7 @@ pub enum Change {
     },
     /// Evicts what does not fit, without waiting for the next step.
     Shrink {
-        position_us: CaptureTime,
+        position: CaptureTime,
         budget_bytes: usize,
     },
     /// Exports and books what is due although these taps have held the shard up.
@@ -72,19 +72,19 @@ pub enum Change {
 
 /// Takes a shard from one position to the next.
 pub struct Step {
-    pub from_us: CaptureTime,
+    pub from: CaptureTime,
     /// Where the slices' time begins. There is no packet before it.
-    pub start_us: CaptureTime,
-    pub to_us: CaptureTime,
+    pub start: CaptureTime,
+    pub to: CaptureTime,
     pub slices: Vec<(TapId, Slice)>,
     pub gaps: Vec<(TapId, Range<CaptureTime>)>,
     /// The end of all feeds, if this reaches it.
-    pub end_us: Option<CaptureTime>,
+    pub end: Option<CaptureTime>,
     /// Whether the shard is stopped or paused, and has refused the packets of this time.
     pub is_refused: bool,
     pub paused: Option<PausedShard>,
     /// The end of the last step that was paused, which may be this one. Zero if none was.
-    pub paused_until_us: CaptureTime,
+    pub paused_until: CaptureTime,
 }
 
 impl Step {
@@ -114,7 +114,7 @@ impl Tables {
         let mut tracker = Tracker::restore(Schedule::clone(&schedule), hash_key, &changes)
             .map_err(|error| error.to_string())?;
         if has_missed_time {
-            tracker.declare_state_lost(CaptureTime::ZERO..state.position_us);
+            tracker.declare_state_lost(CaptureTime::ZERO..state.position);
         }
         tracker.stagger_deltas(state.shard.0);
         let needs_whole_delta = has_missed_time && !changes.is_empty();
@@ -132,8 +132,8 @@ impl Tables {
     pub fn change(&mut self, change: &Change, scratch: &mut Scratch, out: &mut Output) -> bool {
         let evicted_dormant = self.tracker.stats().evicted_dormant;
         if let Change::Step { step, .. } = change {
-            self.is_near_pause = step.paused_until_us > CaptureTime::ZERO
-                && step.start_us < self.schedule.deadline_us(step.paused_until_us) + COUNTED_WITHIN_US;
+            self.is_near_pause = step.paused_until > CaptureTime::ZERO
+                && step.start < self.schedule.deadline(step.paused_until) + COUNTED_WITHIN;
         }
         out.is_near_pause = self.is_near_pause;
         let has_changed = match change {
@@ -142,10 +142,10 @@ impl Tables {
                 self.tracker.set_spans(spans);
                 self.step(step, scratch, out)
             }
-            &Change::Shrink { position_us, budget_bytes } => {
+            &Change::Shrink { position, budget_bytes } => {
                 let records = out.counters.totals.records;
                 self.tracker.set_budget(budget_bytes);
-                self.tracker.advance(position_us, out);
+                self.tracker.advance(position, out);
                 out.counters.totals.records > records
             }
             Change::ExportDue { due, taps } => self.tracker.export_due(*due, taps, out),
@@ -153,50 +153,50 @@ impl Tables {
         // Dormant connections leave no record that could be counted.
         let evicted = self.tracker.stats().evicted_dormant - evicted_dormant;
         out.counters.totals.evicted_dormant += evicted;
-        if let Change::Step { step: Step { paused: Some(paused), to_us, .. }, .. } = change {
-            self.forget_dormant(paused.shard, *to_us, out);
+        if let Change::Step { step: Step { paused: Some(paused), to, .. }, .. } = change {
+            self.forget_dormant(paused.shard, *to, out);
         }
         has_changed || evicted > 0
     }
 
     /// Starts a paused shard afresh once its last connection has closed. All that were open have become dormant, and
     /// would go on costing memory and copies for the whole resume window. Their later pieces are partial either way.
-    fn forget_dormant(&mut self, shard: u16, position_us: CaptureTime, out: &mut Output) {
+    fn forget_dormant(&mut self, shard: u16, position: CaptureTime, out: &mut Output) {
         let sizes = self.sizes();
         if sizes.open_connections() == 0 && sizes.stats.dormant > 0 {
             let no_deltas: &[&[u8]] = &[];
             self.tracker = Tracker::restore(Schedule::clone(&self.schedule), self.hash_key, no_deltas)
                 .expect("no delta is damaged");
-            self.tracker.declare_state_lost(CaptureTime::ZERO..position_us);
+            self.tracker.declare_state_lost(CaptureTime::ZERO..position);
             self.tracker.stagger_deltas(shard);
-            self.tracker.advance(position_us, out);
+            self.tracker.advance(position, out);
             self.needs_whole_delta = true;
         }
     }
 
     fn step(&mut self, step: &Step, scratch: &mut Scratch, out: &mut Output) -> bool {
-        let &Step { from_us, start_us, to_us, .. } = step;
+        let &Step { from, start, to, .. } = step;
         for (tap, gap) in &step.gaps {
             out.note_gap(*tap, gap.clone());
             self.tracker.declare_gap(*tap, gap.clone());
         }
         if step.is_refused {
-            self.tracker.declare_state_lost(from_us..to_us);
+            self.tracker.declare_state_lost(from..to);
         }
         if let Some(shard) = step.paused {
-            out.note_pause(shard, from_us..to_us);
+            out.note_pause(shard, from..to);
         }
         if !step.slices.is_empty() {
             out.counters.totals.packets += step.packets();
             let slices: Vec<_> = step.slices.iter().map(|(tap, slice)| (*tap, &slice.bytes[..])).collect();
-            self.tracker.analyse(scratch, start_us..to_us, &slices, out);
+            self.tracker.analyse(scratch, start..to, &slices, out);
         }
-        let mut has_changed = to_us > from_us;
-        if let Some(end_us) = step.end_us {
+        let mut has_changed = to > from;
+        if let Some(end) = step.end {
             has_changed |= self.sizes().open_connections() > 0;
-            self.tracker.finish(if end_us > start_us { end_us } else { to_us }, out);
+            self.tracker.finish(if end > start { end } else { to }, out);
         }
-        self.tracker.advance(to_us, out);
+        self.tracker.advance(to, out);
         has_changed
     }
 
@@ -217,7 +217,7 @@ impl Loan {
     /// Tells the tracker what has happened since it last worked.
     pub fn catch_up(&mut self, schedule: &Arc<Schedule>) -> &mut Tables {
         let tables = &mut *self.tables;
-        self.tunnels_us.drain(..).for_each(|span_us| tables.tracker.declare_skipped_tunnels(span_us));
+        self.tunnels.drain(..).for_each(|span| tables.tracker.declare_skipped_tunnels(span));
         if !Arc::ptr_eq(schedule, &tables.schedule) {
             tables.schedule = schedule.clone();
             tables.tracker.set_schedule(Schedule::clone(schedule));

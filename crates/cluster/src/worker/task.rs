@@ -41,7 +41,7 @@ pub(super) enum Work {
     Delta {
         loan: Loan,
         commit: CommitId,
-        position_us: CaptureTime,
+        position: CaptureTime,
         envelope: Envelope,
         extent: Extent,
     },
@@ -95,7 +95,7 @@ impl Task {
     pub fn large_step(&self) -> Option<LargeStep> {
         let (shard, step) = self.step().filter(|(_, step)| step.packets() >= LARGE_STEP_PACKETS)?;
         let slices = step.slices.iter().map(|(_, slice)| slice.bytes.clone()).collect();
-        Some(LargeStep { shard, start_us: step.start_us, packets: step.packets(), slices })
+        Some(LargeStep { shard, start: step.start, packets: step.packets(), slices })
     }
 
     fn step(&self) -> Option<(ShardId, &Step)> {
@@ -129,14 +129,14 @@ impl Task {
                     output.catch_up(&labels, &schedule);
                     let has_changed = loan.catch_up(&schedule).change(&change, scratch, &mut output);
                     match &change {
-                        Change::Step { step, .. } if step.packets() > 0 => observe(loan.shard, step.start_us),
+                        Change::Step { step, .. } if step.packets() > 0 => observe(loan.shard, step.start),
                         _ => {}
                     }
                     has_changed
                 });
-                let (step_start_us, packets, slices) = match &mut change {
+                let (step_start, packets, slices) = match &mut change {
                     Change::Step { step, .. } => {
-                        (step.start_us, step.packets(), std::mem::take(&mut step.slices))
+                        (step.start, step.packets(), std::mem::take(&mut step.slices))
                     }
                     _ => Default::default(),
                 };
@@ -155,18 +155,18 @@ impl Task {
                     }
                     Err(reason) => {
                         *scratch = Scratch::default();
-                        Err(Failure { shard: loan.shard, reason, step_start_us, slices })
+                        Err(Failure { shard: loan.shard, reason, step_start, slices })
                     }
                 }
             }
-            Work::Delta { mut loan, commit, position_us, envelope, extent } => {
+            Work::Delta { mut loan, commit, position, envelope, extent } => {
                 let shard = loan.shard;
                 let delta =
-                    contain(shard, position_us, || loan.catch_up(&schedule).take_delta(&envelope, extent));
+                    contain(shard, position, || loan.catch_up(&schedule).take_delta(&envelope, extent));
                 delta.map(|(bytes, is_whole)| {
                     let cut = ShardCut {
                         shard,
-                        position_us,
+                        position,
                         open_connections: loan.tables.sizes().open_connections(),
                         delta: Object::new(ObjectId { commit, content: Content::Delta(shard) }, bytes),
                         is_whole,
@@ -201,11 +201,11 @@ impl Finished {
     }
 }
 
-fn contain<T>(shard: ShardId, step_start_us: CaptureTime, work: impl FnOnce() -> T) -> Result<T, Failure> {
+fn contain<T>(shard: ShardId, step_start: CaptureTime, work: impl FnOnce() -> T) -> Result<T, Failure> {
     crosstap_host::panic::contain(work).map_err(|reason| Failure {
         shard,
         reason,
-        step_start_us,
+        step_start,
         slices: Vec::new(),
     })
 }

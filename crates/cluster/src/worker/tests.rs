@@ -36,20 +36,20 @@ impl Workers {
     fn cut_minutes(&mut self) -> Option<Vec<(u16, u64)>> {
         self.done.drain(..).find_map(|done| match done.outcome {
             Outcome::Cut(cut) => {
-                Some(cut.shards.iter().map(|cut| (cut.shard.0, minute_of(cut.position_us))).collect())
+                Some(cut.shards.iter().map(|cut| (cut.shard.0, minute_of(cut.position))).collect())
             }
             _ => None,
         })
     }
 }
 
-/// It has loaded an empty shard at each of `positions_us`.
-fn worker(positions_us: &[CaptureTime]) -> Workers {
-    let cluster = ClusterState::sample(positions_us);
+/// It has loaded an empty shard at each of `positions`.
+fn worker(positions: &[CaptureTime]) -> Workers {
+    let cluster = ClusterState::sample(positions);
     let mut worker = Workers::new(&cluster, [0; 16], &Tuning::with_usable_bytes(1 << 30));
     worker.handle(Job::Taps { taps: cluster.taps.clone(), labels: labels() });
-    for (shard, &position_us) in ShardId::all().zip(positions_us) {
-        let state = ShardState { shard, position_us, deltas: Vec::new(), mode: ShardMode::Running };
+    for (shard, &position) in ShardId::all().zip(positions) {
+        let state = ShardState { shard, position, deltas: Vec::new(), mode: ShardMode::Running };
         worker.handle(Job::LoadShard(state));
     }
     while worker.work() {}
@@ -63,9 +63,9 @@ fn last_outcome(worker: &mut Workers) -> Outcome {
 /// Tells every shard that the tap saw nothing in that minute.
 fn cover_minute(worker: &mut Workers, minute: u64) {
     let part =
-        |shard| Part { shard, covers_us: MINUTE, gaps: Default::default(), slice: Bytes::new(), packets: 0 };
+        |shard| Part { shard, covers: MINUTE, gaps: Default::default(), slice: Bytes::new(), packets: 0 };
     let parts = worker.shards.keys().copied().map(part).collect();
-    let data = Data { step_start_us: minute_start(minute), settled_us: CaptureTime::ZERO, parts };
+    let data = Data { step_start: minute_start(minute), settled: CaptureTime::ZERO, parts };
     worker.handle(Job::Data { tap: 0, incarnation: 1, data });
 }
 
@@ -76,7 +76,7 @@ fn send_syn(worker: &mut Workers, shard: ShardId) {
     let syn = Packet {
         key,
         segment: Segment {
-            time_us: CaptureTime::from_micros(1),
+            time: CaptureTime::from_micros(1),
             flags: Flags::SYN,
             sender,
             ..Segment::default()
@@ -86,11 +86,11 @@ fn send_syn(worker: &mut Workers, shard: ShardId) {
     batcher.push(&syn);
     batcher.advance(CaptureTime::from_secs(10));
     let Slice { packets, bytes: slice, .. } = batcher.poll_batch().unwrap().slices.remove(0);
-    let parts = vec![Part { shard, covers_us: SECOND, gaps: Default::default(), slice, packets }];
+    let parts = vec![Part { shard, covers: SECOND, gaps: Default::default(), slice, packets }];
     worker.handle(Job::Data {
         tap: 0,
         incarnation: 1,
-        data: Data { step_start_us: CaptureTime::ZERO, settled_us: CaptureTime::ZERO, parts },
+        data: Data { step_start: CaptureTime::ZERO, settled: CaptureTime::ZERO, parts },
     });
 }
 
@@ -108,7 +108,7 @@ fn making_a_commit_counts_as_being_busy() {
     while let Some(task) = worker.next_task() {
         worker.finish(task.run(&mut Scratch::default()), Micros::from_micros(10));
     }
-    assert_eq!(worker.effort.busy_us, Micros::from_micros(20), "for the delta, and for encoding the output");
+    assert_eq!(worker.effort.busy, Micros::from_micros(20), "for the delta, and for encoding the output");
 }
 
 #[test]
@@ -119,7 +119,7 @@ fn a_slow_thread_holds_up_only_its_own_shard_and_the_cut() {
     while worker.work() {}
     worker.cut(COMMIT);
     pass_minute(&mut worker, 1);
-    let minutes: Vec<_> = worker.shards.values().map(|shard| minute_of(shard.position_us)).collect();
+    let minutes: Vec<_> = worker.shards.values().map(|shard| minute_of(shard.position)).collect();
     assert_eq!((minutes, worker.cut_minutes()), (vec![1, 2, 2], None));
 
     worker.complete(slow);
@@ -168,7 +168,7 @@ fn sparse_traffic_is_committed_before_its_files_outgrow_a_raft_entry() {
     let mut worker = worker(&[CaptureTime::ZERO]);
     (0..1000).for_each(|minute| pass_minute(&mut worker, minute));
     let Outcome::Progress(progress) = last_outcome(&mut worker) else { panic!("there is no report") };
-    assert_eq!((progress.analysed_us, progress.urgent), (Some(minute_start(MINUTES_PER_CUT as u64)), true));
+    assert_eq!((progress.analysed, progress.urgent), (Some(minute_start(MINUTES_PER_CUT as u64)), true));
     worker.cut(COMMIT);
     assert!(worker.work());
 }
@@ -190,13 +190,13 @@ fn loading_a_shard_looks_at_no_other() {
     worker.shards.values_mut().for_each(|shard| shard.sizes.stats.dormant = 1);
     let state = ShardState {
         shard: ShardId(2),
-        position_us: minute_start(1),
+        position: minute_start(1),
         deltas: Vec::new(),
         mode: ShardMode::Running,
     };
     worker.handle(Job::LoadShard(state));
     worker.work();
-    assert_eq!((worker.progress.analysed_us, worker.progress.load.dormant), (Some(minute_start(1)), 0));
+    assert_eq!((worker.progress.analysed, worker.progress.load.dormant), (Some(minute_start(1)), 0));
 }
 
 #[test]
@@ -205,12 +205,12 @@ fn a_resumed_shard_keeps_its_connections_though_it_commits_only_a_wait_before_it
     let mut stored = BTreeMap::new();
     // A new worker loads the shard, does `job`, and commits. Gives how many connections it has found.
     let mut turn = |cluster: &mut ClusterState, job: &dyn Fn(&mut Workers)| {
-        let (shard, &crate::state::Shard { position_us, assigned_version, ref chain, .. }) =
+        let (shard, &crate::state::Shard { position, assigned_version, ref chain, .. }) =
             cluster.shards().next().unwrap();
         let deltas = chain.iter().map(|delta| Bytes::clone(&stored[&delta.object.id])).collect();
         let mut worker = worker(&[CaptureTime::ZERO]);
         worker.handle(Job::Reset { boot_nonce: 0 });
-        worker.handle(Job::LoadShard(ShardState { shard, position_us, deltas, mode: cluster.mode(shard) }));
+        worker.handle(Job::LoadShard(ShardState { shard, position, deltas, mode: cluster.mode(shard) }));
         while worker.work() {}
         let found = worker.shards[&shard].sizes.open_connections();
         job(&mut worker);
@@ -221,10 +221,10 @@ fn a_resumed_shard_keeps_its_connections_though_it_commits_only_a_wait_before_it
             Outcome::Cut(mut cut) => cut.shards.pop(),
             _ => None,
         });
-        if let Some(ShardCut { delta, position_us, open_connections, is_whole, .. }) = cut {
+        if let Some(ShardCut { delta, position, open_connections, is_whole, .. }) = cut {
             let object = delta.to_ref([COMMIT.node].into_iter().collect());
             stored.insert(delta.id, delta.bytes);
-            let delta = Delta { object, position_us, open_connections };
+            let delta = Delta { object, position, open_connections };
             let commit = Commit {
                 id,
                 state_version: cluster.version,
@@ -259,7 +259,7 @@ fn very_many_records_are_committed_before_the_other_shards_have_closed_theirs() 
     worker.records_per_cut = 2;
     (0..3).for_each(|shard| send_syn(&mut worker, ShardId(shard)));
     let mut taps = worker.taps.clone();
-    Arc::make_mut(&mut taps)[0].until_us = Some(CaptureTime::from_secs(1));
+    Arc::make_mut(&mut taps)[0].until = Some(CaptureTime::from_secs(1));
     worker.handle(Job::Taps { taps, labels: labels() });
     assert_eq!([(); 2].map(|()| worker.work() && worker.progress.urgent), [false, true]);
     assert!(worker.has_work());

@@ -2,9 +2,7 @@
 
 use crosstap_conntrack::Due;
 use crosstap_packet::TapId;
-use crosstap_timing::{
-    CaptureTime, EARLY_EXPORT_INTERVAL_US, EXPORT_LEAD_US, LONG_WAIT_US, Micros, WallTime,
-};
+use crosstap_timing::{CaptureTime, EARLY_EXPORT_INTERVAL, EXPORT_LEAD, LONG_WAIT, Micros, WallTime};
 use serde::{Deserialize, Serialize};
 
 /// What a node knows of the time, and its workers do not. Times are capture times.
@@ -15,25 +13,25 @@ pub struct WaitReport {
     /// Those too, and the taps from whose waits any of the node's shards is catching up. That delays its others.
     pub awaited: Vec<TapId>,
     /// How far all live taps have come, if the node has had time to hear them.
-    pub reach_us: Option<CaptureTime>,
-    pub present_us: CaptureTime,
+    pub reach: Option<CaptureTime>,
+    pub present: CaptureTime,
     /// When the node started, or its last pause ended.
-    pub woke_us: CaptureTime,
+    pub woke: CaptureTime,
     pub due: Due,
-    /// As `due.records_before_us`, for connections that were busy at their shard's position.
-    pub busy_before_us: CaptureTime,
+    /// As `due.records_before`, for connections that were busy at their shard's position.
+    pub busy_before: CaptureTime,
     /// Records of before this are not due yet, but the node is too far behind to close them until they are.
-    pub foreseen_before_us: CaptureTime,
+    pub foreseen_before: CaptureTime,
 }
 
 /// What a shard's next owner needs to date the deadlines of its open records, which no tap may be left to tell.
 #[derive(Clone, Debug, Default)]
 pub struct Dates {
     /// The least by which the slowest tap has trailed the wall clock.
-    pub least_lag_us: Option<Micros>,
+    pub least_lag: Option<Micros>,
     /// The open batches that a wait has held up for much longer, in order: where each starts, and when its deadline began, by
     /// the wall clock. No later packet's began sooner.
-    pub held_us: Vec<(CaptureTime, WallTime)>,
+    pub held: Vec<(CaptureTime, WallTime)>,
 }
 
 /// A wait from which a shard has not caught up yet. It is committed with the shard, so the next owner goes on with it.
@@ -43,31 +41,31 @@ pub struct Wait {
     pub taps: Vec<TapId>,
     /// These two are as last reported.
     pub behind: Vec<(TapId, CaptureTime)>,
-    pub present_us: CaptureTime,
+    pub present: CaptureTime,
     /// The shard's position then.
-    position_us: CaptureTime,
+    position: CaptureTime,
 }
 
 impl Wait {
     /// Whether an outage followed a wait's last review, and was long enough to make records due by itself. The backlog
     /// is then the outage's. A tap that is still behind is named afresh.
-    pub fn has_lapsed(reviewed_us: CaptureTime, woke_us: CaptureTime) -> bool {
-        woke_us > reviewed_us + EXPORT_LEAD_US
+    pub fn has_lapsed(reviewed: CaptureTime, woke: CaptureTime) -> bool {
+        woke > reviewed + EXPORT_LEAD
     }
 
-    /// Brings the wait up to date, and returns what a shard at `position_us` has to export now.
-    pub fn review(&mut self, report: &WaitReport, position_us: CaptureTime) -> Option<Due> {
-        if Wait::has_lapsed(self.present_us, report.woke_us) {
+    /// Brings the wait up to date, and returns what a shard at `position` has to export now.
+    pub fn review(&mut self, report: &WaitReport, position: CaptureTime) -> Option<Due> {
+        if Wait::has_lapsed(self.present, report.woke) {
             *self = Wait::default();
         }
-        let has_caught_up = report.reach_us.is_some_and(|reach_us| reach_us <= position_us + LONG_WAIT_US);
+        let has_caught_up = report.reach.is_some_and(|reach| reach <= position + LONG_WAIT);
         if report.behind.is_empty() && (has_caught_up || (self.taps.is_empty() && report.awaited.is_empty()))
         {
             *self = Wait::default();
             return None;
         }
-        let stands_still = std::mem::replace(&mut self.position_us, position_us) == position_us;
-        if report.reach_us.is_some_and(|reach_us| reach_us <= position_us) {
+        let stands_still = std::mem::replace(&mut self.position, position) == position;
+        if report.reach.is_some_and(|reach| reach <= position) {
             // Nothing is left of an earlier wait.
             self.taps = report.behind.iter().map(|&(tap, _)| tap).collect();
         } else if stands_still && !report.behind.is_empty() {
@@ -78,20 +76,19 @@ impl Wait {
         }
         self.taps.sort_unstable();
         self.taps.dedup();
-        self.present_us = report.present_us;
+        self.present = report.present;
         // After an election or a restart, the wait goes on until the node has had time to hear the taps.
-        if report.reach_us.is_some() {
+        if report.reach.is_some() {
             self.behind.clone_from(&report.behind);
         }
-        let due_us = report.due.records_before_us;
-        let quiet_us =
-            due_us.max(report.foreseen_before_us).min(position_us.saturating_sub(EARLY_EXPORT_INTERVAL_US));
+        let due = report.due.records_before;
+        let quiet = due.max(report.foreseen_before).min(position.saturating_sub(EARLY_EXPORT_INTERVAL));
         if stands_still && !self.behind.is_empty() {
-            return Some(Due { records_before_us: quiet_us.max(report.busy_before_us), ..report.due });
+            return Some(Due { records_before: quiet.max(report.busy_before), ..report.due });
         }
         // A shard that is merely slow must not cut its busy connections at every look, which would slow it further.
         // Nor does it cut any if even their latest packets are late already.
-        (due_us <= position_us + EXPORT_LEAD_US).then_some(Due { records_before_us: quiet_us, ..report.due })
+        (due <= position + EXPORT_LEAD).then_some(Due { records_before: quiet, ..report.due })
     }
 }
 
@@ -102,24 +99,24 @@ mod tests {
     /// All taps that are not `behind` are at the 100th second.
     fn report(behind: &[TapId], due_s: u64) -> WaitReport {
         let due = Due {
-            records_before_us: CaptureTime::from_secs(due_s),
-            bookings_before_us: CaptureTime::from_secs(due_s),
+            records_before: CaptureTime::from_secs(due_s),
+            bookings_before: CaptureTime::from_secs(due_s),
         };
         WaitReport {
             behind: behind.iter().map(|&tap| (tap, CaptureTime::from_secs(70))).collect(),
             awaited: behind.to_vec(),
-            reach_us: Some(CaptureTime::from_secs(100)),
-            present_us: CaptureTime::from_secs(100),
-            woke_us: CaptureTime::ZERO,
+            reach: Some(CaptureTime::from_secs(100)),
+            present: CaptureTime::from_secs(100),
+            woke: CaptureTime::ZERO,
             due,
-            busy_before_us: CaptureTime::from_secs(due_s - 1),
-            foreseen_before_us: CaptureTime::ZERO,
+            busy_before: CaptureTime::from_secs(due_s - 1),
+            foreseen_before: CaptureTime::ZERO,
         }
     }
 
     fn due_s(wait: &mut Wait, report: &WaitReport, position_s: u64) -> Option<u64> {
         wait.review(report, CaptureTime::from_secs(position_s))
-            .map(|due| due.records_before_us.since_zero().as_secs())
+            .map(|due| due.records_before.since_zero().as_secs())
     }
 
     #[test]
@@ -135,7 +132,7 @@ mod tests {
         assert_eq!(due_s(wait, &report(&[3], 71), 70), Some(70));
         assert_eq!(due_s(wait, &report(&[1], 71), 75), Some(71));
         assert_eq!(due_s(wait, &report(&[], 74), 80), Some(74));
-        assert_eq!(due_s(wait, &WaitReport { reach_us: None, ..report(&[], 74) }, 99), Some(74));
+        assert_eq!(due_s(wait, &WaitReport { reach: None, ..report(&[], 74) }, 99), Some(74));
         assert_eq!(wait.taps, [1, 3]);
         assert_eq!(due_s(wait, &report(&[], 74), 99), None);
         assert_eq!(*wait, Wait::default());
@@ -143,7 +140,7 @@ mod tests {
 
     #[test]
     fn what_is_foreseen_goes_with_what_is_due_unless_it_is_busy() {
-        let report = WaitReport { foreseen_before_us: CaptureTime::from_secs(72), ..report(&[3], 68) };
+        let report = WaitReport { foreseen_before: CaptureTime::from_secs(72), ..report(&[3], 68) };
         assert_eq!(
             [75, 70].map(|position_s| due_s(&mut Wait::default(), &report, position_s)),
             [Some(72), Some(69)]
@@ -155,8 +152,7 @@ mod tests {
         for (woke_s, expected) in [(103, Some(74)), (110, None)] {
             let wait = &mut Wait::default();
             due_s(wait, &report(&[3], 69), 70);
-            let woken =
-                WaitReport { reach_us: None, woke_us: CaptureTime::from_secs(woke_s), ..report(&[], 74) };
+            let woken = WaitReport { reach: None, woke: CaptureTime::from_secs(woke_s), ..report(&[], 74) };
             assert_eq!(due_s(wait, &woken, 80), expected);
         }
     }

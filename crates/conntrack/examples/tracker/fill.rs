@@ -8,10 +8,10 @@ use rand::prelude::*;
 
 use crate::{Cost, HASH_KEY, RULES};
 
-const STEP_US: Micros = Micros::from_millis(250);
+const STEP: Micros = Micros::from_millis(250);
 /// Soon enough to be in the same step, and too late for the connection to be brief.
-const RETRY_US: Micros = Micros::from_millis(120);
-const START_US: CaptureTime = CaptureTime::from_secs(1_800_000_000);
+const RETRY: Micros = Micros::from_millis(120);
+const START: CaptureTime = CaptureTime::from_secs(1_800_000_000);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -42,7 +42,7 @@ enum Kind {
 }
 
 pub fn run(args: &Args) {
-    let steps_per_timeout = RULES.idle_timeout_us / STEP_US;
+    let steps_per_timeout = RULES.idle_timeout / STEP;
     let per_slice = args.connections.div_ceil(steps_per_timeout * args.shards);
     let (mut scratch, mut encoder, mut rng) =
         (Scratch::default(), Encoder::default(), StdRng::seed_from_u64(1));
@@ -53,22 +53,21 @@ pub fn run(args: &Args) {
 
     let steps = steps_per_timeout * 3 / 2;
     let mut records = 0;
-    for start_us in (0..steps).map(|step| START_US + step * STEP_US) {
+    for start in (0..steps).map(|step| START + step * STEP) {
         packets.clear();
-        (0..per_slice).for_each(|at| {
-            connect(args, &mut rng, start_us + at * (STEP_US - RETRY_US) / per_slice, &mut packets)
-        });
-        let slice = encoder.encode(&packets, start_us);
+        (0..per_slice)
+            .for_each(|at| connect(args, &mut rng, start + at * (STEP - RETRY) / per_slice, &mut packets));
+        let slice = encoder.encode(&packets, start);
         for tracker in &mut trackers {
             cost.add(|| {
                 tracker.analyse(
                     &mut scratch,
-                    start_us..start_us + STEP_US,
+                    start..start + STEP,
                     &[(0, slice)],
                     &mut |_: &crosstap_record::Record| records += 1,
                 );
-                tracker.advance(start_us + STEP_US, &mut |_: &crosstap_record::Record| records += 1);
-                if start_us.is_multiple_of(8 * STEP_US) {
+                tracker.advance(start + STEP, &mut |_: &crosstap_record::Record| records += 1);
+                if start.is_multiple_of(8 * STEP) {
                     delta.clear();
                     tracker.take_delta(&mut delta);
                 }
@@ -97,7 +96,7 @@ pub fn run(args: &Args) {
     );
 }
 
-fn connect(args: &Args, rng: &mut StdRng, time_us: CaptureTime, packets: &mut Vec<Packet>) {
+fn connect(args: &Args, rng: &mut StdRng, time: CaptureTime, packets: &mut Vec<Packet>) {
     let key = if rng.random_bool(args.ipv6) { FlowKey::V6(rng.random()) } else { FlowKey::V4(rng.random()) };
     let key = if args.one_key { FlowKey::V4([1; 12]) } else { key };
     let [client, server]: [u32; 2] = rng.random::<[u32; 2]>().map(|isn| isn >> 1);
@@ -110,13 +109,13 @@ fn connect(args: &Args, rng: &mut StdRng, time_us: CaptureTime, packets: &mut Ve
     let sent: &[(usize, Micros)] = match args.kind {
         Kind::HalfOpen => &[(0, Micros::ZERO)],
         Kind::Answered => &[(0, Micros::ZERO), (1, Micros::ZERO)],
-        Kind::Retried => &[(0, Micros::ZERO), (0, RETRY_US)],
+        Kind::Retried => &[(0, Micros::ZERO), (0, RETRY)],
         Kind::Established => &[(0, Micros::ZERO), (1, Micros::ZERO), (2, Micros::ZERO), (3, Micros::ZERO)],
     };
-    for &(line, later_us) in sent {
-        let ((sender, flags, seq, ack, len), time_us) = (script[line], time_us + later_us);
+    for &(line, later) in sent {
+        let ((sender, flags, seq, ack, len), time) = (script[line], time + later);
         let segment =
-            Segment { time_us, sender, flags, seq, ack, len, window: 1000, ttl: 60, ..Segment::default() };
+            Segment { time, sender, flags, seq, ack, len, window: 1000, ttl: 60, ..Segment::default() };
         packets.push(Packet { key, segment });
     }
 }

@@ -51,15 +51,15 @@ pub struct Args {
 type StepSlices = Vec<(TapId, Slice)>;
 
 pub fn run(args: &Args) {
-    let step_us = Micros::from_duration(args.step);
-    let first_us = crosstap_slice::Grid::new(step_us).floor(args.profile.start_us());
-    let starts_us: Vec<CaptureTime> = first_us.steps_until(args.profile.end_us(), step_us).collect();
-    let feeds: Vec<_> = (0..args.threads).map(|thread| generate(args, thread, starts_us.clone())).collect();
+    let step = Micros::from_duration(args.step);
+    let first = crosstap_slice::Grid::new(step).floor(args.profile.start());
+    let starts: Vec<CaptureTime> = first.steps_until(args.profile.end(), step).collect();
+    let feeds: Vec<_> = (0..args.threads).map(|thread| generate(args, thread, starts.clone())).collect();
     let mut nodes: Vec<_> = args.commit.iter().map(|&interval| Node::new(args, interval)).collect();
     let mut scratch = Scratch::default();
     let (mut packets, mut warm_packets) = (0, 0);
-    for &start_us in &starts_us {
-        if start_us - first_us == Micros::from_duration(args.warm_up) {
+    for &start in &starts {
+        if start - first == Micros::from_duration(args.warm_up) {
             warm_packets = packets;
             nodes.iter_mut().for_each(|node| node.totals = Totals::default());
         }
@@ -67,7 +67,7 @@ pub fn run(args: &Args) {
         slices.sort_by_key(|(tap, slice)| (slice.shard, *tap));
         packets += slices.iter().map(|(_, slice)| u64::from(slice.packets)).sum::<u64>();
         for node in &mut nodes {
-            node.step(&mut scratch, start_us..start_us + step_us, &slices);
+            node.step(&mut scratch, start..start + step, &slices);
         }
     }
     let seconds = (args.profile.duration() - args.warm_up).as_secs_f64();
@@ -86,9 +86,9 @@ pub fn run(args: &Args) {
     for mut node in nodes {
         node.report((packets - warm_packets) as f64, seconds);
         if let Some(dir) = &args.dump {
-            for (taken_us, delta) in &node.shards[0].deltas {
+            for (taken, delta) in &node.shards[0].deltas {
                 std::fs::write(
-                    dir.join(format!("{}ms-{}", node.commit_us.as_millis(), taken_us.as_micros())),
+                    dir.join(format!("{}ms-{}", node.commit.as_millis(), taken.as_micros())),
                     delta,
                 )
                 .unwrap();
@@ -104,36 +104,37 @@ pub fn run(args: &Args) {
 }
 
 /// Starts a thread that sends its share of the taps' slices, a step at a time.
-fn generate(args: &Args, thread: usize, starts_us: Vec<CaptureTime>) -> Receiver<StepSlices> {
+fn generate(args: &Args, thread: usize, starts: Vec<CaptureTime>) -> Receiver<StepSlices> {
     let (sender, receiver) = sync_channel(4);
-    let (profile, threads, step_us) = (args.profile.clone(), args.threads, Micros::from_duration(args.step));
+    let (profile, threads, step_time) =
+        (args.profile.clone(), args.threads, Micros::from_duration(args.step));
     let sharding = Sharding::new(HASH_KEY, args.shards);
     std::thread::spawn(move || {
         let traffic = Traffic::new(&profile);
         let mut taps: Vec<_> = (thread..profile.taps())
             .step_by(threads)
             .map(|tap| {
-                (tap as TapId, traffic.tap(tap), Feed::new(sharding.clone(), step_us), CaptureTime::ZERO)
+                (tap as TapId, traffic.tap(tap), Feed::new(sharding.clone(), step_time), CaptureTime::ZERO)
             })
             .collect();
         let mut block = Block::default();
-        let mut ready: Vec<StepSlices> = vec![Vec::new(); starts_us.len()];
-        for (step, start_us) in starts_us.iter().enumerate() {
-            for (tap, source, feed, sealed_us) in &mut taps {
-                while *sealed_us < *start_us + step_us {
+        let mut ready: Vec<StepSlices> = vec![Vec::new(); starts.len()];
+        for (step, start) in starts.iter().enumerate() {
+            for (tap, source, feed, sealed) in &mut taps {
+                while *sealed < *start + step_time {
                     if source.fill(&mut block) {
                         block.frames().for_each(|frame| feed.push(&frame, false));
-                        feed.batcher.advance(block.watermark_us());
-                        *sealed_us = block.watermark_us();
+                        feed.batcher.advance(block.watermark());
+                        *sealed = block.watermark();
                     } else {
                         feed.batcher.finish();
-                        *sealed_us = CaptureTime::MAX;
+                        *sealed = CaptureTime::MAX;
                     }
                 }
                 while let Some(batch) = feed.batcher.poll_batch() {
-                    let start_us = batch.step(step_us).start;
+                    let start = batch.step(step_time).start;
                     for slice in batch.slices {
-                        ready[((start_us - starts_us[0]) / step_us) as usize].push((*tap, slice));
+                        ready[((start - starts[0]) / step_time) as usize].push((*tap, slice));
                     }
                 }
             }
@@ -145,7 +146,7 @@ fn generate(args: &Args, thread: usize, starts_us: Vec<CaptureTime>) -> Receiver
 
 struct Node {
     rules: Rules,
-    commit_us: Micros,
+    commit: Micros,
     shards: Vec<Shard>,
     exporter: Option<Exporter>,
     sightings: u64,
@@ -224,7 +225,7 @@ fn sightings(record: &Record) -> u64 {
 
 impl Node {
     fn new(args: &Args, commit: Duration) -> Node {
-        let rules = Rules { resume_window_us: Micros::from_duration(args.resume_window), ..RULES };
+        let rules = Rules { resume_window: Micros::from_duration(args.resume_window), ..RULES };
         let shards = (0..args.shards).map(|shard| {
             let mut tracker = Tracker::new(rules, HASH_KEY);
             tracker.keep_deltas();
@@ -238,7 +239,7 @@ impl Node {
                 .export
                 .then(|| Exporter::new(Labels::new(taps.collect(), Default::default()).into())),
             rules,
-            commit_us: Micros::from_duration(commit),
+            commit: Micros::from_duration(commit),
             shards: shards.collect(),
             sightings: 0,
             totals: Totals::default(),
@@ -256,18 +257,18 @@ impl Node {
             analyse.add(|| tracker.analyse(scratch, step.clone(), &own, &mut out));
             advance.add(|| tracker.advance(step.end, &mut out));
             totals.peak_bytes = totals.peak_bytes.max(tracker.memory_bytes());
-            if step.end.is_multiple_of(self.commit_us) {
+            if step.end.is_multiple_of(self.commit) {
                 delta.clear();
                 totals.estimated_bytes += tracker.delta_bytes_estimate();
                 totals.delta.add(|| tracker.take_delta(&mut delta));
                 totals.delta_bytes += delta.len();
                 if number == 0 {
                     deltas.push_back((step.end, delta.clone()));
-                    deltas.retain(|(taken_us, _)| *taken_us + RULES.idle_timeout_us > step.end);
+                    deltas.retain(|(taken, _)| *taken + RULES.idle_timeout > step.end);
                 }
             }
         }
-        if let Some(exporter) = self.exporter.as_mut().filter(|_| step.end.is_multiple_of(self.commit_us)) {
+        if let Some(exporter) = self.exporter.as_mut().filter(|_| step.end.is_multiple_of(self.commit)) {
             let files = totals.cut.add(|| crosstap_export::seal("load", vec![exporter.cut()]));
             totals.file_bytes += files.iter().map(|file| file.bytes.len()).sum::<usize>();
         }
@@ -279,7 +280,7 @@ impl Node {
         let Totals { analyse, advance, delta, cut, records, .. } = &self.totals;
         let shards = self.shards.len() as f64;
         let total_ns = (analyse.total_ns + advance.total_ns + delta.total_ns + cut.total_ns) as f64;
-        println!("commit every {} ms", self.commit_us.as_millis());
+        println!("commit every {} ms", self.commit.as_millis());
         println!("  {:.1} ns a packet, {:.0} ns a record", total_ns / packets, total_ns / *records as f64);
         for (name, cost) in [("analyse", analyse), ("advance", advance), ("delta", delta), ("files", cut)] {
             let (ns, worst_ms) = (cost.total_ns as f64, cost.worst_ns as f64 / 1e6);
@@ -297,7 +298,7 @@ impl Node {
             bytes / *records as f64,
             self.totals.estimated_bytes as f64 / bytes,
         );
-        let mean_bytes = bytes / seconds * self.commit_us.as_secs_f64();
+        let mean_bytes = bytes / seconds * self.commit.as_secs_f64();
         println!(
             "  the largest commit has {:.2} times the mean",
             self.totals.most_delta_bytes as f64 / mean_bytes

@@ -15,9 +15,9 @@ use crosstap_timing::Micros;
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const RULES: Rules = Rules {
-    idle_timeout_us: Micros::from_secs(18),
-    resume_window_us: Micros::from_secs(600),
-    max_skew_us: Micros::from_millis(250),
+    idle_timeout: Micros::from_secs(18),
+    resume_window: Micros::from_secs(600),
+    max_skew: Micros::from_millis(250),
 };
 const HASH_KEY: [u8; 16] = *b"benchmark secret";
 

@@ -9,7 +9,7 @@ use crate::cpu::set_bits;
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(crate) struct Baseline {
     /// From the connection's first packet to the last that was booked.
-    pub age_us: Micros,
+    pub age: Micros,
     /// Later packets can show that the roles are the other way round.
     pub client_is_lower: bool,
     /// How it is counted, if that may still be replaced.
@@ -23,7 +23,7 @@ pub(crate) struct Baseline {
 impl Baseline {
     pub fn of(record: &Record, rtt_samples: (u64, u32), attempt: Option<Outcome>) -> Baseline {
         Baseline {
-            age_us: record.last_seen_us.saturating_since(record.first_seen_us),
+            age: record.last_seen.saturating_since(record.first_seen),
             client_is_lower: record.client < record.server,
             attempt,
             traffic: Traffic::of(record),
@@ -61,7 +61,7 @@ impl Baseline {
                 [&attempt.taps[0][..], &attempt.taps[1]],
             )
         });
-        let head = Head { flags: kinds | u8::from(self.client_is_lower), age_us: self.age_us, taps, nonzero };
+        let head = Head { flags: kinds | u8::from(self.client_is_lower), age: self.age, taps, nonzero };
         // Writing into room that is known to suffice is much faster than growing byte by byte.
         const FITS: &str = "there is room for the longest numbers";
         let count = HEAD_NUMBERS + taps[0].len() + taps[1].len() + nonzero.count_ones() as usize;
@@ -84,7 +84,7 @@ impl Baseline {
 
     #[inline]
     pub fn decode(bytes: &[u8]) -> Option<Baseline> {
-        let (Head { flags, age_us, taps, nonzero }, mut rest) =
+        let (Head { flags, age, taps, nonzero }, mut rest) =
             postcard::take_from_bytes::<Head<Taps>>(bytes).ok()?;
         let mut numbers = [0u64; NUMBERS];
         for at in set_bits(nonzero.into()) {
@@ -97,7 +97,7 @@ impl Baseline {
             ..Traffic::default()
         };
         rest.is_empty().then(|| Baseline {
-            age_us,
+            age,
             client_is_lower: flags & 1 != 0,
             // Version 2 kept every connection's outcome.
             attempt: (flags & 2 != 0 && super::count::is_followed(handshake, outcome.path, true))
@@ -124,7 +124,7 @@ const HEAD_NUMBERS: usize = 5;
 struct Head<T> {
     /// From the lowest bit: `client_is_lower`, whether there is an attempt, its path and its handshake.
     flags: u8,
-    age_us: Micros,
+    age: Micros,
     taps: [T; 2],
     nonzero: u32,
 }

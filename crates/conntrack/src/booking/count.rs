@@ -16,7 +16,7 @@ use crate::table::entry::{Counted, Tracked};
 
 /// Only a connection from version 1's state is older than this when it is counted. It counts in the present, or
 /// every commit after the upgrade would write into days of minutes.
-const OLDEST_US: Micros = MINUTE.times(2);
+const OLDEST: Micros = MINUTE.times(2);
 
 const UNSCALED_WINDOW_BYTES: u32 = u16::MAX as u32;
 
@@ -43,10 +43,10 @@ pub(super) fn first(
     } else if (record.handshake, record.path) == (Handshake::Midstream, Path::OneWay) {
         opening = opening.map(|opening| Opening { may_be_two_way: may_be_two_way(record), ..opening });
     }
-    let time_us = first_time_us(record);
-    match traffic.filter(|traffic| traffic.time_us.floor(MINUTE) == time_us.floor(MINUTE)) {
+    let time = first_time(record);
+    match traffic.filter(|traffic| traffic.time.floor(MINUTE) == time.floor(MINUTE)) {
         Some(traffic) => traffic.counted = opening,
-        None => out.book(&Booking { time_us, scope, counted: opening, ..Booking::blank(record) }),
+        None => out.book(&Booking { time, scope, counted: opening, ..Booking::blank(record) }),
     }
     counted
 }
@@ -88,13 +88,13 @@ pub(super) fn follow(
     // A gap in a later piece takes nothing from what the first one showed.
     let (old_scope, scope) = earlier.map_or((old_scope, whole), |earlier| (earlier.scope, earlier.scope));
     if (old, old_scope) != (&new, scope) {
-        let time_us = record.resumed_from_us.unwrap_or(record.first_seen_us);
+        let time = record.resumed_from.unwrap_or(record.first_seen);
         let is_turned = baseline.is_some_and(|baseline| baseline.is_turned(record));
-        take_back(record, old, (time_us, old_scope, is_turned), out);
+        take_back(record, old, (time, old_scope, is_turned), out);
         let timed = Opening::of(record).filter(|_| !goes_on);
         let counted = timed.or(Some(Opening::untimed(new.handshake, new.path)));
         let taps = [&new.taps[0][..], &new.taps[1]];
-        out.book(&Booking { time_us, taps, scope, counted, ..Booking::blank(record) });
+        out.book(&Booking { time, taps, scope, counted, ..Booking::blank(record) });
     }
     Counted::of(goes_on, scope)
 }
@@ -108,32 +108,32 @@ pub(super) fn withdraw(
     out: &mut dyn Output,
 ) {
     let counted = baseline.attempt.clone().unwrap_or_else(|| Outcome::of(record));
-    take_back(record, &counted, (first_time_us(record), scope, baseline.is_turned(record)), out);
+    take_back(record, &counted, (first_time(record), scope, baseline.is_turned(record)), out);
 }
 
 /// Over all its pieces. `None` for a later piece of a connection whose count is final.
 pub(super) fn outcome(conn: &impl Tracked, record: &Record) -> Option<Outcome> {
-    match record.resumed_from_us {
+    match record.resumed_from {
         None => Some(Outcome::of(record)),
         Some(_) => Some(conn.connection()?.attempt()?.outcome.followed_by(record)),
     }
 }
 
 #[inline(always)]
-pub(super) fn first_time_us(record: &Record) -> CaptureTime {
-    let is_old = record.last_seen_us.saturating_since(record.first_seen_us) > OLDEST_US;
-    if is_old { record.last_seen_us } else { record.first_seen_us }
+pub(super) fn first_time(record: &Record) -> CaptureTime {
+    let is_old = record.last_seen.saturating_since(record.first_seen) > OLDEST;
+    if is_old { record.last_seen } else { record.first_seen }
 }
 
 fn take_back(
     record: &Record,
     old: &Outcome,
-    (time_us, scope, is_turned): (CaptureTime, Option<PartialScope>, bool),
+    (time, scope, is_turned): (CaptureTime, Option<PartialScope>, bool),
     out: &mut dyn Output,
 ) {
     let (client, server) =
         if is_turned { (record.server, record.client) } else { (record.client, record.server) };
     let (taps, replaced) =
         ([&old.taps[0][..], &old.taps[1]], Some(Opening::untimed(old.handshake, old.path)));
-    out.book(&Booking { time_us, client, server, taps, scope, replaced, ..Booking::blank(record) });
+    out.book(&Booking { time, client, server, taps, scope, replaced, ..Booking::blank(record) });
 }

@@ -18,23 +18,23 @@ pub(super) struct Links {
 
 impl Links {
     /// Books the links of the period whose traffic is in `period`, and takes out of that the loss that it has booked
-    /// in another row. `line_us` is the line up to which the other connections have been booked.
+    /// in another row. `line` is the line up to which the other connections have been booked.
     pub fn book(
         &mut self,
         connection: &Connection,
         record: &Record,
         period: &mut Booking,
-        line_us: CaptureTime,
+        line: CaptureTime,
         rules: &Rules,
         out: &mut dyn Output,
     ) {
         let client = if record.client < record.server { Side::Low } else { Side::High };
         // Loss that waited would be booked with the next period, which may not be left out.
         let is_left_out = period.scope == Some(PartialScope::OwnTaps);
-        let open_after_us = if is_left_out { CaptureTime::MAX } else { line_us };
+        let open_after = if is_left_out { CaptureTime::MAX } else { line };
         let direction = |sender, own: &Direction, traffic: &Traffic| {
             let packets = if record.is_attempt() { 0 } else { traffic.packets().max(0).cast_unsigned() };
-            BookedDirection { sender, packets, counts_loss: own.lost_between_taps.is_some(), open_after_us }
+            BookedDirection { sender, packets, counts_loss: own.lost_between_taps.is_some(), open_after }
         };
         let booking = LinkBooking {
             record,
@@ -78,16 +78,9 @@ fn book_stalls(passages: &[Passages; 2], period: &mut Booking, out: &mut dyn Out
             traffic[at].known = 1 << Traffic::LOST_BETWEEN_TAPS;
             traffic[at].counts[Traffic::LOST_BETWEEN_TAPS] = passage.lost.into();
             period.traffic[at].counts[Traffic::LOST_BETWEEN_TAPS] -= i64::from(passage.lost);
-            let time_us = passage.lost_earlier_us().unwrap_or(period.time_us);
+            let time = passage.lost_earlier().unwrap_or(period.time);
             let scope = period.scope.map(|_| PartialScope::OtherTaps);
-            out.book(&Booking {
-                time_us,
-                scope,
-                traffic,
-                counted: None,
-                rtt: RttTerms::default(),
-                ..*period
-            });
+            out.book(&Booking { time, scope, traffic, counted: None, rtt: RttTerms::default(), ..*period });
         }
     }
 }

@@ -21,18 +21,18 @@ use crosstap_tcp::{Connection, Rules};
 use crosstap_timing::{CaptureTime, MICROSECOND, MINUTE, Micros, SECOND};
 
 pub(crate) use self::baseline::Baseline;
-use self::lines::{line_us, next_line_us};
+use self::lines::{line, next_line};
 use self::links::Links;
 use crate::event::Closed;
 use crate::marks::Marks;
-use crate::marks::exposure::exposure_us;
+use crate::marks::exposure::exposure;
 use crate::schedule::timeline::Timeline;
 use crate::table::arena::{Arena, Place};
 use crate::table::entry::{Counted, Entry, Full, Tracked};
 
 /// What a gap hid shows when it is acknowledged or retransmitted: a round trip later, and at most this much more
 /// (RFC 6298, section 2.4).
-const SHOWS_WITHIN_US: Micros = SECOND;
+const SHOWS_WITHIN: Micros = SECOND;
 
 impl<const N: usize, S: Tracked> Entry<N, S> {
     /// The baseline of an entry that is booked up to date.
@@ -65,13 +65,13 @@ pub(crate) fn booked_up_to(conn: &impl Tracked, counted: Counted, record: &Recor
 /// The circumstances of a booking.
 #[derive(Clone, Copy)]
 struct Occasion {
-    now_us: CaptureTime,
+    now: CaptureTime,
     /// The scope of all that the record holds.
     whole: Option<PartialScope>,
     /// Whether the count may wait for a later booking.
     can_wait: bool,
     /// Up to which the other connections have been booked. `CaptureTime::MAX` if this one closes.
-    line_us: CaptureTime,
+    line: CaptureTime,
 }
 
 /// Books entries. It is made for one piece of work, from the parts of a tracker that booking may touch.
@@ -93,81 +93,79 @@ impl<'a> Bookkeeper<'a> {
         Bookkeeper { baselines, marks, time, out }
     }
 
-    /// Books what an entry has from earlier periods, before its key gets a packet at `now_us`.
-    pub fn book_overdue<const N: usize, S: Tracked>(&mut self, entry: &mut Entry<N, S>, now_us: CaptureTime) {
+    /// Books what an entry has from earlier periods, before its key gets a packet at `now`.
+    pub fn book_overdue<const N: usize, S: Tracked>(&mut self, entry: &mut Entry<N, S>, now: CaptureTime) {
         // A step may reach past a line whose sweep is still to come. The result must be that sweep's.
-        self.book_lines(entry, now_us);
-        let is_open = now_us < self.time.deadline_us(entry.conn.last_seen_us());
-        let is_first_minute = entry.conn.first_seen_us().floor(MINUTE) == now_us.floor(MINUTE);
+        self.book_lines(entry, now);
+        let is_open = now < self.time.deadline(entry.conn.last_seen());
+        let is_first_minute = entry.conn.first_seen().floor(MINUTE) == now.floor(MINUTE);
         let can_wait = entry.reasons.counted() == Counted::No
-            && now_us < entry.count_line_us()
+            && now < entry.count_line()
             && (is_first_minute || entry.conn.baseline().is_some());
         if is_open && entry.has_unbooked() && !can_wait {
-            self.book(entry, None, now_us + MICROSECOND);
+            self.book(entry, None, now + MICROSECOND);
         }
     }
 
     /// Keeps the baseline of an entry that is booked up to date, before it takes a packet.
     pub fn keep_baseline<const N: usize>(&mut self, entry: &Entry<N, Full>) -> Place {
-        self.store_baseline(&entry.as_baseline(self.time.rules()), self.time.clock_us())
+        self.store_baseline(&entry.as_baseline(self.time.rules()), self.time.clock())
     }
 
-    /// Adds to an entry's baseline what another has `booked`, whose packets it takes over at `now_us`.
+    /// Adds to an entry's baseline what another has `booked`, whose packets it takes over at `now`.
     pub fn inherit<const N: usize>(
         &mut self,
         entry: &mut Entry<N, Full>,
         booked: &Baseline,
-        now_us: CaptureTime,
+        now: CaptureTime,
     ) {
         let mut own = entry.booked(&entry.record(self.time.rules()), self.baselines).unwrap_or_default();
         own.add_traffic(booked);
-        entry.conn.baseline = Some(self.store_baseline(&own, now_us));
+        entry.conn.baseline = Some(self.store_baseline(&own, now));
     }
 
-    /// Keeps a baseline until the sweep after `now_us` and after every packet so far.
-    fn store_baseline(&mut self, baseline: &Baseline, now_us: CaptureTime) -> Place {
-        baseline.encode(|bytes| self.baselines.add(bytes, next_line_us(now_us.max(self.time.clock_us()))))
+    /// Keeps a baseline until the sweep after `now` and after every packet so far.
+    fn store_baseline(&mut self, baseline: &Baseline, now: CaptureTime) -> Place {
+        baseline.encode(|bytes| self.baselines.add(bytes, next_line(now.max(self.time.clock()))))
     }
 
-    /// Books an entry as the sweeps after the horizon do, up to `until_us`.
-    pub fn book_lines<const N: usize, S: Tracked>(&mut self, entry: &mut Entry<N, S>, until_us: CaptureTime) {
-        let mut after_us = self.time.horizon_us();
-        while let Some(line_us) =
-            entry.sweep_line_us(after_us, self.time).filter(|&line_us| line_us <= until_us)
-        {
-            self.book(entry, None, line_us);
-            after_us = line_us;
+    /// Books an entry as the sweeps after the horizon do, up to `until`.
+    pub fn book_lines<const N: usize, S: Tracked>(&mut self, entry: &mut Entry<N, S>, until: CaptureTime) {
+        let mut after = self.time.horizon();
+        while let Some(line) = entry.sweep_line(after, self.time).filter(|&line| line <= until) {
+            self.book(entry, None, line);
+            after = line;
         }
     }
 
-    /// Books an open entry's traffic up to `now_us`, and its count if that is due. `before` stands in for a compact
+    /// Books an open entry's traffic up to `now`, and its count if that is due. `before` stands in for a compact
     /// entry's baseline.
     pub fn book<const N: usize, S: Tracked>(
         &mut self,
         entry: &mut Entry<N, S>,
         before: Option<&Baseline>,
-        now_us: CaptureTime,
+        now: CaptureTime,
     ) {
-        let can_wait = now_us < entry.count_line_us() && entry.conn.connection().is_some();
-        self.book_open(entry, before, now_us, can_wait);
+        let can_wait = now < entry.count_line() && entry.conn.connection().is_some();
+        self.book_open(entry, before, now, can_wait);
     }
 
-    /// Books an open entry up to `now_us`, and counts it however young it is.
-    pub fn book_all<const N: usize, S: Tracked>(&mut self, entry: &mut Entry<N, S>, now_us: CaptureTime) {
-        self.book_open(entry, None, now_us, false);
+    /// Books an open entry up to `now`, and counts it however young it is.
+    pub fn book_all<const N: usize, S: Tracked>(&mut self, entry: &mut Entry<N, S>, now: CaptureTime) {
+        self.book_open(entry, None, now, false);
     }
 
     fn book_open<const N: usize, S: Tracked>(
         &mut self,
         entry: &mut Entry<N, S>,
         before: Option<&Baseline>,
-        now_us: CaptureTime,
+        now: CaptureTime,
         can_wait: bool,
     ) {
         let record = entry.record(self.time.rules());
         let own = if before.is_none() { entry.booked(&record, self.baselines) } else { None };
-        let whole = self.whole_scope(&entry.conn, &record, now_us);
-        let occasion = Occasion { now_us, whole, can_wait, line_us: line_us(now_us) };
+        let whole = self.whole_scope(&entry.conn, &record, now);
+        let occasion = Occasion { now, whole, can_wait, line: line(now) };
         let links = &mut Links::default();
         let counted = self.book_record(entry, &record, before.or(own.as_ref()), occasion, links);
         if let Some(connection) = entry.conn.connection_mut() {
@@ -177,7 +175,7 @@ impl<'a> Bookkeeper<'a> {
         entry.reasons.set_counted(counted);
         // Only its baseline says that an entry which is not counted has booked traffic.
         let kept = (counted == Counted::No)
-            .then(|| self.store_baseline(&booked_up_to(&entry.conn, counted, &record), now_us));
+            .then(|| self.store_baseline(&booked_up_to(&entry.conn, counted, &record), now));
         entry.conn.set_baseline(kept);
     }
 
@@ -188,8 +186,8 @@ impl<'a> Bookkeeper<'a> {
         &mut self,
         closed: &Closed<N, S>,
     ) -> Option<PartialScope> {
-        let (entry, record, closed_us) = (closed.entry, closed.record, closed.window.end);
-        let whole = self.whole_scope(&entry.conn, record, closed_us);
+        let (entry, record, closed_time) = (closed.entry, closed.record, closed.window.end);
+        let whole = self.whole_scope(&entry.conn, record, closed_time);
         let counted = entry.reasons.counted();
         let is_settled = [Counted::Finally, Counted::AsAttempt(whole)].contains(&counted);
         let counted = if is_settled && !entry.has_unbooked() {
@@ -210,7 +208,7 @@ impl<'a> Bookkeeper<'a> {
             counted
         } else {
             let baseline = entry.booked(record, self.baselines);
-            let occasion = Occasion { now_us: closed_us, whole, can_wait: false, line_us: CaptureTime::MAX };
+            let occasion = Occasion { now: closed_time, whole, can_wait: false, line: CaptureTime::MAX };
             self.book_record(entry, record, baseline.as_ref(), occasion, &mut Links::default())
         };
         match counted {
@@ -226,24 +224,24 @@ impl<'a> Bookkeeper<'a> {
         entry: &Entry<N, S>,
         record: &Record,
         baseline: Option<&Baseline>,
-        Occasion { now_us, whole, can_wait, line_us }: Occasion,
+        Occasion { now, whole, can_wait, line }: Occasion,
         links: &mut Links,
     ) -> Counted {
         let (conn, taps) = (&entry.conn, baseline.map(|_| traffic::period_taps(&entry.conn, record)));
         let mut booking = match baseline.zip(taps.as_ref()) {
             None => traffic::all(conn, record, whole),
             Some((baseline, taps)) => {
-                let scope = whole.and_then(|_| self.period_scope(conn, record, baseline, now_us));
+                let scope = whole.and_then(|_| self.period_scope(conn, record, baseline, now));
                 traffic::since(conn, record, baseline, taps, scope)
             }
         };
         let counted = match entry.reasons.counted() {
             Counted::Finally => Counted::Finally,
-            Counted::No if record.resumed_from_us.is_none() => match can_wait {
+            Counted::No if record.resumed_from.is_none() => match can_wait {
                 true => Counted::No,
                 false => count::first(
                     record,
-                    (whole, now_us < entry.count_line_us() && line_us != CaptureTime::MAX),
+                    (whole, now < entry.count_line() && line != CaptureTime::MAX),
                     baseline.is_none().then_some(&mut booking),
                     self.out,
                 ),
@@ -252,17 +250,17 @@ impl<'a> Bookkeeper<'a> {
                 conn,
                 record,
                 (counted, baseline),
-                (whole, record.last_seen_us < entry.count_line_us()),
+                (whole, record.last_seen < entry.count_line()),
                 self.out,
             ),
         };
         if let Some(connection) = conn.connection().filter(|connection| connection.has_links()) {
-            links.book(connection, record, &mut booking, line_us, self.time.rules(), self.out);
+            links.book(connection, record, &mut booking, line, self.time.rules(), self.out);
         }
-        let time_us = count::first_time_us(record);
-        if time_us.floor(MINUTE) != booking.time_us.floor(MINUTE) && traffic::has_attempts_packets(&booking) {
+        let time = count::first_time(record);
+        if time.floor(MINUTE) != booking.time.floor(MINUTE) && traffic::has_attempts_packets(&booking) {
             let traffic = traffic::take_retries(&mut booking);
-            self.out.book(&Booking { time_us, traffic, rtt: Default::default(), ..booking });
+            self.out.book(&Booking { time, traffic, rtt: Default::default(), ..booking });
         }
         if traffic::is_news(&booking) {
             self.out.book(&booking);
@@ -270,21 +268,21 @@ impl<'a> Bookkeeper<'a> {
         counted
     }
 
-    /// The scope of all that a record holds at `now_us`.
+    /// The scope of all that a record holds at `now`.
     fn whole_scope(
         &mut self,
         conn: &impl Tracked,
         record: &Record,
-        now_us: CaptureTime,
+        now: CaptureTime,
     ) -> Option<PartialScope> {
-        self.marks.scope(conn, record, self.whole_since_us(conn, record)..now_us)
+        self.marks.scope(conn, record, self.whole_since(conn, record)..now)
     }
 
     /// A later piece's record is partial if any piece before it was, which would leave a connection out for good,
     /// so its bookings look back only over the last silence.
-    fn whole_since_us(&self, conn: &impl Tracked, record: &Record) -> CaptureTime {
-        let silent_since_us = conn.connection().and_then(Connection::silent_since_us);
-        silent_since_us.unwrap_or_else(|| self.time.silent_before_us(exposure_us(conn, record, self.time)))
+    fn whole_since(&self, conn: &impl Tracked, record: &Record) -> CaptureTime {
+        let silent_since = conn.connection().and_then(Connection::silent_since);
+        silent_since.unwrap_or_else(|| self.time.silent_before(exposure(conn, record, self.time)))
     }
 
     /// The scope of what has shown since `baseline`.
@@ -294,26 +292,25 @@ impl<'a> Bookkeeper<'a> {
         conn: &impl Tracked,
         record: &Record,
         baseline: &Baseline,
-        now_us: CaptureTime,
+        now: CaptureTime,
     ) -> Option<PartialScope> {
-        let booked_us = record.first_seen_us.saturating_add(baseline.age_us);
-        let since_us =
-            booked_us.saturating_sub(SHOWS_WITHIN_US + Micros::from_narrow(record.rtt_max_us.unwrap_or(0)));
-        self.marks.scope(conn, record, since_us.max(self.whole_since_us(conn, record))..now_us)
+        let booked = record.first_seen.saturating_add(baseline.age);
+        let since = booked.saturating_sub(SHOWS_WITHIN + Micros::from_narrow(record.rtt_max_us.unwrap_or(0)));
+        self.marks.scope(conn, record, since.max(self.whole_since(conn, record))..now)
     }
 
     /// Takes back an entry's count, and returns what it has booked.
     pub fn withdraw<const N: usize, S: Tracked>(
         &mut self,
         entry: &Entry<N, S>,
-        now_us: CaptureTime,
+        now: CaptureTime,
     ) -> Option<Baseline> {
         let record = entry.record(self.time.rules());
         let baseline = entry.booked(&record, self.baselines)?;
         let scope = match entry.reasons.counted() {
             Counted::No => return Some(baseline),
             Counted::AsAttempt(scope) => scope,
-            Counted::Finally => self.whole_scope(&entry.conn, &record, now_us + MICROSECOND),
+            Counted::Finally => self.whole_scope(&entry.conn, &record, now + MICROSECOND),
         };
         count::withdraw(&record, &baseline, scope, self.out);
         Some(baseline)

@@ -40,7 +40,7 @@ const MOST_STEPS: u32 = 2;
 #[derive(Default)]
 pub(crate) struct Patches {
     /// The end of the round. Zero from then until the next delta, and unless deltas are kept.
-    until_us: CaptureTime,
+    until: CaptureTime,
     /// How far this tracker's rounds are shifted, in 65,536ths of one.
     phase: u16,
     /// The first serial of the delta that began the round.
@@ -66,7 +66,7 @@ pub(crate) struct Unpatched {
     slot: u32,
     serial: NonZeroU32,
     reasons: EarlyReasons,
-    exposed_since_us: CaptureTime,
+    exposed_since: CaptureTime,
     baseline: Option<Place>,
 }
 
@@ -80,7 +80,7 @@ impl Patches {
 
     /// The caller sees to it that the next delta stores every patched connection whole.
     pub fn end_round(&mut self) {
-        (self.until_us, self.log) = (CaptureTime::ZERO, Vec::new());
+        (self.until, self.log) = (CaptureTime::ZERO, Vec::new());
     }
 
     /// Called before a connection changes. `None` if it must be stored whole.
@@ -93,16 +93,16 @@ impl Patches {
     ) -> Option<Unpatched> {
         let entry = table.get(slot);
         let (conn, serial) = (&entry.conn, entry.conn.serial?);
-        let Patches { until_us, round_serial, next_serial, .. } = *self;
+        let Patches { until, round_serial, next_serial, .. } = *self;
         let distance = self.distance(serial);
         // An older whole entry is no older than the last packet, unless an earlier patch has passed this test.
         let is_kept = distance <= next_serial.wrapping_sub(round_serial)
-            || time.deadline_us(conn.connection.last_seen_us()) >= until_us;
+            || time.deadline(conn.connection.last_seen()) >= until;
         (is_kept && distance >> DISTANCE_BITS == 0 && !table.is_changed(slot)).then(|| {
             self.implied_baseline = None;
             conn.connection.flatten(&mut self.before);
-            let (reasons, exposed_since_us, baseline) = (entry.reasons, conn.exposed_since_us, conn.baseline);
-            Unpatched { slot, serial, reasons, exposed_since_us, baseline }
+            let (reasons, exposed_since, baseline) = (entry.reasons, conn.exposed_since, conn.baseline);
+            Unpatched { slot, serial, reasons, exposed_since, baseline }
         })
     }
 
@@ -116,7 +116,7 @@ impl Patches {
     pub fn end<const N: usize>(&mut self, old: Unpatched, table: &mut Table<N, Full>, baselines: &Arena) {
         let Some(entry) = table.try_get(old.slot) else { return };
         let conn = &entry.conn;
-        if (conn.serial, conn.exposed_since_us) != (Some(old.serial), old.exposed_since_us) {
+        if (conn.serial, conn.exposed_since) != (Some(old.serial), old.exposed_since) {
             return;
         }
         let distance = self.distance(old.serial);
@@ -162,31 +162,31 @@ impl Patches {
     /// Whether a change in the present step is written as a patch.
     #[inline]
     pub fn are_written(&self, time: &Timeline) -> bool {
-        time.clock_us() < self.until_us && self.steps[0].max(self.steps[1]) <= MOST_STEPS
+        time.clock() < self.until && self.steps[0].max(self.steps[1]) <= MOST_STEPS
     }
 
-    /// Whether there is a round that is over by `horizon_us`.
+    /// Whether there is a round that is over by `horizon`.
     #[inline]
-    pub fn end_by(&self, horizon_us: CaptureTime) -> bool {
-        self.until_us != CaptureTime::ZERO && self.until_us <= horizon_us
+    pub fn end_by(&self, horizon: CaptureTime) -> bool {
+        self.until != CaptureTime::ZERO && self.until <= horizon
     }
 
-    /// Writes the patches of a delta at `horizon_us`, before its entries.
-    pub fn put(&mut self, horizon_us: CaptureTime, idle_timeout_us: Micros, out: &mut Vec<u8>) {
+    /// Writes the patches of a delta at `horizon`, before its entries.
+    pub fn put(&mut self, horizon: CaptureTime, idle_timeout: Micros, out: &mut Vec<u8>) {
         self.steps = [0, self.steps[0]];
-        self.before.set_typical(horizon_us);
-        if self.until_us == CaptureTime::ZERO {
+        self.before.set_typical(horizon);
+        if self.until == CaptureTime::ZERO {
             // A connection that was last seen up to a ninth of the timeout before a round can have patches all through it.
-            let round_us = (idle_timeout_us - idle_timeout_us / 9).max(MICROSECOND);
-            let shifted_us = horizon_us.wrapping_add(round_us / (1 << u16::BITS) * u64::from(self.phase));
+            let round = (idle_timeout - idle_timeout / 9).max(MICROSECOND);
+            let shifted = horizon.wrapping_add(round / (1 << u16::BITS) * u64::from(self.phase));
             self.round_serial = self.next_serial;
-            self.until_us = horizon_us.saturating_add(round_us - shifted_us.since_zero() % round_us);
+            self.until = horizon.saturating_add(round - shifted.since_zero() % round);
         }
         let log = std::mem::take(&mut self.log);
         if !log.is_empty() {
             self.expected_bytes = log.len();
         }
-        put_times(out, [self.until_us]);
+        put_times(out, [self.until]);
         put(out, [self.round_serial.into(), self.next_serial.into(), log.len() as u64]);
         out.extend_from_slice(&log);
     }
@@ -204,7 +204,7 @@ impl Patches {
 #[derive(Clone, Copy)]
 pub(crate) struct StoredPatches<'a> {
     version: u8,
-    until_us: CaptureTime,
+    until: CaptureTime,
     round_serial: u32,
     first_serial: u32,
     log: &'a [u8],
@@ -212,12 +212,12 @@ pub(crate) struct StoredPatches<'a> {
 
 impl<'a> StoredPatches<'a> {
     pub fn take(input: &mut &'a [u8], version: u8) -> Option<Self> {
-        let [until_us] = take_times(input)?;
+        let [until] = take_times(input)?;
         let [round_serial, first_serial, len] = take(input)?;
         let log = input.split_off(..usize::try_from(len).ok()?)?;
         Some(StoredPatches {
             version,
-            until_us,
+            until,
             round_serial: round_serial.try_into().ok()?,
             first_serial: first_serial.try_into().ok()?,
             log,
@@ -227,7 +227,7 @@ impl<'a> StoredPatches<'a> {
     /// The state in which the tracker numbered this delta's entries.
     pub fn numbering(&self) -> Patches {
         Patches {
-            until_us: self.until_us,
+            until: self.until,
             round_serial: self.round_serial,
             next_serial: self.first_serial,
             ..Patches::default()
@@ -264,10 +264,10 @@ pub(crate) struct SortedPatches<'a>(Vec<Patch<'a>>);
 impl<'a> SortedPatches<'a> {
     /// `deltas` are oldest first.
     pub fn of(deltas: &[StoredPatches<'a>]) -> Option<Self> {
-        let until_us = deltas.last().map(|newest| newest.until_us);
+        let until = deltas.last().map(|newest| newest.until);
         let mut all = Vec::new();
         for &StoredPatches { version, first_serial, mut log, .. } in
-            deltas.iter().filter(|of| Some(of.until_us) == until_us)
+            deltas.iter().filter(|of| Some(of.until) == until)
         {
             while !log.is_empty() {
                 all.push(Patch::take(&mut log, first_serial, version)?);

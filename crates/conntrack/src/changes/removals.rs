@@ -8,27 +8,27 @@ use crate::table::entry::{Compact, Entry, EvictionRank, Tracked};
 #[derive(Default)]
 pub(crate) struct Removals {
     /// No delta holds a connection that began at or after this time. Zero unless deltas are kept.
-    stored_before_us: CaptureTime,
+    stored_before: CaptureTime,
     /// Every compact and every full entry last seen before these times is gone. Eviction takes the oldest
     /// first, so two numbers stand for nearly all its removals.
-    before_us: [CaptureTime; 2],
+    before: [CaptureTime; 2],
     /// Key and sibling id of each of the rest, for IPv4 and IPv6.
     named: [Vec<u8>; 2],
 }
 
 impl Removals {
-    /// None yet, after a delta that has every packet before `clock_us`.
-    pub fn since(clock_us: CaptureTime) -> Removals {
-        Removals { stored_before_us: clock_us, ..Removals::default() }
+    /// None yet, after a delta that has every packet before `clock`.
+    pub fn since(clock: CaptureTime) -> Removals {
+        Removals { stored_before: clock, ..Removals::default() }
     }
 
-    pub fn since_us(&self) -> CaptureTime {
-        self.stored_before_us
+    pub fn start(&self) -> CaptureTime {
+        self.stored_before
     }
 
     /// For compact and for full entries: those last seen before this time are gone.
-    pub fn before_us(&self) -> [CaptureTime; 2] {
-        self.before_us
+    pub fn before(&self) -> [CaptureTime; 2] {
+        self.before
     }
 
     /// Key and sibling id of each of the rest whose keys have `N` bytes.
@@ -44,8 +44,8 @@ impl Removals {
     #[inline]
     pub fn note<const N: usize, S: Tracked>(&mut self, entry: &Entry<N, S>) {
         let form = usize::from(S::FIRST_SLOT != Compact::FIRST_SLOT);
-        let is_implied = entry.conn.last_seen_us() < self.before_us[form];
-        if entry.conn.first_seen_us() < self.stored_before_us && !is_implied {
+        let is_implied = entry.conn.last_seen() < self.before[form];
+        if entry.conn.first_seen() < self.stored_before && !is_implied {
             let named = &mut self.named[usize::from(N > 12)];
             if named.capacity() - named.len() <= N {
                 named.reserve_exact(named.len() / 8 + N + 1);
@@ -55,13 +55,13 @@ impl Removals {
         }
     }
 
-    /// Notes that all connections of lower rank are gone, and those of `rank` last seen before `time_us`.
-    pub fn gone_before(&mut self, rank: EvictionRank, time_us: CaptureTime) {
+    /// Notes that all connections of lower rank are gone, and those of `rank` last seen before `time`.
+    pub fn gone_before(&mut self, rank: EvictionRank, time: CaptureTime) {
         let forms = match rank {
             EvictionRank::Stray => 0,
             EvictionRank::HalfOpen | EvictionRank::Closed => 1,
             EvictionRank::Open => 2,
         };
-        self.before_us[..forms].iter_mut().for_each(|before_us| *before_us = time_us.max(*before_us));
+        self.before[..forms].iter_mut().for_each(|before| *before = time.max(*before));
     }
 }

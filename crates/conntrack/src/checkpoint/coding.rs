@@ -28,7 +28,7 @@ pub(super) trait Coded: Stored {
     fn decode(
         body: &[u8],
         reasons: &mut EarlyReasons,
-        exposed_since_us: Option<CaptureTime>,
+        exposed_since: Option<CaptureTime>,
         source: &mut Source,
     ) -> Option<Self>;
 }
@@ -39,7 +39,7 @@ pub(super) struct Source<'a> {
     pub rules: &'a Rules,
     pub version: u8,
     /// That of its delta.
-    pub horizon_us: CaptureTime,
+    pub horizon: CaptureTime,
     pub serial: Option<NonZeroU32>,
     pub patches: &'a [Patch<'a>],
     /// Working memory.
@@ -59,11 +59,11 @@ impl Coded for Compact {
     fn decode(
         mut body: &[u8],
         _: &mut EarlyReasons,
-        exposed_since_us: Option<CaptureTime>,
+        exposed_since: Option<CaptureTime>,
         source: &mut Source,
     ) -> Option<Compact> {
         HalfOpen::decode(&mut body, source.version)
-            .filter(|_| exposed_since_us.is_none() && body.is_empty())
+            .filter(|_| exposed_since.is_none() && body.is_empty())
             .map(Compact)
     }
 }
@@ -83,17 +83,17 @@ impl Coded for Full {
     fn decode(
         mut body: &[u8],
         reasons: &mut EarlyReasons,
-        exposed_since_us: Option<CaptureTime>,
+        exposed_since: Option<CaptureTime>,
         source: &mut Source,
     ) -> Option<Full> {
-        let Source { key, rules, version, horizon_us, serial, patches, ref mut flat, ref mut baseline } =
+        let Source { key, rules, version, horizon, serial, patches, ref mut flat, ref mut baseline } =
             *source;
         let connection = if version < FIRST_FLAT_VERSION {
             let connection = Connection::decode(&mut body, version)?;
             body.clone_into(baseline);
             connection
         } else {
-            flat.set_typical(horizon_us);
+            flat.set_typical(horizon);
             flat.apply(&mut body, Code::WHOLE, version)?;
             body.clone_into(baseline);
             for &Patch { implies_baseline, mut body, .. } in patches {
@@ -112,7 +112,7 @@ impl Coded for Full {
             Connection::unflatten(flat, version)?
         };
         Some(Full {
-            exposed_since_us: exposed_since_us.unwrap_or(connection.first_seen_us()),
+            exposed_since: exposed_since.unwrap_or(connection.first_seen()),
             // A patch is read in the version of its whole entry, so an older entry takes none.
             serial: serial.filter(|_| version == STATE_VERSION),
             ..Full::new(connection)
@@ -129,7 +129,7 @@ pub(super) fn put_entry<const N: usize, S: Coded>(
     out: &mut Vec<u8>,
 ) {
     let has_reasons = entry.reasons != EarlyReasons::default();
-    let has_exposure = entry.conn.exposed_since_us() != entry.conn.first_seen_us();
+    let has_exposure = entry.conn.exposed_since() != entry.conn.first_seen();
     out.push(
         entry.sibling_id | (u8::from(has_reasons) * HAS_REASONS) | (u8::from(has_exposure) * HAS_EXPOSURE),
     );
@@ -139,7 +139,7 @@ pub(super) fn put_entry<const N: usize, S: Coded>(
             out.push(entry.reasons.0);
         }
         if has_exposure {
-            put_times(out, [entry.conn.exposed_since_us()]);
+            put_times(out, [entry.conn.exposed_since()]);
         }
         entry.conn.encode(patches, out);
         if let Some(baseline) = entry.conn.baseline().and_then(|place| baselines.get(place)) {
@@ -171,10 +171,10 @@ impl<'a, const N: usize> CodedEntry<'a, N> {
         let body = &mut { self.body };
         let mut reasons =
             EarlyReasons(if self.head & HAS_REASONS != 0 { *body.split_off_first()? } else { 0 });
-        let exposed_since_us =
+        let exposed_since =
             if self.head & HAS_EXPOSURE != 0 { Some(take_times::<1>(body)?[0]) } else { None };
         source.baseline.clear();
-        let conn = S::decode(body, &mut reasons, exposed_since_us, source)?;
+        let conn = S::decode(body, &mut reasons, exposed_since, source)?;
         let entry = Entry { key: self.key, sibling_id: self.sibling_id(), reasons, conn };
         (source.baseline.is_empty() || Baseline::decode(source.baseline).is_some()).then_some(entry)
     }

@@ -57,7 +57,7 @@ impl Tracker {
         168 + marks.delta_bytes_estimate()
             + patches.log_bytes()
             + filter.changed_bytes()
-            + self.state.dormant.delta_bytes_estimate(removals.since_us(), time)
+            + self.state.dormant.delta_bytes_estimate(removals.start(), time)
             + self.state.early.delta_bytes_estimate()
             + removals.memory_bytes()
             + self.v4.brief.delta_bytes_estimate()
@@ -72,7 +72,7 @@ impl Tracker {
     ///
     /// A delta is needed until the horizon of the newest one is an idle timeout past its own.
     pub fn take_delta(&mut self, out: &mut Vec<u8>) {
-        self.put_delta(self.state.time.silent_before_us(self.state.time.horizon_us()), out);
+        self.put_delta(self.state.time.silent_before(self.state.time.horizon()), out);
     }
 
     /// In place of [`Tracker::take_delta`], appends a delta that needs no earlier one.
@@ -85,27 +85,27 @@ impl Tracker {
         self.put_delta(CaptureTime::MAX, out);
     }
 
-    /// It makes the deltas before `needed_from_us` needless.
-    fn put_delta(&mut self, needed_from_us: CaptureTime, out: &mut Vec<u8>) {
+    /// It makes the deltas before `needed_from` needless.
+    fn put_delta(&mut self, needed_from: CaptureTime, out: &mut Vec<u8>) {
         assert!(self.keeps_deltas, "keep_deltas comes first");
         out.reserve_exact(self.delta_bytes_estimate());
         let TrackerState {
             time, marks, early, baselines, dormant, filter, evicted, removals, patches, ..
         } = &mut self.state;
-        let (horizon_us, clock_us) = (time.horizon_us(), time.clock_us());
-        let removals = std::mem::replace(removals, Removals::since(clock_us));
+        let (horizon, clock) = (time.horizon(), time.clock());
+        let removals = std::mem::replace(removals, Removals::since(clock));
         out.extend([VERSION, STATE_VERSION]);
-        put_times(out, [horizon_us, clock_us]);
+        put_times(out, [horizon, clock]);
         put(out, [*evicted]);
-        put_times(out, removals.before_us());
-        patches.put(horizon_us, time.rules().idle_timeout_us, out);
+        put_times(out, removals.before());
+        patches.put(horizon, time.rules().idle_timeout, out);
         marks.put(out);
-        filter.put(time.delta_lifetime_us().end, out);
+        filter.put(time.delta_lifetime().end, out);
         baselines.prefetch();
-        put_store(&mut self.v4, &removals, patches, baselines, horizon_us, out);
-        put_store(&mut self.v6, &removals, patches, baselines, horizon_us, out);
-        dormant.put(needed_from_us, time, out);
-        early.put(needed_from_us, horizon_us, out);
+        put_store(&mut self.v4, &removals, patches, baselines, horizon, out);
+        put_store(&mut self.v6, &removals, patches, baselines, horizon, out);
+        dormant.put(needed_from, time, out);
+        early.put(needed_from, horizon, out);
     }
 }
 
@@ -120,12 +120,12 @@ fn put_store<const N: usize>(
     removals: &Removals,
     patches: &mut Patches,
     baselines: &Arena,
-    horizon_us: CaptureTime,
+    horizon: CaptureTime,
     out: &mut Vec<u8>,
 ) {
-    put_table(&mut store.tables.compact, patches, baselines, horizon_us, out);
-    put_table(&mut store.tables.full, patches, baselines, horizon_us, out);
-    store.brief.put(horizon_us, out);
+    put_table(&mut store.tables.compact, patches, baselines, horizon, out);
+    put_table(&mut store.tables.full, patches, baselines, horizon, out);
+    store.brief.put(horizon, out);
     let removed = removals.named::<N>();
     put(out, [removed.len() as u64]);
     out.extend_from_slice(removed);
@@ -135,18 +135,18 @@ fn put_table<const N: usize, S: Coded>(
     table: &mut Table<N, S>,
     patches: &mut Patches,
     baselines: &Arena,
-    horizon_us: CaptureTime,
+    horizon: CaptureTime,
     out: &mut Vec<u8>,
 ) {
     put(out, [table.changed() as u64]);
     table.take_changed(|entry| {
         put_entry(entry, patches, baselines, out);
-        outlives_delta(entry, horizon_us)
+        outlives_delta(entry, horizon)
     });
 }
 
-/// Whether an entry can still be open when a delta taken at `horizon_us` is deleted, so that the next delta
+/// Whether an entry can still be open when a delta taken at `horizon` is deleted, so that the next delta
 /// must repeat it. That is so only if it has a packet beyond the horizon.
-fn outlives_delta<const N: usize, S: Tracked>(entry: &Entry<N, S>, horizon_us: CaptureTime) -> bool {
-    entry.conn.last_seen_us() > horizon_us
+fn outlives_delta<const N: usize, S: Tracked>(entry: &Entry<N, S>, horizon: CaptureTime) -> bool {
+    entry.conn.last_seen() > horizon
 }

@@ -9,7 +9,7 @@ use crosstap_timing::CaptureTime;
 
 use super::coding::{Coded, CodedEntry, Source, take_key};
 use super::{VERSION, outlives_delta};
-use crate::booking::lines::{closes_unswept, next_line_us};
+use crate::booking::lines::{closes_unswept, next_line};
 use crate::bytes::{take, take_times};
 use crate::changes::patches::{Patches, SortedPatches, StoredPatches};
 use crate::changes::removals::Removals;
@@ -49,16 +49,16 @@ impl Tracker {
         tracker.keep_deltas();
         let headers = deltas.iter().map(|delta| Header::read(delta)).collect::<Result<Vec<_>, _>>()?;
         let Some(newest) = headers.last() else { return Ok(tracker) };
-        if !headers.is_sorted_by_key(|header| header.horizon_us) {
+        if !headers.is_sorted_by_key(|header| header.horizon) {
             return Err(RestoreError::OutOfOrder);
         }
         let state = &mut tracker.state;
-        state.time = Timeline::at(state.time.schedule().clone(), newest.horizon_us, newest.clock_us);
-        (state.evicted, state.removals) = (newest.evicted, Removals::since(newest.clock_us));
+        state.time = Timeline::at(state.time.schedule().clone(), newest.horizon, newest.clock);
+        (state.evicted, state.removals) = (newest.evicted, Removals::since(newest.clock));
 
-        let overdue_before_us = state.time.silent_before_us(newest.horizon_us);
+        let overdue_before = state.time.silent_before(newest.horizon);
         let mut gone =
-            (Gone::before(overdue_before_us), Gone::before(overdue_before_us), GoneDormant::new(&state.time));
+            (Gone::before(overdue_before), Gone::before(overdue_before), GoneDormant::new(&state.time));
         let patches: Vec<_> = headers.iter().filter_map(|header| header.patches).collect();
         let patches = SortedPatches::of(&patches).ok_or(RestoreError::Damaged)?;
         for (age, header) in headers.iter().rev().enumerate() {
@@ -82,10 +82,8 @@ impl Tracker {
         if is_newest {
             state.marks = marks;
         }
-        let (time, then) = (&state.time, state.time.schedule().at(header.horizon_us));
-        state
-            .filter
-            .load(input, time.delta_lifetime_us(), |until_us| time.moved_deadline_us(until_us, then))?;
+        let (time, then) = (&state.time, state.time.schedule().at(header.horizon));
+        state.filter.load(input, time.delta_lifetime(), |until| time.moved_deadline(until, then))?;
         let numbering = header.patches.as_ref().map(StoredPatches::numbering);
         let mut entries = Entries { header, patches, numbering };
         self.v4.load(input, &mut entries, &mut gone.0, state)?;
@@ -94,10 +92,10 @@ impl Tracker {
             state.patches = entries.numbering.unwrap_or_default();
         }
         if header.version >= 2 {
-            gone.2.load(input, header.horizon_us, header.version, &mut state.dormant, &state.time)?;
+            gone.2.load(input, header.horizon, header.version, &mut state.dormant, &state.time)?;
         }
         if header.version >= 3 {
-            state.early.load(input, header.horizon_us, is_newest)?;
+            state.early.load(input, header.horizon, is_newest)?;
         }
         input.is_empty().then_some(())
     }
@@ -106,11 +104,11 @@ impl Tracker {
 struct Header<'a> {
     version: u8,
     state_version: u8,
-    horizon_us: CaptureTime,
-    clock_us: CaptureTime,
+    horizon: CaptureTime,
+    clock: CaptureTime,
     evicted: u64,
     /// Earlier deltas' compact and full entries are void if they were last seen before these times.
-    voids_before_us: [CaptureTime; 2],
+    voids_before: [CaptureTime; 2],
     patches: Option<StoredPatches<'a>>,
     body: &'a [u8],
 }
@@ -125,18 +123,18 @@ impl Header<'_> {
             known @ 1..=STATE_VERSION => known,
             other => return Err(RestoreError::UnknownStateVersion(other)),
         };
-        let [horizon_us, clock_us] = take_times(&mut input).ok_or(RestoreError::Damaged)?;
+        let [horizon, clock] = take_times(&mut input).ok_or(RestoreError::Damaged)?;
         let [evicted] = take(&mut input).ok_or(RestoreError::Damaged)?;
-        let voids_before_us = take_times(&mut input).ok_or(RestoreError::Damaged)?;
+        let voids_before = take_times(&mut input).ok_or(RestoreError::Damaged)?;
         let patches =
             (version >= 3).then(|| StoredPatches::take(&mut input, version).ok_or(RestoreError::Damaged));
         Ok(Header {
             version,
             state_version,
-            horizon_us,
-            clock_us,
+            horizon,
+            clock,
             evicted,
-            voids_before_us,
+            voids_before,
             patches: patches.transpose()?,
             body: input,
         })
@@ -154,15 +152,15 @@ struct Entries<'a> {
 /// The entries that the deltas read so far have made void in all earlier ones.
 struct Gone<const N: usize> {
     /// For compact and full entries: those last seen before these times.
-    before_us: [CaptureTime; 2],
+    before: [CaptureTime; 2],
     named: BTreeSet<([u8; N], u8)>,
     /// By delta, the brief connections that are not void. They wait until the tables are whole.
     brief: Vec<Vec<([u8; N], HalfOpen)>>,
 }
 
 impl<const N: usize> Gone<N> {
-    fn before(time_us: CaptureTime) -> Self {
-        Gone { before_us: [time_us; 2], named: BTreeSet::new(), brief: Vec::new() }
+    fn before(time: CaptureTime) -> Self {
+        Gone { before: [time; 2], named: BTreeSet::new(), brief: Vec::new() }
     }
 }
 
@@ -174,12 +172,12 @@ impl<const N: usize> Store<N> {
         gone: &mut Gone<N>,
         state: &mut TrackerState,
     ) -> Option<()> {
-        self.load_entries::<Compact>(input, entries, gone.before_us[0], &gone.named, state)?;
-        self.load_entries::<Full>(input, entries, gone.before_us[1], &gone.named, state)?;
+        self.load_entries::<Compact>(input, entries, gone.before[0], &gone.named, state)?;
+        self.load_entries::<Full>(input, entries, gone.before[1], &gone.named, state)?;
         if entries.header.version >= 3 {
             let mut kept = Vec::new();
             BriefLog::load(input, entries.header.state_version, |key, half_open| {
-                if half_open.last_seen_us() >= gone.before_us[0] && !gone.named.contains(&(*key, 0)) {
+                if half_open.last_seen() >= gone.before[0] && !gone.named.contains(&(*key, 0)) {
                     kept.push((*key, half_open));
                 }
             })?;
@@ -190,7 +188,7 @@ impl<const N: usize> Store<N> {
         while !named.is_empty() {
             gone.named.insert((take_key(&mut named)?, *named.split_off_first()?));
         }
-        gone.before_us = [0, 1].map(|form| gone.before_us[form].max(entries.header.voids_before_us[form]));
+        gone.before = [0, 1].map(|form| gone.before[form].max(entries.header.voids_before[form]));
         Some(())
     }
 
@@ -198,7 +196,7 @@ impl<const N: usize> Store<N> {
         &mut self,
         input: &mut &[u8],
         entries: &mut Entries,
-        void_before_us: CaptureTime,
+        void_before: CaptureTime,
         void: &BTreeSet<([u8; N], u8)>,
         state: &mut TrackerState,
     ) -> Option<()> {
@@ -229,16 +227,16 @@ impl<const N: usize> Store<N> {
                     rules: state.time.rules(),
                     baseline,
                     version,
-                    horizon_us: entries.header.horizon_us,
+                    horizon: entries.header.horizon,
                     serial,
                     patches,
                     flat,
                 })?;
-                if entry.conn.last_seen_us() >= void_before_us {
-                    state.marks.note_exposure(entry.conn.exposed_since_us());
+                if entry.conn.last_seen() >= void_before {
+                    state.marks.note_exposure(entry.conn.exposed_since());
                     entry.conn.set_baseline(
                         (!baseline.is_empty())
-                            .then(|| state.baselines.add(baseline, next_line_us(state.time.clock_us()))),
+                            .then(|| state.baselines.add(baseline, next_line(state.time.clock()))),
                     );
                     let slot = self.insert(hash, entry, &state.hasher);
                     if !patches.is_empty() {
@@ -261,9 +259,8 @@ impl<const N: usize> Store<N> {
             let mut is_known = self.brief.holds(key, hash);
             self.find(key, hash, |_| is_known = true);
             if !is_known {
-                state.marks.note_exposure(half_open.first_seen_us());
-                let is_brief =
-                    closes_unswept(half_open.first_seen_us(), half_open.last_seen_us(), &state.time);
+                state.marks.note_exposure(half_open.first_seen());
+                let is_brief = closes_unswept(half_open.first_seen(), half_open.last_seen(), &state.time);
                 if !(is_brief && self.brief.push(key, hash, *half_open, &state.hasher)) {
                     self.insert(hash, state.early.brief_entry(key, *half_open), &state.hasher);
                 }
@@ -285,8 +282,8 @@ impl<const N: usize> Store<N> {
         for of_delta in brief.into_iter().rev() {
             self.load_brief(&of_delta, state);
         }
-        self.brief.mark_stored(state.time.horizon_us());
-        self.tables.compact.take_changed(|entry| outlives_delta(entry, state.time.horizon_us()));
-        self.tables.full.take_changed(|entry| outlives_delta(entry, state.time.horizon_us()));
+        self.brief.mark_stored(state.time.horizon());
+        self.tables.compact.take_changed(|entry| outlives_delta(entry, state.time.horizon()));
+        self.tables.full.take_changed(|entry| outlives_delta(entry, state.time.horizon()));
     }
 }

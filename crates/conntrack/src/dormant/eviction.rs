@@ -6,7 +6,7 @@
 
 use crosstap_packet::{Flags, Segment};
 use crosstap_record::PartialReason;
-use crosstap_tcp::{Connection, MAX_HANDSHAKE_US};
+use crosstap_tcp::{Connection, MAX_HANDSHAKE};
 use crosstap_timing::{CaptureTime, MICROSECOND};
 
 use super::Dormant;
@@ -28,7 +28,7 @@ impl Dormant {
 
     /// Sets the memory of the filter of evicted attempts.
     pub fn limit_filter(&mut self, bytes: usize, time: &Timeline) {
-        self.evicted_attempts.allow(bytes, time.clock_us(), MAX_HANDSHAKE_US);
+        self.evicted_attempts.allow(bytes, time.clock(), MAX_HANDSHAKE);
     }
 
     /// Evicts the longest silent ones, strays first and then attempts, until they have freed `wanted_bytes` or are down to
@@ -46,22 +46,22 @@ impl Dormant {
             (0, _) => (attempts, None),
             _ => (strays, Some([&*established, &*attempts])),
         };
-        let (mut seen_us, mut has_rival) = (None, false);
+        let (mut seen, mut has_rival) = (None, false);
         table.evict(bytes, &self.hasher, |entry| {
-            let last_seen_us = entry.last_seen_us();
-            let (first_us, last_us) = seen_us.unwrap_or((last_seen_us, last_seen_us));
-            seen_us = Some((first_us.min(last_seen_us), last_us.max(last_seen_us)));
-            let until_us = retries_until_us(last_seen_us);
+            let last_seen = entry.last_seen();
+            let (first, last) = seen.unwrap_or((last_seen, last_seen));
+            seen = Some((first.min(last_seen), last.max(last_seen)));
+            let until = retries_until(last_seen);
             let hash = entry.hash(&self.hasher);
             has_rival |=
                 others.is_none_or(|others| others.iter().any(|other| other.holds(entry.key(), hash)));
-            if until_us > time.horizon_us() && !entry.is_trace() && entry.connection().may_retry_handshake() {
-                evicted_attempts.insert(hash, until_us);
+            if until > time.horizon() && !entry.is_trace() && entry.connection().may_retry_handshake() {
+                evicted_attempts.insert(hash, until);
             }
         });
-        if let Some((first_us, last_us)) = seen_us.filter(|_| !are_attempts) {
-            self.note_evicted(first_us, has_rival, time);
-            self.note_evicted(last_us, has_rival, time);
+        if let Some((first, last)) = seen.filter(|_| !are_attempts) {
+            self.note_evicted(first, has_rival, time);
+            self.note_evicted(last, has_rival, time);
         }
         self.count_evicted(count - self.len());
         true
@@ -77,22 +77,22 @@ impl Dormant {
 
     /// Notes the eviction of an established connection or a stray, which will not be known again. `is_rival` is false
     /// if it cannot have come before a dormant connection that stays.
-    pub fn note_evicted(&mut self, last_seen_us: CaptureTime, is_rival: bool, time: &Timeline) {
+    pub fn note_evicted(&mut self, last_seen: CaptureTime, is_rival: bool, time: &Timeline) {
         // What follows within the idle timeout would have kept it remembered for longer.
-        let until_us = time.deadline_us(last_seen_us);
+        let until = time.deadline(last_seen);
         if is_rival {
-            self.evicted_rivals_until_us = self.evicted_rivals_until_us.max(until_us);
+            self.evicted_rivals_until = self.evicted_rivals_until.max(until);
         }
-        let seen_us = &mut self.evicted_seen_us;
-        if seen_us.end <= time.forgotten_before_us(time.horizon_us()) {
-            seen_us.start = last_seen_us;
+        let seen = &mut self.evicted_seen;
+        if seen.end <= time.forgotten_before(time.horizon()) {
+            seen.start = last_seen;
         }
-        *seen_us = seen_us.start.min(last_seen_us)..seen_us.end.max(until_us);
+        *seen = seen.start.min(last_seen)..seen.end.max(until);
     }
 
     /// Notes that a handshake on this key may be retried, and will not be known again.
-    pub fn note_evicted_attempt(&mut self, hash: u64, last_seen_us: CaptureTime) {
-        self.evicted_attempts.insert(hash, retries_until_us(last_seen_us));
+    pub fn note_evicted_attempt(&mut self, hash: u64, last_seen: CaptureTime) {
+        self.evicted_attempts.insert(hash, retries_until(last_seen));
     }
 
     /// Whether the record that `opener` begins, perhaps as a `resumed` piece, might differ had no connection been
@@ -114,29 +114,29 @@ impl Dormant {
     /// Whether `opener` might have resumed a connection, had that not been evicted.
     #[inline]
     fn may_resume_evicted(&self, hash: u64, opener: &Segment, time: &Timeline) -> bool {
-        let (seen_us, now_us) = (&self.evicted_seen_us, opener.time_us);
+        let (seen, now) = (&self.evicted_seen, opener.time);
         let may_be_established = || {
-            let from_us = seen_us.start.max(time.forgotten_before_us(now_us));
-            from_us < seen_us.end.min(time.silent_before_us(now_us))
+            let from = seen.start.max(time.forgotten_before(now));
+            from < seen.end.min(time.silent_before(now))
         };
-        self.evicted_attempts.contains(hash, now_us)
-            || (seen_us.end > CaptureTime::ZERO && !is_of_handshake(opener) && may_be_established())
+        self.evicted_attempts.contains(hash, now)
+            || (seen.end > CaptureTime::ZERO && !is_of_handshake(opener) && may_be_established())
     }
 
     /// Whether a new later `piece` follows an eviction, or might have resumed a newer connection on its key, had
     /// that not been evicted.
     fn may_be_evicted_ones(&self, piece: &Connection, hash: u64, time: &Timeline) -> bool {
-        let closed_us = piece.silent_since_us().map(|since_us| time.deadline_us(since_us));
+        let closed = piece.silent_since().map(|since| time.deadline(since));
         piece.inherited_reasons().contains(PartialReason::AfterEviction)
-            || self.evicted_attempts.contains(hash, piece.first_seen_us())
-            || closed_us.is_some_and(|closed_us| self.evicted_rivals_until_us > closed_us)
+            || self.evicted_attempts.contains(hash, piece.first_seen())
+            || closed.is_some_and(|closed| self.evicted_rivals_until > closed)
     }
 }
 
 /// It covers the whole back-off at once. If each marked retry renewed its key, so would each false positive, and a
 /// filter that was once too full would stay so.
-fn retries_until_us(last_seen_us: CaptureTime) -> CaptureTime {
-    last_seen_us.saturating_add(MAX_HANDSHAKE_US + MICROSECOND)
+fn retries_until(last_seen: CaptureTime) -> CaptureTime {
+    last_seen.saturating_add(MAX_HANDSHAKE + MICROSECOND)
 }
 
 /// A reset counts as one whatever its other flags, and so can resume an established connection.
@@ -157,33 +157,29 @@ mod tests {
     use crate::table::entry::Entry;
     use crate::table::hash::KeyHasher;
 
-    const NOW_US: CaptureTime = CaptureTime::from_secs(10_000);
+    const NOW: CaptureTime = CaptureTime::from_secs(10_000);
 
     #[test]
     fn a_table_without_slots_evicts_whatever_its_budget() {
         const PAGES: u32 = 1 << 20;
-        let rules = Rules {
-            idle_timeout_us: SECOND,
-            resume_window_us: 2 * NOW_US.since_zero(),
-            max_skew_us: Micros::ZERO,
-        };
-        let (time, hasher) = (Timeline::at(rules.into(), NOW_US, NOW_US), KeyHasher::new([0; 16]));
+        let rules =
+            Rules { idle_timeout: SECOND, resume_window: 2 * NOW.since_zero(), max_skew: Micros::ZERO };
+        let (time, hasher) = (Timeline::at(rules.into(), NOW, NOW), KeyHasher::new([0; 16]));
         let mut dormant = Dormant::new(hasher.clone());
         // Entries of different deltas share no page.
         for number in 0..PAGES {
             let (mut key, mut bytes) = ([1; 12], Vec::new());
             key[..4].copy_from_slice(&number.to_le_bytes());
-            let seen_us = CaptureTime::from_micros(number.into());
-            DormantEntry::put((&key, 0), seen_us, CaptureTime::ZERO, &mut bytes, |_| {});
-            dormant.established.insert(DormantEntry::take(&mut &bytes[..]).unwrap(), Some(seen_us), &hasher);
+            let seen = CaptureTime::from_micros(number.into());
+            DormantEntry::put((&key, 0), seen, CaptureTime::ZERO, &mut bytes, |_| {});
+            dormant.established.insert(DormantEntry::take(&mut &bytes[..]).unwrap(), Some(seen), &hasher);
         }
-        let segment =
-            Segment { time_us: NOW_US, flags: Flags::ACK, window: 1, ttl: 60, ..Segment::default() };
+        let segment = Segment { time: NOW, flags: Flags::ACK, window: 1, ttl: 60, ..Segment::default() };
         let mut connection = Connection::open(0, &Segment { sender: Side::Low, ..segment }, &rules);
         connection.observe_by_general_path(0, &Segment { sender: Side::High, ..segment }, &rules);
         let key = [10, 0, 0, 1, 0, 1, 10, 0, 0, 2, 0, 1];
         let entry = &Entry { key, sibling_id: 0, reasons: Default::default(), conn: Full::new(connection) };
-        let (hash, record, window) = (hasher.hash(&key), &entry.record(&rules), NOW_US..NOW_US + SECOND);
+        let (hash, record, window) = (hasher.hash(&key), &entry.record(&rules), NOW..NOW + SECOND);
         let closed =
             Closed { entry, hash, cause: CloseCause::Idle, record, own_ending: record.ending, window };
         dormant.handle_closed(&closed, None, &mut Marks::default(), &time);

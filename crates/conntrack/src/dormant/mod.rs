@@ -10,13 +10,13 @@ use std::ops::Range;
 
 use crosstap_packet::{Flags, Segment, TapId};
 use crosstap_record::{Ending, PartialReason, PartialScope, Record};
-use crosstap_tcp::{Connection, MAX_RETRY_SILENCE_US, is_retry_due};
+use crosstap_tcp::{Connection, MAX_RETRY_SILENCE, is_retry_due};
 use crosstap_timing::{CaptureTime, Micros};
 
 use self::eviction::is_of_handshake;
 use crate::event::{CloseCause, Closed};
 use crate::marks::Marks;
-use crate::marks::exposure::exposure_us;
+use crate::marks::exposure::exposure;
 use crate::schedule::timeline::Timeline;
 use crate::table::dormant::DormantTable;
 use crate::table::dormant::entry::DormantEntry;
@@ -25,7 +25,7 @@ use crate::table::filter::EvictionFilter;
 use crate::table::hash::KeyHasher;
 
 /// Forgotten entries are swept out at multiples of this time.
-const SWEEP_US: Micros = Micros::from_micros(1 << 22);
+const SWEEP: Micros = Micros::from_micros(1 << 22);
 
 /// The places in what is listed by table.
 const ESTABLISHED: usize = 0;
@@ -42,9 +42,9 @@ pub(crate) struct Dormant {
     /// How many were evicted over the shard's whole life.
     evicted: u64,
     /// Covers the last packets of all evicted connections that could resume, dormant or not, except attempts.
-    evicted_seen_us: Range<CaptureTime>,
+    evicted_seen: Range<CaptureTime>,
     /// The end of that range, leaving out the strays that were alone on their keys.
-    evicted_rivals_until_us: CaptureTime,
+    evicted_rivals_until: CaptureTime,
     evicted_attempts: EvictionFilter,
     hasher: KeyHasher,
     scratch: Vec<u8>,
@@ -62,7 +62,7 @@ pub(crate) struct Recall {
     /// It passed over a newer one that knows less than it would have without an eviction.
     pub has_evicted_rival: bool,
     /// It may belong to one that has [left a trace](Dormant::leave_trace), and shares this exposure with it.
-    pub exposed_since_us: Option<CaptureTime>,
+    pub exposed_since: Option<CaptureTime>,
 }
 
 impl Dormant {
@@ -73,8 +73,8 @@ impl Dormant {
             attempts,
             strays,
             evicted: 0,
-            evicted_seen_us: CaptureTime::ZERO..CaptureTime::ZERO,
-            evicted_rivals_until_us: CaptureTime::ZERO,
+            evicted_seen: CaptureTime::ZERO..CaptureTime::ZERO,
+            evicted_rivals_until: CaptureTime::ZERO,
             evicted_attempts,
             hasher,
             scratch: Vec::new(),
@@ -103,9 +103,9 @@ impl Dormant {
         self.table_bytes() + self.evicted_attempts.memory_bytes() + self.scratch.capacity()
     }
 
-    pub fn earliest_exposure_us(&self) -> CaptureTime {
+    pub fn earliest_exposure(&self) -> CaptureTime {
         let entries = self.tables().into_iter().flat_map(DormantTable::entries);
-        entries.map(|entry| entry.exposed_since_us()).min().unwrap_or(CaptureTime::MAX)
+        entries.map(|entry| entry.exposed_since()).min().unwrap_or(CaptureTime::MAX)
     }
 
     /// Remembers a connection if it may resume. Its record is counted under `scope`.
@@ -137,12 +137,12 @@ impl Dormant {
             CloseCause::Idle => self.remember(closed, scope, time),
             CloseCause::Evicted => {
                 if entry.conn.read(time.rules(), Connection::may_retry_handshake) {
-                    self.note_evicted_attempt(hash, record.last_seen_us);
+                    self.note_evicted_attempt(hash, record.last_seen);
                 }
                 if !entry.conn.is_half_open() {
                     let is_rival = !entry.conn.is_stray()
                         || self.tables().iter().any(|table| table.holds(&entry.key, hash));
-                    self.note_evicted(record.last_seen_us, is_rival, time);
+                    self.note_evicted(record.last_seen, is_rival, time);
                 }
             }
             CloseCause::EndOfFeed | CloseCause::Displaced(_) => {}
@@ -183,13 +183,13 @@ impl Dormant {
             own_ending == Ending::Reset || record.partial_reasons.contains(PartialReason::Ambiguous);
         if own_ending == Ending::Reset
             && record.partial_reasons.contains(PartialReason::AfterEviction)
-            && self.evicted_seen_us.end > time.forgotten_before_us(record.last_seen_us)
+            && self.evicted_seen.end > time.forgotten_before(record.last_seen)
             && entry.conn.read(time.rules(), Connection::may_retry_handshake)
         {
             // Its SYN-ACK may have been an evicted connection's, which would go on and take the next one.
-            self.note_evicted_attempt(hash, record.last_seen_us);
+            self.note_evicted_attempt(hash, record.last_seen);
         }
-        let near_end = time.silent_before_us(record.last_seen_us)..window.end;
+        let near_end = time.silent_before(record.last_seen)..window.end;
         if is_end_in_doubt
             && !entry.conn.is_half_open()
             && marks.has_outage(window.clone())
@@ -198,7 +198,7 @@ impl Dormant {
             let kind = if entry.conn.is_stray() { STRAYS } else { ESTABLISHED };
             match record.ending {
                 // There is no room for the trace either.
-                Ending::Evicted => self.note_evicted(record.last_seen_us, true, time),
+                Ending::Evicted => self.note_evicted(record.last_seen, true, time),
                 _ => self.keep(closed, kind, time, |_| {}),
             }
         }
@@ -213,15 +213,15 @@ impl Dormant {
         put_state: impl FnOnce(&mut Vec<u8>),
     ) {
         let Closed { entry, hash, record, .. } = *closed;
-        let (exposure_us, last_seen_us) = (exposure_us(&entry.conn, record, time), record.last_seen_us);
-        let is_wanted = time.forgotten_before_us(time.deadline_us(last_seen_us)) <= last_seen_us;
-        if !is_wanted || last_seen_us < swept_before_us(time)[kind] {
+        let (exposure, last_seen) = (exposure(&entry.conn, record, time), record.last_seen);
+        let is_wanted = time.forgotten_before(time.deadline(last_seen)) <= last_seen;
+        if !is_wanted || last_seen < swept_before(time)[kind] {
             return;
         }
         self.make_room(time);
         let Dormant { established, attempts, strays, scratch, .. } = self;
         scratch.clear();
-        DormantEntry::put((&entry.key, entry.sibling_id), last_seen_us, exposure_us, scratch, put_state);
+        DormantEntry::put((&entry.key, entry.sibling_id), last_seen, exposure, scratch, put_state);
         let dormant = DormantEntry::take(&mut &scratch[..]).expect("it was just written");
         let table = &mut [established, attempts, strays][kind];
         table.insert(dormant, None, &self.hasher);
@@ -270,46 +270,46 @@ impl Dormant {
         segment: &Segment,
         time: &Timeline,
     ) -> Recall {
-        let forgotten_before_us = time.forgotten_before_us(segment.time_us);
+        let forgotten_before = time.forgotten_before(segment.time);
         let tables = [&mut self.established, &mut self.attempts, &mut self.strays];
         let mut known = Vec::new();
         for (kind, table) in tables.iter().enumerate() {
             table.find(key, hash, |slot, entry| known.push((entry, kind, slot)));
         }
         known.retain(|&(entry, kind, _)| {
-            let silence_us = segment.time_us.saturating_since(entry.last_seen_us());
-            entry.last_seen_us() >= forgotten_before_us
-                && if kind == ATTEMPTS { silence_us <= MAX_RETRY_SILENCE_US } else { !is_syn(segment) }
+            let silence = segment.time.saturating_since(entry.last_seen());
+            entry.last_seen() >= forgotten_before
+                && if kind == ATTEMPTS { silence <= MAX_RETRY_SILENCE } else { !is_syn(segment) }
         });
         known.sort_unstable_by_key(|(entry, ..)| entry.age_order());
         let (mut may_be_dropped, mut is_in_doubt, mut follows_marked) = (false, false, false);
-        let mut exposed_since_us = None;
+        let mut exposed_since = None;
         let found = known.into_iter().rev().find_map(|(entry, kind, slot)| {
             may_be_dropped |= entry.is_tombstone();
             if entry.is_trace() && !is_of_handshake(segment) {
-                exposed_since_us = exposed_since_us.into_iter().chain([entry.exposed_since_us()]).min();
+                exposed_since = exposed_since.into_iter().chain([entry.exposed_since()]).min();
             }
             let Some(piece) = entry.connection().resume(tap, segment, time.rules(), &mut is_in_doubt) else {
                 follows_marked |= entry.connection().reasons().contains(PartialReason::AfterEviction);
                 return None;
             };
-            Some((Full { exposed_since_us: entry.exposed_since_us(), ..Full::new(piece) }, kind, slot))
+            Some((Full { exposed_since: entry.exposed_since(), ..Full::new(piece) }, kind, slot))
         });
         let resumed = found.map(|(piece, kind, slot)| {
             tables[kind].remove(hash, slot, &self.hasher);
             Box::new(piece)
         });
         let has_evicted_rival = follows_marked && resumed.is_some();
-        Recall { resumed, is_in_doubt, may_be_dropped, has_evicted_rival, exposed_since_us }
+        Recall { resumed, is_in_doubt, may_be_dropped, has_evicted_rival, exposed_since }
     }
 
     #[inline]
     pub fn sweep(&mut self, time: &Timeline) {
-        let [established_us, attempts_us, strays_us] = swept_before_us(time);
-        self.established.forget_before(established_us, &self.hasher);
-        self.attempts.forget_before(attempts_us, &self.hasher);
-        self.strays.forget_before(strays_us, &self.hasher);
-        self.evicted_attempts.forget(time.horizon_us());
+        let [established, attempts, strays] = swept_before(time);
+        self.established.forget_before(established, &self.hasher);
+        self.attempts.forget_before(attempts, &self.hasher);
+        self.strays.forget_before(strays, &self.hasher);
+        self.evicted_attempts.forget(time.horizon());
         if self.len() == 0 {
             self.scratch = Vec::new();
         }
@@ -324,17 +324,17 @@ fn is_syn(segment: &Segment) -> bool {
 /// Whether a connection is worth remembering. `record` is its own.
 #[inline]
 fn can_resume(conn: &impl Tracked, record: &Record, time: &Timeline) -> bool {
-    let known_since_us = time.forgotten_before_us(record.last_seen_us);
-    (!conn.is_half_open() || is_retry_due(record, known_since_us, time.rules()))
+    let known_since = time.forgotten_before(record.last_seen);
+    (!conn.is_half_open() || is_retry_due(record, known_since, time.rules()))
         && conn.read(time.rules(), Connection::may_go_on)
 }
 
 /// By table, nothing is held that was last seen before these times. They follow from
 /// the horizon alone, so a restored tracker holds the same.
 #[inline]
-fn swept_before_us(time: &Timeline) -> [CaptureTime; 3] {
-    let swept_us = time.horizon_us().floor(SWEEP_US);
-    let forgotten_before_us = time.forgotten_before_us(swept_us);
-    let attempts_us = forgotten_before_us.max(swept_us.saturating_sub(MAX_RETRY_SILENCE_US));
-    [forgotten_before_us, attempts_us, forgotten_before_us]
+fn swept_before(time: &Timeline) -> [CaptureTime; 3] {
+    let swept = time.horizon().floor(SWEEP);
+    let forgotten_before = time.forgotten_before(swept);
+    let attempts = forgotten_before.max(swept.saturating_sub(MAX_RETRY_SILENCE));
+    [forgotten_before, attempts, forgotten_before]
 }

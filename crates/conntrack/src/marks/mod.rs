@@ -34,16 +34,15 @@ pub(crate) struct Marks {
 impl Marks {
     /// Says that `tap` may have missed packets. Without a tap, it is the shard's own state that is lost.
     pub fn declare_outage(&mut self, tap: Option<TapId>, interval: Range<CaptureTime>, time: &Timeline) {
-        self.outages
-            .declare(Outage { tap, start_us: interval.start, end_us: interval.end }, time.horizon_us());
+        self.outages.declare(Outage { tap, start: interval.start, end: interval.end }, time.horizon());
     }
 
     pub fn declare_skipped_tunnels(&mut self, interval: Range<CaptureTime>, time: &Timeline) {
-        self.tunnels.declare(interval, time.horizon_us());
+        self.tunnels.declare(interval, time.horizon());
     }
 
     pub fn set_spans(&mut self, spans: &CaptureSpans, time: &Timeline) {
-        self.unwatched = Unwatched::new(spans.clone(), 2 * time.rules().max_skew_us);
+        self.unwatched = Unwatched::new(spans.clone(), 2 * time.rules().max_skew);
     }
 
     /// Says whether it is the end of the run that closes records.
@@ -53,14 +52,14 @@ impl Marks {
 
     /// Called for every connection that has had a packet, so that the outages since its exposure are kept.
     #[inline]
-    pub fn note_exposure(&mut self, since_us: CaptureTime) {
-        self.outages.note_exposure(since_us);
+    pub fn note_exposure(&mut self, since: CaptureTime) {
+        self.outages.note_exposure(since);
     }
 
-    /// Forgets what no connection can overlap any more. `dormant_us` gives the earliest exposure of the dormant ones.
+    /// Forgets what no connection can overlap any more. `dormant` gives the earliest exposure of the dormant ones.
     #[inline]
-    pub fn forget(&mut self, time: &Timeline, dormant_us: impl FnOnce() -> CaptureTime) {
-        self.outages.forget(time, dormant_us);
+    pub fn forget(&mut self, time: &Timeline, dormant: impl FnOnce() -> CaptureTime) {
+        self.outages.forget(time, dormant);
     }
 
     #[inline]
@@ -68,23 +67,23 @@ impl Marks {
         self.outages.overlap(window)
     }
 
-    /// Whether a gap at `tap` marks a connection that it picks up at `now_us`.
-    pub fn may_hide_earlier_piece(&mut self, tap: TapId, now_us: CaptureTime, time: &Timeline) -> bool {
-        self.outages.during(time.resumable_since_us(now_us)..now_us).1.contains(&tap)
+    /// Whether a gap at `tap` marks a connection that it picks up at `now`.
+    pub fn may_hide_earlier_piece(&mut self, tap: TapId, now: CaptureTime, time: &Timeline) -> bool {
+        self.outages.during(time.resumable_since(now)..now).1.contains(&tap)
     }
 
     /// What [`mark`](Self::mark) and [`scope`](Self::scope) do, for a bare connection that only outages can mark. Returns
     /// its missing taps, or `None` for any other connection.
     #[inline(always)]
-    pub fn mark_bare(&mut self, bare: &mut Bare, until_us: CaptureTime, time: &Timeline) -> Option<&[TapId]> {
-        let (path, seen_us) = (bare.shape.path, (bare.first_seen_us, bare.last_seen_us()));
-        let window = time.silent_before_us(bare.first_seen_us)..until_us;
+    pub fn mark_bare(&mut self, bare: &mut Bare, until: CaptureTime, time: &Timeline) -> Option<&[TapId]> {
+        let (path, seen) = (bare.shape.path, (bare.first_seen, bare.last_seen()));
+        let window = time.silent_before(bare.first_seen)..until;
         if self.tunnels.touch(&window, || path)
-            || self.unwatched.touches(|| Exposure::new(path, seen_us, window.clone()))
+            || self.unwatched.touches(|| Exposure::new(path, seen, window.clone()))
         {
             return None;
         }
-        let is_after_gap = self.may_hide_tries(bare.first_seen_us, window.clone(), time);
+        let is_after_gap = self.may_hide_tries(bare.first_seen, window.clone(), time);
         let (of_outages, gaps) = self.outages.during(window);
         bare.shape.partial_reasons.0 |= of_outages.0;
         bare.shape.scope = bare.partial_scope_under(bare.shape.partial_reasons, gaps);
@@ -99,15 +98,14 @@ impl Marks {
     #[inline(always)]
     pub fn may_hide_tries(
         &mut self,
-        began_us: CaptureTime,
+        began: CaptureTime,
         window: Range<CaptureTime>,
         time: &Timeline,
     ) -> bool {
-        let since_us = time.silent_before_us(time.tried_since_us(began_us)) + MICROSECOND;
+        let since = time.silent_before(time.tried_since(began)) + MICROSECOND;
         let has_begun =
-            self.unwatched.late_start_us().is_some_and(|us| (since_us..=window.start).contains(&us));
-        (has_begun || self.outages.has_ended(since_us, window))
-            && time.resumable_since_us(began_us) < began_us
+            self.unwatched.late_start().is_some_and(|instant| (since..=window.start).contains(&instant));
+        (has_begun || self.outages.has_ended(since, window)) && time.resumable_since(began) < began
     }
 
     /// Gives a connection's own `record` all the marks that it is exported with.
@@ -121,7 +119,7 @@ impl Marks {
     ) {
         let mut reasons = record.partial_reasons;
         // The summaries count it all the same, so only the exported record has this reason.
-        if self.may_hide_tries(began_us(record), window.clone(), time) {
+        if self.may_hide_tries(began(record), window.clone(), time) {
             reasons.insert(PartialReason::AfterGap);
         }
         let missing = self.add_reasons(conn, record, window, &mut reasons);
@@ -138,7 +136,7 @@ impl Marks {
         time: &Timeline,
     ) -> Record {
         let mut record = entry.record(time.rules());
-        let window = exposure::window_us(&entry.conn, &record, time.horizon_us(), time);
+        let window = exposure::window(&entry.conn, &record, time.horizon(), time);
         self.mark(&entry.conn, &mut record, window, time);
         record
     }
@@ -170,7 +168,7 @@ impl Marks {
         let (of_outages, gaps) = self.outages.during(window.clone());
         reasons.0 |= of_outages.0;
         // A later piece's counts also depend on the taps that saw only the pieces before it.
-        if let Some(piece) = conn.connection().filter(|_| record.resumed_from_us.is_some())
+        if let Some(piece) = conn.connection().filter(|_| record.resumed_from.is_some())
             && piece.earlier_taps().iter().any(|tap| !is_own(tap) && gaps.binary_search(tap).is_ok())
         {
             reasons.insert(PartialReason::EarlierTapGap);
@@ -178,7 +176,7 @@ impl Marks {
         if self.tunnels.touch(&window, || record.path) {
             reasons.insert(PartialReason::SkippedTunnel);
         }
-        let exposure = || Exposure::new(record.path, (began_us(record), record.last_seen_us), window.clone());
+        let exposure = || Exposure::new(record.path, (began(record), record.last_seen), window.clone());
         if !self.unwatched.touches(exposure) {
             return gaps.into();
         }
@@ -213,10 +211,10 @@ impl Marks {
 
     /// Reads its part of a delta of `version`.
     pub fn take(input: &mut &[u8], version: u8, time: &Timeline) -> Option<Marks> {
-        let mut marks = Marks { outages: FeedOutages::take(input, time.horizon_us())?, ..Marks::default() };
-        marks.outages.begin_round(time.clock_us());
+        let mut marks = Marks { outages: FeedOutages::take(input, time.horizon())?, ..Marks::default() };
+        marks.outages.begin_round(time.clock());
         if version >= 4 {
-            marks.tunnels = SkippedTunnels::take(input, time.horizon_us())?;
+            marks.tunnels = SkippedTunnels::take(input, time.horizon())?;
         }
         Some(marks)
     }
@@ -224,6 +222,6 @@ impl Marks {
 
 /// When a record's connection began, over all its pieces.
 #[inline]
-fn began_us(record: &Record) -> CaptureTime {
-    record.resumed_from_us.unwrap_or(record.first_seen_us)
+fn began(record: &Record) -> CaptureTime {
+    record.resumed_from.unwrap_or(record.first_seen)
 }

@@ -21,31 +21,31 @@ use crate::schedule::timeline::Timeline;
 pub(crate) struct FeedOutages {
     /// Sorted. A source's outages neither overlap nor touch.
     outages: Vec<Outage>,
-    latest_end_us: CaptureTime,
+    latest_end: CaptureTime,
     cached: CachedOverlap,
-    /// The earliest exposure among the connections that had a packet since `round_start_us`.
-    round_exposure_us: CaptureTime,
-    round_start_us: CaptureTime,
+    /// The earliest exposure among the connections that had a packet since `round_start`.
+    round_exposure: CaptureTime,
+    round_start: CaptureTime,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Outage {
     /// `None` for lost state.
     pub tap: Option<TapId>,
-    pub start_us: CaptureTime,
-    pub end_us: CaptureTime,
+    pub start: CaptureTime,
+    pub end: CaptureTime,
 }
 
 /// The last overlap that was computed, and the window starts and ends for which it holds too. While many taps
 /// are down, that saves a scan for nearly every record.
 #[derive(Default)]
 struct CachedOverlap {
-    starts_us: Range<CaptureTime>,
-    ends_us: Range<CaptureTime>,
+    starts: Range<CaptureTime>,
+    ends: Range<CaptureTime>,
     reasons: PartialReasons,
     taps: Taps,
     /// The latest end of an outage before the window, among the sources that have none in it.
-    earlier_end_us: CaptureTime,
+    earlier_end: CaptureTime,
 }
 
 impl FeedOutages {
@@ -57,17 +57,17 @@ impl FeedOutages {
         put(out, [self.outages.len() as u64]);
         for outage in &self.outages {
             put(out, [outage.tap.map_or(u64::MAX, u64::from)]);
-            put_times(out, [outage.start_us, outage.end_us]);
+            put_times(out, [outage.start, outage.end]);
         }
     }
 
-    /// Reads what [`put`](Self::put) wrote at `horizon_us`.
-    pub fn take(input: &mut &[u8], horizon_us: CaptureTime) -> Option<FeedOutages> {
+    /// Reads what [`put`](Self::put) wrote at `horizon`.
+    pub fn take(input: &mut &[u8], horizon: CaptureTime) -> Option<FeedOutages> {
         let mut all = FeedOutages::default();
         for _ in 0..take::<1>(input)?[0] {
             let [tap] = take(input)?;
-            let [start_us, end_us] = take_times(input)?;
-            all.declare(Outage { tap: tap.try_into().ok(), start_us, end_us }, horizon_us);
+            let [start, end] = take_times(input)?;
+            all.declare(Outage { tap: tap.try_into().ok(), start, end }, horizon);
         }
         Some(all)
     }
@@ -78,66 +78,63 @@ impl FeedOutages {
         self.outages.capacity() * (size_of::<Outage>() + size_of::<TapId>())
     }
 
-    pub fn declare(&mut self, mut new: Outage, horizon_us: CaptureTime) {
-        if new.start_us >= new.end_us {
+    pub fn declare(&mut self, mut new: Outage, horizon: CaptureTime) {
+        if new.start >= new.end {
             return;
         }
-        let first =
-            self.outages.partition_point(|outage| (outage.tap, outage.end_us) < (new.tap, new.start_us));
-        let last =
-            self.outages.partition_point(|outage| (outage.tap, outage.start_us) <= (new.tap, new.end_us));
+        let first = self.outages.partition_point(|outage| (outage.tap, outage.end) < (new.tap, new.start));
+        let last = self.outages.partition_point(|outage| (outage.tap, outage.start) <= (new.tap, new.end));
         if first < last {
-            new.start_us = new.start_us.min(self.outages[first].start_us);
-            new.end_us = new.end_us.max(self.outages[last - 1].end_us);
+            new.start = new.start.min(self.outages[first].start);
+            new.end = new.end.max(self.outages[last - 1].end);
         }
         self.outages.splice(first..last, [new]);
 
         let own = self.outages.partition_point(|outage| outage.tap < new.tap);
-        let begun =
-            self.outages.partition_point(|outage| (outage.tap, outage.start_us) < (new.tap, horizon_us));
+        let begun = self.outages.partition_point(|outage| (outage.tap, outage.start) < (new.tap, horizon));
         self.outages.drain(own..begun.saturating_sub(1).max(own));
-        self.latest_end_us = self.latest_end_us.max(new.end_us);
-        self.cached.starts_us = CaptureTime::ZERO..CaptureTime::ZERO;
+        self.latest_end = self.latest_end.max(new.end);
+        self.cached.starts = CaptureTime::ZERO..CaptureTime::ZERO;
     }
 
     /// Called for every connection that has had a packet.
     #[inline]
-    pub fn note_exposure(&mut self, since_us: CaptureTime) {
-        self.round_exposure_us = self.round_exposure_us.min(since_us);
+    pub fn note_exposure(&mut self, since: CaptureTime) {
+        self.round_exposure = self.round_exposure.min(since);
     }
 
     /// Forgets the outages that no open, dormant or future connection can overlap. Every open connection has had a
-    /// packet within the idle timeout, so a round of that length sees them all. `dormant_us` gives the earliest
+    /// packet within the idle timeout, so a round of that length sees them all. `dormant` gives the earliest
     /// exposure of the dormant ones.
     #[inline]
-    pub fn forget(&mut self, time: &Timeline, dormant_us: impl FnOnce() -> CaptureTime) {
-        let horizon_us = time.horizon_us();
-        if horizon_us < time.deadline_us(self.round_start_us) {
+    pub fn forget(&mut self, time: &Timeline, dormant: impl FnOnce() -> CaptureTime) {
+        let horizon = time.horizon();
+        if horizon < time.deadline(self.round_start) {
             return;
         }
-        let since_us = self.round_exposure_us.min(horizon_us);
+        let since = self.round_exposure.min(horizon);
         // Even while nothing is remembered: a longer resume window may follow, and will look this far back.
-        let picked_up_us = time.forgotten_before_us(since_us);
-        let since_us = if self.outages.is_empty() { since_us } else { since_us.min(dormant_us()) };
-        let since_us = picked_up_us.min(time.tried_since_us(since_us));
-        let needed_us = time.silent_before_us(since_us).saturating_sub(MICROSECOND);
-        self.outages.retain(|outage| outage.end_us > needed_us);
+        let picked_up = time.forgotten_before(since);
+        let since = if self.outages.is_empty() { since } else { since.min(dormant()) };
+        let since = picked_up.min(time.tried_since(since));
+        let needed = time.silent_before(since).saturating_sub(MICROSECOND);
+        self.outages.retain(|outage| outage.end > needed);
         self.outages.shrink_to_fit();
         self.cached = CachedOverlap::default();
-        self.begin_round(time.clock_us());
+        self.begin_round(time.clock());
     }
 
-    pub fn begin_round(&mut self, clock_us: CaptureTime) {
-        (self.round_start_us, self.round_exposure_us) = (clock_us, CaptureTime::MAX);
+    pub fn begin_round(&mut self, clock: CaptureTime) {
+        (self.round_start, self.round_exposure) = (clock, CaptureTime::MAX);
     }
 
     /// Whether any outage overlaps `window`, which ends at or after the horizon.
     #[inline]
     pub fn overlap(&mut self, window: Range<CaptureTime>) -> bool {
-        if self.latest_end_us <= window.start {
+        if self.latest_end <= window.start {
             return false;
         }
-        if !(self.cached.starts_us.contains(&window.start) && self.cached.ends_us.contains(&window.end)) {
+        if !(self.cached.starts.contains(&window.start) && self.cached.ends.contains(&window.end)) {
             self.compute_overlap(window);
         }
         !self.cached.reasons.is_empty()
@@ -149,14 +146,14 @@ impl FeedOutages {
         if self.overlap(window) { (self.cached.reasons, &self.cached.taps) } else { Default::default() }
     }
 
-    /// Whether an outage has ended in `since_us..=window.start`, at a source that has none in `window`.
+    /// Whether an outage has ended in `since..=window.start`, at a source that has none in `window`.
     #[inline]
-    pub fn has_ended(&mut self, since_us: CaptureTime, window: Range<CaptureTime>) -> bool {
-        if self.latest_end_us <= window.start {
-            return self.latest_end_us >= since_us;
+    pub fn has_ended(&mut self, since: CaptureTime, window: Range<CaptureTime>) -> bool {
+        if self.latest_end <= window.start {
+            return self.latest_end >= since;
         }
         self.overlap(window);
-        self.cached.earlier_end_us >= since_us
+        self.cached.earlier_end >= since
     }
 
     fn compute_overlap(&mut self, window: Range<CaptureTime>) {
@@ -169,24 +166,24 @@ impl FeedOutages {
             }
             at < edge
         }
-        let CachedOverlap { starts_us, ends_us, reasons, taps, earlier_end_us } = &mut self.cached;
-        (*starts_us, *ends_us, *reasons) = (
+        let CachedOverlap { starts, ends, reasons, taps, earlier_end } = &mut self.cached;
+        (*starts, *ends, *reasons) = (
             CaptureTime::ZERO..CaptureTime::MAX,
             CaptureTime::ZERO..CaptureTime::MAX,
             PartialReasons::default(),
         );
         taps.clear();
-        *earlier_end_us = CaptureTime::ZERO;
+        *earlier_end = CaptureTime::ZERO;
         for of_source in self.outages.chunk_by(|a, b| a.tap == b.tap) {
-            let (mut overlaps, mut ended_us) = (false, CaptureTime::ZERO);
+            let (mut overlaps, mut ended) = (false, CaptureTime::ZERO);
             for outage in of_source {
-                match below(window.start, outage.end_us, starts_us) {
-                    true => overlaps |= !below(window.end, outage.start_us + MICROSECOND, ends_us),
-                    false => ended_us = outage.end_us,
+                match below(window.start, outage.end, starts) {
+                    true => overlaps |= !below(window.end, outage.start + MICROSECOND, ends),
+                    false => ended = outage.end,
                 }
             }
             match of_source[0].tap {
-                _ if !overlaps => *earlier_end_us = ended_us.max(*earlier_end_us),
+                _ if !overlaps => *earlier_end = ended.max(*earlier_end),
                 Some(tap) => {
                     reasons.insert(PartialReason::TapGap);
                     taps.push(tap);

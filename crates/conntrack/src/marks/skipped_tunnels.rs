@@ -25,22 +25,22 @@ impl SkippedTunnels {
         self.0.iter().for_each(|span| put_times(out, [span.start, span.end]));
     }
 
-    /// Reads what [`put`](Self::put) wrote at `horizon_us`.
-    pub fn take(input: &mut &[u8], horizon_us: CaptureTime) -> Option<SkippedTunnels> {
+    /// Reads what [`put`](Self::put) wrote at `horizon`.
+    pub fn take(input: &mut &[u8], horizon: CaptureTime) -> Option<SkippedTunnels> {
         let mut all = SkippedTunnels::default();
         for _ in 0..take::<1>(input)?[0] {
-            let [start_us, end_us] = take_times(input)?;
-            all.declare(start_us..end_us, horizon_us);
+            let [start, end] = take_times(input)?;
+            all.declare(start..end, horizon);
         }
         Some(all)
     }
 
-    pub fn declare(&mut self, new: Range<CaptureTime>, horizon_us: CaptureTime) {
+    pub fn declare(&mut self, new: Range<CaptureTime>, horizon: CaptureTime) {
         let first = self.0.partition_point(|span| span.end < new.start);
         let last = self.0.partition_point(|span| span.start <= new.end).max(first);
         let joined = self.0[first..last].iter().fold(new, |a, b| a.start.min(b.start)..a.end.max(b.end));
         self.0.splice(first..last, [joined]);
-        self.0.drain(..self.0.partition_point(|span| span.start < horizon_us).saturating_sub(1));
+        self.0.drain(..self.0.partition_point(|span| span.start < horizon).saturating_sub(1));
     }
 
     /// Whether a record with this window and path is marked.

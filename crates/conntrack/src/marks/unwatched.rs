@@ -19,25 +19,22 @@ pub struct CaptureSpans(Option<Arc<Run>>);
 struct Run {
     by_tap: Vec<(TapId, Range<CaptureTime>)>,
     /// The time that all taps cover.
-    common_us: Range<CaptureTime>,
+    common: Range<CaptureTime>,
     /// The first frame of any tap.
-    first_us: CaptureTime,
+    first: CaptureTime,
 }
 
 impl FromIterator<(TapId, CaptureSpan)> for CaptureSpans {
     fn from_iter<I: IntoIterator<Item = (TapId, CaptureSpan)>>(spans: I) -> CaptureSpans {
-        let mut run = Run {
-            by_tap: Vec::new(),
-            common_us: CaptureTime::ZERO..CaptureTime::MAX,
-            first_us: CaptureTime::MAX,
-        };
-        for (tap, CaptureSpan { from_us, until_us, first_us }) in spans {
-            run.by_tap.push((tap, from_us..until_us));
-            run.common_us = run.common_us.start.max(from_us)..run.common_us.end.min(until_us);
-            run.first_us = run.first_us.min(first_us);
+        let mut run =
+            Run { by_tap: Vec::new(), common: CaptureTime::ZERO..CaptureTime::MAX, first: CaptureTime::MAX };
+        for (tap, CaptureSpan { from, until, first }) in spans {
+            run.by_tap.push((tap, from..until));
+            run.common = run.common.start.max(from)..run.common.end.min(until);
+            run.first = run.first.min(first);
         }
         // A lone capture is the whole run.
-        let can_mark = run.by_tap.len() > 1 && run.common_us != (CaptureTime::ZERO..CaptureTime::MAX);
+        let can_mark = run.by_tap.len() > 1 && run.common != (CaptureTime::ZERO..CaptureTime::MAX);
         CaptureSpans(can_mark.then(|| Arc::new(run)))
     }
 }
@@ -46,17 +43,17 @@ impl FromIterator<(TapId, CaptureSpan)> for CaptureSpans {
 #[derive(Clone)]
 pub(crate) struct Exposure {
     /// Its first and last packet.
-    seen_us: (CaptureTime, CaptureTime),
+    seen: (CaptureTime, CaptureTime),
     /// When a packet could have belonged to it.
     window: Range<CaptureTime>,
 }
 
 impl Exposure {
     #[inline]
-    pub fn new(path: Path, seen_us: (CaptureTime, CaptureTime), window: Range<CaptureTime>) -> Exposure {
+    pub fn new(path: Path, seen: (CaptureTime, CaptureTime), window: Range<CaptureTime>) -> Exposure {
         // Nothing dates the direction that a one-way record lacks.
-        let seen_us = if path == Path::OneWay { (window.start, window.end) } else { seen_us };
-        Exposure { seen_us, window }
+        let seen = if path == Path::OneWay { (window.start, window.end) } else { seen };
+        Exposure { seen, window }
     }
 }
 
@@ -64,19 +61,19 @@ impl Exposure {
 pub(crate) struct Unwatched {
     spans: CaptureSpans,
     /// How far two taps' clocks may differ.
-    tolerance_us: Micros,
+    tolerance: Micros,
     /// Set while the end of the run closes the records that are still open.
     pub is_finishing: bool,
 }
 
 impl Unwatched {
-    pub fn new(spans: CaptureSpans, tolerance_us: Micros) -> Unwatched {
-        Unwatched { spans, tolerance_us, is_finishing: false }
+    pub fn new(spans: CaptureSpans, tolerance: Micros) -> Unwatched {
+        Unwatched { spans, tolerance, is_finishing: false }
     }
 
     #[inline]
     pub fn touches(&self, record: impl FnOnce() -> Exposure) -> bool {
-        self.spans.0.as_deref().is_some_and(|run| self.exceeds(run, &run.common_us, &record()))
+        self.spans.0.as_deref().is_some_and(|run| self.exceeds(run, &run.common, &record()))
     }
 
     /// The taps that may have missed packets of a record.
@@ -94,27 +91,27 @@ impl Unwatched {
 
     /// When the last capture began, if it did so too late for clocks to explain.
     #[inline]
-    pub fn late_start_us(&self) -> Option<CaptureTime> {
+    pub fn late_start(&self) -> Option<CaptureTime> {
         let run = self.spans.0.as_deref()?;
-        self.is_late(run, &run.common_us).then_some(run.common_us.start)
+        self.is_late(run, &run.common).then_some(run.common.start)
     }
 
     #[inline]
     fn is_late(&self, run: &Run, span: &Range<CaptureTime>) -> bool {
-        span.start > run.first_us.saturating_add(self.tolerance_us)
+        span.start > run.first.saturating_add(self.tolerance)
     }
 
     #[inline]
     fn exceeds(&self, run: &Run, span: &Range<CaptureTime>, record: &Exposure) -> bool {
-        let (Exposure { seen_us: (first_us, last_us), window }, tolerance_us) = (record, self.tolerance_us);
-        let is_near_start = span.start > CaptureTime::ZERO
-            && window.start.max(*first_us) < span.start.saturating_add(tolerance_us);
+        let (Exposure { seen: (first, last), window }, tolerance) = (record, self.tolerance);
+        let is_near_start =
+            span.start > CaptureTime::ZERO && window.start.max(*first) < span.start.saturating_add(tolerance);
         let is_before_start = window.start < span.start && self.is_late(run, span);
         // A capture's end is sure to be known only once the analysis has passed it. Heeding it sooner would make the
         // records depend on how far ahead the files were read.
         let knows_end = self.is_finishing || window.end > span.end;
-        let is_near_end = knows_end && last_us.saturating_add(tolerance_us) >= span.end;
-        let is_after_end = window.end > span.end.saturating_add(tolerance_us);
+        let is_near_end = knows_end && last.saturating_add(tolerance) >= span.end;
+        let is_after_end = window.end > span.end.saturating_add(tolerance);
         is_near_start || is_before_start || is_near_end || is_after_end
     }
 }

@@ -2,45 +2,45 @@
 
 use std::ops::Range;
 
-use crosstap_tcp::{MAX_BACK_OFF_US, MAX_RETRY_SILENCE_US, Rules};
+use crosstap_tcp::{MAX_BACK_OFF, MAX_RETRY_SILENCE, Rules};
 use crosstap_timing::{CaptureTime, Micros};
 
-use super::{Period, Schedule, before_us, begun, lapse_us, lapsed_before_us};
+use super::{Period, Schedule, before, begun, lapse, lapsed_before};
 
 /// How far a tracker has come in its schedule. Its answers ignore the periods ahead, so they do not depend on
 /// how early it learns of them.
 pub(crate) struct Timeline {
     schedule: Schedule,
-    horizon_us: CaptureTime,
-    clock_us: CaptureTime,
+    horizon: CaptureTime,
+    clock: CaptureTime,
     rules: Rules,
     /// How many periods it has entered.
     entered: usize,
     current: Period,
-    next_us: CaptureTime,
+    next: CaptureTime,
     /// What had lapsed when the current period began.
-    silent_before_us: CaptureTime,
-    forgotten_before_us: CaptureTime,
+    silent_before: CaptureTime,
+    forgotten_before: CaptureTime,
 }
 
 impl Timeline {
-    /// That of a tracker that has reached `horizon_us`.
-    pub fn at(schedule: Schedule, horizon_us: CaptureTime, clock_us: CaptureTime) -> Timeline {
-        let entered = begun(&schedule.periods, horizon_us).len();
-        Timeline::after(schedule, entered, horizon_us, clock_us)
+    /// That of a tracker that has reached `horizon`.
+    pub fn at(schedule: Schedule, horizon: CaptureTime, clock: CaptureTime) -> Timeline {
+        let entered = begun(&schedule.periods, horizon).len();
+        Timeline::after(schedule, entered, horizon, clock)
     }
 
-    fn after(schedule: Schedule, entered: usize, horizon_us: CaptureTime, clock_us: CaptureTime) -> Timeline {
+    fn after(schedule: Schedule, entered: usize, horizon: CaptureTime, clock: CaptureTime) -> Timeline {
         let current = schedule.periods[entered - 1];
         Timeline {
-            horizon_us,
-            clock_us,
+            horizon,
+            clock,
             rules: schedule.rules(current),
             entered,
             current,
-            next_us: schedule.periods.get(entered).map_or(CaptureTime::MAX, |next| next.from_us),
-            silent_before_us: schedule.silent_before_us(current.from_us),
-            forgotten_before_us: schedule.forgotten_before_us(current.from_us),
+            next: schedule.periods.get(entered).map_or(CaptureTime::MAX, |next| next.from),
+            silent_before: schedule.silent_before(current.from),
+            forgotten_before: schedule.forgotten_before(current.from),
             schedule,
         }
     }
@@ -57,92 +57,88 @@ impl Timeline {
 
     /// Every record that was due by this time has been closed.
     #[inline]
-    pub fn horizon_us(&self) -> CaptureTime {
-        self.horizon_us
+    pub fn horizon(&self) -> CaptureTime {
+        self.horizon
     }
 
     /// Every packet analysed so far lies before this time. Inside a step it is ahead of the horizon.
     #[inline]
-    pub fn clock_us(&self) -> CaptureTime {
-        self.clock_us
+    pub fn clock(&self) -> CaptureTime {
+        self.clock
     }
 
-    pub fn advance_horizon(&mut self, horizon_us: CaptureTime) {
-        self.horizon_us = horizon_us;
-        self.advance_clock(horizon_us);
+    pub fn advance_horizon(&mut self, horizon: CaptureTime) {
+        self.horizon = horizon;
+        self.advance_clock(horizon);
     }
 
-    pub fn advance_clock(&mut self, clock_us: CaptureTime) {
-        self.clock_us = self.clock_us.max(clock_us);
+    pub fn advance_clock(&mut self, clock: CaptureTime) {
+        self.clock = self.clock.max(clock);
     }
 
     /// The time for which a cluster keeps a delta that is taken now.
-    pub fn delta_lifetime_us(&self) -> Range<CaptureTime> {
-        self.horizon_us..self.deadline_us(self.horizon_us)
+    pub fn delta_lifetime(&self) -> Range<CaptureTime> {
+        self.horizon..self.deadline(self.horizon)
     }
 
     /// When the next period begins, or never.
     #[inline]
-    pub fn next_period_us(&self) -> CaptureTime {
-        self.next_us
+    pub fn next_period(&self) -> CaptureTime {
+        self.next
     }
 
     /// Returns the period that it leaves.
     pub fn enter_next_period(&mut self) -> Period {
-        let next = Timeline::after(self.schedule.clone(), self.entered + 1, self.horizon_us, self.clock_us);
+        let next = Timeline::after(self.schedule.clone(), self.entered + 1, self.horizon, self.clock);
         std::mem::replace(self, next).current
     }
 
     /// The first instant at which a packet can no longer join a connection.
     #[inline]
-    pub fn deadline_us(&self, last_seen_us: CaptureTime) -> CaptureTime {
-        if last_seen_us >= self.current.from_us {
-            return last_seen_us.saturating_add(self.current.idle_timeout_us);
+    pub fn deadline(&self, last_seen: CaptureTime) -> CaptureTime {
+        if last_seen >= self.current.from {
+            return last_seen.saturating_add(self.current.idle_timeout);
         }
-        lapse_us(self.entered(), last_seen_us, Period::idle_us)
+        lapse(self.entered(), last_seen, Period::idle)
     }
 
-    /// At `now_us`, the connections last seen before the returned time have expired. It is also the earliest
-    /// time of a packet that could belong to a connection first seen at `now_us`.
+    /// At `now`, the connections last seen before the returned time have expired. It is also the earliest
+    /// time of a packet that could belong to a connection first seen at `now`.
     #[inline]
-    pub fn silent_before_us(&self, now_us: CaptureTime) -> CaptureTime {
-        self.lapsed_before_us(now_us, self.silent_before_us, Period::idle_us)
+    pub fn silent_before(&self, now: CaptureTime) -> CaptureTime {
+        self.lapsed_before(now, self.silent_before, Period::idle)
     }
 
     #[inline]
-    pub fn forgotten_before_us(&self, now_us: CaptureTime) -> CaptureTime {
-        self.lapsed_before_us(now_us, self.forgotten_before_us, Period::remembered_us)
+    pub fn forgotten_before(&self, now: CaptureTime) -> CaptureTime {
+        self.lapsed_before(now, self.forgotten_before, Period::remembered)
     }
 
-    /// The earliest last packet of an earlier piece that a packet at `now_us` could resume; `now_us` if
+    /// The earliest last packet of an earlier piece that a packet at `now` could resume; `now` if
     /// nothing is remembered.
-    pub fn resumable_since_us(&self, now_us: CaptureTime) -> CaptureTime {
-        Some(self.forgotten_before_us(now_us))
-            .filter(|&since_us| since_us < self.silent_before_us(now_us))
-            .unwrap_or(now_us)
+    pub fn resumable_since(&self, now: CaptureTime) -> CaptureTime {
+        Some(self.forgotten_before(now)).filter(|&since| since < self.silent_before(now)).unwrap_or(now)
     }
 
-    /// The earliest first try of a handshake that a packet at `now_us` could be known to retry: its last try is
+    /// The earliest first try of a handshake that a packet at `now` could be known to retry: its last try is
     /// one silence back, and was remembered because of the back-off before it.
     #[inline]
-    pub fn tried_since_us(&self, now_us: CaptureTime) -> CaptureTime {
-        let back_us = |from_us: CaptureTime, most_us| {
-            self.forgotten_before_us(from_us).max(from_us.saturating_sub(most_us))
-        };
-        back_us(back_us(now_us, MAX_RETRY_SILENCE_US), MAX_BACK_OFF_US)
+    pub fn tried_since(&self, now: CaptureTime) -> CaptureTime {
+        let back = |from: CaptureTime, most| self.forgotten_before(from).max(from.saturating_sub(most));
+        back(back(now, MAX_RETRY_SILENCE), MAX_BACK_OFF)
     }
 
     #[inline]
-    fn lapsed_before_us(
+    fn lapsed_before(
         &self,
-        now_us: CaptureTime,
-        earlier_us: CaptureTime,
-        limit_us: fn(&Period) -> Micros,
+        now: CaptureTime,
+        earlier: CaptureTime,
+        limit: fn(&Period) -> Micros,
     ) -> CaptureTime {
-        if now_us >= self.current.from_us {
-            return before_us(now_us, limit_us(&self.current)).max(earlier_us);
+        if now >= self.current.from {
+            return before(now, limit(&self.current)).max(earlier);
         }
-        lapsed_before_us(self.entered(), now_us, limit_us)
+        lapsed_before(self.entered(), now, limit)
     }
 
     fn entered(&self) -> &[Period] {
@@ -151,8 +147,8 @@ impl Timeline {
 
     /// Until when to remember an evicted key whose deadline was worked out in an earlier period. A handshake's
     /// retry that would have joined it then may resume it under a shorter timeout.
-    pub fn moved_deadline_us(&self, deadline_us: CaptureTime, then: Period) -> CaptureTime {
-        let last_seen_us = deadline_us.saturating_sub(then.idle_timeout_us);
-        self.deadline_us(last_seen_us).max(deadline_us.min(last_seen_us.saturating_add(MAX_RETRY_SILENCE_US)))
+    pub fn moved_deadline(&self, deadline: CaptureTime, then: Period) -> CaptureTime {
+        let last_seen = deadline.saturating_sub(then.idle_timeout);
+        self.deadline(last_seen).max(deadline.min(last_seen.saturating_add(MAX_RETRY_SILENCE)))
     }
 }

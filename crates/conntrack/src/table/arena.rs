@@ -27,7 +27,7 @@ pub(crate) struct Arena {
 struct Chunk {
     bytes: Vec<u8>,
     /// The sweep at this line ends the last of its baselines.
-    until_us: CaptureTime,
+    until: CaptureTime,
 }
 
 /// A baseline's place in an [`Arena`]: its chunk's number, and then one more than its start, in as many bits as
@@ -36,13 +36,13 @@ struct Chunk {
 pub(crate) struct Place(NonZeroU32);
 
 impl Arena {
-    /// Keeps `bytes`, which are not empty, until the horizon reaches `until_us`.
-    pub fn add(&mut self, bytes: &[u8], until_us: CaptureTime) -> Place {
+    /// Keeps `bytes`, which are not empty, until the horizon reaches `until`.
+    pub fn add(&mut self, bytes: &[u8], until: CaptureTime) -> Place {
         let most_bytes = 1 + size_of::<u64>() + bytes.len();
         if self.chunks.back().is_none_or(|last| last.bytes.len() + most_bytes > CHUNK_BYTES) {
             assert!(self.chunks.len() < MAX_CHUNKS as usize, "a shard has over 4 GB of baselines");
             let chunk =
-                Chunk { bytes: Vec::with_capacity(CHUNK_BYTES.max(most_bytes)), until_us: CaptureTime::ZERO };
+                Chunk { bytes: Vec::with_capacity(CHUNK_BYTES.max(most_bytes)), until: CaptureTime::ZERO };
             self.chunk_bytes += allocated_bytes(chunk.bytes.capacity());
             self.chunks.push_back(chunk);
         }
@@ -51,7 +51,7 @@ impl Arena {
         let place =
             self.freed.wrapping_add(at as u32) % MAX_CHUNKS * CHUNK_BYTES as u32 + chunk.bytes.len() as u32;
         put_with_length(&mut chunk.bytes, |out| out.extend_from_slice(bytes));
-        chunk.until_us = chunk.until_us.max(until_us);
+        chunk.until = chunk.until.max(until);
         Place(NonZeroU32::MIN.saturating_add(place))
     }
 
@@ -64,10 +64,10 @@ impl Arena {
         take_with_length(&mut &chunk.bytes[place as usize % CHUNK_BYTES..])
     }
 
-    /// Frees what the sweeps up to `horizon_us` have ended.
+    /// Frees what the sweeps up to `horizon` have ended.
     #[inline]
-    pub fn free(&mut self, horizon_us: CaptureTime) {
-        while let Some(chunk) = self.chunks.pop_front_if(|chunk| chunk.until_us <= horizon_us) {
+    pub fn free(&mut self, horizon: CaptureTime) {
+        while let Some(chunk) = self.chunks.pop_front_if(|chunk| chunk.until <= horizon) {
             self.chunk_bytes -= allocated_bytes(chunk.bytes.capacity());
             self.freed = self.freed.wrapping_add(1);
             if self.chunks.is_empty() {

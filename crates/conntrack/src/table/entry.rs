@@ -121,11 +121,11 @@ pub(crate) trait Tracked: Sized {
     /// The kinds of table have disjoint slot numbers, starting here.
     const FIRST_SLOT: u32;
 
-    fn first_seen_us(&self) -> CaptureTime;
-    fn last_seen_us(&self) -> CaptureTime;
+    fn first_seen(&self) -> CaptureTime;
+    fn last_seen(&self) -> CaptureTime;
     /// An outage that ends within one idle timeout before this time, or later, may have changed the record.
     /// It is the time of the first packet, unless a sibling's taint or an earlier piece moved it back.
-    fn exposed_since_us(&self) -> CaptureTime;
+    fn exposed_since(&self) -> CaptureTime;
     fn rank(&self) -> EvictionRank;
     fn heap_bytes(&self) -> usize;
     fn prefetch_heap(&self) {}
@@ -173,18 +173,18 @@ impl Tracked for Compact {
     const FIRST_SLOT: u32 = 0;
 
     #[inline]
-    fn first_seen_us(&self) -> CaptureTime {
-        { self.0 }.first_seen_us()
+    fn first_seen(&self) -> CaptureTime {
+        { self.0 }.first_seen()
     }
 
     #[inline]
-    fn last_seen_us(&self) -> CaptureTime {
-        { self.0 }.last_seen_us()
+    fn last_seen(&self) -> CaptureTime {
+        { self.0 }.last_seen()
     }
 
     #[inline]
-    fn exposed_since_us(&self) -> CaptureTime {
-        self.first_seen_us()
+    fn exposed_since(&self) -> CaptureTime {
+        self.first_seen()
     }
 
     #[inline]
@@ -212,7 +212,7 @@ impl Tracked for Compact {
 pub(crate) struct Full {
     pub connection: Connection,
     /// Earlier than the first packet if it is a later piece, or an older connection on its key has tainted it.
-    pub exposed_since_us: CaptureTime,
+    pub exposed_since: CaptureTime,
     /// Present if it has booked traffic, and has had a packet since or is not counted yet.
     pub baseline: Option<Place>,
     /// What patches call it, once a delta holds it whole.
@@ -222,7 +222,7 @@ pub(crate) struct Full {
 impl Full {
     #[inline]
     pub fn new(connection: Connection) -> Full {
-        Full { exposed_since_us: connection.first_seen_us(), connection, baseline: None, serial: None }
+        Full { exposed_since: connection.first_seen(), connection, baseline: None, serial: None }
     }
 }
 
@@ -230,18 +230,18 @@ impl Tracked for Full {
     const FIRST_SLOT: u32 = 1 << 31;
 
     #[inline]
-    fn first_seen_us(&self) -> CaptureTime {
-        self.connection.first_seen_us()
+    fn first_seen(&self) -> CaptureTime {
+        self.connection.first_seen()
     }
 
     #[inline]
-    fn last_seen_us(&self) -> CaptureTime {
-        self.connection.last_seen_us()
+    fn last_seen(&self) -> CaptureTime {
+        self.connection.last_seen()
     }
 
     #[inline]
-    fn exposed_since_us(&self) -> CaptureTime {
-        self.exposed_since_us
+    fn exposed_since(&self) -> CaptureTime {
+        self.exposed_since
     }
 
     #[inline]

@@ -19,13 +19,13 @@ pub(crate) struct Table<const N: usize, S> {
     /// The share of `heap_bytes` and of the pages that strays take.
     stray_bytes: usize,
     /// No entry was last seen before this.
-    earliest_us: CaptureTime,
+    earliest: CaptureTime,
 }
 
 struct Page<const N: usize, S> {
     entries: Vec<Entry<N, S>>,
     /// No entry of each rank was last seen before this.
-    earliest_us: [CaptureTime; EvictionRank::COUNT],
+    earliest: [CaptureTime; EvictionRank::COUNT],
     /// One bit per entry that changed since the last delta.
     changed: u64,
     /// One bit per entry that has had patches since a delta last held it whole. It is not `changed` by those.
@@ -35,7 +35,7 @@ struct Page<const N: usize, S> {
 /// An entry that is due to leave.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Due {
-    pub last_seen_us: CaptureTime,
+    pub last_seen: CaptureTime,
     pub slot: u32,
 }
 
@@ -47,7 +47,7 @@ impl<const N: usize, S> Default for Table<N, S> {
             changed: 0,
             heap_bytes: 0,
             stray_bytes: 0,
-            earliest_us: CaptureTime::MAX,
+            earliest: CaptureTime::MAX,
         }
     }
 }
@@ -97,8 +97,8 @@ impl<const N: usize, S: Tracked> Table<N, S> {
         self.changed = self.len;
     }
 
-    pub fn earliest_us(&self) -> CaptureTime {
-        self.earliest_us
+    pub fn earliest(&self) -> CaptureTime {
+        self.earliest
     }
 
     #[inline]
@@ -183,7 +183,7 @@ impl<const N: usize, S: Tracked> Table<N, S> {
         }
         self.heap_bytes += entry.conn.heap_bytes();
         self.stray_bytes += Self::stray_bytes_of(&entry);
-        self.earliest_us = self.earliest_us.min(entry.conn.last_seen_us());
+        self.earliest = self.earliest.min(entry.conn.last_seen());
         let page = &mut self.pages[self.len / Self::PAGE];
         page.entries.push(entry);
         page.changed |= 1 << at;
@@ -229,61 +229,50 @@ impl<const N: usize, S: Tracked> Table<N, S> {
     }
 
     pub fn begin_expiry(&mut self) -> usize {
-        self.earliest_us = CaptureTime::MAX;
+        self.earliest = CaptureTime::MAX;
         self.pages.len()
     }
 
-    /// Lists the entries last seen before `cutoff_us` in the pages below `*pages`, highest slot first,
+    /// Lists the entries last seen before `cutoff` in the pages below `*pages`, highest slot first,
     /// until it has `limit`. The caller removes them in that order and calls again until `*pages` is zero,
     /// having started at what `begin_expiry` returned.
-    pub fn list_expired(
-        &mut self,
-        cutoff_us: CaptureTime,
-        pages: &mut usize,
-        limit: usize,
-        due: &mut Vec<Due>,
-    ) {
+    pub fn list_expired(&mut self, cutoff: CaptureTime, pages: &mut usize, limit: usize, due: &mut Vec<Due>) {
         while *pages > 0 && due.len() < limit {
             *pages -= 1;
             if let Some(ahead) = pages.checked_sub(2).map(|ahead| &self.pages[ahead])
-                && ahead.earliest_us() < cutoff_us
+                && ahead.earliest() < cutoff
             {
                 ahead.entries.iter().for_each(prefetch);
             }
             let page = &mut self.pages[*pages];
-            if page.earliest_us() < cutoff_us {
+            if page.earliest() < cutoff {
                 page.list_leaving(
-                    |last_seen_us, _| last_seen_us < cutoff_us,
-                    |last_seen_us, at| due.push(Due { last_seen_us, slot: Self::slot(*pages, at) }),
+                    |last_seen, _| last_seen < cutoff,
+                    |last_seen, at| due.push(Due { last_seen, slot: Self::slot(*pages, at) }),
                 );
             }
-            self.earliest_us = self.earliest_us.min(page.earliest_us());
+            self.earliest = self.earliest.min(page.earliest());
         }
     }
 
     /// Each page's lower bound for `rank`, leaving out pages known to have no such entry.
-    pub fn bounds_us(&self, rank: EvictionRank) -> impl Iterator<Item = CaptureTime> {
+    pub fn bounds(&self, rank: EvictionRank) -> impl Iterator<Item = CaptureTime> {
         self.pages
             .iter()
-            .map(move |page| page.earliest_us[rank as usize])
+            .map(move |page| page.earliest[rank as usize])
             .filter(|&bound| bound != CaptureTime::MAX)
     }
 
-    /// Lists the entries of `rank` last seen during `times_us`; any seen earlier have been listed before.
+    /// Lists the entries of `rank` last seen during `times`; any seen earlier have been listed before.
     /// The caller removes each, or hands it to `keep`.
-    pub fn list_silent(
-        &mut self,
-        rank: EvictionRank,
-        times_us: Range<CaptureTime>,
-        mut list: impl FnMut(Due),
-    ) {
+    pub fn list_silent(&mut self, rank: EvictionRank, times: Range<CaptureTime>, mut list: impl FnMut(Due)) {
         for (number, page) in self.pages.iter_mut().enumerate() {
-            if page.earliest_us[rank as usize] < times_us.end {
+            if page.earliest[rank as usize] < times.end {
                 page.list_leaving(
-                    |last_seen_us, own_rank| last_seen_us < times_us.end && own_rank == rank,
-                    |last_seen_us, at| {
-                        if last_seen_us >= times_us.start {
-                            list(Due { last_seen_us, slot: Self::slot(number, at) });
+                    |last_seen, own_rank| last_seen < times.end && own_rank == rank,
+                    |last_seen, at| {
+                        if last_seen >= times.start {
+                            list(Due { last_seen, slot: Self::slot(number, at) });
                         }
                     },
                 );
@@ -326,7 +315,7 @@ impl<const N: usize, S: Tracked> Table<N, S> {
         }
         self.pages.push(Page {
             entries: Vec::with_capacity(Self::PAGE),
-            earliest_us: [CaptureTime::MAX; EvictionRank::COUNT],
+            earliest: [CaptureTime::MAX; EvictionRank::COUNT],
             changed: 0,
             patched: 0,
         });
@@ -353,8 +342,8 @@ impl<const N: usize, S: Tracked> Table<N, S> {
 
 impl<const N: usize, S: Tracked> Page<N, S> {
     #[inline]
-    fn earliest_us(&self) -> CaptureTime {
-        self.earliest_us.into_iter().fold(CaptureTime::MAX, CaptureTime::min)
+    fn earliest(&self) -> CaptureTime {
+        self.earliest.into_iter().fold(CaptureTime::MAX, CaptureTime::min)
     }
 
     /// Lists the entries that `leave`, last first, and makes the bounds exact for the rest.
@@ -364,24 +353,24 @@ impl<const N: usize, S: Tracked> Page<N, S> {
         leave: impl Fn(CaptureTime, EvictionRank) -> bool,
         mut list: impl FnMut(CaptureTime, usize),
     ) {
-        let mut earliest_us = [CaptureTime::MAX; EvictionRank::COUNT];
+        let mut earliest = [CaptureTime::MAX; EvictionRank::COUNT];
         for (at, Entry { conn, .. }) in self.entries.iter().enumerate().rev() {
-            let (last_seen_us, rank) = (conn.last_seen_us(), conn.rank());
-            if leave(last_seen_us, rank) {
-                list(last_seen_us, at);
+            let (last_seen, rank) = (conn.last_seen(), conn.rank());
+            if leave(last_seen, rank) {
+                list(last_seen, at);
             } else {
-                earliest_us[rank as usize] = earliest_us[rank as usize].min(last_seen_us);
+                earliest[rank as usize] = earliest[rank as usize].min(last_seen);
             }
         }
-        self.earliest_us = earliest_us;
+        self.earliest = earliest;
     }
 
     /// Makes the bounds hold for the entry at `at`.
     #[inline]
     fn lower_bound_to(&mut self, at: usize) {
         let conn = &self.entries[at].conn;
-        let bound = &mut self.earliest_us[conn.rank() as usize];
-        *bound = conn.last_seen_us().min(*bound);
+        let bound = &mut self.earliest[conn.rank() as usize];
+        *bound = conn.last_seen().min(*bound);
     }
 }
 

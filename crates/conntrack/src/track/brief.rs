@@ -12,7 +12,7 @@ use crosstap_tcp::{HalfOpen, Sighting};
 use crosstap_timing::CaptureTime;
 
 use super::state::TrackerState;
-use crate::booking::lines::{closes_unswept, next_line_us};
+use crate::booking::lines::{closes_unswept, next_line};
 use crate::table::{LookUp, SlotHint, Store};
 
 impl<const N: usize> Store<N> {
@@ -83,8 +83,8 @@ impl<const N: usize> Store<N> {
     ) -> bool {
         let &[(tap, first), .., (_, last)] = sightings else { return false };
         let may_be_brief = last.flags.any(Flags::SYN | Flags::RST)
-            && last.time_us < next_line_us(first.time_us)
-            && closes_unswept(first.time_us, last.time_us, &state.time);
+            && last.time < next_line(first.time)
+            && closes_unswept(first.time, last.time, &state.time);
         let Some(mut half_open) =
             may_be_brief.then(|| HalfOpen::open(tap, first, state.time.rules())).flatten()
         else {
@@ -104,22 +104,22 @@ impl<const N: usize> Store<N> {
         half_open: HalfOpen,
         state: &mut TrackerState,
     ) -> bool {
-        let is_brief = closes_unswept(first.time_us, half_open.last_seen_us(), &state.time)
-            && !state.early.has_exported(first.time_us)
-            && first.time_us >= state.early.brief_count().0
+        let is_brief = closes_unswept(first.time, half_open.last_seen(), &state.time)
+            && !state.early.has_exported(first.time)
+            && first.time >= state.early.brief_count().0
             && !state.dormant.concerns(key, hash, first)
             && !state.follows_eviction(hash, first, None);
-        state.marks.note_exposure(first.time_us);
+        state.marks.note_exposure(first.time);
         is_brief && self.brief.push(key, hash, half_open, &state.hasher)
     }
 
-    /// Moves those that began before `before_us` into the compact table.
-    pub fn move_brief(&mut self, before_us: CaptureTime, state: &TrackerState) {
+    /// Moves those that began before `before` into the compact table.
+    pub fn move_brief(&mut self, before: CaptureTime, state: &TrackerState) {
         let hasher = &state.hasher;
-        if self.brief.earliest_us() < before_us {
+        if self.brief.earliest() < before {
             let mut log = std::mem::take(&mut self.brief);
             log.has_moved_any = true;
-            log.drain(before_us, HalfOpen::first_seen_us, |key, half_open| {
+            log.drain(before, HalfOpen::first_seen, |key, half_open| {
                 self.insert(hasher.hash(key), state.early.brief_entry(key, half_open), hasher);
             });
             self.brief = log;

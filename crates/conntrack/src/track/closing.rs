@@ -37,7 +37,7 @@ impl<const N: usize> Store<N> {
             self.find(&key, hash, |sibling| siblings.push(sibling));
             if !siblings.is_empty() {
                 // Then no record begins with them, and nothing would show that it was to be remembered.
-                state.dormant.note_evicted_attempt(hash, state.time.clock_us());
+                state.dormant.note_evicted_attempt(hash, state.time.clock());
             }
             siblings
                 .into_iter()
@@ -85,19 +85,19 @@ impl<const N: usize> Store<N> {
         full.drain(|entry| state.close(entry, state.hasher.hash(&entry.key), cause, out));
     }
 
-    /// Closes those last seen before `cutoff_us`. A restore must know by that time alone that they are gone.
+    /// Closes those last seen before `cutoff`. A restore must know by that time alone that they are gone.
     #[inline]
     pub fn close_brief(
         &mut self,
-        cutoff_us: CaptureTime,
+        cutoff: CaptureTime,
         cause: CloseCause,
         state: &mut TrackerState,
         out: Emit,
     ) {
-        if self.brief.earliest_us() < cutoff_us {
+        if self.brief.earliest() < cutoff {
             self.brief.drain(
-                cutoff_us,
-                HalfOpen::last_seen_us,
+                cutoff,
+                HalfOpen::last_seen,
                 #[inline(always)]
                 |key, half_open| {
                     let entry = state.early.brief_entry(key, half_open);
@@ -137,14 +137,14 @@ impl TrackerState {
     ) -> bool {
         let TrackerState { time, marks, early, .. } = self;
         let Some(mut bare) = entry.bare(time.rules()) else { return false };
-        let last_us = bare.last_seen_us();
+        let last = bare.last_seen();
         if may_retry_late(Micros::from_narrow(bare.span_us), time.rules()) || early.has_piece(entry) {
             return false;
         }
         if cause == CloseCause::Evicted {
             bare.shape.partial_reasons.insert(PartialReason::Evicted);
         }
-        let Some(missing_taps) = marks.mark_bare(&mut bare, cause.closed_us(last_us, time), time) else {
+        let Some(missing_taps) = marks.mark_bare(&mut bare, cause.closed(last, time), time) else {
             return false;
         };
         let is_booked =
@@ -154,10 +154,10 @@ impl TrackerState {
         }
         let shape = &mut bare.shape;
         (shape.ending, shape.is_booked, shape.is_only_booking) =
-            (cause.ending(shape.ending), is_booked, early.has_exported(last_us));
+            (cause.ending(shape.ending), is_booked, early.has_exported(last));
         out.push_narrow(bare, missing_taps);
         if cause == CloseCause::Evicted {
-            self.note_eviction(self.hasher.hash(&entry.key), last_us);
+            self.note_eviction(self.hasher.hash(&entry.key), last);
         }
         true
     }
@@ -178,7 +178,7 @@ mod tests {
     use crate::table::paged::Table;
     use crate::track::outlet::Outlet;
 
-    const START_US: CaptureTime = CaptureTime::from_secs(6_000);
+    const START: CaptureTime = CaptureTime::from_secs(6_000);
 
     #[derive(Debug, Default, PartialEq)]
     struct Seen {
@@ -199,10 +199,9 @@ mod tests {
 
     /// A SYN, often at the end of a minute, with late copies, retries and answers at up to four taps.
     fn handshake(rng: &mut StdRng, rules: &Rules) -> HalfOpen {
-        let time_us =
-            START_US + MILLISECOND * if rng.random() { rng.random_range(0..70_000) } else { 59_990 };
+        let time = START + MILLISECOND * if rng.random() { rng.random_range(0..70_000) } else { 59_990 };
         let mut syn = Segment {
-            time_us,
+            time,
             flags: Flags::SYN,
             sender: Side::Low,
             seq: 7,
@@ -213,7 +212,7 @@ mod tests {
         let mut half_open = HalfOpen::open(0, &syn, rules).unwrap();
         let flags = Flags::ACK | *[Flags::SYN, Flags::RST].choose(rng).unwrap();
         for _ in 0..rng.random_range(0..5) {
-            syn.time_us += Micros::from_micros(*[0, 20, 40_000, 600_000, 3_000_000].choose(rng).unwrap());
+            syn.time += Micros::from_micros(*[0, 20, 40_000, 600_000, 3_000_000].choose(rng).unwrap());
             let answer = Segment { flags, sender: Side::High, seq: 0, ack: 8, ..syn };
             half_open.try_observe(rng.random_range(0..4), [syn, answer].choose(rng).unwrap(), rules);
         }
@@ -224,28 +223,25 @@ mod tests {
     fn close_one(seed: u64, is_short_cut: bool) -> Option<(Seen, usize, u64)> {
         let rng = &mut StdRng::seed_from_u64(seed);
         let rules = Rules {
-            idle_timeout_us: *[4, 18].choose(rng).unwrap() * SECOND,
-            resume_window_us: 600 * SECOND,
-            max_skew_us: *[10, 700].choose(rng).unwrap() * MILLISECOND,
+            idle_timeout: *[4, 18].choose(rng).unwrap() * SECOND,
+            resume_window: 600 * SECOND,
+            max_skew: *[10, 700].choose(rng).unwrap() * MILLISECOND,
         };
         let half_open = handshake(rng, &rules);
-        let (mut entry, now_us) = (
+        let (mut entry, now) = (
             EarlyExports::default().brief_entry(&[10, 0, 0, 1, 0, 1, 10, 0, 0, 2, 0, 1], half_open),
-            half_open.last_seen_us() + MICROSECOND,
+            half_open.last_seen() + MICROSECOND,
         );
-        let mut state =
-            TrackerState::new(Timeline::at(rules.into(), now_us, now_us), KeyHasher::new([0; 16]));
-        let gap_us = now_us + 30 * SECOND - MILLISECOND * rng.random_range(0..200_000);
+        let mut state = TrackerState::new(Timeline::at(rules.into(), now, now), KeyHasher::new([0; 16]));
+        let gap = now + 30 * SECOND - MILLISECOND * rng.random_range(0..200_000);
         match rng.random_range(0..4) {
             3 => state.marks.declare_outage(
                 rng.random_ratio(9, 10).then(|| rng.random_range(0..8)),
-                now_us - MICROSECOND..now_us,
+                now - MICROSECOND..now,
                 &state.time,
             ),
-            0 => {
-                state.marks.declare_outage(Some(rng.random_range(0..5)), gap_us..gap_us + SECOND, &state.time)
-            }
-            1 => state.marks.declare_skipped_tunnels(gap_us..gap_us + SECOND, &state.time),
+            0 => state.marks.declare_outage(Some(rng.random_range(0..5)), gap..gap + SECOND, &state.time),
+            1 => state.marks.declare_skipped_tunnels(gap..gap + SECOND, &state.time),
             _ => {}
         }
         let (cause, mut seen) = (
@@ -264,7 +260,7 @@ mod tests {
                 state.export_wide(&mut table, 0, due, out);
                 entry = table.swap_remove(0);
             }
-            state.early.end_export(if exports { now_us } else { CaptureTime::ZERO });
+            state.early.end_export(if exports { now } else { CaptureTime::ZERO });
             if is_short_cut {
                 return state.close_if_plain(&entry, cause, out);
             }

@@ -20,9 +20,9 @@ const HEAPS_AHEAD: u32 = 5;
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Due {
     /// The records of connections last seen before this.
-    pub records_before_us: CaptureTime,
+    pub records_before: CaptureTime,
     /// The bookings of packets before this.
-    pub bookings_before_us: CaptureTime,
+    pub bookings_before: CaptureTime,
 }
 
 impl Tracker {
@@ -30,22 +30,22 @@ impl Tracker {
     /// are. Call it right after `advance`. Returns whether there is anything new for a delta.
     pub fn export_due(&mut self, due: Due, taps: &[TapId], out: &mut impl Output) -> bool {
         let state = &mut self.state;
-        let due = Due { records_before_us: due.records_before_us.min(state.time.horizon_us()), ..due };
+        let due = Due { records_before: due.records_before.min(state.time.horizon()), ..due };
         state.early.begin_export(taps, &state.time);
-        let (counted_before_us, was_partial) = state.early.brief_count();
-        let counts_before_us = due.bookings_before_us.min(state.time.horizon_us()).max(counted_before_us);
+        let (counted_before, was_partial) = state.early.brief_count();
+        let counts_before = due.bookings_before.min(state.time.horizon()).max(counted_before);
         let is_partial =
-            state.marks.has_outage(state.time.silent_before_us(counts_before_us)..state.time.horizon_us());
+            state.marks.has_outage(state.time.silent_before(counts_before)..state.time.horizon());
         if is_partial != was_partial {
-            self.v4.move_brief(counted_before_us, state);
-            self.v6.move_brief(counted_before_us, state);
+            self.v4.move_brief(counted_before, state);
+            self.v6.move_brief(counted_before, state);
         }
         let usual = Counted::AsAttempt(is_partial.then_some(PartialScope::OtherTaps));
         let has_news = Outlet::with(out, |out| {
             self.v4.export_due(due, usual, state, out) | self.v6.export_due(due, usual, state, out)
         });
-        state.early.count_brief(counts_before_us, is_partial);
-        state.early.end_export(due.records_before_us);
+        state.early.count_brief(counts_before, is_partial);
+        state.early.end_export(due.records_before);
         has_news
     }
 }
@@ -55,8 +55,8 @@ impl Due {
     #[inline(always)]
     fn of<const N: usize, S: Tracked>(self, entry: &Entry<N, S>, state: &TrackerState) -> [bool; 2] {
         [
-            (state.early.before_us()..self.records_before_us).contains(&entry.conn.last_seen_us()),
-            entry.unbooked_since_us().is_some_and(|since_us| since_us < self.bookings_before_us),
+            (state.early.before()..self.records_before).contains(&entry.conn.last_seen()),
+            entry.unbooked_since().is_some_and(|since| since < self.bookings_before),
         ]
     }
 }
@@ -71,9 +71,9 @@ impl<const N: usize> Store<N> {
 
     /// Those that it books stay in the log if they began before the horizon, and are counted in the `usual` way.
     fn export_due_brief(&mut self, due: Due, usual: Counted, state: &mut TrackerState, out: Emit) -> bool {
-        let (mut has_news, mut leaving, now_us) = (false, Vec::new(), state.time.horizon_us());
-        let since_us = state.early.before_us().min(state.early.brief_count().0);
-        self.brief.visit(since_us..due.records_before_us.max(due.bookings_before_us), |key, half_open| {
+        let (mut has_news, mut leaving, now) = (false, Vec::new(), state.time.horizon());
+        let since = state.early.before().min(state.early.brief_count().0);
+        self.brief.visit(since..due.records_before.max(due.bookings_before), |key, half_open| {
             let mut entry = state.early.brief_entry(key, half_open);
             let parts @ [exports, books] = due.of(&entry, state);
             if !(exports || books) {
@@ -84,9 +84,9 @@ impl<const N: usize> Store<N> {
                 entry.reasons.set_counted(counted);
             } else {
                 exports.then(|| state.export_early(&entry, out));
-                books.then(|| state.bookkeeper(out).book_all(&mut entry, now_us));
+                books.then(|| state.bookkeeper(out).book_all(&mut entry, now));
             }
-            if books && (entry.reasons.counted() != usual || half_open.first_seen_us() >= now_us) {
+            if books && (entry.reasons.counted() != usual || half_open.first_seen() >= now) {
                 leaving.push(entry);
             }
         });
@@ -148,8 +148,8 @@ impl TrackerState {
             self.export_early(table.get(slot), out);
         }
         if books {
-            let now_us = self.time.horizon_us();
-            table.update(slot, |entry| self.bookkeeper(out).book_all(entry, now_us));
+            let now = self.time.horizon();
+            table.update(slot, |entry| self.bookkeeper(out).book_all(entry, now));
         }
     }
 
@@ -174,7 +174,7 @@ impl TrackerState {
             return None;
         }
         let mut bare = entry.bare(time.rules())?;
-        let gaps = marks.mark_bare(&mut bare, time.horizon_us(), time)?;
+        let gaps = marks.mark_bare(&mut bare, time.horizon(), time)?;
         bare.shape.partial_reasons.insert(PartialReason::TapBehind);
         // A booking has no use for the reasons, and fewer shapes make longer batches.
         let partial_reasons = if exports { bare.shape.partial_reasons } else { PartialReasons::default() };

@@ -95,7 +95,7 @@ impl Tracker {
         let full_bytes =
             self.v4.tables.full.memory_bytes() + self.v6.tables.full.memory_bytes() - self.stray_bytes();
         let bytes = (self.budget_bytes.saturating_sub(full_bytes) / 2).max(self.budget_bytes / 16);
-        self.state.filter.allow(bytes, self.state.time.clock_us(), self.state.time.rules().idle_timeout_us);
+        self.state.filter.allow(bytes, self.state.time.clock(), self.state.time.rules().idle_timeout);
         self.fit_attempt_filter();
     }
 
@@ -112,13 +112,13 @@ impl Tracker {
         };
         let wanted = wanted_bytes.div_ceil(entry_bytes).min(ROUND_LIMIT);
         let mut victims = self.oldest(rank, wanted);
-        let newest_us = victims.iter().map(|victim| victim.due.last_seen_us).max();
-        if rank == EvictionRank::HalfOpen && self.move_rivals(newest_us.filter(|_| victims.len() == wanted)) {
+        let newest = victims.iter().map(|victim| victim.due.last_seen).max();
+        if rank == EvictionRank::HalfOpen && self.move_rivals(newest.filter(|_| victims.len() == wanted)) {
             victims.into_iter().for_each(|victim| self.spare(victim));
             return true;
         }
-        let Some(newest_us) = newest_us else { return false };
-        self.state.removals.gone_before(rank, newest_us);
+        let Some(newest) = newest else { return false };
+        self.state.removals.gone_before(rank, newest);
         victims.sort_unstable_by_key(|&Victim { due, is_v6 }| u64::from(is_v6) << 32 | u64::from(!due.slot));
         let v4_count = victims.partition_point(|victim| !victim.is_v6);
         let due: Vec<Due> = victims.into_iter().map(|victim| victim.due).collect();
@@ -129,16 +129,14 @@ impl Tracker {
 
     /// Moves brief connections into the tables if they may be older than the newest victim there, or if there are
     /// too few victims. They take more room there, so it moves about one step's at most. False if there is none.
-    fn move_rivals(&mut self, newest_victim_us: Option<CaptureTime>) -> bool {
+    fn move_rivals(&mut self, newest_victim: Option<CaptureTime>) -> bool {
         let (v4, v6) = (&self.v4.brief, &self.v6.brief);
-        let (earliest_us, newest_us) = (
-            v4.earliest_us().min(v6.earliest_us()),
-            newest_victim_us.unwrap_or(CaptureTime::MAX - MICROSECOND),
-        );
-        let until_us = newest_us.min(v4.oldest_block_us().min(v6.oldest_block_us()).max(earliest_us));
-        self.v4.move_brief(until_us + MICROSECOND, &self.state);
-        self.v6.move_brief(until_us + MICROSECOND, &self.state);
-        earliest_us <= until_us
+        let (earliest, newest) =
+            (v4.earliest().min(v6.earliest()), newest_victim.unwrap_or(CaptureTime::MAX - MICROSECOND));
+        let until = newest.min(v4.oldest_block().min(v6.oldest_block()).max(earliest));
+        self.v4.move_brief(until + MICROSECOND, &self.state);
+        self.v6.move_brief(until + MICROSECOND, &self.state);
+        earliest <= until
     }
 
     /// Keeps one that has been listed.
@@ -152,25 +150,23 @@ impl Tracker {
     /// The `wanted` longest silent connections of `rank`.
     fn oldest(&mut self, rank: EvictionRank, wanted: usize) -> Vec<Victim> {
         let mut found = Vec::new();
-        let mut bounds_us = Vec::new();
-        let mut listed_before_us = CaptureTime::ZERO;
+        let mut bounds = Vec::new();
+        let mut listed_before = CaptureTime::ZERO;
         // A page holds anything from one to dozens of the wanted entries, so each pass adjusts the number of
         // pages by what the last one yielded.
         let mut pages = wanted.div_ceil(16);
-        while found.len() < wanted && listed_before_us < CaptureTime::MAX {
-            bounds_us.clear();
-            bounds_us.extend(self.v4.bounds_us(rank).chain(self.v6.bounds_us(rank)));
-            let end_us = if pages < bounds_us.len() {
-                *bounds_us.select_nth_unstable(pages).1 + MICROSECOND
+        while found.len() < wanted && listed_before < CaptureTime::MAX {
+            bounds.clear();
+            bounds.extend(self.v4.bounds(rank).chain(self.v6.bounds(rank)));
+            let end = if pages < bounds.len() {
+                *bounds.select_nth_unstable(pages).1 + MICROSECOND
             } else {
                 CaptureTime::MAX
             };
             let before = found.len();
-            self.v4
-                .list_silent(rank, listed_before_us..end_us, |due| found.push(Victim { due, is_v6: false }));
-            self.v6
-                .list_silent(rank, listed_before_us..end_us, |due| found.push(Victim { due, is_v6: true }));
-            listed_before_us = end_us;
+            self.v4.list_silent(rank, listed_before..end, |due| found.push(Victim { due, is_v6: false }));
+            self.v6.list_silent(rank, listed_before..end, |due| found.push(Victim { due, is_v6: true }));
+            listed_before = end;
             pages = (wanted.saturating_sub(found.len()) * pages)
                 .div_ceil((found.len() - before).max(1))
                 .min(4 * pages)
@@ -189,12 +185,12 @@ impl<const N: usize> Store<N> {
         self.tables.compact.memory_bytes() + self.brief.memory_bytes()
     }
 
-    fn bounds_us(&self, rank: EvictionRank) -> impl Iterator<Item = CaptureTime> {
-        self.tables.compact.bounds_us(rank).chain(self.tables.full.bounds_us(rank))
+    fn bounds(&self, rank: EvictionRank) -> impl Iterator<Item = CaptureTime> {
+        self.tables.compact.bounds(rank).chain(self.tables.full.bounds(rank))
     }
 
-    fn list_silent(&mut self, rank: EvictionRank, times_us: Range<CaptureTime>, mut list: impl FnMut(Due)) {
-        self.tables.compact.list_silent(rank, times_us.clone(), &mut list);
-        self.tables.full.list_silent(rank, times_us, &mut list);
+    fn list_silent(&mut self, rank: EvictionRank, times: Range<CaptureTime>, mut list: impl FnMut(Due)) {
+        self.tables.compact.list_silent(rank, times.clone(), &mut list);
+        self.tables.full.list_silent(rank, times, &mut list);
     }
 }

@@ -11,10 +11,10 @@ use crate::table::entry::{Compact, Full, Tracked};
 use crate::table::{Store, Stored, in_table};
 
 impl<const N: usize> Store<N> {
-    /// Runs the sweeps of the lines after the horizon, up to `horizon_us`.
-    pub fn book_due(&mut self, horizon_us: CaptureTime, state: &mut TrackerState, out: Emit) {
-        self.book_table::<Compact>(horizon_us, state, out);
-        self.book_table::<Full>(horizon_us, state, out);
+    /// Runs the sweeps of the lines after the horizon, up to `horizon`.
+    pub fn book_due(&mut self, horizon: CaptureTime, state: &mut TrackerState, out: Emit) {
+        self.book_table::<Compact>(horizon, state, out);
+        self.book_table::<Full>(horizon, state, out);
     }
 
     /// Books what the sweeps have spared, now that a new idle timeout may keep it open for longer.
@@ -26,10 +26,10 @@ impl<const N: usize> Store<N> {
         slots
             .into_iter()
             .flatten()
-            .for_each(|slot| self.book_earlier(slot, state.time.horizon_us(), state, out));
+            .for_each(|slot| self.book_earlier(slot, state.time.horizon(), state, out));
     }
 
-    fn book_table<S: Stored>(&mut self, horizon_us: CaptureTime, state: &mut TrackerState, out: Emit) {
+    fn book_table<S: Stored>(&mut self, horizon: CaptureTime, state: &mut TrackerState, out: Emit) {
         /// Entries between the fetching of one's heap and its booking.
         const LOOK_AHEAD: usize = 4;
         /// Entries between the fetching of one and the first look at it.
@@ -42,10 +42,7 @@ impl<const N: usize> Store<N> {
             {
                 table.try_get(slot + SCAN_AHEAD).into_iter().for_each(prefetch);
                 let entry = table.get(slot);
-                if entry
-                    .sweep_line_us(state.time.horizon_us(), &state.time)
-                    .is_some_and(|line_us| line_us <= horizon_us)
-                {
+                if entry.sweep_line(state.time.horizon(), &state.time).is_some_and(|line| line <= horizon) {
                     entry.conn.prefetch_heap();
                     due.push_back(slot);
                 }
@@ -53,24 +50,24 @@ impl<const N: usize> Store<N> {
             let Some(slot) = due.pop_front() else { return };
             self.with_patch_of(Some(slot), state, |store, state| {
                 S::table(&mut store.tables)
-                    .update(slot, |entry| state.bookkeeper(out).book_lines(entry, horizon_us));
+                    .update(slot, |entry| state.bookkeeper(out).book_lines(entry, horizon));
             });
         }
     }
 
-    /// Books what an entry has from earlier periods, before its key gets a packet at `now_us`.
+    /// Books what an entry has from earlier periods, before its key gets a packet at `now`.
     #[inline]
-    pub fn book_earlier(&mut self, slot: u32, now_us: CaptureTime, state: &mut TrackerState, out: Emit) {
-        if in_table!(&self.tables, slot, |table| table.get(slot).is_overdue(now_us)) {
-            self.book_overdue(slot, now_us, state, out);
+    pub fn book_earlier(&mut self, slot: u32, now: CaptureTime, state: &mut TrackerState, out: Emit) {
+        if in_table!(&self.tables, slot, |table| table.get(slot).is_overdue(now)) {
+            self.book_overdue(slot, now, state, out);
         }
     }
 
     #[inline(never)]
-    fn book_overdue(&mut self, slot: u32, now_us: CaptureTime, state: &mut TrackerState, out: Emit) {
+    fn book_overdue(&mut self, slot: u32, now: CaptureTime, state: &mut TrackerState, out: Emit) {
         let mut keeper = state.bookkeeper(out);
         in_table!(&mut self.tables, slot, |table| table
-            .update(slot, |entry| keeper.book_overdue(entry, now_us)));
+            .update(slot, |entry| keeper.book_overdue(entry, now)));
     }
 
     /// Passes what the entry in `slot` has booked to the full one in `successor`, which takes over its packets.
@@ -78,14 +75,13 @@ impl<const N: usize> Store<N> {
         &mut self,
         slot: u32,
         successor: u32,
-        now_us: CaptureTime,
+        now: CaptureTime,
         state: &mut TrackerState,
         out: Emit,
     ) {
         let mut keeper = state.bookkeeper(out);
-        if let Some(booked) = in_table!(&self.tables, slot, |table| keeper.withdraw(table.get(slot), now_us))
-        {
-            self.tables.full.update(successor, |entry| keeper.inherit(entry, &booked, now_us));
+        if let Some(booked) = in_table!(&self.tables, slot, |table| keeper.withdraw(table.get(slot), now)) {
+            self.tables.full.update(successor, |entry| keeper.inherit(entry, &booked, now));
         }
     }
 

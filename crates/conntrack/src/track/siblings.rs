@@ -15,10 +15,10 @@ use crosstap_tcp::{Bound, Connection, Fit, HalfOpen, Packets, Rules, Siblings, S
 use crosstap_timing::{CaptureTime, MICROSECOND};
 
 use self::streak::Streak;
-use crate::booking::lines::next_line_us;
+use crate::booking::lines::next_line;
 use crate::dormant::Recall;
 use crate::event::CloseCause;
-use crate::marks::exposure::open_exposure_us;
+use crate::marks::exposure::open_exposure;
 use crate::table::LookUp;
 use crate::table::entry::{Compact, Counted, EarlyReasons, Entry, Full, MAX_SIBLINGS, Tracked, only_reason};
 use crate::table::{Moved, Store, in_table, is_compact};
@@ -41,8 +41,8 @@ pub(crate) struct SiblingSet<'a, 'b, const N: usize> {
 #[derive(Clone, Copy)]
 struct Taint {
     reasons: PartialReasons,
-    /// Set if an outage overlaps the connection. See [`Tracked::exposed_since_us`].
-    exposed_since_us: Option<CaptureTime>,
+    /// Set if an outage overlaps the connection. See [`Tracked::exposed_since`].
+    exposed_since: Option<CaptureTime>,
 }
 
 impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
@@ -70,7 +70,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
         let mut sightings = ArrayVec::<Sighting, { SegmentBatch::MAX_KEY_SEGMENTS }>::new();
         if let KeyPackets::Segments(segments) = packets {
             sightings.extend(segments.iter().map(|(tap, segment)| (*tap, segment)));
-            sightings.sort_by_key(|(_, segment)| segment.time_us);
+            sightings.sort_by_key(|(_, segment)| segment.time);
         }
         // A key in lanes is too long to be brief, but may continue a connection that was.
         if self.slots.is_empty()
@@ -87,10 +87,10 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     /// Takes `packets` one booking period at a time.
     #[inline(never)]
     fn absorb(&mut self, packets: &mut impl Packets) {
-        while let Some(now_us) = packets.next_time_us(Bound::NONE) {
-            self.slots.iter().for_each(|&slot| self.store.book_earlier(slot, now_us, self.state, self.out));
-            let period = Bound { last_us: now_us.max(next_line_us(now_us) - MICROSECOND), ..Bound::NONE };
-            while packets.next_time_us(period).is_some() {
+        while let Some(now) = packets.next_time(Bound::NONE) {
+            self.slots.iter().for_each(|&slot| self.store.book_earlier(slot, now, self.state, self.out));
+            let period = Bound { last: now.max(next_line(now) - MICROSECOND), ..Bound::NONE };
+            while packets.next_time(period).is_some() {
                 self.absorb_some(packets, period);
             }
         }
@@ -100,7 +100,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     #[inline(always)]
     fn absorb_some(&mut self, packets: &mut impl Packets, period: Bound) {
         if let [only] = self.slots[..]
-            && !self.state.early.has_exported(self.last_seen_us(0))
+            && !self.state.early.has_exported(self.last_seen(0))
         {
             self.extend(only, packets, period);
         }
@@ -108,7 +108,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
         let Some((tap, segment)) = packets.pop(period) else { return };
         if self.slots.is_empty() {
             self.insert(0, tap, &segment, packets, period);
-        } else if self.is_swamped(segment.time_us) {
+        } else if self.is_swamped(segment.time) {
             self.begin_flood(MAX_SIBLINGS - 1, tap, &segment);
         } else {
             self.place(tap, &segment, &{ *self.state.time.rules() });
@@ -119,70 +119,70 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     /// Gives the next packets to the key's flood, if it has one.
     #[inline]
     fn extend_flood(&mut self, packets: &mut impl Packets, period: Bound) {
-        let Some(now_us) = packets.next_time_us(period) else { return };
+        let Some(now) = packets.next_time(period) else { return };
         let is_running = |&slot: &u32| {
             let connection = (!is_compact(slot)).then(|| &self.store.tables.full.get(slot).conn.connection);
             connection.is_some_and(|it| {
-                it.is_flooded() && flood_goes_on(it.last_seen_us(), now_us, self.state.time.rules())
+                it.is_flooded() && flood_goes_on(it.last_seen(), now, self.state.time.rules())
             })
         };
         let Some(member) = self.slots.iter().rposition(is_running) else { return };
         let rules = *self.state.time.rules();
-        self.begin_piece(member, now_us);
+        self.begin_piece(member, now);
         self.prepare_full(member);
         self.edit(member, |connection| connection.count_flood(packets, period, &rules));
     }
 
     /// Whether connections come so fast that the key is full of ones that have overflowed and are still active.
-    fn is_swamped(&self, now_us: CaptureTime) -> bool {
+    fn is_swamped(&self, now: CaptureTime) -> bool {
         let is_lost = |member| {
             self.reasons(member).contains(PartialReason::Overflow)
-                && flood_goes_on(self.last_seen_us(member), now_us, self.state.time.rules())
+                && flood_goes_on(self.last_seen(member), now, self.state.time.rules())
         };
         self.slots.len() >= MAX_SIBLINGS && (0..MAX_SIBLINGS).all(is_lost)
     }
 
     /// Whether `taker`'s review finds the key flooded.
     #[cold]
-    fn fails_review(&self, taker: usize, now_us: CaptureTime) -> bool {
-        let open = Vec::from_iter((0..self.slots.len()).filter(|&member| !self.has_expired(member, now_us)));
+    fn fails_review(&self, taker: usize, now: CaptureTime) -> bool {
+        let open = Vec::from_iter((0..self.slots.len()).filter(|&member| !self.has_expired(member, now)));
         let record = |&member: &usize| {
             let slot = self.slots[member];
             in_table!(&self.store.tables, slot, |table| table.get(slot).record(self.state.time.rules()))
         };
         let records = Vec::from_iter(open.iter().map(record));
-        flood::is_flooded(&records, open.partition_point(|&member| member < taker), now_us)
+        flood::is_flooded(&records, open.partition_point(|&member| member < taker), now)
     }
 
     /// Has `member` count this segment and all that follow it closely. They may be any sibling's, so all are marked.
     #[cold]
     fn begin_flood(&mut self, member: usize, tap: TapId, segment: &Segment) {
-        let (now_us, rules) = (segment.time_us, *self.state.time.rules());
-        let taint = Taint { reasons: only_reason(PartialReason::Overflow), exposed_since_us: None };
-        (0..self.slots.len()).for_each(|sibling| self.propagate(taint, sibling, now_us));
-        self.begin_piece(member, now_us);
+        let (now, rules) = (segment.time, *self.state.time.rules());
+        let taint = Taint { reasons: only_reason(PartialReason::Overflow), exposed_since: None };
+        (0..self.slots.len()).for_each(|sibling| self.propagate(taint, sibling, now));
+        self.begin_piece(member, now);
         self.prepare_full(member);
         self.edit(member, |connection| connection.begin_flood(tap, segment, &rules));
     }
 
     #[inline]
-    fn begin_piece(&mut self, member: usize, now_us: CaptureTime) {
+    fn begin_piece(&mut self, member: usize, now: CaptureTime) {
         let slot = self.slots[member];
         in_table!(&self.store.tables, slot, |table| self.state.early.begin_piece(
             table.get(slot),
-            now_us,
+            now,
             self.state.time.rules()
         ));
     }
 
     fn longest_silent(&self) -> usize {
-        (0..self.slots.len()).min_by_key(|&member| self.last_seen_us(member)).expect("there is one")
+        (0..self.slots.len()).min_by_key(|&member| self.last_seen(member)).expect("there is one")
     }
 
     /// Feeds a key's only connection for as long as nothing has to be decided. Returns how many it took.
     #[inline]
     fn extend(&mut self, slot: u32, packets: &mut impl Packets, period: Bound) -> usize {
-        let (taken, since_us) = if is_compact(slot) {
+        let (taken, since) = if is_compact(slot) {
             if self.store.tables.compact.get(slot).reasons.counted() != Counted::No {
                 return self.extend_booked(slot, packets, period);
             }
@@ -192,24 +192,24 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
                 let taken =
                     packets.offer_each(period, |tap, segment| half_open.try_observe(tap, segment, rules));
                 entry.conn = Compact(half_open);
-                (taken, entry.conn.exposed_since_us())
+                (taken, entry.conn.exposed_since())
             })
         } else {
             let is_new_baseline = self.store.keep_baseline(slot, self.state, self.out);
             let (table, rules) = (&mut self.store.tables.full, self.state.time.rules());
             let room = flood::until_review(table.get(slot).conn.connection.full_sightings());
-            let (taken, since_us) = table.update(slot, |Entry { conn, .. }| {
+            let (taken, since) = table.update(slot, |Entry { conn, .. }| {
                 (
                     conn.connection.observe(packets, Bound { packets: room, ..period }, rules),
-                    conn.exposed_since_us,
+                    conn.exposed_since,
                 )
             });
             if is_new_baseline && taken == 0 {
                 table.update(slot, |entry| entry.conn.set_baseline(None));
             }
-            (taken, since_us)
+            (taken, since)
         };
-        self.state.marks.note_exposure(since_us);
+        self.state.marks.note_exposure(since);
         taken
     }
 
@@ -217,14 +217,14 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     #[inline(never)]
     fn extend_booked(&mut self, slot: u32, packets: &mut impl Packets, period: Bound) -> usize {
         self.store.tables.compact.update(slot, |entry| {
-            self.state.marks.note_exposure(entry.conn.exposed_since_us());
+            self.state.marks.note_exposure(entry.conn.exposed_since());
             packets.offer_each(period, |tap, segment| {
                 let mut half_open = entry.conn.0;
                 let is_taken = half_open.try_observe(tap, segment, self.state.time.rules());
                 if is_taken {
                     let before = entry.as_baseline(self.state.time.rules());
                     entry.conn = Compact(half_open);
-                    self.state.bookkeeper(self.out).book(entry, Some(&before), segment.time_us + MICROSECOND);
+                    self.state.bookkeeper(self.out).book(entry, Some(&before), segment.time + MICROSECOND);
                 }
                 is_taken
             })
@@ -240,21 +240,21 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     /// Called before `taker` takes a segment. A tainted rival that also fits may be its true owner, which
     /// taints the taker. A tainted taker may be taking a sibling's segment, which taints them all.
     fn spread_taint(&mut self, taker: usize, is_contested: bool, tap: TapId, segment: &Segment) {
-        let now_us = segment.time_us;
+        let now = segment.time;
         if is_contested {
             for rival in 0..self.slots.len() {
-                if let Some(taint) = self.taint(rival, now_us)
-                    && self.is_new_to(taint, taker, now_us)
+                if let Some(taint) = self.taint(rival, now)
+                    && self.is_new_to(taint, taker, now)
                     && self.fit(rival, tap, segment).is_some()
                 {
-                    self.propagate(taint, taker, now_us);
+                    self.propagate(taint, taker, now);
                 }
             }
         }
-        if let Some(taint) = self.taint(taker, now_us) {
+        if let Some(taint) = self.taint(taker, now) {
             // Not the taker itself: its siblings may all have expired, and a record must not depend on their removal.
             let siblings = (0..self.slots.len()).filter(|&sibling| sibling != taker);
-            siblings.for_each(|sibling| self.propagate(taint, sibling, now_us));
+            siblings.for_each(|sibling| self.propagate(taint, sibling, now));
         }
     }
 
@@ -264,9 +264,9 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
 
     /// Opens a connection beside the key's others, and returns its position among them.
     fn open_beside(&mut self, tap: TapId, segment: &Segment) -> usize {
-        let now_us = segment.time_us;
+        let now = segment.time;
         for member in (0..self.slots.len()).rev() {
-            if self.has_expired(member, now_us) {
+            if self.has_expired(member, now) {
                 self.close(member, CloseCause::Idle);
             }
         }
@@ -281,11 +281,11 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
         // knows its client's ISN can tell for certain that a SYN elsewhere is not its own. Without that exception,
         // taint would never end on a key that is reused without pause.
         for sibling in 0..new {
-            if let Some(taint) = self.taint(sibling, now_us)
-                && self.is_new_to(taint, new, now_us)
+            if let Some(taint) = self.taint(sibling, now)
+                && self.is_new_to(taint, new, now)
                 && !self.read(sibling, |known| known.is_apart_from_syn(segment))
             {
-                self.propagate(taint, new, now_us);
+                self.propagate(taint, new, now);
             }
         }
         let order = self.age_order(self.slots[new]);
@@ -313,9 +313,9 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
         next: &mut impl Packets,
         period: Bound,
     ) {
-        let Recall { resumed, is_in_doubt, may_be_dropped, has_evicted_rival, exposed_since_us } =
+        let Recall { resumed, is_in_doubt, may_be_dropped, has_evicted_rival, exposed_since } =
             self.state.dormant.resume(self.key, self.hash, tap, segment, &self.state.time);
-        resumed.iter().for_each(|piece| self.state.marks.note_exposure(piece.exposed_since_us));
+        resumed.iter().for_each(|piece| self.state.marks.note_exposure(piece.exposed_since));
         let is_after_eviction = self.state.follows_eviction(self.hash, segment, resumed.as_deref());
         let TrackerState { time, hasher, marks, .. } = &mut *self.state;
         let rules = time.rules();
@@ -326,9 +326,9 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
         if may_be_dropped {
             reasons.insert(only_reason(PartialReason::Overflow));
         }
-        marks.note_exposure(segment.time_us);
+        marks.note_exposure(segment.time);
         let (key, mut bound) = (*self.key, Bound { packets: flood::until_review(1), ..period });
-        let may_be_compact = resumed.is_none() && exposed_since_us.is_none();
+        let may_be_compact = resumed.is_none() && exposed_since.is_none();
         let mut conn = match HalfOpen::open(tap, segment, rules).filter(|_| may_be_compact) {
             Some(mut half_open) => {
                 bound.packets -=
@@ -343,14 +343,14 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
             None => {
                 // A gap at this tap explains why the numbers have moved on, and marks the record too. But that mark leaves
                 // only the first bookings out of the reports.
-                let is_ambiguous = is_in_doubt && !marks.may_hide_earlier_piece(tap, segment.time_us, time);
+                let is_ambiguous = is_in_doubt && !marks.may_hide_earlier_piece(tap, segment.time, time);
                 let open = if is_ambiguous { Connection::open_in_doubt } else { Connection::open };
                 resumed.map_or_else(|| Full::new(open(tap, segment, rules)), |piece| *piece)
             }
         };
-        if let Some(since_us) = exposed_since_us {
-            conn.exposed_since_us = conn.exposed_since_us.min(since_us);
-            marks.note_exposure(since_us);
+        if let Some(since) = exposed_since {
+            conn.exposed_since = conn.exposed_since.min(since);
+            marks.note_exposure(since);
         }
         self.slots.push(self.store.insert(self.hash, Entry { key, sibling_id, reasons, conn }, hasher));
     }
@@ -364,85 +364,81 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     /// come.
     #[cold]
     fn displace(&mut self, opener: &Segment) -> (u8, bool) {
-        let now_us = opener.time_us;
+        let now = opener.time;
         let member = self.longest_silent();
         let sibling_id = self.sibling_id(self.slots[member]);
-        let overflowed =
-            now_us.saturating_since(self.last_seen_us(member)) <= self.state.time.rules().max_skew_us;
+        let overflowed = now.saturating_since(self.last_seen(member)) <= self.state.time.rules().max_skew;
         if overflowed {
-            let taint = Taint { reasons: only_reason(PartialReason::Overflow), exposed_since_us: None };
-            (0..self.slots.len()).for_each(|member| self.propagate(taint, member, now_us));
+            let taint = Taint { reasons: only_reason(PartialReason::Overflow), exposed_since: None };
+            (0..self.slots.len()).for_each(|member| self.propagate(taint, member, now));
         }
         let (has_ended, is_half_open) =
             self.read(member, |oldest| (oldest.is_closed(), oldest.is_half_open()));
         if !has_ended {
             self.store.mark(self.slots[member], only_reason(PartialReason::Overflow));
         }
-        self.close(member, CloseCause::Displaced(now_us));
+        self.close(member, CloseCause::Displaced(now));
         let may_be_retry = is_half_open && !has_ended;
         (sibling_id, overflowed || may_be_retry || !opener.flags.any(Flags::SYN))
     }
 
     /// What a member passes on. One that was picked up midway would know more if a gap had not hidden an earlier piece.
     #[inline]
-    fn taint(&mut self, member: usize, now_us: CaptureTime) -> Option<Taint> {
-        let mut since_us = self.exposed_since_us(member);
-        if self.may_follow_outage(since_us, now_us) {
+    fn taint(&mut self, member: usize, now: CaptureTime) -> Option<Taint> {
+        let mut since = self.exposed_since(member);
+        if self.may_follow_outage(since, now) {
             let slot = self.slots[member];
-            since_us = in_table!(&self.store.tables, slot, |table| open_exposure_us(
+            since = in_table!(&self.store.tables, slot, |table| open_exposure(
                 &table.get(slot).conn,
                 &self.state.time
             ));
         }
-        self.taint_since(since_us, member, now_us)
+        self.taint_since(since, member, now)
     }
 
-    /// Whether an outage up to `now_us` may have hidden anything of a connection that is exposed `since_us`.
+    /// Whether an outage up to `now` may have hidden anything of a connection that is exposed `since`.
     #[inline]
-    fn may_follow_outage(&mut self, since_us: CaptureTime, now_us: CaptureTime) -> bool {
-        let earliest_us = self.state.time.silent_before_us(self.state.time.resumable_since_us(since_us));
-        self.state.marks.has_outage(earliest_us..now_us.saturating_add(MICROSECOND))
+    fn may_follow_outage(&mut self, since: CaptureTime, now: CaptureTime) -> bool {
+        let earliest = self.state.time.silent_before(self.state.time.resumable_since(since));
+        self.state.marks.has_outage(earliest..now.saturating_add(MICROSECOND))
     }
 
     #[inline]
-    fn taint_since(&mut self, since_us: CaptureTime, member: usize, now_us: CaptureTime) -> Option<Taint> {
+    fn taint_since(&mut self, since: CaptureTime, member: usize, now: CaptureTime) -> Option<Taint> {
         let reasons = self.reasons(member);
-        let touched =
-            self.state.marks.has_outage(self.state.time.silent_before_us(since_us)..now_us + MICROSECOND);
-        ((touched || !reasons.is_empty()) && !self.has_expired(member, now_us))
-            .then_some(Taint { reasons, exposed_since_us: touched.then_some(since_us) })
+        let touched = self.state.marks.has_outage(self.state.time.silent_before(since)..now + MICROSECOND);
+        ((touched || !reasons.is_empty()) && !self.has_expired(member, now))
+            .then_some(Taint { reasons, exposed_since: touched.then_some(since) })
     }
 
     /// Whether `taint` says anything that a live member is not tainted with already.
-    fn is_new_to(&mut self, taint: Taint, member: usize, now_us: CaptureTime) -> bool {
-        match self.taint_since(self.exposed_since_us(member), member, now_us) {
+    fn is_new_to(&mut self, taint: Taint, member: usize, now: CaptureTime) -> bool {
+        match self.taint_since(self.exposed_since(member), member, now) {
             Some(own) => {
                 taint.reasons.0 & !own.reasons.0 != 0
-                    || taint.exposed_since_us.is_some() && own.exposed_since_us.is_none()
+                    || taint.exposed_since.is_some() && own.exposed_since.is_none()
             }
-            None => !self.has_expired(member, now_us),
+            None => !self.has_expired(member, now),
         }
     }
 
     /// Passes `taint` on to a member.
-    fn propagate(&mut self, taint: Taint, member: usize, now_us: CaptureTime) {
-        if !self.is_new_to(taint, member, now_us) {
+    fn propagate(&mut self, taint: Taint, member: usize, now: CaptureTime) {
+        if !self.is_new_to(taint, member, now) {
             return;
         }
         self.store.mark(self.slots[member], taint.reasons);
-        if let Some(since_us) =
-            taint.exposed_since_us.filter(|&since_us| since_us < self.exposed_since_us(member))
-        {
+        if let Some(since) = taint.exposed_since.filter(|&since| since < self.exposed_since(member)) {
             let slot = self.promote(member);
-            self.store.tables.full.update(slot, |entry| entry.conn.exposed_since_us = since_us);
-            self.state.marks.note_exposure(since_us);
+            self.store.tables.full.update(slot, |entry| entry.conn.exposed_since = since);
+            self.state.marks.note_exposure(since);
         }
     }
 
     /// Whether a member is past its idle timeout but not yet closed. It must be treated as closed, so that
     /// records do not depend on when expiry runs.
-    fn has_expired(&self, member: usize, now_us: CaptureTime) -> bool {
-        now_us >= self.state.time.deadline_us(self.last_seen_us(member))
+    fn has_expired(&self, member: usize, now: CaptureTime) -> bool {
+        now >= self.state.time.deadline(self.last_seen(member))
     }
 
     /// Makes sure that a member has full state, and returns its slot.
@@ -479,7 +475,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     /// Orders the members by age, whatever slots they happen to have.
     fn age_order(&self, slot: u32) -> (CaptureTime, u8) {
         in_table!(&self.store.tables, slot, |table| (
-            table.get(slot).conn.first_seen_us(),
+            table.get(slot).conn.first_seen(),
             table.get(slot).sibling_id
         ))
     }
@@ -491,9 +487,9 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     }
 
     #[inline]
-    fn exposed_since_us(&self, member: usize) -> CaptureTime {
+    fn exposed_since(&self, member: usize) -> CaptureTime {
         let slot = self.slots[member];
-        in_table!(&self.store.tables, slot, |table| table.get(slot).conn.exposed_since_us())
+        in_table!(&self.store.tables, slot, |table| table.get(slot).conn.exposed_since())
     }
 }
 
@@ -504,9 +500,9 @@ impl<const N: usize> Siblings for SiblingSet<'_, '_, N> {
     }
 
     #[inline]
-    fn last_seen_us(&self, member: usize) -> CaptureTime {
+    fn last_seen(&self, member: usize) -> CaptureTime {
         let slot = self.slots[member];
-        in_table!(&self.store.tables, slot, |table| table.get(slot).conn.last_seen_us())
+        in_table!(&self.store.tables, slot, |table| table.get(slot).conn.last_seen())
     }
 
     #[inline]
@@ -519,13 +515,13 @@ impl<const N: usize> Siblings for SiblingSet<'_, '_, N> {
         let slot = self.promote(member);
         self.store.tables.full.update(slot, |Entry { conn, .. }| {
             edit(&mut conn.connection);
-            self.state.marks.note_exposure(conn.exposed_since_us);
+            self.state.marks.note_exposure(conn.exposed_since);
         });
     }
 
-    fn remove(&mut self, member: usize, successor: usize, now_us: CaptureTime) -> Connection {
-        if let Some(taint) = self.taint(member, now_us) {
-            self.propagate(taint, successor, now_us);
+    fn remove(&mut self, member: usize, successor: usize, now: CaptureTime) -> Connection {
+        if let Some(taint) = self.taint(member, now) {
+            self.propagate(taint, successor, now);
         }
         let connection = self.read(member, Connection::clone);
         self.prepare_full(successor);
@@ -534,10 +530,10 @@ impl<const N: usize> Siblings for SiblingSet<'_, '_, N> {
         in_table!(&self.store.tables, slot, |table| self.state.early.hand_over_piece(
             table.get(slot),
             heir,
-            now_us,
+            now,
             self.state.time.rules()
         ));
-        self.store.hand_over(slot, self.slots[successor], now_us, self.state, self.out);
+        self.store.hand_over(slot, self.slots[successor], now, self.state, self.out);
         let moved = self.store.discard(self.hash, self.slots.remove(member), self.state);
         self.follow(moved);
         connection
@@ -555,12 +551,12 @@ impl<const N: usize> Siblings for SiblingSet<'_, '_, N> {
         let slot = self.slots[member];
         if !is_compact(slot)
             && flood::until_review(self.store.tables.full.get(slot).conn.connection.full_sightings()) == 0
-            && self.fails_review(member, segment.time_us)
+            && self.fails_review(member, segment.time)
         {
             self.begin_flood(member, tap, segment);
             return false;
         }
-        self.begin_piece(member, segment.time_us);
+        self.begin_piece(member, segment.time);
         let is_taken = is_compact(slot) && self.extend(slot, &mut &[(tap, segment)][..], Bound::NONE) > 0;
         if !is_taken {
             self.prepare_full(member);

@@ -58,11 +58,11 @@ impl TrackerState {
         record.ending = cause.ending(own_ending);
         if cause == CloseCause::Evicted {
             record.partial_reasons.insert(PartialReason::Evicted);
-            self.note_eviction(hash, record.last_seen_us);
+            self.note_eviction(hash, record.last_seen);
         }
         self.note_removal(entry);
-        let closed_us = cause.closed_us(record.last_seen_us, &self.time);
-        let window = exposure::window_us(&entry.conn, &record, closed_us, &self.time);
+        let closed_time = cause.closed(record.last_seen, &self.time);
+        let window = exposure::window(&entry.conn, &record, closed_time, &self.time);
 
         let closed = Closed { entry, hash, cause, record: &record, own_ending, window: window.clone() };
         let counted = self.bookkeeper(out).handle_closed(&closed);
@@ -77,14 +77,14 @@ impl TrackerState {
     /// A restore skips expired entries anyway, so only early removals need noting.
     #[inline]
     pub fn note_removal<const N: usize, S: Tracked>(&mut self, entry: &Entry<N, S>) {
-        if self.time.deadline_us(entry.conn.last_seen_us()) > self.time.horizon_us() {
+        if self.time.deadline(entry.conn.last_seen()) > self.time.horizon() {
             self.removals.note(entry);
         }
     }
 
-    pub fn note_eviction(&mut self, hash: u64, last_seen_us: CaptureTime) {
-        self.filter.insert(hash, self.time.deadline_us(last_seen_us));
-        if self.early.has_exported(last_seen_us) {
+    pub fn note_eviction(&mut self, hash: u64, last_seen: CaptureTime) {
+        self.filter.insert(hash, self.time.deadline(last_seen));
+        if self.early.has_exported(last_seen) {
             // Like a dormant connection, it has no record left to export.
             self.dormant.count_evicted(1);
         } else {
@@ -95,9 +95,9 @@ impl TrackerState {
     /// Whether the record that `opener` begins, perhaps as a `resumed` piece, might differ had nothing been evicted.
     #[inline]
     pub fn follows_eviction(&mut self, hash: u64, opener: &Segment, resumed: Option<&Full>) -> bool {
-        if self.filter.contains(hash, opener.time_us) {
+        if self.filter.contains(hash, opener.time) {
             // Eviction may have cut a handshake into parts, none of which shows that a late retry is due.
-            self.dormant.note_evicted_attempt(hash, opener.time_us);
+            self.dormant.note_evicted_attempt(hash, opener.time);
             return true;
         }
         self.dormant.follows_eviction(hash, opener, resumed, &self.time)

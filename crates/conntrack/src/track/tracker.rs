@@ -80,7 +80,7 @@ impl Tracker {
     /// Takes a schedule that differs from its own only from the horizon on.
     pub fn set_schedule(&mut self, schedule: Schedule) {
         let time = &mut self.state.time;
-        *time = Timeline::at(schedule, time.horizon_us(), time.clock_us());
+        *time = Timeline::at(schedule, time.horizon(), time.clock());
     }
 
     /// Ends the round of patches: the next delta stores every patched connection whole.

@@ -12,10 +12,10 @@ use rand::prelude::*;
 use crate::drive::{Plan, Shard, assert_same, end_of, sorted, steps};
 use crate::sums::Sums;
 use crate::traffic::{self, Endpoints, Sighting, TAPS, at_one_tap, in_order};
-use crate::{MS, RULES, START_US, random_below, seeds};
+use crate::{MS, RULES, START, random_below, seeds};
 
 const DEFAULTS: Rules =
-    Rules { idle_timeout_us: Micros::from_secs(18), resume_window_us: MINUTE.times(10), ..RULES };
+    Rules { idle_timeout: Micros::from_secs(18), resume_window: MINUTE.times(10), ..RULES };
 
 /// Either unruly traffic, slowed down to span minutes, or a carrier's with much loss and long silences.
 fn harsh_traffic(rng: &mut StdRng, seed: u64) -> Vec<Sighting> {
@@ -23,23 +23,20 @@ fn harsh_traffic(rng: &mut StdRng, seed: u64) -> Vec<Sighting> {
         return traffic::generated(&format!(
             "carrier,seed={seed},taps={TAPS},start={},duration=200s,pps=150,packets=40,data=40%,established=30,\
              loss=8%,pair-loss=10%,reorder=3%,reuse=40%,clock-skew=20ms,silent=1,silence=90s",
-            START_US.since_zero().as_secs()
+            START.since_zero().as_secs()
         ));
     }
     let (mut sightings, slowing) = (traffic::random(rng, 120), rng.random_range(1..12));
     for (_, packet) in &mut sightings {
-        packet.segment.time_us = START_US + 45 * SECOND + (packet.segment.time_us - START_US) * slowing;
+        packet.segment.time = START + 45 * SECOND + (packet.segment.time - START) * slowing;
     }
     sightings
 }
 
-fn random_outages(rng: &mut StdRng, end_us: CaptureTime) -> Vec<(TapId, Range<CaptureTime>)> {
+fn random_outages(rng: &mut StdRng, end: CaptureTime) -> Vec<(TapId, Range<CaptureTime>)> {
     let outage = |rng: &mut StdRng| {
-        let start_us = START_US + random_below(rng, end_us - START_US);
-        (
-            rng.random_range(0..=TAPS),
-            start_us..start_us + Micros::from_micros(rng.random_range(1..10_000_000)),
-        )
+        let start = START + random_below(rng, end - START);
+        (rng.random_range(0..=TAPS), start..start + Micros::from_micros(rng.random_range(1..10_000_000)))
     };
     (0..rng.random_range(0..4)).map(|_| outage(rng)).collect()
 }
@@ -48,13 +45,13 @@ fn random_plan(rng: &mut StdRng, rules: Rules) -> Plan {
     let plan = Plan::random(rng);
     Plan {
         rules,
-        step_us: (plan.step_us.max(100 * MS) * rng.random_range(1..4)).min(crosstap_slice::MAX_STEP_US),
+        step: (plan.step.max(100 * MS) * rng.random_range(1..4)).min(crosstap_slice::MAX_STEP),
         ..plan
     }
 }
 
 fn random_rules(rng: &mut StdRng) -> Rules {
-    Rules { idle_timeout_us: SECOND * *[2, 9, 18, 18, 18, 70].choose(rng).unwrap(), ..DEFAULTS }
+    Rules { idle_timeout: SECOND * *[2, 9, 18, 18, 18, 70].choose(rng).unwrap(), ..DEFAULTS }
 }
 
 /// `Plan::run_booking` itself holds the totals against the records'.
@@ -64,10 +61,10 @@ fn any_steps_shards_and_failovers_book_the_same_in_every_row_and_minute() {
     for seed in seeds(150).chain([1426]) {
         let rng = &mut StdRng::seed_from_u64(seed);
         let (sightings, rules) = (harsh_traffic(rng, seed), random_rules(rng));
-        let end_us = end_of(&sightings);
-        let outages = random_outages(rng, end_us);
+        let end = end_of(&sightings);
+        let outages = random_outages(rng, end);
         let plans = [(); 2].map(|()| random_plan(rng, rules));
-        let [first, second] = plans.each_ref().map(|plan| plan.run_booking(&sightings, &outages, end_us).1);
+        let [first, second] = plans.each_ref().map(|plan| plan.run_booking(&sightings, &outages, end).1);
         first.assert_same(&second, (seed, &plans));
         assert_eq!(first.negative_counts(), [], "{seed}");
         seen.merge(&first);
@@ -88,26 +85,26 @@ fn links_leave_out_the_same_loss_as_the_totals() {
         let mut sightings = traffic::generated(&format!(
             "carrier,seed={seed},taps={TAPS},start={},duration=100s,pps=2000,packets=3000,data=90%,\
              established=30,pair-loss=10%,reuse=0%",
-            START_US.since_zero().as_secs()
+            START.since_zero().as_secs()
         ));
         // The totals leave out all of a young connection that meets a gap, and links do not. So keep the old ones.
-        let mut busy_until_us = HashMap::new();
+        let mut busy_until = HashMap::new();
         sightings.retain(|(_, packet)| {
-            let until_us = busy_until_us.entry(packet.key).or_insert(START_US);
-            let goes_on = packet.segment.time_us < *until_us + 4 * SECOND;
+            let until = busy_until.entry(packet.key).or_insert(START);
+            let goes_on = packet.segment.time < *until + 4 * SECOND;
             if goes_on {
-                *until_us = packet.segment.time_us;
+                *until = packet.segment.time;
             }
             goes_on
         });
-        sightings.retain(|(_, packet)| busy_until_us[&packet.key] > START_US + 20 * SECOND);
+        sightings.retain(|(_, packet)| busy_until[&packet.key] > START + 20 * SECOND);
         // A SYN that is lost between two taps is in the totals, but names no link.
         let syns = sightings.iter().filter(|(_, packet)| packet.segment.flags.any(Flags::SYN));
         let mut seen = HashSet::new();
         let repeats = syns.filter(|&&(tap, packet)| !seen.insert((tap, packet.key, packet.segment.sender)));
         let retried: HashSet<_> = repeats.map(|(_, packet)| packet.key).collect();
         sightings.retain(|(_, packet)| !retried.contains(&packet.key));
-        let outage = |tap| [21, 68].map(|at| (tap, START_US + at * SECOND..START_US + (at + 1) * SECOND));
+        let outage = |tap| [21, 68].map(|at| (tap, START + at * SECOND..START + (at + 1) * SECOND));
         let outages: Vec<_> = (0..TAPS).flat_map(outage).collect();
         let plan = random_plan(&mut StdRng::seed_from_u64(seed), DEFAULTS);
         let (_, sums) = plan.run_booking(&sightings, &outages, end_of(&sightings));
@@ -139,56 +136,54 @@ fn short_connections_are_counted_as_their_records_although_they_cross_lines() {
     for seed in seeds(40) {
         let rng = &mut StdRng::seed_from_u64(seed);
         let mut sightings = traffic::random(rng, 150);
-        sightings
-            .retain(|(_, packet)| (5 * SECOND..15 * SECOND).contains(&(packet.segment.time_us - START_US)));
-        let end_us = START_US + MINUTE;
+        sightings.retain(|(_, packet)| (5 * SECOND..15 * SECOND).contains(&(packet.segment.time - START)));
+        let end = START + MINUTE;
         // A gap that begins after a connection has been counted changes only its record.
-        let outages = random_outages(rng, START_US + 20 * SECOND);
-        let (records, sums) = random_plan(rng, DEFAULTS).run_booking(&sightings, &outages, end_us);
+        let outages = random_outages(rng, START + 20 * SECOND);
+        let (records, sums) = random_plan(rng, DEFAULTS).run_booking(&sightings, &outages, end);
         sums.counts().assert_same(&Sums::of(&records).counts(), seed);
     }
 }
 
-/// A segment and its acknowledgement every 100 ms for four minutes. `rtt_us` and `is_lost` go by the time since
+/// A segment and its acknowledgement every 100 ms for four minutes. `rtt` and `is_lost` go by the time since
 /// the start.
-fn transfer(rtt_us: impl Fn(Micros) -> Micros, is_lost: impl Fn(Micros) -> bool) -> Vec<Sighting> {
+fn transfer(rtt: impl Fn(Micros) -> Micros, is_lost: impl Fn(Micros) -> bool) -> Vec<Sighting> {
     let mut ends = Endpoints::new(1, 7);
-    let mut packets = ends.establish(START_US, MS)[..3].to_vec();
-    for at_us in (1..2_400).map(|round| round * 100 * MS) {
-        let mut data = ends.data(START_US + at_us);
+    let mut packets = ends.establish(START, MS)[..3].to_vec();
+    for at in (1..2_400).map(|round| round * 100 * MS) {
+        let mut data = ends.data(START + at);
         packets.push(data);
-        if is_lost(at_us) {
-            (data.segment.time_us, data.segment.ip_id) = (data.segment.time_us + 30 * MS, 1);
+        if is_lost(at) {
+            (data.segment.time, data.segment.ip_id) = (data.segment.time + 30 * MS, 1);
             packets.push(data);
         }
-        packets.push(ends.send(data.segment.time_us + rtt_us(at_us), Side::High, Flags::ACK, 0));
+        packets.push(ends.send(data.segment.time + rtt(at), Side::High, Flags::ACK, 0));
     }
     at_one_tap(packets)
 }
 
 /// Fails over after every second, and shows `check` each time and what has been booked by then.
-fn follow(shard: &mut Shard, sightings: &[Sighting], until_us: Micros, mut check: impl FnMut(Micros, &Sums)) {
+fn follow(shard: &mut Shard, sightings: &[Sighting], until: Micros, mut check: impl FnMut(Micros, &Sums)) {
     let mut steps = steps(sightings, SECOND).peekable();
-    for end_us in (1..=until_us.as_secs()).map(|second| START_US + second * SECOND) {
-        if let Some((step, sightings)) = steps.next_if(|(step, _)| step.end == end_us) {
+    for end in (1..=until.as_secs()).map(|second| START + second * SECOND) {
+        if let Some((step, sightings)) = steps.next_if(|(step, _)| step.end == end) {
             shard.analyse(step, sightings);
         }
-        shard.commit(end_us);
+        shard.commit(end);
         shard.fail_over();
-        check(end_us - START_US, &shard.sums);
+        check(end - START, &shard.sums);
     }
 }
 
 #[test]
 fn an_open_transfers_loss_and_delay_are_booked_in_their_minutes_within_a_period() {
-    let is_lost = |at_us: Micros| at_us / MINUTE == 1 && at_us % SECOND == Micros::ZERO;
-    let sightings = transfer(|at_us: Micros| if at_us / MINUTE == 2 { 51 * MS } else { MS }, is_lost);
+    let is_lost = |at: Micros| at / MINUTE == 1 && at % SECOND == Micros::ZERO;
+    let sightings = transfer(|at: Micros| if at / MINUTE == 2 { 51 * MS } else { MS }, is_lost);
     let mut shard = Shard::with_rules(DEFAULTS);
-    follow(&mut shard, &sightings, 4 * MINUTE, |now_us, sums| {
-        let due = sightings.partition_point(|(_, packet)| {
-            packet.segment.time_us < START_US + now_us / (10 * SECOND) * 10 * SECOND
-        });
-        assert_eq!(sums.sum("packets", |_| true), due as i64, "{now_us:?}");
+    follow(&mut shard, &sightings, 4 * MINUTE, |now, sums| {
+        let due = sightings
+            .partition_point(|(_, packet)| packet.segment.time < START + now / (10 * SECOND) * 10 * SECOND);
+        assert_eq!(sums.sum("packets", |_| true), due as i64, "{now:?}");
     });
     assert_eq!(shard.records, []);
     assert_eq!(shard.sums.by_minute("connections"), [1, 0, 0, 0]);
@@ -201,8 +196,8 @@ fn an_open_transfers_loss_and_delay_are_booked_in_their_minutes_within_a_period(
 fn a_gap_leaves_out_only_its_own_period_of_a_long_connection() {
     let sightings = transfer(|_| MS, |_| false);
     let mut shard = Shard::with_rules(DEFAULTS);
-    shard.tracker.declare_gap(0, START_US + 132 * SECOND..START_US + 133 * SECOND);
-    shard.tracker.declare_gap(1, START_US + 192 * SECOND..START_US + 193 * SECOND);
+    shard.tracker.declare_gap(0, START + 132 * SECOND..START + 133 * SECOND);
+    shard.tracker.declare_gap(1, START + 192 * SECOND..START + 193 * SECOND);
     follow(&mut shard, &sightings, 5 * MINUTE, |_, _| {});
     assert_eq!(shard.records[0].partial_scope(), Some(PartialScope::OwnTaps));
     let sum = |what, scope| shard.sums.sum(what, |row| row.scope == scope);
@@ -216,8 +211,7 @@ fn a_gap_leaves_out_only_its_own_period_of_a_long_connection() {
 fn retries(syn: Packet, after_seconds: &[u64]) -> Vec<Packet> {
     let retry = |seconds: &u64| {
         let mut retry = syn;
-        (retry.segment.time_us, retry.segment.ip_id) =
-            (syn.segment.time_us + *seconds * SECOND, *seconds as u16);
+        (retry.segment.time, retry.segment.ip_id) = (syn.segment.time + *seconds * SECOND, *seconds as u16);
         retry
     };
     after_seconds.iter().map(retry).collect()
@@ -226,17 +220,17 @@ fn retries(syn: Packet, after_seconds: &[u64]) -> Vec<Packet> {
 #[test]
 fn a_handshake_that_is_retried_is_unanswered_in_its_first_minute_until_it_is_answered() {
     let mut ends = Endpoints::new(1, 7);
-    let [syn, rest @ ..] = ends.establish(START_US + 72 * SECOND, MS);
-    let syn = Packet { segment: Segment { time_us: START_US + 57 * SECOND, ..syn.segment }, ..syn };
+    let [syn, rest @ ..] = ends.establish(START + 72 * SECOND, MS);
+    let syn = Packet { segment: Segment { time: START + 57 * SECOND, ..syn.segment }, ..syn };
     let sightings = at_one_tap(retries(syn, &[0, 1, 3, 7, 15]).into_iter().chain(rest));
     let mut shard = Shard::with_rules(DEFAULTS);
-    follow(&mut shard, &sightings, 2 * MINUTE, |now_us, sums| {
+    follow(&mut shard, &sightings, 2 * MINUTE, |now, sums| {
         let expected = [(61, "unanswered"), (73, "half_open"), (80, "complete")]
             .iter()
-            .rfind(|(from, _)| now_us >= *from * SECOND);
-        assert_eq!(sums.by_minute("connections"), [expected.is_some().into(), 0], "{now_us:?}");
-        expected.inspect(|(_, handshake)| assert_eq!(sums.by_minute(handshake), [1, 0], "{now_us:?}"));
-        if now_us == 70 * SECOND {
+            .rfind(|(from, _)| now >= *from * SECOND);
+        assert_eq!(sums.by_minute("connections"), [expected.is_some().into(), 0], "{now:?}");
+        expected.inspect(|(_, handshake)| assert_eq!(sums.by_minute(handshake), [1, 0], "{now:?}"));
+        if now == 70 * SECOND {
             assert_eq!(
                 [sums.by_minute("handshake_retries"), sums.by_minute("retransmissions")],
                 [[3, 0], [0, 0]]
@@ -248,17 +242,14 @@ fn a_handshake_that_is_retried_is_unanswered_in_its_first_minute_until_it_is_ans
 
 #[test]
 fn a_lone_syn_is_booked_within_twenty_seconds_whatever_the_idle_timeout() {
-    for idle_timeout_us in [2 * SECOND, 18 * SECOND, 19 * SECOND, 20 * SECOND, 300 * SECOND] {
-        let sightings = in_order(vec![(0, Endpoints::new(1, 7).syn(START_US + 10 * SECOND))]);
+    for idle_timeout in [2 * SECOND, 18 * SECOND, 19 * SECOND, 20 * SECOND, 300 * SECOND] {
+        let sightings = in_order(vec![(0, Endpoints::new(1, 7).syn(START + 10 * SECOND))]);
         follow(
-            &mut Shard::with_rules(Rules { idle_timeout_us, ..RULES }),
+            &mut Shard::with_rules(Rules { idle_timeout, ..RULES }),
             &sightings,
             6 * MINUTE,
-            |now_us, sums| {
-                assert!(
-                    now_us < 29 * SECOND || sums.by_minute("unanswered") == [1],
-                    "{idle_timeout_us:?} {now_us:?}"
-                );
+            |now, sums| {
+                assert!(now < 29 * SECOND || sums.by_minute("unanswered") == [1], "{idle_timeout:?} {now:?}");
             },
         );
     }
@@ -266,9 +257,8 @@ fn a_lone_syn_is_booked_within_twenty_seconds_whatever_the_idle_timeout() {
 
 #[test]
 fn a_tap_gets_the_traffic_of_the_periods_in_which_it_saw_the_connection() {
-    let mut sightings =
-        transfer(|_| MS, |at_us: Micros| at_us / MINUTE == 3 && at_us % SECOND == Micros::ZERO);
-    let is_moved = |packet: &Packet| packet.segment.time_us > START_US + 115 * SECOND;
+    let mut sightings = transfer(|_| MS, |when: Micros| when / MINUTE == 3 && when % SECOND == Micros::ZERO);
+    let is_moved = |packet: &Packet| packet.segment.time > START + 115 * SECOND;
     sightings.iter_mut().for_each(|(tap, packet)| *tap = is_moved(packet).into());
     let mut shard = Shard::with_rules(DEFAULTS);
     follow(&mut shard, &sightings, 5 * MINUTE, |_, _| {});
@@ -283,7 +273,7 @@ fn a_tap_gets_the_traffic_of_the_periods_in_which_it_saw_the_connection() {
 
 #[test]
 fn a_minute_has_its_own_extremes_of_rtt_although_the_connection_has_had_greater_ones() {
-    let rtt_us = |at_us: Micros| match at_us / (100 * MS) {
+    let rtt = |at: Micros| match at / (100 * MS) {
         100 => 90 * MS,
         101 => 5 * MS,
         900 => 80 * MS,
@@ -291,18 +281,18 @@ fn a_minute_has_its_own_extremes_of_rtt_although_the_connection_has_had_greater_
         _ => 20 * MS,
     };
     let mut shard = Shard::with_rules(DEFAULTS);
-    follow(&mut shard, &transfer(rtt_us, |_| false), 5 * MINUTE, |_, _| {});
+    follow(&mut shard, &transfer(rtt, |_| false), 5 * MINUTE, |_, _| {});
     assert_eq!(shard.sums.rtt_extremes_us()[1..], [(21_000, 81_000), (11_000, 21_000), (21_000, 21_000)]);
 }
 
 /// The gap ends just before a line, and only an acknowledgement after the line shows what it hid.
 #[test]
 fn what_a_gap_hid_is_left_out_also_if_it_shows_in_the_next_period() {
-    let gap_us = START_US + 71 * SECOND..START_US + 79_890 * MS;
+    let gap = START + 71 * SECOND..START + 79_890 * MS;
     let mut sightings = transfer(|_| 250 * MS, |_| false);
-    sightings.retain(|(_, packet)| !gap_us.contains(&packet.segment.time_us));
+    sightings.retain(|(_, packet)| !gap.contains(&packet.segment.time));
     let mut shard = Shard::with_rules(DEFAULTS);
-    shard.tracker.declare_gap(0, gap_us);
+    shard.tracker.declare_gap(0, gap);
     follow(&mut shard, &sightings, 5 * MINUTE, |_, _| {});
     let hidden = |scope| shard.sums.sum("gap_bytes", |row| (row.minute, row.scope) == (1, scope));
     assert_eq!([None, Some(PartialScope::OwnTaps)].map(hidden), [0, 8900]);
@@ -312,9 +302,9 @@ fn what_a_gap_hid_is_left_out_also_if_it_shows_in_the_next_period() {
 fn the_segments_in_merged_frames_are_noted_unless_the_handshake_allows_their_size() {
     for (mss, merged_segments) in [(1500, 20 * 5 - 2), (9000, 0)] {
         let mut ends = Endpoints::new(1, 7);
-        let mut packets = ends.establish(START_US, MS)[..3].to_vec();
+        let mut packets = ends.establish(START, MS)[..3].to_vec();
         packets[..2].iter_mut().for_each(|syn| syn.segment.mss = mss);
-        packets.extend((1..=20).map(|at| ends.send(START_US + at * 10 * MS, Side::Low, Flags::ACK, 9000)));
+        packets.extend((1..=20).map(|at| ends.send(START + at * 10 * MS, Side::Low, Flags::ACK, 9000)));
         let mut shard = Shard::with_rules(DEFAULTS);
         follow(&mut shard, &at_one_tap(packets), MINUTE, |_, _| {});
         assert_eq!(shard.sums.sum("merged_segments", |_| true), merged_segments);
@@ -326,16 +316,16 @@ fn the_segments_in_merged_frames_are_noted_unless_the_handshake_allows_their_siz
 fn two_directions_that_are_joined_book_each_packet_once_and_in_its_minute() {
     let (mut ends, mut sightings) = (Endpoints::new(1, 7), Vec::new());
     for at in 0..400 {
-        let at_us = START_US + 59_870 * MS + at * 20 * MS;
+        let when = START + 59_870 * MS + at * 20 * MS;
         let (mut request, mut reply) =
-            (ends.data(at_us), ends.send(at_us + 90 * MS, Side::High, Flags::ACK, 50));
+            (ends.data(when), ends.send(when + 90 * MS, Side::High, Flags::ACK, 50));
         (request.segment.ip_id, reply.segment.ip_id) = (at as u16 + 1, at as u16 + 1);
         let mut copy = reply;
-        (copy.segment.time_us, copy.segment.ttl) = (reply.segment.time_us + MS, 59);
+        (copy.segment.time, copy.segment.ttl) = (reply.segment.time + MS, 59);
         sightings.extend([(0, request), (1, reply), (2, copy)]);
     }
-    sightings.retain(|(_, packet)| packet.segment.time_us >= START_US + 59_950 * MS);
-    let mut shard = Shard::with_rules(Rules { max_skew_us: 250 * MS, ..DEFAULTS });
+    sightings.retain(|(_, packet)| packet.segment.time >= START + 59_950 * MS);
+    let mut shard = Shard::with_rules(Rules { max_skew: 250 * MS, ..DEFAULTS });
     follow(&mut shard, &in_order(sightings), 2 * MINUTE, |_, _| {});
     let [record] = &shard.records[..] else { panic!("they were not joined") };
     assert_eq!([record.c2s.packets, record.s2c.packets], [396, 400]);
@@ -349,15 +339,15 @@ fn no_record_depends_on_where_the_lines_fall() {
     // The last three have shown a dependence on the time of day.
     for seed in seeds(300).chain([538, 1150, 1870]) {
         let rng = &mut StdRng::seed_from_u64(seed);
-        let (sightings, shift_us) =
+        let (sightings, shift) =
             (harsh_traffic(rng, seed), Micros::from_micros(rng.random_range(1..MINUTE.as_micros())));
         let mut later = sightings.clone();
-        later.iter_mut().for_each(|(_, packet)| packet.segment.time_us += shift_us);
+        later.iter_mut().for_each(|(_, packet)| packet.segment.time += shift);
         let plan = Plan { chances: [0.0; 3], ..random_plan(rng, DEFAULTS) };
         let [mut records, shifted] = [sightings, later].map(|all| sorted(plan.run(&all, &[], end_of(&all))));
         for record in &mut records {
-            let times_us = [&mut record.first_seen_us, &mut record.last_seen_us];
-            times_us.into_iter().chain(&mut record.resumed_from_us).for_each(|time_us| *time_us += shift_us);
+            let times = [&mut record.first_seen, &mut record.last_seen];
+            times.into_iter().chain(&mut record.resumed_from).for_each(|time| *time += shift);
         }
         assert_same(&shifted, &records, seed);
     }
@@ -367,19 +357,18 @@ fn no_record_depends_on_where_the_lines_fall() {
 #[test]
 fn a_loss_that_was_booked_and_revised_leaves_no_trace_in_the_record() {
     let [before_a_line, between_lines] = [8, 2].map(|start_s| {
-        let (mut ends, start_us) = (Endpoints::new(1, 7), START_US + start_s * SECOND);
-        let again = |mut packet: Packet, after_us: Micros, ttl| {
-            (packet.segment.time_us, packet.segment.ttl) = (packet.segment.time_us + after_us, ttl);
+        let (mut ends, start) = (Endpoints::new(1, 7), START + start_s * SECOND);
+        let again = |mut packet: Packet, after: Micros, ttl| {
+            (packet.segment.time, packet.segment.ttl) = (packet.segment.time + after, ttl);
             packet
         };
-        let (first, ack) = (ends.data(start_us), ends.send(start_us + 5 * MS, Side::High, Flags::ACK, 0));
-        let lost = ends.data(start_us + 10 * MS);
+        let (first, ack) = (ends.data(start), ends.send(start + 5 * MS, Side::High, Flags::ACK, 0));
+        let lost = ends.data(start + 10 * MS);
         let mut sightings = vec![(0, first), (1, again(first, MS, 59)), (2, ack)];
         sightings.extend([(0, lost), (0, again(lost, 300 * MS, 60))]);
         for at in 0..8 {
             let tap = at % 2;
-            sightings
-                .push((tap, again(ends.data(start_us + 3 * SECOND), u64::from(at) * MS, 60 - tap as u8)));
+            sightings.push((tap, again(ends.data(start + 3 * SECOND), u64::from(at) * MS, 60 - tap as u8)));
         }
         let mut shard = Shard::with_rules(DEFAULTS);
         follow(&mut shard, &sightings, MINUTE, |_, _| {});
@@ -392,24 +381,20 @@ fn a_loss_that_was_booked_and_revised_leaves_no_trace_in_the_record() {
 fn a_longer_idle_timeout_books_what_was_about_to_close() {
     let mut shard = Shard::with_rules(DEFAULTS);
     let mut schedule = Schedule::from(DEFAULTS);
-    schedule.change(Period {
-        from_us: START_US + 21 * SECOND,
-        idle_timeout_us: MINUTE,
-        resume_window_us: Micros::ZERO,
-    });
+    schedule.change(Period { from: START + 21 * SECOND, idle_timeout: MINUTE, resume_window: Micros::ZERO });
     shard.tracker.set_schedule(schedule);
-    shard.feed(&at_one_tap([Endpoints::new(1, 7).syn(START_US + 4 * SECOND)]));
-    shard.advance(START_US + 22 * SECOND);
+    shard.feed(&at_one_tap([Endpoints::new(1, 7).syn(START + 4 * SECOND)]));
+    shard.advance(START + 22 * SECOND);
     assert_eq!((shard.records.len(), shard.sums.by_minute("unanswered")), (0, [1]));
 }
 
 #[test]
 fn a_connection_in_pieces_counts_once_and_is_used_again_after_a_gap() {
     let mut ends = Endpoints::new(1, 7);
-    let mut packets = ends.establish(START_US, MS).to_vec();
-    packets.extend((1..5).map(|minute| ends.data(START_US + minute * MINUTE)));
+    let mut packets = ends.establish(START, MS).to_vec();
+    packets.extend((1..5).map(|minute| ends.data(START + minute * MINUTE)));
     let mut shard = Shard::with_rules(DEFAULTS);
-    shard.tracker.declare_gap(0, START_US + 100 * SECOND..START_US + 101 * SECOND);
+    shard.tracker.declare_gap(0, START + 100 * SECOND..START + 101 * SECOND);
     follow(&mut shard, &at_one_tap(packets), 5 * MINUTE, |_, _| {});
     assert_eq!(shard.records[4].partial_scope(), Some(PartialScope::OwnTaps));
     assert_eq!(shard.sums.by_minute("connections"), [1, 0, 0, 0, 0]);
@@ -419,19 +404,16 @@ fn a_connection_in_pieces_counts_once_and_is_used_again_after_a_gap() {
 
 #[test]
 fn a_transfer_that_went_on_through_a_gap_of_over_the_idle_timeout_is_used_again() {
-    let (gap_us, mut sightings) =
-        (START_US + 70 * SECOND..START_US + 105 * SECOND, transfer(|_| MS, |_| false));
-    sightings.retain(|(_, packet)| !gap_us.contains(&packet.segment.time_us));
-    for (_, Packet { segment, .. }) in
-        sightings.iter_mut().filter(|(_, own)| own.segment.time_us >= gap_us.end)
-    {
+    let (gap, mut sightings) = (START + 70 * SECOND..START + 105 * SECOND, transfer(|_| MS, |_| false));
+    sightings.retain(|(_, packet)| !gap.contains(&packet.segment.time));
+    for (_, Packet { segment, .. }) in sightings.iter_mut().filter(|(_, own)| own.segment.time >= gap.end) {
         let number = if segment.sender == Side::Low { &mut segment.seq } else { &mut segment.ack };
         *number = number.wrapping_add(5_000_000);
     }
     // Another tap's gap does not explain why the numbers have moved on.
     for (tap, used_packets) in [(0, 1_200), (1, 0)] {
         let mut shard = Shard::with_rules(DEFAULTS);
-        shard.tracker.declare_gap(tap, gap_us.clone());
+        shard.tracker.declare_gap(tap, gap.clone());
         follow(&mut shard, &sightings, 5 * MINUTE, |_, _| {});
         assert_eq!(shard.records[1].partial_scope(), Some(PartialScope::OwnTaps));
         let used = |minute| shard.sums.sum("packets", |row| (row.minute, row.scope) == (minute, None));
@@ -441,9 +423,9 @@ fn a_transfer_that_went_on_through_a_gap_of_over_the_idle_timeout_is_used_again(
 
 /// A handshake that begins at `began_s`, is retried after each of `retries_s`, and is answered at the last.
 fn answered_late(began_s: u64, retries_s: &[u64]) -> Vec<Sighting> {
-    let answered_us = START_US + (began_s + retries_s[retries_s.len() - 1]) * SECOND;
-    let [mut syn, rest @ ..] = Endpoints::new(1, 7).establish(answered_us, MS);
-    syn.segment.time_us = START_US + began_s * SECOND;
+    let answered = START + (began_s + retries_s[retries_s.len() - 1]) * SECOND;
+    let [mut syn, rest @ ..] = Endpoints::new(1, 7).establish(answered, MS);
+    syn.segment.time = START + began_s * SECOND;
     let packets = retries(syn, retries_s).into_iter().chain(rest);
     in_order(packets.map(|packet| ((packet.segment.sender == Side::High).into(), packet)).collect())
 }
@@ -452,13 +434,12 @@ fn answered_late(began_s: u64, retries_s: &[u64]) -> Vec<Sighting> {
 fn a_handshake_that_is_answered_after_the_idle_timeout_is_replaced_in_its_first_minute() {
     let (soon, late) = ([0, 1, 3, 7, 15, 31, 63], [0, 1, 3, 7, 15, 31, 63, 127]);
     for retries_s in [&soon[..], &late] {
-        let (sightings, answered_us) =
-            (answered_late(5, retries_s), (5 + retries_s.last().unwrap()) * SECOND);
+        let (sightings, answered) = (answered_late(5, retries_s), (5 + retries_s.last().unwrap()) * SECOND);
         let mut shard = Shard::with_rules(DEFAULTS);
-        follow(&mut shard, &sightings, 4 * MINUTE, |now_us, sums| {
+        follow(&mut shard, &sightings, 4 * MINUTE, |now, sums| {
             let counts = ["unanswered", "inferred"].map(|what| sums.sum(what, |_| true));
-            assert!(!(30 * SECOND..answered_us).contains(&now_us) || counts == [1, 0], "{now_us:?}");
-            assert!(now_us < answered_us + 20 * SECOND || counts == [0, 1], "{now_us:?}");
+            assert!(!(30 * SECOND..answered).contains(&now) || counts == [1, 0], "{now:?}");
+            assert!(now < answered + 20 * SECOND || counts == [0, 1], "{now:?}");
         });
         assert!(shard.records.len() > 1);
         assert_eq!(shard.sums.by_minute("connections"), [1, 0, 0, 0]);
@@ -473,8 +454,8 @@ fn a_handshake_that_is_answered_after_the_idle_timeout_is_replaced_in_its_first_
 
 #[test]
 fn a_late_retry_counts_as_far_as_its_handshake_gets() {
-    let [mut syn, syn_ack, ack, _] = Endpoints::new(1, 7).establish(START_US + 63 * SECOND, MS);
-    syn.segment.time_us = START_US;
+    let [mut syn, syn_ack, ack, _] = Endpoints::new(1, 7).establish(START + 63 * SECOND, MS);
+    syn.segment.time = START;
     let with = |packet: Packet, change: fn(&mut Segment)| {
         let mut changed = packet;
         change(&mut changed.segment);
@@ -514,7 +495,7 @@ fn retries_stay_in_their_minute_when_the_handshake_succeeds_in_the_next() {
 fn a_late_answer_is_corrected_in_the_scope_in_which_the_attempt_was_counted() {
     for (gap_s, scope) in [(10, Some(PartialScope::OtherTaps)), (67, None)] {
         let mut shard = Shard::with_rules(DEFAULTS);
-        shard.tracker.declare_gap(2, START_US + gap_s * SECOND..START_US + (gap_s + 1) * SECOND);
+        shard.tracker.declare_gap(2, START + gap_s * SECOND..START + (gap_s + 1) * SECOND);
         follow(&mut shard, &answered_late(5, &[0, 1, 3, 7, 15, 31, 63]), 2 * MINUTE, |_, _| {});
         let counts = ["connections", "unanswered", "inferred"];
         assert_eq!(counts.map(|what| shard.sums.sum(what, |row| row.scope == scope)), [1, 0, 1]);

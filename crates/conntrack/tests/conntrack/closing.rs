@@ -7,28 +7,28 @@ use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SECOND};
 
 use crate::drive::{Shard, end_of, sightings_in, sorted};
 use crate::traffic::{Endpoints, at_one_tap};
-use crate::{HASH_KEY, IDLE_US, MS, RULES, START_US};
+use crate::{HASH_KEY, IDLE, MS, RULES, START};
 
 #[test]
 fn a_segment_joins_until_one_microsecond_before_the_timeout() {
-    for (silence_us, records) in [(IDLE_US - MICROSECOND, 1), (IDLE_US, 2)] {
+    for (silence, records) in [(IDLE - MICROSECOND, 1), (IDLE, 2)] {
         let mut ends = Endpoints::new(1, 7);
-        let mut packets = ends.establish(START_US, Micros::ZERO).to_vec();
-        packets.push(ends.data(START_US + silence_us));
+        let mut packets = ends.establish(START, Micros::ZERO).to_vec();
+        packets.push(ends.data(START + silence));
         let mut shard = Shard::new();
-        shard.analyse(START_US..START_US + 10 * SECOND, &at_one_tap(packets));
-        assert_eq!(shard.finish(START_US + 10 * SECOND).len(), records);
+        shard.analyse(START..START + 10 * SECOND, &at_one_tap(packets));
+        assert_eq!(shard.finish(START + 10 * SECOND).len(), records);
     }
 }
 
 #[test]
 fn a_record_closes_exactly_when_the_horizon_reaches_its_timeout() {
     let mut shard = Shard::new();
-    let mut packets = Endpoints::new(1, 7).establish(START_US + 5 * MICROSECOND, Micros::ZERO).to_vec();
-    packets.push(Endpoints::new(2, 7).syn(START_US + 6 * MICROSECOND));
+    let mut packets = Endpoints::new(1, 7).establish(START + 5 * MICROSECOND, Micros::ZERO).to_vec();
+    packets.push(Endpoints::new(2, 7).syn(START + 6 * MICROSECOND));
     shard.feed(&at_one_tap(packets));
     for (after_us, closed) in [(4, 0), (5, 1), (6, 2)] {
-        shard.advance(START_US + IDLE_US + Micros::from_micros(after_us));
+        shard.advance(START + IDLE + Micros::from_micros(after_us));
         assert_eq!(shard.records.len(), closed);
     }
 }
@@ -37,7 +37,7 @@ fn a_record_closes_exactly_when_the_horizon_reaches_its_timeout() {
 fn time_may_start_at_zero_and_jump_to_the_end() {
     let mut shard = Shard::new();
     shard.feed(&at_one_tap([Endpoints::new(1, 7).syn(CaptureTime::ZERO)]));
-    shard.advance(CaptureTime::ZERO + IDLE_US - MICROSECOND);
+    shard.advance(CaptureTime::ZERO + IDLE - MICROSECOND);
     assert!(shard.records.is_empty());
     shard.advance(CaptureTime::MAX);
     assert_eq!(shard.records[0].ending, Ending::Idle);
@@ -46,39 +46,37 @@ fn time_may_start_at_zero_and_jump_to_the_end() {
 #[test]
 fn finish_leaves_the_tracker_usable_and_a_restore_brings_nothing_back() {
     let mut shard = Shard::new();
-    shard.feed(&at_one_tap(Endpoints::new(1, 7).establish(START_US, MS)));
-    assert_eq!(shard.finish(START_US + 200 * MS)[0].ending, Ending::EndOfFeed);
-    shard.feed(&at_one_tap([Endpoints::new(2, 9).syn(START_US + 300 * MS)]));
+    shard.feed(&at_one_tap(Endpoints::new(1, 7).establish(START, MS)));
+    assert_eq!(shard.finish(START + 200 * MS)[0].ending, Ending::EndOfFeed);
+    shard.feed(&at_one_tap([Endpoints::new(2, 9).syn(START + 300 * MS)]));
     shard.fail_over();
-    let records = shard.finish(START_US + SECOND);
+    let records = shard.finish(START + SECOND);
     assert_eq!(records.iter().map(|record| record.client_isn).collect::<Vec<_>>(), [Some(9)]);
 }
 
 #[test]
 fn two_runs_of_one_key_in_one_slice_are_merged_like_any_others() {
-    let packets = Endpoints::new(1, 7).establish(START_US, MS);
+    let packets = Endpoints::new(1, 7).establish(START, MS);
     let mut encoder = Encoder::default();
-    let [even, odd] = [0, 1].map(|at| encoder.encode(&[packets[at], packets[at + 2]], START_US).to_vec());
+    let [even, odd] = [0, 1].map(|at| encoder.encode(&[packets[at], packets[at + 2]], START).to_vec());
     let (mut tracker, mut records) = (Tracker::new(RULES, HASH_KEY), Vec::new());
     let out = &mut |record: &crosstap_record::Record| records.push(record.clone());
-    tracker.analyse(&mut Scratch::default(), START_US..START_US + SECOND, &[(0, &odd), (0, &even)], out);
-    tracker.finish(START_US + SECOND, out);
-    assert_eq!(records, crate::model::records(&at_one_tap(packets), START_US + SECOND));
+    tracker.analyse(&mut Scratch::default(), START..START + SECOND, &[(0, &odd), (0, &even)], out);
+    tracker.finish(START + SECOND, out);
+    assert_eq!(records, crate::model::records(&at_one_tap(packets), START + SECOND));
 }
 
-fn generations(count: u32, apart_us: Micros) -> Vec<crosstap_record::Record> {
+fn generations(count: u32, apart: Micros) -> Vec<crosstap_record::Record> {
     let mut packets = Vec::new();
     for generation in 0..count {
         let mut ends = Endpoints::new(1, generation.wrapping_mul(0x9e37_79b1));
-        let start_us = START_US + u64::from(generation) * apart_us;
-        packets.extend(ends.establish(start_us, apart_us / 8));
-        packets.extend(ends.close(start_us + apart_us / 2));
+        let start = START + u64::from(generation) * apart;
+        packets.extend(ends.establish(start, apart / 8));
+        packets.extend(ends.close(start + apart / 2));
     }
     let sightings = at_one_tap(packets);
     let mut shard = Shard::new();
-    for part in
-        sightings.chunk_by(|a, b| a.1.segment.time_us.floor(SECOND) == b.1.segment.time_us.floor(SECOND))
-    {
+    for part in sightings.chunk_by(|a, b| a.1.segment.time.floor(SECOND) == b.1.segment.time.floor(SECOND)) {
         shard.feed(part);
         shard.fail_over();
     }
@@ -110,14 +108,14 @@ fn reuse_so_fast_that_a_skewed_taps_copies_could_go_astray_is_marked() {
 #[test]
 fn a_connection_that_is_closed_early_for_a_65th_is_marked_in_both_pieces() {
     let mut lasting = Endpoints::new(1, 7);
-    let mut packets = lasting.establish(START_US, MS).to_vec();
+    let mut packets = lasting.establish(START, MS).to_vec();
     for number in 1..=64 {
-        packets.extend(Endpoints::new(1, number << 25).establish(START_US + u64::from(number) * 10 * MS, MS));
+        packets.extend(Endpoints::new(1, number << 25).establish(START + u64::from(number) * 10 * MS, MS));
     }
-    packets.push(lasting.data(START_US + SECOND));
+    packets.push(lasting.data(START + SECOND));
     let mut shard = Shard::new();
     shard.feed(&at_one_tap(packets));
-    let records = sorted(shard.finish(START_US + 60 * SECOND));
+    let records = sorted(shard.finish(START + 60 * SECOND));
     let is_marked = |record: &&Record| record.partial_reasons.contains(PartialReason::Overflow);
     let marked: Vec<_> = records.iter().filter(is_marked).map(|record| record.client_isn).collect();
     // The second piece took the place of one more.

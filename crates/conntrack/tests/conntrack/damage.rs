@@ -18,10 +18,10 @@ fn every_packet_of_a_damaged_slice_that_passes_the_check_is_in_a_record() {
     while tap.fill(&mut block) {
         for frame in block.frames() {
             parser.parse_into(&frame, &mut parsed).unwrap();
-            packets.push(parsed.packet(frame.time_us));
+            packets.push(parsed.packet(frame.time));
         }
     }
-    let step = Grid::new(2 * SECOND).step_at(packets[0].segment.time_us);
+    let step = Grid::new(2 * SECOND).step_at(packets[0].segment.time);
     let whole = Encoder::default().encode(&packets, step.start).to_vec();
 
     let mut passed = 0;

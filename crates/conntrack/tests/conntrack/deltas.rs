@@ -6,16 +6,16 @@ use rand::prelude::*;
 
 use crate::drive::{Plan, Shard, assert_same, end_of, sorted, steps};
 use crate::traffic::{Endpoints, at_one_tap};
-use crate::{DEFAULTS, HASH_KEY, MS, RULES, START_US, random_below, seeds, traffic};
+use crate::{DEFAULTS, HASH_KEY, MS, RULES, START, random_below, seeds, traffic};
 
 /// Deltas with every kind of content.
 fn deltas() -> Vec<Vec<u8>> {
     let sightings = traffic::random(&mut StdRng::seed_from_u64(1), 900);
     let mut shard = Shard::new();
     shard.set_budget(16_000);
-    shard.tracker.declare_gap(2, START_US + SECOND..START_US + 2 * SECOND);
+    shard.tracker.declare_gap(2, START + SECOND..START + 2 * SECOND);
     shard.feed(
-        &sightings[..sightings.partition_point(|(_, packet)| packet.segment.time_us < START_US + 8 * SECOND)],
+        &sightings[..sightings.partition_point(|(_, packet)| packet.segment.time < START + 8 * SECOND)],
     );
     assert!(shard.tracker.stats().evicted > 0);
     shard.deltas.into_iter().rev().take(4).rev().map(|(_, delta)| delta).collect()
@@ -53,9 +53,9 @@ fn damaged_bytes_never_cause_a_panic() {
         match restore(&deltas) {
             Ok(mut tracker) => {
                 tracker.set_budget(10_000);
-                tracker.advance(START_US + 9 * SECOND, &mut |_: &crosstap_record::Record| {});
+                tracker.advance(START + 9 * SECOND, &mut |_: &crosstap_record::Record| {});
                 tracker.take_delta(&mut Vec::new());
-                tracker.finish(START_US + 10 * SECOND, &mut |_: &crosstap_record::Record| {});
+                tracker.finish(START + 10 * SECOND, &mut |_: &crosstap_record::Record| {});
                 accepted += 1;
             }
             Err(_) => refused += 1,
@@ -69,8 +69,8 @@ fn a_busy_connection_is_stored_whole_once_a_round_and_shards_take_turns() {
     let mut packets = Vec::new();
     for number in 0..100 {
         let mut ends = Endpoints::new(number, number * 1_000_003);
-        packets.extend(ends.establish(START_US, MS));
-        packets.extend((1..40).map(|second| ends.data(START_US + second * SECOND)));
+        packets.extend(ends.establish(START, MS));
+        packets.extend((1..40).map(|second| ends.data(START + second * SECOND)));
     }
     let sightings = at_one_tap(packets);
     let mut whole_in_step = [0; 8];
@@ -99,23 +99,23 @@ fn a_failover_loses_no_patched_connection() {
         let rng = &mut StdRng::seed_from_u64(seed);
         let mut packets = Vec::new();
         for number in 0..40 {
-            let (mut ends, mut now_us) =
-                (Endpoints::new(number, rng.random()), START_US + number as u64 * 300 * MS);
-            packets.extend(ends.establish(now_us, Micros::ZERO));
-            let pace_us = *[2, 8, 19].choose(rng).unwrap() * SECOND;
-            while now_us < START_US + 60 * SECOND {
-                now_us += random_below(rng, pace_us);
-                packets.push(ends.data(now_us));
+            let (mut ends, mut now) =
+                (Endpoints::new(number, rng.random()), START + number as u64 * 300 * MS);
+            packets.extend(ends.establish(now, Micros::ZERO));
+            let pace = *[2, 8, 19].choose(rng).unwrap() * SECOND;
+            while now < START + 60 * SECOND {
+                now += random_below(rng, pace);
+                packets.push(ends.data(now));
             }
         }
         let sightings = at_one_tap(packets);
         let changes = vec![Period {
-            from_us: START_US + 2 * SECOND * rng.random_range(10..30),
-            idle_timeout_us: SECOND * rng.random_range(2..20),
-            resume_window_us: Micros::ZERO,
+            from: START + 2 * SECOND * rng.random_range(10..30),
+            idle_timeout: SECOND * rng.random_range(2..20),
+            resume_window: Micros::ZERO,
         }];
-        let step_us = *[500 * MS, 2 * SECOND].choose(rng).unwrap();
-        let plan = Plan { rules: DEFAULTS, step_us, shards: 1, changes, ..Plan::random(rng) };
+        let step = *[500 * MS, 2 * SECOND].choose(rng).unwrap();
+        let plan = Plan { rules: DEFAULTS, step, shards: 1, changes, ..Plan::random(rng) };
         let run = |chances| sorted(Plan { chances, ..plan.clone() }.run(&sightings, &[], end_of(&sightings)));
         assert_same(&run([plan.chances[0], 0.8, 0.5]), &run([0.0; 3]), &plan);
     }

@@ -12,7 +12,7 @@ use rand::prelude::*;
 
 use crate::sums::Sums;
 use crate::traffic::Sighting;
-use crate::{HASH_KEY, IDLE_US, MS, RULES};
+use crate::{HASH_KEY, IDLE, MS, RULES};
 
 /// One tracker, the deltas that a cluster would still hold, and its records and bookings so far.
 pub struct Shard {
@@ -97,8 +97,8 @@ impl Shard {
         }
     }
 
-    pub fn advance(&mut self, horizon_us: CaptureTime) {
-        self.tracker.advance(horizon_us, &mut Collect(&mut self.records, &mut self.sums, &mut self.batched));
+    pub fn advance(&mut self, horizon: CaptureTime) {
+        self.tracker.advance(horizon, &mut Collect(&mut self.records, &mut self.sums, &mut self.batched));
         assert!(self.tracker.memory_bytes() <= self.budget_bytes);
     }
 
@@ -106,12 +106,12 @@ impl Shard {
         self.tracker.export_due(due, taps, &mut Collect(&mut self.records, &mut self.sums, &mut self.batched))
     }
 
-    pub fn commit(&mut self, horizon_us: CaptureTime) {
-        self.advance(horizon_us);
+    pub fn commit(&mut self, horizon: CaptureTime) {
+        self.advance(horizon);
         let mut delta = Vec::new();
         self.tracker.take_delta(&mut delta);
-        self.deltas.push_back((horizon_us, delta));
-        self.deltas.retain(|(taken_us, _)| *taken_us >= self.schedule.silent_before_us(horizon_us));
+        self.deltas.push_back((horizon, delta));
+        self.deltas.retain(|(taken, _)| *taken >= self.schedule.silent_before(horizon));
     }
 
     /// Replaces the tracker by one restored from the deltas. Call it right after a commit.
@@ -123,8 +123,8 @@ impl Shard {
         self.tracker.set_budget(self.budget_bytes);
     }
 
-    pub fn finish(&mut self, end_us: CaptureTime) -> Vec<Record> {
-        self.tracker.finish(end_us, &mut Collect(&mut self.records, &mut self.sums, &mut self.batched));
+    pub fn finish(&mut self, end: CaptureTime) -> Vec<Record> {
+        self.tracker.finish(end, &mut Collect(&mut self.records, &mut self.sums, &mut self.batched));
         std::mem::take(&mut self.records)
     }
 }
@@ -133,12 +133,12 @@ impl Shard {
 #[derive(Clone, Debug)]
 pub struct Plan {
     pub rules: Rules,
-    pub step_us: Micros,
+    pub step: Micros,
     pub shards: u16,
     /// The chances, after each step, of an advance, of a commit, and of a failover after that commit.
     pub chances: [f64; 3],
     /// How long before it begins an outage is declared.
-    pub notice_us: Micros,
+    pub notice: Micros,
     pub budget_bytes: usize,
     /// Later timeouts, each from a time between steps.
     pub changes: Vec<Period>,
@@ -149,12 +149,10 @@ impl Plan {
     pub fn random(rng: &mut StdRng) -> Plan {
         Plan {
             rules: RULES,
-            step_us: *[7 * MS, 100 * MS, 250 * MS, 333_333 * MICROSECOND, IDLE_US, 7_000 * MS]
-                .choose(rng)
-                .unwrap(),
+            step: *[7 * MS, 100 * MS, 250 * MS, 333_333 * MICROSECOND, IDLE, 7_000 * MS].choose(rng).unwrap(),
             shards: rng.random_range(1..4),
             chances: [rng.random(), rng.random(), rng.random::<f64>().powi(3)],
-            notice_us: *[Micros::ZERO, 500 * MS, 100_000 * MS].choose(rng).unwrap(),
+            notice: *[Micros::ZERO, 500 * MS, 100_000 * MS].choose(rng).unwrap(),
             budget_bytes: usize::MAX,
             changes: Vec::new(),
             seed: rng.random(),
@@ -166,9 +164,9 @@ impl Plan {
         &self,
         sightings: &[Sighting],
         outages: &[(TapId, Range<CaptureTime>)],
-        end_us: CaptureTime,
+        end: CaptureTime,
     ) -> Vec<Record> {
-        self.run_booking(sightings, outages, end_us).0
+        self.run_booking(sightings, outages, end).0
     }
 
     /// The records, and the bookings, which must add up to them.
@@ -176,9 +174,9 @@ impl Plan {
         &self,
         sightings: &[Sighting],
         outages: &[(TapId, Range<CaptureTime>)],
-        end_us: CaptureTime,
+        end: CaptureTime,
     ) -> (Vec<Record>, Sums) {
-        let (records, sums) = self.run_unchecked(sightings, outages, end_us);
+        let (records, sums) = self.run_unchecked(sightings, outages, end);
         let of_records = Sums::of(&records);
         assert_eq!(sums.totals(), of_records.totals(), "{self:?}");
         if outages.is_empty() && self.budget_bytes == usize::MAX {
@@ -193,7 +191,7 @@ impl Plan {
         &self,
         sightings: &[Sighting],
         outages: &[(TapId, Range<CaptureTime>)],
-        end_us: CaptureTime,
+        end: CaptureTime,
     ) -> (Vec<Record>, Sums) {
         let mut rng = StdRng::seed_from_u64(self.seed);
         let sharding = Sharding::new(HASH_KEY, self.shards);
@@ -209,15 +207,15 @@ impl Plan {
             let mut shard = Shard::with_rules(schedule.clone());
             shard.set_budget(self.budget_bytes);
             let mut undeclared = outages.to_vec();
-            let mut declare = |shard: &mut Shard, before_us: CaptureTime| {
+            let mut declare = |shard: &mut Shard, before: CaptureTime| {
                 for (tap, outage) in
-                    undeclared.extract_if(.., |(_, outage)| outage.start < before_us + self.notice_us)
+                    undeclared.extract_if(.., |(_, outage)| outage.start < before + self.notice)
                 {
                     shard.tracker.declare_gap(tap, outage);
                 }
             };
-            for (step, sightings) in steps(&own, self.step_us) {
-                let step = step.start..step.end.min(end_us);
+            for (step, sightings) in steps(&own, self.step) {
+                let step = step.start..step.end.min(end);
                 declare(&mut shard, step.end);
                 shard.analyse(step.clone(), sightings);
                 let [advances, commits, fails] = self.chances.map(|chance| rng.random_bool(chance));
@@ -233,8 +231,8 @@ impl Plan {
                     }
                 }
             }
-            declare(&mut shard, end_us);
-            records.extend(shard.finish(end_us));
+            declare(&mut shard, end);
+            records.extend(shard.finish(end));
             sums.merge(&shard.sums);
         }
         (records, sums)
@@ -244,21 +242,21 @@ impl Plan {
 /// The steps that have packets.
 pub fn steps(
     sightings: &[Sighting],
-    step_us: Micros,
+    step_time: Micros,
 ) -> impl Iterator<Item = (Range<CaptureTime>, &[Sighting])> {
-    let start_us = move |(_, packet): &Sighting| Grid::new(step_us).floor(packet.segment.time_us);
+    let start = move |(_, packet): &Sighting| Grid::new(step_time).floor(packet.segment.time);
     sightings
-        .chunk_by(move |a, b| start_us(a) == start_us(b))
-        .map(move |step| (start_us(&step[0])..start_us(&step[0]) + step_us, step))
+        .chunk_by(move |a, b| start(a) == start(b))
+        .map(move |step| (start(&step[0])..start(&step[0]) + step_time, step))
 }
 
 pub fn end_of(sightings: &[Sighting]) -> CaptureTime {
-    sightings.last().map_or(CaptureTime::ZERO, |(_, packet)| packet.segment.time_us + MICROSECOND)
+    sightings.last().map_or(CaptureTime::ZERO, |(_, packet)| packet.segment.time + MICROSECOND)
 }
 
 pub fn sorted(mut records: Vec<Record>) -> Vec<Record> {
     records.sort_by_key(|r| {
-        (r.client, r.server, r.first_seen_us, r.client_isn, r.c2s.first_seq, r.s2c.first_seq, r.last_seen_us)
+        (r.client, r.server, r.first_seen, r.client_isn, r.c2s.first_seq, r.s2c.first_seq, r.last_seen)
     });
     records
 }

@@ -9,10 +9,10 @@ use rand::prelude::*;
 
 use crate::drive::{Shard, end_of, sightings_in, steps};
 use crate::traffic::{self, Endpoints, at_one_tap};
-use crate::{DEFAULTS, IDLE_US, MS, START_US, random_below, seeds};
+use crate::{DEFAULTS, IDLE, MS, START, random_below, seeds};
 
-fn all_before(time_us: CaptureTime) -> Due {
-    Due { records_before_us: time_us, bookings_before_us: time_us }
+fn all_before(time: CaptureTime) -> Due {
+    Due { records_before: time, bookings_before: time }
 }
 
 fn reasons(record: &Record) -> Vec<PartialReason> {
@@ -22,18 +22,18 @@ fn reasons(record: &Record) -> Vec<PartialReason> {
 #[test]
 fn a_record_that_is_due_is_exported_and_booked_once() {
     let mut shard = Shard::new();
-    let syns = [Endpoints::new(1, 7).syn(START_US), Endpoints::new(2, 7).syn(START_US + 500 * MS)];
+    let syns = [Endpoints::new(1, 7).syn(START), Endpoints::new(2, 7).syn(START + 500 * MS)];
     shard.feed(&at_one_tap(syns));
-    assert!(shard.export_due(all_before(START_US + 500 * MS), &[3]));
-    assert!(!shard.export_due(all_before(START_US + 500 * MS), &[3]));
+    assert!(shard.export_due(all_before(START + 500 * MS), &[3]));
+    assert!(!shard.export_due(all_before(START + 500 * MS), &[3]));
     let [early] = &shard.records[..] else { panic!("{:?}", shard.records) };
     assert_eq!((reasons(early), &early.missing_taps[..]), (vec![PartialReason::TapBehind], &[3][..]));
     assert_eq!(early.partial_scope(), Some(PartialScope::OtherTaps));
     assert_eq!(shard.sums.sum("connections", |row| row.scope.is_none()), 1);
 
-    shard.commit(START_US + SECOND);
+    shard.commit(START + SECOND);
     shard.fail_over();
-    let records = shard.finish(START_US + 9 * SECOND);
+    let records = shard.finish(START + 9 * SECOND);
     assert_eq!(records.iter().map(is_behind).collect::<Vec<_>>(), [true, false]);
     assert_eq!(shard.sums.sum("connections", |_| true), 2);
 }
@@ -41,19 +41,19 @@ fn a_record_that_is_due_is_exported_and_booked_once() {
 #[test]
 fn the_answer_to_an_exported_syn_makes_a_later_piece() {
     let (mut shard, mut ends) = (Shard::new(), Endpoints::new(1, 7));
-    let [syn, rest @ ..] = ends.establish(START_US, 200 * MS);
+    let [syn, rest @ ..] = ends.establish(START, 200 * MS);
     shard.feed(&at_one_tap([syn]));
     shard.export_due(all_before(CaptureTime::MAX), &[0]);
     shard.feed(&at_one_tap(rest));
     // The piece outlasts the delta that first held it.
-    for second in 1..3 * IDLE_US / SECOND {
-        shard.feed(&at_one_tap([ends.data(START_US + second * SECOND)]));
+    for second in 1..3 * IDLE / SECOND {
+        shard.feed(&at_one_tap([ends.data(START + second * SECOND)]));
     }
-    shard.feed(&at_one_tap(ends.close(START_US + 3 * IDLE_US)));
+    shard.feed(&at_one_tap(ends.close(START + 3 * IDLE)));
     shard.fail_over();
-    let [first, later] = &shard.finish(START_US + 9 * IDLE_US)[..] else { panic!("not two pieces") };
+    let [first, later] = &shard.finish(START + 9 * IDLE)[..] else { panic!("not two pieces") };
     assert_eq!((first.handshake, first.c2s.sightings), (Handshake::Unanswered, 1));
-    assert_eq!((later.resumed_from_us, later.first_seen_us), (Some(START_US), START_US + 200 * MS));
+    assert_eq!((later.resumed_from, later.first_seen), (Some(START), START + 200 * MS));
     assert_eq!(
         (later.handshake, later.ending, later.client_isn),
         (Handshake::Midstream, Ending::Fin, Some(7))
@@ -69,13 +69,13 @@ fn an_early_count_is_not_left_one_way_for_want_of_the_packets_that_are_waited_fo
     for (answer_s, path) in [(5, "symmetric"), (12, "symmetric"), (16, "one_way")] {
         let [plain, waiting] = [false, true].map(|waits| {
             let (mut shard, mut ends) = (Shard::with_rules(DEFAULTS), Endpoints::new(1, 7));
-            let first_us = START_US + 5 * SECOND;
-            shard.feed(&at_one_tap([ends.data(first_us)]));
+            let first = START + 5 * SECOND;
+            shard.feed(&at_one_tap([ends.data(first)]));
             assert!(!waits || shard.export_due(all_before(CaptureTime::MAX), &[0]));
-            shard.feed(&at_one_tap([ends.data(first_us + SECOND)]));
+            shard.feed(&at_one_tap([ends.data(first + SECOND)]));
             shard.fail_over();
-            shard.feed(&at_one_tap([ends.send(first_us + answer_s * SECOND, Side::High, Flags::ACK, 0)]));
-            shard.finish(START_US + 60 * SECOND);
+            shard.feed(&at_one_tap([ends.send(first + answer_s * SECOND, Side::High, Flags::ACK, 0)]));
+            shard.finish(START + 60 * SECOND);
             shard.sums.counts()
         });
         assert_eq!(plain.sum(path, |_| true), 1);
@@ -86,14 +86,14 @@ fn an_early_count_is_not_left_one_way_for_want_of_the_packets_that_are_waited_fo
 #[test]
 fn the_eviction_of_an_exported_connection_is_counted_and_marks_its_next_record() {
     let (mut shard, mut ends) = (Shard::new(), Endpoints::new(1, 7));
-    shard.feed(&at_one_tap(ends.establish(START_US, MS)));
+    shard.feed(&at_one_tap(ends.establish(START, MS)));
     shard.export_due(all_before(CaptureTime::MAX), &[0]);
     shard.set_budget(shard.tracker.memory_bytes() - 1);
-    shard.commit(START_US + 200 * MS);
+    shard.commit(START + 200 * MS);
     assert_eq!((shard.records.len(), shard.tracker.stats().evicted_dormant), (1, 1));
     shard.set_budget(usize::MAX);
-    shard.feed(&at_one_tap([ends.send(START_US + SECOND, Side::High, Flags::ACK, 0)]));
-    assert_eq!(reasons(&shard.finish(START_US + 9 * SECOND)[1]), [PartialReason::AfterEviction]);
+    shard.feed(&at_one_tap([ends.send(START + SECOND, Side::High, Flags::ACK, 0)]));
+    assert_eq!(reasons(&shard.finish(START + 9 * SECOND)[1]), [PartialReason::AfterEviction]);
 }
 
 /// When both records are due, the packet that joins them is still at the silent tap. Until then they may as well be two
@@ -103,17 +103,17 @@ fn early_records_that_prove_to_be_one_connection_are_partial_and_counted_once() 
     let (mut shard, mut ends) = (Shard::new(), Endpoints::new(1, 7));
     // Replies take five requests' time, so the first packets of the two directions share no number.
     let mut packets = Vec::new();
-    for at_us in (0..20).map(|at| START_US + at * 20 * MS) {
-        packets.extend([ends.data(at_us), ends.send(at_us + 90 * MS, Side::High, Flags::ACK, 50)]);
+    for when in (0..20).map(|at| START + at * 20 * MS) {
+        packets.extend([ends.data(when), ends.send(when + 90 * MS, Side::High, Flags::ACK, 50)]);
     }
-    packets.sort_by_key(|packet| packet.segment.time_us);
+    packets.sort_by_key(|packet| packet.segment.time);
     shard.feed(&at_one_tap(packets[4..6].to_vec()));
     shard.export_due(all_before(CaptureTime::MAX), &[0]);
     shard.feed(&at_one_tap(packets[6..].to_vec()));
-    let records = shard.finish(START_US + 9 * SECOND);
+    let records = shard.finish(START + 9 * SECOND);
     let [older, younger, rest] = &records[..] else { panic!("{records:?}") };
-    let first_us = older.first_seen_us.min(younger.first_seen_us);
-    assert_eq!([older, younger, rest].map(|piece| piece.resumed_from_us), [None, None, Some(first_us)]);
+    let first = older.first_seen.min(younger.first_seen);
+    assert_eq!([older, younger, rest].map(|piece| piece.resumed_from), [None, None, Some(first)]);
     for piece in &records {
         assert!(is_behind(piece) && piece.missing_taps[..] == [0], "{piece:?}");
     }
@@ -137,8 +137,8 @@ fn early_exports_change_no_other_record_and_no_total_and_survive_failovers() {
                 shard.advance(step.end);
             }
             if rng.random_bool(chance) {
-                let before_us = step.end + 200 * MS - random_below(rng, IDLE_US);
-                waiting.export_due(all_before(before_us), &[rng.random_range(0..traffic::TAPS)]);
+                let before = step.end + 200 * MS - random_below(rng, IDLE);
+                waiting.export_due(all_before(before), &[rng.random_range(0..traffic::TAPS)]);
             }
             if rng.random_bool(0.5) {
                 waiting.commit(step.end);

@@ -5,17 +5,17 @@ use rand::prelude::*;
 
 use crate::drive::{Plan, Shard, assert_same, end_of, sorted};
 use crate::traffic::{Endpoints, in_order};
-use crate::{START_US, model, seeds, traffic};
+use crate::{START, model, seeds, traffic};
 
 #[test]
 fn any_steps_shards_commits_and_failovers_give_the_models_records() {
     for seed in seeds(120) {
         let mut rng = StdRng::seed_from_u64(seed);
         let sightings = traffic::random(&mut rng, if seed % 40 == 0 { 3000 } else { 150 });
-        let end_us = end_of(&sightings);
+        let end = end_of(&sightings);
         let plan = Plan::random(&mut rng);
-        let records = sorted(plan.run(&sightings, &[], end_us));
-        assert_same(&records, &model::records(&sightings, end_us), (seed, &plan));
+        let records = sorted(plan.run(&sightings, &[], end));
+        assert_same(&records, &model::records(&sightings, end), (seed, &plan));
     }
 }
 
@@ -36,10 +36,10 @@ fn long_runs_from_any_number_of_taps_are_merged_in_order() {
         for packets in [63, 64, 126, 127, 3000] {
             let mut ends = Endpoints::new(1, 7);
             let sprayed = (0..packets)
-                .map(|number| (rng.random_range(0..taps), ends.data(START_US + MICROSECOND * number / 3)));
+                .map(|number| (rng.random_range(0..taps), ends.data(START + MICROSECOND * number / 3)));
             let sightings = in_order(sprayed.collect());
             let mut shard = Shard::new();
-            shard.analyse(START_US..end_of(&sightings), &sightings);
+            shard.analyse(START..end_of(&sightings), &sightings);
             let records = sorted(shard.finish(end_of(&sightings)));
             assert_same(&records, &model::records(&sightings, end_of(&sightings)), (taps, packets));
         }
@@ -52,9 +52,9 @@ fn reused_ports_and_a_key_of_many_batches_give_the_models_records() {
         ["nat,pps=10k,packets=60,clock-skew=20ms,duration=4s", "elephant,elephant=1G,pps=100,duration=1s"]
     {
         let sightings =
-            traffic::generated(&format!("{profile},taps=4,start={}", START_US.since_zero().as_secs()));
+            traffic::generated(&format!("{profile},taps=4,start={}", START.since_zero().as_secs()));
         let mut shard = Shard::new();
-        shard.analyse(START_US..end_of(&sightings), &sightings);
+        shard.analyse(START..end_of(&sightings), &sightings);
         let records = sorted(shard.finish(end_of(&sightings)));
         assert_same(&records, &model::records(&sightings, end_of(&sightings)), profile);
     }

@@ -9,7 +9,7 @@ use rand::prelude::*;
 
 use crate::drive::{Plan, Shard, end_of, sightings_in, steps};
 use crate::traffic::{self, Endpoints, at_one_tap};
-use crate::{DEFAULTS, IDLE_US, MS, START_US, model, seeds};
+use crate::{DEFAULTS, IDLE, MS, START, model, seeds};
 
 fn is_evicted(record: &Record) -> bool {
     assert_eq!(record.ending == Ending::Evicted, record.partial_reasons.contains(PartialReason::Evicted));
@@ -22,12 +22,12 @@ fn every_packet_is_in_one_record_and_whole_records_are_right() {
     for seed in seeds(60) {
         let mut rng = StdRng::seed_from_u64(seed);
         let sightings = traffic::random(&mut rng, 600);
-        let end_us = end_of(&sightings);
+        let end = end_of(&sightings);
         let plan = Plan { budget_bytes: rng.random_range(12_000..60_000), ..Plan::random(&mut rng) };
-        let records = plan.run(&sightings, &[], end_us);
+        let records = plan.run(&sightings, &[], end);
         assert_eq!(sightings_in(&records), sightings.len(), "seed {seed}");
         evicted += records.iter().filter(|record| is_evicted(record)).count();
-        let complete = model::records(&sightings, end_us);
+        let complete = model::records(&sightings, end);
         for record in records.iter().filter(|record| record.partial_reasons.is_empty()) {
             assert!(complete.contains(record), "seed {seed}: {record:?}");
             whole += 1;
@@ -54,8 +54,8 @@ fn a_whole_delta_remembers_what_was_evicted() {
                 shard.fail_over();
             }
         }
-        let end_us = end_of(&sightings) + SECOND;
-        let (records, complete) = (shard.finish(end_us), model::records(&sightings, end_us));
+        let end = end_of(&sightings) + SECOND;
+        let (records, complete) = (shard.finish(end), model::records(&sightings, end));
         assert_eq!(sightings_in(&records), sightings.len(), "seed {seed}");
         for record in records {
             marked += usize::from(record.partial_reasons.contains(PartialReason::AfterEviction));
@@ -76,12 +76,12 @@ fn whole_records_are_right_also_with_default_timeouts_and_minutes_of_silence() {
         let sightings = traffic::generated(&format!(
             "carrier,seed={seed},taps=4,start={},duration=400s,pps=300,packets=20,data=40%,established=60,loss=8%,\
              pair-loss=10%,reorder=3%,reuse=30%,clock-skew=20ms,silent=3,silence=120s",
-            START_US.since_zero().as_secs()
+            START.since_zero().as_secs()
         ));
         let rng = &mut StdRng::seed_from_u64(seed);
         let roomy = Plan {
             rules: DEFAULTS,
-            step_us: 250 * MS,
+            step: 250 * MS,
             shards: 1,
             chances: [0.5, 0.2, 0.1],
             ..Plan::random(rng)
@@ -106,11 +106,11 @@ fn whole_records_are_right_also_with_default_timeouts_and_minutes_of_silence() {
 fn half_open_go_first_then_closed_then_the_longest_silent() {
     let mut packets = Vec::new();
     for number in 0..900 {
-        let (mut ends, now_us) = (Endpoints::new(number, 7), START_US + u64::from(number) * MS);
+        let (mut ends, now) = (Endpoints::new(number, 7), START + u64::from(number) * MS);
         match number / 300 {
-            0 => packets.extend(ends.establish(now_us, Micros::ZERO)),
-            1 => packets.extend(ends.establish(now_us, Micros::ZERO).into_iter().chain(ends.close(now_us))),
-            _ => packets.push(ends.syn(now_us)),
+            0 => packets.extend(ends.establish(now, Micros::ZERO)),
+            1 => packets.extend(ends.establish(now, Micros::ZERO).into_iter().chain(ends.close(now))),
+            _ => packets.push(ends.syn(now)),
         }
     }
     let mut shard = Shard::new();
@@ -118,9 +118,9 @@ fn half_open_go_first_then_closed_then_the_longest_silent() {
     let mut order = Vec::new();
     for bytes in (20_000..shard.tracker.memory_bytes()).rev().step_by(1000) {
         shard.set_budget(bytes);
-        shard.advance(START_US + SECOND);
+        shard.advance(START + SECOND);
         let mut round: Vec<_> =
-            shard.records.drain(..).map(|record| (record.last_seen_us - START_US) / MS).collect();
+            shard.records.drain(..).map(|record| (record.last_seen - START) / MS).collect();
         round.sort_by_key(|number| (2 - number / 300, *number));
         order.extend(round);
     }
@@ -133,18 +133,18 @@ fn half_open_go_first_then_closed_then_the_longest_silent() {
 fn a_later_record_of_an_evicted_connection_says_so_also_after_a_failover() {
     let mut ends: Vec<_> = (0..500).map(|number| Endpoints::new(number, 7)).collect();
     let mut shard = Shard::new();
-    shard.feed(&at_one_tap(ends.iter_mut().flat_map(|ends| ends.establish(START_US, Micros::ZERO))));
+    shard.feed(&at_one_tap(ends.iter_mut().flat_map(|ends| ends.establish(START, Micros::ZERO))));
     shard.set_budget(30_000);
-    shard.commit(START_US + 200 * MS);
+    shard.commit(START + 200 * MS);
     shard.set_budget(usize::MAX);
     let evicted = std::mem::take(&mut shard.records);
     assert!(evicted.len() > 400);
-    shard.commit(START_US + IDLE_US - 100 * MS);
+    shard.commit(START + IDLE - 100 * MS);
     shard.fail_over();
 
-    shard.feed(&at_one_tap(ends.iter_mut().map(|ends| ends.data(START_US + IDLE_US - MICROSECOND))));
+    shard.feed(&at_one_tap(ends.iter_mut().map(|ends| ends.data(START + IDLE - MICROSECOND))));
     shard.fail_over();
-    let later = shard.finish(START_US + 60 * SECOND);
+    let later = shard.finish(START + 60 * SECOND);
     assert_eq!(later.len(), 500);
     for record in later {
         let was_evicted =
@@ -157,7 +157,7 @@ fn a_later_record_of_an_evicted_connection_says_so_also_after_a_failover() {
 /// evicted.
 fn assert_whole_records_are_right_after_evicting(segments: &[(u64, Side, Flags, u32, u32)]) {
     let packets = Vec::from_iter(segments.iter().map(|&(at_ms, sender, flags, seq, ack)| {
-        let mut packet = Endpoints::new(1, 7).send(START_US + at_ms * MS, sender, flags, 0);
+        let mut packet = Endpoints::new(1, 7).send(START + at_ms * MS, sender, flags, 0);
         (packet.segment.seq, packet.segment.ack) = (seq, ack);
         packet
     }));
@@ -166,10 +166,10 @@ fn assert_whole_records_are_right_after_evicting(segments: &[(u64, Side, Flags, 
         shard.feed(&at_one_tap([packets[0]]));
         // Not even an empty tracker keeps to this budget.
         shard.tracker.set_budget(budget_bytes);
-        shard.advance(START_US + SECOND);
+        shard.advance(START + SECOND);
         shard.tracker.set_budget(usize::MAX);
         shard.feed(&at_one_tap(packets[1..].to_vec()));
-        shard.finish(START_US + 200 * SECOND)
+        shard.finish(START + 200 * SECOND)
     });
     assert!(is_evicted(&records[0]));
     for record in records.iter().filter(|record| record.partial_reasons.is_empty()) {
@@ -208,14 +208,12 @@ fn a_syn_ack_that_would_have_resumed_an_evicted_connection_says_so() {
 /// 20,000 SYNs a second for five seconds, beside 100 real connections a second.
 fn burst() -> Vec<Packet> {
     let mut packets: Vec<_> = (0..100_000)
-        .map(|number| {
-            Endpoints::new(1000 + number, number).syn(START_US + u64::from(number) * 50 * MICROSECOND)
-        })
+        .map(|number| Endpoints::new(1000 + number, number).syn(START + u64::from(number) * 50 * MICROSECOND))
         .collect();
     for number in 0..500 {
-        let (mut ends, now_us) = (Endpoints::new(number, 7), START_US + u64::from(number) * 10 * MS);
-        packets.extend(ends.establish(now_us, 60 * MS));
-        packets.push(ends.data(now_us + 1900 * MS));
+        let (mut ends, now) = (Endpoints::new(number, 7), START + u64::from(number) * 10 * MS);
+        packets.extend(ends.establish(now, 60 * MS));
+        packets.push(ends.data(now + 1900 * MS));
     }
     packets
 }
@@ -223,8 +221,8 @@ fn burst() -> Vec<Packet> {
 #[test]
 fn a_burst_with_a_quarter_of_its_memory_spares_real_connections() {
     let sightings = at_one_tap(burst());
-    let (rising, falling) = sightings
-        .split_at(sightings.partition_point(|(_, packet)| packet.segment.time_us < START_US + 3 * SECOND));
+    let (rising, falling) =
+        sightings.split_at(sightings.partition_point(|(_, packet)| packet.segment.time < START + 3 * SECOND));
     let mut shard = Shard::new();
     let empty_bytes = shard.tracker.memory_bytes();
     // The first three seconds take over 4 MB as entries of the tables.
@@ -232,7 +230,7 @@ fn a_burst_with_a_quarter_of_its_memory_spares_real_connections() {
     shard.feed(rising);
     shard.fail_over();
     shard.feed(falling);
-    shard.commit(START_US + 300 * SECOND);
+    shard.commit(START + 300 * SECOND);
     assert_eq!(shard.tracker.memory_bytes(), empty_bytes);
 
     assert_eq!(sightings_in(&shard.records), sightings.len());

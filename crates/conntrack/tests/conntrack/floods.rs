@@ -7,7 +7,7 @@ use rand::prelude::*;
 
 use crate::drive::{Plan, Shard, assert_same, end_of, sightings_in, sorted};
 use crate::traffic::{Endpoints, at_one_tap, key};
-use crate::{IDLE_US, MS, START_US, random_below, seeds};
+use crate::{IDLE, MS, START, random_below, seeds};
 
 const REAL_KEYS: u32 = 300;
 
@@ -15,14 +15,14 @@ const REAL_KEYS: u32 = 300;
 fn real_packets() -> Vec<Packet> {
     let mut packets = Vec::new();
     for number in 0..REAL_KEYS {
-        let (mut ends, now_us) = (Endpoints::new(number, 7), START_US + u64::from(number) * MS);
-        let (begins_us, data_seconds) = match number / 100 {
+        let (mut ends, now) = (Endpoints::new(number, 7), START + u64::from(number) * MS);
+        let (begins, data_seconds) = match number / 100 {
             0 => (Micros::ZERO, &[1, 2, 3, 4, 5, 6, 7][..]),
             1 => (Micros::ZERO, &[5][..]),
             _ => (4 * SECOND, &[5][..]),
         };
-        packets.extend(ends.establish(now_us + begins_us, 60 * MS));
-        packets.extend(data_seconds.iter().map(|&second| ends.data(now_us + second * SECOND + 500 * MS)));
+        packets.extend(ends.establish(now + begins, 60 * MS));
+        packets.extend(data_seconds.iter().map(|&second| ends.data(now + second * SECOND + 500 * MS)));
     }
     packets
 }
@@ -32,18 +32,18 @@ fn assert_harmless(rate: u32, packets: &[(Side, Flags, u32)]) {
     let (mut all, mut rng) = (real_packets(), StdRng::seed_from_u64(1));
     for number in 0..6 * rate {
         let mut ends = Endpoints::new(REAL_KEYS + number, rng.random());
-        let now_us = START_US + u64::from(number) * SECOND / u64::from(rate);
-        all.extend(packets.iter().map(|&(side, flags, len)| ends.send(now_us, side, flags, len)));
+        let now = START + u64::from(number) * SECOND / u64::from(rate);
+        all.extend(packets.iter().map(|&(side, flags, len)| ends.send(now, side, flags, len)));
     }
     let sightings = at_one_tap(all);
-    let (early, late) = sightings
-        .split_at(sightings.partition_point(|(_, packet)| packet.segment.time_us < START_US + 5 * SECOND));
+    let (early, late) =
+        sightings.split_at(sightings.partition_point(|(_, packet)| packet.segment.time < START + 5 * SECOND));
     let mut shard = Shard::new();
     shard.set_budget(1_000_000);
     shard.feed(early);
     shard.fail_over();
     shard.feed(late);
-    let records = shard.finish(START_US + 60 * SECOND);
+    let records = shard.finish(START + 60 * SECOND);
     assert_eq!(sightings_in(&records), sightings.len());
 
     let (evicted, stats) = (records.iter().filter(|r| r.ending == Ending::Evicted), shard.tracker.stats());
@@ -54,7 +54,7 @@ fn assert_harmless(rate: u32, packets: &[(Side, Flags, u32)]) {
     let clients: Vec<_> = (0..REAL_KEYS).map(|number| key(number).endpoint(Side::Low)).collect();
     let real: Vec<&Record> = records.iter().filter(|record| clients.contains(&record.client)).collect();
     let partial = real.iter().filter(|record| !record.partial_reasons.is_empty()).count();
-    let resumed = real.iter().filter(|record| record.resumed_from_us.is_some()).count();
+    let resumed = real.iter().filter(|record| record.resumed_from.is_some()).count();
     assert_eq!((real.len(), resumed), (400, 100), "real connections gave way to {packets:?}");
     assert!(real.iter().all(|record| record.ending != Ending::Evicted), "{packets:?}");
     // The filter of evicted keys has false positives.
@@ -93,17 +93,17 @@ fn what_follows_an_evicted_stray_says_so() {
     for is_dormant in [false, true] {
         let mut shard = Shard::new();
         shard.set_budget(if is_dormant { usize::MAX } else { 120_000 });
-        shard.feed(&at_one_tap(ends.iter_mut().map(|ends| ends.data(START_US))));
-        let evicted_us = START_US + u64::from(is_dormant) * IDLE_US + 200 * MS;
-        shard.commit(evicted_us);
+        shard.feed(&at_one_tap(ends.iter_mut().map(|ends| ends.data(START))));
+        let evicted = START + u64::from(is_dormant) * IDLE + 200 * MS;
+        shard.commit(evicted);
         shard.set_budget(120_000);
-        shard.commit(evicted_us + 100 * MS);
+        shard.commit(evicted + 100 * MS);
         shard.set_budget(usize::MAX);
         shard.fail_over();
         shard.records.clear();
-        shard.feed(&at_one_tap(ends.iter_mut().map(|ends| ends.data(START_US + 2 * IDLE_US))));
-        let mut later = shard.finish(START_US + 60 * SECOND);
-        later.retain(|record| record.last_seen_us > START_US && record.resumed_from_us.is_none());
+        shard.feed(&at_one_tap(ends.iter_mut().map(|ends| ends.data(START + 2 * IDLE))));
+        let mut later = shard.finish(START + 60 * SECOND);
+        later.retain(|record| record.last_seen > START && record.resumed_from.is_none());
         assert!(later.len() > 2_000);
         assert!(later.iter().all(|record| record.partial_reasons.contains(PartialReason::AfterEviction)));
     }
@@ -127,23 +127,22 @@ const FORGERIES: [(&str, Forge); 8] = [
         (segment.seq, segment.len) = (segment.seq.wrapping_add(random % 4_000_000), 10);
     }),
     ("data that runs away from its ACKs", |segment, _| {
-        segment.seq = segment.seq.wrapping_add((segment.time_us - START_US - 10 * MS).as_narrow() * 10_000);
+        segment.seq = segment.seq.wrapping_add((segment.time - START - 10 * MS).as_narrow() * 10_000);
     }),
 ];
 
 /// A connection, 400 ms of a flood at two taps on its ports, and a second later another connection there.
 fn flooded_key(forge: Forge, rng: &mut StdRng) -> Vec<(TapId, Packet)> {
     let mut ends = Endpoints::new(1, 7);
-    let mut sightings = at_one_tap(ends.establish(START_US, MS));
-    let sound = ends.data(START_US);
+    let mut sightings = at_one_tap(ends.establish(START, MS));
+    let sound = ends.data(START);
     for at in 0..200_000 {
         let mut packet = sound;
-        (packet.segment.time_us, packet.segment.ip_id) =
-            (START_US + 10 * MS + 2 * MICROSECOND * at, at as u16 | 1);
+        (packet.segment.time, packet.segment.ip_id) = (START + 10 * MS + 2 * MICROSECOND * at, at as u16 | 1);
         forge(&mut packet.segment, rng.random());
         sightings.push((TapId::from(at > 199_000), packet));
     }
-    sightings.extend(at_one_tap(Endpoints::new(1, 0x7345_6789).establish(START_US + 1_500 * MS, MS)));
+    sightings.extend(at_one_tap(Endpoints::new(1, 0x7345_6789).establish(START + 1_500 * MS, MS)));
     sightings
 }
 
@@ -162,7 +161,7 @@ fn a_flood_on_one_key_is_only_counted_in_a_marked_record_whatever_the_plan() {
         let direction = [&flood.c2s, &flood.s2c].into_iter().max_by_key(|side| side.sightings).unwrap();
         assert_eq!((direction.retransmissions, &direction.taps[..]), (None, &[0, 1][..]), "{name}");
         let (later, earlier): (Vec<_>, Vec<_>) =
-            one.iter().partition(|record| record.first_seen_us > START_US + SECOND);
+            one.iter().partition(|record| record.first_seen > START + SECOND);
         assert!(
             earlier.iter().all(|record| record.partial_reasons.contains(PartialReason::Overflow)),
             "{name}"
@@ -180,12 +179,12 @@ fn what_a_connection_sends_after_a_flood_on_its_ports_is_marked() {
     let mut rng = StdRng::seed_from_u64(4);
     for (name, forge) in FORGERIES {
         let mut sightings = flooded_key(forge, &mut rng);
-        sightings.retain(|(_, packet)| packet.segment.time_us < START_US + SECOND);
+        sightings.retain(|(_, packet)| packet.segment.time < START + SECOND);
         // The flood swallows the handshake of the second.
         let [mut earlier, mut hidden] = [7, 0x2345_6789].map(|isn| Endpoints::new(1, isn));
-        earlier.establish(START_US, MS);
-        sightings.extend(at_one_tap(hidden.establish(START_US + 420 * MS, MS)));
-        sightings.extend(at_one_tap([earlier.data(START_US + SECOND), hidden.data(START_US + SECOND)]));
+        earlier.establish(START, MS);
+        sightings.extend(at_one_tap(hidden.establish(START + 420 * MS, MS)));
+        sightings.extend(at_one_tap([earlier.data(START + SECOND), hidden.data(START + SECOND)]));
         let mut shard = Shard::new();
         shard.feed(&sightings);
         let records = shard.finish(end_of(&sightings));
@@ -200,25 +199,25 @@ fn what_a_connection_sends_after_a_flood_on_its_ports_is_marked() {
 fn a_fast_connection_is_no_flood_though_its_ports_have_been_used_often() {
     let mut ends: Vec<_> = (0..20).map(|number| Endpoints::new(1, number << 27)).collect();
     let mut packets: Vec<_> =
-        (0..).zip(&mut ends).flat_map(|(at, ends)| ends.establish(START_US + at * 10 * MS, MS)).collect();
-    packets.extend((0..100_000).map(|at| ends[19].data(START_US + 200 * MS + MICROSECOND * at)));
+        (0..).zip(&mut ends).flat_map(|(at, ends)| ends.establish(START + at * 10 * MS, MS)).collect();
+    packets.extend((0..100_000).map(|at| ends[19].data(START + 200 * MS + MICROSECOND * at)));
     let mut shard = Shard::new();
     shard.feed(&at_one_tap(packets));
-    let records = shard.finish(START_US + 60 * SECOND);
+    let records = shard.finish(START + 60 * SECOND);
     assert_eq!(records.iter().filter(|record| record.partial_reasons.is_empty()).count(), 20);
 }
 
 #[test]
 fn a_key_that_is_swamped_now_and_then_gives_the_same_records_whatever_the_plan() {
     for seed in seeds(20) {
-        let (mut rng, mut now_us) = (StdRng::seed_from_u64(seed), START_US);
+        let (mut rng, mut now) = (StdRng::seed_from_u64(seed), START);
         let mut ends: Vec<_> = (0..300).map(|_| Endpoints::new(1, rng.random())).collect();
         let packets = (0..1_000).map(|at| {
-            now_us += random_below(&mut rng, if at % 150 == 0 { 600 * MS } else { 3 * MS }) / MS * MS;
+            now += random_below(&mut rng, if at % 150 == 0 { 600 * MS } else { 3 * MS }) / MS * MS;
             let flags = [Flags::ACK, Flags::ACK, Flags::SYN, Flags::SYN | Flags::ACK, Flags::RST];
             let (side, flags) =
                 (*[Side::Low, Side::High].choose(&mut rng).unwrap(), *flags.choose(&mut rng).unwrap());
-            ends.choose_mut(&mut rng).unwrap().send(now_us, side, flags, 0)
+            ends.choose_mut(&mut rng).unwrap().send(now, side, flags, 0)
         });
         let sightings = at_one_tap(packets);
         let [one, other] =

@@ -10,7 +10,7 @@ use rand::prelude::*;
 use crate::drive::{Plan, end_of};
 use crate::sums::Sums;
 use crate::traffic::{Sighting, TAPS, at_one_tap, in_order, key};
-use crate::{IDLE_US, MS, START_US, WINDOW_US, random_below, seeds};
+use crate::{IDLE, MS, START, WINDOW, random_below, seeds};
 
 #[test]
 fn every_sighting_and_byte_of_hostile_traffic_is_in_exactly_one_record() {
@@ -19,10 +19,10 @@ fn every_sighting_and_byte_of_hostile_traffic_is_in_exactly_one_record() {
         let sightings = hostile(&mut rng);
         let budget_bytes = pick(&mut rng, &[usize::MAX, usize::MAX, 14_000, 30_000]);
         let plan = Plan { budget_bytes, ..Plan::random(&mut rng) };
-        let end_us = end_of(&sightings);
-        let from_us = START_US + random_below(&mut rng, end_us - START_US);
-        let outages = [(rng.random_range(0..TAPS), from_us..from_us + 300 * MS)];
-        let (records, sums) = plan.run_unchecked(&sightings, &outages[..rng.random_range(0..2)], end_us);
+        let end = end_of(&sightings);
+        let from = START + random_below(&mut rng, end - START);
+        let outages = [(rng.random_range(0..TAPS), from..from + 300 * MS)];
+        let (records, sums) = plan.run_unchecked(&sightings, &outages[..rng.random_range(0..2)], end);
         assert_eq!(sums.totals(), Sums::of(&records).totals(), "{seed} {plan:?}");
         assert_eq!(recorded(&records), sent(&sightings), "{seed} {plan:?}");
     }
@@ -33,7 +33,7 @@ fn a_scrubbers_two_challenges_and_their_reset_are_in_the_clients_record() {
     const COOKIE: u32 = 0x4000_0000;
     let packet = |ms: u64, sender, flags, seq, ack| Packet {
         key: key(1),
-        segment: Segment { seq, ack, ..blank(START_US + ms * MS, sender, flags) },
+        segment: Segment { seq, ack, ..blank(START + ms * MS, sender, flags) },
     };
     let sightings = at_one_tap([
         packet(0, Side::Low, Flags::SYN, 70, 0),
@@ -75,8 +75,8 @@ fn pick<T: Copy>(rng: &mut StdRng, choices: &[T]) -> T {
     *choices.choose(rng).unwrap()
 }
 
-fn blank(time_us: CaptureTime, sender: Side, flags: Flags) -> Segment {
-    Segment { time_us, sender, flags, window: 1_000, ttl: 60, ..Segment::default() }
+fn blank(time: CaptureTime, sender: Side, flags: Flags) -> Segment {
+    Segment { time, sender, flags, window: 1_000, ttl: 60, ..Segment::default() }
 }
 
 /// Segments in no sensible order, on keys that many connections share. Their numbers come from a few, so that they
@@ -87,14 +87,14 @@ fn hostile(rng: &mut StdRng) -> Vec<Sighting> {
     let others = [Flags::ACK, Flags::ACK, Flags::ACK, Flags::FIN | Flags::ACK, Flags::RST | Flags::ACK];
     let (handshake_share, wild_share) = (pick(rng, &[0.1, 0.5, 1.0]), pick(rng, &[0.0, 0.03, 0.3]));
     let (keys, taps): (u32, TapId) = (pick(rng, &[1, 2, 12, 100]), pick(rng, &[1, 1, 2, TAPS]));
-    let pace_us = pick(rng, &[20 * MICROSECOND, 2 * MS, 100 * MS]);
+    let pace = pick(rng, &[20 * MICROSECOND, 2 * MS, 100 * MS]);
     let mut numbers: Vec<u32> = (0..pick(rng, &[3, 6, 90])).map(|_| rng.random()).collect();
     let (reply_share, copies) = (pick(rng, &[0.0, 0.8]), pick(rng, &[&[1][..], &[1, 1, 1, 1, 2, 3]]));
-    let (mut now_us, mut sightings) = (START_US, Vec::<Sighting>::new());
+    let (mut now, mut sightings) = (START, Vec::<Sighting>::new());
     for _ in 0..pick(rng, &[20, 100, 400]) {
-        now_us += match rng.random_range(0..60) {
-            0 => pick(rng, &[IDLE_US - MICROSECOND, IDLE_US, IDLE_US + WINDOW_US / 2, IDLE_US + WINDOW_US]),
-            _ => random_below(rng, pace_us),
+        now += match rng.random_range(0..60) {
+            0 => pick(rng, &[IDLE - MICROSECOND, IDLE, IDLE + WINDOW / 2, IDLE + WINDOW]),
+            _ => random_below(rng, pace),
         };
         let flags =
             if rng.random_bool(handshake_share) { pick(rng, &handshakes) } else { pick(rng, &others) };
@@ -106,7 +106,7 @@ fn hostile(rng: &mut StdRng) -> Vec<Sighting> {
             seq: numbers[own].wrapping_sub(flags.any(Flags::SYN).into()),
             ack: if flags.any(Flags::ACK) { peers } else { 0 },
             len: if is_handshake { 0 } else { pick(rng, &[0, 1, 1_400, 60_000]) },
-            ..blank(now_us, sender, flags)
+            ..blank(now, sender, flags)
         };
         if rng.random_bool(wild_share) {
             spoil(rng, &mut segment);
@@ -121,10 +121,10 @@ fn hostile(rng: &mut StdRng) -> Vec<Sighting> {
         // Data often comes in runs.
         for _ in 0..if segment.len > 0 { pick(rng, &[1, 1, 5]) } else { 1 } {
             for copy in 0..pick(rng, copies) {
-                let (delay_us, hops) =
+                let (delay, hops) =
                     (pick(rng, &[Micros::ZERO, 300 * MICROSECOND, 40 * MS]), rng.random_range(0..=copy));
-                let (time_us, ttl) = (now_us + u64::from(copy) * delay_us, segment.ttl.saturating_sub(hops));
-                let segment = Segment { time_us, ttl, ..segment };
+                let (time, ttl) = (now + u64::from(copy) * delay, segment.ttl.saturating_sub(hops));
+                let segment = Segment { time, ttl, ..segment };
                 sightings.push((rng.random_range(0..taps), Packet { key, segment }));
             }
             segment.seq = segment.seq.wrapping_add(segment.len);

@@ -10,7 +10,7 @@ use rand::prelude::*;
 
 use crate::drive::{Shard, assert_same, end_of, sorted, steps};
 use crate::traffic::{self, Endpoints, at_one_tap, key};
-use crate::{IDLE_US, MS, START_US, seeds};
+use crate::{IDLE, MS, START, seeds};
 
 #[derive(Default)]
 struct Seen {
@@ -42,7 +42,7 @@ fn looking_changes_no_record_booking_delta_or_memory_and_shows_what_would_close(
         for (step, sightings) in steps(&sightings, 100 * MS) {
             for shard in [&mut watched, &mut unwatched] {
                 // More taps than a list holds without allocating.
-                (20..40).for_each(|tap| shard.tracker.declare_gap(tap, START_US..START_US + SECOND));
+                (20..40).for_each(|tap| shard.tracker.declare_gap(tap, START..START + SECOND));
                 shard.analyse(step.clone(), sightings);
                 shard.advance(step.end);
             }
@@ -71,27 +71,26 @@ fn a_scan_in_parts_misses_no_connection_that_is_moved_meanwhile() {
     let mut shard = Shard::new();
     let mut ends: Vec<_> = (0..6000).map(|number| Endpoints::new(number, number)).collect();
     // The even ones expire during the scan, and the others move on from table to table.
-    let time_us = |number: usize| {
-        START_US + number as u64 % 2 * (IDLE_US - 100 * MS) + number as u64 * 100 * MICROSECOND
-    };
+    let time =
+        |number: usize| START + number as u64 % 2 * (IDLE - 100 * MS) + number as u64 * 100 * MICROSECOND;
     let mut packets = Vec::new();
     for (number, ends) in ends.iter_mut().enumerate() {
         match number % 4 {
-            0 | 1 => packets.extend(ends.establish(time_us(number), MICROSECOND)),
-            _ => packets.push(ends.syn(time_us(number))),
+            0 | 1 => packets.extend(ends.establish(time(number), MICROSECOND)),
+            _ => packets.push(ends.syn(time(number))),
         }
     }
     shard.feed(&at_one_tap(packets));
     let (mut cursor, mut seen) = (Cursor::default(), Seen::default());
-    let (mut now_us, mut parts) = (START_US + IDLE_US + 500 * MS, 0);
+    let (mut now, mut parts) = (START + IDLE + 500 * MS, 0);
     let mut waiting = ends.iter_mut().skip(3).step_by(4);
     while !shard.tracker.inspect(&mut cursor, &mut seen) {
         let answers = waiting
             .by_ref()
             .take(150)
-            .flat_map(|ends| [ends.send(now_us, Side::High, Flags::SYN | Flags::ACK, 0), ends.data(now_us)]);
-        shard.analyse(now_us..now_us + 20 * MS, &at_one_tap(answers));
-        (now_us, parts) = (now_us + 20 * MS, parts + 1);
+            .flat_map(|ends| [ends.send(now, Side::High, Flags::SYN | Flags::ACK, 0), ends.data(now)]);
+        shard.analyse(now..now + 20 * MS, &at_one_tap(answers));
+        (now, parts) = (now + 20 * MS, parts + 1);
     }
     assert!(parts > 10, "{parts}");
     assert!((1..6000).step_by(2).all(|number| seen.records.contains_key(&(key(number), 0))));
@@ -101,9 +100,9 @@ fn a_scan_in_parts_misses_no_connection_that_is_moved_meanwhile() {
 fn an_ending_is_shown_only_once_it_was_seen() {
     let mut shard = Shard::new();
     let [mut going, mut closed, mut one_way] = [1, 2, 3].map(|number| Endpoints::new(number, 7));
-    let mut packets = [going.establish(START_US, MS), closed.establish(START_US, MS)].concat();
-    packets.extend(closed.close(START_US + 10 * MS));
-    let both_ways = [&one_way.establish(START_US, MS)[..], &one_way.close(START_US + 10 * MS)].concat();
+    let mut packets = [going.establish(START, MS), closed.establish(START, MS)].concat();
+    packets.extend(closed.close(START + 10 * MS));
+    let both_ways = [&one_way.establish(START, MS)[..], &one_way.close(START + 10 * MS)].concat();
     packets.extend(both_ways.into_iter().filter(|packet| packet.segment.sender == Side::Low));
     shard.feed(&at_one_tap(packets));
     let endings =
@@ -114,18 +113,14 @@ fn an_ending_is_shown_only_once_it_was_seen() {
 #[test]
 fn a_connection_that_was_exported_early_is_shown_whole_with_the_marks_of_its_records() {
     let (mut shard, mut ends) = (Shard::new(), Endpoints::new(1, 7));
-    shard.tracker.declare_gap(4, START_US..START_US + MS);
-    shard.feed(&at_one_tap(ends.establish(START_US, MS)));
-    assert!(shard.export_due(
-        Due { records_before_us: START_US + 100 * MS, bookings_before_us: CaptureTime::ZERO },
-        &[5]
-    ));
-    assert_eq!(open(&mut shard, None), shard.records);
-    shard.feed(&at_one_tap([ends.data(START_US + SECOND)]));
-    let [record] = &open(&mut shard, None)[..] else { panic!("one is open") };
-    assert_eq!(
-        (record.c2s.bytes, record.resumed_from_us, &record.missing_taps[..]),
-        (200, None, &[4, 5][..])
+    shard.tracker.declare_gap(4, START..START + MS);
+    shard.feed(&at_one_tap(ends.establish(START, MS)));
+    assert!(
+        shard.export_due(Due { records_before: START + 100 * MS, bookings_before: CaptureTime::ZERO }, &[5])
     );
+    assert_eq!(open(&mut shard, None), shard.records);
+    shard.feed(&at_one_tap([ends.data(START + SECOND)]));
+    let [record] = &open(&mut shard, None)[..] else { panic!("one is open") };
+    assert_eq!((record.c2s.bytes, record.resumed_from, &record.missing_taps[..]), (200, None, &[4, 5][..]));
     assert!(record.partial_reasons.iter().eq([PartialReason::TapGap, PartialReason::TapBehind]));
 }

@@ -11,11 +11,11 @@ use crate::RULES;
 use crate::drive::sorted;
 use crate::traffic::Sighting;
 
-pub fn records(sightings: &[Sighting], end_us: CaptureTime) -> Vec<Record> {
-    records_under(RULES, sightings, end_us)
+pub fn records(sightings: &[Sighting], end: CaptureTime) -> Vec<Record> {
+    records_under(RULES, sightings, end)
 }
 
-pub fn records_under(rules: Rules, sightings: &[Sighting], end_us: CaptureTime) -> Vec<Record> {
+pub fn records_under(rules: Rules, sightings: &[Sighting], end: CaptureTime) -> Vec<Record> {
     let mut by_key: BTreeMap<FlowKey, Pieces> = BTreeMap::new();
     for &(tap, packet) in sightings {
         by_key.entry(packet.key).or_insert_with(|| Pieces::new(packet.key)).place(
@@ -27,7 +27,7 @@ pub fn records_under(rules: Rules, sightings: &[Sighting], end_us: CaptureTime) 
     let mut records = Vec::new();
     for pieces in by_key.values() {
         for mut record in pieces.records(&rules) {
-            if record.ending == Ending::Idle && record.last_seen_us + rules.idle_timeout_us > end_us {
+            if record.ending == Ending::Idle && record.last_seen + rules.idle_timeout > end {
                 record.ending = Ending::EndOfFeed;
             }
             records.push(record);

@@ -11,13 +11,13 @@ use rand::prelude::*;
 
 use crate::drive::{Plan, Shard, assert_same, end_of, sorted};
 use crate::traffic::{self, Endpoints, Sighting, TAPS, at_one_tap};
-use crate::{IDLE_US, MS, RULES, START_US, WINDOW_US, model, seeds};
+use crate::{IDLE, MS, RULES, START, WINDOW, model, seeds};
 
 pub fn random_outages(rng: &mut StdRng) -> Vec<(TapId, Range<CaptureTime>)> {
     (0..rng.random_range(1..5))
         .map(|_| {
-            let start_us = START_US + MS * rng.random_range(0..22_000);
-            (rng.random_range(0..TAPS), start_us..start_us + MS * *[1, 50, 400, 3000].choose(rng).unwrap())
+            let start = START + MS * rng.random_range(0..22_000);
+            (rng.random_range(0..TAPS), start..start + MS * *[1, 50, 400, 3000].choose(rng).unwrap())
         })
         .collect()
 }
@@ -26,15 +26,13 @@ fn taps_missing_around(
     record: &Record,
     rules: Rules,
     outages: &[(TapId, Range<CaptureTime>)],
-    end_us: CaptureTime,
+    end: CaptureTime,
 ) -> Vec<TapId> {
-    let may_be_a_piece = record.handshake == Handshake::Midstream && rules.resume_window_us > Micros::ZERO;
-    let picked_up_us =
-        if may_be_a_piece { IDLE_US + rules.resume_window_us - MICROSECOND } else { Micros::ZERO };
-    let since_us = record.resumed_from_us.unwrap_or(record.first_seen_us - picked_up_us);
+    let may_be_a_piece = record.handshake == Handshake::Midstream && rules.resume_window > Micros::ZERO;
+    let picked_up = if may_be_a_piece { IDLE + rules.resume_window - MICROSECOND } else { Micros::ZERO };
+    let since = record.resumed_from.unwrap_or(record.first_seen - picked_up);
     let overlaps = |outage: &Range<CaptureTime>| {
-        outage.end - MICROSECOND + IDLE_US > since_us
-            && outage.start < end_us.min(record.last_seen_us + IDLE_US)
+        outage.end - MICROSECOND + IDLE > since && outage.start < end.min(record.last_seen + IDLE)
     };
     (0..TAPS).filter(|&tap| outages.iter().any(|outage| outage.0 == tap && overlaps(&outage.1))).collect()
 }
@@ -47,7 +45,7 @@ fn a_whole_record_equals_the_one_from_a_run_with_nothing_missing() {
 /// With no pieces, nothing but a record's own time exposes it.
 #[test]
 fn most_records_whose_own_time_is_clear_are_whole_if_none_resumes() {
-    compare_with_nothing_missing(Rules { resume_window_us: Micros::ZERO, ..RULES });
+    compare_with_nothing_missing(Rules { resume_window: Micros::ZERO, ..RULES });
 }
 
 fn compare_with_nothing_missing(rules: Rules) {
@@ -55,18 +53,18 @@ fn compare_with_nothing_missing(rules: Rules) {
     for seed in seeds(150).chain([1081]) {
         let mut rng = StdRng::seed_from_u64(seed);
         let mut sightings = traffic::random(&mut rng, 150);
-        let end_us = end_of(&sightings);
-        let complete = model::records_under(rules, &sightings, end_us);
+        let end = end_of(&sightings);
+        let complete = model::records_under(rules, &sightings, end);
         let outages = random_outages(&mut rng);
         sightings.retain(|(tap, packet)| {
-            !outages.iter().any(|outage| outage.0 == *tap && outage.1.contains(&packet.segment.time_us))
+            !outages.iter().any(|outage| outage.0 == *tap && outage.1.contains(&packet.segment.time))
         });
 
         let plans = [(); 2].map(|()| Plan { rules, ..Plan::random(&mut rng) });
-        let [records, again] = plans.each_ref().map(|plan| sorted(plan.run(&sightings, &outages, end_us)));
+        let [records, again] = plans.each_ref().map(|plan| sorted(plan.run(&sightings, &outages, end)));
         assert_same(&again, &records, (seed, &plans));
         for record in &records {
-            let direct = taps_missing_around(record, rules, &outages, end_us);
+            let direct = taps_missing_around(record, rules, &outages, end);
             assert!(direct.iter().all(|tap| record.missing_taps.contains(tap)), "seed {seed}: {record:?}");
             assert!(record.missing_taps.is_sorted_by(|a, b| a < b));
             assert_eq!(
@@ -90,17 +88,17 @@ fn compare_with_nothing_missing(rules: Rules) {
 
 #[test]
 fn an_outage_counts_from_one_timeout_before_the_first_packet_to_one_after_the_last() {
-    let (first_us, last_us) = (START_US, START_US + 3 * MS);
-    for (instant_us, is_partial) in [
-        (first_us - IDLE_US, false),
-        (first_us - IDLE_US + MICROSECOND, true),
-        (last_us + IDLE_US - MICROSECOND, true),
-        (last_us + IDLE_US, false),
+    let (first, last) = (START, START + 3 * MS);
+    for (instant, is_partial) in [
+        (first - IDLE, false),
+        (first - IDLE + MICROSECOND, true),
+        (last + IDLE - MICROSECOND, true),
+        (last + IDLE, false),
     ] {
         let mut shard = Shard::new();
-        shard.tracker.declare_gap(9, instant_us..instant_us + MICROSECOND);
-        shard.feed(&at_one_tap(Endpoints::new(1, 7).establish(first_us, MS)));
-        let record = &shard.finish(START_US + 60 * SECOND)[0];
+        shard.tracker.declare_gap(9, instant..instant + MICROSECOND);
+        shard.feed(&at_one_tap(Endpoints::new(1, 7).establish(first, MS)));
+        let record = &shard.finish(START + 60 * SECOND)[0];
         assert_eq!(record.missing_taps[..] == [9], is_partial);
         assert_eq!(record.partial_reasons.contains(PartialReason::TapGap), is_partial);
     }
@@ -110,16 +108,16 @@ fn an_outage_counts_from_one_timeout_before_the_first_packet_to_one_after_the_la
 fn a_connection_remembers_an_outage_far_older_than_the_deltas() {
     let mut shard = Shard::new();
     let mut ends = Endpoints::new(1, 7);
-    shard.feed(&at_one_tap(ends.establish(START_US, MS)));
-    shard.tracker.declare_gap(3, START_US + SECOND / 2..START_US + SECOND);
-    shard.tracker.declare_state_lost(START_US + SECOND / 2..START_US + SECOND);
+    shard.feed(&at_one_tap(ends.establish(START, MS)));
+    shard.tracker.declare_gap(3, START + SECOND / 2..START + SECOND);
+    shard.tracker.declare_state_lost(START + SECOND / 2..START + SECOND);
     for second in 1..100 {
-        shard.feed(&at_one_tap([ends.data(START_US + second * SECOND)]));
+        shard.feed(&at_one_tap([ends.data(START + second * SECOND)]));
         if second % 17 == 0 {
             shard.fail_over();
         }
     }
-    let record = &shard.finish(START_US + 200 * SECOND)[0];
+    let record = &shard.finish(START + 200 * SECOND)[0];
     assert_eq!(record.missing_taps[..], [3]);
     assert_eq!(
         record.partial_reasons.iter().collect::<Vec<_>>(),
@@ -131,45 +129,40 @@ fn a_connection_remembers_an_outage_far_older_than_the_deltas() {
 fn skipped_tunnels_mark_only_one_way_records_of_their_time_also_after_failovers() {
     let mut shard = Shard::new();
     let [mut one_way, mut two_way, mut later] = [1, 2, 3].map(|port| Endpoints::new(port, 7));
-    shard.feed(&at_one_tap(two_way.establish(START_US, MS)));
+    shard.feed(&at_one_tap(two_way.establish(START, MS)));
     for second in 1..100 {
-        let now_us = START_US + second * SECOND;
+        let now = START + second * SECOND;
         if second < 30 {
-            shard.tracker.declare_skipped_tunnels(now_us..now_us + MICROSECOND);
+            shard.tracker.declare_skipped_tunnels(now..now + MICROSECOND);
         }
-        let data = [one_way.data(now_us), two_way.data(now_us + MICROSECOND)];
+        let data = [one_way.data(now), two_way.data(now + MICROSECOND)];
         shard.feed(&at_one_tap(
-            data.into_iter().chain((second > 60).then(|| later.data(now_us + 2 * MICROSECOND))),
+            data.into_iter().chain((second > 60).then(|| later.data(now + 2 * MICROSECOND))),
         ));
         if second % 17 == 0 {
             shard.fail_over();
         }
     }
-    let mut records = shard.finish(START_US + 200 * SECOND).to_vec();
-    records.sort_by_key(|record| record.first_seen_us);
+    let mut records = shard.finish(START + 200 * SECOND).to_vec();
+    records.sort_by_key(|record| record.first_seen);
     let reasons = records.iter().map(|record| Vec::from_iter(record.partial_reasons.iter()));
     assert_eq!(Vec::from_iter(reasons), [vec![], vec![PartialReason::SkippedTunnel], vec![]]);
 }
 
 #[test]
 fn a_key_that_is_never_silent_gives_whole_records_again_after_an_outage() {
-    let outage = START_US + SECOND..START_US + 2 * SECOND;
+    let outage = START + SECOND..START + 2 * SECOND;
     let mut shard = Shard::new();
     shard.tracker.declare_gap(1, outage.clone());
     for generation in 0..100 {
         let mut ends = Endpoints::new(1, u32::wrapping_mul(generation, 0x9e37_79b1));
-        let start_us = START_US + u64::from(generation) * 200 * MS;
-        shard.feed(&at_one_tap(
-            ends.establish(start_us, MS).into_iter().chain(ends.close(start_us + 50 * MS)),
-        ));
+        let start = START + u64::from(generation) * 200 * MS;
+        shard.feed(&at_one_tap(ends.establish(start, MS).into_iter().chain(ends.close(start + 50 * MS))));
     }
-    for record in shard.finish(START_US + 60 * SECOND) {
-        assert_eq!(record.missing_taps.is_empty(), record.first_seen_us >= outage.end + IDLE_US);
-        let back_off_us = 2 * (IDLE_US + RULES.resume_window_us);
-        assert_eq!(
-            record.partial_reasons.is_empty(),
-            record.first_seen_us >= outage.end + IDLE_US + back_off_us
-        );
+    for record in shard.finish(START + 60 * SECOND) {
+        assert_eq!(record.missing_taps.is_empty(), record.first_seen >= outage.end + IDLE);
+        let back_off = 2 * (IDLE + RULES.resume_window);
+        assert_eq!(record.partial_reasons.is_empty(), record.first_seen >= outage.end + IDLE + back_off);
     }
 }
 
@@ -179,12 +172,12 @@ fn flapping_taps_cost_a_fixed_amount_and_nothing_once_they_are_back() {
     let empty_bytes = shard.tracker.memory_bytes();
     let mut ends = Endpoints::new(1, 7);
     for second in 0..300 {
-        let now_us = START_US + second * SECOND;
-        (0..140).for_each(|tap| shard.tracker.declare_gap(tap, now_us..now_us + 50 * MS));
-        shard.feed(&at_one_tap([ends.data(now_us)]));
+        let now = START + second * SECOND;
+        (0..140).for_each(|tap| shard.tracker.declare_gap(tap, now..now + 50 * MS));
+        shard.feed(&at_one_tap([ends.data(now)]));
         assert!(shard.tracker.memory_bytes() < empty_bytes + 20_000);
     }
-    (301..320).for_each(|second| shard.advance(START_US + second * SECOND));
+    (301..320).for_each(|second| shard.advance(START + second * SECOND));
     assert_eq!(shard.records[0].missing_taps[..], (0..140).collect::<Vec<_>>());
     assert_eq!(shard.tracker.memory_bytes(), empty_bytes);
 }
@@ -193,17 +186,17 @@ fn flapping_taps_cost_a_fixed_amount_and_nothing_once_they_are_back() {
 fn a_connection_is_partial_if_it_takes_what_may_be_a_partial_ones() {
     for (ahead, is_partial) in [(2_000, true), (1 << 28, false)] {
         let mut older = Endpoints::new(1, 7);
-        let mut packets = older.establish(START_US, MS).to_vec();
-        packets.extend((1..8).map(|step| older.data(START_US + step * IDLE_US / 2)));
-        for mut packet in Endpoints::new(1, 7).establish(START_US + 4 * IDLE_US, MS) {
+        let mut packets = older.establish(START, MS).to_vec();
+        packets.extend((1..8).map(|step| older.data(START + step * IDLE / 2)));
+        for mut packet in Endpoints::new(1, 7).establish(START + 4 * IDLE, MS) {
             packet.segment.seq = packet.segment.seq.wrapping_add(ahead);
             packet.segment.ack = packet.segment.ack.wrapping_add(ahead);
             packets.push(packet);
         }
         let mut shard = Shard::new();
-        shard.tracker.declare_gap(1, START_US + 10 * MS..START_US + 20 * MS);
+        shard.tracker.declare_gap(1, START + 10 * MS..START + 20 * MS);
         shard.feed(&at_one_tap(packets));
-        let records = sorted(shard.finish(START_US + 90 * SECOND));
+        let records = sorted(shard.finish(START + 90 * SECOND));
         let found: Vec<_> =
             records.iter().map(|r| r.partial_reasons.contains(PartialReason::TapGap)).collect();
         assert_eq!(found, [true, is_partial], "{ahead}");
@@ -217,7 +210,7 @@ type Written = (u64, Side, Flags, u32, u32, u32);
 fn assert_whole_records_are_right(packets: &[Written], hidden: Side, gap_ms: Range<u64>) {
     let sighting = |&(ms, sender, flags, seq, ack, len): &Written| {
         let segment = Segment {
-            time_us: START_US + ms * MS,
+            time: START + ms * MS,
             seq,
             ack,
             len,
@@ -230,16 +223,15 @@ fn assert_whole_records_are_right(packets: &[Written], hidden: Side, gap_ms: Ran
         (sender as TapId, Packet { key: traffic::key(1), segment })
     };
     let mut sightings: Vec<Sighting> = packets.iter().map(sighting).collect();
-    let end_us = START_US + 90 * SECOND;
-    let complete = model::records(&sightings, end_us);
-    let gap_us = START_US + gap_ms.start * MS..START_US + gap_ms.end * MS;
-    sightings
-        .retain(|(_, packet)| packet.segment.sender != hidden || !gap_us.contains(&packet.segment.time_us));
+    let end = START + 90 * SECOND;
+    let complete = model::records(&sightings, end);
+    let gap = START + gap_ms.start * MS..START + gap_ms.end * MS;
+    sightings.retain(|(_, packet)| packet.segment.sender != hidden || !gap.contains(&packet.segment.time));
     let mut shard = Shard::new();
-    shard.tracker.declare_gap(hidden as TapId, gap_us);
+    shard.tracker.declare_gap(hidden as TapId, gap);
     shard.feed(&sightings);
-    for record in shard.finish(end_us).iter().filter(|record| record.partial_reasons.is_empty()) {
-        let first_ms = (record.first_seen_us - START_US) / MS;
+    for record in shard.finish(end).iter().filter(|record| record.partial_reasons.is_empty()) {
+        let first_ms = (record.first_seen - START) / MS;
         let is_right = is_in_reference(record, &complete.iter().collect::<Vec<_>>());
         assert!(is_right, "the whole record from {first_ms} ms differs: {record:?}");
     }
@@ -288,36 +280,36 @@ fn what_follows_the_reset_of_a_partial_connection_is_partial_or_right() {
 
 #[test]
 fn a_reset_long_after_a_gap_leaves_a_trace_for_the_resume_window() {
-    let last_us = START_US + 20 * SECOND;
+    let last = START + 20 * SECOND;
     // The gap, when a stray follows the reset, whether that is partial, and how many traces are left.
-    for (gap_us, after_us, is_partial, traces) in [
-        (START_US + SECOND, IDLE_US + WINDOW_US - MICROSECOND, true, 1),
-        (START_US + SECOND, IDLE_US + WINDOW_US, false, 1),
-        (last_us - IDLE_US + MICROSECOND, IDLE_US + WINDOW_US - MICROSECOND, true, 0),
-        (last_us - IDLE_US, IDLE_US + WINDOW_US - MICROSECOND, true, 1),
-        (START_US - 10 * SECOND, IDLE_US + SECOND, false, 0),
+    for (gap, after, is_partial, traces) in [
+        (START + SECOND, IDLE + WINDOW - MICROSECOND, true, 1),
+        (START + SECOND, IDLE + WINDOW, false, 1),
+        (last - IDLE + MICROSECOND, IDLE + WINDOW - MICROSECOND, true, 0),
+        (last - IDLE, IDLE + WINDOW - MICROSECOND, true, 1),
+        (START - 10 * SECOND, IDLE + SECOND, false, 0),
     ] {
         // A new connection on these ports is whole all the same.
         for is_syn in [false, true] {
             let (mut shard, mut ends) = (Shard::new(), Endpoints::new(1, 7));
-            shard.tracker.declare_gap(3, gap_us..gap_us + MICROSECOND);
-            shard.feed(&at_one_tap(ends.establish(START_US, MS)));
-            (1..20).for_each(|second| shard.feed(&at_one_tap([ends.data(START_US + second * SECOND)])));
-            shard.feed(&at_one_tap([ends.send(last_us, Side::Low, Flags::RST, 0)]));
-            shard.commit(last_us + IDLE_US);
-            assert_eq!(shard.tracker.stats().dormant, traces, "{gap_us:?}");
-            let next_us = last_us + after_us;
-            (last_us + IDLE_US + MICROSECOND)
-                .steps_until(next_us - 100 * MS, 500 * MS)
-                .for_each(|now_us| shard.commit(now_us));
+            shard.tracker.declare_gap(3, gap..gap + MICROSECOND);
+            shard.feed(&at_one_tap(ends.establish(START, MS)));
+            (1..20).for_each(|second| shard.feed(&at_one_tap([ends.data(START + second * SECOND)])));
+            shard.feed(&at_one_tap([ends.send(last, Side::Low, Flags::RST, 0)]));
+            shard.commit(last + IDLE);
+            assert_eq!(shard.tracker.stats().dormant, traces, "{gap:?}");
+            let next_time = last + after;
+            (last + IDLE + MICROSECOND)
+                .steps_until(next_time - 100 * MS, 500 * MS)
+                .for_each(|now| shard.commit(now));
             shard.fail_over();
-            let next = if is_syn { Endpoints::new(1, 1 << 30).syn(next_us) } else { ends.data(next_us) };
+            let next = if is_syn { Endpoints::new(1, 1 << 30).syn(next_time) } else { ends.data(next_time) };
             shard.feed(&at_one_tap([next]));
-            let record = shard.finish(START_US + 60 * SECOND).pop().unwrap();
+            let record = shard.finish(START + 60 * SECOND).pop().unwrap();
             assert_eq!(
                 record.missing_taps[..] == [3],
                 is_partial && !is_syn,
-                "{gap_us:?} {after_us:?}: {record:?}"
+                "{gap:?} {after:?}: {record:?}"
             );
         }
     }
@@ -325,26 +317,24 @@ fn a_reset_long_after_a_gap_leaves_a_trace_for_the_resume_window() {
 
 #[test]
 fn what_follows_a_partial_connection_that_is_evicted_after_its_reset_is_partial() {
-    let last_us = START_US + 20 * SECOND;
+    let last = START + 20 * SECOND;
     for has_gap in [true, false] {
         let (mut shard, mut ends) = (Shard::new(), Endpoints::new(1, 7));
         if has_gap {
-            shard.tracker.declare_gap(3, START_US + SECOND..START_US + SECOND + MICROSECOND);
+            shard.tracker.declare_gap(3, START + SECOND..START + SECOND + MICROSECOND);
         }
-        shard.feed(&at_one_tap(ends.establish(START_US, MS)));
-        (1..20).for_each(|second| shard.feed(&at_one_tap([ends.data(START_US + second * SECOND)])));
-        shard.feed(&at_one_tap([ends.send(last_us, Side::Low, Flags::RST, 0)]));
+        shard.feed(&at_one_tap(ends.establish(START, MS)));
+        (1..20).for_each(|second| shard.feed(&at_one_tap([ends.data(START + second * SECOND)])));
+        shard.feed(&at_one_tap([ends.send(last, Side::Low, Flags::RST, 0)]));
         shard.set_budget(shard.tracker.memory_bytes() - 1);
-        shard.commit(last_us + 200 * MS);
+        shard.commit(last + 200 * MS);
         assert_eq!(shard.tracker.stats().evicted, 1);
         shard.set_budget(usize::MAX);
-        let next_us = last_us + IDLE_US + WINDOW_US - MICROSECOND;
-        (last_us + 300 * MS)
-            .steps_until(next_us - 100 * MS, 500 * MS)
-            .for_each(|now_us| shard.commit(now_us));
+        let next = last + IDLE + WINDOW - MICROSECOND;
+        (last + 300 * MS).steps_until(next - 100 * MS, 500 * MS).for_each(|now| shard.commit(now));
         shard.fail_over();
-        shard.feed(&at_one_tap([ends.data(next_us)]));
-        let record = shard.finish(START_US + 60 * SECOND).pop().unwrap();
+        shard.feed(&at_one_tap([ends.data(next)]));
+        let record = shard.finish(START + 60 * SECOND).pop().unwrap();
         assert_eq!(record.partial_reasons.contains(PartialReason::AfterEviction), has_gap, "{record:?}");
     }
 }

@@ -12,8 +12,8 @@ use crate::{DEFAULTS, MS};
 /// Seven deltas of `full,scale=0.000002,taps=6,duration=14s`, each after its length. They have patches, vantages and
 /// baselines.
 const DELTAS: &[u8] = include_bytes!("version-3.deltas");
-const END_US: CaptureTime = CaptureTime::from_secs(1_767_225_614);
-const RULES: Rules = Rules { max_skew_us: Micros::from_millis(250), ..DEFAULTS };
+const END: CaptureTime = CaptureTime::from_secs(1_767_225_614);
+const RULES: Rules = Rules { max_skew: Micros::from_millis(250), ..DEFAULTS };
 
 fn restored() -> Shard {
     let (mut input, mut deltas) = (DELTAS, Vec::new());
@@ -28,7 +28,7 @@ fn restored() -> Shard {
 #[test]
 fn deltas_of_0_6_0_give_the_sums_that_it_restored_itself() {
     let mut shard = restored();
-    let records = shard.finish(END_US);
+    let records = shard.finish(END);
     let sum = |of: fn(&Direction) -> u64| {
         records.iter().map(|record| of(&record.c2s) + of(&record.s2c)).sum::<u64>()
     };
@@ -49,13 +49,10 @@ fn deltas_of_0_6_0_give_the_sums_that_it_restored_itself() {
 fn a_connection_that_an_earlier_release_stored_takes_no_patch() {
     let mut shard = restored();
     let keys = Vec::from_iter(shard.tracker.some_keys());
-    let have_patches = [END_US, END_US + 500 * MS].map(|time_us| {
-        let segment = Segment { time_us, flags: Flags::ACK, window: 1, ttl: 60, ..Segment::default() };
-        shard.analyse(
-            time_us..time_us + 500 * MS,
-            &at_one_tap(keys.iter().map(|&key| Packet { key, segment })),
-        );
-        shard.commit(time_us + 500 * MS);
+    let have_patches = [END, END + 500 * MS].map(|time| {
+        let segment = Segment { time, flags: Flags::ACK, window: 1, ttl: 60, ..Segment::default() };
+        shard.analyse(time..time + 500 * MS, &at_one_tap(keys.iter().map(|&key| Packet { key, segment })));
+        shard.commit(time + 500 * MS);
         // The length of the patches follows the versions, the header and three numbers.
         shard.deltas.back().unwrap().1[2 + 8 * 8..][..8] != [0; 8]
     });

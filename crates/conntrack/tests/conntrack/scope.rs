@@ -16,22 +16,22 @@ fn it_equals_the_record_of_a_run_with_nothing_missing_or_of_one_without_the_miss
     for seed in seeds(150).chain([1039]) {
         let mut rng = StdRng::seed_from_u64(seed);
         let all = traffic::random(&mut rng, 150);
-        let end_us = end_of(&all);
+        let end = end_of(&all);
         let mut outages = random_outages(&mut rng);
         if rng.random() {
             outages[0].1.end = CaptureTime::MAX;
         }
         let mut sightings = all.clone();
         sightings.retain(|(tap, packet)| {
-            !outages.iter().any(|outage| outage.0 == *tap && outage.1.contains(&packet.segment.time_us))
+            !outages.iter().any(|outage| outage.0 == *tap && outage.1.contains(&packet.segment.time))
         });
-        let complete = model::records(&all, end_us);
+        let complete = model::records(&all, end);
         let mut runs_without = BTreeMap::new();
-        let records = Plan::random(&mut rng).run(&sightings, &outages, end_us);
+        let records = Plan::random(&mut rng).run(&sightings, &outages, end);
         for record in records.into_iter().filter(|r| r.partial_scope() == Some(PartialScope::OtherTaps)) {
             let without = runs_without.entry(record.missing_taps.clone()).or_insert_with(|| {
                 let rest = all.iter().copied().filter(|(tap, _)| !record.missing_taps.contains(tap));
-                model::records(&rest.collect::<Vec<_>>(), end_us)
+                model::records(&rest.collect::<Vec<_>>(), end)
             });
             let bare =
                 Record { partial_reasons: Default::default(), missing_taps: Default::default(), ..record };

@@ -6,7 +6,7 @@ use crosstap_packet::TapId;
 use crosstap_record::{Booking, LinkBooking, Opening, Outcome, PartialScope, Record, Traffic};
 use crosstap_timing::MINUTE;
 
-use crate::START_US;
+use crate::START;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Sums {
@@ -22,7 +22,7 @@ pub struct Sums {
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Row {
-    /// Counted from `START_US`.
+    /// Counted from `START`.
     pub minute: u64,
     pub taps: [Vec<TapId>; 2],
     pub scope: Option<PartialScope>,
@@ -35,18 +35,15 @@ impl Sums {
         let mut sums = Sums::default();
         let mut later = BTreeMap::<_, Vec<&Record>>::new();
         for piece in records {
-            if let Some(began_us) = piece.resumed_from_us {
-                later
-                    .entry((piece.client, piece.server, piece.client_isn, began_us))
-                    .or_default()
-                    .push(piece);
+            if let Some(began) = piece.resumed_from {
+                later.entry((piece.client, piece.server, piece.client_isn, began)).or_default().push(piece);
             }
         }
         for record in records {
             let mut booking = Booking::of(record);
             if record.handshake.is_pending()
                 && let Some(pieces) =
-                    later.remove(&(record.client, record.server, record.client_isn, record.first_seen_us))
+                    later.remove(&(record.client, record.server, record.client_isn, record.first_seen))
             {
                 let Outcome { handshake, path, .. } =
                     pieces.iter().fold(Outcome::of(record), |outcome, piece| outcome.followed_by(piece));
@@ -59,7 +56,7 @@ impl Sums {
 
     pub fn book(&mut self, booking: &Booking) {
         let row = Row {
-            minute: booking.time_us.saturating_since(START_US) / MINUTE,
+            minute: booking.time.saturating_since(START) / MINUTE,
             taps: booking.taps.map(<[TapId]>::to_vec),
             scope: booking.scope,
             server_port: booking.server.port(),

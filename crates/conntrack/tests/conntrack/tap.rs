@@ -26,10 +26,10 @@ fn every_sighting_and_byte_that_a_tap_parses_is_in_exactly_one_record() {
         let preset = ["demo", "nat"].choose(rng).unwrap();
         let profile = format!("{preset},seed={seed},taps={TAPS},pps=1k,loss=3%,duration=8s");
         let traffic = Traffic::new(&profile.parse().unwrap());
-        let step_us = *[7 * MS, 250 * MS, 333_333 * MICROSECOND, 2 * SECOND].choose(rng).unwrap();
+        let step = *[7 * MS, 250 * MS, 333_333 * MICROSECOND, 2 * SECOND].choose(rng).unwrap();
         let (mut sent, mut steps) = (Totals::new(), BTreeMap::<_, Vec<(TapId, Slice)>>::new());
         for tap in 0..TAPS {
-            let mut feed = Feed::new(Sharding::new(HASH_KEY, SHARDS), step_us);
+            let mut feed = Feed::new(Sharding::new(HASH_KEY, SHARDS), step);
             if rng.random() {
                 feed.batcher.set_room(StepRoom { enough_bytes: 5_000, most_bytes: 20_000 });
             }
@@ -39,22 +39,22 @@ fn every_sighting_and_byte_that_a_tap_parses_is_in_exactly_one_record() {
             let (mut parser, mut parsed) = (Parser::default(), Parsed::default());
             for frame in frames.clone() {
                 let Ok(()) = parser.walk_into(&frame, &mut parsed) else { continue };
-                let Packet { key, segment } = parsed.packet(frame.time_us);
+                let Packet { key, segment } = parsed.packet(frame.time);
                 let total = sent.entry((key, segment.sender as usize)).or_default();
                 *total = (total.0 + 1, total.1 + u64::from(segment.len));
             }
             feed.push_all(frames);
             feed.batcher.finish();
             while let Some(batch) = feed.batcher.poll_batch() {
-                let start_us = batch.step(step_us).start;
+                let start = batch.step(step).start;
                 for slice in batch.slices {
                     assert_eq!(check(&slice.bytes), Ok(slice.packets), "seed {seed}");
-                    steps.entry((slice.shard, start_us)).or_default().push((tap, slice));
+                    steps.entry((slice.shard, start)).or_default().push((tap, slice));
                 }
             }
         }
         let mut recorded = Totals::new();
-        for record in (0..SHARDS).flat_map(|shard| records_of(shard, &steps, step_us, rng)) {
+        for record in (0..SHARDS).flat_map(|shard| records_of(shard, &steps, step, rng)) {
             let (key, client) = FlowKey::of(record.client, record.server).unwrap();
             for (sender, direction) in [(client, &record.c2s), (client.other(), &record.s2c)] {
                 let total = recorded.entry((key, sender as usize)).or_default();
@@ -74,14 +74,13 @@ fn hostile_frames(traffic: &Traffic, tap: TapId, rng: &mut StdRng) -> Vec<(Frame
     let (mut tap, mut block, mut frames) = (traffic.tap(tap.into()), Block::default(), Vec::new());
     let share = *[0.002, 0.05, 0.5].choose(rng).unwrap();
     while tap.fill(&mut block) {
-        for Frame { time_us, link_type, wire_len, data } in block.frames() {
+        for Frame { time, link_type, wire_len, data } in block.frames() {
             for _ in 0..if rng.random_bool(share) { 3 } else { 1 } {
-                let (mut frame, mut data) =
-                    (Frame { time_us, link_type, wire_len, data: &[] }, data.to_vec());
+                let (mut frame, mut data) = (Frame { time, link_type, wire_len, data: &[] }, data.to_vec());
                 while rng.random_bool(share) {
                     match rng.random_range(0..20) {
                         0 => data.truncate(rng.random_range(1..=data.len())),
-                        1 => frame.time_us -= random_below(rng, 300 * MS),
+                        1 => frame.time -= random_below(rng, 300 * MS),
                         2 => frame.wire_len = rng.random_range(0..100_000),
                         _ => *data.choose_mut(rng).unwrap() ^= 1 << rng.random_range(0..8),
                     }
@@ -96,22 +95,21 @@ fn hostile_frames(traffic: &Traffic, tap: TapId, rng: &mut StdRng) -> Vec<(Frame
 fn records_of(
     number: u16,
     steps: &BTreeMap<(u16, CaptureTime), Vec<(TapId, Slice)>>,
-    step_us: Micros,
+    step: Micros,
     rng: &mut StdRng,
 ) -> Vec<Record> {
-    let (mut shard, mut scratch, mut records, mut end_us) =
+    let (mut shard, mut scratch, mut records, mut end) =
         (Shard::new(), Scratch::default(), Vec::new(), CaptureTime::ZERO);
-    for (&(_, start_us), slices) in steps.range((number, CaptureTime::ZERO)..(number + 1, CaptureTime::ZERO))
-    {
+    for (&(_, start), slices) in steps.range((number, CaptureTime::ZERO)..(number + 1, CaptureTime::ZERO)) {
         let slices = Vec::from_iter(slices.iter().map(|(tap, slice)| (*tap, &slice.bytes[..])));
-        end_us = start_us + step_us;
+        end = start + step;
         let mut keep = |record: &Record| records.push(record.clone());
-        shard.tracker.analyse(&mut scratch, start_us..end_us, &slices, &mut keep);
-        if rng.random_ratio(step_us.min(SECOND).as_narrow(), SECOND.as_narrow()) {
-            shard.commit(end_us);
+        shard.tracker.analyse(&mut scratch, start..end, &slices, &mut keep);
+        if rng.random_ratio(step.min(SECOND).as_narrow(), SECOND.as_narrow()) {
+            shard.commit(end);
             shard.fail_over();
         }
     }
-    records.extend(shard.finish(end_us));
+    records.extend(shard.finish(end));
     records
 }

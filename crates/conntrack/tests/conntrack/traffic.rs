@@ -7,7 +7,7 @@ use crosstap_packet::{Flags, FlowKey, Packet, Segment, Side, TapId};
 use crosstap_timing::{CaptureTime, Micros};
 use rand::prelude::*;
 
-use crate::{IDLE_US, MS, START_US, WINDOW_US};
+use crate::{IDLE, MS, START, WINDOW};
 
 pub const TAPS: TapId = 4;
 
@@ -39,42 +39,42 @@ impl Endpoints {
         }
     }
 
-    pub fn send(&mut self, time_us: CaptureTime, sender: Side, flags: Flags, len: u32) -> Packet {
+    pub fn send(&mut self, time: CaptureTime, sender: Side, flags: Flags, len: u32) -> Packet {
         let seq = self.next_seq[sender as usize];
         let ack = if flags.any(Flags::ACK) { self.next_seq[sender.other() as usize] } else { 0 };
         self.next_seq[sender as usize] =
             seq.wrapping_add(len + u32::from(flags.any(Flags::SYN | Flags::FIN)));
         let segment =
-            Segment { time_us, seq, ack, len, flags, sender, window: 1000, ttl: 60, ..Segment::default() };
+            Segment { time, seq, ack, len, flags, sender, window: 1000, ttl: 60, ..Segment::default() };
         Packet { key: self.key, segment }
     }
 
-    pub fn syn(&mut self, time_us: CaptureTime) -> Packet {
-        self.send(time_us, Side::Low, Flags::SYN, 0)
+    pub fn syn(&mut self, time: CaptureTime) -> Packet {
+        self.send(time, Side::Low, Flags::SYN, 0)
     }
 
-    pub fn data(&mut self, time_us: CaptureTime) -> Packet {
-        self.send(time_us, Side::Low, Flags::ACK, 100)
+    pub fn data(&mut self, time: CaptureTime) -> Packet {
+        self.send(time, Side::Low, Flags::ACK, 100)
     }
 
-    /// A handshake and one data segment, `spacing_us` apart.
-    pub fn establish(&mut self, time_us: CaptureTime, spacing_us: Micros) -> [Packet; 4] {
+    /// A handshake and one data segment, `spacing` apart.
+    pub fn establish(&mut self, time: CaptureTime, spacing: Micros) -> [Packet; 4] {
         [
-            self.syn(time_us),
-            self.send(time_us + spacing_us, Side::High, Flags::SYN | Flags::ACK, 0),
-            self.send(time_us + 2 * spacing_us, Side::Low, Flags::ACK, 0),
-            self.data(time_us + 3 * spacing_us),
+            self.syn(time),
+            self.send(time + spacing, Side::High, Flags::SYN | Flags::ACK, 0),
+            self.send(time + 2 * spacing, Side::Low, Flags::ACK, 0),
+            self.data(time + 3 * spacing),
         ]
     }
 
-    pub fn close(&mut self, time_us: CaptureTime) -> [Packet; 2] {
-        [Side::Low, Side::High].map(|side| self.send(time_us, side, Flags::FIN | Flags::ACK, 0))
+    pub fn close(&mut self, time: CaptureTime) -> [Packet; 2] {
+        [Side::Low, Side::High].map(|side| self.send(time, side, Flags::FIN | Flags::ACK, 0))
     }
 }
 
 /// Sorts into the order of analysis. The sort is stable, which keeps each tap's own order.
 pub fn in_order(mut sightings: Vec<Sighting>) -> Vec<Sighting> {
-    sightings.sort_by_key(|(tap, packet)| (packet.segment.time_us, *tap));
+    sightings.sort_by_key(|(tap, packet)| (packet.segment.time, *tap));
     sightings
 }
 
@@ -113,7 +113,7 @@ pub fn random(rng: &mut StdRng, connections: u32) -> Vec<Sighting> {
             for (hop, &tap) in taps[packet.segment.sender as usize].iter().enumerate() {
                 let mut copy = packet;
                 let straggles = rng.random_ratio(1, 40);
-                copy.segment.time_us += MS * if straggles { rng.random_range(0..1500) } else { hop as u64 };
+                copy.segment.time += MS * if straggles { rng.random_range(0..1500) } else { hop as u64 };
                 sightings.push((tap, copy));
             }
         }
@@ -122,16 +122,16 @@ pub fn random(rng: &mut StdRng, connections: u32) -> Vec<Sighting> {
 }
 
 fn connection(rng: &mut StdRng, ends: &mut Endpoints) -> Vec<Packet> {
-    let mut now_us = START_US + MS * rng.random_range(0..20_000);
-    let rtt_us = MS * rng.random_range(0..30);
-    let mut packets = ends.establish(now_us, rtt_us).to_vec();
-    now_us += 3 * rtt_us;
+    let mut now = START + MS * rng.random_range(0..20_000);
+    let rtt = MS * rng.random_range(0..30);
+    let mut packets = ends.establish(now, rtt).to_vec();
+    now += 3 * rtt;
     match rng.random_range(0..10) {
         0 | 1 => {
             packets.truncate(rng.random_range(1..=2));
             for retry in 1..rng.random_range(1..4) {
                 let mut again = *packets.choose(rng).unwrap();
-                again.segment.time_us += retry * 1000 * MS;
+                again.segment.time += retry * 1000 * MS;
                 packets.push(again);
             }
             return packets;
@@ -146,17 +146,17 @@ fn connection(rng: &mut StdRng, ends: &mut Endpoints) -> Vec<Packet> {
     }
     let pace_ms = *[3, 100, 1800].choose(rng).unwrap();
     for _ in 0..rng.random_range(1..25) {
-        now_us += match rng.random_range(0..60) {
-            0 => IDLE_US - MS + MS * rng.random_range(0..3),
-            1 => IDLE_US + MS * rng.random_range(0..WINDOW_US / MS),
-            2 => IDLE_US + WINDOW_US - MS + MS * rng.random_range(0..3),
+        now += match rng.random_range(0..60) {
+            0 => IDLE - MS + MS * rng.random_range(0..3),
+            1 => IDLE + MS * rng.random_range(0..WINDOW / MS),
+            2 => IDLE + WINDOW - MS + MS * rng.random_range(0..3),
             _ => MS * rng.random_range(0..pace_ms),
         };
         let sender = *[Side::Low, Side::High].choose(rng).unwrap();
-        packets.push(ends.send(now_us, sender, Flags::ACK, *[0, 100, 1400].choose(rng).unwrap()));
+        packets.push(ends.send(now, sender, Flags::ACK, *[0, 100, 1400].choose(rng).unwrap()));
     }
     if rng.random_bool(0.7) {
-        packets.extend(ends.close(now_us + rtt_us));
+        packets.extend(ends.close(now + rtt));
     }
     packets
 }

@@ -13,8 +13,8 @@ use serde::{Deserialize, Serialize};
 use crate::rpc::Tenure;
 use crate::types::{Address, ClusterId, LogId, Membership, Name, Vote};
 
-pub const CAMPAIGN_LIMIT: Duration = crosstap_timing::CAMPAIGN_LIMIT_US.to_duration();
-pub const QUARANTINE: Duration = crosstap_timing::QUARANTINE_US.to_duration();
+pub const CAMPAIGN_LIMIT: Duration = crosstap_timing::CAMPAIGN_LIMIT.to_duration();
+pub const QUARANTINE: Duration = crosstap_timing::QUARANTINE.to_duration();
 
 /// What a node holds at the moment.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]

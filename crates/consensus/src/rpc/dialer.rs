@@ -6,7 +6,7 @@ use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use crosstap_net::{Client, Pool, Reader, Service, Target, Tls, Writer};
-use crosstap_timing::{Micros, NEW_LINK_US, OLD_LINK_US, PROPOSAL_US};
+use crosstap_timing::{Micros, NEW_LINK, OLD_LINK, PROPOSAL};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
@@ -38,11 +38,11 @@ pub struct Patience {
 }
 
 impl Patience {
-    pub const REPORT: Self = Self::new(OLD_LINK_US, NEW_LINK_US);
-    pub const PROPOSAL: Self = Self::new(OLD_LINK_US.times(2), PROPOSAL_US);
+    pub const REPORT: Self = Self::new(OLD_LINK, NEW_LINK);
+    pub const PROPOSAL: Self = Self::new(OLD_LINK.times(2), PROPOSAL);
 
-    const fn new(old_link_us: Micros, in_all_us: Micros) -> Self {
-        Self { old_link: old_link_us.to_duration(), in_all: in_all_us.to_duration() }
+    const fn new(old_link: Micros, in_all: Micros) -> Self {
+        Self { old_link: old_link.to_duration(), in_all: in_all.to_duration() }
     }
 }
 
@@ -109,7 +109,7 @@ impl Dialer {
         };
         // Every start waits this long where a host cannot call its own address. Elsewhere an incumbent is likelier.
         let links = if self.own_address.as_deref() == Some(address) { 1 } else { 2 };
-        let answer = timeout(NEW_LINK_US.times(links).to_duration(), ask).await;
+        let answer = timeout(NEW_LINK.times(links).to_duration(), ask).await;
         matches!(answer, Ok(Ok((Ok(Response::Report(report)), _))) if report.tenure.is_some())
     }
 

@@ -5,7 +5,7 @@ use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
 use crosstap_net::Background;
-use crosstap_timing::{NEW_LINK_US, ROUND_TRIP_US};
+use crosstap_timing::{NEW_LINK, ROUND_TRIP};
 use openraft::errors::{RPCError, ReplicationClosed, StreamingError, Unreachable};
 use openraft::network::RPCOption;
 use openraft::raft::{
@@ -89,8 +89,8 @@ fn patience(request: &Request, option: &RPCOption) -> Patience {
     if matches!(request, Request::Snapshot(..)) {
         return Patience { in_all: limit, ..Patience::PROPOSAL };
     }
-    let old_link = limit + ROUND_TRIP_US.to_duration();
-    Patience { old_link, in_all: old_link + NEW_LINK_US.times(2).to_duration() }
+    let old_link = limit + ROUND_TRIP.to_duration();
+    Patience { old_link, in_all: old_link + NEW_LINK.times(2).to_duration() }
 }
 
 fn mismatched() -> Unreachable<Types> {
@@ -189,8 +189,8 @@ mod tests {
         for option in [100, 60_000].map(Duration::from_millis).map(RPCOption::new) {
             assert_eq!(patience(&snapshot, &option).in_all, option.soft_ttl());
             let Patience { old_link, in_all } = patience(&ballot, &option);
-            assert_eq!(old_link - option.soft_ttl(), ROUND_TRIP_US.to_duration());
-            assert!(in_all - old_link > NEW_LINK_US.to_duration());
+            assert_eq!(old_link - option.soft_ttl(), ROUND_TRIP.to_duration());
+            assert!(in_all - old_link > NEW_LINK.to_duration());
         }
     }
 }

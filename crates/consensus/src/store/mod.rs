@@ -16,7 +16,7 @@ use std::path::Path;
 use std::sync::{Arc, Mutex, MutexGuard, mpsc};
 use std::time::{Duration, Instant};
 
-use crosstap_timing::{ELECTION_MAX_US, QUIET_LEADER_US};
+use crosstap_timing::{ELECTION_MAX, QUIET_LEADER};
 use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::type_config::TypeConfigExt;
 use openraft::{EntryPayload, LogState, RaftLogReader};
@@ -119,9 +119,9 @@ impl Store {
 /// The vote and the winner's first heartbeat also take a round trip. A rival that began to campaign meanwhile could not win,
 /// but could depose the winner.
 fn rest_of_election(sync: Duration) -> Duration {
-    let lease = ELECTION_MAX_US.to_duration();
-    let quiet = if 2 * sync > lease { lease + QUIET_LEADER_US.to_duration() } else { Duration::ZERO };
-    2 * sync.min(LONGEST_VOTE_SYNC) + quiet + crosstap_timing::ROUND_TRIP_US.to_duration()
+    let lease = ELECTION_MAX.to_duration();
+    let quiet = if 2 * sync > lease { lease + QUIET_LEADER.to_duration() } else { Duration::ZERO };
+    2 * sync.min(LONGEST_VOTE_SYNC) + quiet + crosstap_timing::ROUND_TRIP.to_duration()
 }
 
 fn closed() -> io::Error {

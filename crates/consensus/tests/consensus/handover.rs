@@ -46,6 +46,6 @@ fn a_leader_whose_request_to_take_over_is_lost_stops_leading_at_once() {
         let has_led = leads();
         cluster.isolate(&[leader]);
         cluster.join(cluster.spawn(leader, async move { consensus.step_down(None).await }));
-        has_led && !leads() && began.elapsed() < crosstap_timing::ELECTION_MAX_US.to_duration()
+        has_led && !leads() && began.elapsed() < crosstap_timing::ELECTION_MAX.to_duration()
     });
 }

@@ -91,15 +91,10 @@ async fn most_is_not_rounded_to_all() {
     let is_whole =
         |record: &&Record| record.handshake == Handshake::Complete && record.partial_reasons.is_empty();
     let model = server.records.iter().find(is_whole).unwrap();
-    let time_us = crosstap_report::parse_time("2027-01-15 12:00:20").unwrap();
+    let time = crosstap_report::parse_time("2027-01-15 12:00:20").unwrap();
     for number in 0..2500 {
         let handshake = if number == 0 { Handshake::Refused } else { Handshake::Complete };
-        exporter.push_whole(&Record {
-            first_seen_us: time_us,
-            last_seen_us: time_us,
-            handshake,
-            ..model.clone()
-        });
+        exporter.push_whole(&Record { first_seen: time, last_seen: time, handshake, ..model.clone() });
     }
     server.publish("n2", exporter).await;
     let page = render(&chromium, &server, "?range=15m").await;

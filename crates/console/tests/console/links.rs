@@ -26,13 +26,13 @@ async fn incident(open: Option<OpenSource>) -> Server {
     for (client, minute, (up, down), lost) in
         [(1, "01", (0, 1), 2), (2, "03", (0, 1), 9), (3, "03", (1, 2), 0)]
     {
-        let time_us = parse_time(&format!("2027-01-15 10:{minute}:30")).unwrap();
+        let time = parse_time(&format!("2027-01-15 10:{minute}:30")).unwrap();
         let seen = Direction { packets: 100, taps: [up, down][..].into(), ..Direction::default() };
         exporter.push_whole(&Record {
             client: format!("[2001:db8:{client}::7]:1000").parse().unwrap(),
             server: "[2001:db8:f::1]:443".parse().unwrap(),
-            first_seen_us: time_us,
-            last_seen_us: time_us,
+            first_seen: time,
+            last_seen: time,
             handshake: Handshake::Complete,
             rtt_taps: None,
             c2s: seen.clone(),
@@ -113,14 +113,14 @@ async fn a_flood_moves_the_handshakes_and_not_the_asymmetry() {
     let taps = vec![("east".to_owned(), "oslo".to_owned()), ("north".to_owned(), "bergen".to_owned())];
     let mut exporter = Exporter::new(Arc::new(Labels::new(taps, PrefixGroups::default())));
     let model = server.records.iter().find(|record| record.partial_reasons.is_empty()).unwrap();
-    let time_us = parse_time("2027-01-15 11:00:30").unwrap();
+    let time = parse_time("2027-01-15 11:00:30").unwrap();
     let seen = |tap| Direction { packets: 1, taps: [tap][..].into(), ..Direction::default() };
     let flood = [(Handshake::HalfOpen, Path::Asymmetric, 1); 9];
     for (handshake, path, back) in flood.into_iter().chain([(Handshake::Complete, Path::Symmetric, 0)]) {
-        let (first_seen_us, last_seen_us, c2s, s2c) = (time_us, time_us, seen(0), seen(back));
+        let (first_seen, last_seen, c2s, s2c) = (time, time, seen(0), seen(back));
         exporter.push_whole(&Record {
-            first_seen_us,
-            last_seen_us,
+            first_seen,
+            last_seen,
             handshake,
             path,
             rtt_taps: None,
@@ -154,15 +154,12 @@ async fn an_overview_of_old_summaries_says_that_it_includes_failed_handshakes() 
 async fn a_links_page_ranks_a_download_that_is_still_open_and_names_silent_shards() {
     let Some(chromium) = find_program("chromium") else { return };
     let mut record = RecordMaker::new(5, 2).next().unwrap();
-    record.last_seen_us = parse_time("2027-01-15 10:03:40").unwrap();
+    record.last_seen = parse_time("2027-01-15 10:03:40").unwrap();
     record.client = "192.0.2.77:1000".parse().unwrap();
     (record.s2c.lost_between, record.s2c.lost_between_taps) = (Some((0, 1)), Some(9000));
     let taps = vec!["east".to_owned(), "west".to_owned()];
-    let shards = vec![ShardAnswer {
-        shard: ShardId(0),
-        position_us: CaptureTime::from_micros(1),
-        records: vec![record],
-    }];
+    let shards =
+        vec![ShardAnswer { shard: ShardId(0), position: CaptureTime::from_micros(1), records: vec![record] }];
     let answer = Answer { taps, shards, ..Answer::default() };
     let ask = move || std::future::ready(Ok(Survey::of(2, vec![Ok(answer.clone())])));
     let server = incident(Some(Box::new(move |_, _| Box::pin(ask())))).await;

@@ -17,15 +17,14 @@ const PASSWORD: &str = "correct horse battery";
 #[tokio::test]
 async fn it_needs_the_password_names_no_address_and_has_what_the_rules_use() {
     let server = Server::start(Some(PASSWORD), None).await;
-    let minute_us = crosstap_host::clock::wall_us().as_capture().floor(MINUTE) - 2 * MINUTE;
+    let minute = crosstap_host::clock::wall_time().as_capture().floor(MINUTE) - 2 * MINUTE;
     let mut taps = RecordMaker::new(5, 140).tap_names_and_sites();
     taps[0].0 = "a\"b\\".into();
     let mut exporter = Exporter::new(Arc::new(Labels::new(taps, PrefixGroups::default())));
     let whole = server.records.iter().filter(|record| record.partial_scope().is_none());
-    for (record, time_us) in whole.zip([minute_us - MICROSECOND, minute_us].into_iter().cycle()) {
-        let record = &Record { first_seen_us: time_us, last_seen_us: time_us, ..record.clone() };
-        let passage =
-            Passage { fate: Fate::Crossed { until_us: time_us }, packets: 1, ..Passage::between(0, 1) };
+    for (record, time) in whole.zip([minute - MICROSECOND, minute].into_iter().cycle()) {
+        let record = &Record { first_seen: time, last_seen: time, ..record.clone() };
+        let passage = Passage { fate: Fate::Crossed { until: time }, packets: 1, ..Passage::between(0, 1) };
         let passages = [[passage].into_iter().collect(), Default::default()];
         exporter.book_links(&LinkBooking { record, passages, rtt: Default::default(), scope: None });
         exporter.push_whole(record);
@@ -34,7 +33,7 @@ async fn it_needs_the_password_names_no_address_and_has_what_the_rules_use() {
     std::fs::remove_dir_all(server.dir.path().join("connections")).unwrap();
     server.publish("n2", exporter).await;
     let sample =
-        health_file("n2", minute_us + 90 * SECOND, &[TapHealth { tap: "t".into(), ..TapHealth::default() }]);
+        health_file("n2", minute + 90 * SECOND, &[TapHealth { tap: "t".into(), ..TapHealth::default() }]);
     let sink = Sink::open(server.dir.path().to_str().unwrap()).unwrap();
     sink.put(&sample.path, sample.bytes).await.unwrap();
 

@@ -30,11 +30,8 @@ async fn start() -> (Server, Answers) {
 }
 
 fn answer(shard: u16, records: Vec<Record>) -> Result<Answer, String> {
-    let shards = vec![ShardAnswer {
-        shard: ShardId(shard),
-        position_us: CaptureTime::from_secs(1_800_000_600),
-        records,
-    }];
+    let shards =
+        vec![ShardAnswer { shard: ShardId(shard), position: CaptureTime::from_secs(1_800_000_600), records }];
     let taps = (0..140).map(|tap| if tap == 0 { MARKUP_TAP.into() } else { format!("tap{tap}") }).collect();
     Ok(Answer { taps, shards, ..Answer::default() })
 }
@@ -42,16 +39,13 @@ fn answer(shard: u16, records: Vec<Record>) -> Result<Answer, String> {
 #[tokio::test]
 async fn an_open_piece_is_joined_with_the_sinks_and_has_no_ending() {
     let (server, answers) = start().await;
-    let first = server
-        .records
-        .iter()
-        .find(|record| record.c2s.bytes > 0 && record.resumed_from_us.is_none())
-        .unwrap();
-    let now_us = first.last_seen_us + 30 * SECOND;
+    let first =
+        server.records.iter().find(|record| record.c2s.bytes > 0 && record.resumed_from.is_none()).unwrap();
+    let now = first.last_seen + 30 * SECOND;
     let later = Record {
-        resumed_from_us: Some(first.first_seen_us),
-        first_seen_us: now_us,
-        last_seen_us: now_us,
+        resumed_from: Some(first.first_seen),
+        first_seen: now,
+        last_seen: now,
         ending: Ending::Idle,
         ..first.clone()
     };
@@ -70,7 +64,7 @@ async fn an_open_piece_is_joined_with_the_sinks_and_has_no_ending() {
 
     let ended = Record {
         client: (first.client.ip(), 1).into(),
-        resumed_from_us: None,
+        resumed_from: None,
         ending: Ending::Fin,
         ..later.clone()
     };

@@ -77,8 +77,8 @@ async fn links_lead_to_whole_connections_that_did_what_was_counted() {
     let at = |time| parse_time(&format!("2027-01-15 {time}")).unwrap();
     let piece = |port, first, last, retransmissions| Record {
         client: ([10, 0, 0, 1], port).into(),
-        first_seen_us: at(first),
-        last_seen_us: at(last),
+        first_seen: at(first),
+        last_seen: at(last),
         handshake: Handshake::Complete,
         ending: Ending::Idle,
         path: Route::OneWay,
@@ -97,7 +97,7 @@ async fn links_lead_to_whole_connections_that_did_what_was_counted() {
     };
     let later = |first, last, retransmissions| Record {
         handshake: Handshake::Midstream,
-        resumed_from_us: Some(at("10:00")),
+        resumed_from: Some(at("10:00")),
         ..piece(1001, first, last, retransmissions)
     };
     let in_gap_of = |tap, port| {
@@ -168,10 +168,10 @@ async fn a_missing_tap_is_named_and_what_it_hides_is_unknown() {
     let taps = vec![("east".to_owned(), String::new()), ("west".to_owned(), String::new())];
     let labels = Arc::new(Labels::new(taps, PrefixGroups::default()));
     let mut exporter = Exporter::new(labels.clone());
-    let time_us = parse_time("2027-01-15 10:00:20").unwrap();
+    let time = parse_time("2027-01-15 10:00:20").unwrap();
     let mut record = Record {
-        first_seen_us: time_us,
-        last_seen_us: time_us,
+        first_seen: time,
+        last_seen: time,
         handshake: Handshake::Inferred,
         path: Route::OneWay,
         missing_taps: [1][..].into(),
@@ -187,7 +187,7 @@ async fn a_missing_tap_is_named_and_what_it_hides_is_unknown() {
     };
     record.partial_reasons.insert(PartialReason::TapGap);
     exporter.push_whole(&record);
-    exporter.note_gap(1, time_us..time_us + 10 * SECOND);
+    exporter.note_gap(1, time..time + 10 * SECOND);
     server.publish("n2", exporter).await;
 
     let overview = render(&chromium, &server, "?range=15m").await;
@@ -208,10 +208,8 @@ async fn a_missing_tap_is_named_and_what_it_hides_is_unknown() {
 
     // A tap that stays down is listed, however many gaps have begun since.
     let mut exporter = Exporter::new(labels);
-    exporter.note_gap(1, time_us..time_us + 40 * SECOND);
-    (1..=12)
-        .map(|n| time_us + n * 2 * SECOND)
-        .for_each(|from_us| exporter.note_gap(0, from_us..from_us + MICROSECOND));
+    exporter.note_gap(1, time..time + 40 * SECOND);
+    (1..=12).map(|n| time + n * 2 * SECOND).for_each(|from| exporter.note_gap(0, from..from + MICROSECOND));
     server.publish("n3", exporter).await;
     let health = render(&chromium, &server, "?view=health&range=15m").await;
     assert!(health.contains(">not back by 2027-01-15 10:01:00<"), "{health}");

@@ -31,7 +31,7 @@ impl Server {
         open: Option<OpenSource>,
     ) -> Server {
         let mut maker = RecordMaker::new(5, 140);
-        (maker.spacing_us, maker.unanswered) = (60 * MILLISECOND, 0.3);
+        (maker.spacing, maker.unanswered) = (60 * MILLISECOND, 0.3);
         let mut taps = maker.tap_names_and_sites();
         taps[0].0 = MARKUP_TAP.to_owned();
         let mut exporter = Exporter::new(Arc::new(Labels::new(taps, PrefixGroups::default())));

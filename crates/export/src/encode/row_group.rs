@@ -124,9 +124,8 @@ impl Visitor for BatchStager<'_> {
             ("server_ip", _) => self.addresses(|row| row.server().0),
             ("client_port", _) => self.own(|row| row.client().1.into()),
             ("server_port", _) => self.own(|row| row.server().1.into()),
-            ("first_seen" | "last_seen", _) => self.own(|row| {
-                if has_span { row.last_seen_us() } else { row.first_seen_us }.as_micros().cast_signed()
-            }),
+            ("first_seen" | "last_seen", _) => self
+                .own(|row| if has_span { row.last_seen() } else { row.first_seen }.as_micros().cast_signed()),
             ("client_isn" | "first_seq", Cell::Number(Some(_))) => self.own(|row| row.isns[side].into()),
             ("last_seq", Cell::Number(Some(_))) => self.own(|row| row.isns[side].wrapping_add(1).into()),
             ("server_rtt_us", Cell::Number(Some(_))) => self.own(|row| row.server_rtt_us.into()),

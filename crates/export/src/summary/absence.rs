@@ -52,37 +52,37 @@ pub struct Gaps {
     /// Since the last cut, by minute and tap.
     minutes: BTreeMap<u64, BTreeMap<TapId, Absence>>,
     /// Each tap's latest gap, which comes in many pieces. With its start in every minute, a report need not read them all.
-    latest_us: BTreeMap<TapId, Range<CaptureTime>>,
+    latest: BTreeMap<TapId, Range<CaptureTime>>,
 }
 
 impl Gaps {
-    pub fn note(&mut self, tap: TapId, gap_us: Range<CaptureTime>) {
-        let last_minutes_us = minute_start(minutes_until(gap_us.end).saturating_sub(Absence::LAST_MINUTES));
-        let since_us = self.join(tap, &gap_us);
-        let mut from_us = gap_us.start;
-        while from_us < gap_us.end {
-            let (minute, start_us) = (minute_of(from_us), from_us.floor(MINUTE));
-            let to_us = gap_us.end.min(start_us.saturating_add(MINUTE));
-            let (first, end) = ((from_us - start_us) / SECOND, (to_us - start_us).div_ceil(SECOND));
-            let earlier_minutes = start_us.saturating_since(since_us) / MINUTE;
+    pub fn note(&mut self, tap: TapId, gap: Range<CaptureTime>) {
+        let last_minutes = minute_start(minutes_until(gap.end).saturating_sub(Absence::LAST_MINUTES));
+        let since = self.join(tap, &gap);
+        let mut from = gap.start;
+        while from < gap.end {
+            let (minute, start) = (minute_of(from), from.floor(MINUTE));
+            let to = gap.end.min(start.saturating_add(MINUTE));
+            let (first, end) = ((from - start) / SECOND, (to - start).div_ceil(SECOND));
+            let earlier_minutes = start.saturating_since(since) / MINUTE;
             let absence =
                 Absence { missing_seconds: (1 << end) - (1 << first), earlier_minutes, ..Absence::default() };
             self.minutes.entry(minute).or_default().entry(tap).or_default().merge(&absence);
-            from_us = to_us.max(last_minutes_us);
+            from = to.max(last_minutes);
         }
     }
 
-    /// Returns the start of the gap that `piece_us` is a part of, as far as this worker has seen it.
-    fn join(&mut self, tap: TapId, piece_us: &Range<CaptureTime>) -> CaptureTime {
-        let latest_us = self.latest_us.entry(tap).or_insert(piece_us.clone());
-        if piece_us.end < latest_us.start {
-            return piece_us.start;
+    /// Returns the start of the gap that `piece` is a part of, as far as this worker has seen it.
+    fn join(&mut self, tap: TapId, piece: &Range<CaptureTime>) -> CaptureTime {
+        let latest = self.latest.entry(tap).or_insert(piece.clone());
+        if piece.end < latest.start {
+            return piece.start;
         }
-        *latest_us = match piece_us.start <= latest_us.end {
-            true => latest_us.start.min(piece_us.start)..latest_us.end.max(piece_us.end),
-            false => piece_us.clone(),
+        *latest = match piece.start <= latest.end {
+            true => latest.start.min(piece.start)..latest.end.max(piece.end),
+            false => piece.clone(),
         };
-        latest_us.start
+        latest.start
     }
 
     /// Takes a summary file for each minute.

@@ -75,7 +75,7 @@ impl DigestBuilder {
         self.minutes.entry(self.last_minute).or_default().drops = self.last.drops;
         for (tap, samples) in self.samples {
             for sample in samples.finish() {
-                self.minutes.entry(minute_of(sample.time_us)).or_default().health.row(tap).push(sample);
+                self.minutes.entry(minute_of(sample.time)).or_default().health.row(tap).push(sample);
             }
         }
         for (link, fates) in self.fates {
@@ -142,13 +142,13 @@ struct Samples {
 
 impl Samples {
     fn push(&mut self, sample: HealthSample) {
-        let state = |own: &HealthSample| (own.gap_us, own.refused, own.dropped, own.is_opening());
+        let state = |own: &HealthSample| (own.gap, own.refused, own.dropped, own.is_opening());
         if self.kept.last_chunk::<2>().is_some_and(|last| last.iter().all(|own| state(own) == state(&sample)))
         {
             self.kept.pop();
         }
         self.kept.push(sample);
-        if self.slowest.is_none_or(|slowest| sample.lag_us > slowest.lag_us) {
+        if self.slowest.is_none_or(|slowest| sample.lag > slowest.lag) {
             self.slowest = Some(sample);
         }
     }

@@ -30,7 +30,7 @@ struct FileBody<'a> {
     links: &'a [u8],
     health: &'a [u8],
     /// A tap's name, and what was taken off its timestamps. Version 1 ends before it.
-    clock_corrections_us: Vec<(NameId, SignedMicros)>,
+    clock_corrections: Vec<(NameId, SignedMicros)>,
     absences: &'a [u8],
     /// Version 2 has one more table after it, which is not read.
     servers: &'a [u8],
@@ -96,51 +96,49 @@ pub struct TapHealth {
     pub tap: String,
     pub site: String,
     /// How far the tap's watermark is behind the other taps'.
-    pub lag_us: Option<Micros>,
+    pub lag: Option<Micros>,
     /// The cluster's running total of capture time for which it lacks some of the tap's packets.
-    pub gap_us: Micros,
+    pub gap: Micros,
     /// What its agent takes off the timestamps of its captures.
-    pub clock_correction_us: SignedMicros,
+    pub clock_correction: SignedMicros,
     /// A retired tap has no sample.
     pub retired: bool,
 }
 
 impl TapHealth {
     /// How often the leader takes a sample.
-    pub const INTERVAL_US: Micros = Micros::from_secs(10);
+    pub const INTERVAL: Micros = Micros::from_secs(10);
     /// A sample this close before a minute stands for the totals that the minute began with.
-    pub const REACH_US: Micros = TapHealth::INTERVAL_US.times(2);
+    pub const REACH: Micros = TapHealth::INTERVAL.times(2);
 }
 
 impl HealthSample {
     /// Whether it was not taken at its time, and only says which totals its minute began with.
     pub fn is_opening(&self) -> bool {
-        self.time_us == self.time_us.floor(MINUTE) && self.lag_us.is_none()
+        self.time == self.time.floor(MINUTE) && self.lag.is_none()
     }
 }
 
 /// A summary file with one sample for each tap. `name` is unique to the call.
-pub fn health_file(name: &str, time_us: CaptureTime, taps: &[TapHealth]) -> ExportFile {
+pub fn health_file(name: &str, time: CaptureTime, taps: &[TapHealth]) -> ExportFile {
     let mut summary = Summary::default();
     for health in taps {
-        let &TapHealth { lag_us, gap_us, clock_correction_us, .. } = health;
+        let &TapHealth { lag, gap, clock_correction, .. } = health;
         let tap = summary.names.id(&health.tap);
         summary.sites.insert(tap, summary.names.id(&health.site));
         if health.retired {
             summary.tables.absences.row((tap, NO_NAME)).retired = true;
             continue;
         }
-        summary
-            .clock_corrections_us
-            .extend((!clock_correction_us.is_zero()).then_some((tap, clock_correction_us)));
+        summary.clock_corrections.extend((!clock_correction.is_zero()).then_some((tap, clock_correction)));
         summary.tables.health.row((tap, NO_NAME)).push(HealthSample {
-            time_us,
-            gap_us,
-            lag_us,
+            time,
+            gap,
+            lag,
             ..HealthSample::default()
         });
     }
-    summary.health_file(name, layout::minute_of(time_us))
+    summary.health_file(name, layout::minute_of(time))
 }
 
 /// A summary file with what taps lost in a minute. `name` is unique to the call.
@@ -188,7 +186,7 @@ pub fn covers(file: &[u8], minute: u64) -> Result<Vec<&str>, FormatError> {
     while own.is_none() && !health.is_empty() {
         let ((_, samples), rest): ((Key, Vec<HealthSample>), _) =
             postcard::take_from_bytes(health).map_err(FormatError::damaged)?;
-        (own, health) = (samples.first().map(|sample| folder(layout::minute_of(sample.time_us))), rest);
+        (own, health) = (samples.first().map(|sample| folder(layout::minute_of(sample.time))), rest);
     }
     match own.filter(|own| *own != folder(minute)) {
         Some(own) => Err(FormatError::Moved(format!("a roll-up in {own}"))),
@@ -208,7 +206,7 @@ impl Summary {
             &self.tables,
             &self.names,
             |tap| self.sites.get(&tap).copied(),
-            &self.clock_corrections_us,
+            &self.clock_corrections,
             covers,
         )
     }
@@ -223,8 +221,8 @@ impl Summary {
             let (tap, site) = own_key(key, &ids)?;
             self.sites.insert(tap, site);
         }
-        for (place, correction_us) in contents.clock_corrections_us {
-            self.clock_corrections_us.insert(own_key((place, 0), &ids)?.0, correction_us);
+        for (place, correction) in contents.clock_corrections {
+            self.clock_corrections.insert(own_key((place, 0), &ids)?.0, correction);
         }
         let is_wanted = |scope| wanted.scope.is_none_or(|wanted| wanted as usize == scope);
         let add_aggregates = |table: &mut Table<Aggregate>, rows| match contents.version {
@@ -282,7 +280,7 @@ impl Summary {
 /// For tables whose keys are ids in [`Labels::names`].
 pub(super) fn encode_labelled(tables: &Tables, labels: &Labels) -> Vec<u8> {
     let site_of = |tap| labels.tap_id(labels.names().get(tap)?).map(|tap| labels.name_ids(tap).site);
-    encode(tables, labels.names(), site_of, labels.clock_corrections_us(), &[])
+    encode(tables, labels.names(), site_of, labels.clock_corrections(), &[])
 }
 
 /// Writes only the names that the tables use.
@@ -290,7 +288,7 @@ pub(super) fn encode(
     tables: &Tables,
     names: &Names,
     site_of: impl Fn(NameId) -> Option<NameId>,
-    clock_corrections_us: &BTreeMap<NameId, SignedMicros>,
+    clock_corrections: &BTreeMap<NameId, SignedMicros>,
     covers: &[&str],
 ) -> Vec<u8> {
     let mut used = UsedNames { places: vec![0; names.list.len()], ids: Vec::new() };
@@ -304,9 +302,9 @@ pub(super) fn encode(
     let taps: Vec<Key> = used.ids.iter().filter_map(|&tap| Some((tap, site_of(tap)?))).collect();
     let contents = FileBody {
         covers: covers.to_vec(),
-        clock_corrections_us: clock_corrections_us
+        clock_corrections: clock_corrections
             .iter()
-            .map(|(&tap, &us)| (used.key((tap, NO_NAME)).0, us))
+            .map(|(&tap, &duration)| (used.key((tap, NO_NAME)).0, duration))
             .collect(),
         sites: taps.into_iter().map(|key| used.key(key)).collect(),
         names: used.ids.iter().filter_map(|&id| names.get(id)).collect(),
@@ -435,7 +433,7 @@ fn decode(file: &[u8]) -> Result<FileBody<'_>, FormatError> {
                 aggregates,
                 links,
                 health,
-                clock_corrections_us: Vec::new(),
+                clock_corrections: Vec::new(),
                 absences: &[],
                 servers: &[],
                 later: LaterTables::default(),

@@ -7,7 +7,7 @@ use std::net::IpAddr;
 
 use crosstap_packet::TapId;
 use crosstap_record::{Fate, LinkBooking, PartialScope, Passage};
-use crosstap_timing::{BOOKING_PERIOD_US, CaptureTime, MINUTE, SECOND};
+use crosstap_timing::{BOOKING_PERIOD, CaptureTime, MINUTE, SECOND};
 use serde::{Deserialize, Serialize};
 
 use super::rows::least;
@@ -45,7 +45,7 @@ pub struct LinkStats {
     /// By the second in which they began.
     pub stops: BTreeMap<u8, Stops>,
     /// By booking period: the directions that went on without the downstream tap.
-    pub bypassed: [u32; (MINUTE.as_secs() / BOOKING_PERIOD_US.as_secs()) as usize],
+    pub bypassed: [u32; (MINUTE.as_secs() / BOOKING_PERIOD.as_secs()) as usize],
     /// It is stored [after the row](super::file::Extended).
     #[serde(skip)]
     pub segments: Segments,
@@ -122,13 +122,13 @@ pub(super) fn book(
     booking: &LinkBooking,
     mut edit: impl FnMut(CaptureTime, TapId, TapId, &dyn Fn(&mut LinkStats)),
 ) {
-    let (record, last_us) = (booking.record, booking.record.last_seen_us);
-    let first_us = record.first_seen_us.max(last_us.floor(BOOKING_PERIOD_US));
+    let (record, last) = (booking.record, booking.record.last_seen);
+    let first = record.first_seen.max(last.floor(BOOKING_PERIOD));
     for (passages, receiver) in booking.passages.iter().zip([record.server, record.client]) {
         for passage @ &Passage { up, down, .. } in passages {
             let counts = booking.scope != Some(PartialScope::OwnTaps) || passage.is_of_stall();
-            edit(last_us, up, down, &|link| {
-                link.add_fate(passage.fate, first_us, last_us);
+            edit(last, up, down, &|link| {
+                link.add_fate(passage.fate, first, last);
                 match counts {
                     true => link.add_traffic(passage, booking),
                     false => link.left_out_packets.add(passage.packets.cast_signed()),
@@ -136,17 +136,15 @@ pub(super) fn book(
             });
             match passage.fate {
                 Fate::Crossed { .. } if passage.is_guessed => {
-                    edit(last_us, down, up, &|link| link.add_fate(passage.fate, first_us, last_us));
+                    edit(last, down, up, &|link| link.add_fate(passage.fate, first, last));
                 }
-                Fate::Stopped { since_us } if passage.stalled_us.is_none() => {
-                    edit(since_us, up, down, &|link| {
-                        link.stops.entry(second_of(since_us)).or_default().merge(&Stops::of(receiver.ip()));
-                    })
-                }
+                Fate::Stopped { since } if passage.stalled.is_none() => edit(since, up, down, &|link| {
+                    link.stops.entry(second_of(since)).or_default().merge(&Stops::of(receiver.ip()));
+                }),
                 _ => {}
             }
             if counts && passage.lost != 0 {
-                edit(passage.lost_earlier_us().unwrap_or(last_us), up, down, &|link| {
+                edit(passage.lost_earlier().unwrap_or(last), up, down, &|link| {
                     link.lost.add(passage.lost.into());
                     link.lossy_directions.add(passage.lossy_directions.into());
                 });
@@ -164,13 +162,11 @@ impl LinkStats {
     }
 
     /// The times bound the part of a booking period in which the connection had packets.
-    fn add_fate(&mut self, fate: Fate, first_us: CaptureTime, last_us: CaptureTime) {
+    fn add_fate(&mut self, fate: Fate, first: CaptureTime, last: CaptureTime) {
         match fate {
-            Fate::Crossed { until_us } => self.crossed_seconds |= seconds(first_us, until_us.min(last_us)),
-            Fate::Stopped { since_us } => self.stopped_seconds |= seconds(since_us.max(first_us), last_us),
-            Fate::Bypassed => {
-                self.bypassed[(last_us.since_zero() % MINUTE / BOOKING_PERIOD_US) as usize] += 1
-            }
+            Fate::Crossed { until } => self.crossed_seconds |= seconds(first, until.min(last)),
+            Fate::Stopped { since } => self.stopped_seconds |= seconds(since.max(first), last),
+            Fate::Bypassed => self.bypassed[(last.since_zero() % MINUTE / BOOKING_PERIOD) as usize] += 1,
             Fate::Unknown => {}
         }
     }
@@ -191,13 +187,13 @@ impl LinkStats {
     }
 }
 
-fn second_of(time_us: CaptureTime) -> u8 {
-    (time_us.since_zero() % MINUTE / SECOND) as u8
+fn second_of(time: CaptureTime) -> u8 {
+    (time.since_zero() % MINUTE / SECOND) as u8
 }
 
 /// The seconds from one time to another in the same minute, both included.
-fn seconds(from_us: CaptureTime, to_us: CaptureTime) -> u64 {
-    if from_us <= to_us { (2 << second_of(to_us)) - (1 << second_of(from_us)) } else { 0 }
+fn seconds(from: CaptureTime, to: CaptureTime) -> u64 {
+    if from <= to { (2 << second_of(to)) - (1 << second_of(from)) } else { 0 }
 }
 
 fn widen<T: Ord + Copy>(extremes: &mut Option<(T, T)>, other: Option<(T, T)>) {

@@ -88,7 +88,7 @@ pub struct Summary {
     /// Each tap's site.
     pub sites: BTreeMap<NameId, NameId>,
     /// What was taken off the timestamps of the taps whose clocks were corrected.
-    pub clock_corrections_us: BTreeMap<NameId, SignedMicros>,
+    pub clock_corrections: BTreeMap<NameId, SignedMicros>,
     pub tables: Tables,
     /// The files that it should hold and does not.
     pub problems: Vec<Problem>,
@@ -156,7 +156,8 @@ impl Summary {
     pub fn merge(&mut self, other: &Summary) {
         let own = &self.names.translate(&other.names);
         self.sites.extend(other.sites.iter().map(|(&tap, &site)| (own(tap), own(site))));
-        self.clock_corrections_us.extend(other.clock_corrections_us.iter().map(|(&tap, &us)| (own(tap), us)));
+        self.clock_corrections
+            .extend(other.clock_corrections.iter().map(|(&tap, &duration)| (own(tap), duration)));
         for (table, other) in self.tables.aggregates.iter_mut().zip(&other.tables.aggregates) {
             table.merge(other, own);
         }

@@ -24,7 +24,7 @@ pub struct PausedShard {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Pauses {
     all_shards: u16,
-    spans_us: BTreeMap<u16, Spans>,
+    spans: BTreeMap<u16, Spans>,
     /// The traffic that is left out because a pause began or ended within it. No row has it.
     pub cut: Aggregate,
     /// In a digest, the sum of its minutes' [`Sample::unseen`].
@@ -34,46 +34,45 @@ pub struct Pauses {
 /// A time throughout which some shards were paused.
 #[derive(Debug, PartialEq)]
 pub struct PausedSpell {
-    pub span_us: Range<CaptureTime>,
+    pub span: Range<CaptureTime>,
     /// Those that were at any time in it, in order.
     pub shards: Vec<u16>,
     pub all_shards: u16,
 }
 
 impl Pauses {
-    pub fn add(&mut self, PausedShard { shard, of }: PausedShard, span_us: Range<CaptureTime>) {
+    pub fn add(&mut self, PausedShard { shard, of }: PausedShard, span: Range<CaptureTime>) {
         self.all_shards = self.all_shards.max(of);
-        self.spans_us.entry(shard).or_default().insert(span_us);
+        self.spans.entry(shard).or_default().insert(span);
     }
 
     pub fn keep_only(&mut self, shard: u16) {
-        self.spans_us.retain(|&other, _| other == shard);
+        self.spans.retain(|&other, _| other == shard);
     }
 
-    /// The spells that reach into `window_us`, in order.
-    pub fn spells(&self, window_us: Range<CaptureTime>) -> Vec<PausedSpell> {
+    /// The spells that reach into `window`, in order.
+    pub fn spells(&self, window: Range<CaptureTime>) -> Vec<PausedSpell> {
         let mut any = Spans::default();
-        self.spans_us().for_each(|span_us| any.insert(span_us));
-        let spell = |span_us: Range<CaptureTime>| {
-            let asked_us = span_us.start.max(window_us.start)..span_us.end.min(window_us.end);
-            let paused =
-                self.spans_us.iter().filter(|(_, own)| own.within(asked_us.clone()).next().is_some());
+        self.spans().for_each(|span| any.insert(span));
+        let spell = |span: Range<CaptureTime>| {
+            let asked = span.start.max(window.start)..span.end.min(window.end);
+            let paused = self.spans.iter().filter(|(_, own)| own.within(asked.clone()).next().is_some());
             let shards = Vec::from_iter(paused.map(|(&shard, _)| shard));
-            (!shards.is_empty()).then_some(PausedSpell { span_us, shards, all_shards: self.all_shards })
+            (!shards.is_empty()).then_some(PausedSpell { span, shards, all_shards: self.all_shards })
         };
         any.iter().filter_map(spell).collect()
     }
 
-    fn spans_us(&self) -> impl Iterator<Item = Range<CaptureTime>> {
-        self.spans_us.values().flat_map(|spans| spans.iter())
+    fn spans(&self) -> impl Iterator<Item = Range<CaptureTime>> {
+        self.spans.values().flat_map(|spans| spans.iter())
     }
 }
 
 impl Merge for Pauses {
     fn merge(&mut self, other: &Pauses) {
-        for (&shard, spans) in &other.spans_us {
+        for (&shard, spans) in &other.spans {
             let shard = PausedShard { shard, of: other.all_shards };
-            spans.iter().for_each(|span_us| self.add(shard, span_us));
+            spans.iter().for_each(|span| self.add(shard, span));
         }
         self.cut.merge(&other.cut);
         self.unseen += other.unseen;
@@ -92,18 +91,16 @@ impl Sample {
     pub fn of_minute(minute: u64, summary: &Summary) -> Sample {
         let (pauses, seen) = (&summary.tables.pauses, packets(summary));
         let cut = pauses.cut.left_out_traffic.sum("packets").unwrap_or(0) as f64;
-        let Some(paused_until_us) = pauses.spans_us().map(|span_us| span_us.end).max() else {
+        let Some(paused_until) = pauses.spans().map(|span| span.end).max() else {
             return Sample { seen, unseen: cut };
         };
         // The sink's latest minute is written only in part. The leader's samples show how far.
         let samples = summary.tables.health.rows().iter().flat_map(|(_, samples)| samples);
-        let sampled_us = samples.map(|sample| sample.time_us).filter(|&us| us > paused_until_us).max();
-        let written_until_us =
-            sampled_us.map_or(paused_until_us, |us| us.saturating_add(TapHealth::INTERVAL_US));
-        let written_us = written_until_us.saturating_since(minute_start(minute)).min(MINUTE);
-        let paused_us: f64 =
-            pauses.spans_us().map(|span_us| (span_us.end - span_us.start).as_micros() as f64).sum();
-        let running_us = (f64::from(pauses.all_shards) * written_us.as_micros() as f64 - paused_us).max(1.0);
+        let sampled = samples.map(|sample| sample.time).filter(|&time| time > paused_until).max();
+        let written_until = sampled.map_or(paused_until, |time| time.saturating_add(TapHealth::INTERVAL));
+        let written = written_until.saturating_since(minute_start(minute)).min(MINUTE);
+        let paused_us: f64 = pauses.spans().map(|span| (span.end - span.start).as_micros() as f64).sum();
+        let running_us = (f64::from(pauses.all_shards) * written.as_micros() as f64 - paused_us).max(1.0);
         // A minute that has no bookings yet still has a share.
         let seen = seen.max(1.0);
         Sample { seen, unseen: cut + (seen + cut) * paused_us / running_us }
@@ -140,18 +137,18 @@ fn packets(summary: &Summary) -> f64 {
 pub struct PausedMinutes(BTreeMap<u64, Pauses>);
 
 impl PausedMinutes {
-    pub fn note(&mut self, shard: PausedShard, span_us: Range<CaptureTime>) {
+    pub fn note(&mut self, shard: PausedShard, span: Range<CaptureTime>) {
         // Only time without any packet passes so fast that this leaves some out.
-        let mut from_us = span_us.start.max(span_us.end.saturating_sub(Absence::LAST_MINUTES * MINUTE));
-        while from_us < span_us.end {
-            let to_us = span_us.end.min(minute_start(minute_of(from_us) + 1));
-            self.0.entry(minute_of(from_us)).or_default().add(shard, from_us..to_us);
-            from_us = to_us;
+        let mut from = span.start.max(span.end.saturating_sub(Absence::LAST_MINUTES * MINUTE));
+        while from < span.end {
+            let to = span.end.min(minute_start(minute_of(from) + 1));
+            self.0.entry(minute_of(from)).or_default().add(shard, from..to);
+            from = to;
         }
     }
 
     pub fn book_cut(&mut self, booking: &Booking) {
-        add_both_directions(&mut self.0.entry(minute_of(booking.time_us)).or_default().cut, booking, 1);
+        add_both_directions(&mut self.0.entry(minute_of(booking.time)).or_default().cut, booking, 1);
     }
 
     /// Takes a summary file for each minute.

@@ -82,13 +82,13 @@ impl Histogram {
     }
 
     /// The time that at least `percent` of all do not exceed.
-    pub fn percentile_us(&self, percent: u64) -> Option<Micros> {
+    pub fn percentile(&self, percent: u64) -> Option<Micros> {
         let (rank, mut passed) = (self.count().saturating_mul(percent).div_ceil(100), 0u64);
         let reaches_rank = |&(_, count): &(u8, u64)| {
             passed = passed.saturating_add(count);
             passed >= rank
         };
-        self.buckets().find(reaches_rank).map(|(bucket, _)| middle_us(bucket))
+        self.buckets().find(reaches_rank).map(|(bucket, _)| middle(bucket))
     }
 
     fn buckets(&self) -> impl Iterator<Item = (u8, u64)> {
@@ -130,7 +130,7 @@ fn bucket_of(time_us: u32) -> u8 {
     ((shift << PRECISION_BITS) + (time_us >> shift)) as u8
 }
 
-fn middle_us(bucket: u8) -> Micros {
+fn middle(bucket: u8) -> Micros {
     let shift = (u64::from(bucket) >> PRECISION_BITS).saturating_sub(1);
     Micros::from_micros(((u64::from(bucket) - (shift << PRECISION_BITS)) << shift) + (1 << shift) / 2)
 }
@@ -143,7 +143,7 @@ mod tests {
     fn a_buckets_middle_is_within_a_sixteenth_of_its_times() {
         for time_us in (0..70_000).chain([u32::MAX / 3, u32::MAX]) {
             assert!(
-                middle_us(bucket_of(time_us)).as_micros().abs_diff(time_us.into()) <= u64::from(time_us) / 16,
+                middle(bucket_of(time_us)).as_micros().abs_diff(time_us.into()) <= u64::from(time_us) / 16,
                 "{time_us}"
             );
         }

@@ -334,12 +334,12 @@ impl Merge for TrafficSums {
 /// The numbers of a [`super::TapHealth`] at one time. Samples sort into the order in which they were taken.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct HealthSample {
-    pub time_us: CaptureTime,
-    pub gap_us: Micros,
+    pub time: CaptureTime,
+    pub gap: Micros,
     /// These two are the agent's running totals. Since version 4 they are `None`, and [`super::Drops`] are stored.
     pub refused: Option<u64>,
     pub dropped: Option<u64>,
-    pub lag_us: Option<Micros>,
+    pub lag: Option<Micros>,
 }
 
 impl Merge for Vec<HealthSample> {

@@ -38,7 +38,7 @@ impl Summariser {
     #[inline]
     pub fn note_record(&mut self, record: &Record, connections: u32, labels: &Labels) {
         if !record.missing_taps.is_empty() || record.rtt_taps.is_some() || record.path != Path::NoReply {
-            self.minutes.entry(minute_of(record.last_seen_us)).or_default().note_record(
+            self.minutes.entry(minute_of(record.last_seen)).or_default().note_record(
                 record,
                 connections,
                 labels,
@@ -47,7 +47,7 @@ impl Summariser {
     }
 
     pub fn book(&mut self, booking: &Booking, labels: &Labels) {
-        let minute = minute_of(booking.time_us);
+        let minute = minute_of(booking.time);
         self.lasting.entry(minute).or_default().book(booking, labels, || {
             let tables = self.minutes.entry(minute).or_default();
             tables.book_groups(booking, labels);
@@ -67,7 +67,7 @@ impl Summariser {
     /// Books `rows`, which are of one shape and minute, with their endpoints. `like` is the record of one.
     pub fn book_bare_endpoints(&mut self, like: &Record, rows: &[Bare], labels: &Labels) {
         let Some(mut booking) = rows[0].booking(like) else { return };
-        let minute = minute_of(booking.time_us);
+        let minute = minute_of(booking.time);
         self.lasting.entry(minute).or_default().book_bare(&booking, rows, labels);
         if !labels.groups().names().is_empty() {
             let tables = self.minutes.entry(minute).or_default();
@@ -87,7 +87,7 @@ impl Summariser {
         let Some(mut booking) = like.booking(record) else { return };
         let counts = booking.traffic.iter_mut().flat_map(|traffic| &mut traffic.counts);
         counts.for_each(|count| *count *= i64::from(connections));
-        let tables = self.minutes.entry(minute_of(booking.time_us)).or_default();
+        let tables = self.minutes.entry(minute_of(booking.time)).or_default();
         tables.book_taps(&booking, connections.into(), labels);
         self.count_booking(labels);
     }
@@ -103,14 +103,14 @@ impl Summariser {
     }
 
     pub fn book_links(&mut self, booking: &LinkBooking, labels: &Labels) {
-        links::book(booking, |time_us, up, down, add| {
+        links::book(booking, |time, up, down, add| {
             let key = (labels.name_ids(up).tap, labels.name_ids(down).tap);
-            add(self.minutes.entry(minute_of(time_us)).or_default().tables.links.row(key));
+            add(self.minutes.entry(minute_of(time)).or_default().tables.links.row(key));
         });
         let passages =
             booking.passages.iter().flatten().filter(|_| booking.scope != Some(PartialScope::OwnTaps));
         for passage in passages.filter(|passage| passage.missed_bytes != [0; 2]) {
-            let tables = &mut self.minutes.entry(minute_of(booking.record.last_seen_us)).or_default().tables;
+            let tables = &mut self.minutes.entry(minute_of(booking.record.last_seen)).or_default().tables;
             for (tap, bytes) in [passage.up, passage.down].into_iter().zip(passage.missed_bytes) {
                 tables.missed_bytes.row((labels.name_ids(tap).tap, NO_NAME)).add(bytes.cast_signed());
             }

@@ -1,6 +1,6 @@
 //! The links of version 2, and what they are in today's terms.
 
-use crosstap_timing::{BOOKING_PERIOD_US, SECOND};
+use crosstap_timing::{BOOKING_PERIOD, SECOND};
 use serde::Deserialize;
 
 use super::{Count, LinkStats, Mean, Segments, Stops};
@@ -32,7 +32,7 @@ impl From<LinkStatsV2> for LinkStats {
         let stopped = old.stopped_seconds & !old.crossed_seconds;
         let starts = (0..u64::BITS as u8).filter(|second| (stopped & !(stopped << 1)) >> second & 1 == 1);
         let last_period =
-            old.bypassed_seconds.checked_ilog2().map(|second| u64::from(second) * SECOND / BOOKING_PERIOD_US);
+            old.bypassed_seconds.checked_ilog2().map(|second| u64::from(second) * SECOND / BOOKING_PERIOD);
         LinkStats {
             packets: old.packets,
             segments: Segments::default(),

@@ -64,7 +64,7 @@ fn bare(rng: &mut StdRng, servers: u32) -> Bare {
         key,
         client,
         isns: [(); 2].map(|()| if rarely(rng, 1) == 1 { u32::MAX } else { rng.random() }),
-        first_seen_us: CaptureTime::from_micros(1_800_000_030_000_000 + rng.random_range(0..40_000_000)),
+        first_seen: CaptureTime::from_micros(1_800_000_030_000_000 + rng.random_range(0..40_000_000)),
         span_us: rng.random_range(0..100_000),
         server_rtt_us: rng.random_range(-1000..100_000),
         rtt_taps: [taps[0][0], taps[1][0]],
@@ -98,7 +98,7 @@ fn export(rows: &[Bare], is_batched: bool) -> (Vec<Record>, BTreeMap<String, Sum
     let (mut files, mut records) = (seal("n1-0-1", vec![exporter.cut()]), Vec::new());
     assert_eq!(exporter.memory_bytes(), 0);
     decode_records(files.remove(0).bytes, &mut labels, |record| records.push(record)).unwrap();
-    records.sort_by_key(|record| (record.client, record.first_seen_us));
+    records.sort_by_key(|record| (record.client, record.first_seen));
     let summaries = files.into_iter().map(|file| {
         let mut summary = Summary::default();
         summary.add_file(&file.bytes, None, Wanted::ALL).unwrap();
@@ -143,8 +143,8 @@ fn batches_give_the_same_records_and_sums_as_rows() {
 #[test]
 fn among_many_servers_the_busiest_are_exact_and_the_others_within_their_error() {
     let rng = &mut StdRng::seed_from_u64(2);
-    let rows = (0..60_000)
-        .map(|_| Bare { first_seen_us: CaptureTime::from_secs(1_800_000_000), ..bare(rng, 1 << 24) });
+    let rows =
+        (0..60_000).map(|_| Bare { first_seen: CaptureTime::from_secs(1_800_000_000), ..bare(rng, 1 << 24) });
     let (rows, mut truth) = (Vec::from_iter(rows), BTreeMap::<IpAddr, [u64; 3]>::new());
     for row in rows.iter().filter(|row| !row.shape.is_booked) {
         let [connections, failed, packets] = truth.entry(row.server().0).or_default();

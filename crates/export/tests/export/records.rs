@@ -33,7 +33,7 @@ fn records_come_back_as_they_went_in() {
         let file = export(&records, &labels, workers).remove(0);
         decode_records(file.bytes, &mut labels, |record| read.push(record)).unwrap();
         for side in [&mut records, &mut read] {
-            side.sort_by_key(|record| (record.last_seen_us, record.client, record.first_seen_us));
+            side.sort_by_key(|record| (record.last_seen, record.client, record.first_seen));
         }
         assert_eq!(read.len(), records.len());
         records.iter().zip(&read).for_each(|(record, read)| assert_eq!(record, read));

@@ -8,93 +8,92 @@ use std::ops::Range;
 
 use crosstap_timing::SignedMicros;
 
-use super::pair::{self, Comparison, Delays, QUICK_US};
+use super::pair::{self, Comparison, Delays, QUICK};
 use crate::sample::Sample;
 use crate::sieve::Role;
 
 /// The common time is cut into so many parts, of at least this length. Each must show the same on its own.
 const PARTS: usize = 8;
-const MIN_PART_US: SignedMicros = SignedMicros::from_secs(1);
+const MIN_PART: SignedMicros = SignedMicros::from_secs(1);
 
 /// Those comparisons of the `wholes` that can be trusted, given what time the samples of the starts cover.
 pub fn find(
-    starts_us: &[Range<SignedMicros>],
+    starts: &[Range<SignedMicros>],
     wholes: &[Sample],
-    tolerance_us: SignedMicros,
+    tolerance: SignedMicros,
 ) -> BTreeMap<(usize, usize), Comparison> {
     let mut answers = BTreeMap::<_, Vec<_>>::new();
     super::for_each_match(wholes, |(from, first), (to, second)| {
         if second.role == Role::Answer {
             answers.entry((from.min(to), from.max(to))).or_default().push(Answer {
-                time_us: if from < to { first.time_us } else { second.time_us }.since_zero().signed(),
+                time: if from < to { first.time } else { second.time }.since_zero().signed(),
                 way: usize::from(from > to),
-                delay_us: second.time_us.signed_since(first.time_us),
+                delay: second.time.signed_since(first.time),
                 is_prompt: second.is_prompt,
             });
         }
     });
-    let wholes_us = Vec::from_iter(wholes.iter().map(span_us));
-    let mut comparisons = super::compare(wholes, tolerance_us);
+    let whole_ranges = Vec::from_iter(wholes.iter().map(span));
+    let mut comparisons = super::compare(wholes, tolerance);
     comparisons.retain(|&(a, b), comparison| {
-        let (Some(ahead_us), Some(answers)) = (ahead_us(*comparison), answers.get(&(a, b))) else {
+        let (Some(ahead), Some(answers)) = (ahead(*comparison), answers.get(&(a, b))) else {
             return false;
         };
-        let common_us = |spans_us: &[Range<SignedMicros>]| {
-            let (a, b) = (&spans_us[a], &spans_us[b]);
-            a.start.max(b.start - ahead_us)..a.end.min(b.end - ahead_us)
+        let common = |spans: &[Range<SignedMicros>]| {
+            let (a, b) = (&spans[a], &spans[b]);
+            a.start.max(b.start - ahead)..a.end.min(b.end - ahead)
         };
         // Otherwise the taps shared nothing for a time that both starts cover, and then something changed.
-        let starts_lie_apart =
-            len_us(&common_us(starts_us)) * 2 < len_us(&starts_us[a]).min(len_us(&starts_us[b]));
-        starts_lie_apart && holds_throughout(ahead_us, answers, common_us(&wholes_us), tolerance_us)
+        let starts_lie_apart = length(&common(starts)) * 2 < length(&starts[a]).min(length(&starts[b]));
+        starts_lie_apart && holds_throughout(ahead, answers, common(&whole_ranges), tolerance)
     });
     comparisons
 }
 
 struct Answer {
     /// At the tap with the lower number.
-    time_us: SignedMicros,
+    time: SignedMicros,
     /// 0 if that tap saw the question.
     way: usize,
-    delay_us: SignedMicros,
+    delay: SignedMicros,
     is_prompt: bool,
 }
 
 fn holds_throughout(
-    expected_us: SignedMicros,
+    expected: SignedMicros,
     answers: &[Answer],
-    common_us: Range<SignedMicros>,
-    tolerance_us: SignedMicros,
+    common: Range<SignedMicros>,
+    tolerance: SignedMicros,
 ) -> bool {
-    let part_us = len_us(&common_us) / PARTS as i64;
-    if part_us < MIN_PART_US {
+    let part_length = length(&common) / PARTS as i64;
+    if part_length < MIN_PART {
         return false;
     }
     let mut parts: [[Delays; 2]; PARTS] = Default::default();
-    for answer in answers.iter().filter(|answer| common_us.contains(&answer.time_us)) {
-        let part = ((answer.time_us - common_us.start).unsigned_abs() / part_us.unsigned_abs()) as usize;
+    for answer in answers.iter().filter(|answer| common.contains(&answer.time)) {
+        let part = ((answer.time - common.start).unsigned_abs() / part_length.unsigned_abs()) as usize;
         let delays = &mut parts[part.min(PARTS - 1)][answer.way];
-        delays.all_us.push(answer.delay_us);
+        delays.all.push(answer.delay);
         delays.prompt += usize::from(answer.is_prompt);
     }
     parts.into_iter().all(|delays| {
-        let found_us = pair::compare(delays, tolerance_us).and_then(ahead_us);
-        found_us.is_some_and(|found_us| (found_us - expected_us).abs() <= tolerance_us.max(QUICK_US))
+        let found = pair::compare(delays, tolerance).and_then(ahead);
+        found.is_some_and(|found| (found - expected).abs() <= tolerance.max(QUICK))
     })
 }
 
-fn ahead_us(comparison: Comparison) -> Option<SignedMicros> {
+fn ahead(comparison: Comparison) -> Option<SignedMicros> {
     match comparison {
-        Comparison::Close { ahead_us, .. } | Comparison::Offset { ahead_us, .. } => Some(ahead_us),
+        Comparison::Close { ahead, .. } | Comparison::Offset { ahead, .. } => Some(ahead),
         Comparison::Conflict => None,
     }
 }
 
-pub fn span_us(sample: &Sample) -> Range<SignedMicros> {
-    let times_us = || sample.sightings.iter().map(|sighting| sighting.time_us.since_zero().signed());
-    times_us().min().unwrap_or(SignedMicros::ZERO)..times_us().max().unwrap_or(SignedMicros::ZERO)
+pub fn span(sample: &Sample) -> Range<SignedMicros> {
+    let times = || sample.sightings.iter().map(|sighting| sighting.time.since_zero().signed());
+    times().min().unwrap_or(SignedMicros::ZERO)..times().max().unwrap_or(SignedMicros::ZERO)
 }
 
-fn len_us(span_us: &Range<SignedMicros>) -> SignedMicros {
-    span_us.end - span_us.start
+fn length(span: &Range<SignedMicros>) -> SignedMicros {
+    span.end - span.start
 }

@@ -42,12 +42,12 @@ const MAX_SIGHTINGS: usize = 1 << 13;
 /// No sample thins out so few frames, each of which has up to five sightings.
 const FIRST_FRAMES: u64 = MIN_SIGHTINGS as u64 / 5;
 /// A step this long can part a connection's sightings by more than the idle timeout.
-const LONG_STEP_US: Micros = Micros::from_secs(10);
+const LONG_STEP: Micros = Micros::from_secs(10);
 
 /// Sets the offset of each tap that needs one, and returns what `reader` made of each.
 pub fn align<R: EarlyReader>(
     taps: &mut [CapturedTap],
-    tolerance_us: SignedMicros,
+    tolerance: SignedMicros,
     memory_bytes: u64,
     reader: &R,
 ) -> Vec<Early<R::Output>> {
@@ -60,31 +60,30 @@ pub fn align<R: EarlyReader>(
         (sample, attempt.finish(reader, tap))
     };
     let (mut samples, early): (Vec<_>, _) = taps.par_iter().map(first_look).unzip();
-    let mut network = compare_until_tied(taps, &mut samples, max_sightings, tolerance_us);
-    let has_long_silence = samples.iter().any(|sample| sample.longest_silence_us > LONG_STEP_US);
+    let mut network = compare_until_tied(taps, &mut samples, max_sightings, tolerance);
+    let has_long_silence = samples.iter().any(|sample| sample.longest_silence > LONG_STEP);
     let needs_wholes = has_long_silence || !network.is_connected();
     let mut wholes =
         (needs_wholes && samples.iter().any(|sample| !sample.is_whole)).then(|| sample_to_ends(taps));
     if let Some(wholes) = wholes.as_ref().filter(|_| !network.is_connected()) {
         // An offset that is longer than the starts leaves them nothing in common.
-        let starts_us = Vec::from_iter(samples.iter().map(far_ties::span_us));
-        network = network.tied_by(far_ties::find(&starts_us, wholes, tolerance_us));
+        let starts = Vec::from_iter(samples.iter().map(far_ties::span));
+        network = network.tied_by(far_ties::find(&starts, wholes, tolerance));
     }
     let names: Vec<_> = taps.iter().map(|tap| tap.name.clone()).collect();
-    let starts_us: Vec<_> =
-        samples.iter().map(|sample| sample.first_us.unwrap_or(CaptureTime::ZERO)).collect();
-    let offsets = network.offsets(&starts_us);
+    let starts: Vec<_> = samples.iter().map(|sample| sample.first.unwrap_or(CaptureTime::ZERO)).collect();
+    let offsets = network.offsets(&starts);
     for ((tap, sample), offset) in taps.iter_mut().zip(&samples).zip(&offsets) {
-        tap.first_stamp_us = sample.first_us;
+        tap.first_stamp = sample.first;
         let Some(offset) = offset else { continue };
-        tap.clock_offset_us = offset.ahead_us;
+        tap.clock_offset = offset.ahead;
         tracing::warn!(
             "the clock of tap {} is {:.6} s {} that of tap {}, give or take {}; its times are corrected",
             tap.name,
-            offset.ahead_us.abs().as_secs_f64(),
-            if offset.ahead_us > SignedMicros::ZERO { "ahead of" } else { "behind" },
+            offset.ahead.abs().as_secs_f64(),
+            if offset.ahead > SignedMicros::ZERO { "ahead of" } else { "behind" },
             names[offset.reference],
-            seconds(offset.error_us.unsigned_abs()),
+            seconds(offset.error.unsigned_abs()),
         );
     }
     for at in 0..taps.len() {
@@ -92,7 +91,7 @@ pub fn align<R: EarlyReader>(
             &taps[at],
             &samples[at],
             network.neighbours(at).map(|peer| &taps[peer]),
-            tolerance_us,
+            tolerance,
         );
     }
     let mut conflicts = BTreeSet::from_iter(network.conflicts());
@@ -129,38 +128,37 @@ fn sample_to_ends(taps: &[CapturedTap]) -> Vec<Sample> {
 /// The pairs of taps whose delays differ by a long step, which one of their silences could hide. No connection can
 /// mark itself then, since each tap's share of it may be a record of its own.
 fn long_steps(samples: &[Sample]) -> Vec<(usize, usize)> {
-    let mut extremes_us = BTreeMap::new();
+    let mut extremes = BTreeMap::new();
     for_each_match(samples, |(from, first), (to, second)| {
-        let delay_us = second.time_us.signed_since(first.time_us);
-        let (least_us, most_us) = extremes_us.entry((from, to)).or_insert((delay_us, None));
-        *least_us = delay_us.min(*least_us);
+        let delay = second.time.signed_since(first.time);
+        let (least, most) = extremes.entry((from, to)).or_insert((delay, None));
+        *least = delay.min(*least);
         if second.is_prompt {
-            *most_us = Some(delay_us).max(*most_us);
+            *most = Some(delay).max(*most);
         }
     });
-    extremes_us.retain(|&(from, to), (least_us, most_us)| {
-        let silence_us = samples[from].longest_silence_us.max(samples[to].longest_silence_us);
-        most_us
-            .map(|most_us| most_us.abs_diff(*least_us))
-            .is_some_and(|step_us| (LONG_STEP_US..silence_us + silence_us / 10).contains(&step_us))
+    extremes.retain(|&(from, to), (least, most)| {
+        let silence = samples[from].longest_silence.max(samples[to].longest_silence);
+        most.map(|most| most.abs_diff(*least))
+            .is_some_and(|step| (LONG_STEP..silence + silence / 10).contains(&step))
     });
-    extremes_us.into_keys().map(|(from, to)| (from.min(to), from.max(to))).collect()
+    extremes.into_keys().map(|(from, to)| (from.min(to), from.max(to))).collect()
 }
 
 fn undo_steps(sample: &mut Sample, tap: &CapturedTap) {
     let steps = Steps::of(tap);
-    sample.sightings.iter_mut().for_each(|sighting| sighting.time_us = steps.undo(sighting.time_us));
+    sample.sightings.iter_mut().for_each(|sighting| sighting.time = steps.undo(sighting.time));
 }
 
 fn compare_until_tied(
     taps: &[CapturedTap],
     samples: &mut [Sample],
     max_sightings: usize,
-    tolerance_us: SignedMicros,
+    tolerance: SignedMicros,
 ) -> Network {
-    let starts_us = || taps.iter().filter_map(CapturedTap::first_us);
+    let starts_us = || taps.iter().filter_map(CapturedTap::first);
     let in_doubt =
-        starts_us().max().zip(starts_us().min()).is_some_and(|(a, b)| a - b > tolerance_us.unsigned_abs());
+        starts_us().max().zip(starts_us().min()).is_some_and(|(a, b)| a - b > tolerance.unsigned_abs());
     let bytes_per_frame = if in_doubt { BYTES_PER_FRAME_IN_DOUBT } else { BYTES_PER_FRAME };
     let limit = |tap: &CapturedTap| ALWAYS_FRAMES.max(tap.plain_bytes() / bytes_per_frame);
     let take = |tap: &CapturedTap, frames: u64| {
@@ -168,7 +166,7 @@ fn compare_until_tied(
     };
     let mut frames = SAMPLE_FRAMES;
     loop {
-        let network = Network::new(taps.len(), compare(samples, tolerance_us), tolerance_us);
+        let network = Network::new(taps.len(), compare(samples, tolerance), tolerance);
         let can_grow = |sample: &Sample, tap: &CapturedTap| !sample.is_exhausted && frames < limit(tap);
         // Before a clock is corrected, take a larger sample than is needed to find that nothing is wrong.
         let is_settled = network.is_connected() && (network.agrees() || frames >= ALWAYS_FRAMES);
@@ -185,7 +183,7 @@ fn compare_until_tied(
 ///
 /// What is resent in a later file also seems to come after its answer. So the proof must hold without the packets
 /// that could be such, or else make the files cover much the same time.
-pub fn show_the_same_traffic(a: &Arc<Input>, b: &Arc<Input>, tolerance_us: SignedMicros) -> bool {
+pub fn show_the_same_traffic(a: &Arc<Input>, b: &Arc<Input>, tolerance: SignedMicros) -> bool {
     let mut samples = [a, b].map(|file| {
         let mut sample = Sample::take(
             CaptureTime::ZERO,
@@ -195,25 +193,21 @@ pub fn show_the_same_traffic(a: &Arc<Input>, b: &Arc<Input>, tolerance_us: Signe
             MAX_SIGHTINGS,
         );
         // What is shifted after a step back must not reach into the next file's time.
-        sample
-            .sightings
-            .iter_mut()
-            .for_each(|sighting| sighting.time_us = sighting.time_us.min(file.head.reached_us));
+        sample.sightings.iter_mut().for_each(|sighting| sighting.time = sighting.time.min(file.head.reached));
         sample
     });
-    let proved_us = |samples: &[Sample]| match compare(samples, tolerance_us).into_values().next() {
-        Some(Comparison::Offset { ahead_us, is_proved: true, .. }) => Some(ahead_us),
+    let proved = |samples: &[Sample]| match compare(samples, tolerance).into_values().next() {
+        Some(Comparison::Offset { ahead, is_proved: true, .. }) => Some(ahead),
         _ => None,
     };
-    let Some(ahead_us) = proved_us(&samples) else { return false };
-    let [a_us, b_us] =
-        [(&samples[0].flows, SignedMicros::ZERO), (&samples[1].flows, ahead_us)].map(|(flows, ahead_us)| {
-            [flows.first_us(), flows.last_us()]
-                .map(|us| us.unwrap_or_default().since_zero().signed() - ahead_us)
+    let Some(ahead) = proved(&samples) else { return false };
+    let [a_offset, b_offset] =
+        [(&samples[0].flows, SignedMicros::ZERO), (&samples[1].flows, ahead)].map(|(flows, ahead)| {
+            [flows.first(), flows.last()].map(|time| time.unwrap_or_default().since_zero().signed() - ahead)
         });
-    let shared_us = a_us[1].min(b_us[1]) - a_us[0].max(b_us[0]);
+    let shared = a_offset[1].min(b_offset[1]) - a_offset[0].max(b_offset[0]);
     samples.iter_mut().for_each(|sample| drop_what_resending_explains(&mut sample.sightings));
-    shared_us * 2 >= (a_us[1] - a_us[0]).max(b_us[1] - b_us[0]) || proved_us(&samples).is_some()
+    shared * 2 >= (a_offset[1] - a_offset[0]).max(b_offset[1] - b_offset[0]) || proved(&samples).is_some()
 }
 
 fn drop_what_resending_explains(sightings: &mut Vec<Sighting>) {
@@ -227,14 +221,14 @@ fn drop_what_resending_explains(sightings: &mut Vec<Sighting>) {
 }
 
 /// For each pair of taps that share traffic, the lower number first.
-fn compare(samples: &[Sample], tolerance_us: SignedMicros) -> BTreeMap<(usize, usize), Comparison> {
+fn compare(samples: &[Sample], tolerance: SignedMicros) -> BTreeMap<(usize, usize), Comparison> {
     let mut pairs = BTreeMap::<_, [Delays; 2]>::new();
     for_each_match(samples, |(from, first), (to, second)| {
         let delays = &mut pairs.entry((from.min(to), from.max(to))).or_default()[usize::from(from > to)];
-        delays.all_us.push(second.time_us.signed_since(first.time_us));
+        delays.all.push(second.time.signed_since(first.time));
         delays.prompt += usize::from(second.is_prompt);
     });
-    let compared = pairs.into_iter().map(|(pair, delays)| Some((pair, pair::compare(delays, tolerance_us)?)));
+    let compared = pairs.into_iter().map(|(pair, delays)| Some((pair, pair::compare(delays, tolerance)?)));
     compared.flatten().collect()
 }
 

@@ -8,26 +8,26 @@ use crosstap_timing::{CaptureTime, SignedMicros};
 use super::pair::Comparison;
 
 /// The start of 2000. A clock that shows an earlier time was never set.
-const PLAUSIBLE_US: CaptureTime = CaptureTime::from_secs(946_684_800);
+const PLAUSIBLE: CaptureTime = CaptureTime::from_secs(946_684_800);
 
 pub struct Network {
     comparisons: BTreeMap<(usize, usize), Comparison>,
     /// By tap.
     clocks: Vec<Clock>,
-    tolerance_us: SignedMicros,
+    tolerance: SignedMicros,
 }
 
 /// A clock, measured against the first of those that it is tied to, along the most exact path.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 struct Clock {
-    error_us: SignedMicros,
-    ahead_us: SignedMicros,
+    error: SignedMicros,
+    ahead: SignedMicros,
     root: usize,
 }
 
 pub struct Offset {
-    pub ahead_us: SignedMicros,
-    pub error_us: SignedMicros,
+    pub ahead: SignedMicros,
+    pub error: SignedMicros,
     /// The tap whose clock is taken to be right.
     pub reference: usize,
 }
@@ -36,41 +36,40 @@ impl Network {
     pub fn new(
         taps: usize,
         comparisons: BTreeMap<(usize, usize), Comparison>,
-        tolerance_us: SignedMicros,
+        tolerance: SignedMicros,
     ) -> Network {
         let mut neighbours = vec![Vec::new(); taps];
         for (&(a, b), comparison) in &comparisons {
-            if let Comparison::Close { ahead_us, error_us } | Comparison::Offset { ahead_us, error_us, .. } =
-                *comparison
+            if let Comparison::Close { ahead, error } | Comparison::Offset { ahead, error, .. } = *comparison
             {
-                neighbours[a].push((b, ahead_us, error_us));
-                neighbours[b].push((a, -ahead_us, error_us));
+                neighbours[a].push((b, ahead, error));
+                neighbours[b].push((a, -ahead, error));
             }
         }
         let mut clocks = vec![None; taps];
         for root in 0..taps {
             let mut reached = BinaryHeap::from([Reverse((
-                Clock { error_us: SignedMicros::ZERO, ahead_us: SignedMicros::ZERO, root },
+                Clock { error: SignedMicros::ZERO, ahead: SignedMicros::ZERO, root },
                 root,
             ))]);
             while let Some(Reverse((clock, tap))) = reached.pop() {
                 if clocks[tap].is_none() {
                     clocks[tap] = Some(clock);
-                    reached.extend(neighbours[tap].iter().map(|&(next, ahead_us, error_us)| {
-                        let (ahead_us, error_us) = (clock.ahead_us + ahead_us, clock.error_us + error_us);
-                        Reverse((Clock { error_us, ahead_us, root }, next))
+                    reached.extend(neighbours[tap].iter().map(|&(next, ahead, error)| {
+                        let (ahead, error) = (clock.ahead + ahead, clock.error + error);
+                        Reverse((Clock { error, ahead, root }, next))
                     }));
                 }
             }
         }
-        Network { comparisons, clocks: clocks.into_iter().flatten().collect(), tolerance_us }
+        Network { comparisons, clocks: clocks.into_iter().flatten().collect(), tolerance }
     }
 
     /// Adds those of further comparisons that are of taps which it has not tied.
     pub fn tied_by(self, mut further: BTreeMap<(usize, usize), Comparison>) -> Network {
         further.retain(|&(a, b), _| !self.ties(a, b));
         further.extend(self.comparisons);
-        Network::new(self.clocks.len(), further, self.tolerance_us)
+        Network::new(self.clocks.len(), further, self.tolerance)
     }
 
     pub fn ties(&self, a: usize, b: usize) -> bool {
@@ -93,10 +92,9 @@ impl Network {
 
     /// For each tap, the correction that it needs, if any. Among taps that are tied together, the clock
     /// that most others are close to is taken to be right, and then the first.
-    pub fn offsets(&self, starts_us: &[CaptureTime]) -> Vec<Option<Offset>> {
+    pub fn offsets(&self, starts: &[CaptureTime]) -> Vec<Option<Offset>> {
         let clocks = &self.clocks;
-        let is_near =
-            |a: &Clock, b: &Clock| a.root == b.root && (a.ahead_us - b.ahead_us).abs() <= self.near_us();
+        let is_near = |a: &Clock, b: &Clock| a.root == b.root && (a.ahead - b.ahead).abs() <= self.near();
         let offset =
             self.comparisons.iter().filter(|(_, comparison)| matches!(comparison, Comparison::Offset { .. }));
         let mut references = BTreeMap::new();
@@ -104,7 +102,7 @@ impl Network {
             references.entry(root).or_insert_with(|| {
                 let rank = |&tap: &usize| {
                     let near = clocks.iter().filter(|other| is_near(&clocks[tap], other)).count();
-                    (starts_us[tap] >= PLAUSIBLE_US, near, Reverse(tap))
+                    (starts[tap] >= PLAUSIBLE, near, Reverse(tap))
                 };
                 (0..clocks.len()).filter(|&tap| clocks[tap].root == root).max_by_key(rank).unwrap_or(root)
             });
@@ -112,15 +110,15 @@ impl Network {
         let offset = |clock: &Clock| {
             let reference = *references.get(&clock.root)?;
             let right = &clocks[reference];
-            let (ahead_us, error_us) = (clock.ahead_us - right.ahead_us, clock.error_us + right.error_us);
-            (!is_near(clock, right)).then_some(Offset { ahead_us, error_us, reference })
+            let (ahead, error) = (clock.ahead - right.ahead, clock.error + right.error);
+            (!is_near(clock, right)).then_some(Offset { ahead, error, reference })
         };
         clocks.iter().map(offset).collect()
     }
 
     /// Clocks this close to the right one are left alone. No two of them are further apart than is tolerated.
-    fn near_us(&self) -> SignedMicros {
-        self.tolerance_us / 2
+    fn near(&self) -> SignedMicros {
+        self.tolerance / 2
     }
 
     /// The pairs of taps that the offsets do not reconcile.
@@ -128,10 +126,9 @@ impl Network {
         let is_conflict = |&(&(a, b), comparison): &(&(usize, usize), &Comparison)| match *comparison {
             Comparison::Conflict => true,
             Comparison::Close { .. } => false,
-            Comparison::Offset { ahead_us, error_us, .. } => {
+            Comparison::Offset { ahead, error, .. } => {
                 let (a, b) = (self.clocks[a], self.clocks[b]);
-                (b.ahead_us - a.ahead_us - ahead_us).abs()
-                    > self.tolerance_us + error_us + a.error_us + b.error_us
+                (b.ahead - a.ahead - ahead).abs() > self.tolerance + error + a.error + b.error
             }
         };
         self.comparisons.iter().filter(is_conflict).map(|(&pair, _)| pair)

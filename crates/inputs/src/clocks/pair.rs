@@ -5,16 +5,16 @@ use crosstap_timing::SignedMicros;
 /// Traffic that goes one way only shows an offset if it has so many prompt answers, and all take longer
 /// than any path does.
 const SLOW_ANSWERS: usize = 8;
-const SLOW_US: SignedMicros = SignedMicros::from_secs(3);
+const SLOW: SignedMicros = SignedMicros::from_secs(3);
 /// The quickest answers take no longer than this, so the offset lies this close to a bound that it breaks.
-pub const QUICK_US: SignedMicros = SignedMicros::from_millis(250);
+pub const QUICK: SignedMicros = SignedMicros::from_millis(250);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Comparison {
-    /// The second clock is `ahead_us` ahead of the first, give or take, and that is tolerable.
-    Close { ahead_us: SignedMicros, error_us: SignedMicros },
+    /// The second clock is `ahead` ahead of the first, give or take, and that is tolerable.
+    Close { ahead: SignedMicros, error: SignedMicros },
     /// Likewise, but it is too much. It `is_proved` by answers that precede their questions.
-    Offset { ahead_us: SignedMicros, error_us: SignedMicros, is_proved: bool },
+    Offset { ahead: SignedMicros, error: SignedMicros, is_proved: bool },
     /// No one offset fits.
     Conflict,
 }
@@ -22,7 +22,7 @@ pub enum Comparison {
 /// The times from packets at one tap to their answers or copies at another.
 #[derive(Default)]
 pub struct Delays {
-    pub all_us: Vec<SignedMicros>,
+    pub all: Vec<SignedMicros>,
     /// How many of them are prompt replies, whose delay cannot include an idle period.
     pub prompt: usize,
 }
@@ -30,7 +30,7 @@ pub struct Delays {
 /// The delays in one direction. The lowest tenth is ignored: the packet answered may be a retransmission
 /// whose original no tap saw, which makes the delay too short.
 struct OneWayDelays {
-    bound_us: SignedMicros,
+    bound: SignedMicros,
     samples: usize,
     prompt: usize,
     /// How many are too far below zero, unless they are few enough to be outliers.
@@ -38,45 +38,42 @@ struct OneWayDelays {
 }
 
 impl OneWayDelays {
-    fn new(
-        Delays { all_us: mut delays_us, prompt }: Delays,
-        tolerance_us: SignedMicros,
-    ) -> Option<OneWayDelays> {
-        delays_us.sort_unstable();
-        let (samples, ignored) = (delays_us.len(), delays_us.len() / 10);
-        let impossible = delays_us.partition_point(|&delay_us| delay_us < -tolerance_us);
+    fn new(Delays { all: mut delays, prompt }: Delays, tolerance: SignedMicros) -> Option<OneWayDelays> {
+        delays.sort_unstable();
+        let (samples, ignored) = (delays.len(), delays.len() / 10);
+        let impossible = delays.partition_point(|&delay| delay < -tolerance);
         let (lowest, impossible) =
             if impossible > ignored.max(1) { (ignored, impossible) } else { (ignored.max(impossible), 0) };
-        Some(OneWayDelays { bound_us: *delays_us.get(lowest)?, samples, prompt, impossible })
+        Some(OneWayDelays { bound: *delays.get(lowest)?, samples, prompt, impossible })
     }
 }
 
 /// Takes the delays from the first tap to the second, and back. `None` if they are too few to tell.
-pub fn compare(delays: [Delays; 2], tolerance_us: SignedMicros) -> Option<Comparison> {
-    let (way, sign) = match delays.map(|delays| OneWayDelays::new(delays, tolerance_us)) {
-        [Some(forth), Some(back)] => return both_ways(forth, back, tolerance_us),
+pub fn compare(delays: [Delays; 2], tolerance: SignedMicros) -> Option<Comparison> {
+    let (way, sign) = match delays.map(|delays| OneWayDelays::new(delays, tolerance)) {
+        [Some(forth), Some(back)] => return both_ways(forth, back, tolerance),
         [Some(forth), None] => (forth, 1),
         [None, back] => (back?, -1),
     };
     let is_proved = way.impossible > 2;
-    if is_proved || (way.prompt >= SLOW_ANSWERS && way.bound_us > SLOW_US + tolerance_us) {
-        return Some(Comparison::Offset { ahead_us: way.bound_us * sign, error_us: QUICK_US, is_proved });
+    if is_proved || (way.prompt >= SLOW_ANSWERS && way.bound > SLOW + tolerance) {
+        return Some(Comparison::Offset { ahead: way.bound * sign, error: QUICK, is_proved });
     }
-    let is_close = way.samples > 1 && way.bound_us.abs() <= tolerance_us;
-    is_close.then_some(Comparison::Close { ahead_us: SignedMicros::ZERO, error_us: tolerance_us })
+    let is_close = way.samples > 1 && way.bound.abs() <= tolerance;
+    is_close.then_some(Comparison::Close { ahead: SignedMicros::ZERO, error: tolerance })
 }
 
 /// As in NTP, the estimate is the middle of the two bounds (RFC 5905 section 8).
-fn both_ways(forth: OneWayDelays, back: OneWayDelays, tolerance_us: SignedMicros) -> Option<Comparison> {
-    let (round_trip_us, impossible) = (forth.bound_us + back.bound_us, forth.impossible + back.impossible);
-    let error_us = (round_trip_us / 2).min(QUICK_US);
+fn both_ways(forth: OneWayDelays, back: OneWayDelays, tolerance: SignedMicros) -> Option<Comparison> {
+    let (round_trip, impossible) = (forth.bound + back.bound, forth.impossible + back.impossible);
+    let error = (round_trip / 2).min(QUICK);
     if impossible == 0 {
-        let ahead_us = ((forth.bound_us - back.bound_us) / 2).clamp(-tolerance_us, tolerance_us);
-        return Some(Comparison::Close { ahead_us, error_us: round_trip_us.abs() / 2 });
+        let ahead = ((forth.bound - back.bound) / 2).clamp(-tolerance, tolerance);
+        return Some(Comparison::Close { ahead, error: round_trip.abs() / 2 });
     }
-    if round_trip_us < -tolerance_us.max(QUICK_US) {
+    if round_trip < -tolerance.max(QUICK) {
         return (impossible > 2).then_some(Comparison::Conflict);
     }
-    let ahead_us = if forth.impossible > 0 { forth.bound_us - error_us } else { error_us - back.bound_us };
-    Some(Comparison::Offset { ahead_us, error_us: error_us.abs(), is_proved: true })
+    let ahead = if forth.impossible > 0 { forth.bound - error } else { error - back.bound };
+    Some(Comparison::Offset { ahead, error: error.abs(), is_proved: true })
 }

@@ -15,18 +15,18 @@ pub struct Senders {
 }
 
 impl Senders {
-    /// Notes a frame that came at `time_us`. Returns by how much the tap's clock has outrun the sender's since the
+    /// Notes a frame that came at `time`. Returns by how much the tap's clock has outrun the sender's since the
     /// last one that was noted of its direction, if that counts milliseconds, as nearly all do.
-    pub fn lead_us(&mut self, frame: &Frame, time_us: CaptureTime) -> Option<SignedMicros> {
+    pub fn lead(&mut self, frame: &Frame, time: CaptureTime) -> Option<SignedMicros> {
         let mut packet = Parsed::default();
         self.parser.walk_into(frame, &mut packet).ok()?;
         let ts_val = packet.brief().marks().any(Marks::TIMESTAMPS).then_some(packet.brief().ts_val)?;
-        let before = self.seen.insert(packet.flow, (time_us, ts_val));
+        let before = self.seen.insert(packet.flow, (time, ts_val));
         if self.seen.len() == MAX_DIRECTIONS {
             self.seen.clear();
         }
-        before.map(|(then_us, then)| {
-            time_us.signed_since(then_us) - SignedMicros::from_millis(ts_val.wrapping_sub(then).into())
+        before.map(|(then_time, then)| {
+            time.signed_since(then_time) - SignedMicros::from_millis(ts_val.wrapping_sub(then).into())
         })
     }
 }

@@ -3,7 +3,7 @@
 use std::hash::{Hash, Hasher};
 use std::sync::Arc;
 
-use crosstap_capture::{Interfaces, PAUSE_US, STEADY_US};
+use crosstap_capture::{Interfaces, PAUSE, STEADY};
 use crosstap_packet::Frame;
 use crosstap_timing::{CaptureTime, Micros, SignedMicros};
 
@@ -25,11 +25,11 @@ const PAUSES_PER_STEP: u64 = 64;
 pub struct StepFinder {
     own: Captures,
     peers: Vec<Captures>,
-    tolerance_us: SignedMicros,
+    tolerance: SignedMicros,
     /// Shorter silences are usual on this link.
-    shortest_step_us: Micros,
+    shortest_step: Micros,
     /// When the last pause ended.
-    resumed_us: CaptureTime,
+    resumed: CaptureTime,
     senders: Senders,
     failed_searches: u32,
     /// The real reading will tell of the steps.
@@ -41,7 +41,7 @@ struct Captures {
     name: String,
     files: Vec<Arc<Input>>,
     interfaces: Interfaces,
-    offset_us: SignedMicros,
+    offset: SignedMicros,
 }
 
 impl Captures {
@@ -50,18 +50,18 @@ impl Captures {
             name: tap.name.clone(),
             files: tap.files.clone(),
             interfaces: tap.interfaces.clone(),
-            offset_us: tap.clock_offset_us,
+            offset: tap.clock_offset,
         }
     }
 
-    fn sample_from(&self, stamp_us: CaptureTime) -> Sample {
-        Sample::take(stamp_us, &self.files, &self.interfaces, ALWAYS_FRAMES, MAX_SIGHTINGS)
+    fn sample_from(&self, stamp: CaptureTime) -> Sample {
+        Sample::take(stamp, &self.files, &self.interfaces, ALWAYS_FRAMES, MAX_SIGHTINGS)
     }
 }
 
 /// The steps that reading a tap will correct.
 pub struct Steps {
-    first_offset_us: SignedMicros,
+    first_offset: SignedMicros,
     /// From which timestamp on, and how far its clock is ahead then.
     steps: Vec<(CaptureTime, SignedMicros)>,
 }
@@ -69,26 +69,23 @@ pub struct Steps {
 impl Steps {
     /// Reads the tap's files, if its clock may step.
     pub fn of(tap: &CapturedTap) -> Steps {
-        Steps { first_offset_us: tap.clock_offset_us, steps: foresee(tap) }
+        Steps { first_offset: tap.clock_offset, steps: foresee(tap) }
     }
 
     /// Takes them out of a timestamp. One within a step's silence is no later than the frame after it.
-    pub fn undo(&self, stamp_us: CaptureTime) -> CaptureTime {
-        let undo = |stamp_us: CaptureTime, offset_us| {
-            stamp_us.saturating_add_signed(self.first_offset_us - offset_us)
-        };
-        let (before, after) = self.steps.split_at(self.steps.partition_point(|step| step.0 <= stamp_us));
-        let undone_us = before.last().map_or(stamp_us, |&(_, offset_us)| undo(stamp_us, offset_us));
-        after.first().map_or(undone_us, |&(from_us, offset_us)| undone_us.min(undo(from_us, offset_us)))
+    pub fn undo(&self, stamp: CaptureTime) -> CaptureTime {
+        let undo = |stamp: CaptureTime, offset| stamp.saturating_add_signed(self.first_offset - offset);
+        let (before, after) = self.steps.split_at(self.steps.partition_point(|step| step.0 <= stamp));
+        let undone = before.last().map_or(stamp, |&(_, offset)| undo(stamp, offset));
+        after.first().map_or(undone, |&(from, offset)| undone.min(undo(from, offset)))
     }
 
     /// Likewise, for a time that has only the tap's first correction. An open end stays open.
-    pub fn undo_corrected(&self, time_us: CaptureTime) -> CaptureTime {
-        if [CaptureTime::ZERO, CaptureTime::MAX].contains(&time_us) {
-            return time_us;
+    pub fn undo_corrected(&self, time: CaptureTime) -> CaptureTime {
+        if [CaptureTime::ZERO, CaptureTime::MAX].contains(&time) {
+            return time;
         }
-        self.undo(time_us.saturating_add_signed(self.first_offset_us))
-            .saturating_add_signed(-self.first_offset_us)
+        self.undo(time.saturating_add_signed(self.first_offset)).saturating_add_signed(-self.first_offset)
     }
 }
 
@@ -105,30 +102,27 @@ fn foresee(tap: &CapturedTap) -> Vec<(CaptureTime, SignedMicros)> {
     let Some(finder) = &tap.step_finder else { return Vec::new() };
     let (own, peers) = (finder.own.clone(), finder.peers.clone());
     let finder = StepFinder { own, peers, senders: Senders::default(), is_quiet: true, ..*finder };
-    let (mut clock, mut steps) = (TapClock::new(tap.clock_offset_us, Vec::new(), Some(finder)), Vec::new());
+    let (mut clock, mut steps) = (TapClock::new(tap.clock_offset, Vec::new(), Some(finder)), Vec::new());
     for mut capture in tap.files.iter().filter_map(|file| file.open_preview(&tap.interfaces)) {
         while let Ok(Some((frame, repair))) = capture.next_with_repair() {
-            let offset_us = clock.offset_us;
-            if clock.pass(frame.time_us, repair).is_none() {
+            let offset = clock.offset;
+            if clock.pass(frame.time, repair).is_none() {
                 clock.advance(frame, repair, &mut drop);
             }
-            steps.extend((clock.offset_us != offset_us).then_some((frame.time_us, clock.offset_us)));
+            steps.extend((clock.offset != offset).then_some((frame.time, clock.offset)));
             clock.pass_burst(&mut capture, |burst| burst.for_each(drop));
         }
     }
     steps
 }
 
-/// False if the first reading has shown that no two frames of `tap` are more than `silence_us` apart.
-fn may_fall_silent(tap: &CapturedTap, silence_us: Micros) -> bool {
+/// False if the first reading has shown that no two frames of `tap` are more than `silence` apart.
+fn may_fall_silent(tap: &CapturedTap, silence: Micros) -> bool {
     let is_steady = |file: &Arc<Input>| {
-        file.contents.order.is_perfect() && file.contents.order.longest_silence_us <= silence_us
+        file.contents.order.is_perfect() && file.contents.order.longest_silence <= silence
     };
     let adjoin = |[earlier, later]: &[Arc<Input>; 2]| {
-        later
-            .head
-            .first_us
-            .is_some_and(|first_us| first_us.wrapping_since(earlier.contents.order.last_us) <= silence_us)
+        later.head.first.is_some_and(|first| first.wrapping_since(earlier.contents.order.last) <= silence)
     };
     !(tap.interfaces == Interfaces::All
         && tap.files.iter().all(is_steady)
@@ -141,20 +135,20 @@ impl StepFinder {
         tap: &CapturedTap,
         sample: &Sample,
         peers: impl Iterator<Item = &'a CapturedTap>,
-        tolerance_us: SignedMicros,
+        tolerance: SignedMicros,
     ) -> Option<StepFinder> {
         let peers: Vec<_> = peers.map(Captures::of).take(MAX_PEERS).collect();
-        if peers.is_empty() || sample.is_whole || !may_fall_silent(tap, tolerance_us.unsigned_abs()) {
+        if peers.is_empty() || sample.is_whole || !may_fall_silent(tap, tolerance.unsigned_abs()) {
             return None;
         }
-        let shortest_step_us = (2 * sample.longest_silence_us).max(tolerance_us.unsigned_abs());
+        let shortest_step = (2 * sample.longest_silence).max(tolerance.unsigned_abs());
         let senders = Senders::default();
         Some(StepFinder {
             own: Captures::of(tap),
             peers,
-            tolerance_us,
-            shortest_step_us,
-            resumed_us: CaptureTime::ZERO,
+            tolerance,
+            shortest_step,
+            resumed: CaptureTime::ZERO,
             senders,
             failed_searches: 0,
             is_quiet: false,
@@ -162,70 +156,65 @@ impl StepFinder {
     }
 
     /// It must be shown every frame that follows a longer silence.
-    pub fn pause_us(&self) -> Micros {
-        (self.shortest_step_us / PAUSES_PER_STEP).min(PAUSE_US)
+    pub fn pause(&self) -> Micros {
+        (self.shortest_step / PAUSES_PER_STEP).min(PAUSE)
     }
 
-    /// The clock's new offset, if it stepped between the frame at `last_us` and this one, which is as it was stamped.
-    /// Until then it was `offset_us`.
-    pub fn find(
-        &mut self,
-        last_us: CaptureTime,
-        frame: &Frame,
-        offset_us: SignedMicros,
-    ) -> Option<SignedMicros> {
-        let time_us = frame.time_us.saturating_add_signed(-offset_us);
-        let (silence_us, lead_us) = (time_us.saturating_since(last_us), self.senders.lead_us(frame, time_us));
+    /// The clock's new offset, if it stepped between the frame at `last` and this one, which is as it was stamped.
+    /// Until then it was `offset`.
+    pub fn find(&mut self, last: CaptureTime, frame: &Frame, offset: SignedMicros) -> Option<SignedMicros> {
+        let time = frame.time.saturating_add_signed(-offset);
+        let (silence, lead) = (time.saturating_since(last), self.senders.lead(frame, time));
         // An old idle spell says nothing about steady traffic. Half of the searches are kept for longer silences.
-        let is_sudden = last_us >= self.resumed_us + STEADY_US
-            && silence_us > self.tolerance_us.unsigned_abs()
+        let is_sudden = last >= self.resumed + STEADY
+            && silence > self.tolerance.unsigned_abs()
             && self.failed_searches < MAX_SEARCHES / 2;
-        if silence_us > PAUSE_US {
-            self.resumed_us = time_us;
+        if silence > PAUSE {
+            self.resumed = time;
         }
-        if silence_us <= self.shortest_step_us && !is_sudden {
+        if silence <= self.shortest_step && !is_sudden {
             return None;
         }
-        let is_vouched_for = lead_us.is_some_and(|lead_us| lead_us.abs() <= self.tolerance_us / 2);
-        let found = if is_vouched_for { None } else { self.search(last_us, frame.time_us, offset_us) };
+        let is_vouched_for = lead.is_some_and(|lead| lead.abs() <= self.tolerance / 2);
+        let found = if is_vouched_for { None } else { self.search(last, frame.time, offset) };
         match found {
-            Some(_) => (self.senders, self.resumed_us) = (Senders::default(), last_us),
+            Some(_) => (self.senders, self.resumed) = (Senders::default(), last),
             // The clock did not step, so silences this long are normal on this link.
-            None => self.shortest_step_us = self.shortest_step_us.max(silence_us.saturating_mul(2)),
+            None => self.shortest_step = self.shortest_step.max(silence.saturating_mul(2)),
         }
         found
     }
 
     fn search(
         &mut self,
-        last_us: CaptureTime,
-        stamp_us: CaptureTime,
-        offset_us: SignedMicros,
+        last: CaptureTime,
+        stamp: CaptureTime,
+        offset: SignedMicros,
     ) -> Option<SignedMicros> {
         if self.failed_searches == MAX_SEARCHES {
             return None;
         }
-        let silence_us = stamp_us.signed_since(last_us) - offset_us;
-        let mut samples = vec![self.own.sample_from(stamp_us)];
+        let silence = stamp.signed_since(last) - offset;
+        let mut samples = vec![self.own.sample_from(stamp)];
         for peer in &self.peers {
             samples.truncate(1);
-            samples.push(peer.sample_from(last_us.saturating_add_signed(peer.offset_us)));
-            let (ahead_us, error_us) = match compare(&samples, self.tolerance_us).into_values().next() {
-                Some(Comparison::Offset { ahead_us, error_us, .. }) => (ahead_us, error_us),
-                Some(Comparison::Close { ahead_us, error_us }) => (ahead_us, error_us),
+            samples.push(peer.sample_from(last.saturating_add_signed(peer.offset)));
+            let (ahead, error) = match compare(&samples, self.tolerance).into_values().next() {
+                Some(Comparison::Offset { ahead, error, .. }) => (ahead, error),
+                Some(Comparison::Close { ahead, error }) => (ahead, error),
                 Some(Comparison::Conflict) | None => continue,
             };
-            let step_us = peer.offset_us - ahead_us - offset_us;
-            if step_us <= self.tolerance_us + error_us || step_us > silence_us + self.tolerance_us {
+            let step_time = peer.offset - ahead - offset;
+            if step_time <= self.tolerance + error || step_time > silence + self.tolerance {
                 break;
             }
-            let (name, step) = (&self.own.name, seconds(step_us.unsigned_abs()));
+            let (name, step) = (&self.own.name, seconds(step_time.unsigned_abs()));
             if !self.is_quiet {
                 tracing::warn!(
                     "the clock of tap {name} stepped forward by {step}; its later times are corrected"
                 );
             }
-            return Some(offset_us + step_us);
+            return Some(offset + step_time);
         }
         self.failed_searches += 1;
         None

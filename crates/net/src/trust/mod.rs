@@ -147,7 +147,7 @@ impl Trust {
 
 /// This host's clock, in Unix seconds.
 pub fn clock_s() -> u64 {
-    crosstap_host::clock::wall_us().since_zero().as_secs()
+    crosstap_host::clock::wall_time().since_zero().as_secs()
 }
 
 pub fn denied(message: String) -> io::Error {

@@ -23,7 +23,7 @@ use crate::handle::Handle;
 use crate::replica::Replica;
 use crate::sink::NodeSink;
 
-const UPKEEP_INTERVAL: Duration = TapHealth::INTERVAL_US.to_duration();
+const UPKEEP_INTERVAL: Duration = TapHealth::INTERVAL.to_duration();
 /// Handshakes that are retried, and stalls that end, seldom add to a minute that is older than this.
 const SETTLING_MINUTES: u64 = 15;
 
@@ -55,7 +55,7 @@ async fn keep_up(shared: NodeSink, node: Handle) {
     let sink = &shared.files();
     // Only a node that has led since the cluster's first commit knows that the sink has the totals' beginning.
     let (mut is_beginning, mut recorded) =
-        (node.status().await.is_some_and(|status| status.committed_us == CaptureTime::ZERO), None);
+        (node.status().await.is_some_and(|status| status.committed == CaptureTime::ZERO), None);
     let (mut recording, mut rolling_up) =
         (RepeatedTask::new("record the taps' health"), RepeatedTask::new("roll up summaries"));
     let (mut drops, mut counting) = (UnwrittenDrops::default(), RepeatedTask::new("record the taps' drops"));
@@ -63,8 +63,7 @@ async fn keep_up(shared: NodeSink, node: Handle) {
         (Digester::default(), RepeatedTask::new("write digests of summaries"));
     loop {
         tokio::time::sleep(UPKEEP_INTERVAL).await;
-        let Some(status) = node.status().await.filter(|status| status.committed_us > CaptureTime::ZERO)
-        else {
+        let Some(status) = node.status().await.filter(|status| status.committed > CaptureTime::ZERO) else {
             continue;
         };
         if !status.is_leaders_view() {
@@ -75,8 +74,8 @@ async fn keep_up(shared: NodeSink, node: Handle) {
             }
             continue;
         }
-        let sample = Sample::before(status.committed_us, health(&status));
-        let minute = layout::minute_of(sample.time_us);
+        let sample = Sample::before(status.committed, health(&status));
+        let minute = layout::minute_of(sample.time);
         let Some(known) = node.ask(move |node| node.losses().drops(minute)).await else { continue };
         drops.note(known);
         if !shared.may_publish() {
@@ -97,7 +96,7 @@ async fn keep_up(shared: NodeSink, node: Handle) {
 }
 
 async fn roll_up(sink: &Sink, status: &Status) -> Result<usize, SinkError> {
-    let (rota, end) = (Rota::of(status), layout::minute_of(status.committed_us) + 1);
+    let (rota, end) = (Rota::of(status), layout::minute_of(status.committed) + 1);
     roll_up_before(sink, end, |minute, listing| rota.is_own(minute, listing.has_health_sample())).await
 }
 
@@ -122,11 +121,11 @@ async fn record(
 ) -> Result<(), SinkError> {
     let mut samples = sample.news(last);
     if is_beginning {
-        let first_minute = first_unkept_minute(sink, layout::minute_of(sample.time_us)).await?;
+        let first_minute = first_unkept_minute(sink, layout::minute_of(sample.time)).await?;
         samples.insert(0, sample.beginning(first_minute));
     }
-    for Sample { time_us, taps } in samples {
-        let file = health_file(&file_name(node, time_us), time_us, &taps);
+    for Sample { time, taps } in samples {
+        let file = health_file(&file_name(node, time), time, &taps);
         sink.put(&file.path, file.bytes).await?;
     }
     Ok(())
@@ -138,7 +137,7 @@ async fn record_drops(
     sample: &Sample,
     drops: &mut UnwrittenDrops,
 ) -> Result<(), SinkError> {
-    let (name, present) = (file_name(node, sample.time_us), layout::minute_of(sample.time_us));
+    let (name, present) = (file_name(node, sample.time), layout::minute_of(sample.time));
     while let Some((minute, file)) = drops.next(&name, present, &sample.taps) {
         sink.put(&file.path, file.bytes).await?;
         drops.note_written(minute);
@@ -147,8 +146,8 @@ async fn record_drops(
 }
 
 /// The time can stand still, and no file may replace one that is in a roll-up.
-fn file_name(node: &str, time_us: CaptureTime) -> String {
-    format!("{node}-{:x}-{}", rand::random::<u32>(), time_us.as_micros())
+fn file_name(node: &str, time: CaptureTime) -> String {
+    format!("{node}-{:x}-{}", rand::random::<u32>(), time.as_micros())
 }
 
 /// Work that is repeated. The log says when it starts to fail and when it works again.
@@ -178,9 +177,9 @@ fn health(status: &Status) -> Vec<TapHealth> {
         TapHealth {
             tap: tap.name.clone(),
             site: tap.site.clone(),
-            lag_us: tap.lag_us,
-            gap_us: tap.gap_us,
-            clock_correction_us: counters.map_or(SignedMicros::ZERO, |counters| counters.clock_correction_us),
+            lag: tap.lag,
+            gap: tap.gap,
+            clock_correction: counters.map_or(SignedMicros::ZERO, |counters| counters.clock_correction),
             retired: tap.state == TapState::Retired,
         }
     });
@@ -196,8 +195,8 @@ mod tests {
     use super::*;
 
     /// A cluster's first sample, which lies `second`s into `minute`.
-    async fn begin(sink: &Sink, minute: u64, second: u64, gap_us: Micros) {
-        let tap = TapHealth { tap: "t".into(), gap_us, ..TapHealth::default() };
+    async fn begin(sink: &Sink, minute: u64, second: u64, gap: Micros) {
+        let tap = TapHealth { tap: "t".into(), gap, ..TapHealth::default() };
         let sample = Sample::before(minute_start(minute) + second * SECOND, vec![tap]);
         record(sink, "n", &sample, None, true).await.unwrap();
     }
@@ -208,14 +207,14 @@ mod tests {
         let mut samples: Vec<_> =
             summary.tables.health.rows().iter().flat_map(|(_, own)| own.clone()).collect();
         samples.sort_unstable();
-        samples.iter().map(|sample| sample.gap_us.as_micros()).collect()
+        samples.iter().map(|sample| sample.gap.as_micros()).collect()
     }
 
     #[tokio::test]
     async fn a_new_clusters_totals_begin_after_those_of_an_earlier_one_in_its_sink() {
         let dir = tempfile::tempdir().unwrap();
         let sink = Sink::open(dir.path().to_str().unwrap()).unwrap();
-        let old = [TapHealth { tap: "t".into(), gap_us: 1437 * MICROSECOND, ..TapHealth::default() }];
+        let old = [TapHealth { tap: "t".into(), gap: 1437 * MICROSECOND, ..TapHealth::default() }];
         let file = health_file("old", minute_start(10) + 5 * MICROSECOND, &old);
         sink.put(&file.path, file.bytes).await.unwrap();
         let traffic = health_file("new", minute_start(14), &[]);

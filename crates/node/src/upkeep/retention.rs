@@ -52,7 +52,7 @@ async fn sweep(sink: &Sink, expirer: &mut Expirer, own: Retention, status: Statu
         );
     }
     // The clock can only hold deletion back: it keeps traffic that is dated in the future from ageing the rest.
-    expirer.sweep(sink, minute_of(crosstap_host::clock::wall_us().as_capture())).await.map(log)
+    expirer.sweep(sink, minute_of(crosstap_host::clock::wall_time().as_capture())).await.map(log)
 }
 
 fn log(Swept { deleted_files, spared_files, awaiting_shippers }: Swept) {

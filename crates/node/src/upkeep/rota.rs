@@ -25,7 +25,7 @@ impl Rota {
     pub fn of(status: &Status) -> Rota {
         let up = || status.nodes.iter().filter(|node| node.up);
         Rota {
-            present: minute_of(status.committed_us),
+            present: minute_of(status.committed),
             leads: status.is_leaders_view(),
             nodes_up: up().count() as u64,
             place: up().position(|node| node.name == status.node).map(|place| place as u64),

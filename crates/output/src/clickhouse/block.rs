@@ -31,7 +31,7 @@ pub struct Block {
 /// look-up of this one row tells whether the table has the block.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Witness {
-    pub last_seen_us: CaptureTime,
+    pub last_seen: CaptureTime,
     pub client: IpAddr,
 }
 
@@ -58,7 +58,7 @@ impl Packer for BlockPacker {
         columns::visit(record, &mut RowWriter { columns: self.columns.iter_mut(), labels });
         self.ip_versions.push(if record.client.is_ipv4() { 4 } else { 6 });
         self.witness =
-            self.witness.max(Some(Witness { last_seen_us: record.last_seen_us, client: record.client.ip() }));
+            self.witness.max(Some(Witness { last_seen: record.last_seen, client: record.client.ip() }));
     }
 
     fn finish(self, origin: &str) -> Block {

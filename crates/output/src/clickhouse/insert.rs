@@ -66,7 +66,7 @@ impl Inserter {
             .with_setting("insert_deduplicate", "1")
             .with_setting(
                 "insert_deduplication_token",
-                format!("{:016x}-{}-{token}", block.id, block.witness.last_seen_us.as_micros()),
+                format!("{:016x}-{}-{token}", block.id, block.witness.last_seen.as_micros()),
             );
         insert.send(block.bytes.clone()).await?;
         insert.end().await

@@ -19,11 +19,11 @@ const ROW_NUMBER: &str = "_part_starting_offset + _part_offset";
 
 /// Gives the number of the block's rows at its witness, and that one's age in seconds by the server's clock.
 pub fn block_state(table: &str, Block { id, witness, .. }: &Block) -> String {
-    let (client, last_seen) = (address(witness.client), time(witness.last_seen_us));
+    let (client, last_seen) = (address(witness.client), time(witness.last_seen));
     format!(
         "SELECT count(), toInt64(now()) - toInt64({}) FROM {table} \
          WHERE client_ip = {client} AND last_seen = {last_seen} AND {} = {id}",
-        witness.last_seen_us.since_zero().as_secs(),
+        witness.last_seen.since_zero().as_secs(),
         BATCH.0
     )
 }
@@ -108,7 +108,7 @@ fn other_conditions(filter: &RecordFilter) -> Vec<String> {
         tap,
         c2s_tap,
         s2c_tap,
-        time: TimeRange { from_us, to_us },
+        time: TimeRange { from, to },
         active,
         handshake,
         established,
@@ -133,8 +133,8 @@ fn other_conditions(filter: &RecordFilter) -> Vec<String> {
         tap.as_ref().map(|tap| either(&|side| saw(side, tap))),
         c2s_tap.as_ref().map(|tap| saw("c2s", tap)),
         s2c_tap.as_ref().map(|tap| saw("s2c", tap)),
-        from_us.map(|from_us| format!("last_seen >= {}", time(from_us))),
-        to_us.map(|to_us| format!("{} < {}", if *active { "first_seen" } else { "last_seen" }, time(to_us))),
+        from.map(|from| format!("last_seen >= {}", time(from))),
+        to.map(|to| format!("{} < {}", if *active { "first_seen" } else { "last_seen" }, time(to))),
         handshake.map(|handshake| format!("handshake = '{}'", handshake.as_str())),
         established.then(|| all(failed.map(|kind| format!("handshake != '{}'", kind.as_str())).collect())),
         path.map(|path| format!("path = '{}'", path.as_str())),
@@ -154,10 +154,10 @@ fn address(address: IpAddr) -> String {
     format!("toIPv6('{}')", as_ipv6(address))
 }
 
-fn time(time_us: CaptureTime) -> String {
+fn time(time: CaptureTime) -> String {
     format!(
         "fromUnixTimestamp64Micro(toInt64({}), 'UTC')",
-        i64::try_from(time_us.as_micros()).unwrap_or(i64::MAX)
+        i64::try_from(time.as_micros()).unwrap_or(i64::MAX)
     )
 }
 

@@ -105,7 +105,7 @@ impl RecordStore for Search {
     }
 
     /// A table does not say which records came from files of version 1, so their pieces are not joined.
-    fn version_1_reach_us(&self) -> BoxFuture<'_, Result<CaptureTime, SinkError>> {
+    fn version_1_reach(&self) -> BoxFuture<'_, Result<CaptureTime, SinkError>> {
         future::ok(CaptureTime::ZERO).boxed()
     }
 

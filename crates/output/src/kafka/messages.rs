@@ -74,10 +74,10 @@ impl Messages {
 
 /// The columns that identify a record. Consumers drop repeats by this key, so its form must never change.
 fn write_key(out: &mut Vec<u8>, record: &Record) {
-    let Record { client, server, first_seen_us, client_isn, .. } = record;
+    let Record { client, server, first_seen, client_isn, .. } = record;
     match client_isn {
-        Some(isn) => write!(out, "{client} {server} {} {isn}", first_seen_us.as_micros()),
-        None => write!(out, "{client} {server} {} -", first_seen_us.as_micros()),
+        Some(isn) => write!(out, "{client} {server} {} {isn}", first_seen.as_micros()),
+        None => write!(out, "{client} {server} {} -", first_seen.as_micros()),
     }
     .expect("a vector takes every write");
 }
@@ -100,7 +100,7 @@ mod tests {
         let labels = Labels::new(maker.tap_names_and_sites(), Default::default());
         let (mut first, mut messages) = (maker.next().unwrap(), Messages::default());
         (first.client, first.server) = ("[2001:db8::1]:5".parse().unwrap(), "[::1]:443".parse().unwrap());
-        (first.first_seen_us, first.client_isn) = (CaptureTime::from_micros(17), Some(9));
+        (first.first_seen, first.client_isn) = (CaptureTime::from_micros(17), Some(9));
         [first].into_iter().chain(maker).take(3000).for_each(|record| messages.push(&record, &labels));
         let mut keys = std::collections::BTreeSet::new();
         for (_, request) in messages.requests(2, DateTime::UNIX_EPOCH) {

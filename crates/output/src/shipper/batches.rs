@@ -28,7 +28,7 @@ pub fn pack<P: Packer>(
             if let Some(pseudonyms) = pseudonyms {
                 pseudonyms.hide(&mut record);
             }
-            let day = minute_of(record.last_seen_us) / DAY_MINUTES;
+            let day = minute_of(record.last_seen) / DAY_MINUTES;
             let (packer, records) = by_day.entry(day).or_default();
             packer.push(&record, labels);
             *records += 1;

@@ -45,7 +45,7 @@ pub struct Options {
     pub name: String,
     pub share: Share,
     /// Files that end before this time are left out. It can only move a registered shipper's start back.
-    pub from_us: Option<CaptureTime>,
+    pub from: Option<CaptureTime>,
     /// Whether to wait for more files, once those that are there have been delivered.
     pub follows: bool,
     pub files_at_once: usize,
@@ -116,7 +116,7 @@ impl Shipper {
             self.cursor.location()
         );
         let starts =
-            earlier.map(|earlier| earlier.from_minute).into_iter().chain(self.options.from_us.map(minute_of));
+            earlier.map(|earlier| earlier.from_minute).into_iter().chain(self.options.from.map(minute_of));
         Ok(Registration { from_minute: starts.min().unwrap_or(0), addresses })
     }
 
@@ -136,7 +136,7 @@ impl Shipper {
             }
             let mut now_minute = None;
             if self.options.follows && Instant::now() >= next_round {
-                now_minute = Some(minute_of(crosstap_host::clock::wall_us().as_capture()));
+                now_minute = Some(minute_of(crosstap_host::clock::wall_time().as_capture()));
                 next_round = Instant::now() + ROUND;
             }
             let mut paths =

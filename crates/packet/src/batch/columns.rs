@@ -106,13 +106,13 @@ impl Columns {
     }
 
     #[inline(always)]
-    pub fn segment(&self, slot: usize, sender: Side, base_us: CaptureTime) -> Segment {
+    pub fn segment(&self, slot: usize, sender: Side, base: CaptureTime) -> Segment {
         let [shape, misc, len] =
             [self.get(Column::Shape, slot), self.get(Column::Misc, slot), self.get(Column::Len, slot)];
         // Most slots of the rare columns are never written, and so are not in the cache. The first holds zeros.
         let rare = |column| self.get(column, select(misc & misc::HAS_RARE != 0, slot, 0));
         Segment {
-            time_us: base_us.wrapping_add(Micros::from_narrow(self.get(Column::Time, slot))),
+            time: base.wrapping_add(Micros::from_narrow(self.get(Column::Time, slot))),
             seq: self.get(Column::End, slot).wrapping_sub(len),
             ack: self.get(Column::Ack, slot),
             ts_val: self.get(Column::TsVal, slot),
@@ -132,7 +132,7 @@ impl Columns {
 
     /// Stores all of a segment but its sender, which its lane tells.
     #[inline(always)]
-    pub fn set_segment(&mut self, slot: usize, order: u32, segment: &Segment, base_us: CaptureTime) {
+    pub fn set_segment(&mut self, slot: usize, order: u32, segment: &Segment, base: CaptureTime) {
         let mut misc = u32::from(segment.ip_id) | u32::from(segment.marks.0) << misc::MARKS_SHIFT;
         if segment.sack_start | segment.sack_end | u32::from(segment.mss) != 0 {
             misc |= misc::HAS_RARE;
@@ -144,7 +144,7 @@ impl Columns {
             | u32::from(segment.flags.0) << shape::FLAGS_SHIFT
             | u32::from(segment.ttl) << shape::TTL_SHIFT;
         self.set(Column::Order, slot, order);
-        self.set(Column::Time, slot, segment.time_us.wrapping_since(base_us).as_narrow());
+        self.set(Column::Time, slot, segment.time.wrapping_since(base).as_narrow());
         self.set(Column::End, slot, segment.seq.wrapping_add(segment.len));
         self.set(Column::Len, slot, segment.len);
         self.set(Column::Ack, slot, segment.ack);

@@ -53,7 +53,7 @@ impl SegmentBatch {
 
     #[inline(always)]
     fn lay_out(&mut self, key: &FlowKey, runs: &[(TapId, impl Run)]) {
-        let (first, mut order, base_us) = (self.lanes.len(), 0, self.base_us);
+        let (first, mut order, base) = (self.lanes.len(), 0, self.base);
         let (columns, [sort_keys, spare]) = (&mut *self.columns, &mut self.sort_keys);
         // A word holds one number for each of a tap's lanes, so that they stay in a register.
         let shift = |item: &Segment| u16::BITS * (item.sender as u32 + 2 * u32::from(item.ttl % 2));
@@ -77,10 +77,10 @@ impl SegmentBatch {
                 for item in run.items() {
                     let item = &run.segment(item);
                     let slot = usize::from((slots >> shift(item)) as u16);
-                    columns.set_segment(slot, order, item, base_us);
+                    columns.set_segment(slot, order, item, base);
                     if taps > 1 {
                         // It sorts by time and then by order, and ends in the slot.
-                        let time = item.time_us.wrapping_since(base_us);
+                        let time = item.time.wrapping_since(base);
                         sort_keys.push(time.as_micros() << 32 | u64::from(order) << u16::BITS | slot as u64);
                     }
                     (slots, order) = (slots + (1 << shift(item)), order + 1);
@@ -103,11 +103,7 @@ impl SegmentBatch {
 fn by_tap<R: Run>(runs: &[(TapId, R)]) -> impl Iterator<Item = &[(TapId, R)]> {
     runs.chunk_by(|(tap, run), (next_tap, next)| {
         tap == next_tap
-            && run
-                .segments()
-                .next_back()
-                .zip(next.segments().next())
-                .is_some_and(|(a, b)| a.time_us <= b.time_us)
+            && run.segments().next_back().zip(next.segments().next()).is_some_and(|(a, b)| a.time <= b.time)
     })
 }
 
@@ -131,16 +127,16 @@ fn merge_tail(keys: &mut [u64], mut sorted: usize, tail: &mut Vec<u64>) {
 /// Takes the first `count` packets in (time, tap, position) order out of `runs`, which have more.
 #[cold]
 fn split_off_earliest<R: Run>(runs: &mut [(TapId, R)], count: usize) -> Vec<(TapId, R)> {
-    let all_before = |time_us| runs.iter().map(|(_, run)| run.count_before(time_us)).sum::<usize>();
+    let all_before = |time| runs.iter().map(|(_, run)| run.count_before(time)).sum::<usize>();
     // The latest time that has no more than `count` packets before it, found bit by bit.
-    let cut_us = (0..u64::BITS).rev().fold(CaptureTime::ZERO, |cut_us, bit| {
-        let later_us = cut_us + Micros::from_micros(1 << bit);
-        if all_before(later_us) <= count { later_us } else { cut_us }
+    let cut = (0..u64::BITS).rev().fold(CaptureTime::ZERO, |cut, bit| {
+        let later = cut + Micros::from_micros(1 << bit);
+        if all_before(later) <= count { later } else { cut }
     });
-    let mut ties = count - all_before(cut_us);
+    let mut ties = count - all_before(cut);
     Vec::from_iter(runs.iter_mut().map(|(tap, run)| {
-        let earlier = run.count_before(cut_us);
-        let tied = run.segments().skip(earlier).take(ties).take_while(|item| item.time_us == cut_us).count();
+        let earlier = run.count_before(cut);
+        let tied = run.segments().skip(earlier).take(ties).take_while(|item| item.time == cut).count();
         ties -= tied;
         let earliest;
         (earliest, *run) = run.divide(earlier + tied);

@@ -68,7 +68,7 @@ impl Lane {
 pub struct KeyLanes<'a> {
     pub columns: &'a mut Columns,
     /// What [`Column::Time`] counts from.
-    pub base_us: CaptureTime,
+    pub base: CaptureTime,
     /// The instructions to analyse them with. Every level gives the same result.
     pub level: Level,
     /// The open ones, and then the others by their first packets.
@@ -90,7 +90,7 @@ impl<'a> KeyLanes<'a> {
     pub(super) fn new(
         columns: &'a mut Columns,
         lanes: &'a mut [Lane],
-        base_us: CaptureTime,
+        base: CaptureTime,
         turns: &'a mut Vec<u64>,
         unnoted_end: &'a mut usize,
     ) -> KeyLanes<'a> {
@@ -107,7 +107,7 @@ impl<'a> KeyLanes<'a> {
         let level = Level::new();
         let mut key = KeyLanes {
             columns,
-            base_us,
+            base,
             level,
             lanes,
             open,
@@ -205,7 +205,7 @@ impl<'a> KeyLanes<'a> {
     #[inline(always)]
     pub fn front(&self, lane: usize) -> TapSegment {
         let lane = &self.lanes[lane];
-        (lane.tap, self.columns.segment(lane.start(), lane.sender, self.base_us))
+        (lane.tap, self.columns.segment(lane.start(), lane.sender, self.base))
     }
 
     #[inline(always)]
@@ -214,10 +214,10 @@ impl<'a> KeyLanes<'a> {
         self.note_taken(1);
     }
 
-    /// The [`Column::Order`] of the first packet at or after `time_us` or in no open lane, or else [`NEVER`].
+    /// The [`Column::Order`] of the first packet at or after `instant` or in no open lane, or else [`NEVER`].
     #[inline(always)]
-    pub fn order_at(&self, time_us: CaptureTime) -> u32 {
-        match time_us.saturating_since(self.base_us) {
+    pub fn order_at(&self, instant: CaptureTime) -> u32 {
+        match instant.saturating_since(self.base) {
             time if time > Micros::from_narrow(self.last_time) => self.horizon,
             time => self.search_order(time.as_narrow()),
         }

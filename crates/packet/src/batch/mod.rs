@@ -31,7 +31,7 @@ pub type TapSegment = (TapId, Segment);
 pub struct SegmentBatch {
     /// A reader stores lanes anywhere in here, and then names them in [`push_lanes`](Self::push_lanes).
     pub columns: Box<Columns>,
-    base_us: CaptureTime,
+    base: CaptureTime,
     keys: Vec<BatchKey>,
     lanes: Vec<Lane>,
     segments: Vec<TapSegment>,
@@ -72,9 +72,9 @@ impl SegmentBatch {
     /// What a memory budget sets aside for one.
     pub const RESERVED_BYTES: usize = Columns::BYTES + (512 << 10);
 
-    /// Empties it, for packets from `base_us` up to 2^32 µs later.
-    pub fn clear(&mut self, base_us: CaptureTime) {
-        (self.base_us, self.used_slots, self.unnoted_end) = (base_us, 0, 0);
+    /// Empties it, for packets from `base` up to 2^32 µs later.
+    pub fn clear(&mut self, base: CaptureTime) {
+        (self.base, self.used_slots, self.unnoted_end) = (base, 0, 0);
         self.keys.clear();
         self.lanes.clear();
         self.segments.clear();
@@ -85,7 +85,7 @@ impl SegmentBatch {
     pub fn hand_over(&mut self, take: &mut impl FnMut(&mut SegmentBatch)) {
         if !self.keys.is_empty() {
             take(self);
-            self.clear(self.base_us);
+            self.clear(self.base);
         }
     }
 
@@ -157,7 +157,7 @@ impl SegmentBatch {
                     KeyPackets::Lanes(KeyLanes::new(
                         &mut self.columns,
                         lanes,
-                        self.base_us,
+                        self.base,
                         &mut self.sort_keys[0],
                         &mut self.unnoted_end,
                     )),

@@ -26,8 +26,8 @@ pub trait Run: Copy {
     }
 
     #[inline(always)]
-    fn count_before(&self, time_us: CaptureTime) -> usize {
-        self.items().partition_point(|item| self.segment(item).time_us < time_us)
+    fn count_before(&self, time: CaptureTime) -> usize {
+        self.items().partition_point(|item| self.segment(item).time < time)
     }
 }
 

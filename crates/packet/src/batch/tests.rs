@@ -4,15 +4,15 @@ use rand::prelude::*;
 use super::*;
 use crate::{Flags, Marks, Side};
 
-const BASE_US: CaptureTime = CaptureTime::from_secs(1_700_000_000);
+const BASE: CaptureTime = CaptureTime::from_secs(1_700_000_000);
 
 fn random_run(rng: &mut StdRng, len: usize, longest_pause_us: u64) -> Vec<Segment> {
-    let mut time_us = BASE_US;
+    let mut time = BASE;
     Vec::from_iter((0..len).map(|_| {
-        time_us += Micros::from_micros(rng.random_range(0..=longest_pause_us));
+        time += Micros::from_micros(rng.random_range(0..=longest_pause_us));
         let is_rare = u32::from(rng.random_bool(0.2));
         Segment {
-            time_us,
+            time,
             seq: rng.random(),
             ack: rng.random(),
             ts_val: rng.random(),
@@ -36,7 +36,7 @@ fn drain(batch: &mut SegmentBatch, segments: &mut Vec<TapSegment>) {
     match batch.packets(0).1 {
         KeyPackets::Segments(own) => {
             segments.extend(own);
-            segments.sort_by_key(|(_, segment)| segment.time_us);
+            segments.sort_by_key(|(_, segment)| segment.time);
         }
         KeyPackets::Lanes(mut lanes) => {
             while let Some(lane) = lanes.next_lane() {
@@ -63,10 +63,10 @@ fn a_key_of_any_length_at_any_taps_comes_out_in_time_order() {
         let mut runs = Vec::from_iter((0..).zip(items.iter().map(Vec::as_slice)));
         let mut expected =
             Vec::from_iter(runs.iter().flat_map(|&(tap, items)| items.iter().map(move |item| (tap, *item))));
-        expected.sort_by_key(|(_, segment)| segment.time_us);
+        expected.sort_by_key(|(_, segment)| segment.time);
 
         let mut segments = Vec::new();
-        batch.clear(BASE_US);
+        batch.clear(BASE);
         while !batch.push_runs(&FlowKey::default(), &mut runs) {
             batch.hand_over(&mut |batch| drain(batch, &mut segments));
         }

@@ -47,7 +47,7 @@ pub fn ethernet(ether_type: u16, payload: &[u8]) -> Vec<u8> {
 }
 
 pub fn frame(link_type: u16, data: &[u8]) -> Frame<'_> {
-    Frame { time_us: CaptureTime::ZERO, link_type, wire_len: data.len() as u32, data }
+    Frame { time: CaptureTime::ZERO, link_type, wire_len: data.len() as u32, data }
 }
 
 pub fn parse(data: &[u8]) -> Result<Packet, Skip> {

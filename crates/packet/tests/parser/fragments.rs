@@ -125,18 +125,14 @@ fn a_reused_id_does_not_complete_an_older_datagram() {
         (split_v4(TCP, 1, &tcp(&[], 2000), 1480), split_v4(TCP, 1, &tcp(&TIMESTAMPS, 2500), 1480));
     assert_eq!(lengths([&old[0], &new[0], &new[1], &old[1]]), [2500]);
 
-    let after = |wait_us: Micros| {
+    let after = |wait: Micros| {
         let mut parser = Parser::default();
         assert_eq!(
-            parser
-                .parse(&Frame { time_us: CaptureTime::from_millis(7_900), ..frame(link_type::RAW, &old[0]) }),
+            parser.parse(&Frame { time: CaptureTime::from_millis(7_900), ..frame(link_type::RAW, &old[0]) }),
             Err(Skip::Fragment)
         );
         parser
-            .parse(&Frame {
-                time_us: CaptureTime::from_millis(7_900) + wait_us,
-                ..frame(link_type::RAW, &old[1])
-            })
+            .parse(&Frame { time: CaptureTime::from_millis(7_900) + wait, ..frame(link_type::RAW, &old[1]) })
             .is_ok()
     };
     assert!(after(SECOND) && !after(Micros::from_secs(2)));

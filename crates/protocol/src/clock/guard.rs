@@ -8,7 +8,7 @@ use crosstap_slice::{Batch, Feed, Grid, ParseCounters, ParsedAhead, Sharding, St
 
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SignedMicros, SteadyTime};
 
-use super::{CLOCK_JUMP_US, Reading};
+use super::{CLOCK_JUMP, Reading};
 
 /// So many items are written in 10 to 20 ms. A full tap's rings hold 200 ms, and its batch has fifteen times as many.
 const ROUND_ITEMS: usize = 250_000;
@@ -26,10 +26,10 @@ pub struct Guarded {
 /// any frame that [`is_ahead`](Self::is_ahead), before pushing it.
 pub struct ClockGuard {
     sharding: Sharding,
-    step_us: Micros,
+    step: Micros,
     room: StepRoom,
     sealing_threads: usize,
-    max_skew_us: Micros,
+    max_skew: Micros,
     feed: Feed,
     /// Takes the frames whose times cannot be trusted. It is replaced at every delivery.
     strays: Feed,
@@ -38,43 +38,43 @@ pub struct ClockGuard {
     delivered_at: SteadyTime,
     clocks: Reading,
     /// How far the host's clock is from the cluster's, while that is too far.
-    skew_us: Option<SignedMicros>,
+    skew: Option<SignedMicros>,
     /// No frame from before this time is expected any more.
-    watermark_us: CaptureTime,
+    watermark: CaptureTime,
     /// The same, not rounded down to the grid.
-    reached_us: CaptureTime,
-    newest_us: CaptureTime,
+    reached: CaptureTime,
+    newest: CaptureTime,
     is_dark: bool,
 }
 
 impl ClockGuard {
-    /// Nothing is known of the time before `began_us`.
+    /// Nothing is known of the time before `began`.
     pub fn new(
         sharding: Sharding,
-        step_us: Micros,
-        max_skew_us: Micros,
+        step: Micros,
+        max_skew: Micros,
         clocks: Reading,
-        began_us: CaptureTime,
+        began: CaptureTime,
     ) -> ClockGuard {
         let mut guard = ClockGuard {
-            feed: Feed::new(sharding.clone(), step_us),
-            strays: Feed::new(sharding.clone(), step_us),
+            feed: Feed::new(sharding.clone(), step),
+            strays: Feed::new(sharding.clone(), step),
             sharding,
-            step_us,
+            step,
             room: StepRoom::DEFAULT,
             sealing_threads: 0,
-            max_skew_us,
+            max_skew,
             earlier_counters: ParseCounters::default(),
             delivered_at: clocks.steady,
             clocks,
-            skew_us: None,
-            watermark_us: CaptureTime::ZERO,
-            reached_us: CaptureTime::ZERO,
-            newest_us: CaptureTime::ZERO,
+            skew: None,
+            watermark: CaptureTime::ZERO,
+            reached: CaptureTime::ZERO,
+            newest: CaptureTime::ZERO,
             is_dark: false,
         };
         // Frames that were captured before the guard started may have been stamped before the clock stepped.
-        guard.declare_gap(if clocks.has_stepped { CaptureTime::MAX } else { began_us });
+        guard.declare_gap(if clocks.has_stepped { CaptureTime::MAX } else { began });
         guard.handle_clocks(clocks);
         guard
     }
@@ -96,13 +96,13 @@ impl ClockGuard {
         self.feed.batcher.set_sealing_threads(threads);
     }
 
-    pub fn skew_us(&self) -> Option<SignedMicros> {
-        self.skew_us
+    pub fn skew(&self) -> Option<SignedMicros> {
+        self.skew
     }
 
     /// How far the capture has come, by a clock that is trusted.
-    pub fn reached_us(&self) -> CaptureTime {
-        self.reached_us
+    pub fn reached(&self) -> CaptureTime {
+        self.reached
     }
 
     /// Whether the tap was busy, and has shown no frame for seconds.
@@ -120,66 +120,65 @@ impl ClockGuard {
         self.feed.is_busy()
     }
 
-    /// See [`Feed::first_frame_us`].
-    pub fn first_frame_us(&self) -> Option<CaptureTime> {
-        self.feed.first_frame_us()
+    /// See [`Feed::first_frame`].
+    pub fn first_frame(&self) -> Option<CaptureTime> {
+        self.feed.first_frame()
     }
 
-    /// See [`Feed::last_frame_us`].
-    pub fn last_frame_us(&self) -> CaptureTime {
-        self.feed.last_frame_us()
+    /// See [`Feed::last_frame`].
+    pub fn last_frame(&self) -> CaptureTime {
+        self.feed.last_frame()
     }
 
     pub fn handle_clocks(&mut self, clocks: Reading) {
-        let expected_us = self.clocks.wall_us + (clocks.steady - self.clocks.steady);
-        let (stepped, was_skewed) =
-            (clocks.wall_us.abs_diff(expected_us) > CLOCK_JUMP_US, self.skew_us.is_some());
+        let expected = self.clocks.wall + (clocks.steady - self.clocks.steady);
+        let (stepped, was_skewed) = (clocks.wall.abs_diff(expected) > CLOCK_JUMP, self.skew.is_some());
         self.clocks = clocks;
         // If the cluster's clock has been set back, frames would pile up in one step until it reached the watermark.
-        let allowance_us = clocks.latest_us(self.max_skew_us) - clocks.cluster_us() + self.step_us;
-        let cluster_us = clocks.cluster_us().max(self.watermark_us.saturating_sub(allowance_us));
-        let trusted_us = cluster_us.saturating_sub(self.max_skew_us)..=self.latest_us();
-        let stamp_us = clocks.wall_us.as_capture();
-        self.skew_us = (!trusted_us.contains(&stamp_us)).then(|| stamp_us.signed_since(cluster_us));
-        if stepped || was_skewed || self.skew_us.is_some() {
+        let allowance = clocks.latest(self.max_skew) - clocks.cluster() + self.step;
+        let cluster = clocks.cluster().max(self.watermark.saturating_sub(allowance));
+        let trusted = cluster.saturating_sub(self.max_skew)..=self.latest();
+        let stamp = clocks.wall.as_capture();
+        self.skew = (!trusted.contains(&stamp)).then(|| stamp.signed_since(cluster));
+        if stepped || was_skewed || self.skew.is_some() {
             self.declare_gap(CaptureTime::MAX);
         }
-        if self.skew_us.is_some() {
-            self.move_watermark(clocks.cluster_us());
+        if self.skew.is_some() {
+            self.move_watermark(clocks.cluster());
             self.feed.flush();
-            self.feed.batcher.advance(clocks.cluster_us());
+            self.feed.batcher.advance(clocks.cluster());
         }
     }
 
     /// Whether a frame with this stamp would come from the future.
     #[inline]
-    pub fn is_ahead(&self, time_us: CaptureTime) -> bool {
-        time_us > self.latest_us()
+    pub fn is_ahead(&self, time: CaptureTime) -> bool {
+        time > self.latest()
     }
 
     #[inline]
     pub fn push(&mut self, frame: &Frame, restamped: bool) {
-        self.feed_for(frame.time_us).push(frame, restamped);
+        self.feed_for(frame.time).push(frame, restamped);
     }
 
     fn push_merged(&mut self, frame: &Frame, restamped: bool, segment_len: NonZeroU16) {
-        self.feed_for(frame.time_us).push_merged(frame, restamped, segment_len);
+        self.feed_for(frame.time).push_merged(frame, restamped, segment_len);
     }
 
     /// Takes frames, each with whether it is restamped, and the length of its segments if it is merged.
     #[inline]
     pub fn push_all<'f>(&mut self, mut frames: impl Iterator<Item = (Frame<'f>, bool, Option<NonZeroU16>)>) {
         loop {
-            let (trusted_us, mut newest_us, mut other) = (self.trusted_us(), self.newest_us, None);
+            let (trusted, mut newest, mut other) = (self.trusted(), self.newest, None);
             self.feed.push_all(frames.by_ref().map_while(|(frame, restamped, segment_len)| {
-                if restamped || segment_len.is_some() || !trusted_us.contains(&frame.time_us) {
+                if restamped || segment_len.is_some() || !trusted.contains(&frame.time) {
                     other = Some((frame, restamped, segment_len));
                     return None;
                 }
-                newest_us = newest_us.max(frame.time_us);
+                newest = newest.max(frame.time);
                 Some(frame)
             }));
-            self.newest_us = newest_us;
+            self.newest = newest;
             match other {
                 Some((frame, restamped, Some(len))) => self.push_merged(&frame, restamped, len),
                 Some((frame, restamped, None)) => self.push(&frame, restamped),
@@ -200,47 +199,42 @@ impl ClockGuard {
             if next < stretch.frames.start {
                 self.push_all(frames(next..stretch.frames.start));
             }
-            let (trusted_us, (first_us, last_us)) = (self.trusted_us(), stretch.span_us.clone().into_inner());
+            let (trusted, (first, last)) = (self.trusted(), stretch.span.clone().into_inner());
             next = stretch.frames.start;
-            if trusted_us.contains(&first_us)
-                && trusted_us.contains(&last_us)
-                && self.feed.push_stretch(parsed, stretch)
+            if trusted.contains(&first) && trusted.contains(&last) && self.feed.push_stretch(parsed, stretch)
             {
-                (self.newest_us, next) = (self.newest_us.max(last_us), stretch.frames.end);
+                (self.newest, next) = (self.newest.max(last), stretch.frames.end);
             }
         }
         self.push_all(frames(next..count));
     }
 
     /// The timestamps that show no gap.
-    fn trusted_us(&self) -> Range<CaptureTime> {
-        let end_us = if self.skew_us.is_some() {
-            CaptureTime::ZERO
-        } else {
-            self.latest_us().saturating_add(MICROSECOND)
-        };
-        self.watermark_us.saturating_sub(self.max_skew_us)..end_us
+    fn trusted(&self) -> Range<CaptureTime> {
+        let end =
+            if self.skew.is_some() { CaptureTime::ZERO } else { self.latest().saturating_add(MICROSECOND) };
+        self.watermark.saturating_sub(self.max_skew)..end
     }
 
     /// Where a frame with this timestamp goes, once any gap that it shows has been declared.
     #[inline]
-    fn feed_for(&mut self, time_us: CaptureTime) -> &mut Feed {
-        if self.skew_us.is_some() || self.is_ahead(time_us) {
-            self.declare_gap(self.clocks.cluster_us());
+    fn feed_for(&mut self, time: CaptureTime) -> &mut Feed {
+        if self.skew.is_some() || self.is_ahead(time) {
+            self.declare_gap(self.clocks.cluster());
             return &mut self.strays;
         }
-        if time_us + self.max_skew_us < self.watermark_us {
+        if time + self.max_skew < self.watermark {
             // The frame is counted, but the watermark has already passed its time, so the open step is marked
             // as a gap.
             self.feed.batcher.declare_gap(CaptureTime::ZERO);
         }
-        self.newest_us = self.newest_us.max(time_us);
+        self.newest = self.newest.max(time);
         &mut self.feed
     }
 
-    /// Frames may be missing from the watermark up to `until_us`, or to the present if that is earlier.
-    pub fn declare_gap(&mut self, until_us: CaptureTime) {
-        self.feed.batcher.declare_gap(until_us.min(self.latest_us()));
+    /// Frames may be missing from the watermark up to `until`, or to the present if that is earlier.
+    pub fn declare_gap(&mut self, until: CaptureTime) {
+        self.feed.batcher.declare_gap(until.min(self.latest()));
     }
 
     /// The capture has reported a loss late, which may lie in any batch that has yet to be delivered.
@@ -248,20 +242,20 @@ impl ClockGuard {
         self.feed.batcher.doubt_uncollected();
     }
 
-    /// The capture has shown every frame that it stamped before `time_us`.
-    pub fn advance(&mut self, time_us: CaptureTime) {
-        if self.skew_us.is_none() && !self.is_ahead(time_us) {
-            self.move_watermark(time_us);
-            self.is_dark = self.feed.advance(time_us);
+    /// The capture has shown every frame that it stamped before `time`.
+    pub fn advance(&mut self, time: CaptureTime) {
+        if self.skew.is_none() && !self.is_ahead(time) {
+            self.move_watermark(time);
+            self.is_dark = self.feed.advance(time);
         }
     }
 
     /// Seals the open step, the rest of which nobody will capture.
     pub fn close(&mut self) -> Guarded {
-        let end_us = self.newest_us.max(self.watermark_us);
+        let end = self.newest.max(self.watermark);
         self.feed.flush();
-        self.feed.batcher.declare_gap(end_us + MICROSECOND);
-        self.feed.batcher.advance(end_us + self.step_us);
+        self.feed.batcher.declare_gap(end + MICROSECOND);
+        self.feed.batcher.advance(end + self.step);
         let batches = std::iter::from_fn(|| self.feed.batcher.poll_batch()).collect();
         self.delivery(batches)
     }
@@ -287,8 +281,7 @@ impl ClockGuard {
         strays.extend(batches);
         let (room, may_have_hosts_frames) = (self.room, self.feed.may_have_hosts_frames);
         let sealing_threads = self.sealing_threads;
-        *self =
-            ClockGuard::new(self.sharding.clone(), self.step_us, self.max_skew_us, clocks, CaptureTime::MAX);
+        *self = ClockGuard::new(self.sharding.clone(), self.step, self.max_skew, clocks, CaptureTime::MAX);
         self.set_room(room);
         self.set_sealing_threads(sealing_threads);
         self.feed.may_have_hosts_frames = may_have_hosts_frames;
@@ -301,7 +294,7 @@ impl ClockGuard {
         let batches: Vec<_> =
             std::iter::from_fn(|| self.feed.batcher.poll_batch_within(ROUND_ITEMS)).collect();
         let has_old_strays =
-            self.strays.counters().read() > 0 && self.clocks.steady > self.delivered_at + 2 * self.step_us;
+            self.strays.counters().read() > 0 && self.clocks.steady > self.delivered_at + 2 * self.step;
         (!batches.is_empty() || has_old_strays).then(|| self.delivery(batches))
     }
 
@@ -309,7 +302,7 @@ impl ClockGuard {
         self.strays.flush();
         self.strays.batcher.finish();
         let strays = std::iter::from_fn(|| self.strays.batcher.poll_batch()).collect();
-        let mut fresh = Feed::new(self.sharding.clone(), self.step_us);
+        let mut fresh = Feed::new(self.sharding.clone(), self.step);
         fresh.batcher.set_room(self.room);
         self.delivered_at = self.clocks.steady;
         self.earlier_counters.merge(std::mem::replace(&mut self.strays, fresh).counters());
@@ -318,14 +311,14 @@ impl ClockGuard {
         Guarded { batches, strays, counters }
     }
 
-    fn move_watermark(&mut self, time_us: CaptureTime) {
-        self.reached_us = self.reached_us.max(time_us);
-        self.watermark_us = self.watermark_us.max(Grid::new(self.step_us).floor(time_us));
+    fn move_watermark(&mut self, time: CaptureTime) {
+        self.reached = self.reached.max(time);
+        self.watermark = self.watermark.max(Grid::new(self.step).floor(time));
     }
 
     #[inline]
-    pub fn latest_us(&self) -> CaptureTime {
-        self.clocks.latest_us(self.max_skew_us)
+    pub fn latest(&self) -> CaptureTime {
+        self.clocks.latest(self.max_skew)
     }
 }
 
@@ -337,8 +330,8 @@ mod tests {
     use crate::clock::Estimate;
     use crosstap_timing::{MILLISECOND, SECOND, WallTime};
 
-    const EPOCH_US: CaptureTime = CaptureTime::from_secs(1_800_000_000);
-    const ROUND_US: Micros = Micros::from_millis(50);
+    const EPOCH: CaptureTime = CaptureTime::from_secs(1_800_000_000);
+    const ROUND: Micros = Micros::from_millis(50);
     const SYN: [u8; 40] = [
         0x45, 0, 0, 40, 0, 0, 0, 0, 64, 6, 0, 0, 10, 0, 0, 1, 10, 0, 0, 2, //
         4, 0, 0, 80, 0, 0, 0, 1, 0, 0, 0, 0, 0x50, 2, 1, 0, 0, 0, 0, 0,
@@ -354,7 +347,7 @@ mod tests {
 
     /// When each round begins.
     fn rounds(seconds: u64) -> impl Iterator<Item = Micros> {
-        (0..seconds * SECOND / ROUND_US).map(|round| round * ROUND_US)
+        (0..seconds * SECOND / ROUND).map(|round| round * ROUND)
     }
 
     fn guard(clocks: Reading) -> ClockGuard {
@@ -363,35 +356,34 @@ mod tests {
             250 * MILLISECOND,
             250 * MILLISECOND,
             clocks,
-            clocks.wall_us.as_capture(),
+            clocks.wall.as_capture(),
         )
     }
 
     /// Ten seconds with a frame in every round. The closures give the errors of the host's clock and of
     /// the stamps, in milliseconds, by the second.
     fn run(host_ms: impl Fn(u64) -> i64, stamp_ms: impl Fn(u64) -> i64) -> Run {
-        let off = |steady_us: Micros, error_ms: i64| {
-            (EPOCH_US + steady_us).saturating_add_signed(SignedMicros::from_millis(error_ms))
+        let off = |steady: Micros, error_ms: i64| {
+            (EPOCH + steady).saturating_add_signed(SignedMicros::from_millis(error_ms))
         };
-        let cluster = Estimate { offset_us: EPOCH_US.since_zero().signed(), transit_us: MILLISECOND };
-        let clocks = |steady_us: Micros| Reading {
-            steady: SteadyTime::ZERO + steady_us,
-            wall_us: off(steady_us, host_ms(steady_us / SECOND)).as_wall(),
+        let cluster = Estimate { offset: EPOCH.since_zero().signed(), transit: MILLISECOND };
+        let clocks = |steady: Micros| Reading {
+            steady: SteadyTime::ZERO + steady,
+            wall: off(steady, host_ms(steady / SECOND)).as_wall(),
             has_stepped: false,
             cluster,
         };
         let (mut guard, mut deliveries) = (guard(clocks(Micros::ZERO)), Vec::new());
-        for steady_us in rounds(10) {
-            guard.handle_clocks(clocks(steady_us));
-            let time_us = off(steady_us, stamp_ms(steady_us / SECOND));
-            let frame = Frame { time_us, link_type: link_type::RAW, wire_len: 40, data: &SYN };
+        for steady in rounds(10) {
+            guard.handle_clocks(clocks(steady));
+            let time = off(steady, stamp_ms(steady / SECOND));
+            let frame = Frame { time, link_type: link_type::RAW, wire_len: 40, data: &SYN };
             guard.push_all([(frame, false, None)].into_iter());
-            guard.advance(clocks(steady_us).wall_us.as_capture());
+            guard.advance(clocks(steady).wall.as_capture());
             deliveries.extend(guard.poll_delivery());
-            let watermark_us = deliveries
-                .last()
-                .map_or(CaptureTime::ZERO, |delivery| delivery.batches.last().unwrap().to_us);
-            assert!(watermark_us.abs_diff(EPOCH_US + steady_us) <= 500 * MILLISECOND, "at {steady_us:?}");
+            let watermark =
+                deliveries.last().map_or(CaptureTime::ZERO, |delivery| delivery.batches.last().unwrap().to);
+            assert!(watermark.abs_diff(EPOCH + steady) <= 500 * MILLISECOND, "at {steady:?}");
         }
         deliveries.push(guard.close());
         assert_eq!(deliveries.last().unwrap().counters.read(), 200);
@@ -402,7 +394,7 @@ mod tests {
             for batch in delivery.batches {
                 run.sent += batch.packets();
                 let [from_ms, to_ms] =
-                    [batch.from_us, batch.to_us].map(|us| us.saturating_since(EPOCH_US).as_millis());
+                    [batch.from, batch.to].map(|instant| instant.saturating_since(EPOCH).as_millis());
                 match run.gaps_ms.last_mut() {
                     Some(gap) if batch.lossy && gap.1 == from_ms => gap.1 = to_ms,
                     _ if batch.lossy => run.gaps_ms.push((from_ms, to_ms)),
@@ -415,10 +407,10 @@ mod tests {
 
     #[test]
     fn lldp_shows_that_a_mirror_works_only_if_it_cannot_be_the_hosts_own() {
-        let cluster = Estimate { offset_us: EPOCH_US.since_zero().signed(), transit_us: MILLISECOND };
-        let clocks = |us: Micros| Reading {
-            steady: SteadyTime::ZERO + us,
-            wall_us: EPOCH_US.as_wall() + us,
+        let cluster = Estimate { offset: EPOCH.since_zero().signed(), transit: MILLISECOND };
+        let clocks = |duration: Micros| Reading {
+            steady: SteadyTime::ZERO + duration,
+            wall: EPOCH.as_wall() + duration,
             has_stepped: false,
             cluster,
         };
@@ -426,19 +418,19 @@ mod tests {
         for trusts in [false, true] {
             let mut guard = guard(clocks(Micros::ZERO));
             trusts.then(|| guard.trust_all_frames());
-            for (port, us) in (0..).zip(rounds(12)) {
+            for (port, duration) in (0..).zip(rounds(12)) {
                 let mut syn = SYN;
                 syn[21] = port;
-                let (link_type, data) = if us < 6 * SECOND {
+                let (link_type, data) = if duration < 6 * SECOND {
                     (link_type::RAW, &syn[..])
                 } else {
                     (link_type::ETHERNET, &lldp[..])
                 };
-                guard.handle_clocks(clocks(us));
-                if us < 6 * SECOND || us % SECOND == Micros::ZERO {
-                    guard.push(&Frame { time_us: EPOCH_US + us, link_type, wire_len: 40, data }, false);
+                guard.handle_clocks(clocks(duration));
+                if duration < 6 * SECOND || duration % SECOND == Micros::ZERO {
+                    guard.push(&Frame { time: EPOCH + duration, link_type, wire_len: 40, data }, false);
                 }
-                guard.advance(EPOCH_US + us);
+                guard.advance(EPOCH + duration);
             }
             assert_eq!(guard.is_dark(), !trusts);
         }
@@ -481,39 +473,39 @@ mod tests {
 
     #[test]
     fn frames_do_not_pile_up_behind_the_watermark_when_every_clock_is_set_back() {
-        let at = |wall_us: WallTime| Reading {
+        let at = |wall: WallTime| Reading {
             steady: SteadyTime::ZERO,
-            wall_us,
+            wall,
             has_stepped: false,
-            cluster: Estimate { offset_us: wall_us.since_zero().signed(), transit_us: Micros::ZERO },
+            cluster: Estimate { offset: wall.since_zero().signed(), transit: Micros::ZERO },
         };
-        let mut guard = guard(at(EPOCH_US.as_wall()));
-        guard.advance(EPOCH_US);
-        let time_us = EPOCH_US - 3600 * SECOND;
-        guard.handle_clocks(at(time_us.as_wall()));
-        let frame = Frame { time_us, link_type: link_type::RAW, wire_len: 40, data: &SYN };
+        let mut guard = guard(at(EPOCH.as_wall()));
+        guard.advance(EPOCH);
+        let time = EPOCH - 3600 * SECOND;
+        guard.handle_clocks(at(time.as_wall()));
+        let frame = Frame { time, link_type: link_type::RAW, wire_len: 40, data: &SYN };
         guard.push_all([(frame, false, None)].into_iter());
         let Guarded { batches, strays, .. } = guard.close();
         assert_eq!([batches, strays].map(|all| all.iter().map(Batch::packets).sum::<u64>()), [0, 1]);
     }
 
-    fn agreeing(steady_us: Micros, time_us: CaptureTime) -> Reading {
-        let wall_us = time_us.as_wall();
-        let steady = SteadyTime::ZERO + steady_us;
-        let cluster = Estimate { offset_us: steady.offset_to(wall_us), transit_us: Micros::ZERO };
-        Reading { steady, wall_us, has_stepped: false, cluster }
+    fn agreeing(steady_for: Micros, time: CaptureTime) -> Reading {
+        let wall = time.as_wall();
+        let steady = SteadyTime::ZERO + steady_for;
+        let cluster = Estimate { offset: steady.offset_to(wall), transit: Micros::ZERO };
+        Reading { steady, wall, has_stepped: false, cluster }
     }
 
     #[test]
     fn strays_are_delivered_although_the_watermark_stands_still() {
-        let mut guard = guard(agreeing(Micros::ZERO, EPOCH_US));
-        guard.advance(EPOCH_US);
+        let mut guard = guard(agreeing(Micros::ZERO, EPOCH));
+        guard.advance(EPOCH);
         let mut delivered = 0;
         for round in 0..200 {
-            let time_us = EPOCH_US - 3600 * SECOND + round * ROUND_US;
-            guard.handle_clocks(agreeing(round * ROUND_US, time_us));
-            guard.push(&Frame { time_us, link_type: link_type::RAW, wire_len: 40, data: &SYN }, false);
-            guard.advance(time_us);
+            let time = EPOCH - 3600 * SECOND + round * ROUND;
+            guard.handle_clocks(agreeing(round * ROUND, time));
+            guard.push(&Frame { time, link_type: link_type::RAW, wire_len: 40, data: &SYN }, false);
+            guard.advance(time);
             if let Some(Guarded { strays, counters, .. }) = guard.poll_delivery() {
                 delivered += strays.iter().map(Batch::packets).sum::<u64>();
                 assert_eq!(counters.packets, delivered);
@@ -524,18 +516,18 @@ mod tests {
 
     #[test]
     fn a_guard_that_starts_over_keeps_its_books_and_leaves_its_watermark_behind() {
-        let syn = |time_us| Frame { time_us, link_type: link_type::RAW, wire_len: 40, data: &SYN };
-        let wrong_us = EPOCH_US + 3600 * SECOND;
-        let mut guard = guard(agreeing(Micros::ZERO, wrong_us));
-        guard.push(&syn(wrong_us), false);
-        let Guarded { batches, strays, .. } = guard.start_over(agreeing(Micros::ZERO, EPOCH_US));
+        let syn = |time| Frame { time, link_type: link_type::RAW, wire_len: 40, data: &SYN };
+        let wrong = EPOCH + 3600 * SECOND;
+        let mut guard = guard(agreeing(Micros::ZERO, wrong));
+        guard.push(&syn(wrong), false);
+        let Guarded { batches, strays, .. } = guard.start_over(agreeing(Micros::ZERO, EPOCH));
         assert_eq!((batches.len(), strays.iter().map(Batch::packets).sum::<u64>()), (0, 1));
-        guard.push(&syn(EPOCH_US), false);
+        guard.push(&syn(EPOCH), false);
         let Guarded { batches, counters, .. } = guard.close();
         assert_eq!((batches.iter().map(Batch::packets).sum::<u64>(), counters.packets), (1, 2));
         assert!(
-            batches[0].from_us == CaptureTime::ZERO
-                && batches.iter().all(|batch| batch.lossy && batch.to_us < wrong_us)
+            batches[0].from == CaptureTime::ZERO
+                && batches.iter().all(|batch| batch.lossy && batch.to < wrong)
         );
     }
 

@@ -8,24 +8,23 @@ use super::Reading;
 
 /// What the host's clock has read since the guess began, as offsets from the steady clock.
 pub struct Guess {
-    offsets_us: RangeInclusive<SignedMicros>,
-    max_skew_us: Micros,
+    offsets: RangeInclusive<SignedMicros>,
+    max_skew: Micros,
 }
 
 impl Guess {
-    pub fn new(clocks: &Reading, max_skew_us: Micros) -> Guess {
-        let offset_us = clocks.steady.offset_to(clocks.wall_us);
-        Guess { offsets_us: offset_us..=offset_us, max_skew_us }
+    pub fn new(clocks: &Reading, max_skew: Micros) -> Guess {
+        let offset = clocks.steady.offset_to(clocks.wall);
+        Guess { offsets: offset..=offset, max_skew }
     }
 
     /// Whether all times that were taken from the host's clock so far can be trusted, going by `clocks`.
     pub fn holds(&mut self, clocks: &Reading) -> bool {
-        let offset_us = clocks.steady.offset_to(clocks.wall_us);
-        let ends_us = [offset_us.min(*self.offsets_us.start()), offset_us.max(*self.offsets_us.end())];
-        self.offsets_us = ends_us[0]..=ends_us[1];
-        let trusted_us =
-            clocks.cluster_us().saturating_sub(self.max_skew_us)..=clocks.latest_us(self.max_skew_us);
-        ends_us.iter().all(|&us| trusted_us.contains(&clocks.steady.to_wall(us).as_capture()))
+        let offset = clocks.steady.offset_to(clocks.wall);
+        let ends = [offset.min(*self.offsets.start()), offset.max(*self.offsets.end())];
+        self.offsets = ends[0]..=ends[1];
+        let trusted = clocks.cluster().saturating_sub(self.max_skew)..=clocks.latest(self.max_skew);
+        ends.iter().all(|&duration| trusted.contains(&clocks.steady.to_wall(duration).as_capture()))
     }
 }
 
@@ -40,9 +39,9 @@ mod tests {
     fn holds(readings: &[(u64, i64)]) -> bool {
         let reading = |&(wall_us, offset_us): &(u64, i64)| Reading {
             steady: SteadyTime::ZERO,
-            wall_us: WallTime::from_micros(wall_us),
+            wall: WallTime::from_micros(wall_us),
             has_stepped: false,
-            cluster: Estimate { offset_us: SignedMicros::from_micros(offset_us), transit_us: Micros::ZERO },
+            cluster: Estimate { offset: SignedMicros::from_micros(offset_us), transit: Micros::ZERO },
         };
         let mut guess = Guess::new(&reading(&readings[0]), 10 * MICROSECOND);
         readings.iter().all(|clocks| guess.holds(&reading(clocks)))

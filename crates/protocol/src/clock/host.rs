@@ -3,23 +3,23 @@
 use crosstap_timing::{Micros, SignedMicros, WallTime};
 use serde::{Deserialize, Serialize};
 
-use super::CLOCK_JUMP_US;
+use super::CLOCK_JUMP;
 pub use crosstap_timing::{ClockId, Now};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ClockSample {
     pub id: ClockId,
-    pub wall_us: WallTime,
-    /// The part of `wall_us` that came from steps which are not believed yet.
-    pub jump_us: SignedMicros,
+    pub wall: WallTime,
+    /// The part of `wall` that came from steps which are not believed yet.
+    pub jump: SignedMicros,
     /// How long the process has watched the clock run without a step.
-    pub steady_for_us: Micros,
+    pub steady_for: Micros,
 }
 
 impl ClockSample {
     /// What the clock would read had it not stepped.
-    pub fn unstepped_us(&self) -> WallTime {
-        self.wall_us.wrapping_sub(self.jump_us.wrapped())
+    pub fn unstepped(&self) -> WallTime {
+        self.wall.wrapping_sub(self.jump.wrapped())
     }
 }
 
@@ -31,22 +31,16 @@ impl ClockSample {
 pub struct HostClock {
     id: ClockId,
     /// The wall clock less the uptime: as last read, and as believed.
-    offset_us: SignedMicros,
-    believed_offset_us: SignedMicros,
-    stepped_at_us: Micros,
+    offset: SignedMicros,
+    believed_offset: SignedMicros,
+    stepped_at: Micros,
     has_stepped: bool,
 }
 
 impl HostClock {
     pub fn new(id: ClockId, now: Now) -> HostClock {
-        let offset_us = offset_us(now);
-        HostClock {
-            id,
-            offset_us,
-            believed_offset_us: offset_us,
-            stepped_at_us: now.uptime_us,
-            has_stepped: false,
-        }
+        let offset = offset(now);
+        HostClock { id, offset, believed_offset: offset, stepped_at: now.uptime, has_stepped: false }
     }
 
     pub fn has_stepped(&self) -> bool {
@@ -54,19 +48,19 @@ impl HostClock {
     }
 
     pub fn sample(&mut self, now: Now) -> ClockSample {
-        let offset_us = offset_us(now);
-        if std::mem::replace(&mut self.offset_us, offset_us).abs_diff(offset_us) > CLOCK_JUMP_US {
-            (self.stepped_at_us, self.has_stepped) = (now.uptime_us, true);
+        let offset = offset(now);
+        if std::mem::replace(&mut self.offset, offset).abs_diff(offset) > CLOCK_JUMP {
+            (self.stepped_at, self.has_stepped) = (now.uptime, true);
         }
-        let steady_for_us = now.uptime_us.saturating_sub(self.stepped_at_us);
-        if offset_us.abs_diff(self.believed_offset_us) <= steady_for_us.max(CLOCK_JUMP_US) {
-            self.believed_offset_us = offset_us;
+        let steady_for = now.uptime.saturating_sub(self.stepped_at);
+        if offset.abs_diff(self.believed_offset) <= steady_for.max(CLOCK_JUMP) {
+            self.believed_offset = offset;
         }
-        let jump_us = offset_us - self.believed_offset_us;
-        ClockSample { id: self.id, wall_us: now.wall_us, jump_us, steady_for_us }
+        let jump = offset - self.believed_offset;
+        ClockSample { id: self.id, wall: now.wall, jump, steady_for }
     }
 }
 
-fn offset_us(now: Now) -> SignedMicros {
-    now.wall_us.signed_since(WallTime::ZERO + now.uptime_us)
+fn offset(now: Now) -> SignedMicros {
+    now.wall.signed_since(WallTime::ZERO + now.uptime)
 }

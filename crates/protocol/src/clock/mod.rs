@@ -28,27 +28,22 @@ use crosstap_timing::{CaptureTime, Micros, SECOND};
 pub const TAPS_PASSED_ON: usize = 4;
 
 /// A sudden change of the wall clock by more than this is a step. Time daemons slew smaller errors.
-const CLOCK_JUMP_US: Micros = Micros::from_millis(10);
+const CLOCK_JUMP: Micros = Micros::from_millis(10);
 
 /// How far the committed position can be ahead of a right clock, beyond `max-skew`. A tap is declared from a few
 /// seconds ahead, and the position goes there if all other taps end.
-pub const POSITION_MARGIN_US: Micros = Micros::from_secs(10);
+pub const POSITION_MARGIN: Micros = Micros::from_secs(10);
 
 /// How far the committed position is ahead of a clock, if that is too far for both to be right.
-pub fn position_ahead_us(
-    position_us: CaptureTime,
-    clock_us: CaptureTime,
-    max_skew_us: Micros,
-) -> Option<Micros> {
-    Some(position_us.saturating_since(clock_us))
-        .filter(|&ahead_us| ahead_us > max_skew_us + POSITION_MARGIN_US)
+pub fn position_ahead(position: CaptureTime, clock: CaptureTime, max_skew: Micros) -> Option<Micros> {
+    Some(position.saturating_since(clock)).filter(|&ahead| ahead > max_skew + POSITION_MARGIN)
 }
 
 /// What to tell an operator whose cluster has committed into the future.
-pub fn describe_time_ahead(ahead_us: Micros) -> String {
+pub fn describe_time_ahead(ahead: Micros) -> String {
     format!(
         "the cluster's time is {} s ahead of the clocks, and packets from before it are refused; \
          if the clocks are right, run `crosstap admin reset-time`",
-        ahead_us / SECOND
+        ahead / SECOND
     )
 }

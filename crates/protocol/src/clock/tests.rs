@@ -2,7 +2,7 @@ use super::*;
 use crate::messages::Clocks;
 use crosstap_timing::{MICROSECOND, MILLISECOND, SignedMicros, SteadyTime};
 
-const EPOCH_US: CaptureTime = CaptureTime::from_secs(1_800_000_000);
+const EPOCH: CaptureTime = CaptureTime::from_secs(1_800_000_000);
 const HOUR_S: i64 = 3600;
 
 /// A host, and the error of its clock in seconds at each second of the run.
@@ -22,12 +22,12 @@ fn behind(host: u64) -> Host {
 }
 
 impl Host {
-    fn now(self, steady_us: Micros) -> Now {
-        let error_us = SignedMicros::from_secs(self.1(steady_us / SECOND));
+    fn now(self, steady: Micros) -> Now {
+        let error = SignedMicros::from_secs(self.1(steady / SECOND));
         Now {
-            steady: SteadyTime::ZERO + steady_us,
-            uptime_us: steady_us,
-            wall_us: (EPOCH_US.as_wall() + steady_us).saturating_add_signed(error_us),
+            steady: SteadyTime::ZERO + steady,
+            uptime: steady,
+            wall: (EPOCH.as_wall() + steady).saturating_add_signed(error),
         }
     }
 
@@ -45,7 +45,7 @@ struct Run<'a> {
     hears: fn(usize, u64) -> bool,
     /// As the nodes report it.
     node_count: usize,
-    position_us: CaptureTime,
+    position: CaptureTime,
     seconds: u64,
 }
 
@@ -56,7 +56,7 @@ fn run(tap: Host, nodes: &[Host]) -> Run<'_> {
         other_taps: &[],
         hears: |_, _| true,
         node_count: nodes.len(),
-        position_us: CaptureTime::ZERO,
+        position: CaptureTime::ZERO,
         seconds: 20,
     }
 }
@@ -69,24 +69,24 @@ impl Run<'_> {
         let hosts = || self.nodes.iter().chain(self.other_taps);
         let mut clocks: Vec<_> = hosts().enumerate().map(|(process, host)| host.clock(process)).collect();
         let mut errors: Vec<(u64, i64)> = Vec::new();
-        for tick_us in (0..4 * self.seconds).map(|tick| tick * SECOND / 4) {
+        for tick_time in (0..4 * self.seconds).map(|tick| tick * SECOND / 4) {
             let samples: Vec<_> =
-                hosts().zip(&mut clocks).map(|(host, clock)| clock.sample(host.now(tick_us))).collect();
+                hosts().zip(&mut clocks).map(|(host, clock)| clock.sample(host.now(tick_time))).collect();
             let (nodes, taps) = samples.split_at(self.nodes.len());
-            for node in (0..nodes.len()).filter(|&node| (self.hears)(node, tick_us / SECOND)) {
-                let (node_count, position_us) = (self.node_count, self.position_us);
+            for node in (0..nodes.len()).filter(|&node| (self.hears)(node, tick_time / SECOND)) {
+                let (node_count, position) = (self.node_count, self.position);
                 let message = Clocks {
                     node: nodes[node],
                     taps: taps.to_vec(),
                     node_count,
-                    position_us,
+                    position,
                     awaits_taps: false,
                 };
-                clock.handle_clocks(node, &message, MILLISECOND, self.tap.now(tick_us));
-                let Some(reading) = clock.read(self.tap.now(tick_us)) else { continue };
-                let error_s = reading.cluster_us().signed_since(EPOCH_US + tick_us).as_secs();
+                clock.handle_clocks(node, &message, MILLISECOND, self.tap.now(tick_time));
+                let Some(reading) = clock.read(self.tap.now(tick_time)) else { continue };
+                let error_s = reading.cluster().signed_since(EPOCH + tick_time).as_secs();
                 if errors.last().is_none_or(|&(_, last_s)| last_s != error_s) {
-                    errors.push((tick_us / SECOND, error_s));
+                    errors.push((tick_time / SECOND, error_s));
                 }
             }
         }
@@ -139,15 +139,15 @@ fn a_tap_does_not_hold_on_to_its_own_hosts_word_against_an_earlier_clock_that_co
     assert_eq!(Run { hears, node_count: 1, ..run(tap, &nodes) }.errors(), [(0, HOUR_S), (5, 0)]);
     // What the cluster has committed since vouches for it.
     let nodes = [right(0), Host(1, |_| -5)];
-    Run { hears, node_count: 1, position_us: EPOCH_US, ..run(right(0), &nodes) }.is_right_throughout();
+    Run { hears, node_count: 1, position: EPOCH, ..run(right(0), &nodes) }.is_right_throughout();
 }
 
 #[test]
 fn of_two_clocks_the_earlier_wins_unless_the_cluster_is_past_it() {
     run(right(9), &[ahead(0)]).is_right_throughout();
     run(ahead(9), &[right(0)]).is_right_throughout();
-    Run { position_us: EPOCH_US, ..run(right(9), &[behind(0)]) }.is_right_throughout();
-    Run { position_us: EPOCH_US, ..run(behind(9), &[right(0)]) }.is_right_throughout();
+    Run { position: EPOCH, ..run(right(9), &[behind(0)]) }.is_right_throughout();
+    Run { position: EPOCH, ..run(behind(9), &[right(0)]) }.is_right_throughout();
     assert_eq!(run(right(9), &[behind(0)]).errors(), [(1, -HOUR_S)]);
 }
 
@@ -164,8 +164,8 @@ fn a_lone_hosts_step_is_ignored_if_it_is_taken_back() {
         |second| if (5..15).contains(&second) { -HOUR_S } else { 0 },
     ];
     for host in there_and_back.map(|error_s| Host(0, error_s)) {
-        Run { position_us: EPOCH_US, ..run(host, &[host]) }.is_right_throughout();
-        Run { position_us: EPOCH_US, ..run(host, &[host; 3]) }.is_right_throughout();
+        Run { position: EPOCH, ..run(host, &[host]) }.is_right_throughout();
+        Run { position: EPOCH, ..run(host, &[host; 3]) }.is_right_throughout();
     }
 }
 
@@ -176,7 +176,7 @@ fn a_process_that_started_on_a_wrong_clock_does_not_hold_on_to_it() {
         Host(0, |second| if second < 5 { -HOUR_S } else { 0 }),
     ];
     for host in hosts {
-        assert_eq!(Run { position_us: EPOCH_US, ..run(host, &[host]) }.errors()[1..], [(5, 0)]);
+        assert_eq!(Run { position: EPOCH, ..run(host, &[host]) }.errors()[1..], [(5, 0)]);
     }
 }
 
@@ -197,7 +197,7 @@ fn a_step_that_an_independent_clock_confirms_is_believed_at_once() {
 fn a_suspended_host_has_not_stepped() {
     let mut clock = right(0).clock(0);
     let resumed = Now { steady: SteadyTime::ZERO + SECOND, ..right(0).now(8 * 3600 * SECOND) };
-    assert_eq!(clock.sample(resumed).jump_us, SignedMicros::ZERO);
+    assert_eq!(clock.sample(resumed).jump, SignedMicros::ZERO);
 }
 
 #[test]
@@ -206,12 +206,12 @@ fn delayed_messages_do_not_move_a_remote_clock() {
     let mut remote =
         remote::RemoteClock::new(host.sample(right(0).now(Micros::ZERO)), SteadyTime::from_micros(500));
     for tick in 1..80 {
-        let (now_us, delay_us) =
+        let (now, delay) =
             (tick * SECOND / 4, Micros::from_micros(if tick % 8 == 0 { 500 } else { 900_000 }));
-        remote.handle_sample(host.sample(right(0).now(now_us)), SteadyTime::ZERO + now_us + delay_us);
+        remote.handle_sample(host.sample(right(0).now(now)), SteadyTime::ZERO + now + delay);
         assert_eq!(
-            remote.sample_at(SteadyTime::ZERO + now_us + SECOND).wall_us,
-            EPOCH_US.as_wall() + now_us + SECOND - 500 * MICROSECOND
+            remote.sample_at(SteadyTime::ZERO + now + SECOND).wall,
+            EPOCH.as_wall() + now + SECOND - 500 * MICROSECOND
         );
     }
 }

@@ -1,9 +1,9 @@
 //! How much of the capture time that a node has yet to be sent is the fault of the tap's own host or link.
 
-use crosstap_timing::{CaptureTime, LINK_TIMEOUT_US, Micros, SECOND, SILENT_US, SteadyTime};
+use crosstap_timing::{CaptureTime, LINK_TIMEOUT, Micros, SECOND, SILENT, SteadyTime};
 
 /// A tap that owes less has only met distance or jitter, and is not behind.
-const GRACE_US: Micros = SECOND;
+const GRACE: Micros = SECOND;
 
 /// One node's account, which outlives its links.
 ///
@@ -12,77 +12,67 @@ const GRACE_US: Micros = SECOND;
 /// A step that does is also charged its turns' round trips, since the link's length then adds to a lag of its own making.
 #[derive(Default)]
 pub(super) struct Backlog {
-    owed_us: Micros,
+    owed: Micros,
     /// When the account was last settled, and how far the sending had ever come by then.
     settled_at: SteadyTime,
-    sent_us: CaptureTime,
-    watermark_us: CaptureTime,
+    sent: CaptureTime,
+    watermark: CaptureTime,
     step: Step,
 }
 
 /// The account as it stood at a step's first turn, and the round trips of the turns since.
 #[derive(Default)]
 struct Step {
-    sent_us: CaptureTime,
-    owed_us: Micros,
-    round_trips_us: Micros,
+    sent: CaptureTime,
+    owed: Micros,
+    round_trips: Micros,
 }
 
 impl Backlog {
     /// Call it whenever the node is heard. `is_sending` says whether the time since it was last heard is the tap's.
-    pub fn settle(&mut self, sent_us: CaptureTime, is_sending: bool, now: SteadyTime) {
+    pub fn settle(&mut self, sent: CaptureTime, is_sending: bool, now: SteadyTime) {
         // A silence may be the node's fault. It is charged to a tap that is behind already, or a link that keeps
         // breaking would never show as too narrow.
-        let most_us = if self.owed_us < GRACE_US { SILENT_US } else { LINK_TIMEOUT_US };
-        self.owed_us += if is_sending { (now - self.settled_at).min(most_us) } else { Micros::ZERO };
-        (self.owed_us, self.sent_us, self.settled_at) =
-            (self.owed_us(sent_us), self.sent_us.max(sent_us), now);
+        let most = if self.owed < GRACE { SILENT } else { LINK_TIMEOUT };
+        self.owed += if is_sending { (now - self.settled_at).min(most) } else { Micros::ZERO };
+        (self.owed, self.sent, self.settled_at) = (self.owed(sent), self.sent.max(sent), now);
     }
 
     /// Takes back a charge for time that turns out to have been the cluster's.
-    pub fn excuse(&mut self, time_us: Micros) {
-        self.owed_us = self.owed_us.saturating_sub(time_us);
+    pub fn excuse(&mut self, time: Micros) {
+        self.owed = self.owed.saturating_sub(time);
     }
 
     /// Call it for each turn, once its wait is excused. Round trips add no more than the step has lost without them, so a
     /// node's small turns cannot put a tap behind whose link is wide enough, whatever it owes.
-    pub fn handle_turn(&mut self, round_trip_us: Micros) {
-        if self.sent_us != self.step.sent_us {
-            let lost_us = self.owed_us.saturating_sub(self.step.owed_us);
-            self.owed_us += lost_us.min(self.step.round_trips_us);
-            self.step = Step { sent_us: self.sent_us, owed_us: self.owed_us, round_trips_us: Micros::ZERO };
+    pub fn handle_turn(&mut self, round_trip: Micros) {
+        if self.sent != self.step.sent {
+            let lost = self.owed.saturating_sub(self.step.owed);
+            self.owed += lost.min(self.step.round_trips);
+            self.step = Step { sent: self.sent, owed: self.owed, round_trips: Micros::ZERO };
         }
-        self.step.round_trips_us += round_trip_us;
+        self.step.round_trips += round_trip;
     }
 
-    /// A shard was assigned to the node, which now lacks the time from `sent_us` on. To send that again is credited,
+    /// A shard was assigned to the node, which now lacks the time from `sent` on. To send that again is credited,
     /// unlike sending again what a broken link has lost.
-    pub fn handle_assignment(&mut self, sent_us: CaptureTime) {
-        self.sent_us = sent_us;
+    pub fn handle_assignment(&mut self, sent: CaptureTime) {
+        self.sent = sent;
     }
 
     pub fn is_clear(&self) -> bool {
-        self.owed_us == Micros::ZERO
+        self.owed == Micros::ZERO
     }
 
     /// The capture time, less the steps that are unsent by the tap's own fault. It never goes back.
-    pub fn watermark_us(
-        &mut self,
-        sent_us: CaptureTime,
-        captured_us: CaptureTime,
-        step_us: Micros,
-    ) -> CaptureTime {
-        let owed_us = self.owed_us(sent_us);
-        let own_us = if owed_us < GRACE_US {
-            Micros::ZERO
-        } else {
-            (owed_us.div_ceil(step_us) * step_us).min(captured_us - sent_us)
-        };
-        self.watermark_us = self.watermark_us.max(captured_us - own_us);
-        self.watermark_us
+    pub fn watermark(&mut self, sent: CaptureTime, captured: CaptureTime, step: Micros) -> CaptureTime {
+        let owed = self.owed(sent);
+        let own = if owed < GRACE { Micros::ZERO } else { (owed.div_ceil(step) * step).min(captured - sent) };
+        self.watermark = self.watermark.max(captured - own);
+        self.watermark
     }
 
-    fn owed_us(&self, sent_us: CaptureTime) -> Micros {
-        self.owed_us.saturating_sub(sent_us.saturating_since(self.sent_us))
+    fn owed(&self, sent: CaptureTime) -> Micros {
+        self.owed.saturating_sub(sent.saturating_since(self.sent))
     }
 }

@@ -6,27 +6,27 @@
 use std::collections::BTreeMap;
 
 use crosstap_slice::Batch;
-use crosstap_timing::{CaptureTime, Micros, NEW_LINK_US, SteadyTime};
+use crosstap_timing::{CaptureTime, Micros, NEW_LINK, SteadyTime};
 
 use crate::messages::Predecessor;
 
 /// A capture that keeps losing frames, or whose mirror is dark, never becomes whole. It takes over all the same once
 /// the cluster has committed this much of its time.
-const PATIENCE_US: Micros = Micros::from_secs(60);
+const PATIENCE: Micros = Micros::from_secs(60);
 
 pub(super) struct Hold {
     /// The [host](crate::clock::ClockId::host) whose clock stamps this agent's frames.
     host: u64,
     /// The end of the first batch.
-    began_us: Option<CaptureTime>,
+    began: Option<CaptureTime>,
     /// The start of the first whole batch.
-    first_whole_us: Option<CaptureTime>,
+    first_whole: Option<CaptureTime>,
     /// The end of the latest batch.
-    captured_us: CaptureTime,
+    captured: CaptureTime,
     /// The end of the latest time that the buffer lacks.
-    lacks_until_us: CaptureTime,
+    lacks_until: CaptureTime,
     /// The most that any node has said.
-    committed_us: CaptureTime,
+    committed: CaptureTime,
     /// For each connected node that has answered, whether it counts on the predecessor.
     answers: BTreeMap<usize, bool>,
     first_answer_at: SteadyTime,
@@ -37,11 +37,11 @@ impl Hold {
     pub fn new(host: u64) -> Hold {
         Hold {
             host,
-            began_us: None,
-            first_whole_us: None,
-            captured_us: CaptureTime::ZERO,
-            lacks_until_us: CaptureTime::ZERO,
-            committed_us: CaptureTime::ZERO,
+            began: None,
+            first_whole: None,
+            captured: CaptureTime::ZERO,
+            lacks_until: CaptureTime::ZERO,
+            committed: CaptureTime::ZERO,
             answers: BTreeMap::new(),
             first_answer_at: SteadyTime::ZERO,
             has_other_clock: false,
@@ -50,38 +50,37 @@ impl Hold {
 
     /// The first batch never counts as whole, since the capture began somewhere within it.
     pub fn handle_batch(&mut self, batch: &Batch) {
-        if self.began_us.is_none() || batch.lossy {
-            self.handle_lack(batch.to_us);
+        if self.began.is_none() || batch.lossy {
+            self.handle_lack(batch.to);
         } else {
-            self.first_whole_us.get_or_insert(batch.from_us);
+            self.first_whole.get_or_insert(batch.from);
         }
-        self.began_us.get_or_insert(batch.to_us);
-        self.captured_us = batch.to_us;
+        self.began.get_or_insert(batch.to);
+        self.captured = batch.to;
     }
 
-    /// The buffer lacks packets from before `until_us`.
-    pub fn handle_lack(&mut self, until_us: CaptureTime) {
-        self.lacks_until_us = self.lacks_until_us.max(until_us);
+    /// The buffer lacks packets from before `until`.
+    pub fn handle_lack(&mut self, until: CaptureTime) {
+        self.lacks_until = self.lacks_until.max(until);
     }
 
     /// The batches so far were on a wrong clock, and are gone.
     pub fn start_over(&mut self) {
-        (self.began_us, self.first_whole_us) = (None, None);
-        (self.captured_us, self.lacks_until_us) = (CaptureTime::ZERO, CaptureTime::ZERO);
+        (self.began, self.first_whole) = (None, None);
+        (self.captured, self.lacks_until) = (CaptureTime::ZERO, CaptureTime::ZERO);
     }
 
     /// From when on the buffer has every packet. `None` unless the latest batch is whole, since a lack may go on in
     /// the open one. The lack before the capture's start always does.
-    pub fn whole_from_us(&self) -> Option<CaptureTime> {
-        (self.captured_us > self.lacks_until_us).then_some(self.lacks_until_us)
+    pub fn whole_from(&self) -> Option<CaptureTime> {
+        (self.captured > self.lacks_until).then_some(self.lacks_until)
     }
 
     /// From when on it may have run beside a predecessor. One that stopped just before this agent began has closed the
     /// step of that start without all its packets.
-    pub fn beside_from_us(&self) -> CaptureTime {
-        self.first_whole_us.map_or(CaptureTime::MAX, |whole_us| {
-            if whole_us < self.committed_us { CaptureTime::ZERO } else { whole_us }
-        })
+    pub fn beside_from(&self) -> CaptureTime {
+        self.first_whole
+            .map_or(CaptureTime::MAX, |whole| if whole < self.committed { CaptureTime::ZERO } else { whole })
     }
 
     pub fn handle_answer(&mut self, node: usize, predecessor: Predecessor, now: SteadyTime) {
@@ -89,7 +88,7 @@ impl Hold {
             self.first_answer_at = now;
         }
         self.answers.insert(node, predecessor.is_running);
-        self.committed_us = self.committed_us.max(predecessor.committed_us);
+        self.committed = self.committed.max(predecessor.committed);
         self.has_other_clock |= predecessor.host.is_some_and(|host| host != self.host);
     }
 
@@ -109,10 +108,10 @@ impl Hold {
     /// Whether there is nothing left to wait for. `nodes` is how many the agent knows.
     pub fn is_over(&self, nodes: usize, now: SteadyTime) -> bool {
         // One whole batch has to be committed too, so that the two agents have one to compare.
-        let is_covered = self.whole_from_us().is_some_and(|from_us| from_us < self.committed_us);
-        let has_waited = self.began_us.is_some_and(|began_us| began_us + PATIENCE_US < self.committed_us);
+        let is_covered = self.whole_from().is_some_and(|from| from < self.committed);
+        let has_waited = self.began.is_some_and(|began| began + PATIENCE < self.committed);
         // The first node to answer may be the only one that has lost the predecessor.
-        let has_heard_enough = 2 * self.answers.len() > nodes || now >= self.first_answer_at + NEW_LINK_US;
+        let has_heard_enough = 2 * self.answers.len() > nodes || now >= self.first_answer_at + NEW_LINK;
         let is_vacant = has_heard_enough && !self.has_running_predecessor();
         !self.answers.is_empty() && (is_covered || has_waited || is_vacant)
     }

@@ -9,7 +9,7 @@ use crosstap_timing::{CaptureTime, MINUTE, Micros};
 use crate::messages::{MinuteLosses, TapCounters};
 
 /// A new link is not told of what some node has known for this long, since a leader has written it down by then.
-const RETOLD_US: Micros = MINUTE.times(15);
+const RETOLD: Micros = MINUTE.times(15);
 
 #[derive(Default)]
 pub(super) struct LossLog {
@@ -30,14 +30,14 @@ struct Entry {
 }
 
 impl LossLog {
-    /// Counts packets that were captured at `time_us`.
-    pub fn add(&mut self, time_us: CaptureTime, refused: u64, dropped: u64) {
+    /// Counts packets that were captured at `time`.
+    pub fn add(&mut self, time: CaptureTime, refused: u64, dropped: u64) {
         if refused == 0 && dropped == 0 {
             return;
         }
         (self.refused, self.dropped) = (self.refused + refused, self.dropped.saturating_add(dropped));
         self.latest_change += 1;
-        let minute = time_us.since_zero() / MINUTE;
+        let minute = time.since_zero() / MINUTE;
         let Entry { losses, change } = self.minutes.entry(minute).or_default();
         *losses = MinuteLosses {
             minute,
@@ -50,27 +50,23 @@ impl LossLog {
         }
     }
 
-    /// Counts at `time_us` what `counters` have beyond all that was added. Those packets have no time of their own.
-    pub fn catch_up(&mut self, counters: &TapCounters, time_us: CaptureTime) {
+    /// Counts at `time` what `counters` have beyond all that was added. Those packets have no time of their own.
+    pub fn catch_up(&mut self, counters: &TapCounters, time: CaptureTime) {
         let dropped = counters.dropped.saturating_add(counters.capture_drops.unwrap_or(0));
-        self.add(
-            time_us,
-            counters.refused.saturating_sub(self.refused),
-            dropped.saturating_sub(self.dropped),
-        );
+        self.add(time, counters.refused.saturating_sub(self.refused), dropped.saturating_sub(self.dropped));
     }
 
-    /// What has changed since a link was last told. `told` is the link's, and `None` for a new one. `committed_us` gives
+    /// What has changed since a link was last told. `told` is the link's, and `None` for a new one. `committed` gives
     /// how far the cluster has come.
     pub fn news(
         &mut self,
         told: &mut Option<u64>,
-        committed_us: impl FnOnce() -> CaptureTime,
+        committed: impl FnOnce() -> CaptureTime,
     ) -> Vec<MinuteLosses> {
         let (known, first_retold) = match told.replace(self.latest_change) {
             Some(told) if told == self.latest_change => return Vec::new(),
             Some(told) => (told, u64::MAX),
-            None => (self.latest_told, committed_us().saturating_sub(RETOLD_US).since_zero() / MINUTE),
+            None => (self.latest_told, committed().saturating_sub(RETOLD).since_zero() / MINUTE),
         };
         self.latest_told = self.latest_change;
         let is_news = |entry: &&Entry| entry.change > known || entry.losses.minute >= first_retold;
@@ -116,7 +112,7 @@ mod tests {
 
     #[test]
     fn every_node_is_told_the_losses_of_each_minute_however_late_it_is_reached() {
-        let hello = Hello { feed: 1, live: true, shards: 1, step_us: SECOND, span: None };
+        let hello = Hello { feed: 1, live: true, shards: 1, step: SECOND, span: None };
         let node = NodeAddress { name: "n".into(), address: "n".into() };
         let mut buffer = TapBuffer::new(hello, vec![node; 2], Capacity::fixed(1 << 30));
         for second in 0..125 {
@@ -124,8 +120,8 @@ mod tests {
             let slices = vec![Slice { shard: 0, packets: 1, bytes: Bytes::from_static(b"tiny") }];
             buffer.push(
                 Batch {
-                    from_us: CaptureTime::from_secs(second),
-                    to_us: CaptureTime::from_secs(second + 1),
+                    from: CaptureTime::from_secs(second),
+                    to: CaptureTime::from_secs(second + 1),
                     slices,
                     ..Batch::default()
                 },
@@ -134,19 +130,19 @@ mod tests {
         }
         for node in 0..2 {
             buffer.handle_connected(node);
-            let (nodes, until_us) = (Vec::new(), None);
+            let (nodes, until) = (Vec::new(), None);
             buffer.handle_message(
                 node,
                 ToTap::Welcome {
                     took_over: false,
                     has_predecessor: false,
-                    given_up_us: CaptureTime::ZERO,
+                    given_up: CaptureTime::ZERO,
                     was_dark: false,
-                    from_us: CaptureTime::ZERO,
-                    until_us,
+                    from: CaptureTime::ZERO,
+                    until,
                     nodes,
                     version: 0,
-                    max_lag_us: Micros::ZERO,
+                    max_lag: Micros::ZERO,
                 },
                 SteadyTime::ZERO,
             );
@@ -155,7 +151,7 @@ mod tests {
             let ack = ShardAck {
                 shard: ShardId(0),
                 assigned_version: 1,
-                committed_us: CaptureTime::from_secs(70),
+                committed: CaptureTime::from_secs(70),
                 refused,
                 is_paused: false,
             };

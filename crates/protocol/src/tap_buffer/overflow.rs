@@ -12,11 +12,10 @@ use super::shard_queue::ShardQueue;
 /// The highest of the shards that trail at least half as far as the last one.
 ///
 /// In an outage those are all of them. If only some stand still, their backlog must not crowd out the shards that go on.
-pub(super) fn shard_to_give_up(queues: &[ShardQueue], captured_us: Range<CaptureTime>) -> Option<usize> {
-    let lag_us =
-        |queue: &ShardQueue| captured_us.end.saturating_since(queue.committed_us.max(captured_us.start));
-    let most_us = queues.iter().filter(|queue| queue.can_drop()).map(lag_us).max()?;
-    queues.iter().rposition(|queue| queue.can_drop() && lag_us(queue) >= most_us / 2)
+pub(super) fn shard_to_give_up(queues: &[ShardQueue], captured: Range<CaptureTime>) -> Option<usize> {
+    let lag = |queue: &ShardQueue| captured.end.saturating_since(queue.committed.max(captured.start));
+    let most = queues.iter().filter(|queue| queue.can_drop()).map(lag).max()?;
+    queues.iter().rposition(|queue| queue.can_drop() && lag(queue) >= most / 2)
 }
 
 #[cfg(test)]
@@ -33,19 +32,19 @@ mod tests {
 
     /// The shards of which a buffer of 100 kB drops slices. The cluster commits all but the `stalled` ones at once.
     fn given_up(slice_bytes: [usize; 4], stalled: &[u16], seconds: u64) -> Vec<u16> {
-        let hello = Hello { feed: 1, live: true, shards: 4, step_us: SECOND, span: None };
+        let hello = Hello { feed: 1, live: true, shards: 4, step: SECOND, span: None };
         let node = NodeAddress { name: "n".into(), address: "n".into() };
         let mut buffer = TapBuffer::new(hello, vec![node], Capacity::fixed(100_000));
         buffer.handle_connected(0);
         for second in 0..seconds {
             let slice = |(shard, bytes)| Slice { shard, packets: 1, bytes: vec![0; bytes].into() };
             let slices = (0..).zip(slice_bytes).map(slice).collect();
-            let (from_us, to_us) = (CaptureTime::from_secs(second), CaptureTime::from_secs(second + 1));
-            buffer.push(Batch { from_us, to_us, slices, ..Batch::default() }, SteadyTime::ZERO);
+            let (from, to) = (CaptureTime::from_secs(second), CaptureTime::from_secs(second + 1));
+            buffer.push(Batch { from, to, slices, ..Batch::default() }, SteadyTime::ZERO);
             let acks = (0..4).filter(|shard| !stalled.contains(shard)).map(|shard| ShardAck {
                 shard: ShardId(shard),
                 assigned_version: 1,
-                committed_us: to_us,
+                committed: to,
                 refused: Spans::default(),
                 is_paused: false,
             });

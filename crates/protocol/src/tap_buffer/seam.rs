@@ -22,26 +22,26 @@ pub(super) struct Seam {
 }
 
 impl Seam {
-    pub fn add_own(&mut self, Tally { end_us, packets }: Tally) {
-        self.own.insert(end_us, packets);
+    pub fn add_own(&mut self, Tally { end, packets }: Tally) {
+        self.own.insert(end, packets);
         if self.own.len() > OWN_KEPT {
             self.own.pop_first();
         }
     }
 
     pub fn add_predecessors(&mut self, tallies: &[Tally]) {
-        self.predecessors.extend(tallies.iter().map(|tally| (tally.end_us, tally.packets)));
+        self.predecessors.extend(tallies.iter().map(|tally| (tally.end, tally.packets)));
     }
 
     /// The end of the next batch on which the two differ.
     pub fn poll_mismatch(&mut self) -> Option<CaptureTime> {
-        let captured_us = *self.own.last_key_value()?.0;
+        let captured = *self.own.last_key_value()?.0;
         loop {
-            let next = self.predecessors.first_entry().filter(|next| *next.key() <= captured_us)?;
-            let (end_us, packets) = next.remove_entry();
+            let next = self.predecessors.first_entry().filter(|next| *next.key() <= captured)?;
+            let (end, packets) = next.remove_entry();
             // A quiet step may be part of a longer batch.
-            if self.own.get(&end_us).copied().unwrap_or(0) != packets {
-                return Some(end_us);
+            if self.own.get(&end).copied().unwrap_or(0) != packets {
+                return Some(end);
             }
         }
     }

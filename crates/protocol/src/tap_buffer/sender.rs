@@ -1,7 +1,7 @@
 //! Sends one node its shards' slices over one link: it asks for turns, and fills them with data messages.
 
 use crosstap_slice::Grid;
-use crosstap_timing::{CaptureTime, MICROSECOND, Micros, ROUND_TRIP_US};
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros, ROUND_TRIP};
 
 use super::shard_queue::ShardQueue;
 use crate::ids::ShardId;
@@ -20,7 +20,7 @@ pub(super) struct Sender {
     /// In order.
     shards: Vec<ShardId>,
     /// No shard lacks time before this. It spares each heartbeat of an idle link a walk through the shards' queues.
-    caught_up_us: CaptureTime,
+    caught_up: CaptureTime,
     /// What it has asked for since its last turn.
     asked: Option<Place>,
     /// Whether the node has said that the turn has to wait.
@@ -28,7 +28,7 @@ pub(super) struct Sender {
     turn: Option<Turn>,
     standing: Turn,
     /// The shortest wait for a turn, apart from the empty one that begins a link.
-    least_wait_us: Option<Micros>,
+    least_wait: Option<Micros>,
 }
 
 impl Sender {
@@ -37,7 +37,7 @@ impl Sender {
     }
 
     pub fn add(&mut self, shard: ShardId) {
-        self.caught_up_us = CaptureTime::ZERO;
+        self.caught_up = CaptureTime::ZERO;
         self.shards.insert(self.shards.partition_point(|&other| other < shard), shard);
     }
 
@@ -53,58 +53,58 @@ impl Sender {
         self.is_waiting = true;
     }
 
-    pub fn handle_turn(&mut self, turn: Turn, waited_us: Micros) {
+    pub fn handle_turn(&mut self, turn: Turn, waited: Micros) {
         if !turn.is_over() {
-            self.least_wait_us = Some(self.least_wait_us.map_or(waited_us, |us| us.min(waited_us)));
+            self.least_wait = Some(self.least_wait.map_or(waited, |duration| duration.min(waited)));
         }
         (self.asked, self.is_waiting, self.turn) = (None, false, Some(turn));
     }
 
     /// The part of each wait that is put down to distance.
-    pub fn round_trip_us(&self) -> Micros {
-        self.least_wait_us.map_or(Micros::ZERO, |us| us.min(ROUND_TRIP_US))
+    pub fn round_trip(&self) -> Micros {
+        self.least_wait.map_or(Micros::ZERO, |duration| duration.min(ROUND_TRIP))
     }
 
     pub fn handle_standing(&mut self, more: Turn) {
         self.standing.extend(more);
     }
 
-    /// The start of the oldest step before `until_us` that one of the shards lacks, or else `until_us`.
-    pub fn sent_us(&self, queues: &[ShardQueue], until_us: CaptureTime) -> CaptureTime {
-        self.first_unsent(queues, until_us).map_or(until_us, |(step_start_us, _)| step_start_us)
+    /// The start of the oldest step before `until` that one of the shards lacks, or else `until`.
+    pub fn sent(&self, queues: &[ShardQueue], until: CaptureTime) -> CaptureTime {
+        self.first_unsent(queues, until).map_or(until, |(step_start, _)| step_start)
     }
 
-    /// The next message towards sending the time before `until_us`. The oldest step goes first, and so do resends.
+    /// The next message towards sending the time before `until`. The oldest step goes first, and so do resends.
     pub fn poll(
         &mut self,
         queues: &mut [ShardQueue],
-        until_us: CaptureTime,
-        settled_us: CaptureTime,
+        until: CaptureTime,
+        settled: CaptureTime,
         grid: Grid,
     ) -> Option<ToNode> {
         let turn = self.turn.take();
-        let first = self.first_unsent(queues, until_us);
-        self.caught_up_us = first.map_or(until_us, |(step_start_us, _)| step_start_us);
+        let first = self.first_unsent(queues, until);
+        self.caught_up = first.map_or(until, |(step_start, _)| step_start);
         let first = first.filter(|_| !turn.is_some_and(Turn::is_over));
-        let Some(from @ (step_start_us, _)) = first else { return turn.map(|_| ToNode::Yield) };
+        let Some(from @ (step_start, _)) = first else { return turn.map(|_| ToNode::Yield) };
         if turn.is_none() {
             // It asks anew after a takeover, since the node then lacks older slices and may be waiting for just those.
             if self.asked == Some(from) {
                 return None;
             }
-            let step_bytes = self.step_bytes(queues, step_start_us);
+            let step_bytes = self.step_bytes(queues, step_start);
             // Once it has asked, the node counts all data against the turn that it may have sent already.
             if self.asked.is_some() || !self.standing.covers(step_bytes) {
                 self.asked = Some(from);
                 return Some(ToNode::Ask(Ask {
                     from,
                     step_bytes,
-                    has_more: grid.floor(until_us - MICROSECOND) > step_start_us,
+                    has_more: grid.floor(until - MICROSECOND) > step_start,
                 }));
             }
         }
-        let parts = self.next_parts(queues, step_start_us, until_us, turn.unwrap_or(self.standing));
-        let data = Data { step_start_us, settled_us, parts };
+        let parts = self.next_parts(queues, step_start, until, turn.unwrap_or(self.standing));
+        let data = Data { step_start, settled, parts };
         match turn {
             Some(turn) => self.turn = Some(turn.after(&data)).filter(|rest| !rest.is_over()),
             None => self.standing = self.standing.after(&data),
@@ -113,25 +113,25 @@ impl Sender {
     }
 
     /// The cost of what the shards lack of the step.
-    fn step_bytes(&self, queues: &[ShardQueue], step_start_us: CaptureTime) -> u64 {
+    fn step_bytes(&self, queues: &[ShardQueue], step_start: CaptureTime) -> u64 {
         let queues = self.shards.iter().map(|shard| &queues[shard.index()]);
-        queues.filter(|queue| queue.sent_us == step_start_us).map(ShardQueue::next_cost_bytes).sum()
+        queues.filter(|queue| queue.sent == step_start).map(ShardQueue::next_cost_bytes).sum()
     }
 
-    fn first_unsent(&self, queues: &[ShardQueue], until_us: CaptureTime) -> Option<Place> {
-        if until_us <= self.caught_up_us {
+    fn first_unsent(&self, queues: &[ShardQueue], until: CaptureTime) -> Option<Place> {
+        if until <= self.caught_up {
             return None;
         }
-        let places = self.shards.iter().map(|&shard| (queues[shard.index()].sent_us, shard));
-        places.min().filter(|&(step_start_us, _)| step_start_us < until_us)
+        let places = self.shards.iter().map(|&shard| (queues[shard.index()].sent, shard));
+        places.min().filter(|&(step_start, _)| step_start < until)
     }
 
     /// One message's worth of the step.
     fn next_parts(
         &self,
         queues: &mut [ShardQueue],
-        step_start_us: CaptureTime,
-        until_us: CaptureTime,
+        step_start: CaptureTime,
+        until: CaptureTime,
         turn: Turn,
     ) -> Vec<Part> {
         let (mut parts, mut bytes, mut cost_bytes) = (Vec::new(), 0, 0);
@@ -139,8 +139,8 @@ impl Sender {
             let queue = &mut queues[shard.index()];
             let has_its_share = parts.len() * MESSAGES_PER_STEP >= self.shards.len();
             let most_bytes = if has_its_share { SMALL_MESSAGE_BYTES } else { MESSAGE_BYTES };
-            if queue.sent_us == step_start_us && bytes < most_bytes && cost_bytes < turn.left_bytes() {
-                let part = queue.next_part(shard, until_us);
+            if queue.sent == step_start && bytes < most_bytes && cost_bytes < turn.left_bytes() {
+                let part = queue.next_part(shard, until);
                 (bytes, cost_bytes) = (bytes + part.slice.len(), cost_bytes + part.cost_bytes());
                 parts.push(part);
             }

@@ -19,7 +19,7 @@ impl TapBuffer {
     /// anything else. `host` is that of the agent's [`ClockId`](crate::clock::ClockId).
     pub fn hold(&mut self, host: u64) {
         assert!(
-            self.hello.live && self.captured_us == CaptureTime::ZERO,
+            self.hello.live && self.captured == CaptureTime::ZERO,
             "only a live feed can hold, and from its start"
         );
         (self.hold, self.seam, self.is_holding) = (Some(Hold::new(host)), Some(Seam::default()), true);
@@ -35,15 +35,15 @@ impl TapBuffer {
     }
 
     /// From when on a successor that no node has welcomed yet has every packet.
-    pub fn holds_from_us(&self) -> Option<CaptureTime> {
-        self.hold.as_ref()?.whole_from_us()
+    pub fn holds_from(&self) -> Option<CaptureTime> {
+        self.hold.as_ref()?.whole_from()
     }
 
     /// For how long a successor can hold its traffic, at the mean rate of what it holds now. `None` if that is nothing.
-    pub fn can_hold_us(&self) -> Option<Micros> {
-        let held_us = self.captured_us - self.oldest_us()?;
-        let most_us = u128::from(held_us.as_micros()) * u128::from(self.hold_limit_bytes())
-            / u128::from(self.held_bytes);
+    pub fn can_hold(&self) -> Option<Micros> {
+        let held = self.captured - self.oldest()?;
+        let most_us =
+            u128::from(held.as_micros()) * u128::from(self.hold_limit_bytes()) / u128::from(self.held_bytes);
         Some(most_us.try_into().map_or(Micros::MAX, Micros::from_micros))
     }
 
@@ -59,25 +59,25 @@ impl TapBuffer {
     }
 
     /// If a successor has replaced this agent, from when on that one has every packet.
-    pub fn replaced_from_us(&self) -> Option<CaptureTime> {
-        self.replaced_from_us
+    pub fn replaced_from(&self) -> Option<CaptureTime> {
+        self.replaced_from
     }
 
-    /// Lets go of the slices from `from_us` on, which the tap's other agent delivers. Call it only at the agent's end.
-    pub fn leave_to_other_agent(&mut self, from_us: CaptureTime) {
-        self.release_overlap(from_us..CaptureTime::MAX);
+    /// Lets go of the slices from `from` on, which the tap's other agent delivers. Call it only at the agent's end.
+    pub fn leave_to_other_agent(&mut self, from: CaptureTime) {
+        self.release_overlap(from..CaptureTime::MAX);
     }
 
     /// Call it before the batch's slices are queued.
     pub(super) fn note_for_takeover(&mut self, batch: &Batch) {
-        let tally = Tally { end_us: batch.to_us, packets: batch.packets() };
+        let tally = Tally { end: batch.to, packets: batch.packets() };
         self.tally = self.hello.live.then_some(tally);
         self.seam.iter_mut().for_each(|seam| seam.add_own(tally));
         self.mark_mismatches();
         let Some(hold) = &mut self.hold else { return };
         hold.handle_batch(batch);
-        if self.was_busy && batch.from_us < self.first_frame_us {
-            hold.handle_lack(batch.to_us);
+        if self.was_busy && batch.from < self.first_frame {
+            hold.handle_lack(batch.to);
         }
     }
 
@@ -86,45 +86,45 @@ impl TapBuffer {
     pub(super) fn discard_oldest_held(&mut self) {
         while self.held_bytes > self.hold_limit_bytes()
             && let Some(hold) = &mut self.hold
-            && let Some(oldest_us) = self.queues.iter().filter_map(ShardQueue::oldest_us).min()
+            && let Some(oldest) = self.queues.iter().filter_map(ShardQueue::oldest).min()
         {
-            let until_us = (oldest_us + self.hello.step_us).min(self.captured_us);
-            hold.handle_lack(until_us);
-            self.queues.iter_mut().for_each(|queue| queue.gaps.insert(CaptureTime::ZERO..until_us));
-            self.release_overlap(CaptureTime::ZERO..until_us);
+            let until = (oldest + self.hello.step).min(self.captured);
+            hold.handle_lack(until);
+            self.queues.iter_mut().for_each(|queue| queue.gaps.insert(CaptureTime::ZERO..until));
+            self.release_overlap(CaptureTime::ZERO..until);
         }
     }
 
-    /// A node has welcomed the feed. The shards have had its predecessor's packets from `fed_from_us` on, if it had one.
-    pub(super) fn end_hold(&mut self, fed_from_us: Option<CaptureTime>) {
+    /// A node has welcomed the feed. The shards have had its predecessor's packets from `fed_from` on, if it had one.
+    pub(super) fn end_hold(&mut self, fed_from: Option<CaptureTime>) {
         let Some(hold) = self.hold.take() else { return };
-        self.overlap_from_us = fed_from_us.unwrap_or(CaptureTime::MAX).max(hold.beside_from_us());
+        self.overlap_from = fed_from.unwrap_or(CaptureTime::MAX).max(hold.beside_from());
         // Two clocks put many frames into different batches, whose tallies may agree by chance. Each shard changes
         // feeds where the predecessor's slices end, which can be a batch ahead of this agent's.
         if hold.has_other_clock() {
-            let present_us = self.captured_us + self.source_delay_us + self.hello.step_us;
-            let until_us = Grid::new(self.hello.step_us).ceil(present_us) + self.hello.step_us;
-            self.queues.iter_mut().for_each(|queue| queue.gaps.insert(CaptureTime::ZERO..until_us));
+            let present = self.captured + self.source_delay + self.hello.step;
+            let until = Grid::new(self.hello.step).ceil(present) + self.hello.step;
+            self.queues.iter_mut().for_each(|queue| queue.gaps.insert(CaptureTime::ZERO..until));
         }
     }
 
     /// Declares a gap at the end of each batch in which the predecessor had other packets.
     pub(super) fn mark_mismatches(&mut self) {
-        while let Some(line_us) = self.seam.as_mut().and_then(Seam::poll_mismatch) {
-            self.queues.iter_mut().for_each(|queue| queue.gaps.insert(line_us..line_us + MICROSECOND));
+        while let Some(line) = self.seam.as_mut().and_then(Seam::poll_mismatch) {
+            self.queues.iter_mut().for_each(|queue| queue.gaps.insert(line..line + MICROSECOND));
         }
     }
 
-    fn release_overlap(&mut self, span_us: std::ops::Range<CaptureTime>) {
+    fn release_overlap(&mut self, span: std::ops::Range<CaptureTime>) {
         for shard in 0..self.queues.len() {
-            while let Some(ack) = self.queues[shard].pop_overlap(&span_us) {
+            while let Some(ack) = self.queues[shard].pop_overlap(&span) {
                 self.record_ack(ack);
             }
         }
     }
 
-    fn oldest_us(&self) -> Option<CaptureTime> {
-        self.queues.iter().filter_map(ShardQueue::oldest_us).min()
+    fn oldest(&self) -> Option<CaptureTime> {
+        self.queues.iter().filter_map(ShardQueue::oldest).min()
     }
 
     fn hold_limit_bytes(&self) -> u64 {

@@ -86,13 +86,13 @@ impl Way<'_> {
         new_bytes.saturating_add(self.own.gap_bytes.unwrap_or(0))
     }
 
-    fn lasted_us(&self) -> Micros {
-        self.record.last_seen_us.saturating_since(self.record.first_seen_us)
+    fn lasted(&self) -> Micros {
+        self.record.last_seen.saturating_since(self.record.first_seen)
     }
 
     /// What it sent in an average round trip, if it is a long transfer.
     fn flight_bytes(&self) -> Option<u64> {
-        let round_trips = self.lasted_us().as_micros() as f64 / f64::from(self.record.rtt_mean_us?.max(1));
+        let round_trips = self.lasted().as_micros() as f64 / f64::from(self.record.rtt_mean_us?.max(1));
         let flight_bytes = (self.data_bytes() as f64 / round_trips) as u64;
         (round_trips >= LEAST_ROUND_TRIPS && flight_bytes >= LEAST_WINDOW_BYTES).then_some(flight_bytes)
     }
@@ -100,10 +100,10 @@ impl Way<'_> {
     fn volume(&self) -> String {
         let packets = counted(self.own.packets, "packet");
         let data = self.data_bytes();
-        match (data, self.lasted_us()) {
+        match (data, self.lasted()) {
             (0, _) => format!("{packets} without data."),
             (_, Micros::ZERO) => format!("{} in {packets}.", bytes(data)),
-            (_, time_us) => format!("{} in {packets}, at {} on average.", bytes(data), rate(data, time_us)),
+            (_, time) => format!("{} in {packets}, at {} on average.", bytes(data), rate(data, time)),
         }
     }
 

@@ -71,16 +71,16 @@ fn tap_names(taps: &[TapId], labels: &Labels) -> String {
     listed(&Vec::from_iter(labels.sorted_by_name(taps).into_iter().map(|tap| labels.tap_name(tap))))
 }
 
-fn moment(time_us: CaptureTime) -> String {
-    Value::Time(time_us.floor(SECOND)).for_table().replace('T', " ").replace('Z', " UTC")
+fn moment(time: CaptureTime) -> String {
+    Value::Time(time.floor(SECOND)).for_table().replace('T', " ").replace('Z', " UTC")
 }
 
 /// How it began and ended.
 fn course(record: &Record, is_held: bool) -> Vec<String> {
-    let lasted = time(record.last_seen_us.saturating_since(record.first_seen_us).as_micros());
-    let beginning = match (record.resumed_from_us, record.handshake) {
-        (Some(since_us), _) => {
-            &format!("It began at {}, and these figures are only of a later part.", moment(since_us))
+    let lasted = time(record.last_seen.saturating_since(record.first_seen).as_micros());
+    let beginning = match (record.resumed_from, record.handshake) {
+        (Some(since), _) => {
+            &format!("It began at {}, and these figures are only of a later part.", moment(since))
         }
         (_, Handshake::Complete) => "The handshake completed.",
         (_, Handshake::Inferred) => "The handshake completed, though not all of it was seen.",
@@ -106,7 +106,7 @@ fn course(record: &Record, is_held: bool) -> Vec<String> {
         Path::OneWay => Some("Both ends sent packets, but the taps saw only one's."),
         Path::Symmetric | Path::NoReply => None,
     };
-    let seen = format!("Seen from {}, for {lasted}.", moment(record.first_seen_us));
+    let seen = format!("Seen from {}, for {lasted}.", moment(record.first_seen));
     [Some(&*seen), Some(beginning), ending, roles, path].into_iter().flatten().map(String::from).collect()
 }
 

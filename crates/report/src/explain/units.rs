@@ -19,8 +19,8 @@ pub fn bytes(count: u64) -> String {
     scaled(count as f64, &["B", "kB", "MB", "GB", "TB"])
 }
 
-pub fn rate(bytes: u64, time_us: Micros) -> String {
-    scaled(bytes as f64 * 8e6 / time_us.as_micros() as f64, &["bit/s", "kbit/s", "Mbit/s", "Gbit/s"])
+pub fn rate(bytes: u64, time: Micros) -> String {
+    scaled(bytes as f64 * 8e6 / time.as_micros() as f64, &["bit/s", "kbit/s", "Mbit/s", "Gbit/s"])
 }
 
 pub fn time(time_us: impl Into<u64>) -> String {

@@ -22,8 +22,8 @@ pub fn combine(pieces: &[Record]) -> Record {
         server: first.server,
         roles_guessed: first.roles_guessed,
         client_isn: each().find_map(|piece| piece.client_isn),
-        first_seen_us: first.first_seen_us,
-        last_seen_us: each().map(|piece| piece.last_seen_us).fold(CaptureTime::ZERO, CaptureTime::max),
+        first_seen: first.first_seen,
+        last_seen: each().map(|piece| piece.last_seen).fold(CaptureTime::ZERO, CaptureTime::max),
         handshake,
         ending: last.ending,
         path,
@@ -40,7 +40,7 @@ pub fn combine(pieces: &[Record]) -> Record {
         rtt_taps: quickest.and_then(|piece| piece.rtt_taps),
         c2s,
         s2c,
-        resumed_from_us: first.resumed_from_us,
+        resumed_from: first.resumed_from,
     }
 }
 

@@ -17,27 +17,27 @@ pub struct Piece {
     pub is_version_1: bool,
     /// What the pieces of a connection have in common: its family is its endpoints and this beginning. Version 1 does
     /// not say, so all connections of a key that may have begun there are one family.
-    pub began_us: Option<CaptureTime>,
+    pub began: Option<CaptureTime>,
     /// Its family's.
     pub digest: u64,
 }
 
 impl Piece {
-    pub fn new(record: Record, is_version_1: bool, version_1_reach_us: CaptureTime) -> Piece {
-        let began_us = Some(began_us(&record)).filter(|&us| !is_version_1 && us >= version_1_reach_us);
+    pub fn new(record: Record, is_version_1: bool, version_1_reach: CaptureTime) -> Piece {
+        let began = Some(began(&record)).filter(|&time| !is_version_1 && time >= version_1_reach);
         let mut hasher = DefaultHasher::new();
-        (began_us, endpoints(&record)).hash(&mut hasher);
-        Piece { digest: hasher.finish(), record, is_version_1, began_us }
+        (began, endpoints(&record)).hash(&mut hasher);
+        Piece { digest: hasher.finish(), record, is_version_1, began }
     }
 
     /// Whether it is sure to have no piece before it.
     pub fn is_first(&self) -> bool {
-        self.began_us.is_some() && self.record.resumed_from_us.is_none()
+        self.began.is_some() && self.record.resumed_from.is_none()
     }
 }
 
-fn began_us(record: &Record) -> CaptureTime {
-    record.resumed_from_us.unwrap_or(record.first_seen_us)
+fn began(record: &Record) -> CaptureTime {
+    record.resumed_from.unwrap_or(record.first_seen)
 }
 
 pub fn endpoints(record: &Record) -> [SocketAddr; 2] {
@@ -48,14 +48,14 @@ pub fn endpoints(record: &Record) -> [SocketAddr; 2] {
 struct Packed {
     digest: u64,
     /// Its family's, or 0.
-    began_us: CaptureTime,
+    began: CaptureTime,
     bytes: Box<[u8]>,
 }
 
 impl Packed {
     fn unpack(self) -> Piece {
-        let (record, is_version_1, began_us) = postcard::from_bytes(&self.bytes).expect("it was packed here");
-        Piece { record, is_version_1, began_us, digest: self.digest }
+        let (record, is_version_1, began) = postcard::from_bytes(&self.bytes).expect("it was packed here");
+        Piece { record, is_version_1, began, digest: self.digest }
     }
 }
 
@@ -95,10 +95,10 @@ impl Held {
         }
         self.digests.insert(piece.digest);
         self.scratch.clear();
-        postcard::to_io(&(&piece.record, piece.is_version_1, piece.began_us), &mut self.scratch)
+        postcard::to_io(&(&piece.record, piece.is_version_1, piece.began), &mut self.scratch)
             .expect("memory takes any record");
-        let began_us = piece.began_us.unwrap_or(CaptureTime::ZERO);
-        self.pieces.push(Packed { digest: piece.digest, began_us, bytes: self.scratch[..].into() });
+        let began = piece.began.unwrap_or(CaptureTime::ZERO);
+        self.pieces.push(Packed { digest: piece.digest, began, bytes: self.scratch[..].into() });
     }
 
     /// With more than `most` pieces, it narrows its share until about three quarters of that are left.
@@ -115,7 +115,7 @@ impl Held {
     /// Each connection's pieces, in time order and with the same roles.
     pub fn take_connections(&mut self) -> impl Iterator<Item = Vec<Record>> + use<> {
         let mut packed = std::mem::take(&mut self.pieces);
-        packed.sort_unstable_by_key(|piece| (piece.began_us, piece.digest));
+        packed.sort_unstable_by_key(|piece| (piece.began, piece.digest));
         let mut packed = packed.into_iter().peekable();
         let alike = std::iter::from_fn(move || {
             let digest = packed.peek()?.digest;
@@ -132,13 +132,13 @@ impl Held {
 /// Sorts pieces into their connections.
 fn connections(mut pieces: Vec<Piece>) -> Vec<Vec<Record>> {
     pieces.sort_unstable_by_key(|Piece { record, .. }| {
-        (endpoints(record), began_us(record), record.first_seen_us, record.last_seen_us)
+        (endpoints(record), began(record), record.first_seen, record.last_seen)
     });
     let connections = pieces.chunk_by(|Piece { record: previous, is_version_1, .. }, next| {
         endpoints(previous) == endpoints(&next.record)
             && match is_version_1 {
                 true => version_1::continues(previous, next),
-                false => began_us(previous) == began_us(&next.record),
+                false => began(previous) == began(&next.record),
             }
     });
     let records = |pieces: &[Piece]| {

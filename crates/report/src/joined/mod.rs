@@ -56,12 +56,12 @@ pub async fn find_connections(
     each: impl FnMut(Joined) -> ControlFlow<()>,
 ) -> Result<Vec<Problem>, ReportError> {
     filter.check()?;
-    let margin_us = u64::try_from(limits.margin.as_micros()).map_or(Micros::MAX, Micros::from_micros);
-    let last_seen = filter.last_seen(margin_us);
+    let margin = u64::try_from(limits.margin.as_micros()).map_or(Micros::MAX, Micros::from_micros);
+    let last_seen = filter.last_seen(margin);
     let mut reader = Reader {
         store,
         filter: RecordFilter { time: last_seen, ..filter.clone() },
-        version_1_reach_us: store.version_1_reach_us().await?,
+        version_1_reach: store.version_1_reach().await?,
         read: last_seen,
         problems: Vec::new(),
     };
@@ -69,7 +69,7 @@ pub async fn find_connections(
     let mut next_digest = Some(0);
     while let Some(first_digest) = next_digest {
         let mut held = Held::new(first_digest..=u64::MAX);
-        reader.gather_later_pieces(&mut held, limits.held_pieces, margin_us).await?;
+        reader.gather_later_pieces(&mut held, limits.held_pieces, margin).await?;
         if reader.pass_on(&mut held, &mut output).await?.is_break() {
             return Ok(reader.problems);
         }
@@ -125,7 +125,7 @@ struct Reader<'a> {
     store: &'a dyn RecordStore,
     /// Its range is of `last_seen`.
     filter: RecordFilter,
-    version_1_reach_us: CaptureTime,
+    version_1_reach: CaptureTime,
     /// Covers all that has been read.
     read: TimeRange,
     problems: Vec<Problem>,
@@ -144,34 +144,30 @@ impl Reader<'_> {
         &mut self,
         held: &mut Held,
         most: usize,
-        margin_us: Micros,
+        margin: Micros,
     ) -> Result<(), SinkError> {
-        let TimeRange { from_us, to_us } = self.filter.time;
+        let TimeRange { from, to } = self.filter.time;
         let hold_if = |wanted| if wanted { Choice::Hold } else { Choice::Skip };
         // The earliest beginning of a connection with a piece before the range, and of any. No ending rules a later
         // piece out: a FIN that only its ACK proved may come again.
-        let (mut resumed_us, mut open_us) = (CaptureTime::MAX, CaptureTime::MAX);
+        let (mut resumed, mut open) = (CaptureTime::MAX, CaptureTime::MAX);
         self.scan(self.filter.time, held, most, |piece, _, _| {
-            let began_us = piece.began_us.unwrap_or(CaptureTime::ZERO);
+            let began = piece.began.unwrap_or(CaptureTime::ZERO);
             if !piece.is_first() {
-                resumed_us = resumed_us.min(began_us);
+                resumed = resumed.min(began);
             }
-            open_us = open_us.min(began_us);
+            open = open.min(began);
             hold_if(!piece.is_first())
         })
         .await?;
-        if let Some(from_us) = from_us {
-            let before = TimeRange {
-                from_us: Some(resumed_us.max(from_us.saturating_sub(margin_us))),
-                to_us: Some(from_us),
-            };
+        if let Some(from) = from {
+            let before = TimeRange { from: Some(resumed.max(from.saturating_sub(margin))), to: Some(from) };
             self.scan(before, held, most, |piece, held, _| hold_if(held.has_family_of(piece))).await?;
         }
-        if let Some(to_us) = to_us.filter(|&to_us| open_us < to_us) {
-            let after = TimeRange { from_us: Some(to_us), to_us: to_us.checked_add(margin_us) };
+        if let Some(to) = to.filter(|&to| open < to) {
+            let after = TimeRange { from: Some(to), to: to.checked_add(margin) };
             self.scan(after, held, most, |piece, held, _| {
-                let resumes =
-                    piece.record.resumed_from_us.is_some_and(|began_us| (open_us..to_us).contains(&began_us));
+                let resumes = piece.record.resumed_from.is_some_and(|began| (open..to).contains(&began));
                 hold_if(resumes || held.has_family_of(piece))
             })
             .await?;
@@ -213,8 +209,8 @@ impl Reader<'_> {
         if time.is_backwards() {
             return Ok(());
         }
-        self.read.from_us = self.read.from_us.min(time.from_us);
-        self.read.to_us = self.read.to_us.zip(time.to_us).map(|(read_us, to_us)| read_us.max(to_us));
+        self.read.from = self.read.from.min(time.from);
+        self.read.to = self.read.to.zip(time.to).map(|(read, to)| read.max(to));
         let RecordFilter { addresses, endpoints, port, .. } = self.filter.clone();
         let filter = RecordFilter { addresses, endpoints, port, time, ..RecordFilter::default() };
         let mut search = self.store.search(filter);
@@ -228,7 +224,7 @@ impl Reader<'_> {
                 cause: FormatError::damaged("it names too many taps"),
             })?;
             for record in found.records {
-                let piece = Piece::new(record, found.is_version_1, self.version_1_reach_us);
+                let piece = Piece::new(record, found.is_version_1, self.version_1_reach);
                 if held.share.contains(&piece.digest) {
                     match choose(&piece, held, &found.labels) {
                         Choice::Hold => held.add(piece, &tap_ids),

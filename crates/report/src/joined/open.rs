@@ -40,7 +40,7 @@ impl OpenPieces {
     ) -> Vec<String> {
         let OpenPieces { records, labels } = self;
         let (later, first): (Vec<_>, _) =
-            records.into_iter().partition(|record| record.resumed_from_us.is_some());
+            records.into_iter().partition(|record| record.resumed_from.is_some());
         let tap_ids: Vec<_> = (0..labels.tap_count() as TapId).collect();
         let mut held = Held::new(0..=u64::MAX);
         held.labels = labels;
@@ -75,29 +75,24 @@ async fn hold_earlier(
     later: &[Record],
     held: &mut Held,
 ) -> Result<Option<Vec<Problem>>, SinkError> {
-    let Some(to_us) = later.iter().map(|record| record.first_seen_us).max() else {
+    let Some(to) = later.iter().map(|record| record.first_seen).max() else {
         return Ok(Some(Vec::new()));
     };
-    let time = TimeRange {
-        from_us: later.iter().filter_map(|record| record.resumed_from_us).min(),
-        to_us: Some(to_us),
-    };
-    let resumed_at_us: HashMap<_, _> = later
-        .iter()
-        .map(|record| ((endpoints(record), record.resumed_from_us), record.first_seen_us))
-        .collect();
+    let time = TimeRange { from: later.iter().filter_map(|record| record.resumed_from).min(), to: Some(to) };
+    let resumed_at: HashMap<_, _> =
+        later.iter().map(|record| ((endpoints(record), record.resumed_from), record.first_seen)).collect();
     let mut reader = Reader {
         store: sink,
         filter: filter.clone(),
-        version_1_reach_us: CaptureTime::ZERO,
+        version_1_reach: CaptureTime::ZERO,
         read: time,
         problems: Vec::new(),
     };
     let mut count = 0;
     let choose = |piece: &Piece, _: &Held, _: &Labels| {
         // The sink may have the open piece too, if it was exported early or has closed meanwhile.
-        let resumed_at_us = resumed_at_us.get(&(endpoints(&piece.record), piece.began_us));
-        if resumed_at_us.is_none_or(|&at_us| at_us <= piece.record.last_seen_us) {
+        let resumed_at = resumed_at.get(&(endpoints(&piece.record), piece.began));
+        if resumed_at.is_none_or(|&at| at <= piece.record.last_seen) {
             return Choice::Skip;
         }
         count += 1;

@@ -14,12 +14,12 @@ use super::held::Piece;
 /// How far a piece's first sequence number may lie from the last one of the piece before it.
 const NEAR_BYTES: u32 = 1 << 20;
 /// The longest silence across the upgrade. Without a limit, every look-up would have to read all of version 1.
-const MAX_SILENCE_US: Micros = MINUTE.times(60);
+const MAX_SILENCE: Micros = MINUTE.times(60);
 
 /// A connection that began at this time or later continues no record of version 1.
-pub async fn reach_us(sink: &Sink) -> Result<CaptureTime, SinkError> {
+pub async fn reach(sink: &Sink) -> Result<CaptureTime, SinkError> {
     /// For the files that the search passes over, and that end a little later.
-    const SLACK_US: Micros = MINUTE.times(5);
+    const SLACK: Micros = MINUTE.times(5);
     let mut ends = Vec::new();
     for root in [RECORDS, LONG_RECORDS] {
         // Its files are the oldest, so bisection finds the last of them.
@@ -33,7 +33,7 @@ pub async fn reach_us(sink: &Sink) -> Result<CaptureTime, SinkError> {
         // The minute of the upgrade has files of both releases, in any order.
         ends.extend(first_if_old(sink, root, minutes.start..u64::MAX, usize::MAX).await?.map(|(_, end)| end));
     }
-    Ok(ends.into_iter().max().map_or(CaptureTime::ZERO, |end| minute_start(end) + SLACK_US + MAX_SILENCE_US))
+    Ok(ends.into_iter().max().map_or(CaptureTime::ZERO, |end| minute_start(end) + SLACK + MAX_SILENCE))
 }
 
 /// The first of these minutes that has a readable file, if one of its first `writers` wrote version 1, and where
@@ -69,8 +69,8 @@ async fn first_if_old(
 /// Whether `next` goes on with the connection of `previous`, the record of version 1 before it on the same key.
 pub fn continues(previous: &Record, next: &Piece) -> bool {
     let Piece { record: next, is_version_1, .. } = next;
-    let is_soon = next.first_seen_us <= previous.last_seen_us.saturating_add(MAX_SILENCE_US);
-    if !is_version_1 && (!is_soon || next.resumed_from_us.is_some()) {
+    let is_soon = next.first_seen <= previous.last_seen.saturating_add(MAX_SILENCE);
+    if !is_version_1 && (!is_soon || next.resumed_from.is_some()) {
         return false;
     }
     let before = [previous.c2s.last_seq, previous.s2c.last_seq];

@@ -90,7 +90,7 @@ impl<'a> Line<'a> {
             Value::Flag(flag) => self.flag(*flag),
             Value::Number(number) => self.number(*number),
             Value::Decimal(decimal) => self.decimal(*decimal),
-            Value::Time(time_us) => self.time(time_us.as_micros().cast_signed()),
+            Value::Time(time) => self.time(time.as_micros().cast_signed()),
             Value::Text(text) => self.text(text),
             Value::List(items) => self.list(items.iter().map(String::as_str)),
         }

@@ -36,9 +36,9 @@ pub enum Value {
     List(Vec<String>),
 }
 
-fn serialize_time<S: Serializer>(time_us: &CaptureTime, serializer: S) -> Result<S::Ok, S::Error> {
+fn serialize_time<S: Serializer>(time: &CaptureTime, serializer: S) -> Result<S::Ok, S::Error> {
     let mut text = Vec::new();
-    time_text(&mut text, time_us.as_micros().cast_signed());
+    time_text(&mut text, time.as_micros().cast_signed());
     serializer.serialize_str(&String::from_utf8_lossy(&text))
 }
 

@@ -13,20 +13,20 @@ use crosstap_timing::{CaptureTime, MICROSECOND, MILLISECOND, MINUTE, SECOND};
 use crate::fixture::{Fixture, options};
 
 /// Friday, 2027-01-15 08:00.
-const START_US: CaptureTime = CaptureTime::from_secs(1_800_000_000);
+const START: CaptureTime = CaptureTime::from_secs(1_800_000_000);
 
 /// Traffic from 08:00 to 08:35 and from 12:00 to 12:05. Tap 2 is missing from 08:08 to 08:13, and the link from tap 0 to
 /// tap 1 is dead from 08:17 to 08:23. A shard is paused from 08:15 to 08:28.
 async fn morning() -> Fixture {
     let fixture = Fixture::empty();
     for (minute, records) in (0..35).chain(240..245).zip(fixture.records.chunks(100)) {
-        let (time_us, mut exporter) = (START_US + minute * MINUTE, Exporter::new(fixture.labels.clone()));
+        let (time, mut exporter) = (START + minute * MINUTE, Exporter::new(fixture.labels.clone()));
         for (record, turn) in records.iter().zip(0..) {
-            let last_seen_us = time_us + turn % 60 * SECOND;
-            let record = &Record { first_seen_us: time_us, last_seen_us, ..record.clone() };
+            let last_seen = time + turn % 60 * SECOND;
+            let record = &Record { first_seen: time, last_seen, ..record.clone() };
             let fate = match minute {
-                17..23 => Fate::Stopped { since_us: time_us },
-                _ => Fate::Crossed { until_us: last_seen_us },
+                17..23 => Fate::Stopped { since: time },
+                _ => Fate::Crossed { until: last_seen },
             };
             let passage = Passage { packets: 1, segments: 1, fate, ..Passage::between(0, 1) };
             let passages = [[passage][..].into(), Default::default()];
@@ -34,22 +34,22 @@ async fn morning() -> Fixture {
             exporter.book_links(&LinkBooking { record, passages, rtt: Default::default(), scope: None });
         }
         if (8..13).contains(&minute) {
-            exporter.note_gap(2, time_us..time_us + MINUTE);
+            exporter.note_gap(2, time..time + MINUTE);
         }
         if (15..28).contains(&minute) {
-            exporter.note_pause(PausedShard { shard: 3, of: 4 }, time_us..time_us + MINUTE);
+            exporter.note_pause(PausedShard { shard: 3, of: 4 }, time..time + MINUTE);
         }
         let tap = [TapHealth {
             tap: "dc3-tap01".into(),
             site: "dc3".into(),
-            lag_us: Some(minute * 7 % 31 * MILLISECOND),
-            gap_us: (minute.clamp(7, 12) - 7) * MINUTE,
+            lag: Some(minute * 7 % 31 * MILLISECOND),
+            gap: (minute.clamp(7, 12) - 7) * MINUTE,
             ..TapHealth::default()
         }];
         let drops = [(1, Drops { refused: minute, dropped: 2, is_told: true })].into();
         let mut files = seal(&format!("n1-0-1-{minute}"), vec![exporter.cut()]);
-        files.push(health_file("sample", time_us + MINUTE - MICROSECOND, &tap));
-        files.push(drops_file("drops", minute_of(time_us), [(&tap[0], &drops)]));
+        files.push(health_file("sample", time + MINUTE - MICROSECOND, &tap));
+        files.push(drops_file("drops", minute_of(time), [(&tap[0], &drops)]));
         fixture.publish(&files).await;
     }
     fixture
@@ -109,7 +109,7 @@ async fn late_and_abandoned_traffic_shows_once_the_writer_has_come_round() {
     let (fixture, mut digester) = (morning().await, Digester::default());
     let mut go_round = async || {
         for _ in 0..7 {
-            digester.step(&fixture.sink, minute_of(START_US) + 2000).await.unwrap();
+            digester.step(&fixture.sink, minute_of(START) + 2000).await.unwrap();
         }
     };
     let total =
@@ -127,7 +127,7 @@ async fn late_and_abandoned_traffic_shows_once_the_writer_has_come_round() {
     };
     assert_eq!(gain(total("").await, 0), gain(total(short).await, 1));
 
-    fixture.sink.put(&abandoned_path(minute_of(START_US)), "".into()).await.unwrap();
+    fixture.sink.put(&abandoned_path(minute_of(START)), "".into()).await.unwrap();
     go_round().await;
     assert!(before[0]["retransmitted_pct"].is_f64() && total("").await["retransmitted_pct"].is_null());
     assert_eq!(digests(&fixture).await.len(), 4 + 1 + 1);

@@ -20,12 +20,12 @@ fn download() -> Record {
         zero_windows: Some(0),
         ..Direction::default()
     };
-    let first_seen_us = parse_time("2027-01-15 08:00").unwrap();
+    let first_seen = parse_time("2027-01-15 08:00").unwrap();
     Record {
         client: "[2001:db8::7]:50000".parse().unwrap(),
         server: "[2001:db8:f::1]:443".parse().unwrap(),
-        first_seen_us,
-        last_seen_us: first_seen_us + 4 * SECOND,
+        first_seen,
+        last_seen: first_seen + 4 * SECOND,
         handshake: Handshake::Complete,
         ending: Ending::Idle,
         path: Path::Symmetric,

@@ -27,7 +27,7 @@ pub struct Fixture {
 impl Fixture {
     pub fn empty() -> Fixture {
         let mut maker = RecordMaker::new(3, TAPS);
-        (maker.spacing_us, maker.unanswered, maker.with_data, maker.partial) =
+        (maker.spacing, maker.unanswered, maker.with_data, maker.partial) =
             (40 * MILLISECOND, 0.4, 0.6, 0.05);
         let labels = Arc::new(Labels::new(maker.tap_names_and_sites(), PrefixGroups::parse(GROUPS).unwrap()));
         let dir = tempfile::tempdir().unwrap();

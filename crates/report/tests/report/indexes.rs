@@ -26,8 +26,7 @@ struct Commit {
 
 static COMMIT: LazyLock<Commit> = LazyLock::new(|| {
     let mut maker = RecordMaker::new(5, 12);
-    (maker.spacing_us, maker.unanswered, maker.with_data, maker.partial) =
-        (100 * MICROSECOND, 0.5, 0.6, 0.001);
+    (maker.spacing, maker.unanswered, maker.with_data, maker.partial) = (100 * MICROSECOND, 0.5, 0.6, 0.001);
     let labels = Arc::new(Labels::new(maker.tap_names_and_sites(), PrefixGroups::default()));
     let mut records: Vec<_> = maker.take(80_000).collect();
     records[12_345].client.set_ip(MAPPED.to_ipv6_mapped().into());

@@ -16,15 +16,15 @@ pub async fn sink_with_pieces() -> Fixture {
     let mut fixture = Fixture::empty();
     const APART: usize = 1400;
     for first in 0..APART {
-        let Record { client, server, client_isn, roles_guessed, first_seen_us, .. } = fixture.records[first];
+        let Record { client, server, client_isn, roles_guessed, first_seen, .. } = fixture.records[first];
         for later in (first + APART..).step_by(APART).take(first % 6) {
             fixture.records[later - APART].ending = Ending::Idle;
             let piece = &mut fixture.records[later];
             (piece.client, piece.server, piece.client_isn, piece.roles_guessed) =
                 (client, server, client_isn, roles_guessed);
             (piece.handshake, piece.handshake_rtt_us) = (Handshake::Midstream, None);
-            piece.first_seen_us = piece.first_seen_us.max(piece.last_seen_us - 10 * SECOND);
-            piece.resumed_from_us = Some(first_seen_us);
+            piece.first_seen = piece.first_seen.max(piece.last_seen - 10 * SECOND);
+            piece.resumed_from = Some(first_seen);
             if later % 5 < 2 {
                 // The handshake is still pending, or refused.
                 (piece.c2s.lost_before_tap, piece.s2c.lost_before_tap) = (None, None);
@@ -76,13 +76,13 @@ async fn three_pieces() -> Fixture {
     let is_lone_syn =
         |record: &&Record| record.handshake == Handshake::Unanswered && record.partial_reasons.is_empty();
     let mut first = fixture.records.iter().find(is_lone_syn).unwrap().clone();
-    (first.first_seen_us, first.last_seen_us) = (at(0), at(0) + SECOND);
+    (first.first_seen, first.last_seen) = (at(0), at(0) + SECOND);
     (first.c2s.taps, first.c2s.first_seq, first.c2s.retransmissions) =
         ([0].into_iter().collect(), Some(7), Some(4));
     let later = |minute, rtt_us: u32, rtt_samples, tap: u16, lost| {
         let mut piece =
-            Record { handshake: Handshake::Midstream, resumed_from_us: Some(at(0)), ..first.clone() };
-        (piece.first_seen_us, piece.last_seen_us) = (at(minute), at(minute) + SECOND);
+            Record { handshake: Handshake::Midstream, resumed_from: Some(at(0)), ..first.clone() };
+        (piece.first_seen, piece.last_seen) = (at(minute), at(minute) + SECOND);
         (piece.rtt_min_us, piece.rtt_mean_us, piece.rtt_max_us) =
             (Some(rtt_us), Some(rtt_us + 10), Some(rtt_us + 20));
         (piece.rtt_samples, piece.server_rtt_us, piece.rtt_taps) =
@@ -128,15 +128,14 @@ async fn each_column_follows_its_rule() {
 async fn a_piece_after_the_range_is_found_though_the_one_before_ended_as_closed() {
     let mut fixture = Fixture::empty();
     let is_closed = |record: &&Record| {
-        let is_whole = record.partial_reasons.is_empty() && record.resumed_from_us.is_none();
+        let is_whole = record.partial_reasons.is_empty() && record.resumed_from.is_none();
         is_whole && record.ending == Ending::Fin && !record.c2s.taps.is_empty() && !record.s2c.taps.is_empty()
     };
     let mut first = fixture.records.iter().find(is_closed).unwrap().clone();
-    let start_us = CaptureTime::from_secs(1_800_000_000);
-    (first.first_seen_us, first.last_seen_us) = (start_us, start_us + SECOND);
-    let mut again =
-        Record { handshake: Handshake::Midstream, resumed_from_us: Some(start_us), ..first.clone() };
-    (again.first_seen_us, again.last_seen_us) = (start_us + 90 * SECOND, start_us + 91 * SECOND);
+    let start = CaptureTime::from_secs(1_800_000_000);
+    (first.first_seen, first.last_seen) = (start, start + SECOND);
+    let mut again = Record { handshake: Handshake::Midstream, resumed_from: Some(start), ..first.clone() };
+    (again.first_seen, again.last_seen) = (start + 90 * SECOND, start + 91 * SECOND);
     fixture.records = vec![first, again];
     fixture.publish(&fixture.commits().concat()).await;
     let rows = joined_rows(&fixture, "--to 2027-01-15T08:01", JoinLimits::default()).await;
@@ -202,8 +201,8 @@ async fn version_1_is_found_behind_a_newer_file_of_its_minute() {
     let mut fixture = Fixture::upgraded();
     fixture.records.truncate(2);
     for (record, time) in fixture.records.iter_mut().zip(["00:00:30", "00:04:30"]) {
-        let time_us = crosstap_report::parse_time(&format!("2026-01-01 {time}")).unwrap();
-        (record.first_seen_us, record.last_seen_us) = (time_us, time_us);
+        let instant = crosstap_report::parse_time(&format!("2026-01-01 {time}")).unwrap();
+        (record.first_seen, record.last_seen) = (instant, instant);
     }
     let mut exporter = crosstap_export::Exporter::new(fixture.labels.clone());
     fixture.records.iter().for_each(|record| crosstap_testkit::PushWhole::push_whole(&mut exporter, record));
@@ -268,15 +267,8 @@ async fn a_sum_is_null_if_a_piece_in_which_that_side_sent_does_not_know_its_part
         (Path::NoReply, Direction::default(), json!(3)),
     ] {
         let first = Record { path: Path::Symmetric, c2s: seen(Some(0)), s2c: seen(Some(3)), ..first.clone() };
-        let (first_seen_us, resumed_from_us) = (first.last_seen_us + 60 * SECOND, Some(first.first_seen_us));
-        let later = Record {
-            path,
-            s2c,
-            first_seen_us,
-            last_seen_us: first_seen_us,
-            resumed_from_us,
-            ..first.clone()
-        };
+        let (first_seen, resumed_from) = (first.last_seen + 60 * SECOND, Some(first.first_seen));
+        let later = Record { path, s2c, first_seen, last_seen: first_seen, resumed_from, ..first.clone() };
         let fixture = Fixture { records: vec![first, later], ..Fixture::empty() };
         fixture.publish(&fixture.commits().concat()).await;
         let rows = joined_rows(&fixture, "--retransmitted", JoinLimits::default()).await;

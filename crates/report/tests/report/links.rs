@@ -32,8 +32,8 @@ async fn incident() -> Fixture {
         exporter.push_whole(&Record {
             client: client.parse().unwrap(),
             server: server.parse().unwrap(),
-            first_seen_us: at(first),
-            last_seen_us: at(last),
+            first_seen: at(first),
+            last_seen: at(last),
             handshake: Handshake::Complete,
             c2s: seen(50),
             s2c: Direction { lost_between_taps: Some(lost), lost_between: Some((up, down)), ..seen(100) },

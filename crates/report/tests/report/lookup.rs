@@ -55,7 +55,7 @@ async fn each_filter_finds_what_duckdb_finds() {
             let found: Vec<_> =
                 find_records(&fixture.sink, options(line), order).unwrap().try_collect().await.unwrap();
             let mut times: Vec<_> =
-                found.iter().flat_map(|found| &found.records).map(|r| r.last_seen_us).collect();
+                found.iter().flat_map(|found| &found.records).map(|r| r.last_seen).collect();
             times.sort_unstable();
             assert_eq!(serde_json::json!(times), answer["times"], "{line}");
         }

@@ -26,8 +26,8 @@ fn connection(fixture: &Fixture, time: &str, c2s: &[u16], s2c: &[u16]) -> Record
         _ => Direction { packets: 100, retransmissions: Some(1), taps: taps.into(), ..Direction::default() },
     };
     Record {
-        first_seen_us: at(time),
-        last_seen_us: at(time),
+        first_seen: at(time),
+        last_seen: at(time),
         handshake: Handshake::Inferred,
         path: match s2c {
             [] => Path::OneWay,
@@ -324,8 +324,8 @@ async fn a_gap_is_given_from_its_own_start_and_not_from_that_of_the_range() {
         let fixture = Fixture::empty();
         let mut exporter = Exporter::new(fixture.labels.clone());
         exporter.note_gap(MISSING, at("07:59:10")..at("07:59:20"));
-        for start_us in (minute_of(at("07:59"))..minute_of(at("09:00"))).map(minute_start) {
-            exporter.note_gap(MISSING, start_us.max(at("07:59:42"))..start_us + MINUTE);
+        for start in (minute_of(at("07:59"))..minute_of(at("09:00"))).map(minute_start) {
+            exporter.note_gap(MISSING, start.max(at("07:59:42"))..start + MINUTE);
             fixture.publish(&seal("n1-0-1", vec![exporter.cut()])).await;
             if !has_one_worker {
                 exporter = Exporter::new(fixture.labels.clone());

@@ -9,17 +9,14 @@ use crosstap_timing::{CaptureTime, MINUTE, SECOND};
 use crate::fixture::{Fixture, options};
 
 /// 2027-01-15 08:00.
-const START_US: CaptureTime = CaptureTime::from_secs(1_800_000_000);
+const START: CaptureTime = CaptureTime::from_secs(1_800_000_000);
 
 /// Of four shards, the last is paused from 08:02 until the sink ends at 08:05:36. The third is from 08:02:30 to 08:04.
 async fn paused() -> Fixture {
     let fixture = Fixture::full().await;
     let mut exporter = Exporter::new(fixture.labels.clone());
     for (shard, from_s, until_s) in [(3, 120, 336), (2, 150, 240)] {
-        exporter.note_pause(
-            PausedShard { shard, of: 4 },
-            START_US + from_s * SECOND..START_US + until_s * SECOND,
-        );
+        exporter.note_pause(PausedShard { shard, of: 4 }, START + from_s * SECOND..START + until_s * SECOND);
     }
     fixture.publish(&seal("n9-0-1", vec![exporter.cut()])).await;
     fixture
@@ -53,8 +50,8 @@ async fn a_report_keeps_its_rates_and_says_what_share_they_rest_on() {
 
 #[tokio::test]
 async fn the_traffic_metrics_have_the_share_of_their_minute() {
-    let traffic = latest_traffic(&paused().await.sink, START_US + 60 * MINUTE).await.unwrap().unwrap();
-    assert_eq!((traffic.end_us, traffic.sampled_ratio), (START_US + 6 * MINUTE, 0.75));
+    let traffic = latest_traffic(&paused().await.sink, START + 60 * MINUTE).await.unwrap().unwrap();
+    assert_eq!((traffic.end, traffic.sampled_ratio), (START + 6 * MINUTE, 0.75));
 }
 
 #[tokio::test]

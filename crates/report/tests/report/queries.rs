@@ -89,7 +89,7 @@ async fn the_views_count_a_connection_once_while_its_later_piece_arrives() {
         records.iter().for_each(|record| exporter.push_whole(record));
         seal(name, vec![exporter.cut()])
     };
-    let first_piece = |record: &Record| Record { resumed_from_us: None, ..record.clone() };
+    let first_piece = |record: &Record| Record { resumed_from: None, ..record.clone() };
     let first_pieces: Vec<_> = fixture.records[..CONNECTIONS].iter().map(first_piece).collect();
     fixture.publish(&file("first", &first_pieces)).await;
     let count = "SELECT count(*) AS count FROM connections";
@@ -99,14 +99,8 @@ async fn the_views_count_a_connection_once_while_its_later_piece_arrives() {
         let writer = scope.spawn(|| {
             let runtime = tokio::runtime::Builder::new_current_thread().build().unwrap();
             for (number, first) in first_pieces.iter().enumerate() {
-                let (resumed_from_us, time_us) =
-                    (Some(first.first_seen_us), first.last_seen_us + MICROSECOND);
-                let later = Record {
-                    resumed_from_us,
-                    first_seen_us: time_us,
-                    last_seen_us: time_us,
-                    ..first.clone()
-                };
+                let (resumed_from, time) = (Some(first.first_seen), first.last_seen + MICROSECOND);
+                let later = Record { resumed_from, first_seen: time, last_seen: time, ..first.clone() };
                 runtime.block_on(fixture.publish(&file(&format!("later{number}"), &[later])));
                 std::thread::sleep(std::time::Duration::from_millis(20));
             }
@@ -152,8 +146,8 @@ async fn the_ready_queries_answer_alike_where_all_that_can_be_null_is() {
     // The same again, from servers of which nothing else is known.
     for record in &mut fixture.records {
         record.server.set_port(1);
-        record.first_seen_us -= MICROSECOND;
-        record.resumed_from_us = record.resumed_from_us.map(|began_us| began_us - MICROSECOND);
+        record.first_seen -= MICROSECOND;
+        record.resumed_from = record.resumed_from.map(|began| began - MICROSECOND);
         (record.rtt_min_us, record.rtt_mean_us, record.rtt_max_us, record.rtt_taps) =
             (None, None, None, None);
         for direction in [&mut record.c2s, &mut record.s2c] {

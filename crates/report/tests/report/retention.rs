@@ -25,12 +25,12 @@ fn commit(minutes: Range<u64>, gap: Range<u64>) -> Vec<ExportFile> {
     let maker = RecordMaker::new(1, 3);
     let mut exporter =
         Exporter::new(Arc::new(Labels::new(maker.tap_names_and_sites(), PrefixGroups::default())));
-    let time_us = |minute| minute_start(START + minute);
-    for (time_us, record) in minutes.clone().map(time_us).zip(maker) {
-        exporter.push_whole(&Record { first_seen_us: time_us, last_seen_us: time_us, ..record });
+    let time = |minute| minute_start(START + minute);
+    for (time, record) in minutes.clone().map(time).zip(maker) {
+        exporter.push_whole(&Record { first_seen: time, last_seen: time, ..record });
     }
     if !gap.is_empty() {
-        exporter.note_gap(0, time_us(gap.start)..time_us(gap.end));
+        exporter.note_gap(0, time(gap.start)..time(gap.end));
     }
     seal(&format!("analyze-{}-{}", minutes.start, minutes.end), vec![exporter.cut()])
 }

@@ -81,7 +81,7 @@ async fn a_damaged_or_newer_summary_is_named_and_never_rolled_up() {
 #[tokio::test]
 async fn minutes_from_the_future_do_not_stop_the_roll_ups_of_the_present() {
     let fixture = Fixture::full().await;
-    let present = minute_of(fixture.records.last().unwrap().last_seen_us);
+    let present = minute_of(fixture.records.last().unwrap().last_seen);
     let future: Vec<_> =
         (100..104).map(|ahead| health_file("n1", minute_start(present + ahead), &[])).collect();
     fixture.publish(&future).await;

@@ -30,18 +30,12 @@ async fn publish_old(fixture: &Fixture, tap: &str, sample: HealthSample) {
     let mut summary = Summary::default();
     let tap = summary.names.id(tap);
     summary.tables.health.row((tap, NO_NAME)).push(sample);
-    let name = format!("n1-{}-{}", sample.time_us.as_micros(), summary.names.get(tap).unwrap());
-    fixture.publish(&[summary.health_file(&name, minute_of(sample.time_us))]).await;
+    let name = format!("n1-{}-{}", sample.time.as_micros(), summary.names.get(tap).unwrap());
+    fixture.publish(&[summary.health_file(&name, minute_of(sample.time))]).await;
 }
 
-fn totals(time: &str, total: u64, lag_us: Option<Micros>) -> HealthSample {
-    HealthSample {
-        time_us: at(time),
-        gap_us: total * MILLISECOND,
-        refused: Some(0),
-        dropped: Some(total),
-        lag_us,
-    }
+fn totals(time: &str, total: u64, lag: Option<Micros>) -> HealthSample {
+    HealthSample { time: at(time), gap: total * MILLISECOND, refused: Some(0), dropped: Some(total), lag }
 }
 
 /// What a leader knows of tap `a`'s feed in a minute: its refusals, and its drops if it tells them.
@@ -86,12 +80,8 @@ async fn a_range_across_the_upgrade_adds_the_old_totals_rise_to_the_stored_drops
     let fixture = Fixture::empty();
     publish_old(&fixture, "a", totals("08:00", 3, None)).await;
     publish_old(&fixture, "a", totals("08:00:50", 7, Some(Micros::ZERO))).await;
-    let sample = TapHealth {
-        tap: "a".into(),
-        gap_us: 7 * MILLISECOND,
-        lag_us: Some(Micros::ZERO),
-        ..TapHealth::default()
-    };
+    let sample =
+        TapHealth { tap: "a".into(), gap: 7 * MILLISECOND, lag: Some(Micros::ZERO), ..TapHealth::default() };
     fixture.publish(&[health_file("n", at("08:01:10"), &[sample])]).await;
     publish_drops(&fixture, "08:01:10", 1, 1, Some(20)).await;
     assert_eq!(refused_and_dropped(&fixture, "").await, json!([1, 24]));
@@ -110,18 +100,12 @@ async fn feed_health_is_what_the_totals_gained_within_the_range() {
         ("08:01:50", 19, 0),
         ("08:02:00", 23, 0),
     ] {
-        let sample = HealthSample {
-            gap_us: total * 2 * MILLISECOND,
-            ..totals(time, total, Some(lag_ms * MILLISECOND))
-        };
+        let sample =
+            HealthSample { gap: total * 2 * MILLISECOND, ..totals(time, total, Some(lag_ms * MILLISECOND)) };
         publish_old(&fixture, "quiet", sample).await;
         // A new leader has not heard from the agent yet.
-        let unheard = TapHealth {
-            tap: "quiet".into(),
-            site: "dc1".into(),
-            gap_us: sample.gap_us,
-            ..TapHealth::default()
-        };
+        let unheard =
+            TapHealth { tap: "quiet".into(), site: "dc1".into(), gap: sample.gap, ..TapHealth::default() };
         fixture
             .publish(&[health_file(
                 &format!("n2-{}", at(time).as_micros()),
@@ -161,8 +145,8 @@ async fn a_range_counts_a_new_taps_first_drops_and_those_since_an_outage() {
 #[tokio::test]
 async fn totals_from_before_the_oldest_minute_are_not_booked_on_it() {
     let fixture = Fixture::empty();
-    let gained_after = async |time: &str, total, lag_us| {
-        publish_old(&fixture, "a", totals(time, total, lag_us)).await;
+    let gained_after = async |time: &str, total, lag| {
+        publish_old(&fixture, "a", totals(time, total, lag)).await;
         let row = &fixture.report(Kind::Taps, &options("")).await[0];
         json!([row["feed_gap_ms"], row["dropped"]])
     };
@@ -226,22 +210,22 @@ async fn a_later_run_leaves_a_finished_ones_totals_as_they_were() {
 /// `feed_gap_ms` in the minutes 08:00, 08:01 and 08:02, and in all three, of a tap with these gaps. The leader
 /// takes its samples and writes its openings at the given seconds. All times count from 08:00.
 async fn gaps_by_minute(gaps_ms: &[(u64, u64)], sampled_s: &[u64]) -> [u64; 4] {
-    let (fixture, start_us) = (Fixture::empty(), parse_time("2027-01-15 08:00").unwrap());
+    let (fixture, start) = (Fixture::empty(), parse_time("2027-01-15 08:00").unwrap());
     let mut exporter = Exporter::new(fixture.labels.clone());
-    gaps_ms.iter().for_each(|&(from, to)| {
-        exporter.note_gap(0, start_us + from * MILLISECOND..start_us + to * MILLISECOND)
-    });
+    gaps_ms
+        .iter()
+        .for_each(|&(from, to)| exporter.note_gap(0, start + from * MILLISECOND..start + to * MILLISECOND));
     fixture.publish(&seal("n1", vec![exporter.cut()])).await;
-    let mut gap_us = Micros::ZERO;
+    let mut gap = Micros::ZERO;
     for &second in sampled_s {
         let is_opening = second % 60 == 0;
         if !is_opening {
-            gap_us = gaps_ms.iter().map(|&(from, to)| (second * 1000).clamp(from, to) - from).sum::<u64>()
+            gap = gaps_ms.iter().map(|&(from, to)| (second * 1000).clamp(from, to) - from).sum::<u64>()
                 * MILLISECOND;
         }
-        let (tap, lag_us) = (fixture.labels.tap_name(0).to_owned(), (!is_opening).then_some(Micros::ZERO));
-        let health = TapHealth { tap, gap_us, lag_us, ..TapHealth::default() };
-        fixture.publish(&[health_file(&format!("n1-{second}"), start_us + second * SECOND, &[health])]).await;
+        let (tap, lag) = (fixture.labels.tap_name(0).to_owned(), (!is_opening).then_some(Micros::ZERO));
+        let health = TapHealth { tap, gap, lag, ..TapHealth::default() };
+        fixture.publish(&[health_file(&format!("n1-{second}"), start + second * SECOND, &[health])]).await;
     }
     let mut totals = [0; 4];
     for (total, (from, to)) in totals.iter_mut().zip([(0, 1), (1, 2), (2, 3), (0, 3)]) {
@@ -291,7 +275,7 @@ async fn a_total_that_falls_is_null_unless_a_new_cluster_began() {
 
 #[test]
 fn times_are_read_in_their_usual_forms() {
-    let noon_us = CaptureTime::from_secs(1_800_014_400);
+    let noon = CaptureTime::from_secs(1_800_014_400);
     for text in [
         "2027-01-15T12:00:00Z",
         "2027-01-15 12:00",
@@ -299,10 +283,10 @@ fn times_are_read_in_their_usual_forms() {
         "2027-01-15 13:00:00+01",
         "2027-01-15T13:00+01:00",
     ] {
-        assert_eq!(parse_time(text), Ok(noon_us), "{text}");
+        assert_eq!(parse_time(text), Ok(noon), "{text}");
     }
-    assert_eq!(parse_time("2027-01-15T12:00:00.25Z"), Ok(noon_us + 250 * MILLISECOND));
-    assert_eq!(parse_time("2027-01-15"), Ok(noon_us - 12 * HOUR));
+    assert_eq!(parse_time("2027-01-15T12:00:00.25Z"), Ok(noon + 250 * MILLISECOND));
+    assert_eq!(parse_time("2027-01-15"), Ok(noon - 12 * HOUR));
     assert!(parse_time("2h").unwrap() < parse_time("15m").unwrap());
     for text in ["15/01/2027", "1800014400", "1969-12-31", "", "15M", "18446744073709551615s1000ms"] {
         assert!(parse_time(text).is_err(), "{text}");
@@ -366,8 +350,8 @@ async fn a_site_is_not_given_what_its_tap_saw_at_another() {
             site: site.into(),
             ..TapHealth::default()
         });
-        let time_us = parse_time(&format!("2027-01-15 08:0{minute}:10")).unwrap();
-        fixture.publish(&[health_file(&format!("n1-{minute}"), time_us, &taps)]).await;
+        let time = parse_time(&format!("2027-01-15 08:0{minute}:10")).unwrap();
+        fixture.publish(&[health_file(&format!("n1-{minute}"), time, &taps)]).await;
     }
     for (kind, line, is_refused) in [
         (Kind::Loss, "--site bergen", true),

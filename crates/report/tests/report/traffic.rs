@@ -35,7 +35,7 @@ fn labelled<'a>(rows: &'a [TrafficRow], label: &'static str, value: &str) -> &'a
 /// The fixture's records up to 08:03:59, of which none is partial.
 async fn four_whole_minutes() -> Fixture {
     let mut fixture = Fixture::empty();
-    fixture.records.retain(|record| record.last_seen_us < at("08:04") && record.partial_scope().is_none());
+    fixture.records.retain(|record| record.last_seen < at("08:04") && record.partial_scope().is_none());
     fixture.publish(&fixture.commits().concat()).await;
     fixture
 }
@@ -45,10 +45,10 @@ async fn a_minute_is_shown_once_the_cluster_has_counted_it_whatever_the_clock_sa
     let fixture = four_whole_minutes().await;
     assert!(latest_traffic(&fixture.sink, at("08:04:50")).await.unwrap().is_none());
     reach(&fixture, "08:04:18").await;
-    assert_eq!(traffic(&fixture, "08:04:50").await.end_us, at("08:03"));
-    assert_eq!(traffic(&fixture, "09:00").await.end_us, at("08:03"));
+    assert_eq!(traffic(&fixture, "08:04:50").await.end, at("08:03"));
+    assert_eq!(traffic(&fixture, "09:00").await.end, at("08:03"));
     reach(&fixture, "08:04:19").await;
-    assert_eq!(traffic(&fixture, "08:04:50").await.end_us, at("08:04"));
+    assert_eq!(traffic(&fixture, "08:04:50").await.end, at("08:04"));
 }
 
 #[tokio::test]
@@ -105,29 +105,29 @@ async fn a_link_is_dead_or_alive_only_on_evidence() {
     let fixture = Fixture::empty();
     let dead_after = async |name: &str, minute: &str, fate| {
         let mut exporter = Exporter::new(fixture.labels.clone());
-        let start_us = at(minute);
+        let start = at(minute);
         for record in &fixture.records[..20] {
-            let (first_seen_us, last_seen_us) = (start_us + 10 * SECOND, start_us + 19 * SECOND);
-            let record = &Record { first_seen_us, last_seen_us, ..record.clone() };
+            let (first_seen, last_seen) = (start + 10 * SECOND, start + 19 * SECOND);
+            let record = &Record { first_seen, last_seen, ..record.clone() };
             let passage = Passage { fate, packets: 5, segments: 5, ..Passage::between(0, 1) };
             let passages = [[passage].into_iter().collect(), Default::default()];
             exporter.book_links(&LinkBooking { record, passages, rtt: Default::default(), scope: None });
             exporter.push_whole(record);
         }
         fixture.publish(&seal(name, vec![exporter.cut()])).await;
-        let now_us = start_us + MINUTE + 25 * SECOND;
+        let now = start + MINUTE + 25 * SECOND;
         let taps = [TapHealth { tap: "dc1-tap01".into(), ..TapHealth::default() }];
-        fixture.publish(&[health_file(name, now_us, &taps)]).await;
-        let links = latest_traffic(&fixture.sink, now_us).await.unwrap().unwrap().links;
+        fixture.publish(&[health_file(name, now, &taps)]).await;
+        let links = latest_traffic(&fixture.sink, now).await.unwrap().unwrap().links;
         let name = |tap| fixture.labels.tap_name(tap);
         labelled(&links, "link", &format!("{}>{}", name(0), name(1))).figure("dead")
     };
     assert_eq!(dead_after("n1-0-1", "08:01", Fate::Unknown).await, None);
-    assert_eq!(dead_after("n1-0-2", "08:02", Fate::Crossed { until_us: at("08:02:19") }).await, Some(0.0));
-    assert_eq!(dead_after("n1-0-3", "08:03", Fate::Stopped { since_us: at("08:03:11") }).await, Some(1.0));
+    assert_eq!(dead_after("n1-0-2", "08:02", Fate::Crossed { until: at("08:02:19") }).await, Some(0.0));
+    assert_eq!(dead_after("n1-0-3", "08:03", Fate::Stopped { since: at("08:03:11") }).await, Some(1.0));
     assert_eq!(dead_after("n1-0-4", "08:04", Fate::Unknown).await, Some(1.0));
-    dead_after("n1-0-5", "08:05", Fate::Crossed { until_us: at("08:05:19") }).await;
-    assert_eq!(dead_after("n1-0-6", "08:06", Fate::Crossed { until_us: at("08:06:19") }).await, Some(0.0));
+    dead_after("n1-0-5", "08:05", Fate::Crossed { until: at("08:05:19") }).await;
+    assert_eq!(dead_after("n1-0-6", "08:06", Fate::Crossed { until: at("08:06:19") }).await, Some(0.0));
 }
 
 #[tokio::test]

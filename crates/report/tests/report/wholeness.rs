@@ -132,14 +132,12 @@ async fn a_missing_file_is_noticed_by_its_counterpart() {
 #[tokio::test]
 async fn a_minute_without_records_is_told_from_a_missing_summary_in_a_long_file() {
     let mut fixture = Fixture::empty();
-    fixture
-        .records
-        .retain(|record| record.client.port() % 10 == 0 && minute_of(record.last_seen_us) % 60 != 2);
+    fixture.records.retain(|record| record.client.port() % 10 == 0 && minute_of(record.last_seen) % 60 != 2);
     let files = fixture.commits().concat();
     fixture.publish(&files).await;
     assert_eq!(fixture.reported("").await, (fixture.records.len(), vec![]));
     fs::remove_dir_all(fixture.path("summaries/2027-01-15/08/03")).unwrap();
-    let left = fixture.records.iter().filter(|record| minute_of(record.last_seen_us) % 60 != 3).count();
+    let left = fixture.records.iter().filter(|record| minute_of(record.last_seen) % 60 != 3).count();
     assert_answer(fixture.reported("").await, left, &files[0].path, &["summary is missing", "08:03"]);
 }
 
@@ -203,9 +201,9 @@ async fn a_nodes_file_may_be_on_its_way_or_among_the_first_to_expire() {
 #[tokio::test]
 async fn a_summary_of_a_minute_without_records_is_no_problem_but_its_loss_is() {
     let fixture = Fixture::full().await;
-    let record = fixture.records.iter().find(|record| minute_of(record.last_seen_us) % 60 == 2).unwrap();
+    let record = fixture.records.iter().find(|record| minute_of(record.last_seen) % 60 == 2).unwrap();
     let booking = |minutes: i64| crosstap_record::Booking {
-        time_us: record.last_seen_us.saturating_add_signed(MINUTE.signed() * minutes),
+        time: record.last_seen.saturating_add_signed(MINUTE.signed() * minutes),
         ..crosstap_record::Booking::of(record)
     };
     let mut exporter = crosstap_export::Exporter::new(fixture.labels.clone());
@@ -265,15 +263,15 @@ async fn a_roll_up_in_another_minute_is_named_and_not_counted() {
 #[tokio::test]
 async fn removing_a_days_folders_leaves_the_next_day_whole() {
     let mut fixture = Fixture::empty();
-    let midnight_us = crosstap_report::parse_time("2027-01-16").unwrap();
-    let shift_us = midnight_us - crosstap_report::parse_time("2027-01-15 08:02").unwrap();
+    let midnight = crosstap_report::parse_time("2027-01-16").unwrap();
+    let shift = midnight - crosstap_report::parse_time("2027-01-15 08:02").unwrap();
     for record in &mut fixture.records {
-        record.first_seen_us += shift_us;
-        record.last_seen_us += shift_us;
+        record.first_seen += shift;
+        record.last_seen += shift;
     }
     fixture.publish(&fixture.commits().concat()).await;
     assert_eq!([fixture.reported("").await, fixture.found("").await], [(ALL, vec![]), (ALL, vec![])]);
-    let kept = fixture.records.iter().filter(|record| record.last_seen_us >= midnight_us).count();
+    let kept = fixture.records.iter().filter(|record| record.last_seen >= midnight).count();
     for root in ["connections", "connections/long", "summaries"] {
         _ = fs::remove_dir_all(fixture.path(&format!("{root}/2027-01-15")));
         assert!(root != "summaries" || fixture.reported("").await == (kept, vec![]));
@@ -305,7 +303,7 @@ async fn a_sink_that_is_replaced_by_an_empty_folder_is_an_error() {
     let fixture = Fixture::full().await;
     fs::remove_dir_all(fixture.path("")).and_then(|()| fs::create_dir(fixture.path(""))).unwrap();
     assert!(report(&fixture.sink, Kind::Loss, &options("")).await.is_err());
-    assert!(crosstap_report::latest_minute_us(&fixture.sink).await.is_err());
+    assert!(crosstap_report::latest_minute(&fixture.sink).await.is_err());
     let search = find_records(&fixture.sink, options(""), Order::OldestFirst).unwrap();
     assert!(search.try_collect::<Vec<_>>().await.is_err());
 }
@@ -317,7 +315,7 @@ async fn a_link_is_not_called_dead_for_a_minute_that_lacks_a_file() {
     let commit = |name, fate| {
         let mut exporter = crosstap_export::Exporter::new(fixture.labels.clone());
         for record in &fixture.records[..20] {
-            let record = &Record { first_seen_us: at("10"), last_seen_us: at("19"), ..record.clone() };
+            let record = &Record { first_seen: at("10"), last_seen: at("19"), ..record.clone() };
             let passages =
                 [[Passage { fate, ..Passage::between(0, 1) }].into_iter().collect(), Default::default()];
             exporter.book_links(&LinkBooking { record, passages, rtt: Default::default(), scope: None });
@@ -330,10 +328,10 @@ async fn a_link_is_not_called_dead_for_a_minute_that_lacks_a_file() {
         notes.iter().any(|note| note.contains("dead"))
     };
     let ranges = ["", "--from 2027-01-15T08:03"];
-    fixture.publish(&commit("n1-0-1", Fate::Stopped { since_us: at("11") })).await;
+    fixture.publish(&commit("n1-0-1", Fate::Stopped { since: at("11") })).await;
     assert!(names_dead_link(ranges[0]).await && names_dead_link(ranges[1]).await);
 
-    let crossed = commit("n2-0-1", Fate::Crossed { until_us: at("19") });
+    let crossed = commit("n2-0-1", Fate::Crossed { until: at("19") });
     fixture.publish(&crossed).await;
     let summary = fixture.path(&crossed[1].path);
     let (truncate, remove) = (|| fs::write(&summary, &crossed[1].bytes[..50]), || fs::remove_file(&summary));

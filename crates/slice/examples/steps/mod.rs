@@ -10,16 +10,13 @@ use crosstap_timing::{CaptureTime, Micros};
 use crosstap_traffic::{Block, Traffic};
 
 /// The packets of each slice that a capture file or a profile's first tap makes, with the start of its step.
-pub fn cut(source: &str, step_us: Micros, shards: u16) -> anyhow::Result<Vec<(CaptureTime, Vec<Packet>)>> {
+pub fn cut(source: &str, step: Micros, shards: u16) -> anyhow::Result<Vec<(CaptureTime, Vec<Packet>)>> {
     let (sharding, mut slices) = (Sharding::new([0; 16], shards), BTreeMap::<_, Vec<_>>::new());
     let (mut parser, mut parsed) = (Parser::default(), Parsed::default());
     let mut take = |frame: &Frame| {
         if parser.parse_into(frame, &mut parsed).is_ok() {
-            let packet = parsed.packet(frame.time_us);
-            slices
-                .entry((frame.time_us.floor(step_us), sharding.shard_of(&packet.key)))
-                .or_default()
-                .push(packet);
+            let packet = parsed.packet(frame.time);
+            slices.entry((frame.time.floor(step), sharding.shard_of(&packet.key))).or_default().push(packet);
         }
     };
     if Path::new(source).exists() {
@@ -34,6 +31,6 @@ pub fn cut(source: &str, step_us: Micros, shards: u16) -> anyhow::Result<Vec<(Ca
             block.frames().for_each(|frame| take(&frame));
         }
     }
-    slices.values_mut().for_each(|packets| packets.sort_by_key(|packet| packet.segment.time_us));
-    Ok(Vec::from_iter(slices.into_iter().map(|((start_us, _), packets)| (start_us, packets))))
+    slices.values_mut().for_each(|packets| packets.sort_by_key(|packet| packet.segment.time));
+    Ok(Vec::from_iter(slices.into_iter().map(|((start, _), packets)| (start, packets))))
 }

@@ -22,7 +22,7 @@ use crosstap_slice::training::{
     CONTEXTS, FIRST_SUMMARY, NUMBER_BITS, NUMBERS, UNLISTED, clocks, hash, longest_word, raw_bits, shape,
 };
 use crosstap_slice::{SliceWriter, Sorter};
-use crosstap_timing::DEFAULT_BATCH_US;
+use crosstap_timing::DEFAULT_BATCH;
 
 /// A symbol gets a word if its share of a context is at least this much of what the longest stands for. That is
 /// less than would save bits, because one without a word also costs the reader a mispredicted branch.
@@ -56,8 +56,8 @@ fn main() -> anyhow::Result<()> {
                 previous = [shape, clocks].map(Previous::Symbol);
             }
         };
-        for (start_us, packets) in steps::cut(&argument, DEFAULT_BATCH_US, 1)? {
-            writer.write_observed(&sorter.sort_packets(&packets, start_us), Some(&mut count));
+        for (start, packets) in steps::cut(&argument, DEFAULT_BATCH, 1)? {
+            writer.write_observed(&sorter.sort_packets(&packets, start), Some(&mut count));
         }
     }
     let shapes = train(&shape_counts, 1, longest_word(shape::FIELDS.len()), |symbol| {

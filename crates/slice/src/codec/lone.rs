@@ -68,7 +68,7 @@ pub fn read(slice: &[u8], piece: &Piece, step: Step, out: &mut Segment) {
         bytes += OPTIONAL_BYTES[at] * (bits >> at & 1);
         value
     };
-    out.time_us = step.start_us.wrapping_add(Micros::from_narrow(piece.time.min(step.last)));
+    out.time = step.start.wrapping_add(Micros::from_narrow(piece.time.min(step.last)));
     (out.flags, out.ttl, out.window, out.seq) =
         (Flags(room[1]), room[2], number(room, 3) as u16, number(room, 5));
     (out.ack, out.ts_val, out.ts_ecr) = (optional(0), optional(1), optional(2));

@@ -10,7 +10,7 @@ use fearless_simd::{Level, Simd, dispatch};
 use super::decode::{Decoder, Sink, Stretch};
 use super::directory::{Piece, read_entries};
 use super::symbols::{Parts, clocks};
-use super::{MAX_STEP_US, PIECE_PACKETS};
+use super::{MAX_STEP, PIECE_PACKETS};
 
 /// The runs of a slice, IPv4 first. `step` is the grid step that the slice was cut from. Bytes that fail
 /// [`check`](super::check) may give fewer runs or none. A [`StepReader`](crate::StepReader) is much faster.
@@ -44,7 +44,7 @@ impl Run<'_> {
         for piece in &self.pieces {
             segments.extend(sink.decode(Level::new(), &mut decoder, self.bytes, piece, self.step));
         }
-        segments.sort_by_key(|segment| segment.time_us);
+        segments.sort_by_key(|segment| segment.time);
         segments.into_iter()
     }
 }
@@ -52,7 +52,7 @@ impl Run<'_> {
 /// The times that a slice's packets may have.
 #[derive(Clone, Copy)]
 pub struct Step {
-    pub start_us: CaptureTime,
+    pub start: CaptureTime,
     /// Its last microsecond, counted from the start.
     pub last: u32,
 }
@@ -60,8 +60,8 @@ pub struct Step {
 impl From<Range<CaptureTime>> for Step {
     fn from(step: Range<CaptureTime>) -> Step {
         Step {
-            start_us: step.start,
-            last: step.end.saturating_since(step.start).clamp(MICROSECOND, MAX_STEP_US).as_narrow() - 1,
+            start: step.start,
+            last: step.end.saturating_since(step.start).clamp(MICROSECOND, MAX_STEP).as_narrow() - 1,
         }
     }
 }
@@ -96,7 +96,7 @@ impl SegmentSink {
         }));
         self.order.sort_unstable();
         let packets = self.order.iter().map(|&order| &self.packets[order as usize % PIECE_PACKETS]);
-        packets.map(move |(packet, sender)| packet.segment(*sender, step.start_us))
+        packets.map(move |(packet, sender)| packet.segment(*sender, step.start))
     }
 }
 

@@ -161,18 +161,18 @@ impl Parts {
         );
         Parts {
             shape: [len, seq.wrapping_add(len), ack, window, segment.ip_id.into(), control, hole, block],
-            clocks: [segment.time_us.since_zero().as_narrow(), ts_val, ts_ecr, 0],
+            clocks: [segment.time.since_zero().as_narrow(), ts_val, ts_ecr, 0],
         }
     }
 
     #[inline(always)]
-    pub fn segment(&self, sender: Side, step_start_us: CaptureTime) -> Segment {
+    pub fn segment(&self, sender: Side, step_start: CaptureTime) -> Segment {
         let [len, end, ack, window, ip_id, control, hole, block] = self.shape;
         let [time, ts_val, ts_ecr, _] = self.clocks;
         let marks = Marks((control >> shape::MARKS_SHIFT) as u8);
         let sack_start = hole.wrapping_add(ack * u32::from(marks.any(Marks::SACK)));
         Segment {
-            time_us: step_start_us.wrapping_add(Micros::from_narrow(time)),
+            time: step_start.wrapping_add(Micros::from_narrow(time)),
             seq: end.wrapping_sub(len),
             ack,
             ts_val,

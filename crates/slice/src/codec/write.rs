@@ -15,7 +15,7 @@ use super::head::Head;
 use super::stream::{Packer, Stream};
 use super::symbols::clocks;
 use super::write_tables::WRITE_TABLES;
-use super::{MAX_STEP_US, PIECE_PACKETS, lone};
+use super::{MAX_STEP, PIECE_PACKETS, lone};
 use crate::{Sorted, Sorter};
 
 /// Encodes single slices, for callers that do their own batching.
@@ -27,11 +27,11 @@ pub struct Encoder {
 }
 
 impl Encoder {
-    /// The slice of `packets`, which must be in the step that starts at `step_start_us`, and each key's in time order.
-    pub fn encode(&mut self, packets: &[Packet], step_start_us: CaptureTime) -> &[u8] {
-        let fits = |packet: &Packet| packet.segment.time_us.wrapping_since(step_start_us) < MAX_STEP_US;
+    /// The slice of `packets`, which must be in the step that starts at `step_start`, and each key's in time order.
+    pub fn encode(&mut self, packets: &[Packet], step_start: CaptureTime) -> &[u8] {
+        let fits = |packet: &Packet| packet.segment.time.wrapping_since(step_start) < MAX_STEP;
         assert!(packets.iter().all(fits), "a packet lies outside the longest step");
-        self.slice = self.writer.write_sorted(&self.sorter.sort_packets(packets, step_start_us));
+        self.slice = self.writer.write_sorted(&self.sorter.sort_packets(packets, step_start));
         &self.slice
     }
 }
@@ -274,7 +274,7 @@ fn write_lone(assembler: &mut Assembler, sorted: &Sorted, key: u32, segment: &Se
     assembler.add(
         sorted.keys,
         key,
-        Piece { start: 0, bytes, packets: 1, time: segment.time_us.since_zero().as_narrow() },
+        Piece { start: 0, bytes, packets: 1, time: segment.time.since_zero().as_narrow() },
     );
 }
 

@@ -11,7 +11,7 @@ use fearless_simd::{Level, Simd, dispatch};
 
 use super::Feed;
 use crate::darkness::Darkness;
-use crate::{Cutter, WINDOW_US};
+use crate::{Cutter, WINDOW};
 
 /// Another core has written a stretch's packets, so the feed fetches them this far ahead.
 const PREFETCH_PACKETS: usize = 64;
@@ -28,8 +28,8 @@ pub struct Stretch {
     /// Their places among all that were parsed.
     pub frames: Range<usize>,
     /// From the first frame to the last. The packets count their times from its start.
-    pub span_us: RangeInclusive<CaptureTime>,
-    longest_pause_us: Micros,
+    pub span: RangeInclusive<CaptureTime>,
+    longest_pause: Micros,
     is_tunnelled: bool,
     /// The other frames hold no TCP.
     packets: Range<usize>,
@@ -50,7 +50,7 @@ impl ParsedAhead {
     fn parse_with<'f, S: Simd>(&mut self, simd: S, frames: impl Iterator<Item = Option<Frame<'f>>>) {
         let (parser, mut packets) = (Parser::to_depth(0), 0);
         for (place, frame) in frames.enumerate() {
-            let (Some(frame @ Frame { time_us, .. }), packet) = (frame, &mut self.packets[packets]) else {
+            let (Some(frame @ Frame { time, .. }), packet) = (frame, &mut self.packets[packets]) else {
                 continue;
             };
             let Some((outcome @ (Ok(()) | Err(Skip::NotTcp)), is_tunnelled)) =
@@ -59,21 +59,21 @@ impl ParsedAhead {
                 continue;
             };
             let stretch = match self.stretches.last_mut() {
-                Some(last) if last.goes_on_with(place, time_us, is_tunnelled) => last,
+                Some(last) if last.goes_on_with(place, time, is_tunnelled) => last,
                 _ => self.stretches.push_mut(Stretch {
                     frames: place..place,
-                    span_us: time_us..=time_us,
-                    longest_pause_us: Micros::ZERO,
+                    span: time..=time,
+                    longest_pause: Micros::ZERO,
                     is_tunnelled,
                     packets: packets..packets,
                     stations: Stations::default(),
                 }),
             };
-            let (first_us, last_us) = stretch.span_us.clone().into_inner();
-            stretch.longest_pause_us = stretch.longest_pause_us.max(time_us - last_us);
-            (stretch.frames.end, stretch.span_us) = (place + 1, first_us..=time_us);
+            let (first, last_time) = stretch.span.clone().into_inner();
+            stretch.longest_pause = stretch.longest_pause.max(time - last_time);
+            (stretch.frames.end, stretch.span) = (place + 1, first..=time);
             if outcome.is_ok() {
-                packet.row.set_time((time_us - first_us).as_narrow());
+                packet.row.set_time((time - first).as_narrow());
                 stretch.stations.note(frame.data);
                 packets += 1;
                 stretch.packets.end = packets;
@@ -88,16 +88,16 @@ impl ParsedAhead {
 
 impl Stretch {
     #[inline(always)]
-    fn goes_on_with(&self, place: usize, time_us: CaptureTime, is_tunnelled: bool) -> bool {
+    fn goes_on_with(&self, place: usize, time: CaptureTime, is_tunnelled: bool) -> bool {
         (place, is_tunnelled) == (self.frames.end, self.is_tunnelled)
-            && time_us >= *self.span_us.end()
-            && time_us - *self.span_us.start() < WINDOW_US
+            && time >= *self.span.end()
+            && time - *self.span.start() < WINDOW
     }
 
     /// Whether it follows the last frame that `darkness` knows, and neither ends nor holds a silence worth judging.
     pub(super) fn is_routine(&self, darkness: &Darkness) -> bool {
-        darkness.routine().is_some_and(|(last_us, pause_us)| {
-            self.span_us.start().wrapping_since(last_us).max(self.longest_pause_us) <= pause_us
+        darkness.routine().is_some_and(|(last, pause)| {
+            self.span.start().wrapping_since(last).max(self.longest_pause) <= pause
         })
     }
 }
@@ -106,12 +106,12 @@ impl<C: Cutter> Feed<C> {
     /// Takes one of the stretches of `parsed`, as [`push_all`](Self::push_all) would its frames. If it returns false, it
     /// has taken nothing, and needs the frames.
     pub fn push_stretch(&mut self, parsed: &ParsedAhead, stretch: &Stretch) -> bool {
-        let (packets, (first_us, last_us)) =
-            (&parsed.packets[stretch.packets.clone()], stretch.span_us.clone().into_inner());
+        let (packets, (first, last)) =
+            (&parsed.packets[stretch.packets.clone()], stretch.span.clone().into_inner());
         let skipped = stretch.frames.len() - packets.len();
-        let open_us = self.batcher.open_step().free_places().0;
-        let is_taken = (open_us.contains(&first_us) && open_us.contains(&last_us))
-            && self.mirror_order.released_us().is_none()
+        let open = self.batcher.open_step().free_places().0;
+        let is_taken = (open.contains(&first) && open.contains(&last))
+            && self.mirror_order.released().is_none()
             && stretch.is_routine(&self.darkness)
             && match &mut self.tunnels {
                 Some(tunnels) if stretch.is_tunnelled => tunnels.pass_stretch(stretch, packets),
@@ -119,32 +119,32 @@ impl<C: Cutter> Feed<C> {
                 None => !stretch.is_tunnelled,
             };
         if is_taken {
-            self.darkness.pass_frames(last_us);
+            self.darkness.pass_frames(last);
             self.counters.skipped.add_many(Skip::NotTcp, skipped as u64);
             self.counters.packets += packets.len() as u64;
             if !packets.is_empty() {
                 self.stations = stretch.stations;
             }
-            dispatch!(self.batcher.open_step().sorter.level, _ => self.accept_all(packets, first_us));
+            dispatch!(self.batcher.open_step().sorter.level, _ => self.accept_all(packets, first));
         }
         is_taken
     }
 
-    /// The packets lie in the open window, and count their times from `first_us`.
+    /// The packets lie in the open window, and count their times from `first`.
     #[inline(always)]
-    fn accept_all(&mut self, mut packets: &[Parsed], first_us: CaptureTime) {
+    fn accept_all(&mut self, mut packets: &[Parsed], first: CaptureTime) {
         let step = self.batcher.open_step();
         while !packets.is_empty() {
-            let (_, origin_us, places) = step.free_places();
+            let (_, origin, places) = step.free_places();
             let (some, rest) = packets.split_at(places.len().min(packets.len()));
             for (place, packet) in places.iter_mut().zip(some) {
                 let later = std::ptr::from_ref(packet).wrapping_add(PREFETCH_PACKETS);
                 prefetch_far(later);
                 prefetch_far(later.wrapping_byte_add(size_of::<Parsed>() / 2));
                 *place = *packet;
-                place.row.set_time(packet.row.time() + (first_us - origin_us).as_narrow());
+                place.row.set_time(packet.row.time() + (first - origin).as_narrow());
             }
-            step.accept_many(some.len(), first_us + Micros::from_narrow(some[some.len() - 1].row.time()));
+            step.accept_many(some.len(), first + Micros::from_narrow(some[some.len() - 1].row.time()));
             packets = rest;
         }
     }

@@ -11,9 +11,9 @@ use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 use super::switch_clock::{Reading, SwitchClock};
 
 /// How long a frame waits at least. One that was delayed by more cannot be put back.
-const HOLD_US: Micros = Micros::from_millis(500);
+const HOLD: Micros = Micros::from_millis(500);
 /// How often frames are let go.
-const ROUND_US: Micros = Micros::from_millis(250);
+const ROUND: Micros = Micros::from_millis(250);
 /// With this many frames waiting, which take 5 MiB, the older half goes early.
 const MAX_HELD: usize = 1 << 15;
 /// A switch may count a session's frames once for each line card or direction. A number that is this far from all the
@@ -28,10 +28,10 @@ const MAX_SESSIONS: usize = 1024;
 pub(super) struct Held {
     /// A frame without TCP still has its number.
     pub packet: Option<Parsed>,
-    pub time_us: CaptureTime,
+    pub time: CaptureTime,
     /// Frames may be missing between this time and its own.
-    pub lost_since_us: Option<CaptureTime>,
-    arrival_us: CaptureTime,
+    pub lost_since: Option<CaptureTime>,
+    arrival: CaptureTime,
     /// Counts arrivals, to order the frames of one microsecond.
     turn: u64,
     /// Its sequence number, unwrapped.
@@ -48,44 +48,38 @@ pub(super) struct MirrorOrder {
     held: usize,
     turns: u64,
     /// `None` while nothing waits. Else all frames before this time have left.
-    released_us: Option<CaptureTime>,
-    last_mirrored_us: CaptureTime,
+    released: Option<CaptureTime>,
+    last_mirrored: CaptureTime,
     /// Half of [`MAX_HELD`] had arrived by this time.
-    half_full_us: CaptureTime,
+    half_full: CaptureTime,
 }
 
 impl MirrorOrder {
     /// While frames wait, the time before which none does.
     #[inline(always)]
-    pub fn released_us(&self) -> Option<CaptureTime> {
-        self.released_us
+    pub fn released(&self) -> Option<CaptureTime> {
+        self.released
     }
 
     /// Takes a frame. `is_lost` says that it may have held a packet that could not be read.
-    pub fn push(
-        &mut self,
-        time_us: CaptureTime,
-        packet: Option<Parsed>,
-        erspan: Option<Erspan>,
-        is_lost: bool,
-    ) {
+    pub fn push(&mut self, time: CaptureTime, packet: Option<Parsed>, erspan: Option<Erspan>, is_lost: bool) {
         (self.held, self.turns) = (self.held + 1, self.turns + 1);
         if self.held == MAX_HELD / 2 {
-            self.half_full_us = time_us;
+            self.half_full = time;
         }
         let mut frame = Held {
             packet,
-            time_us,
-            lost_since_us: is_lost.then_some(time_us),
-            arrival_us: time_us,
+            time,
+            lost_since: is_lost.then_some(time),
+            arrival: time,
             turn: self.turns,
             number: 0,
             ticks: erspan.and_then(|erspan| Some(erspan.stamp?.0)),
             is_restamped: false,
         };
         let Some(erspan) = erspan else { return self.others.held.push_back(frame) };
-        self.released_us.get_or_insert(time_us.saturating_sub(HOLD_US));
-        self.last_mirrored_us = time_us;
+        self.released.get_or_insert(time.saturating_sub(HOLD));
+        self.last_mirrored = time;
         let counters = self.sessions.entry(erspan.session).or_default();
         let distances = counters.iter().map(|counter| counter.distance(erspan.number, &frame));
         let nearest = distances.zip(0..).filter_map(|(distance, at)| Some((distance?, at))).min();
@@ -93,7 +87,7 @@ impl MirrorOrder {
             return counters[at].insert(erspan, frame);
         }
         // The switch may have started over, or many frames may be missing.
-        frame.lost_since_us = counters.iter().map(|counter| counter.last_us).max().or(frame.lost_since_us);
+        frame.lost_since = counters.iter().map(|counter| counter.last).max().or(frame.lost_since);
         if counters.len() == MAX_COUNTERS {
             counters.retain(|counter| !counter.held.is_empty());
         }
@@ -103,18 +97,14 @@ impl MirrorOrder {
         }
     }
 
-    /// The frames that have waited long enough at `now_us`, in time order.
+    /// The frames that have waited long enough at `now`, in time order.
     #[inline(always)]
-    pub fn poll(&mut self, now_us: CaptureTime) -> Vec<Held> {
-        match self.released_us {
+    pub fn poll(&mut self, now: CaptureTime) -> Vec<Held> {
+        match self.released {
             None => Vec::new(),
-            Some(_) if now_us.saturating_since(self.last_mirrored_us) >= HOLD_US => self.flush(),
-            Some(_) if self.held >= MAX_HELD => {
-                self.release(self.half_full_us.saturating_add(MICROSECOND), now_us)
-            }
-            Some(released_us) if now_us.saturating_since(released_us) >= HOLD_US + ROUND_US => {
-                self.release(now_us - HOLD_US, now_us)
-            }
+            Some(_) if now.saturating_since(self.last_mirrored) >= HOLD => self.flush(),
+            Some(_) if self.held >= MAX_HELD => self.release(self.half_full.saturating_add(MICROSECOND), now),
+            Some(released) if now.saturating_since(released) >= HOLD + ROUND => self.release(now - HOLD, now),
             Some(_) => Vec::new(),
         }
     }
@@ -122,23 +112,23 @@ impl MirrorOrder {
     /// All the frames.
     pub fn flush(&mut self) -> Vec<Held> {
         let frames = self.release(CaptureTime::MAX, CaptureTime::ZERO);
-        self.released_us = None;
+        self.released = None;
         frames
     }
 
     #[inline(never)]
-    fn release(&mut self, before_us: CaptureTime, now_us: CaptureTime) -> Vec<Held> {
+    fn release(&mut self, before: CaptureTime, now: CaptureTime) -> Vec<Held> {
         let mut frames = Vec::new();
         for counter in self.sessions.values_mut().flatten().chain([&mut self.others]) {
             counter.set_times();
-            counter.release(before_us, &mut frames);
+            counter.release(before, &mut frames);
         }
-        frames.sort_by_key(|frame| (frame.time_us, frame.turn));
+        frames.sort_by_key(|frame| (frame.time, frame.turn));
         if self.sessions.len() > MAX_SESSIONS {
             self.sessions.retain(|_, counters| counters.iter().any(|counter| !counter.held.is_empty()));
         }
         self.held -= frames.len();
-        (self.released_us, self.half_full_us) = (self.released_us.max(Some(before_us)), now_us);
+        (self.released, self.half_full) = (self.released.max(Some(before)), now);
         frames
     }
 }
@@ -150,7 +140,7 @@ struct Counter {
     held: VecDeque<Held>,
     numbers: Option<Numbers>,
     clock: Option<SwitchClock>,
-    last_us: CaptureTime,
+    last: CaptureTime,
 }
 
 #[derive(Clone, Copy)]
@@ -194,9 +184,9 @@ impl Counter {
     }
 
     fn insert(&mut self, erspan: Erspan, mut frame: Held) {
-        self.last_us = frame.arrival_us;
+        self.last = frame.arrival;
         if let Some((ticks, granularity)) = erspan.stamp {
-            let reading = Reading { arrival_us: frame.arrival_us, ticks };
+            let reading = Reading { arrival: frame.arrival, ticks };
             self.clock.take_if(|clock| clock.granularity != granularity);
             self.clock.get_or_insert_with(|| SwitchClock::new(granularity, reading)).compare(reading);
         }
@@ -215,41 +205,40 @@ impl Counter {
 
     /// Gives each frame its time by all that has arrived so far, and leaves them in time order.
     fn set_times(&mut self) {
-        let reading = |frame: &Held| Some(Reading { arrival_us: frame.arrival_us, ticks: frame.ticks? });
+        let reading = |frame: &Held| Some(Reading { arrival: frame.arrival, ticks: frame.ticks? });
         let readings = self.held.iter().filter_map(reading);
-        let delays = self.clock.as_mut().and_then(|clock| clock.calibrate(readings, HOLD_US));
-        let precision_us = delays.as_ref().map_or(Micros::ZERO, |delays| delays.precision_us());
+        let delays = self.clock.as_mut().and_then(|clock| clock.calibrate(readings, HOLD));
+        let precision = delays.as_ref().map_or(Micros::ZERO, |delays| delays.precision());
         let is_numbered = self.numbers.is_some_and(|numbers| numbers.has_moved);
         let mut next = (CaptureTime::MAX, u64::MAX);
         for frame in self.held.iter_mut().rev() {
-            let delay_us = delays
+            let delay = delays
                 .as_ref()
                 .zip(reading(frame))
                 .map_or(Micros::ZERO, |(delays, reading)| delays.of(reading));
-            frame.is_restamped = delay_us > HOLD_US;
-            frame.time_us =
-                frame.arrival_us.saturating_sub(if frame.is_restamped { Micros::ZERO } else { delay_us });
+            frame.is_restamped = delay > HOLD;
+            frame.time = frame.arrival.saturating_sub(if frame.is_restamped { Micros::ZERO } else { delay });
             if is_numbered {
                 // It passed the switch before its successor did, but nothing tells how long before.
-                frame.is_restamped |= frame.time_us.saturating_since(next.0) > precision_us;
-                next = next.min((frame.time_us, frame.turn));
-                (frame.time_us, frame.turn) = next;
+                frame.is_restamped |= frame.time.saturating_since(next.0) > precision;
+                next = next.min((frame.time, frame.turn));
+                (frame.time, frame.turn) = next;
             }
         }
         if !is_numbered {
-            self.held.make_contiguous().sort_by_key(|frame| (frame.time_us, frame.turn));
+            self.held.make_contiguous().sort_by_key(|frame| (frame.time, frame.turn));
         }
     }
 
-    fn release(&mut self, before_us: CaptureTime, out: &mut Vec<Held>) {
+    fn release(&mut self, before: CaptureTime, out: &mut Vec<Held>) {
         while let Some(mut frame) =
-            self.held.pop_front_if(|frame| frame.time_us < before_us || before_us == CaptureTime::MAX)
+            self.held.pop_front_if(|frame| frame.time < before || before == CaptureTime::MAX)
         {
             if let Some(numbers) = &mut self.numbers
-                && let Some((last, last_us)) = numbers.released.replace((frame.number, frame.time_us))
+                && let Some((last, last_time)) = numbers.released.replace((frame.number, frame.time))
                 && frame.number > last + 1
             {
-                frame.lost_since_us = Some(last_us);
+                frame.lost_since = Some(last_time);
             }
             if let Some(packet) = frame.packet.as_mut().filter(|_| frame.is_restamped) {
                 packet.row.mark_restamped();

@@ -64,23 +64,23 @@ pub struct Feed<C = Batcher> {
 }
 
 impl Feed {
-    pub fn new(sharding: Sharding, step_us: Micros) -> Feed {
-        Feed::with(Batcher::new(sharding, step_us))
+    pub fn new(sharding: Sharding, step: Micros) -> Feed {
+        Feed::with(Batcher::new(sharding, step))
     }
 
-    /// Says that every frame before `now_us` has been pushed. The batches stop short of a silence that may
+    /// Says that every frame before `now` has been pushed. The batches stop short of a silence that may
     /// yet turn out to be darkness, and of frames that wait to be put in order. Returns whether the tap is dark.
-    pub fn advance(&mut self, now_us: CaptureTime) -> bool {
-        self.release_due(now_us);
+    pub fn advance(&mut self, now: CaptureTime) -> bool {
+        self.release_due(now);
         let activity = self.batcher.open_step().sorter.activity();
-        let link = self.darkness.at(now_us, || self.darkness.is_busy(activity));
-        let tunnels = self.tunnels.as_mut().map(|tunnels| tunnels.at(now_us));
-        let (mut watermark_us, mut is_dark) = (self.mirror_order.released_us().unwrap_or(now_us), false);
-        for (until_us, dark_us) in tunnels.into_iter().chain([link]) {
-            (watermark_us, is_dark) = (watermark_us.min(until_us), is_dark || dark_us.is_some());
-            self.add_gap(dark_us);
+        let link = self.darkness.at(now, || self.darkness.is_busy(activity));
+        let tunnels = self.tunnels.as_mut().map(|tunnels| tunnels.at(now));
+        let (mut watermark, mut is_dark) = (self.mirror_order.released().unwrap_or(now), false);
+        for (until, dark) in tunnels.into_iter().chain([link]) {
+            (watermark, is_dark) = (watermark.min(until), is_dark || dark.is_some());
+            self.add_gap(dark);
         }
-        self.batcher.advance(watermark_us);
+        self.batcher.advance(watermark);
         is_dark
     }
 
@@ -96,13 +96,13 @@ impl Feed {
     }
 
     /// The time of the first frame that showed the mirror to work.
-    pub fn first_frame_us(&self) -> Option<CaptureTime> {
-        self.darkness.first_frame_us
+    pub fn first_frame(&self) -> Option<CaptureTime> {
+        self.darkness.first_frame
     }
 
     /// The time of the last such frame, or zero.
-    pub fn last_frame_us(&self) -> CaptureTime {
-        self.darkness.last_frame_us
+    pub fn last_frame(&self) -> CaptureTime {
+        self.darkness.last_frame
     }
 }
 
@@ -161,19 +161,19 @@ impl<C: Cutter> Feed<C> {
         mut each: impl FnMut(&Parsed, CaptureTime),
     ) {
         loop {
-            let (open_us, origin_us, places) = self.batcher.open_step().free_places();
-            let is_plain = self.mirror_order.released_us().is_none();
+            let (open, origin, places) = self.batcher.open_step().free_places();
+            let is_plain = self.mirror_order.released().is_none();
             let routine =
-                self.darkness.routine().filter(|&(last_us, _)| is_plain && last_us >= open_us.start);
-            let (mut last_us, pause_us, end_us) =
-                routine.map_or(Default::default(), |(last_us, pause_us)| (last_us, pause_us, open_us.end));
-            let (first_us, mut free, mut last_packet) = (last_us, &mut *places, None::<&[u8; 12]>);
-            let mut dark_us = None;
+                self.darkness.routine().filter(|&(last_time, _)| is_plain && last_time >= open.start);
+            let (mut last_time, pause, end) =
+                routine.map_or(Default::default(), |(last_time, pause)| (last_time, pause, open.end));
+            let (first, mut free, mut last_packet) = (last_time, &mut *places, None::<&[u8; 12]>);
+            let mut dark = None;
             let interruption = loop {
                 let Some(out) = free.first_mut() else { break None };
                 let Some(frame) = frames.next() else { break Some(None) };
-                let is_routine = frame.time_us.wrapping_since(last_us) <= pause_us && frame.time_us < end_us;
-                let time = frame.time_us.wrapping_since(origin_us).as_narrow();
+                let is_routine = frame.time.wrapping_since(last_time) <= pause && frame.time < end;
+                let time = frame.time.wrapping_since(origin).as_narrow();
                 let parsed = if is_routine { self.parser.parse_plain(simd, &frame, time, out) } else { None };
                 match (parsed, &mut self.tunnels) {
                     (Some((Ok(()), false)), _) => {
@@ -182,9 +182,9 @@ impl<C: Cutter> Feed<C> {
                     (Some((Err(skip), false)), None) => self.counters.skipped.add(skip),
                     (Some((outcome, is_tunnelled)), Some(tunnels)) => {
                         std::hint::cold_path();
-                        dark_us = match is_tunnelled {
+                        dark = match is_tunnelled {
                             true => tunnels.handle_tunnelled(
-                                frame.time_us,
+                                frame.time,
                                 Wrapping::Tunnel,
                                 outcome.ok().map(|()| &*out),
                             ),
@@ -194,8 +194,8 @@ impl<C: Cutter> Feed<C> {
                             Ok(()) => (free, last_packet) = (&mut free[1..], frame.data.first_chunk()),
                             Err(skip) => self.counters.skipped.add(skip),
                         }
-                        if dark_us.is_some() {
-                            last_us = frame.time_us;
+                        if dark.is_some() {
+                            last_time = frame.time;
                             break None;
                         }
                     }
@@ -204,23 +204,23 @@ impl<C: Cutter> Feed<C> {
                         break Some(Some(frame));
                     }
                 }
-                last_us = frame.time_us;
+                last_time = frame.time;
             };
             self.stations.note(last_packet.map_or(&[], |addresses| addresses));
             let left = free.len();
             let taken = places.len() - left;
-            if last_us > first_us {
-                self.darkness.pass_frames(last_us);
+            if last_time > first {
+                self.darkness.pass_frames(last_time);
             }
             for packet in &places[..taken] {
-                each(packet, origin_us.wrapping_add(Micros::from_narrow(packet.row.time())));
+                each(packet, origin.wrapping_add(Micros::from_narrow(packet.row.time())));
             }
             if let Some(last) = places[..taken].last() {
-                let last_us = origin_us.wrapping_add(Micros::from_narrow(last.row.time()));
+                let last_time = origin.wrapping_add(Micros::from_narrow(last.row.time()));
                 self.counters.packets += taken as u64;
-                self.batcher.open_step().accept_many(taken, last_us);
+                self.batcher.open_step().accept_many(taken, last_time);
             }
-            self.add_gap(dark_us);
+            self.add_gap(dark);
             match interruption {
                 Some(Some(frame)) => self.push_other(frame, false, &mut each),
                 Some(None) => return,
@@ -232,45 +232,45 @@ impl<C: Cutter> Feed<C> {
     #[inline(always)]
     fn push_other(
         &mut self,
-        Frame { time_us, link_type, wire_len, data }: Frame,
+        Frame { time, link_type, wire_len, data }: Frame,
         restamped: bool,
         each: &mut impl FnMut(&Parsed, CaptureTime),
     ) {
-        self.push_fields(time_us, link_type, wire_len, data, restamped, each);
+        self.push_fields(time, link_type, wire_len, data, restamped, each);
     }
 
     /// Passing the fields one by one lets the caller keep the frame in registers.
     #[inline(never)]
     fn push_fields(
         &mut self,
-        time_us: CaptureTime,
+        time: CaptureTime,
         link_type: u16,
         wire_len: u32,
         data: &[u8],
         restamped: bool,
         each: &mut impl FnMut(&Parsed, CaptureTime),
     ) {
-        let outcome = self.take(&Frame { time_us, link_type, wire_len, data }, restamped);
+        let outcome = self.take(&Frame { time, link_type, wire_len, data }, restamped);
         if outcome.is_ok() {
-            each(self.batcher.next_place(), time_us);
+            each(self.batcher.next_place(), time);
         }
-        self.pass_on(time_us, outcome);
+        self.pass_on(time, outcome);
     }
 
     /// Takes a frame that offload has merged, and counts each of its segments as a frame of its own.
     pub fn push_merged(&mut self, frame: &Frame, restamped: bool, segment_len: NonZeroU16) {
         if let skipped @ Err(_) = self.take(frame, restamped) {
-            return self.pass_on(frame.time_us, skipped);
+            return self.pass_on(frame.time, skipped);
         }
         let parsed = *self.batcher.next_place();
-        for (packet, index) in parsed.packet(frame.time_us).split(segment_len).zip(0..) {
+        for (packet, index) in parsed.packet(frame.time).split(segment_len).zip(0..) {
             self.counters.packets += u64::from(index > 0);
             self.counters.restamped += u64::from(index > 0 && restamped);
             let place = self.batcher.next_place();
             place.flow = parsed.flow;
             place.set_segment(&packet.segment);
             // The kernel merges nothing under a GRE sequence number, so these need no order.
-            self.hold_or_accept(frame.time_us, Ok(()), None);
+            self.hold_or_accept(frame.time, Ok(()), None);
         }
     }
 
@@ -278,20 +278,20 @@ impl<C: Cutter> Feed<C> {
     /// place, since copying a packet that has just been parsed stalls the CPU for as long as the parsing took.
     #[inline(always)]
     fn take(&mut self, frame: &Frame, restamped: bool) -> Result<(), Skip> {
-        let time_us = frame.time_us;
-        self.release_due(time_us);
+        let time = frame.time;
+        self.release_due(time);
         let packet = self.batcher.next_place();
         let outcome = self.parser.walk_into(frame, packet);
         let wrapping = self.parser.way().wrapping;
         if outcome.is_ok() && wrapping != Wrapping::None {
             self.tunnels.get_or_insert_with(|| Box::new(TunnelWatch::new()));
         }
-        let tunnels_dark_us = self.tunnels.as_mut().and_then(|tunnels| match (wrapping, outcome) {
-            (Wrapping::None, Ok(())) => tunnels.dark_us(time_us),
+        let tunnels_dark = self.tunnels.as_mut().and_then(|tunnels| match (wrapping, outcome) {
+            (Wrapping::None, Ok(())) => tunnels.dark(time),
             (Wrapping::None, Err(_)) => {
-                tunnels.handle_other(frame, self.may_have_hosts_frames).or_else(|| tunnels.dark_us(time_us))
+                tunnels.handle_other(frame, self.may_have_hosts_frames).or_else(|| tunnels.dark(time))
             }
-            _ => tunnels.handle_tunnelled(time_us, wrapping, outcome.ok().map(|()| &*packet)),
+            _ => tunnels.handle_tunnelled(time, wrapping, outcome.ok().map(|()| &*packet)),
         });
         match outcome {
             Ok(()) => {
@@ -302,58 +302,58 @@ impl<C: Cutter> Feed<C> {
                     packet.row.mark_restamped();
                 }
             }
-            Err(skip) => self.count_skip(skip, time_us),
+            Err(skip) => self.count_skip(skip, time),
         }
-        if !self.darkness.pass_frame(time_us) || tunnels_dark_us.is_some() {
-            self.judge_silence(frame, outcome.is_ok(), tunnels_dark_us);
+        if !self.darkness.pass_frame(time) || tunnels_dark.is_some() {
+            self.judge_silence(frame, outcome.is_ok(), tunnels_dark);
         }
         outcome
     }
 
     #[inline(always)]
-    fn count_skip(&mut self, skip: Skip, time_us: CaptureTime) {
+    fn count_skip(&mut self, skip: Skip, time: CaptureTime) {
         self.counters.skipped.add(skip);
         if skip == Skip::Tunnel {
             self.parser.way().unnamed_ends().for_each(|ends| self.counters.unnamed.add(ends, 1));
             // An operator who gives a list says that all other tunnels are strangers'.
             if tunnel_ends().is_none() {
-                self.batcher.add_skipped_tunnel(time_us);
+                self.batcher.add_skipped_tunnel(time);
             }
         }
     }
 
     #[inline(never)]
-    fn judge_silence(&mut self, frame: &Frame, is_packet: bool, tunnels_dark_us: Option<Range<CaptureTime>>) {
+    fn judge_silence(&mut self, frame: &Frame, is_packet: bool, tunnels_dark: Option<Range<CaptureTime>>) {
         let packet = *self.batcher.next_place();
         let activity = self.batcher.open_step().sorter.activity();
         let is_mirrors = is_packet || self.parser.way().wrapping != Wrapping::None;
-        let dark_us = if !is_mirrors && self.may_have_hosts_frames && frame.may_be_hosts_own(&self.stations) {
+        let dark = if !is_mirrors && self.may_have_hosts_frames && frame.may_be_hosts_own(&self.stations) {
             // It shows that time has passed, but not that the mirror works.
-            self.darkness.at(frame.time_us, || self.darkness.is_busy(activity)).1
+            self.darkness.at(frame.time, || self.darkness.is_busy(activity)).1
         } else {
-            self.darkness.handle_frame(frame.time_us, is_packet, activity)
+            self.darkness.handle_frame(frame.time, is_packet, activity)
         };
-        self.add_gap(tunnels_dark_us);
-        self.add_gap(dark_us);
+        self.add_gap(tunnels_dark);
+        self.add_gap(dark);
         *self.batcher.next_place() = packet;
     }
 
     #[inline(always)]
-    fn pass_on(&mut self, time_us: CaptureTime, outcome: Result<(), Skip>) {
-        self.hold_or_accept(time_us, outcome, self.parser.way().erspan);
+    fn pass_on(&mut self, time: CaptureTime, outcome: Result<(), Skip>) {
+        self.hold_or_accept(time, outcome, self.parser.way().erspan);
     }
 
     #[inline(always)]
-    fn hold_or_accept(&mut self, time_us: CaptureTime, outcome: Result<(), Skip>, erspan: Option<Erspan>) {
+    fn hold_or_accept(&mut self, time: CaptureTime, outcome: Result<(), Skip>, erspan: Option<Erspan>) {
         // It may be a segment of any connection.
         let is_lost = outcome == Err(Skip::Truncated);
-        if erspan.is_some() || (self.mirror_order.released_us().is_some() && (outcome.is_ok() || is_lost)) {
+        if erspan.is_some() || (self.mirror_order.released().is_some() && (outcome.is_ok() || is_lost)) {
             let packet = outcome.ok().map(|()| *self.batcher.next_place());
-            self.mirror_order.push(time_us, packet, erspan, is_lost);
+            self.mirror_order.push(time, packet, erspan, is_lost);
         } else if outcome.is_ok() {
-            self.batcher.accept(time_us);
+            self.batcher.accept(time);
         } else if is_lost {
-            self.add_gap(Some(time_us..time_us.saturating_add(MICROSECOND)));
+            self.add_gap(Some(time..time.saturating_add(MICROSECOND)));
         }
     }
 
@@ -365,27 +365,27 @@ impl<C: Cutter> Feed<C> {
     }
 
     #[inline(always)]
-    fn release_due(&mut self, now_us: CaptureTime) {
-        if self.mirror_order.released_us().is_some() {
-            let frames = self.mirror_order.poll(now_us);
+    fn release_due(&mut self, now: CaptureTime) {
+        if self.mirror_order.released().is_some() {
+            let frames = self.mirror_order.poll(now);
             self.release(frames);
         }
     }
 
     #[inline(never)]
     fn release(&mut self, frames: Vec<Held>) {
-        for Held { packet, time_us, lost_since_us, .. } in frames {
-            self.add_gap(lost_since_us.map(|since_us| since_us..time_us.saturating_add(MICROSECOND)));
-            packet.iter().for_each(|packet| self.batcher.push_parsed(packet, time_us));
+        for Held { packet, time, lost_since, .. } in frames {
+            self.add_gap(lost_since.map(|since| since..time.saturating_add(MICROSECOND)));
+            packet.iter().for_each(|packet| self.batcher.push_parsed(packet, time));
         }
     }
 
     /// A gap cannot begin before the last packet, which may have gone on while the gap was in doubt.
     #[inline(always)]
-    fn add_gap(&mut self, gap_us: Option<Range<CaptureTime>>) {
-        if let Some(gap_us) = gap_us {
-            let start_us = gap_us.start.max(self.batcher.open_step().end_us().saturating_sub(MICROSECOND));
-            self.batcher.add_gap(start_us..gap_us.end.max(start_us.saturating_add(MICROSECOND)));
+    fn add_gap(&mut self, gap: Option<Range<CaptureTime>>) {
+        if let Some(gap) = gap {
+            let start = gap.start.max(self.batcher.open_step().end().saturating_sub(MICROSECOND));
+            self.batcher.add_gap(start..gap.end.max(start.saturating_add(MICROSECOND)));
         }
     }
 

@@ -7,12 +7,12 @@ use crosstap_packet::Granularity;
 use crosstap_timing::{CaptureTime, Micros, SECOND, SignedMicros};
 
 /// The two clocks' rates are compared over at least this long, so that usual delays do not matter.
-const COMPARED_US: Micros = Micros::from_millis(50);
+const COMPARED: Micros = Micros::from_millis(50);
 /// So many comparisons in a row overturn the verdict on a clock.
 const MAX_SCORE: i8 = 8;
-/// The clocks may drift apart by one part in so many. That is allowed for once the fastest frame is `FRESH_US` old.
+/// The clocks may drift apart by one part in so many. That is allowed for once the fastest frame is `FRESH` old.
 const DRIFT: i64 = 5000;
-const FRESH_US: SignedMicros = SECOND.signed();
+const FRESH: SignedMicros = SECOND.signed();
 /// The tap's clock is rounded to microseconds, at both ends of a span.
 const ROUNDING_NS: i64 = 2000;
 const SECOND_NS: i64 = 1_000_000_000;
@@ -20,7 +20,7 @@ const SECOND_NS: i64 = 1_000_000_000;
 /// One frame by both clocks.
 #[derive(Clone, Copy)]
 pub(super) struct Reading {
-    pub arrival_us: CaptureTime,
+    pub arrival: CaptureTime,
     pub ticks: u32,
 }
 
@@ -67,7 +67,7 @@ impl SwitchClock {
             self.period = 1 << 32;
         }
         self.has_moved |= reading.ticks != self.compared.ticks;
-        if reading.arrival_us.saturating_since(self.compared.arrival_us) < COMPARED_US {
+        if reading.arrival.saturating_since(self.compared.arrival) < COMPARED {
             return;
         }
         let (span_ns, ticks) = self.between(self.compared, reading);
@@ -81,18 +81,18 @@ impl SwitchClock {
     }
 
     /// Looks among the frames that are waiting for the one that came fastest. Returns `None` if the clock is not
-    /// believed, or has shown no delay. If all seem delayed by over `most_us`, it has been set.
+    /// believed, or has shown no delay. If all seem delayed by over `most`, it has been set.
     pub fn calibrate(
         &mut self,
         readings: impl Iterator<Item = Reading> + Clone,
-        most_us: Micros,
+        most: Micros,
     ) -> Option<Delays<'_>> {
         let tick_ns = self.tick_ns.filter(|_| self.has_moved && self.score >= 0)?;
         let first = readings.clone().next()?;
         let is_near = |fastest: &Reading| {
-            readings.clone().any(|reading| {
-                self.delay_ns(tick_ns, *fastest, reading) <= 1000 * most_us.signed().as_micros()
-            })
+            readings
+                .clone()
+                .any(|reading| self.delay_ns(tick_ns, *fastest, reading) <= 1000 * most.signed().as_micros())
         };
         let faster =
             |fastest, reading| if self.delay_ns(tick_ns, fastest, reading) <= 0 { reading } else { fastest };
@@ -107,13 +107,13 @@ impl SwitchClock {
         let (span_ns, ticks) = self.between(fastest, reading);
         let period_ns = self.period * tick_ns;
         let delay_ns = (span_ns - ticks * tick_ns + period_ns / 2).rem_euclid(period_ns) - period_ns / 2;
-        delay_ns - (span_ns - 1000 * FRESH_US.as_micros()).max(0) / DRIFT
+        delay_ns - (span_ns - 1000 * FRESH.as_micros()).max(0) / DRIFT
     }
 
     /// The time from one frame to another by the tap's clock, and the ticks.
     fn between(&self, from: Reading, to: Reading) -> (i64, i64) {
         const LONGEST_US: i64 = i64::MAX / 8000;
-        let span_us = to.arrival_us.signed_since(from.arrival_us).as_micros().clamp(-LONGEST_US, LONGEST_US);
+        let span_us = to.arrival.signed_since(from.arrival).as_micros().clamp(-LONGEST_US, LONGEST_US);
         let ticks = i64::from(to.ticks) - i64::from(from.ticks);
         (1000 * span_us, if ticks < 0 { ticks + self.period } else { ticks })
     }
@@ -128,7 +128,7 @@ pub(super) struct Delays<'a> {
 
 impl Delays<'_> {
     /// A shorter delay may be rounding.
-    pub fn precision_us(&self) -> Micros {
+    pub fn precision(&self) -> Micros {
         Micros::from_micros(self.tick_ns.max(ROUNDING_NS) as u64 / 1000)
     }
 

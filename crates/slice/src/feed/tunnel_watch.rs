@@ -35,17 +35,17 @@ impl TunnelWatch {
     #[inline(always)]
     pub fn handle_tunnelled(
         &mut self,
-        time_us: CaptureTime,
+        time: CaptureTime,
         wrapping: Wrapping,
         packet: Option<&Parsed>,
     ) -> Option<Range<CaptureTime>> {
         self.was_busy = None;
-        let dark_us = self.darkness.handle_frame(time_us, packet.is_some(), &self.activity);
+        let dark = self.darkness.handle_frame(time, packet.is_some(), &self.activity);
         if let Some(packet) = packet {
-            self.activity.handle_packet(packet, time_us);
+            self.activity.handle_packet(packet, time);
             self.is_mirror = wrapping == Wrapping::Mirror;
         }
-        dark_us
+        dark
     }
 
     /// Takes a stretch that came in tunnels, with its packets, unless a silence in it is worth judging.
@@ -53,10 +53,10 @@ impl TunnelWatch {
         let is_routine = stretch.is_routine(&self.darkness);
         if is_routine {
             self.was_busy = None;
-            self.darkness.pass_frames(*stretch.span_us.end());
+            self.darkness.pass_frames(*stretch.span.end());
             for packet in packets {
                 self.handle_tunnelled(
-                    *stretch.span_us.start() + Micros::from_narrow(packet.row.time()),
+                    *stretch.span.start() + Micros::from_narrow(packet.row.time()),
                     Wrapping::Tunnel,
                     Some(packet),
                 );
@@ -72,20 +72,20 @@ impl TunnelWatch {
         if self.is_mirror || (may_be_hosts && frame.may_be_hosts_talk()) {
             return None;
         }
-        self.handle_tunnelled(frame.time_us, Wrapping::None, None)
+        self.handle_tunnelled(frame.time, Wrapping::None, None)
     }
 
     /// See [`Darkness::at`].
     #[inline]
-    pub fn at(&mut self, now_us: CaptureTime) -> (CaptureTime, Option<Range<CaptureTime>>) {
+    pub fn at(&mut self, now: CaptureTime) -> (CaptureTime, Option<Range<CaptureTime>>) {
         let TunnelWatch { darkness, activity, was_busy, .. } = self;
-        darkness.at(now_us, || *was_busy.get_or_insert_with(|| darkness.is_busy(activity)))
+        darkness.at(now, || *was_busy.get_or_insert_with(|| darkness.is_busy(activity)))
     }
 
     /// The darkness that goes on at this time.
     #[inline(always)]
-    pub fn dark_us(&mut self, now_us: CaptureTime) -> Option<Range<CaptureTime>> {
-        self.darkness.may_be_dark(now_us).then(|| self.at(now_us).1).flatten()
+    pub fn dark(&mut self, now: CaptureTime) -> Option<Range<CaptureTime>> {
+        self.darkness.may_be_dark(now).then(|| self.at(now).1).flatten()
     }
 
     pub fn is_busy(&self) -> bool {

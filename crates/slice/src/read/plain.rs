@@ -27,17 +27,17 @@ pub struct RunReader {
 }
 
 impl RunReader {
-    /// Gives `take` all packets of the step from `start_us` on, a batch at a time. `runs` are in (tap, position) order.
+    /// Gives `take` all packets of the step from `start` on, a batch at a time. `runs` are in (tap, position) order.
     pub fn read(
         &mut self,
-        start_us: CaptureTime,
+        start: CaptureTime,
         runs: &[PlainRun],
         keys: Keys,
         batch: &mut SegmentBatch,
         mut take: impl FnMut(&mut SegmentBatch),
     ) {
         self.groups.find(runs.len(), keys, |run| runs[run].key, |run| runs[run].items.items().len());
-        batch.clear(start_us);
+        batch.clear(start);
         let mut own = Vec::new();
         for group in 0..self.groups.len() {
             for PlainRun { key, items, .. } in self.groups.runs(group + KEYS_AHEAD).map(|run| runs[run]) {

@@ -106,7 +106,7 @@ impl StepReader {
                 FlowKey::V6(key) => v6.push((key, Listed { piece, slice })),
             });
         });
-        batch.clear(step.start_us);
+        batch.clear(step.start);
         let mut filler = Filler { level, step, slices, batch, take, memory, slot: FIRST_SLOT, segments: 0 };
         // One IP version at a time, so that no branch depends on it.
         groups.find(v4.len(), Keys::Repeated, |piece| &v4[piece].0, |piece| v4[piece].1.piece.packets.into());
@@ -325,7 +325,7 @@ impl Filler<'_> {
     fn add_by_sorting(&mut self, key: &FlowKey, mut all: Vec<Listed>, from: u32) {
         let step = self.step;
         let first = |listed: &Listed| {
-            (step.start_us + Micros::from_narrow(listed.piece.time.min(step.last)), listed.place())
+            (step.start + Micros::from_narrow(listed.piece.time.min(step.last)), listed.place())
         };
         all.sort_unstable_by_key(first);
         let (mut waiting, mut decoded) = (all.iter().peekable(), Vec::new());
@@ -336,14 +336,13 @@ impl Filler<'_> {
                 let (Memory { decoder, sink, .. }, (_, bytes)) =
                     (&mut *self.memory, self.slices[listed.slice as usize]);
                 let segments = sink.decode(self.level, decoder, bytes, &listed.piece, step);
-                let due =
-                    segments.filter(|segment| segment.time_us - step.start_us >= Micros::from_narrow(from));
+                let due = segments.filter(|segment| segment.time - step.start >= Micros::from_narrow(from));
                 decoded.extend(due.map(|segment| (listed.place(), segment)));
             }
-            decoded.sort_by_key(|&(place, segment)| (segment.time_us, place));
+            decoded.sort_by_key(|&(place, segment)| (segment.time, place));
             let until = waiting.peek().map(|next| first(next));
-            let ready = decoded
-                .partition_point(|&(place, own)| until.is_none_or(|until| (own.time_us, place) < until));
+            let ready =
+                decoded.partition_point(|&(place, own)| until.is_none_or(|until| (own.time, place) < until));
             decoded[..ready].chunks_mut(SLOTS / 2).for_each(|packets| self.add_sorted(key, packets));
             decoded.drain(..ready);
         }

@@ -38,22 +38,22 @@ impl SortedRuns {
 
     /// Takes the runs of one of a step's shards, in place of those that it had.
     pub fn sort(&mut self, step: &ClosedStep, shard: u16) {
-        self.sort_log(Level::new(), step.log(shard), step.origin_us());
+        self.sort_log(Level::new(), step.log(shard), step.origin());
     }
 
-    pub(crate) fn sort_log(&mut self, level: Level, log: &Log, origin_us: CaptureTime) {
+    pub(crate) fn sort_log(&mut self, level: Level, log: &Log, origin: CaptureTime) {
         self.joined.join(level, &log.openings);
-        dispatch!(level, _ => self.fill(log, origin_us));
+        dispatch!(level, _ => self.fill(log, origin));
     }
 
     /// A counting sort.
     #[inline(always)]
-    fn fill(&mut self, log: &Log, origin_us: CaptureTime) {
+    fn fill(&mut self, log: &Log, origin: CaptureTime) {
         self.most_items = self.most_items.max(log.packets());
         self.store.rows.resize(self.store.rows.len().max(self.most_items), Row::default());
         self.store.extras.clear();
         log.extras.chunks().for_each(|chunk| self.store.extras.extend_from_slice(chunk));
-        self.store.origin_us = origin_us;
+        self.store.origin = origin;
         self.starts.clear();
         self.starts.resize(self.joined.keys.len() + 1, 0);
         let (lanes, ends, items) = (&self.joined.lanes[..], &mut self.starts[1..], &mut self.store.rows[..]);

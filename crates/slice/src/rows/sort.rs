@@ -54,14 +54,14 @@ impl Seen {
 }
 
 impl Sorter {
-    /// For callers that do their own batching. The packets lie within [`Row::TIME`] of `step_start_us`, and each key's
+    /// For callers that do their own batching. The packets lie within [`Row::TIME`] of `step_start`, and each key's
     /// are in time order.
-    pub fn sort_packets(&mut self, packets: &[Packet], step_start_us: CaptureTime) -> Sorted<'_> {
+    pub fn sort_packets(&mut self, packets: &[Packet], step_start: CaptureTime) -> Sorted<'_> {
         let (mut packets, hasher) = (Vec::from_iter(packets), RandomState::default());
-        packets.sort_by_key(|packet| packet.segment.time_us);
+        packets.sort_by_key(|packet| packet.segment.time);
         let (mut rows, mut openings, mut extras) = (Vec::new(), Vec::new(), Vec::new());
         for (Packet { key, segment }, opening) in packets.into_iter().zip(0..) {
-            let (time, words) = (segment.time_us.wrapping_since(step_start_us).as_narrow(), key.words());
+            let (time, words) = (segment.time.wrapping_since(step_start).as_narrow(), key.words());
             let (mut row, extra) = Row::new(segment, time, words.v6().is_some());
             row.0[Row::NUMBER] = opening;
             rows.push(row);

@@ -37,17 +37,17 @@ impl<'a> Sorted<'a> {
     }
 
     /// Each run's key, and its segments in the tap's order. This is plain rather than fast.
-    pub fn runs(self, step_start_us: CaptureTime) -> impl Iterator<Item = (&'a KeyWords, Vec<Segment>)> {
+    pub fn runs(self, step_start: CaptureTime) -> impl Iterator<Item = (&'a KeyWords, Vec<Segment>)> {
         let mut start = 0;
         self.keys.iter().zip(self.ends).map(move |(key, ends)| {
             let mut run = Vec::new();
             for (&end, sender) in ends.iter().zip([Side::Low, Side::High].into_iter().cycle()) {
                 for row in &self.rows[std::mem::replace(&mut start, end as usize)..end as usize] {
                     let (extra, tie) = self.extra(row);
-                    run.push((row.segment(&extra, step_start_us, sender), tie));
+                    run.push((row.segment(&extra, step_start, sender), tie));
                 }
             }
-            run.sort_by_key(|&(segment, tie)| (segment.time_us, tie));
+            run.sort_by_key(|&(segment, tie)| (segment.time, tie));
             (key, run.into_iter().map(|(segment, _)| segment).collect())
         })
     }

@@ -10,7 +10,7 @@ use crosstap_timing::{CaptureTime, Micros};
 /// extra, if it has one.
 #[derive(Default)]
 pub struct RowStore {
-    pub(super) origin_us: CaptureTime,
+    pub(super) origin: CaptureTime,
     pub(super) rows: Vec<Row>,
     pub(super) extras: Vec<Extra>,
 }
@@ -34,10 +34,10 @@ impl RowStore {
 
     /// Keeps the order of `segments`, which must lie within one step.
     pub fn of_segments<'a>(segments: impl ExactSizeIterator<Item = &'a Segment> + Clone) -> RowStore {
-        let origin_us = segments.clone().map(|segment| segment.time_us).min().unwrap_or(CaptureTime::ZERO);
-        let mut store = RowStore { origin_us, ..RowStore::with_capacity(segments.len()) };
+        let origin = segments.clone().map(|segment| segment.time).min().unwrap_or(CaptureTime::ZERO);
+        let mut store = RowStore { origin, ..RowStore::with_capacity(segments.len()) };
         for segment in segments {
-            let time = segment.time_us - origin_us;
+            let time = segment.time - origin;
             assert!(time <= Micros::from_narrow(Row::TIME), "the segments are of one step");
             let (mut row, extra) = Row::new(segment, time.as_narrow(), false);
             row.0[Row::NUMBER] = number(store.extras.len(), segment.sender);
@@ -50,7 +50,7 @@ impl RowStore {
     /// Adds the first so many `rows` of another store of the same step.
     pub(super) fn append(&mut self, other: &RowStore, rows: usize) {
         let (first, shift) = (self.rows.len(), number(self.extras.len(), Side::Low));
-        self.origin_us = other.origin_us;
+        self.origin = other.origin;
         self.rows.extend_from_slice(&other.rows[..rows]);
         self.rows[first..].iter_mut().for_each(|row| row.0[Row::NUMBER] += shift);
         self.extras.extend_from_slice(&other.extras);
@@ -83,9 +83,9 @@ impl Run for RowRun<'_> {
             && let Some(extra) = self.store.extras.get(number >> 1)
         {
             std::hint::cold_path();
-            return row.segment(extra, self.store.origin_us, sender);
+            return row.segment(extra, self.store.origin, sender);
         }
-        row.segment(&Extra::NONE, self.store.origin_us, sender)
+        row.segment(&Extra::NONE, self.store.origin, sender)
     }
 
     fn divide(self, count: usize) -> (Self, Self) {

@@ -10,7 +10,7 @@ use crate::rows::Log;
 /// Sorting only reads it, so several threads may share it.
 #[derive(Default)]
 pub struct ClosedStep {
-    origin_us: CaptureTime,
+    origin: CaptureTime,
     logs: Vec<Log>,
     /// The shards that have yet to be sealed.
     pub(super) shards: Range<u16>,
@@ -18,11 +18,11 @@ pub struct ClosedStep {
 
 impl ClosedStep {
     /// Takes the step of the `open` logs, and leaves them ready for the next.
-    pub(super) fn take(&mut self, open: &mut Logs, origin_us: CaptureTime) {
+    pub(super) fn take(&mut self, open: &mut Logs, origin: CaptureTime) {
         assert!(self.shards.is_empty(), "the last step is sealed first");
         self.logs.clear();
         self.logs.extend(open.close());
-        (self.origin_us, self.shards) = (origin_us, 0..self.logs.len() as u16);
+        (self.origin, self.shards) = (origin, 0..self.logs.len() as u16);
     }
 
     pub fn items(&self) -> usize {
@@ -30,8 +30,8 @@ impl ClosedStep {
     }
 
     /// What its rows count time from.
-    pub(crate) fn origin_us(&self) -> CaptureTime {
-        self.origin_us
+    pub(crate) fn origin(&self) -> CaptureTime {
+        self.origin
     }
 
     pub(crate) fn log(&self, shard: u16) -> &Log {

@@ -25,9 +25,9 @@ impl Default for Survey {
 }
 
 impl Survey {
-    /// Looks at a group, whose times count from `origin_us`.
+    /// Looks at a group, whose times count from `origin`.
     #[inline(always)]
-    pub fn take<S: Simd>(&mut self, simd: S, group: &Group, origin_us: CaptureTime) {
+    pub fn take<S: Simd>(&mut self, simd: S, group: &Group, origin: CaptureTime) {
         let (mut with_extras, mut v6) = ([0; 8], [0; 8]);
         for (vector, packets) in group.packets.as_chunks::<WIDTH>().0.iter().enumerate() {
             let rows = packets.each_ref().map(|packet| &packet.row.0);
@@ -35,7 +35,7 @@ impl Survey {
             let [kinds, closes] = Activity::kinds(sizes, control);
             kinds.store_slice(&mut self.kinds[WIDTH * vector..][..WIDTH]);
             let (early, late) = ((clock & Row::TIME) << 1 | closes).widen();
-            (early.combine(late) + (origin_us.as_micros() << 1))
+            (early.combine(late) + (origin.as_micros() << 1))
                 .store_slice(&mut self.notes[WIDTH * vector..][..WIDTH]);
             let having =
                 |bit: u32| (clock << bit.leading_zeros()).cast_signed().simd_lt(0).to_bitmask() as u8;
@@ -70,24 +70,24 @@ mod tests {
 
     #[test]
     fn groups_leave_the_notes_of_single_packets() {
-        const ORIGIN_US: CaptureTime = CaptureTime::from_micros(1 << 50);
+        const ORIGIN: CaptureTime = CaptureTime::from_micros(1 << 50);
         for level in vector_levels() {
             let (rng, mut expected) = (&mut StdRng::seed_from_u64(1), Activity::default());
             let mut sorter = StepSorter::new(Sharding::new([1; 16], 300));
             sorter.level = level;
-            sorter.begin(ORIGIN_US);
-            for time_us in (0..5000).map(|at| ORIGIN_US + at * MICROSECOND) {
+            sorter.begin(ORIGIN);
+            for time in (0..5000).map(|at| ORIGIN + at * MICROSECOND) {
                 let flags = *[Flags::ACK, Flags::ACK, Flags::SYN, Flags::FIN].choose(rng).unwrap();
                 let segment =
                     Segment { flags, len: *[0, 9, 1 << 16].choose(rng).unwrap(), ..Segment::default() };
                 let packet =
                     Parsed::from(&Packet { key: FlowKey::V4([rng.random_range(0..40); _]), segment });
-                expected.handle_packet(&packet, time_us);
+                expected.handle_packet(&packet, time);
                 *sorter.next_place() = packet;
-                sorter.accept(time_us);
+                sorter.accept(time);
                 if rng.random_ratio(1, 200) {
                     assert!(sorter.activity().connections().eq(expected.connections()), "{level:?}");
-                    assert!(sorter.activity().starts_us().eq(expected.starts_us()), "{level:?}");
+                    assert!(sorter.activity().starts().eq(expected.starts()), "{level:?}");
                 }
             }
         }

@@ -12,8 +12,8 @@ fn drain(batcher: &mut Batcher) -> Vec<Batch> {
     std::iter::from_fn(|| batcher.poll_batch()).collect()
 }
 
-fn packet_at(time_us: CaptureTime) -> Packet {
-    Packet { key: FlowKey::V4([1; 12]), segment: Segment { time_us, ..Segment::default() } }
+fn packet_at(time: CaptureTime) -> Packet {
+    Packet { key: FlowKey::V4([1; 12]), segment: Segment { time, ..Segment::default() } }
 }
 
 fn batcher() -> Batcher {
@@ -27,7 +27,7 @@ fn instant(micros: u64) -> CaptureTime {
 fn outline(batcher: &mut Batcher) -> Vec<(u64, u64, bool, u64)> {
     drain(batcher)
         .iter()
-        .map(|batch| (batch.from_us.as_micros(), batch.to_us.as_micros(), batch.lossy, batch.packets()))
+        .map(|batch| (batch.from.as_micros(), batch.to.as_micros(), batch.lossy, batch.packets()))
         .collect()
 }
 
@@ -36,33 +36,33 @@ fn batches_tile_time_hold_every_packet_and_repeat_exactly() {
     for seed in 0..200 {
         let rng = &mut StdRng::seed_from_u64(seed);
         let sharding = Sharding::new(rng.random(), rng.random_range(1..40));
-        let (step_us, start_us) =
+        let (step, start) =
             (Micros::from_micros(rng.random_range(1..300_000)), instant(rng.random_range(0..1 << 51)));
-        let packets = random_packets(rng, 500, start_us, 500_000);
+        let packets = random_packets(rng, 500, start, 500_000);
         let cut = || {
-            let mut batcher = Batcher::new(sharding.clone(), step_us);
+            let mut batcher = Batcher::new(sharding.clone(), step);
             packets.iter().for_each(|packet| batcher.push(packet));
             (batcher.finish(), drain(&mut batcher))
         };
-        let (until_us, batches) = cut();
+        let (until, batches) = cut();
         assert_eq!(batches, cut().1);
-        assert_eq!(until_us, packets.last().unwrap().segment.time_us + MICROSECOND);
+        assert_eq!(until, packets.last().unwrap().segment.time + MICROSECOND);
 
-        let (mut covered_us, mut decoded) = (CaptureTime::ZERO, Vec::new());
+        let (mut covered, mut decoded) = (CaptureTime::ZERO, Vec::new());
         for batch in &batches {
-            assert!(batch.from_us == covered_us && batch.to_us > covered_us && !batch.lossy);
-            assert!(batch.to_us.floor(step_us) == batch.to_us || batch.to_us == until_us);
+            assert!(batch.from == covered && batch.to > covered && !batch.lossy);
+            assert!(batch.to.floor(step) == batch.to || batch.to == until);
             assert!(batch.slices.is_sorted_by(|a, b| a.shard < b.shard));
-            covered_us = batch.to_us;
+            covered = batch.to;
             for slice in &batch.slices {
                 assert!(slice.packets > 0 && check(&slice.bytes) == Ok(slice.packets));
-                for packet in decode(&slice.bytes, batch.step(step_us)) {
+                for packet in decode(&slice.bytes, batch.step(step)) {
                     assert_eq!(sharding.shard_of(&packet.key), slice.shard);
                     decoded.push(packet);
                 }
             }
         }
-        assert_eq!(covered_us, until_us);
+        assert_eq!(covered, until);
         assert_eq!(by_key(decoded), by_key(packets), "seed {seed}");
     }
 }
@@ -108,8 +108,8 @@ fn sealing_threads_give_the_same_batches_also_of_a_step_in_parts() {
     assert!(cut(3) == alone);
 }
 
-fn batcher_with(sharding: Sharding, step_us: Micros, room: StepRoom) -> Batcher {
-    let mut batcher = Batcher::new(sharding, step_us);
+fn batcher_with(sharding: Sharding, step: Micros, room: StepRoom) -> Batcher {
+    let mut batcher = Batcher::new(sharding, step);
     batcher.set_room(room);
     batcher
 }
@@ -119,7 +119,7 @@ fn contents(batches: &[Batch]) -> impl PartialEq {
     let slices = || batches.iter().flat_map(|batch| batch.slices.iter().map(move |slice| (batch, slice)));
     let outline = slices().map(|(batch, slice)| {
         let runs = crosstap_slice::runs(&slice.bytes, batch.step(SECOND)).count();
-        (batch.to_us, batch.lossy, slice.shard, slice.packets, runs)
+        (batch.to, batch.lossy, slice.shard, slice.packets, runs)
     });
     let items = slices().flat_map(|(batch, slice)| decode(&slice.bytes, batch.step(SECOND)));
     (Vec::from_iter(outline), by_key(items))
@@ -149,11 +149,11 @@ fn a_step_that_is_coded_in_parts_has_the_same_runs() {
 }
 
 /// 20,000 packets with a key each, so many microseconds apart. Returns the most that the open step held.
-fn flood(batcher: &mut Batcher, pause_us: Micros) -> usize {
+fn flood(batcher: &mut Batcher, pause: Micros) -> usize {
     let sizes = (0..20_000u32).map(|at| {
         let key =
             FlowKey::V4(std::array::from_fn(|byte| if byte < 8 { 0 } else { at.to_le_bytes()[byte - 8] }));
-        batcher.push(&Packet { key, ..packet_at(CaptureTime::ZERO + u64::from(at) * pause_us) });
+        batcher.push(&Packet { key, ..packet_at(CaptureTime::ZERO + u64::from(at) * pause) });
         if at % 1000 == 0 { batcher.open_step().size().bytes() } else { 0 }
     });
     sizes.max().unwrap()
@@ -166,8 +166,8 @@ fn a_flood_takes_the_room_and_a_window_but_never_more_than_the_most() {
     for (pause_us, bound) in [(100, ROOM.enough_bytes + window_bytes), (0, ROOM.most_bytes * 11 / 10)] {
         let mut batcher = batcher_with(Sharding::new([0; 16], 4), 2 * SECOND, ROOM);
         assert!(flood(&mut batcher, pause_us * MICROSECOND) <= bound, "{pause_us} us apart");
-        let end_us = batcher.finish();
-        assert_eq!(outline(&mut batcher), [(0, end_us.as_micros(), false, 20_000)]);
+        let end = batcher.finish();
+        assert_eq!(outline(&mut batcher), [(0, end.as_micros(), false, 20_000)]);
     }
 }
 
@@ -215,25 +215,21 @@ fn blocks_of_frames_give_the_batches_of_their_packets() {
     while tap.fill(&mut block) {
         // Some frames are late, some are UDP, and some have a VLAN tag.
         let changed = Vec::from_iter(block.frames().map(|frame| {
-            let (mut data, mut time_us) = (frame.data.to_vec(), frame.time_us);
+            let (mut data, mut time) = (frame.data.to_vec(), frame.time);
             match rng.random_range(0..30) {
-                0 => time_us -= Micros::from_micros(100),
+                0 => time -= Micros::from_micros(100),
                 1..6 => data[if frame.data[12] == 8 { 23 } else { 20 }] = 17,
                 6..9 => drop(data.splice(12..12, [0x81, 0, 0, 1])),
                 _ => {}
             }
-            (time_us, frame.wire_len + 4, data)
+            (time, frame.wire_len + 4, data)
         }));
-        let frames = changed.iter().map(|&(time_us, wire_len, ref data)| Frame {
-            time_us,
-            link_type: 1,
-            wire_len,
-            data,
-        });
+        let frames =
+            changed.iter().map(|&(time, wire_len, ref data)| Frame { time, link_type: 1, wire_len, data });
         feed.push_all(frames.clone());
         for frame in frames.clone() {
             match parser.walk_into(&frame, &mut parsed) {
-                Ok(()) => batcher.push(&parsed.packet(frame.time_us)),
+                Ok(()) => batcher.push(&parsed.packet(frame.time)),
                 Err(_) => others += 1,
             }
         }
@@ -243,7 +239,7 @@ fn blocks_of_frames_give_the_batches_of_their_packets() {
         {
             let segment_len = NonZeroU16::new(100).unwrap();
             feed.push_merged(&frame, false, segment_len);
-            parsed.packet(frame.time_us).split(segment_len).for_each(|packet| batcher.push(&packet));
+            parsed.packet(frame.time).split(segment_len).for_each(|packet| batcher.push(&packet));
         }
     }
     assert_eq!(feed.batcher.finish(), batcher.finish());
@@ -279,11 +275,11 @@ fn a_quiet_stretch_is_sealed_as_soon_as_it_ends() {
 fn a_late_packet_moves_up_and_is_marked() {
     let mut batcher = batcher();
     batcher.advance(CaptureTime::from_millis(1));
-    [990, 1040, 1020].map(instant).iter().for_each(|&time_us| batcher.push(&packet_at(time_us)));
+    [990, 1040, 1020].map(instant).iter().for_each(|&time| batcher.push(&packet_at(time)));
     batcher.finish();
     let batch = drain(&mut batcher).pop().unwrap();
     let seen: Vec<_> = decode(&batch.slices[0].bytes, batch.step(Micros::from_micros(100)))
-        .map(|p| (p.segment.time_us, p.segment.marks))
+        .map(|p| (p.segment.time, p.segment.marks))
         .collect();
     assert_eq!(
         seen,
@@ -320,7 +316,7 @@ fn a_feed_is_lossy_where_it_was_dark_and_where_a_frame_was_truncated() {
         let data = &[ip, tcp].concat()[..if tick == 2450 { 30 } else { 40 }];
         feed.push(
             &Frame {
-                time_us: CaptureTime::from_millis(10 * tick),
+                time: CaptureTime::from_millis(10 * tick),
                 link_type: link_type::RAW,
                 wire_len: 40,
                 data,

@@ -3,7 +3,7 @@ use std::ops::Range;
 
 use crosstap_packet::batch::{KeyPackets, SLOTS, SegmentBatch, TapSegment};
 use crosstap_packet::{Flags, FlowKey, Packet, Parsed, Parser, Segment, vector_levels};
-use crosstap_slice::{Encoder, MAX_STEP_US, SliceError, SliceWriter, Sorter, StepReader, check, join, runs};
+use crosstap_slice::{Encoder, MAX_STEP, SliceError, SliceWriter, Sorter, StepReader, check, join, runs};
 use crosstap_timing::{CaptureTime, MICROSECOND};
 use crosstap_traffic::{Block, Traffic};
 use rand::prelude::*;
@@ -11,7 +11,7 @@ use rand::prelude::*;
 use crate::packets::{by_key, decode, random_packets};
 
 const STEP: Range<CaptureTime> = CaptureTime::ZERO..CaptureTime::from_secs(2);
-const LONGEST_STEP: Range<CaptureTime> = CaptureTime::ZERO..CaptureTime::ZERO.plus(MAX_STEP_US);
+const LONGEST_STEP: Range<CaptureTime> = CaptureTime::ZERO..CaptureTime::ZERO.plus(MAX_STEP);
 
 type Merged = BTreeMap<FlowKey, Vec<TapSegment>>;
 
@@ -31,7 +31,7 @@ fn read(
                 KeyPackets::Segments(segments) => {
                     let earlier = own.len();
                     own.extend(segments);
-                    own[earlier..].sort_by_key(|(_, segment)| segment.time_us);
+                    own[earlier..].sort_by_key(|(_, segment)| segment.time);
                 }
                 KeyPackets::Lanes(mut lanes) => {
                     while let Some(lane) = lanes.next_lane() {
@@ -51,7 +51,7 @@ fn merge(taps: &[Vec<Packet>]) -> Merged {
     for (packets, tap) in taps.iter().zip(0..) {
         packets.iter().for_each(|packet| merged.entry(packet.key).or_default().push((tap, packet.segment)));
     }
-    merged.values_mut().for_each(|own| own.sort_by_key(|(_, segment)| segment.time_us));
+    merged.values_mut().for_each(|own| own.sort_by_key(|(_, segment)| segment.time));
     merged
 }
 
@@ -67,7 +67,7 @@ fn traffic(settings: &str) -> Vec<Packet> {
     while tap.fill(&mut block) {
         for frame in block.frames() {
             parser.parse_into(&frame, &mut parsed).unwrap();
-            packets.push(parsed.packet(STEP.start + frame.time_us.since_zero() % (STEP.end - STEP.start)));
+            packets.push(parsed.packet(STEP.start + frame.time.since_zero() % (STEP.end - STEP.start)));
         }
     }
     packets
@@ -78,13 +78,13 @@ fn every_field_survives_and_each_key_is_one_run() {
     let mut encoder = Encoder::default();
     for seed in 0..300 {
         let rng = &mut StdRng::seed_from_u64(seed);
-        let (count, start_us) =
+        let (count, start) =
             (rng.random_range(1..400), CaptureTime::from_micros(rng.random_range(0..1 << 60)));
-        let packets = random_packets(rng, count, start_us, MAX_STEP_US.as_micros() / count as u64 - 1);
-        let step = start_us..start_us + MAX_STEP_US;
-        let bytes = encoder.encode(&packets, start_us);
+        let packets = random_packets(rng, count, start, MAX_STEP.as_micros() / count as u64 - 1);
+        let step = start..start + MAX_STEP;
+        let bytes = encoder.encode(&packets, start);
         assert_eq!(check(bytes), Ok(count as u32), "seed {seed}");
-        assert_eq!(bytes, Encoder::default().encode(&packets, start_us), "seed {seed}");
+        assert_eq!(bytes, Encoder::default().encode(&packets, start), "seed {seed}");
         let expected = by_key(packets);
         assert_eq!(runs(bytes, step.clone()).count(), expected.len(), "seed {seed}");
         assert_eq!(by_key(decode(bytes, step)), expected, "seed {seed}");
@@ -114,7 +114,7 @@ fn every_instruction_set_writes_and_reads_alike() {
 fn a_key_of_any_length_at_any_taps_comes_in_the_order_of_time_tap_and_position() {
     let (rng, reader, batch) =
         (&mut StdRng::seed_from_u64(1), &mut StepReader::default(), &mut SegmentBatch::default());
-    for (taps, packets, max_pause_us, end_us) in [
+    for (taps, packets, max_pause_us, end) in [
         (3, 1, 1, STEP.end),
         (2, 300, 0, STEP.end),
         (1, 3 * SLOTS, 40, STEP.end),
@@ -127,9 +127,9 @@ fn a_key_of_any_length_at_any_taps_comes_in_the_order_of_time_tap_and_position()
             Vec::from_iter((0..taps).map(|_| random_packets(rng, packets, CaptureTime::ZERO, max_pause_us)));
         all.iter_mut().flatten().for_each(|packet| packet.key = FlowKey::default());
         let slices = Vec::from_iter(all.iter().map(|packets| encode(packets)));
-        assert!(decode(&slices[0], STEP.start..end_us).eq(all[0].iter().copied()));
+        assert!(decode(&slices[0], STEP.start..end).eq(all[0].iter().copied()));
         assert!(
-            read(reader, batch, STEP.start..end_us, &slices) == merge(&all),
+            read(reader, batch, STEP.start..end, &slices) == merge(&all),
             "{taps} taps with {packets} packets"
         );
     }
@@ -138,7 +138,7 @@ fn a_key_of_any_length_at_any_taps_comes_in_the_order_of_time_tap_and_position()
 #[test]
 fn the_longest_pause_survives() {
     let packets = [LONGEST_STEP.start, LONGEST_STEP.end - MICROSECOND]
-        .map(|time_us| Packet { segment: Segment { time_us, ..Segment::default() }, ..Packet::default() });
+        .map(|time| Packet { segment: Segment { time, ..Segment::default() }, ..Packet::default() });
     assert!(decode(&encode(&packets), LONGEST_STEP).eq(packets));
 }
 
@@ -181,7 +181,7 @@ fn a_damaged_slice_is_refused_or_decodes_within_its_promises() {
         ][seed as usize % 3]
             .clone();
         let all = Vec::from_iter(decode(&bytes, step.clone()));
-        assert!(all.iter().all(|packet| step.contains(&packet.segment.time_us)), "seed {seed}");
+        assert!(all.iter().all(|packet| step.contains(&packet.segment.time)), "seed {seed}");
         match check(&bytes) {
             Ok(packets) => {
                 assert!(packets as usize == all.len() && all.len() <= 4 * bytes.len(), "seed {seed}");
@@ -220,8 +220,8 @@ fn the_bytes_are_as_documented() {
     let plain =
         Segment { ack: 2000, len: 1400, window: 512, ttl: 64, flags: Flags::ACK, ..Segment::default() };
     let items = [
-        Segment { time_us: CaptureTime::from_micros(5), seq: 1000, ..plain },
-        Segment { time_us: CaptureTime::from_micros(37), seq: 2400, ..plain },
+        Segment { time: CaptureTime::from_micros(5), seq: 1000, ..plain },
+        Segment { time: CaptureTime::from_micros(37), seq: 2400, ..plain },
     ];
     let found =
         Encoder::default().encode(&items.map(|segment| Packet { key, segment }), CaptureTime::ZERO).to_vec();

@@ -14,20 +14,15 @@ pub fn random_key(rng: &mut StdRng) -> FlowKey {
     FlowKey::of(key.endpoint(Side::Low), key.endpoint(Side::High)).unwrap().0
 }
 
-/// Packets in time order from `start_us`, at most `max_pause_us` apart. Each field stays, or moves by
+/// Packets in time order from `start`, at most `max_pause_us` apart. Each field stays, or moves by
 /// an amount of any bit length in either direction, so that every width and its edges come up.
-pub fn random_packets(
-    rng: &mut StdRng,
-    count: usize,
-    start_us: CaptureTime,
-    max_pause_us: u64,
-) -> Vec<Packet> {
+pub fn random_packets(rng: &mut StdRng, count: usize, start: CaptureTime, max_pause_us: u64) -> Vec<Packet> {
     let mut flows: Vec<_> =
         (0..rng.random_range(1..=count.max(1))).map(|_| (random_key(rng), [Segment::default(); 2])).collect();
     let restless = rng.random_range(0.0..1.0);
-    let mut time_us = start_us;
+    let mut time = start;
     let mut next = || {
-        time_us += Micros::from_micros(rng.random_range(0..=max_pause_us) >> rng.random_range(0..20));
+        time += Micros::from_micros(rng.random_range(0..=max_pause_us) >> rng.random_range(0..20));
         let (key, sides) = flows.choose_mut(rng).unwrap();
         let sender = if rng.random() { Side::Low } else { Side::High };
         let last = sides[sender as usize];
@@ -40,7 +35,7 @@ pub fn random_packets(
             }
         };
         let segment = Segment {
-            time_us,
+            time,
             seq: vary(last.seq.wrapping_add(last.len)),
             ack: vary(last.ack.wrapping_add(last.len)),
             len: vary(last.len),

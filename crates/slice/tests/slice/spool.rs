@@ -28,7 +28,7 @@ fn spool() -> (Vec<Batch>, Vec<u8>, Vec<usize>) {
 fn read(bytes: &[u8]) -> (Vec<Batch>, Result<(), SpoolError>) {
     let mut batches = Vec::new();
     let outcome = SpoolReader::new(Cursor::new(bytes)).and_then(|mut reader| {
-        assert_eq!(reader.step_us(), MILLISECOND);
+        assert_eq!(reader.step(), MILLISECOND);
         while let Some(entry) = reader.next_entry()? {
             batches.push(reader.read(&entry)?);
         }
@@ -91,8 +91,7 @@ fn assert_holds(spool: &[u8], listing: &str) {
     let mut packets = Vec::new();
     while let Some(entry) = reader.next_entry().unwrap() {
         let batch = reader.read(&entry).unwrap();
-        packets
-            .extend(batch.slices.iter().flat_map(|slice| decode(&slice.bytes, batch.step(reader.step_us()))));
+        packets.extend(batch.slices.iter().flat_map(|slice| decode(&slice.bytes, batch.step(reader.step()))));
     }
     let mut lines = listing.lines().map(|line| {
         // The last field is the marks, which are random here. No tap has ever set others than those that have a meaning.
@@ -106,7 +105,7 @@ fn assert_holds(spool: &[u8], listing: &str) {
             let numbers =
                 [&[s.seq, s.ack, s.ts_val, s.ts_ecr, s.len][..], &small, &[s.sack_start, s.sack_end], &last];
             let fields = Vec::from_iter(
-                [s.time_us.as_micros()].into_iter().chain(numbers.concat().into_iter().map(u64::from)),
+                [s.time.as_micros()].into_iter().chain(numbers.concat().into_iter().map(u64::from)),
             );
             assert_eq!(lines.next(), Some(format!("{} {fields:x?}", key.endpoint(s.sender))));
         }

@@ -2,7 +2,7 @@
 
 use crosstap_packet::batch::Run;
 use crosstap_packet::{Flags, Marks, Packet, Parser, Segment, Side, vector_levels};
-use crosstap_slice::{Sharding, Sorter, StepSorter, WINDOW_US};
+use crosstap_slice::{Sharding, Sorter, StepSorter, WINDOW};
 use crosstap_timing::{CaptureTime, Micros};
 use crosstap_traffic::{Block, Traffic};
 use rand::prelude::*;
@@ -15,10 +15,10 @@ fn check(packets: &[Packet], shards: u16) {
         let mut sorter = StepSorter::new(Sharding::new([1; 16], shards));
         sorter.level = level;
         for _ in 0..2 {
-            sorter.begin(packets[0].segment.time_us);
+            sorter.begin(packets[0].segment.time);
             for packet in packets {
                 *sorter.next_place() = packet.into();
-                sorter.accept(packet.segment.time_us);
+                sorter.accept(packet.segment.time);
             }
             let (mut items, mut runs) = (Vec::new(), 0);
             sorter.seal(|_, sorted| {
@@ -85,10 +85,10 @@ fn nearly_ordinary(rng: &mut StdRng) -> Vec<Packet> {
             directions.push(Packet { key, segment });
         }
     }
-    let (mut time_us, pace_us) =
+    let (mut time, pace_us) =
         (CaptureTime::from_micros(rng.random_range(0..1 << 51)), 1 << rng.random_range(0..12));
     let mut next = || {
-        time_us += Micros::from_micros(rng.random_range(0..pace_us));
+        time += Micros::from_micros(rng.random_range(0..pace_us));
         let packet = directions.choose_mut(rng).unwrap();
         let last = &mut packet.segment;
         let mut noise = || match rng.random_bool(restless / 4.0) {
@@ -97,7 +97,7 @@ fn nearly_ordinary(rng: &mut StdRng) -> Vec<Packet> {
         };
         let (advance, has_sack) = (stride * u32::from(last.len == 0), last.marks.any(Marks::SACK));
         *last = Segment {
-            time_us,
+            time,
             seq: last.seq.wrapping_add(last.len).wrapping_add(noise()),
             ack: last.ack.wrapping_add(if has_sack { 0 } else { advance }).wrapping_add(noise()),
             sack_end: if has_sack { last.sack_end.wrapping_add(advance).wrapping_add(noise()) } else { 0 },
@@ -110,7 +110,7 @@ fn nearly_ordinary(rng: &mut StdRng) -> Vec<Packet> {
                 Flags::ACK.0
                     ^ noise() as u8
                     ^ (Flags::SYN.0
-                        * u8::from(time_us.since_zero() % WINDOW_US < Micros::from_micros(2 * pace_us))),
+                        * u8::from(time.since_zero() % WINDOW < Micros::from_micros(2 * pace_us))),
             ),
             ttl: noise() as u8,
             marks: Marks(last.marks.0 & 3 ^ noise() as u8 & 0x1f),

@@ -10,7 +10,7 @@ use crate::stored::{Reader, Stored};
 use crate::{Bound, Packets, Rules};
 
 /// A flood is over after a pause of this length.
-const FLOOD_PAUSE_US: Micros = Micros::from_millis(250);
+const FLOOD_PAUSE: Micros = Micros::from_millis(250);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Flooded {
@@ -41,7 +41,7 @@ impl Connection {
     pub fn count_flood(&mut self, packets: &mut impl Packets, bound: Bound, rules: &Rules) {
         let State::Flooded(flooded) = &mut self.0 else { return };
         packets.offer_each(bound, |tap, segment| {
-            let goes_on = flood_goes_on(flooded.full.last_us, segment.time_us, rules);
+            let goes_on = flood_goes_on(flooded.full.last, segment.time, rules);
             if goes_on {
                 flooded.count(tap, segment);
             }
@@ -50,16 +50,16 @@ impl Connection {
     }
 }
 
-/// Whether a flood that was last seen at `last_us` takes a segment at `now_us`.
+/// Whether a flood that was last seen at `last` takes a segment at `now`.
 #[inline]
-pub fn flood_goes_on(last_us: CaptureTime, now_us: CaptureTime, rules: &Rules) -> bool {
-    now_us.saturating_since(last_us) < FLOOD_PAUSE_US && !rules.has_expired(last_us, now_us)
+pub fn flood_goes_on(last: CaptureTime, now: CaptureTime, rules: &Rules) -> bool {
+    now.saturating_since(last) < FLOOD_PAUSE && !rules.has_expired(last, now)
 }
 
 impl Flooded {
     #[inline]
     pub fn count(&mut self, tap: TapId, segment: &Segment) {
-        self.full.advance_to(segment.time_us);
+        self.full.advance_to(segment.time);
         self.full.halves[segment.sender as usize].count_sightings(1, segment.len);
         let taps = &mut self.taps[segment.sender as usize];
         if let Err(at) = taps.binary_search(&tap) {

@@ -16,11 +16,11 @@ const TIMELY_SIDE_US: i32 = 1_000;
 /// A connection that needs more than a [`crate::HalfOpen`] can hold.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct FullState {
-    pub last_us: CaptureTime,
+    pub last: CaptureTime,
     /// Indexed by [`Side`].
     pub halves: [HalfConnection; 2],
     pub rtt: Rtt,
-    pub first_us: CaptureTime,
+    pub first: CaptureTime,
     /// Present in a later piece. Its halves then have positions before they have sightings.
     pub resumed: Option<Box<Resumed>>,
 }
@@ -34,8 +34,8 @@ pub struct PairMut<'a> {
 }
 
 impl FullState {
-    pub fn starting_at(time_us: CaptureTime) -> FullState {
-        FullState { first_us: time_us, last_us: time_us, ..FullState::default() }
+    pub fn starting_at(time: CaptureTime) -> FullState {
+        FullState { first: time, last: time, ..FullState::default() }
     }
 
     /// A side's state, and the other one's.
@@ -65,16 +65,16 @@ impl FullState {
         let misfits = segment.flags.any(Flags::SYN | Flags::RST)
             && !opens
             && self.mismatch(tap, segment, rules).is_none();
-        self.advance_to(segment.time_us);
-        let first_us = self.short_first_us(segment.time_us);
+        self.advance_to(segment.time);
+        let first = self.short_first(segment.time);
         let (rtt, outruns) = (self.rtt_estimate_for(segment), self.outruns_peer(segment));
         let mut pair = self.pair_mut(segment.sender);
         if pair.sender.sightings == 0 && !pair.sender.has(SeenFlags::POSITION) {
-            pair.sender.last_us = segment.short_time().long_before();
-            let is_late = pair.was_answered_long_ago(tap, segment, first_us, rules);
+            pair.sender.last = segment.short_time().long_before();
+            let is_late = pair.was_answered_long_ago(tap, segment, first, rules);
             pair.sender.seen |= SeenFlags::AMBIGUOUS.only_if(is_late && !misfits);
         }
-        let context = Context { rtt, ..pair.context(tap, segment, first_us, rules) };
+        let context = Context { rtt, ..pair.context(tap, segment, first, rules) };
         if misfits {
             return pair.count_only(tap, segment, &context);
         }
@@ -89,12 +89,12 @@ impl FullState {
         let segment = &segment;
         let ack_jumps = segment.flags.any(Flags::ACK)
             && pair.sender.highest_ack().is_some_and(|ack| segment.ack().distance_to(ack) > MAX_JUMP);
-        let handshake_us = pair.handshake_rtt_us(segment, first_us);
+        let handshake_us = pair.handshake_rtt_us(segment, first);
         let peer_next = pair.peer.has(SeenFlags::POSITION).then_some(pair.peer.stream.next);
         let (counted_before, next_before) = (pair.sender.stream.counters(), pair.sender.stream.next);
         let (before, had_refused) =
             (PriorState::of(pair.sender, pair.peer), pair.sender.has(SeenFlags::REFUSAL));
-        let timed_silence_us = segment.short_time() - pair.sender.last_timed_us();
+        let timed_silence_us = segment.short_time() - pair.sender.last_timed();
         let copied_bytes =
             |sender: &HalfConnection| sender.vantages.as_ref().map_or(0, |own| own.copied_bytes);
         let (copies_before, copied_bytes_before) = (pair.sender.copies(), copied_bytes(pair.sender));
@@ -178,10 +178,10 @@ impl FullState {
 
 impl PairMut<'_> {
     #[inline]
-    fn context(&self, tap: TapId, segment: &Segment, first_us: ShortTime, rules: &Rules) -> Context {
+    fn context(&self, tap: TapId, segment: &Segment, first: ShortTime, rules: &Rules) -> Context {
         let (sender, peer) = (&*self.sender, &*self.peer);
         let ts_val = sender.has(SeenFlags::TIMESTAMPS).then_some(sender.ts_val);
-        let silence_us = segment.short_time() - sender.last_us;
+        let silence_us = segment.short_time() - sender.last;
         // On any clock, the answer to a SYN is nearer to it than to the SYN before or after.
         let is_timely = |side_us: i32| match segment.flags.any(Flags::SYN) {
             true => 2 * i64::from(side_us) <= silence_us.into(),
@@ -210,29 +210,22 @@ impl PairMut<'_> {
             peer_is_established: peer.seen.contains(SeenFlags::SYN_ACK | SeenFlags::PLAIN_ACK),
             start_is_comparable: sender.start_is_comparable(),
             silence_us,
-            origin: HoleOpener { time_us: first_us, ts_val, ..HoleOpener::default() },
+            origin: HoleOpener { time: first, ts_val, ..HoleOpener::default() },
             newest: Some(StreamFront { next: sender.stream.next, ts_val, ip_id: sender.fingerprint.ip_id }),
         }
     }
 
     /// Whether another tap showed the answer to a direction's first segment longer ago than clocks explain. The RTT
     /// samples find that of later segments.
-    fn was_answered_long_ago(
-        &self,
-        tap: TapId,
-        segment: &Segment,
-        first_us: ShortTime,
-        rules: &Rules,
-    ) -> bool {
+    fn was_answered_long_ago(&self, tap: TapId, segment: &Segment, first: ShortTime, rules: &Rules) -> bool {
         let peer = &*self.peer;
-        let covers = |ack: SeqNumber, since_us: ShortTime| {
-            ack.is_after(segment.seq()) && segment.short_time() - since_us > rules.lag_us()
+        let covers = |ack: SeqNumber, since: ShortTime| {
+            ack.is_after(segment.seq()) && segment.short_time() - since > rules.lag_us()
         };
         // A keep-alive repeats one byte. A client's first packet acknowledges nothing.
         (tap != peer.tap && peer.sightings > 0 && peer.has(SeenFlags::PLAIN_ACK))
             && (segment.span() > 0 && segment.len != 1)
-            && (covers(peer.ack, peer.last_us)
-                || (!peer.has(SeenFlags::SYN) && covers(peer.first_ack, first_us)))
+            && (covers(peer.ack, peer.last) || (!peer.has(SeenFlags::SYN) && covers(peer.first_ack, first)))
     }
 
     /// Counts a SYN or reset whose numbers do not match, and ignores its flags and numbers.
@@ -264,27 +257,27 @@ impl PairMut<'_> {
     /// The time since the sender's SYN, if this segment shows that the answer to it has arrived: the client's
     /// pure ACK, or whatever the server sends next.
     #[inline]
-    pub fn handshake_rtt_us(&self, segment: &Segment, first_us: ShortTime) -> Option<u32> {
+    pub fn handshake_rtt_us(&self, segment: &Segment, first: ShortTime) -> Option<u32> {
         let sender = &*self.sender;
         let answered = match sender.seen & (SeenFlags::ANY_SYN | SeenFlags::PLAIN_ACK | SeenFlags::RESET) {
             SeenFlags::SYN => segment.len == 0 && segment.seq() == sender.stream.next,
             SeenFlags::SYN_ACK => true,
             _ => false,
         };
-        let direct_us = (answered && is_ordinary(segment)).then_some(segment.short_time() - sender.last_us);
-        direct_us.or_else(|| self.request_rtt_us(segment, first_us))
+        let direct_us = (answered && is_ordinary(segment)).then_some(segment.short_time() - sender.last);
+        direct_us.or_else(|| self.request_rtt_us(segment, first))
     }
 
     /// The time since the client's SYN, if this is a request that was sent together with the pure
     /// ACK, and that one crossed another tap than the SYN.
     #[inline]
-    fn request_rtt_us(&self, segment: &Segment, first_us: ShortTime) -> Option<u32> {
-        let (sender, now_us) = (&*self.sender, segment.short_time());
+    fn request_rtt_us(&self, segment: &Segment, first: ShortTime) -> Option<u32> {
+        let (sender, now) = (&*self.sender, segment.short_time());
         let follows_at_once = sender.sightings == 2
             && sender.vantages.is_some()
             && sender.seen.contains(SeenFlags::SYN | SeenFlags::SENT_FIRST | SeenFlags::FOLLOWS_SYN)
             && (segment.seq(), segment.ack()) == (sender.stream.start + 1, sender.first_ack)
-            && now_us - sender.last_us <= BACK_TO_BACK_US;
-        (follows_at_once && is_ordinary(segment)).then_some(now_us - first_us)
+            && now - sender.last <= BACK_TO_BACK_US;
+        (follows_at_once && is_ordinary(segment)).then_some(now - first)
     }
 }

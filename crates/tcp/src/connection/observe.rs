@@ -31,7 +31,7 @@ impl Connection {
             }
             let is_taken = taken < bound.packets
                 && packets.offer(|tap, segment| {
-                    if !bound.is_timely(segment) || rules.has_expired(self.last_seen_us(), segment.time_us) {
+                    if !bound.is_timely(segment) || rules.has_expired(self.last_seen(), segment.time) {
                         return false;
                     }
                     let is_plain = match &mut self.0 {

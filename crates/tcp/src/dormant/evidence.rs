@@ -7,14 +7,14 @@
 use crosstap_packet::{Flags, Marks, Segment, Side, TapId};
 use crosstap_timing::Micros;
 
-use super::{MAX_HANDSHAKE_US, MAX_RETRY_SILENCE_US, Resumed};
+use super::{MAX_HANDSHAKE, MAX_RETRY_SILENCE, Resumed};
 use crate::Rules;
 use crate::connection::{FullState, SeenFlags, is_refusal};
 use crate::fit::CLOSE;
 use crate::seq::{LARGEST_FLIGHT, MAX_JUMP, SegmentExt, SeqNumber};
 
 /// The fastest timestamp clocks, with a tick of a microsecond, seem to go back after 35 minutes.
-const TIMESTAMPS_RISE_US: Micros = Micros::from_secs(1_800);
+const TIMESTAMPS_RISE: Micros = Micros::from_secs(1_800);
 
 /// Where a number lies in the stream that it refers to.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -29,14 +29,12 @@ enum Match {
 
 impl FullState {
     pub(super) fn is_resumed_by(&self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
-        let Some(&Resumed { origin, silence_us, .. }) = self.resumed.as_deref() else { return false };
+        let Some(&Resumed { origin, silence, .. }) = self.resumed.as_deref() else { return false };
         let (sender, _) = self.pair(segment.sender);
         let (is_attempt, acks) = (self.is_half_open(), segment.flags.any(Flags::ACK));
         let is_syn = segment.flags.any(Flags::SYN) && !segment.flags.any(Flags::RST);
         // A refusal answers a SYN, so it is not an established connection's.
-        if ((is_attempt || is_syn) && silence_us > MAX_RETRY_SILENCE_US)
-            || (is_refusal(segment) && !is_attempt)
-        {
+        if ((is_attempt || is_syn) && silence > MAX_RETRY_SILENCE) || (is_refusal(segment) && !is_attempt) {
             return false;
         }
         // Another of a service's hosts may answer a retry, on another clock.
@@ -47,7 +45,7 @@ impl FullState {
             let repeats_answer = acks
                 && sender.may_repeat_answer()
                 && segment.seq() == sender.stream.start
-                && segment.time_us.saturating_since(origin.first_us) <= MAX_HANDSHAKE_US;
+                && segment.time.saturating_since(origin.first) <= MAX_HANDSHAKE;
             return (is_attempt || repeats_answer) && self.mismatch(tap, segment, rules) == Some(0);
         }
         let seq =
@@ -75,7 +73,7 @@ impl FullState {
         let (sender, _) = self.pair(segment.sender);
         segment.marks.any(Marks::TIMESTAMPS)
             && sender.has(SeenFlags::TIMESTAMPS)
-            && self.resumed.as_ref().is_some_and(|resumed| resumed.silence_us <= TIMESTAMPS_RISE_US)
+            && self.resumed.as_ref().is_some_and(|resumed| resumed.silence <= TIMESTAMPS_RISE)
             && sender.ts_val.is_after(segment.ts_val())
     }
 

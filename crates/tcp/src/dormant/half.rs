@@ -29,7 +29,7 @@ const LASTING: SeenFlags = SeenFlags::POSITION
     .union(SeenFlags::FALSE_SACK);
 
 /// Every rule treats longer silences alike, and a [`ShortTime`] can hold this one.
-const LONGEST_SILENCE_US: Micros = Micros::from_secs(600);
+const LONGEST_SILENCE: Micros = Micros::from_secs(600);
 /// A direction's own silence is kept in units of about a second.
 const SILENCE_BITS: u32 = 20;
 
@@ -59,7 +59,7 @@ pub struct Standing {
 pub struct Revival {
     pub start: SeqNumber,
     /// The time of its direction's last packet.
-    pub last_us: ShortTime,
+    pub last: ShortTime,
 }
 
 impl FullState {
@@ -79,15 +79,15 @@ impl FullState {
         }
         for (sender, [own, peer]) in self.halves.iter().zip([standings, [standings[1], standings[0]]]) {
             if sender.has(SeenFlags::POSITION) {
-                sender.put_dormant(ShortTime::of(self.last_us), own, peer, out);
+                sender.put_dormant(ShortTime::of(self.last), own, peer, out);
             }
         }
     }
 
-    /// Fills in the halves of a new state, whose first segment ends a silence of `silence_us`.
+    /// Fills in the halves of a new state, whose first segment ends a silence of `silence`.
     pub(super) fn get_dormant_halves(
         &mut self,
-        silence_us: Micros,
+        silence: Micros,
         detail: Detail,
         input: &mut Reader,
     ) -> Option<()> {
@@ -98,11 +98,11 @@ impl FullState {
                 sender.stream.start = sender.stream.next - u32::get(input)?;
             }
         }
-        let now_us = ShortTime::of(self.first_us);
+        let now = ShortTime::of(self.first);
         for side in [Side::Low, Side::High] {
             let pair = self.pair_mut(side);
             if pair.sender.has(SeenFlags::POSITION) {
-                pair.sender.get_dormant(now_us, silence_us, &pair.peer.stream, detail, input)?;
+                pair.sender.get_dormant(now, silence, &pair.peer.stream, detail, input)?;
             }
         }
         Some(())
@@ -129,8 +129,8 @@ impl FullState {
 }
 
 impl HalfConnection {
-    fn put_dormant(&self, now_us: ShortTime, own: Standing, peer: Standing, out: &mut Vec<u8>) {
-        ((now_us - self.last_us) >> SILENCE_BITS, (self.tap, self.traits.mss().0)).put(out);
+    fn put_dormant(&self, now: ShortTime, own: Standing, peer: Standing, out: &mut Vec<u8>) {
+        ((now - self.last) >> SILENCE_BITS, (self.tap, self.traits.mss().0)).put(out);
         if self.has(SeenFlags::ACK) {
             (self.first_ack.offset_from(peer.start), self.ack.offset_from(peer.next)).put(out);
         }
@@ -147,17 +147,16 @@ impl HalfConnection {
 
     fn get_dormant(
         &mut self,
-        now_us: ShortTime,
-        silence_us: Micros,
+        now: ShortTime,
+        silence: Micros,
         peer: &Stream,
         detail: Detail,
         input: &mut Reader,
     ) -> Option<()> {
         let (own_silence, (tap, mss)): (u32, (TapId, _)) = Stored::get(input)?;
-        let silence_us =
-            silence_us.saturating_add(Micros::from_micros(u64::from(own_silence) << SILENCE_BITS));
-        (self.last_us, self.tap, self.traits) =
-            (now_us - silence_us.min(LONGEST_SILENCE_US).as_narrow(), tap, Traits::of(Mss(mss)));
+        let silence = silence.saturating_add(Micros::from_micros(u64::from(own_silence) << SILENCE_BITS));
+        (self.last, self.tap, self.traits) =
+            (now - silence.min(LONGEST_SILENCE).as_narrow(), tap, Traits::of(Mss(mss)));
         if self.has(SeenFlags::ACK) {
             let (first_ack, ack) = Stored::get(input)?;
             (self.first_ack, self.ack) = (peer.start.offset_by(first_ack), peer.next.offset_by(ack));
@@ -172,7 +171,7 @@ impl HalfConnection {
                 return input.bytes.split_off(..len).map(drop);
             }
         }
-        let revival = Revival { start: self.stream.start, last_us: self.last_us };
+        let revival = Revival { start: self.stream.start, last: self.last };
         self.stream = Stream::get_open_holes(self.stream.next, revival, input)?;
         Vantages::get_dormant(self, revival, input)
     }

@@ -20,21 +20,19 @@ use self::half::Detail;
 pub use self::half::{Revival, Standing};
 use self::origin::Origin;
 pub use self::origin::Resumed;
-pub use self::outlook::{
-    MAX_BACK_OFF_US, MAX_HANDSHAKE_US, MAX_RETRY_SILENCE_US, is_retry_due, may_retry_late,
-};
+pub use self::outlook::{MAX_BACK_OFF, MAX_HANDSHAKE, MAX_RETRY_SILENCE, is_retry_due, may_retry_late};
 pub use self::pieces::Pieces;
 use crate::connection::FullState;
 use crate::rtt::Estimate;
 use crate::stored::{Reader, Stored};
 use crate::{Connection, Rules};
 
-/// What [`Connection::encode_dormant`] wrote in `version`, of a connection whose last packet was at `last_seen_us`.
+/// What [`Connection::encode_dormant`] wrote in `version`, of a connection whose last packet was at `last_seen`.
 #[derive(Clone, Copy)]
 pub struct DormantState<'a> {
     pub bytes: &'a [u8],
     pub version: u8,
-    pub last_seen_us: CaptureTime,
+    pub last_seen: CaptureTime,
 }
 
 impl DormantState<'_> {
@@ -49,11 +47,11 @@ impl DormantState<'_> {
         rules: &Rules,
         is_in_doubt: &mut bool,
     ) -> Option<Connection> {
-        let numbers = self.wake(segment.time_us, Detail::Numbers)?;
+        let numbers = self.wake(segment.time, Detail::Numbers)?;
         let (full, translated) = (numbers.full().ok()?, numbers.translate(tap, segment));
         *is_in_doubt |= full.may_have_reached(&translated);
         full.is_resumed_by(tap, &translated, rules).then_some(())?;
-        let mut piece = self.wake(segment.time_us, Detail::All)?;
+        let mut piece = self.wake(segment.time, Detail::All)?;
         piece.observe_by_general_path(tap, segment, rules);
         Some(piece)
     }
@@ -61,29 +59,29 @@ impl DormantState<'_> {
     /// Why its last piece was partial, apart from outages.
     pub fn reasons(self) -> PartialReasons {
         let origin =
-            Origin::get_before(self.last_seen_us, &mut Reader { bytes: self.bytes, version: self.version });
+            Origin::get_before(self.last_seen, &mut Reader { bytes: self.bytes, version: self.version });
         origin.map_or_else(PartialReasons::default, |origin| origin.reasons)
     }
 
     /// As [`Connection::may_retry_handshake`]. True if it cannot be read.
     pub fn may_retry_handshake(self) -> bool {
-        self.wake(self.last_seen_us, Detail::Numbers).is_none_or(|woken| woken.may_retry_handshake())
+        self.wake(self.last_seen, Detail::Numbers).is_none_or(|woken| woken.may_retry_handshake())
     }
 
-    /// The state of its next piece, before that one's first segment at `now_us`.
-    fn wake(self, now_us: CaptureTime, detail: Detail) -> Option<Connection> {
+    /// The state of its next piece, before that one's first segment at `now`.
+    fn wake(self, now: CaptureTime, detail: Detail) -> Option<Connection> {
         let input = &mut Reader { bytes: self.bytes, version: self.version };
-        let origin = Origin::get_before(self.last_seen_us, input)?;
-        let mut full = FullState::starting_at(now_us);
+        let origin = Origin::get_before(self.last_seen, input)?;
+        let mut full = FullState::starting_at(now);
         if let Some(rtt_us) = u32::get(input)?.checked_sub(1) {
             // The route may have changed, so it is not a sample.
             full.rtt.note_handshake(rtt_us, false);
         }
-        let silence_us = now_us.saturating_since(self.last_seen_us);
-        full.get_dormant_halves(silence_us, detail, input)?;
+        let silence = now.saturating_since(self.last_seen);
+        full.get_dormant_halves(silence, detail, input)?;
         let positions = [Side::Low, Side::High].map(|side| full.position(side));
         let (earlier_taps, attempt) = Stored::get(input)?;
-        full.resumed = Some(Box::new(Resumed { origin, silence_us, positions, earlier_taps, attempt }));
+        full.resumed = Some(Box::new(Resumed { origin, silence, positions, earlier_taps, attempt }));
         Connection::with_shifts(full, input)
     }
 }
@@ -100,7 +98,7 @@ impl Connection {
         out: &mut Vec<u8>,
     ) {
         self.read(rules, |full| {
-            Origin::of(key, record).put_before(full.last_us, out);
+            Origin::of(key, record).put_before(full.last, out);
             match full.rtt.estimate() {
                 Estimate::About(rtt_us) | Estimate::AtMost(rtt_us) => rtt_us.saturating_add(1).put(out),
                 Estimate::Unknown => 0u32.put(out),
@@ -130,8 +128,8 @@ impl Connection {
 
     /// The last packet of the piece before this one.
     #[inline]
-    pub fn silent_since_us(&self) -> Option<CaptureTime> {
-        Some(self.first_seen_us().saturating_sub(self.resumed()?.silence_us))
+    pub fn silent_since(&self) -> Option<CaptureTime> {
+        Some(self.first_seen().saturating_sub(self.resumed()?.silence))
     }
 
     /// The taps that saw the pieces before this one.

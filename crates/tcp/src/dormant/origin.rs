@@ -12,7 +12,7 @@ use crate::stored::{Reader, Stored};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Origin {
     /// When the first piece began.
-    pub(super) first_us: CaptureTime,
+    pub(super) first: CaptureTime,
     pub client: Side,
     /// `None` if the roles are guessed.
     client_isn: Option<u32>,
@@ -24,7 +24,7 @@ pub struct Origin {
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Resumed {
     pub origin: Origin,
-    pub(super) silence_us: Micros,
+    pub(super) silence: Micros,
     /// By side: where its stream stood when this piece began.
     pub(super) positions: [Option<SeqNumber>; 2],
     pub(super) earlier_taps: Vec<TapId>,
@@ -34,7 +34,7 @@ pub struct Resumed {
 impl Origin {
     pub(super) fn of(key: &FlowKey, record: &Record) -> Origin {
         Origin {
-            first_us: record.resumed_from_us.unwrap_or(record.first_seen_us),
+            first: record.resumed_from.unwrap_or(record.first_seen),
             client: if record.client == key.endpoint(Side::Low) { Side::Low } else { Side::High },
             client_isn: record.client_isn,
             reasons: record.partial_reasons,
@@ -45,16 +45,16 @@ impl Origin {
         self.client_isn.is_some()
     }
 
-    pub(super) fn put_before(&self, now_us: CaptureTime, out: &mut Vec<u8>) {
-        (now_us.wrapping_since(self.first_us), self.client).put(out);
+    pub(super) fn put_before(&self, now: CaptureTime, out: &mut Vec<u8>) {
+        (now.wrapping_since(self.first), self.client).put(out);
         (self.client_isn, u32::from(self.reasons.0)).put(out);
     }
 
-    pub(super) fn get_before(now_us: CaptureTime, input: &mut Reader) -> Option<Origin> {
-        let (age_us, client) = Stored::get(input)?;
+    pub(super) fn get_before(now: CaptureTime, input: &mut Reader) -> Option<Origin> {
+        let (age, client) = Stored::get(input)?;
         let (client_isn, reasons): (_, u32) = Stored::get(input)?;
         let reasons = PartialReasons(reasons.try_into().ok()?);
-        Some(Origin { first_us: now_us.wrapping_sub(age_us), client, client_isn, reasons })
+        Some(Origin { first: now.wrapping_sub(age), client, client_isn, reasons })
     }
 }
 
@@ -65,27 +65,27 @@ impl Resumed {
             + self.attempt.as_deref().map_or(0, Attempt::heap_bytes)
     }
 
-    pub fn put_before(&self, now_us: CaptureTime, out: &mut Vec<u8>) {
-        self.origin.put_before(now_us, out);
-        self.silence_us.put(out);
+    pub fn put_before(&self, now: CaptureTime, out: &mut Vec<u8>) {
+        self.origin.put_before(now, out);
+        self.silence.put(out);
         self.positions.iter().for_each(|position| position.put(out));
         self.earlier_taps.put(out);
         self.attempt.put(out);
     }
 
-    pub fn get_before(now_us: CaptureTime, input: &mut Reader) -> Option<Resumed> {
-        let origin = Origin::get_before(now_us, input)?;
-        let silence_us = Stored::get(input)?;
+    pub fn get_before(now: CaptureTime, input: &mut Reader) -> Option<Resumed> {
+        let origin = Origin::get_before(now, input)?;
+        let silence = Stored::get(input)?;
         let positions = [Stored::get(input)?, Stored::get(input)?];
         let (earlier_taps, attempt) = Stored::get(input)?;
-        Some(Resumed { origin, silence_us, positions, earlier_taps, attempt })
+        Some(Resumed { origin, silence, positions, earlier_taps, attempt })
     }
 
     /// Turns the record of `full`, whose client is the origin's, into a later piece's.
     #[cold]
     pub fn amend(&self, full: &FullState, record: &mut Record) {
-        let Origin { first_us, client, client_isn, reasons } = self.origin;
-        (record.resumed_from_us, record.handshake) = (Some(first_us), Handshake::Midstream);
+        let Origin { first, client, client_isn, reasons } = self.origin;
+        (record.resumed_from, record.handshake) = (Some(first), Handshake::Midstream);
         (record.client_isn, record.roles_guessed) = (client_isn, client_isn.is_none());
         record.partial_reasons.0 |= reasons.0;
         for (side, direction) in [(client, &mut record.c2s), (client.other(), &mut record.s2c)] {

@@ -7,12 +7,12 @@ use crate::connection::{HalfConnection, SeenFlags};
 use crate::{Connection, Rules};
 
 /// No stack waits longer between two SYNs or SYN-ACKs: Linux caps its timer at 120 s, and may fire an eighth late.
-pub const MAX_RETRY_SILENCE_US: Micros = Micros::from_secs(136);
+pub const MAX_RETRY_SILENCE: Micros = Micros::from_secs(136);
 /// An attempt's earlier pieces speak for another retry only this long after its first try: Linux's eighth is due after
 /// 127 s, and may be an eighth late. With no limit, one missed try could change records for ever.
-pub const MAX_BACK_OFF_US: Micros = Micros::from_secs(144);
+pub const MAX_BACK_OFF: Micros = Micros::from_secs(144);
 /// So no try shows a connection to be older than this, unless it follows a burst of tries that is known by itself.
-pub const MAX_HANDSHAKE_US: Micros = MAX_BACK_OFF_US.plus(MAX_RETRY_SILENCE_US);
+pub const MAX_HANDSHAKE: Micros = MAX_BACK_OFF.plus(MAX_RETRY_SILENCE);
 
 impl Connection {
     /// Whether its ending leaves room for more packets. A FIN that no tap showed may not have been sent: with one
@@ -46,25 +46,25 @@ impl HalfConnection {
 /// No wait is more than this many times as long as all those before it.
 const FASTEST_BACK_OFF: u64 = 4;
 
-/// False if no retry [is due](is_retry_due) of a first piece whose packets span `span_us`.
+/// False if no retry [is due](is_retry_due) of a first piece whose packets span `span`.
 #[inline]
-pub fn may_retry_late(span_us: Micros, rules: &Rules) -> bool {
-    span_us.saturating_mul(FASTEST_BACK_OFF) >= rules.idle_timeout_us
+pub fn may_retry_late(span: Micros, rules: &Rules) -> bool {
+    span.saturating_mul(FASTEST_BACK_OFF) >= rules.idle_timeout
 }
 
 /// Whether an attempt's next retry can come after its record has closed. Its timer doubles (RFC 6298, section
 /// 5.5), so the next wait is as long as all those before it and the first again. But BSD's second is four times
-/// its first. Earlier pieces count only if they began at `known_since_us` or later, where the resume window of its
+/// its first. Earlier pieces count only if they began at `known_since` or later, where the resume window of its
 /// last packet starts.
 #[inline]
-pub fn is_retry_due(record: &Record, known_since_us: CaptureTime, rules: &Rules) -> bool {
-    let since_us = known_since_us.max(record.last_seen_us.saturating_sub(MAX_BACK_OFF_US));
-    let first_us = record.resumed_from_us.filter(|&first_us| first_us >= since_us);
-    let span_us = record.last_seen_us.saturating_since(first_us.unwrap_or(record.first_seen_us));
-    let longest_wait_us = match record.c2s.packets.max(record.s2c.packets) {
-        ..=2 => span_us.saturating_mul(FASTEST_BACK_OFF),
-        3..=4 => span_us.saturating_mul(2),
-        _ => span_us.saturating_add(span_us / 8),
+pub fn is_retry_due(record: &Record, known_since: CaptureTime, rules: &Rules) -> bool {
+    let since = known_since.max(record.last_seen.saturating_sub(MAX_BACK_OFF));
+    let first = record.resumed_from.filter(|&first| first >= since);
+    let span = record.last_seen.saturating_since(first.unwrap_or(record.first_seen));
+    let longest_wait = match record.c2s.packets.max(record.s2c.packets) {
+        ..=2 => span.saturating_mul(FASTEST_BACK_OFF),
+        3..=4 => span.saturating_mul(2),
+        _ => span.saturating_add(span / 8),
     };
-    longest_wait_us.min(MAX_RETRY_SILENCE_US) >= rules.idle_timeout_us
+    longest_wait.min(MAX_RETRY_SILENCE) >= rules.idle_timeout
 }

@@ -23,17 +23,16 @@ impl Pieces {
         self.all.iter().map(|(piece, _)| piece.record(&self.key, rules))
     }
 
-    /// A piece's dormant form, if it is dormant at `now_us`.
-    fn dormant(&self, member: usize, now_us: CaptureTime, rules: &Rules) -> Option<Vec<u8>> {
+    /// A piece's dormant form, if it is dormant at `now`.
+    fn dormant(&self, member: usize, now: CaptureTime, rules: &Rules) -> Option<Vec<u8>> {
         let (piece, is_resumed) = &self.all[member];
-        let closed_for_us =
-            now_us.checked_since(piece.last_seen_us().saturating_add(rules.idle_timeout_us))?;
+        let closed_for = now.checked_since(piece.last_seen().saturating_add(rules.idle_timeout))?;
         let record = piece.record(&self.key, rules);
-        let remembered_us = rules.idle_timeout_us.saturating_add(rules.resume_window_us);
-        let known_since_us = record.last_seen_us.saturating_add(MICROSECOND).saturating_sub(remembered_us);
+        let remembered = rules.idle_timeout.saturating_add(rules.resume_window);
+        let known_since = record.last_seen.saturating_add(MICROSECOND).saturating_sub(remembered);
         let can_resume =
-            piece.may_go_on() && (!piece.is_half_open() || is_retry_due(&record, known_since_us, rules));
-        (can_resume && !is_resumed && closed_for_us < rules.resume_window_us).then(|| {
+            piece.may_go_on() && (!piece.is_half_open() || is_retry_due(&record, known_since, rules));
+        (can_resume && !is_resumed && closed_for < rules.resume_window).then(|| {
             let mut bytes = Vec::new();
             piece.encode_dormant(&self.key, &record, None, rules, &mut bytes);
             bytes
@@ -46,8 +45,8 @@ impl Siblings for Pieces {
         self.all.len()
     }
 
-    fn last_seen_us(&self, member: usize) -> CaptureTime {
-        self.all[member].0.last_seen_us()
+    fn last_seen(&self, member: usize) -> CaptureTime {
+        self.all[member].0.last_seen()
     }
 
     fn read<T>(&self, member: usize, read: impl FnOnce(&Connection) -> T) -> T {
@@ -58,18 +57,18 @@ impl Siblings for Pieces {
         edit(&mut self.all[member].0);
     }
 
-    fn remove(&mut self, member: usize, _target: usize, _now_us: CaptureTime) -> Connection {
+    fn remove(&mut self, member: usize, _target: usize, _now: CaptureTime) -> Connection {
         self.all.remove(member).0
     }
 
     fn open(&mut self, tap: TapId, segment: &Segment, rules: &Rules) -> usize {
         let dormant =
-            |member| Some((self.last_seen_us(member), self.dormant(member, segment.time_us, rules)?, member));
+            |member| Some((self.last_seen(member), self.dormant(member, segment.time, rules)?, member));
         let mut dormant: Vec<_> = (0..self.all.len()).filter_map(dormant).collect();
         dormant.sort();
         let mut is_in_doubt = false;
-        let resumed = dormant.into_iter().rev().find_map(|(last_seen_us, bytes, member)| {
-            let state = DormantState { bytes: &bytes, version: STATE_VERSION, last_seen_us };
+        let resumed = dormant.into_iter().rev().find_map(|(last_seen, bytes, member)| {
+            let state = DormantState { bytes: &bytes, version: STATE_VERSION, last_seen };
             let piece = state.resume(tap, segment, rules, &mut is_in_doubt)?;
             self.all[member].1 = true;
             Some(piece)

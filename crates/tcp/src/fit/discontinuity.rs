@@ -114,7 +114,7 @@ impl FullState {
         if segment.flags.any(Flags::SYN | Flags::RST) {
             // If a new connection starts among this one's numbers, packets of it that were stamped before its
             // SYN may have been counted here.
-            let is_recent = segment.time_us.saturating_since(self.last_us) <= rules.lag();
+            let is_recent = segment.time.saturating_since(self.last) <= rules.lag();
             if !is_recent || segment.flags.any(Flags::RST) {
                 return None;
             }

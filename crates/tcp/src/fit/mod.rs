@@ -40,9 +40,9 @@ const ONLY_NEAR: u32 = 1 << 26;
 const DOUBTFUL: u32 = 1 << 28;
 
 /// On one clock, a SYN is stamped at most this long after what followed it.
-const OVERTAKEN_US: Micros = Micros::from_millis(5);
+const OVERTAKEN: Micros = Micros::from_millis(5);
 /// How long a SYN waits for the other side's SYN, or for the reset of a SYN-ACK that does not match.
-pub const ANSWER_US: Micros = Micros::from_secs(1);
+pub const ANSWER: Micros = Micros::from_secs(1);
 
 /// How well a segment matches a connection. Greater is better: it holds the cost with its bits inverted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -224,14 +224,14 @@ impl FullState {
     /// gives that offset.
     fn may_have_jumped(&self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
         let (sender, _) = self.pair(segment.sender);
-        let has_paused = sender.has(SeenFlags::ACK) && self.silence_us(sender, segment) > rules.lag();
+        let has_paused = sender.has(SeenFlags::ACK) && self.silence(sender, segment) > rules.lag();
         has_paused || sender.has_vantage(tap, segment.ttl) || self.shows_shift(tap, segment, rules)
     }
 
     /// A connection is known by its client's initial sequence number, which a SYN-ACK acknowledges.
     fn syn_mismatch(&self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<u32> {
         let (sender, peer) = self.pair(segment.sender);
-        let age_us = segment.time_us.saturating_since(self.first_us);
+        let age = segment.time.saturating_since(self.first);
         let acks = segment.flags.any(Flags::ACK);
         let answered_by = |answer: &HalfConnection| answer.has(SeenFlags::SYN_ACK | SeenFlags::REFUSAL);
         let same = if acks && answered_by(sender) && segment.ack() == sender.first_ack {
@@ -253,7 +253,7 @@ impl FullState {
             client.has(SeenFlags::RESET) && client.stream.next == after_syn
         } else if peer.has(SeenFlags::SYN) && sender.sightings == 0 && !peer.has(SeenFlags::PLAIN_ACK) {
             // A simultaneous open.
-            return (age_us <= ANSWER_US).then_some(ONE_NUMBER_FAR);
+            return (age <= ANSWER).then_some(ONE_NUMBER_FAR);
         } else {
             // The connection was picked up without this SYN. It may be its own, stamped after the segments
             // that followed it.
@@ -268,12 +268,12 @@ impl FullState {
             let client_follows =
                 acks && peer.has(SeenFlags::POSITION) && peer.stream.start - segment.ack() <= IN_SEQUENCE;
             // Only a tap that has shown nothing of the connection can be on a lagging clock, and far behind.
-            let (reach, max_wait_us) = if sender.taps().contains(&tap) || peer.taps().contains(&tap) {
-                (IN_SEQUENCE, OVERTAKEN_US)
+            let (reach, max_wait) = if sender.taps().contains(&tap) || peer.taps().contains(&tap) {
+                (IN_SEQUENCE, OVERTAKEN)
             } else {
                 (if client_follows { MAX_JUMP } else { CLOSE }, rules.lag())
             };
-            let timely = age_us <= max_wait_us
+            let timely = age <= max_wait
                 && skipped <= reach
                 && !self.timestamps(segment).disagree()
                 && (acks || !self.may_be_challenge_to(segment.sender));

@@ -39,16 +39,16 @@ impl FullState {
         let (sender, peer) = self.pair(segment.sender);
         let is_stamped = segment.marks.any(Marks::TIMESTAMPS);
         let is_near = |value: Timestamp, side: &HalfConnection| {
-            let age_us = match side.has(SeenFlags::TIMESTAMPS) {
-                true => self.silence_us(side, segment),
-                false => segment.time_us.saturating_since(self.first_us),
+            let age = match side.has(SeenFlags::TIMESTAMPS) {
+                true => self.silence(side, segment),
+                false => segment.time.saturating_since(self.first),
             };
             let distance = value.distance_to(side.ts_val);
-            let is_same = u64::from(distance) <= age_us.as_micros().saturating_add(SLACK);
+            let is_same = u64::from(distance) <= age.as_micros().saturating_add(SLACK);
             let is_comparable = is_stamped
                 && value != Timestamp(0)
                 && side.ts_val != Timestamp(0)
-                && age_us <= Micros::from_narrow(COMPARABLE_US);
+                && age <= Micros::from_narrow(COMPARABLE_US);
             (is_comparable && (is_same || distance > SAME_CLOCK)).then_some(is_same)
         };
         let uses =

@@ -37,9 +37,9 @@ impl Unclaimed {
         is_placed_by_numbers(segment).then_some(Unclaimed(gaps))
     }
 
-    /// Narrows the ranges until `sibling` fits no segment within them from `now_us` on. False if that cannot be done.
-    pub fn exclude(&mut self, sibling: &Connection, now_us: CaptureTime, rules: &Rules) -> bool {
-        if rules.has_expired(sibling.last_seen_us(), now_us) {
+    /// Narrows the ranges until `sibling` fits no segment within them from `now` on. False if that cannot be done.
+    pub fn exclude(&mut self, sibling: &Connection, now: CaptureTime, rules: &Rules) -> bool {
+        if rules.has_expired(sibling.last_seen(), now) {
             return true;
         }
         !sibling.is_intercepted()
@@ -122,8 +122,8 @@ impl<P: Packets> Packets for Filtered<'_, P> {
     }
 
     #[inline(always)]
-    fn next_time_us(&self, bound: Bound) -> Option<CaptureTime> {
-        self.packets.next_time_us(bound)
+    fn next_time(&self, bound: Bound) -> Option<CaptureTime> {
+        self.packets.next_time(bound)
     }
 
     #[inline(always)]

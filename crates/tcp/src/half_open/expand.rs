@@ -20,23 +20,22 @@ impl HalfOpen {
     #[inline(always)]
     pub(super) fn play_back<const SHORT_CUT: bool>(&self, rules: &Rules) -> FullState {
         let (head, halves) = (self.head, self.halves);
-        let mut full = FullState::starting_at(self.first_seen_us());
+        let mut full = FullState::starting_at(self.first_seen());
         let first = head.server_first() as usize;
-        let reply_at_us = self.first_seen_us() + self.reply_us();
-        self.replay_round::<SHORT_CUT>(&mut full, first, 0, self.first_seen_us(), rules);
+        let reply_at = self.first_seen() + self.reply();
+        self.replay_round::<SHORT_CUT>(&mut full, first, 0, self.first_seen(), rules);
         let mut replayed = [1; 2];
         if self.answers_a_retry() {
             replayed[CLIENT] = halves[CLIENT].packets().saturating_sub(head.client_reset()).max(1);
-            (1..replayed[CLIENT]).for_each(|round| {
-                self.replay_round::<SHORT_CUT>(&mut full, CLIENT, round, reply_at_us, rules)
-            });
+            (1..replayed[CLIENT])
+                .for_each(|round| self.replay_round::<SHORT_CUT>(&mut full, CLIENT, round, reply_at, rules));
         }
         if halves[1 - first].packets() > 0 {
-            self.replay_round::<SHORT_CUT>(&mut full, 1 - first, 0, reply_at_us, rules);
+            self.replay_round::<SHORT_CUT>(&mut full, 1 - first, 0, reply_at, rules);
         }
         for (at, half) in halves.iter().enumerate() {
             (replayed[at]..half.packets()).for_each(|round| {
-                self.replay_round::<SHORT_CUT>(&mut full, at, round, self.last_seen_us(), rules)
+                self.replay_round::<SHORT_CUT>(&mut full, at, round, self.last_seen(), rules)
             });
             let side = if at == CLIENT { self.client() } else { self.client().other() };
             let sender = &mut full.halves[side as usize];
@@ -52,15 +51,15 @@ impl HalfOpen {
                 sender.add_mirror_copies(half.sightings() - sender.sightings, half.mirrored() == 1);
             }
         }
-        full.last_us = self.last_seen_us();
+        full.last = self.last_seen();
         full
     }
 
     /// Whether the SYN's retries came before its answer, so that they were not spurious. Their times are not
     /// kept, but an answer to the last of them is nearer to the last packet than to the first.
     fn answers_a_retry(&self) -> bool {
-        let (head, reply_us) = (self.head, self.reply_us());
-        let is_late = reply_us == UNTIMED || 2 * reply_us > self.last_seen_us() - self.first_seen_us();
+        let (head, reply) = (self.head, self.reply());
+        let is_late = reply == UNTIMED || 2 * reply > self.last_seen() - self.first_seen();
         head.server_first() == 0 && is_late
     }
 
@@ -69,7 +68,7 @@ impl HalfOpen {
         full: &mut FullState,
         at: usize,
         round: u64,
-        time_us: CaptureTime,
+        time: CaptureTime,
         rules: &Rules,
     ) {
         #[cfg(test)]
@@ -83,9 +82,9 @@ impl HalfOpen {
             _ if head.refused() == 1 => (Flags::RST | Flags::ACK, server_isn, after_syn),
             _ => (Flags::SYN | Flags::ACK, server_isn, after_syn),
         };
-        let untimed = round == 0 && at != head.server_first() as usize && self.reply_us() == UNTIMED;
+        let untimed = round == 0 && at != head.server_first() as usize && self.reply() == UNTIMED;
         let segment = Segment {
-            time_us,
+            time,
             seq: seq.0,
             ack: ack.0,
             flags,

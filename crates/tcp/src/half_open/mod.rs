@@ -42,7 +42,7 @@ pub struct HalfOpen {
     /// The server's is the sequence number of its reset if it refused.
     isns: [SeqNumber; 2],
     /// The low [`SPAN_BITS`] are the time from the first packet to the last. The rest is a part of
-    /// `reply_us`.
+    /// `reply`.
     span: u32,
 }
 
@@ -111,12 +111,12 @@ impl HalfOpen {
             Step::Refusal => is_refusal(segment),
             Step::Syn | Step::SynAck => true,
         })?;
-        if segment.time_us.as_micros() >> TIME_BITS != 0 || tap >> TAP_BITS != 0 {
+        if segment.time.as_micros() >> TIME_BITS != 0 || tap >> TAP_BITS != 0 {
             return None;
         }
         let from_server = step.half() == SERVER;
         let mut head = Head::default();
-        head.set_first_us(segment.time_us.as_micros());
+        head.set_first_us(segment.time.as_micros());
         head.set_client_is_high(((segment.sender == Side::High) != from_server).into());
         head.set_server_first(from_server.into());
         head.set_server_last(from_server.into());
@@ -136,7 +136,7 @@ impl HalfOpen {
     /// The same as [`Connection::fit`] of the promoted connection.
     pub fn fit(&self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<Fit> {
         let (head, [client, server], [client_isn, server_isn]) = (self.head, self.halves, self.isns);
-        if rules.has_expired(self.last_seen_us(), segment.time_us) {
+        if rules.has_expired(self.last_seen(), segment.time) {
             return None;
         }
         let from_client = segment.sender == self.client();
@@ -158,13 +158,13 @@ impl HalfOpen {
     }
 
     #[inline]
-    pub fn first_seen_us(&self) -> CaptureTime {
-        CaptureTime::from_micros(self.head.first_us())
+    pub fn first_seen(&self) -> CaptureTime {
+        CaptureTime::from_micros(self.head.first())
     }
 
     #[inline]
-    pub fn last_seen_us(&self) -> CaptureTime {
-        self.first_seen_us() + Micros::from_narrow(self.span & ((1 << SPAN_BITS) - 1))
+    pub fn last_seen(&self) -> CaptureTime {
+        self.first_seen() + Micros::from_narrow(self.span & ((1 << SPAN_BITS) - 1))
     }
 
     /// Appends the state, in the format of [`crate::STATE_VERSION`]. A lone SYN takes 21 bytes.
@@ -233,7 +233,7 @@ impl HalfOpen {
 
     /// From the first packet to the other side's first one.
     #[inline]
-    fn reply_us(&self) -> Micros {
+    fn reply(&self) -> Micros {
         let [client, server] = self.halves;
         Micros::from_micros(
             u64::from(self.span >> SPAN_BITS)
@@ -249,9 +249,9 @@ impl HalfOpen {
         (segment.sender == self.client()) == (step.half() == CLIENT) && step.client_isn(segment) == client_isn
     }
 
-    /// What a segment is if its tap has already shown the direction's latest round, at most `repeat_us` ago.
+    /// What a segment is if its tap has already shown the direction's latest round, at most `repeat` ago.
     #[inline]
-    fn judge_repeat(&self, at: usize, segment: &Segment, repeat_us: Micros) -> Repeat {
+    fn judge_repeat(&self, at: usize, segment: &Segment, repeat: Micros) -> Repeat {
         let (half, client) = (self.halves[at], self.halves[CLIENT]);
         // Only the latest TTL is kept. If that may be another tap's, a difference proves nothing. But without
         // IP IDs or timestamps, wrongly assuming a mirror would turn quick retransmissions into copies.
@@ -259,16 +259,16 @@ impl HalfOpen {
         let same_ttl = u64::from(segment.ttl) % (1 << TTL_BITS) == half.ttl() || may_be_mirror;
         let is_known = ![HeaderHash::UNKNOWN, HeaderHash::QUICK_RETRY].contains(&half.header_hash());
         let differs = is_known && half.header_hash() != HeaderHash::of(segment);
-        if at == CLIENT && same_ttl && differs && repeat_us <= Micros::from_narrow(LATE_COPY_US) {
+        if at == CLIENT && same_ttl && differs && repeat <= Micros::from_narrow(LATE_COPY_US) {
             return Repeat::Queued;
         }
-        if repeat_us <= Micros::from_narrow(if same_ttl { COPY_US } else { LATE_COPY_US }) {
+        if repeat <= Micros::from_narrow(if same_ttl { COPY_US } else { LATE_COPY_US }) {
             return Repeat::Copy { same_ttl };
         }
-        if repeat_us <= Micros::from_narrow(LATE_COPY_US) && half.has_retried_since_quick_retry() {
+        if repeat <= Micros::from_narrow(LATE_COPY_US) && half.has_retried_since_quick_retry() {
             return Repeat::SecondQuickRetry;
         }
-        if repeat_us > Micros::from_narrow(LATE_COPY_US) || half.header_hash() != HeaderHash::of(segment) {
+        if repeat > Micros::from_narrow(LATE_COPY_US) || half.header_hash() != HeaderHash::of(segment) {
             return Repeat::Retry;
         }
         // Without IP ID or timestamp, a retry looks like a copy. One comes this soon only from a client that
@@ -292,15 +292,15 @@ impl HalfOpen {
     fn after(&self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<HalfOpen> {
         let step = Step::of(segment).filter(|&step| self.matches_isn(step, segment))?;
         let (mut head, mut halves, mut isns) = (self.head, self.halves, self.isns);
-        let span_us = segment
-            .time_us
-            .checked_since(self.first_seen_us())
-            .filter(|span_us| span_us.as_micros() >> SPAN_BITS == 0)?;
-        let since_us = segment.time_us.checked_since(self.last_seen_us())?;
-        if since_us >= rules.idle_timeout_us || tap >> TAP_BITS != 0 {
+        let span = segment
+            .time
+            .checked_since(self.first_seen())
+            .filter(|span| span.as_micros() >> SPAN_BITS == 0)?;
+        let since = segment.time.checked_since(self.last_seen())?;
+        if since >= rules.idle_timeout || tap >> TAP_BITS != 0 {
             return None;
         }
-        let (at, mut reply_us) = (step.half(), self.reply_us());
+        let (at, mut reply) = (step.half(), self.reply());
         if halves[at].packets() == 0 {
             if step == Step::ClientReset || head.client_reset() == 1 {
                 return None;
@@ -310,7 +310,7 @@ impl HalfOpen {
                 head.set_refused((step == Step::Refusal).into());
             }
             halves[at] = first_round(tap, segment);
-            reply_us = span_us.min(UNTIMED);
+            reply = span.min(UNTIMED);
         } else {
             let latest = match (at, head.refused(), head.client_reset()) {
                 (SERVER, 1, _) => Step::Refusal,
@@ -322,9 +322,8 @@ impl HalfOpen {
             if (step != latest && !abandons) || (at == SERVER && segment.seq() != isns[SERVER]) {
                 return None;
             }
-            let half_age_us =
-                if head.server_first() == at as u64 { span_us } else { span_us.saturating_sub(reply_us) };
-            let waited_us = if halves[at].packets() == 1 { half_age_us } else { since_us };
+            let half_age = if head.server_first() == at as u64 { span } else { span.saturating_sub(reply) };
+            let waited = if halves[at].packets() == 1 { half_age } else { since };
             // The time since this direction's last sighting is only known if the other direction has not come
             // between. At a known mirror, a matching header hash shows that the round is the latest all the
             // same.
@@ -332,18 +331,18 @@ impl HalfOpen {
                 || (halves[at].mirrored() == 1
                     && !lacks_id_and_timestamp(segment)
                     && halves[at].header_hash() == HeaderHash::of(segment));
-            let repeat_us =
-                if head.server_last() == at as u64 || is_latest_round { since_us } else { half_age_us };
-            let repeat = if abandons { Repeat::Differs } else { self.judge_repeat(at, segment, repeat_us) };
-            halves[at] = next_sighting(halves[at], tap, segment, repeat, waited_us <= rules.lag())?;
+            let repeat_time =
+                if head.server_last() == at as u64 || is_latest_round { since } else { half_age };
+            let repeat = if abandons { Repeat::Differs } else { self.judge_repeat(at, segment, repeat_time) };
+            halves[at] = next_sighting(halves[at], tap, segment, repeat, waited <= rules.lag())?;
             head.set_client_reset(head.client_reset() | u64::from(abandons));
         }
         head.set_server_last(at as u64);
-        let reply_us = reply_us.as_micros();
+        let reply_us = reply.as_micros();
         head.set_reply_part(reply_us >> 16);
         halves[SERVER].set_reply_part(reply_us >> 10);
         halves[CLIENT].set_reply_part(reply_us >> 4);
-        Some(HalfOpen { head, halves, isns, span: span_us.as_narrow() | (reply_us as u32) << SPAN_BITS })
+        Some(HalfOpen { head, halves, isns, span: span.as_narrow() | (reply_us as u32) << SPAN_BITS })
     }
 }
 

@@ -11,8 +11,8 @@ impl HalfOpen {
     #[inline]
     pub(crate) fn outline(&self) -> FullState {
         let (head, halves, isns) = (self.head, self.halves, self.isns);
-        let mut full = FullState::starting_at(self.first_seen_us());
-        full.last_us = self.last_seen_us();
+        let mut full = FullState::starting_at(self.first_seen());
+        full.last = self.last_seen();
         for (at, side) in [(CLIENT, self.client()), (SERVER, self.client().other())] {
             let (half, sender) = (halves[at], &mut full.halves[side as usize]);
             if half.packets() == 0 {
@@ -31,10 +31,10 @@ impl HalfOpen {
                 (sender.first_ack, sender.ack) = (isns[CLIENT] + 1, isns[CLIENT] + 1);
             }
             (sender.sightings, sender.tap) = (half.sightings(), half.tap(0));
-            sender.last_us = ShortTime::of(match half.packets() {
-                1 if at == head.server_first() as usize => self.first_seen_us(),
-                1 => self.first_seen_us() + self.reply_us(),
-                _ => self.last_seen_us(),
+            sender.last = ShortTime::of(match half.packets() {
+                1 if at == head.server_first() as usize => self.first_seen(),
+                1 => self.first_seen() + self.reply(),
+                _ => self.last_seen(),
             });
         }
         full

@@ -49,7 +49,7 @@ pub struct Head(pub u64);
 
 bit_fields! {
     Head {
-        first_us, set_first_us: TIME_BITS;
+        first, set_first_us: TIME_BITS;
         client_is_high, set_client_is_high: 1;
         /// The server's first packet was stamped before the client's.
         server_first, set_server_first: 1;
@@ -97,7 +97,7 @@ impl SynBits {
 
 bit_fields! {
     SynBits {
-        offset_us, set_offset_us: SynBits::OFFSET_BITS;
+        offset, set_offset_us: SynBits::OFFSET_BITS;
         client_is_high, set_client_is_high: 1;
         tap, set_tap: TAP_BITS;
         is_linux, set_is_linux: 1;

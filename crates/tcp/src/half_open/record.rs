@@ -47,8 +47,8 @@ impl HalfOpen {
             key: *key,
             client: self.client(),
             isns: isns.map(|isn| isn.0),
-            first_seen_us: self.first_seen_us(),
-            span_us: (self.last_seen_us() - self.first_seen_us()).as_narrow(),
+            first_seen: self.first_seen(),
+            span_us: (self.last_seen() - self.first_seen()).as_narrow(),
             server_rtt_us: server_rtt_us.unwrap_or(0),
             rtt_taps: [client.tap(0), server.tap(0)],
             taps,
@@ -57,16 +57,15 @@ impl HalfOpen {
 
     #[inline]
     fn server_rtt_us(&self, rules: &Rules) -> Option<i32> {
-        let (head, [client, server], reply_us) = (self.head, self.halves, self.reply_us());
-        if client.packets() != 1 + head.client_reset() || server.packets() == 0 || reply_us == UNTIMED {
+        let (head, [client, server], reply) = (self.head, self.halves, self.reply());
+        if client.packets() != 1 + head.client_reset() || server.packets() == 0 || reply == UNTIMED {
             return None;
         }
         if head.server_first() == 0 {
-            return Some(reply_us.as_narrow().cast_signed());
+            return Some(reply.as_narrow().cast_signed());
         }
-        let credible =
-            (client.tap(0) != server.tap(0) || reply_us == Micros::ZERO) && reply_us <= rules.lag();
-        credible.then_some(-reply_us.as_narrow().cast_signed())
+        let credible = (client.tap(0) != server.tap(0) || reply == Micros::ZERO) && reply <= rules.lag();
+        credible.then_some(-reply.as_narrow().cast_signed())
     }
 }
 

@@ -13,18 +13,18 @@ pub struct SingleSyn(pub [u8; 12]);
 
 impl SingleSyn {
     /// It holds the times from its base until this much later.
-    pub const RANGE_US: Micros = Micros::from_micros(1 << SynBits::OFFSET_BITS);
+    pub const RANGE: Micros = Micros::from_micros(1 << SynBits::OFFSET_BITS);
 
     /// `None` if `half_open` holds more, or is out of range.
     #[inline(always)]
-    pub fn of(half_open: &HalfOpen, base_us: CaptureTime) -> Option<SingleSyn> {
+    pub fn of(half_open: &HalfOpen, base: CaptureTime) -> Option<SingleSyn> {
         let (head, [client, server], [isn, _]) = (half_open.head, half_open.halves, half_open.isns);
-        let offset_us = half_open.first_seen_us().wrapping_since(base_us);
-        if client.sightings() != 1 || server.sightings() != 0 || offset_us >= Self::RANGE_US {
+        let offset = half_open.first_seen().wrapping_since(base);
+        if client.sightings() != 1 || server.sightings() != 0 || offset >= Self::RANGE {
             return None;
         }
         let mut bits = SynBits(0);
-        bits.set_offset_us(offset_us.as_micros());
+        bits.set_offset_us(offset.as_micros());
         bits.set_client_is_high(head.client_is_high());
         bits.set_tap(client.tap(0).into());
         bits.set_header_hash(client.header_hash().0.into());
@@ -38,11 +38,11 @@ impl SingleSyn {
     }
 
     #[inline(always)]
-    pub fn half_open(self, base_us: CaptureTime) -> HalfOpen {
+    pub fn half_open(self, base: CaptureTime) -> HalfOpen {
         let [a, b, c, d, e, f, g, h, isn @ ..] = self.0;
         let bits = SynBits(u64::from_le_bytes([a, b, c, d, e, f, g, h]));
         let mut head = Head::default();
-        head.set_first_us(base_us.as_micros() % (1 << TIME_BITS) + bits.offset_us());
+        head.set_first_us(base.as_micros() % (1 << TIME_BITS) + bits.offset());
         head.set_client_is_high(bits.client_is_high());
         let mut client = PackedHalf::first_sighting(bits.tap() as u16, HeaderHash(bits.header_hash() as u16));
         client.set_mss(bits.mss());

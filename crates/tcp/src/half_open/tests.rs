@@ -5,9 +5,9 @@ use rand::{Rng, SeedableRng, rngs::StdRng};
 use super::*;
 
 const RULES: Rules = Rules {
-    idle_timeout_us: Micros::from_secs(18),
-    resume_window_us: Micros::from_secs(600),
-    max_skew_us: Micros::from_millis(250),
+    idle_timeout: Micros::from_secs(18),
+    resume_window: Micros::from_secs(600),
+    max_skew: Micros::from_millis(250),
 };
 
 #[test]
@@ -29,7 +29,7 @@ fn the_compact_record_and_fit_equal_those_of_the_full_state() {
             time_us += [0, 30, 20_000, 400_000, 1_000_000, 5_000_000][rng.random_range(0..6)];
             let (tap, ttl) = (rng.random_range(0..3), rng.random_range(63..65));
             let segment = Segment {
-                time_us: CaptureTime::from_micros(time_us),
+                time: CaptureTime::from_micros(time_us),
                 flags,
                 sender,
                 seq,
@@ -72,7 +72,7 @@ fn assert_outline_answers_alike(state: &HalfOpen, rng: &mut StdRng) {
     let (seq, ack) = (number(), number());
     let seq = if rng.random_ratio(1, 8) { 0 } else { seq };
     let segment = Segment {
-        time_us: state.last_seen_us() + Micros::from_millis([0, 20, 2_000][rng.random_range(0..3)]),
+        time: state.last_seen() + Micros::from_millis([0, 20, 2_000][rng.random_range(0..3)]),
         flags: Flags(rng.random::<u8>() & (Flags::SYN | Flags::FIN | Flags::RST | Flags::ACK).0),
         sender: if rng.random() { Side::Low } else { Side::High },
         len: rng.random_range(0..2) * 100,
@@ -106,7 +106,7 @@ fn the_numbers_of_the_taps_change_nothing_else() {
             time_us += [0, 30, 20_000, 1_000_000][rng.random_range(0..4)];
             let (tap, ip_id) = (rng.random_range(0..4), rng.random_range(0..3));
             let segment = Segment {
-                time_us: CaptureTime::from_micros(time_us),
+                time: CaptureTime::from_micros(time_us),
                 flags,
                 sender,
                 seq,

@@ -77,7 +77,7 @@ impl Intercepted {
         let is_copy = shifts::is_shifted_copy(full, tap, segment, rules);
         let segment = &shifts.as_mut().map_or(*segment, |shifts| shifts.learn(full, tap, segment, rules));
         if is_copy {
-            full.advance_to(segment.time_us);
+            full.advance_to(segment.time);
             return full.halves[segment.sender as usize].add_mirror_copies(1, false);
         }
         DisputedReset::update(reset, full, segment, rules);

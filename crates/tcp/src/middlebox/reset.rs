@@ -14,11 +14,11 @@ use crate::stored::{Stored, stored_struct};
 pub struct DisputedReset {
     side: Side,
     /// When that side carried on, and where its stream stood.
-    since_us: ShortTime,
+    since: ShortTime,
     next: SeqNumber,
 }
 
-stored_struct!(DisputedReset { side, since_us, next });
+stored_struct!(DisputedReset { side, since, next });
 
 #[inline]
 pub fn is_disputed_by(full: &FullState, segment: &Segment) -> bool {
@@ -46,7 +46,7 @@ impl DisputedReset {
             None if is_disputed_by(full, segment) => {
                 let (sender, _) = full.pair(segment.sender);
                 let next = if sender.has(SeenFlags::POSITION) { sender.stream.next } else { segment.seq() };
-                *dispute = Some(DisputedReset { side: segment.sender, since_us: segment.short_time(), next });
+                *dispute = Some(DisputedReset { side: segment.sender, since: segment.short_time(), next });
             }
             _ => {}
         }
@@ -70,6 +70,6 @@ impl DisputedReset {
             Estimate::Unknown => rules.lag_us(),
         };
         (is_in_order && segment.flags.any(Flags::ACK) && segment.ack().is_after(self.next))
-            || segment.short_time() - self.since_us > max_wait_us
+            || segment.short_time() - self.since > max_wait_us
     }
 }

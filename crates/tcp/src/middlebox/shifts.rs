@@ -12,7 +12,7 @@ use crosstap_record::Record;
 use crate::Rules;
 use crate::connection::{FullState, HalfConnection, SeenFlags, is_ordinary};
 use crate::fit::timestamps::Timestamps;
-use crate::fit::{ANSWER_US, CLOSE};
+use crate::fit::{ANSWER, CLOSE};
 use crate::seq::{MAX_JUMP, SegmentExt, SeqNumber};
 use crate::stored::{Stored, stored_struct};
 
@@ -94,17 +94,17 @@ fn acknowledges_other_syn_ack(full: &FullState, tap: TapId, segment: &Segment, r
         return false;
     }
     let is_far_from = |number: SeqNumber, reach| segment.ack().distance_to(number) > reach;
-    let silence_us = segment.time_us.saturating_since(full.last_us);
+    let silence = segment.time.saturating_since(full.last);
     // After a longer silence, the taps may just have missed a large transfer.
     if client.has(SeenFlags::PLAIN_ACK) {
         is_other_view(client, tap, segment)
-            && silence_us <= rules.lag()
+            && silence <= rules.lag()
             && is_far_from(client.ack, MAX_JUMP)
             && is_far_from(first_number(server, client), MAX_JUMP)
             && is_far_from(server.stream.next, MAX_JUMP)
     } else {
         server.has(SeenFlags::SYN_ACK)
-            && silence_us <= ANSWER_US + rules.lag()
+            && silence <= ANSWER + rules.lag()
             && (server.stream.start.is_after(segment.ack()) && server.start_is_comparable()
                 || is_far_from(server.stream.next, CLOSE))
             && segment.ack() - server.stream.start > CLOSE
@@ -116,7 +116,7 @@ fn acknowledges_other_syn_ack(full: &FullState, tap: TapId, segment: &Segment, r
 /// the handshake.
 fn is_proxy_syn(full: &FullState, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
     let (client, server) = full.pair(segment.sender);
-    let is_early = segment.time_us.saturating_since(full.first_us) <= rules.lag();
+    let is_early = segment.time.saturating_since(full.first) <= rules.lag();
     client.has(SeenFlags::SYN)
         && !server.has(SeenFlags::SYN)
         && is_other_view(client, tap, segment)
@@ -133,7 +133,7 @@ pub fn is_shifted_copy(full: &FullState, tap: TapId, segment: &Segment, rules: &
         && server.has(SeenFlags::SYN_ACK)
         && (server.tap, server.ttl) == (tap, 0)
         && client.stream.counters().retransmissions <= server.stream.counters().retransmissions
-        && full.silence_us(server, segment) <= rules.lag()
+        && full.silence(server, segment) <= rules.lag()
         && shifted_side(full, tap, segment, rules).is_some()
 }
 

@@ -68,7 +68,7 @@ pub struct PriorState {
     next: SeqNumber,
     ack: Option<SeqNumber>,
     peer_ack: Option<SeqNumber>,
-    last_us: ShortTime,
+    last: ShortTime,
     /// The timing tap and its sample: the sender's, then its peer's.
     timing: [(TapId, RttSample); 2],
 }
@@ -81,7 +81,7 @@ impl PriorState {
             next: sender.stream.next,
             ack: sender.highest_ack(),
             peer_ack: peer.highest_ack(),
-            last_us: sender.last_us,
+            last: sender.last,
             timing,
         }
     }
@@ -193,7 +193,7 @@ impl ParallelRtt {
         *pick(&mut self.clocks_agree, from_high) |= is_next
             && changes_tap
             && observed.data == Data::InOrder
-            && segment.short_time() - before.last_us <= BACK_TO_BACK_US;
+            && segment.short_time() - before.last <= BACK_TO_BACK_US;
 
         self.clocks_disagree |=
             observed.data == Data::InOrder && before.peer_ack.is_some_and(|ack| !segment.end().is_after(ack));

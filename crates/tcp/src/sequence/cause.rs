@@ -92,7 +92,7 @@ impl Cause {
     /// path is short and is known to reorder (`reorders`), a segment can be held up for as long, and the
     /// cause is unknown.
     pub(super) fn by_age(segment: &Segment, opener: &HoleOpener, rtt: Estimate, reorders: bool) -> Cause {
-        let age_us = segment.short_time() - opener.time_us;
+        let age_us = segment.short_time() - opener.time;
         let (reordered_us, retransmitted_us) = match rtt {
             Estimate::About(rtt_us) => (rtt_us / 4 * 3, rtt_us / 4 * 3),
             Estimate::AtMost(bound_us) => (

@@ -23,7 +23,7 @@ impl Stream {
     /// silence is a retransmission, which its age shows.
     pub fn get_open_holes(next: SeqNumber, revival: Revival, input: &mut Reader) -> Option<Stream> {
         let mut stream = Stream { start: revival.start, ..Stream::at(next) };
-        let opener = HoleOpener { time_us: revival.last_us, ..HoleOpener::default() };
+        let opener = HoleOpener { time: revival.last, ..HoleOpener::default() };
         for _ in 0..u32::get(input)? {
             #[cfg(test)]
             crate::work::count_step();

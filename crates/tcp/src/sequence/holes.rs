@@ -38,7 +38,7 @@ pub struct Hole {
     pub end: SeqNumber,
     opener: HoleOpener,
     /// When the hole was first found acknowledged.
-    acked_us: Option<ShortTime>,
+    acked: Option<ShortTime>,
     /// It lies below the first segment seen, so it may have been sent before the capture began.
     pub predates_capture: bool,
 }
@@ -46,7 +46,7 @@ pub struct Hole {
 /// The segment that revealed a hole by skipping it. The hole's bytes were first sent before this segment.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct HoleOpener {
-    pub time_us: ShortTime,
+    pub time: ShortTime,
     pub ts_val: Option<Timestamp>,
     /// Its acknowledgement and its TSecr.
     pub answers: Option<(SeqNumber, Timestamp)>,
@@ -65,15 +65,15 @@ pub struct CaptureLoss {
 }
 
 stored_struct!(Holes { list, forgotten, outlier, outlier_ack @ 2 });
-stored_struct!(Hole { start, end, opener, acked_us, predates_capture });
-stored_struct!(HoleOpener { time_us, ts_val, ip_id, ip_id_step, answers @ 4 });
+stored_struct!(Hole { start, end, opener, acked, predates_capture });
+stored_struct!(HoleOpener { time, ts_val, ip_id, ip_id_step, answers @ 4 });
 stored_struct!(CaptureLoss { count, bytes, acked_end @ 4 });
 
 impl HoleOpener {
     pub(super) fn of(segment: &Segment, previous_ip_id: u16) -> HoleOpener {
         let step = u8::try_from(segment.ip_id.wrapping_sub(previous_ip_id)).unwrap_or(0);
         HoleOpener {
-            time_us: segment.short_time(),
+            time: segment.short_time(),
             ts_val: segment.marks.any(Marks::TIMESTAMPS).then_some(segment.ts_val()),
             answers: segment.flags.any(Flags::ACK).then(|| (segment.ack(), segment.ts_ecr())),
             ip_id: segment.ip_id,
@@ -84,7 +84,7 @@ impl HoleOpener {
 
 impl Hole {
     pub(super) fn new(start: SeqNumber, end: SeqNumber, opener: HoleOpener) -> Hole {
-        Hole { start, end, opener, acked_us: None, predates_capture: false }
+        Hole { start, end, opener, acked: None, predates_capture: false }
     }
 }
 
@@ -189,27 +189,27 @@ impl Holes {
         &mut self,
         next: SeqNumber,
         ack: Option<SeqNumber>,
-        now_us: ShortTime,
+        now: ShortTime,
         lag_us: u32,
         capture_loss: &mut CaptureLoss,
     ) {
         let is_stale = |seq: SeqNumber| next - seq > MAX_WINDOW + MAX_WINDOW / 2;
         if let Some(ack) = ack {
             let acked = self.first_ending_after(ack);
-            for hole in self.list.range_mut(..acked).rev().take_while(|hole| hole.acked_us.is_none()) {
-                hole.acked_us = Some(now_us);
+            for hole in self.list.range_mut(..acked).rev().take_while(|hole| hole.acked.is_none()) {
+                hole.acked = Some(now);
             }
         }
         while let Some(hole) = self.list.front() {
-            let settled = match hole.acked_us {
-                Some(acked_us) => now_us - acked_us > lag_us,
-                None => now_us - hole.opener.time_us > MAX_AGE_US,
+            let settled = match hole.acked {
+                Some(acked_time) => now - acked_time > lag_us,
+                None => now - hole.opener.time > MAX_AGE_US,
             };
             if !settled && !is_stale(hole.end) {
                 break;
             }
             capture_loss.add_hole(hole);
-            if settled && hole.acked_us.is_some() && !hole.predates_capture {
+            if settled && hole.acked.is_some() && !hole.predates_capture {
                 capture_loss.acked_end = Some(hole.end);
             }
             self.list.pop_front();
@@ -219,8 +219,8 @@ impl Holes {
 
     pub(super) fn age(&mut self, ageing: Ageing) {
         for hole in &mut self.list {
-            ageing.limit(&mut hole.opener.time_us);
-            hole.acked_us.iter_mut().for_each(|acked_us| ageing.limit(acked_us));
+            ageing.limit(&mut hole.opener.time);
+            hole.acked.iter_mut().for_each(|acked| ageing.limit(acked));
         }
     }
 

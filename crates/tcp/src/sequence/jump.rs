@@ -124,10 +124,8 @@ impl HalfConnection {
     fn follow_ack(&mut self, ack: SeqNumber, segment: &Segment) {
         if let Some(outlier) = self.stream.outlier_reached_by(ack) {
             let ts_val = self.has(SeenFlags::TIMESTAMPS).then_some(self.ts_val);
-            self.stream.jump_to(
-                outlier,
-                HoleOpener { time_us: segment.short_time(), ts_val, ..HoleOpener::default() },
-            );
+            self.stream
+                .jump_to(outlier, HoleOpener { time: segment.short_time(), ts_val, ..HoleOpener::default() });
             self.settle_fin();
         }
     }

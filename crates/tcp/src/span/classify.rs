@@ -65,7 +65,7 @@ pub struct Before {
     pub next: SeqNumber,
     pub ack: SeqNumber,
     pub ts_val: Option<Timestamp>,
-    pub time_us: ShortTime,
+    pub time: ShortTime,
     pub fingerprint: Fingerprint,
     pub ttl: u8,
 }
@@ -157,7 +157,7 @@ impl<S: Simd> Span<'_, S> {
         self.columns.set(Column::Ack, start - 1, ack);
         self.columns.set(Column::TsVal, start - 1, ts_val);
         self.columns.set(Column::Misc, start - 1, misc);
-        self.columns.set(Column::Time, start - 1, before.time_us - ShortTime::of(self.base_us));
+        self.columns.set(Column::Time, start - 1, before.time - ShortTime::of(self.base));
     }
 
     /// Extends `part` up to the span's end, or to its first packet that has one of `stops`, and ends the span there.

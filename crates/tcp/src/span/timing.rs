@@ -183,7 +183,7 @@ impl<'a> View<'a> {
         peer.ack.0 = span.get(Column::Ack, next - 1);
         peer.sighted_bytes = bytes.wrapping_add(peer.stream.next.0.into());
         if is_midstream {
-            peer.last_us = span.time_us(next - 1);
+            peer.last = span.time(next - 1);
             peer.ts_val.0 =
                 select(peer.has(SeenFlags::TIMESTAMPS), span.get(Column::TsVal, next - 1), peer.ts_val.0);
         }
@@ -196,10 +196,10 @@ impl PairMut<'_> {
         // Its class has proved the flags and the bound on the length, and saying so lets the compiler drop rules. The
         // timing reads no other fields, and only the low half of the time.
         let Segment { seq, ack, ts_val, ts_ecr, len, marks, .. } = span.segment(slot);
-        let time_us = CaptureTime::from_micros(span.time_us(slot).0.into());
+        let time = CaptureTime::from_micros(span.time(slot).0.into());
         let (len, sender) = (len % (1 << SWEEP_BITS), self.side);
         let segment = Segment {
-            time_us,
+            time,
             seq,
             ack,
             ts_val,
@@ -210,7 +210,7 @@ impl PairMut<'_> {
             flags: Flags::ACK,
             ..Segment::default()
         };
-        let silence_us = span.time_us(slot) - span.time_us(slot - 1);
+        let silence_us = span.time(slot) - span.time(slot - 1);
         self.time_ordinary(&segment, span.get(Column::Notes, slot) & class::ACK_PAST, silence_us, rules);
     }
 }

@@ -27,9 +27,9 @@ const HAS_IP_ID: u32 = 1 << 16;
 const MOST_PHANTOM_BYTES: u32 = 2;
 
 impl FlatState {
-    /// Makes it what most connections are near at `now_us`. Whole states are stored as their change from that.
-    pub fn set_typical(&mut self, now_us: CaptureTime) {
-        let (low, high) = split(now_us.as_micros());
+    /// Makes it what most connections are near at `now`. Whole states are stored as their change from that.
+    pub fn set_typical(&mut self, now: CaptureTime) {
+        let (low, high) = split(now.as_micros());
         let (loss, fixed) = ([0, 0, 0, MOST_PHANTOM_BYTES, 0, 0, 0, 0], [0, 0, 0, 0, 0, 0, 0, zigzag(1)]);
         self.clear();
         self.groups.extend([
@@ -52,9 +52,9 @@ impl FlatState {
 impl FullState {
     #[inline]
     pub fn flatten(&self, kind: u32, flat: &mut FlatState) {
-        let ([low, high], now_us) = (&self.halves, ShortTime::of(self.last_us));
-        let (first_us, first_high) = split(self.first_us.as_micros());
-        let (span_us, span_high) = split(self.last_us.wrapping_since(self.first_us).as_micros());
+        let ([low, high], now) = (&self.halves, ShortTime::of(self.last));
+        let (first_us, first_high) = split(self.first.as_micros());
+        let (span_us, span_high) = split(self.last.wrapping_since(self.first).as_micros());
         let ([sum, count, highest, lowest, min, max], [sum_high, handshake, low_side, high_side]) =
             self.rtt.lanes();
         let kind = kind | if self.resumed.is_some() { IS_RESUMED } else { 0 };
@@ -64,12 +64,12 @@ impl FullState {
             flat.groups.first_chunk_mut().expect("it was just resized");
         *timing = [span_us, sum, count, highest, lowest, min, max, 0];
         *start = [span_high, sum_high, first_us, first_high, handshake, low_side, high_side, kind];
-        low.put_groups([low_packets, low_loss, low_fixed], now_us, &high.stream, &mut flat.rare);
-        high.put_groups([high_packets, high_loss, high_fixed], now_us, &low.stream, &mut flat.rare);
+        low.put_groups([low_packets, low_loss, low_fixed], now, &high.stream, &mut flat.rare);
+        high.put_groups([high_packets, high_loss, high_fixed], now, &low.stream, &mut flat.rare);
         if low.vantages.is_some() | high.vantages.is_some() {
             Vantages::flatten_both(&self.halves, flat);
         }
-        self.resumed.iter().for_each(|resumed| resumed.put_before(self.first_us, &mut flat.rare));
+        self.resumed.iter().for_each(|resumed| resumed.put_before(self.first, &mut flat.rare));
     }
 
     pub fn unflatten(input: &mut FlatReader) -> Option<FullState> {
@@ -77,8 +77,8 @@ impl FullState {
             std::array::from_fn(|_| input.group());
         let [span_us, sum, count, highest, lowest, min, max, _] = busy;
         let [span_high, sum_high, first_us, first_high, handshake, low_side, high_side, kind] = fixed;
-        let first_us = CaptureTime::from_micros(join(first_us, first_high));
-        let last_us = first_us.wrapping_add(Micros::from_micros(join(span_us, span_high)));
+        let first = CaptureTime::from_micros(join(first_us, first_high));
+        let last = first.wrapping_add(Micros::from_micros(join(span_us, span_high)));
         let rtt = Rtt::from_lanes(
             [sum, count, highest, lowest, min, max],
             [sum_high, handshake, low_side, high_side],
@@ -86,18 +86,18 @@ impl FullState {
         let groups = [[low_packets, low_loss, low_fixed], [high_packets, high_loss, high_fixed]];
         let streams = [stream_of(&groups[0], input)?, stream_of(&groups[1], input)?];
         let ends = streams.each_ref().map(|stream| (stream.start, stream.next));
-        let ([low, high], now_us) = (streams, ShortTime::of(last_us));
+        let ([low, high], now) = (streams, ShortTime::of(last));
         // Version 3 has each direction's group of copies just before its vantages.
         let copies = [0; 2].map(|_| (input.rare.version > 3).then(|| input.group()));
         let halves = [
-            HalfConnection::unflatten(groups[0], now_us, low, ends[1], copies[0], input)?,
-            HalfConnection::unflatten(groups[1], now_us, high, ends[0], copies[1], input)?,
+            HalfConnection::unflatten(groups[0], now, low, ends[1], copies[0], input)?,
+            HalfConnection::unflatten(groups[1], now, high, ends[0], copies[1], input)?,
         ];
         let resumed = match kind & IS_RESUMED {
             0 => None,
-            _ => Some(Box::new(Resumed::get_before(first_us, &mut input.rare)?)),
+            _ => Some(Box::new(Resumed::get_before(first, &mut input.rare)?)),
         };
-        Some(FullState { first_us, last_us, rtt, resumed, halves })
+        Some(FullState { first, last, rtt, resumed, halves })
     }
 }
 
@@ -106,7 +106,7 @@ impl HalfConnection {
     fn put_groups(
         &self,
         [busy, loss, fixed]: [&mut Group; 3],
-        now_us: ShortTime,
+        now: ShortTime,
         peer: &Stream,
         rare: &mut Vec<u8>,
     ) {
@@ -116,10 +116,10 @@ impl HalfConnection {
         let (packets, packets_high) = split(self.sightings.wrapping_sub(copies));
         let (bytes, bytes_high) = split(self.sighted_bytes.wrapping_sub(copied_bytes));
         let unexplained = most_length(bytes, repeated).wrapping_sub(self.stream.next - self.stream.start);
-        let [awaits, awaited, age] = self.sample.lanes(self.stream.next, self.ts_val, self.last_us);
+        let [awaits, awaited, age] = self.sample.lanes(self.stream.next, self.ts_val, self.last);
         *loss = [counts, repeated, refilled, unexplained, rare_counts, awaits, awaited, age];
 
-        let (now_us, peer_start, peer_next) = bases(packets, now_us, (peer.start, peer.next));
+        let (now, peer_start, peer_next) = bases(packets, now, (peer.start, peer.next));
         let first_ack = zigzag(self.first_ack.offset_from(peer_start));
         let (tap, ttl, habits) = (self.tap.into(), self.ttl.into(), self.traits.habits_lane());
         let mss = u32::from(self.traits.mss().0) << 1 | u32::from(self.vantages.is_some());
@@ -127,15 +127,14 @@ impl HalfConnection {
 
         let [ip_id, hash] = self.fingerprint.lanes();
         let ip_id = select(ip_id != 0, ip_id.wrapping_sub(packets) | HAS_IP_ID, 0) % (2 * HAS_IP_ID);
-        let ts_val = self.ts_val.0.wrapping_sub(ticks(self.seen, self.last_us));
-        let (silence, ack) =
-            (zigzag(now_us.offset_from(self.last_us)), zigzag(self.ack.offset_from(peer_next)));
+        let ts_val = self.ts_val.0.wrapping_sub(ticks(self.seen, self.last));
+        let (silence, ack) = (zigzag(now.offset_from(self.last)), zigzag(self.ack.offset_from(peer_next)));
         *busy = [packets, bytes, ts_val, ip_id, hash, silence, ack, self.seen.bits()];
     }
 
     fn unflatten(
         [busy, loss, fixed]: [Group; 3],
-        now_us: ShortTime,
+        now: ShortTime,
         stream: Stream,
         peer: (SeqNumber, SeqNumber),
         copies: Option<Group>,
@@ -144,17 +143,17 @@ impl HalfConnection {
         let [packets, bytes, ts_val, ip_id, hash, silence, ack, seen] = busy;
         let [.., awaits, awaited, age] = loss;
         let [_, habits, packets_high, bytes_high, tap, ttl, mss, first_ack] = fixed;
-        let (now_us, peer_start, peer_next) = bases(packets, now_us, peer);
-        let (seen, last_us) = (SeenFlags::from_bits(seen)?, now_us - unzigzag(silence).cast_unsigned());
-        let ts_val = Timestamp(ts_val.wrapping_add(ticks(seen, last_us)));
+        let (now, peer_start, peer_next) = bases(packets, now, peer);
+        let (seen, last) = (SeenFlags::from_bits(seen)?, now - unzigzag(silence).cast_unsigned());
+        let ts_val = Timestamp(ts_val.wrapping_add(ticks(seen, last)));
         let ip_id = select(ip_id != 0, ip_id.wrapping_add(packets), 0);
         let mut sender = HalfConnection {
             sightings: join(packets, packets_high),
             sighted_bytes: join(bytes, bytes_high),
-            sample: RttSample::from_lanes([awaits, awaited, age], stream.next, ts_val, last_us)?,
+            sample: RttSample::from_lanes([awaits, awaited, age], stream.next, ts_val, last)?,
             stream,
             seen,
-            last_us,
+            last,
             first_ack: peer_start.offset_by(unzigzag(first_ack)),
             ack: peer_next.offset_by(unzigzag(ack)),
             ts_val,
@@ -184,8 +183,8 @@ fn stream_of(&[packets, loss, fixed]: &[Group; 3], input: &mut FlatReader) -> Op
 
 /// Most hosts' timestamps count milliseconds.
 #[inline(always)]
-fn ticks(seen: SeenFlags, time_us: ShortTime) -> u32 {
-    select(seen.contains(SeenFlags::TIMESTAMPS), time_us.0 / 1000, 0)
+fn ticks(seen: SeenFlags, time: ShortTime) -> u32 {
+    select(seen.contains(SeenFlags::TIMESTAMPS), time.0 / 1000, 0)
 }
 
 /// A stream without holes is no longer than this.
@@ -198,8 +197,8 @@ fn most_length(bytes: u32, repeated_bytes: u32) -> u32 {
 #[inline(always)]
 fn bases(
     packets: u32,
-    now_us: ShortTime,
+    now: ShortTime,
     (peer_start, peer_next): (SeqNumber, SeqNumber),
 ) -> (ShortTime, SeqNumber, SeqNumber) {
-    if packets == 0 { Default::default() } else { (now_us, peer_start, peer_next) }
+    if packets == 0 { Default::default() } else { (now, peer_start, peer_next) }
 }

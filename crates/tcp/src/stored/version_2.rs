@@ -12,16 +12,15 @@ use crate::sequence::{Mss, Stream};
 
 impl FullState {
     pub fn get_old(input: &mut Reader) -> Option<FullState> {
-        let (first_us, span_us): (CaptureTime, Micros) = Stored::get(input)?;
-        let last_us = first_us.wrapping_add(span_us);
+        let (first, span): (CaptureTime, Micros) = Stored::get(input)?;
+        let last = first.wrapping_add(span);
         let rtt = Rtt::get_old(input)?;
         let (low, high) = (Stream::get_old(input)?, Stream::get_old(input)?);
         let (low_ends, high_ends) = ((low.start, low.next), (high.start, high.next));
-        let low = HalfConnection::get(ShortTime::of(last_us), low, high_ends, input)?;
-        let high = HalfConnection::get(ShortTime::of(last_us), high, low_ends, input)?;
-        let resumed =
-            if input.since(2)? { Some(Box::new(Resumed::get_before(first_us, input)?)) } else { None };
-        Some(FullState { first_us, last_us, rtt, resumed, halves: [low, high] })
+        let low = HalfConnection::get(ShortTime::of(last), low, high_ends, input)?;
+        let high = HalfConnection::get(ShortTime::of(last), high, low_ends, input)?;
+        let resumed = if input.since(2)? { Some(Box::new(Resumed::get_before(first, input)?)) } else { None };
+        Some(FullState { first, last, rtt, resumed, halves: [low, high] })
     }
 }
 
@@ -29,7 +28,7 @@ impl HalfConnection {
     /// Times are stored as distances from the connection's last one, and acknowledgements as distances from
     /// the other direction's stream, which the caller has read.
     fn get(
-        now_us: ShortTime,
+        now: ShortTime,
         stream: Stream,
         peer: (SeqNumber, SeqNumber),
         input: &mut Reader,
@@ -45,7 +44,7 @@ impl HalfConnection {
             sighted_bytes,
             stream,
             seen: SeenFlags::from_bits(seen)?,
-            last_us: now_us - silence_us as u32,
+            last: now - silence_us as u32,
             first_ack: peer.0.offset_by(first_ack),
             ack: peer.1.offset_by(ack),
             ts_val,
@@ -53,7 +52,7 @@ impl HalfConnection {
             tap,
             ttl,
             traits: Traits::of(Mss(mss)),
-            sample: RttSample::get_near(now_us - silence_us as u32, input)?,
+            sample: RttSample::get_near(now - silence_us as u32, input)?,
             vantages: None,
         };
         if input.version == 1 {

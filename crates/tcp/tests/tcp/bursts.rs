@@ -22,7 +22,7 @@ fn a_burst_is_timed_and_ends_with_its_last_packet() {
     let sightings = after_handshake(upload(50.0, 0.1, 40));
     let record = record(&sightings);
     assert_eq!(
-        (record.rtt_min_us, record.last_seen_us - record.first_seen_us),
+        (record.rtt_min_us, record.last_seen - record.first_seen),
         (Some(40_000), 63_900 * MICROSECOND)
     );
 }

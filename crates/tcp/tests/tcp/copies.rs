@@ -229,7 +229,7 @@ fn a_syn_that_is_retried_at_once_is_no_late_copy() {
 }
 
 fn is_first_try(sighting: &Sighting) -> bool {
-    sighting.segment.len > 0 && sighting.segment.time_us < data(500.0, 0).segment.time_us
+    sighting.segment.len > 0 && sighting.segment.time < data(500.0, 0).segment.time
 }
 
 fn merged(sighting: &Sighting, segments: u32) -> Sighting {

@@ -11,7 +11,7 @@ use crate::script::*;
 
 /// Returns how many sightings fitted.
 fn compare_paths(mut sightings: Vec<Sighting>, seed: u64) -> usize {
-    sightings.sort_by_key(|sighting| sighting.segment.time_us);
+    sightings.sort_by_key(|sighting| sighting.segment.time);
     let Some((first, rest)) = sightings.split_first() else { return 0 };
     let mut fast = Connection::open(first.tap, &first.segment, &RULES);
     let (mut general, mut taken) = (fast.clone(), 0);
@@ -160,16 +160,15 @@ fn no_record_depends_on_where_the_short_times_wrap() {
     for (seed, mut rng) in seeds() {
         let sent = if rng.random() { exchange(&mut rng) } else { conversation(&mut rng) };
         let sightings = [Side::Low, Side::High].map(|side| capture(&sent, side, &mut rng)).concat();
-        let wrap_us = sent[0]
+        let wrap = sent[0]
             .segment
-            .time_us
+            .time
             .saturating_add_signed(SignedMicros::from_micros(rng.random_range(-700_000..700_000)));
-        let shift_us = wrap_us.ceil(Micros::from_micros(1 << 32)) - wrap_us;
-        let later = |sighting: &Sighting| sighting.with(|segment| segment.time_us += shift_us);
+        let shift = wrap.ceil(Micros::from_micros(1 << 32)) - wrap;
+        let later = |sighting: &Sighting| sighting.with(|segment| segment.time += shift);
         let mut shifted = records(&sightings.iter().map(later).collect::<Vec<_>>());
         for record in &mut shifted {
-            (record.first_seen_us, record.last_seen_us) =
-                (record.first_seen_us - shift_us, record.last_seen_us - shift_us);
+            (record.first_seen, record.last_seen) = (record.first_seen - shift, record.last_seen - shift);
         }
         assert_eq!(shifted, records(&sightings), "seed {seed}");
     }
@@ -178,28 +177,25 @@ fn no_record_depends_on_where_the_short_times_wrap() {
 /// With a long idle timeout, or while the other direction goes on, a silence can outlast those 32 bits.
 #[test]
 fn no_record_depends_on_how_many_hours_a_silence_lasts() {
-    let rules = Rules { idle_timeout_us: Micros::MAX, ..RULES };
+    let rules = Rules { idle_timeout: Micros::MAX, ..RULES };
     for (seed, mut rng) in seeds() {
         let sent = if rng.random() { exchange(&mut rng) } else { conversation(&mut rng) };
         let mut sightings = [Side::Low, Side::High].map(|side| capture(&sent, side, &mut rng)).concat();
-        sightings.sort_by_key(|sighting| sighting.segment.time_us);
+        sightings.sort_by_key(|sighting| sighting.segment.time);
         let before = rng.random_range(0..=sightings.len());
-        let with_silence = |silence_us: Micros| {
+        let with_silence = |silence: Micros| {
             let mut connections = Vec::<Connection>::new();
             for (at, Sighting { tap, segment }) in sightings.iter().enumerate() {
-                let time_us = segment.time_us + if at < before { Micros::ZERO } else { silence_us };
-                connections.place(*tap, &Segment { time_us, ..*segment }, &rules);
+                let time = segment.time + if at < before { Micros::ZERO } else { silence };
+                connections.place(*tap, &Segment { time, ..*segment }, &rules);
             }
-            let untimed = |record| Record {
-                first_seen_us: CaptureTime::ZERO,
-                last_seen_us: CaptureTime::ZERO,
-                ..record
-            };
+            let untimed =
+                |record| Record { first_seen: CaptureTime::ZERO, last_seen: CaptureTime::ZERO, ..record };
             connections.iter().map(|connection| untimed(connection.record(&KEY, &rules))).collect::<Vec<_>>()
         };
         let expected = with_silence(1_600 * SECOND);
-        for silence_us in [1 << 31, 1 << 32, 60 << 32].map(Micros::from_micros) {
-            assert_eq!(with_silence(silence_us), expected, "seed {seed}, {silence_us:?}");
+        for silence in [1 << 31, 1 << 32, 60 << 32].map(Micros::from_micros) {
+            assert_eq!(with_silence(silence), expected, "seed {seed}, {silence:?}");
         }
     }
 }

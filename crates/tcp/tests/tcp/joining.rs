@@ -152,12 +152,12 @@ fn two_directions_that_start_apart_become_one_record_once_they_meet() {
         })
         .collect();
     // The capture starts at one instant on clocks that differ, so each tap shows another part of the connection.
-    let started_us = sent[21].segment.time_us;
+    let started = sent[21].segment.time;
     let mut seen = shifted(&sent, B, 200.0);
-    seen.retain(|sighting| sighting.segment.time_us >= started_us);
+    seen.retain(|sighting| sighting.segment.time >= started);
     assert_eq!(outline(&seen), [(Handshake::Midstream, 29, 40, false)]);
 
-    seen.retain(|sighting| sighting.segment.time_us < started_us + 50 * MILLISECOND);
+    seen.retain(|sighting| sighting.segment.time < started + 50 * MILLISECOND);
     assert_eq!(outline(&seen), [(Handshake::Midstream, 0, 3, true), (Handshake::Midstream, 2, 0, true)]);
 }
 

@@ -20,7 +20,7 @@ fn upload(gaps: &[u32], shown: u32, stamped: bool) -> Vec<Sighting> {
     ];
     sightings.extend(close.map(|sighting| sighting.later(ms + 21.0)));
     let stamp = |sighting: Sighting| {
-        let tick = sighting.segment.time_us.since_zero().as_millis() as u32;
+        let tick = sighting.segment.time.since_zero().as_millis() as u32;
         if stamped { sighting.stamped(tick, tick - 30) } else { sighting }
     };
     sightings.into_iter().map(stamp).collect()

@@ -46,7 +46,7 @@ fn book(sender: Side, periods: &[Vec<Sighting>]) -> (Vec<Passages>, Record) {
     let (mut connections, mut booked_packets) = (Vec::<Connection>::new(), 0);
     let mut book_period = |(number, period): (usize, &Vec<Sighting>)| {
         let mut period = period.clone();
-        period.sort_by_key(|sighting| sighting.segment.time_us);
+        period.sort_by_key(|sighting| sighting.segment.time);
         for Sighting { tap, segment } in &period {
             connections.place(*tap, segment, &RULES);
         }
@@ -56,11 +56,10 @@ fn book(sender: Side, periods: &[Vec<Sighting>]) -> (Vec<Passages>, Record) {
         let record = connections[0].record(&KEY, &RULES);
         let direction = if sender == Side::Low { record.c2s } else { record.s2c };
         let packets = direction.packets - std::mem::replace(&mut booked_packets, direction.packets);
-        let open_after_us =
-            if number == periods.len() { CaptureTime::MAX } else { connections[0].last_seen_us() };
+        let open_after = if number == periods.len() { CaptureTime::MAX } else { connections[0].last_seen() };
         let counts_loss = direction.lost_between_taps.is_some();
         let passages =
-            connections[0].passages(BookedDirection { sender, packets, counts_loss, open_after_us }, &RULES);
+            connections[0].passages(BookedDirection { sender, packets, counts_loss, open_after }, &RULES);
         connections[0].mark_booked(sender, &passages);
         passages
     };
@@ -113,9 +112,9 @@ fn a_stall_is_put_on_the_link_that_caused_it_while_it_lasts_and_afterwards() {
     for (reached, dead) in [(&[][..], (A, C)), (&[C], (C, D))] {
         let (booked, record) = book(Side::Low, &[start(&[C, D]), stall(reached), recovery.clone()]);
         let stopped: Vec<_> = booked[1].iter().filter(|passage| passage.is_stopped()).collect();
-        let since_us = sent(1_050.0, 10).segment.time_us;
+        let since = sent(1_050.0, 10).segment.time;
         let found: Vec<_> = stopped.iter().map(|at| ((at.up, at.down), at.lost, at.fate)).collect();
-        assert_eq!(found, [(dead, 5, Fate::Stopped { since_us })]);
+        assert_eq!(found, [(dead, 5, Fate::Stopped { since })]);
         assert!(booked[2].iter().all(|passage| matches!(passage.fate, Fate::Crossed { .. })));
         assert_eq!(booked.iter().flatten().map(|passage| passage.lost).sum::<i32>(), 17);
         let direction = record.c2s;
@@ -148,7 +147,7 @@ fn a_link_that_carries_only_acknowledgements_stops_them_too() {
     let before = start(&[]).into_iter().flat_map(acks_through_c).collect();
     let answers = stall(&[]).into_iter().zip(11..).map(|(sighting, count)| {
         let mut answer = ack(0.0, count.min(22)).id(count as u16);
-        answer.segment.time_us = sighting.segment.time_us + 20 * MILLISECOND;
+        answer.segment.time = sighting.segment.time + 20 * MILLISECOND;
         answer
     });
     let (booked, _) = book(Side::High, &[before, answers.chain(stall(&[])).collect()]);
@@ -248,8 +247,8 @@ fn a_flight_that_is_retransmitted_over_a_backup_was_lost_on_the_dead_link() {
         let (booked, record) = book(Side::Low, &[start(&[C]), stall(&[]), shifted(&recovery, D, offset_ms)]);
         assert_eq!(losses(&booked), [((A, C), 17), ((A, D), 0)], "{offset_ms}");
         let old = booked[2].iter().find(|passage| passage.down == C).unwrap();
-        let last_retry_us = stall(&[]).last().unwrap().segment.time_us;
-        assert_eq!((old.fate, old.lost_earlier_us()), (Fate::Bypassed, Some(last_retry_us)));
+        let last_retry = stall(&[]).last().unwrap().segment.time;
+        assert_eq!((old.fate, old.lost_earlier()), (Fate::Bypassed, Some(last_retry)));
         assert_eq!((record.c2s.retransmissions, record.c2s.lost_after_tap), (Some(17), Some(0)));
     }
 }

@@ -26,7 +26,7 @@ fn download(stamped: bool) -> Vec<Sighting> {
     let mut clocks = [0; 2];
     let stamp = |sighting: Sighting| {
         let side = sighting.segment.sender as usize;
-        clocks[side] = sighting.segment.time_us.since_zero().as_millis() as u32 ^ (side as u32) << 30;
+        clocks[side] = sighting.segment.time.since_zero().as_millis() as u32 ^ (side as u32) << 30;
         if stamped { sighting.stamped(clocks[side], clocks[1 - side]) } else { sighting }.at(A)
     };
     sent.into_iter().map(stamp).collect()

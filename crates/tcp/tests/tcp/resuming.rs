@@ -17,12 +17,9 @@ fn after_exchange(rest: impl IntoIterator<Item = Sighting>) -> Vec<Sighting> {
 fn pieces(sightings: &[Sighting]) -> Vec<Record> {
     let pieces = records(sightings);
     let first = &pieces[0];
-    assert!(pieces.len() > 1 && first.resumed_from_us.is_none());
+    assert!(pieces.len() > 1 && first.resumed_from.is_none());
     for piece in &pieces[1..] {
-        assert_eq!(
-            (piece.resumed_from_us, piece.handshake),
-            (Some(first.first_seen_us), Handshake::Midstream)
-        );
+        assert_eq!((piece.resumed_from, piece.handshake), (Some(first.first_seen), Handshake::Midstream));
         assert_eq!(
             (piece.client, piece.client_isn, piece.roles_guessed),
             (first.client, first.client_isn, first.roles_guessed)
@@ -38,7 +35,7 @@ fn last_piece(sightings: &[Sighting]) -> Record {
 }
 
 fn connections(sightings: &[Sighting]) -> usize {
-    records(sightings).iter().filter(|record| record.resumed_from_us.is_none()).count()
+    records(sightings).iter().filter(|record| record.resumed_from.is_none()).count()
 }
 
 fn syns(seconds: &[u32]) -> Vec<Sighting> {
@@ -249,7 +246,7 @@ fn numbers_that_may_have_moved_on_unseen_begin_an_ambiguous_record() {
         let marks: Vec<_> = records(&[earlier, later].concat())
             .iter()
             .map(|record| {
-                (record.resumed_from_us.is_some(), record.partial_reasons.contains(PartialReason::Ambiguous))
+                (record.resumed_from.is_some(), record.partial_reasons.contains(PartialReason::Ambiguous))
             })
             .collect();
         assert_eq!(marks, [(false, false), (false, is_ambiguous), (true, is_ambiguous)], "{seq}, {ack}");

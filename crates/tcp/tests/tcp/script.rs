@@ -6,13 +6,13 @@ use crosstap_tcp::{Pieces, Rules, Siblings};
 use crosstap_timing::{CaptureTime, Micros, SignedMicros};
 
 pub const RULES: Rules = Rules {
-    idle_timeout_us: Micros::from_secs(18),
-    resume_window_us: Micros::from_secs(600),
-    max_skew_us: Micros::from_millis(250),
+    idle_timeout: Micros::from_secs(18),
+    resume_window: Micros::from_secs(600),
+    max_skew: Micros::from_millis(250),
 };
 /// The client 10.0.0.1:40000, then the server 10.0.0.2:443.
 pub const KEY: FlowKey = FlowKey::V4([10, 0, 0, 1, 0x9c, 0x40, 10, 0, 0, 2, 1, 0xbb]);
-const EPOCH_US: CaptureTime = CaptureTime::from_secs(1_800_000_000);
+const EPOCH: CaptureTime = CaptureTime::from_secs(1_800_000_000);
 
 /// The taps that the client's and the server's segments cross unless a test says otherwise.
 pub const A: TapId = 0;
@@ -29,8 +29,7 @@ pub struct Sighting {
 pub fn client(ms: f64, flags: &str, seq: u32, ack: u32, len: u32) -> Sighting {
     let bit = |letter| 1 << "FSRPAUEC".find(letter).expect("a flag's letter");
     let flags = Flags(flags.chars().map(bit).sum());
-    let segment =
-        Segment { time_us: EPOCH_US, seq, ack, len, flags, window: 1_000, ttl: 60, ..Segment::default() };
+    let segment = Segment { time: EPOCH, seq, ack, len, flags, window: 1_000, ttl: 60, ..Segment::default() };
     Sighting { tap: A, segment }.later(ms)
 }
 
@@ -69,8 +68,8 @@ impl Sighting {
 
     pub fn later(self, ms: f64) -> Sighting {
         self.with(|segment| {
-            segment.time_us =
-                segment.time_us.saturating_add_signed(SignedMicros::from_micros((ms * 1e3).round() as i64))
+            segment.time =
+                segment.time.saturating_add_signed(SignedMicros::from_micros((ms * 1e3).round() as i64))
         })
     }
 
@@ -94,7 +93,7 @@ impl Sighting {
     }
 
     pub fn ms(&self) -> f64 {
-        self.segment.time_us.signed_since(EPOCH_US).as_micros() as f64 / 1e3
+        self.segment.time.signed_since(EPOCH).as_micros() as f64 / 1e3
     }
 
     /// The same packet one router further on.
@@ -114,7 +113,7 @@ pub enum Headers {
 pub const ALL_HEADERS: [Headers; 3] = [Headers::Bare, Headers::Ids, Headers::Timestamps];
 
 pub fn dressed(mut sightings: Vec<Sighting>, headers: Headers) -> Vec<Sighting> {
-    sightings.sort_by_key(|sighting| sighting.segment.time_us);
+    sightings.sort_by_key(|sighting| sighting.segment.time);
     let mut ids = [100u16, 7_000];
     let dress = |sighting: Sighting| {
         let id = &mut ids[sighting.segment.sender as usize];
@@ -122,9 +121,7 @@ pub fn dressed(mut sightings: Vec<Sighting>, headers: Headers) -> Vec<Sighting> 
         match headers {
             Headers::Bare => sighting,
             Headers::Ids => sighting.id(*id),
-            Headers::Timestamps => {
-                sighting.stamped(sighting.segment.time_us.since_zero().as_millis() as u32, 0)
-            }
+            Headers::Timestamps => sighting.stamped(sighting.segment.time.since_zero().as_millis() as u32, 0),
         }
     };
     sightings.into_iter().map(dress).collect()
@@ -145,7 +142,7 @@ pub fn records(sightings: &[Sighting]) -> Vec<Record> {
 
 pub fn records_of(key: &FlowKey, sightings: &[Sighting]) -> Vec<Record> {
     let mut sightings = sightings.to_vec();
-    sightings.sort_by_key(|sighting| (sighting.segment.time_us, sighting.tap));
+    sightings.sort_by_key(|sighting| (sighting.segment.time, sighting.tap));
     let mut pieces = Pieces::new(*key);
     for Sighting { tap, segment } in &sightings {
         pieces.place(*tap, segment, &RULES);

@@ -29,8 +29,8 @@ impl Packets for Counting<'_> {
         self.0.left()
     }
 
-    fn next_time_us(&self, bound: Bound) -> Option<CaptureTime> {
-        self.0.next_time_us(bound)
+    fn next_time(&self, bound: Bound) -> Option<CaptureTime> {
+        self.0.next_time(bound)
     }
 
     fn offer(&mut self, take: impl FnOnce(TapId, &Segment) -> bool) -> bool {
@@ -47,7 +47,7 @@ impl Packets for Counting<'_> {
 impl Comparison {
     /// Cuts one key's `sightings` into batches and calls at random, and compares the whole state after each call.
     fn run(&mut self, mut sightings: Vec<Sighting>, rules: &Rules, rng: &mut StdRng, name: &str) {
-        sightings.sort_by_key(|sighting| (sighting.segment.time_us, sighting.tap));
+        sightings.sort_by_key(|sighting| (sighting.segment.time, sighting.tap));
         let Some((first, mut rest)) = sightings.split_first() else { return };
         let mut general = Connection::open(first.tap, &first.segment, rules);
         let mut spanned = general.clone();
@@ -61,7 +61,7 @@ impl Comparison {
                 let count = packets.left().min(rng.random_range(1..longest));
                 let bound = match rng.random() {
                     true => Bound { packets: count, ..Bound::NONE },
-                    false => Bound { last_us: rest[count - 1].segment.time_us, ..Bound::NONE },
+                    false => Bound { last: rest[count - 1].segment.time, ..Bound::NONE },
                 };
                 let offered = rest[..packets.left()].partition_point(|next| bound.is_timely(&next.segment));
                 let offered = &rest[..offered.min(bound.packets)];
@@ -106,7 +106,7 @@ pub fn observe_in_lanes(connection: &mut Connection, sightings: &[Sighting], bat
 fn lanes_of<'a>(batch: &'a mut SegmentBatch, sightings: &[Sighting]) -> KeyLanes<'a> {
     let mut by_tap = BTreeMap::<TapId, Vec<Segment>>::new();
     sightings.iter().for_each(|sighting| by_tap.entry(sighting.tap).or_default().push(sighting.segment));
-    batch.clear(sightings[0].segment.time_us);
+    batch.clear(sightings[0].segment.time);
     // An empty run ends a tap's lanes, as the end of a piece does in a slice.
     let piece = [30, 256, usize::MAX][sightings.len() % 3];
     let pieces = by_tap.iter().flat_map(|(&tap, segments)| segments.chunks(piece).map(move |own| (tap, own)));
@@ -168,12 +168,11 @@ fn transfer(rng: &mut StdRng) -> Vec<Sighting> {
     }
     let mut shift = |most: u32| rng.random_range(0..most).wrapping_neg();
     let (numbers, stamps, time_us) = ([shift(400 * size), shift(400 * size)], shift(4_000), shift(4_000_000));
-    let start_us = sent[0].segment.time_us;
+    let start = sent[0].segment.time;
     for Sighting { segment, .. } in &mut sent {
         segment.seq = segment.seq.wrapping_add(numbers[segment.sender as usize]);
         segment.ack = segment.ack.wrapping_add(numbers[segment.sender.other() as usize]);
-        segment.time_us =
-            CaptureTime::from_micros(u64::from(time_us) + (1 << 40)) + (segment.time_us - start_us);
+        segment.time = CaptureTime::from_micros(u64::from(time_us) + (1 << 40)) + (segment.time - start);
         if segment.marks.any(Marks::TIMESTAMPS) {
             (segment.ts_val, segment.ts_ecr) =
                 (segment.ts_val.wrapping_add(stamps), segment.ts_ecr.wrapping_add(stamps));
@@ -203,8 +202,8 @@ fn both_paths_agree_on_long_transfers_with_skew_and_damage() {
     let mut comparison = Comparison::default();
     for (seed, mut rng) in seeds() {
         let rules = Rules {
-            max_skew_us: Micros::from_millis(*[0, 250].choose(&mut rng).unwrap()),
-            idle_timeout_us: Micros::from_millis(*[650, 18_000, 18_000].choose(&mut rng).unwrap()),
+            max_skew: Micros::from_millis(*[0, 250].choose(&mut rng).unwrap()),
+            idle_timeout: Micros::from_millis(*[650, 18_000, 18_000].choose(&mut rng).unwrap()),
             ..RULES
         };
         let mut sent = transfer(&mut rng);

@@ -110,12 +110,10 @@ fn taps_in_series_are_recognised_in_midstream() {
 #[test]
 fn a_route_change_opens_no_hole_and_a_retransmission_on_the_new_route_counts() {
     for offset_ms in OFFSETS_MS {
-        let stamp = |sighting: Sighting| {
-            sighting.stamped(sighting.segment.time_us.since_zero().as_millis() as u32, 0)
-        };
-        let moves = |sighting: &Sighting| {
-            sighting.tap == A && sighting.segment.time_us >= data(140.0, 0).segment.time_us
-        };
+        let stamp =
+            |sighting: Sighting| sighting.stamped(sighting.segment.time.since_zero().as_millis() as u32, 0);
+        let moves =
+            |sighting: &Sighting| sighting.tap == A && sighting.segment.time >= data(140.0, 0).segment.time;
         let sightings: Vec<_> =
             upload().into_iter().map(stamp).map(|s| if moves(&s) { s.at(C) } else { s }).collect();
         let direction = record(&shifted(&sightings, C, offset_ms)).c2s;
@@ -199,7 +197,7 @@ fn a_retried_handshake_at_six_taps_stays_compact() {
             sighting.routed(sighting.tap + 998, 3.0),
         ]);
     }
-    sightings.sort_by_key(|sighting| sighting.segment.time_us);
+    sightings.sort_by_key(|sighting| sighting.segment.time);
     let mut half_open = HalfOpen::open(sightings[0].tap, &sightings[0].segment, &RULES).unwrap();
     assert!(sightings[1..].iter().all(|sighting| half_open.try_observe(
         sighting.tap,

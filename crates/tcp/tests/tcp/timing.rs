@@ -125,7 +125,7 @@ fn a_packet_long_after_a_missed_third_ack_times_nothing() {
 
 #[test]
 fn the_answer_to_a_keep_alive_does_not_time_the_data_before_it() {
-    let rules = Rules { idle_timeout_us: 7_200 * SECOND, ..RULES };
+    let rules = Rules { idle_timeout: 7_200 * SECOND, ..RULES };
     for ms in [5_000.0, 2_400_000.0] {
         let sightings = after_handshake([data(50.0, 0), client(ms, "A", 1_099, 5_000, 0), ack(ms + 10.0, 1)]);
         let mut connection = Connection::open(A, &sightings[0].segment, &rules);

@@ -68,7 +68,7 @@ impl Upload {
             let sack = |&last: &u32| ack.sacking(number(last), number(last + 1), Marks::SACK);
             packets.push(Packet { sighting: arrived.last().map_or(ack, sack), is_lost: false });
         }
-        packets.sort_by_key(|packet| packet.sighting.segment.time_us);
+        packets.sort_by_key(|packet| packet.sighting.segment.time);
         let mut ids = [100u16, 7_000];
         for Packet { sighting, .. } in &mut packets {
             let id = &mut ids[sighting.segment.sender as usize];

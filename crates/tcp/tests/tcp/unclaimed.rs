@@ -33,7 +33,7 @@ fn a_connection_fits_no_segment_that_it_has_left_unclaimed() {
             true => [Side::Low, Side::High].map(|side| capture(&sent, side, &mut rng)).concat(),
             false => random::sightings(&mut rng),
         };
-        sightings.sort_by_key(|sighting| sighting.segment.time_us);
+        sightings.sort_by_key(|sighting| sighting.segment.time);
         sightings.truncate(rng.random_range(1..40));
         let Some((first, rest)) = sightings.split_first() else { continue };
         let mut connection = Connection::open(first.tap, &first.segment, &RULES);
@@ -45,7 +45,7 @@ fn a_connection_fits_no_segment_that_it_has_left_unclaimed() {
         let own = Vec::from_iter(probes.iter().filter(fits));
         fitting += own.len();
         for mut numbers in probes.iter().filter_map(|probe| Unclaimed::around(&probe.segment)) {
-            if numbers.exclude(&connection, first.segment.time_us, &RULES) {
+            if numbers.exclude(&connection, first.segment.time, &RULES) {
                 held += 1;
                 let claimed = own.iter().map(|probe| probe.segment).find(|segment| numbers.holds(segment));
                 assert_eq!(claimed, None, "seed {seed}, {numbers:?}");

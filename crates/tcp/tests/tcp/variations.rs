@@ -69,12 +69,12 @@ impl Setting {
 
     fn records(self, sent: &[Sighting]) -> Vec<Record> {
         let mut sent = sent.to_vec();
-        sent.sort_by_key(|sighting| sighting.segment.time_us);
+        sent.sort_by_key(|sighting| sighting.segment.time);
         let (mut clocks, mut seen) = ([0; 2], Vec::new());
         for mut sighting in sent {
             let (side, flags) = (sighting.segment.sender as usize, sighting.segment.flags);
             if self.stamped && !flags.any(Flags::RST) && !sighting.segment.marks.any(Marks::TIMESTAMPS) {
-                clocks[side] = sighting.segment.time_us.since_zero().as_millis() as u32 ^ (side as u32) << 30;
+                clocks[side] = sighting.segment.time.since_zero().as_millis() as u32 ^ (side as u32) << 30;
                 sighting =
                     sighting.stamped(clocks[side], if flags.any(Flags::ACK) { clocks[1 - side] } else { 0 });
             }

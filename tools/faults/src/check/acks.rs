@@ -16,12 +16,12 @@ use crate::evidence::{Agent, Evidence, Note, Spooled};
 pub struct SliceId {
     pub tap: TapId,
     pub shard: u16,
-    pub step_us: CaptureTime,
+    pub step: CaptureTime,
 }
 
 impl SliceId {
     pub fn of(spooled: &Spooled) -> SliceId {
-        SliceId { tap: spooled.tap, shard: spooled.slice.shard, step_us: spooled.step_us }
+        SliceId { tap: spooled.tap, shard: spooled.slice.shard, step: spooled.step }
     }
 }
 
@@ -81,19 +81,19 @@ pub fn check_counters(
 fn recall_forgotten_answers(evidence: &Evidence, excuses: &Excuses, slices: &mut HashMap<SliceId, Sent>) {
     let doubtful: HashSet<_> =
         evidence.spooled.iter().filter(|one| one.is_doubtful).map(SliceId::of).collect();
-    let spans_a_loss = |step_us: CaptureTime, answered_us| {
-        let unanswered_us = step_us + evidence.step_us()..answered_us;
+    let spans_a_loss = |step: CaptureTime, answered| {
+        let unanswered = step + evidence.step()..answered;
         evidence
             .notes
             .iter()
-            .any(|note| matches!(note, Note::StateLost { from_us, .. } if unanswered_us.contains(from_us)))
+            .any(|note| matches!(note, Note::StateLost { from, .. } if unanswered.contains(from)))
     };
     for agent in &evidence.agents {
         for event in &agent.events {
-            if let Event::Ack { shard, step_us, status: AckStatus::Refused, wall_us, .. } = *event
+            if let Event::Ack { shard, step, status: AckStatus::Refused, wall, .. } = *event
                 && excuses.unreadable_shards.contains(&shard)
-                && spans_a_loss(step_us, wall_us.as_capture())
-                && let id = (SliceId { tap: agent.tap, shard, step_us })
+                && spans_a_loss(step, wall.as_capture())
+                && let id = (SliceId { tap: agent.tap, shard, step })
                 && doubtful.contains(&id)
             {
                 slices.entry(id).and_modify(|sent| sent.ack = Some(AckStatus::Counted));
@@ -103,22 +103,22 @@ fn recall_forgotten_answers(evidence: &Evidence, excuses: &Excuses, slices: &mut
 }
 
 fn check_agent(evidence: &Evidence, agent: &Agent, verdict: &mut Verdict) -> HashMap<SliceId, Sent> {
-    let (mut slices, mut watermark_us, tap) = (HashMap::new(), CaptureTime::ZERO, agent.tap);
+    let (mut slices, mut watermark, tap) = (HashMap::new(), CaptureTime::ZERO, agent.tap);
     for event in &agent.events {
         match *event {
             Event::Start { .. } => {}
-            Event::Pushed { from_us, to_us, lossy, slices: ref parts, .. } => {
-                verdict.require(from_us == watermark_us, Check::Books, || {
-                    format!("the batches of tap {tap} do not meet at {}", into_run(evidence, from_us))
+            Event::Pushed { from, to, lossy, slices: ref parts, .. } => {
+                verdict.require(from == watermark, Check::Books, || {
+                    format!("the batches of tap {tap} do not meet at {}", into_run(evidence, from))
                 });
-                watermark_us = to_us;
-                let step_us = crosstap_slice::Grid::new(evidence.step_us()).floor(to_us - MICROSECOND);
+                watermark = to;
+                let step = crosstap_slice::Grid::new(evidence.step()).floor(to - MICROSECOND);
                 for &(shard, packets) in parts {
-                    slices.insert(SliceId { tap, shard, step_us }, Sent { packets, lossy, ack: None });
+                    slices.insert(SliceId { tap, shard, step }, Sent { packets, lossy, ack: None });
                 }
             }
-            Event::Ack { shard, step_us, packets, status: ack, .. } => {
-                let id = SliceId { tap, shard, step_us };
+            Event::Ack { shard, step, packets, status: ack, .. } => {
+                let id = SliceId { tap, shard, step };
                 let sent = slices.get_mut(&id).filter(|sent| sent.packets == packets);
                 let was_awaited = sent.is_some_and(|sent| sent.ack.replace(ack).is_none());
                 verdict.require(was_awaited, Check::Books, || {
@@ -158,6 +158,6 @@ fn balances(counters: &TapCounters) -> bool {
             + counters.pending
 }
 
-pub fn name(evidence: &Evidence, SliceId { tap, shard, step_us }: SliceId) -> String {
-    format!("the slice of tap {tap} for shard {shard} at {}", into_run(evidence, step_us))
+pub fn name(evidence: &Evidence, SliceId { tap, shard, step }: SliceId) -> String {
+    format!("the slice of tap {tap} for shard {shard} at {}", into_run(evidence, step))
 }

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use crosstap_protocol::tap_buffer::AckStatus;
 
 use super::acks::{Sent, SliceId};
-use super::excuses::{Excuses, UNCOMMITTED_US};
+use super::excuses::{Excuses, UNCOMMITTED};
 use super::records::brief;
 use super::{Check, Verdict};
 use crate::evidence::Evidence;
@@ -15,16 +15,16 @@ pub fn check(evidence: &Evidence, slices: &HashMap<SliceId, Sent>, excuses: &Exc
     let counted_us = |tap| {
         let counted =
             slices.iter().filter(move |(id, sent)| id.tap == tap && sent.ack == Some(AckStatus::Counted));
-        counted.map(|(id, _)| id.step_us)
+        counted.map(|(id, _)| id.step)
     };
     let added = excuses.added.keys().filter_map(|&tap| Some((tap, counted_us(tap).min()?)));
     let retired = excuses.retired.iter().filter_map(|&tap| Some((tap, counted_us(tap).max()?)));
     let schedule = evidence.schedule();
-    for (tap, edge_us) in added.chain(retired) {
+    for (tap, edge) in added.chain(retired) {
         for (record, _) in &evidence.records {
             // Shards differ by up to a commit in where they stop counting a tap.
-            let was_open = schedule.silent_before_us(record.first_seen_us) + UNCOMMITTED_US <= edge_us
-                && edge_us + UNCOMMITTED_US <= schedule.deadline_us(record.last_seen_us);
+            let was_open = schedule.silent_before(record.first_seen) + UNCOMMITTED <= edge
+                && edge + UNCOMMITTED <= schedule.deadline(record.last_seen);
             verdict.require(!was_open || record.missing_taps.contains(&tap), Check::GapIsMarked, || {
                 format!("{} does not name tap {tap}, which came or went meanwhile", brief(evidence, record))
             });

@@ -40,9 +40,9 @@ pub struct Expected {
     pub schedule: Schedule,
     pub owed: HashMap<FlowKey, ExpectedSightings>,
     /// By shard and tap, in order: for each slice that lost packets, the time of one of them.
-    pub lost_us: BTreeMap<(u16, TapId), Vec<CaptureTime>>,
+    pub lost: BTreeMap<(u16, TapId), Vec<CaptureTime>>,
     /// The same for the slices that a paused shard refused.
-    pub paused_us: BTreeMap<(u16, TapId), Vec<CaptureTime>>,
+    pub paused: BTreeMap<(u16, TapId), Vec<CaptureTime>>,
     /// The records and summaries of the fault-free run.
     pub reference: Vec<Record>,
     pub summaries: Summaries,
@@ -60,8 +60,8 @@ impl Expected {
         let mut expected = Expected {
             schedule: evidence.schedule(),
             owed: HashMap::new(),
-            lost_us: BTreeMap::new(),
-            paused_us: BTreeMap::new(),
+            lost: BTreeMap::new(),
+            paused: BTreeMap::new(),
             reference: Vec::new(),
             summaries: Summaries::default(),
             packet_times: PacketTimes::default(),
@@ -71,28 +71,28 @@ impl Expected {
         let mut spooled: HashMap<_, Vec<_>> = HashMap::new();
         evidence.spooled.iter().for_each(|one| spooled.entry(SliceId::of(one)).or_default().push(&one.slice));
         for (tap, name) in (0..).zip(evidence.traffic.tap_names()) {
-            let declared_us = declared_us(evidence, tap, slices, excuses);
+            let declared_times = declared_range(evidence, tap, slices, excuses);
             for_each_slice(evidence, tap, |id, packets| {
                 let sent = unseen.remove(&id);
                 for slice in spooled.remove(&id).unwrap_or_default() {
                     verdict.require(
-                        is_among(slice, id.step_us..id.step_us + evidence.step_us(), packets),
+                        is_among(slice, id.step..id.step + evidence.step(), packets),
                         Check::Spool,
                         || format!("{} has other packets in the spool", self::name(evidence, id)),
                     );
                 }
-                if declared_us.contains(&id.step_us) || sent.is_some_and(|sent| sent.ack.is_none()) {
+                if declared_times.contains(&id.step) || sent.is_some_and(|sent| sent.ack.is_none()) {
                     expected.take_slice(evidence, id, packets, sent, excuses, verdict);
                 }
             });
-            declared.push((tap, name, declared_us));
+            declared.push((tap, name, declared_times));
         }
         for id in unseen.into_keys() {
             verdict.require(false, Check::Books, || format!("{} is not in the traffic", name(evidence, id)));
         }
         let taps = declared
             .into_iter()
-            .map(|(tap, name, declared_us)| reference_tap(evidence, tap, name, declared_us));
+            .map(|(tap, name, declared_times)| reference_tap(evidence, tap, name, declared_times));
         (expected.reference, expected.summaries) =
             analyse(evidence, taps.collect(), expected.schedule.clone())?;
         Ok(expected)
@@ -101,7 +101,7 @@ impl Expected {
     fn take_slice(
         &mut self,
         evidence: &Evidence,
-        id @ SliceId { tap, shard, step_us }: SliceId,
+        id @ SliceId { tap, shard, step }: SliceId,
         packets: &[Packet],
         sent: Option<Sent>,
         excuses: &Excuses,
@@ -114,9 +114,9 @@ impl Expected {
             format!("{} has {count} packets, not {}", name(evidence, id), packets.len())
         });
         let is_complete = count == packets.len() && ack == Some(AckStatus::Counted);
-        let span_us = step_us..step_us + evidence.step_us();
-        let is_of_pause = ack == Some(AckStatus::Refused) && excuses.was_paused(shard, &span_us);
-        let is_excused = || is_of_pause || excuses.allows_gap(tap, &span_us);
+        let span = step..step + evidence.step();
+        let is_of_pause = ack == Some(AckStatus::Refused) && excuses.was_paused(shard, &span);
+        let is_excused = || is_of_pause || excuses.allows_gap(tap, &span);
         verdict.require(is_complete || is_excused(), Check::PartialHasCause, || {
             format!("{} was not acknowledged, though its tap was up: {sent:?}", name(evidence, id))
         });
@@ -124,16 +124,16 @@ impl Expected {
         let kept = if matches!(ack, None | Some(AckStatus::Counted)) { count.min(packets.len()) } else { 0 };
         let (lost, kept) = packets.split_at(packets.len() - kept);
         if let Some(packet) = lost.first() {
-            let times_us = if is_of_pause { &mut self.paused_us } else { &mut self.lost_us };
-            times_us.entry((shard, tap)).or_default().push(packet.segment.time_us);
+            let times = if is_of_pause { &mut self.paused } else { &mut self.lost };
+            times.entry((shard, tap)).or_default().push(packet.segment.time);
         }
         for Packet { key, segment } in kept {
             if ack.is_some() {
                 self.packet_times.add(key, segment);
             }
             let owed = self.owed.entry(*key).or_default();
-            let open_us = segment.time_us..self.schedule.deadline_us(segment.time_us);
-            owed.abandoned |= excuses.allows_lost_state(shard, &open_us);
+            let open = segment.time..self.schedule.deadline(segment.time);
+            owed.abandoned |= excuses.allows_lost_state(shard, &open);
             let side = segment.sender as usize;
             for tally in [Some(&mut owed.most), ack.map(|_| &mut owed.least)].into_iter().flatten() {
                 tally[side] += 1;
@@ -167,20 +167,20 @@ fn analyse(
             false => files.push((path, bytes)),
         }
     }
-    records.sort_by_key(|record| record.first_seen_us);
+    records.sort_by_key(|record| record.first_seen);
     let summaries =
         Summaries::of(files.iter().map(|(path, bytes)| (path.as_str(), &bytes[..], CaptureTime::ZERO)));
     Ok((records, summaries.map_err(anyhow::Error::msg)?))
 }
 
 /// Whether each packet in the slice is one of `packets`, by its key, time, sequence number and length.
-fn is_among(slice: &Slice, step_us: Range<CaptureTime>, packets: &[Packet]) -> bool {
-    let mark = |segment: &Segment| (segment.time_us, segment.seq, segment.len);
+fn is_among(slice: &Slice, step: Range<CaptureTime>, packets: &[Packet]) -> bool {
+    let mark = |segment: &Segment| (segment.time, segment.seq, segment.len);
     let mut left = HashMap::<_, Vec<_>>::new();
     for Packet { key, segment } in packets {
         left.entry((*key, segment.sender)).or_default().push(segment);
     }
-    runs(&slice.bytes, step_us).all(|run| {
+    runs(&slice.bytes, step).all(|run| {
         let key = run.key;
         run.segments().all(|item| {
             let own = left.entry((key, item.sender)).or_default();
@@ -190,50 +190,49 @@ fn is_among(slice: &Slice, step_us: Range<CaptureTime>, packets: &[Packet]) -> b
 }
 
 /// The time in which the cluster was meant to hear the tap.
-fn declared_us(
+fn declared_range(
     evidence: &Evidence,
     tap: TapId,
     slices: &HashMap<SliceId, Sent>,
     excuses: &Excuses,
 ) -> Range<CaptureTime> {
     let counted = slices.iter().filter(|(id, sent)| id.tap == tap && sent.ack == Some(AckStatus::Counted));
-    let steps_us = counted.map(|(id, _)| id.step_us);
-    let first_us = excuses.added.get(&tap).map(|&latest_us| steps_us.clone().fold(latest_us, Ord::min));
-    let last_us = steps_us.max().filter(|_| excuses.retired.contains(&tap));
-    first_us.unwrap_or(CaptureTime::ZERO)
-        ..last_us.map_or(CaptureTime::MAX, |last_us| last_us + evidence.step_us())
+    let steps = counted.map(|(id, _)| id.step);
+    let first = excuses.added.get(&tap).map(|&latest| steps.clone().fold(latest, Ord::min));
+    let last = steps.max().filter(|_| excuses.retired.contains(&tap));
+    first.unwrap_or(CaptureTime::ZERO)..last.map_or(CaptureTime::MAX, |last| last + evidence.step())
 }
 
 /// Cuts a tap's packets into slices without the agent's batcher.
 fn for_each_slice(evidence: &Evidence, tap: TapId, mut each: impl FnMut(SliceId, &[Packet])) {
     let (mut frames, mut block, mut parser) =
         (evidence.traffic.tap(tap.into()), Block::default(), Parser::default());
-    let (mut shards, mut step_us) = (vec![Vec::new(); evidence.config.shards.into()], CaptureTime::ZERO);
-    let mut flush = |shards: &mut [Vec<Packet>], step_us| {
+    let (mut shards, mut step) = (vec![Vec::new(); evidence.config.shards.into()], CaptureTime::ZERO);
+    let mut flush = |shards: &mut [Vec<Packet>], step| {
         for (shard, packets) in (0..).zip(shards).filter(|(_, packets)| !packets.is_empty()) {
-            each(SliceId { tap, shard, step_us }, packets);
+            each(SliceId { tap, shard, step }, packets);
             packets.clear();
         }
     };
     while frames.fill(&mut block) {
         for frame in block.frames() {
-            if frame.time_us >= step_us + evidence.step_us() {
-                flush(&mut shards, step_us);
-                step_us = Grid::new(evidence.step_us()).floor(frame.time_us);
+            if frame.time >= step + evidence.step() {
+                flush(&mut shards, step);
+                step = Grid::new(evidence.step()).floor(frame.time);
             }
             if let Ok(packet) = parser.parse(&frame) {
                 shards[usize::from(evidence.sharding.shard_of(&packet.key))].push(packet);
             }
         }
     }
-    flush(&mut shards, step_us);
+    flush(&mut shards, step);
 }
 
-fn reference_tap(evidence: &Evidence, tap: TapId, name: String, declared_us: Range<CaptureTime>) -> Tap {
+fn reference_tap(evidence: &Evidence, tap: TapId, name: String, declared_times: Range<CaptureTime>) -> Tap {
     let (mut frames, mut block) = (evidence.traffic.tap(tap.into()), Block::default());
     Tap::new(name, move |inlet| {
         let more = frames.fill(&mut block);
-        let declared = block.frames().filter(|frame| declared_us.contains(&frame.time_us));
+        let declared = block.frames().filter(|frame| declared_times.contains(&frame.time));
         inlet.frames(declared);
         more
     })

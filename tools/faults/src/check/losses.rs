@@ -12,7 +12,7 @@ use super::{Check, Verdict, into_run};
 use crate::evidence::Evidence;
 
 /// An agent that is killed may not have spooled what was refused this recently.
-const UNSPOOLED_US: Micros = SECOND;
+const UNSPOOLED: Micros = SECOND;
 
 /// The other checks allow a gap and never demand one, so a fault that did not bite would pass them.
 pub fn check_give_ups(
@@ -23,16 +23,15 @@ pub fn check_give_ups(
 ) {
     let names = evidence.traffic.tap_names();
     for silence in excuses.silences.iter().filter(|silence| silence.must_be_given_up) {
-        let (tap, span_us) = (&names[usize::from(silence.tap)], &silence.span_us);
-        let during = evidence.samples.iter().filter(|sample| span_us.contains(&sample.wall_us));
+        let (tap, span) = (&names[usize::from(silence.tap)], &silence.span);
+        let during = evidence.samples.iter().filter(|sample| span.contains(&sample.wall));
         let mut statuses = during.flat_map(|sample| &sample.status.taps).filter(|status| status.name == *tap);
-        let was_shown =
-            statuses.any(|status| status.waived_us.is_some_and(|until_us| until_us > span_us.start));
+        let was_shown = statuses.any(|status| status.waived.is_some_and(|until| until > span.start));
         let was_refused = slices.iter().any(|(id, sent)| {
-            id.tap == silence.tap && span_us.contains(&id.step_us) && sent.ack == Some(AckStatus::Refused)
+            id.tap == silence.tap && span.contains(&id.step) && sent.ack == Some(AckStatus::Refused)
         });
         verdict.require(was_shown && was_refused, Check::GiveUp, || {
-            let from = into_run(evidence, span_us.start);
+            let from = into_run(evidence, span.start);
             format!("{tap} was silent from {from}; given up on: {was_shown}, refused: {was_refused}")
         });
     }
@@ -46,22 +45,20 @@ pub fn check_spools(evidence: &Evidence, verdict: &mut Verdict) {
     }
     verdict.spooled_packets = evidence.spooled.iter().map(|spooled| u64::from(spooled.slice.packets)).sum();
     for agent in &evidence.agents {
-        let killed_us = match agent.events.last() {
-            Some(&(Event::Ack { wall_us, .. } | Event::Pushed { wall_us, .. })) => wall_us.as_capture(),
+        let killed = match agent.events.last() {
+            Some(&(Event::Ack { wall, .. } | Event::Pushed { wall, .. })) => wall.as_capture(),
             _ => CaptureTime::MAX,
         };
         for event in &agent.events {
-            if let Event::Ack { shard, step_us, packets, status, wall_us } = *event
+            if let Event::Ack { shard, step, packets, status, wall } = *event
                 && matches!(status, AckStatus::Refused | AckStatus::Dropped)
             {
-                let id = SliceId { tap: agent.tap, shard, step_us };
+                let id = SliceId { tap: agent.tap, shard, step };
                 let copies = unclaimed.get_mut(&(id, packets)).filter(|copies| **copies > 0);
                 let is_kept = copies.map(|copies| *copies -= 1).is_some();
-                verdict.require(
-                    is_kept || wall_us.as_capture() > killed_us - UNSPOOLED_US,
-                    Check::Spool,
-                    || format!("{} was {status:?}, and is in no spool", name(evidence, id)),
-                );
+                verdict.require(is_kept || wall.as_capture() > killed - UNSPOOLED, Check::Spool, || {
+                    format!("{} was {status:?}, and is in no spool", name(evidence, id))
+                });
             }
         }
     }

@@ -63,9 +63,11 @@ pub struct Verdict {
     pub records: u64,
     pub partial_records: u64,
     /// From a record's last packet to the sink.
-    pub worst_delay_us: Micros,
+    #[serde(rename = "worst_delay_us")]
+    pub worst_delay: Micros,
     /// From a packet to its summary in the sink.
-    pub worst_booking_delay_us: Micros,
+    #[serde(rename = "worst_booking_delay_us")]
+    pub worst_booking_delay: Micros,
     pub resumed_records: u64,
     /// Those with the reason `tap_behind`.
     pub early_records: u64,
@@ -82,9 +84,11 @@ pub struct Verdict {
 pub struct Recovery {
     pub what: String,
     /// The longest that any shard left taps without an answer.
-    pub silence_us: Micros,
+    #[serde(rename = "silence_us")]
+    pub silence: Micros,
     /// Among the records that arrived between this fault and the next.
-    pub worst_delay_us: Micros,
+    #[serde(rename = "worst_delay_us")]
+    pub worst_delay: Micros,
 }
 
 pub fn check(evidence: &Evidence) -> anyhow::Result<Verdict> {
@@ -126,8 +130,8 @@ impl fmt::Display for Verdict {
             "{}: {acknowledged_packets} packets, {records} records, {partial_records} partial, {} resumed, worst delay {:.1} s, of a summary {:.1} s",
             if self.passed() { "passed" } else { "FAILED" },
             self.resumed_records,
-            self.worst_delay_us.as_secs_f64(),
-            self.worst_booking_delay_us.as_secs_f64()
+            self.worst_delay.as_secs_f64(),
+            self.worst_booking_delay.as_secs_f64()
         )?;
         if self.late_records + self.spooled_packets > 0 {
             write!(f, "\n  {} records late, {} packets spooled", self.late_records, self.spooled_packets)?;
@@ -135,8 +139,8 @@ impl fmt::Display for Verdict {
         if self.early_records > 0 {
             write!(f, "\n  {} records are partial because a tap was behind", self.early_records)?;
         }
-        for Recovery { what, silence_us, worst_delay_us } in &self.faults {
-            let (silence, delay) = (silence_us.as_secs_f64(), worst_delay_us.as_secs_f64());
+        for Recovery { what, silence: silence_time, worst_delay } in &self.faults {
+            let (silence, delay) = (silence_time.as_secs_f64(), worst_delay.as_secs_f64());
             write!(f, "\n  {what}: no answers for {silence:.1} s, worst delay {delay:.1} s")?;
         }
         for (check, (count, examples)) in &self.failures {
@@ -147,6 +151,6 @@ impl fmt::Display for Verdict {
 }
 
 /// A time as seconds into the traffic.
-fn into_run(evidence: &Evidence, time_us: CaptureTime) -> String {
-    format!("{:.3} s", time_us.signed_since(evidence.profile.start_us()).as_secs_f64())
+fn into_run(evidence: &Evidence, time: CaptureTime) -> String {
+    format!("{:.3} s", time.signed_since(evidence.profile.start()).as_secs_f64())
 }

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 use crosstap_packet::{FlowKey, Side, TapId};
 use crosstap_record::{Ending, PartialReason, Record};
 use crosstap_verify::{
-    EarlyExports, earlier_tries_us, early_pieces_add_up, exposure_us, is_behind, is_in_reference, may_split,
+    EarlyExports, earlier_tries, early_pieces_add_up, exposure, is_behind, is_in_reference, may_split,
 };
 
 use super::excuses::{Excuses, overlap};
@@ -32,7 +32,7 @@ pub fn check(evidence: &Evidence, expected: &Expected, excuses: &Excuses, verdic
     for (record, _) in &evidence.records {
         keys.entry(key_of(record).0).or_default().exported.push(record);
         verdict.records += 1;
-        verdict.resumed_records += u64::from(record.resumed_from_us.is_some());
+        verdict.resumed_records += u64::from(record.resumed_from.is_some());
         verdict.early_records += u64::from(is_behind(record));
         verdict.partial_records += u64::from(!record.partial_reasons.is_empty());
     }
@@ -49,15 +49,15 @@ pub fn check(evidence: &Evidence, expected: &Expected, excuses: &Excuses, verdic
         deadline: evidence.deadline(),
         has_busy_workers: false,
     };
-    for (record, arrival_us) in evidence.records.iter().filter(|(record, _)| is_behind(record)) {
+    for (record, arrival) in evidence.records.iter().filter(|(record, _)| is_behind(record)) {
         let of_key = keys[&key_of(record).0].exported.iter().copied();
-        verdict.require(early.has_cause(record, *arrival_us, of_key), Check::PartialHasCause, || {
-            format!("{} was not due at {}", brief(evidence, record), into_run(evidence, *arrival_us))
+        verdict.require(early.has_cause(record, *arrival, of_key), Check::PartialHasCause, || {
+            format!("{} was not due at {}", brief(evidence, record), into_run(evidence, *arrival))
         });
     }
     let mut judge = Judge { evidence, expected, excuses, early, verdict };
     for (key, Key { exported, reference }) in &mut keys {
-        exported.sort_by_key(|record| record.first_seen_us);
+        exported.sort_by_key(|record| record.first_seen);
         judge.counted_once(key, exported);
         judge.one_record(exported, reference);
         if let Err(difference) = early_pieces_add_up(exported, reference) {
@@ -97,7 +97,7 @@ impl Judge<'_> {
             let is_split = reference.len() == 1
                 && earlier.ending != Ending::Evicted
                 && !may_split(earlier, later)
-                && later.first_seen_us < self.expected.schedule.deadline_us(earlier.last_seen_us);
+                && later.first_seen < self.expected.schedule.deadline(earlier.last_seen);
             self.verdict.require(!is_copy && !is_split, Check::OneRecord, || {
                 format!(
                     "one connection is {} and {}",
@@ -112,8 +112,7 @@ impl Judge<'_> {
         let is_right = record.partial_reasons.iter().any(|reason| reason != PartialReason::AfterGap)
             || is_in_reference(record, reference);
         self.verdict.require(is_right, Check::WholeIsRight, || {
-            let nearest =
-                reference.iter().min_by_key(|other| other.first_seen_us.abs_diff(record.first_seen_us));
+            let nearest = reference.iter().min_by_key(|other| other.first_seen.abs_diff(record.first_seen));
             let (got, wanted) =
                 (format!("{record:#?}"), nearest.map_or(String::new(), |r| format!("{r:#?}")));
             let lines = got.lines().zip(wanted.lines()).filter(|(got, wanted)| got != wanted);
@@ -125,26 +124,24 @@ impl Judge<'_> {
     fn gap_is_marked(&mut self, key: &FlowKey, record: &Record) {
         let shard = self.evidence.sharding.shard_of(key);
         // An evicted or early record is partial as it is, and leaves before it can know of a later gap.
-        let until_us = match record.ending == Ending::Evicted || is_behind(record) {
-            true => record.last_seen_us,
-            false => self.expected.schedule.deadline_us(record.last_seen_us),
+        let until = match record.ending == Ending::Evicted || is_behind(record) {
+            true => record.last_seen,
+            false => self.expected.schedule.deadline(record.last_seen),
         };
-        let from_us = record.resumed_from_us.unwrap_or(record.first_seen_us);
-        for (&(_, tap), lost_us) in self.expected.lost_us.range((shard, 0)..=(shard, TapId::MAX)) {
-            let next_us = lost_us.get(lost_us.partition_point(|&time_us| time_us < from_us));
+        let from = record.resumed_from.unwrap_or(record.first_seen);
+        for (&(_, tap), lost) in self.expected.lost.range((shard, 0)..=(shard, TapId::MAX)) {
+            let next = lost.get(lost.partition_point(|&time| time < from));
             let is_marked =
                 record.partial_reasons.contains(PartialReason::TapGap) && record.missing_taps.contains(&tap);
             self.verdict.require(
-                is_marked || next_us.is_none_or(|&us| us >= until_us),
+                is_marked || next.is_none_or(|&instant| instant >= until),
                 Check::GapIsMarked,
                 || format!("{} does not name tap {tap}, which lost packets", brief(self.evidence, record)),
             );
         }
         let overlaps_pause =
-            self.expected.paused_us.range((shard, 0)..=(shard, TapId::MAX)).any(|(_, times_us)| {
-                times_us
-                    .get(times_us.partition_point(|&time_us| time_us < from_us))
-                    .is_some_and(|&us| us < until_us)
+            self.expected.paused.range((shard, 0)..=(shard, TapId::MAX)).any(|(_, times)| {
+                times.get(times.partition_point(|&time| time < from)).is_some_and(|&instant| instant < until)
             });
         let is_marked = record.partial_reasons.contains(PartialReason::StateLost);
         self.verdict.require(is_marked || !overlaps_pause, Check::GapIsMarked, || {
@@ -156,17 +153,16 @@ impl Judge<'_> {
         let Judge { evidence, excuses, .. } = *self;
         let shard = evidence.sharding.shard_of(&key_of(record).0);
         // The packets of a connection whose port was reused could have joined its neighbours too.
-        let reach_us = |record: &Record| exposure_us(record, &self.expected.schedule);
-        let mut window = reach_us(record);
+        let reach = |record: &Record| exposure(record, &self.expected.schedule);
+        let mut window = reach(record);
         for neighbour in reference.iter().rev().filter(|_| reference.len() > 1) {
-            if window.contains(&neighbour.last_seen_us) {
-                window.start = window.start.min(reach_us(neighbour).start);
+            if window.contains(&neighbour.last_seen) {
+                window.start = window.start.min(reach(neighbour).start);
             }
         }
         // A later piece is as exposed as the first.
-        if let Some(first) = exported.iter().find(|first| Some(first.first_seen_us) == record.resumed_from_us)
-        {
-            window.start = window.start.min(reach_us(first).start);
+        if let Some(first) = exported.iter().find(|first| Some(first.first_seen) == record.resumed_from) {
+            window.start = window.start.min(reach(first).start);
         }
         let had_gap = |&tap: &TapId| excuses.allows_gap(tap, &window);
         let was_behind = |&tap: &TapId| self.early.may_name(tap, record);
@@ -180,13 +176,13 @@ impl Judge<'_> {
                     (Check::PartialHasCause, names_no_other && record.missing_taps.iter().any(was_behind))
                 }
                 PartialReason::AfterGap => {
-                    let tries_us = earlier_tries_us(record, &self.expected.schedule);
-                    let has_gap = excuses.gaps_us().any(|(_, gap)| overlap(&gap, &tries_us));
+                    let tries = earlier_tries(record, &self.expected.schedule);
+                    let has_gap = excuses.gaps().any(|(_, gap)| overlap(&gap, &tries));
                     (
                         Check::PartialHasCause,
                         has_gap
-                            || excuses.allows_lost_state(shard, &tries_us)
-                            || excuses.was_paused(shard, &tries_us),
+                            || excuses.allows_lost_state(shard, &tries)
+                            || excuses.was_paused(shard, &tries),
                     )
                 }
                 PartialReason::StateLost => (
@@ -224,7 +220,7 @@ fn key_of(record: &Record) -> (FlowKey, Side) {
 pub fn brief(evidence: &Evidence, record: &Record) -> String {
     let Record { client, server, handshake, ending, missing_taps, .. } = record;
     let reasons: Vec<_> = record.partial_reasons.iter().collect();
-    let [first, last] = [record.first_seen_us, record.last_seen_us].map(|us| into_run(evidence, us));
+    let [first, last] = [record.first_seen, record.last_seen].map(|time| into_run(evidence, time));
     let shard = evidence.sharding.shard_of(&key_of(record).0);
     format!(
         "[{client} > {server}, shard {shard}, {first} to {last}, {handshake:?}, {ending:?}, {reasons:?} {missing_taps:?}]"

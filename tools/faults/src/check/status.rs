@@ -5,15 +5,15 @@ use std::ops::RangeInclusive;
 use crosstap_record::Ending;
 use crosstap_timing::{MICROSECOND, Micros, SECOND};
 
-use super::excuses::{Excuses, GIVE_UP_SLACK_US};
-use super::timing::{CATCH_UP_US, ClockStarts};
+use super::excuses::{Excuses, GIVE_UP_SLACK};
+use super::timing::{CATCH_UP, ClockStarts};
 use super::{Check, Verdict, into_run};
 use crate::evidence::Evidence;
 
 /// The watcher sees a file a little after the node has written it.
-const WATCHER_DELAY_US: Micros = SECOND;
+const WATCHER_DELAY: Micros = SECOND;
 /// A node counts last packets in buckets, and learns of an arrival a little after it.
-const NODE_ERROR_US: Micros = SECOND;
+const NODE_ERROR: Micros = SECOND;
 
 pub fn check(evidence: &Evidence, excuses: &Excuses, verdict: &mut Verdict) {
     let totals = evidence.samples.last().map(|sample| sample.status.totals).unwrap_or_default();
@@ -38,13 +38,13 @@ pub fn check(evidence: &Evidence, excuses: &Excuses, verdict: &mut Verdict) {
 
     let labels = crosstap_verify::labels(&evidence.traffic);
     for tap in evidence.samples.iter().flat_map(|sample| &sample.status.taps) {
-        let Some((id, waived_us)) = labels.tap_id(&tap.name).zip(tap.waived_us) else { continue };
+        let Some((id, waived)) = labels.tap_id(&tap.name).zip(tap.waived) else { continue };
         // A tap that stays away is given up on for as long as the cluster runs.
-        let until_us = waived_us.min(evidence.profile.end_us());
+        let until = waived.min(evidence.profile.end());
         verdict.require(
-            excuses.allows_gap(id, &(until_us - MICROSECOND..until_us)),
+            excuses.allows_gap(id, &(until - MICROSECOND..until)),
             Check::PartialHasCause,
-            || format!("{} was given up on until {}", tap.name, into_run(evidence, waived_us)),
+            || format!("{} was given up on until {}", tap.name, into_run(evidence, waived)),
         );
     }
 
@@ -59,21 +59,17 @@ pub fn check(evidence: &Evidence, excuses: &Excuses, verdict: &mut Verdict) {
 fn late_records(evidence: &Evidence, excuses: &Excuses) -> RangeInclusive<u64> {
     let (starts, deadline) = (ClockStarts::counted(evidence, excuses), evidence.deadline());
     // A start after a give-up is the latest that is allowed, and the cluster's own is earlier.
-    let early_us = NODE_ERROR_US
-        + if excuses.silences.iter().any(|one| one.may_be_given_up) {
-            GIVE_UP_SLACK_US
-        } else {
-            Micros::ZERO
-        };
+    let early = NODE_ERROR
+        + if excuses.silences.iter().any(|one| one.may_be_given_up) { GIVE_UP_SLACK } else { Micros::ZERO };
     let (mut surely, mut maybe) = (0, 0);
-    for (record, arrival_us) in &evidence.records {
-        let due_us = starts.of(record.last_seen_us) + deadline.allowed_us(record.last_seen_us);
+    for (record, arrival) in &evidence.records {
+        let due = starts.of(record.last_seen) + deadline.allowed(record.last_seen);
         // If the cluster went down before it knew of a file's arrival, it dates that by a second upload.
         let mut outages = excuses.outages.iter();
-        let unnoticed = outages.find(|outage| outage.start.abs_diff(*arrival_us) <= WATCHER_DELAY_US);
-        let known_us = unnoticed.map_or(*arrival_us, |outage| outage.end + CATCH_UP_US);
-        surely += u64::from(*arrival_us > due_us + WATCHER_DELAY_US);
-        maybe += u64::from(known_us + early_us > due_us);
+        let unnoticed = outages.find(|outage| outage.start.abs_diff(*arrival) <= WATCHER_DELAY);
+        let known = unnoticed.map_or(*arrival, |outage| outage.end + CATCH_UP);
+        surely += u64::from(*arrival > due + WATCHER_DELAY);
+        maybe += u64::from(known + early > due);
     }
     surely..=maybe
 }

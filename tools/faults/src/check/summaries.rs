@@ -15,26 +15,26 @@ pub fn check(
     excuses: &Excuses,
     verdict: &mut Verdict,
 ) -> anyhow::Result<()> {
-    let files =
-        evidence.summaries.iter().map(|(path, bytes, arrival_us)| (path.as_str(), &bytes[..], *arrival_us));
+    let files = evidence
+        .summaries
+        .iter()
+        .map(|(path, bytes, arrival_time)| (path.as_str(), &bytes[..], *arrival_time));
     let summaries = Summaries::of(files).map_err(anyhow::Error::msg)?;
     // What an operator has given up was booked in part.
     if !excuses.lost_state.is_empty() {
         return Ok(());
     }
     let records = || evidence.records.iter().map(|(record, _)| record);
-    let paused_us = excuses.pauses.values().flat_map(|spans| spans.iter());
-    let gaps_us: Vec<_> = excuses
-        .gaps_us()
+    let paused = excuses.pauses.values().flat_map(|spans| spans.iter());
+    let gaps: Vec<_> = excuses
+        .gaps()
         .map(|(_, gap)| gap)
-        .chain(paused_us)
+        .chain(paused)
         .chain(excuses.memory_short.then_some(CaptureTime::ZERO..CaptureTime::MAX))
         .collect();
-    let differences = match gaps_us.is_empty() {
+    let differences = match gaps.is_empty() {
         true => summaries.differences(&expected.summaries, &excuses.waits()),
-        false => {
-            summaries.differences_in_traffic(&expected.summaries, &gaps_us, &records().collect::<Vec<_>>())
-        }
+        false => summaries.differences_in_traffic(&expected.summaries, &gaps, &records().collect::<Vec<_>>()),
     };
     let labels = crosstap_verify::labels(&evidence.traffic);
     for difference in summaries.differences_from_records(records(), &labels).into_iter().chain(differences) {
@@ -44,12 +44,11 @@ pub fn check(
     let deadlines = Deadlines::new(evidence, excuses);
     let arrivals =
         summaries.arrivals(records(), &expected.packet_times, &evidence.closings, &evidence.deadline());
-    for Arrival { time_us, arrived_us: arrival_us, allowed_us } in arrivals {
-        verdict.worst_booking_delay_us =
-            verdict.worst_booking_delay_us.max(arrival_us.saturating_since(time_us));
-        let due_us = deadlines.due_us(time_us, allowed_us, arrival_us);
-        verdict.require(arrival_us <= due_us, Check::SummaryDeadline, || {
-            let [time, arrival] = [time_us, arrival_us].map(|us| into_run(evidence, us));
+    for Arrival { time: instant, arrived: arrival_time, allowed } in arrivals {
+        verdict.worst_booking_delay = verdict.worst_booking_delay.max(arrival_time.saturating_since(instant));
+        let due = deadlines.due(instant, allowed, arrival_time);
+        verdict.require(arrival_time <= due, Check::SummaryDeadline, || {
+            let [time, arrival] = [instant, arrival_time].map(|instant| into_run(evidence, instant));
             format!("what happened by {time} was in a summary only at {arrival}")
         });
     }

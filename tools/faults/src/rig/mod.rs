@@ -24,7 +24,7 @@ use network::{Network, TAPS};
 use pause::Pause;
 use tokio::runtime::Runtime;
 
-use crate::evidence::{CLUSTER, HISTORIES, NOTES, Note, VERSION, append_line, now_us};
+use crate::evidence::{CLUSTER, HISTORIES, NOTES, Note, VERSION, append_line, now};
 
 /// The process and host of the last tap, which is the one that scenarios inject faults into. [`TAPS`] runs the others.
 pub const TAP: &str = "tap";
@@ -35,7 +35,7 @@ const SITES: usize = 3;
 /// Fewer than the default, since the history has a line for every slice.
 const SHARDS: u16 = 96;
 /// The watcher waits this long after the traffic for the last record, which is past its deadline.
-const LINGER_US: Micros = Micros::from_secs(35);
+const LINGER: Micros = Micros::from_secs(35);
 const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// How a run starts.
@@ -144,10 +144,10 @@ impl Rig {
     }
 
     fn launch_traffic(&mut self) -> anyhow::Result<()> {
-        self.profile = self.profile.starting_at(now_us().floor(SECOND) + 4 * SECOND)?;
+        self.profile = self.profile.starting_at(now().floor(SECOND) + 4 * SECOND)?;
         self.note(Note::Traffic { version: VERSION, profile: self.profile.to_string() })?;
         let mut watcher = Command::new(&self.programs.faults);
-        let until = (self.profile.end_us() + LINGER_US).since_zero().as_secs();
+        let until = (self.profile.end() + LINGER).since_zero().as_secs();
         watcher.arg("watch").arg(&self.dir).arg(format!("--until={until}"));
         watcher.envs(self.s3.iter().flat_map(S3Server::settings));
         self.launch(WATCHER, watcher)?;
@@ -186,7 +186,7 @@ impl Rig {
 
     /// Waits for the taps and the watcher to end. No node may have exited by itself.
     pub fn finish(mut self) -> anyhow::Result<()> {
-        let left = (self.profile.end_us() + LINGER_US).saturating_since(now_us()).to_duration();
+        let left = (self.profile.end() + LINGER).saturating_since(now()).to_duration();
         self.process(WATCHER).finish(left + TIMEOUT)?;
         for taps in [TAPS, TAP] {
             self.process(taps).finish(Duration::from_secs(5))?;
@@ -196,8 +196,8 @@ impl Rig {
 
     /// Sleeps until this far into the traffic.
     pub fn at(&self, seconds: u64) {
-        let time_us = self.profile.start_us() + seconds * SECOND;
-        std::thread::sleep(time_us.saturating_since(now_us()).to_duration());
+        let time = self.profile.start() + seconds * SECOND;
+        std::thread::sleep(time.saturating_since(now()).to_duration());
     }
 
     pub fn note(&self, note: Note) -> anyhow::Result<()> {
@@ -206,13 +206,13 @@ impl Rig {
 
     /// Notes a fault that begins now, and returns the time.
     pub fn fault(&self, what: &str) -> anyhow::Result<CaptureTime> {
-        let wall_us = now_us();
-        self.note(Note::Fault { what: what.into(), wall_us, failover: false }).map(|()| wall_us)
+        let wall = now();
+        self.note(Note::Fault { what: what.into(), wall, failover: false }).map(|()| wall)
     }
 
     /// Notes a fault that begins now, and from which the cluster must fail over in time.
     pub fn failure(&self, what: &str) -> anyhow::Result<()> {
-        self.note(Note::Fault { what: what.into(), wall_us: now_us(), failover: true })
+        self.note(Note::Fault { what: what.into(), wall: now(), failover: true })
     }
 
     /// Runs a `crosstap` command as an operator would.
@@ -272,9 +272,9 @@ impl Rig {
     }
 
     /// Notes that [`TAP`] has been silent from then until now.
-    pub fn note_silent(&self, from_us: CaptureTime) -> anyhow::Result<()> {
-        let until_us = now_us();
-        self.last_taps().into_iter().try_for_each(|tap| self.note(Note::TapSilent { tap, from_us, until_us }))
+    pub fn note_silent(&self, from: CaptureTime) -> anyhow::Result<()> {
+        let until = now();
+        self.last_taps().into_iter().try_for_each(|tap| self.note(Note::TapSilent { tap, from, until }))
     }
 
     pub fn data_dir(&self, node: &str) -> PathBuf {

@@ -13,7 +13,7 @@ use crosstap_timing::SECOND;
 
 use super::nodes::{kill, kill_all_and, kill_now};
 use super::{FAULT_AT, Role, await_return, pick};
-use crate::evidence::{Note, now_us};
+use crate::evidence::{Note, now};
 use crate::rig::command::run;
 use crate::rig::network::TAPS;
 use crate::rig::pause::Pause;
@@ -66,7 +66,7 @@ pub fn replaced_in_turn(rig: &mut Rig) -> anyhow::Result<()> {
         rig.process(&node).start()?;
     }
     rig.await_go_ahead()?;
-    ensure!(now_us() < rig.profile.end_us(), "the traffic ended before all disks were replaced");
+    ensure!(now() < rig.profile.end(), "the traffic ended before all disks were replaced");
     Ok(())
 }
 
@@ -147,7 +147,7 @@ fn rely_on(rig: &mut Rig, node: &str) -> anyhow::Result<()> {
 pub fn both_copies_lost(rig: &mut Rig) -> anyhow::Result<()> {
     rig.at(FAULT_AT);
     let members = members(rig);
-    let from_us = rig
+    let from = rig
         .fault(&format!("kill {} for good, retire them, and abandon their shards", members.join(" and ")))?;
     members.iter().try_for_each(|node| rig.process(node).crash())?;
     rig.wait_for("say that shards have stopped", |status| !status.unreadable_shards.is_empty())?;
@@ -159,8 +159,8 @@ pub fn both_copies_lost(rig: &mut Rig) -> anyhow::Result<()> {
         rig.operate(&["admin", "retire-node", node, "--lose-data"])?;
     }
     rig.operate(&["admin", "abandon", "--lose-data"])?;
-    let until_us = now_us();
-    rig.note(Note::StateLost { from_us, until_us })
+    let until = now();
+    rig.note(Note::StateLost { from, until })
 }
 
 /// The taps get no acks for the last commits of the lost shards.
@@ -178,13 +178,13 @@ fn members(rig: &Rig) -> Vec<String> {
 pub fn sink_outage(rig: &mut Rig, dying: Option<Role>) -> anyhow::Result<()> {
     let server = rig.s3.as_ref().context("the sink is not on S3")?.process_id();
     rig.at(FAULT_AT);
-    let from_us = rig.fault("pause the S3 server for 25 s")?;
+    let from = rig.fault("pause the S3 server for 25 s")?;
     let pause = Pause::begin(server)?;
     rig.at(FAULT_AT + 12);
     dying.map(|role| kill_now(rig, role)).transpose()?;
     rig.at(FAULT_AT + 25);
     pause.end()?;
-    rig.note(Note::Outage { from_us, until_us: now_us() })
+    rig.note(Note::Outage { from, until: now() })
 }
 
 pub fn sink_read_only(rig: &mut Rig) -> anyhow::Result<()> {
@@ -195,7 +195,7 @@ pub fn sink_read_only(rig: &mut Rig) -> anyhow::Result<()> {
 pub fn sink_unmounted(rig: &mut Rig) -> anyhow::Result<()> {
     let sink = rig.config.sink.clone();
     rig.at(FAULT_AT);
-    let from_us = rig.fault("the sink's directory is empty for 25 s")?;
+    let from = rig.fault("the sink's directory is empty for 25 s")?;
     run(Command::new("mount").args(["-t", "tmpfs", "bare", &sink]))?;
     rig.at(FAULT_AT + 8);
     let node = kill_now(rig, Role::Follower)?;
@@ -203,7 +203,7 @@ pub fn sink_unmounted(rig: &mut Rig) -> anyhow::Result<()> {
     rig.at(FAULT_AT + 25);
     let written = fs::read_dir(&sink)?.count();
     run(Command::new("umount").args(["--lazy", &sink]))?;
-    rig.note(Note::Outage { from_us, until_us: now_us() })?;
+    rig.note(Note::Outage { from, until: now() })?;
     ensure!(written == 0, "nodes wrote under the bare mount point");
     await_return(rig, &node)
 }
@@ -223,8 +223,7 @@ pub fn outbox_full(rig: &mut Rig) -> anyhow::Result<()> {
     std::thread::sleep(Duration::from_secs(1));
     rig.nodes().iter().try_for_each(|node| resize(rig, node, "256m"))?;
     sink_read_only_and(rig, |rig| {
-        let is_held =
-            |status: &Status| status.outbox_files > 0 && status.committed_us + 6 * SECOND < now_us();
+        let is_held = |status: &Status| status.outbox_files > 0 && status.committed + 6 * SECOND < now();
         rig.wait_for("push back on its taps", is_held).map(drop)
     })
 }
@@ -232,12 +231,12 @@ pub fn outbox_full(rig: &mut Rig) -> anyhow::Result<()> {
 fn sink_read_only_and(rig: &Rig, meanwhile: impl FnOnce(&Rig) -> anyhow::Result<()>) -> anyhow::Result<()> {
     let sink = &rig.config.sink;
     rig.at(FAULT_AT);
-    let from_us = rig.fault("the sink's directory is read-only for 25 s")?;
+    let from = rig.fault("the sink's directory is read-only for 25 s")?;
     run(Command::new("mount").args(["-o", "bind,ro", sink, sink]))?;
     meanwhile(rig)?;
     rig.at(FAULT_AT + 25);
     run(Command::new("umount").args(["--lazy", sink]))?;
-    rig.note(Note::Outage { from_us, until_us: now_us() })
+    rig.note(Note::Outage { from, until: now() })
 }
 
 pub fn other_sink(rig: &mut Rig) -> anyhow::Result<()> {

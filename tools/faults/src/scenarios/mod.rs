@@ -14,7 +14,7 @@ mod taps;
 use std::time::Duration;
 
 use anyhow::Context;
-use crosstap_timing::{DEFAULT_FAILURE_TIMEOUT_US, DEFAULT_MAX_LAG_US};
+use crosstap_timing::{DEFAULT_FAILURE_TIMEOUT, DEFAULT_MAX_LAG};
 
 use crate::evidence::Note;
 use crate::rig::{ON_TIME, Rig, Setup};
@@ -35,8 +35,8 @@ const USUAL: Setup = Setup {
     s3: false,
     last_tap: Some(ON_TIME),
     tap_site: false,
-    max_lag: DEFAULT_MAX_LAG_US.to_duration(),
-    failure_timeout: DEFAULT_FAILURE_TIMEOUT_US.to_duration(),
+    max_lag: DEFAULT_MAX_LAG.to_duration(),
+    failure_timeout: DEFAULT_FAILURE_TIMEOUT.to_duration(),
 };
 const LONG: Setup = Setup { seconds: 105, ..USUAL };
 const ISOLATED: Setup = Setup { isolated: true, ..USUAL };

@@ -5,7 +5,7 @@ use std::time::Duration;
 use rustix::process::Signal;
 
 use super::{FAULT_AT, Role, await_return, pick};
-use crate::evidence::{Note, now_us};
+use crate::evidence::{Note, now};
 use crate::rig::Rig;
 
 pub fn kill(rig: &mut Rig, role: Role) -> anyhow::Result<String> {
@@ -69,13 +69,13 @@ pub fn kill_all(rig: &mut Rig) -> anyhow::Result<()> {
 
 pub fn kill_all_and(rig: &mut Rig, meanwhile: impl FnOnce(&Rig) -> anyhow::Result<()>) -> anyhow::Result<()> {
     rig.at(FAULT_AT);
-    let from_us = rig.fault("kill all nodes for 12 s")?;
+    let from = rig.fault("kill all nodes for 12 s")?;
     rig.nodes().iter().try_for_each(|node| rig.process(node).signal(Signal::STOP))?;
     rig.nodes().iter().try_for_each(|node| rig.process(node).crash())?;
     meanwhile(rig)?;
     rig.at(FAULT_AT + 12);
     rig.nodes().iter().try_for_each(|node| rig.process(node).start())?;
-    rig.note(Note::Outage { from_us, until_us: now_us() })
+    rig.note(Note::Outage { from, until: now() })
 }
 
 pub fn rolling_restart(rig: &mut Rig) -> anyhow::Result<()> {

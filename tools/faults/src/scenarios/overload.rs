@@ -4,7 +4,7 @@ use anyhow::ensure;
 use crosstap_timing::SECOND;
 
 use super::{FAULT_AT, Role, pick};
-use crate::evidence::{Note, now_us};
+use crate::evidence::{Note, now};
 use crate::rig::network::TAPS;
 use crate::rig::{Rig, TAP};
 
@@ -23,7 +23,7 @@ pub fn narrow_links(rig: &mut Rig) -> anyhow::Result<()> {
     let taps = rig.wait_for("answer", |_| true)?.taps;
     let (others, last) = taps.split_at(taps.len() - 1);
     rig.at(FAULT_AT);
-    let from_us = rig.fault("narrow the links from all taps to the nodes")?;
+    let from = rig.fault("narrow the links from all taps to the nodes")?;
     for (host, taps) in [(TAPS, others), (TAP, last)] {
         let sent_bytes: u64 =
             taps.iter().filter_map(|tap| tap.books.as_ref()).map(|books| books.sent_bytes).sum();
@@ -37,8 +37,8 @@ pub fn narrow_links(rig: &mut Rig) -> anyhow::Result<()> {
     rig.wait_for("pause shards", |status| status.paused_shards > 0)?;
     std::thread::sleep(std::time::Duration::from_secs(10));
     rig.network.heal()?;
-    rig.wait_for("catch up", |status| status.committed_us + 4 * SECOND > now_us())?;
-    rig.note(Note::Overload { from_us, until_us: now_us() })?;
+    rig.wait_for("catch up", |status| status.committed + 4 * SECOND > now())?;
+    rig.note(Note::Overload { from, until: now() })?;
 
     let leader = pick(rig, Role::Leader)?;
     // No failover is timed, since a paused shard counts nothing.

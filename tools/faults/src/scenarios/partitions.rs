@@ -48,7 +48,7 @@ pub fn short_cuts_in_a_stall(rig: &mut Rig) -> anyhow::Result<()> {
     rig.at(FAULT_AT);
     let node = [pick(rig, Role::Follower)?];
     let others = others(rig, &node);
-    let from_us = rig.fault("pause a tap for 21 s")?;
+    let from = rig.fault("pause a tap for 21 s")?;
     let pause = rig.pause(TAP)?;
     for second in [8, 13, 18] {
         rig.at(FAULT_AT + second);
@@ -59,7 +59,7 @@ pub fn short_cuts_in_a_stall(rig: &mut Rig) -> anyhow::Result<()> {
     }
     rig.at(FAULT_AT + 21);
     pause.end()?;
-    rig.note_silent(from_us)
+    rig.note_silent(from)
 }
 
 /// The first site has a voter and a member, which still hear each other.
@@ -82,13 +82,13 @@ pub fn cut_site_with_taps(rig: &mut Rig, role: Role, seconds: u64) -> anyhow::Re
         nodes.iter().filter(|entry| Some(&entry.site) == site).map(|entry| entry.name.clone()).collect();
     let hosts = [&nodes[..], &[TAP.into()]].concat();
     let others = others(rig, &hosts);
-    let from_us =
+    let from =
         rig.fault(&format!("cut off {} ({role:?}) and their taps for {seconds} s", nodes.join(" and ")))?;
     rig.network.cut(&[(&hosts, &others), (&others, &hosts)])?;
     rig.at(FAULT_AT + seconds);
     rig.failure("heal")?;
     rig.network.heal()?;
-    rig.note_silent(from_us)?;
+    rig.note_silent(from)?;
     nodes.iter().try_for_each(|node| await_return(rig, node))
 }
 

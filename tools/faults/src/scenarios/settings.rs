@@ -4,20 +4,20 @@ use anyhow::ensure;
 use crosstap_timing::Micros;
 
 use super::{FAULT_AT, Role, await_return, nodes, taps};
-use crate::evidence::{Note, now_us};
+use crate::evidence::{Note, now};
 use crate::rig::Rig;
 
 /// New timeouts hold no later than this after the order, apart from the rest of a batch.
-const TIMEOUTS_DELAY_US: Micros = Micros::from_secs(5);
+const TIMEOUTS_DELAY: Micros = Micros::from_secs(5);
 
 /// The nodes restart with their old files, and then a tap stalls for a time between the two values.
 pub fn max_lag(rig: &mut Rig, max_lag: &str, stall_seconds: u64) -> anyhow::Result<()> {
     rig.at(FAULT_AT - 15);
     set(rig, &["--max-lag", max_lag])?;
-    let from_us = rig.fault("kill all nodes, and start them")?;
+    let from = rig.fault("kill all nodes, and start them")?;
     rig.nodes().iter().try_for_each(|node| rig.process(node).crash())?;
     rig.nodes().iter().try_for_each(|node| rig.process(node).start())?;
-    rig.note(Note::Outage { from_us, until_us: now_us() })?;
+    rig.note(Note::Outage { from, until: now() })?;
     taps::stall(rig, stall_seconds)
 }
 
@@ -48,23 +48,23 @@ pub fn resume_window_and_gap(rig: &mut Rig) -> anyhow::Result<()> {
 
 /// Notes the options as they were given, and from the cluster only the time from which they hold.
 fn set(rig: &Rig, options: &[&str]) -> anyhow::Result<()> {
-    let value_us = |name: &str| {
+    let value = |name: &str| {
         let given = options.chunks(2).find(|pair| pair[0] == name);
         given.map(|pair| humantime::parse_duration(pair[1]).map(Micros::from_duration)).transpose()
     };
-    let wall_us = now_us();
+    let wall = now();
     rig.operate(&[&["admin", "set"], options].concat())?;
     let shown = rig.wait_for("answer", |status| status.is_leaders_view())?.settings;
-    let [idle_timeout_us, resume_window_us, max_lag_us] =
-        [value_us("--idle-timeout")?, value_us("--resume-window")?, value_us("--max-lag")?];
+    let [idle_timeout, resume_window, max_lag] =
+        [value("--idle-timeout")?, value("--resume-window")?, value("--max-lag")?];
     ensure!(
-        idle_timeout_us.is_none_or(|us| us == shown.idle_timeout_us)
-            && resume_window_us.is_none_or(|us| us == shown.resume_window_us)
-            && max_lag_us.is_none_or(|us| us == shown.max_lag_us),
+        idle_timeout.is_none_or(|duration| duration == shown.idle_timeout)
+            && resume_window.is_none_or(|duration| duration == shown.resume_window)
+            && max_lag.is_none_or(|duration| duration == shown.max_lag),
         "after {options:?}, status shows {shown:?}"
     );
     // The deadlines go by it, so the cluster cannot be left to name any time that it likes.
-    let latest_us = now_us() + TIMEOUTS_DELAY_US + Micros::from_duration(rig.config.batch);
-    ensure!(shown.from_us <= latest_us, "after {options:?}, status shows too late a start: {shown:?}");
-    rig.note(Note::Set { wall_us, from_us: shown.from_us, idle_timeout_us, resume_window_us, max_lag_us })
+    let latest = now() + TIMEOUTS_DELAY + Micros::from_duration(rig.config.batch);
+    ensure!(shown.from <= latest, "after {options:?}, status shows too late a start: {shown:?}");
+    rig.note(Note::Set { wall, from: shown.from, idle_timeout, resume_window, max_lag })
 }

@@ -68,11 +68,11 @@ pub const OF_RECORDS: &[Tampering] = &[
     }),
     ("records stay partial", Check::PartialHasCause, |evidence| {
         let marked = records(evidence, true).next().unwrap().clone();
-        let last = records(evidence, false).max_by_key(|record| record.first_seen_us).unwrap();
+        let last = records(evidence, false).max_by_key(|record| record.first_seen).unwrap();
         (last.partial_reasons, last.missing_taps) = (marked.partial_reasons, marked.missing_taps);
     }),
     ("a record follows a gap that is still to come", Check::PartialHasCause, |evidence| {
-        let first = records(evidence, false).min_by_key(|record| record.first_seen_us).unwrap();
+        let first = records(evidence, false).min_by_key(|record| record.first_seen).unwrap();
         first.partial_reasons.insert(crosstap_record::PartialReason::AfterGap);
     }),
     ("a record after a gap is wrong", Check::WholeIsRight, |evidence| {
@@ -83,26 +83,26 @@ pub const OF_RECORDS: &[Tampering] = &[
     }),
     ("a tap is given up on before max-lag", Check::PartialHasCause, |evidence| {
         for note in &mut evidence.notes {
-            if let Note::TapDown { tap, from_us, until_us } = note.clone() {
-                *note = Note::TapSilent { tap, from_us, until_us };
+            if let Note::TapDown { tap, from, until } = note.clone() {
+                *note = Note::TapSilent { tap, from, until };
             }
         }
     }),
     ("a healthy tap has a waiver", Check::PartialHasCause, |evidence| {
         let sample = evidence.samples.last_mut().unwrap();
-        sample.status.taps[0].waived_us = Some(sample.wall_us);
+        sample.status.taps[0].waived = Some(sample.wall);
     }),
     ("a record waits with a silent tap", Check::Deadline, |evidence| {
         // The 30 s begin when the batch with the record's last packet is sent, which may be 2 s after that packet.
-        let seen_us = evidence.records[0].0.last_seen_us;
-        let sent_us = events(evidence).filter_map(|event| match *event {
-            Event::Pushed { from_us, wall_us, .. } if from_us <= seen_us => Some(wall_us.as_capture()),
+        let seen = evidence.records[0].0.last_seen;
+        let sent = events(evidence).filter_map(|event| match *event {
+            Event::Pushed { from, wall, .. } if from <= seen => Some(wall.as_capture()),
             _ => None,
         });
-        let from_us = sent_us.max().unwrap() + 10 * SECOND;
+        let from = sent.max().unwrap() + 10 * SECOND;
         let tap = evidence.config.taps[0].name.clone();
-        evidence.notes.push(Note::TapSilent { tap, from_us, until_us: from_us + 20 * SECOND });
-        evidence.records[0].1 = from_us + 21 * SECOND;
+        evidence.notes.push(Note::TapSilent { tap, from, until: from + 20 * SECOND });
+        evidence.records[0].1 = from + 21 * SECOND;
     }),
     ("an eviction is not counted", Check::Evictions, |evidence| {
         evidence.notes.push(Note::MemoryShort);
@@ -117,18 +117,18 @@ pub const OF_RECORDS: &[Tampering] = &[
         evidence.samples.last_mut().unwrap().status.totals.late_records = evidence.records.len() as u64 / 2
     }),
     ("a tap stays away and is not given up on", Check::GiveUp, |evidence| {
-        let (tap, from_us) = (evidence.config.taps[0].name.clone(), evidence.profile.start_us() + SECOND);
-        evidence.notes.push(Note::TapSilent { tap, from_us, until_us: from_us + 45 * SECOND });
+        let (tap, from) = (evidence.config.taps[0].name.clone(), evidence.profile.start() + SECOND);
+        evidence.notes.push(Note::TapSilent { tap, from, until: from + 45 * SECOND });
     }),
     ("a record is late", Check::Deadline, |evidence| evidence.records[0].1 += 30 * SECOND),
     ("a failover is slow", Check::Failover, |evidence| {
-        let from_us = evidence.profile.start_us() + 10 * SECOND;
-        evidence.notes.push(Note::Fault { what: "a crash".into(), wall_us: from_us, failover: true });
+        let from = evidence.profile.start() + 10 * SECOND;
+        evidence.notes.push(Note::Fault { what: "a crash".into(), wall: from, failover: true });
         for event in events(evidence) {
-            if let Event::Ack { shard: 7, wall_us, .. } = event
-                && wall_us.as_capture() > from_us
+            if let Event::Ack { shard: 7, wall, .. } = event
+                && wall.as_capture() > from
             {
-                *wall_us += 4 * SECOND;
+                *wall += 4 * SECOND;
             }
         }
     }),
@@ -138,15 +138,15 @@ pub const OF_RECORDS: &[Tampering] = &[
 pub const OF_EARLY_EXPORTS: &[Tampering] = &[
     ("a short stall marks records", Check::PartialHasCause, |evidence| {
         for note in &mut evidence.notes {
-            if let Note::TapSilent { from_us, until_us, .. } = note {
-                *until_us = *from_us + 4 * SECOND;
+            if let Note::TapSilent { from, until, .. } = note {
+                *until = *from + 4 * SECOND;
             }
         }
     }),
     ("a record is exported long before it is due", Check::PartialHasCause, |evidence| {
         let early = evidence.records.iter_mut().filter(|(record, _)| is_behind(record));
-        let (record, arrival_us) = early.min_by_key(|(record, _)| record.last_seen_us).unwrap();
-        *arrival_us = record.last_seen_us + 20 * SECOND;
+        let (record, arrival) = early.min_by_key(|(record, _)| record.last_seen).unwrap();
+        *arrival = record.last_seen + 20 * SECOND;
     }),
     ("an early record names a healthy tap", Check::PartialHasCause, |evidence| {
         records(evidence, true).next().unwrap().missing_taps.insert(0, 0);
@@ -164,11 +164,11 @@ pub const OF_EARLY_EXPORTS: &[Tampering] = &[
         let files = seal("moved", vec![exporter.cut()]);
         evidence
             .summaries
-            .extend(files.into_iter().map(|file| (file.path, file.bytes.into(), record.last_seen_us)));
+            .extend(files.into_iter().map(|file| (file.path, file.bytes.into(), record.last_seen)));
     }),
     ("a later piece is not linked", Check::WholeIsRight, |evidence| {
         let two_way = |record: &&mut Record| record.c2s.sightings > 0 && record.s2c.sightings > 0;
-        records(evidence, true).filter(two_way).find_map(|record| record.resumed_from_us.take()).unwrap();
+        records(evidence, true).filter(two_way).find_map(|record| record.resumed_from.take()).unwrap();
     }),
 ];
 
@@ -187,78 +187,74 @@ pub const OF_SPOOLS: &[Tampering] = &[
     }),
     ("status never shows the tap as given up on", Check::GiveUp, |evidence| {
         let taps = evidence.samples.iter_mut().flat_map(|sample| &mut sample.status.taps);
-        taps.for_each(|tap| tap.waived_us = None);
+        taps.for_each(|tap| tap.waived = None);
     }),
 ];
 
 /// These need a run with nothing missing, in which connections resumed.
 pub const OF_WHOLE_RUNS: &[Tampering] = &[
     ("a connection is not known again", Check::WholeIsRight, |evidence| {
-        records(evidence, false).find_map(|record| record.resumed_from_us.take()).unwrap();
+        records(evidence, false).find_map(|record| record.resumed_from.take()).unwrap();
     }),
     ("a partial piece is not linked", Check::Resumption, |evidence| {
-        let piece = records(evidence, false).find(|record| record.resumed_from_us.is_some()).unwrap();
-        piece.resumed_from_us = None;
+        let piece = records(evidence, false).find(|record| record.resumed_from.is_some()).unwrap();
+        piece.resumed_from = None;
         piece.partial_reasons.insert(PartialReason::TapGap);
     }),
     ("nothing resumes across a fault", Check::Resumption, |evidence| {
-        let wall_us = evidence.profile.start_us();
-        evidence.notes.extend([
-            Note::ConnectionsResume,
-            Note::Fault { what: "nothing".into(), wall_us, failover: false },
-        ]);
+        let wall = evidence.profile.start();
+        evidence
+            .notes
+            .extend([Note::ConnectionsResume, Note::Fault { what: "nothing".into(), wall, failover: false }]);
     }),
     ("a gap marks a midstream record after the resume window", Check::PartialHasCause, |evidence| {
-        let (tap, from_us) =
-            (evidence.config.taps[0].name.clone(), evidence.profile.start_us() + 10 * SECOND);
-        evidence.notes.push(Note::TapDown { tap, from_us, until_us: from_us + SECOND });
+        let (tap, from) = (evidence.config.taps[0].name.clone(), evidence.profile.start() + 10 * SECOND);
+        evidence.notes.push(Note::TapDown { tap, from, until: from + SECOND });
         // Its window and idle timeout lie after the first change of settings, which holds from 37 s at the latest.
         // An earlier piece in that time would pass its own excuse on.
-        let ends_us: Vec<_> =
-            records(evidence, false).map(|r| (r.client, r.server, r.last_seen_us)).collect();
+        let ends: Vec<_> = records(evidence, false).map(|r| (r.client, r.server, r.last_seen)).collect();
         let is_picked_up = |record: &&mut Record| {
-            let is_near = |&(client, server, end_us): &(_, _, CaptureTime)| {
+            let is_near = |&(client, server, end): &(_, _, CaptureTime)| {
                 [(client, server), (server, client)].contains(&(record.client, record.server))
-                    && (record.first_seen_us - 31 * SECOND..record.first_seen_us).contains(&end_us)
+                    && (record.first_seen - 31 * SECOND..record.first_seen).contains(&end)
             };
-            (record.handshake, record.resumed_from_us) == (Handshake::Midstream, None)
-                && record.first_seen_us > from_us + 53 * SECOND
-                && !ends_us.iter().any(is_near)
+            (record.handshake, record.resumed_from) == (Handshake::Midstream, None)
+                && record.first_seen > from + 53 * SECOND
+                && !ends.iter().any(is_near)
         };
         let record =
-            records(evidence, false).filter(is_picked_up).min_by_key(|record| record.first_seen_us).unwrap();
+            records(evidence, false).filter(is_picked_up).min_by_key(|record| record.first_seen).unwrap();
         record.partial_reasons.insert(PartialReason::TapGap);
         record.missing_taps = [0].into_iter().collect();
     }),
     ("a retirement marks nothing", Check::GapIsMarked, |evidence| {
         evidence.notes.push(Note::TapRetired { tap: evidence.config.taps[0].name.clone() });
         let record = &mut evidence.records[0].0;
-        record.last_seen_us = evidence.profile.end_us() + 10 * SECOND;
+        record.last_seen = evidence.profile.end() + 10 * SECOND;
     }),
     ("a healthy shard loses a record while others are abandoned", Check::CountedOnce, |evidence| {
-        let (from_us, until_us) = (evidence.profile.start_us(), evidence.profile.end_us());
-        evidence.notes.push(Note::StateLost { from_us, until_us });
+        let (from, until) = (evidence.profile.start(), evidence.profile.end());
+        evidence.notes.push(Note::StateLost { from, until });
         evidence.records.remove(0);
     }),
     ("a shard refuses a slice before it loses its state", Check::PartialHasCause, |evidence| {
-        let (spooled, answered_us) = refuse_a_slice(evidence, Micros::ZERO);
-        lose_state(evidence, spooled, answered_us);
+        let (spooled, answered) = refuse_a_slice(evidence, Micros::ZERO);
+        lose_state(evidence, spooled, answered);
     }),
     ("an abandoned shard has counted a slice that is spooled as lost", Check::PartialHasCause, |evidence| {
         let (spooled, _) = refuse_a_slice(evidence, 20 * SECOND);
-        let from_us = spooled.step_us + 4 * SECOND;
-        lose_state(evidence, Spooled { is_doubtful: false, ..spooled }, from_us);
+        let from = spooled.step + 4 * SECOND;
+        lose_state(evidence, Spooled { is_doubtful: false, ..spooled }, from);
     }),
     ("an added tap is refused for 6 s", Check::PartialHasCause, |evidence| {
-        let (tap, added_us) =
-            (evidence.config.taps[0].name.clone(), evidence.profile.start_us() + 20 * SECOND);
-        evidence.notes.push(Note::TapAdded { tap, from_us: added_us, until_us: added_us });
-        let counted_us = Grid::new(evidence.step_us()).floor(added_us + 6 * SECOND);
+        let (tap, added) = (evidence.config.taps[0].name.clone(), evidence.profile.start() + 20 * SECOND);
+        evidence.notes.push(Note::TapAdded { tap, from: added, until: added });
+        let counted = Grid::new(evidence.step()).floor(added + 6 * SECOND);
         for event in
             evidence.agents.iter_mut().filter(|agent| agent.tap == 0).flat_map(|agent| &mut agent.events)
         {
-            if let Event::Ack { step_us, status, .. } = event
-                && *step_us < counted_us
+            if let Event::Ack { step, status, .. } = event
+                && *step < counted
             {
                 *status = AckStatus::Refused;
             }
@@ -271,7 +267,7 @@ pub const OF_WHOLE_RUNS: &[Tampering] = &[
         evidence.summaries.push(evidence.summaries[largest_summary(evidence)].clone())
     }),
     ("a summary is in the wrong minute", Check::Summaries, |evidence| {
-        let (at, minute) = (largest_summary(evidence), minute_of(evidence.profile.end_us()) + 1);
+        let (at, minute) = (largest_summary(evidence), minute_of(evidence.profile.end()) + 1);
         let file = commit_file(minute, "moved", vec![evidence.summaries[at].1.clone()]);
         (evidence.summaries[at].0, evidence.summaries[at].1) = (file.path, file.bytes.into());
     }),
@@ -281,26 +277,24 @@ pub const OF_WHOLE_RUNS: &[Tampering] = &[
     }),
 ];
 
-/// Turns an answer into a refusal that comes `delay_us` later. Returns the slice as a doubtful one, and the time of the refusal.
-fn refuse_a_slice(evidence: &mut Evidence, delay_us: Micros) -> (Spooled, CaptureTime) {
-    let (after_us, agent) = (evidence.profile.start_us() + 10 * SECOND, &mut evidence.agents[0]);
+/// Turns an answer into a refusal that comes `delay` later. Returns the slice as a doubtful one, and the time of the refusal.
+fn refuse_a_slice(evidence: &mut Evidence, delay: Micros) -> (Spooled, CaptureTime) {
+    let (after, agent) = (evidence.profile.start() + 10 * SECOND, &mut evidence.agents[0]);
     let refuse = |event: &mut Event| match event {
-        &mut Event::Ack { shard, step_us, packets, ref mut status, ref mut wall_us }
-            if step_us > after_us =>
-        {
-            (*status, *wall_us) = (AckStatus::Refused, *wall_us + delay_us);
+        &mut Event::Ack { shard, step, packets, ref mut status, ref mut wall } if step > after => {
+            (*status, *wall) = (AckStatus::Refused, *wall + delay);
             let slice = Slice { shard, packets, bytes: Default::default() };
-            Some((Spooled { tap: agent.tap, step_us, slice, is_doubtful: true }, wall_us.as_capture()))
+            Some((Spooled { tap: agent.tap, step, slice, is_doubtful: true }, wall.as_capture()))
         }
         _ => None,
     };
     agent.events.iter_mut().find_map(refuse).unwrap()
 }
 
-/// The shard of a spooled slice loses its state at `from_us`.
-fn lose_state(evidence: &mut Evidence, spooled: Spooled, from_us: CaptureTime) {
+/// The shard of a spooled slice loses its state at `from`.
+fn lose_state(evidence: &mut Evidence, spooled: Spooled, from: CaptureTime) {
     evidence.samples[0].status.unreadable_shards.push((ShardId(spooled.slice.shard), 0));
-    evidence.notes.push(Note::StateLost { from_us, until_us: from_us + 10 * SECOND });
+    evidence.notes.push(Note::StateLost { from, until: from + 10 * SECOND });
     evidence.spooled.push(spooled);
 }
 
@@ -332,8 +326,8 @@ fn late_only_by_tampering(mut evidence: Evidence, honest: &Evidence) -> Evidence
         evidence.records.iter_mut().zip(&honest.records).map(|(now, before)| (&mut now.1, before.1));
     let summaries =
         evidence.summaries.iter_mut().zip(&honest.summaries).map(|(now, before)| (&mut now.2, before.2));
-    let untouched = records.chain(summaries).filter(|(arrival_us, honest_us)| **arrival_us == *honest_us);
-    untouched.for_each(|(arrival_us, _)| *arrival_us = honest.profile.start_us());
+    let untouched = records.chain(summaries).filter(|(arrival, honest_time)| **arrival == *honest_time);
+    untouched.for_each(|(arrival, _)| *arrival = honest.profile.start());
     evidence
 }
 

@@ -20,7 +20,7 @@ fn a_recording_among_live_taps_is_turned_away_and_holds_nothing_up_whichever_cam
         world.run_until(at(50)).unwrap();
         let recording = world.agents.iter().find(|agent| agent.tap == 1).unwrap();
         assert!(recording.rejection.as_ref().is_some_and(|reason| reason.contains("crosstap analyze")));
-        assert!(world.raft.cluster.lowest_position_us() >= world.capture_time_us(at(44)));
+        assert!(world.raft.cluster.lowest_position() >= world.capture_time(at(44)));
         came_first.push(world.raft.cluster.taps[1].feed.is_some());
         world.run().unwrap();
         check::promises(&mut world).unwrap();

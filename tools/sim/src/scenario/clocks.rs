@@ -21,16 +21,16 @@ pub struct WrongClock {
     /// Each node has the host of its own number. A tap may share it.
     pub tap_hosts: Vec<usize>,
     pub host: usize,
-    pub error_us: SignedMicros,
-    pub span_us: Range<SteadyTime>,
+    pub error: SignedMicros,
+    pub span: Range<SteadyTime>,
 }
 
 impl Scenario {
     /// Whether a tap may start when all that it can hear is the lone node on its own host, whose clock is ahead.
     pub fn misleads_a_tap(&self) -> bool {
         self.wrong_clock.as_ref().is_some_and(|wrong| {
-            (self.nodes, wrong.host, wrong.span_us.start) == (1, 0, SteadyTime::ZERO)
-                && wrong.error_us > SignedMicros::ZERO
+            (self.nodes, wrong.host, wrong.span.start) == (1, 0, SteadyTime::ZERO)
+                && wrong.error > SignedMicros::ZERO
                 && wrong.tap_hosts.contains(&0)
         })
     }
@@ -45,7 +45,7 @@ pub fn scenario(seed: u64) -> Scenario {
         storm: true,
         ..Scenario::calm(seed, nodes, taps, rng.random_range(4..=8))
     };
-    scenario.rules.idle_timeout_us = 5 * SECOND;
+    scenario.rules.idle_timeout = 5 * SECOND;
 
     let shares = rng.random_bool(0.4);
     let tap_host = |tap| if shares && rng.random_bool(0.7) { rng.random_range(0..nodes) } else { 100 + tap };
@@ -54,22 +54,22 @@ pub fn scenario(seed: u64) -> Scenario {
         (0..nodes).chain(tap_hosts.iter().copied()).collect::<BTreeSet<_>>().into_iter().collect();
     let host = *hosts.choose(rng).expect("there are hosts");
     let sign = if rng.random_bool(0.6) { 1 } else { -1 };
-    let error_us = SignedMicros::from_secs(sign * ERRORS_S.choose(rng).expect("there are errors"));
+    let error = SignedMicros::from_secs(sign * ERRORS_S.choose(rng).expect("there are errors"));
 
     // With no history, nothing shows that a lone clock is wrong, or that of two it is the earlier.
     let can_tell_at_once = hosts.len() > if sign > 0 { 1 } else { 2 };
-    let from_us = if can_tell_at_once && rng.random_bool(0.5) { at(0) } else { at(rng.random_range(14..40)) };
-    let until_us =
-        if rng.random_bool(0.6) { rng.random_instant(from_us + SECOND..at(60)) } else { SteadyTime::MAX };
+    let from = if can_tell_at_once && rng.random_bool(0.5) { at(0) } else { at(rng.random_range(14..40)) };
+    let until =
+        if rng.random_bool(0.6) { rng.random_instant(from + SECOND..at(60)) } else { SteadyTime::MAX };
 
     let own_tap = tap_hosts.iter().position(|&tap_host| tap_host == host);
-    let mut at_us = rng.random_instant(at(10)..at(20));
+    let mut when = rng.random_instant(at(10)..at(20));
     // A lone host knows of its step only while some process that saw it is running.
     let restarts_agents = own_tap.is_some() && rng.random_bool(0.3);
-    while at_us < at(55) {
+    while when < at(55) {
         let mut fault = Fault {
-            at_us,
-            for_us: rng.random_duration(SECOND / 2..5 * SECOND),
+            at: when,
+            duration: rng.random_duration(SECOND / 2..5 * SECOND),
             kind: *BESIDES.choose(rng).expect("there are kinds"),
             node: rng.random_bool(0.7).then(|| rng.random_range(0..nodes)),
             tap: rng.random_range(0..taps),
@@ -78,8 +78,8 @@ pub fn scenario(seed: u64) -> Scenario {
             (fault.kind, fault.tap) = (Kind::TapRestart, tap);
         }
         scenario.faults.push(fault);
-        at_us += fault.for_us + rng.random_duration(4 * SECOND..15 * SECOND);
+        when += fault.duration + rng.random_duration(4 * SECOND..15 * SECOND);
     }
-    scenario.wrong_clock = Some(WrongClock { tap_hosts, host, error_us, span_us: from_us..until_us });
+    scenario.wrong_clock = Some(WrongClock { tap_hosts, host, error, span: from..until });
     scenario
 }

@@ -8,7 +8,7 @@ mod waiting;
 pub use clocks::WrongClock;
 use crosstap_cluster::settings::{Layout, Rules, Tuning};
 use crosstap_protocol::admin::SettingsChange;
-use crosstap_timing::{DEFAULT_BATCH_US, MILLISECOND, Micros, SECOND, SteadyTime};
+use crosstap_timing::{DEFAULT_BATCH, MILLISECOND, Micros, SECOND, SteadyTime};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -40,7 +40,7 @@ pub struct Scenario {
     /// Whether the taps follow the clock, or read recorded traffic.
     pub live: bool,
     /// How old the traffic is, if live taps replay it at its own pace.
-    pub replay_age_us: Micros,
+    pub replay_age: Micros,
     /// One that reads recorded traffic although the others are live, and so is turned away.
     pub recorded_tap: Option<usize>,
     pub live_buffer_bytes: u64,
@@ -61,8 +61,8 @@ pub struct Scenario {
 
 #[derive(Clone, Copy, Debug)]
 pub struct Fault {
-    pub at_us: SteadyTime,
-    pub for_us: Micros,
+    pub at: SteadyTime,
+    pub duration: Micros,
     pub kind: Kind,
     /// `None` is whichever node leads at the time.
     pub node: Option<usize>,
@@ -200,27 +200,27 @@ impl Scenario {
             let memory_bytes: u64 = rng.random_range(40_000..200_000);
             scenario.tuning.usable_bytes = memory_bytes - memory_bytes / 3;
         }
-        let mut at_us = rng.random_instant(at(8)..at(25));
-        while at_us < at(75) {
+        let mut when = rng.random_instant(at(8)..at(25));
+        while when < at(75) {
             let kind = *Kind::DRAWN.choose(rng).expect("there are kinds");
-            let for_us = match rng.random_range(0..4) {
+            let duration = match rng.random_range(0..4) {
                 0 => rng.random_duration(50 * MILLISECOND..SECOND),
                 1 => rng.random_duration(SECOND..4 * SECOND),
                 _ => rng.random_duration(4 * SECOND..if storm { 12 * SECOND } else { 30 * SECOND }),
             };
             let fault = Fault {
-                at_us,
-                for_us,
+                at: when,
+                duration,
                 kind,
                 node: rng.random_bool(0.6).then(|| rng.random_range(0..nodes)),
                 tap: rng.random_range(0..taps),
             };
             if scenario.allows(kind) {
                 scenario.faults.push(fault);
-                at_us += if storm {
+                when += if storm {
                     rng.random_duration(Micros::ZERO..8 * SECOND)
                 } else {
-                    for_us + rng.random_duration(12 * SECOND..30 * SECOND)
+                    duration + rng.random_duration(12 * SECOND..30 * SECOND)
                 };
             }
         }
@@ -246,7 +246,7 @@ impl Scenario {
 
     /// A large cluster in seven sites at light load, whose leader is killed.
     pub fn large(nodes: usize, taps: usize) -> Scenario {
-        let kill = Fault { at_us: at(14), for_us: 8 * SECOND, kind: Kind::Kill, node: None, tap: 0 };
+        let kill = Fault { at: at(14), duration: 8 * SECOND, kind: Kind::Kill, node: None, tap: 0 };
         Scenario {
             sites: 7,
             profile: format!("carrier,packets=20,data=30%,taps={taps},pps=20k,duration=25s"),
@@ -261,16 +261,16 @@ impl Scenario {
             nodes,
             sites: 1,
             taps,
-            layout: Layout { shards, step_us: DEFAULT_BATCH_US },
+            layout: Layout { shards, step: DEFAULT_BATCH },
             rules: Rules {
-                idle_timeout_us: 18 * SECOND,
-                resume_window_us: 600 * SECOND,
-                max_skew_us: 250 * MILLISECOND,
+                idle_timeout: 18 * SECOND,
+                resume_window: 600 * SECOND,
+                max_skew: 250 * MILLISECOND,
             },
             tuning: Tuning {
-                max_lag_us: 30 * SECOND,
-                commit_interval_us: 2 * SECOND,
-                failure_timeout_us: 1500 * MILLISECOND,
+                max_lag: 30 * SECOND,
+                commit_interval: 2 * SECOND,
+                failure_timeout: 1500 * MILLISECOND,
                 workers: 1,
                 memory_bytes: 1 << 30,
                 usable_bytes: 936 << 20,
@@ -278,7 +278,7 @@ impl Scenario {
             },
             profile: String::new(),
             live: true,
-            replay_age_us: Micros::ZERO,
+            replay_age: Micros::ZERO,
             recorded_tap: None,
             live_buffer_bytes: 1 << 30,
             cramped: false,

@@ -27,10 +27,10 @@ pub fn scenario(mut scenario: Scenario) -> Scenario {
     scenario.faults.iter_mut().for_each(|fault| fault.tap = 0);
     scenario.live = rng.random_bool(0.75);
     if rng.random_bool(0.4) {
-        scenario.layout.step_us = *[50, 100, 1000, 250].choose(rng).expect("there are lengths") * MILLISECOND;
+        scenario.layout.step = *[50, 100, 1000, 250].choose(rng).expect("there are lengths") * MILLISECOND;
     }
     if rng.random_bool(0.5) {
-        scenario.rules.idle_timeout_us = *[2, 5, 40].choose(rng).expect("there are timeouts") * SECOND;
+        scenario.rules.idle_timeout = *[2, 5, 40].choose(rng).expect("there are timeouts") * SECOND;
     }
     if scenario.live && rng.random_bool(0.15) {
         scenario.recorded_tap = Some(rng.random_range(0..scenario.taps));
@@ -40,8 +40,8 @@ pub fn scenario(mut scenario: Scenario) -> Scenario {
     }
 
     let mut fault = |kind, tap| Fault {
-        at_us: rng.random_instant(at(8)..at(70)),
-        for_us: rng.random_duration(Micros::ZERO..SECOND)
+        at: rng.random_instant(at(8)..at(70)),
+        duration: rng.random_duration(Micros::ZERO..SECOND)
             * *[1, 4, 30].choose(rng).expect("there are scales"),
         kind,
         node: None,
@@ -59,7 +59,7 @@ pub fn scenario(mut scenario: Scenario) -> Scenario {
     }
     if rng.random_bool(0.2) {
         scenario.tuning.outbox_bytes = 20_000;
-        added.push(Fault { for_us: 40 * SECOND, ..outage });
+        added.push(Fault { duration: 40 * SECOND, ..outage });
     }
     if scenario.nodes > 3 && !scenario.cramped && rng.random_bool(0.2) {
         added.push(loss);

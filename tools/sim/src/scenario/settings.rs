@@ -21,22 +21,22 @@ pub fn scenario(mut scenario: Scenario) -> Scenario {
     let duration = if rng.random_bool(0.3) { "170s" } else { "100s" };
     scenario.profile += &format!(",silent=4,silence=1m,duration={duration}");
     scenario.taps_change = false;
-    scenario.rules.idle_timeout_us = seconds(rng, IDLE_TIMEOUTS_S);
-    scenario.rules.resume_window_us = seconds(rng, RESUME_WINDOWS_S);
+    scenario.rules.idle_timeout = seconds(rng, IDLE_TIMEOUTS_S);
+    scenario.rules.resume_window = seconds(rng, RESUME_WINDOWS_S);
     for _ in 0..*[0, 1, 2, 3, 6].choose(rng).expect("there are counts") {
         let change = SettingsChange {
-            idle_timeout_us: rng.random_bool(0.7).then(|| seconds(rng, IDLE_TIMEOUTS_S)),
-            resume_window_us: rng.random_bool(0.5).then(|| seconds(rng, RESUME_WINDOWS_S)),
+            idle_timeout: rng.random_bool(0.7).then(|| seconds(rng, IDLE_TIMEOUTS_S)),
+            resume_window: rng.random_bool(0.5).then(|| seconds(rng, RESUME_WINDOWS_S)),
             max_lag: rng.random_bool(0.4).then(|| MaxLag::Micros(seconds(rng, MAX_LAGS_S))),
         };
         // Often just as something fails or comes back.
         let fault = scenario.faults.choose(rng).filter(|_| rng.random_bool(0.6));
-        let at_us = match fault {
-            Some(fault) if rng.random_bool(0.5) => fault.at_us + fault.for_us,
-            Some(fault) => fault.at_us - rng.random_duration(Micros::ZERO..6 * SECOND),
+        let when = match fault {
+            Some(fault) if rng.random_bool(0.5) => fault.at + fault.duration,
+            Some(fault) => fault.at - rng.random_duration(Micros::ZERO..6 * SECOND),
             None => rng.random_instant(at(0)..at(100)),
         };
-        scenario.changes.push((at_us, change));
+        scenario.changes.push((when, change));
     }
     scenario
 }

@@ -1,7 +1,7 @@
 //! The third and sixth families of seeds: one long silence of a tap, a site or all taps, at one node or all, on
 //! either side of `max-lag`.
 
-use crosstap_timing::{DEFAULT_MAX_LAG_US, Micros, SECOND};
+use crosstap_timing::{DEFAULT_MAX_LAG, Micros, SECOND};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -32,11 +32,11 @@ pub fn scenario(seed: u64) -> Scenario {
         storm: rng.random_bool(0.3),
         ..Scenario::calm(seed, nodes, taps, rng.random_range(9..=18))
     };
-    scenario.tuning.max_lag_us = *[10, 30, 30].choose(rng).expect("there are limits") * SECOND;
-    let (at_us, for_us) = (rng.random_instant(at(10)..at(30)), rng.random_duration(4 * SECOND..55 * SECOND));
+    scenario.tuning.max_lag = *[10, 30, 30].choose(rng).expect("there are limits") * SECOND;
+    let (when, duration) = (rng.random_instant(at(10)..at(30)), rng.random_duration(4 * SECOND..55 * SECOND));
     let mut fault = |kinds: &[Kind]| Fault {
-        at_us,
-        for_us,
+        at: when,
+        duration,
         kind: *kinds.choose(rng).expect("there are kinds"),
         node: rng.random_bool(0.5).then(|| rng.random_range(0..nodes)),
         tap: rng.random_range(0..taps),
@@ -44,9 +44,9 @@ pub fn scenario(seed: u64) -> Scenario {
     let (silence, beside) = (fault(SILENCES), fault(BESIDES));
     scenario.faults.push(silence);
     if scenario.storm {
-        let (at_us, for_us) =
-            (at_us + rng.random_duration(Micros::ZERO..for_us), rng.random_duration(SECOND..45 * SECOND));
-        scenario.faults.push(Fault { at_us, for_us, ..beside });
+        let (when, duration) =
+            (when + rng.random_duration(Micros::ZERO..duration), rng.random_duration(SECOND..45 * SECOND));
+        scenario.faults.push(Fault { at: when, duration, ..beside });
     }
     scenario
 }
@@ -54,7 +54,7 @@ pub fn scenario(seed: u64) -> Scenario {
 /// The promises are made for the default `max-lag`, which no other family has. Some connections fall silent.
 pub fn with_defaults(seed: u64) -> Scenario {
     let mut scenario = scenario(seed);
-    scenario.tuning.max_lag_us = DEFAULT_MAX_LAG_US;
+    scenario.tuning.max_lag = DEFAULT_MAX_LAG;
     scenario.profile += ",silent=4,silence=1m";
     scenario
 }

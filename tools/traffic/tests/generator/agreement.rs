@@ -10,14 +10,12 @@ use crosstap_traffic::{Profile, Sample, Traffic};
 use crate::{packets, traffic};
 
 fn check(profile: &str) {
-    assert!(
-        silences_us(profile).iter().flatten().all(|&silence_us| silence_us < Micros::from_millis(17_500))
-    );
+    assert!(silences(profile).iter().flatten().all(|&silence| silence < Micros::from_millis(17_500)));
 }
 
 /// Sightings and bytes by key, sender and tap must equal the truth's, and no key may have two owners.
 /// Returns the times between a key's packets: those between connections, then those within one.
-fn silences_us(profile: &str) -> [Vec<Micros>; 2] {
+fn silences(profile: &str) -> [Vec<Micros>; 2] {
     let mut silences = [Vec::new(), Vec::new()];
     let traffic = traffic(profile);
     let mut seen = BTreeMap::<_, (u64, u64)>::new();
@@ -27,7 +25,7 @@ fn silences_us(profile: &str) -> [Vec<Micros>; 2] {
             let sender = packet.key.endpoint(packet.segment.sender);
             let (sightings, bytes) = seen.entry((packet.key, sender, tap as TapId)).or_default();
             (*sightings, *bytes) = (*sightings + 1, *bytes + u64::from(packet.segment.len));
-            times.entry(packet.key).or_default().push(packet.segment.time_us);
+            times.entry(packet.key).or_default().push(packet.segment.time);
         }
     }
     assert!(!seen.is_empty());
@@ -36,11 +34,10 @@ fn silences_us(profile: &str) -> [Vec<Micros>; 2] {
     for truths in traffic.truth_parts().into_iter().flat_map(|part| part.keys(Sample::ALL)) {
         let mut times = times.remove(&truths[0].key).expect("each key has one arrival, and was seen");
         times.sort_unstable();
-        assert_eq!(times[0], truths.iter().map(|truth| truth.first_seen_us).min().unwrap());
-        assert_eq!(times[times.len() - 1], truths.iter().map(|truth| truth.last_seen_us).max().unwrap());
+        assert_eq!(times[0], truths.iter().map(|truth| truth.first_seen).min().unwrap());
+        assert_eq!(times[times.len() - 1], truths.iter().map(|truth| truth.last_seen).max().unwrap());
         for pair in times.windows(2) {
-            let within =
-                truths.iter().any(|truth| truth.first_seen_us <= pair[0] && pair[1] <= truth.last_seen_us);
+            let within = truths.iter().any(|truth| truth.first_seen <= pair[0] && pair[1] <= truth.last_seen);
             silences[usize::from(within)].push(pair[1] - pair[0]);
         }
         for truth in truths {
@@ -58,12 +55,11 @@ fn silences_us(profile: &str) -> [Vec<Micros>; 2] {
 
 #[test]
 fn silences_reach_five_minutes() {
-    let [between, silences] = silences_us("silences,seed=13,taps=14,scale=0.03,loss=0");
-    assert!(between.iter().filter(|&&silence_us| silence_us > Micros::from_secs(18)).count() > 500);
-    assert!(silences.iter().all(|&silence_us| silence_us < Micros::from_secs(302)));
+    let [between, silences] = silences("silences,seed=13,taps=14,scale=0.03,loss=0");
+    assert!(between.iter().filter(|&&silence| silence > Micros::from_secs(18)).count() > 500);
+    assert!(silences.iter().all(|&silence| silence < Micros::from_secs(302)));
     for minute in 0..5 {
-        let within =
-            |silence_us: &&Micros| **silence_us > Micros::from_secs(18) && **silence_us / MINUTE == minute;
+        let within = |silence: &&Micros| **silence > Micros::from_secs(18) && **silence / MINUTE == minute;
         assert!(silences.iter().filter(within).count() > 300, "minute {minute}");
     }
 }
@@ -109,9 +105,9 @@ fn a_sample_is_the_truth_of_its_keys() {
 fn the_seed_changes_the_traffic_and_the_start_only_moves_it() {
     let profile: Profile = "demo,taps=1,scale=0.02,duration=2s".parse().unwrap();
     let first = packets(&Traffic::new(&profile), 0);
-    let moved = profile.starting_at(profile.start_us() + Micros::from_micros(1_234_567)).unwrap();
+    let moved = profile.starting_at(profile.start() + Micros::from_micros(1_234_567)).unwrap();
     let mut later = packets(&Traffic::new(&moved.to_string().parse().unwrap()), 0);
-    later.iter_mut().for_each(|packet| packet.segment.time_us -= Micros::from_micros(1_234_567));
+    later.iter_mut().for_each(|packet| packet.segment.time -= Micros::from_micros(1_234_567));
     assert!(first == later);
 
     let keys: BTreeSet<_> = first.iter().map(|packet| packet.key).collect();

@@ -13,7 +13,7 @@ fn digests(profile: &str) -> [u32; 2] {
         while tap.fill(&mut block) {
             let mut bytes = Vec::new();
             for frame in block.frames() {
-                bytes.extend_from_slice(&frame.time_us.as_micros().to_le_bytes());
+                bytes.extend_from_slice(&frame.time.as_micros().to_le_bytes());
                 bytes.extend_from_slice(&frame.wire_len.to_le_bytes());
                 bytes.extend_from_slice(frame.data);
             }
@@ -26,11 +26,11 @@ fn digests(profile: &str) -> [u32; 2] {
     [frames.finalize(), truth.finalize()]
 }
 
-/// Turns `CaptureTime(5)` into `5`, so that the digest does not depend on the types of times.
+/// Turns `last_seen: CaptureTime(5)` into `last_seen_us: 5`, the form in which the digests were pinned.
 fn with_bare_times(text: String) -> String {
-    ["CaptureTime(", "Micros("].into_iter().fold(text, |text, opening| {
+    [": CaptureTime(", ": Micros("].into_iter().fold(text, |text, opening| {
         let pieces = text.split(opening).enumerate();
-        pieces.map(|(at, piece)| piece.replacen(')', "", at.min(1))).collect()
+        pieces.map(|(at, piece)| piece.replacen(')', "", at.min(1))).collect::<Vec<_>>().join("_us: ")
     })
 }
 

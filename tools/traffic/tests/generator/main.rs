@@ -16,14 +16,14 @@ fn traffic(profile: &str) -> Traffic {
 /// One tap's packets. Checks on the way that they are in time order and respect the watermarks.
 fn packets(traffic: &Traffic, tap: usize) -> Vec<Packet> {
     let (mut source, mut block, mut parser) = (traffic.tap(tap), Block::default(), Parser::default());
-    let (mut packets, mut earliest_us) = (Vec::new(), CaptureTime::ZERO);
+    let (mut packets, mut earliest) = (Vec::new(), CaptureTime::ZERO);
     while source.fill(&mut block) {
         for frame in block.frames() {
-            assert!((earliest_us..block.watermark_us()).contains(&frame.time_us));
-            earliest_us = frame.time_us;
+            assert!((earliest..block.watermark()).contains(&frame.time));
+            earliest = frame.time;
             packets.push(parser.parse(&frame).expect("every frame is TCP"));
         }
-        earliest_us = block.watermark_us();
+        earliest = block.watermark();
     }
     assert_eq!(block.frames().len(), 0);
     packets

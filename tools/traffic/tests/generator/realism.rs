@@ -59,7 +59,7 @@ fn nat_traffic_reuses_ports_on_four_address_pairs() {
     let pairs: BTreeSet<_> = truths.iter().map(|truth| (truth.client.ip(), truth.server.ip())).collect();
     assert_eq!(pairs.len(), 4);
     let quick = |pair: &&[Truth]| {
-        pair[0].key == pair[1].key && pair[1].first_seen_us < pair[0].last_seen_us + Micros::from_millis(100)
+        pair[0].key == pair[1].key && pair[1].first_seen < pair[0].last_seen + Micros::from_millis(100)
     };
     assert!(truths.windows(2).filter(quick).count() > truths.len() / 5);
 }

@@ -10,9 +10,8 @@ use crate::{perfect_records, traffic};
 fn check_with(options: Options, change: impl FnOnce(Record) -> Vec<Record>) -> Report {
     let traffic = traffic();
     let mut records = perfect_records(&traffic);
-    let long = |r: &Record| {
-        r.c2s.sightings > 9 && r.s2c.sightings > 9 && r.last_seen_us > r.first_seen_us + 5 * SECOND
-    };
+    let long =
+        |r: &Record| r.c2s.sightings > 9 && r.s2c.sightings > 9 && r.last_seen > r.first_seen + 5 * SECOND;
     let record = records.swap_remove(records.iter().position(long).unwrap());
     records.extend(change(record));
     check_records(&records, &traffic, options)
@@ -32,11 +31,11 @@ fn edited(edit: impl FnOnce(&mut Record)) -> impl FnOnce(Record) -> Vec<Record> 
 /// Two pieces that add up, four seconds apart.
 fn halves(record: Record, partial: [bool; 2]) -> Vec<Record> {
     let mut pieces = vec![record.clone(), record];
-    pieces[0].last_seen_us = pieces[0].first_seen_us;
-    pieces[1].first_seen_us += 4 * SECOND;
+    pieces[0].last_seen = pieces[0].first_seen;
+    pieces[1].first_seen += 4 * SECOND;
     (pieces[0].c2s.sightings, pieces[0].c2s.sighted_bytes, pieces[0].s2c) = (1, 0, Default::default());
     pieces[1].c2s.sightings -= 1;
-    pieces[1].resumed_from_us = Some(pieces[0].first_seen_us);
+    pieces[1].resumed_from = Some(pieces[0].first_seen);
     for (piece, _) in pieces.iter_mut().zip(partial).filter(|(_, partial)| *partial) {
         piece.partial_reasons.insert(PartialReason::Evicted);
     }
@@ -65,7 +64,7 @@ fn lost_repeated_and_invented_records_fail() {
     caught(check(|record| vec![record.clone(), record]), Fault::Split);
     let stranger = |record: Record| Record { client: "192.0.2.1:9".parse().unwrap(), ..record };
     caught(check(|record| vec![record.clone(), stranger(record)]), Fault::Extra);
-    let early = |record: Record| Record { first_seen_us: record.first_seen_us - MICROSECOND, ..record };
+    let early = |record: Record| Record { first_seen: record.first_seen - MICROSECOND, ..record };
     caught(check(|record| vec![record.clone(), early(record)]), Fault::Extra);
 }
 
@@ -113,14 +112,14 @@ fn a_later_piece_must_name_the_first_and_keep_its_roles_and_isn() {
     };
     let report = later(impatient, |_| {});
     assert!(report.passed() && report.counted == report.connections, "{report}");
-    caught(later(impatient, |piece| piece.resumed_from_us = Some(CaptureTime::from_micros(1))), Fault::Chain);
+    caught(later(impatient, |piece| piece.resumed_from = Some(CaptureTime::from_micros(1))), Fault::Chain);
     caught(later(impatient, |piece| piece.client_isn = None), Fault::Chain);
     caught(later(impatient, |piece| piece.roles_guessed = true), Fault::Chain);
 
-    let report = later(impatient, |piece| piece.resumed_from_us = None);
+    let report = later(impatient, |piece| piece.resumed_from = None);
     assert_eq!((report.faults(Fault::NotResumed), report.counted), (1, report.connections + 1));
     let forgetful = Options { resume_window: Duration::from_secs(4), ..impatient };
-    let report = later(forgetful, |piece| piece.resumed_from_us = None);
+    let report = later(forgetful, |piece| piece.resumed_from = None);
     assert_eq!((report.miscounted(), report.forgotten), (0, 1));
 }
 
@@ -129,7 +128,7 @@ fn new_connections_taken_for_the_last_on_their_port_fail() {
     let traffic = traffic();
     let mut records = perfect_records(&traffic);
     for pair in records.chunk_by_mut(|a, b| a.client == b.client).filter(|same| same.len() > 1) {
-        pair[1].resumed_from_us = Some(pair[0].first_seen_us);
+        pair[1].resumed_from = Some(pair[0].first_seen);
         (pair[1].client_isn, pair[1].roles_guessed) = (pair[0].client_isn, pair[0].roles_guessed);
     }
     let report = check_records(&records, &traffic, Options::default());

@@ -10,10 +10,10 @@ use crate::{perfect_records, traffic};
 fn only_a_marked_record_may_have_another_origin() {
     let mut first = perfect_records(&traffic()).remove(0);
     first.handshake = Handshake::Complete;
-    let later = Record { resumed_from_us: Some(CaptureTime::from_micros(1)), ..first.clone() };
+    let later = Record { resumed_from: Some(CaptureTime::from_micros(1)), ..first.clone() };
     let [attempt, established] = [Handshake::Unanswered, Handshake::Complete].map(|handshake| Record {
-        first_seen_us: CaptureTime::from_micros(1),
-        last_seen_us: CaptureTime::from_micros(1),
+        first_seen: CaptureTime::from_micros(1),
+        last_seen: CaptureTime::from_micros(1),
         handshake,
         ..first.clone()
     });

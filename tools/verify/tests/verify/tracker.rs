@@ -12,11 +12,7 @@ fn analyse(profile: &str) -> Report {
 }
 
 fn records_of(traffic: &Traffic) -> Vec<Record> {
-    let rules = Rules {
-        idle_timeout_us: 18 * SECOND,
-        resume_window_us: 600 * SECOND,
-        max_skew_us: 250 * MILLISECOND,
-    };
+    let rules = Rules { idle_timeout: 18 * SECOND, resume_window: 600 * SECOND, max_skew: 250 * MILLISECOND };
     let analysis =
         Analysis::new(taps(traffic), Settings { rules, threads: 2, memory_bytes: 1 << 30 }).unwrap();
     let mut records = Vec::new();
@@ -32,16 +28,15 @@ fn records_of(traffic: &Traffic) -> Vec<Record> {
 fn a_gap_may_hide_later_pieces_but_no_part_of_a_whole_one() {
     let traffic = Traffic::new(&"carrier,taps=3,pps=2k,silent=5,silence=50s,duration=90s".parse().unwrap());
     let (mut records, gaps) = (records_of(&traffic), Options { gaps: true, ..Options::default() });
-    let is_later = |record: &&Record| record.resumed_from_us.is_some() && record.client_isn.is_some();
+    let is_later = |record: &&Record| record.resumed_from.is_some() && record.client_isn.is_some();
     let later = records.iter().find(is_later).unwrap().clone();
-    records.retain(|record| record.resumed_from_us.is_none());
+    records.retain(|record| record.resumed_from.is_none());
     let report = check_records(&records, &traffic, gaps);
     assert!(report.passed() && report.excused > 0, "{report}");
     assert!(!check_records(&records, &traffic, Options::default()).passed());
 
-    let is_first = |record: &&mut Record| {
-        (record.client, Some(record.first_seen_us)) == (later.client, later.resumed_from_us)
-    };
+    let is_first =
+        |record: &&mut Record| (record.client, Some(record.first_seen)) == (later.client, later.resumed_from);
     records.iter_mut().find(is_first).unwrap().c2s.sightings -= 1;
     assert!(!check_records(&records, &traffic, gaps).passed());
 }

@@ -10,7 +10,7 @@ use crosstap_traffic::{Block, Profile, Traffic};
 use super::*;
 
 struct Owned {
-    time_us: CaptureTime,
+    time: CaptureTime,
     wire_len: u32,
     data: Vec<u8>,
     restamped: bool,
@@ -19,7 +19,7 @@ struct Owned {
 
 impl Owned {
     fn captured(&self) -> Captured<'_> {
-        let frame = Frame { time_us: self.time_us, link_type: 1, wire_len: self.wire_len, data: &self.data };
+        let frame = Frame { time: self.time, link_type: 1, wire_len: self.wire_len, data: &self.data };
         (frame, self.restamped, self.segment_len)
     }
 
@@ -41,8 +41,8 @@ fn generate(profile: &str) -> Vec<Owned> {
     let profile: Profile = profile.parse().unwrap();
     let (mut tap, mut block, mut frames) = (Traffic::new(&profile).tap(0), Block::default(), Vec::new());
     while tap.fill(&mut block) {
-        frames.extend(block.frames().map(|Frame { time_us, wire_len, data, .. }| Owned {
-            time_us,
+        frames.extend(block.frames().map(|Frame { time, wire_len, data, .. }| Owned {
+            time,
             wire_len,
             data: data.to_vec(),
             restamped: false,
@@ -60,29 +60,27 @@ struct Made {
 }
 
 fn feed(frames: &[Owned], round_frames: usize, threads: usize) -> Made {
-    let clocks = |now_us: CaptureTime| {
-        let cluster = Estimate { offset_us: SignedMicros::ZERO, transit_us: Micros::ZERO };
+    let clocks = |now: CaptureTime| {
+        let cluster = Estimate { offset: SignedMicros::ZERO, transit: Micros::ZERO };
         Reading {
-            steady: SteadyTime::ZERO + now_us.since_zero(),
-            wall_us: now_us.as_wall(),
+            steady: SteadyTime::ZERO + now.since_zero(),
+            wall: now.as_wall(),
             has_stepped: false,
             cluster,
         }
     };
-    let (start_us, crew) =
-        (frames[0].time_us.floor(SECOND), (threads > 0).then(|| Crew::new(threads).unwrap()));
-    let mut guard =
-        ClockGuard::new(Sharding::new([1; 16], 64), SECOND, SECOND / 4, clocks(start_us), start_us);
+    let (start, crew) = (frames[0].time.floor(SECOND), (threads > 0).then(|| Crew::new(threads).unwrap()));
+    let mut guard = ClockGuard::new(Sharding::new([1; 16], 64), SECOND, SECOND / 4, clocks(start), start);
     guard.set_sealing_threads(threads);
     for round in frames.chunks(round_frames) {
         let some = |places: Range<usize>| round[places].iter().map(Owned::captured);
-        let end_us = round.iter().rev().take(2).map(|frame| frame.time_us).min().unwrap();
-        guard.handle_clocks(clocks(end_us));
+        let end_time = round.iter().rev().take(2).map(|frame| frame.time).min().unwrap();
+        guard.handle_clocks(clocks(end_time));
         match &crew {
             Some(crew) => crew.push(&mut guard, round.len(), some),
             None => guard.push_all(some(0..round.len())),
         }
-        guard.advance(end_us);
+        guard.advance(end_time);
     }
     let end = guard.close();
     Made { batches: end.batches, strays: end.strays, counters: format!("{:?}", end.counters) }
@@ -106,7 +104,7 @@ fn packets(batches: &[Batch]) -> usize {
 /// The seconds of the minute in which lossy batches end, apart from those at the feed's start and stop.
 fn gaps(made: &Made) -> Vec<u64> {
     let inner = &made.batches[1..made.batches.len() - 1];
-    inner.iter().filter(|batch| batch.lossy).map(|batch| batch.to_us.since_zero().as_secs() % 60).collect()
+    inner.iter().filter(|batch| batch.lossy).map(|batch| batch.to.since_zero().as_secs() % 60).collect()
 }
 
 #[test]
@@ -118,10 +116,10 @@ fn an_elephant_among_other_traffic_in_rounds_that_exceed_the_pieces() {
 #[test]
 fn odd_frames_of_every_kind_and_a_dark_mirror() {
     let mut frames = generate("demo,taps=1,pps=8k,established=300,duration=10s");
-    frames.retain(|frame| !(5..7).contains(&(frame.time_us.since_zero().as_secs() % 60)));
+    frames.retain(|frame| !(5..7).contains(&(frame.time.since_zero().as_secs() % 60)));
     for (at, frame) in frames.iter_mut().enumerate() {
         match at % 997 {
-            100 => frame.time_us -= Micros::from_micros(700),
+            100 => frame.time -= Micros::from_micros(700),
             200 => frame.restamped = true,
             300..320 => frame.segment_len = NonZeroU16::new(500),
             400..420 => frame.data[12..14].copy_from_slice(&[8, 6]),
@@ -132,7 +130,7 @@ fn odd_frames_of_every_kind_and_a_dark_mirror() {
         }
     }
     frames[5].data.truncate(40);
-    frames[50].time_us += 3600 * SECOND;
+    frames[50].time += 3600 * SECOND;
     let made = assert_same_with_help(&frames, 9000);
     // The frame from the future leaves a gap up to the end of its round, and the darkness one from the frame before it.
     assert_eq!((gaps(&made), packets(&made.strays)), (vec![1, 2, 5, 7, 8], 1));
@@ -150,10 +148,10 @@ fn erspan_frames_that_overtake_each_other_or_are_lost() {
     }
     // These pairs lie across the ends of pieces.
     for at in (PIECE_FRAMES..frames.len()).step_by(PIECE_FRAMES) {
-        frames[at - 1].time_us = frames[at].time_us;
+        frames[at - 1].time = frames[at].time;
         frames.swap(at - 1, at);
     }
-    frames.remove(frames.partition_point(|frame| frame.time_us.since_zero() % MINUTE < 5 * SECOND / 2));
+    frames.remove(frames.partition_point(|frame| frame.time.since_zero() % MINUTE < 5 * SECOND / 2));
     let made = assert_same_with_help(&frames, 8 * PIECE_FRAMES);
     assert_eq!((gaps(&made), packets(&made.batches)), (vec![3], frames.len()));
 }
@@ -162,13 +160,13 @@ fn erspan_frames_that_overtake_each_other_or_are_lost() {
 fn a_tunnel_that_goes_dark_while_plain_traffic_goes_on() {
     let mut frames = generate("demo,taps=1,pps=8k,established=300,duration=10s");
     for (at, frame) in frames.iter_mut().enumerate() {
-        if at % 5 == 0 && !(5..7).contains(&(frame.time_us.since_zero().as_secs() % 60)) {
+        if at % 5 == 0 && !(5..7).contains(&(frame.time.since_zero().as_secs() % 60)) {
             let protocol_at = if frame.data[12] == 8 { 23 } else { 20 };
             frame.data[protocol_at] = 17;
         }
     }
     let tunnelled =
-        frames.iter_mut().filter(|frame| !(5..7).contains(&(frame.time_us.since_zero().as_secs() % 60)));
+        frames.iter_mut().filter(|frame| !(5..7).contains(&(frame.time.since_zero().as_secs() % 60)));
     tunnelled.for_each(|frame| frame.wrap_in_vxlan(2));
     // The plain packets have ended the earlier batches by the time that the darkness is known.
     assert_eq!(gaps(&assert_same_with_help(&frames, 9000)), [7, 8]);

@@ -11,14 +11,14 @@ use tempfile::NamedTempFile;
 use super::*;
 use crate::history::{self, Event, History};
 
-const EPOCH_US: CaptureTime = CaptureTime::from_secs(1_800_000_000);
+const EPOCH: CaptureTime = CaptureTime::from_secs(1_800_000_000);
 
 fn clocks(ms: u64) -> Reading {
     Reading {
         steady: SteadyTime::from_millis(ms),
-        wall_us: EPOCH_US.as_wall() + ms * MILLISECOND,
+        wall: EPOCH.as_wall() + ms * MILLISECOND,
         has_stepped: false,
-        cluster: Estimate { offset_us: EPOCH_US.since_zero().signed(), transit_us: Micros::ZERO },
+        cluster: Estimate { offset: EPOCH.since_zero().signed(), transit: Micros::ZERO },
     }
 }
 
@@ -29,7 +29,7 @@ fn syn(port: u64) -> Vec<u8> {
 }
 
 fn stamped(stamp_ms: u64, data: &[u8]) -> Frame<'_> {
-    Frame { time_us: clocks(stamp_ms).wall_us.as_capture(), link_type: link_type::RAW, wire_len: 40, data }
+    Frame { time: clocks(stamp_ms).wall.as_capture(), link_type: link_type::RAW, wire_len: 40, data }
 }
 
 struct Tap {
@@ -40,24 +40,23 @@ struct Tap {
 
 impl Tap {
     fn start(interfaces: usize) -> Tap {
-        let (sharding, step_us, max_skew_us) = (Sharding::new([0; 16], 1), 2 * SECOND, 250 * MILLISECOND);
-        let slicing =
-            Slicing { sharding, step_us, room: StepRoom::DEFAULT, max_skew_us, max_lag_us: 24 * SECOND };
-        let hello = Hello { feed: 1, live: true, shards: 1, step_us, span: None };
+        let (sharding, step, max_skew) = (Sharding::new([0; 16], 1), 2 * SECOND, 250 * MILLISECOND);
+        let slicing = Slicing { sharding, step, room: StepRoom::DEFAULT, max_skew, max_lag: 24 * SECOND };
+        let hello = Hello { feed: 1, live: true, shards: 1, step, span: None };
         let node = NodeAddress { name: "n1".into(), address: String::new() };
         let buffer = TapBuffer::new(hello, vec![node], Capacity::fixed(1 << 30));
         let history = NamedTempFile::new().unwrap();
         let writer = History::open(history.path(), "a", hello).unwrap();
-        let shared = Arc::new(Shared::new("a", hello, buffer, Some(writer), max_skew_us));
-        let mut feed = LiveFeed::start(&shared, &slicing, EPOCH_US);
-        feed.guard = ClockGuard::new(slicing.sharding.clone(), step_us, max_skew_us, clocks(0), EPOCH_US);
-        let mut tap = Tap { pipe: LivePipe::new(feed, &slicing, EPOCH_US), history, now_ms: 0 };
+        let shared = Arc::new(Shared::new("a", hello, buffer, Some(writer), max_skew));
+        let mut feed = LiveFeed::start(&shared, &slicing, EPOCH);
+        feed.guard = ClockGuard::new(slicing.sharding.clone(), step, max_skew, clocks(0), EPOCH);
+        let mut tap = Tap { pipe: LivePipe::new(feed, &slicing, EPOCH), history, now_ms: 0 };
         (0..interfaces).for_each(|number| tap.notice(Notice::Interface(number.to_string())));
         tap
     }
 
     fn notice(&mut self, notice: Notice) {
-        self.pipe.handle_notice(notice, clocks(self.now_ms).wall_us.as_capture());
+        self.pipe.handle_notice(notice, clocks(self.now_ms).wall.as_capture());
     }
 
     /// A new connection's SYN arrives.
@@ -65,11 +64,7 @@ impl Tap {
         let data = syn(stamp_ms);
         let frame = stamped(stamp_ms, &data);
         self.pipe.feed.guard.handle_clocks(clocks(self.now_ms));
-        self.pipe.handle_frame(
-            &frame,
-            Repair::default(),
-            Origin { interface, stamp_us: Some(frame.time_us) },
-        );
+        self.pipe.handle_frame(&frame, Repair::default(), Origin { interface, stamp: Some(frame.time) });
     }
 
     /// Runs rounds. Before each, `arrive` gets its time.
@@ -78,7 +73,7 @@ impl Tap {
             self.now_ms += ROUND.as_millis() as u64;
             self.pipe.feed.guard.handle_clocks(clocks(self.now_ms));
             arrive(self, self.now_ms);
-            self.pipe.handle_round(clocks(self.now_ms).wall_us.as_capture());
+            self.pipe.handle_round(clocks(self.now_ms).wall.as_capture());
         }
     }
 
@@ -96,7 +91,7 @@ impl Tap {
     }
 
     fn watermark_ms(&self) -> u64 {
-        (self.pipe.feed.shared.state.lock().buffer.captured_us() - EPOCH_US) / MILLISECOND
+        (self.pipe.feed.shared.state.lock().buffer.captured() - EPOCH) / MILLISECOND
     }
 
     /// The first of a new link.
@@ -110,10 +105,10 @@ impl Tap {
 
     /// The span in milliseconds, whether it is lossy, and the packets of each batch that has left since the start.
     fn batches(&self) -> Vec<(u64, u64, bool, u32)> {
-        let ms = |time_us: CaptureTime| time_us.saturating_since(EPOCH_US) / MILLISECOND;
+        let ms = |time: CaptureTime| time.saturating_since(EPOCH) / MILLISECOND;
         let batch = |line: history::Line| match line.event {
-            Event::Pushed { from_us, to_us, lossy, slices, .. } if to_us > EPOCH_US => {
-                Some((ms(from_us), ms(to_us), lossy, slices.iter().map(|slice| slice.1).sum()))
+            Event::Pushed { from, to, lossy, slices, .. } if to > EPOCH => {
+                Some((ms(from), ms(to), lossy, slices.iter().map(|slice| slice.1).sum()))
             }
             _ => None,
         };
@@ -299,5 +294,5 @@ fn statistics_that_are_too_rare_are_waited_for_once_and_make_no_gap() {
 fn a_cards_heartbeats_ask_for_the_time_that_its_batches_wait_for_its_counters() {
     let mut tap = Tap::start(1);
     tap.pipe.feed.wait_for_counters(2500 * MILLISECOND);
-    assert_eq!(tap.heartbeat().source_delay_us, 2500 * MILLISECOND);
+    assert_eq!(tap.heartbeat().source_delay, 2500 * MILLISECOND);
 }

@@ -4,7 +4,7 @@ use std::os::unix::fs::MetadataExt;
 use std::path::Path;
 use std::time::{Duration, Instant};
 
-use crosstap_agent::{Fleet, wall_us};
+use crosstap_agent::{Fleet, wall_time};
 use crosstap_export::{Labels, decode_records, layout};
 use crosstap_local::{LocalCluster, Usage};
 use crosstap_sink::Sink;
@@ -24,10 +24,10 @@ pub struct Meter {
     peak: Peak,
 }
 
-/// At `wall_us`, the slowest tap had not passed `capture_us`.
+/// At `wall`, the slowest tap had not passed `capture`.
 struct Watermark {
-    wall_us: WallTime,
-    capture_us: CaptureTime,
+    wall: WallTime,
+    capture: CaptureTime,
 }
 
 /// The nodes' memory when they held the most connections.
@@ -70,14 +70,14 @@ impl Meter {
             node_cpu,
             idle_resident_bytes,
             last_status: Instant::now(),
-            watermarks: vec![Watermark { wall_us: wall_us(), capture_us: CaptureTime::ZERO }],
+            watermarks: vec![Watermark { wall: wall_time(), capture: CaptureTime::ZERO }],
             peak: Peak::default(),
         })
     }
 
     pub fn sample(&mut self, fleet: &Fleet, cluster: &mut LocalCluster) -> anyhow::Result<()> {
-        let wall_us = wall_us();
-        self.watermarks.extend(fleet.watermark_us().map(|capture_us| Watermark { wall_us, capture_us }));
+        let wall = wall_time();
+        self.watermarks.extend(fleet.watermark().map(|capture| Watermark { wall, capture }));
         if self.last_status.elapsed() < STATUS_INTERVAL {
             return Ok(());
         }
@@ -130,18 +130,18 @@ impl Run {
     /// The longest time from the slowest tap's watermark passing a record's last packet to the moment
     /// that the record's file got its name in the sink, which must be a directory.
     pub async fn worst_delay(&self, sink: &Sink) -> anyhow::Result<Duration> {
-        let (mut labels, mut worst_us) = (Labels::default(), Micros::ZERO);
+        let (mut labels, mut worst) = (Labels::default(), Micros::ZERO);
         for path in sink.list(layout::RECORDS).await? {
-            let mut oldest_us = CaptureTime::MAX;
+            let mut oldest = CaptureTime::MAX;
             decode_records(sink.get(&path).await?, &mut labels, |record| {
-                oldest_us = oldest_us.min(record.last_seen_us)
+                oldest = oldest.min(record.last_seen)
             })?;
             let file = Path::new(sink.address()).join(path).metadata()?;
-            let published_us =
+            let published =
                 WallTime::from_secs(file.ctime() as u64) + file.ctime_nsec() as u64 / 1000 * MICROSECOND;
-            let last_behind = self.watermarks.partition_point(|mark| mark.capture_us <= oldest_us) - 1;
-            worst_us = worst_us.max(published_us.saturating_since(self.watermarks[last_behind].wall_us));
+            let last_behind = self.watermarks.partition_point(|mark| mark.capture <= oldest) - 1;
+            worst = worst.max(published.saturating_since(self.watermarks[last_behind].wall));
         }
-        Ok(worst_us.to_duration())
+        Ok(worst.to_duration())
     }
 }

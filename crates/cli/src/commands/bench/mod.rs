@@ -78,7 +78,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     );
 
     let (mut meter, stop) = (Meter::start(&cluster)?, process::stop_flag()?);
-    let pace = (!args.flat_out).then(|| Pace::starting_at(profile.start_us()));
+    let pace = (!args.flat_out).then(|| Pace::starting_at(profile.start()));
     let taps = recordings
         .into_iter()
         .map(|(tap, recording)| (tap.name, Source::recorded(recording, pace, Faults::default())));

@@ -85,10 +85,10 @@ fn loss_a_dead_link_and_delay_show_within_30_s_while_other_taps_fail() {
         scope.spawn(|| keep_overflowing(&mut taps[1], &flooded, &switches));
         spoil_links(&rig, &switches);
         switches.stop.store(true, Relaxed);
-        let (stop_us, (truths, delays)) = (capture_now(), running.join().unwrap());
+        let (stop, (truths, delays)) = (capture_now(), running.join().unwrap());
         check_counts(&rig, &truths);
         check_places(&rig, &delays);
-        check_other_taps(&rig, stop_us);
+        check_other_taps(&rig, stop);
     });
 }
 
@@ -137,7 +137,7 @@ fn spoil_links(rig: &Rig, switches: &Switches) {
         thread::sleep(Duration::from_millis(300));
     }
     switches.faults.store(true, Relaxed);
-    let (began, fault_us) = (Instant::now(), capture_now());
+    let (began, fault) = (Instant::now(), capture_now());
     let mut unseen: Vec<_> = ROUTES
         .iter()
         .filter(|route| !matches!(route.fault, Fault::None | Fault::DarkMirror | Fault::Drain { .. }))
@@ -145,7 +145,7 @@ fn spoil_links(rig: &Rig, switches: &Switches) {
     while !unseen.is_empty() {
         thread::sleep(Duration::from_secs(1));
         unseen.retain(|route| {
-            let (has_shown, elapsed) = (has_shown(rig, route, fault_us), began.elapsed());
+            let (has_shown, elapsed) = (has_shown(rig, route, fault), began.elapsed());
             assert!(elapsed < DEADLINE, "{route:?} shows too late: {:#?}", minutes(rig, "loss", route));
             if has_shown {
                 eprintln!("{}: shown after {elapsed:.1?}", route.tap);
@@ -157,11 +157,11 @@ fn spoil_links(rig: &Rig, switches: &Switches) {
 }
 
 /// Whether the row of the minute in which the fault began shows it.
-fn has_shown(rig: &Rig, route: &Route, fault_us: CaptureTime) -> bool {
+fn has_shown(rig: &Rig, route: &Route, fault: CaptureTime) -> bool {
     let kind = if route.fault == Fault::Delay { "rtt" } else { "loss" };
-    minutes(rig, kind, route).get(&time(fault_us.floor(MINUTE))).is_some_and(|row| match route.fault {
+    minutes(rig, kind, route).get(&time(fault.floor(MINUTE))).is_some_and(|row| match route.fault {
         Fault::Dead | Fault::Failover => {
-            (0..=2).any(|late| row["dead_since"] == time(fault_us.floor(SECOND) + SECOND - late * SECOND))
+            (0..=2).any(|late| row["dead_since"] == time(fault.floor(SECOND) + SECOND - late * SECOND))
         }
         Fault::Delay => number(row, "delay_max_us") >= EXTRA_DELAY.as_micros() as f64,
         _ => number(row, "lost_between_taps") > 0.0,
@@ -215,21 +215,18 @@ fn is_slow(row: &Row) -> bool {
 }
 
 /// The report's extremes are times that packets really took, and a link is slow only if it really was.
-fn check_delay(row: &Row, delays_us: &[RangeInclusive<Micros>]) {
-    let [min_us, mean_us, max_us] = ["delay_min_us", "delay_mean_us", "delay_max_us"]
+fn check_delay(row: &Row, delays: &[RangeInclusive<Micros>]) {
+    let [min, mean, max] = ["delay_min_us", "delay_mean_us", "delay_max_us"]
         .map(|column| Micros::from_micros(number(row, column) as u64));
-    let true_mean_us = delays_us.iter().map(|bounds| *bounds.end()).sum::<Micros>() / delays_us.len() as u64;
-    eprintln!(
-        "{}: delay {min_us:?} to {max_us:?}, mean {mean_us:?}, truly {true_mean_us:?}",
-        row["downstream_tap"]
-    );
-    let is_true = |us| delays_us.iter().any(|bounds| bounds.contains(&us));
-    assert!(is_true(min_us) && is_true(max_us), "no packet took so long: {row:#?}");
-    assert!((min_us..=max_us).contains(&mean_us), "{row:#?}");
+    let true_mean = delays.iter().map(|bounds| *bounds.end()).sum::<Micros>() / delays.len() as u64;
+    eprintln!("{}: delay {min:?} to {max:?}, mean {mean:?}, truly {true_mean:?}", row["downstream_tap"]);
+    let is_true = |duration| delays.iter().any(|bounds| bounds.contains(&duration));
+    assert!(is_true(min) && is_true(max), "no packet took so long: {row:#?}");
+    assert!((min..=max).contains(&mean), "{row:#?}");
     let route = ROUTES.iter().find(|route| route.tap == row["downstream_tap"]);
     // A transfer is timed once in 10 s, so one late packet, which is its maximum, can make its mean.
     let may_be_slow = route.is_some_and(|route| route.load == Load::OneTransfer)
-        || true_mean_us > Micros::from_duration(EXTRA_DELAY) / 8;
+        || true_mean > Micros::from_duration(EXTRA_DELAY) / 8;
     match route.is_some_and(|route| route.fault == Fault::Delay) {
         true => assert!(is_slow(row), "it shows no delay: {row:#?}"),
         false => assert!(!is_slow(row) || may_be_slow, "it shows a delay: {row:#?}"),
@@ -237,10 +234,10 @@ fn check_delay(row: &Row, delays_us: &[RangeInclusive<Micros>]) {
 }
 
 /// They really were failing until the faults ended, and no other was.
-fn check_other_taps(rig: &Rig, stop_us: CaptureTime) {
+fn check_other_taps(rig: &Rig, stop: CaptureTime) {
     let gaps = report(&rig.sink(), "gaps");
     for before_end in [2 * OVERFLOW_EVERY, DEADLINE] {
-        let since = time(stop_us - Micros::from_duration(before_end));
+        let since = time(stop - Micros::from_duration(before_end));
         let failing: BTreeSet<_> =
             gaps.iter().filter(|gap| gap["to"] > since).map(|gap| &*gap["tap"]).collect();
         assert_eq!(failing, ["dead", "down", "dropping"].into(), "since {since}: {gaps:#?}");
@@ -296,6 +293,6 @@ fn number(row: &Row, column: &str) -> f64 {
     row[column].parse().unwrap_or(0.0)
 }
 
-fn time(time_us: CaptureTime) -> String {
-    serde_json::to_value(Value::Time(time_us)).unwrap().as_str().unwrap().to_owned()
+fn time(time: CaptureTime) -> String {
+    serde_json::to_value(Value::Time(time)).unwrap().as_str().unwrap().to_owned()
 }

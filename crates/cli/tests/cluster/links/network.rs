@@ -198,7 +198,7 @@ impl Network {
                 let index = usize::from(packet[SOURCE_AT + 2]);
                 let (route, (segments, queue)) = (&self.routes[index], &mut links[index]);
                 let (fault, has_data) = (fault_of(route), packet.len() > HEADER_BYTES);
-                let entered_us = send_timed(&self.core, &packet);
+                let entered = send_timed(&self.core, &packet);
                 *segments += u64::from(has_data);
                 let backup = ("backup", &self.backup);
                 let far_tap = match fault {
@@ -215,16 +215,16 @@ impl Network {
                 if !is_lost {
                     pass_router(&mut packet);
                     let extra = if fault == Fault::Delay { EXTRA_DELAY } else { Duration::ZERO };
-                    queue.push_back((Instant::now() + LINK_DELAY + extra, far_tap, entered_us, packet));
+                    queue.push_back((Instant::now() + LINK_DELAY + extra, far_tap, entered, packet));
                 }
             }
             for (_, queue) in &mut links {
                 while queue.front().is_some_and(|(due, ..)| *due <= Instant::now()) {
-                    let (_, far_tap, entered_us, packet) = queue.pop_front().unwrap();
+                    let (_, far_tap, entered, packet) = queue.pop_front().unwrap();
                     if let Some((name, mirror)) = far_tap {
-                        let left_us = send_timed(mirror, &packet);
-                        let least_us = left_us.start().saturating_since(*entered_us.end());
-                        delays.entry(name).or_default().push(least_us..=*left_us.end() - *entered_us.start());
+                        let left = send_timed(mirror, &packet);
+                        let least = left.start().saturating_since(*entered.end());
+                        delays.entry(name).or_default().push(least..=*left.end() - *entered.start());
                     }
                     if !has_vanished(&packet[DESTINATION_AT..]) {
                         send(clients, &packet);
@@ -322,9 +322,9 @@ pub fn send(mut wire: &File, packet: &[u8]) {
 
 /// Gives the time within which the kernel stamped the packet.
 fn send_timed(wire: &File, packet: &[u8]) -> RangeInclusive<CaptureTime> {
-    let before_us = capture_now();
+    let before = capture_now();
     send(wire, packet);
-    before_us..=capture_now()
+    before..=capture_now()
 }
 
 /// Takes one off the TTL, and updates the header's checksum (RFC 1624).

@@ -46,9 +46,9 @@ struct Captures {
     /// This tap's file is cut short at this time.
     cut: Option<(&'static str, CaptureTime)>,
     /// The taps are on one switch, and b's clock is ahead by this.
-    switched_offset_us: Option<SignedMicros>,
+    switched_offset: Option<SignedMicros>,
     /// From this time on, packets take longer to reach b.
-    slow_from_us: Option<CaptureTime>,
+    slow_from: Option<CaptureTime>,
     has_one_client: bool,
     clients: u16,
     ip_id: u16,
@@ -58,12 +58,12 @@ struct Captures {
 struct Flow<'a> {
     captures: &'a mut Captures,
     ends: [Address; 2],
-    now_us: CaptureTime,
+    now: CaptureTime,
 }
 
 impl Flow<'_> {
     fn at(&mut self, second: u32) -> &mut Self {
-        self.now_us = CaptureTime::from_secs(second.into()) + 100 * MILLISECOND;
+        self.now = CaptureTime::from_secs(second.into()) + 100 * MILLISECOND;
         self
     }
 
@@ -87,17 +87,17 @@ impl Flow<'_> {
         for (tap, hops) in route.iter().zip(0..) {
             let sizes = [0x4500, 40 + len, self.captures.ip_id, 0].map(u16::to_be_bytes);
             let (ports, numbers) = ([from.1, to.1].map(u16::to_be_bytes), numbers.map(u32::to_be_bytes));
-            let ttl = if self.captures.switched_offset_us.is_some() { 60 } else { 60 - hops };
+            let ttl = if self.captures.switched_offset.is_some() { 60 } else { 60 - hops };
             let ip = [sizes.as_flattened(), &[ttl, 6, 0, 0], &from.0, &to.0].concat();
             let tcp =
                 [ports.as_flattened(), numbers.as_flattened(), &[0x50, flags, 1, 0, 0, 0, 0, 0]].concat();
             let is_slow =
-                *tap == "b" && self.captures.slow_from_us.is_some_and(|from_us| self.now_us >= from_us);
-            self.now_us +=
+                *tap == "b" && self.captures.slow_from.is_some_and(|from_time| self.now >= from_time);
+            self.now +=
                 2 * MILLISECOND + if is_slow { Micros::from_duration(EXTRA_DELAY) } else { Micros::ZERO };
-            let offset_us = self.captures.switched_offset_us.filter(|_| *tap == "b").unwrap_or_default();
-            let time_us = self.now_us.saturating_add_signed(offset_us);
-            self.captures.packets.entry(tap).or_default().push((time_us, [ip, tcp].concat()));
+            let offset = self.captures.switched_offset.filter(|_| *tap == "b").unwrap_or_default();
+            let time = self.now.saturating_add_signed(offset);
+            self.captures.packets.entry(tap).or_default().push((time, [ip, tcp].concat()));
         }
         self
     }
@@ -162,7 +162,7 @@ impl Captures {
         let mut flow = Flow {
             ends: [([10, 1, high, low], 10_000 + self.clients), server],
             captures: self,
-            now_us: CaptureTime::ZERO,
+            now: CaptureTime::ZERO,
         };
         flow.at(second);
         flow
@@ -213,16 +213,16 @@ impl Captures {
         for (tap, packets) in &mut self.packets {
             packets.sort();
             let mut bytes = PCAP_HEADER.map(u32::to_le_bytes).concat();
-            for (time_us, packet) in packets {
+            for (time, packet) in packets {
                 let len = u16::from_be_bytes([packet[2], packet[3]]).into();
                 let head = [
-                    START_S + time_us.since_zero().as_secs() as u32,
-                    (time_us.since_zero() % SECOND).as_narrow(),
+                    START_S + time.since_zero().as_secs() as u32,
+                    (time.since_zero() % SECOND).as_narrow(),
                     40,
                     len,
                 ];
                 bytes.extend(head.map(u32::to_le_bytes).as_flattened().iter().chain(&*packet));
-                if self.cut.is_some_and(|cut| cut.0 == *tap && cut.1 <= *time_us) {
+                if self.cut.is_some_and(|cut| cut.0 == *tap && cut.1 <= *time) {
                     bytes.pop();
                     break;
                 }
@@ -322,7 +322,7 @@ fn a_links_rate_of_loss_is_of_its_segments_however_many_bare_acks_cross_it() {
         for index in 0..99 {
             flow.at(31 + index);
             if index == 50 {
-                flow.server(&["a"], ACK, 1 + 100 * index, uploaded, 100).now_us += 300 * MILLISECOND;
+                flow.server(&["a"], ACK, 1 + 100 * index, uploaded, 100).now += 300 * MILLISECOND;
             }
             flow.server(BACK.s2c, ACK, 1 + 100 * index, uploaded, 100).client(
                 BACK.c2s,
@@ -508,14 +508,14 @@ fn a_gap_of_the_far_tap_hides_neither_loss_nor_death_and_makes_up_neither() {
 #[test]
 fn between_taps_with_equal_ttls_the_rate_does_not_depend_on_the_clocks() {
     for routes in [BACK, Routes { c2s: &["b", "a"], ..BACK }] {
-        for offset_us in [0, -3, 3].map(SignedMicros::from_millis) {
-            let mut captures = Captures { switched_offset_us: Some(offset_us), ..Captures::new() };
+        for offset in [0, -3, 3].map(SignedMicros::from_millis) {
+            let mut captures = Captures { switched_offset: Some(offset), ..Captures::new() };
             (0..4).for_each(|_| _ = captures.transfer(30..39, routes));
             captures.transfer(30..33, routes).retry([34], &["a"], 3).segments(35..41, routes, 3);
             assert_eq!(
                 links(&captures.analyze(), "loss", "packets"),
                 ["a>b 51"],
-                "{:?} {offset_us:?}",
+                "{:?} {offset:?}",
                 routes.c2s
             );
         }
@@ -530,7 +530,7 @@ fn each_link_of_a_series_has_its_packets_and_its_loss_in_their_minute() {
         flow.at(second);
         if (71..76).contains(&second) || second == 130 {
             flow.server(if second == 130 { &["a"] } else { &["a", "b"] }, ACK, 1 + 100 * index, 1, 100)
-                .now_us += 700 * MILLISECOND;
+                .now += 700 * MILLISECOND;
         }
         flow.segment(routes, index);
     }
@@ -548,8 +548,8 @@ fn each_link_of_a_series_has_its_packets_and_its_loss_in_their_minute() {
 #[test]
 fn of_all_routes_only_those_with_a_delay_are_slow() {
     let slow = ROUTES.iter().filter(|route| {
-        let slow_from_us = (route.fault == Fault::Delay).then_some(CaptureTime::from_secs(95));
-        let mut captures = Captures { slow_from_us, ..Captures::new() };
+        let slow_from = (route.fault == Fault::Delay).then_some(CaptureTime::from_secs(95));
+        let mut captures = Captures { slow_from, ..Captures::new() };
         let later = match route.fault {
             Fault::DarkMirror | Fault::Drain { to_backup: false } => DETOURS[1],
             Fault::Failover | Fault::Drain { to_backup: true } => DETOURS[0],

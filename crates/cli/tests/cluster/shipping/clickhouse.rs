@@ -16,7 +16,7 @@ fn varied_source() -> Source {
     let mut source = Source::new();
     let released = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats/v3/cluster/records/.");
     succeed(Command::new("cp").arg("-r").arg(released).arg(source.sink()));
-    source.maker.spacing_us = 100 * MILLISECOND;
+    source.maker.spacing = 100 * MILLISECOND;
     source.add("two-days", 600);
     let mut awkward = crosstap_testkit::awkward_records(20);
     awkward[1].client = "[::ffff:192.0.2.1]:7".parse().unwrap();
@@ -122,7 +122,7 @@ fn a_table_keeps_its_retention_and_is_searched_through_its_pseudonyms() {
     let (mut source, table) = (Source::new(), server.table("records"));
     let key = format!("--pseudonym-key {}", source.write("key", KEY));
     let mut add_and_ship = |age_days: u64, options: &str| {
-        source.maker.time_us = capture_now() - age_days * DAY;
+        source.maker.time = capture_now() - age_days * DAY;
         let mut record = source.maker.next().unwrap();
         (record.client, record.server) = ("192.0.2.1:5".parse().unwrap(), "10.0.0.1:22".parse().unwrap());
         source.publish(&format!("age-{age_days}"), &[record]);

@@ -8,7 +8,7 @@ use rand::prelude::*;
 use serde_json::Value;
 
 use super::servers::{ClickHouse, Kafka};
-use super::source::{START_US, Source, look_up};
+use super::source::{START, Source, look_up};
 use super::{KEY, assert_same_lines, json_lines, wait_for};
 use crate::harness::{Job, succeed};
 
@@ -24,7 +24,7 @@ fn ship_through_kills(source: &mut Source, options: &str, mut kill_target: impl 
     for round in 0..rounds {
         let receipts = source.receipts();
         for file in 0..FILES_IN_A_ROUND {
-            source.maker.time_us = START_US + rng.random_range(0..5) * MINUTE;
+            source.maker.time = START + rng.random_range(0..5) * MINUTE;
             let records = Vec::from_iter(source.maker.by_ref().take(rng.random_range(1..400)));
             for _ in 0..rng.random_range(1..=2) {
                 source.publish(&format!("n-{round}-{file}"), &records);

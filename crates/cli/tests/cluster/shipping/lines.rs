@@ -7,7 +7,7 @@ use crosstap_timing::HOUR;
 use rustix::process::{Pid, Signal, kill_process};
 use serde_json::Value;
 
-use super::source::{START_US, Source, look_up};
+use super::source::{START, Source, look_up};
 use super::{KEY, assert_same_lines, fetch, json_lines, wait_for};
 use crate::harness::{Job, fail_with, succeed};
 
@@ -18,7 +18,7 @@ fn a_follower_prints_each_file_once_though_it_comes_late_or_twice_and_the_next_r
     let mut follower = Job::start(&mut source.ship("--to -"));
     wait_for("the first file", || (source.receipts() == 1).then_some(()));
     std::fs::write(&first, std::fs::read(&first).unwrap()).unwrap();
-    source.maker.time_us = START_US - 2 * HOUR;
+    source.maker.time = START - 2 * HOUR;
     source.add("late", 10);
     wait_for("the late file", || (source.receipts() == 2).then_some(()));
     follower.terminate();
@@ -86,7 +86,7 @@ fn a_single_pass_that_is_stopped_finishes_its_file_and_fails() {
 fn the_start_is_remembered_and_only_moves_back() {
     let mut source = Source::new();
     for (hour, count) in [(0, 1), (2, 2), (4, 4)] {
-        source.maker.time_us = START_US + hour * HOUR;
+        source.maker.time = START + hour * HOUR;
         source.add(&format!("hour-{hour}"), count);
     }
     let shipped = |source: &Source, from: &str| {

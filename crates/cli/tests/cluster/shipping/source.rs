@@ -16,7 +16,7 @@ use crate::harness::{block_on, crosstap, open, succeed};
 /// A tap's name that would break a query if it were pasted in.
 pub const AWKWARD_TAP: &str = r"a'?\{é}`--";
 /// 2026-01-01 23:59:30
-pub const START_US: CaptureTime = CaptureTime::from_secs(1_767_311_970);
+pub const START: CaptureTime = CaptureTime::from_secs(1_767_311_970);
 
 pub struct Source {
     dir: TempDir,
@@ -29,7 +29,7 @@ impl Source {
         let mut taps = RecordMaker::new(0, 300).tap_names_and_sites();
         taps[2].0 = AWKWARD_TAP.into();
         let mut maker = RecordMaker::new(1, 5);
-        (maker.time_us, maker.partial, maker.unanswered) = (START_US, 0.2, 0.3);
+        (maker.time, maker.partial, maker.unanswered) = (START, 0.2, 0.3);
         let dir = TempDir::new().unwrap();
         std::fs::create_dir_all(dir.path().join("sink/connections")).unwrap();
         Source { dir, labels: Arc::new(Labels::new(taps, PrefixGroups::default())), maker }

@@ -9,7 +9,7 @@ use tempfile::TempDir;
 
 use crate::harness::crosstap;
 
-pub const START_US: CaptureTime = CaptureTime::from_secs(1_700_000_000);
+pub const START: CaptureTime = CaptureTime::from_secs(1_700_000_000);
 pub const TCP: u8 = 6;
 pub const UDP: u8 = 17;
 pub const GRE: u8 = 47;
@@ -59,8 +59,8 @@ impl Setting {
     }
 
     /// A download of so many flights, 42 ms apart. Each packet comes with whether the client sent it. All times are
-    /// multiples of 100 µs from `start_us`.
-    pub fn download(self, port: u16, start_us: Micros, flights: u32) -> Vec<(bool, Frame)> {
+    /// multiples of 100 µs from `start`.
+    pub fn download(self, port: u16, start: Micros, flights: u32) -> Vec<(bool, Frame)> {
         const SYN: u8 = 0x02;
         const ACK: u8 = 0x10;
         const FIN: u8 = 0x11;
@@ -84,7 +84,7 @@ impl Setting {
             if !self.is_v6 {
                 packet[4..6].copy_from_slice(&(1 + packets.len() as u16).to_be_bytes());
             }
-            packets.push((is_clients, (start_us + Micros::from_micros(time_us), packet)));
+            packets.push((is_clients, (start + Micros::from_micros(time_us), packet)));
         };
         send(0, true, SYN, 0);
         send(24_000, false, SYN | ACK, 0);
@@ -107,10 +107,10 @@ impl Setting {
             let seen = packets
                 .iter()
                 .filter(|(is_clients, _)| self.layout != Layout::Split || *is_clients == is_first);
-            sorted(seen.cloned().map(|(is_clients, (time_us, mut packet))| {
+            sorted(seen.cloned().map(|(is_clients, (time, mut packet))| {
                 let is_later = self.layout == Layout::Series && is_clients != is_first;
                 packet[if self.is_v6 { 7 } else { 8 }] -= u8::from(is_later);
-                (time_us + u64::from(is_later) * MILLISECOND, packet)
+                (time + u64::from(is_later) * MILLISECOND, packet)
             }))
         };
         if self.layout == Layout::OneTap { vec![tap(true)] } else { vec![tap(true), tap(false)] }
@@ -119,12 +119,12 @@ impl Setting {
 
 pub fn sorted(frames: impl IntoIterator<Item = Frame>) -> Vec<Frame> {
     let mut frames = Vec::from_iter(frames);
-    frames.sort_by_key(|&(time_us, _)| time_us);
+    frames.sort_by_key(|&(time, _)| time);
     frames
 }
 
 pub fn wrapped(frames: &[Frame], wrap: impl Fn(&[u8]) -> Vec<u8>) -> Vec<Frame> {
-    frames.iter().map(|(time_us, packet)| (*time_us, wrap(packet))).collect()
+    frames.iter().map(|(time, packet)| (*time, wrap(packet))).collect()
 }
 
 pub fn ip(ends: Ends, protocol: u8, payload: &[u8]) -> Vec<u8> {
@@ -161,10 +161,10 @@ pub fn gre(ends: Ends, header: &[u8], packet: &[u8]) -> Vec<u8> {
 }
 
 /// One record of a pcap. A packet may be shorter than its header says.
-pub fn pcap_record(time_us: CaptureTime, frame: &[u8], wire_len: usize) -> Vec<u8> {
+pub fn pcap_record(time: CaptureTime, frame: &[u8], wire_len: usize) -> Vec<u8> {
     let words = [
-        time_us.since_zero().as_secs(),
-        (time_us.since_zero() % SECOND).as_micros(),
+        time.since_zero().as_secs(),
+        (time.since_zero() % SECOND).as_micros(),
         frame.len() as u64,
         wire_len as u64,
     ];
@@ -182,10 +182,10 @@ impl Captures {
         let (dir, mut files) = (TempDir::new().unwrap(), String::new());
         for (name, frames) in ('a'..).zip(taps) {
             let mut file = [0xa1b2_c3d4, 0x0004_0002, 0, 0, 9999, 1].map(u32::to_le_bytes).concat();
-            for (time_us, packet) in frames {
+            for (time, packet) in frames {
                 let (at, uncounted) = if packet[0] >> 4 == 4 { (2, 0) } else { (4, 40) };
                 let len = uncounted + usize::from(u16::from_be_bytes([packet[at], packet[at + 1]]));
-                file.extend(pcap_record(START_US + *time_us, &ethernet(packet), 14 + len));
+                file.extend(pcap_record(START + *time, &ethernet(packet), 14 + len));
             }
             std::fs::write(dir.path().join(format!("{name}.pcap")), file).unwrap();
             files += &format!(" {}/{name}.pcap", dir.path().display());

@@ -19,7 +19,7 @@ fn link(setting: Setting, seconds: &[Range<u64>]) -> Vec<Frame> {
     let packets =
         Vec::from_iter((0..220).flat_map(|at| setting.download(at, u64::from(at) * 50 * MILLISECOND, 20)));
     let mut frames = setting.taps(&packets).remove(0);
-    frames.retain(|&(time_us, _)| seconds.iter().any(|span| span.contains(&(time_us / SECOND))));
+    frames.retain(|&(time, _)| seconds.iter().any(|span| span.contains(&(time / SECOND))));
     frames
 }
 
@@ -27,10 +27,8 @@ fn mirrored(setting: Setting, wrap: Wrap, seconds: &[Range<u64>]) -> Vec<Frame> 
     wrapped(&link(setting, seconds), |packet| wrap(setting, packet))
 }
 
-fn repeated(packet: Vec<u8>, span_us: Range<Micros>, every_us: Micros) -> Vec<Frame> {
-    (0..(span_us.end - span_us.start).div_ceil(every_us))
-        .map(|at| (span_us.start + at * every_us, packet.clone()))
-        .collect()
+fn repeated(packet: Vec<u8>, span: Range<Micros>, every: Micros) -> Vec<Frame> {
+    (0..(span.end - span.start).div_ceil(every)).map(|at| (span.start + at * every, packet.clone())).collect()
 }
 
 /// The host is the tunnel's end if its number is 2.
@@ -49,10 +47,10 @@ fn has_gap(parts: &[&[Frame]]) -> bool {
 fn a_hosts_tcp_from_any_address_and_beside_any_tunnel_does_not_end_its_mirrors_gap() {
     for setting in Setting::all().filter(|setting| setting.layout == Layout::OneTap) {
         for (at, wrap) in [ERSPAN, VXLAN, PLAIN_GRE].into_iter().enumerate() {
-            for (host, every_us) in [(2, SECOND / 2), (7, SECOND / 2), (7, 2 * MILLISECOND)] {
-                let own = repeated(ssh(setting, host), Micros::ZERO..20 * SECOND, every_us);
+            for (host, every) in [(2, SECOND / 2), (7, SECOND / 2), (7, 2 * MILLISECOND)] {
+                let own = repeated(ssh(setting, host), Micros::ZERO..20 * SECOND, every);
                 let is_dark = |seconds: &[Range<u64>]| has_gap(&[&mirrored(setting, wrap, seconds), &own]);
-                let case = format!("{setting:?}, tunnel {at}, host {host} every {every_us:?}");
+                let case = format!("{setting:?}, tunnel {at}, host {host} every {every:?}");
                 assert!(is_dark(&[0..4, 9..20]), "the host's own TCP passes for the mirror: {case}");
                 assert!(is_dark(&[0..4, 6..20]), "it hides a short darkness: {case}");
                 assert!(is_dark(&[0..2, 2..4]), "it hides a lasting one: {case}");
@@ -66,7 +64,7 @@ fn a_hosts_tcp_from_any_address_and_beside_any_tunnel_does_not_end_its_mirrors_g
 fn a_hosts_tcp_does_not_end_the_gap_of_a_mirror_that_is_steady_only_by_its_udp() {
     // Its TCP pauses for half of every second.
     let mut frames = link(SETTING, &[0..6, 10..20]);
-    frames.retain(|&(time_us, _)| time_us % SECOND > SECOND / 2);
+    frames.retain(|&(time, _)| time % SECOND > SECOND / 2);
     let dns = udp(SETTING.ends([10, 53]), [40_000, 53], &[0; 30]);
     frames.extend(
         [Micros::ZERO..6 * SECOND, 10 * SECOND..12 * SECOND]

@@ -143,8 +143,8 @@ fn an_attempt_that_shows_only_its_answer_is_marked_and_one_without_an_answer_is_
         let [answered, unanswered] = [1, 2].map(|port| setting.download(port, SECOND, 0));
         packets.extend([answered[1].clone(), unanswered[0].clone()]);
         let mut taps = setting.taps(&packets);
-        let (time_us, syn) = &answered[0].1;
-        taps[0] = sorted([taps[0].clone(), vec![(*time_us, vxlan(setting.carrier(), 4789, syn))]].concat());
+        let (time, syn) = &answered[0].1;
+        taps[0] = sorted([taps[0].clone(), vec![(*time, vxlan(setting.carrier(), 4789, syn))]].concat());
         let records = Captures::of(&taps).records("");
         let partial = records.iter().filter(|record| record["partial"] == true);
         assert_eq!(

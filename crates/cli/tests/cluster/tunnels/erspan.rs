@@ -35,19 +35,19 @@ const TYPE_II: Session = Session { id: 1, number: Some(|at| (at as u32).wrapping
 
 impl Session {
     /// The frames as they arrive, each after the delay for its place.
-    fn carry(self, ends: Ends, frames: &[Frame], delay_us: impl Fn(usize) -> Option<Micros>) -> Vec<Frame> {
-        sorted(frames.iter().enumerate().filter_map(|(at, (time_us, packet))| {
+    fn carry(self, ends: Ends, frames: &[Frame], delay: impl Fn(usize) -> Option<Micros>) -> Vec<Frame> {
+        sorted(frames.iter().enumerate().filter_map(|(at, (time, packet))| {
             let kind = if self.clock.is_some() { 0x22eb } else { 0x88be };
             let mut words = vec![u32::from(self.number.is_some()) << 28 | kind];
             words.extend(self.number.map(|number| number(at)));
             words.extend(match self.clock {
                 Some((unit, read)) => {
-                    vec![2 << 28 | u32::from(self.id), read(time_us.as_micros()), u32::from(unit) << 1]
+                    vec![2 << 28 | u32::from(self.id), read(time.as_micros()), u32::from(unit) << 1]
                 }
                 None => vec![1 << 28 | u32::from(self.id), 0],
             });
             let header = Vec::from_iter(words.into_iter().flat_map(u32::to_be_bytes));
-            Some((*time_us + delay_us(at)?, gre(ends, &header, packet)))
+            Some((*time + delay(at)?, gre(ends, &header, packet)))
         }))
     }
 }
@@ -159,9 +159,9 @@ fn each_session_has_its_own_numbers_and_clock() {
 #[test]
 fn a_number_that_never_comes_or_comes_far_too_late_is_a_gap_and_so_is_a_new_count() {
     for setting in Setting::all() {
-        let [lost, late] = [None, Some(SECOND)].map(|delay_us| {
+        let [lost, late] = [None, Some(SECOND)].map(|delay| {
             both(setting, 60, |ends, frames| {
-                TYPE_II.carry(ends, frames, |at| if at == 9 { delay_us } else { Some(Micros::ZERO) })
+                TYPE_II.carry(ends, frames, |at| if at == 9 { delay } else { Some(Micros::ZERO) })
             })
         });
         let restarting = Session { number: Some(|at| at as u32 % 50), ..TYPE_II };
@@ -222,12 +222,11 @@ fn a_cluster_makes_the_same_of_a_mirror_in_files_and_from_a_live_tap() {
     let mut rig = Rig::start(1, &["a"], Duration::from_secs(4));
     let (_tap, mut pipe) =
         LivePipe::start(&mut rig.command("tap --name a --read - --live --tunnel-ends 192.0.2.0/30"));
-    rig.cluster.wait_for("hear the tap", LIMIT, |status| status.taps[0].watermark_us.is_some()).unwrap();
+    rig.cluster.wait_for("hear the tap", LIMIT, |status| status.taps[0].watermark.is_some()).unwrap();
     let frames = carry(&Setting::PLAIN.taps(&setting.download(1, Micros::ZERO, 2))[0]);
     // The frames go in one write, and lie just ahead, so that a busy machine cannot make them late.
-    let start_us = capture_now();
-    let records =
-        frames.iter().flat_map(|(time_us, packet)| pcap_record(start_us + *time_us, packet, packet.len()));
+    let start = capture_now();
+    let records = frames.iter().flat_map(|(time, packet)| pcap_record(start + *time, packet, packet.len()));
     pipe.write_all(&Vec::from_iter(records)).unwrap();
     let records = rig.wait_for_export(frames.len() as u64);
     assert_eq!((records.len(), records[0].s2c.reordered, records[0].s2c.bytes), (1, Some(0), 1000));

@@ -1,6 +1,6 @@
 //! What the live taps' heartbeats say of the backlog.
 
-use crosstap_timing::{CaptureTime, LONG_WAIT_US, Micros, SteadyTime};
+use crosstap_timing::{CaptureTime, LONG_WAIT, Micros, SteadyTime};
 
 use crate::lateness::LagTracker;
 use crate::state::ClusterState;
@@ -9,28 +9,28 @@ use crate::state::ClusterState;
 #[derive(Clone, Copy)]
 pub(crate) struct Feeds {
     /// How far all of them have captured.
-    pub(super) captured_us: CaptureTime,
+    pub(super) captured: CaptureTime,
     pub(super) fullest_percent: u8,
     /// How far the last watermark trails the median one.
-    pub(super) straggles_us: Micros,
+    pub(super) straggles: Micros,
 }
 
 impl Feeds {
     /// `None` if there is no such tap, or one of them is silent. A backlog then says nothing of the nodes.
     pub fn of(cluster: &ClusterState, lags: &LagTracker, now: SteadyTime) -> Option<Feeds> {
-        let highest_us = cluster.highest_position_us();
-        let awaited =
-            cluster.taps.iter().enumerate().filter(|&(id, tap)| {
-                tap.is_live() && !tap.is_given_up(lags.of(id).watermark_us(), highest_us)
-            });
-        let heard =
-            |(id, _)| lags.of(id).last_heartbeat().filter(|_| lags.silence_us(id, now) <= LONG_WAIT_US);
+        let highest = cluster.highest_position();
+        let awaited = cluster
+            .taps
+            .iter()
+            .enumerate()
+            .filter(|&(id, tap)| tap.is_live() && !tap.is_given_up(lags.of(id).watermark(), highest));
+        let heard = |(id, _)| lags.of(id).last_heartbeat().filter(|_| lags.silence(id, now) <= LONG_WAIT);
         let beats: Vec<_> = awaited.map(heard).collect::<Option<_>>()?;
-        let watermarks_us = || beats.iter().map(|beat| beat.watermark_us);
+        let watermarks = || beats.iter().map(|beat| beat.watermark);
         Some(Feeds {
-            captured_us: beats.iter().map(|beat| beat.buffer.captured_us).min()?,
+            captured: beats.iter().map(|beat| beat.buffer.captured).min()?,
             fullest_percent: beats.iter().map(|beat| beat.buffer.full_percent).max()?,
-            straggles_us: crate::median(watermarks_us())? - watermarks_us().min()?,
+            straggles: crate::median(watermarks())? - watermarks().min()?,
         })
     }
 }

@@ -41,14 +41,14 @@ impl Model {
         for second in seconds {
             let speed = f64::from(SHARDS) / f64::from(self.cluster.unpaused_shards()) / load;
             self.position_s = (self.position_s + speed).min(second as f64);
-            let position_us = CaptureTime::from_micros((self.position_s * 1e6) as u64);
+            let position = CaptureTime::from_micros((self.position_s * 1e6) as u64);
             let backlog_s = second as f64 - self.position_s;
-            self.cluster.shards.iter_mut().for_each(|shard| Arc::make_mut(shard).position_us = position_us);
+            self.cluster.shards.iter_mut().for_each(|shard| Arc::make_mut(shard).position = position);
             let feeds = Feeds {
-                captured_us: CaptureTime::from_secs(second),
+                captured: CaptureTime::from_secs(second),
                 fullest_percent: (backlog_s / 1.2).min(100.0) as u8,
-                straggles_us: if self.straggles {
-                    CaptureTime::from_secs(second) - position_us
+                straggles: if self.straggles {
+                    CaptureTime::from_secs(second) - position
                 } else {
                     Micros::ZERO
                 },

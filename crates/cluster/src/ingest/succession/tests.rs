@@ -4,7 +4,7 @@ use crosstap_export::PrefixGroups;
 use crosstap_protocol::ids::NodeId;
 use crosstap_protocol::messages::{FeedEnd, Hello, NodeAddress};
 use crosstap_protocol::tap_buffer::{Capacity, TapBuffer};
-use crosstap_timing::{CaptureTime, DEFAULT_FAILURE_TIMEOUT_US, SECOND, SteadyTime, TICK_US};
+use crosstap_timing::{CaptureTime, DEFAULT_FAILURE_TIMEOUT, SECOND, SteadyTime, TICK};
 
 use crate::node::{Input, LinkId, Node, Output};
 use crate::settings::Tuning;
@@ -23,12 +23,12 @@ struct Case {
 fn start_node(now: SteadyTime) -> Node {
     let mut cluster = ClusterState::sample(&[CaptureTime::from_secs(1)]);
     cluster.change_tap_now(0, TapChange::Register { feed: 2, live: false });
-    let end = FeedEnd { until_us: CaptureTime::from_secs(99), broken: false, missing_from_us: None };
+    let end = FeedEnd { until: CaptureTime::from_secs(99), broken: false, missing_from: None };
     cluster.change_tap_now(0, TapChange::Finish { feed: 2, end });
     let tuning = Tuning {
-        max_lag_us: 24 * SECOND,
-        commit_interval_us: 2 * SECOND,
-        failure_timeout_us: DEFAULT_FAILURE_TIMEOUT_US,
+        max_lag: 24 * SECOND,
+        commit_interval: 2 * SECOND,
+        failure_timeout: DEFAULT_FAILURE_TIMEOUT,
         workers: 1,
         memory_bytes: 1 << 30,
         usable_bytes: 1 << 30,
@@ -42,7 +42,7 @@ impl Case {
         let agents = [2, 4].map(|feed| {
             let nodes = vec![NodeAddress { name: "a".into(), address: "a".into() }];
             TapBuffer::new(
-                Hello { feed, live: false, shards: 1, step_us: SECOND, span: None },
+                Hello { feed, live: false, shards: 1, step: SECOND, span: None },
                 nodes,
                 Capacity::fixed(1),
             )
@@ -66,11 +66,11 @@ impl Case {
 
     /// In which of the next seconds the node first calls the tap vacant.
     fn takeover_within(&mut self, seconds: u64) -> Option<u64> {
-        (0..seconds * SECOND / TICK_US).find(|_| self.tick()).map(|ticks| ticks * TICK_US / SECOND)
+        (0..seconds * SECOND / TICK).find(|_| self.tick()).map(|ticks| ticks * TICK / SECOND)
     }
 
     fn tick(&mut self) -> bool {
-        let now = self.node.now() + TICK_US;
+        let now = self.node.now() + TICK;
         for link in [FIRST, NEXT].into_iter().filter(|&link| self.is_heard[link as usize]) {
             while let Some(message) = self.agents[link as usize].poll_transmit(0, now) {
                 self.node.handle(now, Input::FromTap { link, message });

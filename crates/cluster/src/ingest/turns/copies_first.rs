@@ -7,20 +7,20 @@
 use std::collections::BTreeMap;
 
 use crosstap_protocol::ids::NodeId;
-use crosstap_timing::{COPY_NOTICE_US, DEFAULT_COMMIT_INTERVAL_US, HEARTBEAT_US, Micros, SteadyTime};
+use crosstap_timing::{COPY_NOTICE, DEFAULT_COMMIT_INTERVAL, HEARTBEAT, Micros, SteadyTime};
 
 /// Copies are queueing up if they keep arriving for longer than the time between two commits.
-const QUEUEING_US: Micros = DEFAULT_COMMIT_INTERVAL_US;
+const QUEUEING: Micros = DEFAULT_COMMIT_INTERVAL;
 /// A longer time between two notices is a break. One is left out where a copy ends and the next begins.
-const BREAK_US: Micros = COPY_NOTICE_US.times(5).divided_by(2);
+const BREAK: Micros = COPY_NOTICE.times(5).divided_by(2);
 /// The number of senders is halved this often while copies queue up, and doubled that often while they do not.
-const HALVING_US: Micros = Micros::from_millis(500);
-const DOUBLING_US: Micros = Micros::from_secs(8);
+const HALVING: Micros = Micros::from_millis(500);
+const DOUBLING: Micros = Micros::from_secs(8);
 const MOST_HALVINGS: u32 = 3;
 /// A full link holds up more than one in this many of the peers that send copies. Fewer are slow for reasons of their own.
 const QUEUEING_ONE_IN: usize = 4;
 /// A peer counts as one that sends copies for this long after its last notice.
-const SENDING_US: Micros = Micros::from_secs(6);
+const SENDING: Micros = Micros::from_secs(6);
 
 #[derive(Default)]
 pub(super) struct CopiesFirst {
@@ -32,34 +32,34 @@ pub(super) struct CopiesFirst {
 }
 
 impl CopiesFirst {
-    /// The present copy has been arriving `for_us`. A starved one trickles in so slowly that most notices are left out.
-    pub fn handle_arriving(&mut self, from: NodeId, for_us: Micros, now: SteadyTime) {
+    /// The present copy has been arriving `duration`. A starved one trickles in so slowly that most notices are left out.
+    pub fn handle_arriving(&mut self, from: NodeId, duration: Micros, now: SteadyTime) {
         let (first, last) = self.arriving.entry(from).or_insert((now, now));
-        if now - std::mem::replace(last, now) > BREAK_US.max(for_us) {
+        if now - std::mem::replace(last, now) > BREAK.max(duration) {
             *first = now;
         }
-        if now - *first >= QUEUEING_US && now - self.changed_at >= HALVING_US && self.are_many_queueing(now) {
+        if now - *first >= QUEUEING && now - self.changed_at >= HALVING && self.are_many_queueing(now) {
             (self.halvings, self.changed_at) = (MOST_HALVINGS.min(self.halvings + 1), now);
         }
     }
 
     fn are_many_queueing(&self, now: SteadyTime) -> bool {
-        let sending = self.arriving.values().filter(|&&(_, last)| now - last < SENDING_US);
-        let queueing = sending.clone().filter(|&&(first, last)| last - first >= QUEUEING_US);
+        let sending = self.arriving.values().filter(|&&(_, last)| now - last < SENDING);
+        let queueing = sending.clone().filter(|&&(first, last)| last - first >= QUEUEING);
         queueing.count() * QUEUEING_ONE_IN > sending.count()
     }
 
     pub fn tick(&mut self, now: SteadyTime) {
-        if self.halvings > 0 && now - self.changed_at >= DOUBLING_US {
+        if self.halvings > 0 && now - self.changed_at >= DOUBLING {
             (self.halvings, self.changed_at) = (self.halvings - 1, now);
         }
     }
 
     /// For how long the link has been full since the last answer. It answers once for each of the taps' heartbeats.
-    pub fn poll_full_us(&mut self, now: SteadyTime) -> Option<Micros> {
-        let for_us = Some(now - self.polled_at).filter(|&us| us >= HEARTBEAT_US)?;
+    pub fn poll_full(&mut self, now: SteadyTime) -> Option<Micros> {
+        let duration = Some(now - self.polled_at).filter(|&duration| duration >= HEARTBEAT)?;
         self.polled_at = now;
-        self.is_in_force().then_some(for_us)
+        self.is_in_force().then_some(duration)
     }
 
     pub fn is_in_force(&self) -> bool {
@@ -81,10 +81,10 @@ mod tests {
     fn senders<const N: usize>(seconds: [u64; N], arriving: impl Fn(u64) -> Option<u16>) -> [u64; N] {
         seconds.map(|until_s| {
             let mut copies = CopiesFirst::default();
-            for time_us in (0..=until_s * SECOND / COPY_NOTICE_US).map(|notice| notice * COPY_NOTICE_US) {
-                let now = SteadyTime::ZERO + time_us;
-                arriving(time_us / SECOND)
-                    .inspect(|&peer| copies.handle_arriving(NodeId(peer), COPY_NOTICE_US, now));
+            for time in (0..=until_s * SECOND / COPY_NOTICE).map(|notice| notice * COPY_NOTICE) {
+                let now = SteadyTime::ZERO + time;
+                arriving(time / SECOND)
+                    .inspect(|&peer| copies.handle_arriving(NodeId(peer), COPY_NOTICE, now));
                 copies.tick(now);
             }
             copies.senders(24)
@@ -110,10 +110,10 @@ mod tests {
         let is_in_force = |slow_peers: u16| {
             let mut copies = CopiesFirst::default();
             for tick in 0..50 {
-                let now = SteadyTime::ZERO + tick * COPY_NOTICE_US;
+                let now = SteadyTime::ZERO + tick * COPY_NOTICE;
                 // The other peers' copies take a fifth of each commit interval.
                 let arriving = if tick % 10 < 2 { 18 } else { slow_peers };
-                (0..arriving).for_each(|peer| copies.handle_arriving(NodeId(peer), COPY_NOTICE_US, now));
+                (0..arriving).for_each(|peer| copies.handle_arriving(NodeId(peer), COPY_NOTICE, now));
             }
             copies.is_in_force()
         };

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use crosstap_timing::{LINK_TIMEOUT_US, MICROSECOND, Micros, SECOND, SteadyTime};
+use crosstap_timing::{LINK_TIMEOUT, MICROSECOND, Micros, SECOND, SteadyTime};
 
 use super::ClusterSize;
 use super::copies_first::CopiesFirst;
@@ -23,20 +23,20 @@ const ROUND_TRIPS_AVERAGED: u64 = 16;
 
 /// A turn is slow for its tap's own reasons if it lasts this long, and also so many times as long as it would at the
 /// best rate of any recent turn. Where the node's link is full, all turns are slow alike.
-const SLOW_TURN_US: Micros = SECOND;
+const SLOW_TURN: Micros = SECOND;
 const SLOW_TURN_FACTOR: u64 = 4;
-const BEST_RATE_MEMORY_US: Micros = Micros::from_secs(10);
+const BEST_RATE_MEMORY: Micros = Micros::from_secs(10);
 
 #[derive(Default)]
 pub(super) struct Inflow {
     turns: BTreeMap<LinkId, Flight>,
     /// Turns that no longer keep others waiting.
     slow_turns: BTreeMap<LinkId, Flight>,
-    round_trip_us: Micros,
+    round_trip: Micros,
     best_bytes_per_second: u64,
     best_at: SteadyTime,
     busy_since: Option<SteadyTime>,
-    busy_us: Micros,
+    busy: Micros,
     pub stutter: Stutter,
 }
 
@@ -46,10 +46,10 @@ struct Flight {
 }
 
 impl Inflow {
-    pub fn is_full(&self, ClusterSize { taps, nodes, step_us }: ClusterSize, copies: &CopiesFirst) -> bool {
+    pub fn is_full(&self, ClusterSize { taps, nodes, step }: ClusterSize, copies: &CopiesFirst) -> bool {
         let for_copies = nodes + EXTRA_COPY_STREAMS;
         let for_tap_links = self.stutter.senders((TURNS_PER_TAP * taps).div_ceil(nodes.max(1)));
-        let for_distance = (IDLE_ONE_IN * self.round_trip_us * taps).div_ceil(step_us);
+        let for_distance = (IDLE_ONE_IN * self.round_trip * taps).div_ceil(step);
         self.turns.len() as u64 >= copies.senders(for_copies.max(for_tap_links).max(for_distance))
     }
 
@@ -58,13 +58,12 @@ impl Inflow {
     }
 
     /// Ends a turn, and learns from how long it took.
-    pub fn end(&mut self, link: LinkId, unused_bytes: u64, round_trip_us: Micros, now: SteadyTime) {
-        self.round_trip_us =
-            (self.round_trip_us * (ROUND_TRIPS_AVERAGED - 1) + round_trip_us) / ROUND_TRIPS_AVERAGED;
+    pub fn end(&mut self, link: LinkId, unused_bytes: u64, round_trip: Micros, now: SteadyTime) {
+        self.round_trip = (self.round_trip * (ROUND_TRIPS_AVERAGED - 1) + round_trip) / ROUND_TRIPS_AVERAGED;
         if let Some(flight) = self.turns.remove(&link).or_else(|| self.slow_turns.remove(&link)) {
             let bytes_per_second =
                 (flight.bytes - unused_bytes) * SECOND / (now - flight.began_at).max(MICROSECOND);
-            if bytes_per_second >= self.best_bytes_per_second || now - self.best_at > BEST_RATE_MEMORY_US {
+            if bytes_per_second >= self.best_bytes_per_second || now - self.best_at > BEST_RATE_MEMORY {
                 (self.best_bytes_per_second, self.best_at) = (bytes_per_second, now);
             }
         }
@@ -78,11 +77,11 @@ impl Inflow {
     /// A tap that is cut off or on a narrow link keeps its turn, but must not keep the others waiting.
     pub fn set_slow_turns_aside(&mut self, now: SteadyTime) {
         let is_slow = |_: &LinkId, flight: &mut Flight| {
-            let best_us = match self.best_bytes_per_second {
+            let best = match self.best_bytes_per_second {
                 0 => Micros::ZERO,
                 rate => flight.bytes * SECOND / rate,
             };
-            now - flight.began_at > (SLOW_TURN_FACTOR * best_us).clamp(SLOW_TURN_US, LINK_TIMEOUT_US)
+            now - flight.began_at > (SLOW_TURN_FACTOR * best).clamp(SLOW_TURN, LINK_TIMEOUT)
         };
         self.slow_turns.extend(self.turns.extract_if(.., is_slow));
     }
@@ -93,11 +92,11 @@ impl Inflow {
 
     /// Says whether a tap now waits for nothing but room on the link.
     pub fn set_busy(&mut self, is_busy: bool, now: SteadyTime) {
-        self.busy_us += std::mem::replace(&mut self.busy_since, is_busy.then_some(now))
+        self.busy += std::mem::replace(&mut self.busy_since, is_busy.then_some(now))
             .map_or(Micros::ZERO, |since| now - since);
     }
 
-    pub fn busy_us(&self) -> Micros {
-        self.busy_us
+    pub fn busy(&self) -> Micros {
+        self.busy
     }
 }

@@ -16,7 +16,7 @@ use copies_first::CopiesFirst;
 use crosstap_protocol::ids::{NodeId, ShardId};
 use crosstap_protocol::messages::{Data, ToTap};
 use crosstap_protocol::turn::{Ask, Place, Turn};
-use crosstap_timing::{CaptureTime, HEARTBEAT_US, Micros, ROUND_TRIP_US, SteadyTime};
+use crosstap_timing::{CaptureTime, HEARTBEAT, Micros, ROUND_TRIP, SteadyTime};
 use inflow::Inflow;
 pub(crate) use room::SpareMemory;
 use room::{Held, Room};
@@ -44,13 +44,13 @@ pub(super) struct Turns {
 pub(super) struct ClusterSize {
     taps: u64,
     nodes: u64,
-    step_us: Micros,
+    step: Micros,
 }
 
 impl ClusterSize {
     pub fn of(cluster: &ClusterState) -> ClusterSize {
         let taps = cluster.taps.iter().filter(|tap| !tap.retired).count() as u64;
-        ClusterSize { taps, nodes: cluster.counted_nodes().count() as u64, step_us: cluster.layout.step_us }
+        ClusterSize { taps, nodes: cluster.counted_nodes().count() as u64, step: cluster.layout.step }
     }
 }
 
@@ -61,7 +61,7 @@ type Rank = u64;
 struct Link {
     rank: Rank,
     /// The least time in which a turn has been answered.
-    round_trip_us: Micros,
+    round_trip: Micros,
     /// The last step that it has asked for, and that step's size.
     step: Option<(CaptureTime, u64)>,
     held: Held,
@@ -89,7 +89,7 @@ impl Turns {
             size,
             links: BTreeMap::new(),
             queue: BTreeSet::new(),
-            room: Room::new(tuning, size.taps, size.step_us),
+            room: Room::new(tuning, size.taps, size.step),
             inflow: Inflow::default(),
             copies: CopiesFirst::default(),
         }
@@ -118,7 +118,7 @@ impl Turns {
             id,
             Link {
                 rank,
-                round_trip_us: ROUND_TRIP_US,
+                round_trip: ROUND_TRIP,
                 step: None,
                 held: Held::default(),
                 heartbeat_at: None,
@@ -126,7 +126,7 @@ impl Turns {
                 state,
             },
         );
-        ToTap::Turn { turn, waited_us: Micros::ZERO }
+        ToTap::Turn { turn, waited: Micros::ZERO }
     }
 
     pub fn close(&mut self, id: LinkId) {
@@ -153,7 +153,7 @@ impl Turns {
             State::Sending { .. } => return,
         };
         self.queue.insert((ask.from, link.rank, id));
-        if link.step.is_none_or(|(start_us, _)| start_us != ask.from.0) {
+        if link.step.is_none_or(|(start, _)| start != ask.from.0) {
             let last = link.step.replace((ask.from.0, ask.step_bytes));
             self.room.resize_step(last.map_or(0, |(_, bytes)| bytes), ask.step_bytes);
         }
@@ -170,11 +170,11 @@ impl Turns {
         link.heartbeat_at = None;
         // A message's slices share its memory, which is freed with the last of them.
         let last_shard = data.parts.iter().map(|part| part.shard).max().unwrap_or(ShardId(0));
-        self.room.hold(&mut link.held, (data.step_start_us, last_shard), data.cost_bytes())?;
+        self.room.hold(&mut link.held, (data.step_start, last_shard), data.cost_bytes())?;
         match link.state {
             State::Sending { turn, since } => {
                 let rest = turn.after(data);
-                link.round_trip_us = link.round_trip_us.min(now - since);
+                link.round_trip = link.round_trip.min(now - since);
                 link.state = State::Sending { turn: rest, since };
                 self.room.release(turn.left_bytes() - rest.left_bytes());
                 if rest.is_over() {
@@ -190,13 +190,13 @@ impl Turns {
     pub fn end_turn(&mut self, id: LinkId, now: SteadyTime) {
         let Some(link) = self.links.get_mut(&id) else { return };
         let State::Sending { turn, since } = link.state else { return };
-        (link.state, link.round_trip_us) = (State::Idle, link.round_trip_us.min(now - since));
+        (link.state, link.round_trip) = (State::Idle, link.round_trip.min(now - since));
         self.room.release(turn.left_bytes());
-        self.inflow.end(id, turn.left_bytes(), link.round_trip_us, now);
+        self.inflow.end(id, turn.left_bytes(), link.round_trip, now);
     }
 
-    pub fn handle_copy_arriving(&mut self, from: NodeId, for_us: Micros, now: SteadyTime) {
-        self.copies.handle_arriving(from, for_us, now);
+    pub fn handle_copy_arriving(&mut self, from: NodeId, duration: Micros, now: SteadyTime) {
+        self.copies.handle_arriving(from, duration, now);
     }
 
     /// The next turn to give.
@@ -210,7 +210,7 @@ impl Turns {
         self.room.reserve(bytes);
         self.inflow.begin(id, bytes, now);
         link.state = State::Sending { turn, since: now };
-        Some((id, ToTap::Turn { turn, waited_us: now - since + link.round_trip_us }))
+        Some((id, ToTap::Turn { turn, waited: now - since + link.round_trip }))
     }
 
     /// Renews standing turns, and tells the taps that have waited long that the time is the cluster's. They cannot know
@@ -220,27 +220,27 @@ impl Turns {
         self.copies.tick(now);
         let may_stand = self.room.has_room_for_standing_turns() && !self.copies.is_in_force();
         let standing_bytes = may_stand.then(|| self.room.standing_bytes());
-        let full_for_us = self.copies.poll_full_us(now);
+        let full_for = self.copies.poll_full(now);
         for (&id, link) in &mut self.links {
-            if let Some(for_us) = full_for_us.filter(|_| !self.inflow.is_slow(id)) {
-                send(id, ToTap::LinkFull { for_us });
+            if let Some(duration) = full_for.filter(|_| !self.inflow.is_slow(id)) {
+                send(id, ToTap::LinkFull { duration });
             }
             if let Some(more) = standing_bytes.and_then(|bytes| link.standing.renewal(bytes)) {
                 link.standing.extend(more);
                 send(id, ToTap::Standing(more));
             }
             if let State::Waiting { since, is_told, .. } = &mut link.state
-                && now - *since >= HEARTBEAT_US
+                && now - *since >= HEARTBEAT
                 && !std::mem::replace(is_told, true)
             {
-                send(id, ToTap::Wait { waited_us: now - *since + link.round_trip_us });
+                send(id, ToTap::Wait { waited: now - *since + link.round_trip });
             }
         }
     }
 
     /// For how long in all a tap has had to wait for room on the link.
-    pub fn link_busy_us(&self) -> Micros {
-        self.inflow.busy_us()
+    pub fn link_busy(&self) -> Micros {
+        self.inflow.busy()
     }
 
     /// The link with the oldest request, the size of its turn and when it asked, if there is memory for it.

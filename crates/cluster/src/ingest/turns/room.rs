@@ -38,7 +38,7 @@ pub(super) struct Room {
     spare: SpareMemory,
     /// The most that has been spare.
     most_spare_bytes: u64,
-    step_us: Micros,
+    step: Micros,
     taps: u64,
     /// The size of a step: the sum of those that the taps last asked for.
     step_bytes: u64,
@@ -57,7 +57,7 @@ pub(super) struct Held {
 }
 
 impl Room {
-    pub fn new(tuning: &Tuning, taps: u64, step_us: Micros) -> Room {
+    pub fn new(tuning: &Tuning, taps: u64, step: Micros) -> Room {
         let standing_bytes = tuning.queue_bytes() / STANDING_ONE_IN;
         let queue_bytes = tuning.queue_bytes() - standing_bytes;
         Room {
@@ -66,7 +66,7 @@ impl Room {
             window_bytes: tuning.window_bytes() - standing_bytes - queue_bytes / 2,
             spare: SpareMemory::default(),
             most_spare_bytes: 0,
-            step_us,
+            step,
             taps: taps.max(1),
             step_bytes: 0,
             awaited: None,
@@ -106,7 +106,7 @@ impl Room {
         let least_bytes = if is_alone { share_bytes } else { self.standing_bytes() };
         let wanted_bytes = if ask.has_more { step_bytes.max(least_bytes) } else { step_bytes };
         let limit_bytes = if ask.from.0 <= awaited.0 { self.window_bytes } else { self.queue_bytes };
-        let is_near = ask.from.0 <= awaited.0.saturating_add(STEPS_AHEAD * self.step_us);
+        let is_near = ask.from.0 <= awaited.0.saturating_add(STEPS_AHEAD * self.step);
         let spare_bytes = if is_near || self.spare.is_stocking_up { self.spare.bytes } else { 0 };
         let mut free_bytes =
             (limit_bytes + spare_bytes).saturating_sub(self.held.bytes + self.reserved_bytes);

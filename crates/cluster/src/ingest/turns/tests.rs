@@ -37,9 +37,9 @@ fn place(slices: u64) -> Place {
     (CaptureTime::from_secs(slices / SHARDS), ShardId((slices % SHARDS) as u16))
 }
 
-fn data((step_start_us, shard): Place, slice: Bytes) -> Data {
-    let part = Part { shard, covers_us: SECOND, gaps: Default::default(), slice, packets: 1 };
-    Data { step_start_us, settled_us: CaptureTime::ZERO, parts: vec![part] }
+fn data((step_start, shard): Place, slice: Bytes) -> Data {
+    let part = Part { shard, covers: SECOND, gaps: Default::default(), slice, packets: 1 };
+    Data { step_start, settled: CaptureTime::ZERO, parts: vec![part] }
 }
 
 impl Tap {
@@ -52,7 +52,7 @@ impl Tap {
 impl Rig {
     fn new(usable_mib: u64, slices_kib: &[u64], round_trip_ms: u64) -> Rig {
         let tuning = Tuning::with_usable_bytes(usable_mib * MIB);
-        let size = ClusterSize { taps: slices_kib.len() as u64, nodes: 21, step_us: 2 * SECOND };
+        let size = ClusterSize { taps: slices_kib.len() as u64, nodes: 21, step: 2 * SECOND };
         let (mut turns, now) = (Turns::new(NodeId(0), &tuning, size), SteadyTime::from_millis(round_trip_ms));
         let taps =
             Vec::from_iter(slices_kib.iter().map(|kib| Tap { slice_bytes: kib << 10, ..Tap::default() }));
@@ -123,7 +123,7 @@ fn a_backlog_fills_the_link_from_few_taps_at_a_time_and_the_oldest_steps_come_fi
     assert!(rig.run(4000) >= 85);
     let steps = || rig.taps.iter().map(|tap| tap.sent_slices / SHARDS);
     assert!(rig.senders <= 24 && steps().max() <= steps().min().map(|least| least + 1));
-    assert!(rig.turns.link_busy_us() > 3900 * MILLISECOND);
+    assert!(rig.turns.link_busy() > 3900 * MILLISECOND);
 }
 
 #[test]
@@ -243,7 +243,7 @@ fn data_is_refused_without_a_turn_and_from_a_tap_that_keeps_sending_other_steps_
 /// How many of 42 taps one of three nodes gives a turn, after so many seconds of heartbeats. One in four is
 /// lost if `is_lossy` says so, of a tap and that second.
 fn senders_after(seconds: u64, is_lossy: impl Fn(LinkId, u64) -> bool) -> usize {
-    let size = ClusterSize { taps: 42, nodes: 3, step_us: 2 * SECOND };
+    let size = ClusterSize { taps: 42, nodes: 3, step: 2 * SECOND };
     let (mut turns, mut now) =
         (Turns::new(NodeId(0), &Tuning::with_usable_bytes(1024 * MIB), size), SteadyTime::ZERO);
     turns.handle_progress(Some(place(0)));
@@ -253,7 +253,7 @@ fn senders_after(seconds: u64, is_lossy: impl Fn(LinkId, u64) -> bool) -> usize 
         turns.handle_ask(link, Tap::default().ask(), now);
     }
     for beat in 0..4 * seconds {
-        now += HEARTBEAT_US;
+        now += HEARTBEAT;
         let heard = (0..size.taps).filter(|&link| (beat + link) % 4 != 0 || !is_lossy(link, beat / 4));
         heard.for_each(|link| turns.handle_heartbeat(link, now));
     }

@@ -24,7 +24,7 @@ pub(super) enum Release {
 #[derive(Default)]
 pub(super) struct Holds {
     /// The capture time in which the cluster waits for the tap. `None` for a recording, which starts no deadline.
-    live_us: Option<Range<CaptureTime>>,
+    live: Option<Range<CaptureTime>>,
     seals: Seals,
     /// The same batches, dated by when the watermark passed them.
     passes: Seals,
@@ -33,13 +33,13 @@ pub(super) struct Holds {
     /// The incarnation of the last feed that told of a batch.
     incarnation: u32,
     /// The end of that feed's first batch.
-    pub began_us: CaptureTime,
+    pub began: CaptureTime,
     /// The last heartbeat's watermark, when it was heard, and how long it had been on its way.
     last: Option<(CaptureTime, SteadyTime, Micros)>,
     /// Since when its link has been up.
     linked_at: Option<SteadyTime>,
     /// Time from before the present agent, which this node did not hear the earlier one seal.
-    untold_us: Range<CaptureTime>,
+    untold: Range<CaptureTime>,
     give_ups: VecDeque<GiveUp>,
     /// Set once the tap is finished or retired, to when that was if this node saw it.
     closed_at: Option<Option<SteadyTime>>,
@@ -47,7 +47,7 @@ pub(super) struct Holds {
 
 /// The capture time for which a tap was given up on without a break, and when that began if this node saw it.
 struct GiveUp {
-    span_us: Range<CaptureTime>,
+    span: Range<CaptureTime>,
     at: Option<SteadyTime>,
 }
 
@@ -57,35 +57,33 @@ impl Holds {
         cluster: &ClusterState,
         tap: &Tap,
         beat: &mut Heartbeat,
-        transit_us: Micros,
+        transit: Micros,
         now: SteadyTime,
     ) {
         // An agent's first batch reaches back to time zero, but it has not held up what the shards have passed.
         if let Some(first) = beat.seals.first()
             && std::mem::replace(&mut self.incarnation, tap.incarnation) != tap.incarnation
         {
-            self.began_us = *first.ends_us.start();
+            self.began = *first.ends.start();
             // Its predecessor's clock may have been ahead.
-            self.seals.forget_after(self.began_us);
-            self.passes.forget_after(self.began_us);
-            let passed_us =
-                if tap.incarnation > 1 { cluster.highest_position_us() } else { CaptureTime::ZERO };
-            self.untold_us = self.seals.end_us()..passed_us.min(self.began_us);
+            self.seals.forget_after(self.began);
+            self.passes.forget_after(self.began);
+            let passed = if tap.incarnation > 1 { cluster.highest_position() } else { CaptureTime::ZERO };
+            self.untold = self.seals.end()..passed.min(self.began);
         }
-        let linked_us = now - *self.linked_at.get_or_insert(now);
-        for Seal { ends_us, age_us } in std::mem::take(&mut beat.seals).into_iter().take(SEALS_KEPT) {
-            let mut age_us = age_us.saturating_add(transit_us);
-            self.seals.add(Seal { ends_us: ends_us.clone(), age_us }, now);
+        let linked = now - *self.linked_at.get_or_insert(now);
+        for Seal { ends, age } in std::mem::take(&mut beat.seals).into_iter().take(SEALS_KEPT) {
+            let mut age = age.saturating_add(transit);
+            self.seals.add(Seal { ends: ends.clone(), age }, now);
             // On a narrow link the watermark trails the batches. But it does not wait for a link that is down.
-            if age_us <= linked_us {
-                age_us = age_us.min(
-                    self.unpassed_since_us(ends_us.end().saturating_sub(MICROSECOND), now).unwrap_or(age_us),
-                );
+            if age <= linked {
+                age =
+                    age.min(self.unpassed_since(ends.end().saturating_sub(MICROSECOND), now).unwrap_or(age));
             }
-            self.passes.add(Seal { ends_us, age_us }, now);
+            self.passes.add(Seal { ends, age }, now);
         }
-        self.has_ended = beat.end.is_some_and(|end| end.until_us == beat.watermark_us);
-        self.last = Some((beat.watermark_us, now, transit_us));
+        self.has_ended = beat.end.is_some_and(|end| end.until == beat.watermark);
+        self.last = Some((beat.watermark, now, transit));
     }
 
     pub fn handle_closed(&mut self) {
@@ -103,56 +101,51 @@ impl Holds {
         now: SteadyTime,
     ) {
         let (at, is_live) = (is_prompt.then_some(now), tap.feed.is_none_or(|feed| feed.live));
-        self.live_us = is_live.then(|| tap.from_us..tap.until_us.unwrap_or(CaptureTime::MAX));
-        self.closed_at = tap.until_us.and(self.closed_at.or(Some(at)));
-        let noted_us = self.give_ups.back().map_or(CaptureTime::ZERO, |last| last.span_us.end);
-        if tap.given_up_us <= noted_us {
+        self.live = is_live.then(|| tap.from..tap.until.unwrap_or(CaptureTime::MAX));
+        self.closed_at = tap.until.and(self.closed_at.or(Some(at)));
+        let noted = self.give_ups.back().map_or(CaptureTime::ZERO, |last| last.span.end);
+        if tap.given_up <= noted {
             return;
         }
         if let Some(last) = self.give_ups.back_mut().filter(|_| was_given_up) {
-            last.span_us.end = tap.given_up_us;
+            last.span.end = tap.given_up;
         } else {
-            let from_us = if is_prompt { cluster.highest_position_us() } else { noted_us };
-            self.give_ups.push_back(GiveUp { span_us: from_us..tap.given_up_us, at });
+            let from = if is_prompt { cluster.highest_position() } else { noted };
+            self.give_ups.push_back(GiveUp { span: from..tap.given_up, at });
             self.give_ups.drain(..self.give_ups.len().saturating_sub(GIVE_UPS_KEPT));
         }
     }
 
-    /// How long ago the tap ceased to hold up `seen_us`, whose step ends at `step_end_us`. `None` if it is not known to
-    /// have held that up at all. `guess_us` stands for what this node has neither seen nor been told.
-    pub fn released_since_us(
+    /// How long ago the tap ceased to hold up `seen`, whose step ends at `step_end`. `None` if it is not known to
+    /// have held that up at all. `guess` stands for what this node has neither seen nor been told.
+    pub fn released_since(
         &self,
         release: Release,
-        seen_us: CaptureTime,
-        step_end_us: CaptureTime,
-        guess_us: Micros,
+        seen: CaptureTime,
+        step_end: CaptureTime,
+        guess: Micros,
         now: SteadyTime,
     ) -> Option<Micros> {
-        let live_us = self.live_us.as_ref().filter(|live_us| live_us.start <= seen_us)?;
+        let live = self.live.as_ref().filter(|live| live.start <= seen)?;
         // With its last batch it has passed all later time.
-        let last_us = if self.has_ended {
-            seen_us.min(self.seals.end_us().saturating_sub(MICROSECOND))
-        } else {
-            seen_us
-        };
+        let last = if self.has_ended { seen.min(self.seals.end().saturating_sub(MICROSECOND)) } else { seen };
         let batches = match release {
             Release::Sealed => &self.seals,
             Release::Passed => &self.passes,
         };
-        let passed_us =
-            batches.age_us(last_us, step_end_us, now).filter(|_| !self.untold_us.contains(&last_us));
-        let give_up = self.give_ups.iter().rfind(|give_up| give_up.span_us.contains(&seen_us));
-        let given_up_us = give_up.map(|give_up| give_up.at.map_or(guess_us, |at| guess_us.min(now - at)));
-        let known_us = passed_us.max(given_up_us);
-        if live_us.end <= seen_us {
-            return known_us.max(self.closed_at.flatten().map(|at| now - at));
+        let passed = batches.age(last, step_end, now).filter(|_| !self.untold.contains(&last));
+        let give_up = self.give_ups.iter().rfind(|give_up| give_up.span.contains(&seen));
+        let given_up = give_up.map(|give_up| give_up.at.map_or(guess, |at| guess.min(now - at)));
+        let known = passed.max(given_up);
+        if live.end <= seen {
+            return known.max(self.closed_at.flatten().map(|at| now - at));
         }
-        known_us.or_else(|| Some(guess_us.min(self.unpassed_since_us(seen_us, now).unwrap_or(Micros::MAX))))
+        known.or_else(|| Some(guess.min(self.unpassed_since(seen, now).unwrap_or(Micros::MAX))))
     }
 
-    /// How long ago the tap was last known not to have passed `seen_us`.
-    fn unpassed_since_us(&self, seen_us: CaptureTime, now: SteadyTime) -> Option<Micros> {
-        let last = self.last.filter(|&(watermark_us, ..)| watermark_us <= seen_us);
-        last.map(|(_, heard_at, transit_us)| now - heard_at + transit_us)
+    /// How long ago the tap was last known not to have passed `seen`.
+    fn unpassed_since(&self, seen: CaptureTime, now: SteadyTime) -> Option<Micros> {
+        let last = self.last.filter(|&(watermark, ..)| watermark <= seen);
+        last.map(|(_, heard_at, transit)| now - heard_at + transit)
     }
 }

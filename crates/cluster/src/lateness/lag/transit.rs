@@ -16,13 +16,13 @@ pub(super) struct Transit {
 impl Transit {
     /// Takes a heartbeat's clock, and returns how long it has waited.
     pub fn handle_sample(&mut self, sample: ClockSample, now: SteadyTime) -> Micros {
-        let waited_us =
-            self.last.filter(|(last, ..)| last.id == sample.id).and_then(|(last, heard_at, waited_us)| {
+        let waited =
+            self.last.filter(|(last, ..)| last.id == sample.id).and_then(|(last, heard_at, waited)| {
                 // The count starts over when the tap's clock steps.
-                let apart_us = sample.steady_for_us.checked_sub(last.steady_for_us)?;
-                Some((waited_us + (now - heard_at)).saturating_sub(apart_us + apart_us / DRIFT))
+                let apart = sample.steady_for.checked_sub(last.steady_for)?;
+                Some((waited + (now - heard_at)).saturating_sub(apart + apart / DRIFT))
             });
-        self.last.insert((sample, now, waited_us.unwrap_or(Micros::ZERO))).2
+        self.last.insert((sample, now, waited.unwrap_or(Micros::ZERO))).2
     }
 }
 
@@ -38,12 +38,8 @@ mod tests {
         let mut transit = Transit::default();
         let wait_s = |&(process, sent, heard): &(u64, u64, u64)| {
             let id = ClockId { host: 0, process };
-            let sample = ClockSample {
-                id,
-                wall_us: WallTime::ZERO,
-                jump_us: SignedMicros::ZERO,
-                steady_for_us: sent * SECOND,
-            };
+            let sample =
+                ClockSample { id, wall: WallTime::ZERO, jump: SignedMicros::ZERO, steady_for: sent * SECOND };
             transit.handle_sample(sample, SteadyTime::from_secs(heard)).div_ceil(SECOND)
         };
         beats.iter().map(wait_s).collect()

@@ -14,19 +14,19 @@ use std::collections::VecDeque;
 pub use agreement::Answer;
 use agreement::{Verdict, judge};
 use crosstap_protocol::ids::NodeId;
-use crosstap_timing::{Micros, RETRY_US, SteadyTime};
+use crosstap_timing::{Micros, RETRY, SteadyTime};
 
 use crate::state::{ClusterState, Command, SinkId};
 
 /// How long the others get to read a mark, at first.
-const SHORTEST_ANSWER_US: Micros = Micros::from_secs(2);
+const SHORTEST_ANSWER: Micros = Micros::from_secs(2);
 /// They get longer each time that the answers are late, up to this, since a slow sink is still a sink.
-pub const LONGEST_ANSWER_US: Micros = Micros::from_secs(30);
+pub const LONGEST_ANSWER: Micros = Micros::from_secs(30);
 /// The pause between attempts is a quarter of the time since the first, within these bounds.
-const SHORTEST_PAUSE_US: Micros = Micros::from_millis(50);
-const LONGEST_PAUSE_US: Micros = Micros::from_millis(500);
+const SHORTEST_PAUSE: Micros = Micros::from_millis(50);
+const LONGEST_PAUSE: Micros = Micros::from_millis(500);
 /// Too few answers are usual for this long, while the other nodes start.
-const QUIET_WAIT_US: Micros = Micros::from_secs(10);
+const QUIET_WAIT: Micros = Micros::from_secs(10);
 
 /// What the driver tells a [`SinkCheck`].
 pub enum SinkEvent {
@@ -54,7 +54,7 @@ pub enum SinkJob {
     /// Write this node's mark to the sink in use.
     Mark { mark: u64 },
     /// Ask a node whether its sink has this node's mark.
-    Ask { mark: u64, node: NodeId, limit_us: Micros },
+    Ask { mark: u64, node: NodeId, limit: Micros },
     /// End the process with this error. The node has not booted.
     Refuse(String),
 }
@@ -80,7 +80,7 @@ pub(crate) struct SinkCheck {
     step: Step,
     began_at: SteadyTime,
     /// How long the slower of the last write and the last round of questions took.
-    slowest_us: Micros,
+    slowest: Micros,
     obstacle: Option<String>,
     jobs: VecDeque<SinkJob>,
 }
@@ -118,7 +118,7 @@ impl SinkCheck {
             is_on_trial: false,
             step: Step::Idle,
             began_at: SteadyTime::ZERO,
-            slowest_us: Micros::ZERO,
+            slowest: Micros::ZERO,
             obstacle: None,
             jobs: VecDeque::new(),
         }
@@ -156,7 +156,7 @@ impl SinkCheck {
             }
             (SinkEvent::Marked { mark, is_written }, &mut Step::Marking { since }) if mark == self.mark => {
                 if is_written || self.is_on_trial {
-                    self.slowest_us = self.slowest_us.max(now - since);
+                    self.slowest = self.slowest.max(now - since);
                     self.ask(cluster, now, is_written);
                 } else {
                     self.rest(now);
@@ -215,7 +215,7 @@ impl SinkCheck {
         match self.step {
             Step::Resting { until } if now >= until => self.write_mark(now),
             Step::Stating { due } if now >= due => {
-                self.step = Step::Stating { due: now + RETRY_US };
+                self.step = Step::Stating { due: now + RETRY };
                 let SinkUse { id, address, .. } = self.using.clone()?;
                 return Some(Command::SinkAddress { sink: id, node: self.me, address });
             }
@@ -228,7 +228,7 @@ impl SinkCheck {
         let using = SinkUse { id, address, is_shared: false };
         self.jobs.push_back(SinkJob::Use(using.clone()));
         (self.using, self.mark, self.obstacle) = (Some(using), self.mark.wrapping_add(1), None);
-        (self.began_at, self.slowest_us) = (now, Micros::ZERO);
+        (self.began_at, self.slowest) = (now, Micros::ZERO);
         self.write_mark(now);
     }
 
@@ -239,10 +239,9 @@ impl SinkCheck {
     }
 
     fn ask(&mut self, cluster: &ClusterState, now: SteadyTime, is_marked: bool) {
-        let (mark, limit_us) =
-            (self.mark, (2 * self.slowest_us).clamp(SHORTEST_ANSWER_US, LONGEST_ANSWER_US));
+        let (mark, limit) = (self.mark, (2 * self.slowest).clamp(SHORTEST_ANSWER, LONGEST_ANSWER));
         let awaited = self.others(cluster).count();
-        self.jobs.extend(self.others(cluster).map(|node| SinkJob::Ask { mark, node, limit_us }));
+        self.jobs.extend(self.others(cluster).map(|node| SinkJob::Ask { mark, node, limit }));
         self.step = Step::Asking(Round { since: now, is_marked, awaited, answers: Vec::new() });
         if awaited == 0 {
             self.end_round(cluster, now);
@@ -271,7 +270,7 @@ impl SinkCheck {
             }
             return;
         };
-        self.slowest_us = now - since;
+        self.slowest = now - since;
         let others_up = self.others(cluster).filter(|&node| cluster.member(node).up).count();
         let verdict = match self.others(cluster).next() {
             Some(_) => judge(&Vec::from_iter(answers.iter().map(|&(_, answer)| answer)), others_up),
@@ -299,7 +298,7 @@ impl SinkCheck {
  if is_stated { "run `crosstap admin move-sink`" } else { "restart this node" }
                 ));
             }
-            Verdict::Unknown if now - self.began_at > QUIET_WAIT_US => self.set_obstacle(format!(
+            Verdict::Unknown if now - self.began_at > QUIET_WAIT => self.set_obstacle(format!(
                 "too few other nodes can say that {address} is their sink; start them, or see their logs"
             )),
             Verdict::Unknown => {}
@@ -308,8 +307,8 @@ impl SinkCheck {
     }
 
     fn rest(&mut self, now: SteadyTime) {
-        let pause_us = ((now - self.began_at) / 4).clamp(SHORTEST_PAUSE_US, LONGEST_PAUSE_US);
-        self.step = Step::Resting { until: now + pause_us };
+        let pause = ((now - self.began_at) / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
+        self.step = Step::Resting { until: now + pause };
     }
 
     fn set_obstacle(&mut self, obstacle: String) {

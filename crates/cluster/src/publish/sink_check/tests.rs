@@ -163,7 +163,7 @@ fn the_others_get_twice_as_long_to_read_a_mark_as_it_took_to_write() {
         rig.now = NOW + written_s * SECOND;
         rig.handle(SinkEvent::Marked { mark: rig.check.mark, is_written: true });
         assert!(
-            matches!(rig.check.jobs.back(), Some(&SinkJob::Ask { limit_us, .. }) if limit_us == limit_s * SECOND)
+            matches!(rig.check.jobs.back(), Some(&SinkJob::Ask { limit, .. }) if limit == limit_s * SECOND)
         );
     }
 }

@@ -13,19 +13,19 @@ use crate::settings;
 use crate::state::{self, v2};
 
 /// The default when version 2 was new. It must not follow a later one.
-const RESUME_WINDOW_US: Micros = Micros::from_secs(600);
+const RESUME_WINDOW: Micros = Micros::from_secs(600);
 
 impl ClusterState {
     pub fn upgrade(&self) -> v2::ClusterState {
         let Layout { shards, step_us, idle_timeout_us, max_skew_us } = self.layout;
         let rules = Rules {
-            idle_timeout_us: Micros::from_micros(idle_timeout_us),
-            resume_window_us: RESUME_WINDOW_US,
-            max_skew_us: Micros::from_micros(max_skew_us),
+            idle_timeout: Micros::from_micros(idle_timeout_us),
+            resume_window: RESUME_WINDOW,
+            max_skew: Micros::from_micros(max_skew_us),
         };
         let is_live = self.taps.iter().any(|tap| tap.feed.is_some_and(|feed| feed.live));
         v2::ClusterState {
-            layout: settings::Layout { shards, step_us: Micros::from_micros(step_us) },
+            layout: settings::Layout { shards, step: Micros::from_micros(step_us) },
             settings: state::Settings::new(rules.into()),
             version: self.version,
             placed_version: self.placed_version,
@@ -88,7 +88,7 @@ impl Shard {
             assigned_version: epoch,
             standby,
             moving_to,
-            position_us: CaptureTime::from_micros(position_us),
+            position: CaptureTime::from_micros(position_us),
             chain,
         }
     }
@@ -97,7 +97,7 @@ impl Shard {
 impl Delta {
     fn upgrade(self) -> state::Delta {
         let Delta { object, position_us, open_connections } = self;
-        state::Delta { object, position_us: CaptureTime::from_micros(position_us), open_connections }
+        state::Delta { object, position: CaptureTime::from_micros(position_us), open_connections }
     }
 }
 
@@ -110,7 +110,7 @@ impl Totals {
             evicted_records: self.evicted_records,
             evicted_dormant: 0,
             late_records: self.late_records,
-            worst_delay_us: Micros::from_micros(self.worst_delay_us),
+            worst_delay: Micros::from_micros(self.worst_delay_us),
             committed_bytes: self.committed_bytes,
         }
     }

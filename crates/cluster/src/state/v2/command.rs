@@ -55,7 +55,7 @@ impl Command {
                 published: vec![Publication {
                     sink: SinkId::FIRST,
                     file,
-                    delay_us: Micros::from_micros(delay_us),
+                    delay: Micros::from_micros(delay_us),
                     late_records,
                 }],
             },

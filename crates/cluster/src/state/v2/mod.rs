@@ -76,16 +76,16 @@ impl ClusterState {
             && cluster.member(commit.id.node).last_commit > self.members[commit.id.node.index()].last_commit
         {
             for (&tap, &gap_us) in &commit.gaps_us {
-                let sum_us = cluster.gaps_us.entry(tap).or_default();
-                *sum_us = sum_us.saturating_add(Micros::from_micros(gap_us));
+                let sum = cluster.gaps.entry(tap).or_default();
+                *sum = sum.saturating_add(Micros::from_micros(gap_us));
             }
         }
         // In these versions an added tap starts as late as a new timeout does.
         if let Command::Admin(AdminCommand { change: Admin::AddTaps(_), .. }) = command {
-            let (from_us, version) = (self.upgrade().uncommitted_time_us(), cluster.version);
+            let (from, version) = (self.upgrade().uncommitted_time(), cluster.version);
             let added =
                 Arc::make_mut(&mut cluster.taps).iter_mut().filter(|tap| tap.declared_version == version);
-            added.for_each(|tap| tap.from_us = from_us);
+            added.for_each(|tap| tap.from = from);
         }
         *self = ClusterState::from(&cluster);
     }
@@ -102,7 +102,7 @@ impl ClusterState {
             taps: Arc::new(self.taps.iter().map(Tap::upgrade).collect()),
             shards: self.shards.clone(),
             totals: self.totals,
-            gaps_us: self.gaps_us.iter().map(|(&tap, &sum_us)| (tap, Micros::from_micros(sum_us))).collect(),
+            gaps: self.gaps_us.iter().map(|(&tap, &sum_us)| (tap, Micros::from_micros(sum_us))).collect(),
             missed: BTreeMap::new(),
             admin_log: self.admin_log.clone(),
             stopped: self.stopped.clone(),
@@ -143,14 +143,14 @@ impl Tap {
     fn upgrade(&self) -> state::Tap {
         state::Tap {
             spec: self.spec.clone(),
-            from_us: CaptureTime::from_micros(self.from_us),
-            until_us: self.until_us.map(CaptureTime::from_micros),
+            from: CaptureTime::from_micros(self.from_us),
+            until: self.until_us.map(CaptureTime::from_micros),
             declared_version: self.declared_version,
             changed_version: self.changed_version,
-            given_up_us: CaptureTime::from_micros(self.given_up_us),
-            recovered_from_us: CaptureTime::from_micros(self.recovered_from_us),
+            given_up: CaptureTime::from_micros(self.given_up_us),
+            recovered_from: CaptureTime::from_micros(self.recovered_from_us),
             broken: self.broken,
-            missing_from_us: self.missing_from_us.map(CaptureTime::from_micros),
+            missing_from: self.missing_from_us.map(CaptureTime::from_micros),
             retired: self.retired,
             feed: self.feed,
             incarnation: self.incarnation,
@@ -171,7 +171,7 @@ impl From<&state::ClusterState> for ClusterState {
             taps: cluster.taps.iter().map(Tap::from).collect(),
             shards: cluster.shards.clone(),
             totals: cluster.totals,
-            gaps_us: cluster.gaps_us.iter().map(|(&tap, sum)| (tap, sum.as_micros())).collect(),
+            gaps_us: cluster.gaps.iter().map(|(&tap, sum)| (tap, sum.as_micros())).collect(),
             admin_log: cluster.admin_log.clone(),
             stopped: cluster.stopped.clone(),
         }
@@ -182,14 +182,14 @@ impl From<&state::Tap> for Tap {
     fn from(tap: &state::Tap) -> Tap {
         Tap {
             spec: tap.spec.clone(),
-            from_us: tap.from_us.as_micros(),
-            until_us: tap.until_us.map(CaptureTime::as_micros),
+            from_us: tap.from.as_micros(),
+            until_us: tap.until.map(CaptureTime::as_micros),
             declared_version: tap.declared_version,
             changed_version: tap.changed_version,
-            given_up_us: tap.given_up_us.as_micros(),
-            recovered_from_us: tap.recovered_from_us.as_micros(),
+            given_up_us: tap.given_up.as_micros(),
+            recovered_from_us: tap.recovered_from.as_micros(),
             broken: tap.broken,
-            missing_from_us: tap.missing_from_us.map(CaptureTime::as_micros),
+            missing_from_us: tap.missing_from.map(CaptureTime::as_micros),
             retired: tap.retired,
             feed: tap.feed,
             incarnation: tap.incarnation,

@@ -24,7 +24,7 @@ impl OutboxFile {
     pub fn upgrade(&self) -> state::OutboxFile {
         let deadlines =
             self.deadlines.iter().map(|&Deadline { start_us, idle_us, records }| state::Deadline {
-                start_us: WallTime::from_micros(start_us),
+                start: WallTime::from_micros(start_us),
                 silence: Silence::LengthUs(Micros::from_micros(idle_us)),
                 records,
             });
@@ -36,12 +36,11 @@ impl OutboxFile {
     }
 
     pub fn of(file: &state::OutboxFile, schedule: &Schedule) -> OutboxFile {
-        let deadlines =
-            file.deadlines.iter().map(|&state::Deadline { start_us, silence, records }| Deadline {
-                start_us: start_us.as_micros(),
-                idle_us: silence.length_us(schedule).as_micros(),
-                records,
-            });
+        let deadlines = file.deadlines.iter().map(|&state::Deadline { start, silence, records }| Deadline {
+            start_us: start.as_micros(),
+            idle_us: silence.length(schedule).as_micros(),
+            records,
+        });
         OutboxFile { object: file.object.clone(), path: file.path.clone(), deadlines: deadlines.collect() }
     }
 }

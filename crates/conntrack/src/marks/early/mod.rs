@@ -20,10 +20,10 @@ use crate::table::entry::{Compact, Counted, EarlyReasons, Entry, Tracked};
 #[derive(Default)]
 pub(crate) struct EarlyExports {
     /// Every open connection last seen before this has been exported as it stands. So an export changes no entry.
-    before_us: CaptureTime,
+    before: CaptureTime,
     /// The brief connections that began before this are booked, and are all counted alike: see
     /// [`count_brief`](Self::count_brief).
-    brief_before_us: CaptureTime,
+    brief_before: CaptureTime,
     is_brief_partial: bool,
     /// The taps that were waited for meanwhile.
     taps: Taps,
@@ -35,7 +35,7 @@ pub(crate) struct EarlyExports {
 impl EarlyExports {
     /// Called before connections are exported because `taps` are waited for.
     pub fn begin_export(&mut self, taps: &[TapId], time: &Timeline) {
-        if self.before_us <= time.silent_before_us(time.horizon_us()) {
+        if self.before <= time.silent_before(time.horizon()) {
             // All that was exported before has closed.
             self.taps.clear();
         }
@@ -43,21 +43,21 @@ impl EarlyExports {
         self.latest_gaps = Default::default();
     }
 
-    /// Called once every connection last seen before `before_us` has been exported.
-    pub fn end_export(&mut self, before_us: CaptureTime) {
-        self.before_us = self.before_us.max(before_us);
+    /// Called once every connection last seen before `before` has been exported.
+    pub fn end_export(&mut self, before: CaptureTime) {
+        self.before = self.before.max(before);
     }
 
-    /// Says that the brief connections that began before `before_us` are booked, and all partial or none. So they can
+    /// Says that the brief connections that began before `before` are booked, and all partial or none. So they can
     /// stay in their log, which has no room to say that of each.
-    pub fn count_brief(&mut self, before_us: CaptureTime, is_partial: bool) {
-        (self.brief_before_us, self.is_brief_partial) = (before_us, is_partial);
+    pub fn count_brief(&mut self, before: CaptureTime, is_partial: bool) {
+        (self.brief_before, self.is_brief_partial) = (before, is_partial);
     }
 
     /// The latest arguments of [`count_brief`](Self::count_brief).
     #[inline]
     pub fn brief_count(&self) -> (CaptureTime, bool) {
-        (self.brief_before_us, self.is_brief_partial)
+        (self.brief_before, self.is_brief_partial)
     }
 
     /// The entry that a brief connection would have in the compact table.
@@ -65,7 +65,7 @@ impl EarlyExports {
     pub fn brief_entry<const N: usize>(&self, key: &[u8; N], half_open: HalfOpen) -> Entry<N, Compact> {
         let mut entry =
             Entry { key: *key, sibling_id: 0, reasons: EarlyReasons::default(), conn: Compact(half_open) };
-        if half_open.first_seen_us() < self.brief_before_us {
+        if half_open.first_seen() < self.brief_before {
             entry
                 .reasons
                 .set_counted(Counted::AsAttempt(self.is_brief_partial.then_some(PartialScope::OtherTaps)));
@@ -81,49 +81,49 @@ impl EarlyExports {
         mark(record, &self.taps);
     }
 
-    /// Called before a connection takes a packet at `now_us`.
+    /// Called before a connection takes a packet at `now`.
     #[inline]
     pub fn begin_piece<const N: usize, S: Tracked>(
         &mut self,
         entry: &Entry<N, S>,
-        now_us: CaptureTime,
+        now: CaptureTime,
         rules: &Rules,
     ) {
-        if self.has_exported(entry.conn.last_seen_us()) {
+        if self.has_exported(entry.conn.last_seen()) {
             let (name, record) = (Name::of(entry), entry.record(rules));
-            let piece = LaterPiece::after(&record, self.pieces.get(&name), &self.taps, now_us);
+            let piece = LaterPiece::after(&record, self.pieces.get(&name), &self.taps, now);
             self.pieces.insert(name, &piece);
         }
     }
 
-    /// Called before `successor` takes over the packets of `entry` at `now_us`, so that none is exported twice.
+    /// Called before `successor` takes over the packets of `entry` at `now`, so that none is exported twice.
     pub fn hand_over_piece<const N: usize, S: Tracked, T: Tracked>(
         &mut self,
         entry: &Entry<N, S>,
         successor: &Entry<N, T>,
-        now_us: CaptureTime,
+        now: CaptureTime,
         rules: &Rules,
     ) {
-        self.begin_piece(entry, now_us, rules);
-        self.begin_piece(successor, now_us, rules);
+        self.begin_piece(entry, now, rules);
+        self.begin_piece(successor, now, rules);
         let (pieces, names) = (&mut self.pieces, [Name::of(entry), Name::of(successor)]);
         if let [None, None] = names.map(|name| pieces.get(&name)) {
             return;
         }
         let [taken, own] =
-            names.map(|name| pieces.remove(&name).unwrap_or_else(|| LaterPiece::whole(name.first_seen_us)));
+            names.map(|name| pieces.remove(&name).unwrap_or_else(|| LaterPiece::whole(name.first_seen)));
         pieces.insert(names[1], &own.joined_with(taken));
     }
 
     /// Every open connection that was last seen earlier has been exported.
-    pub fn before_us(&self) -> CaptureTime {
-        self.before_us
+    pub fn before(&self) -> CaptureTime {
+        self.before
     }
 
     /// Whether an open connection has been exported with all its packets.
     #[inline]
-    pub fn has_exported(&self, last_seen_us: CaptureTime) -> bool {
-        last_seen_us < self.before_us
+    pub fn has_exported(&self, last_seen: CaptureTime) -> bool {
+        last_seen < self.before
     }
 
     /// Whether a connection has had packets since it was first exported.
@@ -148,7 +148,7 @@ impl EarlyExports {
 
     /// Gives the record of a whole entry the marks that its early exports have.
     pub fn mark_exported<const N: usize, S: Tracked>(&self, entry: &Entry<N, S>, record: &mut Record) {
-        if self.has_exported(record.last_seen_us) {
+        if self.has_exported(record.last_seen) {
             mark(record, &self.taps);
         }
         if let Some(piece) = self.pieces.get(&Name::of(entry)) {
@@ -164,7 +164,7 @@ impl EarlyExports {
         {
             piece.cut_from(record);
         }
-        !self.has_exported(record.last_seen_us)
+        !self.has_exported(record.last_seen)
     }
 
     #[inline]

@@ -9,7 +9,7 @@ use super::{add_taps, mark};
 /// Deltas hold it in postcard encoding.
 #[derive(Default, Serialize, Deserialize)]
 pub(super) struct LaterPiece {
-    first_seen_us: CaptureTime,
+    first_seen: CaptureTime,
     /// `None` if the connection itself was not exported, but took over the packets of one that was.
     origin: Option<Origin>,
     /// The taps that were waited for.
@@ -22,7 +22,7 @@ pub(super) struct LaterPiece {
 /// What a later piece keeps of the first.
 #[derive(Clone, Copy, Serialize, Deserialize)]
 struct Origin {
-    first_seen_us: CaptureTime,
+    first_seen: CaptureTime,
     client_is_lower: bool,
     client_isn: Option<u32>,
 }
@@ -44,23 +44,18 @@ struct Columns<'a> {
 }
 
 impl LaterPiece {
-    /// The piece that begins at `now_us`, after `record` has been exported: as the `previous` piece, if there was one.
-    pub fn after(
-        record: &Record,
-        previous: Option<LaterPiece>,
-        taps: &Taps,
-        now_us: CaptureTime,
-    ) -> LaterPiece {
+    /// The piece that begins at `now`, after `record` has been exported: as the `previous` piece, if there was one.
+    pub fn after(record: &Record, previous: Option<LaterPiece>, taps: &Taps, now: CaptureTime) -> LaterPiece {
         let client_is_lower = record.client < record.server;
         let own = Origin {
-            first_seen_us: record.resumed_from_us.unwrap_or(record.first_seen_us),
+            first_seen: record.resumed_from.unwrap_or(record.first_seen),
             client_is_lower,
             client_isn: record.client_isn,
         };
         let mut exported = [Exported::of(&record.c2s), Exported::of(&record.s2c)];
         exported.rotate_left(usize::from(!client_is_lower));
         LaterPiece {
-            first_seen_us: now_us,
+            first_seen: now,
             origin: previous.and_then(|piece| piece.origin).or(Some(own)),
             taps: taps.clone(),
             exported,
@@ -69,13 +64,13 @@ impl LaterPiece {
     }
 
     /// For a connection of which nothing has been exported.
-    pub fn whole(first_seen_us: CaptureTime) -> LaterPiece {
-        LaterPiece { first_seen_us, ..LaterPiece::default() }
+    pub fn whole(first_seen: CaptureTime) -> LaterPiece {
+        LaterPiece { first_seen, ..LaterPiece::default() }
     }
 
     /// For a connection that takes over the direction that `other`'s held.
     pub fn joined_with(mut self, other: LaterPiece) -> LaterPiece {
-        self.first_seen_us = self.first_seen_us.min(other.first_seen_us);
+        self.first_seen = self.first_seen.min(other.first_seen);
         add_taps(&mut self.taps, &other.taps);
         for (own, other) in self.exported.iter_mut().zip(other.exported) {
             if other.totals[0] > 0 {
@@ -87,11 +82,11 @@ impl LaterPiece {
 
     /// Turns the record of the whole connection into that of this piece.
     pub fn cut_from(&self, record: &mut Record) {
-        if let Some(Origin { first_seen_us, client_is_lower, client_isn }) = self.origin {
+        if let Some(Origin { first_seen, client_is_lower, client_isn }) = self.origin {
             if client_is_lower != (record.client < record.server) {
                 swap_roles(record);
             }
-            (record.resumed_from_us, record.first_seen_us) = (Some(first_seen_us), self.first_seen_us);
+            (record.resumed_from, record.first_seen) = (Some(first_seen), self.first_seen);
             (record.client_isn, record.roles_guessed) = (client_isn, client_isn.is_none());
             (record.handshake, record.handshake_rtt_us) = (Handshake::Midstream, None);
         }

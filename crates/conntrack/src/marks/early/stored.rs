@@ -21,13 +21,13 @@ const USUAL_PIECE_BYTES: usize = 512;
 pub(super) struct Name {
     key: FlowKey,
     sibling_id: u8,
-    pub first_seen_us: CaptureTime,
+    pub first_seen: CaptureTime,
 }
 
 impl Name {
     pub fn of<const N: usize, S: Tracked>(entry: &Entry<N, S>) -> Name {
-        let (key, first_seen_us) = (flow_key(&entry.key), entry.conn.first_seen_us());
-        Name { key, sibling_id: entry.sibling_id, first_seen_us }
+        let (key, first_seen) = (flow_key(&entry.key), entry.conn.first_seen());
+        Name { key, sibling_id: entry.sibling_id, first_seen }
     }
 
     fn is_in<const N: usize>(&self, store: &Store<N>, key: &[u8; N], hasher: &KeyHasher) -> bool {
@@ -51,7 +51,7 @@ struct Kept {
     /// Encoded, which takes a quarter of the room.
     piece: Box<[u8]>,
     /// The horizon of the delta that holds it.
-    stored_us: Option<CaptureTime>,
+    stored: Option<CaptureTime>,
 }
 
 impl Kept {
@@ -91,7 +91,7 @@ impl LaterPieces {
             Ok(bytes) => (*bytes).into(),
             Err(_) => postcard::to_stdvec(piece).expect("a piece has no unserialisable parts").into(),
         };
-        let kept = Kept { piece, stored_us: None };
+        let kept = Kept { piece, stored: None };
         self.new_bytes += kept.memory_bytes();
         self.keep(name, kept);
     }
@@ -117,50 +117,50 @@ impl EarlyExports {
         self.pieces.new_bytes
     }
 
-    /// Appends its part of the delta at `horizon_us`, which makes those before `needed_from_us` needless.
-    pub fn put(&mut self, needed_from_us: CaptureTime, horizon_us: CaptureTime, out: &mut Vec<u8>) {
+    /// Appends its part of the delta at `horizon`, which makes those before `needed_from` needless.
+    pub fn put(&mut self, needed_from: CaptureTime, horizon: CaptureTime, out: &mut Vec<u8>) {
         let put_value = |out: &mut Vec<u8>, bytes: &[u8]| put_with_length(out, |out| out.extend(bytes));
-        let head = postcard::to_extend(&(self.before_us, &self.taps, self.brief_count()), Vec::new());
+        let head = postcard::to_extend(&(self.before, &self.taps, self.brief_count()), Vec::new());
         put_value(out, &head.expect("numbers can be serialised"));
         self.pieces.new_bytes = 0;
-        let is_due = |kept: &Kept| kept.stored_us.is_none_or(|stored_us| stored_us < needed_from_us);
+        let is_due = |kept: &Kept| kept.stored.is_none_or(|stored| stored < needed_from);
         let mut due = Vec::from_iter(
             self.pieces
                 .by_name
                 .iter_mut()
                 .filter(|(_, kept)| is_due(kept))
-                .map(|(name, kept)| (name.first_seen_us, name, kept)),
+                .map(|(name, kept)| (name.first_seen, name, kept)),
         );
         // The map's order differs from run to run, and a delta must not.
-        due.sort_unstable_by_key(|&(first_seen_us, name, _)| (first_seen_us, name));
+        due.sort_unstable_by_key(|&(first_seen, name, _)| (first_seen, name));
         put_with_length(out, |out| {
-            for (first_seen_us, name, kept) in due {
-                kept.stored_us = Some(horizon_us);
+            for (first_seen, name, kept) in due {
+                kept.stored = Some(horizon);
                 put_value(out, name.key.as_bytes());
                 out.push(name.sibling_id);
-                put_times(out, [first_seen_us]);
+                put_times(out, [first_seen]);
                 put_value(out, &kept.piece);
             }
         });
     }
 
-    /// Reads its part of the delta that was taken at `stored_us`, after those of all newer ones.
-    pub fn load(&mut self, input: &mut &[u8], stored_us: CaptureTime, is_newest: bool) -> Option<()> {
+    /// Reads its part of the delta that was taken at `stored`, after those of all newer ones.
+    pub fn load(&mut self, input: &mut &[u8], stored: CaptureTime, is_newest: bool) -> Option<()> {
         let (head, rest) = postcard::take_from_bytes(take_with_length(input)?).ok()?;
         // Version 3 has no more in its head.
         let brief =
             if rest.is_empty() { (CaptureTime::ZERO, false) } else { postcard::from_bytes(rest).ok()? };
         if is_newest {
-            (self.before_us, self.taps) = head;
-            (self.brief_before_us, self.is_brief_partial) = brief;
+            (self.before, self.taps) = head;
+            (self.brief_before, self.is_brief_partial) = brief;
         }
         let pieces = &mut take_with_length(input)?;
         while !pieces.is_empty() {
             let key = flow_key(take_with_length(pieces).filter(|key| matches!(key.len(), 12 | 36))?);
             let sibling_id = *pieces.split_off_first()?;
-            let [first_seen_us] = take_times(pieces)?;
-            let name = Name { key, sibling_id, first_seen_us };
-            let kept = Kept { piece: take_with_length(pieces)?.into(), stored_us: Some(stored_us) };
+            let [first_seen] = take_times(pieces)?;
+            let name = Name { key, sibling_id, first_seen };
+            let kept = Kept { piece: take_with_length(pieces)?.into(), stored: Some(stored) };
             kept.decode()?;
             if !self.pieces.by_name.contains_key(&name) {
                 self.pieces.keep(name, kept);

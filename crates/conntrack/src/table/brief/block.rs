@@ -26,28 +26,27 @@ pub(super) struct Block<const N: usize> {
     /// A bit for each row that has not left.
     present: [u64; ROWS / 64],
     /// None of those began before this, and none was last seen after the other.
-    pub earliest_us: CaptureTime,
-    pub latest_us: CaptureTime,
+    pub earliest: CaptureTime,
+    pub latest: CaptureTime,
     /// Whether no further delta need hold it.
     pub is_stored: bool,
 }
 
 enum States {
-    Single { base_us: CaptureTime, syns: Vec<SingleSyn> },
+    Single { base: CaptureTime, syns: Vec<SingleSyn> },
     Whole(Vec<HalfOpen>),
 }
 
 impl<const N: usize> Block<N> {
-    /// With a `base_us` it holds single SYNs.
-    pub fn new(base_us: Option<CaptureTime>) -> Block<N> {
+    /// With a `base` it holds single SYNs.
+    pub fn new(base: Option<CaptureTime>) -> Block<N> {
         Block {
             keys: Vec::new(),
-            states: base_us
-                .map_or(States::Whole(Vec::new()), |base_us| States::Single { base_us, syns: Vec::new() }),
+            states: base.map_or(States::Whole(Vec::new()), |base| States::Single { base, syns: Vec::new() }),
             rows: 0,
             present: [0; ROWS / 64],
-            earliest_us: CaptureTime::MAX,
-            latest_us: CaptureTime::ZERO,
+            earliest: CaptureTime::MAX,
+            latest: CaptureTime::ZERO,
             is_stored: false,
         }
     }
@@ -100,8 +99,8 @@ impl<const N: usize> Block<N> {
         self.keys.push(*key);
         self.rows += 1;
         self.present[row / 64] |= 1 << (row % 64);
-        self.earliest_us = self.earliest_us.min(half_open.first_seen_us());
-        self.latest_us = self.latest_us.max(half_open.last_seen_us());
+        self.earliest = self.earliest.min(half_open.first_seen());
+        self.latest = self.latest.max(half_open.last_seen());
         row
     }
 
@@ -129,7 +128,7 @@ impl<const N: usize> Block<N> {
     #[inline]
     pub fn state(&self, row: usize) -> HalfOpen {
         match &self.states {
-            States::Single { base_us, syns } => syns[row].half_open(*base_us),
+            States::Single { base, syns } => syns[row].half_open(*base),
             States::Whole(states) => states[row],
         }
     }
@@ -145,8 +144,8 @@ impl<const N: usize> Block<N> {
     /// Shows `leaves` each connection, and removes those for which it is true.
     #[inline(always)]
     pub fn drain(&mut self, mut leaves: impl FnMut(&[u8; N], HalfOpen) -> bool) {
-        let Block { keys, states, present, earliest_us, .. } = self;
-        *earliest_us = CaptureTime::MAX;
+        let Block { keys, states, present, earliest, .. } = self;
+        *earliest = CaptureTime::MAX;
         // Apart for the two forms, so that the compiler knows what a single SYN lacks.
         macro_rules! drain {
             (|$row:ident| $half_open:expr) => {
@@ -156,14 +155,14 @@ impl<const N: usize> Block<N> {
                         let half_open = $half_open;
                         if !leaves(&keys[$row], half_open) {
                             *bits |= 1 << bit;
-                            *earliest_us = half_open.first_seen_us().min(*earliest_us);
+                            *earliest = half_open.first_seen().min(*earliest);
                         }
                     }
                 }
             };
         }
         match states {
-            States::Single { base_us, syns } => drain!(|row| syns[row].half_open(*base_us)),
+            States::Single { base, syns } => drain!(|row| syns[row].half_open(*base)),
             States::Whole(states) => drain!(|row| states[row]),
         }
     }
@@ -178,9 +177,9 @@ impl<const N: usize> Block<N> {
     }
 
     pub fn put(&self, out: &mut Vec<u8>) {
-        let base_us = if let States::Single { base_us, .. } = self.states { base_us } else { WHOLE };
+        let base = if let States::Single { base, .. } = self.states { base } else { WHOLE };
         put(out, [self.len() as u64]);
-        put_times(out, [base_us]);
+        put_times(out, [base]);
         self.each_row(|row| out.extend_from_slice(&self.keys[row]));
         match &self.states {
             States::Single { syns, .. } => self.each_row(|row| out.extend_from_slice(&syns[row].0)),
@@ -191,14 +190,12 @@ impl<const N: usize> Block<N> {
     /// Reads what [`put`](Self::put) wrote, with states of `version`.
     pub fn load(input: &mut &[u8], version: u8, mut each: impl FnMut(&[u8; N], HalfOpen)) -> Option<()> {
         let [count] = take(input)?;
-        let [base_us] = take_times(input)?;
+        let [base] = take_times(input)?;
         let keys = input.split_off(..usize::try_from(count).ok()?.checked_mul(N)?)?;
         for key in keys.as_chunks().0 {
-            let half_open = match base_us {
+            let half_open = match base {
                 WHOLE => HalfOpen::decode(input, version)?,
-                _ => {
-                    SingleSyn(input.split_off(..size_of::<SingleSyn>())?.try_into().ok()?).half_open(base_us)
-                }
+                _ => SingleSyn(input.split_off(..size_of::<SingleSyn>())?.try_into().ok()?).half_open(base),
             };
             each(key, half_open);
         }

@@ -30,14 +30,14 @@ pub(crate) struct BriefLog<const N: usize> {
     /// The positions of the blocks that take this step's whole states and single SYNs.
     open: [Option<usize>; 2],
     /// Of the times of this step's single SYNs.
-    base_us: Option<CaptureTime>,
+    base: Option<CaptureTime>,
     index: Index,
     len: usize,
     /// Those that have left count too, while their block is there.
     rows: usize,
     block_bytes: usize,
     /// No connection began before this.
-    earliest_us: Option<CaptureTime>,
+    earliest: Option<CaptureTime>,
     /// Whether some have moved into the tables unasked during this step, where the step's hints do not show them.
     pub has_moved_any: bool,
 }
@@ -48,13 +48,13 @@ impl<const N: usize> BriefLog<N> {
     }
 
     #[inline]
-    pub fn earliest_us(&self) -> CaptureTime {
-        self.earliest_us.unwrap_or(CaptureTime::MAX)
+    pub fn earliest(&self) -> CaptureTime {
+        self.earliest.unwrap_or(CaptureTime::MAX)
     }
 
     /// No connection of the oldest block was last seen after this.
-    pub fn oldest_block_us(&self) -> CaptureTime {
-        self.blocks.front().map_or(CaptureTime::MAX, |block| block.latest_us)
+    pub fn oldest_block(&self) -> CaptureTime {
+        self.blocks.front().map_or(CaptureTime::MAX, |block| block.latest)
     }
 
     #[inline]
@@ -107,13 +107,11 @@ impl<const N: usize> BriefLog<N> {
         Some((block.key(row)?, block.state(row)))
     }
 
-    /// Visits at least those that were first or last seen during `times_us`.
+    /// Visits at least those that were first or last seen during `times`.
     #[inline]
-    pub fn visit(&self, times_us: Range<CaptureTime>, mut visit: impl FnMut(&[u8; N], HalfOpen)) {
-        for block in self
-            .blocks
-            .iter()
-            .filter(|block| block.earliest_us < times_us.end && block.latest_us >= times_us.start)
+    pub fn visit(&self, times: Range<CaptureTime>, mut visit: impl FnMut(&[u8; N], HalfOpen)) {
+        for block in
+            self.blocks.iter().filter(|block| block.earliest < times.end && block.latest >= times.start)
         {
             block.each_row(|row| block.key(row).into_iter().for_each(|key| visit(key, block.state(row))));
         }
@@ -142,9 +140,9 @@ impl<const N: usize> BriefLog<N> {
     #[inline(always)]
     pub fn push(&mut self, key: &[u8; N], hash: u64, half_open: HalfOpen, hasher: &KeyHasher) -> bool {
         self.reserve(1, hasher);
-        let first_us = half_open.first_seen_us();
-        let base_us = *self.base_us.get_or_insert(first_us.saturating_sub(SingleSyn::RANGE_US / 2));
-        let single = SingleSyn::of(&half_open, base_us);
+        let first = half_open.first_seen();
+        let base = *self.base.get_or_insert(first.saturating_sub(SingleSyn::RANGE / 2));
+        let single = SingleSyn::of(&half_open, base);
         let position = match self.open[usize::from(single.is_some())] {
             Some(open) if self.blocks[open].has_room() => Some(open),
             _ => self.make_room(single.is_some()),
@@ -153,7 +151,7 @@ impl<const N: usize> BriefLog<N> {
         let row = self.blocks[position].push(key, half_open, single) as u8;
         self.index.insert(hash, Place { block: self.index.first_block + position as i16, row });
         (self.len, self.rows) = (self.len + 1, self.rows + 1);
-        self.earliest_us = Some(self.earliest_us().min(first_us));
+        self.earliest = Some(self.earliest().min(first));
         true
     }
 
@@ -168,7 +166,7 @@ impl<const N: usize> BriefLog<N> {
             } else if self.blocks.len() == self.blocks.capacity() {
                 self.blocks.reserve_exact(self.blocks.len() / 4 + 2);
             }
-            self.blocks.push_back(Block::new(self.base_us.filter(|_| is_single)));
+            self.blocks.push_back(Block::new(self.base.filter(|_| is_single)));
             self.open[usize::from(is_single)] = Some(position);
         }
         // The spare room stays small beside the whole log.
@@ -181,35 +179,35 @@ impl<const N: usize> BriefLog<N> {
     #[inline]
     pub fn seal(&mut self) {
         self.has_moved_any = false;
-        if self.base_us.is_some() {
+        if self.base.is_some() {
             self.close_blocks();
         }
     }
 
     fn close_blocks(&mut self) {
-        self.base_us = None;
+        self.base = None;
         for open in std::mem::take(&mut self.open).into_iter().flatten() {
             self.change_block(open, Block::trim);
         }
     }
 
-    /// Takes out those whose `time_us` is before `before_us`. That time is not before their first packet. The caller then
+    /// Takes out those whose `time` is before `before`. That time is not before their first packet. The caller then
     /// [shrinks](Self::shrink) it.
     #[inline(always)]
     pub fn drain(
         &mut self,
-        before_us: CaptureTime,
-        time_us: fn(&HalfOpen) -> CaptureTime,
+        before: CaptureTime,
+        time: fn(&HalfOpen) -> CaptureTime,
         mut visit: impl FnMut(&[u8; N], HalfOpen),
     ) {
         self.close_blocks();
-        let (mut earliest_us, mut len) = (CaptureTime::MAX, self.len);
+        let (mut earliest, mut len) = (CaptureTime::MAX, self.len);
         for position in 0..self.blocks.len() {
-            if self.blocks[position].earliest_us < before_us {
+            if self.blocks[position].earliest < before {
                 self.blocks[position].drain(
                     #[inline(always)]
                     |key, half_open| {
-                        let leaves = time_us(&half_open) < before_us;
+                        let leaves = time(&half_open) < before;
                         if leaves {
                             len -= 1;
                             visit(key, half_open);
@@ -219,9 +217,9 @@ impl<const N: usize> BriefLog<N> {
                 );
                 self.change_block(position, Block::trim);
             }
-            earliest_us = earliest_us.min(self.blocks[position].earliest_us);
+            earliest = earliest.min(self.blocks[position].earliest);
         }
-        (self.earliest_us, self.len) = (Some(earliest_us), len);
+        (self.earliest, self.len) = (Some(earliest), len);
         while let Some(block) = self.blocks.pop_front_if(|block| block.len() == 0) {
             self.rows -= block.rows;
             self.index.first_block = self.index.first_block.saturating_add(1);
@@ -249,13 +247,13 @@ impl<const N: usize> BriefLog<N> {
         8 + self.blocks.iter().filter(|block| !block.is_stored).map(Block::stored_bytes).sum::<usize>()
     }
 
-    /// Appends the blocks that a delta taken at `horizon_us` must hold.
-    pub fn put(&mut self, horizon_us: CaptureTime, out: &mut Vec<u8>) {
+    /// Appends the blocks that a delta taken at `horizon` must hold.
+    pub fn put(&mut self, horizon: CaptureTime, out: &mut Vec<u8>) {
         self.close_blocks();
         let new = || self.blocks.iter().filter(|block| !block.is_stored);
         put(out, [new().count() as u64]);
         new().for_each(|block| block.put(out));
-        self.mark_stored(horizon_us);
+        self.mark_stored(horizon);
     }
 
     pub fn forget_stored(&mut self) {
@@ -263,8 +261,8 @@ impl<const N: usize> BriefLog<N> {
     }
 
     /// A block with a packet beyond the horizon outlives this delta, so the next must repeat it.
-    pub fn mark_stored(&mut self, horizon_us: CaptureTime) {
-        self.blocks.iter_mut().for_each(|block| block.is_stored |= block.latest_us <= horizon_us);
+    pub fn mark_stored(&mut self, horizon: CaptureTime) {
+        self.blocks.iter_mut().for_each(|block| block.is_stored |= block.latest <= horizon);
     }
 
     /// Reads what [`put`](Self::put) wrote, with states of `version`.

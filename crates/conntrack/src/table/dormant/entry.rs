@@ -31,16 +31,16 @@ pub(crate) struct DormantEntry<'a> {
 impl<'a> DormantEntry<'a> {
     pub fn put<const N: usize>(
         (key, sibling_id): (&[u8; N], u8),
-        last_seen_us: CaptureTime,
-        exposed_since_us: CaptureTime,
+        last_seen: CaptureTime,
+        exposed_since: CaptureTime,
         out: &mut Vec<u8>,
         put_state: impl FnOnce(&mut Vec<u8>),
     ) {
         put_with_length(out, |out| {
             out.push(sibling_id | if N > 12 { IS_V6 } else { 0 });
             out.extend_from_slice(key);
-            put_times(out, [last_seen_us]);
-            let exposed_us = last_seen_us.wrapping_since(exposed_since_us).as_micros();
+            put_times(out, [last_seen]);
+            let exposed_us = last_seen.wrapping_since(exposed_since).as_micros();
             let len = size_of::<u64>() - exposed_us.leading_zeros() as usize / 8;
             put_with_length(out, |out| out.extend_from_slice(&exposed_us.to_le_bytes()[..len]));
             out.push(STATE_VERSION);
@@ -77,7 +77,7 @@ impl<'a> DormantEntry<'a> {
     }
 
     pub fn connection(&self) -> DormantState<'a> {
-        DormantState { bytes: self.state, version: self.version, last_seen_us: self.last_seen_us() }
+        DormantState { bytes: self.state, version: self.version, last_seen: self.last_seen() }
     }
 
     pub fn is_tombstone(&self) -> bool {
@@ -90,7 +90,7 @@ impl<'a> DormantEntry<'a> {
 
     /// Orders a key's entries by their last packets, whatever order they were stored in.
     pub fn age_order(&self) -> (CaptureTime, &'a [u8]) {
-        (self.last_seen_us(), self.state)
+        (self.last_seen(), self.state)
     }
 
     pub fn is_gone(&self) -> bool {
@@ -108,13 +108,13 @@ impl<'a> DormantEntry<'a> {
         }
     }
 
-    pub fn last_seen_us(&self) -> CaptureTime {
+    pub fn last_seen(&self) -> CaptureTime {
         CaptureTime::from_micros(u64::from_le_bytes(*self.name.last_chunk().expect("a name ends in a time")))
     }
 
-    pub fn exposed_since_us(&self) -> CaptureTime {
+    pub fn exposed_since(&self) -> CaptureTime {
         let exposed_us = self.exposure.iter().rev().fold(0, |sum, &byte| sum << 8 | u64::from(byte));
-        self.last_seen_us().wrapping_sub(Micros::from_micros(exposed_us))
+        self.last_seen().wrapping_sub(Micros::from_micros(exposed_us))
     }
 }
 

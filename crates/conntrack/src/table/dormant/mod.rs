@@ -29,7 +29,7 @@ pub(crate) struct DormantTable {
     len: usize,
     heap_bytes: usize,
     /// It holds nothing that was last seen before this.
-    forgotten_before_us: CaptureTime,
+    forgotten_before: CaptureTime,
     pub changes: Changes,
 }
 
@@ -37,9 +37,9 @@ struct Page {
     bytes: Vec<u8>,
     gone_bytes: usize,
     /// No entry was last seen before this.
-    earliest_us: CaptureTime,
+    earliest: CaptureTime,
     /// The horizon of the latest delta that holds its entries.
-    stored_us: Option<CaptureTime>,
+    stored: Option<CaptureTime>,
 }
 
 /// What has happened since the last delta.
@@ -49,7 +49,7 @@ pub(crate) struct Changes {
     /// The names of the stored entries that have resumed or were dropped.
     pub resumed: Vec<u8>,
     /// Every stored entry that was last seen before this has been evicted.
-    pub evicted_before_us: CaptureTime,
+    pub evicted_before: CaptureTime,
 }
 
 impl Page {
@@ -128,20 +128,15 @@ impl DormantTable {
         });
     }
 
-    /// `stored_us` is the horizon of the delta that holds the entry, if one does.
-    pub fn insert(&mut self, entry: DormantEntry, stored_us: Option<CaptureTime>, hasher: &KeyHasher) {
+    /// `stored` is the horizon of the delta that holds the entry, if one does.
+    pub fn insert(&mut self, entry: DormantEntry, stored: Option<CaptureTime>, hasher: &KeyHasher) {
         let len = entry.bytes.len();
-        let has_room = |page: &Page| page.stored_us == stored_us && page.bytes.len() + len <= PAGE_BYTES;
+        let has_room = |page: &Page| page.stored == stored && page.bytes.len() + len <= PAGE_BYTES;
         if !self.pages.last().is_some_and(has_room) {
             if self.pages.len() == self.pages.capacity() {
                 self.pages.reserve_exact(self.pages.len() / 8 + 1);
             }
-            self.pages.push(Page {
-                bytes: Vec::new(),
-                gone_bytes: 0,
-                earliest_us: CaptureTime::MAX,
-                stored_us,
-            });
+            self.pages.push(Page { bytes: Vec::new(), gone_bytes: 0, earliest: CaptureTime::MAX, stored });
         }
         let number = self.pages.len() - 1;
         let offset = self.pages[number].bytes.len();
@@ -151,10 +146,10 @@ impl DormantTable {
                 page.bytes.reserve_exact(len.max(offset.min(PAGE_BYTES - offset)));
             }
             page.bytes.extend_from_slice(entry.bytes);
-            page.earliest_us = page.earliest_us.min(entry.last_seen_us());
+            page.earliest = page.earliest.min(entry.last_seen());
         });
         self.len += 1;
-        self.changes.added_bytes += if stored_us.is_none() { len } else { 0 };
+        self.changes.added_bytes += if stored.is_none() { len } else { 0 };
     }
 
     /// Drops the oldest entries of a key that is full, and leaves a tombstone for the newest of them.
@@ -181,7 +176,7 @@ impl DormantTable {
     pub fn remove(&mut self, hash: u64, slot: u32, hasher: &KeyHasher) {
         let (number, offset) = locate(slot);
         let DormantEntry { bytes, name, .. } = entry_at(&self.pages, slot);
-        if self.pages[number].stored_us.is_some() {
+        if self.pages[number].stored.is_some() {
             let resumed = &mut self.changes.resumed;
             if resumed.capacity() - resumed.len() < name.len() {
                 resumed.reserve_exact(resumed.len() / 8 + name.len());
@@ -199,16 +194,16 @@ impl DormantTable {
         }
     }
 
-    /// Appends the entries that no delta from `needed_from_us` on holds, for the delta at `horizon_us`.
-    pub fn store_due(&mut self, needed_from_us: CaptureTime, horizon_us: CaptureTime, out: &mut Vec<u8>) {
+    /// Appends the entries that no delta from `needed_from` on holds, for the delta at `horizon`.
+    pub fn store_due(&mut self, needed_from: CaptureTime, horizon: CaptureTime, out: &mut Vec<u8>) {
         for number in 0..self.pages.len() {
-            if self.pages[number].stored_us.is_none_or(|stored_us| stored_us < needed_from_us) {
+            if self.pages[number].stored.is_none_or(|stored| stored < needed_from) {
                 self.edit_page(number, |page| {
                     match page.gone_bytes {
                         0 => out.extend_from_slice(&page.bytes),
                         _ => page.entries().for_each(|(_, entry)| out.extend_from_slice(entry.bytes)),
                     }
-                    page.stored_us = Some(horizon_us);
+                    page.stored = Some(horizon);
                     // Nothing will be added to it any more.
                     page.bytes.shrink_to_fit();
                 });
@@ -217,32 +212,32 @@ impl DormantTable {
     }
 
     #[inline]
-    pub fn forget_before(&mut self, time_us: CaptureTime, hasher: &KeyHasher) {
-        if time_us > self.forgotten_before_us {
-            self.forgotten_before_us = time_us;
-            self.remove_before(time_us, hasher, |_| {});
+    pub fn forget_before(&mut self, time: CaptureTime, hasher: &KeyHasher) {
+        if time > self.forgotten_before {
+            self.forgotten_before = time;
+            self.remove_before(time, hasher, |_| {});
         }
     }
 
     /// Evicts the longest silent entries, for about `bytes`. It is not empty.
     pub fn evict(&mut self, bytes: usize, hasher: &KeyHasher, evicted: impl FnMut(DormantEntry)) {
         let count = bytes.div_ceil(self.memory_bytes() / self.len).clamp(1, self.len);
-        let mut times_us: Vec<CaptureTime> = self.entries().map(|entry| entry.last_seen_us()).collect();
-        let before_us = times_us.select_nth_unstable(count - 1).1.saturating_add(MICROSECOND);
-        self.remove_before(before_us, hasher, evicted);
-        self.changes.evicted_before_us = self.changes.evicted_before_us.max(before_us);
+        let mut times: Vec<CaptureTime> = self.entries().map(|entry| entry.last_seen()).collect();
+        let before = times.select_nth_unstable(count - 1).1.saturating_add(MICROSECOND);
+        self.remove_before(before, hasher, evicted);
+        self.changes.evicted_before = self.changes.evicted_before.max(before);
     }
 
     fn remove_before(
         &mut self,
-        time_us: CaptureTime,
+        time: CaptureTime,
         hasher: &KeyHasher,
         mut removed: impl FnMut(DormantEntry),
     ) {
         for number in (0..self.pages.len()).rev() {
-            if self.pages[number].earliest_us < time_us {
+            if self.pages[number].earliest < time {
                 self.repack(number, hasher, |entry| {
-                    let stays = entry.last_seen_us() >= time_us;
+                    let stays = entry.last_seen() >= time;
                     if !stays {
                         removed(entry);
                     }
@@ -256,7 +251,7 @@ impl DormantTable {
 
     /// Packs the entries of a page that stay. If none does, the last page takes its number.
     fn repack(&mut self, number: usize, hasher: &KeyHasher, mut stays: impl FnMut(DormantEntry) -> bool) {
-        let (mut bytes, mut earliest_us) =
+        let (mut bytes, mut earliest) =
             (Vec::with_capacity(self.pages[number].bytes.len()), CaptureTime::MAX);
         for (offset, entry) in self.pages[number].entries() {
             if !stays(entry) {
@@ -268,12 +263,10 @@ impl DormantTable {
                 self.index.replace(entry.hash(hasher), slot(number, offset), slot(number, bytes.len()));
             }
             bytes.extend_from_slice(entry.bytes);
-            earliest_us = earliest_us.min(entry.last_seen_us());
+            earliest = earliest.min(entry.last_seen());
         }
         bytes.shrink_to_fit();
-        self.edit_page(number, |page| {
-            *page = Page { bytes, gone_bytes: 0, earliest_us, stored_us: page.stored_us }
-        });
+        self.edit_page(number, |page| *page = Page { bytes, gone_bytes: 0, earliest, stored: page.stored });
         if self.pages[number].bytes.is_empty() {
             self.pages.swap_remove(number);
             for (offset, entry) in self.pages.get(number).into_iter().flat_map(Page::entries) {

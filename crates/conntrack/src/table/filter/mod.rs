@@ -30,16 +30,16 @@ pub(crate) struct EvictionFilter {
 #[derive(Clone, Copy, Default)]
 struct Allowance {
     bytes: usize,
-    now_us: CaptureTime,
+    now: CaptureTime,
     /// How long a generation takes keys.
-    span_us: Micros,
+    span: Micros,
 }
 
 struct Generation {
     id: u64,
-    begun_us: CaptureTime,
+    begun: CaptureTime,
     /// No packet from this time on could have joined any of its connections.
-    until_us: CaptureTime,
+    until: CaptureTime,
     keys: u64,
     /// At least one.
     blocks: Box<[Block]>,
@@ -47,9 +47,9 @@ struct Generation {
 }
 
 impl Generation {
-    /// Whether it is still needed at `time_us`.
-    fn outlives(&self, time_us: CaptureTime) -> bool {
-        self.until_us > time_us
+    /// Whether it is still needed at `time`.
+    fn outlives(&self, time: CaptureTime) -> bool {
+        self.until > time
     }
 }
 
@@ -63,7 +63,7 @@ impl EvictionFilter {
     }
 
     #[inline]
-    pub fn contains(&self, hash: u64, time_us: CaptureTime) -> bool {
+    pub fn contains(&self, hash: u64, time: CaptureTime) -> bool {
         if self.generations.is_empty() {
             return false;
         }
@@ -72,21 +72,21 @@ impl EvictionFilter {
         self.generations.iter().fold(false, |found, generation| {
             let block = &generation.blocks[scale(hash, generation.blocks.len())];
             let missing = block.iter().zip(pattern).fold(0, |missing, (word, bit)| missing | bit & !word);
-            found | (missing == 0) & generation.outlives(time_us)
+            found | (missing == 0) & generation.outlives(time)
         })
     }
 
-    pub fn insert(&mut self, hash: u64, until_us: CaptureTime) {
+    pub fn insert(&mut self, hash: u64, until: CaptureTime) {
         if let Some(blocks) = self.blocks_for_new_generation() {
             let blocks = vec![Block::default(); blocks].into();
-            let begun_us = self.allowance.now_us;
-            self.add(Generation { id: self.next_id, begun_us, until_us, keys: 0, blocks, changed: true });
+            let begun = self.allowance.now;
+            self.add(Generation { id: self.next_id, begun, until, keys: 0, blocks, changed: true });
             self.next_id = self.next_id.wrapping_add(1);
         }
         let generation = self.generations.last_mut().expect("a generation was just begun");
         let block = &mut generation.blocks[scale(hash, generation.blocks.len())];
         block.iter_mut().zip(pattern(hash)).for_each(|(word, bit)| *word |= bit);
-        generation.until_us = generation.until_us.max(until_us);
+        generation.until = generation.until.max(until);
         generation.keys = generation.keys.saturating_add(1);
         generation.changed = true;
     }
@@ -100,8 +100,8 @@ impl EvictionFilter {
     }
 
     /// Sets the filter's share of memory, and halves generations until they are within it.
-    pub fn allow(&mut self, bytes: usize, now_us: CaptureTime, idle_timeout_us: Micros) {
-        self.allowance = Allowance { bytes, now_us, span_us: idle_timeout_us / SPANS };
+    pub fn allow(&mut self, bytes: usize, now: CaptureTime, idle_timeout: Micros) {
+        self.allowance = Allowance { bytes, now, span: idle_timeout / SPANS };
         while self.block_bytes > bytes
             && let Some(largest) =
                 self.generations.iter_mut().max_by_key(|generation| generation.blocks.len())
@@ -114,9 +114,9 @@ impl EvictionFilter {
     }
 
     #[inline]
-    pub fn forget(&mut self, horizon_us: CaptureTime) {
-        if self.generations.iter().any(|generation| !generation.outlives(horizon_us)) {
-            self.generations.retain(|generation| generation.outlives(horizon_us));
+    pub fn forget(&mut self, horizon: CaptureTime) {
+        if self.generations.iter().any(|generation| !generation.outlives(horizon)) {
+            self.generations.retain(|generation| generation.outlives(horizon));
             self.generations.shrink_to_fit();
             self.recount();
         }
@@ -125,7 +125,7 @@ impl EvictionFilter {
     /// Gives each generation the end that `moved` makes of its own, after a change of the timeouts.
     pub fn move_ends(&mut self, moved: impl Fn(CaptureTime) -> CaptureTime) {
         for generation in &mut self.generations {
-            generation.until_us = moved(generation.until_us);
+            generation.until = moved(generation.until);
             // It may now outlive the delta that holds it.
             generation.changed = true;
         }
@@ -138,19 +138,19 @@ impl EvictionFilter {
     /// `None` while the last generation should go on taking keys.
     #[inline]
     fn blocks_for_new_generation(&self) -> Option<usize> {
-        let Allowance { bytes, now_us, span_us } = self.allowance;
+        let Allowance { bytes, now, span } = self.allowance;
         let largest = (bytes / size_of::<Block>() * 4 / (4 * SPANS as usize + 5)).max(1);
         let Some(last) = self.generations.last() else { return Some(halvable(largest / 64)) };
-        let age_us = now_us.saturating_since(last.begun_us);
+        let age = now.saturating_since(last.begun);
         // A generation near the largest size goes on taking keys when it is full, because another would not
         // fit.
         let outgrown = last.keys >= last.blocks.len() as u64 * KEYS_PER_BLOCK
             && last.blocks.len() <= largest * 2 / 3
             && self.generations.len() < GENERATIONS;
-        (age_us > span_us || outgrown).then(|| {
+        (age > span || outgrown).then(|| {
             // Enough for a whole span at the rate seen so far, and a quarter to spare.
-            let keys = u128::from(last.keys) * u128::from(span_us.as_micros())
-                / u128::from(age_us.max(span_us / 16).as_micros().max(1));
+            let keys = u128::from(last.keys) * u128::from(span.as_micros())
+                / u128::from(age.max(span / 16).as_micros().max(1));
             halvable((keys * 5 / 4 / u128::from(KEYS_PER_BLOCK)).min(largest as u128) as usize)
         })
     }
@@ -184,20 +184,20 @@ mod tests {
 
     #[test]
     fn no_key_is_forgotten_early_however_the_allowance_is_cut() {
-        const IDLE_US: Micros = Micros::from_millis(4);
+        const IDLE: Micros = Micros::from_millis(4);
         let mut filter = EvictionFilter::default();
         let at = CaptureTime::from_micros;
         for number in 0..20_000 {
-            let now_us = at(number);
+            let now = at(number);
             if number % 100 == 0 {
-                filter.forget(now_us);
-                filter.allow(((mix(number / 1000) % 40_000) >> (number / 700 % 7)) as usize, now_us, IDLE_US);
-                let open = number.saturating_sub(IDLE_US.as_micros() - 1)..number;
-                assert!(open.into_iter().all(|evicted| filter.contains(mix(evicted), now_us)));
+                filter.forget(now);
+                filter.allow(((mix(number / 1000) % 40_000) >> (number / 700 % 7)) as usize, now, IDLE);
+                let open = number.saturating_sub(IDLE.as_micros() - 1)..number;
+                assert!(open.into_iter().all(|evicted| filter.contains(mix(evicted), now)));
             }
-            filter.insert(mix(number), now_us + IDLE_US);
+            filter.insert(mix(number), now + IDLE);
         }
-        filter.forget(at(20_000) + IDLE_US);
+        filter.forget(at(20_000) + IDLE);
         assert_eq!(filter.memory_bytes(), 0);
     }
 }

@@ -18,43 +18,42 @@ impl EvictionFilter {
         changed.map(|generation| size_of_val(&*generation.blocks)).sum()
     }
 
-    /// The delta will be deleted at `deleted_us`, so the next one repeats the generations that last longer.
-    pub fn put(&mut self, deleted_us: CaptureTime, out: &mut Vec<u8>) {
+    /// The delta will be deleted at `deleted`, so the next one repeats the generations that last longer.
+    pub fn put(&mut self, deleted: CaptureTime, out: &mut Vec<u8>) {
         let changed = self.generations.iter().filter(|generation| generation.changed).count();
         put(out, [self.next_id, changed as u64]);
         for generation in &mut self.generations {
             if generation.changed {
-                generation.changed = generation.outlives(deleted_us);
-                let Generation { id, begun_us, until_us, keys, ref blocks, .. } = *generation;
+                generation.changed = generation.outlives(deleted);
+                let Generation { id, begun, until, keys, ref blocks, .. } = *generation;
                 put(out, [id]);
-                put_times(out, [begun_us, until_us]);
+                put_times(out, [begun, until]);
                 put(out, [keys, blocks.len() as u64]);
                 blocks.iter().for_each(|&block| put(out, block));
             }
         }
     }
 
-    /// `lifetime_us` is that of the newest delta. `moved` gives a generation's end under today's timeouts.
+    /// `lifetime` is that of the newest delta. `moved` gives a generation's end under today's timeouts.
     pub fn load(
         &mut self,
         input: &mut &[u8],
-        lifetime_us: Range<CaptureTime>,
+        lifetime: Range<CaptureTime>,
         moved: impl Fn(CaptureTime) -> CaptureTime,
     ) -> Option<()> {
         let [next_id, generations] = take(input)?;
         self.next_id = self.next_id.max(next_id);
         for _ in 0..generations {
             let [id] = take(input)?;
-            let [begun_us, until_us] = take_times(input)?;
+            let [begun, until] = take_times(input)?;
             let [keys, blocks] = take(input)?;
             let blocks: Box<[Block]> = (0..blocks).map(|_| take(input)).collect::<Option<_>>()?;
             if blocks.is_empty() {
                 return None;
             }
-            let mut generation =
-                Generation { id, begun_us, until_us: moved(until_us), keys, blocks, changed: false };
-            generation.changed = generation.outlives(lifetime_us.end);
-            if generation.outlives(lifetime_us.start) {
+            let mut generation = Generation { id, begun, until: moved(until), keys, blocks, changed: false };
+            generation.changed = generation.outlives(lifetime.end);
+            if generation.outlives(lifetime.start) {
                 self.add(generation);
             }
         }

@@ -9,7 +9,7 @@ use crosstap_timing::{CaptureTime, Micros};
 /// A connection is reviewed each time that it has had this many more sightings.
 const REVIEW_SIGHTINGS: u64 = 4_096;
 /// A key whose sightings are further apart than this, on average, is no burden however much each costs.
-const FLOOD_SPACING_US: Micros = Micros::from_micros(10);
+const FLOOD_SPACING: Micros = Micros::from_micros(10);
 /// No path has enough taps, mirrors and loss to show each packet this often.
 const MOST_SIGHTINGS_PER_PACKET: u64 = 32;
 /// To ask more connections than this about each segment is a burden.
@@ -27,10 +27,10 @@ pub(crate) fn until_review(sightings: u64) -> usize {
 
 /// Whether the key is flooded, given the records so far of its `open` connections, oldest first, and which of them is
 /// about to take a segment.
-pub(crate) fn is_flooded(open: &[Record], taker: usize, now_us: CaptureTime) -> bool {
+pub(crate) fn is_flooded(open: &[Record], taker: usize, now: CaptureTime) -> bool {
     let sightings = |record: &Record| record.c2s.sightings.saturating_add(record.s2c.sightings);
     let all_sightings = open.iter().map(sightings).fold(0, u64::saturating_add);
-    let is_fast = now_us.saturating_since(open[0].first_seen_us) / FLOOD_SPACING_US < all_sightings;
+    let is_fast = now.saturating_since(open[0].first_seen) / FLOOD_SPACING < all_sightings;
 
     let record = &open[taker];
     let has = |reason| record.partial_reasons.contains(reason);

@@ -42,30 +42,30 @@ impl<const N: usize> SiblingSet<'_, '_, N> {
         else {
             return;
         };
-        if let Some((Some(numbers), now_us)) = packets.peek(|next| (Unclaimed::around(next), next.time_us))
-            && let Some(numbers) = self.leave_to(taker, numbers, now_us, period)
+        if let Some((Some(numbers), now)) = packets.peek(|next| (Unclaimed::around(next), next.time))
+            && let Some(numbers) = self.leave_to(taker, numbers, now, period)
             && self.extend(self.slots[taker], &mut numbers.filter(packets), period) >= FEWEST_PACKETS
         {
             self.streak = Streak::default();
         }
     }
 
-    /// Those of `numbers` that concern no member but `taker`, from `now_us` to the period's end.
+    /// Those of `numbers` that concern no member but `taker`, from `now` to the period's end.
     #[inline(never)]
     fn leave_to(
         &mut self,
         taker: usize,
         mut numbers: Unclaimed,
-        now_us: CaptureTime,
+        now: CaptureTime,
         period: Bound,
     ) -> Option<Unclaimed> {
         // A tainted taker would taint the others with each segment.
         let is_clean = self.reasons(taker).is_empty()
-            && !self.may_follow_outage(self.exposed_since_us(taker), period.last_us)
-            && !self.state.early.has_exported(self.last_seen_us(taker));
+            && !self.may_follow_outage(self.exposed_since(taker), period.last)
+            && !self.state.early.has_exported(self.last_seen(taker));
         let rules = self.state.time.rules();
         let mut others = (0..self.slots.len()).rev().filter(|&other| other != taker);
-        (is_clean && others.all(|other| self.read(other, |sibling| numbers.exclude(sibling, now_us, rules))))
+        (is_clean && others.all(|other| self.read(other, |sibling| numbers.exclude(sibling, now, rules))))
             .then_some(numbers)
     }
 }

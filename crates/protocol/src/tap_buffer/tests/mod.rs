@@ -15,23 +15,23 @@ use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SECOND, SteadyTime};
 #[test]
 fn the_default_buffer_outlasts_the_longest_max_lag_that_it_has_heard_of_at_40_gb_s() {
     let seconds = |capacity, max_lags_s: &[u64]| {
-        let hello = Hello { feed: 1, live: true, shards: 1, step_us: SECOND, span: None };
+        let hello = Hello { feed: 1, live: true, shards: 1, step: SECOND, span: None };
         let node = NodeAddress { name: "n".into(), address: "n".into() };
         let mut buffer = TapBuffer::new(hello, vec![node], capacity);
         buffer.handle_connected(0);
-        for max_lag_us in max_lags_s.iter().map(|&max_lag_s| max_lag_s * SECOND) {
+        for max_lag in max_lags_s.iter().map(|&max_lag_s| max_lag_s * SECOND) {
             buffer.hear(
                 0,
                 ToTap::Welcome {
                     took_over: false,
                     has_predecessor: false,
-                    given_up_us: CaptureTime::ZERO,
+                    given_up: CaptureTime::ZERO,
                     was_dark: false,
-                    from_us: CaptureTime::ZERO,
-                    until_us: None,
+                    from: CaptureTime::ZERO,
+                    until: None,
                     nodes: Vec::new(),
                     version: 0,
-                    max_lag_us,
+                    max_lag,
                 },
             );
         }
@@ -46,7 +46,7 @@ fn the_default_buffer_outlasts_the_longest_max_lag_that_it_has_heard_of_at_40_gb
 
 /// A tap with one shard and steps of a second, which knows two nodes.
 fn tap(live: bool) -> TapBuffer {
-    let hello = Hello { feed: 1, live, shards: 1, step_us: SECOND, span: None };
+    let hello = Hello { feed: 1, live, shards: 1, step: SECOND, span: None };
     let nodes = ["a", "b"].map(|name| NodeAddress { name: name.into(), address: name.into() });
     TapBuffer::new(hello, nodes.into(), Capacity::fixed(1 << 30))
 }
@@ -55,13 +55,13 @@ fn welcome(took_over: bool) -> ToTap {
     ToTap::Welcome {
         took_over,
         has_predecessor: took_over,
-        given_up_us: CaptureTime::ZERO,
+        given_up: CaptureTime::ZERO,
         was_dark: false,
-        from_us: CaptureTime::ZERO,
-        until_us: None,
+        from: CaptureTime::ZERO,
+        until: None,
         nodes: Vec::new(),
         version: 0,
-        max_lag_us: Micros::ZERO,
+        max_lag: Micros::ZERO,
     }
 }
 
@@ -79,10 +79,10 @@ fn connect(buffer: &mut TapBuffer, node: usize) {
 /// One packet in the step that begins at `second`.
 fn push(buffer: &mut TapBuffer, second: u64) {
     let slices = vec![Slice { shard: 0, packets: 1, bytes: Bytes::from_static(b"tiny") }];
-    let (from_us, to_us) = (buffer.captured_us(), at(second + 1));
+    let (from, to) = (buffer.captured(), at(second + 1));
     buffer.push(
-        Batch { from_us, to_us, lossy: false, slices, ..Batch::default() },
-        SteadyTime::ZERO + to_us.since_zero(),
+        Batch { from, to, lossy: false, slices, ..Batch::default() },
+        SteadyTime::ZERO + to.since_zero(),
     );
 }
 
@@ -91,11 +91,11 @@ fn at(second: u64) -> CaptureTime {
 }
 
 fn ack(assigned_version: u64, committed_s: u64, refused: Spans) -> ToTap {
-    let committed_us = at(committed_s);
+    let committed = at(committed_s);
     ToTap::ShardAcks(vec![ShardAck {
         shard: ShardId(0),
         assigned_version,
-        committed_us,
+        committed,
         refused,
         is_paused: false,
     }])
@@ -106,7 +106,7 @@ fn sent(buffer: &mut TapBuffer, node: usize) -> Vec<ToNode> {
     let next = || {
         let message = buffer.poll_transmit(node, SteadyTime::ZERO)?;
         if let ToNode::Ask(ask) = message {
-            buffer.hear(node, ToTap::Turn { turn: Turn::new(ask.step_bytes), waited_us: Micros::ZERO });
+            buffer.hear(node, ToTap::Turn { turn: Turn::new(ask.step_bytes), waited: Micros::ZERO });
         }
         Some(message)
     };
@@ -148,7 +148,7 @@ fn provisional_batches_reach_no_node_and_can_be_taken_back() {
     connect(buffer, 0);
     buffer.hear(0, ack(1, 0, Spans::default()));
     let tells_nothing = |message: &ToNode| match message {
-        ToNode::Heartbeat(beat) => beat.watermark_us == CaptureTime::ZERO,
+        ToNode::Heartbeat(beat) => beat.watermark == CaptureTime::ZERO,
         other => matches!(other, ToNode::Hello(_)),
     };
     assert!(sent(buffer, 0).iter().all(tells_nothing));
@@ -158,7 +158,7 @@ fn provisional_batches_reach_no_node_and_can_be_taken_back() {
     buffer.is_provisional = false;
     let messages = sent(buffer, 0);
     let parts: Vec<_> =
-        data_parts(&messages).iter().map(|part| (part.covers_us / SECOND, part.packets)).collect();
+        data_parts(&messages).iter().map(|part| (part.covers / SECOND, part.packets)).collect();
     assert_eq!(parts, [(5, 0), (1, 1)]);
     assert_eq!((buffer.counters().dropped, buffer.counters().pending), (1, 1));
 }
@@ -168,7 +168,7 @@ fn a_live_tap_withholds_a_paused_shards_slices_and_keeps_them_for_the_spool() {
     let paused = ShardAck {
         shard: ShardId(0),
         assigned_version: 1,
-        committed_us: CaptureTime::ZERO,
+        committed: CaptureTime::ZERO,
         refused: Spans::default(),
         is_paused: true,
     };
@@ -190,7 +190,7 @@ fn a_slice_that_no_frame_can_hold_is_dropped_and_leaves_a_gap() {
     let buffer = &mut tap(false);
     let slices = vec![Slice { shard: 0, packets: 7, bytes: vec![0; MAX_FEED_FRAME_BYTES].into() }];
     buffer.push(
-        Batch { from_us: CaptureTime::ZERO, to_us: at(1), lossy: false, slices, ..Batch::default() },
+        Batch { from: CaptureTime::ZERO, to: at(1), lossy: false, slices, ..Batch::default() },
         SteadyTime::ZERO,
     );
     connect(buffer, 0);
@@ -222,7 +222,7 @@ fn a_refusal_is_doubtful_if_a_predecessor_or_a_lost_state_may_have_counted_the_p
 }
 
 /// Where the gaps begin in what the node is sent next.
-fn sent_gaps_us(buffer: &mut TapBuffer) -> Vec<CaptureTime> {
+fn sent_gaps(buffer: &mut TapBuffer) -> Vec<CaptureTime> {
     let messages = sent(buffer, 0);
     let gaps = data_parts(&messages)
         .into_iter()
@@ -238,13 +238,13 @@ fn a_recording_that_began_before_its_tap_was_declared_has_a_gap_there() {
         is_read_first.then(|| read(buffer));
         connect(buffer, 0);
         let mut message = welcome(false);
-        if let ToTap::Welcome { from_us, .. } = &mut message {
-            *from_us = at(3);
+        if let ToTap::Welcome { from, .. } = &mut message {
+            *from = at(3);
         }
         buffer.hear(0, message);
         buffer.hear(0, ack(1, position_s, Spans::before(at(position_s))));
         (!is_read_first).then(|| read(buffer));
-        sent_gaps_us(buffer)
+        sent_gaps(buffer)
     };
     assert_eq!([gaps(2, 3, true), gaps(2, 3, false)], [[at(3)]; 2]);
     assert_eq!([gaps(2, 1, true), gaps(2, 1, false)], [[at(3)]; 2], "the shard is not there yet");
@@ -262,7 +262,7 @@ fn a_recording_has_no_gap_where_an_abandoned_shard_goes_on() {
             sent(buffer, 0);
         }
         buffer.hear(0, ack(2, 3, Spans::before(at(3))));
-        assert_eq!(sent_gaps_us(buffer), []);
+        assert_eq!(sent_gaps(buffer), []);
         assert_eq!(buffer.counters().refused, 2);
     }
 }
@@ -292,18 +292,16 @@ fn a_shard_that_has_gone_back_to_an_older_state_is_fed_again_with_a_gap() {
 /// A node could otherwise commit records before it knows that their tap was stalled.
 #[test]
 fn on_a_new_link_and_after_a_stall_a_tap_tells_where_it_stands_before_it_sends_batches() {
-    let hello = Hello { feed: 1, live: true, shards: 1, step_us: SECOND, span: None };
+    let hello = Hello { feed: 1, live: true, shards: 1, step: SECOND, span: None };
     let node = NodeAddress { name: "n".into(), address: String::new() };
     let mut buffer = TapBuffer::new(hello, vec![node], Capacity::fixed(1 << 30));
     let steady = SteadyTime::from_secs;
     let push = |buffer: &mut TapBuffer, step, second| {
-        let batch = Batch { from_us: at(step), to_us: at(step + 1), lossy: false, ..Batch::default() };
+        let batch = Batch { from: at(step), to: at(step + 1), lossy: false, ..Batch::default() };
         buffer.push(batch, steady(second));
     };
     let ages_s = |buffer: &mut TapBuffer, second| match buffer.poll_transmit(0, steady(second)) {
-        Some(ToNode::Heartbeat(beat)) => {
-            beat.seals.iter().map(|seal| seal.age_us / SECOND).collect::<Vec<_>>()
-        }
+        Some(ToNode::Heartbeat(beat)) => beat.seals.iter().map(|seal| seal.age / SECOND).collect::<Vec<_>>(),
         other => panic!("{other:?}"),
     };
     push(&mut buffer, 0, 1);
@@ -317,13 +315,13 @@ fn on_a_new_link_and_after_a_stall_a_tap_tells_where_it_stands_before_it_sends_b
             ToTap::Welcome {
                 took_over: false,
                 has_predecessor: false,
-                given_up_us: CaptureTime::ZERO,
+                given_up: CaptureTime::ZERO,
                 was_dark: false,
-                from_us: CaptureTime::ZERO,
-                until_us: None,
+                from: CaptureTime::ZERO,
+                until: None,
                 nodes: Vec::new(),
                 version: 0,
-                max_lag_us: Micros::ZERO,
+                max_lag: Micros::ZERO,
             },
         );
         assert_eq!(ages_s(&mut buffer, second), [second - 1, second - 4]);
@@ -331,7 +329,7 @@ fn on_a_new_link_and_after_a_stall_a_tap_tells_where_it_stands_before_it_sends_b
     let ack = ShardAck {
         shard: ShardId(0),
         assigned_version: 1,
-        committed_us: at(2),
+        committed: at(2),
         refused: Spans::default(),
         is_paused: false,
     };
@@ -349,14 +347,14 @@ fn a_new_agent_of_a_dark_tap_has_a_gap_until_its_first_frame() {
     {
         for welcomed_after_s in [0, 3, 7] {
             let buffer = &mut tap(true);
-            (buffer.was_busy, buffer.first_frame_us) = (agent, CaptureTime::MAX);
+            (buffer.was_busy, buffer.first_frame) = (agent, CaptureTime::MAX);
             buffer.handle_connected(0);
             for second in 0..8 {
                 if second == 5 {
-                    buffer.first_frame_us = at(5) + 7 * MICROSECOND;
+                    buffer.first_frame = at(5) + 7 * MICROSECOND;
                 }
-                let (from_us, to_us) = (at(second), at(second + 1));
-                buffer.push(Batch { from_us, to_us, lossy: false, ..Batch::default() }, SteadyTime::ZERO);
+                let (from, to) = (at(second), at(second + 1));
+                buffer.push(Batch { from, to, lossy: false, ..Batch::default() }, SteadyTime::ZERO);
                 if second == welcomed_after_s {
                     let mut message = welcome(took_over);
                     if let ToTap::Welcome { was_dark, .. } = &mut message {
@@ -377,10 +375,10 @@ fn a_new_agent_of_a_dark_tap_has_a_gap_until_its_first_frame() {
 #[test]
 fn a_node_that_returns_long_after_most_have_answered_does_not_bring_back_old_darkness() {
     for (answered, late_s, is_heeded) in [(2, 3, true), (1, 60, true), (2, 60, false)] {
-        let hello = Hello { feed: 1, live: true, shards: 1, step_us: SECOND, span: None };
+        let hello = Hello { feed: 1, live: true, shards: 1, step: SECOND, span: None };
         let nodes = ["a", "b", "c"].map(|name| NodeAddress { name: name.into(), address: name.into() });
         let buffer = &mut TapBuffer::new(hello, nodes.into(), Capacity::fixed(1 << 30));
-        buffer.first_frame_us = CaptureTime::MAX;
+        buffer.first_frame = CaptureTime::MAX;
         (0..3).for_each(|node| buffer.handle_connected(node));
         (0..answered).for_each(|node| buffer.hear(node, welcome(true)));
         (0..late_s).for_each(|second| push(buffer, 1000 + second));
@@ -402,13 +400,13 @@ fn a_node_with_an_older_state_does_not_undo_a_move() {
         let welcome = ToTap::Welcome {
             took_over: false,
             has_predecessor: false,
-            given_up_us: CaptureTime::ZERO,
+            given_up: CaptureTime::ZERO,
             was_dark: false,
-            from_us: CaptureTime::ZERO,
-            until_us: None,
+            from: CaptureTime::ZERO,
+            until: None,
             nodes,
             version,
-            max_lag_us: Micros::ZERO,
+            max_lag: Micros::ZERO,
         };
         buffer.hear(node, welcome);
         buffer.nodes()[0].address.clone()

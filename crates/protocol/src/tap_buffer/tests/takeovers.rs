@@ -16,7 +16,7 @@ fn successor() -> TapBuffer {
 }
 
 fn running(committed_s: u64) -> Predecessor {
-    Predecessor { is_running: true, host: Some(HOST), committed_us: at(committed_s) }
+    Predecessor { is_running: true, host: Some(HOST), committed: at(committed_s) }
 }
 
 fn may_take_over_after(buffer: &mut TapBuffer, node: usize, answer: Predecessor) -> bool {
@@ -40,7 +40,7 @@ fn take_over(buffer: &mut TapBuffer, welcome: ToTap, committed_s: u64) -> Vec<u6
 #[test]
 fn a_successor_says_no_hello_until_the_shards_have_committed_its_first_whole_batch() {
     let buffer = &mut successor();
-    assert!(matches!(sent(buffer, 0)[..], [ToNode::Holding(holding)] if holding.from_us == Some(at(11))));
+    assert!(matches!(sent(buffer, 0)[..], [ToNode::Holding(holding)] if holding.from == Some(at(11))));
     assert!(!may_take_over_after(buffer, 0, running(11)) && may_take_over_after(buffer, 0, running(12)));
     assert_eq!(take_over(buffer, welcome(true), 12), [0; 0]);
     let counters = buffer.counters();
@@ -51,9 +51,9 @@ fn a_successor_says_no_hello_until_the_shards_have_committed_its_first_whole_bat
 fn a_successor_that_has_sealed_only_the_steps_before_its_start_waits() {
     let buffer = &mut tap(true);
     buffer.hold(HOST);
-    buffer.push(Batch { to_us: at(10), lossy: true, ..Batch::default() }, SteadyTime::ZERO);
+    buffer.push(Batch { to: at(10), lossy: true, ..Batch::default() }, SteadyTime::ZERO);
     buffer.handle_connected(0);
-    assert!(!may_take_over_after(buffer, 0, running(11)) && buffer.holds_from_us().is_none());
+    assert!(!may_take_over_after(buffer, 0, running(11)) && buffer.holds_from().is_none());
 }
 
 #[test]
@@ -70,8 +70,8 @@ fn a_tap_is_vacant_only_if_no_node_in_reach_counts_on_its_agent() {
 fn losses_and_darkness_put_a_takeover_off_but_not_for_ever() {
     for is_dark in [false, true] {
         let buffer = &mut successor();
-        (buffer.was_busy, buffer.first_frame_us) = (is_dark, CaptureTime::MAX);
-        let batch = Batch { from_us: at(14), to_us: at(90), lossy: !is_dark, ..Batch::default() };
+        (buffer.was_busy, buffer.first_frame) = (is_dark, CaptureTime::MAX);
+        let batch = Batch { from: at(14), to: at(90), lossy: !is_dark, ..Batch::default() };
         buffer.push(batch, SteadyTime::ZERO);
         assert!(!may_take_over_after(buffer, 0, running(71)) && may_take_over_after(buffer, 0, running(72)));
     }
@@ -83,7 +83,7 @@ fn a_full_successor_discards_its_oldest_time_which_is_a_gap_only_where_it_was_no
         let buffer = &mut successor();
         buffer.capacity = Capacity::fixed(buffer.held_bytes);
         (14..20).for_each(|second| push(buffer, second));
-        assert_eq!((buffer.holds_from_us(), buffer.can_hold_us()), (Some(at(17)), Some(3 * SECOND)));
+        assert_eq!((buffer.holds_from(), buffer.can_hold()), (Some(at(17)), Some(3 * SECOND)));
         assert_eq!(take_over(buffer, welcome(true), committed_s), gaps);
         assert!(std::iter::from_fn(|| buffer.poll_ack()).map(|ack| ack.status).eq([AckStatus::Overlap; 7]));
     }
@@ -92,8 +92,8 @@ fn a_full_successor_discards_its_oldest_time_which_is_a_gap_only_where_it_was_no
 #[test]
 fn time_that_the_cluster_passed_without_the_predecessor_is_refused_and_no_overlap() {
     let (buffer, mut message) = (&mut successor(), welcome(true));
-    let ToTap::Welcome { given_up_us, .. } = &mut message else { unreachable!() };
-    *given_up_us = at(12);
+    let ToTap::Welcome { given_up, .. } = &mut message else { unreachable!() };
+    *given_up = at(12);
     buffer.hear(0, ToTap::Predecessor(running(13)));
     take_over(buffer, message, 13);
     assert_eq!([buffer.counters().refused, buffer.counters().overlap], [2, 1]);
@@ -112,7 +112,7 @@ fn a_takeover_from_another_hosts_clock_is_a_gap() {
 fn a_batch_in_which_the_predecessor_had_other_packets_ends_in_a_gap() {
     let buffer = &mut successor();
     let tallies =
-        [(12, 1), (13, 2), (14, 1), (15, 0)].map(|(end_s, packets)| Tally { end_us: at(end_s), packets });
+        [(12, 1), (13, 2), (14, 1), (15, 0)].map(|(end_s, packets)| Tally { end: at(end_s), packets });
     buffer.hear(0, ToTap::Tallies(tallies.into()));
     assert_eq!(take_over(buffer, welcome(true), 12), [13]);
     (14..20).for_each(|second| push(buffer, second));
@@ -124,7 +124,7 @@ fn a_replaced_agent_keeps_only_what_its_successor_lacks() {
     let buffer = &mut tap(true);
     connect(buffer, 0);
     (10..14).for_each(|second| push(buffer, second));
-    buffer.hear(0, ToTap::Replaced { from_us: at(11) });
-    buffer.leave_to_other_agent(buffer.replaced_from_us().unwrap());
-    assert_eq!(Vec::from_iter(buffer.unacked().map(|(step_us, _)| *step_us)), [at(10)]);
+    buffer.hear(0, ToTap::Replaced { from: at(11) });
+    buffer.leave_to_other_agent(buffer.replaced_from().unwrap());
+    assert_eq!(Vec::from_iter(buffer.unacked().map(|(step, _)| *step)), [at(10)]);
 }

@@ -9,7 +9,7 @@ use crate::turn::{Ask, MESSAGES_PER_TURN};
 
 /// A tap that a node has welcomed.
 fn tap_of(shards: u16) -> TapBuffer {
-    let hello = Hello { feed: 1, live: true, shards, step_us: SECOND, span: None };
+    let hello = Hello { feed: 1, live: true, shards, step: SECOND, span: None };
     let node = NodeAddress { name: "n".into(), address: String::new() };
     let mut buffer = TapBuffer::new(hello, vec![node], Capacity::fixed(1 << 30));
     connect(&mut buffer, 0);
@@ -19,15 +19,15 @@ fn tap_of(shards: u16) -> TapBuffer {
 fn push_step(buffer: &mut TapBuffer, shards: impl Iterator<Item = u16>, slice_kib: usize) {
     let bytes = Bytes::from(vec![0; slice_kib << 10]);
     let slices = shards.map(|shard| Slice { shard, packets: 1, bytes: bytes.clone() }).collect();
-    let (from_us, to_us) = (buffer.captured_us(), buffer.captured_us() + SECOND);
-    buffer.push(Batch { from_us, to_us, slices, ..Batch::default() }, SteadyTime::ZERO + to_us.since_zero());
+    let (from, to) = (buffer.captured(), buffer.captured() + SECOND);
+    buffer.push(Batch { from, to, slices, ..Batch::default() }, SteadyTime::ZERO + to.since_zero());
 }
 
-fn assignment(shards: impl Iterator<Item = u16>, committed_us: CaptureTime) -> ToTap {
+fn assignment(shards: impl Iterator<Item = u16>, committed: CaptureTime) -> ToTap {
     let ack = |id| ShardAck {
         shard: ShardId(id),
         assigned_version: 1,
-        committed_us,
+        committed,
         refused: Spans::default(),
         is_paused: false,
     };
@@ -36,8 +36,7 @@ fn assignment(shards: impl Iterator<Item = u16>, committed_us: CaptureTime) -> T
 
 /// What it says about turns and data, after a turn of so many bytes if there is one.
 fn said(buffer: &mut TapBuffer, turn_bytes: Option<u64>) -> Vec<ToNode> {
-    turn_bytes
-        .inspect(|&bytes| buffer.hear(0, ToTap::Turn { turn: Turn::new(bytes), waited_us: Micros::ZERO }));
+    turn_bytes.inspect(|&bytes| buffer.hear(0, ToTap::Turn { turn: Turn::new(bytes), waited: Micros::ZERO }));
     let messages = std::iter::from_fn(|| buffer.poll_transmit(0, SteadyTime::ZERO));
     messages.filter(|message| !matches!(message, ToNode::Hello(_) | ToNode::Heartbeat(_))).collect()
 }
@@ -128,10 +127,10 @@ impl Minute {
         const SHARDS: u16 = 64;
         let buffer = &mut tap_of(SHARDS);
         let (mut to_node, mut to_tap, mut asked) = (VecDeque::new(), VecDeque::new(), None);
-        let (mut slices, mut free_ms, mut watermark_us) = (0, 0, CaptureTime::ZERO);
+        let (mut slices, mut free_ms, mut watermark) = (0, 0, CaptureTime::ZERO);
         for ms in (0..=60_000).step_by(10) {
             let (now, steps) = (SteadyTime::from_millis(ms), slices / u64::from(SHARDS));
-            let waited_us = |since_ms: u64| (ms - since_ms + 2 * self.one_way_ms) * MILLISECOND;
+            let waited = |since_ms: u64| (ms - since_ms + 2 * self.one_way_ms) * MILLISECOND;
             let mut answers = Vec::new();
             if ms % self.breaks_every_ms == 0 {
                 connect(buffer, 0);
@@ -144,16 +143,16 @@ impl Minute {
             while let Some((_, message)) = to_node.pop_front_if(|(due_ms, _)| *due_ms <= ms) {
                 match message {
                     ToNode::Data(data) => slices += data.parts.len() as u64,
-                    ToNode::Heartbeat(beat) => watermark_us = beat.watermark_us,
+                    ToNode::Heartbeat(beat) => watermark = beat.watermark,
                     ToNode::Ask(ask) => asked = Some((ask, ms)),
                     _ => {}
                 }
             }
             if let Some((ask, since_ms)) = asked.take_if(|_| ms >= steps * self.analysis_ms) {
                 let turn = Turn::new(ask.step_bytes.min(self.turn_slices << 16));
-                answers.push(ToTap::Turn { turn, waited_us: waited_us(since_ms) });
+                answers.push(ToTap::Turn { turn, waited: waited(since_ms) });
             } else if let Some((_, since_ms)) = asked.filter(|(_, since_ms)| ms == since_ms + 250) {
-                answers.push(ToTap::Wait { waited_us: waited_us(since_ms) });
+                answers.push(ToTap::Wait { waited: waited(since_ms) });
             }
             answers.extend((ms % 250 == 0).then(|| assignment(0..SHARDS, at(steps))));
             to_tap.extend(answers.into_iter().map(|message| (ms + self.one_way_ms, message)));
@@ -166,7 +165,7 @@ impl Minute {
                 to_node.push_back((free_ms + self.one_way_ms, message));
             }
         }
-        (60 - watermark_us.since_zero().as_secs(), 60 - slices / u64::from(SHARDS))
+        (60 - watermark.since_zero().as_secs(), 60 - slices / u64::from(SHARDS))
     }
 }
 

@@ -12,16 +12,16 @@ use crosstap_timing::{CaptureTime, Micros};
 use super::bits::read_varint;
 use super::{Encoder, SliceError};
 
-/// The same packets in today's format, if the slice has an earlier one. `step_us` is the length of its step.
-pub fn upgrade(slice: Bytes, step_us: Micros) -> Result<Bytes, SliceError> {
+/// The same packets in today's format, if the slice has an earlier one. `step` is the length of its step.
+pub fn upgrade(slice: Bytes, step: Micros) -> Result<Bytes, SliceError> {
     // Their times count from the start of the step.
     let mut packets = match slice.first() {
-        Some(1) => version_1::packets(&slice, step_us.as_micros() - 1)?,
-        Some(2) => version_2::packets(&slice, step_us.as_micros() - 1)?,
+        Some(1) => version_1::packets(&slice, step.as_micros() - 1)?,
+        Some(2) => version_2::packets(&slice, step.as_micros() - 1)?,
         _ => return Ok(slice),
     };
     // Nothing keeps a key from having two runs.
-    packets.sort_by_key(|packet| packet.segment.time_us);
+    packets.sort_by_key(|packet| packet.segment.time);
     Ok(Bytes::copy_from_slice(Encoder::default().encode(&packets, CaptureTime::ZERO)))
 }
 

@@ -78,7 +78,7 @@ impl<'a> Run<'a> {
         let ack = last.ack.wrapping_add(unzigzag(ack_high) << 16 | u32::from(*ack_step));
         let sack_start = if listed & 0x80 == 0 { 0 } else { ack.wrapping_add(unzigzag(sack_start)) };
         let segment = Segment {
-            time_us: CaptureTime::from_micros(self.time_us),
+            time: CaptureTime::from_micros(self.time_us),
             seq: last.seq.wrapping_add(unzigzag(seq)),
             ack,
             ts_val: last.ts_val.wrapping_add(unzigzag(ts_val) << 8 | u32::from(timestamps & 0xff)),

@@ -134,7 +134,7 @@ fn first_item(items: &mut Cursor, last_us: u64) -> Segment {
         (time, len) = (items.number(4), items.number(4));
     }
     let mut item = Segment {
-        time_us: CaptureTime::from_micros(last_us.min(time.into())),
+        time: CaptureTime::from_micros(last_us.min(time.into())),
         seq,
         ack,
         ts_val,
@@ -202,14 +202,14 @@ impl Run {
         let control = items.number(1);
         let [pause_us, ip_id, seq, ack, ts_val, ts_ecr, len, window] = read_lanes(items);
         let (sender, time_us) =
-            (sender(control), last_us.min(self.last.time_us.as_micros() + u64::from(pause_us)));
+            (sender(control), last_us.min(self.last.time.as_micros() + u64::from(pause_us)));
         let Expected { last, repeats: [ack_repeat, len_repeat] } = &mut self.sides[sender as usize];
         let ticks_in_2_32_us = u64::from(u32::MAX / 1000) * u64::from(last.marks.any(Marks::TIMESTAMPS));
-        let ticks = (((time_us - last.time_us.as_micros()) * ticks_in_2_32_us + (1 << 31)) >> 32) as u32;
+        let ticks = (((time_us - last.time.as_micros()) * ticks_in_2_32_us + (1 << 31)) >> 32) as u32;
         let echo =
             if sender == self.last.sender { last.ts_ecr.wrapping_add(ticks) } else { self.last.ts_val };
         let mut item = Segment {
-            time_us: CaptureTime::from_micros(time_us),
+            time: CaptureTime::from_micros(time_us),
             seq: last.seq.wrapping_add(unzigzag(seq)),
             ack: last.ack.wrapping_add(swap_repeat(ack, ack_repeat)),
             ts_val: last.ts_val.wrapping_add(ticks).wrapping_add(unzigzag(ts_val)),

@@ -16,7 +16,7 @@ const TELLING_REPEATS: u32 = 32;
 /// One vantage's latest packet, and what else tells a copy from a retransmission.
 pub struct LatestPacket<'a> {
     pub fingerprint: Fingerprint,
-    pub time_us: ShortTime,
+    pub time: ShortTime,
     pub stream: &'a Stream,
     pub ack: Option<SeqNumber>,
     /// The newest TSval that it has shown.
@@ -126,7 +126,7 @@ impl LatestPacket<'_> {
     }
 
     pub fn silence_us(&self, segment: &Segment) -> u32 {
-        segment.short_time() - self.time_us
+        segment.short_time() - self.time
     }
 
     /// How much of a segment the vantage has shown: all, none, or its head up to a hole or the stream's `next`.
@@ -165,7 +165,7 @@ impl LatestPacket<'_> {
     fn may_be_at_first_packet(&self, segment: &Segment) -> bool {
         segment.seq() == self.stream.start
             || (!self.sender.has(SeenFlags::ANY_SYN)
-                && segment.short_time() - self.context.origin.time_us <= LATE_COPY_US
+                && segment.short_time() - self.context.origin.time <= LATE_COPY_US
                 && self.leads_past(segment))
     }
 

@@ -53,8 +53,8 @@ impl Vantages {
             Some(Vantage {
                 stream: Stream::get_open_holes(sender.stream.next.offset_by(next), revival, input)?,
                 ack: sender.ack.offset_by(ack),
-                since_us: revival.last_us,
-                latest_us: revival.last_us,
+                since: revival.last,
+                latest: revival.last,
                 tap,
                 ttl,
                 missed,
@@ -68,9 +68,9 @@ impl Vantages {
         let list = (0..count).map(&mut get_vantage).collect::<Option<_>>()?;
         let duplicates = is_mirrored.then(|| Box::new(DuplicateFilter::with_multiplicity(2)));
         sender.ttl = ttl;
-        let probe = Probe::over_by(revival.last_us);
+        let probe = Probe::over_by(revival.last);
         let mut vantages = Vantages { list, series_score, duplicates, probe, ..Vantages::default() };
-        vantages.resume_stall(revival.last_us);
+        vantages.resume_stall(revival.last);
         sender.vantages = Some(Box::new(vantages));
         Some(())
     }

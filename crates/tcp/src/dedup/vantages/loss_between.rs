@@ -40,14 +40,14 @@ pub(super) struct LinkLoss {
     pub(super) holds_flight: bool,
     /// The route has changed since the last booking.
     pub(super) may_be_left: bool,
-    /// See [`crosstap_record::Passage::stalled_us`].
-    pub(super) stalled_us: Option<ShortTime>,
+    /// See [`crosstap_record::Passage::stalled`].
+    pub(super) stalled: Option<ShortTime>,
     /// The sums of [`crosstap_record::Passage::missed_bytes`] so far.
     pub(super) booked_missed: (u64, u64),
 }
 
 stored_struct!(LinkLoss {
-    link, settled, booked, is_only_booked @ 3, holds_flight @ 3, may_be_left @ 3, stalled_us @ 3,
+    link, settled, booked, is_only_booked @ 3, holds_flight @ 3, may_be_left @ 3, stalled @ 3,
     booked_missed @ 4
 });
 
@@ -264,7 +264,7 @@ impl Vantages {
         let unrepeated = (counted(up, at[0]) - counted(down, at[1])).clamp(0, u32::MAX.into()) as u32;
         // With an early clock, the downstream tap only seems to miss the packets that it has shown already.
         let is_level = (up.fingerprint, up.stream.next) == (down.fingerprint, down.stream.next)
-            && !down.is_overdue(up.since_us, LONGEST_LEAD_US);
+            && !down.is_overdue(up.since, LONGEST_LEAD_US);
         if unrepeated == 0 || is_level || down.is_cut_off() {
             return unrepeated;
         }

@@ -208,7 +208,7 @@ impl HalfConnection {
                 || (context.peer_repeats_ack && context.ack.is_some_and(|ack| segment.end().is_after(ack))));
         let showed_long_ago = |other: &Vantage| {
             (other.tap != own.tap && other.fingerprint == fingerprint)
-                && segment.short_time() - other.latest_us > context.lag_us
+                && segment.short_time() - other.latest > context.lag_us
         };
         // A tap that trails shows the last packet before a pause well into that pause.
         let ends_backlog = (joins || own.pending_copies > 0)
@@ -277,13 +277,13 @@ impl HalfConnection {
         // that it fills in order, and take that off the age of the others.
         match &mut coverage.opener {
             Some(opener) if in_order_here => {
-                let lag_us = (segment.short_time() - opener.time_us).min(context.lag_us);
+                let lag_us = (segment.short_time() - opener.time).min(context.lag_us);
                 vantage.lag = u8::try_from(lag_us / LAG_UNIT_US).unwrap_or(u8::MAX);
             }
             Some(opener) => {
                 self.seen |= SeenFlags::OVERFLOW.only_if(vantage.lag == u8::MAX);
-                let without_lag = opener.time_us + u32::from(vantage.lag) * LAG_UNIT_US;
-                opener.time_us = without_lag.earlier(segment.short_time());
+                let without_lag = opener.time + u32::from(vantage.lag) * LAG_UNIT_US;
+                opener.time = without_lag.earlier(segment.short_time());
             }
             None if sighting.is_newest() => vantage.lag = 0,
             None => {}
@@ -348,8 +348,8 @@ impl HalfConnection {
         if sighting.joins {
             // A vantage that joins at the start will see every event itself, so it counts from zero. A later
             // one has missed an unknown part, so it starts from the direction's counts.
-            let from_start = segment.flags.any(Flags::SYN)
-                || segment.short_time() - context.origin.time_us <= context.lag_us;
+            let from_start =
+                segment.flags.any(Flags::SYN) || segment.short_time() - context.origin.time <= context.lag_us;
             vantage.stream.edit_counters(|counters| {
                 *counters = if from_start { SequenceCounters::default() } else { self.stream.counters() }
             });

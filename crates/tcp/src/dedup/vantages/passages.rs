@@ -23,7 +23,7 @@ pub struct BookedDirection {
     /// Whether its record has a count of the loss between taps.
     pub counts_loss: bool,
     /// Packets after this time may follow. `CaptureTime::MAX` if none will.
-    pub open_after_us: CaptureTime,
+    pub open_after: CaptureTime,
 }
 
 impl Connection {
@@ -34,8 +34,7 @@ impl Connection {
         let Ok(full) = self.full() else { return Passages::new() };
         let (sender, peer) = full.pair(direction.sender);
         sender.vantages.as_deref().map_or_else(Passages::new, |vantages| {
-            let moment =
-                Moment { sender, ack: peer.highest_ack(), last_us: full.last_us, lag_us: rules.lag_us() };
+            let moment = Moment { sender, ack: peer.highest_ack(), last: full.last, lag_us: rules.lag_us() };
             vantages.passages(&vantages.hops(peer.vantages.as_deref()), &moment, direction)
         })
     }
@@ -59,7 +58,7 @@ impl Connection {
     pub fn mark_booked(&mut self, sender: Side, passages: &[Passage]) {
         let Some(full) = self.full_mut() else { return };
         if let Some(vantages) = &mut full.halves[sender as usize].vantages {
-            vantages.mark_booked(passages, ShortTime::of(full.last_us));
+            vantages.mark_booked(passages, ShortTime::of(full.last));
         }
     }
 }
@@ -69,29 +68,27 @@ struct Moment<'a> {
     sender: &'a HalfConnection,
     ack: Option<SeqNumber>,
     /// The connection's latest packet.
-    last_us: CaptureTime,
+    last: CaptureTime,
     lag_us: u32,
 }
 
 impl Moment<'_> {
-    fn full_time_us(&self, time_us: ShortTime) -> CaptureTime {
-        let age_us = ShortTime::of(self.last_us).offset_from(time_us).max(0);
-        self.last_us.saturating_sub(Micros::from_narrow(age_us.cast_unsigned()))
+    fn full_time(&self, time: ShortTime) -> CaptureTime {
+        let age_us = ShortTime::of(self.last).offset_from(time).max(0);
+        self.last.saturating_sub(Micros::from_narrow(age_us.cast_unsigned()))
     }
 
     fn fate(&self, hop @ Hop { up, down, .. }: &Hop, packets: u64) -> Fate {
-        let since_us = self.full_time_us(down.since_us);
-        let is_silent = down.missed > up.missed && down.is_overdue(self.sender.last_us, self.lag_us);
+        let since = self.full_time(down.since);
+        let is_silent = down.missed > up.missed && down.is_overdue(self.sender.last, self.lag_us);
         let has_arrived = self.ack.is_some_and(|ack| {
             self.sender.stream.next.is_after(down.stream.next) && ack.is_after(down.stream.next)
         });
         match () {
             _ if packets == 0 => Fate::Unknown,
             _ if is_silent && has_arrived && down.missed >= MISSES_TO_BYPASS => Fate::Bypassed,
-            _ if is_silent && !has_arrived && hop.is_cut() => Fate::Stopped { since_us },
-            _ if down.missed == u8::MAX || u64::from(down.missed) < packets => {
-                Fate::Crossed { until_us: since_us }
-            }
+            _ if is_silent && !has_arrived && hop.is_cut() => Fate::Stopped { since },
+            _ if down.missed == u8::MAX || u64::from(down.missed) < packets => Fate::Crossed { until: since },
             _ => Fate::Unknown,
         }
     }
@@ -140,8 +137,8 @@ impl Vantages {
             if entry.may_be_left && self.on_route().all(|(_, vantage)| vantage.tap != entry.link.1) {
                 passage_on(&mut passages, entry.link).fate = Fate::Bypassed;
             }
-            if let Some(stalled_us) = entry.stalled_us {
-                passage_on(&mut passages, entry.link).stalled_us = Some(moment.full_time_us(stalled_us));
+            if let Some(stalled) = entry.stalled {
+                passage_on(&mut passages, entry.link).stalled = Some(moment.full_time(stalled));
             }
         }
         passages
@@ -152,7 +149,7 @@ impl Vantages {
             return;
         }
         let is_flowing =
-            direction.open_after_us.saturating_since(moment.last_us) <= Micros::from_narrow(moment.lag_us);
+            direction.open_after.saturating_since(moment.last) <= Micros::from_narrow(moment.lag_us);
         let mut losses = self.losses(hops, moment.ack);
         for entry in self.link_losses() {
             if losses.iter().all(|&(link, _)| link != entry.link) {
@@ -174,7 +171,7 @@ impl Vantages {
         }
     }
 
-    fn mark_booked(&mut self, passages: &[Passage], last_us: ShortTime) {
+    fn mark_booked(&mut self, passages: &[Passage], last: ShortTime) {
         self.segments = 0;
         self.mark_missed_booked(passages);
         self.list.iter_mut().for_each(|vantage| vantage.timing.mark_booked());
@@ -183,8 +180,7 @@ impl Vantages {
             self.edit_extras(|extras| {
                 let entry = extras.link((passage.up, passage.down));
                 entry.booked = entry.booked.wrapping_add_signed(passage.lost);
-                entry.stalled_us =
-                    passage.is_stopped().then_some(last_us).or(entry.stalled_us.filter(|_| is_cut_off));
+                entry.stalled = passage.is_stopped().then_some(last).or(entry.stalled.filter(|_| is_cut_off));
             });
         }
         self.extras
@@ -193,10 +189,10 @@ impl Vantages {
             .for_each(|entry| entry.may_be_left = false);
     }
 
-    /// For a direction that was dormant. Its earlier piece, which ended at `last_us`, has booked its stall.
-    pub(super) fn resume_stall(&mut self, last_us: ShortTime) {
+    /// For a direction that was dormant. Its earlier piece, which ended at `last`, has booked its stall.
+    pub(super) fn resume_stall(&mut self, last: ShortTime) {
         if let Some(link) = self.cut_link() {
-            self.edit_extras(|extras| extras.link(link).stalled_us = Some(last_us));
+            self.edit_extras(|extras| extras.link(link).stalled = Some(last));
         }
     }
 }

@@ -122,11 +122,11 @@ impl Vantages {
     /// The vantage of the series that has just shown a joining one's packet at the same tap. That tap sees both sides of a
     /// router, and the route has not changed.
     pub(super) fn twin_of(&self, sighting: &PlacedSighting) -> Option<usize> {
-        let (tap, now_us) = (self.list[sighting.at].tap, sighting.segment.short_time());
+        let (tap, now) = (self.list[sighting.at].tap, sighting.segment.short_time());
         let is_twin = |other: &Vantage| {
             other.active
                 && (other.tap, other.fingerprint) == (tap, sighting.fingerprint)
-                && now_us - other.latest_us <= COPY_US
+                && now - other.latest <= COPY_US
         };
         self.list.iter().position(is_twin).filter(|_| self.in_series())
     }
@@ -170,7 +170,7 @@ impl Vantages {
     /// Whether a vantage that joins with this segment has missed the direction's start. Otherwise it only has a slow
     /// clock, and will see every event itself.
     pub(super) fn is_late(&self, sender: &HalfConnection, segment: &Segment, context: &Context) -> bool {
-        let is_old = segment.short_time() - context.origin.time_us > context.lag_us;
+        let is_old = segment.short_time() - context.origin.time > context.lag_us;
         let is_resumed = self.list.iter().any(|vantage| vantage.silence.is_since_earlier_piece());
         match segment.flags.any(Flags::SYN) {
             true => is_old && sender.has(SeenFlags::SYN_UNTIMED),

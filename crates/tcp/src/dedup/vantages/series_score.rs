@@ -158,7 +158,7 @@ impl Vantages {
     /// Whether a SYN comes late enough to be a retry, has the other vantages' TTL, and is not their latest packet. A fast clock
     /// may have shown what followed it, so the silence before it says nothing. A TTL of zero is unknown.
     fn may_be_retried_syn(&self, sighting: &PlacedSighting, context: &Context) -> bool {
-        sighting.segment.short_time() - context.origin.time_us > context.lag_us
+        sighting.segment.short_time() - context.origin.time > context.lag_us
             && self.active().all(|other| {
                 [0, sighting.segment.ttl].contains(&other.ttl) && other.fingerprint != sighting.fingerprint
             })
@@ -175,7 +175,7 @@ impl Vantages {
         let is_distinct = !same_tap::lacks_id_and_timestamp(segment);
         let has_just_shown = |other: &Vantage| {
             other.fingerprint == sighting.fingerprint
-                && (is_distinct || segment.short_time() - other.latest_us <= LONG_HOLD_US)
+                && (is_distinct || segment.short_time() - other.latest <= LONG_HOLD_US)
         };
         let is_joining_packet = self.joining_packet == Some(sighting.fingerprint)
             && sighting.was_behind

@@ -82,7 +82,7 @@ impl Vantages {
             |copies: u64, all: u64| in_series(self.list.len(), all.wrapping_sub(copies)).wrapping_sub(copies);
         let (copies, copies_high) = split_signed(lacking(self.copies, sender.sightings));
         let (bytes, bytes_high) = split_signed(lacking(self.copied_bytes, sender.sighted_bytes));
-        let [mark, age] = self.probe.lanes(sender.last_us);
+        let [mark, age] = self.probe.lanes(sender.last);
         let is_large = copies_high | bytes_high != 0;
         let parts = (u8::from(self.duplicates.is_some()) * HAS_DUPLICATES)
             | (u8::from(self.extras.is_some()) * HAS_EXTRAS)
@@ -125,7 +125,7 @@ impl Vantages {
             series_score: SeriesScore(score.cast_signed()),
             joining_packet: (parts & HAS_JOINING_PACKET != 0)
                 .then(|| Fingerprint::from_lanes([joining >> 16, joining])),
-            probe: Probe::from_lanes([mark, age], sender.last_us),
+            probe: Probe::from_lanes([mark, age], sender.last),
         })
     }
 
@@ -134,8 +134,7 @@ impl Vantages {
         let (copies, copied_bytes) = Stored::get(input)?;
         let (duplicates, extras) = Stored::get(input)?;
         let (series_score, joining_packet) = Stored::get(input)?;
-        let probe =
-            if input.version == 1 { Probe::default() } else { Probe::get_old(sender.last_us, input)? };
+        let probe = if input.version == 1 { Probe::default() } else { Probe::get_old(sender.last, input)? };
         let list = (0..u8::get(input)?).map(|_| get_old_vantage(sender, input)).collect::<Option<_>>()?;
         Some(Vantages {
             copies,
@@ -161,8 +160,8 @@ impl Vantage {
             self.stream.next.offset_from(sender.stream.next),
             self.ack.offset_from(sender.ack),
             self.ts_val.offset_from(sender.ts_val),
-            self.since_us.offset_from(sender.last_us),
-            self.latest_us.offset_from(self.since_us),
+            self.since.offset_from(sender.last),
+            self.latest.offset_from(self.since),
         ]
         .map(zigzag);
         let [after_us, timing_flags] = self.timing.lanes();
@@ -201,14 +200,14 @@ impl Vantage {
         let (start, next) =
             (sender.stream.start.offset_by(unzigzag(start)), sender.stream.next.offset_by(unzigzag(next)));
         let loss = unseen(sender, LossLanes([counts, refilled, repeated, rare_counts]));
-        let since_us = sender.last_us.offset_by(unzigzag(since));
+        let since_time = sender.last.offset_by(unzigzag(since));
         Some(Vantage {
             stream: Stream::from_lanes(start, next, loss, input)?,
             ack: sender.ack.offset_by(unzigzag(ack)),
             ts_val: sender.ts_val.offset_by(unzigzag(ts_val)),
             fingerprint: Fingerprint::from_lanes([fingerprint >> 16, fingerprint]),
-            since_us,
-            latest_us: since_us.offset_by(unzigzag(latest)),
+            since: since_time,
+            latest: since_time.offset_by(unzigzag(latest)),
             pending_copies,
             tap: tap.try_into().ok()?,
             ttl: ttl.try_into().ok()?,
@@ -258,8 +257,8 @@ fn get_old_vantage(sender: &HalfConnection, input: &mut Reader) -> Option<Vantag
         ack: sender.ack.offset_by(ack),
         ts_val: sender.ts_val,
         fingerprint,
-        since_us: sender.last_us.offset_by(since_us),
-        latest_us: sender.last_us.offset_by(since_us),
+        since: sender.last.offset_by(since_us),
+        latest: sender.last.offset_by(since_us),
         pending_copies,
         tap,
         ttl,

@@ -68,7 +68,7 @@ impl Vantages {
         context: &Context,
     ) -> bool {
         let latest = own.latest(self.active().count() == 1, self.copies, sender, context);
-        let silence_us = segment.short_time() - own.latest_us;
+        let silence_us = segment.short_time() - own.latest;
         if segment.flags.any(Flags::SYN)
             || (Fingerprint::of(segment) == own.fingerprint && silence_us <= LATE_COPY_US)
         {
@@ -99,5 +99,5 @@ impl Vantages {
 
 /// Whether a mirror that shows two TTLs has had time to show both.
 fn is_settled(segment: &Segment, context: &Context) -> bool {
-    segment.short_time() - context.origin.time_us > LATE_COPY_US
+    segment.short_time() - context.origin.time > LATE_COPY_US
 }

@@ -40,7 +40,7 @@ pub struct Run {
     count: u32,
     kind: Kind,
     /// When it was first found acknowledged.
-    acked_us: Option<ShortTime>,
+    acked: Option<ShortTime>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -82,7 +82,7 @@ impl Run {
 
     /// Takes in the `next` run if that continues it.
     fn try_join(&mut self, next: &Run) -> bool {
-        let continues = (self.end, self.kind, self.acked_us) == (next.start, next.kind, None)
+        let continues = (self.end, self.kind, self.acked) == (next.start, next.kind, None)
             && self.len() * u64::from(next.count) == next.len() * u64::from(self.count);
         if continues {
             (self.end, self.count) = (next.end, self.count.saturating_add(next.count));
@@ -135,14 +135,14 @@ impl Runs {
     }
 
     /// Drops the runs that nothing will match any more. Where no acknowledgements are seen, that is all of them.
-    pub(super) fn sweep(&mut self, next: SeqNumber, ack: Option<SeqNumber>, now_us: ShortTime, lag_us: u32) {
+    pub(super) fn sweep(&mut self, next: SeqNumber, ack: Option<SeqNumber>, now: ShortTime, lag_us: u32) {
         self.runs.retain_mut(|run| {
             if ack.is_none_or(|ack| !run.end.is_after(ack)) {
-                run.acked_us.get_or_insert(now_us);
+                run.acked.get_or_insert(now);
             }
             // A report can trail the stream by two windows, and a fast clock can put it one ahead.
             (next + MAX_WINDOW) - run.end <= 3 * MAX_WINDOW + MAX_WINDOW / 2
-                && run.acked_us.is_none_or(|acked_us| now_us - acked_us <= lag_us + MAX_REPORT_DELAY_US)
+                && run.acked.is_none_or(|acked| now - acked <= lag_us + MAX_REPORT_DELAY_US)
         });
         self.forgotten = self.forgotten.filter(|&end| next - end <= MAX_WINDOW);
     }
@@ -157,7 +157,7 @@ impl PairMut<'_> {
             return;
         }
         let kind = if repeats > 0 { Kind::Repeat } else { Kind::Fill };
-        let run = Run { start, end, count: repeats.max(1), kind, acked_us: None };
+        let run = Run { start, end, count: repeats.max(1), kind, acked: None };
         if self.sender.stream.loss.try_append(run) {
             return;
         }
@@ -182,7 +182,7 @@ impl PairMut<'_> {
         if bytes <= 1 && !self.peer.has(SeenFlags::FIN) && self.peer.stream.next.is_after(start) {
             return;
         }
-        let run = Run { start, end: start + bytes, count: bytes, kind: Kind::Report, acked_us: None };
+        let run = Run { start, end: start + bytes, count: bytes, kind: Kind::Report, acked: None };
         let (reported, is_unsure) = self.peer.stream.loss.edit_unmatched(|unmatched| unmatched.add(run));
         self.sender
             .stream

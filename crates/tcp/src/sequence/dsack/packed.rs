@@ -231,7 +231,7 @@ impl Runs {
 #[derive(Default)]
 struct Packing {
     start: SeqNumber,
-    time_us: ShortTime,
+    time: ShortTime,
 }
 
 impl Packing {
@@ -248,7 +248,7 @@ impl Packing {
             out[len..len + bytes.len()].copy_from_slice(&bytes);
             len += used * usize::from(is_wanted);
         };
-        let (is_acked, time_us) = (run.acked_us.is_some(), run.acked_us.unwrap_or(self.time_us));
+        let (is_acked, time) = (run.acked.is_some(), run.acked.unwrap_or(self.time));
         put(
             u64::from(run.count) << Self::COUNT_SHIFT
                 | (u64::from(is_acked) * Self::IS_ACKED)
@@ -257,8 +257,8 @@ impl Packing {
         );
         put(zigzag(self.start.offset_from(run.end)).into(), true);
         put(run.len(), true);
-        put(zigzag(time_us.offset_from(self.time_us)).into(), is_acked);
-        *self = Packing { start: run.start, time_us };
+        put(zigzag(time.offset_from(self.time)).into(), is_acked);
+        *self = Packing { start: run.start, time };
         len
     }
 
@@ -277,10 +277,10 @@ impl Packing {
         self.start = end - next()?;
         let is_acked = head & Self::IS_ACKED != 0;
         if is_acked {
-            self.time_us = self.time_us.offset_by(unzigzag(next()?));
+            self.time = self.time.offset_by(unzigzag(next()?));
         }
         let count = u32::try_from(head >> Self::COUNT_SHIFT).ok().filter(|&count| count > 0)?;
-        Some(Run { start: self.start, end, count, kind, acked_us: is_acked.then_some(self.time_us) })
+        Some(Run { start: self.start, end, count, kind, acked: is_acked.then_some(self.time) })
     }
 }
 
@@ -305,13 +305,8 @@ mod tests {
                     if is_odd { &[Kind::Report, Kind::Repeat] } else { &[Kind::Repeat, Kind::Fill] };
                 let (start, len) =
                     (front.offset_by(*offsets.choose(rng).unwrap()), 100 * rng.random_range(1..3));
-                let run = Run {
-                    start,
-                    end: start + len,
-                    count: 1,
-                    kind: *kinds.choose(rng).unwrap(),
-                    acked_us: None,
-                };
+                let run =
+                    Run { start, end: start + len, count: 1, kind: *kinds.choose(rng).unwrap(), acked: None };
                 front = front.later(run.end);
 
                 let asked =

@@ -7,11 +7,11 @@ use crate::object::Object;
 use crate::state::{Delta, TapChange};
 use crosstap_protocol::ids::{CommitId, Content, NodeId, ObjectId, ShardId};
 use crosstap_protocol::seals::Seal;
-use crosstap_timing::{DEFAULT_BATCH_US, MILLISECOND, SECOND, SignedMicros};
+use crosstap_timing::{DEFAULT_BATCH, MILLISECOND, SECOND, SignedMicros};
 
-const MAX_LAG_US: Micros = Micros::from_secs(30);
+const MAX_LAG: Micros = Micros::from_secs(30);
 /// Capture time less this node's own clock.
-const OFFSET_US: CaptureTime = CaptureTime::from_secs(1_000);
+const OFFSET: CaptureTime = CaptureTime::from_secs(1_000);
 
 /// A node that has heard three live taps for 10 s. The last is the one that things happen to.
 struct Listener {
@@ -25,16 +25,16 @@ struct Listener {
     untold: [Vec<(CaptureTime, SteadyTime)>; 3],
 }
 
-fn seal(end_us: CaptureTime, age_us: Micros) -> Seal {
-    Seal { ends_us: end_us..=end_us, age_us }
+fn seal(end: CaptureTime, age: Micros) -> Seal {
+    Seal { ends: end..=end, age }
 }
 
 impl Listener {
     fn new() -> Listener {
-        let mut cluster = ClusterState::sample(&[OFFSET_US; 2]);
+        let mut cluster = ClusterState::sample(&[OFFSET; 2]);
         cluster.taps = Arc::new(vec![cluster.taps[0].clone(); 3]);
-        cluster.layout.step_us = HEARTBEAT_US;
-        let mut lags = LagTracker::new(MAX_LAG_US);
+        cluster.layout.step = HEARTBEAT;
+        let mut lags = LagTracker::new(MAX_LAG);
         lags.sync(&cluster, SteadyTime::ZERO);
         let (now, untold) = Default::default();
         let mut listener = Listener { cluster, lags, now, in_touch: true, is_cut: false, untold };
@@ -45,17 +45,17 @@ impl Listener {
     /// Returns the last tap's report in the end. It is silent, or else this many seconds late.
     fn listen(&mut self, seconds: u64, late: Option<u64>) -> Option<LagReport> {
         let mut reports = Vec::new();
-        for _ in 0..seconds * SECOND / HEARTBEAT_US {
-            self.now += HEARTBEAT_US;
+        for _ in 0..seconds * SECOND / HEARTBEAT {
+            self.now += HEARTBEAT;
             for (tap, late) in [(0, Some(0)), (1, Some(0)), (2, late)] {
-                let watermark_us = self.present_us() - late.unwrap_or(0) * SECOND;
+                let watermark = self.present() - late.unwrap_or(0) * SECOND;
                 let untold = &mut self.untold[usize::from(tap)];
-                untold.extend((late.is_some() || self.is_cut).then_some((watermark_us, self.now)));
+                untold.extend((late.is_some() || self.is_cut).then_some((watermark, self.now)));
                 if late.is_none() {
                     continue;
                 }
-                let seals = untold.drain(..).map(|(end_us, at)| seal(end_us, self.now - at)).collect();
-                let beat = Heartbeat { watermark_us, seals, ..Default::default() };
+                let seals = untold.drain(..).map(|(end, at)| seal(end, self.now - at)).collect();
+                let beat = Heartbeat { watermark, seals, ..Default::default() };
                 self.lags.handle_heartbeat(&self.cluster, self.now, tap, beat);
             }
             reports = self.lags.review(&self.cluster, self.now, self.in_touch);
@@ -64,56 +64,57 @@ impl Listener {
         reports.pop()
     }
 
-    fn give_up_us(&mut self, seconds: u64, late: Option<u64>) -> CaptureTime {
-        self.listen(seconds, late).map_or(CaptureTime::ZERO, |report| report.give_up_us)
+    fn give_up_time(&mut self, seconds: u64, late: Option<u64>) -> CaptureTime {
+        self.listen(seconds, late).map_or(CaptureTime::ZERO, |report| report.give_up)
     }
 
     fn give_up(&mut self) {
-        self.cluster.change_tap_now(2, TapChange::GiveUp { before_us: self.present_us() });
+        self.cluster.change_tap_now(2, TapChange::GiveUp { before: self.present() });
         self.lags.sync(&self.cluster, self.now);
     }
 
     /// One heartbeat of the last tap, with no review after it.
-    fn hear(&mut self, watermark_us: CaptureTime, seals: Vec<Seal>) {
+    fn hear(&mut self, watermark: CaptureTime, seals: Vec<Seal>) {
         self.lags.handle_heartbeat(
             &self.cluster,
             self.now,
             2,
-            Heartbeat { watermark_us, seals, ..Default::default() },
+            Heartbeat { watermark, seals, ..Default::default() },
         );
     }
 
     /// The running taps tell the new process of all their batches. The last has yet to seal one.
     fn restart(&mut self) {
-        self.lags = LagTracker::new(MAX_LAG_US);
+        self.lags = LagTracker::new(MAX_LAG);
         self.lags.wake(self.now);
         self.lags.sync(&self.cluster, self.now);
-        let past = (1..=self.now.since_zero() / HEARTBEAT_US).map(|beat| beat * HEARTBEAT_US);
-        self.untold[..2].fill(past.map(|us| (OFFSET_US + us, SteadyTime::ZERO + us)).collect());
+        let past = (1..=self.now.since_zero() / HEARTBEAT).map(|beat| beat * HEARTBEAT);
+        self.untold[..2]
+            .fill(past.map(|duration| (OFFSET + duration, SteadyTime::ZERO + duration)).collect());
     }
 
     /// How much of the deadline of a packet has gone by, as `status` counts it.
-    fn counted_us(&self, seen_us: CaptureTime) -> Micros {
-        let now = BothClocks { steady: self.now, wall_us: self.present_us().as_wall() };
-        now.wall_us - self.lags.start_us(seen_us, now)
+    fn counted(&self, seen: CaptureTime) -> Micros {
+        let now = BothClocks { steady: self.now, wall: self.present().as_wall() };
+        now.wall - self.lags.start(seen, now)
     }
 
-    fn present_us(&self) -> CaptureTime {
-        OFFSET_US + self.now.since_zero()
+    fn present(&self) -> CaptureTime {
+        OFFSET + self.now.since_zero()
     }
 }
 
 #[test]
 fn a_silent_tap_is_waited_for_until_max_lag_and_then_not_at_all() {
     let mut node = Listener::new();
-    assert_eq!(node.give_up_us(30, None), CaptureTime::ZERO);
-    assert_eq!(node.give_up_us(1, None), node.present_us());
+    assert_eq!(node.give_up_time(30, None), CaptureTime::ZERO);
+    assert_eq!(node.give_up_time(1, None), node.present());
 }
 
 #[test]
 fn a_late_tap_is_back_as_soon_as_it_is_within_max_lag() {
     let mut node = Listener::new();
-    assert_eq!(node.give_up_us(5, Some(31)), node.present_us());
+    assert_eq!(node.give_up_time(5, Some(31)), node.present());
     node.give_up();
     assert!(node.lags.returned_taps(&node.cluster, node.now).is_empty());
     assert_eq!(node.listen(1, Some(29)), None);
@@ -124,12 +125,12 @@ fn a_late_tap_is_back_as_soon_as_it_is_within_max_lag() {
 fn an_agent_that_hangs_up_is_gone_unless_it_reconnects() {
     let mut node = Listener::new();
     node.lags.handle_closed(node.now, 2, true);
-    assert_eq!(node.give_up_us(2, None), CaptureTime::ZERO);
+    assert_eq!(node.give_up_time(2, None), CaptureTime::ZERO);
     let report = node.listen(2, None).unwrap();
-    assert_eq!((report.hung_up, report.give_up_us), (true, node.present_us()));
+    assert_eq!((report.hung_up, report.give_up), (true, node.present()));
 
     assert_eq!(node.listen(1, Some(0)), None);
-    assert_eq!(node.give_up_us(20, None), CaptureTime::ZERO);
+    assert_eq!(node.give_up_time(20, None), CaptureTime::ZERO);
 }
 
 #[test]
@@ -137,8 +138,8 @@ fn a_tap_whose_link_is_ended_on_the_way_is_waited_for_until_max_lag() {
     let mut node = Listener::new();
     node.lags.handle_closed(node.now, 2, false);
     let report = node.listen(30, None).unwrap();
-    assert_eq!((report.hung_up, report.give_up_us), (true, CaptureTime::ZERO));
-    assert_eq!(node.give_up_us(1, None), node.present_us());
+    assert_eq!((report.hung_up, report.give_up), (true, CaptureTime::ZERO));
+    assert_eq!(node.give_up_time(1, None), node.present());
 }
 
 /// The price of the test above: it is the proxy that ends the link, so the node is told the same in both.
@@ -148,21 +149,21 @@ fn a_tap_whose_link_is_ended_on_the_way_is_waited_for_until_max_lag() {
 fn an_agent_that_is_killed_behind_a_proxy_is_gone_as_soon_as_any_other() {
     let mut node = Listener::new();
     node.lags.handle_closed(node.now, 2, false);
-    assert_eq!(node.give_up_us(4, None), node.present_us(), "the dead agent is waited for");
+    assert_eq!(node.give_up_time(4, None), node.present(), "the dead agent is waited for");
 }
 
 /// Hears each tap for so long, unless it is silent, and that many seconds late. Gives the taps to go on without.
 fn overdue_taps(node: &mut Listener, seconds: u64, late: [Option<u64>; 3]) -> Vec<TapId> {
     let mut reports = Vec::new();
-    for _ in 0..seconds * SECOND / HEARTBEAT_US {
-        node.now += HEARTBEAT_US;
+    for _ in 0..seconds * SECOND / HEARTBEAT {
+        node.now += HEARTBEAT;
         for (tap, late) in (0..).zip(late).filter_map(|(tap, late)| Some((tap, late?))) {
-            let beat = Heartbeat { watermark_us: node.present_us() - late * SECOND, ..Default::default() };
+            let beat = Heartbeat { watermark: node.present() - late * SECOND, ..Default::default() };
             node.lags.handle_heartbeat(&node.cluster, node.now, tap, beat);
         }
         reports = node.lags.review(&node.cluster, node.now, true);
     }
-    reports.iter().filter(|report| report.give_up_us == node.present_us()).map(|report| report.tap).collect()
+    reports.iter().filter(|report| report.give_up == node.present()).map(|report| report.tap).collect()
 }
 
 #[test]
@@ -177,8 +178,7 @@ fn open_connections_are_not_kept_waiting_for_taps_that_are_all_far_behind_them()
     let (node, commit) = (&mut Listener::new(), CommitId { node: NodeId(0), epoch: 0, sequence: 1 });
     let object = Object::new(ObjectId { commit, content: Content::Delta(ShardId(0)) }, Default::default());
     let with_open = |node: &mut Listener, open_connections| {
-        let delta =
-            Delta { object: object.to_ref(Default::default()), position_us: OFFSET_US, open_connections };
+        let delta = Delta { object: object.to_ref(Default::default()), position: OFFSET, open_connections };
         Arc::make_mut(&mut node.cluster.shards[0]).chain = vec![delta];
     };
     with_open(node, 1);
@@ -186,7 +186,7 @@ fn open_connections_are_not_kept_waiting_for_taps_that_are_all_far_behind_them()
     node.restart();
     overdue_taps(node, 4, [Some(900); 3]);
     let reports = node.lags.review(&node.cluster, node.now, true);
-    assert!(reports.len() == 3 && reports.iter().all(|report| report.give_up_us > OFFSET_US), "{reports:?}");
+    assert!(reports.len() == 3 && reports.iter().all(|report| report.give_up > OFFSET), "{reports:?}");
 
     // Going on any further would refuse their packets for good.
     with_open(node, 0);
@@ -206,52 +206,52 @@ fn a_link_that_times_out_is_no_sign_that_the_agent_is_gone() {
     let mut node = Listener::new();
     node.listen(5, None);
     node.lags.handle_closed(node.now, 2, true);
-    assert_eq!(node.give_up_us(20, None), CaptureTime::ZERO);
+    assert_eq!(node.give_up_time(20, None), CaptureTime::ZERO);
 }
 
 #[test]
 fn a_link_that_times_out_soon_after_a_pause_of_the_node_is_no_sign_either() {
     let mut node = Listener::new();
-    let queued = Heartbeat { watermark_us: node.present_us() + SECOND, ..Default::default() };
+    let queued = Heartbeat { watermark: node.present() + SECOND, ..Default::default() };
     node.now += 4 * SECOND;
     node.lags.wake(node.now);
     node.lags.handle_heartbeat(&node.cluster, node.now, 2, queued);
     node.listen(2, None);
     node.lags.handle_closed(node.now, 2, true);
-    assert_eq!(node.give_up_us(20, None), CaptureTime::ZERO);
+    assert_eq!(node.give_up_time(20, None), CaptureTime::ZERO);
 }
 
 #[test]
 fn taps_have_time_to_reconnect_after_a_long_partition() {
     let mut node = Listener::new();
     node.in_touch = false;
-    assert_eq!(node.give_up_us(60, None), CaptureTime::ZERO);
+    assert_eq!(node.give_up_time(60, None), CaptureTime::ZERO);
     node.in_touch = true;
-    assert_eq!(node.give_up_us(2, None), CaptureTime::ZERO);
-    assert_eq!(node.give_up_us(2, None), node.present_us());
+    assert_eq!(node.give_up_time(2, None), CaptureTime::ZERO);
+    assert_eq!(node.give_up_time(2, None), node.present());
 }
 
 #[test]
 fn a_restarted_node_does_not_wait_again_for_a_tap_that_was_given_up_on() {
     let mut node = Listener::new();
     node.give_up();
-    node.lags = LagTracker::new(MAX_LAG_US);
+    node.lags = LagTracker::new(MAX_LAG);
     node.lags.wake(node.now);
     node.lags.sync(&node.cluster, node.now);
-    assert_eq!(node.give_up_us(4, None), node.present_us());
+    assert_eq!(node.give_up_time(4, None), node.present());
 }
 
 #[test]
 fn a_node_that_restarts_after_a_long_outage_waits_all_of_max_lag() {
     let mut node = Listener::new();
     node.now += 100 * SECOND;
-    node.lags = LagTracker::new(MAX_LAG_US);
+    node.lags = LagTracker::new(MAX_LAG);
     node.lags.wake(node.now);
     node.lags.sync(&node.cluster, node.now);
     // All that it knows of the present is the committed position.
     node.lags.review(&node.cluster, node.now, true);
-    assert_eq!(node.give_up_us(30, None), CaptureTime::ZERO);
-    assert_eq!(node.give_up_us(1, None), node.present_us());
+    assert_eq!(node.give_up_time(30, None), CaptureTime::ZERO);
+    assert_eq!(node.give_up_time(1, None), node.present());
 }
 
 #[test]
@@ -260,25 +260,24 @@ fn a_tap_that_came_back_is_waited_for_although_it_has_not_passed_its_give_up() {
     node.listen(31, None);
     node.give_up();
     node.listen(1, Some(5));
-    assert_eq!(node.give_up_us(24, None), CaptureTime::ZERO);
-    assert_eq!(node.give_up_us(2, None), node.present_us());
+    assert_eq!(node.give_up_time(24, None), CaptureTime::ZERO);
+    assert_eq!(node.give_up_time(2, None), node.present());
 }
 
 #[test]
 fn a_deadline_runs_from_when_the_slowest_tap_passed_the_last_packet_or_was_given_up_on() {
     let mut node = Listener::new();
-    let delay_us =
-        |node: &Listener, second| node.lags.delay_us(OFFSET_US + second * SECOND - MICROSECOND, node.now);
+    let delay = |node: &Listener, second| node.lags.delay(OFFSET + second * SECOND - MICROSECOND, node.now);
     node.listen(20, None);
     node.listen(5, Some(0));
-    assert_eq!(delay_us(&node, 8), 27 * SECOND);
-    assert_eq!(delay_us(&node, 15), 5 * SECOND - HEARTBEAT_US);
-    assert_eq!(delay_us(&node, 33), 2 * SECOND);
+    assert_eq!(delay(&node, 8), 27 * SECOND);
+    assert_eq!(delay(&node, 15), 5 * SECOND - HEARTBEAT);
+    assert_eq!(delay(&node, 33), 2 * SECOND);
 
     node.listen(31, None);
     node.give_up();
     node.listen(2, None);
-    assert_eq!(delay_us(&node, 40), 2 * SECOND - HEARTBEAT_US);
+    assert_eq!(delay(&node, 40), 2 * SECOND - HEARTBEAT);
 }
 
 #[test]
@@ -287,23 +286,23 @@ fn a_pause_of_the_node_extends_no_deadline() {
     node.now += 40 * SECOND;
     node.lags.wake(node.now);
     node.listen(5, Some(0));
-    assert_eq!(node.lags.delay_us(OFFSET_US + 15 * SECOND, node.now), 40 * SECOND);
+    assert_eq!(node.lags.delay(OFFSET + 15 * SECOND, node.now), 40 * SECOND);
 }
 
 #[test]
 fn a_deadline_waits_for_a_silent_tap_only_if_no_shard_has_gone_on() {
     let delay_s = |others_hear_it: bool| {
         let mut listener = Listener::new();
-        let last_seen_us = listener.present_us() + SECOND;
+        let last_seen = listener.present() + SECOND;
         listener.listen(5, None);
         if others_hear_it {
             let taps = listener.cluster.taps.clone();
-            listener.cluster = ClusterState::sample(&[OFFSET_US, listener.present_us()]);
+            listener.cluster = ClusterState::sample(&[OFFSET, listener.present()]);
             listener.cluster.taps = taps;
         }
         listener.listen(5, None);
         listener.listen(1, Some(0));
-        listener.lags.delay_us(last_seen_us, listener.now) / SECOND
+        listener.lags.delay(last_seen, listener.now) / SECOND
     };
     assert_eq!([delay_s(false), delay_s(true)], [0, 10]);
 }
@@ -312,23 +311,23 @@ fn a_deadline_waits_for_a_silent_tap_only_if_no_shard_has_gone_on() {
 fn patience_ms(late_s: u64, stall_at_ms: u64) -> u64 {
     let mut node = Listener::new();
     node.listen(1, Some(late_s));
-    node.cluster.layout.step_us = DEFAULT_BATCH_US;
+    node.cluster.layout.step = DEFAULT_BATCH;
     node.lags.sync(&node.cluster, node.now);
     let stall_at = node.now + 40 * SECOND + stall_at_ms * MILLISECOND;
     loop {
-        node.now += HEARTBEAT_US;
+        node.now += HEARTBEAT;
         for (tap, late_s) in
             [(0, 0), (1, 0), (2, late_s)].into_iter().take(2 + usize::from(node.now <= stall_at))
         {
-            let watermark_us = node.cluster.layout.floor(node.present_us() - late_s * SECOND);
-            let beat = Heartbeat { watermark_us, ..Default::default() };
+            let watermark = node.cluster.layout.floor(node.present() - late_s * SECOND);
+            let beat = Heartbeat { watermark, ..Default::default() };
             node.lags.handle_heartbeat(&node.cluster, node.now, tap, beat);
         }
         if node
             .lags
             .review(&node.cluster, node.now, true)
             .iter()
-            .any(|report| report.give_up_us > CaptureTime::ZERO)
+            .any(|report| report.give_up > CaptureTime::ZERO)
         {
             return node.now.saturating_since(stall_at) / MILLISECOND;
         }
@@ -343,44 +342,44 @@ fn long_batches_neither_shorten_the_wait_nor_make_a_tap_look_later_than_it_is() 
     }
 }
 
-/// The last tap's watermark trails by 2 s, and it says `source_delay_us`. Batches are of 2 s. Its agent is paused, and then
+/// The last tap's watermark trails by 2 s, and it says `source_delay`. Batches are of 2 s. Its agent is paused, and then
 /// stands for a second, as a pipe's does. Returns after how many milliseconds of that a node votes to give it up.
-fn vote_after_pause_ms(source_delay_us: Micros, paused_at_ms: u64, pause_ms: u64) -> Option<u64> {
-    vote_after_hold_and_pause_ms(source_delay_us, paused_at_ms, 0, pause_ms)
+fn vote_after_pause_ms(source_delay: Micros, paused_at_ms: u64, pause_ms: u64) -> Option<u64> {
+    vote_after_hold_and_pause_ms(source_delay, paused_at_ms, 0, pause_ms)
 }
 
 /// Likewise, but its watermark has stood for `held_ms` when it is paused.
 fn vote_after_hold_and_pause_ms(
-    source_delay_us: Micros,
+    source_delay: Micros,
     paused_at_ms: u64,
     held_ms: u64,
     pause_ms: u64,
 ) -> Option<u64> {
     let mut node = Listener::new();
     node.listen(1, Some(2));
-    node.cluster.layout.step_us = DEFAULT_BATCH_US;
+    node.cluster.layout.step = DEFAULT_BATCH;
     node.lags.sync(&node.cluster, node.now);
     let paused_at = node.now + 40 * SECOND + paused_at_ms * MILLISECOND;
-    let (woke_at, mut own_us) = (paused_at + pause_ms * MILLISECOND, CaptureTime::ZERO);
+    let (woke_at, mut own) = (paused_at + pause_ms * MILLISECOND, CaptureTime::ZERO);
     while node.now < woke_at + 5 * SECOND {
-        node.now += HEARTBEAT_US;
-        let watermark_us = node.cluster.layout.floor(node.present_us());
+        node.now += HEARTBEAT;
+        let watermark = node.cluster.layout.floor(node.present());
         for tap in 0..2 {
-            let beat = Heartbeat { watermark_us, ..Default::default() };
+            let beat = Heartbeat { watermark, ..Default::default() };
             node.lags.handle_heartbeat(&node.cluster, node.now, tap, beat);
         }
         if node.now + held_ms * MILLISECOND <= paused_at || node.now > woke_at + SECOND {
-            own_us = watermark_us - 2 * SECOND;
+            own = watermark - 2 * SECOND;
         }
         if node.now <= paused_at || node.now >= woke_at {
-            let beat = Heartbeat { watermark_us: own_us, source_delay_us, ..Default::default() };
+            let beat = Heartbeat { watermark: own, source_delay, ..Default::default() };
             node.lags.handle_heartbeat(&node.cluster, node.now, 2, beat);
         }
         if node
             .lags
             .review(&node.cluster, node.now, true)
             .iter()
-            .any(|report| report.give_up_us > CaptureTime::ZERO)
+            .any(|report| report.give_up > CaptureTime::ZERO)
         {
             return Some(node.now.saturating_since(paused_at) / MILLISECOND);
         }
@@ -392,8 +391,8 @@ fn vote_after_hold_and_pause_ms(
 fn a_tap_whose_source_makes_it_trail_is_waited_for_as_long_as_any_other_and_no_longer() {
     for at_ms in (0..2000).step_by(250) {
         assert_eq!(vote_after_pause_ms(3 * SECOND, at_ms, 29_500), None, "{at_ms}");
-        for source_delay_us in [3 * SECOND, Micros::MAX] {
-            assert_eq!(vote_after_pause_ms(source_delay_us, at_ms, 60_000), Some(patience_ms(0, at_ms)));
+        for source_delay in [3 * SECOND, Micros::MAX] {
+            assert_eq!(vote_after_pause_ms(source_delay, at_ms, 60_000), Some(patience_ms(0, at_ms)));
         }
     }
 }
@@ -409,46 +408,44 @@ fn the_time_for_which_a_tap_has_judged_a_silence_counts_against_max_lag() {
 #[test]
 fn lag_is_measured_against_the_foremost_right_clock_even_if_most_taps_trail() {
     let mut listener = Listener::new();
-    let (typical_us, Listener { cluster, lags, now, .. }) = (listener.present_us(), &mut listener);
-    let watermark_us = typical_us + 20 * SECOND;
-    lags.handle_heartbeat(cluster, *now, 0, Heartbeat { watermark_us, ..Default::default() });
-    assert_eq!(lags.typical_watermark_us(cluster), Some(typical_us));
-    assert_eq!(lags.front_us(cluster, Some(watermark_us)), Some(watermark_us));
-    assert_eq!(lags.front_us(cluster, Some(watermark_us - MICROSECOND)), Some(typical_us));
+    let (typical, Listener { cluster, lags, now, .. }) = (listener.present(), &mut listener);
+    let watermark = typical + 20 * SECOND;
+    lags.handle_heartbeat(cluster, *now, 0, Heartbeat { watermark, ..Default::default() });
+    assert_eq!(lags.typical_watermark(cluster), Some(typical));
+    assert_eq!(lags.front(cluster, Some(watermark)), Some(watermark));
+    assert_eq!(lags.front(cluster, Some(watermark - MICROSECOND)), Some(typical));
 }
 
-/// All nodes are down from the 20th second to the 34th. The taps' batches are of 2 s, and `lag_us` says how long after
+/// All nodes are down from the 20th second to the 34th. The taps' batches are of 2 s, and `lag` says how long after
 /// its end, in seconds, each is sent. Returns by how many milliseconds the deadline of a packet is then dated early.
-fn early_after_restart_ms(lag_us: fn(u64) -> Micros, seen_s: u64) -> i64 {
+fn early_after_restart_ms(lag: fn(u64) -> Micros, seen_s: u64) -> i64 {
     let mut cluster = Listener::new().cluster;
-    cluster.layout.step_us = DEFAULT_BATCH_US;
-    let sent_us = |end_us: Micros| end_us + lag_us(end_us / SECOND);
-    let clocks = |us| BothClocks { steady: SteadyTime::ZERO + us, wall_us: OFFSET_US.as_wall() + us };
-    let run = |from_s: u64, until_s: u64, least_lag_us| {
-        let mut lags = LagTracker::new(MAX_LAG_US);
+    cluster.layout.step = DEFAULT_BATCH;
+    let sent_time = |end: Micros| end + lag(end / SECOND);
+    let clocks =
+        |duration| BothClocks { steady: SteadyTime::ZERO + duration, wall: OFFSET.as_wall() + duration };
+    let run = |from_s: u64, until_s: u64, least_lag| {
+        let mut lags = LagTracker::new(MAX_LAG);
         lags.wake(clocks(from_s * SECOND).steady);
         lags.sync(&cluster, clocks(from_s * SECOND).steady);
-        lags.inherit(Dates { least_lag_us, held_us: Vec::new() });
-        for now_us in
-            (from_s * SECOND / HEARTBEAT_US..until_s * SECOND / HEARTBEAT_US).map(|beat| beat * HEARTBEAT_US)
-        {
-            let ends_us = (0..now_us.div_ceil(DEFAULT_BATCH_US)).map(|batch| batch * DEFAULT_BATCH_US);
-            let sent = ends_us.filter(|&end_us| sent_us(end_us) <= now_us);
-            let seals: Vec<_> =
-                sent.map(|end_us| seal(OFFSET_US + end_us, now_us - sent_us(end_us))).collect();
-            let watermark_us = *seals.last().unwrap().ends_us.end();
+        lags.inherit(Dates { least_lag, held: Vec::new() });
+        for now in (from_s * SECOND / HEARTBEAT..until_s * SECOND / HEARTBEAT).map(|beat| beat * HEARTBEAT) {
+            let ends = (0..now.div_ceil(DEFAULT_BATCH)).map(|batch| batch * DEFAULT_BATCH);
+            let sent = ends.filter(|&end| sent_time(end) <= now);
+            let seals: Vec<_> = sent.map(|end| seal(OFFSET + end, now - sent_time(end))).collect();
+            let watermark = *seals.last().unwrap().ends.end();
             for tap in 0..3 {
-                let beat = Heartbeat { watermark_us, seals: seals.clone(), ..Default::default() };
-                lags.handle_heartbeat(&cluster, clocks(now_us).steady, tap, beat);
+                let beat = Heartbeat { watermark, seals: seals.clone(), ..Default::default() };
+                lags.handle_heartbeat(&cluster, clocks(now).steady, tap, beat);
             }
-            lags.review(&cluster, clocks(now_us).steady, true);
+            lags.review(&cluster, clocks(now).steady, true);
         }
         lags
     };
-    let least_lag_us = run(1, 20, None).renew_dates(OFFSET_US + 2 * SECOND, clocks(20 * SECOND)).least_lag_us;
-    let start_us = run(34, 40, least_lag_us).start_us(OFFSET_US + seen_s * SECOND, clocks(40 * SECOND));
-    let true_us = OFFSET_US + sent_us((seen_s * SECOND / DEFAULT_BATCH_US + 1) * DEFAULT_BATCH_US);
-    true_us.as_wall().signed_since(start_us).as_millis()
+    let least_lag = run(1, 20, None).renew_dates(OFFSET + 2 * SECOND, clocks(20 * SECOND)).least_lag;
+    let start = run(34, 40, least_lag).start(OFFSET + seen_s * SECOND, clocks(40 * SECOND));
+    let true_time = OFFSET + sent_time((seen_s * SECOND / DEFAULT_BATCH + 1) * DEFAULT_BATCH);
+    true_time.as_wall().signed_since(start).as_millis()
 }
 
 #[test]
@@ -468,64 +465,58 @@ fn a_restart_moves_no_deadline_of_a_batch_that_was_sent_late_in_the_outage() {
 #[test]
 fn a_stall_is_not_counted_against_what_is_committed_before_the_tap_tells_of_its_batches() {
     let mut node = Listener::new();
-    let stand_us = node.present_us();
+    let stand = node.present();
     node.listen(25, None);
-    node.hear(stand_us, Vec::new());
-    assert_eq!(node.counted_us(stand_us + SECOND), Micros::ZERO);
+    node.hear(stand, Vec::new());
+    assert_eq!(node.counted(stand + SECOND), Micros::ZERO);
     // The time counts from the end of the stall, however much later this node hears of that.
     node.listen(12, None);
-    node.hear(stand_us + 25 * SECOND, vec![seal(stand_us + 25 * SECOND, 12 * SECOND)]);
-    assert_eq!(node.counted_us(stand_us + SECOND), 12 * SECOND);
+    node.hear(stand + 25 * SECOND, vec![seal(stand + 25 * SECOND, 12 * SECOND)]);
+    assert_eq!(node.counted(stand + SECOND), 12 * SECOND);
 }
 
 #[test]
 fn nor_is_a_stall_in_which_the_node_restarted() {
     let mut node = Listener::new();
-    let stand_us = node.present_us();
-    node.cluster.shards = ClusterState::sample(&[stand_us; 2]).shards;
+    let stand = node.present();
+    node.cluster.shards = ClusterState::sample(&[stand; 2]).shards;
     node.listen(10, None);
     node.restart();
     node.listen(15, None);
-    assert!(node.counted_us(stand_us - SECOND) > 25 * SECOND);
-    node.hear(stand_us, vec![seal(stand_us, 25 * SECOND)]);
-    assert_eq!(
-        [stand_us - SECOND, stand_us + SECOND].map(|us| node.counted_us(us)),
-        [25 * SECOND, Micros::ZERO]
-    );
+    assert!(node.counted(stand - SECOND) > 25 * SECOND);
+    node.hear(stand, vec![seal(stand, 25 * SECOND)]);
+    assert_eq!([stand - SECOND, stand + SECOND].map(|time| node.counted(time)), [25 * SECOND, Micros::ZERO]);
 }
 
 #[test]
 fn a_deadline_runs_while_a_capturing_tap_is_cut_from_all_nodes() {
     let mut node = Listener { is_cut: true, ..Listener::new() };
-    let seen_us = node.present_us() + SECOND;
+    let seen = node.present() + SECOND;
     node.listen(20, None);
     node.listen(1, Some(0));
-    let now = BothClocks { steady: node.now, wall_us: node.present_us().as_wall() };
-    assert!(
-        now.wall_us - node.lags.start_us(seen_us, now) > 19 * SECOND,
-        "the time of the cut is not counted"
-    );
+    let now = BothClocks { steady: node.now, wall: node.present().as_wall() };
+    assert!(now.wall - node.lags.start(seen, now) > 19 * SECOND, "the time of the cut is not counted");
 }
 
 #[test]
 fn a_stall_uses_up_none_of_the_time_before_an_early_export_at_a_node_that_restarted_in_it() {
     let mut node = Listener::new();
-    let stand_us = node.present_us();
-    node.cluster.shards = ClusterState::sample(&[stand_us; 2]).shards;
+    let stand = node.present();
+    node.cluster.shards = ClusterState::sample(&[stand; 2]).shards;
     node.listen(20, None);
     node.restart();
     node.listen(20, None);
-    node.hear(stand_us, vec![seal(stand_us, 40 * SECOND)]);
+    node.hear(stand, vec![seal(stand, 40 * SECOND)]);
     node.listen(1, Some(0));
-    assert!(node.lags.delay_us(stand_us + 10 * SECOND, node.now) > 30 * SECOND, "it has witnessed the end");
-    assert!(node.lags.used_us(stand_us + 10 * SECOND, node.now) < SECOND);
+    assert!(node.lags.delay(stand + 10 * SECOND, node.now) > 30 * SECOND, "it has witnessed the end");
+    assert!(node.lags.used(stand + 10 * SECOND, node.now) < SECOND);
 }
 
 #[test]
 fn the_deadline_of_a_wait_runs_from_the_give_up_and_that_of_later_packets_does_not() {
     let mut node = Listener::new();
-    let stand_us = node.present_us();
-    node.lags.inherit(Dates { least_lag_us: Some(Micros::ZERO), held_us: Vec::new() });
+    let stand = node.present();
+    node.lags.inherit(Dates { least_lag: Some(Micros::ZERO), held: Vec::new() });
     node.listen(31, None);
     for _ in 0..5 {
         node.give_up();
@@ -534,7 +525,7 @@ fn the_deadline_of_a_wait_runs_from_the_give_up_and_that_of_later_packets_does_n
     // The tap's return changes nothing.
     node.listen(1, Some(0));
     let counted_s = [-1, 1, 30, 35].map(|s| {
-        node.counted_us(stand_us.saturating_add_signed(SignedMicros::from_secs(s)) - MICROSECOND) / SECOND
+        node.counted(stand.saturating_add_signed(SignedMicros::from_secs(s)) - MICROSECOND) / SECOND
     });
     assert_eq!(counted_s, [43, 11, 11, 7]);
 }
@@ -542,22 +533,22 @@ fn the_deadline_of_a_wait_runs_from_the_give_up_and_that_of_later_packets_does_n
 #[test]
 fn a_restart_after_two_waits_moves_the_deadline_of_neither() {
     let mut node = Listener::new();
-    let stand_us = node.present_us();
+    let stand = node.present();
     // The last tap stalls twice, and seals what it has missed when it goes on.
-    let seen_us = [7, 9].map(|seconds| {
-        let seen_us = node.present_us() + SECOND;
+    let seen = [7, 9].map(|seconds| {
+        let seen = node.present() + SECOND;
         node.listen(seconds, None);
         node.listen(1, Some(0));
-        seen_us
+        seen
     });
-    let now = BothClocks { steady: node.now, wall_us: node.present_us().as_wall() };
-    let (dates, true_us) =
-        (node.lags.renew_dates(stand_us - SECOND, now), seen_us.map(|us| node.counted_us(us)));
+    let now = BothClocks { steady: node.now, wall: node.present().as_wall() };
+    let (dates, true_time) =
+        (node.lags.renew_dates(stand - SECOND, now), seen.map(|time| node.counted(time)));
     // Its agent is gone after the restart.
     node.restart();
     node.lags.inherit(dates);
     node.listen(1, None);
-    let [lesser_s, greater_s] = [0, 1].map(|wait| (node.counted_us(seen_us[wait]) - true_us[wait]) / SECOND);
+    let [lesser_s, greater_s] = [0, 1].map(|wait| (node.counted(seen[wait]) - true_time[wait]) / SECOND);
     assert_eq!(greater_s, 1);
     assert_eq!(lesser_s, 1, "the lesser wait is forgotten");
 }
@@ -565,14 +556,14 @@ fn a_restart_after_two_waits_moves_the_deadline_of_neither() {
 #[test]
 fn a_new_agent_moves_no_deadline_that_its_predecessor_began_before_the_node_restarted() {
     let mut node = Listener::new();
-    let stand_us = node.present_us();
-    node.cluster.shards = ClusterState::sample(&[stand_us; 2]).shards;
+    let stand = node.present();
+    node.cluster.shards = ClusterState::sample(&[stand; 2]).shards;
     node.listen(20, None);
     Arc::make_mut(&mut node.cluster.taps)[2].incarnation = 2;
     node.restart();
     node.listen(1, Some(0));
     assert_eq!(
-        [stand_us - SECOND - MICROSECOND, stand_us + SECOND].map(|us| node.counted_us(us) / SECOND),
+        [stand - SECOND - MICROSECOND, stand + SECOND].map(|time| node.counted(time) / SECOND),
         [22, 0]
     );
 }
@@ -580,28 +571,28 @@ fn a_new_agent_moves_no_deadline_that_its_predecessor_began_before_the_node_rest
 #[test]
 fn on_a_narrow_link_the_backlog_counts_as_delay_and_early_exports_wait_for_the_watermark() {
     let mut node = Listener::new();
-    let end_us = node.present_us() + SECOND;
+    let end = node.present() + SECOND;
     for _ in 0..9 {
         node.listen(1, None);
         node.lags.handle_sending(node.now, 2);
     }
-    node.hear(end_us - SECOND, Vec::new());
-    node.hear(end_us, vec![seal(end_us, 8 * SECOND)]);
-    assert_eq!(node.counted_us(end_us - MICROSECOND), 8 * SECOND);
-    assert_eq!(node.lags.sealed_since_us(end_us - MICROSECOND, node.now), Micros::ZERO);
+    node.hear(end - SECOND, Vec::new());
+    node.hear(end, vec![seal(end, 8 * SECOND)]);
+    assert_eq!(node.counted(end - MICROSECOND), 8 * SECOND);
+    assert_eq!(node.lags.sealed_since(end - MICROSECOND, node.now), Micros::ZERO);
 }
 
 #[test]
 fn but_not_for_an_agent_that_was_paused_between_sealing_a_batch_and_sending_it() {
     for is_in_a_message in [false, true] {
         let mut node = Listener::new();
-        let end_us = node.present_us() + HEARTBEAT_US;
+        let end = node.present() + HEARTBEAT;
         node.listen(25, None);
         is_in_a_message.then(|| node.lags.handle_sending(node.now, 2));
-        node.hear(end_us - HEARTBEAT_US, Vec::new());
-        node.hear(end_us, vec![seal(end_us, 24 * SECOND)]);
-        assert_eq!(node.counted_us(end_us - MICROSECOND), 24 * SECOND);
-        assert_eq!(node.lags.sealed_since_us(end_us - MICROSECOND, node.now), 24 * SECOND);
+        node.hear(end - HEARTBEAT, Vec::new());
+        node.hear(end, vec![seal(end, 24 * SECOND)]);
+        assert_eq!(node.counted(end - MICROSECOND), 24 * SECOND);
+        assert_eq!(node.lags.sealed_since(end - MICROSECOND, node.now), 24 * SECOND);
     }
 }
 

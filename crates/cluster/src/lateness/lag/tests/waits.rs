@@ -5,19 +5,19 @@ use crate::lateness::{Moment, Waits};
 use crate::worker::{Progress, WaitReport};
 
 impl Listener {
-    fn review(&self, waits: &mut Waits, analysed_us: CaptureTime, workers_percent: u64) -> WaitReport {
-        let (cluster, lags, wall_us) = (&self.cluster, &self.lags, Some(self.present_us().as_wall()));
-        let progress = Progress { analysed_us: Some(analysed_us), is_waiting: true, ..Progress::default() };
-        waits.review(Moment { cluster, lags, now: self.now, wall_us, workers_percent }, &progress).unwrap()
+    fn review(&self, waits: &mut Waits, analysed: CaptureTime, workers_percent: u64) -> WaitReport {
+        let (cluster, lags, wall) = (&self.cluster, &self.lags, Some(self.present().as_wall()));
+        let progress = Progress { analysed: Some(analysed), is_waiting: true, ..Progress::default() };
+        waits.review(Moment { cluster, lags, now: self.now, wall, workers_percent }, &progress).unwrap()
     }
 
     /// Returns where the shards have come to a stand.
     fn cut_off(&mut self, seconds: u64) -> CaptureTime {
         self.listen(30, Some(0));
-        let position_us = self.present_us();
+        let position = self.present();
         self.is_cut = true;
         self.listen(seconds, None);
-        position_us
+        position
     }
 }
 
@@ -25,9 +25,9 @@ impl Listener {
 fn records_go_ahead_of_time_only_if_the_workers_cannot_close_them_before_they_are_due() {
     let ahead_s = |cut_s, workers_percent| {
         let mut listener = Listener::new();
-        let position_us = listener.cut_off(cut_s);
-        let report = listener.review(&mut Waits::default(), position_us, workers_percent);
-        report.foreseen_before_us.saturating_since(report.due.records_before_us) / SECOND
+        let position = listener.cut_off(cut_s);
+        let report = listener.review(&mut Waits::default(), position, workers_percent);
+        report.foreseen_before.saturating_since(report.due.records_before) / SECOND
     };
     assert_eq!([ahead_s(20, 5), ahead_s(20, 15), ahead_s(20, 40)], [0, 2, 4]);
     assert_eq!(ahead_s(6, 90), 0, "after a short wait, the oldest records are all but closed");
