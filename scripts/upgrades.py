@@ -159,7 +159,8 @@ class Cluster:
         # Without gaps, this demands exactly the generator's packets in each connection's records.
         run(self.crosstap, "verify", self.sink, f"--profile={self.profile}", *["--gaps"] * self.is_live)
         [found] = self.query("""SELECT count(*) AS records, count(*) FILTER (partial) AS partial,
-            sum(c2s_packets + s2c_packets)::BIGINT AS packets, sum(c2s_sightings + s2c_sightings)::BIGINT AS sightings
+            sum(c2s_packets + s2c_packets)::BIGINT AS packets, sum(c2s_sightings + s2c_sightings)::BIGINT AS sightings,
+            sum(c2s_packets + s2c_packets) FILTER (NOT partial)::BIGINT AS whole_packets
             FROM read_parquet(FILES, union_by_name = true)""")
         rows = self.query("""SELECT DISTINCT decode(value) AS format FROM parquet_kv_metadata(FILES)
             WHERE decode(key) = 'crosstap.format' ORDER BY 1""")
@@ -168,11 +169,13 @@ class Cluster:
         minutes = [row["packets"] + (row["left_out_packets"] or 0) for row in map(json.loads, report.splitlines())]
         found |= {"formats": formats, "reported": minutes}
 
+        # Summaries of format 1 lack the packets of partial connections.
+        least_reported = found["whole_packets" if "1" in formats else "packets"]
         checks = {
             "the sink has the cluster's records": found["records"] == self.total("records"),
             "the sink has the cluster's packets": found["sightings"] == self.total("packets"),
             "reports have every minute": len(minutes) >= DURATION_S // 60,
-            "reports have the records' packets": sum(minutes) == found["packets"],
+            "reports have the records' packets": least_reported <= sum(minutes) <= found["packets"],
         }
         if self.is_live:
             counted, unanswered = self.acknowledged_packets()
