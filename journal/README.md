@@ -14,6 +14,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 |---|---|
 | [The main job](main-job.md) | Steer by acknowledged packets per CPU-second of the whole system. The target is 7 M; the baseline is f8d0d2a. |
 | [Layout](layout.md) | The crates and the vocabulary, with the old words that these entries use. |
+| [Installing from Git](installing.md) | The tools' manifests lie in hidden folders, so that Cargo finds only the product's binary. |
 | [Benchmark method](benchmark-method.md) | `bench` runs a hundredth of full load, paced, because running flat out flatters it. |
 | [Compiler flags and the idle cost](flags-and-idle-cost.md) | Keep thin LTO and the timers: neither change gained anything. |
 | [Traffic generator](traffic-generator.md) | A connection is a pure function of the seed, so 140 taps agree without talking. |
@@ -215,3 +216,5 @@ These mechanisms are gone too, though entries that still hold speak of them:
 A patch applies to the commit that it or its entry names. Build any other experiment at the commit that last changed its source:
 
     git worktree add ../experiment $(git log -1 --format=%h --diff-filter=AM -- journal/experiments/NAME ':!*/.package/*')
+
+There its manifest lies in its own folder. Here it is in `.package/`, so that `cargo install --git` passes it over.
