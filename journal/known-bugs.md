@@ -47,7 +47,6 @@ No test shows these.
 | Other nodes' questions may use up the threads of a node whose mount is dead, in about two hours. Reasoned, not seen | [dead mounts](bugs/writes-to-a-dead-mount.md) |
 | In one overloaded run, reports were 4 packets short of the records. Not traced | [promises](promise-check-of-0.7.0.md) |
 | A node on a lossy link made 27 records 1 s late in one run of 13. Some runs with many random faults had late records. Neither was traced | [testers](testers.md) |
-| In two starved runs of the test of links, the dark tap behind a dead link had no gap. Not traced | [CI](failed-ci-runs.md) |
 | One `bench --packets 10` on an overloaded machine gave no result. Its log was lost, and four more passed | [profile](flat-profile.md) |
 | `records` once exited with 1 after four runs of `analyze` had raced for one S3 prefix. The message was lost, and it did not recur | [sink](second-look-sink-and-inputs.md) |
 
@@ -60,14 +59,14 @@ No test shows these.
 | A node with less memory than the guide asks for falls behind distant taps | [windows](bugs/window-taken-for-a-narrow-link.md) |
 | With a store that takes 3 s a request, a node's restart made 200 to 730 of 10,035 records late. That is two faults at once | [moved sink](bugs/sink-moved-while-a-node-is-away.md) |
 | An earlier run's empty capture that is fed after the next run has begun counts for that one. The two look the same | [empty captures](bugs/empty-capture-again.md) |
-| `cargo install --git` ignores the allocator's setting, so nodes take more memory within the same budget | [deployment](../docs/deployment.md) |
+| `cargo install --git` needs the allocator's setting in the environment, and warns without it | [installing](installing.md) |
 
 These are by design, and the manual states them: lost SYNs name no link; a report keeps the path that a connection had when it was counted;
-the authority and the shard key cannot be replaced. Never tried: the Dockerfile, NFS and Amazon's own S3.
+the authority and the shard key cannot be replaced.
 
 ## Every entry
 
-Each is fixed, but for what is listed above or in the README. Outside checks of 0209a84 found those with an L, W, H, S or T, and an independent review those
+Each is fixed, but for what is listed above or in the manual. Outside checks of 0209a84 found those with an L, W, H, S or T, and an independent review those
 with an R. The others say who found them. Bugs that came before this list are in the [changelog](../CHANGELOG.md).
 
 ### Lost data
