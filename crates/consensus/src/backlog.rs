@@ -3,20 +3,21 @@
 //! Raft keeps a leader for as long as its heartbeats arrive. Those are small, and still pass a link that is too
 //! narrow for its entries or that drops large packets.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::convert::Infallible;
-use std::sync::Mutex;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use openraft::RaftMetrics;
 use openraft::async_runtime::WatchReceiver;
 
-use crate::Machine;
 use crate::boot::is_quorum;
-use crate::driver::Local;
+use crate::interface::Machine;
+use crate::local::Local;
+use crate::machine::Raft;
 use crate::membership::{hand_over, has_answered};
 use crate::resign::{await_successor, resign};
-use crate::types::{Name, Raft, Types};
+use crate::slow_disks::SlowDisks;
+use crate::types::Types;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// How long an entry may take to commit. A sound link needs two round trips at most.
@@ -30,23 +31,6 @@ const DISK_FACTOR: u32 = 4;
 const MEMORY: Duration = Duration::from_secs(300);
 /// For how long a voter counts as running after its last answer. On a narrow link, answers cease before an entry is overdue.
 const ANSWER_MEMORY: Duration = Duration::from_secs(3);
-/// For how long a voter's disk counts as slow after it has said so.
-const SLOW_DISK_MEMORY: Duration = Duration::from_secs(10);
-
-/// When each peer last said that its disk is slow. An entry that waits for such a disk is not the leader's fault.
-#[derive(Default)]
-pub struct SlowDisks(Mutex<BTreeMap<Name, Instant>>);
-
-impl SlowDisks {
-    pub fn note(&self, peer: &Name) {
-        self.0.lock().expect("no panic happens under this lock").insert(peer.clone(), Instant::now());
-    }
-
-    fn contains(&self, peer: &Name) -> bool {
-        let noted = self.0.lock().expect("no panic happens under this lock");
-        noted.get(peer).is_some_and(|at| at.elapsed() < SLOW_DISK_MEMORY)
-    }
-}
 
 pub async fn watch<M: Machine>(local: &Local<M>, raft: &Raft<M>) -> Infallible {
     let mut backlog = Backlog::default();
@@ -152,7 +136,7 @@ mod tests {
     use openraft::type_config::TypeConfigExt;
 
     use super::*;
-    use crate::types::Membership;
+    use crate::types::{Membership, Name};
 
     /// A settled leader appends an entry at each check for a minute. Its disk and the commit each trail by so many checks.
     /// Gives the check at which it is first overdue.

@@ -1,22 +1,22 @@
 //! A replica's life: boot, start openraft, catch up, and run until it is stopped or fails.
 
 use std::convert::Infallible;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
-use crosstap_net::Tls;
 use crosstap_timing::{ELECTION_MAX, ELECTION_MIN, QUIET_LEADER, RAFT_HEARTBEAT};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant as _, SnapshotPolicy};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use crate::boot::{Boot, Founding, Marks, VoteGate};
-use crate::machine::StateMachine;
-use crate::rpc::{Dialer, Network, Tenures};
-use crate::store::{Record, Store};
-use crate::types::{Name, Raft};
-use crate::{Error, Machine, Peer, Readiness, membership};
+use crate::boot::Boot;
+use crate::interface::{Error, Machine, Readiness};
+use crate::local::{Local, publish};
+use crate::machine::{Raft, StateMachine};
+use crate::membership;
+use crate::rpc::Network;
+use crate::types::Name;
 
 const HEARTBEAT_MS: u64 = RAFT_HEARTBEAT.as_millis();
 const ELECTION_MIN_MS: u64 = ELECTION_MIN.as_millis();
@@ -33,96 +33,6 @@ const SUCCESSION: Duration = Duration::from_millis(4 * ELECTION_MAX_MS);
 const SNAPSHOT_MS: u64 = 14_000;
 const POLL_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const POLLS_BEFORE_WARNING: u64 = 10;
-
-/// What the replica's tasks and handles share.
-pub struct Local<M: Machine> {
-    pub name: Name,
-    pub store: Store,
-    pub dialer: Arc<Dialer>,
-    pub gate: VoteGate,
-    pub state: watch::Receiver<Arc<M>>,
-    pub founding: Founding,
-    pub marks: Arc<dyn Marks>,
-    /// Set once the node has a floor.
-    pub raft: OnceLock<Raft<M>>,
-    pub leader: watch::Sender<Option<String>>,
-    /// Set from when this node steps down until Raft has another leader.
-    pub has_resigned: watch::Sender<bool>,
-    pub voters: watch::Sender<Vec<String>>,
-    pub readiness: watch::Sender<Readiness>,
-    /// The tenures that the store has confirmed.
-    stored_tenures: watch::Sender<Tenures>,
-    failure: watch::Sender<Option<Error>>,
-}
-
-impl<M: Machine> Local<M> {
-    pub fn new(
-        name: Name,
-        store: Store,
-        state: watch::Receiver<Arc<M>>,
-        tls: Tls,
-        seeds: Vec<Peer>,
-        founding: Founding,
-        marks: Arc<dyn Marks>,
-    ) -> Self {
-        let dialer = Arc::new(Dialer::new(&name, tls, store.clone(), seeds));
-        let tenures = store.image().tenures.clone();
-        dialer.seats.learn(&tenures);
-        Self {
-            dialer,
-            name,
-            store,
-            gate: VoteGate::default(),
-            state,
-            founding,
-            marks,
-            stored_tenures: watch::Sender::new(tenures),
-            raft: OnceLock::new(),
-            leader: watch::Sender::new(None),
-            has_resigned: watch::Sender::new(false),
-            voters: watch::Sender::default(),
-            readiness: watch::Sender::new(Readiness::Waiting("the node has only just started".into())),
-            failure: watch::Sender::new(None),
-        }
-    }
-
-    pub fn fail(&self, error: Error) {
-        self.failure.send_replace(Some(error));
-    }
-
-    pub fn publish_leader(&self, leader: Option<&Name>) {
-        let has_resigned = self.has_resigned.borrow();
-        let leader = leader.filter(|&name| *name != self.name || !*has_resigned).map(Name::to_string);
-        if publish(&self.leader, leader.clone()) {
-            tracing::info!(leader = leader.as_deref().unwrap_or("none"), "the leader changed");
-        }
-    }
-
-    pub fn set_standing(&self, readiness: Readiness) {
-        publish(&self.readiness, readiness);
-    }
-
-    /// Waits until the store has every tenure that is known now.
-    pub async fn await_stored_tenures(&self) {
-        let (known, mut stored) = (self.dialer.seats.latest(), self.stored_tenures.subscribe());
-        let has_all = |stored: &Tenures| known.iter().all(|(name, tenure)| stored.get(name) >= Some(tenure));
-        stored.wait_for(has_all).await.expect("the sender is borrowed");
-    }
-
-    /// Writes the tenures whenever they change, also if the request that waits for them has given up.
-    async fn store_tenures(&self) -> Result<Infallible, Error> {
-        loop {
-            let stored = self.stored_tenures.borrow().clone();
-            let latest = self.dialer.seats.other_than(&stored).await;
-            self.store.write_durably(Record::Tenures(latest.clone())).await.map_err(Error::failed)?;
-            self.stored_tenures.send_replace(latest);
-        }
-    }
-}
-
-fn publish<T: PartialEq>(channel: &watch::Sender<T>, value: T) -> bool {
-    channel.send_if_modified(|current| std::mem::replace(current, value) != *current)
-}
 
 pub struct Driver<M: Machine> {
     pub local: Arc<Local<M>>,
@@ -148,7 +58,7 @@ impl<M: Machine> Driver<M> {
 
     async fn live_and_leave(self, mut stop: watch::Receiver<()>) -> Error {
         let local = self.local.clone();
-        let mut failure = local.failure.subscribe();
+        let mut failure = local.failure();
         let (end, orderly) = tokio::select! {
             Err(error) = self.live() => (error, false),
             Ok(error) = failure.wait_for(Option::is_some) => (error.clone().unwrap_or(Error::Stopped), false),

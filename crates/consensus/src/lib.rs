@@ -7,67 +7,33 @@
 mod backlog;
 mod boot;
 mod driver;
+mod interface;
+mod local;
 mod machine;
 mod membership;
 mod propose;
 mod resign;
 mod rpc;
+mod slow_disks;
 mod store;
 mod types;
+mod vote_gate;
 
-use std::fmt::Debug;
 use std::path::PathBuf;
 use std::sync::Arc;
 
 use crosstap_net::{Link, Tls};
-use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 pub use crate::boot::{Founding, LoggedSink, Marks};
-use crate::driver::{Driver, Local};
+use crate::driver::Driver;
+pub use crate::interface::{Error, Machine, Peer, Readiness};
+use crate::local::Local;
 use crate::machine::StateMachine;
 pub use crate::machine::latest_state;
 pub use crate::rpc::RaftMessages;
 use crate::store::Store;
 pub use crate::store::is_damage;
-
-/// The replicated state. It and its commands are stored and sent in the postcard format.
-///
-/// So that they can change, both should be enums with a variant for each version. What a version 1 log holds is
-/// read as the first variant.
-pub trait Machine: Clone + Serialize + DeserializeOwned + Send + Sync + 'static {
-    type Command: Clone + Debug + Serialize + DeserializeOwned + Send + Sync + 'static;
-
-    /// Must be deterministic. A proposal that was retried is applied more than once, and a repeat may come
-    /// after later commands.
-    fn apply(&mut self, command: &Self::Command);
-
-    /// Who should be in the group. Every peer replicates the state, and non-voters do so as learners.
-    fn peers(&self) -> Vec<Peer>;
-
-    /// Whether this peer can be given a vote that it does not have yet. One that exits then would count against the quorum.
-    fn is_fit_to_vote(&self, _name: &str) -> bool {
-        true
-    }
-
-    /// Whether this peer has left for good, so that it means nothing if a node's seeds still name it.
-    fn has_retired(&self, _name: &str) -> bool {
-        false
-    }
-
-    /// What the state says of the sink that has the [`Marks`], for this peer.
-    fn sink(&self, _name: &str) -> LoggedSink {
-        LoggedSink::default()
-    }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Peer {
-    pub name: String,
-    pub address: String,
-    pub voter: bool,
-}
 
 pub struct Options<M> {
     /// Where this node keeps its log. It is created if it is missing.
@@ -84,48 +50,6 @@ pub struct Options<M> {
     /// only voter to prove its seat.
     /// It may lose committed commands.
     pub force_vote: bool,
-}
-
-/// How far a node has come since it started.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Readiness {
-    /// It takes no part yet, for the reason given in words for the operator.
-    Waiting(String),
-    /// It leaves its name to another process, and does not even answer for it.
-    Aside(String),
-    CatchingUp,
-    /// It may vote, and its state holds every command that was committed before it started.
-    Ready,
-}
-
-impl Readiness {
-    /// Why the node takes no part yet.
-    pub fn obstacle(&self) -> Option<&str> {
-        match self {
-            Self::Waiting(reason) | Self::Aside(reason) => Some(reason),
-            Self::CatchingUp | Self::Ready => None,
-        }
-    }
-}
-
-#[derive(Clone, Debug, thiserror::Error)]
-pub enum Error {
-    /// The proposal's fate is unknown: it may still be committed.
-    #[error("the cluster did not confirm the command: {0}")]
-    Unconfirmed(String),
-    #[error("the command was not sent: {0}")]
-    BadCommand(String),
-    #[error("consensus has stopped")]
-    Stopped,
-    /// This node cannot go on.
-    #[error("{0}")]
-    Failed(String),
-}
-
-impl Error {
-    fn failed(cause: impl ToString) -> Self {
-        Self::Failed(cause.to_string())
-    }
 }
 
 /// A handle to this node's replica. The replica stops when the last handle is dropped.

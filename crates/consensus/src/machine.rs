@@ -10,7 +10,7 @@ use openraft::type_config::alias::StoredMembershipOf;
 use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
 use tokio::sync::watch;
 
-use crate::Machine;
+use crate::interface::Machine;
 use crate::store::{self, Image, Record, Store};
 use crate::types::{Entry, LogId, Snapshot, SnapshotData, SnapshotMeta, Types, decode, encode};
 
@@ -154,3 +154,5 @@ impl<M: Machine> RaftSnapshotBuilder<Types> for SnapshotBuilder<M> {
         Ok(Snapshot { meta: self.meta.clone(), snapshot: data })
     }
 }
+
+pub type Raft<M> = openraft::Raft<Types, StateMachine<M>>;

@@ -8,10 +8,12 @@ use openraft::async_runtime::WatchReceiver;
 use openraft::{ChangeMembers, Instant as _, RaftMetrics};
 use tokio::sync::watch;
 
+use crate::Consensus;
 use crate::boot::{Boot, is_majority, is_quorum};
-use crate::driver::Local;
-use crate::types::{Address, Membership, Name, Raft, Types};
-use crate::{Consensus, Machine, Peer};
+use crate::interface::{Machine, Peer};
+use crate::local::Local;
+use crate::machine::Raft;
+use crate::types::{Address, Membership, Name, Types};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Time for a retired node to learn of it, and for a new voter to catch up before the old one leaves.

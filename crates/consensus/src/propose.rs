@@ -6,10 +6,10 @@ use openraft::async_runtime::WatchReceiver;
 use serde::Serialize;
 use tokio::time::{sleep, timeout};
 
-use crate::driver::Local;
+use crate::interface::{Error, Machine};
+use crate::local::Local;
 use crate::rpc::{Patience, Request};
 use crate::types::{self, Command};
-use crate::{Error, Machine};
 
 const MAX_COMMAND_BYTES: usize = 16 << 20;
 const TIMEOUT: Duration = crosstap_timing::PROPOSAL.to_duration();

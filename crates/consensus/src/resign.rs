@@ -5,11 +5,13 @@ use std::time::Duration;
 use openraft::RaftMetrics;
 use openraft::async_runtime::WatchReceiver;
 
+use crate::Consensus;
 use crate::backlog::others_could_lead;
-use crate::driver::Local;
+use crate::interface::Machine;
+use crate::local::Local;
+use crate::machine::Raft;
 use crate::membership::hand_over;
-use crate::types::{Raft, Types};
-use crate::{Consensus, Machine};
+use crate::types::Types;
 
 /// How long it then stays out of elections, which its longer log would win.
 const STAND_BACK: Duration = Duration::from_secs(4);

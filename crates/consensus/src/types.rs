@@ -16,7 +16,6 @@ pub type Vote = alias::VoteOf<Types>;
 pub type Membership = openraft::Membership<Name, Address>;
 pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 pub type Snapshot = alias::SnapshotOf<Types, SnapshotData>;
-pub type Raft<M> = openraft::Raft<Types, crate::machine::StateMachine<M>>;
 
 /// `host:port`.
 pub type Address = String;
@@ -67,4 +66,8 @@ pub fn encode(value: &impl Serialize) -> std::io::Result<Bytes> {
 
 pub fn decode<T: serde::de::DeserializeOwned>(bytes: &[u8]) -> std::io::Result<T> {
     postcard::from_bytes(bytes).map_err(|error| std::io::Error::new(std::io::ErrorKind::InvalidData, error))
+}
+
+pub fn list(names: &[Name]) -> String {
+    names.iter().map(Name::as_str).collect::<Vec<_>>().join(", ")
 }

@@ -8,13 +8,8 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::link::Stream;
-use crate::trust::{Notice, Refusal, invalid};
-
-/// Room for a greeting, or for a certificate and its proof.
-pub const SMALL_BYTES: usize = 4 << 10;
-/// Room for a revocation of every party of the largest cluster.
-pub const LIST_BYTES: usize = 64 << 20;
+use crate::stream::{Stream, invalid};
+use crate::trust::{Notice, Refusal};
 
 /// What links carry besides their services' frames.
 pub type LinkMessages = (Greeting, Result<Admission, Refusal>, Notice);

@@ -17,6 +17,7 @@ mod outdated;
 mod pool;
 mod revoke;
 mod service;
+mod stream;
 mod tls;
 mod trust;
 

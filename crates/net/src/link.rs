@@ -2,22 +2,20 @@
 //!
 //! A frame that follows [`NOTICE_MARK`] is the link's own [`Notice`], which the service never sees.
 
-use std::io::{self, ErrorKind, IoSlice};
+use std::io;
+use std::io::{ErrorKind, IoSlice};
 use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use bytes::{BufMut, Bytes};
 use crosstap_protocol::messages;
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
-use tokio::net::TcpStream;
 use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::handshake::{LIST_BYTES, SMALL_BYTES};
-use crate::trust::{Herald, Notice, Peer, invalid};
-
-pub(crate) type Stream = tokio_rustls::TlsStream<TcpStream>;
+use crate::stream::{LIST_BYTES, SMALL_BYTES, Stream, invalid};
+use crate::trust::{Herald, Notice, Peer};
 
 /// A length that no frame has.
 const NOTICE_MARK: [u8; 4] = [u8::MAX; 4];

@@ -6,7 +6,7 @@ use crosstap_config::Identity;
 use tokio::io::AsyncWriteExt;
 
 use crate::handshake;
-use crate::link::Stream;
+use crate::stream::Stream;
 
 /// Each old protocol, and the variant of the node's message in it that carries a reason for refusing.
 pub const PROTOCOLS: [(&str, u8); 4] =

@@ -20,10 +20,10 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::handshake::{self, Admission, Greeting, LIST_BYTES, SMALL_BYTES};
-use crate::link::Stream;
+use crate::handshake::{Admission, Greeting};
+use crate::stream::{LIST_BYTES, SMALL_BYTES, Stream};
 use crate::trust::{End, Files, Herald, Peer, Refusal, Revocations, Scope, Trust, clock_s, denied};
-use crate::{Link, Service, direct, outdated};
+use crate::{Link, Service, direct, handshake, outdated};
 
 const HANDSHAKE_TIMEOUT: Duration = crosstap_timing::LINK_TIMEOUT.to_duration();
 /// A link ends when the peer's kernel has acknowledged nothing, or has kept its window shut, for this long.

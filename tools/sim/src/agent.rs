@@ -4,77 +4,24 @@
 mod tests;
 
 use std::collections::VecDeque;
-use std::ops::Range;
 
 use crosstap_cluster::node::{Input, LinkId};
 use crosstap_protocol::messages::{Hello, NodeAddress, ToNode, ToTap};
-use crosstap_protocol::tap_buffer::{Ack, AckStatus, Capacity, TapBuffer};
+use crosstap_protocol::tap_buffer::{AckStatus, Capacity, TapBuffer};
 use crosstap_slice::Batch;
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SteadyTime};
 use rand::Rng;
 
-use crate::clocks::AgentClocks;
-use crate::host::ProcessId;
-use crate::links::Stream;
 use crate::network::Party;
+use crate::parts::agent::{Agent, Connection, Line};
+use crate::parts::event::Event;
+use crate::parts::inbound::Stream;
 use crate::scenario::Kind;
-use crate::world::{Event, QUANTUM, World};
+use crate::time::QUANTUM;
+use crate::world::World;
 
 const LINK_TIMEOUT: Micros = Micros::from_secs(5);
 const RECONNECT: Micros = Micros::from_millis(200);
-
-pub struct Agent {
-    pub tap: usize,
-    pub started: SteadyTime,
-    /// `None` once the agent has exited or was killed.
-    pub buffer: Option<TapBuffer>,
-    /// The index of the tap's next batch.
-    next_batch: usize,
-    pub clocks: AgentClocks,
-    pub finished: bool,
-    pub narrow_until: SteadyTime,
-    pub stalled_until: SteadyTime,
-    /// Batches before this time lose their packets to the capture.
-    pub losing_until: CaptureTime,
-    /// By the buffer's index of the node.
-    lines: Vec<Line>,
-    pub pushed: Vec<Batch>,
-    /// The batches that its guard kept past their end, in case the mirror had gone dark, and when it let them go.
-    pub held: Vec<(Range<CaptureTime>, CaptureTime)>,
-    pub acks: Vec<Ack>,
-    /// The step and shard of each slice that it still held when it stopped.
-    pub unacked: Vec<(CaptureTime, u16)>,
-    /// Why it was turned away.
-    pub rejection: Option<String>,
-    /// While this is set, no node takes its calls.
-    pub is_of_other_release: bool,
-    /// The end of the latest step that it has discarded while it held, although the cluster had not committed it.
-    pub discarded_until: CaptureTime,
-}
-
-impl Agent {
-    pub fn break_off(&mut self) {
-        if let Some(buffer) = self.buffer.as_mut().filter(|_| !self.finished) {
-            buffer.finish(true);
-            self.finished = true;
-        }
-    }
-}
-
-enum Line {
-    Down { retry: SteadyTime },
-    Up(Connection),
-}
-
-struct Connection {
-    link: LinkId,
-    peer: ProcessId,
-    heard: SteadyTime,
-    /// A narrow link is busy with a data message until then.
-    busy_until: SteadyTime,
-    to_node: VecDeque<(SteadyTime, ToNode)>,
-    to_tap: VecDeque<(SteadyTime, ToTap)>,
-}
 
 impl World<'_> {
     pub fn start_agent(&mut self, tap: usize) {
@@ -279,7 +226,7 @@ impl World<'_> {
     fn connect(&mut self, index: usize, slot: usize, buffer: &mut TapBuffer) -> Line {
         let (tap, node) =
             (self.agents[index].tap, buffer.nodes()[slot].name.parse().expect("nodes are numbered"));
-        let host: &crate::host::Host = &self.hosts[node];
+        let host: &crate::parts::host::Host = &self.hosts[node];
         if host.process.is_none()
             || self.agents[index].is_of_other_release
             || self.now < host.paused_until

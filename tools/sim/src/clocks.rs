@@ -8,25 +8,16 @@ use crosstap_timing::{CaptureTime, Micros, SECOND, SignedMicros, SteadyTime};
 
 use crate::Violation;
 use crate::network::Party;
+use crate::parts::agent::AgentClocks;
+use crate::time::TRAFFIC_STARTS;
 use crate::workload::HASH_KEY;
-use crate::world::{TRAFFIC_STARTS, World};
+use crate::world::World;
 
 /// A tap is declared from up to 5 s ahead, and the cluster's time may go there.
 const AHEAD: Micros = Micros::from_secs(6);
 
 /// By now every tap has started, and has received the others' clocks.
 const ALL_HEARD: SteadyTime = TRAFFIC_STARTS.plus(Micros::from_secs(2));
-
-/// An agent's clocks. Its frames pass the guard only in scenarios with a wrong clock.
-pub struct AgentClocks {
-    pub cluster: ClusterClock,
-    guard: Option<ClockGuard>,
-    /// The true time from which the agent has frames, and the index of the next.
-    began: CaptureTime,
-    next_frame: usize,
-    /// When the guard last dropped a packet.
-    dropped: Option<SteadyTime>,
-}
 
 impl World<'_> {
     fn host_of(&self, party: Party) -> usize {

@@ -1,42 +1,19 @@
 //! A host's disk, and the calls by which nodes store objects on it and read them back.
 
-use std::collections::BTreeMap;
-
-use bytes::Bytes;
-use crosstap_cluster::node::{Input, PackId, RequestId};
+use crosstap_cluster::node::Input;
 use crosstap_cluster::object::Object;
 use crosstap_protocol::ids::ObjectKey;
 use crosstap_timing::{Micros, SECOND};
 
-use crate::host::ProcessId;
-use crate::links::Stream;
 use crate::network::Party;
-use crate::world::{Event, World};
+use crate::parts::event::{Call, Event};
+use crate::parts::inbound::Stream;
+use crate::world::World;
 
 /// When a store's link counts as dead.
 const STORE_TIMEOUT: Micros = Micros::from_secs(5);
 /// TCP sends again what a cut has dropped after this time, and then waits twice as long each time.
 const RESEND: Micros = Micros::from_millis(250);
-
-/// Holds only what is synced. A write that is under way dies with its process.
-#[derive(Default)]
-pub struct Disk {
-    pub packs: BTreeMap<PackId, Vec<Object>>,
-    /// The slices that were being analysed when a shard panicked.
-    pub kept: BTreeMap<String, Bytes>,
-    pub delay: Micros,
-    pub full: bool,
-}
-
-/// A `Store` or `Fetch` on its way.
-#[derive(Clone, Copy)]
-pub struct Call {
-    pub request: RequestId,
-    pub from: ProcessId,
-    pub to: ProcessId,
-    /// For how long cuts have held a store or its answer up.
-    pub held: Micros,
-}
 
 impl World<'_> {
     pub fn sync(&mut self, call: Call, objects: Vec<Object>) {

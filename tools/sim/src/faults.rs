@@ -6,9 +6,10 @@ use crosstap_timing::{MILLISECOND, Micros, SECOND};
 use rand::Rng;
 
 use crate::network::{Cut, Party};
+use crate::parts::event::Event;
 use crate::scenario::{Fault, Kind};
 use crate::time::RandomTimes;
-use crate::world::{Event, World};
+use crate::world::World;
 
 impl World<'_> {
     pub fn begin(&mut self, mut fault: Fault) {

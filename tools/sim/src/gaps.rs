@@ -7,11 +7,12 @@ use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_timing::{CaptureTime, Micros, SECOND, SteadyTime};
 
 use crate::Violation;
-use crate::agent::Agent;
+use crate::parts::agent::Agent;
+use crate::parts::history::GiveUp;
 use crate::scenario::{Fault, Kind};
 use crate::silence::RECONNECT;
-use crate::time::{FOR_EVER, NEVER, at};
-use crate::world::{QUANTUM, World};
+use crate::time::{FOR_EVER, NEVER, QUANTUM, at};
+use crate::world::World;
 
 /// How much of what a tap has sent may not be committed yet, and so be needed from it again.
 pub const UNCOMMITTED: Micros = Micros::from_secs(4);
@@ -21,16 +22,6 @@ pub struct Gap {
     pub span: Range<CaptureTime>,
     /// From when, on the simulation's clock, its cause is also one to give up on the tap.
     pub give_up_from: Option<SteadyTime>,
-}
-
-/// The cluster state has come to go on without a tap before `before` of capture time.
-#[derive(Debug)]
-pub struct GiveUp {
-    tap: usize,
-    pub at: SteadyTime,
-    before: CaptureTime,
-    /// When the tap's feed was registered. A new agent cannot be heard before that, which takes a leader.
-    registered: SteadyTime,
 }
 
 impl World<'_> {

@@ -1,95 +1,29 @@
 //! A machine that runs a node: the process, its workers and its disk.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
-use crosstap_cluster::node::{Input, Node, Output, PackId};
+use crosstap_cluster::node::{Input, Node, Output};
 use crosstap_cluster::object::Object;
-use crosstap_cluster::publish::{SinkEvent, SinkUse};
+use crosstap_cluster::publish::SinkEvent;
 use crosstap_cluster::worker::Job;
 use crosstap_protocol::clock::HostClock;
-use crosstap_protocol::ids::{NodeId, ShardId};
+use crosstap_protocol::ids::NodeId;
 use crosstap_protocol::messages::ToNode;
 use crosstap_protocol::status::Membership;
-use crosstap_timing::{CaptureTime, MILLISECOND, Micros, SteadyTime};
+use crosstap_timing::{MILLISECOND, Micros, SteadyTime};
 use rand::Rng;
 
-use crate::disk::{Call, Disk, is_intact};
-use crate::links::{Inbound, Stream};
-use crate::marks::FIRST_SINK;
+use crate::disk::is_intact;
 use crate::network::Party;
-use crate::processor::{Speed, Threads};
-use crate::sink::Upload;
+use crate::parts::event::{Call, Event, ProcessId, Upload};
+use crate::parts::host::{Bug, Host, Process};
+use crate::parts::inbound::Stream;
+use crate::parts::sink::FIRST_SINK;
+use crate::processor::Threads;
 use crate::time::RandomTimes;
-use crate::world::{Event, World};
+use crate::world::World;
 
 const TICK: Micros = Micros::from_millis(50);
-
-#[derive(Default)]
-pub struct Host {
-    pub powered: bool,
-    pub paused_until: SteadyTime,
-    /// Counts the processes, so that nothing meant for one reaches the next.
-    pub life: u64,
-    pub process: Option<Process>,
-    pub disk: Disk,
-    pub inbound: Inbound,
-    pub speed: Speed,
-    /// Whether its workers have ever run at a speed at which packets take time.
-    pub has_been_busy: bool,
-    /// The disk as it was some time ago.
-    pub backups: VecDeque<BTreeMap<PackId, Vec<Object>>>,
-}
-
-pub struct Process {
-    pub node: Node,
-    clock: HostClock,
-    workers: Threads,
-    inbox: BTreeMap<(SteadyTime, u64), Input>,
-    posted: u64,
-    next_tick: SteadyTime,
-    pub next_pack: PackId,
-    pub state_version: u64,
-    pub state_due: SteadyTime,
-    pub leader: Option<usize>,
-    pub leader_heard: SteadyTime,
-    pub sink: Option<SinkUse>,
-}
-
-impl Process {
-    pub fn post(&mut self, at: SteadyTime, input: Input) {
-        self.posted += 1;
-        self.inbox.insert((at, self.posted), input);
-    }
-}
-
-/// What makes the workers panic.
-#[derive(Clone, Copy)]
-#[cfg_attr(not(test), expect(dead_code, reason = "no seed draws one"))]
-pub enum Bug {
-    /// One shard's slices from this capture time on, once the tracker has taken them in.
-    InSlices {
-        shard: ShardId,
-        from: CaptureTime,
-    },
-    /// Every record, since the workers are not told the taps' names.
-    InRecords,
-    Fixed,
-}
-
-impl Bug {
-    fn strike(bug: Option<Bug>, analysed: ShardId, step: CaptureTime) {
-        if let Some(Bug::InSlices { shard, from }) = bug {
-            assert!(analysed != shard || step < from, "a planted bug");
-        }
-    }
-}
-
-/// A node's process in one of its host's lives.
-#[derive(Clone, Copy)]
-pub struct ProcessId {
-    pub node: usize,
-    life: u64,
-}
 
 impl World<'_> {
     pub fn current_process(&self, node: usize) -> ProcessId {

@@ -7,11 +7,11 @@ use crosstap_protocol::ids::ShardId;
 use crosstap_timing::{CaptureTime, MILLISECOND, SECOND};
 
 use crate::check;
-use crate::host::Bug;
+use crate::parts::host::Bug;
 use crate::scenario::{Fault, Kind, Scenario};
-use crate::time::at;
+use crate::time::{QUANTUM, at};
 use crate::workload::Workload;
-use crate::world::{QUANTUM, World};
+use crate::world::World;
 
 const VICTIM: ShardId = ShardId(1);
 

@@ -7,7 +7,8 @@ use crate::Violation;
 use crate::deadlines::Deadlines;
 use crate::gaps::possible_gaps;
 use crate::scenario::Kind;
-use crate::world::{TRAFFIC_STARTS, World};
+use crate::time::TRAFFIC_STARTS;
+use crate::world::World;
 
 /// A record in the sink. Its last packet and its arrival are both in capture time.
 pub struct Arrival {

@@ -31,6 +31,7 @@ mod operator;
 mod overload;
 #[cfg(test)]
 mod panics;
+mod parts;
 mod pauses;
 mod processor;
 mod raft;
@@ -53,17 +54,18 @@ mod summaries;
 #[cfg(test)]
 mod takeovers;
 mod time;
+mod violation;
 #[cfg(test)]
 mod waiting;
 mod workload;
 mod world;
 
-pub use check::Violation;
 pub use recovery::Trial;
 pub use scenario::{
     FIRST_CLOCKS_SEED, FIRST_DEFAULTS_SEED, FIRST_OPERATIONS_SEED, FIRST_SETTINGS_SEED, FIRST_WAITING_SEED,
     Scenario,
 };
+pub use violation::Violation;
 pub use world::Figures;
 
 /// Plays a scenario to its end. With `trace`, prints what happens.

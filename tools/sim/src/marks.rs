@@ -1,30 +1,14 @@
 //! Where each node's sink really is, and the marks by which nodes find that out.
 
-use std::collections::{BTreeMap, BTreeSet};
-
 use crosstap_cluster::node::Input;
 use crosstap_cluster::publish::{Answer, SinkEvent, SinkJob};
 use crosstap_timing::Micros;
 
-use crate::host::ProcessId;
 use crate::network::Party;
-use crate::world::{Event, World};
+use crate::parts::event::{Event, ProcessId};
+use crate::world::World;
 
-/// The address in every node's configuration, unless a test gives it another.
-pub const FIRST_SINK: &str = "first";
 const REQUEST: Micros = Micros::from_millis(20);
-
-#[derive(Default)]
-pub struct Places {
-    /// By node, what its configuration file names in place of [`FIRST_SINK`].
-    pub configured: BTreeMap<usize, String>,
-    /// Nodes that find a place of their own at the sink's address.
-    pub wrong_mounts: BTreeSet<usize>,
-    /// By place and node.
-    marks: BTreeMap<(String, usize), u64>,
-    /// How many files have gone to another place than the cluster's.
-    pub strays: usize,
-}
 
 impl World<'_> {
     /// Where the requests of a running node go.
@@ -72,6 +56,8 @@ impl World<'_> {
 
 #[cfg(test)]
 mod tests {
+    use std::collections::BTreeMap;
+
     use crosstap_protocol::admin::Admin;
     use crosstap_timing::{MILLISECOND, SECOND, SteadyTime};
 

@@ -5,12 +5,10 @@ use crosstap_protocol::admin::{Admin, AdminCommand, TapSpec};
 use crosstap_protocol::status::Status;
 use crosstap_timing::{Micros, SECOND, SteadyTime};
 
+use crate::parts::event::Event;
 use crate::scenario::Kind;
-use crate::time::at;
-use crate::world::{Event, World};
-
-/// By now the records of live traffic are long overdue, so a cluster that waited for this is found late.
-pub const RETIRE_THE_DEAD: SteadyTime = at(160);
+use crate::time::RETIRE_THE_DEAD;
+use crate::world::World;
 
 const LOOK_FOR_LOSSES: Micros = Micros::from_secs(20);
 

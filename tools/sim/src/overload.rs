@@ -9,7 +9,7 @@ use crosstap_protocol::turn::SLICE_OVERHEAD_BYTES;
 use crosstap_timing::{MICROSECOND, SECOND};
 
 use crate::check;
-use crate::host::Bug;
+use crate::parts::host::Bug;
 use crate::reference::Reference;
 use crate::scenario::{Fault, Kind, Scenario};
 use crate::summaries::is_inherent;

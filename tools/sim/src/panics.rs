@@ -14,7 +14,7 @@ use crosstap_slice::{Sharding, SpoolReader};
 use crosstap_timing::{CaptureTime, SECOND};
 
 use crate::check;
-use crate::host::Bug;
+use crate::parts::host::Bug;
 use crate::scenario::{Fault, Kind, Scenario};
 use crate::time::at;
 use crate::workload::{HASH_KEY, Workload};

@@ -3,49 +3,23 @@
 //! Proposals are lost, repeated and overtaken, each node's view lags, and a deposed leader goes on
 //! believing in itself for a while. That Raft keeps its own promises is tested with the consensus crate.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use crosstap_cluster::node::Input;
-use crosstap_cluster::state::{ClusterState, Command};
+use crosstap_cluster::state::Command;
 use crosstap_protocol::admin::{Admin, AdminCommand};
 use crosstap_protocol::ids::NodeId;
-use crosstap_timing::{MILLISECOND, Micros, SECOND, SteadyTime};
+use crosstap_timing::{MILLISECOND, Micros, SECOND};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
 use crate::network::Party;
+use crate::parts::event::Event;
 use crate::time::RandomTimes;
-use crate::world::{Event, World};
+use crate::world::World;
 
 /// A node goes on naming a leader for this long after it last heard from it.
 const LEADER_MEMORY: Micros = Micros::from_millis(1100);
-
-pub struct Raft {
-    pub cluster: Arc<ClusterState>,
-    pub leader: Option<usize>,
-    /// When the next leader is elected, while this one lacks a majority.
-    pub election: Option<SteadyTime>,
-    /// The leader stays, but takes no entry, as if it were overloaded.
-    pub is_stalled: bool,
-    /// Also those that never arrived.
-    pub proposals: u64,
-    /// For each file that was committed, how many changes of the settings had been ordered by then.
-    pub changes_before: BTreeMap<String, usize>,
-}
-
-impl Raft {
-    pub fn new(genesis: ClusterState) -> Raft {
-        Raft {
-            cluster: Arc::new(genesis),
-            leader: None,
-            election: None,
-            is_stalled: false,
-            proposals: 0,
-            changes_before: BTreeMap::new(),
-        }
-    }
-}
 
 impl World<'_> {
     fn is_awake(&self, node: usize) -> bool {

@@ -1,9 +1,7 @@
 //! The records of a run in which nothing was missing: one tracker, with no cluster around it.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Range;
 
-use crosstap_cluster::state::ClusterState;
 use crosstap_conntrack::{Schedule, Scratch, Tracker};
 use crosstap_export::{Exporter, seal};
 use crosstap_packet::{FlowKey, TapId};
@@ -17,29 +15,6 @@ use crosstap_verify::Summaries;
 use crate::ends::End;
 use crate::workload::HASH_KEY;
 use crate::world::World;
-
-#[derive(Default)]
-pub struct Declarations {
-    /// By tap, the capture time for which the cluster state has declared it, each with the version that did so.
-    spans: Vec<Vec<(u64, Range<CaptureTime>)>>,
-}
-
-impl Declarations {
-    /// A tap that broke off stays declared, and missing, until it is retired.
-    pub fn follow(&mut self, cluster: &ClusterState) {
-        self.spans.resize(cluster.taps.len(), Vec::new());
-        for (spans, tap) in self.spans.iter_mut().zip(cluster.taps.iter()) {
-            spans.pop_if(|(version, _)| *version == tap.declared_version);
-            spans.iter_mut().for_each(|(_, span)| span.end = span.end.min(tap.from));
-            let until = tap.until.filter(|_| !tap.broken).unwrap_or(CaptureTime::MAX);
-            spans.push((tap.declared_version, tap.from..until));
-        }
-    }
-
-    fn cover(&self, tap: usize, time: CaptureTime) -> bool {
-        self.spans.get(tap).is_some_and(|spans| spans.iter().any(|(_, span)| span.contains(&time)))
-    }
-}
 
 pub struct Reference {
     /// Those of a shard that reached only the last end of all feeds.

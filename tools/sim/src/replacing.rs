@@ -5,9 +5,9 @@ use crosstap_timing::{MICROSECOND, SECOND};
 
 use crate::check;
 use crate::scenario::{Fault, Kind, Scenario};
-use crate::time::at;
+use crate::time::{QUANTUM, at};
 use crate::workload::Workload;
-use crate::world::{QUANTUM, World};
+use crate::world::World;
 
 /// Asks as `crosstap status` does, again and again, until the answer is the one that is wanted.
 fn await_status(world: &mut World, is_wanted: fn(&Status) -> bool) {

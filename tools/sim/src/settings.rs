@@ -8,6 +8,7 @@ use crosstap_timing::{CaptureTime, Micros, SteadyTime};
 use crosstap_verify::Deadline;
 
 use crate::Violation;
+use crate::parts::history::AppliedChange;
 use crate::silence::RECONNECT;
 use crate::time::FOR_EVER;
 use crate::world::World;
@@ -16,14 +17,6 @@ use crate::world::World;
 const TIMEOUTS_DELAY: Micros = Micros::from_secs(5);
 /// Nodes learn of an order within this time, also from a slow disk.
 const NEWS: Micros = Micros::from_secs(2);
-
-/// An order that has been applied.
-pub struct AppliedChange {
-    at: SteadyTime,
-    change: SettingsChange,
-    /// The capture time from which the cluster state says that the timeouts hold.
-    from: CaptureTime,
-}
 
 impl World<'_> {
     pub fn note_change(&mut self, change: SettingsChange) {

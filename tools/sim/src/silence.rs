@@ -7,8 +7,8 @@ use crosstap_verify::HARMLESS;
 
 use crate::network::Party;
 use crate::scenario::{Fault, Kind};
-use crate::time::FOR_EVER;
-use crate::world::{TRAFFIC_STARTS, World};
+use crate::time::{FOR_EVER, TRAFFIC_STARTS};
+use crate::world::World;
 
 /// A watermark trails the clock by up to a batch, and then it takes this long to be heard again.
 pub const RECONNECT: Micros = SECOND;

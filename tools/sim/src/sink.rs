@@ -1,46 +1,18 @@
 //! The sink, and the one link to it that all nodes' uploads share equally.
 
-use bytes::Bytes;
-use crosstap_cluster::node::{Input, RequestId};
-use crosstap_timing::{MILLISECOND, Micros, SteadyTime};
+use crosstap_cluster::node::Input;
+use crosstap_timing::{MILLISECOND, Micros};
 use rand::Rng;
 
 use crate::Violation;
-use crate::host::ProcessId;
 use crate::network::Party;
+use crate::parts::event::{Event, Upload};
+use crate::parts::sink::Transfer;
 use crate::time::RandomTimes;
-use crate::world::{Event, World};
+use crate::world::World;
 
 /// The default of `AWS_TIMEOUT`.
 const TIMEOUT: Micros = Micros::from_secs(10);
-
-pub struct Upload {
-    pub from: ProcessId,
-    pub request: RequestId,
-    pub place: String,
-    pub path: String,
-    pub bytes: Bytes,
-    pub may_be_there: bool,
-}
-
-#[derive(Default)]
-pub struct SinkLink {
-    /// `None` is no limit.
-    pub bytes_per_second: Option<f64>,
-    /// The time that the sink takes to answer, beyond the usual.
-    pub delay: Micros,
-    /// A node that cannot reach the sink.
-    pub unreachable_from: Option<usize>,
-    transfers: Vec<Transfer>,
-    /// Also those of uploads that timed out or were made twice.
-    pub carried_bytes: f64,
-}
-
-struct Transfer {
-    upload: Upload,
-    left_bytes: f64,
-    deadline: SteadyTime,
-}
 
 impl World<'_> {
     pub fn start_upload(&mut self, upload: Upload, allowance: Micros) {

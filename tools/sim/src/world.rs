@@ -6,38 +6,28 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crosstap_cluster::node::{Input, LinkId};
-use crosstap_cluster::object::Object;
-use crosstap_cluster::state::{ClusterState, Command};
+use crosstap_cluster::node::LinkId;
+use crosstap_cluster::state::ClusterState;
 use crosstap_protocol::admin::{Admin, NodeSpec};
-use crosstap_protocol::ids::{NodeId, ObjectKey};
+use crosstap_protocol::ids::NodeId;
 use crosstap_timing::{CaptureTime, MILLISECOND, Micros, SECOND, SteadyTime};
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
 use crate::Violation;
-use crate::agent::Agent;
-use crate::disk::Call;
 use crate::ends::Ends;
-use crate::gaps::GiveUp;
-use crate::host::{Bug, Host, ProcessId};
-use crate::marks::{FIRST_SINK, Places};
 use crate::network::{Network, Party};
-use crate::operator::RETIRE_THE_DEAD;
+use crate::parts::agent::Agent;
+use crate::parts::event::Event;
+use crate::parts::history::{AppliedChange, Declarations, GiveUp};
+use crate::parts::host::{Bug, Host};
+use crate::parts::raft::Raft;
+use crate::parts::sink::{FIRST_SINK, Places, SinkLink};
 use crate::pauses::Pauses;
-use crate::raft::Raft;
-use crate::reference::Declarations;
 use crate::repeats::Repeats;
 use crate::scenario::{Fault, Kind, Scenario};
-use crate::settings::AppliedChange;
-use crate::sink::{SinkLink, Upload};
-use crate::time::{RandomTimes, at};
+use crate::time::{QUANTUM, RETIRE_THE_DEAD, RandomTimes, TRAFFIC_STARTS, at};
 use crate::workload::Workload;
-
-pub const QUANTUM: Micros = Micros::from_millis(10);
-
-/// The traffic starts once the cluster has had time to form.
-pub const TRAFFIC_STARTS: SteadyTime = at(6);
 
 /// Every fault is over long before this.
 const GIVE_UP: SteadyTime = at(300);
@@ -110,21 +100,6 @@ pub struct Figures {
     /// From one node to another.
     pub stored_bytes: u64,
     pub fetched_bytes: u64,
-}
-
-pub enum Event {
-    Begin(Fault),
-    End(Fault),
-    StartAgent(usize),
-    Order(Admin),
-    Append(Command),
-    Sync(Call, Vec<Object>),
-    AnswerStore(Call),
-    Read(Call, ObjectKey),
-    Upload(Upload),
-    /// A node's process ends by itself.
-    Exit(usize),
-    Post(ProcessId, Box<Input>),
 }
 
 impl<'a> World<'a> {

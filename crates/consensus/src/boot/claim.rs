@@ -5,8 +5,8 @@
 use std::time::SystemTime;
 
 use super::rule::Poll;
-use crate::Machine;
-use crate::driver::Local;
+use crate::interface::Machine;
+use crate::local::Local;
 use crate::types::Address;
 
 /// The clock keeps the order if all disks have lost the tenures.

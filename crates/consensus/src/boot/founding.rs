@@ -8,8 +8,8 @@ use futures::future::BoxFuture;
 use openraft::StoredMembership;
 
 use super::rule::Poll;
+use crate::interface::{Machine, Peer};
 use crate::types::{LogId, Membership, Name, SnapshotData, SnapshotMeta, Vote, encode};
-use crate::{Machine, Peer};
 
 /// What lies outside the log, and may forbid a new cluster.
 pub struct Founding {

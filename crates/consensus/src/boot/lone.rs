@@ -7,10 +7,9 @@ use std::collections::BTreeSet;
 
 use futures::future::BoxFuture;
 
-use super::list;
 use super::rule::{Poll, Report};
-use crate::types::Name;
-use crate::{Machine, Peer};
+use crate::interface::{Machine, Peer};
+use crate::types::{Name, list};
 
 /// The marks that nodes leave in the sink, which is not rolled back with any node's disk. Errors are for the operator.
 pub trait Marks: Send + Sync {

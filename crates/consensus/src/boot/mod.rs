@@ -9,7 +9,6 @@ mod rule;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::sync::{Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use futures::StreamExt;
@@ -20,12 +19,12 @@ pub use self::founding::Founding;
 pub use self::lone::{LoggedSink, Marks};
 pub use self::rule::{CAMPAIGN_LIMIT, Floor, Report, is_majority, is_quorum};
 use self::rule::{Obstacle, Poll, QUARANTINE};
-use crate::driver::Local;
+use crate::interface::{Machine, Readiness};
+use crate::local::Local;
 use crate::machine::StateMachine;
 use crate::rpc::{Patience, Request, Response};
 use crate::store::Record;
-use crate::types::{Address, LogId, Name, Vote};
-use crate::{Machine, Readiness};
+use crate::types::{Address, Name, Vote, list};
 
 /// The pause between rounds is a tenth of the time since the boot, within these bounds.
 const SHORTEST_PAUSE: Duration = Duration::from_millis(20);
@@ -33,53 +32,6 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 /// Waiting is usual for a moment, while the other nodes start. After this it is worth a warning.
 const QUIET_WAIT: Duration = Duration::from_secs(5);
 const REMOVAL_CHECK: Duration = Duration::from_secs(2);
-
-/// Limits whom this node may vote for, until its own log has reached its floor.
-#[derive(Default)]
-pub struct VoteGate(Mutex<GateState>);
-
-#[derive(Default)]
-enum GateState {
-    #[default]
-    Shut,
-    /// Only candidates whose log reaches this far.
-    From(Option<LogId>),
-    /// This node's own log has reached the floor, so Raft's own check suffices.
-    Open,
-}
-
-impl VoteGate {
-    pub fn admits(&self, last_log: Option<&LogId>) -> bool {
-        match &*self.passage() {
-            GateState::Shut => false,
-            GateState::From(floor) => last_log >= floor.as_ref(),
-            GateState::Open => true,
-        }
-    }
-
-    /// Any one floor is enough, so the lowest counts.
-    pub fn lower_to(&self, floor: Option<LogId>) {
-        if !self.admits(floor.as_ref()) {
-            *self.passage() = GateState::From(floor);
-        }
-    }
-
-    /// Opens the gate for good if this node's own log would pass, and says whether it is open.
-    pub fn try_open(&self, own_last_log: Option<&LogId>) -> bool {
-        if self.admits(own_last_log) {
-            *self.passage() = GateState::Open;
-        }
-        self.is_open()
-    }
-
-    pub fn is_open(&self) -> bool {
-        matches!(*self.passage(), GateState::Open)
-    }
-
-    fn passage(&self) -> MutexGuard<'_, GateState> {
-        self.0.lock().expect("no panic happens under this lock")
-    }
-}
 
 pub fn report<M: Machine>(local: &Local<M>) -> Report {
     let (started, trusted) = (local.raft.get().is_some(), local.gate.is_open());
@@ -437,8 +389,4 @@ impl<'a, M: Machine> Boot<'a, M> {
         }
         peers
     }
-}
-
-fn list(names: &[Name]) -> String {
-    names.iter().map(Name::as_str).collect::<Vec<_>>().join(", ")
 }

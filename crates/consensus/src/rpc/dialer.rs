@@ -11,8 +11,8 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use super::{Answer, Envelope, MAX_FRAME_BYTES, Request, Response, Seats, Word};
-use crate::Peer;
-use crate::backlog::SlowDisks;
+use crate::interface::Peer;
+use crate::slow_disks::SlowDisks;
 use crate::store::Store;
 use crate::types::{Address, Name, decode, encode};
 

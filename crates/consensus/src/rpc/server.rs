@@ -5,9 +5,10 @@ use std::io;
 use crosstap_net::Link;
 
 use super::{Answer, Envelope, MAX_FRAME_BYTES, Request, Response, Word};
-use crate::driver::Local;
+use crate::boot;
+use crate::interface::{Error, Machine, Readiness};
+use crate::local::Local;
 use crate::types::{LogId, Name, Snapshot, decode, encode};
-use crate::{Error, Machine, Readiness, boot};
 
 pub async fn serve<M: Machine>(local: &Local<M>, caller: &str, link: Link) -> io::Result<()> {
     let (mut reader, mut writer) = link.split();

@@ -4,10 +4,10 @@ use serde::{Deserialize, Serialize};
 use tempfile::TempDir;
 
 use super::*;
+use crate::interface::{Machine, Peer};
 use crate::machine::StateMachine;
 use crate::rpc::{Seats, Tenures};
 use crate::types::{Command, Name, SnapshotData, encode};
-use crate::{Machine, Peer};
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Nothing;

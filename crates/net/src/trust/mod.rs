@@ -7,7 +7,8 @@ mod peer;
 mod revocations;
 mod roll;
 
-use std::io::{self, ErrorKind};
+use std::io;
+use std::io::ErrorKind;
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Instant;
 
@@ -22,6 +23,8 @@ pub use revocations::{Revocations, Scope};
 use roll::Roll;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
+
+use crate::stream::invalid;
 
 pub struct Trust {
     keys: watch::Sender<Arc<Keys>>,
@@ -152,10 +155,6 @@ pub fn clock_s() -> u64 {
 
 pub fn denied(message: String) -> io::Error {
     io::Error::new(ErrorKind::PermissionDenied, message)
-}
-
-pub fn invalid(message: impl ToString) -> io::Error {
-    io::Error::new(ErrorKind::InvalidData, message.to_string())
 }
 
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {

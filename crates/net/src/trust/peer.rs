@@ -9,7 +9,8 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::keys::has_signed;
-use super::{Keys, Refusal, Revocations, Scope, Trust, clock_s, invalid, lock};
+use super::{Keys, Refusal, Revocations, Scope, Trust, clock_s, lock};
+use crate::stream::invalid;
 
 /// Keeps a proof from passing for any other signature of the same key.
 const PROOF_CONTEXT: &[u8] = b"crosstap renewed certificate";

@@ -9,7 +9,7 @@ use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_timing::{CaptureTime, MICROSECOND};
 
 use super::excuses::Excuses;
-use super::{Check, Verdict, into_run};
+use super::verdict::{Check, Verdict, into_run};
 use crate::evidence::{Agent, Evidence, Note, Spooled};
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]

@@ -7,7 +7,7 @@ use crosstap_protocol::tap_buffer::AckStatus;
 use super::acks::{Sent, SliceId};
 use super::excuses::{Excuses, UNCOMMITTED};
 use super::records::brief;
-use super::{Check, Verdict};
+use super::verdict::{Check, Verdict};
 use crate::evidence::Evidence;
 
 /// The fault-free run lacks the tap when the cluster does, so no comparison with it shows what these miss.

@@ -17,7 +17,7 @@ use crosstap_verify::{PacketTimes, Summaries};
 
 use super::acks::{Sent, SliceId, name};
 use super::excuses::Excuses;
-use super::{Check, Verdict};
+use super::verdict::{Check, Verdict};
 use crate::evidence::Evidence;
 
 /// Enough that the fault-free run never evicts.

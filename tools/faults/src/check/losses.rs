@@ -8,7 +8,7 @@ use crosstap_timing::{CaptureTime, Micros, SECOND};
 
 use super::acks::{Sent, SliceId, name};
 use super::excuses::Excuses;
-use super::{Check, Verdict, into_run};
+use super::verdict::{Check, Verdict, into_run};
 use crate::evidence::Evidence;
 
 /// An agent that is killed may not have spooled what was refused this recently.

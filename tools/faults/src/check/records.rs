@@ -10,7 +10,7 @@ use crosstap_verify::{
 
 use super::excuses::{Excuses, overlap};
 use super::expected::{Expected, ExpectedSightings, Sightings};
-use super::{Check, Verdict, into_run};
+use super::verdict::{Check, Verdict, into_run};
 use crate::evidence::Evidence;
 
 #[derive(Default)]

@@ -10,7 +10,7 @@ use crosstap_timing::{CaptureTime, Micros};
 use super::excuses::Excuses;
 use super::expected::Expected;
 use super::records::brief;
-use super::{Check, Verdict, into_run};
+use super::verdict::{Check, Verdict, into_run};
 use crate::evidence::{Evidence, Note};
 
 /// A second's worth of the connections that fall silent in the scenarios.

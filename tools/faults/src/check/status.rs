@@ -7,7 +7,7 @@ use crosstap_timing::{MICROSECOND, Micros, SECOND};
 
 use super::excuses::{Excuses, GIVE_UP_SLACK};
 use super::timing::{CATCH_UP, ClockStarts};
-use super::{Check, Verdict, into_run};
+use super::verdict::{Check, Verdict, into_run};
 use crate::evidence::Evidence;
 
 /// The watcher sees a file a little after the node has written it.

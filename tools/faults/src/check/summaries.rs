@@ -6,7 +6,7 @@ use crosstap_verify::{Arrival, Summaries};
 use super::excuses::Excuses;
 use super::expected::Expected;
 use super::timing::Deadlines;
-use super::{Check, Verdict, into_run};
+use super::verdict::{Check, Verdict, into_run};
 use crate::evidence::Evidence;
 
 pub fn check(

@@ -8,7 +8,7 @@ use crosstap_timing::{CaptureTime, Micros};
 
 use super::excuses::{Excuses, Silence, overlap};
 use super::records::brief;
-use super::{Check, Recovery, Verdict, into_run};
+use super::verdict::{Check, Recovery, Verdict, into_run};
 use crate::evidence::{Evidence, Note};
 
 const FAILOVER: Micros = Micros::from_secs(4);

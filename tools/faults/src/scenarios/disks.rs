@@ -12,7 +12,7 @@ use crosstap_protocol::status::Status;
 use crosstap_timing::SECOND;
 
 use super::nodes::{kill, kill_all_and, kill_now};
-use super::{FAULT_AT, Role, await_return, pick};
+use super::steps::{FAULT_AT, Role, await_return, pick};
 use crate::evidence::{Note, now};
 use crate::rig::command::run;
 use crate::rig::network::TAPS;

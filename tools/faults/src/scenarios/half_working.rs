@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::ensure;
 
 use super::disks::hold_up;
-use super::{FAULT_AT, Role, await_return, pick};
+use super::steps::{FAULT_AT, Role, await_return, pick};
 use crate::rig::Rig;
 
 /// Longer than a record may take, so that waiting for the fault to end makes records late.

@@ -7,6 +7,7 @@ mod overload;
 mod partitions;
 mod series;
 mod settings;
+mod steps;
 mod strangers;
 mod takeovers;
 mod taps;
@@ -15,14 +16,12 @@ use std::time::Duration;
 
 use anyhow::Context;
 use crosstap_timing::{DEFAULT_FAILURE_TIMEOUT, DEFAULT_MAX_LAG};
+use partitions::Cut;
+use steps::Role::{Follower, Leader, Member};
+use steps::leave_alone;
 
 use crate::evidence::Note;
 use crate::rig::{ON_TIME, Rig, Setup};
-use Role::{Follower, Leader, Member};
-use partitions::Cut;
-
-/// Tables are full and records are flowing by this second.
-const FAULT_AT: u64 = 22;
 
 /// Five nodes in three sites, three of them voters. The run outlasts a gap by more than the idle timeout.
 const USUAL: Setup = Setup {
@@ -212,42 +211,4 @@ pub const ALL: &[Scenario] = &[
 
 pub fn find(name: &str) -> anyhow::Result<&'static Scenario> {
     ALL.iter().find(|scenario| scenario.name == name).with_context(|| format!("no scenario is named {name}"))
-}
-
-fn leave_alone(rig: &mut Rig) -> anyhow::Result<()> {
-    rig.at(FAULT_AT);
-    rig.fault("nothing").map(drop)
-}
-
-/// Every node owns shards, whatever its role in Raft.
-#[derive(Clone, Copy, Debug)]
-enum Role {
-    Leader,
-    Follower,
-    Member,
-}
-
-/// A node that has this role now, and owns shards.
-fn pick(rig: &Rig, role: Role) -> anyhow::Result<String> {
-    let find = |status: &crosstap_protocol::status::Status| {
-        let leader = status.leader.as_ref()?;
-        let mut owners = status.nodes.iter().filter(|node| node.up && node.shards > 0);
-        let node = owners.find(|node| match role {
-            Leader => node.name == *leader,
-            Follower => node.name != *leader && node.voter,
-            Member => !node.voter,
-        });
-        node.map(|node| node.name.clone())
-    };
-    let status = rig.wait_for(&format!("have a {role:?} with shards"), |status| find(status).is_some())?;
-    Ok(find(&status).expect("just found"))
-}
-
-/// Waits until a node that was away has shards again and every object has its two copies.
-fn await_return(rig: &Rig, name: &str) -> anyhow::Result<()> {
-    let status = rig.wait_for(&format!("take {name} back"), |status| {
-        let is_back = status.nodes.iter().any(|node| node.name == name && node.up && node.shards > 0);
-        status.ready && is_back && status.pieces_short_of_copies == 0
-    });
-    status.map(drop)
 }

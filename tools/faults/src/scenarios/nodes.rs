@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rustix::process::Signal;
 
-use super::{FAULT_AT, Role, await_return, pick};
+use super::steps::{FAULT_AT, Role, await_return, pick};
 use crate::evidence::{Note, now};
 use crate::rig::Rig;
 

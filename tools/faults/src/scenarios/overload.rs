@@ -3,7 +3,7 @@
 use anyhow::ensure;
 use crosstap_timing::SECOND;
 
-use super::{FAULT_AT, Role, pick};
+use super::steps::{FAULT_AT, Role, pick};
 use crate::evidence::{Note, now};
 use crate::rig::network::TAPS;
 use crate::rig::{Rig, TAP};

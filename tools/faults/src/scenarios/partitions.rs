@@ -1,6 +1,6 @@
 //! Links that drop every packet for a while, with no reset to tell anyone.
 
-use super::{FAULT_AT, Role, await_return, pick};
+use super::steps::{FAULT_AT, Role, await_return, pick};
 use crate::rig::network::TAPS;
 use crate::rig::{Rig, TAP};
 

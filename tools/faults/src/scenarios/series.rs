@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use super::nodes::kill_now;
 use super::partitions::{Cut, cut_now};
-use super::{FAULT_AT, Role, await_return, pick};
+use super::steps::{FAULT_AT, Role, await_return, pick};
 use crate::rig::Rig;
 
 const TURNS: u64 = 5;

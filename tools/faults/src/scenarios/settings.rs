@@ -3,7 +3,8 @@
 use anyhow::ensure;
 use crosstap_timing::Micros;
 
-use super::{FAULT_AT, Role, await_return, nodes, taps};
+use super::steps::{FAULT_AT, Role, await_return};
+use super::{nodes, taps};
 use crate::evidence::{Note, now};
 use crate::rig::Rig;
 

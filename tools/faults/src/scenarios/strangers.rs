@@ -10,7 +10,7 @@ use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio::time::timeout;
 
-use super::FAULT_AT;
+use super::steps::FAULT_AT;
 use crate::rig::Rig;
 
 const HANG_UP: Duration = Duration::from_secs(15);

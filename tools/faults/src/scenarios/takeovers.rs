@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 
-use super::{FAULT_AT, Role, pick};
+use super::steps::{FAULT_AT, Role, pick};
 use crate::rig::network::TAPS;
 use crate::rig::{Rig, TAP};
 

@@ -7,7 +7,7 @@ use crosstap_protocol::status::Status;
 use crosstap_timing::CaptureTime;
 use crosstap_traffic::Traffic;
 
-use super::{FAULT_AT, Role, pick};
+use super::steps::{FAULT_AT, Role, pick};
 use crate::evidence::{Note, now};
 use crate::rig::network::TAPS;
 use crate::rig::{ON_TIME, Rig, TAP};
@@ -54,7 +54,7 @@ pub fn hiccup(rig: &mut Rig) -> anyhow::Result<()> {
 
 /// It is further behind than `max-lag` throughout.
 pub fn too_late(rig: &mut Rig) -> anyhow::Result<()> {
-    super::leave_alone(rig)?;
+    super::steps::leave_alone(rig)?;
     rig.note(Note::TapTooLate { tap: rig.last_tap() })
 }
 

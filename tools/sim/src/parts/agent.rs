@@ -1,0 +1,77 @@
+//! A tap agent's state, with its clocks and its connections.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+
+use crosstap_cluster::node::LinkId;
+use crosstap_protocol::clock::{ClockGuard, ClusterClock};
+use crosstap_protocol::messages::{ToNode, ToTap};
+use crosstap_protocol::tap_buffer::{Ack, TapBuffer};
+use crosstap_slice::Batch;
+use crosstap_timing::{CaptureTime, SteadyTime};
+
+use crate::parts::event::ProcessId;
+
+pub struct Agent {
+    pub tap: usize,
+    pub started: SteadyTime,
+    /// `None` once the agent has exited or was killed.
+    pub buffer: Option<TapBuffer>,
+    /// The index of the tap's next batch.
+    pub next_batch: usize,
+    pub clocks: AgentClocks,
+    pub finished: bool,
+    pub narrow_until: SteadyTime,
+    pub stalled_until: SteadyTime,
+    /// Batches before this time lose their packets to the capture.
+    pub losing_until: CaptureTime,
+    /// By the buffer's index of the node.
+    pub lines: Vec<Line>,
+    pub pushed: Vec<Batch>,
+    /// The batches that its guard kept past their end, in case the mirror had gone dark, and when it let them go.
+    pub held: Vec<(Range<CaptureTime>, CaptureTime)>,
+    pub acks: Vec<Ack>,
+    /// The step and shard of each slice that it still held when it stopped.
+    pub unacked: Vec<(CaptureTime, u16)>,
+    /// Why it was turned away.
+    pub rejection: Option<String>,
+    /// While this is set, no node takes its calls.
+    pub is_of_other_release: bool,
+    /// The end of the latest step that it has discarded while it held, although the cluster had not committed it.
+    pub discarded_until: CaptureTime,
+}
+
+impl Agent {
+    pub fn break_off(&mut self) {
+        if let Some(buffer) = self.buffer.as_mut().filter(|_| !self.finished) {
+            buffer.finish(true);
+            self.finished = true;
+        }
+    }
+}
+
+pub enum Line {
+    Down { retry: SteadyTime },
+    Up(Connection),
+}
+
+pub struct Connection {
+    pub link: LinkId,
+    pub peer: ProcessId,
+    pub heard: SteadyTime,
+    /// A narrow link is busy with a data message until then.
+    pub busy_until: SteadyTime,
+    pub to_node: VecDeque<(SteadyTime, ToNode)>,
+    pub to_tap: VecDeque<(SteadyTime, ToTap)>,
+}
+
+/// An agent's clocks. Its frames pass the guard only in scenarios with a wrong clock.
+pub struct AgentClocks {
+    pub cluster: ClusterClock,
+    pub guard: Option<ClockGuard>,
+    /// The true time from which the agent has frames, and the index of the next.
+    pub began: CaptureTime,
+    pub next_frame: usize,
+    /// When the guard last dropped a packet.
+    pub dropped: Option<SteadyTime>,
+}

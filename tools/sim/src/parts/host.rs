@@ -1,0 +1,84 @@
+//! A machine's state: its node's process and its disk.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use bytes::Bytes;
+use crosstap_cluster::node::{Input, Node, PackId};
+use crosstap_cluster::object::Object;
+use crosstap_cluster::publish::SinkUse;
+use crosstap_protocol::clock::HostClock;
+use crosstap_protocol::ids::ShardId;
+use crosstap_timing::{CaptureTime, Micros, SteadyTime};
+
+use crate::parts::inbound::Inbound;
+use crate::processor::{Speed, Threads};
+
+#[derive(Default)]
+pub struct Host {
+    pub powered: bool,
+    pub paused_until: SteadyTime,
+    /// Counts the processes, so that nothing meant for one reaches the next.
+    pub life: u64,
+    pub process: Option<Process>,
+    pub disk: Disk,
+    pub inbound: Inbound,
+    pub speed: Speed,
+    /// Whether its workers have ever run at a speed at which packets take time.
+    pub has_been_busy: bool,
+    /// The disk as it was some time ago.
+    pub backups: VecDeque<BTreeMap<PackId, Vec<Object>>>,
+}
+
+pub struct Process {
+    pub node: Node,
+    pub clock: HostClock,
+    pub workers: Threads,
+    pub inbox: BTreeMap<(SteadyTime, u64), Input>,
+    pub posted: u64,
+    pub next_tick: SteadyTime,
+    pub next_pack: PackId,
+    pub state_version: u64,
+    pub state_due: SteadyTime,
+    pub leader: Option<usize>,
+    pub leader_heard: SteadyTime,
+    pub sink: Option<SinkUse>,
+}
+
+impl Process {
+    pub fn post(&mut self, at: SteadyTime, input: Input) {
+        self.posted += 1;
+        self.inbox.insert((at, self.posted), input);
+    }
+}
+
+/// What makes the workers panic.
+#[derive(Clone, Copy)]
+#[cfg_attr(not(test), expect(dead_code, reason = "no seed draws one"))]
+pub enum Bug {
+    /// One shard's slices from this capture time on, once the tracker has taken them in.
+    InSlices {
+        shard: ShardId,
+        from: CaptureTime,
+    },
+    /// Every record, since the workers are not told the taps' names.
+    InRecords,
+    Fixed,
+}
+
+impl Bug {
+    pub(crate) fn strike(bug: Option<Bug>, analysed: ShardId, step: CaptureTime) {
+        if let Some(Bug::InSlices { shard, from }) = bug {
+            assert!(analysed != shard || step < from, "a planted bug");
+        }
+    }
+}
+
+/// Holds only what is synced. A write that is under way dies with its process.
+#[derive(Default)]
+pub struct Disk {
+    pub packs: BTreeMap<PackId, Vec<Object>>,
+    /// The slices that were being analysed when a shard panicked.
+    pub kept: BTreeMap<String, Bytes>,
+    pub delay: Micros,
+    pub full: bool,
+}
