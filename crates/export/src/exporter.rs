@@ -4,24 +4,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use crosstap_packet::TapId;
 use crosstap_record::{Bare, Booking, LinkBooking, Output, Record, RecordBatch, Taps};
 use crosstap_timing::CaptureTime;
-use serde::{Deserialize, Serialize};
 
 use crate::batches::{Batches, Taker};
 use crate::encode::{RowGroup, RowGroupBuilder, Scratch, write_file};
 use crate::layout::DAY_MINUTES;
 use crate::summary::{Gaps, PausedMinutes, PausedShard, Summariser, commit_file};
-use crate::{Labels, layout};
-
-/// A finished file, and its path relative to the sink.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ExportFile {
-    pub path: String,
-    pub bytes: Bytes,
-}
+use crate::{ExportFile, Labels, layout};
 
 /// Encodes one worker's records as they come.
 pub struct Exporter {

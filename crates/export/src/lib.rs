@@ -8,6 +8,7 @@ mod batches;
 mod bloom;
 pub mod columns;
 mod encode;
+mod export_file;
 mod exporter;
 mod footer;
 mod labels;
@@ -18,7 +19,8 @@ mod read;
 pub mod summary;
 
 pub use address_text::AddressText;
-pub use exporter::{Chunk, ExportFile, Exporter, seal, seal_in_parts};
+pub use export_file::ExportFile;
+pub use exporter::{Chunk, Exporter, seal, seal_in_parts};
 pub use footer::{Footer, SMALL_FILE_BYTES};
 pub use labels::Labels;
 pub use prefixes::{AutonomousSystems, PrefixError, PrefixGroups, parse_prefix};

@@ -3,13 +3,15 @@
 use std::ops::Range;
 
 use crosstap_export::layout::{SUMMARIES, minute_of, minute_start};
-use crosstap_export::summary::{Digest, Sample, Summary, Wanted};
+use crosstap_export::summary::{Digest, Sample, Scope, Summary, Wanted};
 use crosstap_sink::{MinuteWalk, Order, Sink, SinkError, Stretch, read_digest, read_minute};
 use crosstap_timing::{CaptureTime, MINUTE};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 
-use crate::report::SMALLEST;
 use crate::time::now;
+
+/// Selects only the small tables. Those include the feeds' health, absences and pauses.
+pub const SMALLEST: Wanted = Wanted { scope: Some(Scope::Total), links: false, servers: false };
 
 /// Each holds a table of tap pairs, about 5 MB for 140 taps.
 pub const MINUTES_AT_ONCE: usize = 16;

@@ -27,7 +27,7 @@ const ROW_GROUPS_AT_ONCE: usize = 8;
 pub struct RecordFilter {
     /// An address or prefix that holds either endpoint; give two to find the connections between them
     #[arg(long = "address", visible_aliases = ["prefix", "ip"], value_name = "PREFIX", value_parser = parse_prefix)]
-    #[serde(with = "prefixes")]
+    #[serde(with = "crate::prefix_list")]
     pub addresses: Vec<IpNet>,
     /// Either endpoint's address and port, such as 192.0.2.1:443 or [2001:db8::1]:443; may be given twice
     #[arg(long = "endpoint", value_name = "ADDRESS:PORT")]
@@ -78,22 +78,6 @@ pub struct RecordFilter {
     /// Only partial records of this scope. Reports leave out those of own_taps
     #[arg(long, value_name = "SCOPE", value_parser = one_of(PartialScope::ALL, PartialScope::as_str))]
     pub partial_scope: Option<PartialScope>,
-}
-
-/// Stores each prefix as its address and its length.
-mod prefixes {
-    use serde::{Deserializer, Serializer, de};
-
-    use super::{Deserialize, IpAddr, IpNet};
-
-    pub fn serialize<S: Serializer>(prefixes: &[IpNet], out: S) -> Result<S::Ok, S::Error> {
-        out.collect_seq(prefixes.iter().map(|prefix| (prefix.addr(), prefix.prefix_len())))
-    }
-
-    pub fn deserialize<'de, D: Deserializer<'de>>(input: D) -> Result<Vec<IpNet>, D::Error> {
-        let pairs = Vec::<(IpAddr, u8)>::deserialize(input)?.into_iter();
-        pairs.map(|(address, len)| IpNet::new(address, len).map_err(de::Error::custom)).collect()
-    }
 }
 
 fn one_of<T: Copy + Send + Sync>(

@@ -8,7 +8,7 @@ use crosstap_sink::{Expired, Sink, SinkError, Source, Stretch, stretches};
 use crosstap_timing::CaptureTime;
 use futures::TryStreamExt;
 
-use crate::report::SMALLEST;
+use crate::load::SMALLEST;
 use crate::text::Value;
 use crate::{TimeRange, load};
 

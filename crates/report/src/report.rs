@@ -11,6 +11,7 @@ use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use crate::compare::Earlier;
 use crate::dead_links::{DeadLinkFinder, LOOK_BACK_MINUTES};
 use crate::health::Feeds;
+use crate::load::SMALLEST;
 use crate::measures::forget_rates;
 use crate::missing::MissingTaps;
 use crate::moves::Moves;
@@ -19,25 +20,10 @@ use crate::time::now;
 use crate::time_rows::TimeRows;
 use crate::view::{NO_KEY, View};
 use crate::worst_minutes::WorstMinutes;
-use crate::{By, Kind, Query, StillOpen, Table, affected, load, pauses};
-
-pub(crate) const SMALLEST: Wanted = Wanted { scope: Some(Scope::Total), links: false, servers: false };
+use crate::{By, Kind, Query, ReportError, StillOpen, Table, affected, load, pauses};
 
 /// The most minutes that are read to learn when gaps began.
 const TRACED_MINUTES: usize = 30;
-
-#[derive(Debug, thiserror::Error)]
-pub enum ReportError {
-    /// The question cannot be answered as it was put.
-    #[error("{0}")]
-    Question(&'static str),
-    #[error("{0}")]
-    UnknownName(String),
-    #[error("{0}")]
-    MovedTap(String),
-    #[error(transparent)]
-    Sink(#[from] SinkError),
-}
 
 /// Answers from the sink's summaries alone, except for a link's addresses. `docs/reports.md` defines the columns.
 pub async fn report(sink: &Sink, kind: Kind, query: &Query) -> Result<Table, ReportError> {

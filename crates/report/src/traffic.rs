@@ -9,11 +9,12 @@ use crosstap_sink::{Sink, SinkError, Source, inspect, read_minute};
 use crosstap_timing::{CaptureTime, DEFAULT_IDLE_TIMEOUT, MINUTE, Micros, SECOND};
 
 use crate::dead_links::{DeadLink, DeadLinkFinder, LOOK_BACK_MINUTES};
+use crate::load::SMALLEST;
 use crate::measures::{
     Cells, Hidden, answered, count, failed_handshakes, forget_rates, leaves_out_much, measures,
 };
 use crate::missing::MissingTaps;
-use crate::report::{SMALLEST, has_traffic, look_back};
+use crate::report::{has_traffic, look_back};
 use crate::text::Value;
 use crate::view::View;
 use crate::{By, Kind, Query, load};

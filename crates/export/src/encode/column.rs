@@ -12,7 +12,6 @@ use parquet::file::statistics::Statistics;
 use parquet::file::writer::{SerializedPageWriter, TrackedWrite};
 use parquet::schema::types::ColumnDescPtr;
 
-use super::row_group::Scratch;
 use super::{address, bits, file::IN_MEMORY};
 use crate::Labels;
 use crate::bloom::{self, FilterBuilder};
@@ -36,6 +35,19 @@ impl ColumnChunk {
         size_of::<Self>()
             + size_of_val(&self.offset_index.page_locations()[..])
             + self.bloom_filter.as_ref().map_or(0, bloom::memory_bytes)
+    }
+}
+
+/// Buffers that all columns of one exporter share.
+#[derive(Default)]
+pub struct Scratch {
+    pub(super) levels: Vec<u16>,
+    pub(super) repetitions: Vec<u16>,
+}
+
+impl Scratch {
+    pub fn memory_bytes(&self) -> usize {
+        2 * (self.levels.capacity() + self.repetitions.capacity())
     }
 }
 

@@ -10,6 +10,6 @@ mod file;
 mod huffman;
 mod row_group;
 
-pub use column::NULL;
+pub use column::{NULL, Scratch};
 pub use file::{SCHEMA, write_file};
-pub use row_group::{PAGE_ROWS, RowGroup, RowGroupBuilder, Scratch};
+pub use row_group::{PAGE_ROWS, RowGroup, RowGroupBuilder};

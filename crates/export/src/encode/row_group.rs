@@ -8,7 +8,7 @@ use crosstap_packet::TapId;
 use crosstap_record::{Bare, Record};
 use parquet::file::writer::TrackedWrite;
 
-use super::column::{ColumnBuilder, ColumnChunk, NULL, VARYING};
+use super::column::{ColumnBuilder, ColumnChunk, NULL, Scratch, VARYING};
 use super::file::{IN_MEMORY, SCHEMA};
 use crate::Labels;
 use crate::columns::{self, COLUMN_COUNT, COLUMNS, Cell, Visitor};
@@ -284,18 +284,5 @@ impl SortedTaps {
             self.by_name.sort_unstable_by_key(|&tap| ranks[usize::from(tap)]);
         }
         &self.by_name
-    }
-}
-
-/// Buffers that all columns of one exporter share.
-#[derive(Default)]
-pub struct Scratch {
-    pub(super) levels: Vec<u16>,
-    pub(super) repetitions: Vec<u16>,
-}
-
-impl Scratch {
-    pub fn memory_bytes(&self) -> usize {
-        2 * (self.levels.capacity() + self.repetitions.capacity())
     }
 }

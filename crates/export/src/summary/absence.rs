@@ -1,15 +1,8 @@
 //! When in a minute a tap was not there. It is a set, so any number of shards may note the same gap.
 
-use std::collections::BTreeMap;
-use std::ops::Range;
-
-use crosstap_packet::TapId;
-use crosstap_timing::{CaptureTime, MINUTE, SECOND};
 use serde::{Deserialize, Serialize};
 
-use super::{Merge, NO_NAME, Tables, file};
-use crate::Labels;
-use crate::layout::{minute_of, minute_start, minutes_until};
+use super::Merge;
 
 /// One tap's absence in one minute.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -43,86 +36,5 @@ impl Merge for Absence {
         self.retired |= other.retired;
         self.has_untimed_gap |= other.has_untimed_gap;
         self.earlier_minutes = self.earlier_minutes.max(other.earlier_minutes);
-    }
-}
-
-/// The gaps that one worker has passed.
-#[derive(Default)]
-pub struct Gaps {
-    /// Since the last cut, by minute and tap.
-    minutes: BTreeMap<u64, BTreeMap<TapId, Absence>>,
-    /// Each tap's latest gap, which comes in many pieces. With its start in every minute, a report need not read them all.
-    latest: BTreeMap<TapId, Range<CaptureTime>>,
-}
-
-impl Gaps {
-    pub fn note(&mut self, tap: TapId, gap: Range<CaptureTime>) {
-        let last_minutes = minute_start(minutes_until(gap.end).saturating_sub(Absence::LAST_MINUTES));
-        let since = self.join(tap, &gap);
-        let mut from = gap.start;
-        while from < gap.end {
-            let (minute, start) = (minute_of(from), from.floor(MINUTE));
-            let to = gap.end.min(start.saturating_add(MINUTE));
-            let (first, end) = ((from - start) / SECOND, (to - start).div_ceil(SECOND));
-            let earlier_minutes = start.saturating_since(since) / MINUTE;
-            let absence =
-                Absence { missing_seconds: (1 << end) - (1 << first), earlier_minutes, ..Absence::default() };
-            self.minutes.entry(minute).or_default().entry(tap).or_default().merge(&absence);
-            from = to.max(last_minutes);
-        }
-    }
-
-    /// Returns the start of the gap that `piece` is a part of, as far as this worker has seen it.
-    fn join(&mut self, tap: TapId, piece: &Range<CaptureTime>) -> CaptureTime {
-        let latest = self.latest.entry(tap).or_insert(piece.clone());
-        if piece.end < latest.start {
-            return piece.start;
-        }
-        *latest = match piece.start <= latest.end {
-            true => latest.start.min(piece.start)..latest.end.max(piece.end),
-            false => piece.clone(),
-        };
-        latest.start
-    }
-
-    /// Takes a summary file for each minute.
-    pub fn cut(&mut self, labels: &Labels) -> Vec<(u64, Vec<u8>)> {
-        let encode = |(minute, taps): (u64, BTreeMap<TapId, Absence>)| {
-            let mut tables = Tables::default();
-            for (tap, absence) in taps {
-                *tables.absences.row((labels.name_ids(tap).tap, NO_NAME)) = absence;
-            }
-            (minute, file::encode_labelled(&tables, labels))
-        };
-        std::mem::take(&mut self.minutes).into_iter().map(encode).collect()
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use crosstap_timing::MICROSECOND;
-
-    use super::*;
-
-    fn at(second: u64) -> CaptureTime {
-        CaptureTime::from_secs(second)
-    }
-
-    #[test]
-    fn a_gap_marks_every_second_that_it_touches_in_each_minute() {
-        let mut gaps = Gaps::default();
-        gaps.note(3, at(58) + MICROSECOND..at(122));
-        gaps.note(3, at(125)..at(125) + MICROSECOND);
-        let seconds: Vec<_> =
-            gaps.minutes.iter().map(|(&minute, taps)| (minute, taps[&3].missing_seconds)).collect();
-        assert_eq!(seconds, [(0, 0b11 << 58), (1, (1 << 60) - 1), (2, 0b10_0011)]);
-    }
-
-    #[test]
-    fn a_gap_of_years_takes_an_hour_of_rows() {
-        let mut gaps = Gaps::default();
-        gaps.note(0, at(0)..at(1_800_000_030));
-        assert_eq!(gaps.minutes.len(), 62);
-        assert!(gaps.minutes.iter().all(|(&minute, taps)| taps[&0].earlier_minutes == minute));
     }
 }

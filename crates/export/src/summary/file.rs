@@ -2,15 +2,15 @@
 
 use std::collections::BTreeMap;
 
-use crosstap_timing::{CaptureTime, MINUTE, Micros, SignedMicros};
+use crosstap_timing::SignedMicros;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::version_1::{AggregateV1, LinkStatsV1};
 use super::version_2::LinkStatsV2;
 use super::{
-    Aggregate, Count, Established, FeedDrops, HealthSample, Key, LinkStats, Merge, NO_NAME, NameId, Names,
-    Pauses, SCOPES, Scope, Segments, Summary, Table, Tables, Wanted,
+    Aggregate, Count, Established, HealthSample, Key, LinkStats, Merge, NO_NAME, NameId, Names, Pauses,
+    SCOPES, Scope, Segments, Summary, Table, Tables, Wanted,
 };
 use crate::{ExportFile, FormatError, Labels, layout};
 
@@ -88,72 +88,6 @@ impl Extended for LinkStats {
             Segments { all: self.packets, guessed: self.guessed_packets, has_acks: self.packets.0 > 0 };
         LinkStats { segments: more.unwrap_or(packets), ..self }
     }
-}
-
-/// How a tap's feed is doing.
-#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct TapHealth {
-    pub tap: String,
-    pub site: String,
-    /// How far the tap's watermark is behind the other taps'.
-    pub lag: Option<Micros>,
-    /// The cluster's running total of capture time for which it lacks some of the tap's packets.
-    pub gap: Micros,
-    /// What its agent takes off the timestamps of its captures.
-    pub clock_correction: SignedMicros,
-    /// A retired tap has no sample.
-    pub retired: bool,
-}
-
-impl TapHealth {
-    /// How often the leader takes a sample.
-    pub const INTERVAL: Micros = Micros::from_secs(10);
-    /// A sample this close before a minute stands for the totals that the minute began with.
-    pub const REACH: Micros = TapHealth::INTERVAL.times(2);
-}
-
-impl HealthSample {
-    /// Whether it was not taken at its time, and only says which totals its minute began with.
-    pub fn is_opening(&self) -> bool {
-        self.time == self.time.floor(MINUTE) && self.lag.is_none()
-    }
-}
-
-/// A summary file with one sample for each tap. `name` is unique to the call.
-pub fn health_file(name: &str, time: CaptureTime, taps: &[TapHealth]) -> ExportFile {
-    let mut summary = Summary::default();
-    for health in taps {
-        let &TapHealth { lag, gap, clock_correction, .. } = health;
-        let tap = summary.names.id(&health.tap);
-        summary.sites.insert(tap, summary.names.id(&health.site));
-        if health.retired {
-            summary.tables.absences.row((tap, NO_NAME)).retired = true;
-            continue;
-        }
-        summary.clock_corrections.extend((!clock_correction.is_zero()).then_some((tap, clock_correction)));
-        summary.tables.health.row((tap, NO_NAME)).push(HealthSample {
-            time,
-            gap,
-            lag,
-            ..HealthSample::default()
-        });
-    }
-    summary.health_file(name, layout::minute_of(time))
-}
-
-/// A summary file with what taps lost in a minute. `name` is unique to the call.
-pub fn drops_file<'a>(
-    name: &str,
-    minute: u64,
-    taps: impl IntoIterator<Item = (&'a TapHealth, &'a FeedDrops)>,
-) -> ExportFile {
-    let mut summary = Summary::default();
-    for (health, drops) in taps {
-        let tap = summary.names.id(&health.tap);
-        summary.sites.insert(tap, summary.names.id(&health.site));
-        *summary.tables.drops.row((tap, NO_NAME)) = drops.clone();
-    }
-    summary.health_file(name, minute)
 }
 
 pub fn summary_path(minute: u64, name: &str) -> String {

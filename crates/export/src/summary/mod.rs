@@ -3,50 +3,53 @@
 //! Every commit adds one small file to each minute that it has bookings for. A roll-up merges a
 //! minute's files into one that names them, so a reader takes that one and whichever it does not name.
 
-use crosstap_timing::SignedMicros;
-
 mod absence;
 mod digest;
 mod drops;
 mod established;
 mod file;
+mod gaps;
+mod health;
 mod lasting;
 mod links;
+mod names;
+mod paused_minutes;
 mod pauses;
 mod round_trips;
 mod rows;
+mod sampled_share;
 mod servers;
 mod summariser;
+mod table;
 mod tallies;
 mod version_1;
 mod version_2;
 mod victims;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+
+use crosstap_timing::SignedMicros;
 
 pub use absence::Absence;
-pub(crate) use absence::Gaps;
 pub use digest::{Digest, DigestBuilder};
 pub use drops::{Drops, FeedDrops};
 pub use established::Established;
-pub use file::{TapHealth, commit_file, covers, drops_file, health_file, summary_path};
+pub use file::{commit_file, covers, summary_path};
+pub(crate) use gaps::Gaps;
+pub use health::{TapHealth, drops_file, health_file};
 pub use links::{LinkStats, Segments, Stops};
-pub(crate) use pauses::PausedMinutes;
-pub use pauses::{PausedShard, PausedSpell, Pauses, Sample};
+pub use names::{Key, NO_NAME, NameId, Names};
+pub(crate) use paused_minutes::PausedMinutes;
+pub use pauses::{PausedShard, PausedSpell, Pauses};
 pub use round_trips::{Histogram, RoundTrips};
 pub use rows::{Aggregate, Count, HealthSample, Mean, Merge, TrafficSums, Undetermined};
+pub use sampled_share::Sample;
 pub use servers::{Measure, Server, Servers};
 pub(crate) use summariser::Summariser;
+pub use table::Table;
 pub use victims::{PREFIX_BITS, Victim, Victims};
 
 use crate::Problem;
-
-/// A name's number in a [`Names`].
-pub type NameId = u32;
-/// Stands for no tap in a pair, and fills the rest of a key with fewer than two names.
-pub const NO_NAME: NameId = NameId::MAX;
-pub type Key = (NameId, NameId);
 
 /// What the rows of a table of [`Aggregate`]s stand for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -175,83 +178,5 @@ impl Summary {
         self.tables.drops.merge(&other.tables.drops, own);
         self.tables.servers.merge(&other.tables.servers);
         self.tables.pauses.merge(&other.tables.pauses);
-    }
-}
-
-/// Rows by key, in the order of their first use.
-#[derive(Default)]
-pub struct Table<V> {
-    indexes: foldhash::HashMap<Key, u32>,
-    rows: Vec<(Key, V)>,
-}
-
-impl<V: Merge> Table<V> {
-    pub fn rows(&self) -> &[(Key, V)] {
-        &self.rows
-    }
-
-    pub fn get(&self, key: Key) -> Option<&V> {
-        self.indexes.get(&key).map(|&index| &self.rows[index as usize].1)
-    }
-
-    /// It is added if need be.
-    #[inline]
-    pub fn row(&mut self, key: Key) -> &mut V {
-        let at = self.position(key);
-        &mut self.rows[at].1
-    }
-
-    /// That of its [`row`](Self::row).
-    #[inline]
-    fn position(&mut self, key: Key) -> usize {
-        let index = *self.indexes.entry(key).or_insert_with(|| {
-            self.rows.push((key, V::default()));
-            self.rows.len() as u32 - 1
-        });
-        index as usize
-    }
-
-    fn merge(&mut self, other: &Table<V>, own: impl Fn(NameId) -> NameId) {
-        other
-            .rows
-            .iter()
-            .for_each(|((first, second), value)| self.row((own(*first), own(*second))).merge(value));
-    }
-
-    fn memory_bytes(&self) -> usize {
-        self.rows.capacity() * size_of::<(Key, V)>() + self.indexes.capacity() * size_of::<(Key, u64)>()
-    }
-}
-
-/// Numbers names in the order of their first use.
-#[derive(Clone, Debug, Default)]
-pub struct Names {
-    list: Vec<Arc<str>>,
-    ids: foldhash::HashMap<Arc<str>, NameId>,
-}
-
-impl Names {
-    pub fn id(&mut self, name: &str) -> NameId {
-        self.find(name).unwrap_or_else(|| {
-            let (name, id) = (Arc::<str>::from(name), self.list.len() as NameId);
-            self.list.push(name.clone());
-            self.ids.insert(name, id);
-            id
-        })
-    }
-
-    /// Turns the numbers of `other` into its own.
-    fn translate(&mut self, other: &Names) -> impl Fn(NameId) -> NameId + use<> {
-        let ids: Vec<NameId> = other.list.iter().map(|name| self.id(name)).collect();
-        move |id| ids.get(id as usize).copied().unwrap_or(NO_NAME)
-    }
-
-    pub fn find(&self, name: &str) -> Option<NameId> {
-        self.ids.get(name).copied()
-    }
-
-    /// `None` for [`NO_NAME`].
-    pub fn get(&self, id: NameId) -> Option<&str> {
-        self.list.get(id as usize).map(|name| &**name)
     }
 }

@@ -1,0 +1,48 @@
+//! One table of a summary: rows that merge by key.
+
+use super::{Key, Merge, NameId};
+
+/// Rows by key, in the order of their first use.
+#[derive(Default)]
+pub struct Table<V> {
+    indexes: foldhash::HashMap<Key, u32>,
+    pub(super) rows: Vec<(Key, V)>,
+}
+
+impl<V: Merge> Table<V> {
+    pub fn rows(&self) -> &[(Key, V)] {
+        &self.rows
+    }
+
+    pub fn get(&self, key: Key) -> Option<&V> {
+        self.indexes.get(&key).map(|&index| &self.rows[index as usize].1)
+    }
+
+    /// It is added if need be.
+    #[inline]
+    pub fn row(&mut self, key: Key) -> &mut V {
+        let at = self.position(key);
+        &mut self.rows[at].1
+    }
+
+    /// That of its [`row`](Self::row).
+    #[inline]
+    pub(super) fn position(&mut self, key: Key) -> usize {
+        let index = *self.indexes.entry(key).or_insert_with(|| {
+            self.rows.push((key, V::default()));
+            self.rows.len() as u32 - 1
+        });
+        index as usize
+    }
+
+    pub(super) fn merge(&mut self, other: &Table<V>, own: impl Fn(NameId) -> NameId) {
+        other
+            .rows
+            .iter()
+            .for_each(|((first, second), value)| self.row((own(*first), own(*second))).merge(value));
+    }
+
+    pub(super) fn memory_bytes(&self) -> usize {
+        self.rows.capacity() * size_of::<(Key, V)>() + self.indexes.capacity() * size_of::<(Key, u64)>()
+    }
+}
