@@ -1,6 +1,6 @@
 //! From the user's files to taps.
 
-use crosstap_inputs::{CapturedTap, Early, EarlyReader, Event, Grouped, Inputs};
+use crosstap_inputs::{CapturedTap, Early, EarlyReader, Event, Grouped, Inputs, Reader};
 use crosstap_slice::Feed;
 use crosstap_timing::CaptureTime;
 
@@ -46,8 +46,8 @@ fn open_captured(captured: CapturedTap, early: Early<Inlet>) -> Tap {
     let block_bytes = inlet.as_mut().map_or(0, |inlet| inlet.queue().held_bytes());
     let (name, buffer_bytes) = (captured.name.clone(), READER_BYTES.max(block_bytes) + captured.held_bytes());
     let mut reader = match end {
-        Some(end) => captured.read_rest(end),
-        None => captured.read(),
+        Some(end) => Reader::new(captured).after(end),
+        None => Reader::new(captured),
     };
     let mut tap = Tap::new(name, move |inlet| {
         reader.read(

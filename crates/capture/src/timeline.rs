@@ -10,7 +10,7 @@ use crosstap_packet::Frame;
 use crosstap_timing::{CaptureTime, HOUR, Micros, SECOND};
 
 use crate::clock_step::is_in_true_order;
-use crate::records::Record;
+use crate::records::{MAX_TIME, Record};
 use crate::silences::Silences;
 use crate::sorter::{Held, Seam, Sorter, Sorting};
 
@@ -29,8 +29,6 @@ const NEAR_ZERO: CaptureTime = CaptureTime::ZERO.plus(HOUR);
 /// Frames are held until this many in a row were in order: after a jump, and after a small step back.
 const CALM_AFTER_JUMP: u32 = 1024;
 const CALM_AFTER_DISORDER: u32 = 65_536;
-/// The end of pcap's range, in 2106. No shift carries a time past it.
-pub(crate) const MAX_TIME: CaptureTime = CaptureTime::from_secs(1 << 32);
 
 /// How long a frame may wait for later ones.
 #[derive(Clone, Copy)]

@@ -43,7 +43,7 @@ impl EarlyReader for () {
 /// What a reader has made of a whole tap.
 pub type Early<T> = Option<(T, EarlyEnd)>;
 
-/// For [`CapturedTap::read_rest`].
+/// Where [`Reader::after`](crate::Reader::after) goes on.
 #[derive(Clone, Copy)]
 pub struct EarlyEnd {
     pub(crate) last: CaptureTime,

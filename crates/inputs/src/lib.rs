@@ -20,20 +20,23 @@ mod sample;
 mod sieve;
 mod tap;
 mod tap_clock;
+mod text;
 mod tunnels;
 mod unreadable;
 
 use std::collections::BTreeMap;
 use std::ffi::OsStr;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::AtomicBool;
 
 use anyhow::{Context, bail, ensure};
+use crosstap_capture::Interfaces;
 use crosstap_timing::{Micros, SignedMicros};
 
 use crate::arguments::List;
 pub use crate::early::{Early, EarlyEnd, EarlyReader};
+use crate::input::Input;
 pub use crate::pipe::{Pipe, is_pipe};
 pub use crate::reader::{End, Event, Reader};
 pub use crate::tap::CapturedTap;
@@ -112,6 +115,15 @@ pub fn open_until(
     Ok(Grouped { inputs: Inputs { captured, spooled }, pool, tolerance, memory_bytes: options.memory_bytes })
 }
 
+/// Makes tap `name` of one pipe that was opened from `path`. The pipe is read to its end and copied.
+pub fn open_pipe(name: &str, path: &Path, pipe: Pipe) -> anyhow::Result<CapturedTap> {
+    let files = vec![Arc::new(Input::of_pipe(path, pipe)?)];
+    let mut tap = CapturedTap::new(name.into(), files, Interfaces::All);
+    tunnels::choose_depths(std::slice::from_mut(&mut tap))?;
+    unreadable::check(&tap)?;
+    Ok(tap)
+}
+
 impl Grouped {
     pub fn inputs(&self) -> &Inputs {
         &self.inputs
@@ -141,8 +153,4 @@ impl Grouped {
         });
         (inputs, early)
     }
-}
-
-fn seconds(span: Micros) -> String {
-    format!("{:.3} s", span.as_secs_f64())
 }

@@ -11,11 +11,12 @@ use anyhow::{anyhow, ensure};
 use crosstap_capture::MAX_OVERLAP;
 use crosstap_timing::{CaptureTime, Micros, SignedMicros};
 
+use crate::clocks;
 use crate::grouping::{Files, follows_in_time, in_order, split_by};
 use crate::input::Input;
 use crate::names::Serial;
 use crate::tap::CapturedTap;
-use crate::{clocks, seconds};
+use crate::text::seconds;
 
 /// Refuses a tap with a file that begins before the one before it ends.
 pub fn refuse_within_tap(tap: &CapturedTap) -> anyhow::Result<()> {

@@ -13,7 +13,8 @@ use crate::clocks::Steps;
 use crate::input::Input;
 use crate::tap::CapturedTap;
 use crate::tap_clock::TapClock;
-use crate::{EarlyEnd, missing_file, names, seconds};
+use crate::text::seconds;
+use crate::{EarlyEnd, missing_file, names};
 
 /// How many frames are read one by one before a burst is tried again.
 const SINGLE_FRAMES: u32 = 1024;
@@ -62,7 +63,7 @@ pub struct Reader {
 }
 
 impl Reader {
-    pub(crate) fn new(mut tap: CapturedTap) -> Reader {
+    pub fn new(mut tap: CapturedTap) -> Reader {
         // The gaps that the files tell of by their own timestamps.
         let (mut gaps, mut told) = (std::mem::take(&mut tap.gaps), Vec::new());
         let first = tap.first().unwrap_or(CaptureTime::ZERO);
@@ -136,7 +137,8 @@ impl Reader {
         }
     }
 
-    pub(crate) fn after(mut self, EarlyEnd { last }: EarlyEnd) -> Reader {
+    /// Skips the frames that were read early, and gives only the events after them.
+    pub fn after(mut self, EarlyEnd { last }: EarlyEnd) -> Reader {
         self.clock.skip_to(last);
         Reader { next: self.tap.files.len(), ..self }
     }

@@ -13,9 +13,6 @@ use crate::input::Input;
 use crate::sieve::{Sieve, Sighted, Sighting};
 use crate::tap::CapturedTap;
 
-/// The smallest sample. It has enough connections to show whether traffic is steady.
-pub const SAMPLE_FRAMES: u64 = 16_384;
-
 #[derive(Default)]
 pub struct Sample {
     pub sightings: Vec<Sighting>,

@@ -12,7 +12,6 @@ use crosstap_timing::{CaptureTime, SignedMicros};
 
 use crate::clocks::StepFinder;
 use crate::input::Input;
-use crate::{EarlyEnd, Pipe, Reader, unreadable};
 
 /// A file is known by its length and this much of its start.
 const IDENTITY_BYTES: u64 = 1 << 20;
@@ -51,15 +50,6 @@ impl CapturedTap {
         }
     }
 
-    /// A tap of one pipe that was opened from `path`. It is read to its end and copied.
-    pub fn of_pipe(name: &str, path: &Path, pipe: Pipe) -> anyhow::Result<CapturedTap> {
-        let files = vec![Arc::new(Input::of_pipe(path, pipe)?)];
-        let mut tap = CapturedTap::new(name.into(), files, Interfaces::All);
-        crate::tunnels::choose_depths(std::slice::from_mut(&mut tap))?;
-        unreadable::check(&tap)?;
-        Ok(tap)
-    }
-
     pub fn paths(&self) -> impl Iterator<Item = &Path> {
         self.files.iter().map(|file| &*file.path)
     }
@@ -69,7 +59,7 @@ impl CapturedTap {
         Some(self.corrected(self.first_stamp?))
     }
 
-    /// The time that it covers, on the corrected clock. Only its [`Reader`] can tell the end.
+    /// The time that it covers, on the corrected clock. Only its [`Reader`](crate::Reader) can tell the end.
     pub fn span(&self) -> CaptureSpan {
         let first = self.first().unwrap_or(CaptureTime::MAX);
         let stated = self.files.first().and_then(|file| file.contents.stated_start(&self.interfaces));
@@ -143,14 +133,5 @@ impl CapturedTap {
             (&self.interfaces, self.clock_offset).hash(hasher);
         }
         Ok(!self.files.iter().any(|file| file.is_pipe()))
-    }
-
-    pub fn read(self) -> Reader {
-        Reader::new(self)
-    }
-
-    /// Gives only the events after the frames that were read early.
-    pub fn read_rest(self, early: EarlyEnd) -> Reader {
-        Reader::new(self).after(early)
     }
 }

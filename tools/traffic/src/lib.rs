@@ -11,6 +11,7 @@ mod calendar;
 mod connection;
 mod frame;
 mod mix;
+mod nanos;
 mod profile;
 mod random;
 mod routes;
@@ -27,10 +28,6 @@ use mix::Mix;
 pub use profile::{Profile, ProfileError};
 pub use tap::{Draft, TapTraffic};
 pub use truth::{DirectionTruth, Sample, Silence, TapSightings, Truth, TruthPart, key_hash};
-
-const US: i64 = 1_000;
-const MS: i64 = 1_000 * US;
-const SECOND: i64 = 1_000 * MS;
 
 /// All the traffic of a profile. Cheap to clone.
 #[derive(Clone)]

@@ -2,10 +2,11 @@
 
 use std::ops::Range;
 
+use crate::address;
+use crate::nanos::SECOND;
 use crate::profile::{Addresses, Settings};
 use crate::random::{Chance, Random};
 use crate::routes::Network;
-use crate::{SECOND, address};
 
 /// Connections are simulated from this long before the start, so that transfers are under way by then.
 pub const WARM_UP_NS: i64 = 2 * SECOND;

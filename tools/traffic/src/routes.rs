@@ -2,9 +2,9 @@
 
 use crosstap_packet::TapId;
 
+use crate::nanos::{MS, US};
 use crate::profile::Settings;
 use crate::random::{Chance, Random};
-use crate::{MS, US};
 
 const SITES: usize = 7;
 /// The most taps that see one direction.

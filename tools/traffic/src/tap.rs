@@ -6,12 +6,12 @@ use std::sync::Arc;
 use crosstap_packet::{CACHE_LINE_BYTES, TapId, prefetch_far};
 use crosstap_timing::{CaptureTime, Micros};
 
-use crate::US;
 use crate::address::Ends;
 use crate::calendar::Calendar;
 use crate::connection::Connection;
 use crate::frame::{Block, Direction, Sighting};
 use crate::mix::Mix;
+use crate::nanos::US;
 use crate::routes::View;
 use crate::transfer::Scratch;
 use crate::wire::{CLIENT, Observer, SERVER, Sent};

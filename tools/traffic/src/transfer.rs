@@ -4,10 +4,10 @@ use std::hint::{cold_path, select_unpredictable};
 
 use crosstap_packet::Flags;
 
+use crate::nanos::{MS, US};
 use crate::random::Chance;
 use crate::routes::Route;
 use crate::wire::{CLIENT, Delivery, Observer, Outgoing, SERVER, Wire};
-use crate::{MS, US};
 
 const DELAYED_ACK_NS: i64 = 40 * MS;
 /// A segment is lost at most this often, which bounds the silence that timeouts make.

@@ -8,10 +8,10 @@ use crosstap_packet::{Flags, FlowKey, TapId};
 use crosstap_record::{Handshake, Taps};
 use crosstap_timing::{CaptureTime, Micros};
 
-use crate::US;
 use crate::address::Ends;
 use crate::connection::Connection;
 use crate::mix::{Mix, Stream};
+use crate::nanos::US;
 use crate::random::scramble;
 use crate::routes::{MAX_TAPS, Route};
 use crate::transfer::Scratch;

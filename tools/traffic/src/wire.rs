@@ -4,9 +4,9 @@ use std::hint::cold_path;
 
 use crosstap_packet::{Flags, Marks};
 
+use crate::nanos::{MS, US};
 use crate::random::{Chance, Random};
 use crate::routes::Route;
-use crate::{MS, US};
 
 pub const CLIENT: usize = 0;
 pub const SERVER: usize = 1;

@@ -16,7 +16,7 @@ use anyhow::Context;
 pub use crew::Crew;
 use crosstap_capture::{Interface, InterfaceOptions};
 use crosstap_host::clock::wall_time;
-use crosstap_inputs::{CapturedTap, Pipe, is_pipe};
+use crosstap_inputs::{Pipe, is_pipe, open_pipe};
 use crosstap_protocol::ids::{new_feed, with_steps};
 use crosstap_slice::{Feed, Grid, Sharding, StepRoom};
 use crosstap_timing::{CaptureTime, Micros, SignedMicros};
@@ -104,7 +104,7 @@ impl Source {
              a running capture needs --live",
             pipe.name
         );
-        let mut tap = CapturedTap::of_pipe(name, path, pipe)?;
+        let mut tap = open_pipe(name, path, pipe)?;
         tap.clock_offset = clock_offset;
         Ok(Source::recorded(Recording::captured(tap)?, None, Faults::default()))
     }

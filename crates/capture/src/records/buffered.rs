@@ -2,7 +2,8 @@
 
 use crosstap_packet::prefetch_bytes;
 
-use super::{Format, Record};
+use super::format::Format;
+use super::record::Record;
 
 /// Only a record tells where the next begins, so each would wait for the cache in turn.
 const PREFETCH_AHEAD_BYTES: usize = 1024;

@@ -3,7 +3,8 @@
 use crosstap_packet::link_type;
 use crosstap_timing::{CaptureTime, Micros};
 
-use super::{Other, Record, is_header};
+use super::format::is_header;
+use super::record::{Other, Record};
 
 pub(super) const LINK_TYPE: u16 = 197;
 pub(super) const PORTS: usize = 8;

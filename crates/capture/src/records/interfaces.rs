@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use crosstap_timing::CaptureTime;
 
-use super::Other;
+use super::record::Other;
 
 const MAX_INTERFACES: usize = 1 << 16;
 

@@ -2,101 +2,28 @@
 
 mod buffered;
 mod erf;
+mod format;
 mod interfaces;
 mod pcap;
 pub(crate) mod pcapng;
+mod record;
 mod snoop;
 #[cfg(test)]
 mod tests;
 
 use std::io::{self, Read};
 
-use crosstap_packet::Frame;
-use crosstap_timing::CaptureTime;
-
 pub(crate) use self::buffered::Buffered;
+use self::format::{Format, is_header};
 pub(crate) use self::interfaces::{Drops, InterfaceTable, Stated, When};
 pub use self::interfaces::{Listener, Notice};
-use self::pcap::{Dialect, Pcap};
+use self::pcap::Pcap;
 use self::pcapng::Section;
+use self::record::Other;
+pub(crate) use self::record::{MAX_TIME, Record};
 use self::snoop::Snoop;
 use crate::Fault;
 use crate::input::Input;
-
-/// Twice the largest frame that Linux merges.
-const MAX_FRAME_LEN: usize = 1 << 20;
-
-/// One record. Its bytes are in the reader's buffer until the next record is read.
-#[derive(Clone, Copy, Default)]
-pub(crate) struct Record {
-    /// `None` if the record has no timestamp, or an impossible one.
-    pub time: Option<CaptureTime>,
-    pub link_type: u16,
-    pub wire_len: u32,
-    /// Its number in [`Records::interfaces`].
-    pub interface: u32,
-    /// Frames that its interface dropped just before it.
-    pub dropped: u32,
-    /// The fraction of its timestamp is over a second.
-    pub has_long_fraction: bool,
-    data_at: usize,
-    data_len: usize,
-    /// With headers and padding.
-    len: usize,
-}
-
-impl Record {
-    /// Its frame as it was stamped, or at time zero if it has no timestamp.
-    #[inline(always)]
-    pub fn frame<'a>(&self, data: &'a [u8]) -> Frame<'a> {
-        Frame {
-            time: self.time.unwrap_or(CaptureTime::ZERO),
-            link_type: self.link_type,
-            wire_len: self.wire_len,
-            data,
-        }
-    }
-}
-
-/// What stands at the front of the buffer, if not a whole packet record.
-#[derive(Clone, Copy)]
-enum Other {
-    Incomplete,
-    /// A file header or a pcapng section header.
-    Header,
-    /// A whole pcapng block of this length, without a packet.
-    Block(usize),
-    /// A whole ERF record of this length, without a packet.
-    Filler(usize),
-    /// A record from an ERF port that has no interface number yet.
-    NewPort(usize),
-    Damaged(&'static str),
-}
-
-enum Format {
-    Pcap(Pcap),
-    PcapNg(Section),
-    PcapDialect(Pcap, Dialect),
-    Erf,
-    Snoop(Snoop),
-    /// Before the first header.
-    Unknown,
-}
-
-impl Format {
-    /// The record that `unread` starts with, if it is plain pcap or pcapng and reports no drops.
-    #[inline(always)]
-    fn usual_record(&self, unread: &[u8]) -> Option<Record> {
-        match self {
-            Format::Pcap(pcap) => pcap.record(unread).ok(),
-            Format::PcapNg(section) => section
-                .record(unread)
-                .ok()
-                .filter(|record| record.link_type != erf::LINK_TYPE && record.dropped == 0),
-            _ => None,
-        }
-    }
-}
 
 pub(crate) struct Records {
     input: Input,
@@ -108,10 +35,6 @@ pub(crate) struct Records {
     erf_ports: [Option<u32>; erf::PORTS],
     /// The decompressor has complained.
     is_corrupt: bool,
-}
-
-fn is_header(start: &[u8]) -> bool {
-    pcap::is_header(start) || pcapng::is_header(start) || snoop::is_header(start)
 }
 
 /// Formats that Wireshark reads and this crate does not.
@@ -331,37 +254,5 @@ impl Records {
 
     fn damaged(&self, detail: &str) -> Fault {
         Fault::Damaged { frames: self.frames, detail: detail.to_owned() }
-    }
-}
-
-/// The byte order of the machine that wrote a file.
-#[derive(Clone, Copy)]
-enum ByteOrder {
-    Little,
-    Big,
-}
-
-impl ByteOrder {
-    #[inline(always)]
-    fn u32(self, bytes: &[u8], at: usize) -> u32 {
-        let bytes = [bytes[at], bytes[at + 1], bytes[at + 2], bytes[at + 3]];
-        match self {
-            ByteOrder::Little => u32::from_le_bytes(bytes),
-            ByteOrder::Big => u32::from_be_bytes(bytes),
-        }
-    }
-
-    fn u64(self, bytes: [u8; 8]) -> u64 {
-        match self {
-            ByteOrder::Little => u64::from_le_bytes(bytes),
-            ByteOrder::Big => u64::from_be_bytes(bytes),
-        }
-    }
-
-    fn u16(self, bytes: &[u8], at: usize) -> u16 {
-        match self {
-            ByteOrder::Little => u16::from_le_bytes([bytes[at], bytes[at + 1]]),
-            ByteOrder::Big => u16::from_be_bytes([bytes[at], bytes[at + 1]]),
-        }
     }
 }

@@ -2,7 +2,9 @@
 
 use crosstap_timing::{CaptureTime, Micros};
 
-use super::{ByteOrder, InterfaceTable, MAX_FRAME_LEN, Other, Record, erf};
+use super::erf;
+use super::interfaces::InterfaceTable;
+use super::record::{ByteOrder, MAX_FRAME_LEN, Other, Record};
 
 const FILE_HEADER_LEN: usize = 24;
 const RECORD_HEADER_LEN: usize = 16;

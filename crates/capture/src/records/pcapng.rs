@@ -5,8 +5,9 @@ use std::collections::HashMap;
 
 use crosstap_timing::{CaptureTime, SignedMicros};
 
-use super::{ByteOrder, InterfaceTable, Other, Record, Stated, When, pcap};
-use crate::timeline::MAX_TIME;
+use super::interfaces::{InterfaceTable, Stated, When};
+use super::pcap;
+use super::record::{ByteOrder, MAX_TIME, Other, Record};
 
 pub const INTERFACE_DESCRIPTION: u32 = 1;
 const OBSOLETE_PACKET: u32 = 2;

@@ -3,7 +3,8 @@
 use crosstap_packet::link_type;
 use crosstap_timing::{CaptureTime, Micros};
 
-use super::{ByteOrder, InterfaceTable, MAX_FRAME_LEN, Other, Record};
+use super::interfaces::InterfaceTable;
+use super::record::{ByteOrder, MAX_FRAME_LEN, Other, Record};
 
 pub(super) const FILE_HEADER_LEN: usize = 16;
 const RECORD_HEADER_LEN: usize = 24;

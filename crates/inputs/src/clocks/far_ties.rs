@@ -8,6 +8,7 @@ use std::ops::Range;
 
 use crosstap_timing::SignedMicros;
 
+use super::matching::for_each_match;
 use super::pair::{self, Comparison, Delays, QUICK};
 use crate::sample::Sample;
 use crate::sieve::Role;
@@ -23,7 +24,7 @@ pub fn find(
     tolerance: SignedMicros,
 ) -> BTreeMap<(usize, usize), Comparison> {
     let mut answers = BTreeMap::<_, Vec<_>>::new();
-    super::for_each_match(wholes, |(from, first), (to, second)| {
+    for_each_match(wholes, |(from, first), (to, second)| {
         if second.role == Role::Answer {
             answers.entry((from.min(to), from.max(to))).or_default().push(Answer {
                 time: if from < to { first.time } else { second.time }.since_zero().signed(),

@@ -5,9 +5,12 @@
 //! contradicts the corrected clocks marks itself, as it does in a live feed.
 
 mod far_ties;
+mod limits;
+mod matching;
 mod network;
 mod pair;
 mod senders;
+mod step_finder;
 mod steps;
 
 use std::collections::{BTreeMap, BTreeSet, HashSet};
@@ -17,30 +20,22 @@ use crosstap_capture::Interfaces;
 use crosstap_timing::{CaptureTime, Micros, SignedMicros};
 use rayon::prelude::*;
 
+use self::limits::{
+    ALWAYS_FRAMES, BYTES_PER_FRAME, BYTES_PER_FRAME_IN_DOUBT, FIRST_FRAMES, GROWTH, MAX_SIGHTINGS,
+    MIN_SIGHTINGS, SAMPLE_FRAMES, SIGHTINGS,
+};
+use self::matching::{compare, for_each_match};
 use self::network::Network;
-use self::pair::{Comparison, Delays};
-pub use self::steps::{StepFinder, Steps};
+use self::pair::Comparison;
+pub use self::step_finder::StepFinder;
+pub use self::steps::Steps;
 use crate::early::{self, Attempt, Early, EarlyReader};
 use crate::input::{HEAD_FRAMES, Input, SMALL_BYTES};
-use crate::sample::{SAMPLE_FRAMES, Sample};
-use crate::seconds;
+use crate::sample::Sample;
 use crate::sieve::{Role, Sighting};
 use crate::tap::CapturedTap;
+use crate::text::seconds;
 
-/// Samples grow by this factor until every tap is tied to the others.
-const GROWTH: u64 = 8;
-/// Every tap may be read this far, and a small one is.
-const ALWAYS_FRAMES: u64 = GROWTH * SAMPLE_FRAMES;
-/// Beyond that, a frame may be read for every so many bytes of its files: a few percent of a capture of
-/// headers, or about half if taps begin at different times and so give reason for doubt.
-const BYTES_PER_FRAME: u64 = 3200;
-const BYTES_PER_FRAME_IN_DOUBT: u64 = 200;
-/// What all samples together keep, and the limits for one.
-const SIGHTINGS: usize = 1 << 17;
-const MIN_SIGHTINGS: usize = 1 << 10;
-const MAX_SIGHTINGS: usize = 1 << 13;
-/// No sample thins out so few frames, each of which has up to five sightings.
-const FIRST_FRAMES: u64 = MIN_SIGHTINGS as u64 / 5;
 /// A step this long can part a connection's sightings by more than the idle timeout.
 const LONG_STEP: Micros = Micros::from_secs(10);
 
@@ -218,42 +213,4 @@ fn drop_what_resending_explains(sightings: &mut Vec<Sighting>) {
         Role::Answer => !asked.contains(&sighting.hash),
         Role::Itself => sighting.is_distinct,
     });
-}
-
-/// For each pair of taps that share traffic, the lower number first.
-fn compare(samples: &[Sample], tolerance: SignedMicros) -> BTreeMap<(usize, usize), Comparison> {
-    let mut pairs = BTreeMap::<_, [Delays; 2]>::new();
-    for_each_match(samples, |(from, first), (to, second)| {
-        let delays = &mut pairs.entry((from.min(to), from.max(to))).or_default()[usize::from(from > to)];
-        delays.all.push(second.time.signed_since(first.time));
-        delays.prompt += usize::from(second.is_prompt);
-    });
-    let compared = pairs.into_iter().map(|(pair, delays)| Some((pair, pair::compare(delays, tolerance)?)));
-    compared.flatten().collect()
-}
-
-/// Gives `each` a sighting and its tap, and then one at another tap that cannot have come before it.
-fn for_each_match(samples: &[Sample], mut each: impl FnMut((usize, &Sighting), (usize, &Sighting))) {
-    let mut sightings = Vec::with_capacity(samples.iter().map(|sample| sample.sightings.len()).sum());
-    for (sample, tap) in samples.iter().zip(0u32..) {
-        let certain = sample.sightings.iter().zip(0u32..).filter(|(sighting, _)| !sighting.is_repeated);
-        sightings.extend(certain.map(|(sighting, at)| (sighting.hash, tap, at)));
-    }
-    sightings.sort_unstable_by_key(|&(hash, ..)| hash);
-    let find =
-        |&(_, tap, at): &(u64, u32, u32)| (tap as usize, &samples[tap as usize].sightings[at as usize]);
-    for alike in sightings.chunk_by(|a, b| a.0 == b.0) {
-        for (from, first) in alike.iter().map(find) {
-            for (to, second) in alike.iter().map(find).filter(|&(to, _)| to != from) {
-                let is_before = match (first.role, second.role) {
-                    (Role::Question, Role::Answer) => true,
-                    (Role::Itself, Role::Itself) => first.ttl >= second.ttl,
-                    _ => false,
-                };
-                if is_before {
-                    each((from, first), (to, second));
-                }
-            }
-        }
-    }
 }

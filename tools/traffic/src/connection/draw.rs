@@ -3,11 +3,11 @@
 use super::{Connection, Message, Pace, Phase};
 use crate::address::Ends;
 use crate::mix::{Arrival, CHAIN_LENGTHS, IDLE_PERCENT, Kind, Mix, SILENT_CHAIN_LENGTHS, WARM_UP_NS};
+use crate::nanos::{MS, US};
 use crate::profile::ELEPHANT_SEGMENT_BYTES;
 use crate::random::{Chance, Random};
 use crate::transfer::Habits;
 use crate::wire::{CLIENT, Host, SERVER, Wire};
-use crate::{MS, US};
 
 /// How often a failing handshake is retried, if at all. The fifth retry follows 16 s of silence.
 const RETRIES: [u8; 8] = [1, 1, 2, 2, 2, 3, 4, 5];

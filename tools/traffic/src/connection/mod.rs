@@ -8,10 +8,10 @@ use silence::{Silences, Waking};
 
 use crate::address::Ends;
 use crate::mix::Mix;
+use crate::nanos::{MS, SECOND, US};
 use crate::routes::Route;
 use crate::transfer::{Habits, Scratch, Window, send_window};
 use crate::wire::{CLIENT, Observer, Outgoing, SERVER, Wire};
-use crate::{MS, SECOND, US};
 
 const SYN_ACK: Flags = Flags(Flags::SYN.0 | Flags::ACK.0);
 const FIN_ACK: Flags = Flags(Flags::FIN.0 | Flags::ACK.0);

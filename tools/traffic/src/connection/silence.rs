@@ -4,10 +4,10 @@ use crosstap_packet::Flags;
 
 use super::{Connection, FIN_ACK, Phase, RST_ACK, SYN_ACK};
 use crate::mix::Mix;
+use crate::nanos::{MS, SECOND};
 use crate::random::Random;
 use crate::routes::Route;
 use crate::wire::{CLIENT, Observer, Outgoing, SERVER};
-use crate::{MS, SECOND};
 
 /// Intervals in seconds that applications and NAT gateways use for keep-alives and timeouts.
 const USUAL_TIMERS_S: [i64; 12] = [15, 18, 20, 25, 30, 45, 60, 75, 90, 120, 240, 300];

@@ -1,0 +1,36 @@
+//! The capture formats that are read, each with the state of its reader.
+
+use super::erf;
+use super::pcap::{self, Dialect, Pcap};
+use super::pcapng::{self, Section};
+use super::record::Record;
+use super::snoop::{self, Snoop};
+
+pub(super) enum Format {
+    Pcap(Pcap),
+    PcapNg(Section),
+    PcapDialect(Pcap, Dialect),
+    Erf,
+    Snoop(Snoop),
+    /// Before the first header.
+    Unknown,
+}
+
+impl Format {
+    /// The record that `unread` starts with, if it is plain pcap or pcapng and reports no drops.
+    #[inline(always)]
+    pub fn usual_record(&self, unread: &[u8]) -> Option<Record> {
+        match self {
+            Format::Pcap(pcap) => pcap.record(unread).ok(),
+            Format::PcapNg(section) => section
+                .record(unread)
+                .ok()
+                .filter(|record| record.link_type != erf::LINK_TYPE && record.dropped == 0),
+            _ => None,
+        }
+    }
+}
+
+pub(super) fn is_header(start: &[u8]) -> bool {
+    pcap::is_header(start) || pcapng::is_header(start) || snoop::is_header(start)
+}
