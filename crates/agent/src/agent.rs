@@ -22,7 +22,7 @@ use crate::hold_note::{HoldFile, HoldNote};
 use crate::link::NodeSession;
 use crate::shared::{PendingWrites, Shared, State};
 use crate::source::{Slicing, Source};
-use crate::spool::{self, Kind, Place, Spool};
+use crate::spool::{self, Spool, SpoolKind, SpoolPlace};
 
 /// How often the supervisor looks at the request to stop and at the spool's state. All else wakes it.
 const ROUND: Duration = crosstap_timing::HEARTBEAT.to_duration();
@@ -46,7 +46,7 @@ pub struct Options {
 
 /// How a tap ended.
 #[derive(Debug)]
-pub struct Outcome {
+pub struct TapResult {
     pub name: String,
     pub counters: TapCounters,
     /// Refused and dropped packets that are in the spool.
@@ -119,7 +119,7 @@ impl Agent {
 
     /// Runs the tap until it is done or `stop` is set. A recorded tap that has to give up sets `stop` itself,
     /// since the cluster would keep the process's other taps waiting for it. If `warns` is set, it logs lost nodes.
-    pub fn run(self, runtime: &Handle, stop: &AtomicBool, warns: bool) -> Outcome {
+    pub fn run(self, runtime: &Handle, stop: &AtomicBool, warns: bool) -> TapResult {
         let Agent { shared, source, slicing, client, options, hold_file } = self;
         let mut supervisor = Supervisor::new(&shared, &options, source.is_resumable(), hold_file);
         let source_shared = Arc::clone(&shared);
@@ -149,7 +149,7 @@ impl Agent {
     }
 }
 
-/// Writes a tap's spools and history while it runs, and makes its [`Outcome`].
+/// Writes a tap's spools and history while it runs, and makes its [`TapResult`].
 struct Supervisor<'a> {
     shared: &'a Shared,
     spool: Spool,
@@ -246,7 +246,7 @@ impl<'a> Supervisor<'a> {
         self.spool.review(pending_writes.overflow)
     }
 
-    fn finish(mut self, result: anyhow::Result<()>) -> Outcome {
+    fn finish(mut self, result: anyhow::Result<()>) -> TapResult {
         let shared = self.shared;
         let mut state = shared.state.lock();
         state.closing = true;
@@ -271,7 +271,7 @@ impl<'a> Supervisor<'a> {
         let spooled_lost = self.spool.packets;
         if !self.is_resumable {
             let unacked = state.buffer.unacked().cloned();
-            let place = |step_start| Place { step_start, kind: Kind::Unanswered };
+            let place = |step_start| SpoolPlace { step_start, kind: SpoolKind::Unanswered };
             self.spool.keep(unacked.map(|(step_start, slice)| (place(step_start), slice)).collect());
         }
         let counters = state.buffer.counters().clone();
@@ -295,7 +295,7 @@ impl<'a> Supervisor<'a> {
                 MAX_SLICE_BYTES >> 20
             )));
         }
-        Outcome {
+        TapResult {
             name: shared.name.clone(),
             counters,
             spooled_lost,

@@ -11,7 +11,7 @@ use crosstap_config::{Config, NodeEntry};
 use crosstap_timing::CaptureTime;
 use tokio::runtime::Runtime;
 
-use crate::agent::{Agent, Options, Outcome};
+use crate::agent::{Agent, Options, TapResult};
 use crate::shared::Shared;
 use crate::source::Source;
 
@@ -21,7 +21,7 @@ const TAPS_PER_NETWORK_THREAD: usize = 4;
 /// Running taps. Dropping it stops them.
 pub struct Fleet {
     taps_shared: Vec<Arc<Shared>>,
-    threads: Vec<JoinHandle<Outcome>>,
+    threads: Vec<JoinHandle<TapResult>>,
     stop: Arc<AtomicBool>,
     /// Each tap's thread holds a sender while it runs.
     running: mpsc::Receiver<Infallible>,
@@ -83,7 +83,7 @@ impl Fleet {
     }
 
     /// Waits for every tap to end.
-    pub fn join(mut self) -> Vec<Outcome> {
+    pub fn join(mut self) -> Vec<TapResult> {
         self.threads.drain(..).map(|thread| thread.join().expect("a tap's thread panicked")).collect()
     }
 }

@@ -19,7 +19,7 @@ mod spool_file;
 mod spool_queue;
 mod unnamed_tunnels;
 
-pub use agent::{Options, Outcome};
+pub use agent::{Options, TapResult};
 pub use crosstap_host::clock::wall_time;
 pub use fleet::Fleet;
 pub use hold_note::HoldNote;

@@ -14,7 +14,7 @@ use tokio::sync::watch;
 
 use crate::history::{Event, History};
 use crate::link::LINK_TIMEOUT;
-use crate::spool::{Kind, Place};
+use crate::spool::{SpoolKind, SpoolPlace};
 use crate::spool_queue::SpoolQueue;
 use crate::unnamed_tunnels::UnnamedTunnels;
 
@@ -90,7 +90,7 @@ pub struct PendingWrites {
     pub is_busy: Option<bool>,
     pub acks: Vec<Event>,
     /// Refused and dropped slices.
-    pub lost: Vec<(Place, Slice)>,
+    pub lost: Vec<(SpoolPlace, Slice)>,
     /// The packets of those that found no room in the queue.
     pub overflow: u64,
 }
@@ -104,11 +104,11 @@ pub struct Delivery {
     pub counters: crosstap_slice::ParseCounters,
     pub capture_drops: Option<u64>,
     /// Set if the input has ended with these batches.
-    pub end: Option<End>,
+    pub end: Option<InputEnd>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum End {
+pub enum InputEnd {
     Clean,
     /// A capture has been read whole. See [`TapBuffer::finish_capture`].
     Captured {
@@ -235,16 +235,16 @@ impl Shared {
         counters.dropped += delivery.strays.iter().map(Batch::packets).sum::<u64>();
         (state.staged, state.delivered_packets) = (staged, delivery.counters.packets);
         for batch in delivery.strays {
-            let place = Place { step_start: batch.step(self.hello.step).start, kind: Kind::Lost };
+            let place = SpoolPlace { step_start: batch.step(self.hello.step).start, kind: SpoolKind::Lost };
             batch.slices.into_iter().for_each(|slice| state.spool_queue.push(place, slice));
         }
         delivery.batches.into_iter().for_each(|batch| state.buffer.push(batch, steady()));
         if let Some(end) = delivery.end {
             match end {
-                End::Captured { covers_until, missing_from } => {
+                InputEnd::Captured { covers_until, missing_from } => {
                     state.buffer.finish_capture(covers_until, missing_from)
                 }
-                End::Clean | End::Broken => state.buffer.finish(end == End::Broken),
+                InputEnd::Clean | InputEnd::Broken => state.buffer.finish(end == InputEnd::Broken),
             }
             state.finished = true;
         }
@@ -298,8 +298,8 @@ impl Shared {
                 state.acks.push(Event::Ack { shard, step: step_start, packets, status, wall });
             }
             if matches!(status, AckStatus::Refused | AckStatus::Dropped) {
-                let kind = if is_doubtful { Kind::Doubtful } else { Kind::Lost };
-                state.spool_queue.push(Place { step_start, kind }, slice);
+                let kind = if is_doubtful { SpoolKind::Doubtful } else { SpoolKind::Lost };
+                state.spool_queue.push(SpoolPlace { step_start, kind }, slice);
             }
         }
         state.spool_queue.shrink_to_fit(state.buffer.room_bytes());

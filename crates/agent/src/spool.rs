@@ -16,7 +16,7 @@ use crate::spool_file::SpoolFile;
 
 /// What is known of a spool file's packets.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Kind {
+pub enum SpoolKind {
     /// They are in no record.
     Lost,
     /// They were refused, but the cluster may have counted them before.
@@ -25,21 +25,21 @@ pub enum Kind {
     Unanswered,
 }
 
-impl Kind {
+impl SpoolKind {
     fn as_str(self) -> &'static str {
         match self {
-            Kind::Lost => "lost",
-            Kind::Doubtful => "doubtful",
-            Kind::Unanswered => "unanswered",
+            SpoolKind::Lost => "lost",
+            SpoolKind::Doubtful => "doubtful",
+            SpoolKind::Unanswered => "unanswered",
         }
     }
 }
 
 /// Where a slice belongs in the spool.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Place {
+pub struct SpoolPlace {
     pub step_start: CaptureTime,
-    pub kind: Kind,
+    pub kind: SpoolKind,
 }
 
 /// One tap's spool files. A full spool takes no more until files are removed; none that holds packets is ever deleted.
@@ -50,7 +50,7 @@ pub struct Spool {
     limit_bytes: u64,
     /// What the limit leaves, as far as known without looking at the directory again.
     room_bytes: u64,
-    open: BTreeMap<Kind, SpoolFile>,
+    open: BTreeMap<SpoolKind, SpoolFile>,
     /// The size of the tap's files when the last write failed, if it did.
     failed_at_bytes: Option<u64>,
     has_overflowed: bool,
@@ -83,7 +83,7 @@ impl Spool {
     }
 
     /// Trouble is logged and never stops the tap.
-    pub fn keep(&mut self, slices: Vec<(Place, Slice)>) {
+    pub fn keep(&mut self, slices: Vec<(SpoolPlace, Slice)>) {
         if slices.is_empty() || self.limit_bytes == 0 {
             return;
         }
@@ -117,10 +117,10 @@ impl Spool {
         SpoolState { full: self.failed_at_bytes.is_some(), unspooled: self.unspooled }
     }
 
-    fn write(&mut self, mut slices: Vec<(Place, Slice)>) -> anyhow::Result<()> {
+    fn write(&mut self, mut slices: Vec<(SpoolPlace, Slice)>) -> anyhow::Result<()> {
         slices.sort_by_key(|(place, slice)| (*place, slice.shard));
         for step in slices.chunk_by(|a, b| a.0 == b.0) {
-            let Place { step_start: from, kind } = step[0].0;
+            let SpoolPlace { step_start: from, kind } = step[0].0;
             let slices = step.iter().map(|(_, slice)| slice.clone()).collect();
             let batch = Batch { from, to: from + self.step, lossy: true, slices, ..Batch::default() };
             self.append(kind, &batch).with_context(|| self.dir.display().to_string())?;
@@ -129,7 +129,7 @@ impl Spool {
         Ok(())
     }
 
-    fn append(&mut self, kind: Kind, batch: &Batch) -> anyhow::Result<()> {
+    fn append(&mut self, kind: SpoolKind, batch: &Batch) -> anyhow::Result<()> {
         self.open.retain(|_, file| file.is_untouched());
         let bytes = batch.slices.iter().map(|slice| slice.bytes.len() as u64).sum();
         prepare(&self.dir)?;
@@ -172,9 +172,9 @@ mod tests {
 
     use super::*;
 
-    fn slice(step_start: CaptureTime) -> Vec<(Place, Slice)> {
+    fn slice(step_start: CaptureTime) -> Vec<(SpoolPlace, Slice)> {
         vec![(
-            Place { step_start, kind: Kind::Lost },
+            SpoolPlace { step_start, kind: SpoolKind::Lost },
             Slice { shard: 0, packets: 10, bytes: vec![0; 1000].into() },
         )]
     }
@@ -248,9 +248,9 @@ mod tests {
     fn each_kind_has_its_own_file_within_one_limit() {
         let dir = tempfile::tempdir().unwrap();
         let mut spool = Spool::new(dir.path(), "a", MILLISECOND, 3500);
-        for kind in [Kind::Lost, Kind::Doubtful].repeat(3) {
+        for kind in [SpoolKind::Lost, SpoolKind::Doubtful].repeat(3) {
             spool.keep(vec![(
-                Place { step_start: CaptureTime::ZERO, kind },
+                SpoolPlace { step_start: CaptureTime::ZERO, kind },
                 slice(CaptureTime::ZERO).remove(0).1,
             )]);
         }

@@ -7,7 +7,7 @@ use std::collections::BTreeMap;
 
 use crosstap_slice::Slice;
 
-use crate::spool::Place;
+use crate::spool::SpoolPlace;
 
 /// What the queue may hold even beside a full buffer.
 const RESERVE_BYTES: u64 = 256 << 20;
@@ -17,7 +17,7 @@ const WRITE_BYTES: u64 = 32 << 20;
 
 #[derive(Default)]
 pub struct SpoolQueue {
-    slices: BTreeMap<Place, Vec<Slice>>,
+    slices: BTreeMap<SpoolPlace, Vec<Slice>>,
     bytes: u64,
     /// The packets that were discarded for lack of room.
     overflow: u64,
@@ -28,7 +28,7 @@ impl SpoolQueue {
         self.slices.is_empty()
     }
 
-    pub fn push(&mut self, place: Place, slice: Slice) {
+    pub fn push(&mut self, place: SpoolPlace, slice: Slice) {
         self.bytes += slice.bytes.len() as u64;
         self.slices.entry(place).or_default().push(slice);
     }
@@ -44,7 +44,7 @@ impl SpoolQueue {
     }
 
     /// The oldest slices, as many as make one write.
-    pub fn take_write(&mut self) -> Vec<(Place, Slice)> {
+    pub fn take_write(&mut self) -> Vec<(SpoolPlace, Slice)> {
         let (mut taken, before_bytes) = (Vec::new(), self.bytes);
         while before_bytes - self.bytes < WRITE_BYTES
             && let Some((place, slices)) = self.slices.pop_first()
@@ -70,7 +70,7 @@ mod tests {
     use crosstap_timing::CaptureTime;
 
     use super::*;
-    use crate::spool::Kind;
+    use crate::spool::SpoolKind;
 
     const MIB: u64 = 1 << 20;
 
@@ -81,7 +81,7 @@ mod tests {
         for shard in 0..16 {
             for step_start_us in 0..64 {
                 queue.push(
-                    Place { step_start: CaptureTime::from_micros(step_start_us), kind: Kind::Lost },
+                    SpoolPlace { step_start: CaptureTime::from_micros(step_start_us), kind: SpoolKind::Lost },
                     Slice { shard, ..slice.clone() },
                 );
             }

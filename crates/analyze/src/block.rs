@@ -14,7 +14,7 @@ pub fn sharding() -> Sharding {
     Sharding::public(SHARDS as u16)
 }
 
-pub struct Block {
+pub struct TapBlock {
     /// Where each shard's runs end.
     shard_ends: [u32; SHARDS],
     keys: Vec<FlowKey>,
@@ -23,17 +23,17 @@ pub struct Block {
     items: RowStore,
 }
 
-impl Block {
-    fn without_runs(room: usize, items: RowStore) -> Block {
+impl TapBlock {
+    fn without_runs(room: usize, items: RowStore) -> TapBlock {
         let mut starts = Vec::with_capacity(room + 1);
         starts.push(0);
-        Block { shard_ends: [0; _], keys: Vec::with_capacity(room), starts, items }
+        TapBlock { shard_ends: [0; _], keys: Vec::with_capacity(room), starts, items }
     }
 
     /// Empties `step`.
-    pub fn of_step(step: &mut OpenStep) -> Block {
+    pub fn of_step(step: &mut OpenStep) -> TapBlock {
         let size = step.size();
-        let mut block = Block::without_runs(size.openings, RowStore::with_capacity(size.items));
+        let mut block = TapBlock::without_runs(size.openings, RowStore::with_capacity(size.items));
         step.seal(|shard, runs| {
             runs.iter().for_each(|(key, run)| block.add_run(flow_key(key), run.items().len()));
             runs.append_to(&mut block.items);
@@ -43,11 +43,11 @@ impl Block {
     }
 
     /// Takes items of one step, in time order.
-    pub fn of_items(mut packets: Vec<Packet>) -> Block {
+    pub fn of_items(mut packets: Vec<Packet>) -> TapBlock {
         let sharding = sharding();
         packets.sort_by_cached_key(|packet| (sharding.shard_of(&packet.key), packet.key));
         let mut block =
-            Block::without_runs(0, RowStore::of_segments(packets.iter().map(|packet| &packet.segment)));
+            TapBlock::without_runs(0, RowStore::of_segments(packets.iter().map(|packet| &packet.segment)));
         for run in packets.chunk_by(|a, b| a.key == b.key) {
             block.add_run(run[0].key, run.len());
             block.end_shard(sharding.shard_of(&run[0].key));
@@ -67,12 +67,12 @@ impl Block {
 
     pub fn bytes(&self) -> usize {
         let runs_bytes = self.keys.capacity() * (size_of::<FlowKey>() + size_of::<u32>());
-        size_of::<Block>() + runs_bytes + self.items.bytes()
+        size_of::<TapBlock>() + runs_bytes + self.items.bytes()
     }
 
     #[inline]
     pub fn runs(&self, shard: usize) -> impl Iterator<Item = (&FlowKey, RowRun<'_>)> {
-        let Block { shard_ends, keys, starts, items } = self;
+        let TapBlock { shard_ends, keys, starts, items } = self;
         let first = shard.checked_sub(1).map_or(0, |before| shard_ends[before] as usize);
         let items = starts[first..].array_windows().map(|&[start, end]| items.run(start..end));
         keys[first..shard_ends[shard] as usize].iter().zip(items)

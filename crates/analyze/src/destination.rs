@@ -13,7 +13,7 @@ const UNFINISHED_TEXT: &str = "crosstap analyze is writing here, or was cut shor
 const NOTHING_FOUND_TEXT: &str = "crosstap analyze found no connections.\n";
 
 /// Its calls block, so they must not be made on an async runtime's thread.
-pub struct Destination {
+pub struct RunSink {
     sink: Sink,
     runtime: Runtime,
     _claim: Claim,
@@ -21,9 +21,9 @@ pub struct Destination {
     is_begun: bool,
 }
 
-impl Destination {
+impl RunSink {
     /// Fails unless the directory or S3 address can be written, and holds no records yet.
-    pub fn claim(address: &str) -> anyhow::Result<Destination> {
+    pub fn claim(address: &str) -> anyhow::Result<RunSink> {
         let sink = Sink::open(address)?;
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build()?;
         let claim = runtime.block_on(async {
@@ -41,7 +41,7 @@ impl Destination {
             }
             Ok(claim)
         })?;
-        Ok(Destination { sink, runtime, _claim: claim, is_begun: false })
+        Ok(RunSink { sink, runtime, _claim: claim, is_begun: false })
     }
 
     pub(crate) fn begin(&mut self) -> anyhow::Result<()> {
@@ -89,7 +89,7 @@ impl Destination {
 }
 
 /// A run whose input was refused leaves the place free for the next.
-impl Drop for Destination {
+impl Drop for RunSink {
     fn drop(&mut self) {
         if !self.is_begun {
             _ = self.runtime.block_on(self.sink.delete(layout::UNFINISHED));

@@ -14,17 +14,17 @@ use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
 use crate::block::SHARDS;
 use crate::budget::Budget;
-use crate::queue::Quota;
-use crate::round::{Pace, Round};
+use crate::queue::ReadQuota;
+use crate::round::{Round, RoundSizer};
 use crate::shard::{Scratch, Shard};
 use crate::steps::Steps;
-use crate::{Analysis, Outcome, Progress, Tap};
+use crate::{Analysis, AnalysisResult, Progress, Tap};
 
 /// Called on a writer after each round. It also reports an error that the writer has met.
 pub type EndRound<W> = fn(&mut W) -> anyhow::Result<()>;
 
 enum Task<'a, W> {
-    Read(&'a mut Tap, Quota),
+    Read(&'a mut Tap, ReadQuota),
     Analyse(&'a mut [Shard], &'a mut W),
 }
 
@@ -52,7 +52,7 @@ pub fn run<W: Output + Send>(
     budget: &Budget,
     writers: &mut [W],
     end_round: EndRound<W>,
-) -> anyhow::Result<Outcome> {
+) -> anyhow::Result<AnalysisResult> {
     let Analysis { mut taps, settings, schedule, mut progress, stop } = analysis;
     let pool = rayon_core::ThreadPoolBuilder::new().num_threads(budget.threads).build();
     let pool = pool.with_context(|| format!("cannot start --threads {}", budget.threads))?;
@@ -60,7 +60,7 @@ pub fn run<W: Output + Send>(
     let mut shards: Vec<_> =
         (0..SHARDS).map(|index| Shard::new(index, schedule.clone(), budget.table_bytes / SHARDS)).collect();
     let shards_per_writer = SHARDS / writers.len();
-    let (steps, mut pace) = (Steps::new(schedule), Pace::new(budget.held_bytes));
+    let (steps, mut pace) = (Steps::new(schedule), RoundSizer::new(budget.held_bytes));
     taps.iter_mut().for_each(|tap| tap.inlet.queue().steps = Some(steps.clone()));
     let written = Mutex::new(Written::default());
     let mut round = Round::default();
@@ -105,7 +105,7 @@ pub fn run<W: Output + Send>(
                 *gap = gap.start.max(start)..gap.end.min(round.horizon);
                 !gap.is_empty()
             });
-            return Ok(Outcome {
+            return Ok(AnalysisResult {
                 faults: taps.iter_mut().flat_map(|tap| tap.inlet.faults.drain(..)).collect(),
                 taps: taps.iter().map(|tap| (tap.name.clone(), tap.inlet.counters().clone())).collect(),
                 counters,

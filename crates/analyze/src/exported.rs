@@ -8,7 +8,7 @@ use crosstap_record::{Booking, LinkBooking, Output, RecordBatch};
 use crate::block::SHARDS;
 use crate::budget::Budget;
 use crate::engine;
-use crate::{Analysis, Destination, Outcome};
+use crate::{Analysis, AnalysisResult, RunSink};
 
 /// A writer with less room than this would write very small files.
 const MIN_WRITER_BYTES: usize = 4 << 20;
@@ -25,9 +25,9 @@ const CHECK_ROWS: usize = 256;
 pub fn run(
     analysis: Analysis,
     budget: &Budget,
-    mut destination: Destination,
+    mut destination: RunSink,
     labels: Labels,
-) -> anyhow::Result<Outcome> {
+) -> anyhow::Result<AnalysisResult> {
     destination.begin()?;
     let labels = Arc::new(labels);
     // More writers than threads let a thread that was busy reading still take its share.
@@ -68,7 +68,7 @@ struct SinkWriter<'a> {
     unchecked_rows: usize,
     files: u64,
     limit_bytes: usize,
-    destination: &'a Destination,
+    destination: &'a RunSink,
     outcome: anyhow::Result<()>,
 }
 

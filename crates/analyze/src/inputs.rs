@@ -1,10 +1,10 @@
 //! From the user's files to taps.
 
-use crosstap_inputs::{CapturedTap, Early, EarlyReader, Event, Grouped, Inputs, Reader};
+use crosstap_inputs::{CaptureEvent, CapturedTap, Grouped, Inputs, PrescanReader, Prescanned, TapReader};
 use crosstap_slice::Feed;
 use crosstap_timing::CaptureTime;
 
-use crate::queue::{Queue, Quota};
+use crate::queue::{Queue, ReadQuota};
 use crate::steps::Steps;
 use crate::{Inlet, Rules, Tap, spools};
 
@@ -13,21 +13,27 @@ const READER_BYTES: usize = 120 << 10;
 
 /// An [`Analysis`](crate::Analysis) of these taps must keep to `rules`, since small ones have been read by them.
 pub fn open_taps(grouped: Grouped, rules: Rules) -> anyhow::Result<Vec<Tap>> {
-    let (Inputs { captured, spooled }, early) = grouped.align_reading(&IntoBlocks(Steps::new(rules.into())));
+    let (Inputs { captured, spooled }, prescanned) =
+        grouped.align_reading(&IntoBlocks(Steps::new(rules.into())));
     let spooled = spooled.into_iter().map(|(name, paths)| spools::open(name, paths.into_iter()));
-    captured.into_iter().zip(early).map(|(tap, early)| Ok(open_captured(tap, early))).chain(spooled).collect()
+    captured
+        .into_iter()
+        .zip(prescanned)
+        .map(|(tap, prescanned)| Ok(open_captured(tap, prescanned)))
+        .chain(spooled)
+        .collect()
 }
 
 struct IntoBlocks(Steps);
 
-impl EarlyReader for IntoBlocks {
+impl PrescanReader for IntoBlocks {
     type Cutter = Queue;
     type Output = Inlet;
 
     fn start(&self, tap: &CapturedTap) -> Option<Feed<Queue>> {
         let mut queue = Queue::new();
         queue.steps = Some(self.0.clone());
-        queue.set_quota(Quota::ALL);
+        queue.set_quota(ReadQuota::ALL);
         let mut feed = Feed::with(queue);
         feed.set_tunnel_depth(tap.tunnel_depth);
         Some(feed)
@@ -40,31 +46,31 @@ impl EarlyReader for IntoBlocks {
     }
 }
 
-fn open_captured(captured: CapturedTap, early: Early<Inlet>) -> Tap {
+fn open_captured(captured: CapturedTap, prescanned: Prescanned<Inlet>) -> Tap {
     let (clock_correction, span, depth) = (captured.clock_offset, captured.span(), captured.tunnel_depth);
-    let (mut inlet, end) = early.unzip();
+    let (mut inlet, end) = prescanned.unzip();
     let block_bytes = inlet.as_mut().map_or(0, |inlet| inlet.queue().held_bytes());
     let (name, buffer_bytes) = (captured.name.clone(), READER_BYTES.max(block_bytes) + captured.held_bytes());
     let mut reader = match end {
-        Some(end) => Reader::new(captured).after(end),
-        None => Reader::new(captured),
+        Some(end) => TapReader::new(captured).after(end),
+        None => TapReader::new(captured),
     };
     let mut tap = Tap::new(name, move |inlet| {
         reader.read(
             #[inline(always)]
             |event| {
                 match event {
-                    Event::Burst(burst) => {
+                    CaptureEvent::Burst(burst) => {
                         let (frames, before) = inlet.room();
                         inlet.frames(burst.at_most(frames).before(before));
                     }
-                    Event::Frame(frame, restamped) => inlet.frame(frame, restamped),
-                    Event::Gap(gap) => {
+                    CaptureEvent::Frame(frame, restamped) => inlet.frame(frame, restamped),
+                    CaptureEvent::Gap(gap) => {
                         inlet.feed.flush();
                         inlet.gaps().push(gap);
                     }
-                    Event::Fault(fault) => inlet.faults.push(fault),
-                    Event::End(end) => {
+                    CaptureEvent::Fault(fault) => inlet.faults.push(fault),
+                    CaptureEvent::End(end) => {
                         inlet.covers_until = end.covers_until;
                         inlet.gaps().extend(end.missing_from.map(|from| from..CaptureTime::MAX));
                     }

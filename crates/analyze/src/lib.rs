@@ -10,7 +10,7 @@ mod engine;
 mod exported;
 mod inputs;
 mod ordered;
-mod part;
+mod portion;
 mod queue;
 mod round;
 mod shard;
@@ -29,7 +29,7 @@ use crosstap_packet::TapId;
 use crosstap_record::Record;
 use crosstap_slice::ParseCounters;
 use crosstap_timing::{CaptureTime, SignedMicros};
-pub use destination::Destination;
+pub use destination::RunSink;
 
 use crate::budget::Budget;
 pub use crate::inputs::open_taps;
@@ -53,7 +53,7 @@ pub struct Progress {
 }
 
 #[derive(Debug)]
-pub struct Outcome {
+pub struct AnalysisResult {
     /// Each tap's name and counters, by tap number.
     pub taps: Vec<(String, ParseCounters)>,
     /// The counters of all taps together.
@@ -129,23 +129,23 @@ impl Analysis {
     pub fn for_each(
         self,
         mut consume: impl FnMut(&Record) -> anyhow::Result<()> + Send,
-    ) -> anyhow::Result<Outcome> {
+    ) -> anyhow::Result<AnalysisResult> {
         let budget = Budget::divide(self.settings, &self.taps)?;
         ordered::run(self, &budget, &mut consume)
     }
 
     /// Writes records and summaries to a directory or S3 address that holds none yet.
     /// It blocks, so it must not be called on an async runtime's thread.
-    pub fn export(self, address: &str, labels: Labels) -> anyhow::Result<Outcome> {
-        self.export_to(|| Destination::claim(address), labels)
+    pub fn export(self, address: &str, labels: Labels) -> anyhow::Result<AnalysisResult> {
+        self.export_to(|| RunSink::claim(address), labels)
     }
 
     /// As [`export`](Self::export). It asks for the `destination` only once the settings have proved sound.
     pub fn export_to(
         self,
-        destination: impl FnOnce() -> anyhow::Result<Destination>,
+        destination: impl FnOnce() -> anyhow::Result<RunSink>,
         labels: Labels,
-    ) -> anyhow::Result<Outcome> {
+    ) -> anyhow::Result<AnalysisResult> {
         let budget = Budget::divide(self.settings, &self.taps)?;
         exported::run(self, &budget, destination()?, labels)
     }

@@ -7,7 +7,7 @@ use crosstap_record::{Output, Record, RecordBatch};
 use crate::block::SHARDS;
 use crate::budget::Budget;
 use crate::engine;
-use crate::{Analysis, Outcome};
+use crate::{Analysis, AnalysisResult};
 
 /// The most records that are sorted together.
 const MAX_PAGE_RECORDS: usize = 1 << 16;
@@ -16,7 +16,7 @@ pub fn run(
     analysis: Analysis,
     budget: &Budget,
     consume: &mut (dyn FnMut(&Record) -> anyhow::Result<()> + Send),
-) -> anyhow::Result<Outcome> {
+) -> anyhow::Result<AnalysisResult> {
     let room = budget.output_bytes / size_of::<Record>();
     let page_records = (room / 2).clamp(1, MAX_PAGE_RECORDS);
     let pager = Pager { turn: 0, page: Vec::new(), page_records, consume, error: None, failed: false };

@@ -10,8 +10,8 @@ use crosstap_packet::Packet;
 use crosstap_slice::{ClosedStep, Cutter, Grid, OpenStep, SkippedTunnels, StepSize, WINDOW};
 use crosstap_timing::{CaptureTime, MICROSECOND, SECOND};
 
-use crate::block::{Block, sharding};
-use crate::part::{Items, Part};
+use crate::block::{TapBlock, sharding};
+use crate::portion::{Items, Portion};
 use crate::steps::Steps;
 
 pub const WINDOWS: Grid = Grid::new(WINDOW);
@@ -25,7 +25,7 @@ const UNSORTED_BYTES: usize = 2 << 20;
 
 /// How far a tap is to read.
 #[derive(Clone, Copy, Default)]
-pub struct Quota {
+pub struct ReadQuota {
     /// A line between two windows.
     pub until: CaptureTime,
     /// It stops at an earlier line if it holds this much...
@@ -34,13 +34,13 @@ pub struct Quota {
     pub most_bytes: usize,
 }
 
-impl Quota {
-    pub const ALL: Quota =
-        Quota { until: CaptureTime::MAX, enough_bytes: usize::MAX, most_bytes: usize::MAX };
+impl ReadQuota {
+    pub const ALL: ReadQuota =
+        ReadQuota { until: CaptureTime::MAX, enough_bytes: usize::MAX, most_bytes: usize::MAX };
 }
 
 pub struct Queue {
-    blocks: VecDeque<Part>,
+    blocks: VecDeque<Portion>,
     block_bytes: usize,
     open: OpenStep,
     /// Unsorted steps that rounds may still be using.
@@ -56,7 +56,7 @@ pub struct Queue {
     step: Range<CaptureTime>,
     /// Set before the first packet.
     pub steps: Option<Steps>,
-    quota: Quota,
+    quota: ReadQuota,
     pub is_full: bool,
     pub has_shown_gap: bool,
     pub gaps: Vec<Range<CaptureTime>>,
@@ -77,7 +77,7 @@ impl Queue {
             watermark: CaptureTime::ZERO,
             step: CaptureTime::ZERO..CaptureTime::ZERO,
             steps: None,
-            quota: Quota::default(),
+            quota: ReadQuota::default(),
             is_full: true,
             has_shown_gap: false,
             gaps: Vec::new(),
@@ -85,7 +85,7 @@ impl Queue {
         }
     }
 
-    pub fn set_quota(&mut self, quota: Quota) {
+    pub fn set_quota(&mut self, quota: ReadQuota) {
         let free = self.lent.extract_if(.., |step| Arc::strong_count(step) == 1).filter_map(Arc::into_inner);
         free.max_by_key(ClosedStep::items).into_iter().for_each(|step| self.open.reuse(step));
         self.quota = quota;
@@ -130,21 +130,21 @@ impl Queue {
 
     pub fn seal(&mut self) {
         let Some(first) = self.first.take() else { return };
-        let sorted = |block: Block| (block.bytes(), Items::Sorted(Arc::new(block)));
+        let sorted = |block: TapBlock| (block.bytes(), Items::Sorted(Arc::new(block)));
         let (bytes, items) = if let Some(last) = self.items.last() {
             (self.watermark, self.items_window_end) = (last.segment.time, CaptureTime::ZERO);
-            sorted(Block::of_items(std::mem::take(&mut self.items)))
+            sorted(TapBlock::of_items(std::mem::take(&mut self.items)))
         } else {
             self.watermark = self.open.end() - MICROSECOND;
             match self.open.size().bytes() {
-                bytes if bytes < UNSORTED_BYTES => sorted(Block::of_step(&mut self.open)),
+                bytes if bytes < UNSORTED_BYTES => sorted(TapBlock::of_step(&mut self.open)),
                 bytes => (bytes, Items::Unsorted(self.lent.push_mut(Arc::new(self.open.detach())).clone())),
             }
         };
         if self.quota.most_bytes < ROOMY_BYTES {
             self.open.shrink();
         }
-        self.blocks.push_back(Part::whole(items, bytes, first..self.watermark + MICROSECOND));
+        self.blocks.push_back(Portion::whole(items, bytes, first..self.watermark + MICROSECOND));
         self.block_bytes += bytes;
     }
 
@@ -156,12 +156,12 @@ impl Queue {
     }
 
     /// Removes the items that are stamped before `end`.
-    pub fn take_before(&mut self, end: CaptureTime) -> Vec<Part> {
-        let whole = self.blocks.partition_point(|part| part.span.end <= end);
+    pub fn take_before(&mut self, end: CaptureTime) -> Vec<Portion> {
+        let whole = self.blocks.partition_point(|portion| portion.span.end <= end);
         let mut taken = Vec::from_iter(self.blocks.drain(..whole));
-        self.block_bytes -= taken.iter().map(|part| part.bytes).sum::<usize>();
-        let straddling = self.blocks.front_mut().filter(|part| part.span.start < end);
-        taken.extend(straddling.map(|part| part.split_before(end)));
+        self.block_bytes -= taken.iter().map(|portion| portion.bytes).sum::<usize>();
+        let straddling = self.blocks.front_mut().filter(|portion| portion.span.start < end);
+        taken.extend(straddling.map(|portion| portion.split_before(end)));
         taken
     }
 }

@@ -8,8 +8,8 @@ use crosstap_slice::WINDOW;
 use crosstap_timing::{CaptureTime, MICROSECOND};
 
 use crate::Tap;
-use crate::part::Part;
-use crate::queue::{Quota, WINDOWS};
+use crate::portion::Portion;
+use crate::queue::{ReadQuota, WINDOWS};
 use crate::steps::Steps;
 
 /// Every tap may hold this much, however slow it has been.
@@ -38,7 +38,7 @@ pub struct Round {
 pub struct RoundStep {
     pub span: Range<CaptureTime>,
     /// In (tap, position) order.
-    pub parts: Vec<(TapId, Part)>,
+    pub portions: Vec<(TapId, Portion)>,
 }
 
 impl Round {
@@ -53,49 +53,50 @@ impl Round {
         let (horizon, last_id) = slowest.unwrap_or((end, TapId::MAX));
         let spans = (0..).zip(taps.iter().map(Tap::span)).collect();
         let mut round = Round { horizon, is_last: slowest.is_none(), spans, ..Round::default() };
-        let mut parts = Vec::new();
+        let mut portions = Vec::new();
         for (id, tap) in (0..).zip(taps) {
             // The horizon's own microsecond is split between rounds, since it may hold any number of packets.
             let taken =
                 tap.inlet.queue().take_before(horizon.saturating_add(u64::from(id <= last_id) * MICROSECOND));
-            parts.extend(taken.into_iter().map(|part| (steps.at(part.span.start).start, id, part)));
+            portions
+                .extend(taken.into_iter().map(|portion| (steps.at(portion.span.start).start, id, portion)));
             round.tunnels.extend(tap.inlet.queue().skipped_tunnels.take_before(CaptureTime::MAX));
             round.gaps.extend(tap.inlet.gaps().drain(..).map(|gap| (id, gap)));
         }
-        parts.sort_by_key(|&(step, ..)| step);
+        portions.sort_by_key(|&(step, ..)| step);
         let mut latest = None;
-        for (step, id, part) in parts {
+        for (step, id, portion) in portions {
             if latest.replace(step) != Some(step) {
-                round.steps.push(RoundStep { span: part.span.clone(), parts: Vec::new() });
+                round.steps.push(RoundStep { span: portion.span.clone(), portions: Vec::new() });
             }
-            let RoundStep { span, parts } = round.steps.last_mut().expect("just pushed");
-            *span = span.start.min(part.span.start)..span.end.max(part.span.end);
-            parts.push((id, part));
+            let RoundStep { span, portions } = round.steps.last_mut().expect("just pushed");
+            *span = span.start.min(portion.span.start)..span.end.max(portion.span.end);
+            portions.push((id, portion));
         }
         round
     }
 }
 
 /// Has all taps read up to the same time, and chooses it so that rounds have a good size.
-pub struct Pace {
+pub struct RoundSizer {
     held_bytes: usize,
     /// Where the latest round was to begin, and how many windows it was to have.
     from: CaptureTime,
     windows: u64,
 }
 
-impl Pace {
+impl RoundSizer {
     /// All taps together may hold `held_bytes`.
-    pub fn new(held_bytes: usize) -> Pace {
-        Pace { held_bytes, from: CaptureTime::ZERO, windows: 0 }
+    pub fn new(held_bytes: usize) -> RoundSizer {
+        RoundSizer { held_bytes, from: CaptureTime::ZERO, windows: 0 }
     }
 
     /// What each tap is to read for the round after this one. Half of the memory is shared equally, and the rest
     /// goes to the taps in proportion to their part of this round.
-    pub fn quotas(&mut self, round: &Round, connections: u64, taps: &mut [Tap]) -> Vec<Quota> {
+    pub fn quotas(&mut self, round: &Round, connections: u64, taps: &mut [Tap]) -> Vec<ReadQuota> {
         let mut used = vec![0; taps.len()];
-        for (id, part) in round.steps.iter().flat_map(|step| &step.parts) {
-            used[usize::from(*id)] += part.bytes;
+        for (id, portion) in round.steps.iter().flat_map(|step| &step.portions) {
+            used[usize::from(*id)] += portion.bytes;
         }
         let all_used = used.iter().sum::<usize>().max(1);
         let wanted_bytes = (connections as usize * ROUND_BYTES_PER_CONNECTION)
@@ -108,7 +109,7 @@ impl Pace {
         let free = (self.held_bytes / 2).saturating_sub(held.iter().map(|held| held - equal).sum());
         let quota = |(used, held): (usize, usize)| {
             let most_bytes = held + (free as u128 * used as u128 / all_used as u128) as usize;
-            Quota { until, enough_bytes: (most_bytes / 2).min(8 * wanted_bytes), most_bytes }
+            ReadQuota { until, enough_bytes: (most_bytes / 2).min(8 * wanted_bytes), most_bytes }
         };
         used.into_iter().zip(held).map(quota).collect()
     }

@@ -2,14 +2,14 @@
 
 use crosstap_conntrack::{Keys, Output, RunScratch, Schedule, Stats, Tracker};
 
-use crate::part::Sorting;
+use crate::portion::SortRoom;
 use crate::round::Round;
 
 /// A thread's working memory.
 #[derive(Default)]
 pub struct Scratch {
     runs: RunScratch,
-    rooms: Vec<Sorting>,
+    rooms: Vec<SortRoom>,
 }
 
 pub struct Shard {
@@ -36,13 +36,15 @@ impl Shard {
         round.tunnels.iter().for_each(|span| self.tracker.declare_skipped_tunnels(span.clone()));
         for step in &round.steps {
             scratch.rooms.resize_with(
-                step.parts.iter().filter(|(_, part)| part.is_unsorted()).count(),
-                Sorting::default,
+                step.portions.iter().filter(|(_, portion)| portion.is_unsorted()).count(),
+                SortRoom::default,
             );
             let (mut runs, mut rooms) = (Vec::new(), scratch.rooms.iter_mut());
-            step.parts.iter().for_each(|(tap, part)| part.add_runs(*tap, self.index, &mut rooms, &mut runs));
+            step.portions
+                .iter()
+                .for_each(|(tap, portion)| portion.add_runs(*tap, self.index, &mut rooms, &mut runs));
             if !runs.is_empty() {
-                let keys = if step.parts.len() == 1 { Keys::Distinct } else { Keys::Repeated };
+                let keys = if step.portions.len() == 1 { Keys::Distinct } else { Keys::Repeated };
                 self.tracker.analyse_runs(&mut scratch.runs, step.span.clone(), &runs, keys, out);
             }
             scratch.rooms.iter_mut().for_each(|room| room.runs.end_step());

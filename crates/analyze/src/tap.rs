@@ -6,7 +6,7 @@ use crosstap_packet::{Frame, Marks, Packet};
 use crosstap_slice::{CaptureSpan, Feed, ParseCounters};
 use crosstap_timing::{CaptureTime, MICROSECOND, SignedMicros};
 
-use crate::queue::{Queue, Quota};
+use crate::queue::{Queue, ReadQuota};
 
 type Source = Box<dyn FnMut(&mut Inlet) -> bool + Send>;
 
@@ -44,7 +44,7 @@ impl Tap {
     /// Goes on from an inlet that has had all frames, so that the source has only its end to give.
     pub(crate) fn take_over(&mut self, inlet: Inlet) {
         self.inlet = inlet;
-        self.read(Quota::ALL);
+        self.read(ReadQuota::ALL);
     }
 
     /// Every item before this time is in a block. `None` once the source has ended.
@@ -52,7 +52,7 @@ impl Tap {
         self.source.as_ref().map(|_| self.inlet.feed.batcher.watermark)
     }
 
-    pub(crate) fn read(&mut self, quota: Quota) {
+    pub(crate) fn read(&mut self, quota: ReadQuota) {
         self.inlet.queue().set_quota(quota);
         self.inlet.check_at_packets = self.inlet.counters().packets + 1;
         while let Some(source) = &mut self.source

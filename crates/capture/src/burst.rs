@@ -3,20 +3,20 @@
 use crosstap_packet::Frame;
 use crosstap_timing::{CaptureTime, Micros, SignedMicros};
 
-use crate::records::{Buffered, Record};
-use crate::timeline::Passage;
+use crate::records::{Buffered, PacketRecord};
+use crate::timeline::FastPass;
 
 /// It ends before the first frame that is not ordinary. What it has not given out stays in the capture.
 pub struct Burst<'a> {
     records: Buffered<'a>,
-    passage: Passage<'a>,
+    passage: FastPass<'a>,
     /// Taken off the times that it gives out.
     offset: SignedMicros,
 }
 
 impl<'a> Burst<'a> {
     #[inline(always)]
-    pub(crate) fn new(records: Buffered<'a>, passage: Passage<'a>) -> Burst<'a> {
+    pub(crate) fn new(records: Buffered<'a>, passage: FastPass<'a>) -> Burst<'a> {
         Burst { records, passage, offset: SignedMicros::ZERO }
     }
 
@@ -53,7 +53,7 @@ impl<'a> Iterator for Burst<'a> {
     fn next(&mut self) -> Option<Frame<'a>> {
         let record = self.records.front()?;
         let time = self.passage.pass(record.time?)?.wrapping_add_signed(-self.offset);
-        let Record { link_type, wire_len, .. } = record;
+        let PacketRecord { link_type, wire_len, .. } = record;
         Some(Frame { time, link_type, wire_len, data: self.records.take(&record) })
     }
 }

@@ -7,8 +7,8 @@ use crosstap_packet::{DepthFinder, Parser, TcpDepths};
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
 use crate::bookmarks::Bookmarks;
-use crate::order::{Order, OrderFinder};
-use crate::records::{Record, Records, Stated, When};
+use crate::order::{OrderFinder, StampOrder};
+use crate::records::{PacketRecord, Records, Stated, When};
 use crate::timeline::JUMP;
 use crate::{Fault, Interfaces};
 
@@ -18,11 +18,11 @@ const ABSURD: Micros = JUMP.times(86_400);
 #[derive(Clone, Debug, Default)]
 pub struct Contents {
     /// Each described interface's label, and the order of its frames.
-    pub interfaces: Vec<(String, Order)>,
+    pub interfaces: Vec<(String, StampOrder)>,
     /// How deep in tunnels each of those interfaces has its TCP.
     pub depths: Vec<TcpDepths>,
     /// Of all frames together.
-    pub order: Order,
+    pub order: StampOrder,
     pub dropped: Vec<Dropped>,
     /// By interface: when its capture began and ended, if its statistics say so and can be believed.
     stated: Vec<[Option<CaptureTime>; 2]>,
@@ -67,7 +67,7 @@ struct Seen {
 impl Seen {
     /// Takes the `first` record, and the buffered ones after it until one is of another interface.
     #[inline(never)]
-    fn add_own(&mut self, first: &Record, records: &mut Records, parser: &mut Parser) {
+    fn add_own(&mut self, first: &PacketRecord, records: &mut Records, parser: &mut Parser) {
         self.add(first, records.take(first), parser);
         let mut buffered = records.all_buffered();
         while let Some(record) = buffered.front()
@@ -78,7 +78,7 @@ impl Seen {
     }
 
     #[inline(always)]
-    fn add(&mut self, record: &Record, data: &[u8], parser: &mut Parser) {
+    fn add(&mut self, record: &PacketRecord, data: &[u8], parser: &mut Parser) {
         self.depth.add(parser, record.frame(data));
         self.order.add(record.frame(data));
         self.long_fractions += u64::from(record.has_long_fraction);
@@ -90,7 +90,7 @@ impl Seen {
     }
 
     /// Notes the drops that its next `record` reports. Those within a second of the last join them.
-    fn add_drops(&mut self, record: &Record, interface: String, all: &mut Vec<Dropped>) {
+    fn add_drops(&mut self, record: &PacketRecord, interface: String, all: &mut Vec<Dropped>) {
         let span = match record.time {
             Some(time) if !self.has_stepped_back && time + JUMP >= self.last => {
                 self.last.min(time)..self.last.max(time) + MICROSECOND
@@ -145,7 +145,7 @@ impl Seen {
 fn add_mixed(
     seen: &mut [Seen],
     all: &mut OrderFinder,
-    first: &Record,
+    first: &PacketRecord,
     records: &mut Records,
     parser: &mut Parser,
 ) {
@@ -207,7 +207,7 @@ impl Contents {
             }
         }
         let all = all.as_ref().or(first_interface.map(|first| &seen[first as usize].order));
-        contents.order = all.map_or_else(Order::default, |all| all.order);
+        contents.order = all.map_or_else(StampOrder::default, |all| all.order);
         let long_fractions: u64 = seen.iter().map(|seen| seen.long_fractions).sum();
         contents.stated = (0..)
             .zip(&seen)
@@ -250,9 +250,9 @@ impl Contents {
     }
 
     /// The order of some interfaces' frames.
-    pub fn order_of(&self, interfaces: &Interfaces) -> Order {
+    pub fn order_of(&self, interfaces: &Interfaces) -> StampOrder {
         match self.in_use(interfaces)[..] {
-            [] => Order::default(),
+            [] => StampOrder::default(),
             [only] => self.interfaces[only].1,
             _ => self.order,
         }

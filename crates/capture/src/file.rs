@@ -8,9 +8,9 @@ use crosstap_packet::Frame;
 use crosstap_timing::{CaptureTime, Micros};
 
 use crate::overlap::Overlap;
-use crate::records::{Record, Records};
+use crate::records::{PacketRecord, Records};
 use crate::sorter::{Seam, Sorting};
-use crate::timeline::{Patience, Repair, Timeline};
+use crate::timeline::{Patience, Repair, StampTimeline};
 use crate::{Burst, CaptureError, Fault, Listener};
 
 /// The file name that means standard input.
@@ -21,7 +21,7 @@ pub const STDIN: &str = "-";
 pub struct CaptureFile {
     name: String,
     records: Records,
-    timeline: Timeline,
+    timeline: StampTimeline,
     overlap: Overlap,
     input_ended: bool,
     /// Why the input ended, kept until the frames before it are out.
@@ -47,7 +47,7 @@ pub struct Origin {
 
 impl Origin {
     #[inline(always)]
-    fn of(record: &Record) -> Origin {
+    fn of(record: &PacketRecord) -> Origin {
         Origin { interface: record.interface, stamp: record.time }
     }
 }
@@ -117,7 +117,7 @@ impl CaptureFile {
             Ok(records) => Ok(CaptureFile {
                 name,
                 records,
-                timeline: Timeline::new(patience),
+                timeline: StampTimeline::new(patience),
                 overlap: Overlap::default(),
                 input_ended: false,
                 fault: None,
@@ -199,7 +199,7 @@ impl CaptureFile {
             && self.seam == Seam::None
             && let Some(time) = self.timeline.pass(record.time)
         {
-            let Record { link_type, wire_len, .. } = record;
+            let PacketRecord { link_type, wire_len, .. } = record;
             let frame = Frame { time, link_type, wire_len, data: self.records.take(&record) };
             return Ok(Some((frame, self.timeline.repair(), Origin::of(&record))));
         }

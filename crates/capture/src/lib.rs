@@ -24,7 +24,7 @@ pub use file::{CaptureFile, Interfaces, Origin, STDIN};
 pub use input::{Compression, decompressed};
 #[cfg(target_os = "linux")]
 pub use live::{ArrivalStamps, Interface, InterfaceOptions, Round};
-pub use order::Order;
+pub use order::StampOrder;
 pub use overlap::MAX_OVERLAP;
 pub use records::{Listener, Notice};
 pub use silences::{PAUSE, STEADY};

@@ -18,7 +18,7 @@ const FRAMES_PER_TURN: u64 = 1000;
 const MAX_SAMPLES: usize = 64;
 
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Order {
+pub struct StampOrder {
     pub frames: u64,
     /// The highest timestamp.
     pub last: CaptureTime,
@@ -32,7 +32,7 @@ pub struct Order {
     lacks_stamps: bool,
 }
 
-impl Order {
+impl StampOrder {
     /// Whether every frame has a timestamp, and none is before an earlier frame's. Then no time needs a repair.
     pub fn is_perfect(&self) -> bool {
         self.late_bytes == 0 && !self.lacks_stamps
@@ -46,7 +46,7 @@ impl Order {
 
 #[derive(Clone, Default)]
 pub(crate) struct OrderFinder {
-    pub order: Order,
+    pub order: StampOrder,
     previous: CaptureTime,
     /// What a sorter would hold of all frames so far.
     bytes: usize,

@@ -5,7 +5,7 @@ use std::hash::{DefaultHasher, Hash, Hasher};
 
 use crosstap_timing::{CaptureTime, Micros, SECOND};
 
-use crate::records::Record;
+use crate::records::PacketRecord;
 
 /// A file may begin this long before its predecessor ends, as when a capture from several queues is
 /// rotated. Any more, and the two are not one tap's consecutive files.
@@ -33,7 +33,7 @@ impl Overlap {
     }
 
     /// Notes a frame, and says whether the previous file held it too.
-    pub fn repeats(&mut self, record: &Record, bytes: &[u8]) -> bool {
+    pub fn repeats(&mut self, record: &PacketRecord, bytes: &[u8]) -> bool {
         let Some(time) = record.time.filter(|&time| time > CaptureTime::ZERO) else {
             return false;
         };

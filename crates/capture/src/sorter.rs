@@ -23,7 +23,7 @@ pub struct Sorting {
 impl Sorting {
     pub(crate) const UNPREPARED: Sorting = Sorting { max_bytes: MAX_HELD_BYTES, holds_always: false };
 
-    /// See [`Order::late_bytes`](crate::Order::late_bytes).
+    /// See [`StampOrder::late_bytes`](crate::StampOrder::late_bytes).
     pub fn of(late_bytes: usize) -> Sorting {
         match late_bytes {
             0 => Sorting { max_bytes: IN_ORDER_BYTES, holds_always: false },
@@ -84,13 +84,13 @@ impl Held {
 
 /// Most frames come in order and only pass through a queue. The late ones pay for a heap.
 #[derive(Default)]
-pub(crate) struct Sorter {
+pub(crate) struct FrameSorter {
     in_order: VecDeque<Held>,
     late: BinaryHeap<Reverse<Held>>,
     bytes: usize,
 }
 
-impl Sorter {
+impl FrameSorter {
     pub fn push(&mut self, frame: Held) {
         self.bytes += frame.bytes();
         if self.in_order.back().is_some_and(|last| last.time > frame.time) {

@@ -5,7 +5,7 @@ use std::io::{self, Read};
 use crosstap_timing::CaptureTime;
 
 use crate::Fault;
-use crate::records::{Record, Records, pcapng};
+use crate::records::{PacketRecord, Records, pcapng};
 
 /// Gives `each` an interface's number, as in [`Contents`](crate::Contents), and the next bytes of its stream. A stream
 /// has its frames with their drop counts, and a section for each of the capture's, but no statistics. Returns what
@@ -44,7 +44,7 @@ fn write_section(out: &mut Vec<u8>, label: &str, link_type: u16) -> io::Result<(
     Ok(())
 }
 
-fn write_packet(out: &mut Vec<u8>, record: &Record, data: &[u8]) {
+fn write_packet(out: &mut Vec<u8>, record: &PacketRecord, data: &[u8]) {
     // A time that is out of range reads as none.
     let time_us = record.time.unwrap_or(CaptureTime::MAX).as_micros();
     let header = [0, (time_us >> 32) as u32, time_us as u32, data.len() as u32, record.wire_len];

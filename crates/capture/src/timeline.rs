@@ -10,9 +10,9 @@ use crosstap_packet::Frame;
 use crosstap_timing::{CaptureTime, HOUR, Micros, SECOND};
 
 use crate::clock_step::is_in_true_order;
-use crate::records::{MAX_TIME, Record};
+use crate::records::{MAX_TIME, PacketRecord};
 use crate::silences::Silences;
-use crate::sorter::{Held, Seam, Sorter, Sorting};
+use crate::sorter::{FrameSorter, Held, Seam, Sorting};
 
 /// Frames up to this far out of order are sorted. A longer step, either way, is a jump.
 pub(crate) const JUMP: Micros = SECOND;
@@ -63,7 +63,7 @@ pub struct Repair {
     pub shift: Micros,
 }
 
-pub(crate) struct Timeline {
+pub(crate) struct StampTimeline {
     patience: Patience,
     pub sorting: Sorting,
     first_stamp: Option<CaptureTime>,
@@ -98,12 +98,12 @@ pub(crate) struct Timeline {
     calm_needed: u32,
     position: u64,
     unjudged: VecDeque<Held>,
-    sorter: Sorter,
+    sorter: FrameSorter,
     released: Held,
 }
 
-/// Passes frames for a [`Timeline`], and tells it the last one's time when it is dropped.
-pub(crate) struct Passage<'a> {
+/// Passes frames for a [`StampTimeline`], and tells it the last one's time when it is dropped.
+pub(crate) struct FastPass<'a> {
     last: CaptureTime,
     shift: Micros,
     /// It takes no frame after a longer silence, and none from this time on.
@@ -112,7 +112,7 @@ pub(crate) struct Passage<'a> {
     given: &'a mut CaptureTime,
 }
 
-impl Passage<'_> {
+impl FastPass<'_> {
     #[inline(always)]
     pub fn pass(&mut self, stamp: CaptureTime) -> Option<CaptureTime> {
         let time = stamp + self.shift;
@@ -123,16 +123,16 @@ impl Passage<'_> {
     }
 }
 
-impl Drop for Passage<'_> {
+impl Drop for FastPass<'_> {
     #[inline(always)]
     fn drop(&mut self) {
         *self.given = self.last;
     }
 }
 
-impl Timeline {
-    pub fn new(patience: Patience) -> Timeline {
-        Timeline {
+impl StampTimeline {
+    pub fn new(patience: Patience) -> StampTimeline {
+        StampTimeline {
             patience,
             sorting: Sorting::UNPREPARED,
             first_stamp: None,
@@ -155,7 +155,7 @@ impl Timeline {
             calm_needed: CALM_AFTER_JUMP,
             position: 0,
             unjudged: VecDeque::new(),
-            sorter: Sorter::default(),
+            sorter: FrameSorter::default(),
             released: Held::default(),
         }
     }
@@ -180,7 +180,7 @@ impl Timeline {
     }
 
     /// The time of a frame that follows the last one closely, while none is held. Any other frame
-    /// must go through [`Timeline::hold`].
+    /// must go through [`StampTimeline::hold`].
     #[inline(always)]
     pub fn pass(&mut self, stamp: Option<CaptureTime>) -> Option<CaptureTime> {
         let stamp = stamp?;
@@ -194,10 +194,10 @@ impl Timeline {
         Some(time)
     }
 
-    /// For frames that [`Timeline::pass`] would take and that change nothing but the time.
+    /// For frames that [`StampTimeline::pass`] would take and that change nothing but the time.
     #[inline(always)]
-    pub fn passage(&mut self) -> Option<Passage<'_>> {
-        (self.passing && !self.restamped && !self.after_gap).then(|| Passage {
+    pub fn passage(&mut self) -> Option<FastPass<'_>> {
+        (self.passing && !self.restamped && !self.after_gap).then(|| FastPass {
             last: self.given,
             shift: self.shift,
             silence: self.silences.routine,
@@ -215,8 +215,8 @@ impl Timeline {
         self.silences.usual(self.given)
     }
 
-    pub fn hold(&mut self, record: &Record, bytes: &[u8], seam: Seam, after_gap: bool) {
-        let Record { link_type, wire_len, .. } = *record;
+    pub fn hold(&mut self, record: &PacketRecord, bytes: &[u8], seam: Seam, after_gap: bool) {
+        let PacketRecord { link_type, wire_len, .. } = *record;
         // Writers that have no clock leave zeros.
         let stamp = record.time.filter(|&stamp| stamp > CaptureTime::ZERO || self.position == 0);
         if std::mem::take(&mut self.passing) {
@@ -253,7 +253,7 @@ impl Timeline {
         self.unjudged.push_back(frame);
     }
 
-    /// Makes the next frame [`Timeline::released`], unless it has to wait for more input.
+    /// Makes the next frame [`StampTimeline::released`], unless it has to wait for more input.
     pub fn release(&mut self, input_ended: bool) -> bool {
         let draining = input_ended || self.calm_needed == 0;
         while !self.is_due(draining) {

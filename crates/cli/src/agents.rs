@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
-use crosstap_agent::{Fleet, Options, Outcome, Recording, Source, wall_time};
+use crosstap_agent::{Fleet, Options, Recording, Source, TapResult, wall_time};
 use crosstap_config::{Config, DEFAULT_SITE, TapEntry};
 use crosstap_inputs::{CapturedTap, Grouped};
 use crosstap_protocol::tap_buffer::Capacity;
@@ -142,7 +142,7 @@ pub fn watch(
     shows_progress: bool,
     round: Duration,
     mut each_round: impl FnMut(&Fleet) -> anyhow::Result<()>,
-) -> anyhow::Result<Vec<Outcome>> {
+) -> anyhow::Result<Vec<TapResult>> {
     let mut progress = ProgressTimer::start();
     loop {
         each_round(&fleet)?;
@@ -158,14 +158,14 @@ pub fn watch(
 }
 
 /// The taps' failures as one error, with each distinct message once.
-pub fn check(outcomes: &[Outcome]) -> anyhow::Result<()> {
+pub fn check(outcomes: &[TapResult]) -> anyhow::Result<()> {
     struct Failure<'a> {
         message: String,
         first_tap: &'a str,
         other_taps: usize,
     }
     let mut failures: Vec<Failure> = Vec::new();
-    for Outcome { name, failure, .. } in outcomes {
+    for TapResult { name, failure, .. } in outcomes {
         let Some(message) = failure.as_ref().map(|failure| format!("{failure:#}")) else { continue };
         match failures.iter_mut().find(|known| known.message == message) {
             Some(known) => known.other_taps += 1,

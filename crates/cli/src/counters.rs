@@ -2,16 +2,16 @@
 
 use std::io::Write;
 
-use crosstap_agent::Outcome;
+use crosstap_agent::TapResult;
 use crosstap_packet::SkipCounts;
 use crosstap_protocol::messages::TapCounters;
 
 /// With more taps than this, only the total of the counters is shown.
 pub const MAX_TAPS_LISTED: usize = 20;
 
-pub fn total(outcomes: &[Outcome]) -> TapCounters {
+pub fn total(outcomes: &[TapResult]) -> TapCounters {
     let none = TapCounters { capture_drops: Some(0), ..TapCounters::default() };
-    outcomes.iter().fold(none, |mut total, Outcome { counters, .. }| {
+    outcomes.iter().fold(none, |mut total, TapResult { counters, .. }| {
         total.read += counters.read;
         total.skipped.merge(&counters.skipped);
         total.counted += counters.counted;
@@ -26,7 +26,7 @@ pub fn total(outcomes: &[Outcome]) -> TapCounters {
 }
 
 /// The taps have done their work by now, so a terminal that is gone is no failure.
-pub fn print(outcomes: &[Outcome]) {
+pub fn print(outcomes: &[TapResult]) {
     let say = |line: String| _ = writeln!(std::io::stdout(), "{line}");
     if outcomes.len() <= MAX_TAPS_LISTED {
         outcomes.iter().for_each(|outcome| say(format!("{}: {}", outcome.name, describe(&outcome.counters))));

@@ -3,7 +3,7 @@
 use std::hash::BuildHasher;
 
 use crosstap_capture::STEADY;
-use crosstap_packet::{Brief, Flags, Flow, Parsed, Side};
+use crosstap_packet::{Flags, Flow, Parsed, SegmentIdentity, Side};
 use crosstap_timing::{CaptureTime, Micros};
 use foldhash::HashMap;
 use foldhash::quality::FixedState;
@@ -16,7 +16,7 @@ const STEADY_CONNECTIONS: u64 = 20;
 
 #[derive(Default)]
 pub struct Flows {
-    pub directions: HashMap<Flow, Direction>,
+    pub directions: HashMap<Flow, FlowTrace>,
     /// SYNs and SYN-ACKs.
     openings: [u64; 2],
     span: Option<(CaptureTime, CaptureTime)>,
@@ -25,28 +25,28 @@ pub struct Flows {
 
 /// Stands for a direction, alike at every tap.
 #[derive(Clone, Copy, Default)]
-pub struct Name {
+pub struct FlowName {
     pub key_hash: u64,
     pub sender: Side,
 }
 
-impl Name {
+impl FlowName {
     #[inline(never)]
-    pub fn of(flow: &Flow) -> Name {
+    pub fn of(flow: &Flow) -> FlowName {
         let (key, sender) = flow.key();
-        Name { key_hash: FixedState::default().hash_one(key.numbers()), sender }
+        FlowName { key_hash: FixedState::default().hash_one(key.numbers()), sender }
     }
 }
 
 /// What the earlier packets of its direction say of a packet.
 #[derive(Clone, Copy)]
 pub struct Known {
-    pub name: Name,
+    pub name: FlowName,
     pub is_stale: bool,
 }
 
-pub struct Direction {
-    name: Name,
+pub struct FlowTrace {
+    name: FlowName,
     /// It has shown a SYN, and payload.
     pub opened: bool,
     pub has_data: bool,
@@ -65,9 +65,9 @@ pub fn ahead(a: u32, b: u32) -> u32 {
     (a.wrapping_sub(b) as i32).max(0) as u32
 }
 
-impl Direction {
+impl FlowTrace {
     #[inline(always)]
-    fn add(&mut self, segment: &Brief) {
+    fn add(&mut self, segment: &SegmentIdentity) {
         let flags = segment.flags();
         self.opened |= flags.any(Flags::SYN);
         if flags.any(Flags::RST) {
@@ -102,28 +102,28 @@ impl Flows {
 
     #[inline(always)]
     fn add_if(&mut self, packet: &Parsed, time: CaptureTime, takes_new: bool) -> Option<Known> {
-        let (flow, brief) = (&packet.flow, &packet.brief());
+        let (flow, identity) = (&packet.flow, &packet.identity());
         let last = std::mem::replace(&mut self.span.get_or_insert((time, time)).1, time);
         self.longest_silence = self.longest_silence.max(time.saturating_since(last));
-        if brief.flags().any(Flags::SYN) {
-            self.openings[usize::from(brief.flags().any(Flags::ACK))] += 1;
+        if identity.flags().any(Flags::SYN) {
+            self.openings[usize::from(identity.flags().any(Flags::ACK))] += 1;
         }
         if let Some(direction) = self.directions.get_mut(flow) {
             let before = (direction.next_seq, direction.acks);
-            direction.add(brief);
+            direction.add(identity);
             let is_stale = before == (direction.next_seq, direction.acks);
             return Some(Known { name: direction.name, is_stale });
         }
         if takes_new {
-            self.open(flow, brief);
+            self.open(flow, identity);
         }
         None
     }
 
     #[inline(never)]
-    fn open(&mut self, flow: &Flow, first: &Brief) {
-        let mut direction = Direction {
-            name: Name::of(flow),
+    fn open(&mut self, flow: &Flow, first: &SegmentIdentity) {
+        let mut direction = FlowTrace {
+            name: FlowName::of(flow),
             opened: false,
             has_data: false,
             lowest_seq: first.seq(),

@@ -9,18 +9,18 @@ use crosstap_timing::{CaptureTime, SignedMicros};
 use rayon::prelude::*;
 
 use crate::arguments::List;
-use crate::input::Input;
+use crate::input::InputFile;
 use crate::names::{self, Numbered};
 use crate::tap::CapturedTap;
 use crate::{clocks, overlaps};
 
-pub type Files = Vec<Arc<Input>>;
+pub type Files = Vec<Arc<InputFile>>;
 
 /// With more interfaces than this, a file is copied apart, instead of being read by each.
 const MAX_READERS: usize = 16;
 
 /// The taps, in name order.
-pub fn group(lists: Vec<List<Arc<Input>>>, tolerance: SignedMicros) -> anyhow::Result<Vec<CapturedTap>> {
+pub fn group(lists: Vec<List<Arc<InputFile>>>, tolerance: SignedMicros) -> anyhow::Result<Vec<CapturedTap>> {
     let grouper = Grouper { tolerance };
     let (mut named, mut listed) = (BTreeMap::<String, Files>::new(), Vec::new());
     let mut found = BTreeMap::<String, Vec<Files>>::new();
@@ -58,7 +58,7 @@ pub fn group(lists: Vec<List<Arc<Input>>>, tolerance: SignedMicros) -> anyhow::R
     }
 }
 
-fn clash(one: &Input, other: &Input, name: &str) -> anyhow::Error {
+fn clash(one: &InputFile, other: &InputFile, name: &str) -> anyhow::Error {
     anyhow::anyhow!(
         "{} and {} would both be tap {name:?}; write NAME=FILE for each, with one name if they are one \
          tap's consecutive files and with two if they are not",
@@ -135,13 +135,13 @@ impl Grouper {
         best
     }
 
-    fn is_sequence(&self, files: &[Arc<Input>]) -> bool {
+    fn is_sequence(&self, files: &[Arc<InputFile>]) -> bool {
         // Files without a frame come last. They do not break what the others show to be a rotation.
         let timed = files.partition_point(|file| file.head.first.is_some());
         let files = if timed > 1 { &files[..timed] } else { files };
-        let follow = |pair: &[Arc<Input>]| self.follows(&pair[0], &pair[1]);
+        let follow = |pair: &[Arc<InputFile>]| self.follows(&pair[0], &pair[1]);
         // Captures of the same time show it at once, so that is tried before any file is read to its end.
-        let overlap = |pair: &[Arc<Input>]| {
+        let overlap = |pair: &[Arc<InputFile>]| {
             pair[1].head.first.is_some_and(|first| first + MAX_OVERLAP < pair[0].head.reached)
         };
         let is_one_run = || names::is_one_run(&Vec::from_iter(files.iter().map(|file| &*file.path)));
@@ -150,7 +150,7 @@ impl Grouper {
     }
 
     /// Whether files that follow each other are several taps' rotations, on clocks that are far apart.
-    fn starts_over(&self, files: &[Arc<Input>]) -> bool {
+    fn starts_over(&self, files: &[Arc<InputFile>]) -> bool {
         /// Each is compared with every other.
         const MAX_STARTS: usize = 6;
         let is_after_silence = |&at: &usize| {
@@ -165,11 +165,11 @@ impl Grouper {
         pairs.any(|(a, b)| clocks::show_the_same_traffic(&files[a], &files[b], self.tolerance))
     }
 
-    fn follows(&self, earlier: &Arc<Input>, later: &Arc<Input>) -> bool {
+    fn follows(&self, earlier: &Arc<InputFile>, later: &Arc<InputFile>) -> bool {
         if earlier.head.first.is_none() || later.head.first.is_none() {
             // Nothing tells an idle tap from an idle part of a rotation, but a counter or a date does.
             let has_long_number =
-                |file: &Input| Numbered::of(&file.path).numbers.iter().any(|n| names::digits(n) >= 4);
+                |file: &InputFile| Numbered::of(&file.path).numbers.iter().any(|n| names::digits(n) >= 4);
             return has_long_number(later)
                 || names::default_name(&earlier.path) == names::default_name(&later.path);
         }
@@ -177,7 +177,7 @@ impl Grouper {
     }
 }
 
-pub fn follows_in_time(earlier: &Input, later: &Input) -> bool {
+pub fn follows_in_time(earlier: &InputFile, later: &InputFile) -> bool {
     earlier.head.first.zip(later.head.first).is_some_and(|(earlier_time, later_time)| {
         // Frames from several queues overlap a little where the file is changed.
         let overlap = MAX_OVERLAP.min(later_time.saturating_since(earlier_time) / 10);
@@ -186,7 +186,7 @@ pub fn follows_in_time(earlier: &Input, later: &Input) -> bool {
 }
 
 /// Keeps the files' order within each group.
-pub fn split_by<Key: Ord>(files: Files, key: impl Fn(&Input) -> Key) -> Vec<Files> {
+pub fn split_by<Key: Ord>(files: Files, key: impl Fn(&InputFile) -> Key) -> Vec<Files> {
     let mut groups = BTreeMap::<Key, Files>::new();
     files.into_iter().for_each(|file| groups.entry(key(&file)).or_default().push(file));
     groups.into_values().collect()
@@ -228,7 +228,7 @@ fn without_copies(files: Files) -> anyhow::Result<Files> {
     Ok(kept)
 }
 
-fn is_start_of(part: &Input, whole: &Input) -> bool {
+fn is_start_of(part: &InputFile, whole: &InputFile) -> bool {
     let open = || CaptureFile::sorting("", whole.bytes().ok()?, Interfaces::All).ok();
     let Some(mut whole) = open() else { return false };
     let mut is_same = true;
@@ -248,7 +248,7 @@ fn by_interface(name: String, files: Files) -> Vec<CapturedTap> {
         return vec![CapturedTap::new(name, files, Interfaces::All)];
     }
     let crowded = files.iter().filter(|file| in_use(file).count() > MAX_READERS);
-    if let Err(error) = crowded.map(Arc::as_ref).try_for_each(Input::take_apart) {
+    if let Err(error) = crowded.map(Arc::as_ref).try_for_each(InputFile::take_apart) {
         let folder = std::env::temp_dir();
         tracing::warn!(
             "the interfaces of {name} cannot be copied apart in {}, so each reads all the others too: {error}",
@@ -263,6 +263,6 @@ fn by_interface(name: String, files: Files) -> Vec<CapturedTap> {
     labels.iter().zip(names::interface_names(&name, &labels)).enumerate().map(tap).collect()
 }
 
-fn in_use(file: &Input) -> impl Iterator<Item = &String> {
+fn in_use(file: &InputFile) -> impl Iterator<Item = &String> {
     file.contents.interfaces.iter().filter(|(_, order)| order.frames > 0).map(|(label, _)| label)
 }

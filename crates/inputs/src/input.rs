@@ -16,8 +16,8 @@ use crosstap_timing::{CaptureTime, SECOND};
 use rayon::prelude::*;
 
 use crate::arguments::List;
-use crate::parts::Parts;
 use crate::pipe::{self, Pipe, is_pipe};
+use crate::temp_copy::TempCopy;
 
 /// How many frames of every file are looked at beforehand.
 pub const HEAD_FRAMES: u64 = 2048;
@@ -27,10 +27,10 @@ pub const SMALL_BYTES: u64 = 6 << 20;
 const USUAL_COMPRESSION: u64 = 5;
 const RECORD_HEADER_BYTES: u64 = 16;
 
-pub struct Input {
+pub struct InputFile {
     pub path: PathBuf,
     /// All that it gave, if it is a pipe.
-    copy: Option<Arc<Parts>>,
+    copy: Option<Arc<TempCopy>>,
     pub size_bytes: u64,
     pub compression: Option<Compression>,
     pub contents: Contents,
@@ -38,7 +38,7 @@ pub struct Input {
     /// The empty files that were left out of its folder. One may be a lost part of its rotation.
     pub empty_neighbours: Arc<[PathBuf]>,
     last: OnceLock<CaptureTime>,
-    parts: OnceLock<Arc<Parts>>,
+    parts: OnceLock<Arc<TempCopy>>,
 }
 
 /// What the first [`HEAD_FRAMES`] show.
@@ -61,10 +61,13 @@ pub struct Head {
 }
 
 /// Looks at every file. Those in a folder that are no captures are left out.
-pub fn survey(lists: Vec<List<PathBuf>>, stop: &Arc<AtomicBool>) -> anyhow::Result<Vec<List<Arc<Input>>>> {
+pub fn survey(
+    lists: Vec<List<PathBuf>>,
+    stop: &Arc<AtomicBool>,
+) -> anyhow::Result<Vec<List<Arc<InputFile>>>> {
     let copies = copy_pipes(lists.iter().flat_map(|list| &list.files), stop)?;
     let surveyed = lists.into_par_iter().map(|List { name, folder, files }| {
-        let files = files.into_par_iter().map(|path| Input::new(copies.get(&path).cloned(), path));
+        let files = files.into_par_iter().map(|path| InputFile::new(copies.get(&path).cloned(), path));
         List { name, folder, files: files.collect() }
     });
     let lists: Vec<List<_>> = surveyed.collect();
@@ -75,7 +78,7 @@ pub fn survey(lists: Vec<List<PathBuf>>, stop: &Arc<AtomicBool>) -> anyhow::Resu
 fn copy_pipes<'a>(
     paths: impl Iterator<Item = &'a PathBuf>,
     stop: &Arc<AtomicBool>,
-) -> anyhow::Result<BTreeMap<PathBuf, Arc<Parts>>> {
+) -> anyhow::Result<BTreeMap<PathBuf, Arc<TempCopy>>> {
     let mut pipes = BTreeSet::new();
     for path in paths {
         let is_pipe = is_pipe(path).with_context(|| path.display().to_string())?;
@@ -92,7 +95,9 @@ fn copy_pipes<'a>(
     })
 }
 
-fn without_foreign(list: List<Result<Input, CaptureError>>) -> Result<List<Arc<Input>>, CaptureError> {
+fn without_foreign(
+    list: List<Result<InputFile, CaptureError>>,
+) -> Result<List<Arc<InputFile>>, CaptureError> {
     let (mut files, mut empty) = (Vec::new(), Vec::new());
     for file in list.files {
         match file {
@@ -109,19 +114,19 @@ fn without_foreign(list: List<Result<Input, CaptureError>>) -> Result<List<Arc<I
     let empty = Arc::from(empty);
     let files = files
         .into_iter()
-        .map(|file| Arc::new(Input { empty_neighbours: Arc::clone(&empty), ..file }))
+        .map(|file| Arc::new(InputFile { empty_neighbours: Arc::clone(&empty), ..file }))
         .collect();
     Ok(List { name: list.name, folder: list.folder, files })
 }
 
-impl Input {
-    pub fn of_pipe(path: &Path, pipe: Pipe) -> anyhow::Result<Input> {
-        Ok(Input::new(Some(Arc::new(pipe.copy()?)), path.into())?)
+impl InputFile {
+    pub fn of_pipe(path: &Path, pipe: Pipe) -> anyhow::Result<InputFile> {
+        Ok(InputFile::new(Some(Arc::new(pipe.copy()?)), path.into())?)
     }
 
-    fn new(copy: Option<Arc<Parts>>, path: PathBuf) -> Result<Input, CaptureError> {
+    fn new(copy: Option<Arc<TempCopy>>, path: PathBuf) -> Result<InputFile, CaptureError> {
         let (contents, head, empty_neighbours, last, parts) = Default::default();
-        let mut input = Input {
+        let mut input = InputFile {
             path,
             copy,
             size_bytes: 0,
@@ -210,7 +215,7 @@ impl Input {
 
     /// Copies it, so that an interface's frames can be read without the others'.
     pub fn take_apart(&self) -> std::io::Result<()> {
-        _ = self.parts.set(Arc::new(Parts::of(self.bytes()?)?));
+        _ = self.parts.set(Arc::new(TempCopy::of(self.bytes()?)?));
         Ok(())
     }
 
@@ -332,7 +337,7 @@ mod tests {
             let file = tempfile::NamedTempFile::new().unwrap();
             std::fs::write(&file, Vec::from_iter(parts.concat().into_iter().flat_map(u32::to_le_bytes)))
                 .unwrap();
-            let input = Input::new(None, file.path().into()).unwrap();
+            let input = InputFile::new(None, file.path().into()).unwrap();
             let frames_from = |from| {
                 let mut capture = input.open_preview_from(from, &Interfaces::All).unwrap();
                 let next = || capture.next_frame().unwrap().map(|frame| (frame.time, frame.data.to_vec()));
@@ -355,7 +360,7 @@ mod tests {
         let words = section.into_iter().chain([1, 20, 1, 0, 20].repeat(40)).chain(packets);
         let file = tempfile::NamedTempFile::new().unwrap();
         std::fs::write(&file, Vec::from_iter(words.flat_map(u32::to_le_bytes))).unwrap();
-        let files = vec![Arc::new(Input::new(None, file.path().into()).unwrap())];
+        let files = vec![Arc::new(InputFile::new(None, file.path().into()).unwrap())];
         let taps =
             grouping::group(vec![List { name: None, folder: Some("m".into()), files }], SignedMicros::ZERO)
                 .unwrap();

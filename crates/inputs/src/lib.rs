@@ -1,11 +1,10 @@
 //! Turns the files that a user names into taps on one clock, for `analyze`, `replay` and `tap` alike.
 //!
 //! [`open`] looks at the start of every file, and groups the files into taps. [`Grouped::align`] compares the taps'
-//! clocks. A [`Reader`] then gives one tap's frames, its gaps, and the end of the time that it covers.
+//! clocks. A [`TapReader`] then gives one tap's frames, its gaps, and the end of the time that it covers.
 
 mod arguments;
 mod clocks;
-mod early;
 mod flows;
 mod grouping;
 mod input;
@@ -13,13 +12,14 @@ mod missing_file;
 mod names;
 mod overlaps;
 mod packets;
-mod parts;
 mod pipe;
+mod prescan;
 mod reader;
 mod sample;
 mod sieve;
 mod tap;
 mod tap_clock;
+mod temp_copy;
 mod text;
 mod tunnels;
 mod unreadable;
@@ -35,10 +35,10 @@ use crosstap_capture::Interfaces;
 use crosstap_timing::{Micros, SignedMicros};
 
 use crate::arguments::List;
-pub use crate::early::{Early, EarlyEnd, EarlyReader};
-use crate::input::Input;
+use crate::input::InputFile;
 pub use crate::pipe::{Pipe, is_pipe};
-pub use crate::reader::{End, Event, Reader};
+pub use crate::prescan::{PrescanEnd, PrescanReader, Prescanned};
+pub use crate::reader::{CaptureEnd, CaptureEvent, TapReader};
 pub use crate::tap::CapturedTap;
 
 #[derive(Clone, Copy)]
@@ -117,7 +117,7 @@ pub fn open_until(
 
 /// Makes tap `name` of one pipe that was opened from `path`. The pipe is read to its end and copied.
 pub fn open_pipe(name: &str, path: &Path, pipe: Pipe) -> anyhow::Result<CapturedTap> {
-    let files = vec![Arc::new(Input::of_pipe(path, pipe)?)];
+    let files = vec![Arc::new(InputFile::of_pipe(path, pipe)?)];
     let mut tap = CapturedTap::new(name.into(), files, Interfaces::All);
     tunnels::choose_depths(std::slice::from_mut(&mut tap))?;
     unreadable::check(&tap)?;
@@ -140,17 +140,21 @@ impl Grouped {
     }
 
     /// Also returns what `reader` has made of each captured tap, if that can stand for its frames.
-    pub fn align_reading<R: EarlyReader>(self, reader: &R) -> (Inputs, Vec<Early<R::Output>>) {
+    pub fn align_reading<R: PrescanReader>(self, reader: &R) -> (Inputs, Vec<Prescanned<R::Output>>) {
         let Grouped { mut inputs, pool, tolerance, memory_bytes } = self;
         let taps = &mut inputs.captured;
-        let early = pool.install(|| {
+        let prescanned = pool.install(|| {
             if taps.len() < 2 {
                 return Vec::from_iter(taps.iter().map(|_| None));
             }
-            let early = clocks::align(taps, tolerance, memory_bytes, reader);
+            let prescanned = clocks::align(taps, tolerance, memory_bytes, reader);
             let is_right = |tap: &CapturedTap| tap.clock_offset == SignedMicros::ZERO && tap.gaps.is_empty();
-            early.into_iter().zip(&*taps).map(|(early, tap)| early.filter(|_| is_right(tap))).collect()
+            prescanned
+                .into_iter()
+                .zip(&*taps)
+                .map(|(prescanned, tap)| prescanned.filter(|_| is_right(tap)))
+                .collect()
         });
-        (inputs, early)
+        (inputs, prescanned)
     }
 }

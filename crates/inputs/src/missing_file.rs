@@ -7,7 +7,7 @@ use crosstap_packet::{Parsed, Parser};
 use crosstap_timing::{CaptureTime, Micros};
 
 use crate::flows::{Flows, ahead};
-use crate::input::{HEAD_FRAMES, Input};
+use crate::input::{HEAD_FRAMES, InputFile};
 use crate::names;
 
 /// A silence is unusual if it is this many times as long as any other, and a sequence number or an acknowledgement leaps if it
@@ -18,7 +18,7 @@ const UNUSUAL: u64 = 4;
 const LENGTH_PARTS: u64 = 8;
 
 /// For each of a tap's files, in time order: whether most last equally long, and one more would fit before it.
-pub fn holes(files: &[Arc<Input>]) -> Vec<bool> {
+pub fn holes(files: &[Arc<InputFile>]) -> Vec<bool> {
     let starts = Vec::from_iter(files.iter().map_while(|file| file.head.first));
     let mut lengths = Vec::from_iter(starts.windows(2).map(|pair| pair[1].saturating_since(pair[0])));
     lengths.sort_unstable();
@@ -42,7 +42,12 @@ pub fn holes(files: &[Arc<Input>]) -> Vec<bool> {
 /// Whether traffic is missing between two consecutive files. It reads `earlier` again.
 ///
 /// If their counters say that `later` is the next, a silence alone is not enough.
-pub fn is_missing_between(earlier: &Input, later: &Input, interfaces: &Interfaces, is_next: bool) -> bool {
+pub fn is_missing_between(
+    earlier: &InputFile,
+    later: &InputFile,
+    interfaces: &Interfaces,
+    is_next: bool,
+) -> bool {
     let (mut after, mut before, mut packet) = (Flows::default(), Flows::default(), Parsed::default());
     let (mut parser, mut frames, mut first_time, mut last) = (Parser::default(), 0, None, CaptureTime::ZERO);
     let later_capture = later.look_at_frames(interfaces, |frame| {

@@ -13,7 +13,7 @@ use crosstap_timing::{CaptureTime, Micros, SignedMicros};
 
 use crate::clocks;
 use crate::grouping::{Files, follows_in_time, in_order, split_by};
-use crate::input::Input;
+use crate::input::InputFile;
 use crate::names::Serial;
 use crate::tap::CapturedTap;
 use crate::text::seconds;
@@ -52,7 +52,7 @@ pub fn refuse_split_rotation(groups: &[Files], tolerance: SignedMicros) -> anyho
     let group_of = BTreeMap::from_iter(
         groups.iter().enumerate().flat_map(|(at, files)| files.iter().map(move |file| (&file.path, at))),
     );
-    let runs = Vec::from_iter(groups.iter().map(|files| Run::of(files, tolerance.unsigned_abs())));
+    let runs = Vec::from_iter(groups.iter().map(|files| FileSeries::of(files, tolerance.unsigned_abs())));
     let serial = Serial::of(group_of.keys().map(|path| path.as_path()));
     for files in split_by(in_order(groups.concat()), |file| serial.rest(&file.path)) {
         let members = BTreeSet::from_iter(files.iter().map(|file| group_of[&file.path]));
@@ -80,21 +80,21 @@ pub fn refuse_split_rotation(groups: &[Files], tolerance: SignedMicros) -> anyho
 }
 
 /// The time of files that follow each other.
-struct Run {
-    first: Arc<Input>,
+struct FileSeries {
+    first: Arc<InputFile>,
     /// Widened by what clocks may differ.
     span: RangeInclusive<CaptureTime>,
     middle: CaptureTime,
 }
 
-impl Run {
-    fn of(files: &Files, tolerance: Micros) -> Run {
+impl FileSeries {
+    fn of(files: &Files, tolerance: Micros) -> FileSeries {
         let orders = || files.iter().map(|file| file.contents.order);
         let frames: u128 = orders().map(|order| u128::from(order.frames)).sum();
         let sum_us: u128 =
             orders().map(|order| u128::from(order.frames) * u128::from(order.middle.as_micros())).sum();
         let (first, last) = (files[0].head.first, orders().map(|order| order.last).max());
-        Run {
+        FileSeries {
             first: files[0].clone(),
             span: first.unwrap_or(CaptureTime::ZERO).saturating_sub(tolerance)
                 ..=last.unwrap_or(CaptureTime::ZERO) + tolerance,
@@ -102,13 +102,13 @@ impl Run {
         }
     }
 
-    fn holds(&self, other: &Run) -> bool {
+    fn holds(&self, other: &FileSeries) -> bool {
         self.span.contains(&other.middle)
     }
 
     /// Whether they run together once a clock is corrected. Dated files that adjoin prove nothing, since what a later
     /// one resends also looks like the same traffic.
-    fn is_on_another_clock(&self, other: &Run, is_dated: bool, tolerance: SignedMicros) -> bool {
+    fn is_on_another_clock(&self, other: &FileSeries, is_dated: bool, tolerance: SignedMicros) -> bool {
         let mut pair = [&self.first, &other.first];
         pair.sort_by_key(|file| file.head.first);
         !(is_dated && adjoins(pair[0], pair[1])) && clocks::show_the_same_traffic(pair[0], pair[1], tolerance)
@@ -116,7 +116,7 @@ impl Run {
 }
 
 /// Whether a file follows after a silence that is shorter than the one before it lasts.
-fn adjoins(earlier: &Input, later: &Input) -> bool {
+fn adjoins(earlier: &InputFile, later: &InputFile) -> bool {
     let halfway = earlier.head.first.zip(later.head.first).map(|(a, b)| a.min(b) + a.abs_diff(b) / 2);
     follows_in_time(earlier, later) && halfway.is_some_and(|time| earlier.end_by(time).is_none())
 }

@@ -14,7 +14,7 @@ use anyhow::Context;
 use crosstap_capture::{CaptureError, CaptureFile, Fault, STDIN};
 use crosstap_timing::CaptureTime;
 
-use crate::parts::Parts;
+use crate::temp_copy::TempCopy;
 
 const CHUNK_BYTES: usize = 64 << 10;
 const CHUNKS_AHEAD: usize = 4;
@@ -42,7 +42,7 @@ pub struct Pipe {
     chunks: Receiver<io::Result<Vec<u8>>>,
     stop: Arc<AtomicBool>,
     /// Set if standard input is a file, which needs no copy.
-    redirected: Option<Parts>,
+    redirected: Option<TempCopy>,
 }
 
 impl Pipe {
@@ -78,7 +78,7 @@ impl Pipe {
     }
 
     /// Reads it to its end, into an unnamed file. Only then are its interfaces, drops and clock known.
-    pub(crate) fn copy(mut self) -> anyhow::Result<Parts> {
+    pub(crate) fn copy(mut self) -> anyhow::Result<TempCopy> {
         if let Some(redirected) = self.redirected {
             return Ok(redirected);
         }
@@ -97,7 +97,7 @@ impl Pipe {
             file.write_all(&bytes).with_context(no_room)?;
             len += bytes.len() as u64;
         }
-        Ok(Parts::one(file, 0..len, self.error.map(|error| error.to_string())))
+        Ok(TempCopy::one(file, 0..len, self.error.map(|error| error.to_string())))
     }
 
     /// Adds a chunk to what has been received. Returns false at the end.
@@ -129,11 +129,11 @@ impl Read for Pipe {
     }
 }
 
-fn file_on_stdin() -> Option<Parts> {
+fn file_on_stdin() -> Option<TempCopy> {
     let mut file = File::from(io::stdin().as_fd().try_clone_to_owned().ok()?);
     let len = file.metadata().ok().filter(|metadata| metadata.is_file())?.len();
     let from = file.stream_position().ok()?;
-    Some(Parts::one(file, from..len, None))
+    Some(TempCopy::one(file, from..len, None))
 }
 
 fn stopped() -> io::Error {

@@ -9,18 +9,18 @@ use crosstap_capture::{Burst, CaptureFile, Dropped, Interfaces, MAX_OVERLAP, PAU
 use crosstap_packet::Frame;
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
-use crate::clocks::Steps;
-use crate::input::Input;
+use crate::clocks::ClockSteps;
+use crate::input::InputFile;
 use crate::tap::CapturedTap;
 use crate::tap_clock::TapClock;
 use crate::text::seconds;
-use crate::{EarlyEnd, missing_file, names};
+use crate::{PrescanEnd, missing_file, names};
 
 /// How many frames are read one by one before a burst is tried again.
 const SINGLE_FRAMES: u32 = 1024;
 const MAX_WARNINGS: u32 = 10;
 
-pub enum Event<'a> {
+pub enum CaptureEvent<'a> {
     /// A frame, and whether its time is a stand-in. Times never decrease.
     Frame(&'a Frame<'a>, bool),
     /// Frames with their true times. Those that are not taken from it come again.
@@ -30,12 +30,12 @@ pub enum Event<'a> {
     /// Something could not be read. Its gap is reported too.
     Fault(anyhow::Error),
     /// The last event.
-    End(End),
+    End(CaptureEnd),
 }
 
 /// How a capture ends.
 #[derive(Clone, Copy)]
-pub struct End {
+pub struct CaptureEnd {
     /// The end of its [span](CapturedTap::span).
     pub covers_until: CaptureTime,
     /// Where a gap begins that lasts for as long as other taps go on.
@@ -44,7 +44,7 @@ pub struct End {
     pub is_broken: bool,
 }
 
-pub struct Reader {
+pub struct TapReader {
     capture: Option<CaptureFile>,
     /// The index of the file that is being read, and of the next.
     current: usize,
@@ -62,8 +62,8 @@ pub struct Reader {
     tap: CapturedTap,
 }
 
-impl Reader {
-    pub fn new(mut tap: CapturedTap) -> Reader {
+impl TapReader {
+    pub fn new(mut tap: CapturedTap) -> TapReader {
         // The gaps that the files tell of by their own timestamps.
         let (mut gaps, mut told) = (std::mem::take(&mut tap.gaps), Vec::new());
         let first = tap.first().unwrap_or(CaptureTime::ZERO);
@@ -92,7 +92,7 @@ impl Reader {
             }
         }
         if !told.is_empty() {
-            let steps = Steps::of(&tap);
+            let steps = ClockSteps::of(&tap);
             gaps.extend(
                 told.iter().map(|gap| steps.undo_corrected(gap.start)..steps.undo_corrected(gap.end)),
             );
@@ -121,7 +121,7 @@ impl Reader {
                 *skips |= names::is_between(pair[0], lost, pair[1]);
             }
         }
-        Reader {
+        TapReader {
             capture: None,
             current: 0,
             next: 0,
@@ -138,14 +138,14 @@ impl Reader {
     }
 
     /// Skips the frames that were read early, and gives only the events after them.
-    pub fn after(mut self, EarlyEnd { last }: EarlyEnd) -> Reader {
+    pub fn after(mut self, PrescanEnd { last }: PrescanEnd) -> TapReader {
         self.clock.skip_to(last);
-        Reader { next: self.tap.files.len(), ..self }
+        TapReader { next: self.tap.files.len(), ..self }
     }
 
     /// Passes on events until `each` returns false for a frame. Returns false after the last event.
     #[inline]
-    pub fn read(&mut self, mut each: impl FnMut(Event) -> bool) -> bool {
+    pub fn read(&mut self, mut each: impl FnMut(CaptureEvent) -> bool) -> bool {
         while !self.has_ended {
             let Some(capture) = &mut self.capture else {
                 self.go_on(&mut each);
@@ -154,7 +154,7 @@ impl Reader {
             let clock = &mut self.clock;
             let mut frames_left = SINGLE_FRAMES;
             if !self.lacks_clock
-                && let Some(goes_on) = clock.pass_burst(capture, |burst| each(Event::Burst(burst)))
+                && let Some(goes_on) = clock.pass_burst(capture, |burst| each(CaptureEvent::Burst(burst)))
             {
                 if !goes_on {
                     return true;
@@ -168,10 +168,10 @@ impl Reader {
                         let is_special = ordinary.is_none();
                         frame.time = match ordinary {
                             Some(time) => time,
-                            None => clock.advance(frame, repair, &mut |gap| _ = each(Event::Gap(gap))),
+                            None => clock.advance(frame, repair, &mut |gap| _ = each(CaptureEvent::Gap(gap))),
                         };
                         frames_left -= 1;
-                        let goes_on = each(Event::Frame(&frame, repair.restamped | self.lacks_clock));
+                        let goes_on = each(CaptureEvent::Frame(&frame, repair.restamped | self.lacks_clock));
                         if is_special || !goes_on || frames_left == 0 {
                             break Ok(Some(goes_on));
                         }
@@ -194,18 +194,19 @@ impl Reader {
         false
     }
 
-    fn fail(&mut self, fault: anyhow::Error, each: &mut dyn FnMut(Event) -> bool) {
+    fn fail(&mut self, fault: anyhow::Error, each: &mut dyn FnMut(CaptureEvent) -> bool) {
         self.has_fault = true;
-        each(Event::Fault(fault));
+        each(CaptureEvent::Fault(fault));
     }
 
     /// A connection then lies in two stretches of time, and those before the restart may be closed already.
-    fn check_restart(&mut self, each: &mut dyn FnMut(Event) -> bool) {
+    fn check_restart(&mut self, each: &mut dyn FnMut(CaptureEvent) -> bool) {
         if self.capture.as_ref().is_some_and(CaptureFile::has_restarted) && !self.restart_is_known {
             self.restart_is_known = true;
-            self.clock.report(CaptureTime::ZERO..CaptureTime::MAX, &mut |gap| _ = each(Event::Gap(gap)));
+            self.clock
+                .report(CaptureTime::ZERO..CaptureTime::MAX, &mut |gap| _ = each(CaptureEvent::Gap(gap)));
             let name = self.tap.files[self.current].name();
-            each(Event::Fault(anyhow!(
+            each(CaptureEvent::Fault(anyhow!(
                 "{name}: {RESTARTS}; later records are partial, and earlier ones may be wrong"
             )));
         }
@@ -213,7 +214,7 @@ impl Reader {
 
     /// Opens the next file that can be read, or ends.
     #[cold]
-    fn go_on(&mut self, each: &mut dyn FnMut(Event) -> bool) {
+    fn go_on(&mut self, each: &mut dyn FnMut(CaptureEvent) -> bool) {
         let Some(file) = self.tap.files.get(self.next).cloned() else {
             if let Some(capture) = self.capture.as_mut().filter(|capture| capture.expects_file()) {
                 return capture.expect_file(None);
@@ -251,7 +252,7 @@ impl Reader {
         self.capture.iter_mut().for_each(|capture| capture.expect_file(next_time));
     }
 
-    fn is_missing_between(&self, previous: &Input, file: &Input, reached: CaptureTime) -> bool {
+    fn is_missing_between(&self, previous: &InputFile, file: &InputFile, reached: CaptureTime) -> bool {
         let (Some(capture), Some(first)) = (&self.capture, file.head.first) else { return false };
         let (silence, usual) = (first.saturating_since(reached), capture.usual_silence());
         self.skips[self.next - 1]
@@ -271,7 +272,7 @@ impl Reader {
         }
     }
 
-    fn end(&mut self, each: &mut dyn FnMut(Event) -> bool) {
+    fn end(&mut self, each: &mut dyn FnMut(CaptureEvent) -> bool) {
         self.has_ended = true;
         let (clock, name) = (&self.clock, &self.tap.name);
         if clock.shift > Micros::ZERO {
@@ -288,7 +289,7 @@ impl Reader {
         // What a broken capture lacks is a gap, which says more.
         let covers_until =
             if self.tap.is_complete || is_broken { CaptureTime::MAX } else { self.covers_until() };
-        each(Event::End(End { covers_until, missing_from, is_broken }));
+        each(CaptureEvent::End(CaptureEnd { covers_until, missing_from, is_broken }));
     }
 
     /// Just after the last frame, or the end that its file states.
@@ -306,7 +307,7 @@ const RESTARTS: &str = "it goes back over time that it has covered, as captures 
     order or from different taps. Give them as separate files";
 
 /// Drops before an interface's first frame in a file reach back to its last in the `earlier` ones.
-fn span(dropped: &Dropped, earlier: &[Arc<Input>]) -> Range<CaptureTime> {
+fn span(dropped: &Dropped, earlier: &[Arc<InputFile>]) -> Range<CaptureTime> {
     if !dropped.is_before_frame || dropped.span.start > CaptureTime::ZERO {
         return dropped.span.clone();
     }
@@ -330,7 +331,7 @@ fn within_neighbours(span: Range<CaptureTime>, tap: &CapturedTap, at: usize) -> 
         ..end.map_or(CaptureTime::MAX, |time| tap.corrected(time))
 }
 
-fn known_drops(file: &Input, tap: &CapturedTap) -> u64 {
+fn known_drops(file: &InputFile, tap: &CapturedTap) -> u64 {
     let own = file.contents.dropped.iter().filter(|dropped| tap.interfaces.contains(&dropped.interface));
     own.fold(0, |frames, dropped| frames.saturating_add(dropped.frames))
 }

@@ -7,9 +7,9 @@ use crosstap_packet::Frame;
 use crosstap_slice::Cutter;
 use crosstap_timing::{CaptureTime, Micros};
 
-use crate::early::Attempt;
-use crate::flows::{Flows, Known, Name};
-use crate::input::Input;
+use crate::flows::{FlowName, Flows, Known};
+use crate::input::InputFile;
+use crate::prescan::Prescan;
 use crate::sieve::{Sieve, Sighted, Sighting};
 use crate::tap::CapturedTap;
 
@@ -29,12 +29,12 @@ impl Sample {
     /// Leaves out the frames that are stamped before `from`.
     pub fn take(
         from: CaptureTime,
-        files: &[Arc<Input>],
+        files: &[Arc<InputFile>],
         interfaces: &Interfaces,
         max_frames: u64,
         max_sightings: usize,
     ) -> Sample {
-        let (mut attempt, mut sieve) = (<Attempt>::without_feed(), Sieve::new(max_sightings, 0));
+        let (mut attempt, mut sieve) = (<Prescan>::without_feed(), Sieve::new(max_sightings, 0));
         Sample::fill(&mut attempt, &mut sieve, from, files, interfaces, max_frames)
     }
 
@@ -43,7 +43,7 @@ impl Sample {
         tap: &CapturedTap,
         max_frames: u64,
         max_sightings: usize,
-        attempt: &mut Attempt<impl Cutter>,
+        attempt: &mut Prescan<impl Cutter>,
     ) -> Sample {
         let CapturedTap { files, interfaces, .. } = tap;
         let own = files.iter().filter(|_| *interfaces == Interfaces::All);
@@ -57,10 +57,10 @@ impl Sample {
     }
 
     fn fill(
-        attempt: &mut Attempt<impl Cutter>,
+        attempt: &mut Prescan<impl Cutter>,
         sieve: &mut Sieve,
         from: CaptureTime,
-        files: &[Arc<Input>],
+        files: &[Arc<InputFile>],
         interfaces: &Interfaces,
         max_frames: u64,
     ) -> Sample {
@@ -105,7 +105,7 @@ impl Sample {
     pub fn add_all<'f>(
         &mut self,
         frames: impl Iterator<Item = Frame<'f>>,
-        attempt: &mut Attempt<impl Cutter>,
+        attempt: &mut Prescan<impl Cutter>,
         mut sieve: Option<&mut Sieve>,
     ) -> u64 {
         attempt.parse(
@@ -117,10 +117,10 @@ impl Sample {
                     let Known { name, is_stale } = if let Some(known) = known {
                         known
                     } else {
-                        Known { name: Name::of(&packet.flow), is_stale: false }
+                        Known { name: FlowName::of(&packet.flow), is_stale: false }
                     };
                     sieve.add(Sighted {
-                        segment: packet.brief(),
+                        segment: packet.identity(),
                         time,
                         name,
                         is_known: known.is_some(),

@@ -2,13 +2,13 @@
 
 use std::hash::BuildHasher;
 
-use crosstap_packet::{Brief, Flags, Marks};
+use crosstap_packet::{Flags, Marks, SegmentIdentity};
 use crosstap_timing::{CaptureTime, Micros};
 use foldhash::fast::RandomState;
 use foldhash::quality::FixedState;
 use hashbrown::HashTable;
 
-use crate::flows::Name;
+use crate::flows::FlowName;
 
 /// Two sightings with one hash that are further apart than this are a retransmission, and not a mirror port's
 /// duplicates.
@@ -164,9 +164,9 @@ impl Sieve {
 
 #[derive(Clone, Copy, Default)]
 pub struct Sighted {
-    pub segment: Brief,
+    pub segment: SegmentIdentity,
     pub time: CaptureTime,
-    pub name: Name,
+    pub name: FlowName,
     /// Its direction has had an earlier packet.
     pub is_known: bool,
     /// It sends and acknowledges no more than those.
@@ -184,14 +184,14 @@ struct Numbers {
 
 impl Numbers {
     #[inline(always)]
-    fn of(segment: &Brief) -> Numbers {
-        let &Brief { end, ack, ts_val, ts_ecr, .. } = segment;
+    fn of(segment: &SegmentIdentity) -> Numbers {
+        let &SegmentIdentity { end, ack, ts_val, ts_ecr, .. } = segment;
         let end = end.wrapping_add(segment.flags().any(Flags::SYN | Flags::FIN).into());
         Numbers { itself: end.wrapping_add(ack), end, ack, ts_val, ts_ecr }
     }
 
     #[inline(always)]
-    fn lowest_rank(&self, name: Name) -> u32 {
+    fn lowest_rank(&self, name: FlowName) -> u32 {
         let numbers = [self.end, self.ack, self.ts_val, self.ts_ecr];
         numbers.into_iter().fold(rank(name, self.itself), |lowest, number| lowest.min(rank(name, number)))
     }
@@ -199,6 +199,6 @@ impl Numbers {
 
 /// The upper half of a number's hash. It alone decides whether the number is kept, and costs one multiplication.
 #[inline(always)]
-fn rank(name: Name, number: u32) -> u32 {
+fn rank(name: FlowName, number: u32) -> u32 {
     (number ^ name.key_hash as u32).wrapping_mul(0x9e37_79b9)
 }

@@ -11,7 +11,7 @@ use crosstap_slice::CaptureSpan;
 use crosstap_timing::{CaptureTime, SignedMicros};
 
 use crate::clocks::StepFinder;
-use crate::input::Input;
+use crate::input::InputFile;
 
 /// A file is known by its length and this much of its start.
 const IDENTITY_BYTES: u64 = 1 << 20;
@@ -21,7 +21,7 @@ const HASHED_BYTES: usize = 64 << 10;
 pub struct CapturedTap {
     pub name: String,
     /// In time order.
-    pub(crate) files: Vec<Arc<Input>>,
+    pub(crate) files: Vec<Arc<InputFile>>,
     pub(crate) interfaces: Interfaces,
     /// How far the tap's clock is ahead. It is taken off every timestamp.
     pub clock_offset: SignedMicros,
@@ -36,7 +36,7 @@ pub struct CapturedTap {
 }
 
 impl CapturedTap {
-    pub(crate) fn new(name: String, files: Vec<Arc<Input>>, interfaces: Interfaces) -> CapturedTap {
+    pub(crate) fn new(name: String, files: Vec<Arc<InputFile>>, interfaces: Interfaces) -> CapturedTap {
         CapturedTap {
             name,
             first_stamp: files.first().and_then(|file| file.head.first),
@@ -59,7 +59,7 @@ impl CapturedTap {
         Some(self.corrected(self.first_stamp?))
     }
 
-    /// The time that it covers, on the corrected clock. Only its [`Reader`](crate::Reader) can tell the end.
+    /// The time that it covers, on the corrected clock. Only its [`TapReader`](crate::TapReader) can tell the end.
     pub fn span(&self) -> CaptureSpan {
         let first = self.first().unwrap_or(CaptureTime::MAX);
         let stated = self.files.first().and_then(|file| file.contents.stated_start(&self.interfaces));
@@ -100,7 +100,7 @@ impl CapturedTap {
 
     /// What reading one of its files must be ready for.
     pub(crate) fn sorting(&self, at: usize) -> Sorting {
-        let overlaps = |pair: &[Arc<Input>]| {
+        let overlaps = |pair: &[Arc<InputFile>]| {
             pair[1].head.first.is_some_and(|time| time < pair[0].contents.order_of(&self.interfaces).last)
         };
         let (own, around) =

@@ -56,9 +56,14 @@ fn unique_percent(tap: &CapturedTap) -> u64 {
             if outcome.is_ok()
                 || (outcome == Err(Skip::Tunnel) && deep.parse_into(frame, &mut packet).is_ok())
             {
-                let (flow, brief) = (packet.flow, packet.brief());
-                let hash =
-                    FixedState::default().hash_one((flow, brief.seq(), brief.end, brief.ack, brief.ts_val));
+                let (flow, identity) = (packet.flow, packet.identity());
+                let hash = FixedState::default().hash_one((
+                    flow,
+                    identity.seq(),
+                    identity.end,
+                    identity.ack,
+                    identity.ts_val,
+                ));
                 if hash.is_multiple_of(stride) {
                     let (is_read, skips) = sample.entry(hash).or_default();
                     (*is_read, *skips) = (*is_read || outcome.is_ok(), *skips + u64::from(outcome.is_err()));

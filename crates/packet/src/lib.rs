@@ -35,7 +35,7 @@ pub use host::Stations;
 pub use key::{FlowKey, KeyWords, Side};
 pub use link::link_type;
 pub use mirror::{Erspan, Granularity, MirrorSession};
-pub use parsed::{Brief, Flow, Parsed};
+pub use parsed::{Flow, Parsed, SegmentIdentity};
 pub use parser::Parser;
 pub use plain::{parse_plain, vector_levels};
 pub use prefetch::{CACHE_LINE_BYTES, prefetch, prefetch_bytes, prefetch_far};

@@ -30,7 +30,7 @@ pub struct Flow {
 
 /// The fields by which a segment is recognised at another tap.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Brief {
+pub struct SegmentIdentity {
     pub ack: u32,
     seq: u32,
     /// The sequence number after its payload.
@@ -51,9 +51,9 @@ impl Parsed {
     }
 
     #[inline(always)]
-    pub fn brief(&self) -> Brief {
+    pub fn identity(&self) -> SegmentIdentity {
         let Segment { seq, ack, len, ts_val, ts_ecr, ip_id, ttl, flags, marks, .. } = self.segment();
-        Brief { ack, seq, end: seq.wrapping_add(len), ts_ecr, ts_val, ip_id, ttl, flags, marks }
+        SegmentIdentity { ack, seq, end: seq.wrapping_add(len), ts_ecr, ts_val, ip_id, ttl, flags, marks }
     }
 
     /// Its time and sender mean nothing.
@@ -158,7 +158,7 @@ impl Flow {
     }
 }
 
-impl Brief {
+impl SegmentIdentity {
     #[inline(always)]
     pub fn seq(&self) -> u32 {
         self.seq

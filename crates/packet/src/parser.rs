@@ -88,7 +88,7 @@ impl Parser {
         wire_len: u32,
         time: CaptureTime,
         out: &mut Parsed,
-    ) -> Outcome {
+    ) -> ParseResult {
         let Parser { depth, fragments, trailer, way } = self;
         way.clear();
         let frame = Rest::of(data, wire_len);
@@ -102,7 +102,7 @@ impl Parser {
     }
 }
 
-type Outcome = Result<(), Skip>;
+type ParseResult = Result<(), Skip>;
 
 /// The way through one frame.
 struct Walk<'a> {
@@ -144,7 +144,7 @@ impl Walk<'_> {
     }
 
     #[inline(always)]
-    fn tcp(&mut self, datagram: &Datagram<'_>) -> Outcome {
+    fn tcp(&mut self, datagram: &Datagram<'_>) -> ParseResult {
         match self.is_read {
             true => tcp::read(datagram, self.trailer, self.out),
             false => Err(if tcp::is_well_formed(datagram) { Skip::Tunnel } else { Skip::NotTcp }),
@@ -153,7 +153,7 @@ impl Walk<'_> {
 
     /// The common headers are all read in this one loop, so that what is left of the frame stays in registers.
     #[inline(always)]
-    fn layers(&mut self, mut layer: Layer, mut rest: Rest<'_>) -> Outcome {
+    fn layers(&mut self, mut layer: Layer, mut rest: Rest<'_>) -> ParseResult {
         let mut excess = 0;
         loop {
             self.count_header()?;
@@ -175,7 +175,7 @@ impl Walk<'_> {
     }
 
     #[inline(never)]
-    fn with_extensions(&mut self, mut datagram: Datagram<'_>) -> Outcome {
+    fn with_extensions(&mut self, mut datagram: Datagram<'_>) -> ParseResult {
         while datagram.fragment.is_none() && datagram.starts_with_extension() {
             self.count_header()?;
             let believes = self.believes(&datagram);
@@ -194,7 +194,7 @@ impl Walk<'_> {
 
     /// A datagram is counted with the fragment that makes its TCP header and length known.
     #[cold]
-    fn fragment(&mut self, datagram: &Datagram<'_>, fragment: Fragment) -> Outcome {
+    fn fragment(&mut self, datagram: &Datagram<'_>, fragment: Fragment) -> ParseResult {
         if !self.is_read {
             let first = (fragment.offset == 0).then(|| Rest::new(datagram.payload.data, None));
             return first.and_then(|first| self.reassembled(datagram, first)).unwrap_or(Err(Skip::NotTcp));
@@ -219,7 +219,7 @@ impl Walk<'_> {
     }
 
     /// Parses what is known of a fragmented datagram's payload. `None` if that is too little.
-    fn reassembled(&mut self, datagram: &Datagram<'_>, payload: Rest<'_>) -> Option<Outcome> {
+    fn reassembled(&mut self, datagram: &Datagram<'_>, payload: Rest<'_>) -> Option<ParseResult> {
         let (depth, is_read) = (self.way.tunnels.len(), self.is_read);
         let outcome = self.with_extensions(Datagram { fragment: None, payload, ..*datagram });
         if outcome == Err(Skip::Truncated) {

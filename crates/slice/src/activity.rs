@@ -46,8 +46,8 @@ impl Activity {
             (notes[0], notes[8], notes[syn], notes[8 | syn]) = ([1, 0], [0, 0], [2, 0], [2, 0]);
             notes
         };
-        let brief = packet.brief();
-        NOTES[usize::from(brief.flags().0 & 7) | usize::from(brief.has_data()) << 3]
+        let identity = packet.identity();
+        NOTES[usize::from(identity.flags().0 & 7) | usize::from(identity.has_data()) << 3]
     }
 
     /// The same for these words of eight rows, if their lengths are below 64 KiB.

@@ -6,9 +6,9 @@ use crate::{Slice, join};
 
 /// In time order, each with its slices in shard order.
 #[derive(Default)]
-pub struct Parts(pub Vec<VecDeque<Slice>>);
+pub struct StepParts(pub Vec<VecDeque<Slice>>);
 
-impl Parts {
+impl StepParts {
     pub fn bytes(&self) -> u64 {
         self.0.iter().flatten().map(|slice| slice.bytes.len() as u64).sum()
     }

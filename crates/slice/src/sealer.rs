@@ -2,7 +2,7 @@
 
 use fearless_simd::Level;
 
-use crate::rows::Log;
+use crate::rows::RowLog;
 use crate::{Slice, SliceWriter, Sorter};
 
 /// Working memory. No slice depends on what it has sealed before, so each thread may have its own.
@@ -16,7 +16,7 @@ pub struct Sealer {
 }
 
 impl Sealer {
-    pub fn seal(&mut self, shard: u16, log: &Log) -> Slice {
+    pub fn seal(&mut self, shard: u16, log: &RowLog) -> Slice {
         let sorted = self.sorter.sort(Level::new(), log);
         self.most_packets = self.most_packets.max(sorted.packets);
         Slice { shard, packets: sorted.packets as u32, bytes: self.writer.write_sorted(&sorted) }

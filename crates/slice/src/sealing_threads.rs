@@ -5,13 +5,13 @@ use std::sync::{Arc, Mutex};
 
 use crate::Slice;
 use crate::parts::join_shard;
-use crate::rows::Log;
+use crate::rows::RowLog;
 use crate::sealer::Sealer;
 
 /// The work on one step. Its threads end when no shard is left.
 pub struct SealingThreads {
     queue: Queue,
-    sealed: Receiver<(Slice, Log)>,
+    sealed: Receiver<(Slice, RowLog)>,
     /// How many slices have yet to be collected.
     missing: usize,
 }
@@ -19,7 +19,7 @@ pub struct SealingThreads {
 /// One shard's share of it.
 pub struct Task {
     pub shard: u16,
-    pub log: Log,
+    pub log: RowLog,
     /// Slices of the step's earlier parts, which the new one is joined to.
     pub earlier: Vec<Slice>,
 }
@@ -27,7 +27,7 @@ pub struct Task {
 #[derive(Clone)]
 struct Queue {
     tasks: Arc<Mutex<Vec<Task>>>,
-    sealed: Sender<(Slice, Log)>,
+    sealed: Sender<(Slice, RowLog)>,
 }
 
 impl SealingThreads {
@@ -44,12 +44,12 @@ impl SealingThreads {
     }
 
     /// A slice that is ready, with the log that it was made from. They come in any order.
-    pub fn poll(&mut self) -> Option<(Slice, Log)> {
+    pub fn poll(&mut self) -> Option<(Slice, RowLog)> {
         self.sealed.try_recv().ok().inspect(|_| self.missing -= 1)
     }
 
     /// The same, but it joins in the work and waits. `None` once all have been collected.
-    pub fn wait(&mut self, sealer: &mut Sealer) -> Option<(Slice, Log)> {
+    pub fn wait(&mut self, sealer: &mut Sealer) -> Option<(Slice, RowLog)> {
         self.missing = self.missing.checked_sub(1)?;
         self.queue.work(sealer);
         self.sealed.recv().ok()

@@ -29,12 +29,12 @@ type Captured<'f> = (Frame<'f>, bool, Option<NonZeroU16>);
 /// Its threads sleep while it is not used.
 pub struct Crew {
     pool: ThreadPool,
-    pieces: Vec<Mutex<Piece>>,
+    pieces: Vec<Mutex<ParseJob>>,
 }
 
 /// It is locked for as long as it is being parsed.
 #[derive(Default)]
-struct Piece {
+struct ParseJob {
     state: State,
     parsed: ParsedAhead,
 }

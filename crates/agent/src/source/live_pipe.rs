@@ -15,7 +15,7 @@ use parking_lot::Mutex;
 use super::Slicing;
 use super::holdback::Holdback;
 use super::live::LiveFeed;
-use super::pipe_pace::{Doubt, PIPE_DELAY, PipePace, Progress};
+use super::pipe_pace::{Doubt, PIPE_DELAY, PipePace, PipeProgress};
 use super::recording::Capture;
 use crate::shared::Shared;
 
@@ -164,7 +164,7 @@ impl LivePipe {
     fn handle_round(&mut self, now: CaptureTime) {
         let LivePipe { feed, pace, .. } = self;
         pace.max_lag = feed.shared.state.lock().max_lag.unwrap_or(pace.max_lag);
-        let Progress { vouched, reached, doubt } = pace.handle_round(now, feed.guard.is_busy());
+        let PipeProgress { vouched, reached, doubt } = pace.handle_round(now, feed.guard.is_busy());
         if doubt.is_some() {
             feed.handle_loss(now);
         }

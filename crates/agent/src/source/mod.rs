@@ -35,10 +35,10 @@ pub struct Source {
     /// The feed id, if it follows from the input, so that a new agent can resume the feed.
     resumable_feed: Option<u64>,
     random_feed: u64,
-    kind: Kind,
+    kind: SourceKind,
 }
 
-enum Kind {
+enum SourceKind {
     Played(Recording, Playback),
     LivePipe(Box<Capture>),
     Interface(String, InterfaceOptions, Box<Interface>),
@@ -78,12 +78,12 @@ impl Source {
         let describe = |id| format!("{id} {outages_us:?}{tunnel_ends}{ports}");
         let resumable_feed =
             recording.id.map(|id| with_steps(recording::hash(describe(id).as_bytes()), recording.steps));
-        Source::new(resumable_feed, Kind::Played(recording, Playback { pace, live: false, faults }))
+        Source::new(resumable_feed, SourceKind::Played(recording, Playback { pace, live: false, faults }))
     }
 
     /// Plays a recording as a live tap, which the cluster may give up on.
     pub fn as_if_live(recording: Recording, pace: Pace, faults: Faults) -> Source {
-        Source::new(None, Kind::Played(recording, Playback { pace: Some(pace), live: true, faults }))
+        Source::new(None, SourceKind::Played(recording, Playback { pace: Some(pace), live: true, faults }))
     }
 
     /// Reads a pipe for tap `name`. It is live if its first frame is recent, and else a recording.
@@ -96,7 +96,7 @@ impl Source {
                 "{} is live, so its clock cannot be corrected",
                 pipe.name
             );
-            return Ok(Source::new(None, Kind::LivePipe(Box::new(Capture::new(pipe, first)?))));
+            return Ok(Source::new(None, SourceKind::LivePipe(Box::new(Capture::new(pipe, first)?))));
         }
         tracing::info!(
             tap = name,
@@ -113,14 +113,20 @@ impl Source {
     pub fn live_pipe(path: &Path) -> anyhow::Result<Source> {
         let is_pipe = is_pipe(path).with_context(|| path.display().to_string())?;
         anyhow::ensure!(is_pipe, "{} is a file; `crosstap replay --live` paces files", path.display());
-        Ok(Source::new(None, Kind::LivePipe(Box::new(Capture::new(Pipe::open(path, Arc::default()), None)?))))
+        Ok(Source::new(
+            None,
+            SourceKind::LivePipe(Box::new(Capture::new(Pipe::open(path, Arc::default()), None)?)),
+        ))
     }
 
     pub fn interface(name: &str, options: InterfaceOptions) -> anyhow::Result<Source> {
-        Ok(Source::new(None, Kind::Interface(name.into(), options, Interface::open(name, options)?.into())))
+        Ok(Source::new(
+            None,
+            SourceKind::Interface(name.into(), options, Interface::open(name, options)?.into()),
+        ))
     }
 
-    fn new(resumable_feed: Option<u64>, kind: Kind) -> Source {
+    fn new(resumable_feed: Option<u64>, kind: SourceKind) -> Source {
         Source { resumable_feed, random_feed: new_feed(rand::random(), false), kind }
     }
 
@@ -135,7 +141,7 @@ impl Source {
     }
 
     pub fn is_live(&self) -> bool {
-        !matches!(self.kind, Kind::Played(_, Playback { live: false, .. }))
+        !matches!(self.kind, SourceKind::Played(_, Playback { live: false, .. }))
     }
 
     /// Whether a new agent could take up where this one stops.
@@ -146,9 +152,9 @@ impl Source {
     /// Delivers batches until the input ends or the agent stops.
     pub(crate) fn run(self, shared: &Arc<Shared>, slicing: &Slicing) -> anyhow::Result<()> {
         match self.kind {
-            Kind::Played(recording, playback) => playback.play(recording, shared, slicing),
-            Kind::LivePipe(pipe) => live_pipe::read(*pipe, shared, slicing),
-            Kind::Interface(name, options, interface) => {
+            SourceKind::Played(recording, playback) => playback.play(recording, shared, slicing),
+            SourceKind::LivePipe(pipe) => live_pipe::read(*pipe, shared, slicing),
+            SourceKind::Interface(name, options, interface) => {
                 live::capture(&name, options, *interface, shared, slicing)
             }
         }

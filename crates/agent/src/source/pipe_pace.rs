@@ -13,7 +13,7 @@ const TRANSIT: Micros = Micros::from_millis(200);
 const ASLEEP: Micros = SECOND.divided_by(2);
 
 /// What a round has found.
-pub(super) struct Progress {
+pub(super) struct PipeProgress {
     /// Batches that end by this time may leave as they are. Later ones wait, unless they are a gap.
     pub vouched: CaptureTime,
     /// No frame from before this time is waited for.
@@ -32,7 +32,7 @@ pub(super) enum Doubt {
 }
 
 #[derive(Default)]
-struct Interface {
+struct PipeInterface {
     /// The stamp of its latest fresh frame.
     fresh: CaptureTime,
     /// The oldest and newest stamps since that frame's round.
@@ -49,7 +49,7 @@ pub(super) struct PipePace {
     max_skew: Micros,
     pub max_lag: Micros,
     /// The first is there from the start, since a capture has one before it is described.
-    interfaces: Vec<Interface>,
+    interfaces: Vec<PipeInterface>,
     round: CaptureTime,
     has_frame: bool,
     silent_from: CaptureTime,
@@ -57,7 +57,7 @@ pub(super) struct PipePace {
 
 impl PipePace {
     pub fn new(step: Micros, max_skew: Micros, max_lag: Micros, now: CaptureTime) -> PipePace {
-        let first = Interface { fresh: now.saturating_sub(PIPE_DELAY), ..Interface::default() };
+        let first = PipeInterface { fresh: now.saturating_sub(PIPE_DELAY), ..PipeInterface::default() };
         let (interfaces, round, silent_from) = (vec![first], now, now);
         PipePace { step, max_skew, max_lag, interfaces, round, has_frame: false, silent_from }
     }
@@ -65,7 +65,7 @@ impl PipePace {
     /// The pipe has described so many interfaces. Each is waited for, since one that drops everything gives no frame.
     pub fn handle_interfaces(&mut self, count: usize) {
         let fresh = self.interfaces[0].fresh;
-        self.interfaces.resize_with(count, || Interface { fresh, ..Interface::default() });
+        self.interfaces.resize_with(count, || PipeInterface { fresh, ..PipeInterface::default() });
     }
 
     /// Takes every frame, be it TCP or not.
@@ -86,7 +86,7 @@ impl PipePace {
     }
 
     /// Call it many times a second. The silence of a tap that `is_busy` is a gap in any case, so it is not waited out.
-    pub fn handle_round(&mut self, now: CaptureTime, is_busy: bool) -> Progress {
+    pub fn handle_round(&mut self, now: CaptureTime, is_busy: bool) -> PipeProgress {
         let has_slept = std::mem::replace(&mut self.round, now).abs_diff(now) > ASLEEP;
         if std::mem::take(&mut self.has_frame) || has_slept {
             self.silent_from = now;
@@ -101,7 +101,7 @@ impl PipePace {
         // A backlog comes in pieces. Passing one would give its frames wrong times.
         let is_silent = now.abs_diff(self.silent_from) >= PIPE_DELAY;
         let wait = if is_silent && (is_busy || doubt.is_some()) { PIPE_DELAY } else { patience };
-        Progress { vouched, reached: vouched.max(now.saturating_sub(wait)), doubt }
+        PipeProgress { vouched, reached: vouched.max(now.saturating_sub(wait)), doubt }
     }
 
     /// The latest stamp for which every interface has given a fresh frame.
@@ -116,7 +116,7 @@ impl PipePace {
     }
 }
 
-impl Interface {
+impl PipeInterface {
     fn review(&mut self, now: CaptureTime, max_skew: Micros, patience: Micros) -> Option<Doubt> {
         let due = now.saturating_sub(max_skew);
         let has_old_frames = self.stamps.is_some_and(|(oldest, _)| oldest + PIPE_DELAY < due);

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use crosstap_capture::{Burst, CaptureError, CaptureFile, Listener, Origin, Repair};
 use crosstap_config::{Config, Identity};
-use crosstap_inputs::{CapturedTap, Early, EarlyReader, Grouped, Pipe};
+use crosstap_inputs::{CapturedTap, Grouped, Pipe, PrescanReader, Prescanned};
 use crosstap_packet::Frame;
 use crosstap_slice::{Batch, Batcher, Feed, ParseCounters, Sharding};
 use crosstap_timing::{CaptureTime, Micros};
@@ -33,21 +33,21 @@ pub struct Recording {
 }
 
 pub(super) enum Frames {
-    Captured(Box<CapturedTap>, Box<Early<Batches>>),
+    Captured(Box<CapturedTap>, Box<Prescanned<PrescannedBatches>>),
     Supplied(Box<dyn FrameSource>),
 }
 
 /// What an agent would make of a whole capture.
-pub(super) struct Batches {
+pub(super) struct PrescannedBatches {
     pub batches: Vec<Batch>,
     pub counters: ParseCounters,
 }
 
 struct IntoBatches<'a>(&'a Config);
 
-impl EarlyReader for IntoBatches<'_> {
+impl PrescanReader for IntoBatches<'_> {
     type Cutter = Batcher;
-    type Output = Batches;
+    type Output = PrescannedBatches;
 
     fn start(&self, tap: &CapturedTap) -> Option<Feed> {
         let IntoBatches(config) = self;
@@ -57,11 +57,11 @@ impl EarlyReader for IntoBatches<'_> {
         Some(feed)
     }
 
-    fn finish(&self, _: &CapturedTap, mut feed: Feed) -> Option<Batches> {
+    fn finish(&self, _: &CapturedTap, mut feed: Feed) -> Option<PrescannedBatches> {
         feed.flush();
         feed.batcher.finish();
         let batches = std::iter::from_fn(|| feed.batcher.poll_batch()).collect();
-        Some(Batches { batches, counters: feed.counters().clone() })
+        Some(PrescannedBatches { batches, counters: feed.counters().clone() })
     }
 }
 
@@ -76,16 +76,16 @@ impl Recording {
 
     /// One for each captured tap. They suit only the cluster of `config`, since small files are cut into batches here.
     pub fn aligned(grouped: Grouped, config: &Config) -> anyhow::Result<Vec<Recording>> {
-        let (inputs, early) = grouped.align_reading(&IntoBatches(config));
+        let (inputs, prescanned) = grouped.align_reading(&IntoBatches(config));
         inputs
             .captured
             .into_par_iter()
-            .zip(early)
-            .map(|(tap, early)| Recording::of_capture(tap, early))
+            .zip(prescanned)
+            .map(|(tap, prescanned)| Recording::of_capture(tap, prescanned))
             .collect()
     }
 
-    fn of_capture(tap: CapturedTap, early: Early<Batches>) -> anyhow::Result<Recording> {
+    fn of_capture(tap: CapturedTap, prescanned: Prescanned<PrescannedBatches>) -> anyhow::Result<Recording> {
         let mut hasher = SipHasher13::new();
         let is_recognised = tap.identify(&mut hasher)?;
         if is_recognised && tap.first().is_none() {
@@ -96,7 +96,7 @@ impl Recording {
         }
         let id = is_recognised.then(|| hasher.finish());
         let steps = (is_recognised && tap.identify_steps(&mut hasher)).then(|| hasher.finish());
-        Ok(Recording { id, steps, frames: Frames::Captured(Box::new(tap), Box::new(early)) })
+        Ok(Recording { id, steps, frames: Frames::Captured(Box::new(tap), Box::new(prescanned)) })
     }
 
     /// `identity` must be equal for two sources only if their frames are. An agent that is started again

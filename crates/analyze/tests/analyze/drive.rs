@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crosstap_analyze::{Analysis, Outcome, Rules, Settings, Tap};
+use crosstap_analyze::{Analysis, AnalysisResult, Rules, Settings, Tap};
 use crosstap_conntrack::{Scratch, Tracker};
 use crosstap_packet::TapId;
 use crosstap_record::Record;
@@ -35,7 +35,7 @@ pub fn taps(traffic: &Traffic) -> Vec<Tap> {
 }
 
 /// The records in the order in which they came.
-pub fn analyse(taps: Vec<Tap>, threads: usize, memory_bytes: usize) -> (Vec<Record>, Outcome) {
+pub fn analyse(taps: Vec<Tap>, threads: usize, memory_bytes: usize) -> (Vec<Record>, AnalysisResult) {
     let mut records = Vec::new();
     let analysis = Analysis::new(taps, Settings { rules: RULES, threads, memory_bytes }).unwrap();
     let outcome = analysis.for_each(|record| {

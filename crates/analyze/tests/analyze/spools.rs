@@ -1,7 +1,7 @@
 use std::fs::File;
 use std::path::{Path, PathBuf};
 
-use crosstap_analyze::{Outcome, open_taps};
+use crosstap_analyze::{AnalysisResult, open_taps};
 use crosstap_inputs::Options;
 use crosstap_record::Record;
 use crosstap_slice::{Batch, SpoolWriter};
@@ -25,7 +25,7 @@ fn write(path: &Path, batches: &[Batch]) -> PathBuf {
     path.into()
 }
 
-fn read(paths: Vec<PathBuf>) -> (Vec<Record>, Outcome) {
+fn read(paths: Vec<PathBuf>) -> (Vec<Record>, AnalysisResult) {
     let arguments = Vec::from_iter(paths.iter().map(|path| format!("a={}", path.display())));
     let options = Options { max_skew: RULES.max_skew, threads: 1, memory_bytes: 0 };
     analyse(open_taps(crosstap_inputs::open(&arguments, options).unwrap(), RULES).unwrap(), 2, AMPLE_BYTES)

@@ -10,7 +10,7 @@ pub use self::compression::{Compression, decompressed};
 /// a thousand files open.
 const BUFFER_BYTES: usize = 64 << 10;
 
-pub(crate) struct Input {
+pub(crate) struct StreamBuffer {
     reader: Box<dyn Read + Send>,
     buffer: Vec<u8>,
     start: usize,
@@ -19,9 +19,9 @@ pub(crate) struct Input {
     filled: u64,
 }
 
-impl Input {
-    pub fn new(reader: Box<dyn Read + Send>) -> io::Result<Input> {
-        Ok(Input {
+impl StreamBuffer {
+    pub fn new(reader: Box<dyn Read + Send>) -> io::Result<StreamBuffer> {
+        Ok(StreamBuffer {
             reader: decompressed(reader)?,
             buffer: vec![0; BUFFER_BYTES],
             start: 0,

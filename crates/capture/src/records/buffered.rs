@@ -3,7 +3,7 @@
 use crosstap_packet::prefetch_bytes;
 
 use super::format::Format;
-use super::record::Record;
+use super::record::PacketRecord;
 
 /// Only a record tells where the next begins, so each would wait for the cache in turn.
 const PREFETCH_AHEAD_BYTES: usize = 1024;
@@ -37,13 +37,13 @@ impl<'a> Buffered<'a> {
     }
 
     #[inline(always)]
-    pub fn front(&self) -> Option<Record> {
+    pub fn front(&self) -> Option<PacketRecord> {
         self.format.usual_record(self.unread).filter(|_| self.frames_left > 0)
     }
 
     /// Moves past the record at the front, and returns its frame's bytes.
     #[inline(always)]
-    pub fn take(&mut self, record: &Record) -> &'a [u8] {
+    pub fn take(&mut self, record: &PacketRecord) -> &'a [u8] {
         let bytes;
         (bytes, self.unread) = self.unread.split_at(record.len);
         self.frames_left -= 1;

@@ -4,7 +4,7 @@ use crosstap_packet::link_type;
 use crosstap_timing::{CaptureTime, Micros};
 
 use super::format::is_header;
-use super::record::{Other, Record};
+use super::record::{Other, PacketRecord};
 
 pub(super) const LINK_TYPE: u16 = 197;
 pub(super) const PORTS: usize = 8;
@@ -95,7 +95,7 @@ pub(super) fn is_start(start: &[u8], ended: bool) -> Option<bool> {
 
 /// The record that an ERF file goes on with, still to be [`unwrap`]ped.
 #[inline(never)]
-pub(super) fn record(unread: &[u8]) -> Result<Record, Other> {
+pub(super) fn record(unread: &[u8]) -> Result<PacketRecord, Other> {
     let header = Header::new(unread).ok_or(Other::Incomplete)?;
     if !header.is_valid() {
         return Err(if is_header(unread) {
@@ -108,11 +108,11 @@ pub(super) fn record(unread: &[u8]) -> Result<Record, Other> {
     if unread.len() < len {
         return Err(Other::Incomplete);
     }
-    Ok(Record { link_type: LINK_TYPE, data_len: len, len, ..Record::default() })
+    Ok(PacketRecord { link_type: LINK_TYPE, data_len: len, len, ..PacketRecord::default() })
 }
 
 /// The frame in a record of link type ERF, and the port that it came in on.
-pub(super) fn unwrap(outer: Record, unread: &[u8]) -> Result<(Record, usize), Other> {
+pub(super) fn unwrap(outer: PacketRecord, unread: &[u8]) -> Result<(PacketRecord, usize), Other> {
     use kind::*;
     let bytes = &unread[outer.data_at..][..outer.data_len];
     let header = Header::new(bytes).ok_or(Other::Damaged("a record is shorter than its ERF header"))?;
@@ -137,7 +137,7 @@ pub(super) fn unwrap(outer: Record, unread: &[u8]) -> Result<(Record, usize), Ot
     }
     let at = (at + subheader_len).min(bytes.len());
     let wire_len = header.field(14);
-    let record = Record {
+    let record = PacketRecord {
         time: Some(header.time()),
         link_type,
         wire_len: wire_len.into(),

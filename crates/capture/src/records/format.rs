@@ -3,7 +3,7 @@
 use super::erf;
 use super::pcap::{self, Dialect, Pcap};
 use super::pcapng::{self, Section};
-use super::record::Record;
+use super::record::PacketRecord;
 use super::snoop::{self, Snoop};
 
 pub(super) enum Format {
@@ -19,7 +19,7 @@ pub(super) enum Format {
 impl Format {
     /// The record that `unread` starts with, if it is plain pcap or pcapng and reports no drops.
     #[inline(always)]
-    pub fn usual_record(&self, unread: &[u8]) -> Option<Record> {
+    pub fn usual_record(&self, unread: &[u8]) -> Option<PacketRecord> {
         match self {
             Format::Pcap(pcap) => pcap.record(unread).ok(),
             Format::PcapNg(section) => section

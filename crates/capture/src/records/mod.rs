@@ -20,13 +20,13 @@ pub use self::interfaces::{Listener, Notice};
 use self::pcap::Pcap;
 use self::pcapng::Section;
 use self::record::Other;
-pub(crate) use self::record::{MAX_TIME, Record};
+pub(crate) use self::record::{MAX_TIME, PacketRecord};
 use self::snoop::Snoop;
 use crate::Fault;
-use crate::input::Input;
+use crate::input::StreamBuffer;
 
 pub(crate) struct Records {
-    input: Input,
+    input: StreamBuffer,
     format: Format,
     frames: u64,
     headers: u64,
@@ -51,7 +51,7 @@ fn foreign_format(start: &[u8]) -> Option<&'static str> {
 impl Records {
     pub fn new(reader: Box<dyn Read + Send>) -> Result<Records, Fault> {
         let mut records = Records {
-            input: Input::new(reader).map_err(|error| match error.kind() {
+            input: StreamBuffer::new(reader).map_err(|error| match error.kind() {
                 io::ErrorKind::UnexpectedEof => Fault::Truncated { frames: 0 },
                 _ => Fault::Io(error),
             })?,
@@ -135,18 +135,18 @@ impl Records {
 
     /// The next record, if it is already at the front of the buffer and reports no drops.
     #[inline(always)]
-    pub fn buffered(&self) -> Option<Record> {
+    pub fn buffered(&self) -> Option<PacketRecord> {
         if let Format::Pcap(_) | Format::PcapNg(_) = self.format {
             return self.format.usual_record(self.input.unread());
         }
         // Rebuilt field by field: a copy of the whole would force the record above out of registers too.
         let record = self.front().ok()?;
-        (record.dropped == 0).then_some(Record { time: Some(record.time?), ..record })
+        (record.dropped == 0).then_some(PacketRecord { time: Some(record.time?), ..record })
     }
 
     /// Moves past the record at the front, and returns its frame's bytes.
     #[inline(always)]
-    pub fn take(&mut self, record: &Record) -> &[u8] {
+    pub fn take(&mut self, record: &PacketRecord) -> &[u8] {
         self.frames += 1;
         if record.dropped > 0 {
             self.note_drops(record.interface, record.dropped);
@@ -163,7 +163,7 @@ impl Records {
     }
 
     #[inline(never)]
-    fn front(&self) -> Result<Record, Other> {
+    fn front(&self) -> Result<PacketRecord, Other> {
         let unread = self.input.unread();
         let record = match &self.format {
             Format::Pcap(pcap) => pcap.record(unread),
@@ -179,12 +179,12 @@ impl Records {
         let (record, port) = erf::unwrap(record, unread)?;
         match self.format {
             Format::PcapNg(_) => Ok(record),
-            _ => Ok(Record { interface: self.erf_ports[port].ok_or(Other::NewPort(port))?, ..record }),
+            _ => Ok(PacketRecord { interface: self.erf_ports[port].ok_or(Other::NewPort(port))?, ..record }),
         }
     }
 
     /// Reads on until a record is at the front of the buffer. `None` at the end of the stream.
-    pub fn seek(&mut self) -> Result<Option<Record>, Fault> {
+    pub fn seek(&mut self) -> Result<Option<PacketRecord>, Fault> {
         loop {
             let passed = match self.front() {
                 Ok(record) => return Ok(Some(record)),

@@ -4,7 +4,7 @@ use crosstap_timing::{CaptureTime, Micros};
 
 use super::erf;
 use super::interfaces::InterfaceTable;
-use super::record::{ByteOrder, MAX_FRAME_LEN, Other, Record};
+use super::record::{ByteOrder, MAX_FRAME_LEN, Other, PacketRecord};
 
 const FILE_HEADER_LEN: usize = 24;
 const RECORD_HEADER_LEN: usize = 16;
@@ -72,13 +72,13 @@ impl Pcap {
     }
 
     #[inline(always)]
-    pub fn record(&self, unread: &[u8]) -> Result<Record, Other> {
+    pub fn record(&self, unread: &[u8]) -> Result<PacketRecord, Other> {
         self.record_in(STANDARD, unread)
     }
 
     /// A record may exceed the snap length or its own wire length: real files have both.
     #[inline(always)]
-    pub fn record_in(&self, dialect: Dialect, unread: &[u8]) -> Result<Record, Other> {
+    pub fn record_in(&self, dialect: Dialect, unread: &[u8]) -> Result<PacketRecord, Other> {
         let header = unread.first_chunk::<RECORD_HEADER_LEN>().ok_or(Other::Incomplete)?;
         let (first, second) = (self.order.u32(header, 8), self.order.u32(header, 12));
         let is_swapped = dialect.may_swap_lengths && first > second;
@@ -100,7 +100,7 @@ impl Pcap {
         }
         let fraction = self.order.u32(header, 4);
         let micros = if self.nanoseconds { fraction / 1000 } else { fraction };
-        Ok(Record {
+        Ok(PacketRecord {
             time: Some(
                 CaptureTime::from_secs(self.order.u32(header, 0).into()) + Micros::from_narrow(micros),
             ),

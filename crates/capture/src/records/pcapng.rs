@@ -7,7 +7,7 @@ use crosstap_timing::{CaptureTime, SignedMicros};
 
 use super::interfaces::{InterfaceTable, Stated, When};
 use super::pcap;
-use super::record::{ByteOrder, MAX_TIME, Other, Record};
+use super::record::{ByteOrder, MAX_TIME, Other, PacketRecord};
 
 pub const INTERFACE_DESCRIPTION: u32 = 1;
 const OBSOLETE_PACKET: u32 = 2;
@@ -83,7 +83,7 @@ impl Section {
     }
 
     #[inline(always)]
-    pub fn record(&self, unread: &[u8]) -> Result<Record, Other> {
+    pub fn record(&self, unread: &[u8]) -> Result<PacketRecord, Other> {
         let order = self.order;
         let kind = order.u32(unread.first_chunk::<4>().ok_or(Other::Incomplete)?, 0);
         if kind != ENHANCED_PACKET && (kind == SECTION_HEADER || pcap::is_header(unread)) {
@@ -106,7 +106,7 @@ impl Section {
                         Some(options) => drop_count(order, options),
                     }
                 };
-                Record {
+                PacketRecord {
                     time,
                     link_type,
                     wire_len,
@@ -122,7 +122,7 @@ impl Section {
                 let header = block.first_chunk::<12>().ok_or(TOO_SHORT)?;
                 let (interface, wire_len) = (self.interface(0)?, order.u32(header, 8));
                 let data_len = wire_len.min(interface.snap_len) as usize;
-                Record {
+                PacketRecord {
                     time: None,
                     link_type: interface.link_type,
                     wire_len,

@@ -10,7 +10,7 @@ pub(super) const MAX_FRAME_LEN: usize = 1 << 20;
 
 /// One record. Its bytes are in the reader's buffer until the next record is read.
 #[derive(Clone, Copy, Default)]
-pub(crate) struct Record {
+pub(crate) struct PacketRecord {
     /// `None` if the record has no timestamp, or an impossible one.
     pub time: Option<CaptureTime>,
     pub link_type: u16,
@@ -27,7 +27,7 @@ pub(crate) struct Record {
     pub(super) len: usize,
 }
 
-impl Record {
+impl PacketRecord {
     /// Its frame as it was stamped, or at time zero if it has no timestamp.
     #[inline(always)]
     pub fn frame<'a>(&self, data: &'a [u8]) -> Frame<'a> {

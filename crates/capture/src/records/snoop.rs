@@ -4,7 +4,7 @@ use crosstap_packet::link_type;
 use crosstap_timing::{CaptureTime, Micros};
 
 use super::interfaces::InterfaceTable;
-use super::record::{ByteOrder, MAX_FRAME_LEN, Other, Record};
+use super::record::{ByteOrder, MAX_FRAME_LEN, Other, PacketRecord};
 
 pub(super) const FILE_HEADER_LEN: usize = 16;
 const RECORD_HEADER_LEN: usize = 24;
@@ -30,7 +30,7 @@ impl Snoop {
         }
     }
 
-    pub fn record(&self, unread: &[u8]) -> Result<Record, Other> {
+    pub fn record(&self, unread: &[u8]) -> Result<PacketRecord, Other> {
         if super::is_header(unread) {
             return Err(Other::Header);
         }
@@ -43,7 +43,7 @@ impl Snoop {
         } else if unread.len() < len {
             return Err(Other::Incomplete);
         }
-        Ok(Record {
+        Ok(PacketRecord {
             has_long_fraction: false,
             time: Some(CaptureTime::from_secs(seconds.into()) + Micros::from_narrow(micros)),
             link_type: link_type::ETHERNET,

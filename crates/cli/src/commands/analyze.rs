@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
-use crosstap_analyze::{Analysis, Destination, Outcome, Progress, Rules, Settings, open_taps};
+use crosstap_analyze::{Analysis, AnalysisResult, Progress, Rules, RunSink, Settings, open_taps};
 use crosstap_config::{Config, IDLE_TIMEOUTS, MAX_SKEW, RESUME_WINDOWS};
 use crosstap_report::text::{Format, RecordPrinter};
 use crosstap_slice::ParseCounters;
@@ -81,7 +81,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     let mut destination = None;
     if crosstap_inputs::has_pipe(&args.files)? {
         // A pipe cannot be read again, so a sink that will be refused must be refused first.
-        destination = args.out.as_deref().map(Destination::claim).transpose()?;
+        destination = args.out.as_deref().map(RunSink::claim).transpose()?;
         process::set_on_signal(&stop_pipes)?;
     }
     let (threads, memory_bytes) = (settings.usable_threads(), settings.memory_bytes as u64);
@@ -99,7 +99,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         analysis.stop_flag().fetch_or(stop_pipes.load(Ordering::SeqCst), Ordering::SeqCst);
     }
     let outcome = if let Some(address) = &args.out {
-        analysis.export_to(|| destination.map_or_else(|| Destination::claim(address), Ok), labels)?
+        analysis.export_to(|| destination.map_or_else(|| RunSink::claim(address), Ok), labels)?
     } else {
         let mut printer = RecordPrinter::new(BufWriter::with_capacity(1 << 16, stdout()), args.format)?;
         printer.fit(output::screen_width());
@@ -170,7 +170,7 @@ fn progress_printer() -> impl FnMut(Progress) + Send {
     }
 }
 
-fn print_counters(outcome: &Outcome, out: Option<&str>) {
+fn print_counters(outcome: &AnalysisResult, out: Option<&str>) {
     if (2..=MAX_TAPS_LISTED).contains(&outcome.taps.len()) {
         for (name, counters) in &outcome.taps {
             eprintln!("{name}: {}", describe(counters));

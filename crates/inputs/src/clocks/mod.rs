@@ -25,12 +25,12 @@ use self::limits::{
     MIN_SIGHTINGS, SAMPLE_FRAMES, SIGHTINGS,
 };
 use self::matching::{compare, for_each_match};
-use self::network::Network;
+use self::network::ClockNetwork;
 use self::pair::Comparison;
 pub use self::step_finder::StepFinder;
-pub use self::steps::Steps;
-use crate::early::{self, Attempt, Early, EarlyReader};
-use crate::input::{HEAD_FRAMES, Input, SMALL_BYTES};
+pub use self::steps::ClockSteps;
+use crate::input::{HEAD_FRAMES, InputFile, SMALL_BYTES};
+use crate::prescan::{self, Prescan, PrescanReader, Prescanned};
 use crate::sample::Sample;
 use crate::sieve::{Role, Sighting};
 use crate::tap::CapturedTap;
@@ -40,21 +40,21 @@ use crate::text::seconds;
 const LONG_STEP: Micros = Micros::from_secs(10);
 
 /// Sets the offset of each tap that needs one, and returns what `reader` made of each.
-pub fn align<R: EarlyReader>(
+pub fn align<R: PrescanReader>(
     taps: &mut [CapturedTap],
     tolerance: SignedMicros,
     memory_bytes: u64,
     reader: &R,
-) -> Vec<Early<R::Output>> {
+) -> Vec<Prescanned<R::Output>> {
     let max_sightings = (SIGHTINGS / taps.len()).clamp(MIN_SIGHTINGS, MAX_SIGHTINGS);
-    let has_room = early::has_room(taps, memory_bytes);
+    let has_room = prescan::has_room(taps, memory_bytes);
     let first_look = |tap: &CapturedTap| {
         let frames = if tap.plain_bytes() <= SMALL_BYTES { ALWAYS_FRAMES } else { SAMPLE_FRAMES };
-        let mut attempt = if has_room { Attempt::start(reader, tap) } else { Attempt::without_feed() };
+        let mut attempt = if has_room { Prescan::start(reader, tap) } else { Prescan::without_feed() };
         let sample = Sample::of_start(tap, frames, max_sightings, &mut attempt);
         (sample, attempt.finish(reader, tap))
     };
-    let (mut samples, early): (Vec<_>, _) = taps.par_iter().map(first_look).unzip();
+    let (mut samples, prescanned): (Vec<_>, _) = taps.par_iter().map(first_look).unzip();
     let mut network = compare_until_tied(taps, &mut samples, max_sightings, tolerance);
     let has_long_silence = samples.iter().any(|sample| sample.longest_silence > LONG_STEP);
     let needs_wholes = has_long_silence || !network.is_connected();
@@ -110,7 +110,7 @@ pub fn align<R: EarlyReader>(
         );
         [a, b].into_iter().for_each(|at| taps[at].gaps.push(CaptureTime::ZERO..CaptureTime::MAX));
     }
-    early
+    prescanned
 }
 
 fn sample_to_ends(taps: &[CapturedTap]) -> Vec<Sample> {
@@ -141,7 +141,7 @@ fn long_steps(samples: &[Sample]) -> Vec<(usize, usize)> {
 }
 
 fn undo_steps(sample: &mut Sample, tap: &CapturedTap) {
-    let steps = Steps::of(tap);
+    let steps = ClockSteps::of(tap);
     sample.sightings.iter_mut().for_each(|sighting| sighting.time = steps.undo(sighting.time));
 }
 
@@ -150,7 +150,7 @@ fn compare_until_tied(
     samples: &mut [Sample],
     max_sightings: usize,
     tolerance: SignedMicros,
-) -> Network {
+) -> ClockNetwork {
     let starts_us = || taps.iter().filter_map(CapturedTap::first);
     let in_doubt =
         starts_us().max().zip(starts_us().min()).is_some_and(|(a, b)| a - b > tolerance.unsigned_abs());
@@ -161,7 +161,7 @@ fn compare_until_tied(
     };
     let mut frames = SAMPLE_FRAMES;
     loop {
-        let network = Network::new(taps.len(), compare(samples, tolerance), tolerance);
+        let network = ClockNetwork::new(taps.len(), compare(samples, tolerance), tolerance);
         let can_grow = |sample: &Sample, tap: &CapturedTap| !sample.is_exhausted && frames < limit(tap);
         // Before a clock is corrected, take a larger sample than is needed to find that nothing is wrong.
         let is_settled = network.is_connected() && (network.agrees() || frames >= ALWAYS_FRAMES);
@@ -178,7 +178,7 @@ fn compare_until_tied(
 ///
 /// What is resent in a later file also seems to come after its answer. So the proof must hold without the packets
 /// that could be such, or else make the files cover much the same time.
-pub fn show_the_same_traffic(a: &Arc<Input>, b: &Arc<Input>, tolerance: SignedMicros) -> bool {
+pub fn show_the_same_traffic(a: &Arc<InputFile>, b: &Arc<InputFile>, tolerance: SignedMicros) -> bool {
     let mut samples = [a, b].map(|file| {
         let mut sample = Sample::take(
             CaptureTime::ZERO,

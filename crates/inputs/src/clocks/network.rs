@@ -10,7 +10,7 @@ use super::pair::Comparison;
 /// The start of 2000. A clock that shows an earlier time was never set.
 const PLAUSIBLE: CaptureTime = CaptureTime::from_secs(946_684_800);
 
-pub struct Network {
+pub struct ClockNetwork {
     comparisons: BTreeMap<(usize, usize), Comparison>,
     /// By tap.
     clocks: Vec<Clock>,
@@ -32,12 +32,12 @@ pub struct Offset {
     pub reference: usize,
 }
 
-impl Network {
+impl ClockNetwork {
     pub fn new(
         taps: usize,
         comparisons: BTreeMap<(usize, usize), Comparison>,
         tolerance: SignedMicros,
-    ) -> Network {
+    ) -> ClockNetwork {
         let mut neighbours = vec![Vec::new(); taps];
         for (&(a, b), comparison) in &comparisons {
             if let Comparison::Close { ahead, error } | Comparison::Offset { ahead, error, .. } = *comparison
@@ -62,14 +62,14 @@ impl Network {
                 }
             }
         }
-        Network { comparisons, clocks: clocks.into_iter().flatten().collect(), tolerance }
+        ClockNetwork { comparisons, clocks: clocks.into_iter().flatten().collect(), tolerance }
     }
 
     /// Adds those of further comparisons that are of taps which it has not tied.
-    pub fn tied_by(self, mut further: BTreeMap<(usize, usize), Comparison>) -> Network {
+    pub fn tied_by(self, mut further: BTreeMap<(usize, usize), Comparison>) -> ClockNetwork {
         further.retain(|&(a, b), _| !self.ties(a, b));
         further.extend(self.comparisons);
-        Network::new(self.clocks.len(), further, self.tolerance)
+        ClockNetwork::new(self.clocks.len(), further, self.tolerance)
     }
 
     pub fn ties(&self, a: usize, b: usize) -> bool {

@@ -20,13 +20,13 @@ impl Senders {
     pub fn lead(&mut self, frame: &Frame, time: CaptureTime) -> Option<SignedMicros> {
         let mut packet = Parsed::default();
         self.parser.walk_into(frame, &mut packet).ok()?;
-        let ts_val = packet.brief().marks().any(Marks::TIMESTAMPS).then_some(packet.brief().ts_val)?;
+        let ts_val = packet.identity().marks().any(Marks::TIMESTAMPS).then_some(packet.identity().ts_val)?;
         let before = self.seen.insert(packet.flow, (time, ts_val));
         if self.seen.len() == MAX_DIRECTIONS {
             self.seen.clear();
         }
-        before.map(|(then_time, then)| {
-            time.signed_since(then_time) - SignedMicros::from_millis(ts_val.wrapping_sub(then).into())
+        before.map(|(earlier, earlier_ts_val)| {
+            time.signed_since(earlier) - SignedMicros::from_millis(ts_val.wrapping_sub(earlier_ts_val).into())
         })
     }
 }

@@ -10,7 +10,7 @@ use super::limits::{ALWAYS_FRAMES, MAX_SIGHTINGS};
 use super::matching::compare;
 use super::pair::Comparison;
 use super::senders::Senders;
-use crate::input::Input;
+use crate::input::InputFile;
 use crate::sample::Sample;
 use crate::tap::CapturedTap;
 use crate::text::seconds;
@@ -38,7 +38,7 @@ pub struct StepFinder {
 #[derive(Clone)]
 struct Captures {
     name: String,
-    files: Vec<Arc<Input>>,
+    files: Vec<Arc<InputFile>>,
     interfaces: Interfaces,
     offset: SignedMicros,
 }
@@ -60,10 +60,10 @@ impl Captures {
 
 /// False if the first reading has shown that no two frames of `tap` are more than `silence` apart.
 fn may_fall_silent(tap: &CapturedTap, silence: Micros) -> bool {
-    let is_steady = |file: &Arc<Input>| {
+    let is_steady = |file: &Arc<InputFile>| {
         file.contents.order.is_perfect() && file.contents.order.longest_silence <= silence
     };
-    let adjoin = |[earlier, later]: &[Arc<Input>; 2]| {
+    let adjoin = |[earlier, later]: &[Arc<InputFile>; 2]| {
         later.head.first.is_some_and(|first| first.wrapping_since(earlier.contents.order.last) <= silence)
     };
     !(tap.interfaces == Interfaces::All
@@ -152,17 +152,17 @@ impl StepFinder {
                 Some(Comparison::Close { ahead, error }) => (ahead, error),
                 Some(Comparison::Conflict) | None => continue,
             };
-            let step_time = peer.offset - ahead - offset;
-            if step_time <= self.tolerance + error || step_time > silence + self.tolerance {
+            let jump = peer.offset - ahead - offset;
+            if jump <= self.tolerance + error || jump > silence + self.tolerance {
                 break;
             }
-            let (name, step) = (&self.own.name, seconds(step_time.unsigned_abs()));
+            let (name, step) = (&self.own.name, seconds(jump.unsigned_abs()));
             if !self.is_quiet {
                 tracing::warn!(
                     "the clock of tap {name} stepped forward by {step}; its later times are corrected"
                 );
             }
-            return Some(offset + step_time);
+            return Some(offset + jump);
         }
         self.failed_searches += 1;
         None

@@ -9,16 +9,16 @@ use crate::tap::CapturedTap;
 use crate::tap_clock::TapClock;
 
 /// The steps that reading a tap will correct.
-pub struct Steps {
+pub struct ClockSteps {
     first_offset: SignedMicros,
     /// From which timestamp on, and how far its clock is ahead then.
     steps: Vec<(CaptureTime, SignedMicros)>,
 }
 
-impl Steps {
+impl ClockSteps {
     /// Reads the tap's files, if its clock may step.
-    pub fn of(tap: &CapturedTap) -> Steps {
-        Steps { first_offset: tap.clock_offset, steps: foresee(tap) }
+    pub fn of(tap: &CapturedTap) -> ClockSteps {
+        ClockSteps { first_offset: tap.clock_offset, steps: foresee(tap) }
     }
 
     /// Takes them out of a timestamp. One within a step's silence is no later than the frame after it.

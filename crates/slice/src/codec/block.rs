@@ -6,7 +6,7 @@ use fearless_simd::prelude::*;
 use fearless_simd::u32x8;
 
 use super::PIECE_PACKETS;
-use super::symbols::{Parts, clocks, shape};
+use super::symbols::{PacketFields, clocks, shape};
 use super::vectors::{self, four_columns};
 use crate::Sorted;
 
@@ -25,8 +25,8 @@ pub type Column = [u32; SLOTS];
 #[derive(Zeroable)]
 #[repr(C, align(64))]
 pub struct Block {
-    pub shapes: Part<8>,
-    pub clocks: Part<4>,
+    pub shapes: PartColumns<8>,
+    pub clocks: PartColumns<4>,
     /// The unit of each packet's lane.
     pub units: Column,
     /// Zero for a lane's first packet, and all ones for a later one.
@@ -35,7 +35,7 @@ pub struct Block {
 
 #[derive(Zeroable)]
 #[repr(C)]
-pub struct Part<const N: usize> {
+pub struct PartColumns<const N: usize> {
     pub values: [Column; N],
     /// See [`mod@symbol`]. A head's is zero.
     pub symbols: Column,
@@ -124,8 +124,8 @@ impl Block {
     }
 
     #[inline(always)]
-    pub fn packet(&self, slot: usize) -> Parts {
-        let mut packet = Parts::default();
+    pub fn packet(&self, slot: usize) -> PacketFields {
+        let mut packet = PacketFields::default();
         unrolled!(for at in 0..8 {
             packet.shape[at] = self.shapes.values[at][slot];
         });

@@ -4,7 +4,7 @@ use crosstap_packet::{Marks, Row};
 use fearless_simd::prelude::*;
 use fearless_simd::u32x16;
 
-use super::block::{Block, Part, SLOTS, WIDEST, load, store, symbol, vectors};
+use super::block::{Block, PartColumns, SLOTS, WIDEST, load, store, symbol, vectors};
 use super::codes::{HASH_BITS, HASH_FACTOR};
 use super::fields::{Field, numbers_bits};
 use super::head::{Head, LEAST_USUAL_UNIT};
@@ -156,7 +156,7 @@ impl Block {
     }
 }
 
-impl<const N: usize> Part<N> {
+impl<const N: usize> PartColumns<N> {
     #[inline(always)]
     fn change<S: Simd>(&self, simd: S, field: usize, slot: usize) -> S::u32s {
         load(simd, &self.values[field], slot) - load(simd, &self.values[field], slot - 1)
@@ -234,7 +234,7 @@ impl<S: Simd> Coded<S> {
 
     /// Returns the symbols without their widths.
     #[inline(always)]
-    fn store<const N: usize>(self, part: &mut Part<N>, slot: usize, is_later: S::u32s) -> S::u32s {
+    fn store<const N: usize>(self, part: &mut PartColumns<N>, slot: usize, is_later: S::u32s) -> S::u32s {
         store::<S>(&mut part.symbols, slot, self.symbols & is_later);
         store::<S>(&mut part.raws, slot, self.raws & is_later);
         self.symbols & is_later & symbol::CLASSES

@@ -5,13 +5,13 @@ use crosstap_packet::{FlowKey, KeyWords, Row};
 use fearless_simd::{Level, dispatch};
 
 use super::bits::{BitReader, BitWriter, read_varint, write_varint};
-use super::fields::{Record, value};
+use super::fields::{FieldGroup, value};
 use super::keys::{KEY_ROOM, KeyCoder};
 use super::{PIECE_PACKETS, SliceError, VERSION};
 
 /// A piece's packets, its bytes less [`USUAL_PACKET_BYTES`] for each, and its time less the previous entry's. The last
 /// two wrap at the width of their last class.
-const SIZES: Record<3> = Record::new([
+const SIZES: FieldGroup<3> = FieldGroup::new([
     &[value(1, 0), value(2, 3), value(10, 6), value(1, PIECE_PACKETS.ilog2() as u8)],
     &[value(6, 4), value(6, 6), value(-64, 8), value(0, 16)],
     &[value(0, 11), value(2048, 13), value(10_240, 16), value(0, 24)],

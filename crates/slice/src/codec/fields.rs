@@ -58,7 +58,7 @@ pub const fn numbers_bits(fields: &[Field], count: usize) -> u32 {
 }
 
 /// Fields that are stored together: first all numbers of their classes, and then all raw bits.
-pub struct Record<const N: usize> {
+pub struct FieldGroup<const N: usize> {
     fields: [Field; N],
     /// Where the number of each field's class begins, and where the last ends.
     shifts: [u32; N],
@@ -67,10 +67,10 @@ pub struct Record<const N: usize> {
     begins_word: [bool; N],
 }
 
-impl<const N: usize> Record<N> {
-    pub const fn new(fields: [Field; N]) -> Record<N> {
+impl<const N: usize> FieldGroup<N> {
+    pub const fn new(fields: [Field; N]) -> FieldGroup<N> {
         let mut bits = numbers_bits(&fields, N);
-        let mut record = Record { fields, shifts: [0; N], numbers_bits: bits, begins_word: [false; N] };
+        let mut record = FieldGroup { fields, shifts: [0; N], numbers_bits: bits, begins_word: [false; N] };
         let mut at = 0;
         while at < N {
             assert!(fields[at].len().is_power_of_two() && fields[at].len() <= MOST_CLASSES);
@@ -125,7 +125,7 @@ impl<const N: usize> Record<N> {
     }
 }
 
-/// Of a [`Record`]'s field.
+/// Of a [`FieldGroup`]'s field.
 const MOST_CLASSES: usize = 4;
 
 /// The number of the first class that fits, the raw bits and their width.

@@ -4,13 +4,13 @@ use crosstap_packet::{Flags, Marks, Side};
 use fearless_simd::prelude::*;
 
 use super::bits::{BitReader, BitWriter};
-use super::fields::{Field, Record, SAME, ZERO, change, near, value};
+use super::fields::{Field, FieldGroup, SAME, ZERO, change, near, value};
 use super::symbols::shape::{MARKS_SHIFT, MSS_SHIFT, TTL_SHIFT, mark};
-use super::symbols::{Parts, clocks};
+use super::symbols::{PacketFields, clocks};
 
 #[derive(Clone, Copy, Default)]
 pub struct Head {
-    pub first: Parts,
+    pub first: PacketFields,
     pub sender: Side,
     /// At most 65,535.
     pub unit: u32,
@@ -25,22 +25,23 @@ const WORD_OR_ZERO: Field = &[ZERO, value(0, 32)];
 pub const LEAST_USUAL_UNIT: u32 = 1205;
 
 /// Whether the piece has several lanes, and the sequence number, ACK, TSval and TSecr of its first lane.
-const NUMBERS: Record<5> = Record::new([BIT, &[value(0, 32)], WORD_OR_ZERO, WORD_OR_ZERO, WORD_OR_ZERO]);
+const NUMBERS: FieldGroup<5> =
+    FieldGroup::new([BIT, &[value(0, 32)], WORD_OR_ZERO, WORD_OR_ZERO, WORD_OR_ZERO]);
 
 /// The same four numbers in a later lane, which is expected to answer the previous one.
-const ANSWERS: Record<4> = {
+const ANSWERS: FieldGroup<4> = {
     const SEQUENCE: Field = &[change(-1, 2), ZERO, near(16), value(0, 32)];
     const STAMP: Field = &[ZERO, SAME, near(9), value(0, 32)];
-    Record::new([SEQUENCE, SEQUENCE, STAMP, STAMP])
+    FieldGroup::new([SEQUENCE, SEQUENCE, STAMP, STAMP])
 };
 
 /// In a piece with several lanes: [`Head::rest`], and the time, which is expected to be the piece's.
-const PLACE: Record<2> = Record::new([
+const PLACE: FieldGroup<2> = FieldGroup::new([
     &[ZERO, value(1, 3), value(9, 6), value(0, 10)],
     &[SAME, change(1, 13), change(1, 16), change(0, 24)],
 ]);
 
-const HEADER: Record<9> = Record::new([
+const HEADER: FieldGroup<9> = FieldGroup::new([
     // The sender, and whether `RARE` follows.
     BIT,
     BIT,
@@ -64,7 +65,7 @@ const HEADER: Record<9> = Record::new([
 const FULL: u32 = u32::MAX;
 
 /// The marks, XOR the timestamps mark if TSval is not zero. Then the SACK block's hole and length, and the tie.
-const RARE: Record<4> = Record::new([
+const RARE: FieldGroup<4> = FieldGroup::new([
     &[value(0, 5)],
     &[ZERO, value(-2048, 12), value(0, 17), value(0, 32)],
     &[ZERO, value(0, 11), value(0, 17), value(0, 32)],
@@ -99,7 +100,7 @@ impl Head {
 
     #[inline(always)]
     fn numbers(&self) -> [u32; 4] {
-        let Parts { shape: [len, end, ack, ..], clocks: [_, ts_val, ts_ecr, _] } = self.first;
+        let PacketFields { shape: [len, end, ack, ..], clocks: [_, ts_val, ts_ecr, _] } = self.first;
         [end.wrapping_sub(len), ack, ts_val, ts_ecr]
     }
 
@@ -151,7 +152,7 @@ impl Head {
         let [marks, hole, block, tie] = if is_rare != 0 { RARE.read(bits, [0; _]) } else { [0; _] };
         let control = flags | (marks << MARKS_SHIFT ^ expected_marks(ts_val)) | mss << MSS_SHIFT;
         let shape = [len, seq.wrapping_add(len), ack, window | ttl << TTL_SHIFT, ip_id, control, hole, block];
-        Head { first: Parts { shape, clocks: [time, ts_val, ts_ecr, tie] }, sender, unit, rest }
+        Head { first: PacketFields { shape, clocks: [time, ts_val, ts_ecr, tie] }, sender, unit, rest }
     }
 }
 

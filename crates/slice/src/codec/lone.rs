@@ -10,8 +10,8 @@ use crosstap_timing::Micros;
 
 use super::bits::{BitReader, BitWriter, window};
 use super::directory::Piece;
-use super::fields::{Record, ZERO, near, value};
-use super::segments::Step;
+use super::fields::{FieldGroup, ZERO, near, value};
+use super::segments::StepTimes;
 
 /// The bytes of the fields that the lowest bits announce: ACK, TSval, TSecr, IP ID, MSS and the length's lower half.
 const OPTIONAL_BYTES: [usize; 6] = [4, 4, 4, 2, 2, 2];
@@ -20,7 +20,7 @@ const HIGH_SIDE: usize = 0x40;
 const IS_RARE: usize = 0x80;
 /// The marks, if there is more to them than a TSval that is not zero. Then the length's upper half, and the SACK block's
 /// start and end, which are expected to be the ACK.
-const RARE: Record<4> = Record::new([
+const RARE: FieldGroup<4> = FieldGroup::new([
     &[value(0, 5)],
     &[ZERO, value(0, 16)],
     &[ZERO, near(12), near(18), value(0, 32)],
@@ -59,7 +59,7 @@ pub fn write(out: &mut [u8], segment: &Segment) -> usize {
 }
 
 #[inline(always)]
-pub fn read(slice: &[u8], piece: &Piece, step: Step, out: &mut Segment) {
+pub fn read(slice: &[u8], piece: &Piece, step: StepTimes, out: &mut Segment) {
     let spare = &mut None;
     let room: &[u8; ROOM] = window(slice, piece.start as usize, spare);
     let (bits, mut bytes) = (usize::from(room[0]), FIXED_BYTES);

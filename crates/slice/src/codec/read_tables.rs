@@ -124,10 +124,10 @@ impl<const N: usize> ReadTable<N> {
 
     /// As [`word`](Self::word) with the raw bits, unless it is wide or not listed, or `bits` may end within the next word.
     ///
-    /// `early` equals `bits` for the length of a word. It is known sooner, so the look-up need not wait for the stream.
+    /// `lookahead` equals `bits` for the length of a word. It is known sooner, so the look-up need not wait for the stream.
     #[inline(always)]
-    pub fn narrow_symbol(&self, previous: Symbol, kind: usize, early: u64, bits: u64) -> Option<Symbol> {
-        let entry = self.entry(previous, kind, early);
+    pub fn narrow_symbol(&self, previous: Symbol, kind: usize, lookahead: u64, bits: u64) -> Option<Symbol> {
+        let entry = self.entry(previous, kind, lookahead);
         if entry.len() < UNUSUAL_BITS {
             return Some(entry);
         }

@@ -7,9 +7,9 @@ use crosstap_packet::{FlowKey, Segment, Side};
 use crosstap_timing::{CaptureTime, MICROSECOND};
 use fearless_simd::{Level, Simd, dispatch};
 
-use super::decode::{Decoder, Sink, Stretch};
+use super::decode::{DecodedPackets, Decoder, PacketSink};
 use super::directory::{Piece, read_entries};
-use super::symbols::{Parts, clocks};
+use super::symbols::{PacketFields, clocks};
 use super::{MAX_STEP, PIECE_PACKETS};
 
 /// The runs of a slice, IPv4 first. `step` is the grid step that the slice was cut from. Bytes that fail
@@ -34,7 +34,7 @@ pub struct Run<'a> {
     pub packets: u32,
     pieces: Vec<Piece>,
     bytes: &'a [u8],
-    step: Step,
+    step: StepTimes,
 }
 
 impl Run<'_> {
@@ -51,15 +51,15 @@ impl Run<'_> {
 
 /// The times that a slice's packets may have.
 #[derive(Clone, Copy)]
-pub struct Step {
+pub struct StepTimes {
     pub start: CaptureTime,
     /// Its last microsecond, counted from the start.
     pub last: u32,
 }
 
-impl From<Range<CaptureTime>> for Step {
-    fn from(step: Range<CaptureTime>) -> Step {
-        Step {
+impl From<Range<CaptureTime>> for StepTimes {
+    fn from(step: Range<CaptureTime>) -> StepTimes {
+        StepTimes {
             start: step.start,
             last: step.end.saturating_since(step.start).clamp(MICROSECOND, MAX_STEP).as_narrow() - 1,
         }
@@ -68,7 +68,7 @@ impl From<Range<CaptureTime>> for Step {
 
 #[derive(Default)]
 pub struct SegmentSink {
-    packets: Vec<(Parts, Side)>,
+    packets: Vec<(PacketFields, Side)>,
     /// From the highest bits down: a packet's time, its tie, and its place in `packets`.
     order: Vec<u64>,
 }
@@ -83,7 +83,7 @@ impl SegmentSink {
         decoder: &mut Decoder,
         slice: &[u8],
         piece: &Piece,
-        step: Step,
+        step: StepTimes,
     ) -> impl Iterator<Item = Segment> + use<'_> {
         self.packets.clear();
         self.order.clear();
@@ -100,9 +100,9 @@ impl SegmentSink {
     }
 }
 
-impl Sink for SegmentSink {
+impl PacketSink for SegmentSink {
     #[inline(always)]
-    fn take<S: Simd>(&mut self, _: S, _: u32, sender: Side, stretch: &Stretch, packets: usize) {
+    fn take<S: Simd>(&mut self, _: S, _: u32, sender: Side, stretch: &DecodedPackets, packets: usize) {
         self.packets.extend((0..packets).map(|at| (stretch.packet(at), sender)));
     }
 }

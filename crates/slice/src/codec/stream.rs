@@ -11,7 +11,7 @@ use fearless_simd::prelude::*;
 use fearless_simd::{u8x64, u64x8};
 
 use super::bits::{BitWriter, WORD_BITS, low_bits};
-use super::block::{Block, Column, Part, SLOTS, load, store, symbol, vectors};
+use super::block::{Block, Column, PartColumns, SLOTS, load, store, symbol, vectors};
 use super::codes::WIDE_BITS;
 use super::fields::{Class, Field, numbers_bits};
 use super::symbols::{clocks, number, shape};
@@ -79,7 +79,7 @@ impl Packer {
     fn pack<S: Simd, const N: usize>(
         &mut self,
         simd: S,
-        part: &Part<N>,
+        part: &PartColumns<N>,
         fields: &[Field; N],
         end: usize,
         out: &mut Stream,
@@ -103,7 +103,13 @@ impl Packer {
     }
 
     #[inline(always)]
-    fn place<S: Simd, const N: usize>(&mut self, simd: S, part: &Part<N>, end: usize, starts: &mut Column) {
+    fn place<S: Simd, const N: usize>(
+        &mut self,
+        simd: S,
+        part: &PartColumns<N>,
+        end: usize,
+        starts: &mut Column,
+    ) {
         let (zero, mut written) = (S::u32s::splat(simd, 0), S::u32s::splat(simd, 8 * COPIED_BYTES as u32));
         self.gaps = [0; _];
         for slot in vectors::<S>(end) {
@@ -194,7 +200,7 @@ impl Stream {
     #[inline(always)]
     fn fill_gap<const N: usize>(
         &mut self,
-        part: &Part<N>,
+        part: &PartColumns<N>,
         fields: &[Field; N],
         slot: usize,
         held: impl Fn(usize, Class) -> u32,

@@ -11,7 +11,7 @@ use super::fields::{Class, Field, SAME, ZERO, change, near, number_bits, numbers
 
 /// A packet, in the fields that the codec predicts.
 #[derive(Clone, Copy, Default)]
-pub struct Parts {
+pub struct PacketFields {
     pub shape: [u32; 8],
     pub clocks: [u32; 4],
 }
@@ -147,10 +147,10 @@ pub fn classes<const N: usize>(fields: &[Field; N], symbol: u32) -> [Class; N] {
     classes
 }
 
-impl Parts {
+impl PacketFields {
     /// Of a `segment` whose time counts from the start of its step.
     #[inline(always)]
-    pub fn new(segment: &Segment) -> Parts {
+    pub fn new(segment: &Segment) -> PacketFields {
         let &Segment { seq, ack, ts_val, ts_ecr, len, sack_start, sack_end, marks, .. } = segment;
         let window = u32::from(segment.window) | u32::from(segment.ttl) << shape::TTL_SHIFT;
         let control =
@@ -159,7 +159,7 @@ impl Parts {
             sack_start.wrapping_sub(ack * u32::from(marks.any(Marks::SACK))),
             sack_end.wrapping_sub(sack_start),
         );
-        Parts {
+        PacketFields {
             shape: [len, seq.wrapping_add(len), ack, window, segment.ip_id.into(), control, hole, block],
             clocks: [segment.time.since_zero().as_narrow(), ts_val, ts_ecr, 0],
         }

@@ -2,7 +2,7 @@
 
 use fearless_simd::prelude::*;
 
-use super::block::{Block, Column, FIRST_SLOT, Part, WIDEST, load, store, vectors};
+use super::block::{Block, Column, FIRST_SLOT, PartColumns, WIDEST, load, store, vectors};
 use super::write_tables::{Table, WriteTables, listing};
 
 impl Block {
@@ -30,7 +30,7 @@ impl Block {
 
 /// What has been found under the shapes' hashes, unless that is another symbol's.
 #[inline(always)]
-fn shape_listings<S: Simd>(simd: S, shapes: &Part<8>, slot: usize, unlisted: S::u32s) -> S::u32s {
+fn shape_listings<S: Simd>(simd: S, shapes: &PartColumns<8>, slot: usize, unlisted: S::u32s) -> S::u32s {
     let found = load(simd, &shapes.found, slot);
     ((found ^ load(simd, &shapes.symbols, slot)) & listing::TAG).simd_eq(0).select(found, unlisted)
 }

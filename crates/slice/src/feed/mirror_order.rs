@@ -173,8 +173,9 @@ impl Counter {
         let number = numbers.unwrapped(number);
         let distance = number.abs_diff(numbers.highest);
         // The network may deliver a frame twice.
-        let content =
-            |frame: &Held| frame.packet.map(|packet| (packet.flow, packet.brief().seq(), packet.brief().ack));
+        let content = |frame: &Held| {
+            frame.packet.map(|packet| (packet.flow, packet.identity().seq(), packet.identity().ack))
+        };
         let is_free = || match self.held.binary_search_by_key(&number, |held| held.number) {
             Ok(at) => content(&self.held[at]) == content(frame),
             Err(_) => numbers.released.is_none_or(|(released, _)| released < number),

@@ -12,7 +12,7 @@ use fearless_simd::{Level, Simd, dispatch};
 
 use super::groups::{Groups, Keys};
 use crate::Sorted;
-use crate::codec::{Decoder, LaneSink, Order, Piece, SegmentSink, Step, read_entries, read_lone};
+use crate::codec::{Decoder, LaneSink, Order, Piece, SegmentSink, StepTimes, read_entries, read_lone};
 
 /// How many pieces ahead their bytes are fetched.
 const PIECES_AHEAD: usize = 6;
@@ -88,7 +88,13 @@ impl StepReader {
     }
 
     /// Not generic, so that it is compiled once for each instruction set.
-    fn read_step(&mut self, step: Step, slices: &[(TapId, &[u8])], batch: &mut SegmentBatch, take: Take) {
+    fn read_step(
+        &mut self,
+        step: StepTimes,
+        slices: &[(TapId, &[u8])],
+        batch: &mut SegmentBatch,
+        take: Take,
+    ) {
         let &mut StepReader {
             level,
             ref mut v4,
@@ -133,7 +139,7 @@ type Take<'a> = &'a mut dyn FnMut(&mut SegmentBatch);
 /// Fills batch after batch with one step's keys.
 struct Filler<'a> {
     level: Level,
-    step: Step,
+    step: StepTimes,
     slices: &'a [(TapId, &'a [u8])],
     batch: &'a mut SegmentBatch,
     take: Take<'a>,

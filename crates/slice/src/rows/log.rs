@@ -3,7 +3,7 @@
 use crosstap_packet::{Extra, KeyWords, Row, Side};
 
 #[derive(Default)]
-pub struct Log {
+pub struct RowLog {
     /// The rows in time order. The [`Row::NUMBER`] of each is its opening's.
     pub rows: Chunks<Row>,
     /// In the order of their first rows. A direction may have any number of them.
@@ -21,7 +21,7 @@ pub struct Opening {
     pub sender: Side,
 }
 
-impl Log {
+impl RowLog {
     /// From its first row to its last.
     pub fn span_us(&self) -> usize {
         let mut times = self.rows.chunks().flatten().map(Row::time);

@@ -6,7 +6,7 @@ use fearless_simd::{Level, dispatch};
 
 use super::join::Joined;
 use super::store::number;
-use super::{Log, RowRun, RowStore, Sorted};
+use super::{RowLog, RowRun, RowStore, Sorted};
 use crate::ClosedStep;
 
 /// One shard's runs of a step, in the order of their first packets.
@@ -41,14 +41,14 @@ impl SortedRuns {
         self.sort_log(Level::new(), step.log(shard), step.origin());
     }
 
-    pub(crate) fn sort_log(&mut self, level: Level, log: &Log, origin: CaptureTime) {
+    pub(crate) fn sort_log(&mut self, level: Level, log: &RowLog, origin: CaptureTime) {
         self.joined.join(level, &log.openings);
         dispatch!(level, _ => self.fill(log, origin));
     }
 
     /// A counting sort.
     #[inline(always)]
-    fn fill(&mut self, log: &Log, origin: CaptureTime) {
+    fn fill(&mut self, log: &RowLog, origin: CaptureTime) {
         self.most_items = self.most_items.max(log.packets());
         self.store.rows.resize(self.store.rows.len().max(self.most_items), Row::default());
         self.store.extras.clear();

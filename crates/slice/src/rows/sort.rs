@@ -9,7 +9,7 @@ use foldhash::fast::RandomState;
 
 use super::Sorted;
 use super::join::Joined;
-use super::log::{Log, Opening};
+use super::log::{Opening, RowLog};
 
 const AHEAD_ROWS: usize = 256;
 /// A log is dense if its rows are at most so many microseconds apart on average, as an elephant's are.
@@ -72,14 +72,14 @@ impl Sorter {
                 sender: segment.sender,
             });
         }
-        let mut log = Log::default();
+        let mut log = RowLog::default();
         log.rows.push(rows);
         log.openings.push(openings);
         log.extras.push(extras);
         self.sort(Level::new(), &log)
     }
 
-    pub(crate) fn sort(&mut self, level: Level, log: &Log) -> Sorted<'_> {
+    pub(crate) fn sort(&mut self, level: Level, log: &RowLog) -> Sorted<'_> {
         let packets = log.packets();
         let len = packets + Sorted::PADDING;
         self.rows.resize(self.rows.len().max(len), Row::default());
@@ -102,7 +102,7 @@ impl Sorter {
 
     /// Finds each row's lane, and where each lane starts. This is what fetches the log from memory.
     #[inline(always)]
-    fn count(&mut self, log: &Log) {
+    fn count(&mut self, log: &RowLog) {
         self.places.clear();
         self.places.resize(self.joined.keys.len(), [0; _]);
         let (places, firsts, mut lanes) =
@@ -123,7 +123,7 @@ impl Sorter {
 
     /// In a dense log no predictor can guess which rows tie, but most follow one of their own run.
     #[inline(always)]
-    fn scatter<const IS_DENSE: bool>(&mut self, log: &Log) {
+    fn scatter<const IS_DENSE: bool>(&mut self, log: &RowLog) {
         self.latest.clear();
         self.latest.resize(self.places.len(), Seen::NEVER);
         self.extras.clear();

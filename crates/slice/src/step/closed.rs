@@ -5,13 +5,13 @@ use std::ops::Range;
 use crosstap_timing::CaptureTime;
 
 use super::logs::Logs;
-use crate::rows::Log;
+use crate::rows::RowLog;
 
 /// Sorting only reads it, so several threads may share it.
 #[derive(Default)]
 pub struct ClosedStep {
     origin: CaptureTime,
-    logs: Vec<Log>,
+    logs: Vec<RowLog>,
     /// The shards that have yet to be sealed.
     pub(super) shards: Range<u16>,
 }
@@ -26,7 +26,7 @@ impl ClosedStep {
     }
 
     pub fn items(&self) -> usize {
-        self.logs.iter().map(Log::packets).sum()
+        self.logs.iter().map(RowLog::packets).sum()
     }
 
     /// What its rows count time from.
@@ -34,12 +34,12 @@ impl ClosedStep {
         self.origin
     }
 
-    pub(crate) fn log(&self, shard: u16) -> &Log {
+    pub(crate) fn log(&self, shard: u16) -> &RowLog {
         &self.logs[usize::from(shard)]
     }
 
     /// Takes out the logs that hold packets and have yet to be sealed.
-    pub(super) fn take_logs(&mut self) -> Vec<(u16, Log)> {
+    pub(super) fn take_logs(&mut self) -> Vec<(u16, RowLog)> {
         let logs =
             self.shards.by_ref().map(|shard| (shard, std::mem::take(&mut self.logs[usize::from(shard)])));
         logs.filter(|(_, log)| !log.rows.is_empty()).collect()

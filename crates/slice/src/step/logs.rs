@@ -5,7 +5,7 @@ use crosstap_packet::{Extra, Row};
 use super::StepSize;
 use super::group::{Group, places};
 use super::lists::Lists;
-use crate::rows::{Log, Opening};
+use crate::rows::{Opening, RowLog};
 use crate::unrolled::for_each_place;
 
 /// The ends of so many logs stay in the cache from one packet to the next.
@@ -81,15 +81,15 @@ impl Logs {
     }
 
     /// Ends the step, and takes out its logs.
-    pub fn close(&mut self) -> impl Iterator<Item = Log> {
+    pub fn close(&mut self) -> impl Iterator<Item = RowLog> {
         self.opened.fill(0);
         self.size = StepSize::default();
         let lists = self.rows.close().zip(self.openings.close()).zip(self.extras.close());
-        lists.map(|((rows, openings), extras)| Log { rows, openings, extras })
+        lists.map(|((rows, openings), extras)| RowLog { rows, openings, extras })
     }
 
     /// Keeps the memory of a log that has been sealed.
-    pub fn reuse(&mut self, Log { rows, openings, extras }: Log) {
+    pub fn reuse(&mut self, RowLog { rows, openings, extras }: RowLog) {
         self.rows.reuse(rows);
         self.openings.reuse(openings);
         self.extras.reuse(extras);

@@ -10,7 +10,7 @@ use crate::codec::vectors::{WIDTH, four_columns};
 use crate::unrolled::for_each_place;
 
 #[repr(C, align(64))]
-pub struct Survey {
+pub struct GroupSurvey {
     /// For [`Activity::note`].
     notes: Each<u64>,
     kinds: Each<u32>,
@@ -18,13 +18,13 @@ pub struct Survey {
     pub v6: u64,
 }
 
-impl Default for Survey {
-    fn default() -> Survey {
-        Survey { notes: [0; _], kinds: [0; _], with_extras: 0, v6: 0 }
+impl Default for GroupSurvey {
+    fn default() -> GroupSurvey {
+        GroupSurvey { notes: [0; _], kinds: [0; _], with_extras: 0, v6: 0 }
     }
 }
 
-impl Survey {
+impl GroupSurvey {
     /// Looks at a group, whose times count from `origin`.
     #[inline(always)]
     pub fn take<S: Simd>(&mut self, simd: S, group: &Group, origin: CaptureTime) {

@@ -13,10 +13,10 @@ use crate::packets::Packets;
 use crate::tap::CapturedTap;
 
 /// What is made of so many bytes of captures may wait in memory. It is mostly far smaller.
-const MAX_EARLY_BYTES: u64 = 2 << 30;
+const MAX_PRESCANNED_BYTES: u64 = 2 << 30;
 
 /// Makes something of a tap's frames before it is known whether their times are right.
-pub trait EarlyReader: Sync {
+pub trait PrescanReader: Sync {
     type Cutter: Cutter;
     type Output: Send;
 
@@ -27,7 +27,7 @@ pub trait EarlyReader: Sync {
 }
 
 /// Reads nothing early.
-impl EarlyReader for () {
+impl PrescanReader for () {
     type Cutter = Batcher;
     type Output = ();
 
@@ -41,37 +41,38 @@ impl EarlyReader for () {
 }
 
 /// What a reader has made of a whole tap.
-pub type Early<T> = Option<(T, EarlyEnd)>;
+pub type Prescanned<T> = Option<(T, PrescanEnd)>;
 
-/// Where [`Reader::after`](crate::Reader::after) goes on.
+/// Where [`TapReader::after`](crate::TapReader::after) goes on.
 #[derive(Clone, Copy)]
-pub struct EarlyEnd {
+pub struct PrescanEnd {
     pub(crate) last: CaptureTime,
 }
 
 /// Whether the taps are all small, and together fit an eighth of the memory.
 pub fn has_room(taps: &[CapturedTap], memory_bytes: u64) -> bool {
     let sizes = || taps.iter().map(CapturedTap::plain_bytes);
-    sizes().all(|bytes| bytes <= SMALL_BYTES) && sizes().sum::<u64>() <= MAX_EARLY_BYTES.min(memory_bytes / 8)
+    sizes().all(|bytes| bytes <= SMALL_BYTES)
+        && sizes().sum::<u64>() <= MAX_PRESCANNED_BYTES.min(memory_bytes / 8)
 }
 
 /// Parses a sample's frames, through a feed as long as that may be kept.
-pub struct Attempt<C = Batcher> {
+pub struct Prescan<C = Batcher> {
     feed: Option<Feed<C>>,
-    end: Option<EarlyEnd>,
+    end: Option<PrescanEnd>,
     packets: Packets,
 }
 
-impl<C: Cutter> Attempt<C> {
-    pub fn without_feed() -> Attempt<C> {
-        Attempt { feed: None, end: None, packets: Packets::default() }
+impl<C: Cutter> Prescan<C> {
+    pub fn without_feed() -> Prescan<C> {
+        Prescan { feed: None, end: None, packets: Packets::default() }
     }
 
-    pub fn start(reader: &impl EarlyReader<Cutter = C>, tap: &CapturedTap) -> Attempt<C> {
+    pub fn start(reader: &impl PrescanReader<Cutter = C>, tap: &CapturedTap) -> Prescan<C> {
         let is_plain = matches!(&tap.files[..], [file]
             if !file.head.lacks_clock && file.contents.dropped.is_empty()
                 && !file.contents.order_of(&tap.interfaces).has_two_clocks());
-        Attempt { feed: is_plain.then(|| reader.start(tap)).flatten(), ..Attempt::without_feed() }
+        Prescan { feed: is_plain.then(|| reader.start(tap)).flatten(), ..Prescan::without_feed() }
     }
 
     /// See [`Packets::parse`].
@@ -99,10 +100,14 @@ impl<C: Cutter> Attempt<C> {
 
     /// The file has ended without a fault. A restart is left for the real reading to report.
     pub fn handle_end(&mut self, capture: &CaptureFile) {
-        self.end = (!capture.has_restarted()).then(|| EarlyEnd { last: capture.last() });
+        self.end = (!capture.has_restarted()).then(|| PrescanEnd { last: capture.last() });
     }
 
-    pub fn finish<R: EarlyReader<Cutter = C>>(self, reader: &R, tap: &CapturedTap) -> Early<R::Output> {
+    pub fn finish<R: PrescanReader<Cutter = C>>(
+        self,
+        reader: &R,
+        tap: &CapturedTap,
+    ) -> Prescanned<R::Output> {
         let (feed, end) = self.feed.zip(self.end)?;
         Some((reader.finish(tap, feed)?, end))
     }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 /// How much is gathered, of all interfaces together, before it is written.
 const BUFFER_BYTES: usize = 4 << 20;
 
-pub struct Parts {
+pub struct TempCopy {
     /// It has no name.
     file: File,
     /// By interface: where its stream lies in the file.
@@ -19,18 +19,18 @@ pub struct Parts {
     fault: Option<String>,
 }
 
-impl Parts {
+impl TempCopy {
     /// A capture that lies in `file` as it came. It is part zero.
-    pub fn one(file: File, extent: Range<u64>, fault: Option<String>) -> Parts {
-        Parts { file, extents: vec![vec![extent]], fault }
+    pub fn one(file: File, extent: Range<u64>, fault: Option<String>) -> TempCopy {
+        TempCopy { file, extents: vec![vec![extent]], fault }
     }
 
     pub fn bytes(&self) -> u64 {
         self.extents.iter().flatten().map(|extent| extent.end.saturating_sub(extent.start)).sum()
     }
 
-    pub fn of(capture: Box<dyn Read + Send>) -> io::Result<Parts> {
-        let mut parts = Parts { file: tempfile::tempfile()?, extents: Vec::new(), fault: None };
+    pub fn of(capture: Box<dyn Read + Send>) -> io::Result<TempCopy> {
+        let mut copy = TempCopy { file: tempfile::tempfile()?, extents: Vec::new(), fault: None };
         let (mut buffers, mut buffered) = (Vec::<Vec<u8>>::new(), 0);
         let fault = crosstap_capture::split(capture, |interface, bytes| {
             buffers.resize(buffers.len().max(interface + 1), Vec::new());
@@ -38,12 +38,12 @@ impl Parts {
             buffered += bytes.len();
             if buffered >= BUFFER_BYTES {
                 buffered = 0;
-                parts.append(std::mem::take(&mut buffers))?;
+                copy.append(std::mem::take(&mut buffers))?;
             }
             Ok(())
         })?;
-        parts.append(buffers)?;
-        Ok(Parts { fault: fault.map(|fault| fault.to_string()), ..parts })
+        copy.append(buffers)?;
+        Ok(TempCopy { fault: fault.map(|fault| fault.to_string()), ..copy })
     }
 
     fn append(&mut self, buffers: Vec<Vec<u8>>) -> io::Result<()> {
@@ -58,32 +58,32 @@ impl Parts {
     }
 
     /// An interface's stream, if it has frames.
-    pub fn open(self: &Arc<Parts>, interface: usize) -> Option<Box<dyn Read + Send>> {
+    pub fn open(self: &Arc<TempCopy>, interface: usize) -> Option<Box<dyn Read + Send>> {
         self.extents.get(interface).filter(|extents| !extents.is_empty())?;
-        Some(Box::new(Part { parts: self.clone(), interface, next: 0, unread: 0..0 }))
+        Some(Box::new(TempCopyReader { copy: self.clone(), interface, next: 0, unread: 0..0 }))
     }
 }
 
-struct Part {
-    parts: Arc<Parts>,
+struct TempCopyReader {
+    copy: Arc<TempCopy>,
     interface: usize,
     /// The index of the next extent, and what is left of this one.
     next: usize,
     unread: Range<u64>,
 }
 
-impl Read for Part {
+impl Read for TempCopyReader {
     fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
         while self.unread.is_empty() {
-            let Some(extent) = self.parts.extents[self.interface].get(self.next) else {
+            let Some(extent) = self.copy.extents[self.interface].get(self.next) else {
                 // A capture's reader passes on errors of this kind in their own words.
                 let error = |fault| Err(io::Error::new(io::ErrorKind::ConnectionAborted, fault));
-                return self.parts.fault.clone().map_or(Ok(0), error);
+                return self.copy.fault.clone().map_or(Ok(0), error);
             };
             (self.unread, self.next) = (extent.clone(), self.next + 1);
         }
         let len = buffer.len().min((self.unread.end - self.unread.start) as usize);
-        self.parts.file.read_exact_at(&mut buffer[..len], self.unread.start)?;
+        self.copy.file.read_exact_at(&mut buffer[..len], self.unread.start)?;
         self.unread.start += len as u64;
         Ok(len)
     }

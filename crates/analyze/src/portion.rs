@@ -9,18 +9,18 @@ use crosstap_packet::{FlowKey, TapId};
 use crosstap_slice::{ClosedStep, RowRun, SortedRuns};
 use crosstap_timing::CaptureTime;
 
-use crate::block::{Block, flow_key};
+use crate::block::{TapBlock, flow_key};
 
 #[derive(Clone)]
 pub enum Items {
-    Sorted(Arc<Block>),
+    Sorted(Arc<TapBlock>),
     /// A large step stays as the folder left it. Each worker sorts its own shard, which is then in its cache.
     Unsorted(Arc<ClosedStep>),
 }
 
 /// The items whose heads lie in a span of time.
 #[derive(Clone)]
-pub struct Part {
+pub struct Portion {
     items: Items,
     /// Those of all its items, in that span or not.
     pub bytes: usize,
@@ -30,14 +30,14 @@ pub struct Part {
 
 /// Room for one shard of an unsorted part.
 #[derive(Default)]
-pub struct Sorting {
+pub struct SortRoom {
     pub runs: SortedRuns,
     keys: Vec<FlowKey>,
 }
 
-impl Part {
-    pub fn whole(items: Items, bytes: usize, span: Range<CaptureTime>) -> Part {
-        Part { items, bytes, span, is_whole: true }
+impl Portion {
+    pub fn whole(items: Items, bytes: usize, span: Range<CaptureTime>) -> Portion {
+        Portion { items, bytes, span, is_whole: true }
     }
 
     pub fn is_unsorted(&self) -> bool {
@@ -45,10 +45,10 @@ impl Part {
     }
 
     /// Splits off what comes before `end`, which lies within its span.
-    pub fn split_before(&mut self, end: CaptureTime) -> Part {
+    pub fn split_before(&mut self, end: CaptureTime) -> Portion {
         self.is_whole = false;
         let span = std::mem::replace(&mut self.span.start, end)..end;
-        Part { span, ..self.clone() }
+        Portion { span, ..self.clone() }
     }
 
     /// Adds a shard's runs, each with a key of its own. If it is unsorted, it takes one of the `rooms`.
@@ -56,13 +56,13 @@ impl Part {
         &'a self,
         tap: TapId,
         shard: usize,
-        rooms: &mut impl Iterator<Item = &'a mut Sorting>,
+        rooms: &mut impl Iterator<Item = &'a mut SortRoom>,
         all: &mut Vec<PlainRun<'a>>,
     ) {
         match &self.items {
             Items::Sorted(block) => self.add_own(tap, block.runs(shard), all),
             Items::Unsorted(step) => {
-                let Sorting { runs, keys } = rooms.next().expect("there is one for each");
+                let SortRoom { runs, keys } = rooms.next().expect("there is one for each");
                 runs.sort(step, shard as u16);
                 keys.clear();
                 keys.extend(runs.iter().map(|(key, _)| flow_key(key)));
