@@ -1,4 +1,4 @@
-//! One tap from start to end.
+//! Runs one tap: starts its source and its links to the nodes, writes its spool, and reports how it ended.
 
 use std::path::PathBuf;
 use std::sync::Arc;
@@ -36,7 +36,7 @@ const FIRST_CONNECT_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct Options {
     pub capacity: Capacity,
     pub spool_dir: PathBuf,
-    /// Zero keeps no spool.
+    /// The most that the tap's spool files may take together. Zero keeps no spool.
     pub spool_bytes: u64,
     pub history: Option<PathBuf>,
     /// Makes each tap a successor, which captures beside the tap's running agent until it can replace it with no gap.

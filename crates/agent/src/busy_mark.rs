@@ -14,7 +14,7 @@ pub struct BusyMark {
 }
 
 impl BusyMark {
-    /// It is hidden, so `analyze` passes it over, and it stays when the spools are moved away.
+    /// The file is hidden, so `analyze` ignores it, and it stays when the spools are moved away.
     pub fn new(spool_dir: &Path, tap: &str) -> BusyMark {
         let path = spool_dir.join(format!(".{tap}.busy"));
         BusyMark { path, written_at: Instant::now(), has_failed: false }

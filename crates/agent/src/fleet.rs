@@ -1,4 +1,4 @@
-//! Any number of taps in one process.
+//! Runs any number of taps in one process, which share its network threads.
 
 use std::convert::Infallible;
 use std::sync::Arc;

@@ -1,5 +1,5 @@
-//! The file in which a successor says what it holds. During an upgrade it can tell no node, since they speak another
-//! release's protocol.
+//! The file in which a successor agent reports which packets it has buffered. During an upgrade it cannot report that to
+//! the nodes, which speak another release's protocol.
 
 use std::fs::{File, TryLockError};
 use std::io;
@@ -19,7 +19,8 @@ const NOTE_BYTES: usize = 512;
 pub struct HoldNote {
     pub tap: String,
     pub feed: u64,
-    /// From this capture time on it has every packet. `None` unless its latest batch is whole, and once it no longer holds.
+    /// The successor has every packet from this capture time on. `None` unless its latest batch is whole, and once it no
+    /// longer holds.
     #[serde(rename = "from_us")]
     pub from: Option<CaptureTime>,
     /// The end of its latest batch.

@@ -1,4 +1,4 @@
-//! Which news of a link is worth a line in the log. A link is tried five times a second, so each trouble is told once.
+//! Decides which of a link's events are logged. A link is retried five times a second, so each error is logged only once.
 
 use std::io::ErrorKind;
 

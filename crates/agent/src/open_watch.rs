@@ -40,7 +40,7 @@ impl OpenWatch {
         }
     }
 
-    /// False in any doubt.
+    /// Whether nobody has opened the file. False in any doubt.
     pub fn is_unopened(&self) -> bool {
         let Some(Queue { fd, unopened }) = &mut *QUEUE.lock() else { return false };
         let mut buffer = [MaybeUninit::uninit(); 1024];

@@ -178,7 +178,7 @@ impl Shared {
         clocks
     }
 
-    /// Also says whether the capture must start over, because it has gone by a wrong clock.
+    /// Reads the clocks, and says whether the capture must start over because it has used a wrong one.
     pub fn read_clocks(&self) -> (Reading, bool) {
         let state = &mut *self.state.lock();
         (self.review_guess(state), std::mem::take(&mut state.has_guessed_wrong))

@@ -1,4 +1,4 @@
-//! One tap's items of some time, by shard and by run, so that every worker finds its own side by side.
+//! One tap's packets of a stretch of time, grouped by shard and by key, so that a worker finds its shard's side by side.
 
 use crosstap_packet::batch::Run;
 use crosstap_packet::{FlowKey, KeyWords, Packet};

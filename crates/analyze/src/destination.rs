@@ -12,7 +12,7 @@ use tokio::runtime::Runtime;
 const UNFINISHED_TEXT: &str = "crosstap analyze is writing here, or was cut short. Records are missing.\n";
 const NOTHING_FOUND_TEXT: &str = "crosstap analyze found no connections.\n";
 
-/// Its calls block, so they must not be made on an async runtime's thread.
+/// The sink that one run writes to. Its calls block, so they must not be made on an async runtime's thread.
 pub struct RunSink {
     sink: Sink,
     runtime: Runtime,

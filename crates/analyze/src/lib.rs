@@ -38,7 +38,7 @@ pub use crate::tap::{Inlet, Tap};
 #[derive(Clone, Copy)]
 pub struct Settings {
     pub rules: Rules,
-    /// At least one.
+    /// How many threads to use: at least one.
     pub threads: usize,
     pub memory_bytes: usize,
 }

@@ -1,4 +1,4 @@
-//! What a round has of one tap's block or step.
+//! The share of one tap's block or step that is analysed in one round.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -22,13 +22,13 @@ pub enum Items {
 #[derive(Clone)]
 pub struct Portion {
     items: Items,
-    /// Those of all its items, in that span or not.
+    /// The memory that all its items take, whether or not they lie in the span.
     pub bytes: usize,
     pub span: Range<CaptureTime>,
     is_whole: bool,
 }
 
-/// Room for one shard of an unsorted part.
+/// Room for one shard of an unsorted portion.
 #[derive(Default)]
 pub struct SortRoom {
     pub runs: SortedRuns,

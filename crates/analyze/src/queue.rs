@@ -28,7 +28,7 @@ const UNSORTED_BYTES: usize = 2 << 20;
 pub struct ReadQuota {
     /// A line between two windows.
     pub until: CaptureTime,
-    /// It stops at an earlier line if it holds this much...
+    /// The tap stops at an earlier window's end if it holds this much...
     pub enough_bytes: usize,
     /// ...and anywhere if it holds this much.
     pub most_bytes: usize,

@@ -1,4 +1,4 @@
-//! The longest spans of time that a tracker is given at once.
+//! Cuts capture time into steps, the longest spans that a tracker is given at once.
 
 use std::ops::Range;
 

@@ -16,7 +16,7 @@ pub struct Tap {
     /// What the source holds while it is open.
     pub(crate) buffer_bytes: usize,
     pub(crate) clock_correction: SignedMicros,
-    /// Its end is in the inlet.
+    /// The time that the capture covers. The end is found while reading, and kept in the inlet.
     pub(crate) span: CaptureSpan,
     source: Option<Source>,
     pub(crate) inlet: Inlet,

@@ -1,4 +1,4 @@
-//! Frames that are in the buffer already and need no repair. Nearly all are, and they cost little but their framing.
+//! Iterates quickly over frames that are already buffered and whose timestamps need no repair. Nearly all are such.
 
 use crosstap_packet::Frame;
 use crosstap_timing::{CaptureTime, Micros, SignedMicros};
@@ -6,7 +6,8 @@ use crosstap_timing::{CaptureTime, Micros, SignedMicros};
 use crate::records::{Buffered, PacketRecord};
 use crate::timeline::FastPass;
 
-/// It ends before the first frame that is not ordinary. What it has not given out stays in the capture.
+/// An iterator over buffered frames, which ends before the first that needs a closer look. Frames that it has not given
+/// out stay in the capture.
 pub struct Burst<'a> {
     records: Buffered<'a>,
     passage: FastPass<'a>,

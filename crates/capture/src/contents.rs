@@ -39,7 +39,7 @@ pub struct Contents {
 pub struct Dropped {
     pub interface: String,
     pub frames: u64,
-    /// From zero if it begins with the file, and to `MAX` if it ends with the file.
+    /// When the frames were dropped. It starts at zero if that began with the file, and ends at `MAX` if it lasted to its end.
     pub span: Range<CaptureTime>,
     /// A frame has reported them, so they may lie anywhere since its interface's last.
     pub is_before_frame: bool,

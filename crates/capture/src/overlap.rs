@@ -1,4 +1,4 @@
-//! Frames that the end of one file and the start of the next both hold.
+//! Recognises frames that the end of one file and the start of the next both hold, so that they count once.
 
 use std::collections::HashMap;
 use std::hash::{DefaultHasher, Hash, Hasher};

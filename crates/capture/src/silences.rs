@@ -1,4 +1,4 @@
-//! How long a link may be silent without that being unusual.
+//! Learns from a capture's pauses how long its link may be silent without that being unusual.
 
 use crosstap_timing::{CaptureTime, Micros};
 

@@ -1,4 +1,4 @@
-//! Copies of frames, given back in time order.
+//! Sorts frames that were written out of order: it keeps copies, and gives them back in time order.
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
@@ -36,7 +36,7 @@ impl Sorting {
         Sorting { max_bytes: MAX_HELD_BYTES, ..self }
     }
 
-    /// With the room that its lists and buffers keep spare.
+    /// The memory that the sorter needs, with the room that its lists and buffers keep spare.
     pub fn memory_bytes(self) -> usize {
         2 * self.max_bytes
     }

@@ -1,4 +1,4 @@
-//! What some frames show of each direction of their connections.
+//! Sums up each direction of the connections in some frames, for comparing clocks and for noticing missing files.
 
 use std::hash::BuildHasher;
 

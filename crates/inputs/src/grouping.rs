@@ -67,7 +67,7 @@ fn clash(one: &InputFile, other: &InputFile, name: &str) -> anyhow::Error {
     )
 }
 
-/// By their first frames, since a shell puts `cap10` before `cap2`. Files without a frame come last.
+/// Sorts files by their first frames, since a shell puts `cap10` before `cap2`. Files without a frame come last.
 pub fn in_order(mut files: Files) -> Files {
     files.sort_by_cached_key(|file| (file.head.first.unwrap_or(CaptureTime::MAX), names::rank(&file.path)));
     files

@@ -45,9 +45,9 @@ pub use crate::tap::CapturedTap;
 pub struct Options {
     /// How far a tap's clock may be off.
     pub max_skew: Micros,
-    /// At least one.
+    /// How many threads to use: at least one.
     pub threads: usize,
-    /// The process's budget. Small taps are read early only if they fit an eighth of it.
+    /// The process's budget. Small taps are prescanned only if they fit an eighth of it.
     pub memory_bytes: u64,
 }
 
@@ -139,7 +139,7 @@ impl Grouped {
         self.align_reading(&()).0
     }
 
-    /// Also returns what `reader` has made of each captured tap, if that can stand for its frames.
+    /// As [`align`](Self::align). It also returns what `reader` has made of each tap whose frames needed no correction.
     pub fn align_reading<R: PrescanReader>(self, reader: &R) -> (Inputs, Vec<Prescanned<R::Output>>) {
         let Grouped { mut inputs, pool, tolerance, memory_bytes } = self;
         let taps = &mut inputs.captured;

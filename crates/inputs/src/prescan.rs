@@ -1,7 +1,7 @@
-//! Lets the look through small files be their only reading.
+//! Batches a small capture's packets during the first scan, so that the file is usually read only once.
 //!
-//! A small tap is looked at whole, and nearly always nothing is found. So its frames go into a feed on the way, as
-//! they are. The feed is thrown away, and the file is read again, if any time needs a repair or anything is missing.
+//! Comparing the taps' clocks scans a small capture to its end, and seldom finds anything to correct. So the frames go
+//! into a feed on the way. If a timestamp needs repair or frames are missing, the feed is dropped and the file is read again.
 
 use crosstap_capture::{CaptureFile, Repair};
 use crosstap_packet::{Frame, Parsed};
@@ -12,10 +12,10 @@ use crate::input::SMALL_BYTES;
 use crate::packets::Packets;
 use crate::tap::CapturedTap;
 
-/// What is made of so many bytes of captures may wait in memory. It is mostly far smaller.
+/// Captures are prescanned only up to this size in all, since their batches wait in memory.
 const MAX_PRESCANNED_BYTES: u64 = 2 << 30;
 
-/// Makes something of a tap's frames before it is known whether their times are right.
+/// Takes a tap's frames during the first scan, before it is known whether their times are right.
 pub trait PrescanReader: Sync {
     type Cutter: Cutter;
     type Output: Send;
@@ -26,7 +26,7 @@ pub trait PrescanReader: Sync {
     fn finish(&self, tap: &CapturedTap, feed: Feed<Self::Cutter>) -> Option<Self::Output>;
 }
 
-/// Reads nothing early.
+/// Prescans nothing.
 impl PrescanReader for () {
     type Cutter = Batcher;
     type Output = ();

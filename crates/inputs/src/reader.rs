@@ -137,7 +137,7 @@ impl TapReader {
         }
     }
 
-    /// Skips the frames that were read early, and gives only the events after them.
+    /// Skips the frames that were prescanned, and gives only the events after them.
     pub fn after(mut self, PrescanEnd { last }: PrescanEnd) -> TapReader {
         self.clock.skip_to(last);
         TapReader { next: self.tap.files.len(), ..self }

@@ -38,7 +38,7 @@ impl Sample {
         Sample::fill(&mut attempt, &mut sieve, from, files, interfaces, max_frames)
     }
 
-    /// The same for a tap's start, whose frames also go to `attempt`.
+    /// Samples a tap's start, whose frames also go to `attempt`.
     pub fn of_start(
         tap: &CapturedTap,
         max_frames: u64,

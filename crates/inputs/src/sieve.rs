@@ -1,4 +1,4 @@
-//! Keeps a bounded number of sightings, and the same ones at every tap.
+//! Thins a tap's sightings to a bounded number. It chooses by hash, so that every tap keeps the same packets.
 
 use std::hash::BuildHasher;
 
@@ -82,7 +82,7 @@ impl Sieve {
         }
     }
 
-    /// After the end: it has kept less than it would have without an expectation.
+    /// Whether the sieve has kept too few sightings, because it expected more frames than came. Ask after the last.
     pub fn was_too_coarse(&self) -> bool {
         self.is_guessed && self.sightings.len() < self.max_sightings / 2
     }

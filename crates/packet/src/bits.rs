@@ -1,4 +1,4 @@
-//! Bit tricks.
+//! Iterates over the bits that are set in a word.
 
 /// The positions of the set bits, lowest first.
 #[inline(always)]

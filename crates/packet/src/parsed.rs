@@ -56,7 +56,7 @@ impl Parsed {
         SegmentIdentity { ack, seq, end: seq.wrapping_add(len), ts_ecr, ts_val, ip_id, ttl, flags, marks }
     }
 
-    /// Its time and sender mean nothing.
+    /// The packet's segment, whose time and sender are not set.
     #[inline(always)]
     pub(crate) fn segment(&self) -> Segment {
         self.row.segment(&self.extra, CaptureTime::ZERO, Side::Low)
@@ -125,7 +125,7 @@ impl Flow {
         self.key_as(self.is_v6())
     }
 
-    /// The same for a caller that knows its family.
+    /// As [`key`](Self::key), for a caller that knows the IP version.
     #[inline(always)]
     pub fn key_as(&self, is_v6: bool) -> (KeyWords, Side) {
         let [.., v4_source, v4_destination] = self.addresses;

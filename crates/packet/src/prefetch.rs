@@ -21,7 +21,7 @@ pub fn prefetch<T>(address: *const T) {
     let _ = address;
 }
 
-/// The same as far as the second level, which can wait for more lines at a time.
+/// Prefetches only into the second-level cache, which can wait for more lines at a time.
 #[inline(always)]
 #[allow(clippy::not_unsafe_ptr_arg_deref)]
 pub fn prefetch_far<T>(address: *const T) {

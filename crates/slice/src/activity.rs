@@ -26,7 +26,7 @@ impl Activity {
         self.note(Activity::connection(&packet.flow), kind.into(), time.as_micros() << 1 | u64::from(closes));
     }
 
-    /// The same for both directions.
+    /// The place of a flow's connection, which is the same for both directions.
     #[inline(always)]
     pub fn connection(flow: &Flow) -> u8 {
         let (addresses, ports) = (flow.addresses, flow.ports as u32);
@@ -50,7 +50,7 @@ impl Activity {
         NOTES[usize::from(identity.flags().0 & 7) | usize::from(identity.has_data()) << 3]
     }
 
-    /// The same for these words of eight rows, if their lengths are below 64 KiB.
+    /// As [`kind`](Self::kind), for these words of eight rows, if their lengths are below 64 KiB.
     #[inline(always)]
     pub fn kinds<S: Simd>(sizes: u32x8<S>, control: u32x8<S>) -> [u32x8<S>; 2] {
         let flags = control & Row::flag(Flags::FIN | Flags::SYN | Flags::RST);
@@ -65,13 +65,13 @@ impl Activity {
         self.0[(4 * usize::from(connection) + kind as usize) % self.0.len()] = note;
     }
 
-    /// Each one's last time, and whether it is closed.
+    /// Each connection's last time, and whether it is closed.
     pub fn connections(&self) -> impl Iterator<Item = (CaptureTime, bool)> {
         let notes = self.0.as_chunks().0.iter();
         notes.map(|&[other, ack, syn, _]| (time_of(other.max(ack).max(syn)), other.max(syn) & 1 != 0))
     }
 
-    /// When each one began.
+    /// When each connection began.
     pub fn starts(&self) -> impl Iterator<Item = CaptureTime> {
         self.0.as_chunks().0.iter().map(|&[_, _, syn, _]| time_of(syn))
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
-/// Its lines are the multiples of the step, counted from the Unix epoch.
+/// A grid whose lines are the multiples of the step, counted from the Unix epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Grid {
     step: Micros,

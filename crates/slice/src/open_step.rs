@@ -1,4 +1,4 @@
-//! The step that a tap is filling, and the part of its owner that decides where steps end.
+//! The step that a tap is filling, and the [`Cutter`] trait, through which its owner decides where steps end.
 
 use std::ops::Range;
 

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use crate::{Slice, join};
 
-/// In time order, each with its slices in shard order.
+/// The parts of a step that have been coded, in time order. Each has its slices in shard order.
 #[derive(Default)]
 pub struct StepParts(pub Vec<VecDeque<Slice>>);
 

@@ -16,7 +16,7 @@ pub struct SealingThreads {
     missing: usize,
 }
 
-/// One shard's share of it.
+/// The sealing of one shard.
 pub struct Task {
     pub shard: u16,
     pub log: RowLog,

@@ -28,7 +28,7 @@ impl Sharding {
         Sharding { keys: SipHasher13::new_with_key(&key).keys(), is_secret: true, shards }
     }
 
-    /// For one process, whose runs are to be repeatable. Its hash is much cheaper, and anyone can predict the shard.
+    /// A sharding for one process, whose runs are to be repeatable. Its hash is much cheaper, but anyone can predict it.
     pub fn public(shards: u16) -> Sharding {
         let random = RandomState::default();
         Sharding {

@@ -26,7 +26,7 @@ const MOST_THREADS: usize = 5;
 /// What [`ClockGuard::push_all`] takes.
 type Captured<'f> = (Frame<'f>, bool, Option<NonZeroU16>);
 
-/// Its threads sleep while it is not used.
+/// A pool of parsing threads, which sleep while it is not used.
 pub struct Crew {
     pool: ThreadPool,
     pieces: Vec<Mutex<ParseJob>>,

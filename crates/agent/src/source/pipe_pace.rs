@@ -1,4 +1,4 @@
-//! Decides how far a live pipe has come.
+//! Decides up to which capture time a live pipe's frames are complete, and when its silence or delay is a gap.
 //!
 //! A quiet link and a capture tool that is held up both give no byte, and a slow clock and a buffer both give old frames.
 //! So only a frame that arrives fresh vouches for the time before it, and only on its own interface.

@@ -74,7 +74,8 @@ impl Recording {
         Recording::of_capture(tap, None)
     }
 
-    /// One for each captured tap. They suit only the cluster of `config`, since small files are cut into batches here.
+    /// Makes a recording of each captured tap. Small files are cut into batches here, so the recordings suit only the
+    /// cluster of `config`.
     pub fn aligned(grouped: Grouped, config: &Config) -> anyhow::Result<Vec<Recording>> {
         let (inputs, prescanned) = grouped.align_reading(&IntoBatches(config));
         inputs

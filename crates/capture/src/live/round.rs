@@ -63,7 +63,7 @@ impl Round {
         self.some_frames(0..self.frame_count())
     }
 
-    /// Those at these places. Their bytes are fetched from memory ahead of their turn.
+    /// The frames at these places. Their bytes are fetched from memory ahead of their turn.
     #[inline]
     pub fn some_frames(&self, places: Range<usize>) -> impl ExactSizeIterator<Item = Captured<'_>> {
         let (list, rings, link_type) =

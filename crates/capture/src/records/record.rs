@@ -23,7 +23,7 @@ pub(crate) struct PacketRecord {
     pub has_long_fraction: bool,
     pub(super) data_at: usize,
     pub(super) data_len: usize,
-    /// With headers and padding.
+    /// The record's length in the stream, with headers and padding.
     pub(super) len: usize,
 }
 

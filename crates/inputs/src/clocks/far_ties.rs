@@ -1,7 +1,7 @@
-//! Ties taps whose starts share nothing, by the rest of their captures.
+//! Compares the clocks of taps whose first frames share no traffic, by sampling their whole captures.
 //!
-//! What a failover resends past another tap looks like an offset too, and so do a scanner's repeated probes. So this takes
-//! more than the starts do: answers, all through the time that both captures cover.
+//! Packets that a failover resends past another tap also look like a clock offset, and so do a scanner's repeated probes.
+//! So an offset is believed only if replies confirm it throughout the time that both captures cover.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -17,7 +17,8 @@ use crate::sieve::Role;
 const PARTS: usize = 8;
 const MIN_PART: SignedMicros = SignedMicros::from_secs(1);
 
-/// Those comparisons of the `wholes` that can be trusted, given what time the samples of the starts cover.
+/// Compares the samples of whole captures, and returns the comparisons that can be trusted, given the time that the
+/// first samples cover.
 pub fn find(
     starts: &[Range<SignedMicros>],
     wholes: &[Sample],

@@ -1,4 +1,4 @@
-//! From comparisons of pairs of clocks to an offset for each.
+//! Combines the comparisons of pairs of clocks into one offset for each tap.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};

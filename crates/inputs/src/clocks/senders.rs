@@ -1,4 +1,5 @@
-//! The senders' own clocks, as TCP timestamps show them. They vouch for a silence without any file being read again.
+//! Follows the senders' own clocks in their TCP timestamps. If those advance as much as the tap's clock during a silence,
+//! the silence is real, and no file has to be read again to rule out a clock step.
 
 use crosstap_packet::{Flow, Frame, Marks, Parsed, Parser};
 use crosstap_timing::{CaptureTime, SignedMicros};

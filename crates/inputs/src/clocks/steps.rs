@@ -21,7 +21,7 @@ impl ClockSteps {
         ClockSteps { first_offset: tap.clock_offset, steps: foresee(tap) }
     }
 
-    /// Takes them out of a timestamp. One within a step's silence is no later than the frame after it.
+    /// Takes the steps out of a timestamp. One within a step's silence ends up no later than the frame after it.
     pub fn undo(&self, stamp: CaptureTime) -> CaptureTime {
         let undo = |stamp: CaptureTime, offset| stamp.saturating_add_signed(self.first_offset - offset);
         let (before, after) = self.steps.split_at(self.steps.partition_point(|step| step.0 <= stamp));
@@ -29,7 +29,7 @@ impl ClockSteps {
         after.first().map_or(undone, |&(from, offset)| undone.min(undo(from, offset)))
     }
 
-    /// Likewise, for a time that has only the tap's first correction. An open end stays open.
+    /// As [`undo`](Self::undo), for a time that has only the tap's first correction. An open end stays open.
     pub fn undo_corrected(&self, time: CaptureTime) -> CaptureTime {
         if [CaptureTime::ZERO, CaptureTime::MAX].contains(&time) {
             return time;

@@ -80,7 +80,7 @@ impl SegmentBatch {
         self.segments.clear();
     }
 
-    /// Gives it to `take` unless it is empty, and then empties it.
+    /// Gives the batch to `take` unless it is empty, and then empties it.
     #[inline]
     pub fn hand_over(&mut self, take: &mut impl FnMut(&mut SegmentBatch)) {
         if !self.keys.is_empty() {

@@ -1,4 +1,4 @@
-//! What a batch can be filled from.
+//! The trait for one key's packets at one tap, from which a batch is filled.
 
 use crosstap_timing::CaptureTime;
 

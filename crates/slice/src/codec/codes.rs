@@ -61,7 +61,7 @@ pub struct Word {
 }
 
 impl Model {
-    /// That of shapes, and that of clocks.
+    /// The model of shapes, and that of clocks.
     pub fn both() -> [Model; 2] {
         [include_str!("shapes.txt"), include_str!("clocks.txt")].map(Model::parse)
     }

@@ -141,7 +141,7 @@ impl<C: Cutter> Feed<C> {
         self.push_all_showing(frames, |_, _| ());
     }
 
-    /// The same, and it shows `each` every packet with its frame's time.
+    /// As [`push_all`](Self::push_all), and it shows `each` every packet with its frame's time.
     #[inline(always)]
     pub fn push_all_showing<'f>(
         &mut self,

@@ -20,7 +20,7 @@ pub struct PlainRun<'a> {
     pub items: RowRun<'a>,
 }
 
-/// It carries nothing from step to step but its memory.
+/// Reads sorted runs into batches. It carries nothing from step to step but its memory.
 #[derive(Default)]
 pub struct RunReader {
     groups: Groups,

@@ -21,7 +21,7 @@ const SHORT_PIECES_AHEAD: usize = 20;
 /// At each end of a piece, since it is read from both. The processor's own prefetcher takes over in a long one.
 const PREFETCH_BYTES: usize = 256;
 
-/// It carries nothing from step to step but its memory.
+/// Decodes slices into batches. It carries nothing from step to step but its memory.
 pub struct StepReader {
     level: Level,
     v4: Vec<([u8; 12], Listed)>,

@@ -1,4 +1,4 @@
-//! Makes one run of each key's openings.
+//! Joins the directions in a shard's log into one run for each key.
 
 use crosstap_packet::{KeyWords, prefetch};
 use fearless_simd::{Level, Simd, dispatch};

@@ -1,4 +1,4 @@
-//! What the codec's writer takes.
+//! One shard's sorted rows, as the codec's writer takes them.
 
 use crosstap_packet::{Extra, KeyWords, Row, Segment, Side};
 use crosstap_timing::CaptureTime;

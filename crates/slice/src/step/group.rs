@@ -4,7 +4,7 @@ use crosstap_packet::{FlowKey, Parsed, Side, set_bits};
 
 use crate::rows::Opening;
 
-/// So that a set of them is the bits of one word.
+/// How many packets a group holds. A set of them then fits the bits of one word.
 pub const GROUP_PACKETS: usize = u64::BITS as usize;
 
 pub type Each<T> = [T; GROUP_PACKETS];
@@ -15,7 +15,7 @@ pub fn places(packets: u64) -> impl Iterator<Item = usize> {
     set_bits(packets).map(|at| at % GROUP_PACKETS)
 }
 
-/// Only the first `len` packets count.
+/// Packets that pass through the sorter's loops together. Only the first `len` count.
 #[repr(C, align(64))]
 pub struct Group {
     pub packets: Each<Parsed>,

@@ -18,7 +18,7 @@ impl StepRoom {
     /// A full tap's step fits. The rest is more than one core can add in a window, so only a recording reaches the most.
     pub const DEFAULT: StepRoom = StepRoom { enough_bytes: 512 << 20, most_bytes: 1280 << 20 };
 
-    /// In proportion to the buffer that the batches go to.
+    /// A room in proportion to the buffer that the batches go to.
     pub fn beside(buffer_bytes: u64) -> StepRoom {
         let enough_bytes = (buffer_bytes / 2).clamp(64 << 20, StepRoom::DEFAULT.enough_bytes as u64) as usize;
         StepRoom { enough_bytes, ..StepRoom::DEFAULT }
