@@ -35,6 +35,8 @@ It did not, and 65bbd4ad was then asked the same.
 Its worst records were in shards that seem to have waited for their state, which loopback delivers at once. So the question is asked again of a build whose standbys copy in advance:
 does it hold full load three times within 27 s, and then a site's cut and loss? That needs the 21 nodes. It also needs 56 tap machines, so that one which loses half its cores still keeps up.
 
+Those runs showed single nodes throttling their taps for no good reason. Does the build that mends this hold? And are the few slow copies that set it off BBR's doing? A short run of the build before, with Cubic, answers the second.
+
 ## Machines and method
 
 Virtual AMD EPYC machines of 8 cores on shared hosts, in seven sites on a line, with round trips of 10 to 40 ms. Their tunnels take about one of the cores, and TCP was BBR.

@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 use crate::copies::rule::CopyRule;
 use crate::node::{Context, Output, RequestId};
 use crate::object::Object;
-use crate::state::{FULL_CAPACITY, ObjectRef};
+use crate::state::ObjectRef;
 use crosstap_protocol::ids::{Content, NodeId, ObjectId};
 use crosstap_protocol::status::Membership;
 use crosstap_timing::{HEARTBEAT, MICROSECOND, Micros, STORE_WAIT, SteadyTime};
@@ -206,7 +206,6 @@ impl Group {
                 // A standby in this node's site is the target of a move, and needs the copy more.
                 Some(node) != self.standby,
                 node != cx.me,
-                self.is_files && member.capacity < FULL_CAPACITY,
                 (u64::from(node.0) + turn) % members,
             )
         });
@@ -293,6 +292,9 @@ mod tests {
             let target = |me| {
                 let mut case = Case::new(sites, u64::from(me * me));
                 case.cx.me = NodeId(me);
+                // A slow node is not passed over. Its files would slow its neighbour down, and then the next one.
+                let members = &mut std::sync::Arc::make_mut(&mut case.cx.cluster).members;
+                std::sync::Arc::make_mut(&mut members[1]).capacity = 80;
                 case.poll(Micros::ZERO);
                 case.asked().into_iter().find(|&node| node != me)
             };
