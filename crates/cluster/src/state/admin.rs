@@ -148,7 +148,7 @@ impl ClusterState {
                 let addresses = addresses.collect();
                 Arc::make_mut(&mut self.sink).move_to(addresses)
             }
-            Admin::Set(change) => self.change_settings(*change),
+            Admin::Set(change) => self.settings.change(*change, self.version, self.uncommitted_time()),
             Admin::Abandon { shards, files } => {
                 for &(shard, assigned_version) in shards {
                     if self.shard(shard).assigned_version == assigned_version {

@@ -30,7 +30,7 @@ pub use command::{Command, Commit, Placement, Publication, ShardCommit, TapChang
 use crosstap_conntrack::Schedule;
 use crosstap_packet::TapId;
 use crosstap_protocol::admin::{NodeSpec, TapSpec};
-use crosstap_protocol::ids::{NodeId, ObjectId, ShardId};
+use crosstap_protocol::ids::{CommitId, Content, NodeId, ObjectId, ObjectKey, ShardId};
 use crosstap_protocol::status::{Membership, Totals};
 use crosstap_timing::{CaptureTime, Micros};
 pub use gaps::MissedTime;
@@ -196,6 +196,37 @@ impl ClusterState {
                 .iter()
                 .all(|shard| shard.chain.last().is_none_or(|delta| delta.open_connections == 0))
             && self.outbox().next().is_none()
+    }
+
+    pub fn outbox(&self) -> impl Iterator<Item = &OutboxFile> {
+        self.members.iter().flat_map(|member| member.outbox.values().map(|file| &**file))
+    }
+
+    /// Every object that is still needed.
+    pub fn objects(&self) -> impl Iterator<Item = &ObjectRef> {
+        let deltas = self.shards.iter().flat_map(|shard| &shard.chain).map(|delta| &delta.object);
+        deltas.chain(self.outbox().map(|file| &file.object))
+    }
+
+    pub fn object(&self, id: ObjectId) -> Option<&ObjectRef> {
+        match id.content {
+            Content::Delta(shard) => {
+                self.shards.get(shard.index())?.chain.iter().map(|d| &d.object).find(|object| object.id == id)
+            }
+            Content::File(_) => Some(&self.members.get(id.commit.node.index())?.outbox.get(&id)?.object),
+        }
+    }
+
+    /// Whether an object is not needed and never will be. An outdated state can only keep an object for too
+    /// long.
+    pub fn is_garbage(&self, key: ObjectKey) -> bool {
+        self.is_decided(key.id.commit) && self.object(key.id).is_none_or(|object| object.key() != key)
+    }
+
+    /// Whether a commit has been accepted, or never will be.
+    pub fn is_decided(&self, commit: CommitId) -> bool {
+        let member = self.members.get(commit.node.index());
+        member.is_some_and(|member| (member.epoch, member.last_commit) >= (commit.epoch, commit.sequence))
     }
 }
 

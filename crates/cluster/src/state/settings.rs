@@ -5,8 +5,6 @@ use crosstap_protocol::admin::{MaxLag, SettingsChange};
 use crosstap_timing::{CaptureTime, Micros};
 use serde::{Deserialize, Serialize};
 
-use super::ClusterState;
-
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Settings {
     /// Old periods stay, since they decide which gaps can have touched a connection that began in them.
@@ -40,12 +38,10 @@ impl Settings {
         self.schedule.change(Period { from: CaptureTime::ZERO, ..self.schedule.latest() });
         self.changes.clear();
     }
-}
 
-impl ClusterState {
-    pub(super) fn change_settings(&mut self, change: SettingsChange) {
-        let ahead = self.uncommitted_time();
-        let Settings { schedule, changes, set } = &mut self.settings;
+    /// Applies the change that state `version` makes. New timeouts hold from `ahead`, which no shard has reached.
+    pub(super) fn change(&mut self, change: SettingsChange, version: u64, ahead: CaptureTime) {
+        let Settings { schedule, changes, set } = self;
         set.idle_timeout = change.idle_timeout.or(set.idle_timeout);
         set.resume_window = change.resume_window.or(set.resume_window);
         set.max_lag = change.max_lag.or(set.max_lag);
@@ -58,7 +54,7 @@ impl ClusterState {
         if new != old {
             let from = ahead.max(old.from);
             schedule.change(Period { from, ..new });
-            changes.push((self.version, from));
+            changes.push((version, from));
         }
     }
 }
