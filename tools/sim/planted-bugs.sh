@@ -36,7 +36,7 @@ plant() {
 }
 
 plant "ack before commit" cluster/src/node/commit_cycle.rs \
-    's/Outcome::Cut\(cut\) => \{?/Outcome::Cut(cut) if { let early = cut.shards.iter().map(|c| crate::worker::ShardCut { delta: c.delta.clone(), ack_states: c.ack_states.clone(), ..*c }); self.shards.handle_committed(early.collect()); self.ingest.send_acks(cx, &self.shards, &self.shards.ids()); false } => unreachable!(), $&/'
+    's/WorkerEvent::Cut\(cut\) => \{?/WorkerEvent::Cut(cut) if { let early = cut.shards.iter().map(|c| crate::worker::ShardCut { delta: c.delta.clone(), ack_states: c.ack_states.clone(), ..*c }); self.shards.handle_committed(early.collect()); self.ingest.send_acks(cx, &self.shards, &self.shards.ids()); false } => unreachable!(), $&/'
 plant "no fencing" cluster/src/state/apply.rs \
     's/if member.epoch != epoch \|\| sequence <= member.last_commit \{.*?return self.fence\(node\);\s*\}/if member.epoch == epoch && sequence <= member.last_commit { return; }/s'
 plant "a forgotten gap" cluster/src/worker/coverage.rs 's/report\(tap as TapId, missed.start[^;]*;//'
@@ -62,7 +62,7 @@ worker=cluster/src/worker/mod.rs schedule=conntrack/src/schedule/timeline.rs dor
 plant "settings: each node changes when it hears" $worker \
     's/self.schedule = Arc::new\(schedule\);.*?Overtaken\);\s*\}/let from = self.shards.values().map(|shard| shard.position).max().unwrap_or(0); Arc::make_mut(&mut self.schedule).change(crosstap_conntrack::Period { from, ..schedule.latest() });/s' $resuming
 plant "settings: a commit may pass an unknown change" cluster/src/state/apply.rs 's/\.chain\(unknown_timeouts\)//' $resuming
-plant "settings: a worker that is past a change goes on" $worker 's/self.emit\(Outcome::Overtaken\);//' $resuming
+plant "settings: a worker that is past a change goes on" $worker 's/self.emit\(WorkerEvent::Overtaken\);//' $resuming
 plant "settings: a longer timeout revives what has expired" $schedule 's/\.max\(earlier\)//' $resuming
 plant "settings: deltas go by the latest timeout" cluster/src/state/apply.rs \
     's/self.settings.schedule.silent_before\(delta.position\)/(delta.position + 1).saturating_sub(self.settings.schedule.latest().idle_timeout)/' $resuming

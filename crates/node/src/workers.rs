@@ -6,7 +6,7 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use crosstap_cluster::node::Input;
-use crosstap_cluster::worker::{Inspection, Job, NextPart, Outcome, Scan, Scratch, Task, Workers};
+use crosstap_cluster::worker::{Inspection, Job, NextPart, Scan, Scratch, Task, WorkerEvent, Workers};
 use crosstap_timing::Micros;
 
 use crate::connections::Search;
@@ -101,7 +101,7 @@ impl Shared {
     /// This happens under the lock, so that the node gets all outcomes in order.
     fn tell_node(&self, state: &mut State) {
         while let Some(done) = state.workers.poll() {
-            if let Outcome::Progress(progress) = &done.outcome
+            if let WorkerEvent::Progress(progress) = &done.event
                 && state.have_tables_shrunk(progress.load.table_bytes)
             {
                 state.shrinkages += 1;

@@ -172,7 +172,7 @@ impl InFlight {
             if let Some(start) = start(cluster, seen)
                 && let Some((_, deadlines)) = by_end_minute.range_mut(minute_of(seen) + 1..).next()
             {
-                deadlines.push(Deadline { start, silence: Silence::SinceUs(seen), records });
+                deadlines.push(Deadline { start, silence: Silence::Since(seen), records });
             }
         }
         files

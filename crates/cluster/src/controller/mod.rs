@@ -27,7 +27,7 @@ use node_monitor::{NodeMonitor, Symptoms};
 pub(crate) use overload::Feeds;
 use overload::Overload;
 use placement::Health;
-use progress::Progress;
+use progress::Standstills;
 use tap_monitor::{TapFindings, TapMonitor};
 
 use crate::settings::Tuning;
@@ -61,7 +61,7 @@ pub struct Controller {
     moves: Moves,
     /// The time in which a node's symptoms may come of the latest takeover.
     cool_down: Range<SteadyTime>,
-    progress: Progress,
+    progress: Standstills,
     hung_shards: HungShards,
     next_stop: SteadyTime,
     capacities: Capacities,
@@ -88,7 +88,7 @@ impl Controller {
             next_give_up: SteadyTime::ZERO,
             moves: Moves::default(),
             cool_down: SteadyTime::ZERO..SteadyTime::ZERO,
-            progress: Progress::default(),
+            progress: Standstills::default(),
             hung_shards: HungShards::default(),
             next_stop: SteadyTime::ZERO,
         }

@@ -29,7 +29,7 @@ const PATIENCE: Micros = Micros::from_secs(20);
 #[derive(Default)]
 pub struct Moves {
     planned: BTreeMap<ShardId, Move>,
-    targets: BTreeMap<NodeId, Pace>,
+    targets: BTreeMap<NodeId, TargetPace>,
 }
 
 #[derive(Clone, Copy)]
@@ -39,7 +39,7 @@ struct Move {
     planned_at: SteadyTime,
 }
 
-struct Pace {
+struct TargetPace {
     since: SteadyTime,
     fetched_bytes: u64,
     next_load: SteadyTime,
@@ -101,7 +101,7 @@ impl Moves {
         waiting.sort_unstable();
         for (lacking_bytes, shard, to) in waiting {
             let pace =
-                self.targets.entry(to).or_insert(Pace { since: now, fetched_bytes: 0, next_load: now });
+                self.targets.entry(to).or_insert(TargetPace { since: now, fetched_bytes: 0, next_load: now });
             let may_fetch = pace.fetched_bytes + lacking_bytes
                 <= (now - pace.since + SECOND).as_micros() * FETCH_BYTES_PER_US;
             let is_ready =

@@ -17,7 +17,7 @@ use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SteadyTime};
 const SLOWEST_BYTES_PER_US: u64 = 50;
 
 #[derive(Default)]
-pub struct Progress {
+pub struct Standstills {
     trailing: BTreeMap<NodeId, Standstill>,
 }
 
@@ -30,7 +30,7 @@ struct Standstill {
     typical: CaptureTime,
 }
 
-impl Progress {
+impl Standstills {
     /// The nodes whose slowest shard has stood still for `limit`, plus an allowance for their shards' size.
     /// `excuses` are the taps whose silence is not the fault of a node that misses them.
     pub fn review<'a>(

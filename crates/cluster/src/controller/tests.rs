@@ -34,20 +34,20 @@ fn play(voters: usize, beat: impl Fn(Micros, NodeId, &mut ClusterState, &mut Rep
     (cluster.layout.shards, cluster.shards) = (5, (0..5).map(shard).collect());
     let (mut controller, mut outcome) = (Controller::new(NodeId(0), &tuning()), Outcome::default());
     controller.voters = NodeId::all().take(voters).collect();
-    for current_time in (1..120).map(|beat| beat * HEARTBEAT) {
-        let now = SteadyTime::ZERO + current_time;
+    for elapsed in (1..120).map(|beat| beat * HEARTBEAT) {
+        let now = SteadyTime::ZERO + elapsed;
         for node in NodeId::all().take(5) {
             let mut report = Report { epoch: Some(0), shards: 1, ..Report::default() };
-            if beat(current_time, node, &mut cluster, &mut report) {
+            if beat(elapsed, node, &mut cluster, &mut report) {
                 controller.handle_report(node, report, now);
             }
         }
         for command in controller.tick(&cluster, true, now) {
             let Command::Place { fence, .. } = command else { panic!("no tap is given up on") };
-            fence.iter().for_each(|node| _ = outcome.fenced.entry(node.0).or_insert(current_time / SECOND));
+            fence.iter().for_each(|node| _ = outcome.fenced.entry(node.0).or_insert(elapsed / SECOND));
         }
         outcome.step_down =
-            outcome.step_down.or(controller.poll_step_down().map(|asked| (asked, current_time / SECOND)));
+            outcome.step_down.or(controller.poll_step_down().map(|asked| (asked, elapsed / SECOND)));
     }
     outcome
 }

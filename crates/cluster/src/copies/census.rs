@@ -22,7 +22,7 @@ pub(crate) struct Census<'a> {
 }
 
 #[derive(Clone, Copy, PartialEq)]
-enum Holding {
+enum Presence {
     Confirmed,
     /// Its holder may be running, and has not said.
     Unknown,
@@ -62,7 +62,7 @@ impl<'a> Census<'a> {
     /// Whether each of its holders is down or retired, or says that it lacks it.
     pub fn is_lost(&self, object: &ObjectRef) -> bool {
         object.holders.iter().all(|&node| {
-            matches!(self.copy(object, node), Holding::Missing | Holding::Retired | Holding::Down)
+            matches!(self.copy(object, node), Presence::Missing | Presence::Retired | Presence::Down)
         })
     }
 
@@ -98,7 +98,7 @@ impl<'a> Census<'a> {
 
     /// Whether a node can be switched off with no object left short of copies.
     pub fn is_drained(&self, node: NodeId) -> bool {
-        self.cluster.is_drained_if(node, |object, holder| self.copy(object, holder) == Holding::Confirmed)
+        self.cluster.is_drained_if(node, |object, holder| self.copy(object, holder) == Presence::Confirmed)
     }
 
     /// Why some node could not be restarted now, also on an empty disk, without losing data or the quorum.
@@ -153,7 +153,7 @@ impl<'a> Census<'a> {
                 }
                 let is_last = |object: &&ObjectRef| {
                     object.holders.contains(&node)
-                        && self.copy(object, node) != Holding::Missing
+                        && self.copy(object, node) != Presence::Missing
                         && self.confirmed(object).iter().all(|&holder| holder == node)
                 };
                 match cluster.objects().filter(is_last).count() {
@@ -191,7 +191,7 @@ impl<'a> Census<'a> {
     }
 
     fn down_holders(&self, object: &ObjectRef) -> SmallVec<[NodeId; 2]> {
-        holders_where(object, |node| self.copy(object, node) == Holding::Down)
+        holders_where(object, |node| self.copy(object, node) == Presence::Down)
     }
 
     /// The nodes whose return could let a lost shard be loaded. There are none if one of its deltas is gone for good.
@@ -210,22 +210,22 @@ impl<'a> Census<'a> {
     }
 
     fn confirmed(&self, object: &ObjectRef) -> SmallVec<[NodeId; 2]> {
-        holders_where(object, |node| self.copy(object, node) == Holding::Confirmed)
+        holders_where(object, |node| self.copy(object, node) == Presence::Confirmed)
     }
 
-    fn copy(&self, object: &ObjectRef, holder: NodeId) -> Holding {
+    fn copy(&self, object: &ObjectRef, holder: NodeId) -> Presence {
         match self.inventory(holder) {
-            None if self.cluster.member(holder).up || self.reports.contains_key(&holder) => Holding::Unknown,
-            None if self.cluster.member(holder).membership == Membership::Retired => Holding::Retired,
-            None => Holding::Down,
-            Some(inventory) if inventory.lacking.binary_search(&object.id).is_ok() => Holding::Missing,
+            None if self.cluster.member(holder).up || self.reports.contains_key(&holder) => Presence::Unknown,
+            None if self.cluster.member(holder).membership == Membership::Retired => Presence::Retired,
+            None => Presence::Down,
+            Some(inventory) if inventory.lacking.binary_search(&object.id).is_ok() => Presence::Missing,
             Some(inventory)
                 if inventory.is_checked
                     && !inventory.doubtful.iter().any(|commits| commits.contains(object.id.commit)) =>
             {
-                Holding::Confirmed
+                Presence::Confirmed
             }
-            Some(_) => Holding::Unknown,
+            Some(_) => Presence::Unknown,
         }
     }
 

@@ -33,21 +33,21 @@ const SLOW_DISK: Micros = Micros::from_secs(20);
 pub(crate) type SlowDisks = BTreeMap<NodeId, SteadyTime>;
 
 pub(crate) struct Replication {
-    groups: Vec<Group>,
-    attempts: BTreeMap<RequestId, Attempt>,
+    groups: Vec<ObjectGroup>,
+    attempts: BTreeMap<RequestId, StoreAttempt>,
     started_at: SteadyTime,
     /// Those on other nodes, the quickest first.
-    finished: Vec<Finished>,
+    finished: Vec<FinishedStore>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-struct Finished {
+struct FinishedStore {
     took: Micros,
     bytes: u64,
 }
 
 /// Objects that go to the same disks.
-struct Group {
+struct ObjectGroup {
     objects: Vec<Object>,
     /// Files leave the disk long before deltas do, so they do not share a pack file.
     is_files: bool,
@@ -57,7 +57,7 @@ struct Group {
     holders: SmallVec<[NodeId; 2]>,
 }
 
-struct Attempt {
+struct StoreAttempt {
     node: NodeId,
     groups: Vec<usize>,
     since: SteadyTime,
@@ -80,7 +80,7 @@ impl Replication {
             };
             groups.entry(key).or_default().push(object);
         }
-        let group = |((is_files, part, standby), objects)| Group {
+        let group = |((is_files, part, standby), objects)| ObjectGroup {
             objects,
             is_files,
             part,
@@ -98,7 +98,7 @@ impl Replication {
     pub fn handle_stored(&mut self, cx: &Context, request: RequestId, synced: bool) {
         if synced && let Some(attempt) = self.attempts.remove(&request) {
             attempt.groups.iter().for_each(|&group| self.groups[group].holders.push(attempt.node));
-            let finished = Finished { took: cx.now - attempt.since, bytes: attempt.bytes };
+            let finished = FinishedStore { took: cx.now - attempt.since, bytes: attempt.bytes };
             self.finished.extend((attempt.node != cx.me).then_some(finished));
             self.finished.sort_unstable();
         } else if let Some(attempt) = self.attempts.get_mut(&request) {
@@ -124,7 +124,7 @@ impl Replication {
         }
         self.attempts.retain(|_, attempt| !attempt.failed || cx.now < attempt.since + HEARTBEAT);
         let usual = self.usual(cx);
-        let is_pending = |attempt: &Attempt| {
+        let is_pending = |attempt: &StoreAttempt| {
             let factor = SLOW_FACTOR * (attempt.bytes / usual.bytes.max(1)).clamp(1, MOST_SIZE_FACTOR);
             let wait =
                 (STORE_WAIT + attempt.bytes / STORE_BYTES_PER_US * MICROSECOND).max(factor * usual.took);
@@ -153,18 +153,20 @@ impl Replication {
                 groups.iter().flat_map(|&group| self.groups[group].objects.iter().cloned()).collect();
             let bytes: u64 = objects.iter().map(|object| object.bytes.len() as u64).sum();
             let request = cx.request(|request| Output::Store { request, node, objects });
-            self.attempts.insert(request, Attempt { node, groups, since: cx.now, bytes, failed: false });
+            self.attempts.insert(request, StoreAttempt { node, groups, since: cx.now, bytes, failed: false });
         }
         None
     }
 
     /// The median store on another node, which may not have finished yet.
-    fn usual(&self, cx: &Context) -> Finished {
+    fn usual(&self, cx: &Context) -> FinishedStore {
         let waiting = self.attempts.values().filter(|attempt| !attempt.failed && attempt.node != cx.me);
         let disks: BTreeSet<_> = waiting.clone().map(|attempt| attempt.node).collect();
         let others = cx.cluster.nodes().filter(|&(node, member)| member.up && node != cx.me).count();
         let unfinished = match self.finished.last() {
-            _ if disks.len() >= CROWD.min(others) => Finished { took: cx.now - self.started_at, bytes: 0 },
+            _ if disks.len() >= CROWD.min(others) => {
+                FinishedStore { took: cx.now - self.started_at, bytes: 0 }
+            }
             slowest => slowest.copied().unwrap_or_default(),
         };
         let median = self.finished.get((self.finished.len() + waiting.count()).saturating_sub(1) / 2);
@@ -172,7 +174,7 @@ impl Replication {
     }
 }
 
-impl Group {
+impl ObjectGroup {
     /// Prefers a disk in another site to a quick one, since the loss of a site must not take both copies.
     fn next_holder(
         &self,

@@ -122,7 +122,7 @@ impl NodeClocks {
     }
 
     /// Whether a node that has only just started need not wait for more clocks.
-    pub fn is_known_early(&self, now: SteadyTime) -> bool {
+    pub fn is_known_at_start(&self, now: SteadyTime) -> bool {
         self.is_undisputed && self.is_new(now)
     }
 
@@ -238,7 +238,7 @@ mod tests {
                 clocks.handle_tap(link, Some(sample(link, ahead_s)), now);
             }
             clocks.vote(&cluster, now);
-            clocks.is_known_early(now)
+            clocks.is_known_at_start(now)
         };
         assert_eq!([&[][..], &[0], &[0, 0], &[0, 0, 60]].map(is_known), [false, false, true, false]);
     }

@@ -33,10 +33,10 @@ pub(crate) struct Shards {
 
 struct Owned {
     assigned_version: u64,
-    state: State,
+    state: LoadState,
 }
 
-enum State {
+enum LoadState {
     /// Waiting for its turn to load.
     Queued,
     Fetching {
@@ -87,13 +87,13 @@ impl Shards {
         self.owned.retain(|&id, owned| {
             let current = cx.cluster.shard(id).owner == Some(cx.me)
                 && cx.cluster.shard(id).assigned_version == owned.assigned_version;
-            intact &= current || !matches!(owned.state, State::Loading | State::Serving { .. });
+            intact &= current || !matches!(owned.state, LoadState::Loading | LoadState::Serving { .. });
             current
         });
         for (id, shard) in cx.cluster.shards().filter(|(_, shard)| shard.owner == Some(cx.me)) {
             self.owned
                 .entry(id)
-                .or_insert(Owned { assigned_version: shard.assigned_version, state: State::Queued });
+                .or_insert(Owned { assigned_version: shard.assigned_version, state: LoadState::Queued });
         }
         self.moving = self.ids();
         self.moving.retain(|&id| cx.cluster.shard(id).moving_to.is_some());
@@ -121,7 +121,7 @@ impl Shards {
     /// Starts loading as many shards as the memory for one commit has room for.
     pub fn start_loading(&mut self, cx: &mut Context, fetcher: &mut Fetcher) {
         let cluster = cx.cluster.clone();
-        let queued = self.owned.iter().filter(|(_, owned)| matches!(owned.state, State::Queued));
+        let queued = self.owned.iter().filter(|(_, owned)| matches!(owned.state, LoadState::Queued));
         let queued: Vec<_> = queued.map(|(&id, _)| id).collect();
         let mut busy_bytes = self.loading_bytes(cx, fetcher);
         for id in queued {
@@ -131,7 +131,7 @@ impl Shards {
             busy_bytes += cluster.shard(id).state_bytes();
             tracing::debug!(lacking_bytes = cluster.shard(id).lacking_bytes(cx.me), "fetching shard {id}");
             cluster.shard(id).chain.iter().for_each(|delta| fetcher.want(cx, delta.object.id));
-            self.set_state(id, State::Fetching { deltas: BTreeMap::new() });
+            self.set_state(id, LoadState::Fetching { deltas: BTreeMap::new() });
             self.load_if_fetched(cx, id);
         }
     }
@@ -140,14 +140,15 @@ impl Shards {
     pub fn loading_bytes(&self, cx: &Context, fetcher: &Fetcher) -> u64 {
         let stuck: Vec<_> = self.unreadable(fetcher).collect();
         let loading = self.owned.iter().filter(|(id, owned)| {
-            matches!(owned.state, State::Fetching { .. } | State::Loading) && stuck.binary_search(id).is_err()
+            matches!(owned.state, LoadState::Fetching { .. } | LoadState::Loading)
+                && stuck.binary_search(id).is_err()
         });
         loading.map(|(&id, _)| cx.cluster.shard(id).state_bytes()).sum()
     }
 
     pub fn handle_fetched(&mut self, cx: &mut Context, object: &Object) {
         if let Content::Delta(id) = object.id.content
-            && let Some(Owned { state: State::Fetching { deltas }, .. }) = self.owned.get_mut(&id)
+            && let Some(Owned { state: LoadState::Fetching { deltas }, .. }) = self.owned.get_mut(&id)
         {
             deltas.insert(object.id, object.bytes.clone());
             self.load_if_fetched(cx, id);
@@ -155,7 +156,7 @@ impl Shards {
     }
 
     fn load_if_fetched(&mut self, cx: &mut Context, id: ShardId) {
-        let State::Fetching { deltas } = &self.owned[&id].state else { return };
+        let LoadState::Fetching { deltas } = &self.owned[&id].state else { return };
         let shard = cx.cluster.shard(id);
         let Some(deltas) = shard.chain.iter().map(|delta| deltas.get(&delta.object.id).cloned()).collect()
         else {
@@ -164,16 +165,16 @@ impl Shards {
         let state = ShardState { shard: id, position: shard.position, deltas, mode: cx.cluster.mode(id) };
         tracing::debug!("loading shard {id}");
         cx.emit(Output::ToWorker(Job::LoadShard(state)));
-        self.set_state(id, State::Loading);
+        self.set_state(id, LoadState::Loading);
     }
 
     pub fn handle_loaded(&mut self, cx: &Context, id: ShardId, ack_states: Result<Vec<AckState>, String>) {
         tracing::debug!("loaded shard {id}");
         let state = match ack_states {
-            Ok(ack_states) => State::Serving { committed: cx.cluster.shard(id).position, ack_states },
+            Ok(ack_states) => LoadState::Serving { committed: cx.cluster.shard(id).position, ack_states },
             Err(reason) => {
                 tracing::error!("shard {id} cannot be loaded: {reason}");
-                State::Unreadable
+                LoadState::Unreadable
             }
         };
         self.set_state(id, state);
@@ -181,9 +182,9 @@ impl Shards {
 
     pub fn handle_committed(&mut self, cuts: Vec<ShardCut>) {
         for cut in cuts {
-            if let Some(&Owned { state: State::Serving { .. }, .. }) = self.owned.get(&cut.shard) {
+            if let Some(&Owned { state: LoadState::Serving { .. }, .. }) = self.owned.get(&cut.shard) {
                 let (committed, ack_states) = (cut.position, cut.ack_states);
-                self.set_state(cut.shard, State::Serving { committed, ack_states });
+                self.set_state(cut.shard, LoadState::Serving { committed, ack_states });
             }
         }
     }
@@ -195,7 +196,7 @@ impl Shards {
 
     /// The shards that the leader wants elsewhere.
     pub fn leaving(&self, cx: &Context) -> Vec<ShardId> {
-        let is_served = |id: &ShardId| matches!(self.owned[id].state, State::Serving { .. });
+        let is_served = |id: &ShardId| matches!(self.owned[id].state, LoadState::Serving { .. });
         self.moving
             .iter()
             .copied()
@@ -205,26 +206,26 @@ impl Shards {
     }
 
     pub fn release(&mut self, shards: &[ShardId]) {
-        shards.iter().for_each(|&id| self.set_state(id, State::Released));
+        shards.iter().for_each(|&id| self.set_state(id, LoadState::Released));
     }
 
     pub fn unreadable<'a>(&'a self, fetcher: &'a Fetcher) -> impl Iterator<Item = ShardId> + 'a {
         let mut lacking: Vec<_> = fetcher.unreadable().map(|id| id.content).collect();
         lacking.sort();
         self.owned.iter().filter_map(move |(&id, owned)| match owned.state {
-            State::Fetching { .. } => lacking.binary_search(&Content::Delta(id)).ok().map(|_| id),
-            State::Unreadable => Some(id),
+            LoadState::Fetching { .. } => lacking.binary_search(&Content::Delta(id)).ok().map(|_| id),
+            LoadState::Unreadable => Some(id),
             _ => None,
         })
     }
 
     pub fn undecodable(&self) -> impl Iterator<Item = ShardId> {
-        self.owned.iter().filter(|(_, owned)| matches!(owned.state, State::Unreadable)).map(|(&id, _)| id)
+        self.owned.iter().filter(|(_, owned)| matches!(owned.state, LoadState::Unreadable)).map(|(&id, _)| id)
     }
 
     /// The ack for one feed, or `None` if the shard is not being served or the feed has been replaced.
     pub fn shard_ack(&self, cx: &Context, shard: ShardId, tap: TapId, incarnation: u32) -> Option<ShardAck> {
-        let Owned { assigned_version, state: State::Serving { committed, ack_states, .. } } =
+        let Owned { assigned_version, state: LoadState::Serving { committed, ack_states, .. } } =
             self.owned.get(&shard)?
         else {
             return None;
@@ -249,16 +250,16 @@ impl Shards {
     /// when their owner sends it an ack.
     pub fn route(&mut self, cx: &mut Context, tap: TapId, incarnation: u32, mut data: Data) {
         self.step_sizes.add(data.step_start, data.parts.iter().map(|part| part.slice.len() as u64).sum());
-        let is_served = |owned: &Owned| matches!(owned.state, State::Serving { .. });
+        let is_served = |owned: &Owned| matches!(owned.state, LoadState::Serving { .. });
         data.parts.retain(|part| self.owned.get(&part.shard).is_some_and(is_served));
         cx.emit(Output::ToWorker(Job::Data { tap, incarnation, data }));
     }
 
-    fn set_state(&mut self, id: ShardId, state: State) {
+    fn set_state(&mut self, id: ShardId, state: LoadState) {
         let Some(owned) = self.owned.get_mut(&id) else { return };
         let old = std::mem::replace(&mut owned.state, state);
         for (state, change) in [(&old, -1), (&owned.state, 1)] {
-            if let State::Serving { committed, .. } = *state {
+            if let LoadState::Serving { committed, .. } = *state {
                 let count = self.positions.entry(committed).or_default();
                 *count = count.strict_add_signed(change);
                 if *count == 0 {

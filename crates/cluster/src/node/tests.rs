@@ -95,7 +95,7 @@ fn a_new_node_reports_a_file_as_published_as_soon_as_a_tap_confirms_its_clock() 
     let file = OutboxFile {
         object: ObjectRef { id: object.id, len: 7, checksum: object.checksum, holders },
         path: "file".into(),
-        deadlines: vec![Deadline { start: START.as_wall(), silence: Silence::LengthUs(SECOND), records: 1 }],
+        deadlines: vec![Deadline { start: START.as_wall(), silence: Silence::Length(SECOND), records: 1 }],
     };
     let mut cluster = ClusterState::sample(&[START]);
     Arc::make_mut(&mut cluster.members[0]).outbox.insert(object.id, file.into());

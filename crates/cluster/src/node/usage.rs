@@ -16,7 +16,7 @@ const WINDOWS: usize = 5;
 
 /// The node's totals at one moment.
 #[derive(Clone, Copy)]
-pub(super) struct Reading {
+pub(super) struct UsageTotals {
     pub at: SteadyTime,
     pub effort: Effort,
     pub link_busy: Micros,
@@ -26,7 +26,7 @@ pub(super) struct UsageMeter {
     step: Micros,
     threads: u64,
     /// Where the last windows begin and end, the oldest first.
-    edges: VecDeque<Reading>,
+    edges: VecDeque<UsageTotals>,
 }
 
 impl UsageMeter {
@@ -35,11 +35,11 @@ impl UsageMeter {
     }
 
     /// A window ends once it has lasted long enough, and holds a batch for each of the node's `shards`.
-    pub fn read(&mut self, reading: Reading, shards: usize) {
+    pub fn read(&mut self, reading: UsageTotals, shards: usize) {
         if shards == 0 {
             return self.edges.clear();
         }
-        let has_ended = |start: &Reading| {
+        let has_ended = |start: &UsageTotals| {
             reading.at >= start.at + USAGE_WINDOW
                 && reading.effort.steps >= start.effort.steps + shards as u64
         };
@@ -51,7 +51,7 @@ impl UsageMeter {
 
     /// What so many shards take, if each costs what one has lately.
     pub fn usage(&self, shards: usize) -> Option<Usage> {
-        let percent = |busy: fn(&Reading) -> Micros| {
+        let percent = |busy: fn(&UsageTotals) -> Micros| {
             let windows = self.edges.iter().zip(self.edges.iter().skip(1));
             let mut all = Vec::from_iter(windows.map(|(start, end)| {
                 let analysed = (end.effort.steps - start.effort.steps) * self.step;
@@ -79,7 +79,7 @@ mod tests {
         for &(second, steps) in readings {
             let effort = Effort { steps, busy: steps * SECOND / 10 };
             let at = SteadyTime::from_secs(second);
-            meter.read(Reading { at, effort, link_busy: effort.busy }, 10);
+            meter.read(UsageTotals { at, effort, link_busy: effort.busy }, 10);
         }
         meter
     }
@@ -100,7 +100,11 @@ mod tests {
         let percents = [0, 1, 1, 1, 2, 2, 2].map(|busy_s| {
             effort = Effort { steps: effort.steps + 1, busy: effort.busy + busy_s * SECOND };
             meter.read(
-                Reading { at: SteadyTime::ZERO + effort.steps * 2 * SECOND, effort, link_busy: Micros::ZERO },
+                UsageTotals {
+                    at: SteadyTime::ZERO + effort.steps * 2 * SECOND,
+                    effort,
+                    link_busy: Micros::ZERO,
+                },
                 1,
             );
             meter.usage(1).map_or(0, |usage| usage.workers_percent)

@@ -42,10 +42,10 @@ struct File {
     has_failed: bool,
     /// When this node learnt of its commit.
     seen_at: SteadyTime,
-    state: State,
+    state: UploadState,
 }
 
-enum State {
+enum UploadState {
     Waiting {
         since: SteadyTime,
     },
@@ -67,16 +67,16 @@ enum State {
     },
 }
 
-impl State {
+impl UploadState {
     /// Whether a report is on its way to the leader.
     fn awaits_leader(&self, now: SteadyTime) -> bool {
-        matches!(*self, State::Published { due, is_reported: true, .. } if now < due)
+        matches!(*self, UploadState::Published { due, is_reported: true, .. } if now < due)
     }
 }
 
 /// The order in which waiting files are uploaded, by the time since which they wait.
 #[derive(PartialEq, Eq, PartialOrd, Ord)]
-enum Turn {
+enum Priority {
     Own(SteadyTime),
     Helping(Reverse<SteadyTime>),
 }
@@ -97,8 +97,8 @@ impl Outbox {
         self.is_cleared = cleared.is_some();
         if let Some(sink) = cleared.filter(|&sink| sink != self.sink) {
             (self.sink, self.uploads) = (sink, Uploads::default());
-            for file in self.files.values_mut().filter(|file| !matches!(file.state, State::Fetching)) {
-                file.state = State::Waiting { since: now };
+            for file in self.files.values_mut().filter(|file| !matches!(file.state, UploadState::Fetching)) {
+                file.state = UploadState::Waiting { since: now };
             }
         }
     }
@@ -110,7 +110,7 @@ impl Outbox {
         let files = held.map(|object| {
             while known.next_if(|(id, _)| *id < object.id).is_some() {}
             let old = known.next_if(|(id, _)| *id == object.id);
-            let new = (State::Waiting { since: cx.now }, false, cx.now);
+            let new = (UploadState::Waiting { since: cx.now }, false, cx.now);
             let (state, has_failed, seen_at) =
                 old.map_or(new, |(_, file)| (file.state, file.has_failed, file.seen_at));
             let first = object.holders.iter().find(|&&node| cx.cluster.member(node).up);
@@ -125,7 +125,7 @@ impl Outbox {
         self.start_uploads(cx, fetcher);
         let mut is_any_due = false;
         for (&id, File { state, seen_at, .. }) in &mut self.files {
-            if let State::Uploaded { at, held } = *state
+            if let UploadState::Uploaded { at, held } = *state
                 && let file = outbox_file(cx, id)
                 && let Some(wall) = wall().or(file.deadlines.is_empty().then_some(WallTime::ZERO))
             {
@@ -134,13 +134,13 @@ impl Outbox {
                 // `status` calls records late once their deadline passes with their file still in the outbox.
                 let has_time = Lateness::of(file, &cx.cluster, wall + HEAD_START).late_records == 0;
                 let others = if has_time { cx.cluster.nodes().skip(1).count() as u64 } else { 0 };
-                *state = State::Published {
+                *state = UploadState::Published {
                     publication: Publication { sink: self.sink, file: id, delay, late_records },
                     due: (at + others * REPORT_WAIT_PER_NODE).min(*seen_at + LATEST_REPORT),
                     is_reported: false,
                 };
             }
-            is_any_due |= matches!(*state, State::Published { due, .. } if cx.now >= due);
+            is_any_due |= matches!(*state, UploadState::Published { due, .. } if cx.now >= due);
         }
         if is_any_due
             && let published = self.report(cx.now)
@@ -155,7 +155,9 @@ impl Outbox {
         let on_their_way = self.files.values().filter(|file| file.state.awaits_leader(now)).count();
         let others = self.files.values_mut().filter(|file| !file.state.awaits_leader(now));
         let reports = others.filter_map(|file| {
-            let State::Published { publication, due, is_reported } = &mut file.state else { return None };
+            let UploadState::Published { publication, due, is_reported } = &mut file.state else {
+                return None;
+            };
             (*due, *is_reported) = (now + RETRY, true);
             Some(*publication)
         });
@@ -165,7 +167,7 @@ impl Outbox {
     fn start_uploads(&mut self, cx: &mut Context, fetcher: &mut Fetcher) {
         let stuck: Vec<_> = fetcher.unreadable().collect();
         let is_busy = |(id, File { state, .. }): &(&ObjectId, &File)| {
-            matches!(state, State::Fetching | State::Uploading { .. }) && !stuck.contains(id)
+            matches!(state, UploadState::Fetching | UploadState::Uploading { .. }) && !stuck.contains(id)
         };
         let mut busy: Vec<_> =
             self.files.iter().filter(is_busy).map(|(&id, _)| outbox_file(cx, id).object.len).collect();
@@ -174,7 +176,7 @@ impl Outbox {
             && let Some(id) = self.next_file(cx)
             && self.uploads.admits(cx.now, &busy, outbox_file(cx, id).object.len)
         {
-            self.files.entry(id).and_modify(|file| file.state = State::Fetching);
+            self.files.entry(id).and_modify(|file| file.state = UploadState::Fetching);
             busy.push(outbox_file(cx, id).object.len);
             fetcher.want(cx, id);
         }
@@ -185,22 +187,23 @@ impl Outbox {
     /// working through a backlog from the oldest.
     fn next_file(&self, cx: &Context) -> Option<ObjectId> {
         let head_start = self.uploads.head_start(cx.now);
-        let turn = |(&id, file): (&ObjectId, &File)| {
-            let State::Waiting { since } = file.state else { return None };
+        let priority = |(&id, file): (&ObjectId, &File)| {
+            let UploadState::Waiting { since } = file.state else { return None };
             if file.is_own {
-                Some((Turn::Own(since), id))
+                Some((Priority::Own(since), id))
             } else {
-                (cx.now >= since + head_start).then_some((Turn::Helping(Reverse(since)), id))
+                (cx.now >= since + head_start).then_some((Priority::Helping(Reverse(since)), id))
             }
         };
-        self.files.iter().filter_map(turn).min().map(|(_, id)| id)
+        self.files.iter().filter_map(priority).min().map(|(_, id)| id)
     }
 
     pub fn handle_fetched(&mut self, cx: &mut Context, object: Object) {
-        if let Some(File { state: state @ State::Fetching, has_failed, .. }) = self.files.get_mut(&object.id)
+        if let Some(File { state: state @ UploadState::Fetching, has_failed, .. }) =
+            self.files.get_mut(&object.id)
         {
             if !self.is_cleared {
-                *state = State::Waiting { since: cx.now };
+                *state = UploadState::Waiting { since: cx.now };
                 return;
             }
             let (path, bytes) = (outbox_file(cx, object.id).path.clone(), object.bytes);
@@ -209,22 +212,22 @@ impl Outbox {
             let may_be_there = *has_failed || (node, epoch) != (cx.me, cx.cluster.member(cx.me).epoch);
             let request =
                 cx.request(|request| Output::Publish { request, path, bytes, allowance, may_be_there });
-            *state = State::Uploading { request, began_at: cx.now };
+            *state = UploadState::Uploading { request, began_at: cx.now };
         }
     }
 
     pub fn handle_published(&mut self, cx: &Context, answered: RequestId, durable: bool, held: Micros) {
         for (&id, File { state, has_failed, .. }) in &mut self.files {
-            if let State::Uploading { request, began_at } = *state
+            if let UploadState::Uploading { request, began_at } = *state
                 && request == answered
             {
                 self.uploads.handle_end(cx.now, began_at, outbox_file(cx, id).object.len, durable);
                 *has_failed |= !durable;
                 // A file that failed goes to the back, so that one which always fails holds up no other.
                 *state = if durable {
-                    State::Uploaded { at: cx.now, held }
+                    UploadState::Uploaded { at: cx.now, held }
                 } else {
-                    State::Waiting { since: cx.now }
+                    UploadState::Waiting { since: cx.now }
                 };
             }
         }

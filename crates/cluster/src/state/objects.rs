@@ -51,16 +51,16 @@ pub struct Deadline {
 pub enum Silence {
     /// It began at this capture time. An evicted record is committed before it ends, so a new timeout can still change
     /// its length.
-    SinceUs(CaptureTime),
+    Since(CaptureTime),
     /// Releases up to 0.6.0 stored only its length.
-    LengthUs(Micros),
+    Length(Micros),
 }
 
 impl Silence {
     pub fn length(self, schedule: &Schedule) -> Micros {
         match self {
-            Silence::SinceUs(since) => schedule.deadline(since) - since,
-            Silence::LengthUs(length) => length,
+            Silence::Since(since) => schedule.deadline(since) - since,
+            Silence::Length(length) => length,
         }
     }
 }

@@ -169,12 +169,12 @@ impl Coverage {
             gap.start = gap.start.max(to);
             gap.start < gap.end
         });
-        let mut early_ends = Vec::new();
+        let mut ends_in_gaps = Vec::new();
         for (tap, received) in self.received.iter_mut().enumerate().filter(|(_, r)| **r < to) {
             let missed = std::mem::replace(received, to)..to;
             self.ack_states[tap].uncounted.insert(missed.clone());
-            let gap = after_early_end(taps, &taps[tap], &missed);
-            early_ends.extend(gap.map(|gap| (tap as TapId, gap)));
+            let gap = after_end_in_gap(taps, &taps[tap], &missed);
+            ends_in_gaps.extend(gap.map(|gap| (tap as TapId, gap)));
             // A broken feed's gap starts a microsecond early, so that it overlaps the open connections even
             // if no other feed goes on.
             let breaks_off = taps[tap].broken && taps[tap].until == Some(missed.start);
@@ -183,7 +183,7 @@ impl Coverage {
                 missed.start.saturating_sub(u64::from(breaks_off) * MICROSECOND)..missed.end,
             );
         }
-        early_ends.into_iter().for_each(|(tap, gap)| on_gap(tap, gap));
+        ends_in_gaps.into_iter().for_each(|(tap, gap)| on_gap(tap, gap));
         // The shard may end here, and what a broken feed lacks must still mark the open connections.
         for (id, _) in (0..).zip(taps).filter(|(_, tap)| tap.broken && tap.until == Some(to)) {
             on_gap(id, to.saturating_sub(MICROSECOND)..to + MICROSECOND);
@@ -240,7 +240,7 @@ fn joins_others(taps: &[Tap], tap: &Tap) -> bool {
 }
 
 /// The part of `span` in which a tap is missing because its capture ended within a gap, and others go on.
-fn after_early_end(taps: &[Tap], tap: &Tap, span: &Range<CaptureTime>) -> Option<Range<CaptureTime>> {
+fn after_end_in_gap(taps: &[Tap], tap: &Tap, span: &Range<CaptureTime>) -> Option<Range<CaptureTime>> {
     let (missing_from, until) = (tap.missing_from?, tap.until?);
     let ran_beside = |other: &&Tap| other.from < until && other.feed.is_some_and(|feed| !feed.live);
     let others_until =

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 
 use crosstap_protocol::ids::{CommitId, ShardId};
 
-use super::output::Output;
+use super::output::ThreadOutput;
 use super::{Cut, Dates};
 
 /// The records that are gathered for one commit.
@@ -16,7 +16,7 @@ use super::{Cut, Dates};
 pub struct Gathered {
     /// The outputs that no thread has at the moment.
     #[expect(clippy::vec_box, reason = "they are large, and move with every task")]
-    pub outputs: Vec<Box<Output>>,
+    pub outputs: Vec<Box<ThreadOutput>>,
     /// The size of all outputs, and of the deltas that have been cut.
     pub bytes: usize,
     pub records: u64,

@@ -68,10 +68,10 @@ pub struct ShardState {
 
 pub struct Done {
     pub boot_nonce: u64,
-    pub outcome: Outcome,
+    pub event: WorkerEvent,
 }
 
-pub enum Outcome {
+pub enum WorkerEvent {
     Loaded {
         shard: ShardId,
         ack_states: Result<Vec<AckState>, String>,

@@ -36,9 +36,9 @@ use crosstap_protocol::messages::Load;
 use crosstap_timing::CaptureTime;
 use cut::{Cutting, Gathered};
 pub use inspect::{Inspection, Inspector, NextPart, Scan, Scanned};
-pub use io::{Cut, Done, Effort, Failure, Job, LargeStep, Outcome, Progress, ShardCut, ShardState};
+pub use io::{Cut, Done, Effort, Failure, Job, LargeStep, Progress, ShardCut, ShardState, WorkerEvent};
 pub use ownership::is_sharded_under;
-use shard::Shard;
+use shard::LoadedShard;
 use table_budget::TableBudget;
 use task::Work;
 pub use task::{Finished, Task};
@@ -74,7 +74,7 @@ pub struct Workers {
     /// Follows from `taps`.
     spans: CaptureSpans,
     labels: Arc<Labels>,
-    shards: BTreeMap<ShardId, Shard>,
+    shards: BTreeMap<ShardId, LoadedShard>,
     first_paused: ShardId,
     /// Shards that can take a step, by position, so that the oldest goes first.
     ready: BTreeSet<(CaptureTime, ShardId)>,
@@ -201,7 +201,7 @@ impl Workers {
         let Some(from) = schedule.departs_from(&self.schedule) else { return };
         self.schedule = Arc::new(schedule);
         if self.shards.values().any(|shard| shard.position > from) {
-            self.emit(Outcome::Overtaken);
+            self.emit(WorkerEvent::Overtaken);
         }
     }
 
@@ -225,7 +225,7 @@ impl Workers {
         let is_overtaken =
             |&id: &usize| self.shards.values().any(|shard| shard.coverage.received(id) > self.taps[id].from);
         if new.iter().any(is_overtaken) {
-            self.emit(Outcome::Overtaken);
+            self.emit(WorkerEvent::Overtaken);
         }
     }
 
@@ -259,7 +259,7 @@ impl Workers {
         if let Some(cutting) = self.cutting.take_if(|cutting| cutting.is_complete())
             && !self.has_failed
         {
-            self.emit(Outcome::Cut(Box::new(cutting.cut)));
+            self.emit(WorkerEvent::Cut(Box::new(cutting.cut)));
             self.report_progress();
         }
     }
@@ -279,8 +279,8 @@ impl Workers {
             }
     }
 
-    fn emit(&mut self, outcome: Outcome) {
-        self.done.push_back(Done { boot_nonce: self.boot_nonce, outcome });
+    fn emit(&mut self, event: WorkerEvent) {
+        self.done.push_back(Done { boot_nonce: self.boot_nonce, event });
     }
 
     fn progress_without_shards(&self) -> Progress {
@@ -298,6 +298,6 @@ impl Workers {
         let has_ended = self.stepping.is_empty() && self.shards.values().all(|shard| shard.ended);
         self.progress.urgent =
             self.progress.changed && (self.is_full() || is_large || self.has_due || has_ended);
-        self.emit(Outcome::Progress(self.progress));
+        self.emit(WorkerEvent::Progress(self.progress));
     }
 }

@@ -17,7 +17,7 @@ use super::WorkCounters;
 const EXPORTER_FIXED_BYTES: usize = 64 << 10;
 
 /// Some of one commit's records, of any shards. Each thread that is tracking has one to itself.
-pub struct Output {
+pub struct ThreadOutput {
     exporter: Exporter,
     /// The exporter's.
     labels: Arc<Labels>,
@@ -27,10 +27,10 @@ pub struct Output {
     pub is_near_pause: bool,
 }
 
-impl Output {
-    pub fn new(labels: &Arc<Labels>, step: Micros, schedule: &Schedule) -> Output {
+impl ThreadOutput {
+    pub fn new(labels: &Arc<Labels>, step: Micros, schedule: &Schedule) -> ThreadOutput {
         let counters = WorkCounters::new(step, schedule);
-        Output {
+        ThreadOutput {
             exporter: Exporter::new(labels.clone()),
             labels: labels.clone(),
             counters,
@@ -69,7 +69,7 @@ impl Output {
     }
 
     /// See [`Exporter::allow_summaries`].
-    pub fn with_summary_room(mut self, bytes: usize) -> Box<Output> {
+    pub fn with_summary_room(mut self, bytes: usize) -> Box<ThreadOutput> {
         self.exporter.allow_summaries(bytes);
         self.into()
     }
@@ -79,7 +79,7 @@ impl Output {
     }
 }
 
-impl crosstap_conntrack::Output for Output {
+impl crosstap_conntrack::Output for ThreadOutput {
     fn write(&mut self, batch: &RecordBatch) {
         self.counters.write(batch);
         let mut rows = batch.narrow_runs().flat_map(|(rows, _)| rows);

@@ -8,7 +8,7 @@ use crosstap_slice::Sharding;
 use crosstap_timing::CaptureTime;
 
 use super::ShardState;
-use super::tables::Tables;
+use super::tables::ShardTables;
 use crate::state::{ClusterState, ShardMode};
 
 /// Under another key, all of so many connections would be in their shards once in 2^32 times at most.
@@ -34,7 +34,8 @@ pub fn is_sharded_under(
             deltas: vec![delta],
             mode: ShardMode::Running,
         };
-        let Ok((tables, _)) = Tables::load(&state, cluster.settings.schedule.clone().into(), hash_key) else {
+        let Ok((tables, _)) = ShardTables::load(&state, cluster.settings.schedule.clone().into(), hash_key)
+        else {
             continue;
         };
         for key in tables.tracker.some_keys() {

@@ -6,11 +6,11 @@ use crosstap_timing::{CaptureTime, Micros};
 
 use super::cut::{Cutting, Gathered};
 use super::envelope::Envelope;
-use super::output::Output;
-use super::shard::Shard;
-use super::tables::{Change, Loan, Tables};
+use super::output::ThreadOutput;
+use super::shard::LoadedShard;
+use super::tables::{Change, Loan, ShardTables};
 use super::task::{Product, Tracked, Work};
-use super::{Failure, Finished, Outcome, ShardState, Task, Workers};
+use super::{Failure, Finished, ShardState, Task, WorkerEvent, Workers};
 
 /// What is to be done next, from the most urgent to the least.
 enum Next {
@@ -98,7 +98,7 @@ impl Workers {
         !self.shards[id].is_lent()
     }
 
-    pub(super) fn shard(&mut self, id: ShardId) -> &mut Shard {
+    pub(super) fn shard(&mut self, id: ShardId) -> &mut LoadedShard {
         self.shards.get_mut(&id).expect("a shard that has work is loaded")
     }
 
@@ -120,7 +120,7 @@ impl Workers {
         let room_bytes = self.output_budget_bytes / (8 * self.threads);
         let output = self.gathered_for(id).outputs.pop();
         let output = output.unwrap_or_else(|| {
-            Output::new(&self.labels, self.layout.step, &self.schedule).with_summary_room(room_bytes)
+            ThreadOutput::new(&self.labels, self.layout.step, &self.schedule).with_summary_room(room_bytes)
         });
         Work::Track { loan: self.shard(id).lend(), change, output, labels: self.labels.clone() }
     }
@@ -217,7 +217,7 @@ impl Workers {
                 cutting.cut.counters.add(&counters);
                 self.end_cut_if_complete();
             }
-            Ok(Product::Sealed(files)) => self.emit(Outcome::Sealed(files)),
+            Ok(Product::Sealed(files)) => self.emit(WorkerEvent::Sealed(files)),
             Ok(Product::Freed) => {}
             Err(failure) => self.handle_panic(failure),
         }
@@ -228,14 +228,14 @@ impl Workers {
         id
     }
 
-    fn handle_loaded(&mut self, state: ShardState, result: Result<(Box<Tables>, Envelope), String>) {
+    fn handle_loaded(&mut self, state: ShardState, result: Result<(Box<ShardTables>, Envelope), String>) {
         let ShardState { shard: id, position, mode, .. } = state;
         let (wait, dates) = result
             .as_ref()
             .map(|(_, envelope)| (envelope.wait.clone(), envelope.dates.clone()))
             .unwrap_or_default();
         let ack_states = result.map(|(tables, envelope)| {
-            let mut shard = Shard::new(id, self.layout, mode, position, tables, envelope);
+            let mut shard = LoadedShard::new(id, self.layout, mode, position, tables, envelope);
             self.tables.add(id, shard.sizes.table_bytes);
             shard.coverage.grow(self.taps.len(), position);
             if shard.is_ready(&self.taps) {
@@ -247,8 +247,8 @@ impl Workers {
             self.shards.insert(id, shard);
             ack_states
         });
-        self.emit(Outcome::Progress(self.progress));
-        self.emit(Outcome::Loaded { shard: id, ack_states, wait, dates });
+        self.emit(WorkerEvent::Progress(self.progress));
+        self.emit(WorkerEvent::Loaded { shard: id, ack_states, wait, dates });
     }
 
     fn handle_tracked(&mut self, tracked: Tracked, took: Micros) {
@@ -295,6 +295,6 @@ impl Workers {
         if self.is_uncut(failure.shard) {
             self.mark_cut(failure.shard);
         }
-        self.emit(Outcome::Failed(failure));
+        self.emit(WorkerEvent::Failed(failure));
     }
 }

@@ -13,13 +13,13 @@ use crosstap_timing::{BOOKING_PERIOD, CaptureTime, DEFAULT_IDLE_TIMEOUT, Micros}
 
 use super::ShardState;
 use super::envelope::Envelope;
-use super::output::Output;
+use super::output::ThreadOutput;
 use crate::state::ShardMode;
 
 /// A connection that is picked up after a pause has been counted so long after its first packet.
 const COUNTED_WITHIN: Micros = DEFAULT_IDLE_TIMEOUT.plus(BOOKING_PERIOD);
 
-pub struct Tables {
+pub struct ShardTables {
     pub tracker: Tracker,
     /// The one that the tracker has.
     schedule: Arc<Schedule>,
@@ -27,7 +27,7 @@ pub struct Tables {
     /// The next delta must stand alone. Either the tracker is new, or it was frozen. The deltas that hold a frozen one's
     /// connections may become needless by their age, before it has moved and closed them.
     needs_whole_delta: bool,
-    /// As of the last step: see [`Output::is_near_pause`].
+    /// As of the last step: see [`ThreadOutput::is_near_pause`].
     is_near_pause: bool,
 }
 
@@ -46,7 +46,7 @@ impl Sizes {
 /// A shard's tables, away with a thread.
 pub struct Loan {
     pub shard: ShardId,
-    pub tables: Box<Tables>,
+    pub tables: Box<ShardTables>,
     /// The times of skipped tunnels that the shard has heard of since its last loan.
     pub tunnels: Vec<Range<CaptureTime>>,
 }
@@ -100,13 +100,13 @@ pub enum Extent {
     Whole,
 }
 
-impl Tables {
+impl ShardTables {
     /// Rebuilds them from a shard's committed deltas.
     pub fn load(
         state: &ShardState,
         schedule: Arc<Schedule>,
         hash_key: [u8; 16],
-    ) -> Result<(Box<Tables>, Envelope), String> {
+    ) -> Result<(Box<ShardTables>, Envelope), String> {
         let (envelope, mut changes) = Envelope::open(&state.deltas)?;
         // With no delta its state was abandoned, and with an empty one it has been frozen.
         let has_missed_time = changes.last().is_none_or(|change| change.is_empty());
@@ -119,7 +119,7 @@ impl Tables {
         tracker.stagger_deltas(state.shard.0);
         let needs_whole_delta = has_missed_time && !changes.is_empty();
         Ok((
-            Box::new(Tables { tracker, schedule, hash_key, needs_whole_delta, is_near_pause: false }),
+            Box::new(ShardTables { tracker, schedule, hash_key, needs_whole_delta, is_near_pause: false }),
             envelope,
         ))
     }
@@ -129,7 +129,7 @@ impl Tables {
     }
 
     /// Returns whether there is anything new to commit.
-    pub fn change(&mut self, change: &Change, scratch: &mut Scratch, out: &mut Output) -> bool {
+    pub fn change(&mut self, change: &Change, scratch: &mut Scratch, out: &mut ThreadOutput) -> bool {
         let evicted_dormant = self.tracker.stats().evicted_dormant;
         if let Change::Step { step, .. } = change {
             self.is_near_pause = step.paused_until > CaptureTime::ZERO
@@ -161,7 +161,7 @@ impl Tables {
 
     /// Starts a paused shard afresh once its last connection has closed. All that were open have become dormant, and
     /// would go on costing memory and copies for the whole resume window. Their later pieces are partial either way.
-    fn forget_dormant(&mut self, shard: u16, position: CaptureTime, out: &mut Output) {
+    fn forget_dormant(&mut self, shard: u16, position: CaptureTime, out: &mut ThreadOutput) {
         let sizes = self.sizes();
         if sizes.open_connections() == 0 && sizes.stats.dormant > 0 {
             let no_deltas: &[&[u8]] = &[];
@@ -174,7 +174,7 @@ impl Tables {
         }
     }
 
-    fn step(&mut self, step: &Step, scratch: &mut Scratch, out: &mut Output) -> bool {
+    fn step(&mut self, step: &Step, scratch: &mut Scratch, out: &mut ThreadOutput) -> bool {
         let &Step { from, start, to, .. } = step;
         for (tap, gap) in &step.gaps {
             out.note_gap(*tap, gap.clone());
@@ -215,7 +215,7 @@ impl Tables {
 
 impl Loan {
     /// Tells the tracker what has happened since it last worked.
-    pub fn catch_up(&mut self, schedule: &Arc<Schedule>) -> &mut Tables {
+    pub fn catch_up(&mut self, schedule: &Arc<Schedule>) -> &mut ShardTables {
         let tables = &mut *self.tables;
         self.tunnels.drain(..).for_each(|span| tables.tracker.declare_skipped_tunnels(span));
         if !Arc::ptr_eq(schedule, &tables.schedule) {

@@ -8,9 +8,9 @@ use crosstap_protocol::ids::{CommitId, Content, ObjectId, ShardId};
 use crosstap_timing::CaptureTime;
 
 use super::envelope::Envelope;
-use super::output::Output;
-use super::shard::Shard;
-use super::tables::{Change, Extent, Loan, Step, Tables};
+use super::output::ThreadOutput;
+use super::shard::LoadedShard;
+use super::tables::{Change, Extent, Loan, ShardTables, Step};
 use super::{Failure, LargeStep, ShardCut, ShardState, WorkCounters};
 use crate::object::Object;
 
@@ -35,7 +35,7 @@ pub(super) enum Work {
     Track {
         loan: Loan,
         change: Change,
-        output: Box<Output>,
+        output: Box<ThreadOutput>,
         labels: Arc<Labels>,
     },
     Delta {
@@ -45,14 +45,14 @@ pub(super) enum Work {
         envelope: Envelope,
         extent: Extent,
     },
-    Encode(Box<Output>),
+    Encode(Box<ThreadOutput>),
     Seal {
         commit: CommitId,
         name: String,
         chunks: Vec<Chunk>,
     },
     /// Freeing large tables takes too long to do under the lock.
-    Free(Vec<Shard>),
+    Free(Vec<LoadedShard>),
 }
 
 /// What a task leaves for [`Workers::finish`](super::Workers::finish).
@@ -66,7 +66,7 @@ pub(super) enum Product {
     /// The state has no deltas any more.
     Loaded {
         state: ShardState,
-        result: Result<(Box<Tables>, Envelope), String>,
+        result: Result<(Box<ShardTables>, Envelope), String>,
     },
     Tracked(Tracked),
     Delta {
@@ -85,7 +85,7 @@ pub(super) struct Tracked {
     pub has_changed: bool,
     pub packets: u64,
     pub records: u64,
-    pub output: Box<Output>,
+    pub output: Box<ThreadOutput>,
     /// By how much the output has grown.
     pub output_bytes: isize,
 }
@@ -118,7 +118,7 @@ impl Task {
         let result = match work {
             Work::Load { mut state, hash_key } => {
                 let result =
-                    contain(state.shard, CaptureTime::ZERO, || Tables::load(&state, schedule, hash_key));
+                    contain(state.shard, CaptureTime::ZERO, || ShardTables::load(&state, schedule, hash_key));
                 state.deltas = Vec::new();
                 result.map(|result| Product::Loaded { state, result })
             }

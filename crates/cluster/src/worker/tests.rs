@@ -34,8 +34,8 @@ impl Workers {
 
     /// The minute of each delta, if a cut has come out.
     fn cut_minutes(&mut self) -> Option<Vec<(u16, u64)>> {
-        self.done.drain(..).find_map(|done| match done.outcome {
-            Outcome::Cut(cut) => {
+        self.done.drain(..).find_map(|done| match done.event {
+            WorkerEvent::Cut(cut) => {
                 Some(cut.shards.iter().map(|cut| (cut.shard.0, minute_of(cut.position))).collect())
             }
             _ => None,
@@ -56,8 +56,8 @@ fn worker(positions: &[CaptureTime]) -> Workers {
     worker
 }
 
-fn last_outcome(worker: &mut Workers) -> Outcome {
-    std::iter::from_fn(|| worker.poll()).last().unwrap().outcome
+fn last_outcome(worker: &mut Workers) -> WorkerEvent {
+    std::iter::from_fn(|| worker.poll()).last().unwrap().event
 }
 
 /// Tells every shard that the tap saw nothing in that minute.
@@ -159,7 +159,7 @@ fn each_of_more_than_65_536_files_has_an_id_of_its_own() {
     let mut worker = worker(&[CaptureTime::ZERO]);
     worker.handle(Job::Seal { commit: COMMIT, name: "n".into(), chunks: vec![exporter.cut()] });
     worker.work();
-    let Outcome::Sealed(files) = last_outcome(&mut worker) else { panic!("nothing was sealed") };
+    let WorkerEvent::Sealed(files) = last_outcome(&mut worker) else { panic!("nothing was sealed") };
     assert_eq!(files.iter().map(|(_, file)| file.id).collect::<BTreeSet<_>>().len(), 65_537);
 }
 
@@ -167,7 +167,7 @@ fn each_of_more_than_65_536_files_has_an_id_of_its_own() {
 fn sparse_traffic_is_committed_before_its_files_outgrow_a_raft_entry() {
     let mut worker = worker(&[CaptureTime::ZERO]);
     (0..1000).for_each(|minute| pass_minute(&mut worker, minute));
-    let Outcome::Progress(progress) = last_outcome(&mut worker) else { panic!("there is no report") };
+    let WorkerEvent::Progress(progress) = last_outcome(&mut worker) else { panic!("there is no report") };
     assert_eq!((progress.analysed, progress.urgent), (Some(minute_start(MINUTES_PER_CUT as u64)), true));
     worker.cut(COMMIT);
     assert!(worker.work());
@@ -178,7 +178,7 @@ fn deltas_that_fill_the_output_budget_are_committed_though_no_packet_came() {
     let mut worker = worker(&[CaptureTime::ZERO, CaptureTime::ZERO]);
     worker.output_budget_bytes = 1;
     pass_minute(&mut worker, 0);
-    let Outcome::Progress(progress) = last_outcome(&mut worker) else { panic!("there is no report") };
+    let WorkerEvent::Progress(progress) = last_outcome(&mut worker) else { panic!("there is no report") };
     assert_eq!((worker.shards.values().filter(|shard| shard.changed).count(), progress.urgent), (1, true));
     worker.cut(COMMIT);
     assert!(worker.work());
@@ -217,8 +217,8 @@ fn a_resumed_shard_keeps_its_connections_though_it_commits_only_a_wait_before_it
         while worker.work() {}
         let id = CommitId { sequence: cluster.member(COMMIT.node).last_commit + 1, ..COMMIT };
         worker.cut(id);
-        let cut = worker.done.into_iter().find_map(|done| match done.outcome {
-            Outcome::Cut(mut cut) => cut.shards.pop(),
+        let cut = worker.done.into_iter().find_map(|done| match done.event {
+            WorkerEvent::Cut(mut cut) => cut.shards.pop(),
             _ => None,
         });
         if let Some(ShardCut { delta, position, open_connections, is_whole, .. }) = cut {

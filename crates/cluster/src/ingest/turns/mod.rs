@@ -19,7 +19,7 @@ use crosstap_protocol::turn::{Ask, Place, Turn};
 use crosstap_timing::{CaptureTime, HEARTBEAT, Micros, ROUND_TRIP, SteadyTime};
 use inflow::Inflow;
 pub(crate) use room::SpareMemory;
-use room::{Held, Room};
+use room::{HeldSlices, Room};
 
 use crate::node::LinkId;
 use crate::settings::Tuning;
@@ -64,15 +64,15 @@ struct Link {
     round_trip: Micros,
     /// The last step that it has asked for, and that step's size.
     step: Option<(CaptureTime, u64)>,
-    held: Held,
+    held: HeldSlices,
     /// When its last heartbeat came, unless slices may have held up the next.
     heartbeat_at: Option<SteadyTime>,
     standing: Turn,
-    state: State,
+    state: TurnState,
 }
 
 #[derive(Clone, Copy)]
-enum State {
+enum TurnState {
     Idle,
     Waiting { ask: Ask, since: SteadyTime, is_told: bool },
     Sending { turn: Turn, since: SteadyTime },
@@ -113,14 +113,14 @@ impl Turns {
     pub fn open(&mut self, id: LinkId, now: SteadyTime) -> ToTap {
         let (rank, turn) =
             (BuildHasherDefault::<DefaultHasher>::new().hash_one((self.me.0, id)), Turn::new(0));
-        let state = State::Sending { turn, since: now };
+        let state = TurnState::Sending { turn, since: now };
         self.links.insert(
             id,
             Link {
                 rank,
                 round_trip: ROUND_TRIP,
                 step: None,
-                held: Held::default(),
+                held: HeldSlices::default(),
                 heartbeat_at: None,
                 standing: Turn::default(),
                 state,
@@ -134,9 +134,9 @@ impl Turns {
         self.room.resize_step(link.step.map_or(0, |(_, bytes)| bytes), 0);
         self.inflow.forget(id);
         match link.state {
-            State::Idle => {}
-            State::Waiting { ask, .. } => _ = self.queue.remove(&(ask.from, link.rank, id)),
-            State::Sending { turn, .. } => self.room.release(turn.left_bytes()),
+            TurnState::Idle => {}
+            TurnState::Waiting { ask, .. } => _ = self.queue.remove(&(ask.from, link.rank, id)),
+            TurnState::Sending { turn, .. } => self.room.release(turn.left_bytes()),
         }
     }
 
@@ -144,13 +144,13 @@ impl Turns {
         let Some(link) = self.links.get_mut(&id) else { return };
         ask.step_bytes = ask.step_bytes.clamp(1, MAX_STEP_BYTES);
         link.state = match link.state {
-            State::Idle => State::Waiting { ask, since: now, is_told: false },
-            State::Waiting { ask: earlier, since, is_told } => {
+            TurnState::Idle => TurnState::Waiting { ask, since: now, is_told: false },
+            TurnState::Waiting { ask: earlier, since, is_told } => {
                 self.queue.remove(&(earlier.from, link.rank, id));
-                State::Waiting { ask, since, is_told }
+                TurnState::Waiting { ask, since, is_told }
             }
             // It has crossed the turn, after which the tap asks again if it has to.
-            State::Sending { .. } => return,
+            TurnState::Sending { .. } => return,
         };
         self.queue.insert((ask.from, link.rank, id));
         if link.step.is_none_or(|(start, _)| start != ask.from.0) {
@@ -172,10 +172,10 @@ impl Turns {
         let last_shard = data.parts.iter().map(|part| part.shard).max().unwrap_or(ShardId(0));
         self.room.hold(&mut link.held, (data.step_start, last_shard), data.cost_bytes())?;
         match link.state {
-            State::Sending { turn, since } => {
+            TurnState::Sending { turn, since } => {
                 let rest = turn.after(data);
                 link.round_trip = link.round_trip.min(now - since);
-                link.state = State::Sending { turn: rest, since };
+                link.state = TurnState::Sending { turn: rest, since };
                 self.room.release(turn.left_bytes() - rest.left_bytes());
                 if rest.is_over() {
                     self.end_turn(id, now);
@@ -189,8 +189,8 @@ impl Turns {
 
     pub fn end_turn(&mut self, id: LinkId, now: SteadyTime) {
         let Some(link) = self.links.get_mut(&id) else { return };
-        let State::Sending { turn, since } = link.state else { return };
-        (link.state, link.round_trip) = (State::Idle, link.round_trip.min(now - since));
+        let TurnState::Sending { turn, since } = link.state else { return };
+        (link.state, link.round_trip) = (TurnState::Idle, link.round_trip.min(now - since));
         self.room.release(turn.left_bytes());
         self.inflow.end(id, turn.left_bytes(), link.round_trip, now);
     }
@@ -209,7 +209,7 @@ impl Turns {
         self.queue.pop_first();
         self.room.reserve(bytes);
         self.inflow.begin(id, bytes, now);
-        link.state = State::Sending { turn, since: now };
+        link.state = TurnState::Sending { turn, since: now };
         Some((id, ToTap::Turn { turn, waited: now - since + link.round_trip }))
     }
 
@@ -229,7 +229,7 @@ impl Turns {
                 link.standing.extend(more);
                 send(id, ToTap::Standing(more));
             }
-            if let State::Waiting { since, is_told, .. } = &mut link.state
+            if let TurnState::Waiting { since, is_told, .. } = &mut link.state
                 && now - *since >= HEARTBEAT
                 && !std::mem::replace(is_told, true)
             {
@@ -247,7 +247,7 @@ impl Turns {
     fn next_in_line(&self) -> Option<(LinkId, u64, SteadyTime)> {
         let &(_, _, id) = self.queue.first()?;
         let link = self.links.get(&id)?;
-        let (State::Waiting { ask, since, .. }, (_, whole_bytes)) = (link.state, link.step?) else {
+        let (TurnState::Waiting { ask, since, .. }, (_, whole_bytes)) = (link.state, link.step?) else {
             return None;
         };
         // On a full link, one tap's later steps would keep out those of the others that the analysis waits for.

@@ -44,14 +44,14 @@ pub(super) struct Room {
     step_bytes: u64,
     /// The first slices that the node has yet to analyse.
     awaited: Option<Place>,
-    held: Held,
+    held: HeldSlices,
     /// For turns whose slices have yet to arrive.
     reserved_bytes: u64,
 }
 
 /// Data messages that have arrived and are not analysed, by their last slices.
 #[derive(Default)]
-pub(super) struct Held {
+pub(super) struct HeldSlices {
     by_place: BTreeMap<Place, u64>,
     bytes: u64,
 }
@@ -70,7 +70,7 @@ impl Room {
             taps: taps.max(1),
             step_bytes: 0,
             awaited: None,
-            held: Held::default(),
+            held: HeldSlices::default(),
             reserved_bytes: 0,
         }
     }
@@ -136,7 +136,7 @@ impl Room {
 
     /// Counts a message, here and in what its link holds. No turns add up to as much as this refuses, unless a tap asks
     /// for the awaited slices and then sends later ones.
-    pub fn hold(&mut self, of_link: &mut Held, place: Place, bytes: u64) -> Result<(), OutOfTurn> {
+    pub fn hold(&mut self, of_link: &mut HeldSlices, place: Place, bytes: u64) -> Result<(), OutOfTurn> {
         of_link.free(self.awaited);
         if of_link.bytes > 2 * self.window_bytes + self.most_spare_bytes + MAX_FEED_FRAME_BYTES as u64 {
             return Err(OutOfTurn);
@@ -154,7 +154,7 @@ impl Room {
     }
 }
 
-impl Held {
+impl HeldSlices {
     /// Frees what comes before `awaited`. A node without shards holds nothing.
     fn free(&mut self, awaited: Option<Place>) {
         while let Some(first) = self.by_place.first_entry()

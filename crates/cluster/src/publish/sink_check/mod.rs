@@ -77,7 +77,7 @@ pub(crate) struct SinkCheck {
     mark: u64,
     /// The node is new to the cluster, and has yet to finish an attempt in which no publishing node lacks its mark.
     is_on_trial: bool,
-    step: Step,
+    stage: CheckStage,
     began_at: SteadyTime,
     /// How long the slower of the last write and the last round of questions took.
     slowest: Micros,
@@ -85,7 +85,7 @@ pub(crate) struct SinkCheck {
     jobs: VecDeque<SinkJob>,
 }
 
-enum Step {
+enum CheckStage {
     Idle,
     Resting {
         until: SteadyTime,
@@ -116,7 +116,7 @@ impl SinkCheck {
             using: None,
             mark: first_mark,
             is_on_trial: false,
-            step: Step::Idle,
+            stage: CheckStage::Idle,
             began_at: SteadyTime::ZERO,
             slowest: Micros::ZERO,
             obstacle: None,
@@ -140,11 +140,11 @@ impl SinkCheck {
 
     /// Whether the node may have a wrong sink in its file, and so must get no shards and no vote.
     pub fn holds_boot(&self) -> bool {
-        self.is_on_trial || (self.using.is_none() && matches!(self.step, Step::Asking(_)))
+        self.is_on_trial || (self.using.is_none() && matches!(self.stage, CheckStage::Asking(_)))
     }
 
     pub fn handle(&mut self, cluster: &ClusterState, now: SteadyTime, event: SinkEvent) {
-        match (event, &mut self.step) {
+        match (event, &mut self.stage) {
             (SinkEvent::Configured(address), _) => {
                 let me = cluster.member(self.me);
                 self.is_on_trial = me.boot_nonce == 0 && cluster.sink.address(&me.spec.name).is_none();
@@ -154,7 +154,9 @@ impl SinkCheck {
                     self.ask(cluster, now, false);
                 }
             }
-            (SinkEvent::Marked { mark, is_written }, &mut Step::Marking { since }) if mark == self.mark => {
+            (SinkEvent::Marked { mark, is_written }, &mut CheckStage::Marking { since })
+                if mark == self.mark =>
+            {
                 if is_written || self.is_on_trial {
                     self.slowest = self.slowest.max(now - since);
                     self.ask(cluster, now, is_written);
@@ -162,7 +164,7 @@ impl SinkCheck {
                     self.rest(now);
                 }
             }
-            (SinkEvent::Answered { mark, node, answer }, Step::Asking(round)) if mark == self.mark => {
+            (SinkEvent::Answered { mark, node, answer }, CheckStage::Asking(round)) if mark == self.mark => {
                 round.awaited -= 1;
                 let answer = answer.filter(|answer| answer.sink == cluster.sink.id());
                 round.answers.extend(answer.map(|answer| (node, answer)));
@@ -190,8 +192,8 @@ impl SinkCheck {
         let is_contradicted = address != configured && !cluster.sink.is_former(configured);
         match &mut self.using {
             Some(using) if using.id == id && using.address == address => {
-                if stated.is_some() && matches!(self.step, Step::Stating { .. }) {
-                    (using.is_shared, self.step) = (true, Step::Idle);
+                if stated.is_some() && matches!(self.stage, CheckStage::Stating { .. }) {
+                    (using.is_shared, self.stage) = (true, CheckStage::Idle);
                     self.jobs.push_back(SinkJob::Use(using.clone()));
                 }
             }
@@ -212,10 +214,10 @@ impl SinkCheck {
 
     /// Returns a command to propose.
     pub fn tick(&mut self, now: SteadyTime) -> Option<Command> {
-        match self.step {
-            Step::Resting { until } if now >= until => self.write_mark(now),
-            Step::Stating { due } if now >= due => {
-                self.step = Step::Stating { due: now + RETRY };
+        match self.stage {
+            CheckStage::Resting { until } if now >= until => self.write_mark(now),
+            CheckStage::Stating { due } if now >= due => {
+                self.stage = CheckStage::Stating { due: now + RETRY };
                 let SinkUse { id, address, .. } = self.using.clone()?;
                 return Some(Command::SinkAddress { sink: id, node: self.me, address });
             }
@@ -234,7 +236,7 @@ impl SinkCheck {
 
     /// Each attempt writes the mark again, since a write of an earlier one may have arrived late.
     fn write_mark(&mut self, now: SteadyTime) {
-        self.step = Step::Marking { since: now };
+        self.stage = CheckStage::Marking { since: now };
         self.jobs.push_back(SinkJob::Mark { mark: self.mark });
     }
 
@@ -242,7 +244,7 @@ impl SinkCheck {
         let (mark, limit) = (self.mark, (2 * self.slowest).clamp(SHORTEST_ANSWER, LONGEST_ANSWER));
         let awaited = self.others(cluster).count();
         self.jobs.extend(self.others(cluster).map(|node| SinkJob::Ask { mark, node, limit }));
-        self.step = Step::Asking(Round { since: now, is_marked, awaited, answers: Vec::new() });
+        self.stage = CheckStage::Asking(Round { since: now, is_marked, awaited, answers: Vec::new() });
         if awaited == 0 {
             self.end_round(cluster, now);
         }
@@ -257,8 +259,8 @@ impl SinkCheck {
     }
 
     fn end_round(&mut self, cluster: &ClusterState, now: SteadyTime) {
-        let Step::Asking(Round { since, is_marked, answers, .. }) =
-            std::mem::replace(&mut self.step, Step::Idle)
+        let CheckStage::Asking(Round { since, is_marked, answers, .. }) =
+            std::mem::replace(&mut self.stage, CheckStage::Idle)
         else {
             return;
         };
@@ -283,7 +285,7 @@ impl SinkCheck {
                 if self.obstacle.take().is_some() {
                     tracing::info!("the other nodes share the sink {address}");
                 }
-                self.step = Step::Stating { due: now };
+                self.stage = CheckStage::Stating { due: now };
                 return self.handle_state(cluster, now);
             }
             Verdict::Foreign => {
@@ -308,7 +310,7 @@ impl SinkCheck {
 
     fn rest(&mut self, now: SteadyTime) {
         let pause = ((now - self.began_at) / 4).clamp(SHORTEST_PAUSE, LONGEST_PAUSE);
-        self.step = Step::Resting { until: now + pause };
+        self.stage = CheckStage::Resting { until: now + pause };
     }
 
     fn set_obstacle(&mut self, obstacle: String) {

@@ -25,7 +25,7 @@ impl OutboxFile {
         let deadlines =
             self.deadlines.iter().map(|&Deadline { start_us, idle_us, records }| state::Deadline {
                 start: WallTime::from_micros(start_us),
-                silence: Silence::LengthUs(Micros::from_micros(idle_us)),
+                silence: Silence::Length(Micros::from_micros(idle_us)),
                 records,
             });
         state::OutboxFile {
