@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 
 use crosstap_cluster::budget::MAX_COMMITS_IN_FLIGHT;
 use crosstap_protocol::ids::ShardId;
-use crosstap_timing::{CaptureTime, MILLISECOND, SECOND};
+use crosstap_timing::{CaptureTime, MILLISECOND, Micros, SECOND};
 
 use crate::check;
 use crate::parts::host::Bug;
@@ -88,4 +88,27 @@ fn records_are_on_time_through_a_kill_with_little_memory_and_slow_disks() {
     let totals = world.raft.cluster.totals;
     assert!(totals.evicted_records > 0 && totals.late_records == 0, "{totals:?}");
     check::promises(world).unwrap();
+}
+
+/// Kills a follower in a SYN flood, and returns the longest time for which the cluster's position then stands still.
+/// Each store takes 200 ms longer than usual, as on a busy machine.
+fn longest_stop_in_a_failover(usable_kib: u64) -> Micros {
+    let profile = "lone-syns,taps=3,pps=5000,duration=45s".into();
+    let mut scenario = Scenario { profile, ..Scenario::calm(0, 3, 3, 24) };
+    (scenario.tuning.usable_bytes, scenario.tuning.outbox_bytes) = (usable_kib << 10, u64::MAX);
+    let workload = Workload::new(&scenario);
+    let world = &mut World::new(&scenario, &workload, false);
+    world.hosts.iter_mut().for_each(|host| host.disk.delay = 200 * MILLISECOND);
+    world.run_until(at(32)).unwrap();
+    world.kill((world.raft.leader.unwrap() + 1) % 3);
+    world.longest_stop(at(32)..at(48))
+}
+
+/// A survivor evicts from its own shards before it loads the new ones, and commits those records a few at a time.
+#[test]
+#[should_panic(expected = "evictions held up the failover")]
+fn taps_are_answered_within_4_s_of_a_nodes_death_although_memory_is_short() {
+    assert!(longest_stop_in_a_failover(100_000) < 3 * SECOND);
+    let stop = longest_stop_in_a_failover(2_000);
+    assert!(stop <= 4 * SECOND, "evictions held up the failover: {stop:?}");
 }

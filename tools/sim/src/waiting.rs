@@ -394,15 +394,7 @@ fn longest_stop(faults: &[(Kind, Option<usize>, u64, u64)]) -> Micros {
     let workload = Workload::new(&scenario);
     let mut world = World::new(&scenario, &workload, false);
     world.network.distance = 280 * MILLISECOND;
-    let (mut moved, mut longest) = ((CaptureTime::ZERO, at(0)), Micros::ZERO);
-    for time in at(20).steps_until(at(45), 50 * MILLISECOND) {
-        world.run_until(time).unwrap();
-        if world.raft.cluster.lowest_position() > moved.0 {
-            moved = (world.raft.cluster.lowest_position(), time);
-        }
-        longest = longest.max(time - moved.1);
-    }
-    longest
+    world.longest_stop(at(20)..at(45))
 }
 
 #[test]

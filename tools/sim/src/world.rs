@@ -252,6 +252,20 @@ impl<'a> World<'a> {
         Ok(())
     }
 
+    /// Runs through `span`, and returns the longest time in it for which the slowest shard's commits stood still.
+    #[cfg(test)]
+    pub fn longest_stop(&mut self, span: Range<SteadyTime>) -> Micros {
+        let (mut moved, mut longest) = ((CaptureTime::ZERO, SteadyTime::ZERO), Micros::ZERO);
+        for time in span.start.steps_until(span.end, 50 * MILLISECOND) {
+            self.run_until(time).unwrap();
+            if self.raft.cluster.lowest_position() > moved.0 {
+                moved = (self.raft.cluster.lowest_position(), time);
+            }
+            longest = longest.max(time - moved.1);
+        }
+        longest
+    }
+
     fn note_blackout(&mut self) {
         if self.hosts.iter().all(|host| host.process.is_none()) {
             let going_on = self.blackouts.pop_if(|blackout| blackout.end == self.now);

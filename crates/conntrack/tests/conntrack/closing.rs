@@ -121,3 +121,24 @@ fn a_connection_that_is_closed_early_for_a_65th_is_marked_in_both_pieces() {
     // The second piece took the place of one more.
     assert_eq!((records.len(), marked), (66, vec![Some(7), Some(1 << 25), None]));
 }
+
+/// The first tap's record has closed before the second tap's copies come, so neither can contradict the other.
+/// See journal/connections-that-contradict-clocks.md.
+#[test]
+#[should_panic(expected = "one connection has two whole records")]
+fn a_tap_in_series_whose_clock_errs_by_over_the_timeout_gives_no_second_whole_record() {
+    let whole_records = |error: Micros| {
+        let seen_from = |tap, start| {
+            let mut ends = Endpoints::new(1, 7);
+            ends.establish(start, SECOND / 100).map(|packet| (tap, packet))
+        };
+        let mut shard = Shard::new();
+        shard.feed(&seen_from(0, START));
+        shard.feed(&seen_from(1, START + error));
+        let records = shard.finish(START + error + 2 * IDLE);
+        let first_pieces = records.iter().filter(|record| record.resumed_from.is_none());
+        first_pieces.filter(|record| record.partial_reasons.is_empty()).count()
+    };
+    assert_eq!(whole_records(IDLE / 2), 0);
+    assert!(whole_records(2 * IDLE) <= 1, "one connection has two whole records");
+}

@@ -95,3 +95,14 @@ fn an_answer_to_a_transmission_that_the_tap_missed_does_not_precede_its_question
     sent[5].segment.ts_ecr = sent[5].segment.ts_val - 10;
     assert!(!is_ambiguous(&sent));
 }
+
+/// Only a tap's latest packet is held against its copy, and a busy connection has a newer one by then.
+#[test]
+#[should_panic(expected = "the passing error marked nothing")]
+fn an_error_that_begins_and_ends_while_taps_in_series_never_pause_marks_the_record() {
+    for headers in ALL_HEADERS {
+        let error_ms = |ms: f64| (900.0 - (ms - 2_500.0).abs() / 2.0).max(0.0);
+        let sightings = in_series(&transfer(headers), error_ms);
+        assert!(is_ambiguous(&sightings), "the passing error marked nothing: {headers:?}");
+    }
+}

@@ -5,7 +5,7 @@ use super::*;
 
 const NOW: SteadyTime = SteadyTime::ZERO;
 
-/// The first of three nodes that are up.
+/// The first node of a cluster whose nodes are all up.
 struct Rig {
     cluster: ClusterState,
     check: SinkCheck,
@@ -14,12 +14,16 @@ struct Rig {
 
 impl Rig {
     fn start(stated: Option<&str>, configured: &str) -> Rig {
+        Rig::with_nodes(3, stated, configured)
+    }
+
+    fn with_nodes(nodes: usize, stated: Option<&str>, configured: &str) -> Rig {
         let ClusterState { layout, settings, .. } = ClusterState::sample(&[CaptureTime::ZERO]);
         let spec =
-            |name: &str| NodeSpec { name: name.into(), site: "a".into(), address: name.into(), voter: true };
-        let mut cluster =
-            ClusterState::genesis(layout, settings.schedule, ["n0", "n1", "n2"].map(spec).into(), Vec::new());
-        for node in NodeId::all().take(3) {
+            |name: String| NodeSpec { name: name.clone(), site: "a".into(), address: name, voter: true };
+        let specs = (0..nodes).map(|node| spec(format!("n{node}")));
+        let mut cluster = ClusterState::genesis(layout, settings.schedule, specs.collect(), Vec::new());
+        for node in NodeId::all().take(nodes) {
             cluster.apply(&Command::Boot { node, epoch: 0, nonce: 1 });
             stated.iter().for_each(|&address| {
                 cluster.apply(&Command::SinkAddress { sink: SinkId::FIRST, node, address: address.into() })
@@ -166,4 +170,21 @@ fn the_others_get_twice_as_long_to_read_a_mark_as_it_took_to_write() {
             matches!(rig.check.jobs.back(), Some(&SinkJob::Ask { limit, .. }) if limit == limit_s * SECOND)
         );
     }
+}
+
+/// Each question needs a link of its own, so a start of all nodes costs two handshakes for each pair. On saturated cores
+/// that can cost the leader its lease. See journal/idle-links-and-many-nodes.md.
+#[test]
+#[should_panic(expected = "a starting node calls 159 others")]
+fn a_starting_node_of_160_first_calls_only_a_few_peers() {
+    let mut rig = Rig::with_nodes(160, Some("sink"), "sink");
+    let mut calls = 0;
+    while let Some(job) = rig.check.poll() {
+        match job {
+            SinkJob::Mark { mark } => rig.handle(SinkEvent::Marked { mark, is_written: true }),
+            SinkJob::Ask { .. } => calls += 1,
+            _ => {}
+        }
+    }
+    assert!(calls <= 16, "a starting node calls {calls} others");
 }
