@@ -32,8 +32,13 @@ The last looks like a sampled mirror, and is only found once it has run 2 GiB ah
 
 **Wrong guess.** "Over half of the sightings are retransmissions" missed the SYN with many TTLs, half of whose sightings pass for copies. The rule now compares sightings with new packets.
 
-**Costs.** A real connection of over 100,000 packets a second that has passed a bound now has null counts, where it had doubtful ones, and each pause of 250 ms begins another record.
-The rate is a mean since the key's oldest open connection began, so a storm of repeats in an old connection is found late. Random ACKs that fit a connection are never found.
+**A bound alone was too little.** One burst of loss can leave a real transfer with over 4,096 holes. At over 100,000 packets a second it then had null counts, and each pause of
+250 ms began another record. So a bound now counts only if the connection is not orderly: it has under one answer for 256 packets, or over one packet in eight is lost or out of order.
+Both limits are reasoned, not fitted. All eight forged floods of the tests are still found. A forger who keeps within the limits gains little, since one who passes no bound was never found.
+
+**Costs.** A fast transfer that has passed a bound still counts as a flood if only one direction is seen.
+The rate is a mean since the key's oldest open connection began, so a storm of repeats in an old connection is found late. A recent rate would need the time and the counts of the
+last review in every connection's state. The booking's baseline has such counts, but then records would depend on where the booking periods fall. Random ACKs that fit a connection are never found.
 
 ## In the cluster: wait, and do not pass it round
 For what the tracker misses, a worker's thread tells its node before and after a batch of 50,000 packets or more. A batch that has taken a second excuses the node's commit,

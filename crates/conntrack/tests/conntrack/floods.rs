@@ -226,3 +226,55 @@ fn a_key_that_is_swamped_now_and_then_gives_the_same_records_whatever_the_plan()
         assert_same(&one, &other, seed);
     }
 }
+
+/// Whether a record is that of a flood, in which nothing was analysed.
+fn is_only_counted(record: &Record) -> bool {
+    record.c2s.retransmissions.is_none()
+}
+
+#[test]
+fn a_fast_transfer_is_no_flood_though_it_has_passed_a_bound() {
+    const HOLES: u64 = 5_000;
+    let mut ends = Endpoints::new(1, 7);
+    let mut packets = ends.establish(START, MS).to_vec();
+    // Every other segment of a flight is lost, which leaves more holes than a stream remembers.
+    for hole in 0..HOLES {
+        let [mut lost, next] = [(); 2].map(|()| ends.data(START + 10 * MS + 20 * MICROSECOND * hole));
+        lost.segment.time += 300 * MS;
+        packets.extend([next, lost]);
+    }
+    for round in 0..10_000 {
+        let now = START + 500 * MS + 20 * MICROSECOND * round;
+        packets.extend([(); 10].map(|()| ends.data(now)));
+        packets.push(ends.send(now, Side::High, Flags::ACK, 0));
+    }
+    let mut shard = Shard::new();
+    shard.feed(&at_one_tap(packets));
+    let [record] = &shard.finish(START + 60 * SECOND)[..] else { panic!("it is one connection") };
+    assert!(record.partial_reasons.contains(PartialReason::Overflow));
+    assert!(!is_only_counted(record));
+    assert_eq!(
+        (record.c2s.packets, record.c2s.retransmissions),
+        (3 + 2 * HOLES + 100_000, Some(HOLES as u32))
+    );
+}
+
+/// A key's rate is taken as the mean since its oldest open connection began.
+#[test]
+#[should_panic(expected = "a storm after 10 s is analysed in full")]
+fn a_storm_of_repeats_is_a_flood_however_old_its_connection() {
+    for age_s in [0, 10] {
+        let mut ends = Endpoints::new(1, 7);
+        let mut packets = ends.establish(START, MS).to_vec();
+        packets.extend((1..=age_s).map(|second| ends.data(START + second * SECOND)));
+        let mut repeat = ends.data(START + age_s * SECOND + 10 * MS);
+        for _ in 0..100_000 {
+            repeat.segment.time += MICROSECOND;
+            packets.push(repeat);
+        }
+        let mut shard = Shard::new();
+        shard.feed(&at_one_tap(packets));
+        let records = shard.finish(START + 60 * SECOND);
+        assert!(records.iter().any(is_only_counted), "a storm after {age_s} s is analysed in full");
+    }
+}

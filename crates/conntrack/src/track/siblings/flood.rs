@@ -14,6 +14,10 @@ const FLOOD_SPACING: Micros = Micros::from_micros(10);
 const MOST_SIGHTINGS_PER_PACKET: u64 = 32;
 /// To ask more connections than this about each segment is a burden.
 const CROWD: usize = 8;
+/// A receiver acknowledges at least one packet in this many, even with receive offload.
+const MOST_PACKETS_PER_ACK: u64 = 256;
+/// A sender that has more than one packet in this many lost or reordered cannot keep up a high rate.
+const LEAST_PACKETS_PER_DISORDER: u64 = 8;
 
 /// How many segments a connection with so many `sightings` may take before its next review. Zero if that is due.
 #[inline]
@@ -40,5 +44,15 @@ pub(crate) fn is_flooded(open: &[Record], taker: usize, now: CaptureTime) -> boo
         < sightings(record) / MOST_SIGHTINGS_PER_PACKET;
     // The newest connections are asked first, and the search ends at a certain fit.
     let asked = if has(PartialReason::Ambiguous) { open.len() } else { open.len() - taker };
-    is_fast && (has(PartialReason::Overflow) || only_repeats || asked > CROWD)
+    // Forged numbers soon pass a bound, but so can one burst of loss in a real transfer.
+    let seems_forged = has(PartialReason::Overflow) && !is_orderly_transfer(record);
+    is_fast && (seems_forged || only_repeats || asked > CROWD)
+}
+
+/// Whether a connection's packets are answered, and nearly all in order.
+fn is_orderly_transfer(Record { c2s, s2c, .. }: &Record) -> bool {
+    let counts = |side: &Direction| [side.retransmissions, side.reordered, side.unclassified, side.gaps];
+    let disorders: u64 = [c2s, s2c].into_iter().flat_map(counts).flatten().map(u64::from).sum();
+    let (fewer, more) = (c2s.packets.min(s2c.packets), c2s.packets.max(s2c.packets));
+    fewer > more / MOST_PACKETS_PER_ACK && disorders <= more / LEAST_PACKETS_PER_DISORDER
 }
