@@ -1,4 +1,4 @@
-//! What tracking tells the other mechanisms of a connection that leaves the tables.
+//! Describes a connection that leaves the tables, for the mechanisms that mark it, book it and remember it.
 
 use std::ops::Range;
 

@@ -1,6 +1,6 @@
 //! The record of a *bare* connection: a SYN, its answer, their retries, and nothing else. Most connections are such.
 //!
-//! It is a narrow row, so that those of one [`BareShape`] can be exported column by column and booked as a sum.
+//! Such a record is a narrow row, so that the rows of one [`BareShape`] can be exported column by column and booked as a sum.
 
 use std::net::IpAddr;
 
@@ -139,7 +139,7 @@ impl Bare {
         }
     }
 
-    /// What it has yet to book. `record` is its own.
+    /// What the connection has yet to book. `record` is this row as a whole record.
     pub fn booking<'a>(&self, record: &'a Record) -> Option<Booking<'a>> {
         (!self.shape.is_booked).then(|| Booking { scope: self.shape.scope, ..Booking::of(record) })
     }

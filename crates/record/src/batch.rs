@@ -1,4 +1,4 @@
-//! How records and bookings leave a tracker.
+//! The batch in which records and bookings leave a tracker, and the [`Output`] that takes it.
 
 use crosstap_packet::TapId;
 use crosstap_timing::CaptureTime;
@@ -73,12 +73,12 @@ impl RecordBatch {
         self.wide.len() + self.narrow.len()
     }
 
-    /// Whether it has neither records nor bookings.
+    /// Whether the batch has neither records nor bookings.
     pub fn is_empty(&self) -> bool {
         self.len() == 0 && self.bookings.is_empty()
     }
 
-    /// Whether it is time to write it. It can take more all the same.
+    /// Whether the batch should be written now. It can take more rows all the same.
     #[inline(always)]
     pub fn is_full(&self) -> bool {
         self.narrow.len() + self.bookings.len() >= NARROW_ROWS || self.wide.len() >= WIDE_ROWS
@@ -111,7 +111,7 @@ impl RecordBatch {
         narrow.chain(self.wide.iter().cloned())
     }
 
-    /// Those of all rows, without building their records.
+    /// When and how each row's connection closed, without building its record.
     #[inline]
     pub fn closings(&self) -> impl Iterator<Item = Closing> {
         let narrow = self.narrow.iter().map(|row| Closing {

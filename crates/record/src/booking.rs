@@ -105,7 +105,7 @@ impl Opening {
         record.resumed_from.is_none().then_some(opening)
     }
 
-    /// For a count that may be replaced.
+    /// An opening without round-trip times, for a count that may be replaced.
     #[inline]
     pub fn untimed(handshake: Handshake, path: Path) -> Opening {
         let may_be_two_way = (handshake, path) == (Handshake::Midstream, Path::OneWay);
@@ -238,7 +238,7 @@ impl Traffic {
 }
 
 impl Record {
-    /// Whether it shows a handshake that did not complete, or in a later piece nothing but the retries of one.
+    /// Whether the record shows a handshake that did not complete, or in a later piece nothing but the retries of one.
     #[inline]
     pub fn is_attempt(&self) -> bool {
         // Loss is counted only of an established connection.

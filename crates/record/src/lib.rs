@@ -76,7 +76,7 @@ impl Record {
         })
     }
 
-    /// Whether its taps missed bytes that were acknowledged.
+    /// Whether the taps missed bytes that were acknowledged.
     #[inline]
     pub fn lacks_bytes(&self) -> bool {
         self.c2s.gap_bytes > Some(0) || self.s2c.gap_bytes > Some(0)

@@ -54,13 +54,13 @@ fn late_answer(piece: &Record) -> Option<Handshake> {
 }
 
 impl Handshake {
-    /// Whether it was seen, and has not succeeded.
+    /// Whether the handshake was seen, and has not succeeded.
     #[inline]
     pub fn is_attempt(self) -> bool {
         self.is_pending() || self == Handshake::Refused
     }
 
-    /// Whether it has neither succeeded nor been refused.
+    /// Whether the handshake has neither succeeded nor been refused.
     #[inline]
     pub fn is_pending(self) -> bool {
         matches!(self, Handshake::Unanswered | Handshake::HalfOpen)

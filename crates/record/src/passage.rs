@@ -1,4 +1,4 @@
-//! What a direction met on a link: the way between two taps that one of its packets was seen to cross.
+//! One direction's packets, loss and delay on a *link*: the way between two taps that one packet was seen to cross.
 
 use crosstap_packet::TapId;
 use crosstap_timing::CaptureTime;
@@ -43,8 +43,8 @@ pub struct Passage {
     pub lost: i32,
     /// 1 with the direction's first loss here, and -1 if all of it is revised away.
     pub lossy_directions: i8,
-    /// If the direction was stopped here at the last booking: when it was last seen to be. What it has
-    /// retransmitted since it got through again was lost by then.
+    /// When the direction was last seen stopped on this link, if it was stopped at the last booking. What the
+    /// sender has retransmitted since it got through again was lost by that time.
     pub stalled: Option<CaptureTime>,
     /// One packet's time from tap to tap, each by its own clock.
     pub delay_us: Option<i32>,
@@ -72,7 +72,7 @@ impl Passage {
         Passage { up, down, ..Passage::default() }
     }
 
-    /// Whether it changes any sum.
+    /// Whether booking the passage would change any sum.
     pub fn is_news(&self) -> bool {
         self.packets > 0 || self.lost != 0 || self.fate != Fate::Unknown || self.missed_bytes != [0; 2]
     }
@@ -81,13 +81,13 @@ impl Passage {
         matches!(self.fate, Fate::Stopped { .. })
     }
 
-    /// Whether its loss is that of a stall. The sender's retries prove such a loss, so it counts even while a tap
+    /// Whether a stall caused the loss. The sender's retries prove such a loss, so it counts even while a tap
     /// has a gap. The tap behind a dead link is dark, and so it usually has one.
     pub fn is_of_stall(&self) -> bool {
         self.is_stopped() || self.stalled.is_some()
     }
 
-    /// When its losses were sent, if that was before this period.
+    /// When the lost segments were sent, if that was before this period.
     pub fn lost_earlier(&self) -> Option<CaptureTime> {
         self.stalled.filter(|_| !self.is_stopped() && self.lost > 0)
     }

@@ -1,4 +1,4 @@
-//! The two forms in which a connection is given its packets.
+//! One interface to the two forms in which a connection is given its packets: a list of sightings, or a batch's lanes.
 
 use crosstap_packet::batch::KeyLanes;
 use crosstap_packet::{Segment, TapId};

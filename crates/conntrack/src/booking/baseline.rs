@@ -1,4 +1,4 @@
-//! What a connection had done when it was last booked.
+//! A *baseline* is a connection's counts as they stood at its last booking. The next booking adds only the difference.
 
 use crosstap_record::{Handshake, Outcome, Path, Record, Taps, Traffic};
 use crosstap_timing::Micros;

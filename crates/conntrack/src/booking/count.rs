@@ -1,9 +1,10 @@
 //! Counts each connection once, in the minute in which it began.
 //!
-//! The count is final, unless the handshake had not succeeded by then. A back-off takes longer than a report may
-//! wait, so an attempt is counted as it stands, and replaced when it gets further. Both are in the same minute, so
-//! no range of minutes holds the one without the other. So is a connection that has shown only one direction, if a wait
-//! for a tap has it counted before its time.
+//! The count is final, unless the handshake had not yet succeeded. A client can retry for longer than a report may
+//! wait, so such an attempt is counted as it stands, and the count is replaced when the handshake gets further. The
+//! count and its replacement go into the same minute, so no range of minutes holds the one without the other.
+//!
+//! A wait for a tap can force a count before the second direction has shown. That count is replaced in the same way.
 
 use crosstap_record::{
     Booking, Direction, Ending, Handshake, Opening, Outcome, Output, PartialScope, Path, Record,

@@ -1,4 +1,4 @@
-//! The lines that cut capture time into periods, and at which of them an entry is booked.
+//! Works out when an entry is booked. A *line* is the boundary between two booking periods of capture time.
 
 use crosstap_tcp::Connection;
 use crosstap_timing::{BOOKING_PERIOD, CaptureTime, DEFAULT_IDLE_TIMEOUT, MINUTE, Micros, relation};
@@ -53,7 +53,7 @@ impl<const N: usize, S: Tracked> Entry<N, S> {
         }
     }
 
-    /// Whether it has packets to book from before the period of `now`.
+    /// Whether the entry has packets to book from before the period of `now`.
     #[inline]
     pub fn is_overdue(&self, now: CaptureTime) -> bool {
         self.conn.last_seen() < line(now) && self.has_unbooked()

@@ -1,4 +1,4 @@
-//! What a connection books for the links that it crosses.
+//! Books a connection's packets, loss and delay for each link between two taps that it crosses.
 
 use crosstap_packet::Side;
 use crosstap_record::{

@@ -4,8 +4,8 @@
 //! books its `traffic`: the difference between its record now and its [`Baseline`]. That happens in a sweep at
 //! the line, or before the connection's next packet or as it closes if that comes first.
 //!
-//! Its `count` waits for the last line that is soon enough, so that its handshake and path have shown by then.
-//! Its first traffic waits with it if it can, so most connections are booked once.
+//! Counting the connection itself (`count`) is put off to the last line that keeps the reports timely, so that its
+//! handshake and path have shown. Its first traffic waits for that line if it can, so most connections are booked once.
 //!
 //! A connection that is booked up to date keeps no baseline, since its state gives one. A compact entry has no
 //! room for one, so it is counted with its first traffic, and from then on books every packet at once.

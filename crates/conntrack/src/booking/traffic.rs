@@ -15,7 +15,7 @@ pub(super) fn all<'a>(conn: &impl Tracked, record: &'a Record, scope: Option<Par
     booking
 }
 
-/// What it has done since `baseline`. `taps` are from [`period_taps`].
+/// What a connection has done since `baseline`. `taps` are from [`period_taps`].
 pub(super) fn since<'a>(
     conn: &impl Tracked,
     record: &'a Record,

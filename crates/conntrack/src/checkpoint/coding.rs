@@ -1,4 +1,4 @@
-//! Entries and numbers as bytes.
+//! Encodes and decodes the table entries that a delta holds whole.
 
 use std::num::NonZeroU32;
 

@@ -1,7 +1,7 @@
 //! Connections whose record has closed for silence, and which are known again if they resume.
 //!
-//! Whether a segment resumes one is `crosstap_tcp`'s decision. This module keeps them, and sees to it that a piece
-//! is partial if it would have been known as a later one with more memory or with nothing missing.
+//! Whether a segment resumes one is `crosstap_tcp`'s decision. This module keeps the dormant connections. If an
+//! eviction or an outage may have hidden one, the record that could have resumed it is marked as partial.
 
 mod eviction;
 pub(crate) mod stored;

@@ -1,7 +1,7 @@
 //! Dormant connections in deltas.
 //!
-//! They outlive a delta, so each is written again by the very delta that makes the last one to hold it needless.
-//! So the deltas that are needed hold each of them exactly once.
+//! A delta is deleted after an idle timeout, and a dormant connection lasts longer. So the delta that lets an old one
+//! be deleted takes over its dormant connections. The deltas that are still needed then hold each exactly once.
 //!
 //! | part | content |
 //! |---|---|

@@ -1,4 +1,4 @@
-//! How far back an outage can have changed a connection's record.
+//! Works out a connection's *exposure*: the time in which an outage could have hidden packets that bear on its record.
 
 use std::ops::Range;
 
@@ -28,7 +28,7 @@ pub(crate) fn exposure(conn: &impl Tracked, record: &Record, time: &Timeline) ->
     exposure_if(is_picked_up, conn, time)
 }
 
-/// The same without a record.
+/// When an open connection's exposure began, found without building its record.
 #[inline]
 pub(crate) fn open_exposure(conn: &impl Tracked, time: &Timeline) -> CaptureTime {
     exposure_if(conn.connection().is_some_and(Connection::is_picked_up), conn, time)

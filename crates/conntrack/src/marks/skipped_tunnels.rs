@@ -1,7 +1,7 @@
 //! The times at which some tap skipped TCP in tunnels that may be real.
 //!
-//! A one-way record of such a time has the reason `skipped_tunnel`, since its other direction may have been among that.
-//! No other record does: anyone can send such packets.
+//! A one-way record of such a time has the reason `skipped_tunnel`, since its other direction may have been skipped.
+//! Two-way records are not marked, because anyone can send packets that look like a tunnel.
 
 use std::ops::Range;
 

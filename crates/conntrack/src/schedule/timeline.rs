@@ -24,7 +24,7 @@ pub(crate) struct Timeline {
 }
 
 impl Timeline {
-    /// That of a tracker that has reached `horizon`.
+    /// The timeline of a tracker that has reached `horizon`.
     pub fn at(schedule: Schedule, horizon: CaptureTime, clock: CaptureTime) -> Timeline {
         let entered = begun(&schedule.periods, horizon).len();
         Timeline::after(schedule, entered, horizon, clock)
@@ -49,7 +49,7 @@ impl Timeline {
         &self.schedule
     }
 
-    /// Those of the current period.
+    /// The rules of the current period.
     #[inline]
     pub fn rules(&self) -> &Rules {
         &self.rules

@@ -1,4 +1,4 @@
-//! Where a shard's coded baselines lie.
+//! Holds a shard's encoded baselines in large chunks.
 //!
 //! The next line's sweep ends every baseline, so they are only appended, and freed a chunk at a time. An allocation
 //! for each would take twice the memory.
@@ -76,7 +76,7 @@ impl Arena {
         }
     }
 
-    /// Before a pass over the table, which reads the baselines in no order.
+    /// Fetches the baselines into the cache, since a pass over the table reads them in no order.
     pub fn prefetch(&self) {
         self.chunks.iter().for_each(|chunk| prefetch_bytes(chunk.bytes.as_ptr(), chunk.bytes.len()));
     }

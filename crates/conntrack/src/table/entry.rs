@@ -24,7 +24,7 @@ pub(crate) struct Entry<const N: usize, S> {
 }
 
 impl<const N: usize, S: Tracked> Entry<N, S> {
-    /// Its record as it stands, with the reasons to be partial that it carries itself.
+    /// The entry's record as it stands, with the reasons to be partial that it carries itself.
     #[inline]
     pub fn record(&self, rules: &Rules) -> Record {
         let mut record = self.conn.record(&flow_key(&self.key), rules);
@@ -34,7 +34,7 @@ impl<const N: usize, S: Tracked> Entry<N, S> {
 }
 
 impl<const N: usize> Entry<N, Compact> {
-    /// Its record as a narrow row, unless it carries a reason to be partial.
+    /// The entry's record as a narrow row, unless it carries a reason to be partial.
     #[inline(always)]
     pub fn bare(&self, rules: &Rules) -> Option<Bare> {
         if self.reasons.get().is_empty() {

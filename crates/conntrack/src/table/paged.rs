@@ -32,7 +32,7 @@ struct Page<const N: usize, S> {
     patched: u64,
 }
 
-/// An entry that is due to leave.
+/// An entry that is about to expire or be evicted.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Due {
     pub last_seen: CaptureTime,

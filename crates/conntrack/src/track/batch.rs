@@ -29,7 +29,7 @@ pub struct BatchScratch<Reader> {
 }
 
 impl Scratch {
-    /// It grows to suit the largest step that it has seen.
+    /// The size of this working memory, which grows to suit the largest step so far.
     pub fn memory_bytes(&self) -> usize {
         self.reader.memory_bytes()
             + self.batch.memory_bytes()

@@ -4,7 +4,7 @@
 //! one step, and will close before it has to be booked. Nothing changes it until it expires. So it is appended
 //! to a log (`table::brief`), where it costs no removal, no change tracking and half the memory.
 //!
-//! Whatever else befalls it, such as another packet or an eviction, first *moves* it into the compact table. So a key
+//! Any other event, such as another packet or an eviction, first *moves* the connection into the compact table. So a key
 //! is never in both, and all rules are written for the tables alone.
 
 use crosstap_packet::{Flags, Segment};

@@ -1,7 +1,8 @@
 //! Takes closed connections out of the tables.
 //!
-//! Most are bare, and go straight into a narrow row. That short cut is only for those of which
-//! [`TrackerState::close`] would do nothing but export the whole record or none, book all of it or none, and note an eviction.
+//! Most connections are bare, and go straight into a narrow row, which saves building a whole record. That short cut
+//! applies only where [`TrackerState::close`] would do no more than export the whole record or none, book all of it or
+//! none, and note an eviction.
 
 use crosstap_record::PartialReason;
 use crosstap_tcp::{HalfOpen, may_retry_late};

@@ -38,7 +38,7 @@ impl Outlet<'_> {
         }
     }
 
-    /// For bookings, which need not wait.
+    /// The output itself, for bookings, which need not wait for a batch.
     #[inline]
     pub fn output(&mut self) -> &mut dyn Output {
         self.output

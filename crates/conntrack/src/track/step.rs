@@ -1,4 +1,4 @@
-//! Takes a step's packets.
+//! Analyses one step: the packets of all taps in one interval of capture time.
 
 use std::ops::Range;
 

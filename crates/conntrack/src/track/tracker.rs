@@ -1,4 +1,4 @@
-//! A tracker's parts, its settings and its figures. The files beside this one give it its work.
+//! A tracker's parts, its settings and its figures. Its other methods are in the files beside this one.
 
 use std::ops::Range;
 
@@ -16,6 +16,8 @@ use crate::table::hash::KeyHasher;
 use crate::table::paged::Table;
 
 /// Turns one shard's slices into one record per connection.
+///
+/// Tracks one shard's connections.
 ///
 /// For each step in turn: declare its outages, [`analyse`](Self::analyse) its slices, then
 /// [`advance`](Self::advance) to its end. Quiet steps need no calls, and `advance` may be left out until
@@ -90,7 +92,7 @@ impl Tracker {
         self.v6.tables.full.end_patches();
     }
 
-    /// Those that are in force.
+    /// The rules that are in force.
     pub fn rules(&self) -> Rules {
         *self.state.time.rules()
     }

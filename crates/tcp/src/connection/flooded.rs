@@ -14,14 +14,14 @@ const FLOOD_PAUSE: Micros = Micros::from_millis(250);
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub(super) struct Flooded {
-    /// As it was when the flood was found, but for its sightings and its last time.
+    /// The state as it was when the flood was found, except for its sightings and its last time.
     pub full: FullState,
     /// The taps of each side, in order.
     taps: [Vec<TapId>; 2],
 }
 
 impl Connection {
-    /// From this segment on it only counts, and has the reason `overflow`.
+    /// Makes the connection only count segments from this one on, and gives it the reason `overflow`.
     pub fn begin_flood(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
         if !self.is_flooded() {
             let mut full = self.read(rules, FullState::clone);

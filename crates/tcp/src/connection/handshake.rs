@@ -7,7 +7,7 @@ use crate::connection::{FullState, HalfConnection, SeenFlags};
 use crate::seq::SegmentExt;
 
 impl FullState {
-    /// Of two sides that sent a SYN, the client is the one that answered with a SYN-ACK, or else the first.
+    /// The client's side. Of two sides that sent a SYN, it is the one that answered with a SYN-ACK, or else the first.
     pub(super) fn client(&self) -> Option<Side> {
         let showing =
             |what| [Side::Low, Side::High].into_iter().filter(move |&side| self.pair(side).0.has(what));

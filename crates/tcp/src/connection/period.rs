@@ -1,4 +1,4 @@
-//! What a connection has shown since it was last booked. None of it has any part in its record.
+//! The taps and round trips that a connection has shown since its last booking. Summaries use them, and records do not.
 
 use crosstap_packet::Side;
 use crosstap_record::Taps;

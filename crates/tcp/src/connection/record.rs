@@ -1,4 +1,4 @@
-//! What a connection's state proves, as a record.
+//! Turns a connection's state into its record. A value that the state does not prove is left null.
 
 use crosstap_packet::{FlowKey, Side};
 use crosstap_record::{Direction, Ending, Handshake, PartialReason, PartialReasons, Path, Record, Taps};

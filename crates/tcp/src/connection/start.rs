@@ -1,4 +1,4 @@
-//! What is known of a connection's start, in a few steps whatever its size.
+//! Answers questions about a connection's start in constant time, without building its record.
 
 use crosstap_packet::{Flags, Segment};
 
@@ -20,7 +20,7 @@ impl Connection {
             .map_or_else(|| full.client().is_some(), |resumed| resumed.origin.has_client_isn())
     }
 
-    /// Whether it was picked up midway, and no earlier piece is known.
+    /// Whether the connection was picked up midway, and no earlier piece is known.
     pub fn is_picked_up(&self) -> bool {
         self.full().is_ok_and(|full| full.resumed.is_none() && full.client().is_none())
     }

@@ -28,7 +28,7 @@ impl Traits {
         *self = Traits::from_lanes(mss, self.habits_lane());
     }
 
-    /// All but the MSS. Release 0.3.0 wrote zero in this lane, and does not read it.
+    /// The stored lane for all but the MSS. Release 0.3.0 wrote zero in this lane, and does not read it.
     #[inline(always)]
     pub fn habits_lane(self) -> u32 {
         (self.0 >> MSS.count_ones()).into()

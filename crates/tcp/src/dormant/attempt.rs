@@ -1,4 +1,4 @@
-//! How a connection stands in the summaries, if its earlier pieces left the handshake pending.
+//! Remembers how a connection with a pending handshake was counted, so that a later piece can replace that count.
 
 use crosstap_packet::TapId;
 use crosstap_record::{Handshake, Outcome, PartialScope, Path, Record, Taps};

@@ -1,7 +1,7 @@
 //! Whether a segment proves that a dormant connection has resumed.
 //!
-//! A silent connection's numbers stand still, so the first segment after the silence has one of them exactly. That
-//! is asked for, because after minutes nearness proves even less than it does in `fit`. A segment that is only near
+//! A silent connection's numbers stand still, so the first segment after the silence has one of them exactly. An exact
+//! match is required, because after minutes nearness proves even less than it does in `fit`. A segment that is only near
 //! begins a record of its own, which is ambiguous.
 
 use crosstap_packet::{Flags, Marks, Segment, Side, TapId};

@@ -38,7 +38,9 @@ pub struct DormantState<'a> {
 impl DormantState<'_> {
     /// The piece that begins with `segment`, if that proves to be this connection's. Only then is all of it read.
     ///
-    /// It sets `is_in_doubt` if the connection may have got as far as the segment unseen. A record that the segment
+    /// The connection's next piece, if the segment resumes it.
+    ///
+    /// Sets `is_in_doubt` if the connection may have got as far as the segment unseen. A record that the segment
     /// begins without resuming any is then [in doubt](Connection::open_in_doubt).
     pub fn resume(
         self,
@@ -63,7 +65,7 @@ impl DormantState<'_> {
         origin.map_or_else(PartialReasons::default, |origin| origin.reasons)
     }
 
-    /// As [`Connection::may_retry_handshake`]. True if it cannot be read.
+    /// As [`Connection::may_retry_handshake`]. True if the state cannot be read.
     pub fn may_retry_handshake(self) -> bool {
         self.wake(self.last_seen, Detail::Numbers).is_none_or(|woken| woken.may_retry_handshake())
     }

@@ -1,4 +1,4 @@
-//! The plainest way to keep connections through silences. Tests hold the tracker against it.
+//! A simple model that keeps one key's connections through silences. Tests compare the tracker's records with its own.
 
 use crosstap_packet::{FlowKey, Segment, TapId};
 use crosstap_record::Record;

@@ -1,4 +1,4 @@
-//! From the compact state to the full one.
+//! Turns a half-open connection into a full state, by playing its handshake back.
 
 use crosstap_packet::{Flags, Marks, Segment};
 use crosstap_timing::CaptureTime;

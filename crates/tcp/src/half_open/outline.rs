@@ -1,4 +1,4 @@
-//! What it takes to ask a compact connection about a segment.
+//! Builds just enough of a half-open connection's full state to judge whether a segment fits, which saves a playback.
 
 use super::{CLIENT, HalfOpen, SERVER};
 use crate::connection::{FullState, SeenFlags};

@@ -17,7 +17,7 @@ impl HalfOpen {
         self.bare(key, rules).record(Taps::new())
     }
 
-    /// Its record as a narrow row, which is neither partial nor booked.
+    /// The connection's record as a narrow row, which is neither partial nor booked.
     #[inline(always)]
     pub fn bare(&self, key: &FlowKey, rules: &Rules) -> Bare {
         let (head, [client, server], isns) = (self.head, self.halves, self.isns);

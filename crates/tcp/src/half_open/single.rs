@@ -12,7 +12,7 @@ use crate::seq::SeqNumber;
 pub struct SingleSyn(pub [u8; 12]);
 
 impl SingleSyn {
-    /// It holds the times from its base until this much later.
+    /// A single SYN's time must lie less than this after its base.
     pub const RANGE: Micros = Micros::from_micros(1 << SynBits::OFFSET_BITS);
 
     /// `None` if `half_open` holds more, or is out of range.

@@ -1,6 +1,6 @@
-//! Names the ordinary packets that the timing may act on, so that a span need not show it the others.
+//! Picks out the ordinary packets that may start or end an RTT sample, so that a span can skip the timing of the others.
 //!
-//! Each rule in `sampling` has a term here. A term may name too many packets, but never too few.
+//! Each rule in `sampling` has a condition here. A condition may pick too many packets, but never too few.
 
 use std::hint::select_unpredictable as select;
 
@@ -10,7 +10,7 @@ use crate::seq::SeqNumber;
 use crate::span::NEAR;
 use crate::span::class::*;
 
-/// It holds for one direction, until the timing next acts.
+/// Which of one direction's packets the timing must see. It is valid until the timing next acts.
 #[derive(Clone, Copy)]
 pub struct Wake {
     pub classes: u32,

@@ -1,4 +1,4 @@
-//! The counts of segments that are out of the ordinary.
+//! Counts a direction's retransmissions, reordered segments and zero windows.
 
 use crosstap_packet::{Flags, Segment};
 

@@ -292,7 +292,7 @@ const IS_BOXED: u32 = 1 << 24;
 const HAS_RUNS: u32 = 1 << 25;
 
 impl LossState {
-    /// Those of a boxed state say only that it is.
+    /// The stored lanes. Those of a boxed state say only that it is boxed.
     #[inline(always)]
     pub(super) fn lanes(&self) -> LossLanes {
         LossLanes(match self.small() {
@@ -331,7 +331,7 @@ impl LossState {
         Some(input.rare_if(rare_counts & IS_BOXED != 0)?.map_or(unboxed, LossState::Boxed))
     }
 
-    /// As versions 1 and 2 stored it.
+    /// Reads the form that versions 1 and 2 stored.
     pub(super) fn get_old(input: &mut Reader) -> Option<LossState> {
         match u8::get(input)? {
             0 => Some(NONE),

@@ -23,15 +23,15 @@ const _: () = assert!(REACH == 1 << shape::TTL_SHIFT, "a change of TTL is found 
 pub mod class {
     use crate::connection::SeenFlags;
 
-    /// It is not ordinary, whatever the state.
+    /// The packet is not ordinary, whatever the state.
     pub const UNUSUAL: u32 = 1;
     /// Only its fingerprint can tell this duplicate ACK from a mirror's copy.
     pub const MAY_BE_COPY: u32 = 1 << 1;
     pub const SKIPS_IDS: u32 = 1 << 2;
-    /// It crosses a line at which holes are swept.
+    /// The packet crosses a line at which holes are swept.
     pub const SWEEPS: u32 = 1 << 3;
     pub const DATA: u32 = 1 << 4;
-    /// It acknowledges more, without a SACK block or with one.
+    /// The packet acknowledges more, without a SACK block or with one.
     pub const ADVANCE_PLAIN: u32 = 1 << 5;
     pub const ADVANCE_SACK: u32 = 1 << 6;
     /// A pure ACK with timestamps that acknowledges more.
@@ -44,11 +44,11 @@ pub mod class {
     // These three concern the timing only once a number has reached a threshold. Each is the sign bit of that
     // comparison, so that the difference itself can clear it.
 
-    /// It has timestamps.
+    /// The packet has timestamps.
     pub const ECHO_PAST: u32 = 1 << (crate::rtt::STAMP_BITS - 1);
-    /// It has data.
+    /// The packet has data.
     pub const DATA_PAST: u32 = 1 << 30;
-    /// It acknowledges more.
+    /// The packet acknowledges more.
     pub const ACK_PAST: u32 = 1 << 31;
 
     #[inline(always)]
@@ -115,7 +115,7 @@ pub(super) fn classify_all(level: Level, columns: &mut Columns, slots: Range<usi
     });
 }
 
-/// It has no branch, so that it can be done for many packets at once.
+/// The packet has no branch, so that it can be done for many packets at once.
 #[inline(always)]
 fn classify(columns: &Columns, slot: usize, earlier: Compared) -> u32 {
     let Compared { end, ack, ts_val, shape, misc } = Compared::at(columns, slot);

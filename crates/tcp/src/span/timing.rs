@@ -1,4 +1,4 @@
-//! Shows the timing every packet of a span that may concern it, with the peer as it stood then.
+//! Gives the RTT rules each packet of a span that may concern them, with the peer's state as it stood at that packet.
 //!
 //! One direction is cast as the sender of data, and the other as the sender of ACKs. A packet that is out of its role is
 //! always shown, so each search has few terms. And each role has its own branches for the processor to predict.
@@ -18,7 +18,7 @@ use crate::rtt::{BULK_BYTES, Wake, is_midstream};
 use crate::sequence::SWEEP_BITS;
 
 impl FullState {
-    /// It leaves each direction's numbers, bytes and time at some moment of the span.
+    /// Times a span's packets. That leaves each direction's numbers, bytes and time at some moment of the span.
     #[inline(always)]
     pub(super) fn time_span<S: Simd, const PARTS: usize>(
         &mut self,

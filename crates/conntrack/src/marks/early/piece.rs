@@ -63,12 +63,12 @@ impl LaterPiece {
         }
     }
 
-    /// For a connection of which nothing has been exported.
+    /// The piece of a connection of which nothing has been exported.
     pub fn whole(first_seen: CaptureTime) -> LaterPiece {
         LaterPiece { first_seen, ..LaterPiece::default() }
     }
 
-    /// For a connection that takes over the direction that `other`'s held.
+    /// The piece of a connection that takes over a direction from the connection whose piece is `other`.
     pub fn joined_with(mut self, other: LaterPiece) -> LaterPiece {
         self.first_seen = self.first_seen.min(other.first_seen);
         add_taps(&mut self.taps, &other.taps);

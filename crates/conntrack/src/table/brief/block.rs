@@ -38,7 +38,7 @@ enum States {
 }
 
 impl<const N: usize> Block<N> {
-    /// With a `base` it holds single SYNs.
+    /// An empty block. Given a `base`, it holds single SYNs, whose times are offsets from that.
     pub fn new(base: Option<CaptureTime>) -> Block<N> {
         Block {
             keys: Vec::new(),
@@ -167,7 +167,7 @@ impl<const N: usize> Block<N> {
         }
     }
 
-    /// No less than [`put`](Self::put) appends, but for taps from 1,024 up.
+    /// An upper bound of what [`put`](Self::put) appends, unless a tap's number is 1,024 or more.
     pub fn stored_bytes(&self) -> usize {
         let state_bytes = match self.states {
             States::Single { .. } => size_of::<SingleSyn>(),

@@ -88,7 +88,7 @@ impl DormantTable {
         self.pages.iter().flat_map(Page::entries).map(|(_, entry)| entry)
     }
 
-    /// Whether its slots are nearly used up, which takes at most 4 GiB.
+    /// Whether the table's slots are nearly used up, which takes at most 4 GiB.
     pub fn is_full(&self) -> bool {
         self.pages.len() >= MAX_PAGES
     }

@@ -46,7 +46,7 @@ impl RecentPackets {
         self.list.iter()
     }
 
-    /// Their keys must stay as they are, here and in the searches.
+    /// The caller must not change a packet's key, here or through a search, since the index holds the keys.
     pub fn iter_mut(&mut self) -> IterMut<'_, RecentPacket> {
         self.list.iter_mut()
     }

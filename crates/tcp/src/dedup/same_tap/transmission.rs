@@ -1,4 +1,4 @@
-//! Whether a repeat is an earlier transmission over again, where no list has the earlier one.
+//! Tells a packet that the network duplicated from a retransmission, when no list of recent packets has the original.
 //!
 //! A network duplicates a few packets, a loop brings them round again, and a cell forwards its queue in a handover.
 //! Such a copy keeps the headers that it was sent with. A retransmission is sent a round trip or more after its original,

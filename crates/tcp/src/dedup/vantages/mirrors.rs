@@ -1,4 +1,4 @@
-//! What each tap in a series failed to show of the bytes that arrived. That is its mirror's loss, and not the network's.
+//! Counts the bytes that reached the receiver and that a tap in a series did not show. Its mirror lost them, not the network.
 
 use crosstap_packet::TapId;
 use crosstap_record::Passage;

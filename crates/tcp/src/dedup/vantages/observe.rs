@@ -43,7 +43,7 @@ pub(super) struct PlacedSighting<'a> {
 }
 
 impl PlacedSighting<'_> {
-    /// Whether it was sent after everything seen so far.
+    /// Whether the packet was sent after everything seen so far.
     pub(super) fn is_newest(&self) -> bool {
         self.has_newer_numbers || self.coverage.ahead > 0 || self.coverage.jumped
     }
@@ -52,7 +52,7 @@ impl PlacedSighting<'_> {
         self.is_newest() || self.coverage.has_new_bytes()
     }
 
-    /// Whether it may be the first transmission of bytes whose retransmission a faster clock showed first.
+    /// Whether the packet may be the first transmission of bytes whose retransmission a faster clock showed first.
     pub(super) fn may_be_late_original(&self, sender: &HalfConnection) -> bool {
         self.coverage.repeated > 0
             && self.in_order_here

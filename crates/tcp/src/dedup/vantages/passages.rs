@@ -1,4 +1,4 @@
-//! What a direction met on each of its links since it was last booked.
+//! Works out a direction's packets, loss, delay and stalls on each of its links since it was last booked.
 
 use crosstap_packet::{Flags, Segment, Side};
 use crosstap_record::{Fate, Passage, Passages};
@@ -45,7 +45,7 @@ impl Connection {
         self.full().is_ok_and(|full| full.halves.iter().any(|sender| sender.vantages.is_some()))
     }
 
-    /// Whether it is established, and a direction crosses taps in series.
+    /// Whether the connection is established, and a direction crosses taps in series.
     #[inline]
     pub fn crosses_link(&self) -> bool {
         let is_in_series =
@@ -189,7 +189,7 @@ impl Vantages {
             .for_each(|entry| entry.may_be_left = false);
     }
 
-    /// For a direction that was dormant. Its earlier piece, which ended at `last`, has booked its stall.
+    /// Restores a dormant direction's stall. The earlier piece, which ended at `last`, has booked it.
     pub(super) fn resume_stall(&mut self, last: ShortTime) {
         if let Some(link) = self.cut_link() {
             self.edit_extras(|extras| extras.link(link).stalled = Some(last));

@@ -96,7 +96,7 @@ impl Vantages {
         [copies, bytes, self.segments, 0, mark, age, shape, self.joining_packet.map_or(0, Fingerprint::bits)]
     }
 
-    /// It adds the copies to the `sender`'s counts, whose own lanes have left them out since version 4.
+    /// Reads the vantages, and adds their copies to the `sender`'s counts, whose own lanes have left them out since version 4.
     pub fn unflatten(group: Group, sender: &mut HalfConnection, input: &mut FlatReader) -> Option<Vantages> {
         let [copies, bytes, third, fourth, mark, age, shape, joining] = group;
         let [count, score, parts, _] = shape.to_le_bytes();
@@ -129,7 +129,7 @@ impl Vantages {
         })
     }
 
-    /// As versions 1 and 2 stored them.
+    /// Reads the form that versions 1 and 2 stored.
     pub fn get_old(sender: &HalfConnection, input: &mut Reader) -> Option<Vantages> {
         let (copies, copied_bytes) = Stored::get(input)?;
         let (duplicates, extras) = Stored::get(input)?;
