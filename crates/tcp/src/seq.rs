@@ -11,6 +11,9 @@ use crosstap_timing::CaptureTime;
 /// The farthest that one segment is believed to move a sequence or acknowledgement number on its own.
 pub const MAX_JUMP: u32 = 1 << 24;
 
+/// Timestamps more than this many ticks apart are from different clocks.
+pub const SAME_CLOCK: u32 = 1 << 26;
+
 /// More than senders have in flight in practice: 5 Gb/s over a round trip of 100 ms.
 pub const LARGEST_FLIGHT: u32 = 1 << 26;
 

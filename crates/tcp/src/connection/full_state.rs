@@ -3,10 +3,11 @@
 use crosstap_packet::{Flags, Marks, Segment, Side, TapId};
 use crosstap_timing::CaptureTime;
 
+use super::{HalfConnection, SeenFlags};
 use crate::Rules;
-use crate::connection::{HalfConnection, SeenFlags, is_ordinary};
 use crate::dormant::Resumed;
 use crate::rtt::{BACK_TO_BACK_US, PriorState, Rtt};
+use crate::segment_kinds::is_ordinary;
 use crate::seq::{MAX_JUMP, MAX_LEAD, SegmentExt, SeqNumber, ShortTime};
 use crate::sequence::{Context, Data, HoleOpener, StreamFront};
 

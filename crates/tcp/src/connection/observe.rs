@@ -2,8 +2,9 @@
 
 use crosstap_packet::{Flags, Segment, TapId};
 
-use super::{Connection, FullState, SeenFlags, State, is_ordinary};
+use super::{Connection, FullState, SeenFlags, State};
 use crate::middlebox::Intercepted;
+use crate::segment_kinds::is_ordinary;
 use crate::{Bound, Packets, Rules};
 
 /// A shorter span costs more than its packets would one by one.

@@ -9,8 +9,9 @@ use crosstap_timing::Micros;
 
 use super::{MAX_HANDSHAKE, MAX_RETRY_SILENCE, Resumed};
 use crate::Rules;
-use crate::connection::{FullState, SeenFlags, is_refusal};
+use crate::connection::{FullState, SeenFlags};
 use crate::fit::CLOSE;
+use crate::segment_kinds::is_refusal;
 use crate::seq::{LARGEST_FLIGHT, MAX_JUMP, SegmentExt, SeqNumber};
 
 /// The fastest timestamp clocks, with a tick of a microsecond, seem to go back after 35 minutes.

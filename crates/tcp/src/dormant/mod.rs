@@ -10,22 +10,24 @@ mod half;
 mod origin;
 mod outlook;
 mod pieces;
+mod record;
 
 use crosstap_packet::{FlowKey, Segment, Side, TapId};
 use crosstap_record::{PartialReasons, PartialScope, Record};
 use crosstap_timing::CaptureTime;
 
-pub use self::attempt::Attempt;
 use self::half::Detail;
-pub use self::half::{Revival, Standing};
 use self::origin::Origin;
-pub use self::origin::Resumed;
-pub use self::outlook::{MAX_BACK_OFF, MAX_HANDSHAKE, MAX_RETRY_SILENCE, is_retry_due, may_retry_late};
-pub use self::pieces::Pieces;
 use crate::connection::FullState;
 use crate::rtt::Estimate;
 use crate::stored::{Reader, Stored};
 use crate::{Connection, Rules};
+
+pub use self::attempt::Attempt;
+pub use self::half::{Revival, Standing};
+pub use self::origin::Resumed;
+pub use self::outlook::{MAX_BACK_OFF, MAX_HANDSHAKE, MAX_RETRY_SILENCE, is_retry_due, may_retry_late};
+pub use self::pieces::Pieces;
 
 /// What [`Connection::encode_dormant`] wrote in `version`, of a connection whose last packet was at `last_seen`.
 #[derive(Clone, Copy)]

@@ -1,11 +1,10 @@
-//! What all pieces of a connection share, and how it shows in a later piece's record.
+//! What all pieces of a connection share, and what a later piece knows of the earlier ones.
 
 use crosstap_packet::{FlowKey, Side, TapId};
-use crosstap_record::{Handshake, PartialReasons, Path, Record};
+use crosstap_record::{PartialReasons, Record};
 use crosstap_timing::{CaptureTime, Micros};
 
 use super::Attempt;
-use crate::connection::{FullState, SeenFlags};
 use crate::seq::SeqNumber;
 use crate::stored::{Reader, Stored};
 
@@ -15,7 +14,7 @@ pub struct Origin {
     pub(super) first: CaptureTime,
     pub client: Side,
     /// `None` if the roles are guessed.
-    client_isn: Option<u32>,
+    pub(super) client_isn: Option<u32>,
     /// A piece builds on those before it, so it shares their doubts.
     pub(super) reasons: PartialReasons,
 }
@@ -79,25 +78,5 @@ impl Resumed {
         let positions = [Stored::get(input)?, Stored::get(input)?];
         let (earlier_taps, attempt) = Stored::get(input)?;
         Some(Resumed { origin, silence, positions, earlier_taps, attempt })
-    }
-
-    /// Turns the record of `full`, whose client is the origin's, into a later piece's.
-    #[cold]
-    pub fn amend(&self, full: &FullState, record: &mut Record) {
-        let Origin { first, client, client_isn, reasons } = self.origin;
-        (record.resumed_from, record.handshake) = (Some(first), Handshake::Midstream);
-        (record.client_isn, record.roles_guessed) = (client_isn, client_isn.is_none());
-        record.partial_reasons.0 |= reasons.0;
-        for (side, direction) in [(client, &mut record.c2s), (client.other(), &mut record.s2c)] {
-            if let Some(position) = self.positions[side as usize] {
-                direction.first_seq = Some(position.0);
-            }
-            // A direction that the taps saw before, and that is not acknowledged any further, has just been silent.
-            let (sender, peer) = full.pair(side);
-            let has_sent = peer.highest_ack().is_some_and(|ack| ack.is_after(sender.stream.next));
-            if sender.sightings == 0 && sender.has(SeenFlags::POSITION) && !has_sent {
-                record.path = Path::NoReply;
-            }
-        }
     }
 }

@@ -14,14 +14,16 @@ use crosstap_packet::{Flags, Segment, Side, TapId};
 use crosstap_timing::Micros;
 
 use self::discontinuity::Discontinuity;
+use self::timestamps::Timestamps;
+use crate::Rules;
+use crate::connection::{FullState, HalfConnection, SeenFlags};
+use crate::segment_kinds::{is_ordinary, is_refusal};
+use crate::seq::{MAX_JUMP, MAX_WINDOW, SegmentExt, SeqNumber};
+use crate::sequence::Stream;
+
 pub use self::discontinuity::Resemblance;
 pub use self::siblings::Siblings;
 pub use self::unclaimed::Unclaimed;
-use crate::Rules;
-use crate::connection::{FullState, HalfConnection, SeenFlags, is_ordinary, is_refusal};
-use crate::fit::timestamps::Timestamps;
-use crate::seq::{MAX_JUMP, MAX_WINDOW, SegmentExt, SeqNumber};
-use crate::sequence::Stream;
 
 /// If one of a segment's two numbers is this close to the expected one, the other may be far off.
 pub const CLOSE: u32 = 1 << 20;

@@ -4,10 +4,8 @@ use crosstap_packet::{Flags, Marks, Segment};
 use crosstap_timing::Micros;
 
 use crate::connection::{FullState, HalfConnection, SeenFlags};
-use crate::seq::{SegmentExt, Timestamp};
+use crate::seq::{SAME_CLOCK, SegmentExt, Timestamp};
 
-/// Timestamps more than this many ticks apart are from different clocks.
-pub const SAME_CLOCK: u32 = 1 << 26;
 /// Timestamps are only compared within this time, in which the fastest clocks, with a tick of a microsecond,
 /// advance by less than [`SAME_CLOCK`].
 const COMPARABLE_US: u32 = 60_000_000;

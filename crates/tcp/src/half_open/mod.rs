@@ -19,13 +19,14 @@ use self::packing::{
     Head, HeaderHash, MAX_PACKETS, MAX_SIGHTINGS, MAX_TAPS, PackedHalf, REPLY_BITS, SPAN_BITS, TAP_BITS,
     TIME_BITS, TTL_BITS,
 };
-pub use self::single::SingleSyn;
-use crate::connection::{is_ordinary, is_refusal};
 use crate::dedup::same_tap::{COPY_US, LATE_COPY_US, lacks_id_and_timestamp};
+use crate::segment_kinds::{is_linux_syn, is_ordinary, is_refusal};
 use crate::seq::{SegmentExt, SeqNumber};
-use crate::sequence::{Mss, is_linux_syn};
+use crate::sequence::Mss;
 use crate::stored::{Reader, Stored, get_array};
 use crate::{Connection, Fit, Rules};
+
+pub use self::single::SingleSyn;
 
 const CLIENT: usize = 0;
 const SERVER: usize = 1;

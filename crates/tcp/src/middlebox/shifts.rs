@@ -10,9 +10,10 @@ use crosstap_packet::{Flags, FlowKey, Marks, Segment, Side, TapId};
 use crosstap_record::Record;
 
 use crate::Rules;
-use crate::connection::{FullState, HalfConnection, SeenFlags, is_ordinary};
+use crate::connection::{FullState, HalfConnection, SeenFlags};
 use crate::fit::timestamps::Timestamps;
 use crate::fit::{ANSWER, CLOSE};
+use crate::segment_kinds::is_ordinary;
 use crate::seq::{MAX_JUMP, SegmentExt, SeqNumber};
 use crate::stored::{Stored, stored_struct};
 

@@ -3,7 +3,8 @@
 use crosstap_packet::{Flags, Segment};
 
 use super::cause::{Cause, Overtaken};
-use super::stream::{Context, Coverage};
+use super::context::Context;
+use super::coverage::Coverage;
 use crate::dedup::same_tap::LATE_COPY_US;
 use crate::seq::{SegmentExt, SeqNumber};
 use crate::stored::{Stored, stored_struct};

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use crosstap_packet::{Flags, Marks, Segment};
 
-use crate::connection::Ageing;
+use crate::ageing::Ageing;
 use crate::seq::{MAX_WINDOW, SegmentExt, SeqNumber, ShortTime, Timestamp};
 use crate::spare::Spares;
 use crate::stored::{Stored, stored_struct};

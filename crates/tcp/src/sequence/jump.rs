@@ -5,8 +5,9 @@
 
 use crosstap_packet::{Flags, Segment};
 
+use super::coverage::Coverage;
 use super::holes::{Hole, HoleOpener};
-use super::stream::{Coverage, Stream};
+use super::stream::Stream;
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::fit::timestamps::echoes_unseen;
 use crate::seq::{LARGEST_FLIGHT, MAX_JUMP, SegmentExt, SeqNumber};

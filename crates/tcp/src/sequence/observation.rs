@@ -2,7 +2,7 @@
 
 use crosstap_packet::{Flags, Segment};
 
-use super::stream::Coverage;
+use super::coverage::Coverage;
 use crate::seq::{SegmentExt, SeqNumber};
 
 /// The result of analysing one sighting.

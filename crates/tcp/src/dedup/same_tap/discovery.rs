@@ -5,9 +5,9 @@ use crosstap_packet::{Flags, Marks, Segment};
 use super::{
     BURST_COPY_US, COPY_US, Fingerprint, LATE_COPY_US, MAX_IDS_APART, is_distinctive, lacks_id_and_timestamp,
 };
-use crate::connection::{HalfConnection, SeenFlags, is_ordinary};
-use crate::fit::timestamps::SAME_CLOCK;
-use crate::seq::{SegmentExt, SeqNumber, ShortTime, Timestamp};
+use crate::connection::{HalfConnection, SeenFlags};
+use crate::segment_kinds::is_ordinary;
+use crate::seq::{SAME_CLOCK, SegmentExt, SeqNumber, ShortTime, Timestamp};
 use crate::sequence::{Ack, Context, LONG_HOLD_US, Stream};
 
 /// So many repeats show whether they are the rule.

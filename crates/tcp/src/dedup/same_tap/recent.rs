@@ -4,7 +4,6 @@ use std::collections::vec_deque::{Iter, IterMut};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use super::filter::RecentPacket;
 use crate::stored::{Reader, Stored};
 
 /// No search covers more packets than this. A longer list has an index.
@@ -19,9 +18,14 @@ pub(super) struct Key {
     pub hash: u32,
 }
 
-#[derive(Clone, Debug, Default)]
-pub(super) struct RecentPackets {
-    list: VecDeque<RecentPacket>,
+/// A packet that can be listed.
+pub(super) trait Keyed {
+    fn key(&self) -> Key;
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct RecentPackets<P> {
+    list: VecDeque<P>,
     /// Made from the list when it is needed, and not stored.
     index: Option<Box<Index>>,
 }
@@ -33,30 +37,36 @@ struct Index {
     first: usize,
 }
 
-impl RecentPackets {
+impl<P> Default for RecentPackets<P> {
+    fn default() -> Self {
+        RecentPackets { list: VecDeque::new(), index: None }
+    }
+}
+
+impl<P: Keyed> RecentPackets<P> {
     pub fn len(&self) -> usize {
         self.list.len()
     }
 
-    pub fn front(&self) -> Option<&RecentPacket> {
+    pub fn front(&self) -> Option<&P> {
         self.list.front()
     }
 
-    pub fn iter(&self) -> Iter<'_, RecentPacket> {
+    pub fn iter(&self) -> Iter<'_, P> {
         self.list.iter()
     }
 
     /// The caller must not change a packet's key, here or through a search, since the index holds the keys.
-    pub fn iter_mut(&mut self) -> IterMut<'_, RecentPacket> {
+    pub fn iter_mut(&mut self) -> IterMut<'_, P> {
         self.list.iter_mut()
     }
 
     pub fn heap_bytes(&self) -> usize {
-        self.list.capacity() * size_of::<RecentPacket>()
+        self.list.capacity() * size_of::<P>()
             + self.index.as_ref().map_or(0, |index| index.numbers.len() * INDEX_ENTRY_BYTES)
     }
 
-    pub fn push_back(&mut self, packet: RecentPacket) {
+    pub fn push_back(&mut self, packet: P) {
         if let Some(index) = &mut self.index {
             index.numbers.insert(packet.key(), index.first + self.list.len());
         }
@@ -75,13 +85,13 @@ impl RecentPackets {
     }
 
     /// The packets among which to look for a key: all of a short list, and else the newest that has it.
-    pub fn like(&mut self, key: Key) -> IterMut<'_, RecentPacket> {
+    pub fn like(&mut self, key: Key) -> IterMut<'_, P> {
         self.search(|index| index.numbers.get(&key).map(|number| number - index.first).map(|at| at..at + 1))
     }
 
     /// The packets among which to look for the bytes from a key's `seq` on: all of a short list, and else the
     /// neighbours of the one that begins last before them.
-    pub fn around(&mut self, key: Key) -> IterMut<'_, RecentPacket> {
+    pub fn around(&mut self, key: Key) -> IterMut<'_, P> {
         let up_to = |seq| Key { seq: 0, hash: 0, ..key }..=Key { seq, hash: u32::MAX, ..key };
         self.search(|index| {
             let last_up_to = |seq| index.numbers.range(up_to(seq)).next_back();
@@ -92,14 +102,14 @@ impl RecentPackets {
         })
     }
 
-    fn search(&mut self, find: impl FnOnce(&Index) -> Option<Range<usize>>) -> IterMut<'_, RecentPacket> {
+    fn search(&mut self, find: impl FnOnce(&Index) -> Option<Range<usize>>) -> IterMut<'_, P> {
         let len = self.list.len();
         if len <= MAX_SEARCHED {
             return self.list.iter_mut();
         }
         let index = self.index.get_or_insert_with(|| {
             let mut numbers = BTreeMap::new();
-            numbers.extend(self.list.iter().map(RecentPacket::key).zip(0..));
+            numbers.extend(self.list.iter().map(P::key).zip(0..));
             Box::new(Index { numbers, first: 0 })
         });
         let found = find(index).unwrap_or(0..0);
@@ -107,20 +117,20 @@ impl RecentPackets {
     }
 }
 
-impl PartialEq for RecentPackets {
-    fn eq(&self, other: &RecentPackets) -> bool {
+impl<P: PartialEq> PartialEq for RecentPackets<P> {
+    fn eq(&self, other: &Self) -> bool {
         self.list == other.list
     }
 }
 
-impl Eq for RecentPackets {}
+impl<P: Eq> Eq for RecentPackets<P> {}
 
-impl Stored for RecentPackets {
+impl<P: Stored> Stored for RecentPackets<P> {
     fn put(&self, out: &mut Vec<u8>) {
         self.list.put(out);
     }
 
-    fn get(input: &mut Reader) -> Option<RecentPackets> {
+    fn get(input: &mut Reader) -> Option<Self> {
         Some(RecentPackets { list: Stored::get(input)?, index: None })
     }
 }

@@ -4,9 +4,8 @@
 //! acknowledgement number is remembered. When another vantage reaches that number, it sees that very packet
 //! if it is in series, and a different one if it is in parallel.
 
-use super::Vantage;
-use super::observe::PlacedSighting;
-use crate::connection::HalfConnection;
+use super::sighting::PlacedSighting;
+use super::vantage::Vantage;
 use crate::dedup::same_tap::Fingerprint;
 use crate::seq::{SegmentExt, SeqNumber};
 use crate::sequence::Ack;
@@ -26,12 +25,13 @@ stored_struct!(AckEvidence { awaited, trailing, trailing_vantage });
 
 impl AckEvidence {
     /// Whether a vantage that has reached the awaited packet showed it. `None` if the sighting proves
-    /// nothing.
+    /// nothing. `highest_ack` is the direction's, over all its vantages.
     pub(super) fn check(
         &mut self,
         sighting: &PlacedSighting,
         vantage: &Vantage,
-        sender: &HalfConnection,
+        highest_ack: SeqNumber,
+        raises_highest: bool,
     ) -> Option<bool> {
         let segment = sighting.segment;
         let (is_pure_ack, advances) =
@@ -42,15 +42,15 @@ impl AckEvidence {
                 && vantage.highest_ack().is_none_or(|own| ack.is_after(own))
         });
         let was_seen = reached.map(|(fingerprint, _)| fingerprint == sighting.fingerprint);
-        let trails = is_pure_ack && !sighting.is_new() && (advances || sender.ack.is_after(segment.ack()));
+        let trails = is_pure_ack && !sighting.is_new() && (advances || highest_ack.is_after(segment.ack()));
         if was_seen == Some(false) || (trails && usize::from(self.trailing_vantage) != sighting.at) {
             (self.trailing, self.trailing_vantage) = (0, sighting.at as u8);
         }
         self.trailing = self.trailing.saturating_add(trails.into());
-        if self.awaited.is_none() && is_pure_ack && Ack::of(segment, sender.highest_ack()) == Ack::Advances {
+        if self.awaited.is_none() && is_pure_ack && raises_highest {
             self.awaited = Some((sighting.fingerprint, segment.ack()));
         }
         // Until a higher acknowledgement has been seen, a match may just be a duplicate ACK.
-        was_seen.filter(|&was_seen| !was_seen || sender.ack.is_after(segment.ack()))
+        was_seen.filter(|&was_seen| !was_seen || highest_ack.is_after(segment.ack()))
     }
 }

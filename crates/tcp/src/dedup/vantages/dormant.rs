@@ -1,10 +1,10 @@
 //! What a dormant direction keeps of its vantages: where each one in a series stands, and whether a mirror
 //! copies its packets. Vantages in parallel have nothing of their own to remember.
 
+use super::Vantages;
 use super::delay::Probe;
 use super::series_score::SeriesScore;
-use super::stall::Silence;
-use super::{Vantage, Vantages};
+use super::vantage::{Silence, Vantage};
 use crate::connection::HalfConnection;
 use crate::dedup::same_tap::DuplicateFilter;
 use crate::dormant::{Revival, Standing};

@@ -4,8 +4,9 @@
 //! that has overtaken another in its layer passes for a copy. But each layer shows a packet only once, which bounds
 //! the number of copies.
 
+use super::Vantages;
 use super::loss_between::PARTIAL_SHARE;
-use super::{Vantage, Vantages};
+use super::vantage::Vantage;
 use crate::connection::{FullState, HalfConnection};
 use crate::sequence::Stream;
 

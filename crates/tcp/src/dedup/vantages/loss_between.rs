@@ -6,18 +6,16 @@
 
 use std::cmp::Reverse;
 
-use crosstap_packet::{Flags, Segment, TapId};
+use crosstap_packet::{Flags, Segment};
 use smallvec::SmallVec;
 
+use super::Vantages;
+use super::extras::{Link, LinkLoss};
 use super::route::{Hop, UNSEEN_FLIGHT, order_by_round_trip};
-use super::{Extras, Vantage, Vantages};
+use super::vantage::Vantage;
 use crate::connection::{HalfConnection, SeenFlags};
-use crate::seq::{SegmentExt, SeqNumber, ShortTime};
+use crate::seq::{SegmentExt, SeqNumber};
 use crate::sequence::{CaptureLoss, Context, SequenceCounters, Stream};
-use crate::stored::{Reader, Stored, stored_struct};
-
-/// The upstream and the downstream tap.
-pub(super) type Link = (TapId, TapId);
 
 /// Segments that one tap saw and a tap downstream of it did not.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -25,58 +23,6 @@ pub struct LossBetweenTaps {
     pub lost: u32,
     /// The link that lost the most, if any is known to have lost something.
     pub worst: Option<Link>,
-}
-
-/// What the vantages' counts do not say of a link.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct LinkLoss {
-    pub(super) link: Link,
-    /// Lost before the route last changed.
-    settled: u32,
-    pub(super) booked: u32,
-    /// Only a booking has made this entry, so the record must not depend on it.
-    is_only_booked: bool,
-    /// The direction was stopped here when the route changed, so what is retransmitted from before was lost here.
-    pub(super) holds_flight: bool,
-    /// The route has changed since the last booking.
-    pub(super) may_be_left: bool,
-    /// See [`crosstap_record::Passage::stalled`].
-    pub(super) stalled: Option<ShortTime>,
-    /// The sums of [`crosstap_record::Passage::missed_bytes`] so far.
-    pub(super) booked_missed: (u64, u64),
-}
-
-stored_struct!(LinkLoss {
-    link, settled, booked, is_only_booked @ 3, holds_flight @ 3, may_be_left @ 3, stalled @ 3,
-    booked_missed @ 4
-});
-
-impl LinkLoss {
-    /// Version 1 kept one sum for all links, with the worst link and its share.
-    pub(super) fn get_v1(input: &mut Reader) -> Option<LinkLoss> {
-        let ((settled, link), _share): (_, u32) = Stored::get(input)?;
-        Some(LinkLoss { link, settled, ..LinkLoss::default() })
-    }
-}
-
-impl Extras {
-    /// A link's entry, which is added if need be.
-    pub(super) fn link(&mut self, link: Link) -> &mut LinkLoss {
-        let at = self.links.iter().position(|entry| entry.link == link).unwrap_or_else(|| {
-            self.links.reserve_exact(1);
-            self.links.push(LinkLoss { link, is_only_booked: true, ..LinkLoss::default() });
-            self.links.len() - 1
-        });
-        &mut self.links[at]
-    }
-
-    /// Leaves more of a vantage's repeats out of its links' loss.
-    fn leave_out(&mut self, at: usize, repeats: u32) {
-        if repeats != 0 {
-            self.left_out.resize(self.left_out.len().max(at + 1), 0);
-            self.left_out[at] = self.left_out[at].saturating_add(repeats);
-        }
-    }
 }
 
 /// A packet that equals a tap's latest after a longer time is a retransmission without IP ID or timestamp.

@@ -3,9 +3,11 @@
 use crosstap_packet::TapId;
 use crosstap_record::Passage;
 
-use super::loss_between::{LinkLoss, skipped};
+use super::Vantages;
+use super::extras::LinkLoss;
+use super::loss_between::skipped;
 use super::route::Hop;
-use super::{Vantage, Vantages};
+use super::vantage::Vantage;
 use crate::seq::SeqNumber;
 use crate::sequence::Stream;
 

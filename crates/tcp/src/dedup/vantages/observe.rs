@@ -3,65 +3,17 @@
 
 use crosstap_packet::{Flags, Marks, Segment, TapId};
 
+use super::Vantages;
+use super::sighting::PlacedSighting;
 use super::stall::Progress;
-use super::{Vantage, Vantages};
+use super::vantage::Vantage;
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::dedup::same_tap::{Copied, Fingerprint, lacks_id_and_timestamp};
-use crate::seq::{MAX_WINDOW, SegmentExt, SeqNumber};
-use crate::sequence::{
-    Ack, Context, Coverage, Data, Observation, SequenceCounters, Stream, StreamFront, fits_timer,
-};
+use crate::seq::{MAX_WINDOW, SegmentExt};
+use crate::sequence::{Ack, Context, Data, Observation, SequenceCounters, Stream, StreamFront, fits_timer};
 
 /// The unit of a vantage's `lag`.
 const LAG_UNIT_US: u32 = 4_000;
-
-/// A segment, and its place among all that the direction's vantages have shown.
-#[derive(Clone, Copy)]
-pub(super) struct PlacedSighting<'a> {
-    pub(super) segment: &'a Segment,
-    pub(super) fingerprint: Fingerprint,
-    /// The index of its vantage.
-    pub(super) at: usize,
-    /// Its vantage has shown nothing before.
-    pub(super) joins: bool,
-    /// Its vantage had not shown the direction's latest packets.
-    pub(super) was_behind: bool,
-    /// Its own vantage has shown nothing that follows it in sequence.
-    pub(super) in_order_on_vantage: bool,
-    /// Its own tap has shown nothing that follows it in sequence.
-    in_order_here: bool,
-    /// It comes soon enough after the latest packet to be a copy.
-    pub(super) timely: bool,
-    /// Its acknowledgement or timestamp is beyond all that was seen.
-    pub(super) has_newer_numbers: bool,
-    /// The receiver's acknowledgement, if it is seen not to cover the segment.
-    pub(super) awaited: Option<SeqNumber>,
-    /// The silence before it was as long as a retransmission timer.
-    pub(super) ends_timeout: bool,
-    /// Its place in the union of the vantages.
-    pub(super) coverage: Coverage,
-}
-
-impl PlacedSighting<'_> {
-    /// Whether the packet was sent after everything seen so far.
-    pub(super) fn is_newest(&self) -> bool {
-        self.has_newer_numbers || self.coverage.ahead > 0 || self.coverage.jumped
-    }
-
-    pub(super) fn is_new(&self) -> bool {
-        self.is_newest() || self.coverage.has_new_bytes()
-    }
-
-    /// Whether the packet may be the first transmission of bytes whose retransmission a faster clock showed first.
-    pub(super) fn may_be_late_original(&self, sender: &HalfConnection) -> bool {
-        self.coverage.repeated > 0
-            && self.in_order_here
-            && self.timely
-            && !self.is_newest()
-            && sender.stream.counters().retransmissions_into_holes() > 0
-            && self.segment.end() != sender.stream.next
-    }
-}
 
 impl HalfConnection {
     /// Whether a tap and TTL has lately shown an acknowledgement of this side's.
@@ -288,7 +240,7 @@ impl HalfConnection {
             None if sighting.is_newest() => vantage.lag = 0,
             None => {}
         }
-        if sighting.may_be_late_original(self) {
+        if sighting.may_be_late_original(&self.stream) {
             self.stream.edit_counters(|counters| counters.repeats = counters.repeats.saturating_add(1));
         } else {
             let ack_is_timely = context.ack_is_timely && vantage.tap == self.tap;

@@ -5,7 +5,7 @@ use crosstap_record::{Fate, Passage, Passages};
 use crosstap_timing::{CaptureTime, Micros};
 
 use super::Vantages;
-use super::loss_between::Link;
+use super::extras::Link;
 use super::route::Hop;
 use crate::connection::HalfConnection;
 use crate::seq::{SegmentExt, SeqNumber, ShortTime};

@@ -8,15 +8,17 @@ use std::cmp::Reverse;
 use crosstap_packet::{Flags, Segment};
 use smallvec::SmallVec;
 
+use super::Vantages;
 use super::delay::Probe;
-use super::loss_between::{Link, filled_behind};
-use super::observe::PlacedSighting;
-use super::{Vantage, Vantages};
+use super::extras::Link;
+use super::join::Join;
+use super::loss_between::filled_behind;
+use super::sighting::PlacedSighting;
+use super::vantage::Vantage;
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::dedup::same_tap::COPY_US;
 use crate::seq::{SegmentExt, SeqNumber};
 use crate::sequence::Context;
-use crate::stored::{Stored, stored_struct};
 
 /// A shorter round trip between two taps may be the jitter of their stamps.
 const LEAST_ROUND_TRIP_US: i64 = 200;
@@ -42,30 +44,6 @@ impl Hop<'_> {
     /// Whether the direction gets as far as this link and no further.
     pub(super) fn is_cut(&self) -> bool {
         self.down.is_cut_off() && !self.up.is_cut_off()
-    }
-}
-
-/// Where a direction stood when a vantage joined. It is kept while that may have been a route change, or bytes from
-/// before it may be retransmitted.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(super) struct Join {
-    vantage: u8,
-    /// Those of the first packet that it showed.
-    end: SeqNumber,
-    ack: Option<SeqNumber>,
-    /// Bytes before this may have been sent on another route.
-    pub(super) front: SeqNumber,
-}
-
-stored_struct!(Join { vantage, end, ack, front - end });
-
-impl Join {
-    /// Whether a vantage has shown the joining packet or a later one.
-    fn includes(&self, at: usize, vantage: &Vantage) -> bool {
-        let next = vantage.stream.next;
-        let acked = self.ack.zip(vantage.highest_ack()).map_or(0, |(then, own)| own.offset_from(then));
-        let is_level = vantage.missed == 0 && !self.end.is_after(next) && acked >= 0;
-        at == usize::from(self.vantage) || is_level || next.is_after(self.front) || acked > 0
     }
 }
 
@@ -152,7 +130,8 @@ impl Vantages {
         let (is_late, is_syn) = (self.is_late(sender, segment, context), segment.flags.any(Flags::SYN));
         // A slow clock may show the SYN only when a short connection has no more packets to time.
         if is_syn && sender.has(SeenFlags::PLAIN_ACK) && self.list.len() == 2 {
-            self.probe = Probe::of_latest(sender, &mut self.list[0]);
+            let HalfConnection { ack, fingerprint, last, .. } = *sender;
+            self.probe = Probe::of_latest(sender.stream.next, ack, fingerprint, last, &mut self.list[0]);
             self.list[sighting.at].timing.await_probe();
         }
         if is_late && !is_syn {

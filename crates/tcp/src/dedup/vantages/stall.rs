@@ -7,49 +7,16 @@
 use crosstap_packet::Segment;
 use crosstap_record::Taps;
 
-use super::observe::PlacedSighting;
-use super::{Vantage, Vantages};
+use super::Vantages;
+use super::series_score::SeriesScore;
+use super::sighting::PlacedSighting;
+use super::vantage::{Silence, Vantage};
 use crate::connection::{HalfConnection, PairMut};
-use crate::seq::{SegmentExt, SeqNumber};
-use crate::sequence::Context;
+use crate::seq::{SegmentExt, SeqNumber, ShortTime};
+use crate::sequence::{Context, Stream};
 
-/// So many retransmissions in a row are not lost by chance on a link that still works.
-const VAIN_RETRIES: u8 = 3;
-
-/// What has happened since a vantage's latest packet, in four bits.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct Silence(pub(super) u8);
-
-impl Silence {
-    const EARLIER_PIECE: u8 = 4;
-    /// The connection has been booked. A dormant one does not keep this.
-    const EARLIER_PERIOD: u8 = 8;
-
-    /// Retransmissions which show that what it missed has not arrived.
-    fn vain_retries(self) -> u8 {
-        self.0 % Silence::EARLIER_PIECE
-    }
-
-    pub(super) fn without_retries(self) -> Silence {
-        Silence(self.0 & (Silence::EARLIER_PIECE | Silence::EARLIER_PERIOD))
-    }
-
-    /// Whether the vantage is only remembered, and has shown nothing of this piece.
-    pub(super) fn is_since_earlier_piece(self) -> bool {
-        self.0 & Silence::EARLIER_PIECE != 0
-    }
-
-    /// Whether the vantage has shown nothing since the connection was last booked.
-    pub(super) fn is_since_earlier_period(self) -> bool {
-        self.0 & (Silence::EARLIER_PIECE | Silence::EARLIER_PERIOD) != 0
-    }
-
-    pub(super) fn since_earlier_piece(self) -> Silence {
-        Silence(self.0 | Silence::EARLIER_PIECE)
-    }
-}
-
-const _: () = assert!(VAIN_RETRIES < Silence::EARLIER_PIECE);
+/// A vantage in series that has missed fewer packets than this may just be behind a lossy link.
+const MISSES_TO_RETIRE: u8 = 8;
 
 /// What a counted packet, and the receiver's acknowledgement at its time, say of the direction's progress.
 pub(super) struct Progress {
@@ -74,23 +41,14 @@ impl Progress {
 }
 
 impl Vantage {
-    /// Whether retransmissions have shown that what it missed did not arrive either.
-    pub(super) fn is_cut_off(&self) -> bool {
-        self.silence.vain_retries() == VAIN_RETRIES
-    }
-
-    fn count_vain_retry(&mut self, is_vain: bool) {
-        self.silence.0 += u8::from(is_vain && !self.is_cut_off());
-    }
-
-    /// Notes a retransmission that was counted at another vantage. `ack` is the receiver's.
-    pub(super) fn miss_repeats(&mut self, segment: &Segment, repeats: u32, ack: Option<SeqNumber>) {
-        // If the receiver waits for bytes that passed here, the stall began further on.
-        let awaited = ack.map_or(segment.seq(), |ack| ack.later(segment.seq()));
-        self.count_vain_retry(
-            awaited == self.stream.next || self.stream.first_hole_in(awaited, awaited + 1).is_some(),
-        );
-        self.missed_repeats = self.missed_repeats.saturating_add(repeats.try_into().unwrap_or(u8::MAX));
+    /// Whether it has been silent for so long that the route no longer crosses it.
+    #[inline]
+    fn is_gone(&self, series_score: SeriesScore, now: ShortTime, progress: &Progress) -> bool {
+        let is_left_out = match series_score.says_series() {
+            true => self.missed >= MISSES_TO_RETIRE && progress.passes(self),
+            false => true,
+        };
+        self.active && is_left_out && self.is_overdue(now, progress.lag_us)
     }
 }
 
@@ -105,6 +63,48 @@ impl Vantages {
         let is_silent = !self.list.iter().any(has_shown);
         let is_kept = |vantage| has_shown(vantage) || (is_silent && vantage.active);
         taps.retain(|tap| self.list.iter().any(|vantage| vantage.tap == *tap && is_kept(vantage)));
+    }
+
+    /// Makes the other vantages expect copies of the `packets` counted at vantage `at`, and retires those that
+    /// have fallen silent.
+    pub(super) fn note_missed_by_others(
+        &mut self,
+        at: usize,
+        packets: u32,
+        now: ShortTime,
+        progress: &Progress,
+        sender: &HalfConnection,
+    ) {
+        let series_score = self.series_score;
+        let is_gone = |vantage: &Vantage| vantage.is_gone(series_score, now, progress);
+        for (_, vantage) in
+            self.list.iter_mut().enumerate().filter(|(other, vantage)| *other != at && vantage.active)
+        {
+            vantage.miss(now, packets);
+        }
+        if !self.list.iter().any(is_gone) {
+            return;
+        }
+        self.settle_losses(progress.ack);
+        self.edit_extras(|extras| (extras.acks, extras.overlap) = Default::default());
+        for vantage in self.list.iter_mut().filter(|vantage| is_gone(vantage)) {
+            *vantage = Vantage {
+                tap: vantage.tap,
+                ttl: vantage.ttl,
+                silence: vantage.silence.without_retries(),
+                ..Vantage::default()
+            };
+        }
+        let pending_at_all = self.active().map(|vantage| vantage.pending_copies).min().unwrap_or(0);
+        self.list.iter_mut().for_each(|vantage| {
+            vantage.pending_copies = vantage.pending_copies.saturating_sub(pending_at_all)
+        });
+        if self.active().count() > 1 {
+            self.equalize_counters(sender.stream.counters());
+        } else {
+            self.list[at].stream = Stream::default();
+        }
+        self.edit_extras(|extras| extras.left_out.clear());
     }
 }
 

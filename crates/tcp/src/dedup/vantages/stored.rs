@@ -3,11 +3,11 @@
 
 use crosstap_packet::set_bits;
 
+use super::Vantages;
 use super::delay::{Probe, Timing};
-use super::loss_between::LinkLoss;
+use super::extras::{Extras, LinkLoss};
 use super::series_score::SeriesScore;
-use super::stall::Silence;
-use super::{Extras, Vantage, Vantages};
+use super::vantage::{Silence, Vantage};
 use crate::connection::HalfConnection;
 use crate::dedup::same_tap::Fingerprint;
 use crate::sequence::{LossLanes, Stream};

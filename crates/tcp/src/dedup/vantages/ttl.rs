@@ -6,7 +6,8 @@
 
 use crosstap_packet::{Flags, Segment, TapId};
 
-use super::{Vantage, Vantages};
+use super::Vantages;
+use super::vantage::Vantage;
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::dedup::same_tap::{Fingerprint, LATE_COPY_US};
 use crate::seq::SegmentExt;

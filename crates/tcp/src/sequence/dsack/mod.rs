@@ -5,24 +5,20 @@
 //! It remembers reports too, since a fast clock shows them before their repeats, and retransmissions into holes, whose
 //! originals may yet come.
 
+mod observe;
 mod packed;
 
-use std::ops::Range;
-
-use crosstap_packet::{Flags, Segment};
+use crosstap_packet::Segment;
 use smallvec::SmallVec;
 
-pub use self::packed::{PackedRuns, Unmatched};
-use crate::connection::{PairMut, SeenFlags};
 use crate::seq::{MAX_WINDOW, SegmentExt, SeqNumber, ShortTime};
+
+pub use self::packed::{PackedRuns, Unmatched};
 
 /// No search covers more runs than this.
 const MAX_RUNS: usize = 256;
 /// A retransmission can wait in a queue for this long after its original was acknowledged.
 const MAX_REPORT_DELAY_US: u32 = 3_000_000;
-/// Stands in for the length of a D-SACK above a hole, which the slices of releases up to 0.6.0 lack.
-const FULL_SEGMENT_BYTES: u32 = 1_460;
-
 /// [`Unmatched`] runs in the form in which they can be changed, oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Runs {
@@ -145,48 +141,5 @@ impl Runs {
                 && run.acked.is_none_or(|acked| now - acked <= lag_us + MAX_REPORT_DELAY_US)
         });
         self.forgotten = self.forgotten.filter(|&end| next - end <= MAX_WINDOW);
-    }
-}
-
-impl PairMut<'_> {
-    /// Takes in the part of a segment that has just been counted as so many `repeats`, or else as a retransmission
-    /// into a hole.
-    #[cold]
-    pub fn note_resent(&mut self, segment: &Segment, Range { start, end }: Range<SeqNumber>, repeats: u32) {
-        if segment.flags.any(Flags::SYN) || !end.is_after(start) {
-            return;
-        }
-        let kind = if repeats > 0 { Kind::Repeat } else { Kind::Fill };
-        let run = Run { start, end, count: repeats.max(1), kind, acked: None };
-        if self.sender.stream.loss.try_append(run) {
-            return;
-        }
-        let (reported, _) = self.sender.stream.loss.edit_unmatched(|unmatched| unmatched.add(run));
-        self.peer.stream.edit_counters(|counters| counters.dsacks = counters.dsacks.saturating_add(reported));
-    }
-
-    /// Takes in one sighting of a segment with a D-SACK.
-    #[cold]
-    pub fn note_dsack(&mut self, segment: &Segment) {
-        if self.sender.has(SeenFlags::FALSE_SACK) {
-            return;
-        }
-        let (start, block) = (segment.sack_start(), segment.sack_end() - segment.sack_start());
-        // Above the acknowledgement, the block ends where the SACK block does that holds the duplicate.
-        let bytes = match segment.dsack_len() {
-            _ if !segment.sack_end().is_after(segment.ack()) => block,
-            Some(bytes) => block.min(bytes),
-            None => block.min(FULL_SEGMENT_BYTES),
-        };
-        // A one-byte keep-alive draws a D-SACK too. One of a byte that has yet to be shown may be a FIN's.
-        if bytes <= 1 && !self.peer.has(SeenFlags::FIN) && self.peer.stream.next.is_after(start) {
-            return;
-        }
-        let run = Run { start, end: start + bytes, count: bytes, kind: Kind::Report, acked: None };
-        let (reported, is_unsure) = self.peer.stream.loss.edit_unmatched(|unmatched| unmatched.add(run));
-        self.sender
-            .stream
-            .edit_counters(|counters| counters.dsacks = counters.dsacks.saturating_add(reported));
-        self.sender.seen |= SeenFlags::OVERFLOW.only_if(is_unsure);
     }
 }

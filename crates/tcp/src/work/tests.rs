@@ -1,10 +1,9 @@
-//! Counts the steps whose number depends on a connection's past, so that tests can bound them without a clock.
-
-use std::cell::Cell;
+//! Bounds the steps that one segment can cause.
 
 use crosstap_packet::{Flags, FlowKey, Segment, Side};
 use crosstap_timing::{CaptureTime, Micros};
 
+use super::STEPS;
 use crate::{Connection, Pieces, Rules, Siblings};
 
 const RULES: Rules = Rules {
@@ -12,13 +11,6 @@ const RULES: Rules = Rules {
     resume_window: Micros::from_secs(600),
     max_skew: Micros::from_millis(250),
 };
-
-thread_local!(static STEPS: Cell<usize> = const { Cell::new(0) });
-
-/// A round of a handshake was played back, a stored hole was read, or a mirror's recent packet was compared.
-pub fn count_step() {
-    STEPS.set(STEPS.get() + 1);
-}
 
 fn steps_of(work: impl FnOnce()) -> usize {
     STEPS.set(0);

@@ -1,0 +1,104 @@
+//! The state that only some directions with vantages need. It is boxed, so that the others stay small.
+
+use crosstap_packet::TapId;
+
+use super::ack_evidence::AckEvidence;
+use super::join::Join;
+use super::overlap::Overlap;
+use crate::rtt::ParallelRtt;
+use crate::seq::ShortTime;
+use crate::stored::{Reader, Stored, stored_struct};
+
+/// What vantages need only after loss between them, or if they have not been in series from the start.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct Extras {
+    pub(super) links: Vec<LinkLoss>,
+    /// By vantage: its repeats that say nothing of its links.
+    pub(super) left_out: Vec<u32>,
+    pub(super) join: Option<Join>,
+    /// Lost between taps before any packet had crossed a link.
+    pub(super) lost_syns: u32,
+    pub(super) acks: AckEvidence,
+    /// It times both directions, and is kept by the first of the two that has vantages.
+    pub(super) parallel_rtt: Option<Box<ParallelRtt>>,
+    /// The TTLs that a tap's vantage had before its route changed. Packets on the old route may still come.
+    pub(super) former_ttls: Box<[(TapId, u8)]>,
+    pub(super) overlap: Option<Box<Overlap>>,
+}
+
+// One established connection in seven has them, and the allocator rounds anything larger up by a quarter.
+const _: () = assert!(size_of::<Extras>() <= 128);
+
+impl Extras {
+    /// A bit for each part that is not empty, in their stored order.
+    ///
+    /// To compare with the default would call `memcmp` on an empty list's dangling pointer, which is very slow.
+    #[inline]
+    pub(super) fn parts(&self) -> u8 {
+        let Extras { links, left_out, join, lost_syns, acks, parallel_rtt, former_ttls, overlap } = self;
+        let are_present = [
+            !links.is_empty(),
+            *acks != AckEvidence::default(),
+            parallel_rtt.is_some(),
+            !left_out.is_empty(),
+            join.is_some(),
+            *lost_syns != 0,
+            !former_ttls.is_empty(),
+            overlap.is_some(),
+        ];
+        are_present.iter().rev().fold(0, |bits, &is_present| bits << 1 | u8::from(is_present))
+    }
+
+    /// A link's entry, which is added if need be.
+    pub(super) fn link(&mut self, link: Link) -> &mut LinkLoss {
+        let at = self.links.iter().position(|entry| entry.link == link).unwrap_or_else(|| {
+            self.links.reserve_exact(1);
+            self.links.push(LinkLoss { link, is_only_booked: true, ..LinkLoss::default() });
+            self.links.len() - 1
+        });
+        &mut self.links[at]
+    }
+
+    /// Leaves more of a vantage's repeats out of its links' loss.
+    pub(super) fn leave_out(&mut self, at: usize, repeats: u32) {
+        if repeats != 0 {
+            self.left_out.resize(self.left_out.len().max(at + 1), 0);
+            self.left_out[at] = self.left_out[at].saturating_add(repeats);
+        }
+    }
+}
+
+/// The upstream and the downstream tap.
+pub(super) type Link = (TapId, TapId);
+
+/// What the vantages' counts do not say of a link.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct LinkLoss {
+    pub(super) link: Link,
+    /// Lost before the route last changed.
+    pub(super) settled: u32,
+    pub(super) booked: u32,
+    /// Only a booking has made this entry, so the record must not depend on it.
+    pub(super) is_only_booked: bool,
+    /// The direction was stopped here when the route changed, so what is retransmitted from before was lost here.
+    pub(super) holds_flight: bool,
+    /// The route has changed since the last booking.
+    pub(super) may_be_left: bool,
+    /// See [`crosstap_record::Passage::stalled`].
+    pub(super) stalled: Option<ShortTime>,
+    /// The sums of [`crosstap_record::Passage::missed_bytes`] so far.
+    pub(super) booked_missed: (u64, u64),
+}
+
+stored_struct!(LinkLoss {
+    link, settled, booked, is_only_booked @ 3, holds_flight @ 3, may_be_left @ 3, stalled @ 3,
+    booked_missed @ 4
+});
+
+impl LinkLoss {
+    /// Version 1 kept one sum for all links, with the worst link and its share.
+    pub(super) fn get_v1(input: &mut Reader) -> Option<LinkLoss> {
+        let ((settled, link), _share): (_, u32) = Stored::get(input)?;
+        Some(LinkLoss { link, settled, ..LinkLoss::default() })
+    }
+}

@@ -1,0 +1,144 @@
+//! One view of a direction: what a tap, or one TTL at a tap, has shown of it and has missed.
+
+use crosstap_packet::{Marks, Segment, TapId};
+
+use super::delay::Timing;
+use crate::dedup::same_tap::Fingerprint;
+use crate::seq::{SegmentExt, SeqNumber, ShortTime, Timestamp};
+use crate::sequence::{Ack, Stream};
+
+/// So many retransmissions in a row are not lost by chance on a link that still works.
+const VAIN_RETRIES: u8 = 3;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub(super) struct Vantage {
+    pub(super) stream: Stream,
+    pub(super) ack: SeqNumber,
+    /// The newest TSval that it has shown, or zero.
+    pub(super) ts_val: Timestamp,
+    pub(super) fingerprint: Fingerprint,
+    /// The time of its latest packet or, once it has missed one, of that one.
+    pub(super) since: ShortTime,
+    /// The time of its latest packet.
+    pub(super) latest: ShortTime,
+    /// Packets that were counted at other vantages and may yet show up here.
+    pub(super) pending_copies: u32,
+    pub(super) tap: TapId,
+    pub(super) ttl: u8,
+    /// Packets counted at other vantages since its latest one.
+    pub(super) missed: u8,
+    /// In parallel, how far its stamps trail the leading vantage's, in units of 4 ms.
+    pub(super) lag: u8,
+    /// False before its first packet, and once it has been retired for falling silent.
+    pub(super) active: bool,
+    pub(super) has_position: bool,
+    pub(super) has_ack: bool,
+    pub(super) silence: Silence,
+    /// Segments that other vantages have repeated since its latest packet.
+    pub(super) missed_repeats: u8,
+    pub(super) timing: Timing,
+}
+
+impl Vantage {
+    pub(super) fn highest_ack(&self) -> Option<SeqNumber> {
+        self.has_ack.then_some(self.ack)
+    }
+
+    #[inline(always)]
+    pub(super) fn note_latest(&mut self, segment: &Segment, fingerprint: Fingerprint) {
+        (self.fingerprint, self.since, self.missed) = (fingerprint, segment.short_time(), 0);
+        (self.latest, self.silence, self.missed_repeats) = (self.since, Silence::default(), 0);
+        if segment.marks.any(Marks::TIMESTAMPS)
+            && (self.ts_val.0 == 0 || segment.ts_val().is_after(self.ts_val))
+        {
+            self.ts_val = segment.ts_val();
+        }
+        if Ack::of(segment, self.highest_ack()) == Ack::Advances {
+            (self.ack, self.has_ack) = (segment.ack(), true);
+        }
+    }
+
+    /// Whether a sighting is the copy of a packet that was counted at another vantage in series. A queue
+    /// between the two can hold it for any time.
+    #[inline(always)]
+    pub(super) fn expects_copy(&self, is_new: bool) -> bool {
+        !is_new && self.pending_copies > 0
+    }
+
+    /// Updates `pending_copies` after a sighting with so many `copies`. If the vantage has `passed` the
+    /// pending packets without seeing them, they will never come.
+    #[inline(always)]
+    pub(super) fn settle(&mut self, copies: u32, passed: bool) {
+        self.pending_copies = (self.pending_copies - copies) * u32::from(!passed);
+    }
+
+    /// Whether it should by now have shown a packet that another vantage did.
+    #[inline(always)]
+    pub(super) fn is_overdue(&self, now: ShortTime, lag_us: u32) -> bool {
+        self.missed > 0 && now - self.since > lag_us
+    }
+
+    /// Notes that another vantage has counted packets.
+    #[inline]
+    pub(super) fn miss(&mut self, now: ShortTime, packets: u32) {
+        if self.missed == 0 {
+            self.since = now;
+        }
+        self.missed = self.missed.saturating_add(packets.min(u8::MAX.into()) as u8);
+        self.pending_copies = self.pending_copies.saturating_add(packets);
+    }
+
+    /// Whether retransmissions have shown that what it missed did not arrive either.
+    pub(super) fn is_cut_off(&self) -> bool {
+        self.silence.vain_retries() == VAIN_RETRIES
+    }
+
+    pub(super) fn count_vain_retry(&mut self, is_vain: bool) {
+        self.silence.0 += u8::from(is_vain && !self.is_cut_off());
+    }
+
+    /// Notes a retransmission that was counted at another vantage. `ack` is the receiver's.
+    pub(super) fn miss_repeats(&mut self, segment: &Segment, repeats: u32, ack: Option<SeqNumber>) {
+        // If the receiver waits for bytes that passed here, the stall began further on.
+        let awaited = ack.map_or(segment.seq(), |ack| ack.later(segment.seq()));
+        self.count_vain_retry(
+            awaited == self.stream.next || self.stream.first_hole_in(awaited, awaited + 1).is_some(),
+        );
+        self.missed_repeats = self.missed_repeats.saturating_add(repeats.try_into().unwrap_or(u8::MAX));
+    }
+}
+
+/// What has happened since a vantage's latest packet, in four bits.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub(super) struct Silence(pub(super) u8);
+
+impl Silence {
+    const EARLIER_PIECE: u8 = 4;
+    /// The connection has been booked. A dormant one does not keep this.
+    pub(super) const EARLIER_PERIOD: u8 = 8;
+
+    /// Retransmissions which show that what it missed has not arrived.
+    fn vain_retries(self) -> u8 {
+        self.0 % Silence::EARLIER_PIECE
+    }
+
+    pub(super) fn without_retries(self) -> Silence {
+        Silence(self.0 & (Silence::EARLIER_PIECE | Silence::EARLIER_PERIOD))
+    }
+
+    /// Whether the vantage is only remembered, and has shown nothing of this piece.
+    pub(super) fn is_since_earlier_piece(self) -> bool {
+        self.0 & Silence::EARLIER_PIECE != 0
+    }
+
+    /// Whether the vantage has shown nothing since the connection was last booked.
+    pub(super) fn is_since_earlier_period(self) -> bool {
+        self.0 & (Silence::EARLIER_PIECE | Silence::EARLIER_PERIOD) != 0
+    }
+
+    pub(super) fn since_earlier_piece(self) -> Silence {
+        Silence(self.0 | Silence::EARLIER_PIECE)
+    }
+}
+
+const _: () = assert!(VAIN_RETRIES < Silence::EARLIER_PIECE);

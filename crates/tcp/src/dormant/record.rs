@@ -1,0 +1,28 @@
+//! Completes a later piece's record with what the connection's earlier pieces knew.
+
+use crosstap_record::{Handshake, Path, Record};
+
+use super::origin::{Origin, Resumed};
+use crate::connection::{FullState, SeenFlags};
+
+impl Resumed {
+    /// Turns the record of `full`, whose client is the origin's, into a later piece's.
+    #[cold]
+    pub fn amend(&self, full: &FullState, record: &mut Record) {
+        let Origin { first, client, client_isn, reasons } = self.origin;
+        (record.resumed_from, record.handshake) = (Some(first), Handshake::Midstream);
+        (record.client_isn, record.roles_guessed) = (client_isn, client_isn.is_none());
+        record.partial_reasons.0 |= reasons.0;
+        for (side, direction) in [(client, &mut record.c2s), (client.other(), &mut record.s2c)] {
+            if let Some(position) = self.positions[side as usize] {
+                direction.first_seq = Some(position.0);
+            }
+            // A direction that the taps saw before, and that is not acknowledged any further, has just been silent.
+            let (sender, peer) = full.pair(side);
+            let has_sent = peer.highest_ack().is_some_and(|ack| ack.is_after(sender.stream.next));
+            if sender.sightings == 0 && sender.has(SeenFlags::POSITION) && !has_sent {
+                record.path = Path::NoReply;
+            }
+        }
+    }
+}

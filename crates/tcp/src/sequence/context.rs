@@ -1,0 +1,44 @@
+//! What sequence analysis is told about the rest of the connection, which it cannot see itself.
+
+use super::cause::StreamFront;
+use super::counters::Mss;
+use super::holes::HoleOpener;
+use crate::rtt::Estimate;
+use crate::seq::SeqNumber;
+
+/// What the rest of the connection knows at the moment a segment arrives.
+#[derive(Clone, Copy, Debug)]
+pub struct Context {
+    pub lag_us: u32,
+    pub rtt: Estimate,
+    pub mss: Mss,
+    /// The receiver's highest acknowledgement.
+    pub ack: Option<SeqNumber>,
+    /// Whether `ack` is free of answers to segments that are yet to be shown.
+    pub ack_is_timely: bool,
+    /// Neither direction's acknowledgements are stamped before their data.
+    pub clocks_agree: bool,
+    /// The receiver seems to lack SACK. Of taps in series, only the one that times the direction goes by
+    /// this.
+    pub peer_lacks_sack: bool,
+    /// The receiver's latest acknowledgement asks for a retransmission.
+    pub peer_repeats_ack: bool,
+    /// One of its acknowledgements has.
+    pub peer_has_asked: bool,
+    /// Bytes of the segment in hand have lately been retransmitted.
+    pub was_resent: bool,
+    /// The other direction has proved the segment's tap to be in series with the one that times this direction.
+    pub peer_proves_series: bool,
+    pub peer_had_zero_window: bool,
+    /// Either side has retransmitted its SYN after a timeout.
+    pub handshake_retried: bool,
+    /// The peer has sent a SYN-ACK and gone on, which an early clock shows before the client's own ACK.
+    pub peer_is_established: bool,
+    /// The stream has not come near wrapping, so its start can still be compared with.
+    pub start_is_comparable: bool,
+    pub silence_us: u32,
+    /// Stands in for the [`HoleOpener`] of everything before the stream's start, which no segment opened.
+    pub origin: HoleOpener,
+    /// `None` if another tap may have shown the newest packets, so that their order proves nothing.
+    pub newest: Option<StreamFront>,
+}

@@ -1,0 +1,42 @@
+//! Which of a segment's sequence numbers are new, fill a hole, or have been seen before.
+
+use crosstap_packet::Segment;
+
+use super::holes::HoleOpener;
+
+/// How a segment's sequence range relates to what had been seen.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Coverage {
+    /// Sequence numbers above everything seen.
+    pub ahead: u32,
+    /// Sequence numbers in holes or below the start.
+    pub filled: u32,
+    pub repeated: u32,
+    /// Set if anything was filled.
+    pub opener: Option<HoleOpener>,
+    /// The segment skipped sequence numbers.
+    pub jumped: bool,
+    /// What is repeated is the byte of a keep-alive or window probe.
+    pub(super) is_probe: bool,
+    /// What seems to be repeated is likelier the first transmission of a hole that has been taken for a gap.
+    pub(super) is_held_up: bool,
+    /// The other fields may be wrong, because the segment may lie in a hole that has been given up.
+    pub unsure: bool,
+}
+
+impl Coverage {
+    #[inline]
+    pub(super) fn is_old(&self) -> bool {
+        self.repeated > 0 || self.filled > 0
+    }
+
+    #[inline]
+    pub fn has_new_bytes(&self) -> bool {
+        self.ahead > 0 || self.filled > 0
+    }
+
+    #[inline]
+    pub fn repeated_bytes(&self, segment: &Segment) -> u32 {
+        self.repeated.min(segment.len)
+    }
+}

@@ -1,0 +1,55 @@
+//! Adds a connection's retransmissions and D-SACKs to its unmatched runs, and counts the matches.
+
+use std::ops::Range;
+
+use crosstap_packet::{Flags, Segment};
+
+use super::{Kind, Run};
+use crate::connection::{PairMut, SeenFlags};
+use crate::seq::{SegmentExt, SeqNumber};
+
+/// Stands in for the length of a D-SACK above a hole, which the slices of releases up to 0.6.0 lack.
+const FULL_SEGMENT_BYTES: u32 = 1_460;
+
+impl PairMut<'_> {
+    /// Takes in the part of a segment that has just been counted as so many `repeats`, or else as a retransmission
+    /// into a hole.
+    #[cold]
+    pub fn note_resent(&mut self, segment: &Segment, Range { start, end }: Range<SeqNumber>, repeats: u32) {
+        if segment.flags.any(Flags::SYN) || !end.is_after(start) {
+            return;
+        }
+        let kind = if repeats > 0 { Kind::Repeat } else { Kind::Fill };
+        let run = Run { start, end, count: repeats.max(1), kind, acked: None };
+        if self.sender.stream.loss.try_append(run) {
+            return;
+        }
+        let (reported, _) = self.sender.stream.loss.edit_unmatched(|unmatched| unmatched.add(run));
+        self.peer.stream.edit_counters(|counters| counters.dsacks = counters.dsacks.saturating_add(reported));
+    }
+
+    /// Takes in one sighting of a segment with a D-SACK.
+    #[cold]
+    pub fn note_dsack(&mut self, segment: &Segment) {
+        if self.sender.has(SeenFlags::FALSE_SACK) {
+            return;
+        }
+        let (start, block) = (segment.sack_start(), segment.sack_end() - segment.sack_start());
+        // Above the acknowledgement, the block ends where the SACK block does that holds the duplicate.
+        let bytes = match segment.dsack_len() {
+            _ if !segment.sack_end().is_after(segment.ack()) => block,
+            Some(bytes) => block.min(bytes),
+            None => block.min(FULL_SEGMENT_BYTES),
+        };
+        // A one-byte keep-alive draws a D-SACK too. One of a byte that has yet to be shown may be a FIN's.
+        if bytes <= 1 && !self.peer.has(SeenFlags::FIN) && self.peer.stream.next.is_after(start) {
+            return;
+        }
+        let run = Run { start, end: start + bytes, count: bytes, kind: Kind::Report, acked: None };
+        let (reported, is_unsure) = self.peer.stream.loss.edit_unmatched(|unmatched| unmatched.add(run));
+        self.sender
+            .stream
+            .edit_counters(|counters| counters.dsacks = counters.dsacks.saturating_add(reported));
+        self.sender.seen |= SeenFlags::OVERFLOW.only_if(is_unsure);
+    }
+}
