@@ -1,5 +1,7 @@
 # Batches and spans
 
+The code calls such a span a *train*, and keeps the word *span* for a stretch of time.
+
 **The tracker takes packets in batches of columns, and ordinary packets many at a time, with the same records.** One large connection
 costs 0.4 of what it did. In `bench` the gain only pays for the smaller slices and for the rules added since 0.6.0: analysis there takes
 as long as before, where the aim for a node was 0.70.
@@ -12,7 +14,7 @@ although 96% only move two numbers on. [Folding](folding.md) had removed that co
 - **A batch** (`packet/src/batch`) holds keys, each as *lanes* in columns of 32-bit numbers. Readers in `slice` fill it, from slices or from `analyze`'s runs.
   A key of under 8 packets comes as whole segments. One that is too long is cut in time order, and goes on in the next batch.
 - **Order is a column of its own, and only compared.** So no number of taps, length of step or crowded microsecond needs another path through the tracker.
-- **A span** (`tcp/src/span`) compares each packet with the one before it in its lane, shows the timing only the packets that may concern it,
+- **A span** (`tcp/src/train`) compares each packet with the one before it in its lane, shows the timing only the packets that may concern it,
   and updates the state once. It has filters, and no rules: a shorter span changes nothing.
 - **A streak** (`conntrack/src/track/siblings/streak.rs`) gives spans to one of several connections on a key, while its numbers are such that no other could fit them.
 - `Connection::observe` is the one way in. The old fast path is gone, and the short cut for milestones takes single packets.
@@ -87,7 +89,7 @@ Five later changes to [the reader](column-codec.md#the-reader-beside-a-tracker) 
 With 10 packets a connection the profile before them was flat: the reader's loop had 8% of the thread, and no other function of the program over 4.2%.
 
 ## Equality
-`tcp/tests/tcp/spans.rs` compares the whole state with the general path's after each call, with random cuts and on every instruction set. Its input is long transfers with
+`tcp/tests/tcp/trains.rs` compares the whole state with the general path's after each call, with random cuts and on every instruction set. Its input is long transfers with
 skew and damage, mirrors, spraying, nonsense, generated traffic and the lab captures. It also passed 25,000 seeds.
 Seven terms were removed from the filters, one at a time, and it failed each time. `unclaimed.rs` failed when a sibling's reach was halved, but not when it was one too short.
 

@@ -9,7 +9,7 @@ use crosstap_record::{Ending, Record};
 use crosstap_tcp::Connection;
 
 use crate::cpu::prefetch;
-use crate::table::Store;
+use crate::table::ConnectionStore;
 use crate::table::entry::{Compact, Entry, Full, Tracked, flow_key};
 use crate::track::state::TrackerState;
 use crate::track::tracker::Tracker;
@@ -40,7 +40,7 @@ pub struct Cursor {
 impl Tracker {
     /// Shows `inspector` the next part of the open connections. Returns true once it has been shown all.
     pub fn inspect(&mut self, cursor: &mut Cursor, inspector: &mut impl Inspector) -> bool {
-        let mut part = Part { state: &mut self.state, inspector, budget: KEYS_PER_PART };
+        let mut part = ScanPortion { state: &mut self.state, inspector, budget: KEYS_PER_PART };
         while cursor.table < 6 && part.budget > 0 {
             match cursor.table {
                 0..3 => part.read(&self.v4, cursor),
@@ -51,15 +51,15 @@ impl Tracker {
     }
 }
 
-struct Part<'a, I> {
+struct ScanPortion<'a, I> {
     state: &'a mut TrackerState,
     inspector: &'a mut I,
     budget: usize,
 }
 
-impl<I: Inspector> Part<'_, I> {
+impl<I: Inspector> ScanPortion<'_, I> {
     /// Reads down the cursor's table until that or the budget ends.
-    fn read<const N: usize>(&mut self, store: &Store<N>, cursor: &mut Cursor) {
+    fn read<const N: usize>(&mut self, store: &ConnectionStore<N>, cursor: &mut Cursor) {
         let (tables, kind) = (&store.tables, usize::from(cursor.table % 3));
         let places = [store.brief.places(), tables.compact.len(), tables.full.len()][kind];
         let mut place = cursor.read_from.map_or(places, |from| from.min(places));

@@ -16,7 +16,7 @@ use smallvec::SmallVec;
 pub use bare::{Bare, BareShape, BareSide};
 pub use batch::{Closing, Output, RecordBatch};
 pub use booking::{Booking, Opening, RttTerms, Sides, Traffic};
-pub use outcome::Outcome;
+pub use outcome::HandshakeOutcome;
 pub use passage::{Fate, LinkBooking, Passage, Passages};
 
 /// Taps without repeats, in ascending order.

@@ -4,21 +4,21 @@ use crate::{Ending, Handshake, Path, Record, Taps};
 
 /// The handshake, path and taps of a connection, over all its pieces so far.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Outcome {
+pub struct HandshakeOutcome {
     pub handshake: Handshake,
     pub path: Path,
     /// Client to server, then server to client.
     pub taps: [Taps; 2],
 }
 
-impl Outcome {
-    pub fn of(first: &Record) -> Outcome {
+impl HandshakeOutcome {
+    pub fn of(first: &Record) -> HandshakeOutcome {
         let taps = [first.c2s.taps.clone(), first.s2c.taps.clone()];
-        Outcome { handshake: first.handshake, path: first.path, taps }
+        HandshakeOutcome { handshake: first.handshake, path: first.path, taps }
     }
 
     /// A handshake can succeed after a back-off that is longer than the idle timeout.
-    pub fn followed_by(&self, piece: &Record) -> Outcome {
+    pub fn followed_by(&self, piece: &Record) -> HandshakeOutcome {
         let handshake = match piece.handshake {
             Handshake::Midstream if self.handshake.is_pending() => {
                 late_answer(piece).unwrap_or(self.handshake)
@@ -34,7 +34,7 @@ impl Outcome {
             taps
         });
         let path = Path::of(&taps[0], &taps[1], self.path != Path::NoReply || piece.path != Path::NoReply);
-        Outcome { handshake, path, taps }
+        HandshakeOutcome { handshake, path, taps }
     }
 }
 

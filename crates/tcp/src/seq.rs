@@ -140,7 +140,7 @@ pub trait SegmentExt {
     /// SEG.ACK.
     fn ack(&self) -> SeqNumber;
     /// SEG.LEN: the payload, and one each for SYN and FIN.
-    fn span(&self) -> u32;
+    fn seq_len(&self) -> u32;
     /// The sequence number that follows the segment.
     fn end(&self) -> SeqNumber;
     fn sack_start(&self) -> SeqNumber;
@@ -162,13 +162,13 @@ impl SegmentExt for Segment {
     }
 
     #[inline]
-    fn span(&self) -> u32 {
+    fn seq_len(&self) -> u32 {
         self.len.min(MAX_JUMP) + u32::from(self.flags.any(Flags::SYN)) + u32::from(self.flags.any(Flags::FIN))
     }
 
     #[inline]
     fn end(&self) -> SeqNumber {
-        self.seq() + self.span()
+        self.seq() + self.seq_len()
     }
 
     #[inline(always)]

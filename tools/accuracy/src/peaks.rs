@@ -59,9 +59,9 @@ fn side_times(sent: &[&Segment], answers: &[&Segment]) -> Vec<SignedMicros> {
     {
         let is_pure = answer.len == 0 && !answer.flags.any(Flags::FIN);
         let has_sack = answer.marks.any(Marks::SACK);
-        while let Some((end, sent_time)) = flight.pop_front_if(|&mut (end, _)| !is_after(end, answer.ack)) {
+        while let Some((end, sent_at)) = flight.pop_front_if(|&mut (end, _)| !is_after(end, answer.ack)) {
             if end == answer.ack && is_pure && !has_sack && !is_recovering {
-                times.push(answer.time.signed_since(sent_time));
+                times.push(answer.time.signed_since(sent_at));
             }
         }
         is_recovering = has_sack || (acked.replace(answer.ack) == Some(answer.ack) && is_pure);

@@ -106,7 +106,7 @@ pub fn run(args: &Args) {
 /// Starts a thread that sends its share of the taps' slices, a step at a time.
 fn generate(args: &Args, thread: usize, starts: Vec<CaptureTime>) -> Receiver<StepSlices> {
     let (sender, receiver) = sync_channel(4);
-    let (profile, threads, step_time) =
+    let (profile, threads, step_length) =
         (args.profile.clone(), args.threads, Micros::from_duration(args.step));
     let sharding = Sharding::new(HASH_KEY, args.shards);
     std::thread::spawn(move || {
@@ -114,14 +114,14 @@ fn generate(args: &Args, thread: usize, starts: Vec<CaptureTime>) -> Receiver<St
         let mut taps: Vec<_> = (thread..profile.taps())
             .step_by(threads)
             .map(|tap| {
-                (tap as TapId, traffic.tap(tap), Feed::new(sharding.clone(), step_time), CaptureTime::ZERO)
+                (tap as TapId, traffic.tap(tap), Feed::new(sharding.clone(), step_length), CaptureTime::ZERO)
             })
             .collect();
         let mut block = Block::default();
         let mut ready: Vec<StepSlices> = vec![Vec::new(); starts.len()];
         for (step, start) in starts.iter().enumerate() {
             for (tap, source, feed, sealed) in &mut taps {
-                while *sealed < *start + step_time {
+                while *sealed < *start + step_length {
                     if source.fill(&mut block) {
                         block.frames().for_each(|frame| feed.push(&frame, false));
                         feed.batcher.advance(block.watermark());
@@ -132,9 +132,9 @@ fn generate(args: &Args, thread: usize, starts: Vec<CaptureTime>) -> Receiver<St
                     }
                 }
                 while let Some(batch) = feed.batcher.poll_batch() {
-                    let start = batch.step(step_time).start;
+                    let start = batch.step(step_length).start;
                     for slice in batch.slices {
-                        ready[((start - starts[0]) / step_time) as usize].push((*tap, slice));
+                        ready[((start - starts[0]) / step_length) as usize].push((*tap, slice));
                     }
                 }
             }

@@ -1,6 +1,6 @@
 //! A *baseline* is a connection's counts as they stood at its last booking. The next booking adds only the difference.
 
-use crosstap_record::{Handshake, Outcome, Path, Record, Taps, Traffic};
+use crosstap_record::{Handshake, HandshakeOutcome, Path, Record, Taps, Traffic};
 use crosstap_timing::Micros;
 use serde::{Deserialize, Serialize};
 
@@ -13,7 +13,7 @@ pub(crate) struct Baseline {
     /// Later packets can show that the roles are the other way round.
     pub client_is_lower: bool,
     /// How it is counted, if that may still be replaced.
-    pub attempt: Option<Outcome>,
+    pub attempt: Option<HandshakeOutcome>,
     pub traffic: [Traffic; 2],
     /// The sum of the RTT samples, and their number. The handshake's is not among them.
     pub rtt_samples: (u64, u32),
@@ -21,7 +21,7 @@ pub(crate) struct Baseline {
 }
 
 impl Baseline {
-    pub fn of(record: &Record, rtt_samples: (u64, u32), attempt: Option<Outcome>) -> Baseline {
+    pub fn of(record: &Record, rtt_samples: (u64, u32), attempt: Option<HandshakeOutcome>) -> Baseline {
         Baseline {
             age: record.last_seen.saturating_since(record.first_seen),
             client_is_lower: record.client < record.server,
@@ -61,7 +61,8 @@ impl Baseline {
                 [&attempt.taps[0][..], &attempt.taps[1]],
             )
         });
-        let head = Head { flags: kinds | u8::from(self.client_is_lower), age: self.age, taps, nonzero };
+        let head =
+            BaselineHead { flags: kinds | u8::from(self.client_is_lower), age: self.age, taps, nonzero };
         // Writing into room that is known to suffice is much faster than growing byte by byte.
         const FITS: &str = "there is room for the longest numbers";
         let count = HEAD_NUMBERS + taps[0].len() + taps[1].len() + nonzero.count_ones() as usize;
@@ -84,14 +85,15 @@ impl Baseline {
 
     #[inline]
     pub fn decode(bytes: &[u8]) -> Option<Baseline> {
-        let (Head { flags, age, taps, nonzero }, mut rest) =
-            postcard::take_from_bytes::<Head<Taps>>(bytes).ok()?;
+        let (BaselineHead { flags, age, taps, nonzero }, mut rest) =
+            postcard::take_from_bytes::<BaselineHead<Taps>>(bytes).ok()?;
         let mut numbers = [0u64; NUMBERS];
         for at in set_bits(nonzero.into()) {
             (*numbers.get_mut(at)?, rest) = postcard::take_from_bytes(rest).ok()?;
         }
         let handshake = *Handshake::ALL.get(usize::from(flags >> 4))?;
-        let outcome = Outcome { handshake, path: *Path::ALL.get(usize::from(flags >> 2 & 3))?, taps };
+        let outcome =
+            HandshakeOutcome { handshake, path: *Path::ALL.get(usize::from(flags >> 2 & 3))?, taps };
         let traffic = |direction: usize| Traffic {
             counts: std::array::from_fn(|column| numbers[RTTS + 2 * column + direction].cast_signed()),
             ..Traffic::default()
@@ -116,12 +118,12 @@ const _: () = assert!(NUMBERS <= u32::BITS as usize && Path::ALL.len() <= 4);
 
 /// Of a `u64` in postcard's encoding.
 const LONGEST_NUMBER_BYTES: usize = 10;
-/// Those in a [`Head`] beside the taps, with the two lists' lengths.
+/// Those in a [`BaselineHead`] beside the taps, with the two lists' lengths.
 const HEAD_NUMBERS: usize = 5;
 
 /// The start of a coded baseline. The numbers that are not zero follow.
 #[derive(Serialize, Deserialize)]
-struct Head<T> {
+struct BaselineHead<T> {
     /// From the lowest bit: `client_is_lower`, whether there is an attempt, its path and its handshake.
     flags: u8,
     age: Micros,

@@ -7,7 +7,7 @@
 //! A wait for a tap can force a count before the second direction has shown. That count is replaced in the same way.
 
 use crosstap_record::{
-    Booking, Direction, Ending, Handshake, Opening, Outcome, Output, PartialScope, Path, Record,
+    Booking, Direction, Ending, Handshake, HandshakeOutcome, Opening, Output, PartialScope, Path, Record,
 };
 use crosstap_tcp::Connection;
 use crosstap_timing::{CaptureTime, MINUTE, Micros};
@@ -108,14 +108,14 @@ pub(super) fn withdraw(
     scope: Option<PartialScope>,
     out: &mut dyn Output,
 ) {
-    let counted = baseline.attempt.clone().unwrap_or_else(|| Outcome::of(record));
+    let counted = baseline.attempt.clone().unwrap_or_else(|| HandshakeOutcome::of(record));
     take_back(record, &counted, (first_time(record), scope, baseline.is_turned(record)), out);
 }
 
 /// Over all its pieces. `None` for a later piece of a connection whose count is final.
-pub(super) fn outcome(conn: &impl Tracked, record: &Record) -> Option<Outcome> {
+pub(super) fn outcome(conn: &impl Tracked, record: &Record) -> Option<HandshakeOutcome> {
     match record.resumed_from {
-        None => Some(Outcome::of(record)),
+        None => Some(HandshakeOutcome::of(record)),
         Some(_) => Some(conn.connection()?.attempt()?.outcome.followed_by(record)),
     }
 }
@@ -128,7 +128,7 @@ pub(super) fn first_time(record: &Record) -> CaptureTime {
 
 fn take_back(
     record: &Record,
-    old: &Outcome,
+    old: &HandshakeOutcome,
     (time, scope, is_turned): (CaptureTime, Option<PartialScope>, bool),
     out: &mut dyn Output,
 ) {

@@ -9,14 +9,14 @@ use crosstap_timing::CaptureTime;
 
 /// What a connection has booked for its links in one period. It is large, so it is filled in place.
 #[derive(Default)]
-pub(super) struct Links {
+pub(super) struct BookedLinks {
     /// `None` if nothing has been booked.
     client: Option<Side>,
     /// Client to server, then server to client.
     passages: [Passages; 2],
 }
 
-impl Links {
+impl BookedLinks {
     /// Books the links of the period whose traffic is in `period`, and takes out of that the loss that it has booked
     /// in another row. `line` is the line up to which the other connections have been booked.
     pub fn book(

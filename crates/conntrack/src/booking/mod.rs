@@ -22,12 +22,12 @@ use crosstap_timing::{CaptureTime, MICROSECOND, MINUTE, Micros, SECOND};
 
 pub(crate) use self::baseline::Baseline;
 use self::lines::{line, next_line};
-use self::links::Links;
+use self::links::BookedLinks;
 use crate::event::Closed;
-use crate::marks::Marks;
+use crate::marks::FeedMarks;
 use crate::marks::exposure::exposure;
 use crate::schedule::timeline::Timeline;
-use crate::table::arena::{Arena, Place};
+use crate::table::arena::{Arena, ArenaOffset};
 use crate::table::entry::{Counted, Entry, Full, Tracked};
 
 /// What a gap hid shows when it is acknowledged or retransmitted: a round trip later, and at most this much more
@@ -77,7 +77,7 @@ struct Occasion {
 /// Books entries. It is made for one piece of work, from the parts of a tracker that booking may touch.
 pub(crate) struct Bookkeeper<'a> {
     baselines: &'a mut Arena,
-    marks: &'a mut Marks,
+    marks: &'a mut FeedMarks,
     time: &'a Timeline,
     out: &'a mut dyn Output,
 }
@@ -86,7 +86,7 @@ impl<'a> Bookkeeper<'a> {
     #[inline]
     pub fn new(
         baselines: &'a mut Arena,
-        marks: &'a mut Marks,
+        marks: &'a mut FeedMarks,
         time: &'a Timeline,
         out: &'a mut dyn Output,
     ) -> Self {
@@ -108,7 +108,7 @@ impl<'a> Bookkeeper<'a> {
     }
 
     /// Keeps the baseline of an entry that is booked up to date, before it takes a packet.
-    pub fn keep_baseline<const N: usize>(&mut self, entry: &Entry<N, Full>) -> Place {
+    pub fn keep_baseline<const N: usize>(&mut self, entry: &Entry<N, Full>) -> ArenaOffset {
         self.store_baseline(&entry.as_baseline(self.time.rules()), self.time.clock())
     }
 
@@ -125,7 +125,7 @@ impl<'a> Bookkeeper<'a> {
     }
 
     /// Keeps a baseline until the sweep after `now` and after every packet so far.
-    fn store_baseline(&mut self, baseline: &Baseline, now: CaptureTime) -> Place {
+    fn store_baseline(&mut self, baseline: &Baseline, now: CaptureTime) -> ArenaOffset {
         baseline.encode(|bytes| self.baselines.add(bytes, next_line(now.max(self.time.clock()))))
     }
 
@@ -166,7 +166,7 @@ impl<'a> Bookkeeper<'a> {
         let own = if before.is_none() { entry.booked(&record, self.baselines) } else { None };
         let whole = self.whole_scope(&entry.conn, &record, now);
         let occasion = Occasion { now, whole, can_wait, line: line(now) };
-        let links = &mut Links::default();
+        let links = &mut BookedLinks::default();
         let counted = self.book_record(entry, &record, before.or(own.as_ref()), occasion, links);
         if let Some(connection) = entry.conn.connection_mut() {
             links.mark_booked(connection);
@@ -186,8 +186,8 @@ impl<'a> Bookkeeper<'a> {
         &mut self,
         closed: &Closed<N, S>,
     ) -> Option<PartialScope> {
-        let (entry, record, closed_time) = (closed.entry, closed.record, closed.window.end);
-        let whole = self.whole_scope(&entry.conn, record, closed_time);
+        let (entry, record, closed_at) = (closed.entry, closed.record, closed.window.end);
+        let whole = self.whole_scope(&entry.conn, record, closed_at);
         let counted = entry.reasons.counted();
         let is_settled = [Counted::Finally, Counted::AsAttempt(whole)].contains(&counted);
         let counted = if is_settled && !entry.has_unbooked() {
@@ -196,7 +196,7 @@ impl<'a> Bookkeeper<'a> {
             if let Some(connection) = entry.conn.connection().filter(|_| has_loss) {
                 let (traffic, rtt) = Default::default();
                 let mut period = Booking { scope: whole, counted: None, traffic, rtt, ..Booking::of(record) };
-                Links::default().book(
+                BookedLinks::default().book(
                     connection,
                     record,
                     &mut period,
@@ -208,8 +208,8 @@ impl<'a> Bookkeeper<'a> {
             counted
         } else {
             let baseline = entry.booked(record, self.baselines);
-            let occasion = Occasion { now: closed_time, whole, can_wait: false, line: CaptureTime::MAX };
-            self.book_record(entry, record, baseline.as_ref(), occasion, &mut Links::default())
+            let occasion = Occasion { now: closed_at, whole, can_wait: false, line: CaptureTime::MAX };
+            self.book_record(entry, record, baseline.as_ref(), occasion, &mut BookedLinks::default())
         };
         match counted {
             Counted::AsAttempt(scope) => scope,
@@ -225,7 +225,7 @@ impl<'a> Bookkeeper<'a> {
         record: &Record,
         baseline: Option<&Baseline>,
         Occasion { now, whole, can_wait, line }: Occasion,
-        links: &mut Links,
+        links: &mut BookedLinks,
     ) -> Counted {
         let (conn, taps) = (&entry.conn, baseline.map(|_| traffic::period_taps(&entry.conn, record)));
         let mut booking = match baseline.zip(taps.as_ref()) {

@@ -21,8 +21,8 @@ use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
 use crate::bytes::{put, put_times, put_with_length, take, take_times, take_with_length};
 use crate::schedule::timeline::Timeline;
-use crate::table::arena::{Arena, Place};
-use crate::table::entry::{EarlyReasons, Full};
+use crate::table::arena::{Arena, ArenaOffset};
+use crate::table::entry::{EntryReasons, Full};
 use crate::table::paged::Table;
 
 const HEAD_BYTES: usize = 3;
@@ -54,7 +54,7 @@ pub(crate) struct Patches {
     /// What they took in the last delta that had any.
     expected_bytes: usize,
     /// The latest baseline that follows from a stored state.
-    implied_baseline: Option<Place>,
+    implied_baseline: Option<ArenaOffset>,
     /// Working memory. While a delta is written, `before` is what its entries are measured from.
     pub before: FlatState,
     pub after: FlatState,
@@ -65,9 +65,9 @@ pub(crate) struct Patches {
 pub(crate) struct Unpatched {
     slot: u32,
     serial: NonZeroU32,
-    reasons: EarlyReasons,
+    reasons: EntryReasons,
     exposed_since: CaptureTime,
-    baseline: Option<Place>,
+    baseline: Option<ArenaOffset>,
 }
 
 impl Patches {
@@ -107,7 +107,7 @@ impl Patches {
     }
 
     /// Says that the baseline at `place` was made of a connection exactly as it is stored, so a restore can make it too.
-    pub fn note_implied_baseline(&mut self, place: Place) {
+    pub fn note_implied_baseline(&mut self, place: ArenaOffset) {
         self.implied_baseline = Some(place);
     }
 

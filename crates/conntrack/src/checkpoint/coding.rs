@@ -8,16 +8,16 @@ use crosstap_timing::CaptureTime;
 use crate::booking::{Baseline, booked_up_to};
 use crate::bytes::{put_times, put_with_length, take_times, take_with_length};
 use crate::changes::patches::{Patch, Patches};
-use crate::table::Stored;
+use crate::table::InTable;
 use crate::table::arena::Arena;
-use crate::table::entry::{Compact, EarlyReasons, Entry, Full, MAX_SIBLINGS, Tracked, flow_key};
+use crate::table::entry::{Compact, Entry, EntryReasons, Full, MAX_SIBLINGS, Tracked, flow_key};
 
 /// An entry starts with its sibling id and these flags, which announce optional fields in its body.
 const HAS_REASONS: u8 = 0x40;
 const HAS_EXPOSURE: u8 = 0x80;
 const _: () = assert!(MAX_SIBLINGS == HAS_REASONS as usize);
 
-pub(super) trait Coded: Stored {
+pub(super) trait Coded: InTable {
     const TYPICAL_BYTES: usize;
     /// Whether its entries have serials.
     const IS_NUMBERED: bool;
@@ -27,14 +27,14 @@ pub(super) trait Coded: Stored {
     /// Reads the rest of an entry's `body`. Leaves the newest `reasons`, and the newest baseline in `source`.
     fn decode(
         body: &[u8],
-        reasons: &mut EarlyReasons,
+        reasons: &mut EntryReasons,
         exposed_since: Option<CaptureTime>,
-        source: &mut Source,
+        source: &mut EntrySource,
     ) -> Option<Self>;
 }
 
 /// What it takes to decode an entry, beside its own bytes.
-pub(super) struct Source<'a> {
+pub(super) struct EntrySource<'a> {
     pub key: &'a [u8],
     pub rules: &'a Rules,
     pub version: u8,
@@ -58,9 +58,9 @@ impl Coded for Compact {
 
     fn decode(
         mut body: &[u8],
-        _: &mut EarlyReasons,
+        _: &mut EntryReasons,
         exposed_since: Option<CaptureTime>,
-        source: &mut Source,
+        source: &mut EntrySource,
     ) -> Option<Compact> {
         HalfOpen::decode(&mut body, source.version)
             .filter(|_| exposed_since.is_none() && body.is_empty())
@@ -82,11 +82,11 @@ impl Coded for Full {
 
     fn decode(
         mut body: &[u8],
-        reasons: &mut EarlyReasons,
+        reasons: &mut EntryReasons,
         exposed_since: Option<CaptureTime>,
-        source: &mut Source,
+        source: &mut EntrySource,
     ) -> Option<Full> {
-        let Source { key, rules, version, horizon, serial, patches, ref mut flat, ref mut baseline } =
+        let EntrySource { key, rules, version, horizon, serial, patches, ref mut flat, ref mut baseline } =
             *source;
         let connection = if version < FIRST_FLAT_VERSION {
             let connection = Connection::decode(&mut body, version)?;
@@ -105,7 +105,7 @@ impl Coded for Full {
                 }
                 flat.apply(&mut body, Code::PATCH, version)?;
                 if let [newer, rest @ ..] = body {
-                    *reasons = EarlyReasons(*newer);
+                    *reasons = EntryReasons(*newer);
                     rest.clone_into(baseline);
                 }
             }
@@ -128,7 +128,7 @@ pub(super) fn put_entry<const N: usize, S: Coded>(
     baselines: &Arena,
     out: &mut Vec<u8>,
 ) {
-    let has_reasons = entry.reasons != EarlyReasons::default();
+    let has_reasons = entry.reasons != EntryReasons::default();
     let has_exposure = entry.conn.exposed_since() != entry.conn.first_seen();
     out.push(
         entry.sibling_id | (u8::from(has_reasons) * HAS_REASONS) | (u8::from(has_exposure) * HAS_EXPOSURE),
@@ -167,10 +167,10 @@ impl<'a, const N: usize> CodedEntry<'a, N> {
     }
 
     /// Leaves the entry's coded baseline in `source`. That is empty if it has none.
-    pub fn decode<S: Coded>(&self, source: &mut Source) -> Option<Entry<N, S>> {
+    pub fn decode<S: Coded>(&self, source: &mut EntrySource) -> Option<Entry<N, S>> {
         let body = &mut { self.body };
         let mut reasons =
-            EarlyReasons(if self.head & HAS_REASONS != 0 { *body.split_off_first()? } else { 0 });
+            EntryReasons(if self.head & HAS_REASONS != 0 { *body.split_off_first()? } else { 0 });
         let exposed_since =
             if self.head & HAS_EXPOSURE != 0 { Some(take_times::<1>(body)?[0]) } else { None };
         source.baseline.clear();

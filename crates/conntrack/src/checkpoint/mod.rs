@@ -27,7 +27,7 @@ pub use self::restore::RestoreError;
 use crate::bytes::{put, put_times};
 use crate::changes::patches::Patches;
 use crate::changes::removals::Removals;
-use crate::table::Store;
+use crate::table::ConnectionStore;
 use crate::table::arena::Arena;
 use crate::table::entry::{Entry, Tracked};
 use crate::table::paged::Table;
@@ -109,14 +109,14 @@ impl Tracker {
     }
 }
 
-fn forget_stored<const N: usize>(store: &mut Store<N>) {
+fn forget_stored<const N: usize>(store: &mut ConnectionStore<N>) {
     store.tables.compact.forget_stored();
     store.tables.full.forget_stored();
     store.brief.forget_stored();
 }
 
 fn put_store<const N: usize>(
-    store: &mut Store<N>,
+    store: &mut ConnectionStore<N>,
     removals: &Removals,
     patches: &mut Patches,
     baselines: &Arena,

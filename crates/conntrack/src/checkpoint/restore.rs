@@ -7,19 +7,19 @@ use std::collections::BTreeSet;
 use crosstap_tcp::{HalfOpen, STATE_VERSION};
 use crosstap_timing::CaptureTime;
 
-use super::coding::{Coded, CodedEntry, Source, take_key};
+use super::coding::{Coded, CodedEntry, EntrySource, take_key};
 use super::{VERSION, outlives_delta};
 use crate::booking::lines::{closes_unswept, next_line};
 use crate::bytes::{take, take_times};
 use crate::changes::patches::{Patches, SortedPatches, StoredPatches};
 use crate::changes::removals::Removals;
 use crate::dormant::stored::GoneDormant;
-use crate::marks::Marks;
+use crate::marks::FeedMarks;
 use crate::schedule::Schedule;
 use crate::schedule::timeline::Timeline;
 use crate::table::brief::BriefLog;
 use crate::table::entry::{Compact, Full};
-use crate::table::{Store, in_table};
+use crate::table::{ConnectionStore, in_table};
 use crate::track::state::TrackerState;
 use crate::track::tracker::Tracker;
 
@@ -47,7 +47,7 @@ impl Tracker {
     ) -> Result<Tracker, RestoreError> {
         let mut tracker = Tracker::new(rules, hash_key);
         tracker.keep_deltas();
-        let headers = deltas.iter().map(|delta| Header::read(delta)).collect::<Result<Vec<_>, _>>()?;
+        let headers = deltas.iter().map(|delta| DeltaHeader::read(delta)).collect::<Result<Vec<_>, _>>()?;
         let Some(newest) = headers.last() else { return Ok(tracker) };
         if !headers.is_sorted_by_key(|header| header.horizon) {
             return Err(RestoreError::OutOfOrder);
@@ -72,20 +72,20 @@ impl Tracker {
 
     fn load<'a>(
         &mut self,
-        header: &Header<'a>,
+        header: &DeltaHeader<'a>,
         is_newest: bool,
         patches: &SortedPatches,
         gone: &mut (Gone<12>, Gone<36>, GoneDormant<'a>),
     ) -> Option<()> {
         let (input, state) = (&mut &*header.body, &mut self.state);
-        let marks = Marks::take(input, header.version, &state.time)?;
+        let marks = FeedMarks::take(input, header.version, &state.time)?;
         if is_newest {
             state.marks = marks;
         }
         let (time, then) = (&state.time, state.time.schedule().at(header.horizon));
         state.filter.load(input, time.delta_lifetime(), |until| time.moved_deadline(until, then))?;
         let numbering = header.patches.as_ref().map(StoredPatches::numbering);
-        let mut entries = Entries { header, patches, numbering };
+        let mut entries = DeltaEntries { header, patches, numbering };
         self.v4.load(input, &mut entries, &mut gone.0, state)?;
         self.v6.load(input, &mut entries, &mut gone.1, state)?;
         if is_newest {
@@ -101,7 +101,7 @@ impl Tracker {
     }
 }
 
-struct Header<'a> {
+struct DeltaHeader<'a> {
     version: u8,
     state_version: u8,
     horizon: CaptureTime,
@@ -113,8 +113,8 @@ struct Header<'a> {
     body: &'a [u8],
 }
 
-impl Header<'_> {
-    fn read(mut input: &[u8]) -> Result<Header<'_>, RestoreError> {
+impl DeltaHeader<'_> {
+    fn read(mut input: &[u8]) -> Result<DeltaHeader<'_>, RestoreError> {
         let version = match *input.split_off_first().ok_or(RestoreError::Damaged)? {
             known @ 1..=VERSION => known,
             other => return Err(RestoreError::UnknownVersion(other)),
@@ -128,7 +128,7 @@ impl Header<'_> {
         let voids_before = take_times(&mut input).ok_or(RestoreError::Damaged)?;
         let patches =
             (version >= 3).then(|| StoredPatches::take(&mut input, version).ok_or(RestoreError::Damaged));
-        Ok(Header {
+        Ok(DeltaHeader {
             version,
             state_version,
             horizon,
@@ -142,8 +142,8 @@ impl Header<'_> {
 }
 
 /// How to read one delta's entries.
-struct Entries<'a> {
-    header: &'a Header<'a>,
+struct DeltaEntries<'a> {
+    header: &'a DeltaHeader<'a>,
     patches: &'a SortedPatches<'a>,
     /// Gives each full entry's serial in turn, unless the delta is too old to have any.
     numbering: Option<Patches>,
@@ -164,11 +164,11 @@ impl<const N: usize> Gone<N> {
     }
 }
 
-impl<const N: usize> Store<N> {
+impl<const N: usize> ConnectionStore<N> {
     fn load(
         &mut self,
         input: &mut &[u8],
-        entries: &mut Entries,
+        entries: &mut DeltaEntries,
         gone: &mut Gone<N>,
         state: &mut TrackerState,
     ) -> Option<()> {
@@ -195,7 +195,7 @@ impl<const N: usize> Store<N> {
     fn load_entries<S: Coded>(
         &mut self,
         input: &mut &[u8],
-        entries: &mut Entries,
+        entries: &mut DeltaEntries,
         void_before: CaptureTime,
         void: &BTreeSet<([u8; N], u8)>,
         state: &mut TrackerState,
@@ -222,7 +222,7 @@ impl<const N: usize> Store<N> {
                 }
                 let patches = serial.map_or(&[][..], |serial| entries.patches.of_entry(serial));
                 let (version, flat) = (entries.header.state_version, &mut state.patches.after);
-                let mut entry = coded.decode::<S>(&mut Source {
+                let mut entry = coded.decode::<S>(&mut EntrySource {
                     key: &coded.key,
                     rules: state.time.rules(),
                     baseline,

@@ -152,7 +152,7 @@ mod tests {
 
     use super::*;
     use crate::event::{CloseCause, Closed};
-    use crate::marks::Marks;
+    use crate::marks::FeedMarks;
     use crate::table::dormant::entry::DormantEntry;
     use crate::table::entry::Entry;
     use crate::table::hash::KeyHasher;
@@ -182,7 +182,7 @@ mod tests {
         let (hash, record, window) = (hasher.hash(&key), &entry.record(&rules), NOW..NOW + SECOND);
         let closed =
             Closed { entry, hash, cause: CloseCause::Idle, record, own_ending: record.ending, window };
-        dormant.handle_closed(&closed, None, &mut Marks::default(), &time);
+        dormant.handle_closed(&closed, None, &mut FeedMarks::default(), &time);
 
         assert_eq!(dormant.len() as u64 + dormant.evicted(), u64::from(PAGES) + 1);
         assert!((1..u64::from(PAGES) / 50).contains(&dormant.evicted()), "{}", dormant.evicted());

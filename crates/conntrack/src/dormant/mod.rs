@@ -15,7 +15,7 @@ use crosstap_timing::{CaptureTime, Micros};
 
 use self::eviction::is_of_handshake;
 use crate::event::{CloseCause, Closed};
-use crate::marks::Marks;
+use crate::marks::FeedMarks;
 use crate::marks::exposure::exposure;
 use crate::schedule::timeline::Timeline;
 use crate::table::dormant::DormantTable;
@@ -114,7 +114,7 @@ impl Dormant {
         &mut self,
         closed: &Closed<N, S>,
         scope: Option<PartialScope>,
-        marks: &mut Marks,
+        marks: &mut FeedMarks,
         time: &Timeline,
     ) {
         if can_resume(&closed.entry.conn, closed.record, time) {
@@ -175,7 +175,7 @@ impl Dormant {
     fn leave_trace<const N: usize, S: Tracked>(
         &mut self,
         closed: &Closed<N, S>,
-        marks: &mut Marks,
+        marks: &mut FeedMarks,
         time: &Timeline,
     ) {
         let Closed { entry, hash, own_ending, record, ref window, .. } = *closed;

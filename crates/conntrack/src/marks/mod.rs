@@ -1,6 +1,6 @@
 //! Decides which records are partial because a feed was incomplete or late.
 //!
-//! A connection's record has only the reasons that its own packets give. [`Marks`] adds those of a window of time. The
+//! A connection's record has only the reasons that its own packets give. [`FeedMarks`] adds those of a window of time. The
 //! exported record is marked for its whole life, and each booking only for its period.
 
 pub(crate) mod early;
@@ -17,7 +17,7 @@ use crosstap_record::{Bare, PartialReason, PartialReasons, PartialScope, Record,
 use crosstap_timing::{CaptureTime, MICROSECOND};
 
 use self::outages::{FeedOutages, Outage};
-use self::skipped_tunnels::SkippedTunnels;
+use self::skipped_tunnels::TunnelTimes;
 use self::unwatched::{CaptureSpans, Exposure, Unwatched};
 use crate::schedule::timeline::Timeline;
 use crate::table::entry::{Entry, Tracked, only_reason};
@@ -25,13 +25,13 @@ use crate::table::entry::{Entry, Tracked, only_reason};
 /// All that was missing from a shard's feeds, for as long as it can affect a record. Each window that it is asked
 /// about ends at or after the horizon.
 #[derive(Default)]
-pub(crate) struct Marks {
+pub(crate) struct FeedMarks {
     outages: FeedOutages,
-    tunnels: SkippedTunnels,
+    tunnels: TunnelTimes,
     unwatched: Unwatched,
 }
 
-impl Marks {
+impl FeedMarks {
     /// Says that `tap` may have missed packets. Without a tap, it is the shard's own state that is lost.
     pub fn declare_outage(&mut self, tap: Option<TapId>, interval: Range<CaptureTime>, time: &Timeline) {
         self.outages.declare(Outage { tap, start: interval.start, end: interval.end }, time.horizon());
@@ -210,11 +210,12 @@ impl Marks {
     }
 
     /// Reads its part of a delta of `version`.
-    pub fn take(input: &mut &[u8], version: u8, time: &Timeline) -> Option<Marks> {
-        let mut marks = Marks { outages: FeedOutages::take(input, time.horizon())?, ..Marks::default() };
+    pub fn take(input: &mut &[u8], version: u8, time: &Timeline) -> Option<FeedMarks> {
+        let mut marks =
+            FeedMarks { outages: FeedOutages::take(input, time.horizon())?, ..FeedMarks::default() };
         marks.outages.begin_round(time.clock());
         if version >= 4 {
-            marks.tunnels = SkippedTunnels::take(input, time.horizon())?;
+            marks.tunnels = TunnelTimes::take(input, time.horizon())?;
         }
         Some(marks)
     }

@@ -13,9 +13,9 @@ use crate::bytes::{put, put_times, take, take_times};
 /// Sorted spans that neither overlap nor touch. Every window that is asked about ends at or after the horizon, so of
 /// those that began before it only the last is kept.
 #[derive(Default)]
-pub(crate) struct SkippedTunnels(Vec<Range<CaptureTime>>);
+pub(crate) struct TunnelTimes(Vec<Range<CaptureTime>>);
 
-impl SkippedTunnels {
+impl TunnelTimes {
     pub fn stored_bytes(&self) -> usize {
         size_of_val(&self.0[..])
     }
@@ -26,8 +26,8 @@ impl SkippedTunnels {
     }
 
     /// Reads what [`put`](Self::put) wrote at `horizon`.
-    pub fn take(input: &mut &[u8], horizon: CaptureTime) -> Option<SkippedTunnels> {
-        let mut all = SkippedTunnels::default();
+    pub fn take(input: &mut &[u8], horizon: CaptureTime) -> Option<TunnelTimes> {
+        let mut all = TunnelTimes::default();
         for _ in 0..take::<1>(input)?[0] {
             let [start, end] = take_times(input)?;
             all.declare(start..end, horizon);

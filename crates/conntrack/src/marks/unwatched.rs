@@ -14,9 +14,9 @@ use crosstap_timing::{CaptureTime, Micros};
 
 /// The spans of all the taps of one run. It is cheap to clone.
 #[derive(Clone, Default)]
-pub struct CaptureSpans(Option<Arc<Run>>);
+pub struct CaptureSpans(Option<Arc<SpansByTap>>);
 
-struct Run {
+struct SpansByTap {
     by_tap: Vec<(TapId, Range<CaptureTime>)>,
     /// The time that all taps cover.
     common: Range<CaptureTime>,
@@ -26,8 +26,11 @@ struct Run {
 
 impl FromIterator<(TapId, CaptureSpan)> for CaptureSpans {
     fn from_iter<I: IntoIterator<Item = (TapId, CaptureSpan)>>(spans: I) -> CaptureSpans {
-        let mut run =
-            Run { by_tap: Vec::new(), common: CaptureTime::ZERO..CaptureTime::MAX, first: CaptureTime::MAX };
+        let mut run = SpansByTap {
+            by_tap: Vec::new(),
+            common: CaptureTime::ZERO..CaptureTime::MAX,
+            first: CaptureTime::MAX,
+        };
         for (tap, CaptureSpan { from, until, first }) in spans {
             run.by_tap.push((tap, from..until));
             run.common = run.common.start.max(from)..run.common.end.min(until);
@@ -97,12 +100,12 @@ impl Unwatched {
     }
 
     #[inline]
-    fn is_late(&self, run: &Run, span: &Range<CaptureTime>) -> bool {
+    fn is_late(&self, run: &SpansByTap, span: &Range<CaptureTime>) -> bool {
         span.start > run.first.saturating_add(self.tolerance)
     }
 
     #[inline]
-    fn exceeds(&self, run: &Run, span: &Range<CaptureTime>, record: &Exposure) -> bool {
+    fn exceeds(&self, run: &SpansByTap, span: &Range<CaptureTime>, record: &Exposure) -> bool {
         let (Exposure { seen: (first, last), window }, tolerance) = (record, self.tolerance);
         let is_near_start =
             span.start > CaptureTime::ZERO && window.start.max(*first) < span.start.saturating_add(tolerance);

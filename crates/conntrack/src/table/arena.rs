@@ -13,18 +13,18 @@ use crate::cpu::prefetch_bytes;
 use crate::table::entry::allocated_bytes;
 
 const CHUNK_BYTES: usize = 1024;
-/// A [`Place`] tells this many chunks apart, which is enough for 60 GB of tables in one shard.
+/// A [`ArenaOffset`] tells this many chunks apart, which is enough for 60 GB of tables in one shard.
 const MAX_CHUNKS: u32 = u32::MAX / CHUNK_BYTES as u32 + 1;
 
 #[derive(Default)]
 pub(crate) struct Arena {
-    chunks: VecDeque<Chunk>,
+    chunks: VecDeque<ArenaChunk>,
     /// How many chunks have been freed. It wraps.
     freed: u32,
     chunk_bytes: usize,
 }
 
-struct Chunk {
+struct ArenaChunk {
     bytes: Vec<u8>,
     /// The sweep at this line ends the last of its baselines.
     until: CaptureTime,
@@ -33,16 +33,18 @@ struct Chunk {
 /// A baseline's place in an [`Arena`]: its chunk's number, and then one more than its start, in as many bits as
 /// [`CHUNK_BYTES`] needs. It starts with its length.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(crate) struct Place(NonZeroU32);
+pub(crate) struct ArenaOffset(NonZeroU32);
 
 impl Arena {
     /// Keeps `bytes`, which are not empty, until the horizon reaches `until`.
-    pub fn add(&mut self, bytes: &[u8], until: CaptureTime) -> Place {
+    pub fn add(&mut self, bytes: &[u8], until: CaptureTime) -> ArenaOffset {
         let most_bytes = 1 + size_of::<u64>() + bytes.len();
         if self.chunks.back().is_none_or(|last| last.bytes.len() + most_bytes > CHUNK_BYTES) {
             assert!(self.chunks.len() < MAX_CHUNKS as usize, "a shard has over 4 GB of baselines");
-            let chunk =
-                Chunk { bytes: Vec::with_capacity(CHUNK_BYTES.max(most_bytes)), until: CaptureTime::ZERO };
+            let chunk = ArenaChunk {
+                bytes: Vec::with_capacity(CHUNK_BYTES.max(most_bytes)),
+                until: CaptureTime::ZERO,
+            };
             self.chunk_bytes += allocated_bytes(chunk.bytes.capacity());
             self.chunks.push_back(chunk);
         }
@@ -52,12 +54,12 @@ impl Arena {
             self.freed.wrapping_add(at as u32) % MAX_CHUNKS * CHUNK_BYTES as u32 + chunk.bytes.len() as u32;
         put_with_length(&mut chunk.bytes, |out| out.extend_from_slice(bytes));
         chunk.until = chunk.until.max(until);
-        Place(NonZeroU32::MIN.saturating_add(place))
+        ArenaOffset(NonZeroU32::MIN.saturating_add(place))
     }
 
     /// `None` once it has been freed.
     #[inline]
-    pub fn get(&self, place: Place) -> Option<&[u8]> {
+    pub fn get(&self, place: ArenaOffset) -> Option<&[u8]> {
         let place = place.0.get() - 1;
         let chunk =
             self.chunks.get(((place / CHUNK_BYTES as u32).wrapping_sub(self.freed) % MAX_CHUNKS) as usize)?;
@@ -83,6 +85,6 @@ impl Arena {
 
     #[inline]
     pub fn memory_bytes(&self) -> usize {
-        self.chunk_bytes + self.chunks.capacity() * size_of::<Chunk>()
+        self.chunk_bytes + self.chunks.capacity() * size_of::<ArenaChunk>()
     }
 }

@@ -8,7 +8,7 @@ use crosstap_tcp::{Connection, HalfOpen, Rules};
 use crosstap_timing::CaptureTime;
 
 use crate::cpu::prefetch_bytes;
-use crate::table::arena::Place;
+use crate::table::arena::ArenaOffset;
 
 /// The most connections that can be open on one key at once.
 pub(crate) const MAX_SIBLINGS: usize = 64;
@@ -19,7 +19,7 @@ pub(crate) struct Entry<const N: usize, S> {
     /// Tells the connections on one key apart: the lowest number that was free when this one opened. Key and
     /// sibling id name a connection in deltas.
     pub sibling_id: u8,
-    pub reasons: EarlyReasons,
+    pub reasons: EntryReasons,
     pub conn: S,
 }
 
@@ -49,7 +49,7 @@ impl<const N: usize> Entry<N, Compact> {
 /// entry spends only a byte on them. The two lowest bits, whose reasons arise only as it closes, say instead
 /// how it is counted.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
-pub(crate) struct EarlyReasons(pub u8);
+pub(crate) struct EntryReasons(pub u8);
 
 /// How a connection stands in the summaries.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -72,7 +72,7 @@ impl Counted {
     }
 }
 
-impl EarlyReasons {
+impl EntryReasons {
     const BOOKED: u8 = 1 << PartialReason::TapGap as u8 | 1 << PartialReason::Evicted as u8;
     /// Version 2 has its three scopes in the last three places, whatever the handshake.
     const COUNTED: [Counted; Self::BOOKED as usize + 1] = [
@@ -147,12 +147,12 @@ pub(crate) trait Tracked: Sized {
         (0, 0)
     }
 
-    fn baseline(&self) -> Option<Place> {
+    fn baseline(&self) -> Option<ArenaOffset> {
         None
     }
 
     /// The compact form never has one.
-    fn set_baseline(&mut self, _: Option<Place>) {}
+    fn set_baseline(&mut self, _: Option<ArenaOffset>) {}
 
     /// `None` for the compact form.
     fn connection(&self) -> Option<&Connection> {
@@ -214,7 +214,7 @@ pub(crate) struct Full {
     /// Earlier than the first packet if it is a later piece, or an older connection on its key has tainted it.
     pub exposed_since: CaptureTime,
     /// Present if it has booked traffic, and has had a packet since or is not counted yet.
-    pub baseline: Option<Place>,
+    pub baseline: Option<ArenaOffset>,
     /// What patches call it, once a delta holds it whole.
     pub serial: Option<NonZeroU32>,
 }
@@ -278,11 +278,11 @@ impl Tracked for Full {
     }
 
     #[inline]
-    fn baseline(&self) -> Option<Place> {
+    fn baseline(&self) -> Option<ArenaOffset> {
         self.baseline
     }
 
-    fn set_baseline(&mut self, place: Option<Place>) {
+    fn set_baseline(&mut self, place: Option<ArenaOffset>) {
         self.baseline = place;
     }
 

@@ -26,14 +26,14 @@ pub(crate) trait Hashes {
 #[derive(Default)]
 pub(crate) struct Index {
     /// Addressed by linear hashing on the hash's lowest bits.
-    parts: Vec<Part>,
+    parts: Vec<Subindex>,
     len: usize,
     buckets: usize,
 }
 
 impl Index {
     pub fn memory_bytes(&self) -> usize {
-        self.buckets * size_of::<Bucket>() + self.parts.capacity() * size_of::<Part>()
+        self.buckets * size_of::<Bucket>() + self.parts.capacity() * size_of::<Subindex>()
     }
 
     /// Starts loading the two buckets in which nearly every search for `hash` ends.
@@ -117,7 +117,7 @@ impl Index {
     fn add_part(&mut self, hashes: &impl Hashes) {
         let new = self.parts.len();
         self.parts.reserve_exact(1);
-        self.parts.push(Part::default());
+        self.parts.push(Subindex::default());
         if new == 0 {
             return self.rebuild(0, &[], 0);
         }
@@ -152,13 +152,13 @@ impl Index {
 }
 
 #[derive(Default)]
-struct Part {
+struct Subindex {
     /// A prime number of them, so that every stride visits all.
     buckets: Box<[Bucket]>,
     len: usize,
 }
 
-impl Part {
+impl Subindex {
     #[inline]
     fn insert(&mut self, hash: u64, slot: u32, mut free_way: impl FnMut(usize, &Bucket) -> Option<usize>) {
         self.len += 1;

@@ -25,7 +25,7 @@ use crate::table::paged::Table;
 /// Half-open connections are in the compact table, and move to the full one when they need more state. A
 /// slot is a position in either table, and the index finds a key's slots. Brief connections are in neither.
 #[derive(Default)]
-pub(crate) struct Store<const N: usize> {
+pub(crate) struct ConnectionStore<const N: usize> {
     index: Index,
     pub tables: Tables<N>,
     pub brief: BriefLog<N>,
@@ -57,18 +57,18 @@ pub(crate) fn is_compact(slot: u32) -> bool {
 }
 
 /// Maps a form of connection state to the table that holds it.
-pub(crate) trait Stored: Tracked {
+pub(crate) trait InTable: Tracked {
     fn table<const N: usize>(tables: &mut Tables<N>) -> &mut Table<N, Self>;
 }
 
-impl Stored for Compact {
+impl InTable for Compact {
     #[inline]
     fn table<const N: usize>(tables: &mut Tables<N>) -> &mut Table<N, Self> {
         &mut tables.compact
     }
 }
 
-impl Stored for Full {
+impl InTable for Full {
     #[inline]
     fn table<const N: usize>(tables: &mut Tables<N>) -> &mut Table<N, Self> {
         &mut tables.full
@@ -97,7 +97,7 @@ pub(crate) struct Moved {
     pub to: u32,
 }
 
-impl<const N: usize> Store<N> {
+impl<const N: usize> ConnectionStore<N> {
     #[inline]
     pub fn memory_bytes(&self) -> usize {
         self.index.memory_bytes()
@@ -188,7 +188,7 @@ impl<const N: usize> Store<N> {
     }
 
     #[inline]
-    pub fn insert<S: Stored>(&mut self, hash: u64, entry: Entry<N, S>, hasher: &KeyHasher) -> u32 {
+    pub fn insert<S: InTable>(&mut self, hash: u64, entry: Entry<N, S>, hasher: &KeyHasher) -> u32 {
         let slot = S::table(&mut self.tables).next_slot();
         self.index.insert(hash, slot, &(&self.tables, hasher));
         S::table(&mut self.tables).push(entry);
@@ -224,7 +224,7 @@ impl<const N: usize> Store<N> {
 
     /// Takes an entry out of its table, once the index no longer points at it.
     #[inline]
-    fn vacate<S: Stored>(&mut self, slot: u32, hasher: &KeyHasher) -> (Entry<N, S>, Moved) {
+    fn vacate<S: InTable>(&mut self, slot: u32, hasher: &KeyHasher) -> (Entry<N, S>, Moved) {
         let table = S::table(&mut self.tables);
         let entry = table.swap_remove(slot);
         let from = table.next_slot();

@@ -34,7 +34,7 @@ struct Page<const N: usize, S> {
 
 /// An entry that is about to expire or be evicted.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Due {
+pub(crate) struct Leaver {
     pub last_seen: CaptureTime,
     pub slot: u32,
 }
@@ -236,7 +236,13 @@ impl<const N: usize, S: Tracked> Table<N, S> {
     /// Lists the entries last seen before `cutoff` in the pages below `*pages`, highest slot first,
     /// until it has `limit`. The caller removes them in that order and calls again until `*pages` is zero,
     /// having started at what `begin_expiry` returned.
-    pub fn list_expired(&mut self, cutoff: CaptureTime, pages: &mut usize, limit: usize, due: &mut Vec<Due>) {
+    pub fn list_expired(
+        &mut self,
+        cutoff: CaptureTime,
+        pages: &mut usize,
+        limit: usize,
+        due: &mut Vec<Leaver>,
+    ) {
         while *pages > 0 && due.len() < limit {
             *pages -= 1;
             if let Some(ahead) = pages.checked_sub(2).map(|ahead| &self.pages[ahead])
@@ -248,7 +254,7 @@ impl<const N: usize, S: Tracked> Table<N, S> {
             if page.earliest() < cutoff {
                 page.list_leaving(
                     |last_seen, _| last_seen < cutoff,
-                    |last_seen, at| due.push(Due { last_seen, slot: Self::slot(*pages, at) }),
+                    |last_seen, at| due.push(Leaver { last_seen, slot: Self::slot(*pages, at) }),
                 );
             }
             self.earliest = self.earliest.min(page.earliest());
@@ -265,14 +271,19 @@ impl<const N: usize, S: Tracked> Table<N, S> {
 
     /// Lists the entries of `rank` last seen during `times`; any seen earlier have been listed before.
     /// The caller removes each, or hands it to `keep`.
-    pub fn list_silent(&mut self, rank: EvictionRank, times: Range<CaptureTime>, mut list: impl FnMut(Due)) {
+    pub fn list_silent(
+        &mut self,
+        rank: EvictionRank,
+        times: Range<CaptureTime>,
+        mut list: impl FnMut(Leaver),
+    ) {
         for (number, page) in self.pages.iter_mut().enumerate() {
             if page.earliest[rank as usize] < times.end {
                 page.list_leaving(
                     |last_seen, own_rank| last_seen < times.end && own_rank == rank,
                     |last_seen, at| {
                         if last_seen >= times.start {
-                            list(Due { last_seen, slot: Self::slot(number, at) });
+                            list(Leaver { last_seen, slot: Self::slot(number, at) });
                         }
                     },
                 );

@@ -13,9 +13,9 @@ use crosstap_timing::CaptureTime;
 
 use super::state::TrackerState;
 use crate::booking::lines::{closes_unswept, next_line};
-use crate::table::{LookUp, SlotHint, Store};
+use crate::table::{ConnectionStore, LookUp, SlotHint};
 
-impl<const N: usize> Store<N> {
+impl<const N: usize> ConnectionStore<N> {
     /// Takes the next sightings on a key that had no entry in the tables at its look-up, if they are a brief
     /// connection. If not, it adds to `slots` the entry that the key has there now.
     #[inline(always)]

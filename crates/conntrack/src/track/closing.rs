@@ -13,10 +13,10 @@ use super::state::TrackerState;
 use crate::cpu::prefetch;
 use crate::event::CloseCause;
 use crate::table::entry::{Compact, Counted, Entry, only_reason};
-use crate::table::paged::Due;
-use crate::table::{Moved, Store, Tables, in_table, is_compact};
+use crate::table::paged::Leaver;
+use crate::table::{ConnectionStore, Moved, Tables, in_table, is_compact};
 
-impl<const N: usize> Store<N> {
+impl<const N: usize> ConnectionStore<N> {
     /// Exports a connection's record and forgets it.
     #[inline]
     pub fn close(&mut self, slot: u32, cause: CloseCause, state: &mut TrackerState, out: Emit) -> Moved {
@@ -55,9 +55,9 @@ impl<const N: usize> Store<N> {
 
     /// Closes the connections in `due`, which is sorted by descending slot, so that no removal moves
     /// one that is still to come.
-    pub fn close_all(&mut self, due: &[Due], cause: CloseCause, state: &mut TrackerState, out: Emit) {
+    pub fn close_all(&mut self, due: &[Leaver], cause: CloseCause, state: &mut TrackerState, out: Emit) {
         const LOOK_AHEAD: usize = 8;
-        for (at, &Due { slot, .. }) in due.iter().enumerate() {
+        for (at, &Leaver { slot, .. }) in due.iter().enumerate() {
             if let Some(ahead) = due.get(at + LOOK_AHEAD) {
                 self.prefetch_index(state.hasher.hash(self.tables.key(ahead.slot)));
             }

@@ -8,7 +8,7 @@ use super::outlet::{Emit, Outlet};
 use super::state::TrackerState;
 use super::tracker::Tracker;
 use crate::cpu::prefetch;
-use crate::table::Store;
+use crate::table::ConnectionStore;
 use crate::table::entry::{Compact, Counted, Entry, Full, Tracked};
 use crate::table::paged::Table;
 
@@ -61,7 +61,7 @@ impl Due {
     }
 }
 
-impl<const N: usize> Store<N> {
+impl<const N: usize> ConnectionStore<N> {
     fn export_due(&mut self, due: Due, usual: Counted, state: &mut TrackerState, out: Emit) -> bool {
         // The log comes last, since it adds to the compact table.
         self.export_due_compact(due, state, out)

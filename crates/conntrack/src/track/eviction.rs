@@ -6,8 +6,8 @@ use crosstap_timing::{CaptureTime, MICROSECOND};
 
 use crate::event::CloseCause;
 use crate::table::entry::{Compact, EvictionRank, Full};
-use crate::table::paged::{Due, Table};
-use crate::table::{Store, in_table};
+use crate::table::paged::{Leaver, Table};
+use crate::table::{ConnectionStore, in_table};
 use crate::track::outlet::Emit;
 use crate::track::tracker::{MAX_BUDGET_BYTES, Tracker};
 
@@ -23,8 +23,8 @@ const ATTEMPT_FILTER_SHARE: usize = 16;
 const MAX_ATTEMPT_FILTER_BYTES: usize = 4 << 20;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct Victim {
-    due: Due,
+struct Evictee {
+    due: Leaver,
     is_v6: bool,
 }
 
@@ -119,9 +119,9 @@ impl Tracker {
         }
         let Some(newest) = newest else { return false };
         self.state.removals.gone_before(rank, newest);
-        victims.sort_unstable_by_key(|&Victim { due, is_v6 }| u64::from(is_v6) << 32 | u64::from(!due.slot));
+        victims.sort_unstable_by_key(|&Evictee { due, is_v6 }| u64::from(is_v6) << 32 | u64::from(!due.slot));
         let v4_count = victims.partition_point(|victim| !victim.is_v6);
-        let due: Vec<Due> = victims.into_iter().map(|victim| victim.due).collect();
+        let due: Vec<Leaver> = victims.into_iter().map(|victim| victim.due).collect();
         self.v4.close_all(&due[..v4_count], CloseCause::Evicted, &mut self.state, out);
         self.v6.close_all(&due[v4_count..], CloseCause::Evicted, &mut self.state, out);
         true
@@ -140,7 +140,7 @@ impl Tracker {
     }
 
     /// Keeps one that has been listed.
-    fn spare(&mut self, Victim { due: Due { slot, .. }, is_v6 }: Victim) {
+    fn spare(&mut self, Evictee { due: Leaver { slot, .. }, is_v6 }: Evictee) {
         match is_v6 {
             false => in_table!(&mut self.v4.tables, slot, |table| table.keep(slot)),
             true => in_table!(&mut self.v6.tables, slot, |table| table.keep(slot)),
@@ -148,7 +148,7 @@ impl Tracker {
     }
 
     /// The `wanted` longest silent connections of `rank`.
-    fn oldest(&mut self, rank: EvictionRank, wanted: usize) -> Vec<Victim> {
+    fn oldest(&mut self, rank: EvictionRank, wanted: usize) -> Vec<Evictee> {
         let mut found = Vec::new();
         let mut bounds = Vec::new();
         let mut listed_before = CaptureTime::ZERO;
@@ -164,8 +164,8 @@ impl Tracker {
                 CaptureTime::MAX
             };
             let before = found.len();
-            self.v4.list_silent(rank, listed_before..end, |due| found.push(Victim { due, is_v6: false }));
-            self.v6.list_silent(rank, listed_before..end, |due| found.push(Victim { due, is_v6: true }));
+            self.v4.list_silent(rank, listed_before..end, |due| found.push(Evictee { due, is_v6: false }));
+            self.v6.list_silent(rank, listed_before..end, |due| found.push(Evictee { due, is_v6: true }));
             listed_before = end;
             pages = (wanted.saturating_sub(found.len()) * pages)
                 .div_ceil((found.len() - before).max(1))
@@ -180,7 +180,7 @@ impl Tracker {
     }
 }
 
-impl<const N: usize> Store<N> {
+impl<const N: usize> ConnectionStore<N> {
     fn half_open_bytes(&self) -> usize {
         self.tables.compact.memory_bytes() + self.brief.memory_bytes()
     }
@@ -189,7 +189,7 @@ impl<const N: usize> Store<N> {
         self.tables.compact.bounds(rank).chain(self.tables.full.bounds(rank))
     }
 
-    fn list_silent(&mut self, rank: EvictionRank, times: Range<CaptureTime>, mut list: impl FnMut(Due)) {
+    fn list_silent(&mut self, rank: EvictionRank, times: Range<CaptureTime>, mut list: impl FnMut(Leaver)) {
         self.tables.compact.list_silent(rank, times.clone(), &mut list);
         self.tables.full.list_silent(rank, times, &mut list);
     }

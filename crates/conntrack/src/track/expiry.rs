@@ -9,7 +9,7 @@ use super::tracker::Tracker;
 use crate::booking::lines::next_line;
 use crate::event::CloseCause;
 use crate::table::entry::{Compact, EvictionRank, Full};
-use crate::table::{Store, Stored};
+use crate::table::{ConnectionStore, InTable};
 
 impl Tracker {
     /// Says that everything before `horizon` has been analysed, and closes every record that has been
@@ -88,7 +88,7 @@ impl Tracker {
     }
 }
 
-impl<const N: usize> Store<N> {
+impl<const N: usize> ConnectionStore<N> {
     /// Closes every connection last seen before `cutoff`.
     #[inline]
     fn close_before(&mut self, cutoff: CaptureTime, cause: CloseCause, state: &mut TrackerState, out: Emit) {
@@ -100,7 +100,7 @@ impl<const N: usize> Store<N> {
         }
     }
 
-    fn sweep<S: Stored>(
+    fn sweep<S: InTable>(
         &mut self,
         cutoff: CaptureTime,
         cause: CloseCause,

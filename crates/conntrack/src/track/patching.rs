@@ -1,9 +1,9 @@
 //! Lets [`Patches`](crate::changes::patches::Patches) see a connection before and after a change.
 
 use super::state::TrackerState;
-use crate::table::{LookUp, Store, is_compact};
+use crate::table::{ConnectionStore, LookUp, is_compact};
 
-impl<const N: usize> Store<N> {
+impl<const N: usize> ConnectionStore<N> {
     /// Runs `change`, which changes the connections on `key`, and writes a patch for one of them if it can.
     /// Whatever else has changed is stored whole.
     #[inline(always)]

@@ -8,9 +8,9 @@ use super::outlet::Emit;
 use super::state::TrackerState;
 use crate::cpu::prefetch;
 use crate::table::entry::{Compact, Full, Tracked};
-use crate::table::{Store, Stored, in_table};
+use crate::table::{ConnectionStore, InTable, in_table};
 
-impl<const N: usize> Store<N> {
+impl<const N: usize> ConnectionStore<N> {
     /// Runs the sweeps of the lines after the horizon, up to `horizon`.
     pub fn book_due(&mut self, horizon: CaptureTime, state: &mut TrackerState, out: Emit) {
         self.book_table::<Compact>(horizon, state, out);
@@ -29,7 +29,7 @@ impl<const N: usize> Store<N> {
             .for_each(|slot| self.book_earlier(slot, state.time.horizon(), state, out));
     }
 
-    fn book_table<S: Stored>(&mut self, horizon: CaptureTime, state: &mut TrackerState, out: Emit) {
+    fn book_table<S: InTable>(&mut self, horizon: CaptureTime, state: &mut TrackerState, out: Emit) {
         /// Entries between the fetching of one's heap and its booking.
         const LOOK_AHEAD: usize = 4;
         /// Entries between the fetching of one and the first look at it.

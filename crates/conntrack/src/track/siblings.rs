@@ -20,14 +20,14 @@ use crate::dormant::Recall;
 use crate::event::CloseCause;
 use crate::marks::exposure::open_exposure;
 use crate::table::LookUp;
-use crate::table::entry::{Compact, Counted, EarlyReasons, Entry, Full, MAX_SIBLINGS, Tracked, only_reason};
-use crate::table::{Moved, Store, in_table, is_compact};
+use crate::table::entry::{Compact, Counted, Entry, EntryReasons, Full, MAX_SIBLINGS, Tracked, only_reason};
+use crate::table::{ConnectionStore, Moved, in_table, is_compact};
 use crate::track::outlet::Emit;
 use crate::track::state::TrackerState;
 
 /// The open connections on one key. Nearly always there is one, or none.
 pub(crate) struct SiblingSet<'a, 'b, const N: usize> {
-    store: &'a mut Store<N>,
+    store: &'a mut ConnectionStore<N>,
     state: &'a mut TrackerState,
     out: Emit<'a, 'b>,
     key: &'a [u8; N],
@@ -48,7 +48,7 @@ struct Taint {
 impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     #[inline]
     pub fn look_up(
-        store: &'a mut Store<N>,
+        store: &'a mut ConnectionStore<N>,
         state: &'a mut TrackerState,
         out: Emit<'a, 'b>,
         key: &'a [u8; N],
@@ -319,7 +319,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
         let is_after_eviction = self.state.follows_eviction(self.hash, segment, resumed.as_deref());
         let TrackerState { time, hasher, marks, .. } = &mut *self.state;
         let rules = time.rules();
-        let mut reasons = EarlyReasons::default();
+        let mut reasons = EntryReasons::default();
         if is_after_eviction || has_evicted_rival {
             reasons.insert(only_reason(PartialReason::AfterEviction));
         }

@@ -11,7 +11,7 @@ use crate::changes::removals::Removals;
 use crate::dormant::Dormant;
 use crate::event::{CloseCause, Closed};
 use crate::marks::early::EarlyExports;
-use crate::marks::{Marks, exposure};
+use crate::marks::{FeedMarks, exposure};
 use crate::schedule::timeline::Timeline;
 use crate::table::arena::Arena;
 use crate::table::entry::{Entry, Full, Tracked};
@@ -22,7 +22,7 @@ use crate::table::hash::KeyHasher;
 pub(crate) struct TrackerState {
     pub time: Timeline,
     pub hasher: KeyHasher,
-    pub marks: Marks,
+    pub marks: FeedMarks,
     pub early: EarlyExports,
     pub baselines: Arena,
     pub dormant: Dormant,
@@ -61,8 +61,8 @@ impl TrackerState {
             self.note_eviction(hash, record.last_seen);
         }
         self.note_removal(entry);
-        let closed_time = cause.closed(record.last_seen, &self.time);
-        let window = exposure::window(&entry.conn, &record, closed_time, &self.time);
+        let closed_at = cause.closed(record.last_seen, &self.time);
+        let window = exposure::window(&entry.conn, &record, closed_at, &self.time);
 
         let closed = Closed { entry, hash, cause, record: &record, own_ending, window: window.clone() };
         let counted = self.bookkeeper(out).handle_closed(&closed);

@@ -10,7 +10,7 @@ use super::state::TrackerState;
 use crate::marks::unwatched::CaptureSpans;
 use crate::schedule::Schedule;
 use crate::schedule::timeline::Timeline;
-use crate::table::Store;
+use crate::table::ConnectionStore;
 use crate::table::entry::{Compact, Full, Tracked, flow_key};
 use crate::table::hash::KeyHasher;
 use crate::table::paged::Table;
@@ -23,8 +23,8 @@ use crate::table::paged::Table;
 /// [`advance`](Self::advance) to its end. Quiet steps need no calls, and `advance` may be left out until
 /// records or a delta are wanted.
 pub struct Tracker {
-    pub(crate) v4: Store<12>,
-    pub(crate) v6: Store<36>,
+    pub(crate) v4: ConnectionStore<12>,
+    pub(crate) v6: ConnectionStore<36>,
     pub(crate) state: TrackerState,
     pub(crate) budget_bytes: usize,
     pub(crate) keeps_deltas: bool,
@@ -57,8 +57,8 @@ impl Tracker {
             KeyHasher::new(hash_key),
         );
         Tracker {
-            v4: Store::default(),
-            v6: Store::default(),
+            v4: ConnectionStore::default(),
+            v6: ConnectionStore::default(),
             state,
             budget_bytes: MAX_BUDGET_BYTES,
             keeps_deltas: false,

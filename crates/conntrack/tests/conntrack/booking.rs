@@ -257,7 +257,8 @@ fn a_lone_syn_is_booked_within_twenty_seconds_whatever_the_idle_timeout() {
 
 #[test]
 fn a_tap_gets_the_traffic_of_the_periods_in_which_it_saw_the_connection() {
-    let mut sightings = transfer(|_| MS, |when: Micros| when / MINUTE == 3 && when % SECOND == Micros::ZERO);
+    let mut sightings =
+        transfer(|_| MS, |sent_at: Micros| sent_at / MINUTE == 3 && sent_at % SECOND == Micros::ZERO);
     let is_moved = |packet: &Packet| packet.segment.time > START + 115 * SECOND;
     sightings.iter_mut().for_each(|(tap, packet)| *tap = is_moved(packet).into());
     let mut shard = Shard::with_rules(DEFAULTS);
@@ -316,9 +317,9 @@ fn the_segments_in_merged_frames_are_noted_unless_the_handshake_allows_their_siz
 fn two_directions_that_are_joined_book_each_packet_once_and_in_its_minute() {
     let (mut ends, mut sightings) = (Endpoints::new(1, 7), Vec::new());
     for at in 0..400 {
-        let when = START + 59_870 * MS + at * 20 * MS;
+        let sent_at = START + 59_870 * MS + at * 20 * MS;
         let (mut request, mut reply) =
-            (ends.data(when), ends.send(when + 90 * MS, Side::High, Flags::ACK, 50));
+            (ends.data(sent_at), ends.send(sent_at + 90 * MS, Side::High, Flags::ACK, 50));
         (request.segment.ip_id, reply.segment.ip_id) = (at as u16 + 1, at as u16 + 1);
         let mut copy = reply;
         (copy.segment.time, copy.segment.ttl) = (reply.segment.time + MS, 59);

@@ -242,12 +242,12 @@ impl Plan {
 /// The steps that have packets.
 pub fn steps(
     sightings: &[Sighting],
-    step_time: Micros,
+    step_length: Micros,
 ) -> impl Iterator<Item = (Range<CaptureTime>, &[Sighting])> {
-    let start = move |(_, packet): &Sighting| Grid::new(step_time).floor(packet.segment.time);
+    let start = move |(_, packet): &Sighting| Grid::new(step_length).floor(packet.segment.time);
     sightings
         .chunk_by(move |a, b| start(a) == start(b))
-        .map(move |step| (start(&step[0])..start(&step[0]) + step_time, step))
+        .map(move |step| (start(&step[0])..start(&step[0]) + step_length, step))
 }
 
 pub fn end_of(sightings: &[Sighting]) -> CaptureTime {

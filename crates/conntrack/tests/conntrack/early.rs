@@ -103,8 +103,8 @@ fn early_records_that_prove_to_be_one_connection_are_partial_and_counted_once() 
     let (mut shard, mut ends) = (Shard::new(), Endpoints::new(1, 7));
     // Replies take five requests' time, so the first packets of the two directions share no number.
     let mut packets = Vec::new();
-    for when in (0..20).map(|at| START + at * 20 * MS) {
-        packets.extend([ends.data(when), ends.send(when + 90 * MS, Side::High, Flags::ACK, 50)]);
+    for sent_at in (0..20).map(|at| START + at * 20 * MS) {
+        packets.extend([ends.data(sent_at), ends.send(sent_at + 90 * MS, Side::High, Flags::ACK, 50)]);
     }
     packets.sort_by_key(|packet| packet.segment.time);
     shard.feed(&at_one_tap(packets[4..6].to_vec()));

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crosstap_packet::TapId;
-use crosstap_record::{Booking, LinkBooking, Opening, Outcome, PartialScope, Record, Traffic};
+use crosstap_record::{Booking, HandshakeOutcome, LinkBooking, Opening, PartialScope, Record, Traffic};
 use crosstap_timing::MINUTE;
 
 use crate::START;
@@ -45,8 +45,9 @@ impl Sums {
                 && let Some(pieces) =
                     later.remove(&(record.client, record.server, record.client_isn, record.first_seen))
             {
-                let Outcome { handshake, path, .. } =
-                    pieces.iter().fold(Outcome::of(record), |outcome, piece| outcome.followed_by(piece));
+                let HandshakeOutcome { handshake, path, .. } = pieces
+                    .iter()
+                    .fold(HandshakeOutcome::of(record), |outcome, piece| outcome.followed_by(piece));
                 booking.counted = booking.counted.map(|opening| Opening { handshake, path, ..opening });
             }
             sums.book(&booking);

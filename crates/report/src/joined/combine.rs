@@ -3,7 +3,7 @@
 
 use std::cmp::Reverse;
 
-use crosstap_record::{Direction, Outcome, PartialReasons, Path, Record, Taps};
+use crosstap_record::{Direction, HandshakeOutcome, PartialReasons, Path, Record, Taps};
 use crosstap_timing::CaptureTime;
 
 /// One connection as a single record. `pieces` are in time order, have the same roles, and are at least one.
@@ -12,8 +12,8 @@ pub fn combine(pieces: &[Record]) -> Record {
     let each = || pieces.iter();
     let c2s = combine_direction(pieces, |piece| &piece.c2s);
     let s2c = combine_direction(pieces, |piece| &piece.s2c);
-    let Outcome { handshake, path, .. } =
-        pieces[1..].iter().fold(Outcome::of(first), |outcome, piece| outcome.followed_by(piece));
+    let HandshakeOutcome { handshake, path, .. } =
+        pieces[1..].iter().fold(HandshakeOutcome::of(first), |outcome, piece| outcome.followed_by(piece));
     // The two sides' times mean something only together with the taps at which they were read.
     let timed = each().filter(|piece| piece.rtt_taps.is_some());
     let quickest = timed.min_by_key(|piece| piece.rtt_min_us.unwrap_or(u32::MAX));

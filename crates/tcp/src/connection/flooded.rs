@@ -5,7 +5,7 @@ use crosstap_packet::{FlowKey, Segment, Side, TapId};
 use crosstap_record::{Direction, Path, Record, Taps};
 use crosstap_timing::{CaptureTime, Micros};
 
-use super::{Connection, FullState, SeenFlags, State};
+use super::{Connection, Form, FullState, SeenFlags};
 use crate::stored::{Reader, Stored};
 use crate::{Bound, Packets, Rules};
 
@@ -27,19 +27,19 @@ impl Connection {
             let mut full = self.read(rules, FullState::clone);
             full.halves.iter_mut().for_each(|sender| sender.seen.insert(SeenFlags::OVERFLOW));
             let taps = full.halves.each_ref().map(|sender| sender.taps().to_vec());
-            self.0 = State::Flooded(Box::new(Flooded { full, taps }));
+            self.0 = Form::Flooded(Box::new(Flooded { full, taps }));
         }
         self.take(tap, segment, rules);
     }
 
     #[inline]
     pub fn is_flooded(&self) -> bool {
-        matches!(self.0, State::Flooded(_))
+        matches!(self.0, Form::Flooded(_))
     }
 
     /// Counts `packets` within `bound`, up to the flood's end. Only a flooded connection takes any.
     pub fn count_flood(&mut self, packets: &mut impl Packets, bound: Bound, rules: &Rules) {
-        let State::Flooded(flooded) = &mut self.0 else { return };
+        let Form::Flooded(flooded) = &mut self.0 else { return };
         packets.offer_each(bound, |tap, segment| {
             let goes_on = flood_goes_on(flooded.full.last, segment.time, rules);
             if goes_on {

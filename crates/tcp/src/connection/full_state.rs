@@ -9,7 +9,7 @@ use crate::dormant::Resumed;
 use crate::rtt::{BACK_TO_BACK_US, PriorState, Rtt};
 use crate::segment_kinds::is_ordinary;
 use crate::seq::{MAX_JUMP, MAX_LEAD, SegmentExt, SeqNumber, ShortTime};
-use crate::sequence::{Context, Data, HoleOpener, StreamFront};
+use crate::sequence::{Data, HoleOpener, SegmentContext, StreamFront};
 
 /// Across two taps, a side this long shows that acknowledgements are not stamped before their data.
 const TIMELY_SIDE_US: i32 = 1_000;
@@ -75,7 +75,7 @@ impl FullState {
             let is_late = pair.was_answered_long_ago(tap, segment, first, rules);
             pair.sender.seen |= SeenFlags::AMBIGUOUS.only_if(is_late && !misfits);
         }
-        let context = Context { rtt, ..pair.context(tap, segment, first, rules) };
+        let context = SegmentContext { rtt, ..pair.context(tap, segment, first, rules) };
         if misfits {
             return pair.count_only(tap, segment, &context);
         }
@@ -179,7 +179,7 @@ impl FullState {
 
 impl PairMut<'_> {
     #[inline]
-    fn context(&self, tap: TapId, segment: &Segment, first: ShortTime, rules: &Rules) -> Context {
+    fn context(&self, tap: TapId, segment: &Segment, first: ShortTime, rules: &Rules) -> SegmentContext {
         let (sender, peer) = (&*self.sender, &*self.peer);
         let ts_val = sender.has(SeenFlags::TIMESTAMPS).then_some(sender.ts_val);
         let silence_us = segment.short_time() - sender.last;
@@ -188,7 +188,7 @@ impl PairMut<'_> {
             true => 2 * i64::from(side_us) <= silence_us.into(),
             false => side_us > TIMELY_SIDE_US,
         };
-        Context {
+        SegmentContext {
             lag_us: rules.lag_us(),
             rtt: self.rtt.estimate(),
             mss: sender.mss_towards(peer),
@@ -202,7 +202,7 @@ impl PairMut<'_> {
             peer_lacks_sack: peer.lacks_sack(),
             peer_repeats_ack: peer.has(SeenFlags::DUPLICATE_ACK),
             peer_has_asked: peer.has(SeenFlags::SACK | SeenFlags::PLAIN_DUPLICATE),
-            was_resent: segment.span() > 0 && sender.stream.has_resent(segment),
+            was_resent: segment.seq_len() > 0 && sender.stream.has_resent(segment),
             peer_proves_series: peer.vantages.as_ref().is_some_and(|own| own.proves_series(tap, sender.tap)),
             peer_had_zero_window: peer.has(SeenFlags::ZERO_WINDOW),
             handshake_retried: [sender, peer].iter().any(|side| {
@@ -225,13 +225,13 @@ impl PairMut<'_> {
         };
         // A keep-alive repeats one byte. A client's first packet acknowledges nothing.
         (tap != peer.tap && peer.sightings > 0 && peer.has(SeenFlags::PLAIN_ACK))
-            && (segment.span() > 0 && segment.len != 1)
+            && (segment.seq_len() > 0 && segment.len != 1)
             && (covers(peer.ack, peer.last) || (!peer.has(SeenFlags::SYN) && covers(peer.first_ack, first)))
     }
 
     /// Counts a SYN or reset whose numbers do not match, and ignores its flags and numbers.
     #[cold]
-    fn count_only(&mut self, tap: TapId, segment: &Segment, context: &Context) {
+    fn count_only(&mut self, tap: TapId, segment: &Segment, context: &SegmentContext) {
         let kept = self.sender.seen;
         let inert = Segment { flags: Flags::RST, marks: Marks::default(), ..*segment };
         self.sender.observe(tap, &inert, None, context);

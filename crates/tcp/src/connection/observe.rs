@@ -1,14 +1,14 @@
-//! Sends each packet the cheapest way that is exact: in a span, by the fast path, or by the general path.
+//! Sends each packet the cheapest way that is exact: in a train, by the fast path, or by the general path.
 
 use crosstap_packet::{Flags, Segment, TapId};
 
-use super::{Connection, FullState, SeenFlags, State};
+use super::{Connection, Form, FullState, SeenFlags};
 use crate::middlebox::Intercepted;
 use crate::segment_kinds::is_ordinary;
 use crate::{Bound, Packets, Rules};
 
-/// A shorter span costs more than its packets would one by one.
-const SHORTEST_SPAN: usize = 6;
+/// A shorter train costs more than its packets would one by one.
+const SHORTEST_TRAIN: usize = 6;
 /// A handshake that has not ended after so many sightings is partly hidden from the taps.
 const MOST_HANDSHAKE_SIGHTINGS: u64 = 16;
 
@@ -16,19 +16,19 @@ impl Connection {
     /// Takes `packets` within `bound`, up to the first that has no [`Connection::fit`]. Returns how many it took.
     #[inline]
     pub fn observe(&mut self, packets: &mut impl Packets, bound: Bound, rules: &Rules) -> usize {
-        // A span is tried after so many plain packets in a row. That number grows while spans turn out short.
+        // A train is tried after so many plain packets in a row. That number grows while trains turn out short.
         let (mut taken, mut plain, mut needed) = (0, 0usize, 0);
         loop {
             if plain >= needed
-                && packets.left() >= SHORTEST_SPAN
-                && let State::Full(full) = &mut self.0
+                && packets.left() >= SHORTEST_TRAIN
+                && let Form::Full(full) = &mut self.0
                 && !full.is_shaking_hands()
                 && packets.next_is(|next| is_ordinary(next) && full.is_at_edge(next))
             {
                 let rest = Bound { packets: bound.packets - taken, ..bound };
-                let span = packets.offer_lanes(|lanes| full.observe_span(lanes, rest, rules));
-                needed = if span < SHORTEST_SPAN { 2 * needed + 1 } else { 0 };
-                (taken, plain) = (taken + span, 0);
+                let train = packets.offer_lanes(|lanes| full.observe_train(lanes, rest, rules));
+                needed = if train < SHORTEST_TRAIN { 2 * needed + 1 } else { 0 };
+                (taken, plain) = (taken + train, 0);
             }
             let is_taken = taken < bound.packets
                 && packets.offer(|tap, segment| {
@@ -36,7 +36,7 @@ impl Connection {
                         return false;
                     }
                     let is_plain = match &mut self.0 {
-                        State::Full(full) => full.observe_next(tap, segment, rules),
+                        Form::Full(full) => full.observe_next(tap, segment, rules),
                         _ => false,
                     };
                     plain = if is_plain { plain + 1 } else { 0 };
@@ -51,7 +51,7 @@ impl Connection {
 
     #[inline(never)]
     fn take_if_fitting(&mut self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
-        let State::Full(full) = &mut self.0 else {
+        let Form::Full(full) = &mut self.0 else {
             return self.fit(tap, segment, rules).map(|_| self.take(tap, segment, rules)).is_some();
         };
         if full.fits_plainly(segment) {
@@ -64,12 +64,12 @@ impl Connection {
     /// Takes a segment that is known to be its own.
     #[inline]
     pub(crate) fn take(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
-        if let State::Opening(half_open) = &self.0
+        if let Form::Opening(half_open) = &self.0
             && !segment.flags.any(Flags::SYN | Flags::RST)
         {
-            self.0 = State::Full(half_open.expand(rules));
+            self.0 = Form::Full(half_open.expand(rules));
         }
-        if let State::Full(full) = &mut self.0
+        if let Form::Full(full) = &mut self.0
             && full.observe_next(tap, segment, rules)
         {
             return;
@@ -82,33 +82,33 @@ impl Connection {
     #[doc(hidden)]
     #[inline(never)]
     pub fn observe_by_general_path(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
-        if let State::Opening(half_open) = &mut self.0 {
+        if let Form::Opening(half_open) = &mut self.0 {
             if half_open.try_observe(tap, segment, rules) {
                 return;
             }
-            self.0 = State::Full(half_open.expand(rules));
+            self.0 = Form::Full(half_open.expand(rules));
         }
-        if let State::Full(full) = &mut self.0 {
+        if let Form::Full(full) = &mut self.0 {
             if !full.shows_middlebox(tap, segment, rules) {
                 full.mark_if_ambiguous(tap, segment);
                 full.note_echo(segment);
                 return full.observe_general(tap, segment, rules);
             }
-            self.0 = State::Intercepted(Box::new(Intercepted::new(std::mem::take(full))));
+            self.0 = Form::Intercepted(Box::new(Intercepted::new(std::mem::take(full))));
         }
-        if let State::Intercepted(intercepted) = &mut self.0 {
+        if let Form::Intercepted(intercepted) = &mut self.0 {
             intercepted.observe(tap, segment, rules);
             if intercepted.is_settled() {
-                self.0 = State::Full(std::mem::take(&mut intercepted.full));
+                self.0 = Form::Full(std::mem::take(&mut intercepted.full));
             }
-        } else if let State::Flooded(flooded) = &mut self.0 {
+        } else if let Form::Flooded(flooded) = &mut self.0 {
             flooded.count(tap, segment);
         }
     }
 }
 
 impl FullState {
-    /// Whether a direction's first acknowledgement is still to come, which would end a span.
+    /// Whether a direction's first acknowledgement is still to come, which would end a train.
     #[inline(always)]
     fn is_shaking_hands(&self) -> bool {
         self.halves.iter().any(|sender| sender.sightings > 0 && !sender.has(SeenFlags::PLAIN_ACK))

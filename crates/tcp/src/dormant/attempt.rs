@@ -1,7 +1,7 @@
 //! Remembers how a connection with a pending handshake was counted, so that a later piece can replace that count.
 
 use crosstap_packet::TapId;
-use crosstap_record::{Handshake, Outcome, PartialScope, Path, Record, Taps};
+use crosstap_record::{Handshake, HandshakeOutcome, PartialScope, Path, Record, Taps};
 
 use crate::stored::{Reader, Stored};
 
@@ -9,7 +9,7 @@ use crate::stored::{Reader, Stored};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Attempt {
     pub scope: Option<PartialScope>,
-    pub outcome: Outcome,
+    pub outcome: HandshakeOutcome,
 }
 
 impl Attempt {
@@ -20,7 +20,7 @@ impl Attempt {
         own: Option<&Attempt>,
         scope: Option<PartialScope>,
     ) -> Option<Attempt> {
-        let outcome = own.map_or_else(|| Outcome::of(record), |own| own.outcome.followed_by(record));
+        let outcome = own.map_or_else(|| HandshakeOutcome::of(record), |own| own.outcome.followed_by(record));
         let is_followed = outcome.handshake.is_pending() && scope != Some(PartialScope::OwnTaps);
         is_followed.then(|| Attempt { scope: own.map_or(scope, |own| own.scope), outcome })
     }
@@ -40,21 +40,21 @@ impl Stored for Attempt {
     fn get(input: &mut Reader) -> Option<Attempt> {
         let (scope, earlier) = Stored::get(input)?;
         // Version 2 kept what the open piece had changed apart.
-        let changed: Option<Outcome> = if input.version == 2 { Stored::get(input)? } else { None };
+        let changed: Option<HandshakeOutcome> = if input.version == 2 { Stored::get(input)? } else { None };
         Some(Attempt { scope, outcome: changed.unwrap_or(earlier) })
     }
 }
 
-impl Stored for Outcome {
+impl Stored for HandshakeOutcome {
     fn put(&self, out: &mut Vec<u8>) {
         out.push(self.path as u8 | (self.handshake as u8) << 4);
         self.taps.iter().for_each(|taps| taps.to_vec().put(out));
     }
 
-    fn get(input: &mut Reader) -> Option<Outcome> {
+    fn get(input: &mut Reader) -> Option<HandshakeOutcome> {
         let kinds = usize::from(u8::get(input)?);
         let (c2s, s2c): (Vec<TapId>, Vec<TapId>) = Stored::get(input)?;
-        Some(Outcome {
+        Some(HandshakeOutcome {
             handshake: *Handshake::ALL.get(kinds >> 4)?,
             path: *Path::ALL.get(kinds & 15)?,
             taps: [Taps::from_slice(&c2s), Taps::from_slice(&s2c)],

@@ -19,7 +19,7 @@ use crosstap_timing::CaptureTime;
 use self::half::Detail;
 use self::origin::Origin;
 use crate::connection::FullState;
-use crate::rtt::Estimate;
+use crate::rtt::RttEstimate;
 use crate::stored::{Reader, Stored};
 use crate::{Connection, Rules};
 
@@ -104,8 +104,8 @@ impl Connection {
         self.read(rules, |full| {
             Origin::of(key, record).put_before(full.last, out);
             match full.rtt.estimate() {
-                Estimate::About(rtt_us) | Estimate::AtMost(rtt_us) => rtt_us.saturating_add(1).put(out),
-                Estimate::Unknown => 0u32.put(out),
+                RttEstimate::About(rtt_us) | RttEstimate::AtMost(rtt_us) => rtt_us.saturating_add(1).put(out),
+                RttEstimate::Unknown => 0u32.put(out),
             }
             full.put_dormant_halves(out);
         });

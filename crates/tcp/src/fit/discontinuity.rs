@@ -153,9 +153,9 @@ impl FullState {
     /// were.
     fn distances(&self, segment: &Segment) -> [Option<u32>; 2] {
         let (sender, peer) = self.pair(segment.sender);
-        let acked = Extent::of(peer, sender).filter(|_| segment.flags.any(Flags::ACK));
+        let acked = ReachedNumbers::of(peer, sender).filter(|_| segment.flags.any(Flags::ACK));
         [
-            Extent::of(sender, peer).map(|own| own.distance_to(segment.seq(), segment.end())),
+            ReachedNumbers::of(sender, peer).map(|own| own.distance_to(segment.seq(), segment.end())),
             acked.map(|acked| acked.distance_to(segment.ack(), segment.ack())),
         ]
     }
@@ -171,28 +171,28 @@ pub enum Resemblance {
 
 /// The numbers that one side is known to have reached, from its segments or from their acknowledgements.
 #[derive(Clone, Copy)]
-struct Extent {
+struct ReachedNumbers {
     low: SeqNumber,
     high: SeqNumber,
 }
 
-impl Extent {
-    fn of(sender: &HalfConnection, receiver: &HalfConnection) -> Option<Extent> {
+impl ReachedNumbers {
+    fn of(sender: &HalfConnection, receiver: &HalfConnection) -> Option<ReachedNumbers> {
         let sent = sender
             .has(SeenFlags::POSITION)
-            .then_some(Extent { low: sender.stream.start, high: sender.stream.next });
-        let acked = receiver.highest_ack().map(|high| Extent { low: receiver.first_ack, high });
-        let Extent { low, high } = match (sent, acked) {
+            .then_some(ReachedNumbers { low: sender.stream.start, high: sender.stream.next });
+        let acked = receiver.highest_ack().map(|high| ReachedNumbers { low: receiver.first_ack, high });
+        let ReachedNumbers { low, high } = match (sent, acked) {
             (Some(sent), Some(acked)) if sent.high.distance_to(acked.high) <= MAX_WINDOW => {
-                Extent { low: sent.low.earlier(acked.low), high: sent.high.later(acked.high) }
+                ReachedNumbers { low: sent.low.earlier(acked.low), high: sent.high.later(acked.high) }
             }
             (None, None) if sender.has(SeenFlags::RESET) && !sender.has(SeenFlags::REFUSAL) => {
-                Extent { low: sender.stream.next, high: sender.stream.next }
+                ReachedNumbers { low: sender.stream.next, high: sender.stream.next }
             }
             _ => sent.or(acked)?,
         };
         let is_long = high - low > MAX_WINDOW || !sender.start_is_comparable();
-        Some(Extent { low: if is_long { high - MAX_WINDOW } else { low }, high })
+        Some(ReachedNumbers { low: if is_long { high - MAX_WINDOW } else { low }, high })
     }
 
     /// Zero if `start..=end` touches it, or is only a FIN or a keep-alive away.

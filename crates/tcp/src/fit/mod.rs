@@ -88,7 +88,7 @@ impl Fit {
 
 /// Where a sequence or acknowledgement number lies in the stream that it refers to.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Place {
+enum NumberPlace {
     Unknown,
     /// With its cost.
     Near(u32),
@@ -168,46 +168,49 @@ impl FullState {
         }
         let end = if resets { segment.seq() } else { segment.end() };
         let seq = match place(segment.seq(), end, sender, peer) {
-            Place::Outside if sender.has(SeenFlags::FIN) && end.is_after(sender.stream.next) => {
-                Place::Outside
+            NumberPlace::Outside if sender.has(SeenFlags::FIN) && end.is_after(sender.stream.next) => {
+                NumberPlace::Outside
             }
-            _ if sender.vantage_positions().any(|(next, _)| next == segment.seq()) => Place::Near(0),
+            _ if sender.vantage_positions().any(|(next, _)| next == segment.seq()) => NumberPlace::Near(0),
             // Only a forged reset is followed by new data from the same side.
-            Place::Near(_)
+            NumberPlace::Near(_)
                 if sender.has(SeenFlags::RESET) && !resets && segment.seq().is_after(sender.stream.next) =>
             {
-                Place::Far
+                NumberPlace::Far
             }
             // The receiver is waiting for just this, however far the sender has gone on.
-            Place::Near(_) if segment.len > 0 && peer.highest_ack() == Some(segment.seq()) => Place::Near(0),
-            Place::Near(cost) => {
+            NumberPlace::Near(_) if segment.len > 0 && peer.highest_ack() == Some(segment.seq()) => {
+                NumberPlace::Near(0)
+            }
+            NumberPlace::Near(cost) => {
                 let at_vantages = sender.vantage_positions().map(|(next, _)| cost_from(next, segment.seq()));
-                Place::Near(at_vantages.fold(cost, u32::min))
+                NumberPlace::Near(at_vantages.fold(cost, u32::min))
             }
             place => place,
         };
-        let ack = if acks { place_ack(segment.ack(), peer, sender) } else { Place::Unknown };
+        let ack = if acks { place_ack(segment.ack(), peer, sender) } else { NumberPlace::Unknown };
         // One number may be far off only if the other one, or the timestamps, are surely this connection's.
         let excuses_far_number = || {
             matches!(self.discontinuity(tap, segment), Discontinuity::None | Discontinuity::Proved)
                 && self.may_have_jumped(tap, segment, rules)
         };
         let cost = match (seq, ack) {
-            (Place::Near(a), Place::Near(b)) => Some(a.saturating_add(b)),
-            (Place::Near(cost), Place::Unknown) | (Place::Unknown, Place::Near(cost)) => {
+            (NumberPlace::Near(a), NumberPlace::Near(b)) => Some(a.saturating_add(b)),
+            (NumberPlace::Near(cost), NumberPlace::Unknown)
+            | (NumberPlace::Unknown, NumberPlace::Near(cost)) => {
                 Some(cost + if sender.sightings > 0 && tap != sender.tap { 4 * UNCHECKED } else { UNCHECKED })
             }
-            (Place::Near(cost), Place::Far) | (Place::Far, Place::Near(cost))
+            (NumberPlace::Near(cost), NumberPlace::Far) | (NumberPlace::Far, NumberPlace::Near(cost))
                 if cost <= CLOSE && excuses_far_number() =>
             {
                 Some(ONE_NUMBER_FAR + cost)
             }
-            (Place::Near(0), Place::Outside) | (Place::Outside, Place::Near(0))
+            (NumberPlace::Near(0), NumberPlace::Outside) | (NumberPlace::Outside, NumberPlace::Near(0))
                 if !self.has_far_number(segment) || excuses_far_number() =>
             {
                 Some(ONE_NUMBER_FAR + CLOSE)
             }
-            (Place::Unknown, Place::Unknown) => Some(ONE_NUMBER_FAR * 2),
+            (NumberPlace::Unknown, NumberPlace::Unknown) => Some(ONE_NUMBER_FAR * 2),
             _ => None,
         }?;
         let doubt = match (self.discontinuity(tap, segment), self.timestamps(segment)) {
@@ -325,27 +328,32 @@ fn is_split_handshake(segment: &Segment, sender: &HalfConnection, peer: &HalfCon
 
 /// Places `start..end` in `sender`'s stream. If none of that was seen, `receiver`'s acknowledgements stand in
 /// for it.
-fn place(start: SeqNumber, end: SeqNumber, sender: &HalfConnection, receiver: &HalfConnection) -> Place {
+fn place(
+    start: SeqNumber,
+    end: SeqNumber,
+    sender: &HalfConnection,
+    receiver: &HalfConnection,
+) -> NumberPlace {
     if sender.has(SeenFlags::RIVAL_ISNS) {
-        return Place::Unknown;
+        return NumberPlace::Unknown;
     }
     if !sender.has(SeenFlags::POSITION) {
         return place_among_acks(start, receiver);
     }
     if sender.has(SeenFlags::FIN) && end.is_after(sender.stream.next) {
-        return Place::Outside;
+        return NumberPlace::Outside;
     }
     let first = sender.start_is_comparable().then_some(sender.stream.start);
     place_in(start, first, sender.has(SeenFlags::ANY_SYN), sender.stream.next, sender.sighted_bytes)
 }
 
 /// Under a clock offset an acknowledgement can be far from the stream, but not from the one before it.
-fn place_ack(ack: SeqNumber, sender: &HalfConnection, receiver: &HalfConnection) -> Place {
+fn place_ack(ack: SeqNumber, sender: &HalfConnection, receiver: &HalfConnection) -> NumberPlace {
     let in_stream = match place(ack, ack, sender, receiver) {
-        Place::Near(_) if sender.has(SeenFlags::ANY_SYN) && ack == sender.stream.start => {
-            return Place::Outside;
+        NumberPlace::Near(_) if sender.has(SeenFlags::ANY_SYN) && ack == sender.stream.start => {
+            return NumberPlace::Outside;
         }
-        Place::Outside => return Place::Outside,
+        NumberPlace::Outside => return NumberPlace::Outside,
         in_stream => in_stream,
     };
     let previous = receiver.vantage_positions().map(|(_, previous)| previous);
@@ -355,18 +363,18 @@ fn place_ack(ack: SeqNumber, sender: &HalfConnection, receiver: &HalfConnection)
         && rise <= IN_SEQUENCE
         && !ack.is_after(sender.stream.next)
     {
-        return Place::Near(rise / 8);
+        return NumberPlace::Near(rise / 8);
     }
     match (in_stream, place_among_acks(ack, receiver)) {
-        (Place::Near(a), Place::Near(b)) => Place::Near(a.min(b)),
-        (Place::Far, near @ Place::Near(_)) => near,
+        (NumberPlace::Near(a), NumberPlace::Near(b)) => NumberPlace::Near(a.min(b)),
+        (NumberPlace::Far, near @ NumberPlace::Near(_)) => near,
         _ => in_stream,
     }
 }
 
-fn place_among_acks(number: SeqNumber, receiver: &HalfConnection) -> Place {
+fn place_among_acks(number: SeqNumber, receiver: &HalfConnection) -> NumberPlace {
     if !receiver.has(SeenFlags::ACK) {
-        return Place::Unknown;
+        return NumberPlace::Unknown;
     }
     let range = receiver.ack - receiver.first_ack;
     let first = (range < MAX_WINDOW && receiver.sightings < 1 << 16).then_some(receiver.first_ack - 1);
@@ -380,14 +388,14 @@ fn place_in(
     first_is_syn: bool,
     next: SeqNumber,
     bytes: u64,
-) -> Place {
+) -> NumberPlace {
     let distance = number.distance_to(next);
     match first {
-        _ if distance > reach(bytes) => Place::Far,
-        _ if number.offset_from(next) >= 0 => Place::Near(distance),
-        Some(first) if first.is_after(number) && first_is_syn => Place::Outside,
-        Some(first) if first.is_after(number) => Place::Near(distance),
-        _ => Place::Near(cost_from(next, number)),
+        _ if distance > reach(bytes) => NumberPlace::Far,
+        _ if number.offset_from(next) >= 0 => NumberPlace::Near(distance),
+        Some(first) if first.is_after(number) && first_is_syn => NumberPlace::Outside,
+        Some(first) if first.is_after(number) => NumberPlace::Near(distance),
+        _ => NumberPlace::Near(cost_from(next, number)),
     }
 }
 

@@ -10,7 +10,7 @@ use crosstap_timing::CaptureTime;
 use super::{IN_SEQUENCE, reach};
 use crate::connection::{FullState, SeenFlags};
 use crate::seq::{MAX_WINDOW, SegmentExt, SeqNumber};
-use crate::span::REACH;
+use crate::train::REACH;
 use crate::{Bound, Connection, Packets, Rules};
 
 /// For each [`Side`], a range of its sequence numbers.
@@ -134,7 +134,7 @@ impl<P: Packets> Packets for Filtered<'_, P> {
     #[inline(always)]
     fn offer_lanes(&mut self, take: impl FnOnce(&mut KeyLanes) -> usize) -> usize {
         self.packets.offer_lanes(|key| {
-            // A span ends before a SYN or a reset anyway.
+            // A train ends before a SYN or a reset anyway.
             let stays_inside = |first: &Segment| {
                 !is_placed_by_numbers(first) || self.unclaimed.holds_with_room(first, REACH)
             };

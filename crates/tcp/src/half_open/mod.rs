@@ -16,8 +16,8 @@ use crosstap_packet::{Flags, Marks, Segment, Side, TapId};
 use crosstap_timing::{CaptureTime, Micros};
 
 use self::packing::{
-    Head, HeaderHash, MAX_PACKETS, MAX_SIGHTINGS, MAX_TAPS, PackedHalf, REPLY_BITS, SPAN_BITS, TAP_BITS,
-    TIME_BITS, TTL_BITS,
+    HeaderHash, MAX_PACKETS, MAX_SIGHTINGS, MAX_TAPS, PackedHalf, PackedHead, REPLY_BITS, SPAN_BITS,
+    TAP_BITS, TIME_BITS, TTL_BITS,
 };
 use crate::dedup::same_tap::{COPY_US, LATE_COPY_US, lacks_id_and_timestamp};
 use crate::segment_kinds::{is_linux_syn, is_ordinary, is_refusal};
@@ -38,7 +38,7 @@ const UNTIMED: Micros = Micros::from_micros((1 << REPLY_BITS) - 1);
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(C, packed(4))]
 pub struct HalfOpen {
-    head: Head,
+    head: PackedHead,
     halves: [PackedHalf; 2],
     /// The server's is the sequence number of its reset if it refused.
     isns: [SeqNumber; 2],
@@ -50,7 +50,7 @@ pub struct HalfOpen {
 const _: () = assert!(size_of::<HalfOpen>() == 40);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Step {
+enum HandshakeStep {
     Syn,
     SynAck,
     Refusal,
@@ -73,15 +73,15 @@ enum Repeat {
     Retry,
 }
 
-impl Step {
+impl HandshakeStep {
     #[inline]
-    fn of(segment: &Segment) -> Option<Step> {
+    fn of(segment: &Segment) -> Option<HandshakeStep> {
         let flags = Flags(segment.flags.0 & (Flags::SYN | Flags::FIN | Flags::RST | Flags::ACK).0);
         let step = match flags {
-            Flags::SYN if segment.window != 0 => Step::Syn,
-            Flags::RST => Step::ClientReset,
-            _ if flags == Flags::SYN | Flags::ACK && segment.window != 0 => Step::SynAck,
-            _ if flags == Flags::RST | Flags::ACK => Step::Refusal,
+            Flags::SYN if segment.window != 0 => HandshakeStep::Syn,
+            Flags::RST => HandshakeStep::ClientReset,
+            _ if flags == Flags::SYN | Flags::ACK && segment.window != 0 => HandshakeStep::SynAck,
+            _ if flags == Flags::RST | Flags::ACK => HandshakeStep::Refusal,
             _ => return None,
         };
         (segment.len == 0 && !segment.marks.any(Marks::RESTAMPED | Marks::DSACK)).then_some(step)
@@ -89,16 +89,16 @@ impl Step {
 
     #[inline]
     fn half(self) -> usize {
-        if matches!(self, Step::SynAck | Step::Refusal) { SERVER } else { CLIENT }
+        if matches!(self, HandshakeStep::SynAck | HandshakeStep::Refusal) { SERVER } else { CLIENT }
     }
 
     /// The client's initial sequence number, as a segment of this step gives it.
     #[inline]
     fn client_isn(self, segment: &Segment) -> SeqNumber {
         match self {
-            Step::Syn => segment.seq(),
-            Step::ClientReset => segment.seq() - 1,
-            Step::SynAck | Step::Refusal => segment.ack() - 1,
+            HandshakeStep::Syn => segment.seq(),
+            HandshakeStep::ClientReset => segment.seq() - 1,
+            HandshakeStep::SynAck | HandshakeStep::Refusal => segment.ack() - 1,
         }
     }
 }
@@ -107,21 +107,21 @@ impl HalfOpen {
     /// `None` unless the segment is a SYN or its answer.
     #[inline(always)]
     pub fn open(tap: TapId, segment: &Segment, _rules: &Rules) -> Option<HalfOpen> {
-        let step = Step::of(segment).filter(|&step| match step {
-            Step::ClientReset => false,
-            Step::Refusal => is_refusal(segment),
-            Step::Syn | Step::SynAck => true,
+        let step = HandshakeStep::of(segment).filter(|&step| match step {
+            HandshakeStep::ClientReset => false,
+            HandshakeStep::Refusal => is_refusal(segment),
+            HandshakeStep::Syn | HandshakeStep::SynAck => true,
         })?;
         if segment.time.as_micros() >> TIME_BITS != 0 || tap >> TAP_BITS != 0 {
             return None;
         }
         let from_server = step.half() == SERVER;
-        let mut head = Head::default();
+        let mut head = PackedHead::default();
         head.set_first_us(segment.time.as_micros());
         head.set_client_is_high(((segment.sender == Side::High) != from_server).into());
         head.set_server_first(from_server.into());
         head.set_server_last(from_server.into());
-        head.set_refused((step == Step::Refusal).into());
+        head.set_refused((step == HandshakeStep::Refusal).into());
         let mut halves = [PackedHalf::default(); 2];
         halves[step.half()] = first_round(tap, segment);
         let isns = [step.client_isn(segment), if from_server { segment.seq() } else { SeqNumber(0) }];
@@ -146,10 +146,10 @@ impl HalfOpen {
             && server.packets() > 0
             && (segment.seq(), segment.ack()) == (client_isn + 1, server_isn + 1)
             && head.refused() == 0;
-        match Step::of(segment) {
+        match HandshakeStep::of(segment) {
             _ if completes => Some(Fit::EXACT),
             Some(step) if self.matches_isn(step, segment) => Some(Fit::EXACT),
-            Some(Step::Syn) if from_client && client.packets() > 0 => None,
+            Some(HandshakeStep::Syn) if from_client && client.packets() > 0 => None,
             _ => self.outline().fit(tap, segment, rules),
         }
     }
@@ -219,7 +219,7 @@ impl HalfOpen {
             // In version 1, this bit was the highest of the TTL.
             halves.iter_mut().for_each(|half| half.set_is_linux(0));
         }
-        Some(HalfOpen { head: Head(head), halves, isns: [client_isn, server_isn].map(SeqNumber), span })
+        Some(HalfOpen { head: PackedHead(head), halves, isns: [client_isn, server_isn].map(SeqNumber), span })
     }
 
     #[inline]
@@ -245,7 +245,7 @@ impl HalfOpen {
     }
 
     #[inline]
-    fn matches_isn(&self, step: Step, segment: &Segment) -> bool {
+    fn matches_isn(&self, step: HandshakeStep, segment: &Segment) -> bool {
         let [client_isn, _] = self.isns;
         (segment.sender == self.client()) == (step.half() == CLIENT) && step.client_isn(segment) == client_isn
     }
@@ -291,7 +291,7 @@ impl HalfOpen {
     /// The state after a segment, if the pattern stays regular.
     #[inline]
     fn after(&self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<HalfOpen> {
-        let step = Step::of(segment).filter(|&step| self.matches_isn(step, segment))?;
+        let step = HandshakeStep::of(segment).filter(|&step| self.matches_isn(step, segment))?;
         let (mut head, mut halves, mut isns) = (self.head, self.halves, self.isns);
         let span = segment
             .time
@@ -303,23 +303,23 @@ impl HalfOpen {
         }
         let (at, mut reply) = (step.half(), self.reply());
         if halves[at].packets() == 0 {
-            if step == Step::ClientReset || head.client_reset() == 1 {
+            if step == HandshakeStep::ClientReset || head.client_reset() == 1 {
                 return None;
             }
             if at == SERVER {
                 isns[SERVER] = segment.seq();
-                head.set_refused((step == Step::Refusal).into());
+                head.set_refused((step == HandshakeStep::Refusal).into());
             }
             halves[at] = first_round(tap, segment);
             reply = span.min(UNTIMED);
         } else {
             let latest = match (at, head.refused(), head.client_reset()) {
-                (SERVER, 1, _) => Step::Refusal,
-                (SERVER, ..) => Step::SynAck,
-                (_, _, 1) => Step::ClientReset,
-                _ => Step::Syn,
+                (SERVER, 1, _) => HandshakeStep::Refusal,
+                (SERVER, ..) => HandshakeStep::SynAck,
+                (_, _, 1) => HandshakeStep::ClientReset,
+                _ => HandshakeStep::Syn,
             };
-            let abandons = (latest, step) == (Step::Syn, Step::ClientReset);
+            let abandons = (latest, step) == (HandshakeStep::Syn, HandshakeStep::ClientReset);
             if (step != latest && !abandons) || (at == SERVER && segment.seq() != isns[SERVER]) {
                 return None;
             }
@@ -332,9 +332,8 @@ impl HalfOpen {
                 || (halves[at].mirrored() == 1
                     && !lacks_id_and_timestamp(segment)
                     && halves[at].header_hash() == HeaderHash::of(segment));
-            let repeat_time =
-                if head.server_last() == at as u64 || is_latest_round { since } else { half_age };
-            let repeat = if abandons { Repeat::Differs } else { self.judge_repeat(at, segment, repeat_time) };
+            let round_age = if head.server_last() == at as u64 || is_latest_round { since } else { half_age };
+            let repeat = if abandons { Repeat::Differs } else { self.judge_repeat(at, segment, round_age) };
             halves[at] = next_sighting(halves[at], tap, segment, repeat, waited <= rules.lag())?;
             head.set_client_reset(head.client_reset() | u64::from(abandons));
         }

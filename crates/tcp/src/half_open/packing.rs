@@ -45,10 +45,10 @@ pub const MAX_SIGHTINGS: u64 = 63;
 pub const REPLY_BITS: u32 = 22;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Head(pub u64);
+pub struct PackedHead(pub u64);
 
 bit_fields! {
-    Head {
+    PackedHead {
         first, set_first_us: TIME_BITS;
         client_is_high, set_client_is_high: 1;
         /// The server's first packet was stamped before the client's.
@@ -87,7 +87,7 @@ bit_fields! {
     }
 }
 
-/// What a [`SingleSyn`](super::SingleSyn) keeps of a [`Head`] and a [`PackedHalf`].
+/// What a [`SingleSyn`](super::SingleSyn) keeps of a [`PackedHead`] and a [`PackedHalf`].
 #[derive(Clone, Copy)]
 pub struct SynBits(pub u64);
 

@@ -3,7 +3,7 @@
 use crosstap_timing::{CaptureTime, Micros};
 
 use super::HalfOpen;
-use super::packing::{Head, HeaderHash, PackedHalf, SynBits, TIME_BITS};
+use super::packing::{HeaderHash, PackedHalf, PackedHead, SynBits, TIME_BITS};
 use crate::seq::SeqNumber;
 
 /// A [`HalfOpen`] that has had only its first SYN. Its time is relative to a base that its holder keeps. Its bytes are
@@ -41,7 +41,7 @@ impl SingleSyn {
     pub fn half_open(self, base: CaptureTime) -> HalfOpen {
         let [a, b, c, d, e, f, g, h, isn @ ..] = self.0;
         let bits = SynBits(u64::from_le_bytes([a, b, c, d, e, f, g, h]));
-        let mut head = Head::default();
+        let mut head = PackedHead::default();
         head.set_first_us(base.as_micros() % (1 << TIME_BITS) + bits.offset());
         head.set_client_is_high(bits.client_is_high());
         let mut client = PackedHalf::first_sighting(bits.tap() as u16, HeaderHash(bits.header_hash() as u16));

@@ -4,7 +4,7 @@ use crosstap_packet::{Flags, Segment, Side};
 
 use crate::Rules;
 use crate::connection::{FullState, HalfConnection, SeenFlags};
-use crate::rtt::Estimate;
+use crate::rtt::RttEstimate;
 use crate::seq::{SegmentExt, SeqNumber, ShortTime};
 use crate::sequence::Ack;
 use crate::stored::{Stored, stored_struct};
@@ -64,10 +64,10 @@ impl DisputedReset {
         let is_one_clock =
             resetter.vantages.is_none() && receiver.vantages.is_none() && resetter.tap == receiver.tap;
         let max_wait_us = match full.rtt.estimate() {
-            Estimate::About(rtt_us) | Estimate::AtMost(rtt_us) => {
+            RttEstimate::About(rtt_us) | RttEstimate::AtMost(rtt_us) => {
                 rtt_us.saturating_mul(2).saturating_add(if is_one_clock { 0 } else { rules.lag_us() })
             }
-            Estimate::Unknown => rules.lag_us(),
+            RttEstimate::Unknown => rules.lag_us(),
         };
         (is_in_order && segment.flags.any(Flags::ACK) && segment.ack().is_after(self.next))
             || segment.short_time() - self.since > max_wait_us

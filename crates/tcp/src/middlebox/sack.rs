@@ -7,12 +7,12 @@ use crosstap_packet::{Marks, Segment};
 
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::seq::{LARGEST_FLIGHT, MAX_WINDOW, SegmentExt};
-use crate::sequence::Context;
+use crate::sequence::SegmentContext;
 
 impl HalfConnection {
     /// Notes a D-SACK of bytes that cannot have arrived.
     #[inline]
-    pub fn check_sack(&mut self, segment: &Segment, peer: &HalfConnection, context: &Context) {
+    pub fn check_sack(&mut self, segment: &Segment, peer: &HalfConnection, context: &SegmentContext) {
         if !segment.marks.any(Marks::DSACK) {
             return;
         }

@@ -25,7 +25,7 @@ pub struct Shifts {
     server: Side,
     /// The first is the one that the connection is tracked in.
     numberings: VecDeque<Numbering>,
-    views: VecDeque<View>,
+    views: VecDeque<VantageNumbering>,
     /// The numbering that the record reports: the first with a SYN-ACK that a later segment was in.
     reported: Option<u8>,
     /// A proxy made the handshake with each end, so it did not time the whole path.
@@ -46,7 +46,7 @@ struct Numbering {
 /// Which numbering one direction uses at one vantage. This decides between numberings that are too close to
 /// tell apart by their numbers.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-struct View {
+struct VantageNumbering {
     sender: Side,
     tap: TapId,
     ttl: u8,
@@ -57,7 +57,7 @@ struct View {
 
 stored_struct!(Shifts { server, numberings, views, reported, proxied, in_handshake });
 stored_struct!(Numbering { offset, has_syn_ack, is_acknowledged });
-stored_struct!(View { sender, tap, ttl, numbering, is_settled });
+stored_struct!(VantageNumbering { sender, tap, ttl, numbering, is_settled });
 
 /// The server's side, if a segment is in a new numbering or is a proxy's SYN.
 #[inline]
@@ -163,7 +163,8 @@ impl Shifts {
     }
 
     pub(super) fn heap_bytes(&self) -> usize {
-        self.numberings.capacity() * size_of::<Numbering>() + self.views.capacity() * size_of::<View>()
+        self.numberings.capacity() * size_of::<Numbering>()
+            + self.views.capacity() * size_of::<VantageNumbering>()
     }
 
     /// The segment as it would be in the first numbering.
@@ -210,7 +211,7 @@ impl Shifts {
             numbering.is_acknowledged |= !from_server;
             self.reported = self.reported.or(numbering.has_syn_ack.then_some(at));
         }
-        if !self.note_view(View {
+        if !self.note_view(VantageNumbering {
             sender: segment.sender,
             tap,
             ttl: segment.ttl,
@@ -350,7 +351,7 @@ impl Shifts {
     }
 
     /// Returns false if two numberings may be taken for each other: one view shows both, or cannot be kept.
-    fn note_view(&mut self, new: View) -> bool {
+    fn note_view(&mut self, new: VantageNumbering) -> bool {
         let Some(at) = self.views.iter().position(|view| view.shows(new.sender, new.tap, new.ttl)) else {
             let has_room = self.views.len() < MAX_VIEWS;
             self.views.extend(has_room.then_some(new));
@@ -362,15 +363,16 @@ impl Shifts {
         if new.is_settled || !old.is_settled {
             self.views[at] = new;
         }
-        let is_announced =
-            |view: View| self.numberings.get(usize::from(view.numbering)).is_some_and(|n| n.has_syn_ack);
+        let is_announced = |view: VantageNumbering| {
+            self.numberings.get(usize::from(view.numbering)).is_some_and(|n| n.has_syn_ack)
+        };
         let are_apart = self.are_apart(old.numbering, new.numbering);
         old.numbering == new.numbering
             || (is_announced(new) && (!old.is_settled || !new.is_settled || (is_announced(old) && are_apart)))
     }
 }
 
-impl View {
+impl VantageNumbering {
     fn shows(&self, sender: Side, tap: TapId, ttl: u8) -> bool {
         (self.sender, self.tap, self.ttl) == (sender, tap, ttl)
     }

@@ -1,4 +1,4 @@
-//! Picks out the ordinary packets that may start or end an RTT sample, so that a span can skip the timing of the others.
+//! Picks out the ordinary packets that may start or end an RTT sample, so that a train can skip the timing of the others.
 //!
 //! Each rule in `sampling` has a condition here. A condition may pick too many packets, but never too few.
 
@@ -7,8 +7,8 @@ use std::hint::select_unpredictable as select;
 use super::sample::Awaits;
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::seq::SeqNumber;
-use crate::span::NEAR;
-use crate::span::class::*;
+use crate::train::NEAR;
+use crate::train::class::*;
 
 /// Which of one direction's packets the timing must see. It is valid until the timing next acts.
 #[derive(Clone, Copy)]

@@ -8,7 +8,7 @@ use crosstap_packet::{Flags, Marks, Segment};
 
 use super::holes::HoleOpener;
 use crate::dedup::same_tap::MAX_IDS_APART;
-use crate::rtt::Estimate;
+use crate::rtt::RttEstimate;
 use crate::seq::{SegmentExt, SeqNumber, Timestamp};
 
 /// With no round-trip time to go by, a hole filled sooner than this was reordering...
@@ -91,15 +91,15 @@ impl Cause {
     /// Judges by the hole's age, since a sender needs about one round trip to learn of a hole. But if the
     /// path is short and is known to reorder (`reorders`), a segment can be held up for as long, and the
     /// cause is unknown.
-    pub(super) fn by_age(segment: &Segment, opener: &HoleOpener, rtt: Estimate, reorders: bool) -> Cause {
+    pub(super) fn by_age(segment: &Segment, opener: &HoleOpener, rtt: RttEstimate, reorders: bool) -> Cause {
         let age_us = segment.short_time() - opener.time;
         let (reordered_us, retransmitted_us) = match rtt {
-            Estimate::About(rtt_us) => (rtt_us / 4 * 3, rtt_us / 4 * 3),
-            Estimate::AtMost(bound_us) => (
+            RttEstimate::About(rtt_us) => (rtt_us / 4 * 3, rtt_us / 4 * 3),
+            RttEstimate::AtMost(bound_us) => (
                 (bound_us / 4).clamp(SURELY_REORDERED_US, LONG_HOLD_US),
                 (bound_us / 4 * 3).min(SURELY_RETRANSMITTED_US),
             ),
-            Estimate::Unknown => (SURELY_REORDERED_US, SURELY_RETRANSMITTED_US),
+            RttEstimate::Unknown => (SURELY_REORDERED_US, SURELY_RETRANSMITTED_US),
         };
         let same_tick = segment.marks.any(Marks::TIMESTAMPS) && opener.ts_val == Some(segment.ts_val());
         // The sender's clock may tick slowly. But a retransmission would echo whatever asked for it.
@@ -120,12 +120,12 @@ impl Overtaken {
     pub(super) fn of(
         segment: &Segment,
         newest: &StreamFront,
-        rtt: Estimate,
+        rtt: RttEstimate,
         may_be_original: bool,
     ) -> Option<Overtaken> {
         let rtt_us = match rtt {
-            Estimate::About(rtt_us) | Estimate::AtMost(rtt_us) => rtt_us,
-            Estimate::Unknown => u32::MAX,
+            RttEstimate::About(rtt_us) | RttEstimate::AtMost(rtt_us) => rtt_us,
+            RttEstimate::Unknown => u32::MAX,
         };
         if let Some(ts_val) = newest.ts_val
             && segment.marks.any(Marks::TIMESTAMPS)
@@ -156,10 +156,10 @@ impl Overtaken {
 
 /// Whether a retransmission timer may have ended a silence: it is longer than a wait for acknowledgements,
 /// and shorter than the interval between keep-alives.
-pub fn fits_timer(silence_us: u32, rtt: Estimate) -> bool {
+pub fn fits_timer(silence_us: u32, rtt: RttEstimate) -> bool {
     let least_us = match rtt {
-        Estimate::About(rtt_us) | Estimate::AtMost(rtt_us) => rtt_us.saturating_add(rtt_us / 2),
-        Estimate::Unknown => SURELY_RETRANSMITTED_US,
+        RttEstimate::About(rtt_us) | RttEstimate::AtMost(rtt_us) => rtt_us.saturating_add(rtt_us / 2),
+        RttEstimate::Unknown => SURELY_RETRANSMITTED_US,
     };
     (least_us..LONGEST_TIMER_US).contains(&silence_us)
 }

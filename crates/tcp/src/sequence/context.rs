@@ -3,14 +3,14 @@
 use super::cause::StreamFront;
 use super::counters::Mss;
 use super::holes::HoleOpener;
-use crate::rtt::Estimate;
+use crate::rtt::RttEstimate;
 use crate::seq::SeqNumber;
 
 /// What the rest of the connection knows at the moment a segment arrives.
 #[derive(Clone, Copy, Debug)]
-pub struct Context {
+pub struct SegmentContext {
     pub lag_us: u32,
-    pub rtt: Estimate,
+    pub rtt: RttEstimate,
     pub mss: Mss,
     /// The receiver's highest acknowledgement.
     pub ack: Option<SeqNumber>,

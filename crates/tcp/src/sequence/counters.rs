@@ -3,8 +3,8 @@
 use crosstap_packet::{Flags, Segment};
 
 use super::cause::{Cause, Overtaken};
-use super::context::Context;
-use super::coverage::Coverage;
+use super::context::SegmentContext;
+use super::coverage::SeqCoverage;
 use crate::dedup::same_tap::LATE_COPY_US;
 use crate::seq::{SegmentExt, SeqNumber};
 use crate::stored::{Stored, stored_struct};
@@ -69,7 +69,7 @@ impl Mss {
 impl SequenceCounters {
     /// Whether [`SequenceCounters::count`] might find anything to count.
     #[inline]
-    pub fn concerns(segment: &Segment, coverage: &Coverage) -> bool {
+    pub fn concerns(segment: &Segment, coverage: &SeqCoverage) -> bool {
         coverage.is_old() || is_zero_window(segment)
     }
 
@@ -78,10 +78,10 @@ impl SequenceCounters {
     pub(super) fn count(
         &mut self,
         segment: &Segment,
-        coverage: &Coverage,
+        coverage: &SeqCoverage,
         next: SeqNumber,
         in_order_here: bool,
-        context: &Context,
+        context: &SegmentContext,
     ) {
         add(&mut self.zero_windows, is_zero_window(segment).into());
 
@@ -155,8 +155,8 @@ impl SequenceCounters {
     /// Without SACK a receiver can only ask for the segment at its acknowledgement. After a timeout the
     /// sender goes on from there through all that it had sent, whether that arrived or not. If the clocks
     /// disagree, the acknowledgement is from another moment, and only the start of such a run is believed.
-    fn is_unrequested(&self, segment: &Segment, next: SeqNumber, context: &Context) -> bool {
-        let is_awaited = context.ack.is_some_and(|ack| ack - segment.seq() < segment.span());
+    fn is_unrequested(&self, segment: &Segment, next: SeqNumber, context: &SegmentContext) -> bool {
+        let is_awaited = context.ack.is_some_and(|ack| ack - segment.seq() < segment.seq_len());
         let goes_on = self.run == Some(run_mark(segment.seq(), next));
         !is_awaited && (context.clocks_agree || goes_on)
     }

@@ -6,7 +6,7 @@ use super::holes::HoleOpener;
 
 /// How a segment's sequence range relates to what had been seen.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Coverage {
+pub struct SeqCoverage {
     /// Sequence numbers above everything seen.
     pub ahead: u32,
     /// Sequence numbers in holes or below the start.
@@ -24,7 +24,7 @@ pub struct Coverage {
     pub unsure: bool,
 }
 
-impl Coverage {
+impl SeqCoverage {
     #[inline]
     pub(super) fn is_old(&self) -> bool {
         self.repeated > 0 || self.filled > 0

@@ -202,7 +202,7 @@ impl Holes {
         }
         while let Some(hole) = self.list.front() {
             let settled = match hole.acked {
-                Some(acked_time) => now - acked_time > lag_us,
+                Some(acked_at) => now - acked_at > lag_us,
                 None => now - hole.opener.time > MAX_AGE_US,
             };
             if !settled && !is_stale(hole.end) {

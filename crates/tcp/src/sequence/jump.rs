@@ -5,7 +5,7 @@
 
 use crosstap_packet::{Flags, Segment};
 
-use super::coverage::Coverage;
+use super::coverage::SeqCoverage;
 use super::holes::{Hole, HoleOpener};
 use super::stream::Stream;
 use crate::connection::{HalfConnection, SeenFlags};
@@ -20,11 +20,11 @@ impl Stream {
     }
 
     #[cold]
-    pub(super) fn mark_outlier(&mut self, segment: &Segment) -> Coverage {
+    pub(super) fn mark_outlier(&mut self, segment: &Segment) -> SeqCoverage {
         let (end, opener) = (segment.end(), HoleOpener::of(segment, 0));
         match self.outlier() {
             Some(outlier) if outlier == (segment.seq(), end) => {
-                return Coverage { repeated: segment.span(), ..Coverage::default() };
+                return SeqCoverage { repeated: segment.seq_len(), ..SeqCoverage::default() };
             }
             Some((start, outlier_end)) if segment.seq() - outlier_end <= MAX_JUMP => {
                 self.jump_to((start, outlier_end), opener);
@@ -37,7 +37,7 @@ impl Stream {
             }
             _ => self.loss.edit_holes(|holes, _| holes.outlier = Some((segment.seq(), end))),
         }
-        Coverage { ahead: segment.span(), jumped: true, ..Coverage::default() }
+        SeqCoverage { ahead: segment.seq_len(), jumped: true, ..SeqCoverage::default() }
     }
 
     /// Lets one tap's stream make the jump that its `direction` has made since.

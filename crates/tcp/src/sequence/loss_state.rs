@@ -7,7 +7,7 @@
 use crosstap_packet::Segment;
 
 use super::counters::SequenceCounters;
-use super::dsack::{PackedRuns, Run, Runs, Unmatched};
+use super::dsack::{PackedRuns, ResentRun, ResentRuns, Unmatched};
 use super::holes::{CaptureLoss, Holes};
 use crate::spare::Spares;
 use crate::stored::flat::FlatReader;
@@ -174,7 +174,7 @@ impl LossState {
     }
 
     #[inline]
-    pub(super) fn edit_unmatched<T>(&mut self, edit: impl FnOnce(&mut Runs) -> T) -> T {
+    pub(super) fn edit_unmatched<T>(&mut self, edit: impl FnOnce(&mut ResentRuns) -> T) -> T {
         let mut unmatched = self.take_unmatched();
         let result = unmatched.edit(edit);
         self.set_unmatched(unmatched);
@@ -182,7 +182,7 @@ impl LossState {
     }
 
     /// A short cut to add a retransmission that no report can match. False if it does not apply.
-    pub(super) fn try_append(&mut self, run: Run) -> bool {
+    pub(super) fn try_append(&mut self, run: ResentRun) -> bool {
         match self {
             LossState::Inline { .. } => false,
             LossState::Resent { rest, .. } => rest.runs.try_append(run),

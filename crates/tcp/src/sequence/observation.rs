@@ -2,7 +2,7 @@
 
 use crosstap_packet::{Flags, Segment};
 
-use super::coverage::Coverage;
+use super::coverage::SeqCoverage;
 use crate::seq::{SegmentExt, SeqNumber};
 
 /// The result of analysing one sighting.
@@ -37,7 +37,7 @@ pub enum Ack {
 
 impl Data {
     #[inline]
-    pub fn of(coverage: &Coverage) -> Data {
+    pub fn of(coverage: &SeqCoverage) -> Data {
         match (coverage.is_old(), coverage.ahead > 0) {
             (true, _) => Data::OutOfOrder,
             (false, true) => Data::InOrder,
@@ -51,7 +51,7 @@ impl Ack {
     pub fn of(segment: &Segment, highest: Option<SeqNumber>) -> Ack {
         match highest {
             _ if !segment.flags.any(Flags::ACK) => Ack::None,
-            Some(highest) if segment.ack() == highest && segment.span() == 0 => Ack::Duplicate,
+            Some(highest) if segment.ack() == highest && segment.seq_len() == 0 => Ack::Duplicate,
             Some(highest) if !segment.ack().is_after(highest) => Ack::None,
             _ => Ack::Advances,
         }

@@ -20,7 +20,7 @@ use fearless_simd::{Level, dispatch, u32x8};
 
 use super::bits::{BitReader, BitWriter, Pending, with_room};
 use super::code::Code;
-use super::flat::{FlatState, Group, LANES};
+use super::flat::{FlatState, LANES, LaneGroup};
 use super::{Reader, Stored, unzigzag};
 
 pub(super) const CHUNK: usize = 8;
@@ -92,7 +92,7 @@ impl FlatState {
         simd: impl Simd,
         before: &FlatState,
         chunk: usize,
-        numbers: &mut [Group; CHUNK],
+        numbers: &mut [LaneGroup; CHUNK],
     ) -> u64 {
         let mut lanes = 0;
         for (at, numbers) in numbers.iter_mut().enumerate() {
@@ -112,7 +112,7 @@ impl FlatState {
         let (mut bits, mut rare_bytes) = (BitReader::new(input), None);
         for chunk in 0..MAX_GROUPS / CHUNK {
             if self.groups.len() < (chunk + 1) * CHUNK {
-                self.groups.resize((chunk + 1) * CHUNK, Group::default());
+                self.groups.resize((chunk + 1) * CHUNK, LaneGroup::default());
             }
             let numbers = self.groups[chunk * CHUNK..].as_flattened_mut();
             let groups = set_bits(bits.take(CHUNK as u32));
@@ -144,7 +144,7 @@ impl FlatState {
 
 /// One loop over all the chunk's lanes, since each loop's end is a mispredicted branch.
 #[inline(always)]
-fn put_chunk(chunk: usize, lanes: u64, numbers: &[Group; CHUNK], code: &Code, bits: &mut BitWriter) {
+fn put_chunk(chunk: usize, lanes: u64, numbers: &[LaneGroup; CHUNK], code: &Code, bits: &mut BitWriter) {
     let (mut groups, mut masks, mut mask_bits) = (0, 0u64, 0);
     for (at, mask) in lanes.to_le_bytes().into_iter().enumerate() {
         groups |= u64::from(mask != 0) << at;
@@ -174,7 +174,7 @@ pub(super) fn changed(old: u32, change: u32, lane: usize) -> u32 {
 
 /// The number for each lane, and a bit for each that has changed.
 #[inline(always)]
-fn compare(simd: impl Simd, old: &Group, new: &Group) -> (Group, u8) {
+fn compare(simd: impl Simd, old: &LaneGroup, new: &LaneGroup) -> (LaneGroup, u8) {
     let (old, new) = (u32x8::load_array_ref(simd, old), u32x8::load_array_ref(simd, new));
     let (lane, rise) = (u32x8::load_array(simd, [0, 1, 2, 3, 4, 5, 6, 7]), new - old);
     let zigzag = rise.simd_ge(1 << 31).select(!(rise << 1), rise << 1);
@@ -195,7 +195,7 @@ mod tests {
         for _ in 0..3000 {
             let before = state.clone();
             if rng.random_ratio(1, 5) {
-                state.groups.resize(rng.random_range(1..30), Group::default());
+                state.groups.resize(rng.random_range(1..30), LaneGroup::default());
                 state.rare = (0..rng.random_range(0..6)).map(|_| rng.random_range(0..2)).collect();
             }
             let chance = *[0.0, 0.01, 0.3, 1.0].choose(rng).unwrap();

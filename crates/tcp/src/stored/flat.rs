@@ -3,7 +3,7 @@
 use super::{Reader, Stored};
 
 /// Numbers that tend to change together. The first two *lanes* are for those that rise, and the next two for those that drift.
-pub type Group = [u32; LANES];
+pub type LaneGroup = [u32; LANES];
 
 pub(super) const LANES: usize = 8;
 /// Every full state has so many groups. One with vantages then has a group for each direction, and two for each vantage.
@@ -13,7 +13,7 @@ pub const COMMON_GROUPS: usize = 8;
 #[derive(Clone, Debug, Default)]
 pub struct FlatState {
     /// Zeros follow the last one.
-    pub(crate) groups: Vec<Group>,
+    pub(crate) groups: Vec<LaneGroup>,
     /// What few connections have, or few change: in the bytes of [`Stored`].
     pub(crate) rare: Vec<u8>,
 }
@@ -25,7 +25,7 @@ impl FlatState {
     }
 
     #[inline(always)]
-    pub(super) fn group(&self, at: usize) -> &Group {
+    pub(super) fn group(&self, at: usize) -> &LaneGroup {
         self.groups.get(at).unwrap_or(&[0; LANES])
     }
 
@@ -36,12 +36,12 @@ impl FlatState {
 
 /// Reads the groups and the rare parts in the order in which they were added.
 pub struct FlatReader<'a> {
-    groups: std::slice::Iter<'a, Group>,
+    groups: std::slice::Iter<'a, LaneGroup>,
     pub rare: Reader<'a>,
 }
 
 impl FlatReader<'_> {
-    pub fn group(&mut self) -> Group {
+    pub fn group(&mut self) -> LaneGroup {
         self.groups.next().copied().unwrap_or_default()
     }
 

@@ -7,7 +7,7 @@ use std::hint::select_unpredictable as select;
 
 use crosstap_timing::{CaptureTime, Micros};
 
-use super::flat::{COMMON_GROUPS, FlatReader, FlatState, Group, join, split};
+use super::flat::{COMMON_GROUPS, FlatReader, FlatState, LaneGroup, join, split};
 use super::{unzigzag, zigzag};
 use crate::connection::{FullState, HalfConnection, SeenFlags, Traits};
 use crate::dedup::same_tap::Fingerprint;
@@ -59,7 +59,7 @@ impl FullState {
             self.rtt.lanes();
         let kind = kind | if self.resumed.is_some() { IS_RESUMED } else { 0 };
         // Each group is written in place as soon as it is known, or the compiler would spill them all and copy them.
-        flat.groups.resize(COMMON_GROUPS, Group::default());
+        flat.groups.resize(COMMON_GROUPS, LaneGroup::default());
         let [timing, low_packets, low_loss, high_packets, high_loss, start, low_fixed, high_fixed] =
             flat.groups.first_chunk_mut().expect("it was just resized");
         *timing = [span_us, sum, count, highest, lowest, min, max, 0];
@@ -105,7 +105,7 @@ impl HalfConnection {
     #[inline(always)]
     fn put_groups(
         &self,
-        [busy, loss, fixed]: [&mut Group; 3],
+        [busy, loss, fixed]: [&mut LaneGroup; 3],
         now: ShortTime,
         peer: &Stream,
         rare: &mut Vec<u8>,
@@ -133,11 +133,11 @@ impl HalfConnection {
     }
 
     fn unflatten(
-        [busy, loss, fixed]: [Group; 3],
+        [busy, loss, fixed]: [LaneGroup; 3],
         now: ShortTime,
         stream: Stream,
         peer: (SeqNumber, SeqNumber),
-        copies: Option<Group>,
+        copies: Option<LaneGroup>,
         input: &mut FlatReader,
     ) -> Option<HalfConnection> {
         let [packets, bytes, ts_val, ip_id, hash, silence, ack, seen] = busy;
@@ -171,7 +171,7 @@ impl HalfConnection {
     }
 }
 
-fn stream_of(&[packets, loss, fixed]: &[Group; 3], input: &mut FlatReader) -> Option<Stream> {
+fn stream_of(&[packets, loss, fixed]: &[LaneGroup; 3], input: &mut FlatReader) -> Option<Stream> {
     let ([_, bytes, ..], [start, .., mss, _]) = (packets, fixed);
     let [counts, repeated, refilled, unexplained, rare_counts, ..] = loss;
     // In version 3 the bytes include the copies, so with vantages they predict nothing.

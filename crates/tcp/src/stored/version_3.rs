@@ -3,7 +3,7 @@
 use crosstap_packet::set_bits;
 
 use super::change::{MAX_GROUPS, RARE_LANE, changed};
-use super::flat::{FlatState, Group};
+use super::flat::{FlatState, LaneGroup};
 use super::{Reader, Stored};
 
 const CHUNK: usize = 7;
@@ -17,7 +17,7 @@ impl FlatState {
             let head = u8::get(reader)?;
             let masks = reader.bytes.split_off(..(head & !MORE).count_ones() as usize)?;
             if self.groups.len() < first + CHUNK {
-                self.groups.resize(first + CHUNK, Group::default());
+                self.groups.resize(first + CHUNK, LaneGroup::default());
             }
             for (at, &mask) in set_bits((head & !MORE).into()).zip(masks) {
                 let group = &mut self.groups[first + at];

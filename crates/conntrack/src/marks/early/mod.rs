@@ -13,9 +13,9 @@ use crosstap_tcp::{HalfOpen, Rules};
 use crosstap_timing::CaptureTime;
 
 use self::piece::LaterPiece;
-use self::stored::{LaterPieces, Name};
+use self::stored::{ConnectionName, LaterPieces};
 use crate::schedule::timeline::Timeline;
-use crate::table::entry::{Compact, Counted, EarlyReasons, Entry, Tracked};
+use crate::table::entry::{Compact, Counted, Entry, EntryReasons, Tracked};
 
 #[derive(Default)]
 pub(crate) struct EarlyExports {
@@ -64,7 +64,7 @@ impl EarlyExports {
     #[inline(always)]
     pub fn brief_entry<const N: usize>(&self, key: &[u8; N], half_open: HalfOpen) -> Entry<N, Compact> {
         let mut entry =
-            Entry { key: *key, sibling_id: 0, reasons: EarlyReasons::default(), conn: Compact(half_open) };
+            Entry { key: *key, sibling_id: 0, reasons: EntryReasons::default(), conn: Compact(half_open) };
         if half_open.first_seen() < self.brief_before {
             entry
                 .reasons
@@ -75,7 +75,7 @@ impl EarlyExports {
 
     /// Turns an open entry's record so far into the one that is exported early.
     pub fn export<const N: usize, S: Tracked>(&self, entry: &Entry<N, S>, record: &mut Record) {
-        if let Some(piece) = self.pieces.get(&Name::of(entry)) {
+        if let Some(piece) = self.pieces.get(&ConnectionName::of(entry)) {
             piece.cut_from(record);
         }
         mark(record, &self.taps);
@@ -90,7 +90,7 @@ impl EarlyExports {
         rules: &Rules,
     ) {
         if self.has_exported(entry.conn.last_seen()) {
-            let (name, record) = (Name::of(entry), entry.record(rules));
+            let (name, record) = (ConnectionName::of(entry), entry.record(rules));
             let piece = LaterPiece::after(&record, self.pieces.get(&name), &self.taps, now);
             self.pieces.insert(name, &piece);
         }
@@ -106,7 +106,7 @@ impl EarlyExports {
     ) {
         self.begin_piece(entry, now, rules);
         self.begin_piece(successor, now, rules);
-        let (pieces, names) = (&mut self.pieces, [Name::of(entry), Name::of(successor)]);
+        let (pieces, names) = (&mut self.pieces, [ConnectionName::of(entry), ConnectionName::of(successor)]);
         if let [None, None] = names.map(|name| pieces.get(&name)) {
             return;
         }
@@ -129,7 +129,7 @@ impl EarlyExports {
     /// Whether a connection has had packets since it was first exported.
     #[inline]
     pub fn has_piece<const N: usize, S: Tracked>(&self, entry: &Entry<N, S>) -> bool {
-        !self.pieces.is_empty() && self.pieces.contains(&Name::of(entry))
+        !self.pieces.is_empty() && self.pieces.contains(&ConnectionName::of(entry))
     }
 
     /// The missing taps of a record that is exported now, and has these `gaps`.
@@ -151,7 +151,7 @@ impl EarlyExports {
         if self.has_exported(record.last_seen) {
             mark(record, &self.taps);
         }
-        if let Some(piece) = self.pieces.get(&Name::of(entry)) {
+        if let Some(piece) = self.pieces.get(&ConnectionName::of(entry)) {
             mark(record, &piece.taps);
         }
     }
@@ -160,7 +160,7 @@ impl EarlyExports {
     #[inline]
     pub fn close<const N: usize, S: Tracked>(&mut self, entry: &Entry<N, S>, record: &mut Record) -> bool {
         if !self.pieces.is_empty()
-            && let Some(piece) = self.pieces.remove(&Name::of(entry))
+            && let Some(piece) = self.pieces.remove(&ConnectionName::of(entry))
         {
             piece.cut_from(record);
         }

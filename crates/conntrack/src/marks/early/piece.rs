@@ -11,7 +11,7 @@ use super::{add_taps, mark};
 pub(super) struct LaterPiece {
     first_seen: CaptureTime,
     /// `None` if the connection itself was not exported, but took over the packets of one that was.
-    origin: Option<Origin>,
+    origin: Option<FirstPiece>,
     /// The taps that were waited for.
     pub taps: Taps,
     /// Of the lower endpoint and the higher one, since later packets can swap the roles.
@@ -21,7 +21,7 @@ pub(super) struct LaterPiece {
 
 /// What a later piece keeps of the first.
 #[derive(Clone, Copy, Serialize, Deserialize)]
-struct Origin {
+struct FirstPiece {
     first_seen: CaptureTime,
     client_is_lower: bool,
     client_isn: Option<u32>,
@@ -37,7 +37,7 @@ struct Exported {
 }
 
 /// Borrows those columns of a [`Direction`].
-struct Columns<'a> {
+struct CountsMut<'a> {
     totals: [&'a mut u64; 4],
     events: [&'a mut Option<u32>; 9],
     event_bytes: [&'a mut Option<u64>; 2],
@@ -47,7 +47,7 @@ impl LaterPiece {
     /// The piece that begins at `now`, after `record` has been exported: as the `previous` piece, if there was one.
     pub fn after(record: &Record, previous: Option<LaterPiece>, taps: &Taps, now: CaptureTime) -> LaterPiece {
         let client_is_lower = record.client < record.server;
-        let own = Origin {
+        let own = FirstPiece {
             first_seen: record.resumed_from.unwrap_or(record.first_seen),
             client_is_lower,
             client_isn: record.client_isn,
@@ -82,7 +82,7 @@ impl LaterPiece {
 
     /// Turns the record of the whole connection into that of this piece.
     pub fn cut_from(&self, record: &mut Record) {
-        if let Some(Origin { first_seen, client_is_lower, client_isn }) = self.origin {
+        if let Some(FirstPiece { first_seen, client_is_lower, client_isn }) = self.origin {
             if client_is_lower != (record.client < record.server) {
                 swap_roles(record);
             }
@@ -109,7 +109,7 @@ impl LaterPiece {
 impl Exported {
     fn of(direction: &Direction) -> Exported {
         let mut copy = direction.clone();
-        let Columns { totals, events, event_bytes } = Columns::of(&mut copy);
+        let CountsMut { totals, events, event_bytes } = CountsMut::of(&mut copy);
         Exported {
             totals: totals.map(|total| *total),
             events: events.map(|count| count.unwrap_or(0)),
@@ -122,7 +122,7 @@ impl Exported {
     fn take_from(&self, direction: &mut Direction) {
         // Of a sender that stayed silent, only what its peer's packets showed is known.
         let has_sent = direction.sightings > self.totals[0];
-        let Columns { totals, events, event_bytes } = Columns::of(direction);
+        let CountsMut { totals, events, event_bytes } = CountsMut::of(direction);
         for (total, exported) in totals.into_iter().zip(self.totals) {
             *total = total.saturating_sub(exported);
         }
@@ -137,8 +137,8 @@ impl Exported {
     }
 }
 
-impl Columns<'_> {
-    fn of(direction: &mut Direction) -> Columns<'_> {
+impl CountsMut<'_> {
+    fn of(direction: &mut Direction) -> CountsMut<'_> {
         // No field is left to a `..`, so that a new column has to be decided on.
         let Direction {
             sightings,
@@ -161,7 +161,7 @@ impl Columns<'_> {
             first_seq: _,
             last_seq: _,
         } = direction;
-        Columns {
+        CountsMut {
             totals: [sightings, sighted_bytes, packets, bytes],
             events: [
                 retransmissions,

@@ -11,29 +11,29 @@ use super::piece::LaterPiece;
 use crate::bytes::{put_times, put_with_length, take_times, take_with_length};
 use crate::table::entry::{Entry, Tracked, allocated_bytes, flow_key};
 use crate::table::hash::KeyHasher;
-use crate::table::{Store, in_table};
+use crate::table::{ConnectionStore, in_table};
 
 /// Only a piece that names hundreds of taps is longer.
 const USUAL_PIECE_BYTES: usize = 512;
 
 /// Tells a connection from any other, also from those that had its key and sibling id before.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(super) struct Name {
+pub(super) struct ConnectionName {
     key: FlowKey,
     sibling_id: u8,
     pub first_seen: CaptureTime,
 }
 
-impl Name {
-    pub fn of<const N: usize, S: Tracked>(entry: &Entry<N, S>) -> Name {
+impl ConnectionName {
+    pub fn of<const N: usize, S: Tracked>(entry: &Entry<N, S>) -> ConnectionName {
         let (key, first_seen) = (flow_key(&entry.key), entry.conn.first_seen());
-        Name { key, sibling_id: entry.sibling_id, first_seen }
+        ConnectionName { key, sibling_id: entry.sibling_id, first_seen }
     }
 
-    fn is_in<const N: usize>(&self, store: &Store<N>, key: &[u8; N], hasher: &KeyHasher) -> bool {
+    fn is_in<const N: usize>(&self, store: &ConnectionStore<N>, key: &[u8; N], hasher: &KeyHasher) -> bool {
         let mut is_open = false;
         store.find(key, hasher.hash(key), |slot| {
-            is_open |= in_table!(&store.tables, slot, |table| Name::of(table.get(slot))) == *self
+            is_open |= in_table!(&store.tables, slot, |table| ConnectionName::of(table.get(slot))) == *self
         });
         is_open
     }
@@ -41,7 +41,7 @@ impl Name {
 
 #[derive(Default)]
 pub(super) struct LaterPieces {
-    by_name: foldhash::HashMap<Name, Kept>,
+    by_name: foldhash::HashMap<ConnectionName, Kept>,
     bytes: usize,
     /// Of those that no delta holds yet.
     new_bytes: usize,
@@ -57,7 +57,7 @@ struct Kept {
 impl Kept {
     /// The map is about half empty.
     fn memory_bytes(&self) -> usize {
-        2 * size_of::<(Name, Kept)>() + allocated_bytes(self.piece.len())
+        2 * size_of::<(ConnectionName, Kept)>() + allocated_bytes(self.piece.len())
     }
 
     fn decode(&self) -> Option<LaterPiece> {
@@ -77,15 +77,15 @@ impl LaterPieces {
     }
 
     #[inline(never)]
-    pub fn contains(&self, name: &Name) -> bool {
+    pub fn contains(&self, name: &ConnectionName) -> bool {
         self.by_name.contains_key(name)
     }
 
-    pub fn get(&self, name: &Name) -> Option<LaterPiece> {
+    pub fn get(&self, name: &ConnectionName) -> Option<LaterPiece> {
         self.by_name.get(name)?.decode()
     }
 
-    pub fn insert(&mut self, name: Name, piece: &LaterPiece) {
+    pub fn insert(&mut self, name: ConnectionName, piece: &LaterPiece) {
         let mut room = [0; USUAL_PIECE_BYTES];
         let piece = match postcard::to_slice(piece, &mut room) {
             Ok(bytes) => (*bytes).into(),
@@ -97,7 +97,7 @@ impl LaterPieces {
     }
 
     #[inline(never)]
-    pub fn remove(&mut self, name: &Name) -> Option<LaterPiece> {
+    pub fn remove(&mut self, name: &ConnectionName) -> Option<LaterPiece> {
         let kept = self.by_name.remove(name)?;
         self.bytes -= kept.memory_bytes();
         if 3 * self.by_name.len() < self.by_name.capacity() {
@@ -106,7 +106,7 @@ impl LaterPieces {
         kept.decode()
     }
 
-    fn keep(&mut self, name: Name, kept: Kept) {
+    fn keep(&mut self, name: ConnectionName, kept: Kept) {
         self.bytes += kept.memory_bytes();
         self.bytes -= self.by_name.insert(name, kept).map_or(0, |old| old.memory_bytes());
     }
@@ -159,7 +159,7 @@ impl EarlyExports {
             let key = flow_key(take_with_length(pieces).filter(|key| matches!(key.len(), 12 | 36))?);
             let sibling_id = *pieces.split_off_first()?;
             let [first_seen] = take_times(pieces)?;
-            let name = Name { key, sibling_id, first_seen };
+            let name = ConnectionName { key, sibling_id, first_seen };
             let kept = Kept { piece: take_with_length(pieces)?.into(), stored: Some(stored) };
             kept.decode()?;
             if !self.pieces.by_name.contains_key(&name) {
@@ -170,7 +170,7 @@ impl EarlyExports {
     }
 
     /// Ends a restore, by dropping the pieces of connections that have closed.
-    pub fn settle(&mut self, v4: &Store<12>, v6: &Store<36>, hasher: &KeyHasher) {
+    pub fn settle(&mut self, v4: &ConnectionStore<12>, v6: &ConnectionStore<36>, hasher: &KeyHasher) {
         let pieces = &mut self.pieces;
         for (name, kept) in std::mem::take(pieces).by_name {
             let is_open = match &name.key {

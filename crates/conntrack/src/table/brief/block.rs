@@ -18,7 +18,7 @@ use crate::table::entry::allocated_bytes;
 pub(super) const ROWS: usize = 128;
 const WHOLE: CaptureTime = CaptureTime::MAX;
 
-pub(super) struct Block<const N: usize> {
+pub(super) struct BriefBlock<const N: usize> {
     keys: Vec<[u8; N]>,
     states: States,
     /// Includes those that have left, since the index has them for as long as the block is in the log.
@@ -37,10 +37,10 @@ enum States {
     Whole(Vec<HalfOpen>),
 }
 
-impl<const N: usize> Block<N> {
+impl<const N: usize> BriefBlock<N> {
     /// An empty block. Given a `base`, it holds single SYNs, whose times are offsets from that.
-    pub fn new(base: Option<CaptureTime>) -> Block<N> {
-        Block {
+    pub fn new(base: Option<CaptureTime>) -> BriefBlock<N> {
+        BriefBlock {
             keys: Vec::new(),
             states: base.map_or(States::Whole(Vec::new()), |base| States::Single { base, syns: Vec::new() }),
             rows: 0,
@@ -79,7 +79,7 @@ impl<const N: usize> Block<N> {
     /// Frees the room that no row needs.
     pub fn trim(&mut self) {
         if self.len() == 0 {
-            *self = Block { rows: self.rows, is_stored: true, ..Block::new(None) };
+            *self = BriefBlock { rows: self.rows, is_stored: true, ..BriefBlock::new(None) };
         }
         self.keys.shrink_to_fit();
         match &mut self.states {
@@ -144,7 +144,7 @@ impl<const N: usize> Block<N> {
     /// Shows `leaves` each connection, and removes those for which it is true.
     #[inline(always)]
     pub fn drain(&mut self, mut leaves: impl FnMut(&[u8; N], HalfOpen) -> bool) {
-        let Block { keys, states, present, earliest, .. } = self;
+        let BriefBlock { keys, states, present, earliest, .. } = self;
         *earliest = CaptureTime::MAX;
         // Apart for the two forms, so that the compiler knows what a single SYN lacks.
         macro_rules! drain {

@@ -11,31 +11,31 @@ const WAYS: usize = 15;
 
 /// A block's number, and a row in it.
 #[derive(Clone, Copy)]
-pub(super) struct Place {
+pub(super) struct RowPlace {
     pub block: i16,
     pub row: u8,
 }
 
 #[derive(Default)]
-pub(super) struct Index {
-    buckets: Box<[Bucket]>,
+pub(super) struct RowIndex {
+    buckets: Box<[RowBucket]>,
     /// The number of the oldest block in the log. It starts at zero.
     pub first_block: i16,
 }
 
 #[derive(Clone)]
 #[repr(C, align(64))]
-struct Bucket {
+struct RowBucket {
     /// The last is the newest block of any row that found this bucket full, and went on to the next.
     blocks: [i16; WAYS + 1],
     tags: [u8; WAYS + 1],
     rows: [u8; WAYS + 1],
 }
 
-impl Index {
-    pub fn new(buckets: usize) -> Index {
-        let bucket = Bucket { blocks: [-1; _], tags: [0; _], rows: [0; _] };
-        Index { buckets: vec![bucket; buckets].into(), first_block: 0 }
+impl RowIndex {
+    pub fn new(buckets: usize) -> RowIndex {
+        let bucket = RowBucket { blocks: [-1; _], tags: [0; _], rows: [0; _] };
+        RowIndex { buckets: vec![bucket; buckets].into(), first_block: 0 }
     }
 
     #[inline]
@@ -55,13 +55,13 @@ impl Index {
 
     /// The first that `is_wanted` among the places filed under `hash`. It is shown another now and then.
     #[inline(always)]
-    pub fn find(&self, hash: u64, mut is_wanted: impl FnMut(Place) -> bool) -> Option<Place> {
+    pub fn find(&self, hash: u64, mut is_wanted: impl FnMut(RowPlace) -> bool) -> Option<RowPlace> {
         let mut at = scale(hash, self.buckets.len());
         for _ in 0..self.buckets.len() {
             let (bucket, taken) = (&self.buckets[at], self.buckets[at].taken(self.first_block));
             let tagged = u8x16::from_array(bucket.tags).simd_eq(u8x16::splat(tag(hash))).to_bitmask();
             for way in set_bits((tagged & taken & !(1 << WAYS)).into()) {
-                let place = Place { block: bucket.blocks[way], row: bucket.rows[way] };
+                let place = RowPlace { block: bucket.blocks[way], row: bucket.rows[way] };
                 if is_wanted(place) {
                     return Some(place);
                 }
@@ -75,7 +75,7 @@ impl Index {
     }
 
     #[inline(always)]
-    pub fn insert(&mut self, hash: u64, place: Place) {
+    pub fn insert(&mut self, hash: u64, place: RowPlace) {
         let mut at = scale(hash, self.buckets.len());
         for _ in 0..self.buckets.len() {
             let bucket = &mut self.buckets[at];
@@ -97,7 +97,7 @@ impl Index {
     }
 }
 
-impl Bucket {
+impl RowBucket {
     /// A bit for each of its blocks that is still in the log.
     #[inline(always)]
     fn taken(&self, first_block: i16) -> u32 {

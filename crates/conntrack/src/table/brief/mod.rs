@@ -9,8 +9,8 @@ use std::ops::Range;
 use crosstap_tcp::{HalfOpen, SingleSyn};
 use crosstap_timing::CaptureTime;
 
-use self::block::{Block, ROWS};
-use self::index::{Index, Place};
+use self::block::{BriefBlock, ROWS};
+use self::index::{RowIndex, RowPlace};
 use crate::bytes::{put, take};
 use crate::cpu::same_key;
 use crate::table::hash::KeyHasher;
@@ -26,12 +26,12 @@ const SPARSE_LOAD: usize = 3;
 
 #[derive(Default)]
 pub(crate) struct BriefLog<const N: usize> {
-    blocks: VecDeque<Block<N>>,
+    blocks: VecDeque<BriefBlock<N>>,
     /// The positions of the blocks that take this step's whole states and single SYNs.
     open: [Option<usize>; 2],
     /// Of the times of this step's single SYNs.
     base: Option<CaptureTime>,
-    index: Index,
+    index: RowIndex,
     len: usize,
     /// Those that have left count too, while their block is there.
     rows: usize,
@@ -59,7 +59,7 @@ impl<const N: usize> BriefLog<N> {
 
     #[inline]
     pub fn memory_bytes(&self) -> usize {
-        self.block_bytes + self.blocks.capacity() * size_of::<Block<N>>() + self.index.memory_bytes()
+        self.block_bytes + self.blocks.capacity() * size_of::<BriefBlock<N>>() + self.index.memory_bytes()
     }
 
     /// The first stage of a look-up.
@@ -77,8 +77,8 @@ impl<const N: usize> BriefLog<N> {
     }
 
     #[inline(always)]
-    fn find(&self, key: &[u8; N], hash: u64) -> Option<Place> {
-        let key_at = |place: Place| self.blocks[self.position(place)].key(place.row.into());
+    fn find(&self, key: &[u8; N], hash: u64) -> Option<RowPlace> {
+        let key_at = |place: RowPlace| self.blocks[self.position(place)].key(place.row.into());
         self.index.find(hash, |place| key_at(place).is_some_and(|own| same_key(own, key)))
     }
 
@@ -149,7 +149,7 @@ impl<const N: usize> BriefLog<N> {
         };
         let Some(position) = position else { return false };
         let row = self.blocks[position].push(key, half_open, single) as u8;
-        self.index.insert(hash, Place { block: self.index.first_block + position as i16, row });
+        self.index.insert(hash, RowPlace { block: self.index.first_block + position as i16, row });
         (self.len, self.rows) = (self.len + 1, self.rows + 1);
         self.earliest = Some(self.earliest().min(first));
         true
@@ -166,7 +166,7 @@ impl<const N: usize> BriefLog<N> {
             } else if self.blocks.len() == self.blocks.capacity() {
                 self.blocks.reserve_exact(self.blocks.len() / 4 + 2);
             }
-            self.blocks.push_back(Block::new(self.base.filter(|_| is_single)));
+            self.blocks.push_back(BriefBlock::new(self.base.filter(|_| is_single)));
             self.open[usize::from(is_single)] = Some(position);
         }
         // The spare room stays small beside the whole log.
@@ -187,7 +187,7 @@ impl<const N: usize> BriefLog<N> {
     fn close_blocks(&mut self) {
         self.base = None;
         for open in std::mem::take(&mut self.open).into_iter().flatten() {
-            self.change_block(open, Block::trim);
+            self.change_block(open, BriefBlock::trim);
         }
     }
 
@@ -215,7 +215,7 @@ impl<const N: usize> BriefLog<N> {
                         leaves
                     },
                 );
-                self.change_block(position, Block::trim);
+                self.change_block(position, BriefBlock::trim);
             }
             earliest = earliest.min(self.blocks[position].earliest);
         }
@@ -232,19 +232,19 @@ impl<const N: usize> BriefLog<N> {
     #[cold]
     fn index_anew(&mut self, more_rows: usize, hasher: &KeyHasher) {
         drop(std::mem::take(&mut self.index));
-        self.index = Index::new((self.rows + more_rows).div_ceil(NEW_LOAD));
+        self.index = RowIndex::new((self.rows + more_rows).div_ceil(NEW_LOAD));
         let mut hashes = [0; ROWS];
         for (block, number) in self.blocks.iter().zip(0..) {
             block.each_row(|row| {
                 hashes[row] = block.key(row).map_or(0, |key| hasher.hash(key));
                 self.index.prefetch(hashes[row]);
             });
-            block.each_row(|row| self.index.insert(hashes[row], Place { block: number, row: row as u8 }));
+            block.each_row(|row| self.index.insert(hashes[row], RowPlace { block: number, row: row as u8 }));
         }
     }
 
     pub fn delta_bytes_estimate(&self) -> usize {
-        8 + self.blocks.iter().filter(|block| !block.is_stored).map(Block::stored_bytes).sum::<usize>()
+        8 + self.blocks.iter().filter(|block| !block.is_stored).map(BriefBlock::stored_bytes).sum::<usize>()
     }
 
     /// Appends the blocks that a delta taken at `horizon` must hold.
@@ -267,15 +267,15 @@ impl<const N: usize> BriefLog<N> {
 
     /// Reads what [`put`](Self::put) wrote, with states of `version`.
     pub fn load(input: &mut &[u8], version: u8, mut each: impl FnMut(&[u8; N], HalfOpen)) -> Option<()> {
-        (0..take::<1>(input)?[0]).try_for_each(|_| Block::load(input, version, &mut each))
+        (0..take::<1>(input)?[0]).try_for_each(|_| BriefBlock::load(input, version, &mut each))
     }
 
     #[inline]
-    fn position(&self, place: Place) -> usize {
+    fn position(&self, place: RowPlace) -> usize {
         (place.block - self.index.first_block) as usize
     }
 
-    fn change_block(&mut self, position: usize, change: impl FnOnce(&mut Block<N>)) {
+    fn change_block(&mut self, position: usize, change: impl FnOnce(&mut BriefBlock<N>)) {
         let block = &mut self.blocks[position];
         self.block_bytes -= block.memory_bytes();
         change(block);

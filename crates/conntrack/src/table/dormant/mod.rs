@@ -24,7 +24,7 @@ const MAX_PER_KEY: usize = 32;
 
 #[derive(Default)]
 pub(crate) struct DormantTable {
-    pages: Vec<Page>,
+    pages: Vec<DormantPage>,
     index: Index,
     len: usize,
     heap_bytes: usize,
@@ -33,7 +33,7 @@ pub(crate) struct DormantTable {
     pub changes: Changes,
 }
 
-struct Page {
+struct DormantPage {
     bytes: Vec<u8>,
     gone_bytes: usize,
     /// No entry was last seen before this.
@@ -52,7 +52,7 @@ pub(crate) struct Changes {
     pub evicted_before: CaptureTime,
 }
 
-impl Page {
+impl DormantPage {
     /// Those that are not gone, with their offsets.
     fn entries(&self) -> impl Iterator<Item = (usize, DormantEntry<'_>)> {
         let mut rest = &self.bytes[..];
@@ -74,7 +74,7 @@ fn locate(slot: u32) -> (usize, usize) {
     (slot as usize >> OFFSET_BITS, slot as usize % PAGE_BYTES)
 }
 
-fn entry_at(pages: &[Page], slot: u32) -> DormantEntry<'_> {
+fn entry_at(pages: &[DormantPage], slot: u32) -> DormantEntry<'_> {
     let (page, offset) = locate(slot);
     DormantEntry::take(&mut &pages[page].bytes[offset..]).expect("an entry starts at every slot")
 }
@@ -85,7 +85,7 @@ impl DormantTable {
     }
 
     pub fn entries(&self) -> impl Iterator<Item = DormantEntry<'_>> {
-        self.pages.iter().flat_map(Page::entries).map(|(_, entry)| entry)
+        self.pages.iter().flat_map(DormantPage::entries).map(|(_, entry)| entry)
     }
 
     /// Whether the table's slots are nearly used up, which takes at most 4 GiB.
@@ -99,7 +99,7 @@ impl DormantTable {
 
     #[inline]
     pub fn memory_bytes(&self) -> usize {
-        self.pages.capacity() * size_of::<Page>()
+        self.pages.capacity() * size_of::<DormantPage>()
             + self.heap_bytes
             + self.index.memory_bytes()
             + self.changes.resumed.capacity()
@@ -131,12 +131,17 @@ impl DormantTable {
     /// `stored` is the horizon of the delta that holds the entry, if one does.
     pub fn insert(&mut self, entry: DormantEntry, stored: Option<CaptureTime>, hasher: &KeyHasher) {
         let len = entry.bytes.len();
-        let has_room = |page: &Page| page.stored == stored && page.bytes.len() + len <= PAGE_BYTES;
+        let has_room = |page: &DormantPage| page.stored == stored && page.bytes.len() + len <= PAGE_BYTES;
         if !self.pages.last().is_some_and(has_room) {
             if self.pages.len() == self.pages.capacity() {
                 self.pages.reserve_exact(self.pages.len() / 8 + 1);
             }
-            self.pages.push(Page { bytes: Vec::new(), gone_bytes: 0, earliest: CaptureTime::MAX, stored });
+            self.pages.push(DormantPage {
+                bytes: Vec::new(),
+                gone_bytes: 0,
+                earliest: CaptureTime::MAX,
+                stored,
+            });
         }
         let number = self.pages.len() - 1;
         let offset = self.pages[number].bytes.len();
@@ -266,16 +271,18 @@ impl DormantTable {
             earliest = earliest.min(entry.last_seen());
         }
         bytes.shrink_to_fit();
-        self.edit_page(number, |page| *page = Page { bytes, gone_bytes: 0, earliest, stored: page.stored });
+        self.edit_page(number, |page| {
+            *page = DormantPage { bytes, gone_bytes: 0, earliest, stored: page.stored }
+        });
         if self.pages[number].bytes.is_empty() {
             self.pages.swap_remove(number);
-            for (offset, entry) in self.pages.get(number).into_iter().flat_map(Page::entries) {
+            for (offset, entry) in self.pages.get(number).into_iter().flat_map(DormantPage::entries) {
                 self.index.replace(entry.hash(hasher), slot(self.pages.len(), offset), slot(number, offset));
             }
         }
     }
 
-    fn edit_page(&mut self, number: usize, edit: impl FnOnce(&mut Page)) {
+    fn edit_page(&mut self, number: usize, edit: impl FnOnce(&mut DormantPage)) {
         let page = &mut self.pages[number];
         self.heap_bytes -= page.heap_bytes();
         edit(page);
@@ -283,7 +290,7 @@ impl DormantTable {
     }
 }
 
-impl Hashes for (&[Page], &KeyHasher) {
+impl Hashes for (&[DormantPage], &KeyHasher) {
     fn prefetch(&self, slot: u32) {
         let (page, offset) = locate(slot);
         prefetch(&self.0[page].bytes[offset]);

@@ -42,7 +42,7 @@ struct Generation {
     until: CaptureTime,
     keys: u64,
     /// At least one.
-    blocks: Box<[Block]>,
+    blocks: Box<[FilterBlock]>,
     changed: bool,
 }
 
@@ -54,7 +54,7 @@ impl Generation {
 }
 
 /// A key sets one bit in each word.
-type Block = [u64; 8];
+type FilterBlock = [u64; 8];
 
 impl EvictionFilter {
     #[inline]
@@ -78,7 +78,7 @@ impl EvictionFilter {
 
     pub fn insert(&mut self, hash: u64, until: CaptureTime) {
         if let Some(blocks) = self.blocks_for_new_generation() {
-            let blocks = vec![Block::default(); blocks].into();
+            let blocks = vec![FilterBlock::default(); blocks].into();
             let begun = self.allowance.now;
             self.add(Generation { id: self.next_id, begun, until, keys: 0, blocks, changed: true });
             self.next_id = self.next_id.wrapping_add(1);
@@ -139,7 +139,7 @@ impl EvictionFilter {
     #[inline]
     fn blocks_for_new_generation(&self) -> Option<usize> {
         let Allowance { bytes, now, span } = self.allowance;
-        let largest = (bytes / size_of::<Block>() * 4 / (4 * SPANS as usize + 5)).max(1);
+        let largest = (bytes / size_of::<FilterBlock>() * 4 / (4 * SPANS as usize + 5)).max(1);
         let Some(last) = self.generations.last() else { return Some(halvable(largest / 64)) };
         let age = now.saturating_since(last.begun);
         // A generation near the largest size goes on taking keys when it is full, because another would not
@@ -163,7 +163,7 @@ fn halvable(blocks: usize) -> usize {
 }
 
 /// Each new block takes the bits of all old ones whose share of the hashes overlaps its own.
-fn halved(old: &[Block]) -> Box<[Block]> {
+fn halved(old: &[FilterBlock]) -> Box<[FilterBlock]> {
     let len = old.len() / 2;
     let sources = |at: usize| &old[at * old.len() / len..((at + 1) * old.len()).div_ceil(len)];
     (0..len)
@@ -172,7 +172,7 @@ fn halved(old: &[Block]) -> Box<[Block]> {
 }
 
 #[inline]
-fn pattern(hash: u64) -> Block {
+fn pattern(hash: u64) -> FilterBlock {
     let bits = mix(hash);
     std::array::from_fn(|word| 1 << (bits >> (6 * word) & 63))
 }

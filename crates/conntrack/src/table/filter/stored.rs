@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crosstap_timing::CaptureTime;
 
-use super::{Block, EvictionFilter, Generation};
+use super::{EvictionFilter, FilterBlock, Generation};
 use crate::bytes::{put, put_times, take, take_times};
 
 impl EvictionFilter {
@@ -47,7 +47,7 @@ impl EvictionFilter {
             let [id] = take(input)?;
             let [begun, until] = take_times(input)?;
             let [keys, blocks] = take(input)?;
-            let blocks: Box<[Block]> = (0..blocks).map(|_| take(input)).collect::<Option<_>>()?;
+            let blocks: Box<[FilterBlock]> = (0..blocks).map(|_| take(input)).collect::<Option<_>>()?;
             if blocks.is_empty() {
                 return None;
             }

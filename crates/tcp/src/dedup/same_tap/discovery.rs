@@ -8,7 +8,7 @@ use super::{
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::segment_kinds::is_ordinary;
 use crate::seq::{SAME_CLOCK, SegmentExt, SeqNumber, ShortTime, Timestamp};
-use crate::sequence::{Ack, Context, LONG_HOLD_US, Stream};
+use crate::sequence::{Ack, LONG_HOLD_US, SegmentContext, Stream};
 
 /// So many repeats show whether they are the rule.
 const TELLING_REPEATS: u32 = 32;
@@ -26,7 +26,7 @@ pub struct LatestPacket<'a> {
     /// It is the direction's first packet, which is seldom a duplicate ACK. Other taps may have shown it too.
     pub is_first: bool,
     pub sender: &'a HalfConnection,
-    pub context: &'a Context,
+    pub context: &'a SegmentContext,
 }
 
 /// What showed a segment to be a copy.
@@ -46,7 +46,7 @@ impl LatestPacket<'_> {
     /// Whether a segment shows that its tap delivers copies.
     #[inline]
     pub fn is_copied_by(&self, segment: &Segment, fingerprint: Fingerprint) -> Option<CopyPattern> {
-        if segment.span() > 0 && self.seen_span(segment) == 0 {
+        if segment.seq_len() > 0 && self.seen_len(segment) == 0 {
             return None;
         }
         let silence_us = self.silence_us(segment);
@@ -103,7 +103,9 @@ impl LatestPacket<'_> {
     }
 
     pub(super) fn has_passed_ack(&self, segment: &Segment) -> bool {
-        segment.span() == 0 && is_ordinary(segment) && self.ack.is_some_and(|ack| ack.is_after(segment.ack()))
+        segment.seq_len() == 0
+            && is_ordinary(segment)
+            && self.ack.is_some_and(|ack| ack.is_after(segment.ack()))
     }
 
     /// Whether the sender had no cause to repeat a packet within the time of a late copy: no acknowledgement asks for
@@ -131,7 +133,7 @@ impl LatestPacket<'_> {
 
     /// How much of a segment the vantage has shown: all, none, or its head up to a hole or the stream's `next`.
     #[inline]
-    pub fn seen_span(&self, segment: &Segment) -> u32 {
+    pub fn seen_len(&self, segment: &Segment) -> u32 {
         if self.stream.start.is_after(segment.seq()) && self.context.start_is_comparable {
             return 0;
         }
@@ -198,7 +200,7 @@ impl LatestPacket<'_> {
         {
             return false;
         }
-        if segment.span() == 0 {
+        if segment.seq_len() == 0 {
             // In a recovery, duplicate ACKs can differ in nothing that a fingerprint covers but their timestamps.
             let may_be_another = segment.marks.any(Marks::SACK)
                 && !segment.marks.any(Marks::DSACK)
@@ -247,7 +249,7 @@ impl LatestPacket<'_> {
             && self.sender.has(SeenFlags::SYN)
             && self.context.handshake_retried
             && self.context.peer_is_established
-            && self.seen_span(segment) > 0
+            && self.seen_len(segment) > 0
             && self.silence_us(segment) <= LATE_COPY_US
     }
 
@@ -255,7 +257,7 @@ impl LatestPacket<'_> {
     #[inline]
     fn confirms_late_syn(&self, segment: &Segment, fingerprint: Fingerprint) -> bool {
         let is_no_duplicate_ack = || {
-            segment.span() > 0
+            segment.seq_len() > 0
                 || self.has_passed(segment)
                 || (segment.ack() == self.sender.first_ack && !segment.marks.any(Marks::SACK))
                 || (fingerprint == self.fingerprint && !lacks_id_and_timestamp(segment))

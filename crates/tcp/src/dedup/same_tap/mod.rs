@@ -104,5 +104,5 @@ pub fn lacks_id_and_timestamp(segment: &Segment) -> bool {
 /// Whether an identical packet right after this one must be a copy. Without an IP ID, two duplicate ACKs are
 /// identical too.
 pub fn is_distinctive(segment: &Segment) -> bool {
-    segment.ip_id != 0 || segment.span() > 0
+    segment.ip_id != 0 || segment.seq_len() > 0
 }

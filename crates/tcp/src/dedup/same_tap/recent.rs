@@ -27,11 +27,11 @@ pub(super) trait Keyed {
 pub(super) struct RecentPackets<P> {
     list: VecDeque<P>,
     /// Made from the list when it is needed, and not stored.
-    index: Option<Box<Index>>,
+    index: Option<Box<KeyIndex>>,
 }
 
 #[derive(Clone, Debug)]
-struct Index {
+struct KeyIndex {
     /// The number of each key's newest packet. They count up from the oldest one's, which is `first`.
     numbers: BTreeMap<Key, usize>,
     first: usize,
@@ -102,7 +102,7 @@ impl<P: Keyed> RecentPackets<P> {
         })
     }
 
-    fn search(&mut self, find: impl FnOnce(&Index) -> Option<Range<usize>>) -> IterMut<'_, P> {
+    fn search(&mut self, find: impl FnOnce(&KeyIndex) -> Option<Range<usize>>) -> IterMut<'_, P> {
         let len = self.list.len();
         if len <= MAX_SEARCHED {
             return self.list.iter_mut();
@@ -110,7 +110,7 @@ impl<P: Keyed> RecentPackets<P> {
         let index = self.index.get_or_insert_with(|| {
             let mut numbers = BTreeMap::new();
             numbers.extend(self.list.iter().map(P::key).zip(0..));
-            Box::new(Index { numbers, first: 0 })
+            Box::new(KeyIndex { numbers, first: 0 })
         });
         let found = find(index).unwrap_or(0..0);
         self.list.range_mut(found.start..found.end.min(len))

@@ -7,7 +7,7 @@
 use crosstap_packet::{Marks, Segment};
 
 use super::{COPY_US, Fingerprint, LATE_COPY_US, LatestPacket, lacks_id_and_timestamp};
-use crate::rtt::Estimate;
+use crate::rtt::RttEstimate;
 use crate::seq::{SegmentExt, SeqNumber, Timestamp};
 use crate::sequence::{LONG_HOLD_US, LONGEST_TIMER_US, SURELY_RETRANSMITTED_US, TICK_US};
 
@@ -20,7 +20,7 @@ impl LatestPacket<'_> {
     #[inline]
     pub fn is_followed_by_old_packet(&self, segment: &Segment) -> bool {
         segment.len > 1
-            && self.seen_span(segment) == segment.span()
+            && self.seen_len(segment) == segment.seq_len()
             && self.silence_us(segment) < SURELY_RETRANSMITTED_US
             && !self.is_older_than(segment)
             && !self.may_follow_its_retransmission()
@@ -97,7 +97,7 @@ impl LatestPacket<'_> {
     /// Whether its original came under half a round trip ago. A retransmission can queue behind its original, but
     /// then has a newer timestamp.
     fn precedes_any_answer(&self, segment: &Segment) -> bool {
-        let Estimate::About(rtt_us) = self.context.rtt else { return false };
+        let RttEstimate::About(rtt_us) = self.context.rtt else { return false };
         segment.marks.any(Marks::TIMESTAMPS)
             && self
                 .sender

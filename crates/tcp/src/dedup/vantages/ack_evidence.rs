@@ -35,7 +35,7 @@ impl AckEvidence {
     ) -> Option<bool> {
         let segment = sighting.segment;
         let (is_pure_ack, advances) =
-            (segment.span() == 0, Ack::of(segment, vantage.highest_ack()) == Ack::Advances);
+            (segment.seq_len() == 0, Ack::of(segment, vantage.highest_ack()) == Ack::Advances);
         let reached = self.awaited.take_if(|&mut (_, ack)| {
             advances
                 && !ack.is_after(segment.ack())

@@ -4,7 +4,7 @@
 use super::Vantages;
 use super::delay::Probe;
 use super::series_score::SeriesScore;
-use super::vantage::{Silence, Vantage};
+use super::vantage::{SilenceBits, Vantage};
 use crate::connection::HalfConnection;
 use crate::dedup::same_tap::DuplicateFilter;
 use crate::dormant::{Revival, Standing};
@@ -61,7 +61,7 @@ impl Vantages {
                 active: true,
                 has_position: states & 1 != 0,
                 has_ack: states & 2 != 0,
-                silence: Silence(states >> 2 & 7).since_earlier_piece(),
+                silence: SilenceBits(states >> 2 & 7).since_earlier_piece(),
                 ..Vantage::default()
             })
         };

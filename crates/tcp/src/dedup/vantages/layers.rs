@@ -48,12 +48,12 @@ impl Vantages {
     /// Whether the vantages of each TTL lack much of `union` between them. Those that came first may have been taken
     /// for parallel at the time, and then know no holes. But a bridge between them would have shown.
     fn shares_out(&self, union: &Stream) -> bool {
-        let span = u64::from(union.next - union.start).max(self.copied_bytes);
+        let stream_len = u64::from(union.next - union.start).max(self.copied_bytes);
         let lacks = |ttl| self.layer(ttl).map(|vantage| vantage.lacks(union)).sum::<u64>();
         let mut later = self.active().filter(|own| own.ttl != self.list[0].ttl).peekable();
         self.may_be_layers()
             && later.peek().is_some()
-            && later.all(|own| lacks(own.ttl) > span / PARTIAL_SHARE)
+            && later.all(|own| lacks(own.ttl) > stream_len / PARTIAL_SHARE)
     }
 
     /// Whether enough taps for two layers have one TTL, and about half of the direction's `sightings` are copies. That shows

@@ -15,7 +15,7 @@ use super::route::{Hop, UNSEEN_FLIGHT, order_by_round_trip};
 use super::vantage::Vantage;
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::seq::{SegmentExt, SeqNumber};
-use crate::sequence::{CaptureLoss, Context, SequenceCounters, Stream};
+use crate::sequence::{CaptureLoss, SegmentContext, SequenceCounters, Stream};
 
 /// Segments that one tap saw and a tap downstream of it did not.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -44,8 +44,8 @@ impl Vantages {
     }
 
     fn all_lack_much_of(&self, union: &Stream) -> bool {
-        let span = u64::from(union.next - union.start).max(self.copied_bytes);
-        self.active().all(|vantage| vantage.lacks(union) > PARTIAL_BYTES.max(span / PARTIAL_SHARE))
+        let stream_len = u64::from(union.next - union.start).max(self.copied_bytes);
+        self.active().all(|vantage| vantage.lacks(union) > PARTIAL_BYTES.max(stream_len / PARTIAL_SHARE))
     }
 
     /// How many of the direction's `unclassified` segments are explained by the `lost` ones: a tap upstream
@@ -118,9 +118,9 @@ impl Vantages {
     /// nothing of loss.
     fn has_sampled_end(&self, hop: &Hop, ack: Option<SeqNumber>) -> bool {
         let [up, down] = [&hop.up.stream, &hop.down.stream].map(|stream| skipped(stream, ack));
-        let span = u64::from(hop.up.stream.next - hop.up.stream.start).max(self.copied_bytes);
+        let stream_len = u64::from(hop.up.stream.next - hop.up.stream.start).max(self.copied_bytes);
         up.count.abs_diff(down.count) >= PARTIAL_RANGES
-            && up.bytes.abs_diff(down.bytes) > span / PARTIAL_SHARE
+            && up.bytes.abs_diff(down.bytes) > stream_len / PARTIAL_SHARE
     }
 
     /// Keeps the losses so far, before the route changes. The vantages' repeats then count anew.
@@ -158,7 +158,12 @@ impl Vantages {
     }
 
     /// Call it once a sighting has been counted that has made its vantage a part of the series.
-    pub(super) fn begin_series(&mut self, segment: &Segment, sender: &HalfConnection, context: &Context) {
+    pub(super) fn begin_series(
+        &mut self,
+        segment: &Segment,
+        sender: &HalfConnection,
+        context: &SegmentContext,
+    ) {
         if !self.is_late(sender, segment, context) {
             return;
         }
@@ -182,7 +187,7 @@ impl Vantages {
         segment: &Segment,
         repeats: u32,
         is_first: bool,
-        context: &Context,
+        context: &SegmentContext,
     ) {
         let tap = self.list[at].tap;
         if self.join().is_some_and(|join| join.front.is_after(segment.seq())) {

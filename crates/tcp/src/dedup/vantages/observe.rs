@@ -5,12 +5,14 @@ use crosstap_packet::{Flags, Marks, Segment, TapId};
 
 use super::Vantages;
 use super::sighting::PlacedSighting;
-use super::stall::Progress;
+use super::stall::DirectionProgress;
 use super::vantage::Vantage;
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::dedup::same_tap::{Copied, Fingerprint, lacks_id_and_timestamp};
 use crate::seq::{MAX_WINDOW, SegmentExt};
-use crate::sequence::{Ack, Context, Data, Observation, SequenceCounters, Stream, StreamFront, fits_timer};
+use crate::sequence::{
+    Ack, Data, Observation, SegmentContext, SequenceCounters, Stream, StreamFront, fits_timer,
+};
 
 /// The unit of a vantage's `lag`.
 const LAG_UNIT_US: u32 = 4_000;
@@ -32,14 +34,14 @@ impl HalfConnection {
         tap: TapId,
         segment: &Segment,
         fingerprint: Fingerprint,
-        context: &Context,
+        context: &SegmentContext,
     ) -> (Observation, bool) {
         let mut vantages = self.take_vantages();
         let was_timing = (self.tap, self.ttl) == (tap, segment.ttl) || self.ttl == 0;
         let (mut observed, counted) = match vantages.find(tap, segment, self, context) {
             Some(at) => match vantages.filter_duplicates(at, segment, self, context) {
                 Copied::Nothing => self.observe_in_vantage(&mut vantages, at, segment, fingerprint, context),
-                Copied::Head(head) if head < segment.span() => {
+                Copied::Head(head) if head < segment.seq_len() => {
                     vantages.count_copies(0, head.min(segment.len));
                     // A merged frame has the IP ID of its first segment.
                     self.seen.insert(SeenFlags::UNRELIABLE_IP_IDS);
@@ -74,7 +76,7 @@ impl HalfConnection {
         at: usize,
         segment: &Segment,
         fingerprint: Fingerprint,
-        context: &Context,
+        context: &SegmentContext,
     ) -> (Observation, bool) {
         let (tap, ttl) = (vantages.list[at].tap, vantages.list[at].ttl);
         // A vantage that is alone keeps no stream of its own: the direction's is the same.
@@ -134,7 +136,7 @@ impl HalfConnection {
             vantages.probe.time(&mut vantages.list, at, segment, fingerprint, is_first, context.lag_us);
         }
         if counted {
-            let progress = Progress::of(&sighting, self, context);
+            let progress = DirectionProgress::of(&sighting, self, context);
             vantages.note_missed_by_others(at, 1, segment.short_time(), &progress, self);
             if !vantages.active().any(|vantage| (vantage.tap, vantage.ttl) == (self.tap, self.ttl)) {
                 observed.moved = tap != self.tap;
@@ -147,7 +149,12 @@ impl HalfConnection {
 
     /// Whether another tap showed a packet longer ago than clocks within `max-skew` explain. A wrong clock, a long
     /// queue and a resending past this tap look alike, and each would make another record right.
-    fn contradicts_clocks(&self, vantages: &Vantages, sighting: &PlacedSighting, context: &Context) -> bool {
+    fn contradicts_clocks(
+        &self,
+        vantages: &Vantages,
+        sighting: &PlacedSighting,
+        context: &SegmentContext,
+    ) -> bool {
         let PlacedSighting { segment, fingerprint, joins, timely, .. } = *sighting;
         let own = &vantages.list[sighting.at];
         // With bare headers, a retransmission or a keep-alive looks like its original.
@@ -183,7 +190,7 @@ impl HalfConnection {
         at: usize,
         segment: &'a Segment,
         fingerprint: Fingerprint,
-        context: &Context,
+        context: &SegmentContext,
     ) -> PlacedSighting<'a> {
         let own = &vantages.list[at];
         let joins = !own.active;
@@ -222,7 +229,7 @@ impl HalfConnection {
         &mut self,
         vantage: &mut Vantage,
         sighting: &PlacedSighting,
-        context: &Context,
+        context: &SegmentContext,
     ) -> Observation {
         let PlacedSighting { segment, mut coverage, in_order_here, joins, .. } = *sighting;
         // A hole's age is measured between two vantages' clocks. Learn how far this one trails from the holes
@@ -248,7 +255,7 @@ impl HalfConnection {
                 segment,
                 &coverage,
                 in_order_here,
-                &Context { ack_is_timely, newest: None, ..*context },
+                &SegmentContext { ack_is_timely, newest: None, ..*context },
             );
         }
         let fills_in_order = in_order_here && coverage.has_new_bytes() && coverage.repeated == 0;
@@ -289,7 +296,7 @@ impl HalfConnection {
         &mut self,
         vantages: &mut Vantages,
         sighting: &PlacedSighting,
-        context: &Context,
+        context: &SegmentContext,
     ) -> (Observation, bool) {
         let segment = sighting.segment;
         // A mirror's copy that has been missed would pass for an overtaken packet. Sprayed taps seem to be in series
@@ -323,7 +330,7 @@ impl HalfConnection {
         // that silence, so for its copy assume a long one.
         let silence_us = if vantage.missed > 0 { u32::MAX } else { context.silence_us };
         let acks_are_timely = context.ack_is_timely;
-        let context = Context {
+        let context = SegmentContext {
             ack_is_timely: acks_are_timely && timed,
             peer_lacks_sack: context.peer_lacks_sack && timed,
             silence_us,
@@ -347,7 +354,7 @@ impl HalfConnection {
                 0 => acks_are_timely && (timed || owes_none) && !is_sprayed,
                 _ => context.ack_is_timely,
             };
-            vantage.stream.count(segment, &own, false, &Context { ack_is_timely, ..context });
+            vantage.stream.count(segment, &own, false, &SegmentContext { ack_is_timely, ..context });
             let repeated_before = self.stream.counters().repeated_bytes;
             self.stream.edit_counters(|counters| counters.raise_to(&vantage.stream.counters()));
             new_bytes =

@@ -34,7 +34,8 @@ impl Connection {
         let Ok(full) = self.full() else { return Passages::new() };
         let (sender, peer) = full.pair(direction.sender);
         sender.vantages.as_deref().map_or_else(Passages::new, |vantages| {
-            let moment = Moment { sender, ack: peer.highest_ack(), last: full.last, lag_us: rules.lag_us() };
+            let moment =
+                BookingMoment { sender, ack: peer.highest_ack(), last: full.last, lag_us: rules.lag_us() };
             vantages.passages(&vantages.hops(peer.vantages.as_deref()), &moment, direction)
         })
     }
@@ -64,7 +65,7 @@ impl Connection {
 }
 
 /// A direction as it stands when it is booked.
-struct Moment<'a> {
+struct BookingMoment<'a> {
     sender: &'a HalfConnection,
     ack: Option<SeqNumber>,
     /// The connection's latest packet.
@@ -72,7 +73,7 @@ struct Moment<'a> {
     lag_us: u32,
 }
 
-impl Moment<'_> {
+impl BookingMoment<'_> {
     fn full_time(&self, time: ShortTime) -> CaptureTime {
         let age_us = ShortTime::of(self.last).offset_from(time).max(0);
         self.last.saturating_sub(Micros::from_narrow(age_us.cast_unsigned()))
@@ -99,7 +100,7 @@ impl Vantages {
     #[inline(always)]
     pub fn count_segment(&mut self, segment: &Segment) {
         // Lost SYNs are booked on no link.
-        let is_segment = segment.span() > 0 && !segment.flags.any(Flags::SYN);
+        let is_segment = segment.seq_len() > 0 && !segment.flags.any(Flags::SYN);
         self.count_segments(is_segment.into());
     }
 
@@ -108,7 +109,7 @@ impl Vantages {
         self.segments = self.segments.saturating_add(count);
     }
 
-    fn passages(&self, hops: &[Hop], moment: &Moment, direction: BookedDirection) -> Passages {
+    fn passages(&self, hops: &[Hop], moment: &BookingMoment, direction: BookedDirection) -> Passages {
         let passage = |hop: &Hop| Passage {
             is_guessed: hop.is_guessed,
             delay_us: hop.down.timing.freshly_after(hop.up.timing),
@@ -144,7 +145,13 @@ impl Vantages {
         passages
     }
 
-    fn add_losses(&self, hops: &[Hop], moment: &Moment, direction: BookedDirection, passages: &mut Passages) {
+    fn add_losses(
+        &self,
+        hops: &[Hop],
+        moment: &BookingMoment,
+        direction: BookedDirection,
+        passages: &mut Passages,
+    ) {
         if self.link_losses().is_empty() && self.active().all(|vantage| vantage.repeats() == 0) {
             return;
         }

@@ -18,7 +18,7 @@ use super::vantage::Vantage;
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::dedup::same_tap::COPY_US;
 use crate::seq::{SegmentExt, SeqNumber};
-use crate::sequence::Context;
+use crate::sequence::SegmentContext;
 
 /// A shorter round trip between two taps may be the jitter of their stamps.
 const LEAST_ROUND_TRIP_US: i64 = 200;
@@ -114,7 +114,7 @@ impl Vantages {
         &mut self,
         sighting: &PlacedSighting,
         sender: &HalfConnection,
-        context: &Context,
+        context: &SegmentContext,
     ) {
         let segment = sighting.segment;
         // After a retransmission, the rest of its flight may follow.
@@ -148,7 +148,12 @@ impl Vantages {
 
     /// Whether a vantage that joins with this segment has missed the direction's start. Otherwise it only has a slow
     /// clock, and will see every event itself.
-    pub(super) fn is_late(&self, sender: &HalfConnection, segment: &Segment, context: &Context) -> bool {
+    pub(super) fn is_late(
+        &self,
+        sender: &HalfConnection,
+        segment: &Segment,
+        context: &SegmentContext,
+    ) -> bool {
         let is_old = segment.short_time() - context.origin.time > context.lag_us;
         let is_resumed = self.list.iter().any(|vantage| vantage.silence.is_since_earlier_piece());
         match segment.flags.any(Flags::SYN) {

@@ -1,4 +1,4 @@
-//! The rules by which each sighting raises or lowers its direction's [`SeriesScore`](super::SeriesScore).
+//! The rules by which each sighting raises or lowers its direction's [`SeriesScore`].
 
 use crosstap_packet::{Flags, Marks, TapId};
 
@@ -10,7 +10,7 @@ use super::vantage::Vantage;
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::dedup::same_tap;
 use crate::seq::SegmentExt;
-use crate::sequence::{Ack, Context, LONG_HOLD_US};
+use crate::sequence::{Ack, LONG_HOLD_US, SegmentContext};
 
 /// The score's floor, so that a few matches can still overturn a long run in parallel.
 const LEAST: i8 = -16;
@@ -30,7 +30,7 @@ impl Vantages {
         &mut self,
         sighting: &PlacedSighting,
         sender: &mut HalfConnection,
-        context: &Context,
+        context: &SegmentContext,
     ) -> bool {
         if self.series_score.is_proof() {
             return false;
@@ -46,7 +46,7 @@ impl Vantages {
         let match_score = match acks.check(sighting, &self.list[sighting.at], sender.ack, raises_highest) {
             Some(true) if same_tap::lacks_id_and_timestamp(segment) => MATCH / 2,
             Some(true) => MATCH,
-            Some(false) if !joins && segment.span() == 0 => -MATCH,
+            Some(false) if !joins && segment.seq_len() == 0 => -MATCH,
             _ => self.match_score(sighting, sender),
         };
         // Under spraying, a vantage gets two segments in a row by chance.
@@ -60,7 +60,9 @@ impl Vantages {
             // A SYN's copy comes sooner than its retransmission would, so this match is proof.
             MATCH if is_syn && !self.may_be_retried_syn(sighting, context) => PROOF,
             // The ACKs at a sampled mirror look like a share of sprayed ones.
-            _ if context.peer_proves_series && segment.span() == 0 && !joins && self.list.len() == 2 => PROOF,
+            _ if context.peer_proves_series && segment.seq_len() == 0 && !joins && self.list.len() == 2 => {
+                PROOF
+            }
             _ if self.shows_same_packet(sighting, carries_on, match_score) => score.max(0) + 2 * MATCH,
             0 if sighting.is_new() && sighting.was_behind && !joins && !sees_all => {
                 score.saturating_sub(1).max(LEAST)
@@ -110,7 +112,7 @@ impl Vantages {
 
     /// Whether a SYN comes late enough to be a retry, has the other vantages' TTL, and is not their latest packet. A fast clock
     /// may have shown what followed it, so the silence before it says nothing. A TTL of zero is unknown.
-    fn may_be_retried_syn(&self, sighting: &PlacedSighting, context: &Context) -> bool {
+    fn may_be_retried_syn(&self, sighting: &PlacedSighting, context: &SegmentContext) -> bool {
         sighting.segment.short_time() - context.origin.time > context.lag_us
             && self.active().all(|other| {
                 [0, sighting.segment.ttl].contains(&other.ttl) && other.fingerprint != sighting.fingerprint
@@ -158,7 +160,7 @@ impl Vantages {
         let others =
             || self.list.iter().enumerate().filter(|(other, vantage)| *other != at && vantage.active);
         let repeats_fingerprint = others().any(|(_, vantage)| vantage.fingerprint == fingerprint);
-        if segment.span() > 0 {
+        if segment.seq_len() > 0 {
             let retransmitted_later = segment.len > 0
                 && others().all(|(_, vantage)| {
                     vantage.stream.next == segment.end() && fingerprint.counts_up_from(vantage.fingerprint)

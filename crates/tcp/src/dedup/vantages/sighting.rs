@@ -4,7 +4,7 @@ use crosstap_packet::Segment;
 
 use crate::dedup::same_tap::Fingerprint;
 use crate::seq::{SegmentExt, SeqNumber};
-use crate::sequence::{Coverage, Stream};
+use crate::sequence::{SeqCoverage, Stream};
 
 /// A segment, and its place among all that the direction's vantages have shown.
 #[derive(Clone, Copy)]
@@ -30,7 +30,7 @@ pub(super) struct PlacedSighting<'a> {
     /// The silence before it was as long as a retransmission timer.
     pub(super) ends_timeout: bool,
     /// Its place in the union of the vantages.
-    pub(super) coverage: Coverage,
+    pub(super) coverage: SeqCoverage,
 }
 
 impl PlacedSighting<'_> {

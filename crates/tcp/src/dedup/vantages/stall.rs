@@ -10,16 +10,16 @@ use crosstap_record::Taps;
 use super::Vantages;
 use super::series_score::SeriesScore;
 use super::sighting::PlacedSighting;
-use super::vantage::{Silence, Vantage};
+use super::vantage::{SilenceBits, Vantage};
 use crate::connection::{HalfConnection, PairMut};
 use crate::seq::{SegmentExt, SeqNumber, ShortTime};
-use crate::sequence::{Context, Stream};
+use crate::sequence::{SegmentContext, Stream};
 
 /// A vantage in series that has missed fewer packets than this may just be behind a lossy link.
 const MISSES_TO_RETIRE: u8 = 8;
 
 /// What a counted packet, and the receiver's acknowledgement at its time, say of the direction's progress.
-pub(super) struct Progress {
+pub(super) struct DirectionProgress {
     pub(super) ack: Option<SeqNumber>,
     pub(super) lag_us: u32,
     next: SeqNumber,
@@ -27,10 +27,14 @@ pub(super) struct Progress {
     advances: bool,
 }
 
-impl Progress {
-    pub(super) fn of(sighting: &PlacedSighting, sender: &HalfConnection, context: &Context) -> Progress {
+impl DirectionProgress {
+    pub(super) fn of(
+        sighting: &PlacedSighting,
+        sender: &HalfConnection,
+        context: &SegmentContext,
+    ) -> DirectionProgress {
         let advances = sighting.coverage.ahead > 0 || sighting.segment.ack().is_after(sender.ack);
-        Progress { ack: context.ack, lag_us: context.lag_us, next: sender.stream.next, advances }
+        DirectionProgress { ack: context.ack, lag_us: context.lag_us, next: sender.stream.next, advances }
     }
 
     /// Whether the direction gets through without a vantage that has missed its latest packets.
@@ -43,7 +47,7 @@ impl Progress {
 impl Vantage {
     /// Whether it has been silent for so long that the route no longer crosses it.
     #[inline]
-    fn is_gone(&self, series_score: SeriesScore, now: ShortTime, progress: &Progress) -> bool {
+    fn is_gone(&self, series_score: SeriesScore, now: ShortTime, progress: &DirectionProgress) -> bool {
         let is_left_out = match series_score.says_series() {
             true => self.missed >= MISSES_TO_RETIRE && progress.passes(self),
             false => true,
@@ -54,7 +58,7 @@ impl Vantage {
 
 impl Vantages {
     pub fn begin_period(&mut self) {
-        self.list.iter_mut().for_each(|vantage| vantage.silence.0 |= Silence::EARLIER_PERIOD);
+        self.list.iter_mut().for_each(|vantage| vantage.silence.0 |= SilenceBits::EARLIER_PERIOD);
     }
 
     /// See [`crate::Connection::keep_period_taps`].
@@ -72,7 +76,7 @@ impl Vantages {
         at: usize,
         packets: u32,
         now: ShortTime,
-        progress: &Progress,
+        progress: &DirectionProgress,
         sender: &HalfConnection,
     ) {
         let series_score = self.series_score;

@@ -7,11 +7,11 @@ use super::Vantages;
 use super::delay::{Probe, Timing};
 use super::extras::{Extras, LinkLoss};
 use super::series_score::SeriesScore;
-use super::vantage::{Silence, Vantage};
+use super::vantage::{SilenceBits, Vantage};
 use crate::connection::HalfConnection;
 use crate::dedup::same_tap::Fingerprint;
 use crate::sequence::{LossLanes, Stream};
-use crate::stored::flat::{COMMON_GROUPS, FlatReader, FlatState, Group, join, split};
+use crate::stored::flat::{COMMON_GROUPS, FlatReader, FlatState, LaneGroup, join, split};
 use crate::stored::{Reader, Stored, unzigzag, zigzag};
 
 /// The parts that not all vantages have.
@@ -66,7 +66,7 @@ impl Stored for Extras {
 impl Vantages {
     /// Appends a group for each direction's copies, and then the groups of all vantages.
     pub fn flatten_both(halves: &[HalfConnection; 2], flat: &mut FlatState) {
-        flat.groups.extend([Group::default(); 2]);
+        flat.groups.extend([LaneGroup::default(); 2]);
         for (at, sender) in (COMMON_GROUPS..).zip(halves) {
             let Some(vantages) = &sender.vantages else { continue };
             flat.groups[at] = vantages.copies_group(sender, &mut flat.rare);
@@ -77,7 +77,7 @@ impl Vantages {
     }
 
     #[inline(always)]
-    fn copies_group(&self, sender: &HalfConnection, rare: &mut Vec<u8>) -> Group {
+    fn copies_group(&self, sender: &HalfConnection, rare: &mut Vec<u8>) -> LaneGroup {
         let lacking =
             |copies: u64, all: u64| in_series(self.list.len(), all.wrapping_sub(copies)).wrapping_sub(copies);
         let (copies, copies_high) = split_signed(lacking(self.copies, sender.sightings));
@@ -97,7 +97,11 @@ impl Vantages {
     }
 
     /// Reads the vantages, and adds their copies to the `sender`'s counts, whose own lanes have left them out since version 4.
-    pub fn unflatten(group: Group, sender: &mut HalfConnection, input: &mut FlatReader) -> Option<Vantages> {
+    pub fn unflatten(
+        group: LaneGroup,
+        sender: &mut HalfConnection,
+        input: &mut FlatReader,
+    ) -> Option<Vantages> {
         let [copies, bytes, third, fourth, mark, age, shape, joining] = group;
         let [count, score, parts, _] = shape.to_le_bytes();
         let (copies, copied_bytes, segments) = if input.rare.version <= 3 {
@@ -152,7 +156,7 @@ impl Vantages {
 
 impl Vantage {
     #[inline(always)]
-    fn groups(&self, sender: &HalfConnection, rare: &mut Vec<u8>) -> [Group; 2] {
+    fn groups(&self, sender: &HalfConnection, rare: &mut Vec<u8>) -> [LaneGroup; 2] {
         let LossLanes([counts, refilled, repeated, rare_counts]) =
             unseen(sender, self.stream.loss_lanes(rare));
         let [start, next, ack, ts_val, since, latest] = [
@@ -216,7 +220,7 @@ impl Vantage {
             active: states & 1 != 0,
             has_position: states & 2 != 0,
             has_ack: states & 4 != 0,
-            silence: Silence(states >> 3 & 15),
+            silence: SilenceBits(states >> 3 & 15),
             missed_repeats,
             timing: Timing::from_lanes([after_us, missed]),
         })
@@ -268,7 +272,7 @@ fn get_old_vantage(sender: &HalfConnection, input: &mut Reader) -> Option<Vantag
         has_position: states & 2 != 0,
         has_ack: states & 4 != 0,
         missed_repeats: 0,
-        silence: Silence(states >> 4),
+        silence: SilenceBits(states >> 4),
         timing: if input.version == 1 { Timing::default() } else { Timing::get_old(input)? },
     })
 }

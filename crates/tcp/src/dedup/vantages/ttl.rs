@@ -11,7 +11,7 @@ use super::vantage::Vantage;
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::dedup::same_tap::{Fingerprint, LATE_COPY_US};
 use crate::seq::SegmentExt;
-use crate::sequence::{Context, fits_timer};
+use crate::sequence::{SegmentContext, fits_timer};
 
 const MAX_VANTAGES: usize = 250;
 /// Further TTLs at a tap share its last vantage.
@@ -25,7 +25,7 @@ impl Vantages {
         tap: TapId,
         segment: &Segment,
         sender: &mut HalfConnection,
-        context: &Context,
+        context: &SegmentContext,
     ) -> Option<usize> {
         let ttl = segment.ttl;
         let at_tap = || self.list.iter().enumerate().filter(|(_, vantage)| vantage.tap == tap);
@@ -66,7 +66,7 @@ impl Vantages {
         own: &Vantage,
         segment: &Segment,
         sender: &HalfConnection,
-        context: &Context,
+        context: &SegmentContext,
     ) -> bool {
         let latest = own.latest(self.active().count() == 1, self.copies, sender, context);
         let silence_us = segment.short_time() - own.latest;
@@ -75,11 +75,11 @@ impl Vantages {
         {
             return false;
         }
-        let is_beyond = match segment.span() {
+        let is_beyond = match segment.seq_len() {
             0 => segment.seq().is_after(latest.stream.next),
-            _ => latest.seen_span(segment) == 0,
+            _ => latest.seen_len(segment) == 0,
         };
-        let seems_sent_anew = match segment.span() {
+        let seems_sent_anew = match segment.seq_len() {
             0 => {
                 let is_level = (Some(segment.ack()), segment.seq()) == (latest.ack, latest.stream.next);
                 segment.flags.any(Flags::RST) || (is_level && sender.has(SeenFlags::ANY_SYN))
@@ -99,6 +99,6 @@ impl Vantages {
 }
 
 /// Whether a mirror that shows two TTLs has had time to show both.
-fn is_settled(segment: &Segment, context: &Context) -> bool {
+fn is_settled(segment: &Segment, context: &SegmentContext) -> bool {
     segment.short_time() - context.origin.time > LATE_COPY_US
 }

@@ -33,7 +33,7 @@ pub(super) struct Vantage {
     pub(super) active: bool,
     pub(super) has_position: bool,
     pub(super) has_ack: bool,
-    pub(super) silence: Silence,
+    pub(super) silence: SilenceBits,
     /// Segments that other vantages have repeated since its latest packet.
     pub(super) missed_repeats: u8,
     pub(super) timing: Timing,
@@ -47,7 +47,7 @@ impl Vantage {
     #[inline(always)]
     pub(super) fn note_latest(&mut self, segment: &Segment, fingerprint: Fingerprint) {
         (self.fingerprint, self.since, self.missed) = (fingerprint, segment.short_time(), 0);
-        (self.latest, self.silence, self.missed_repeats) = (self.since, Silence::default(), 0);
+        (self.latest, self.silence, self.missed_repeats) = (self.since, SilenceBits::default(), 0);
         if segment.marks.any(Marks::TIMESTAMPS)
             && (self.ts_val.0 == 0 || segment.ts_val().is_after(self.ts_val))
         {
@@ -110,35 +110,35 @@ impl Vantage {
 
 /// What has happened since a vantage's latest packet, in four bits.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct Silence(pub(super) u8);
+pub(super) struct SilenceBits(pub(super) u8);
 
-impl Silence {
+impl SilenceBits {
     const EARLIER_PIECE: u8 = 4;
     /// The connection has been booked. A dormant one does not keep this.
     pub(super) const EARLIER_PERIOD: u8 = 8;
 
     /// Retransmissions which show that what it missed has not arrived.
     fn vain_retries(self) -> u8 {
-        self.0 % Silence::EARLIER_PIECE
+        self.0 % SilenceBits::EARLIER_PIECE
     }
 
-    pub(super) fn without_retries(self) -> Silence {
-        Silence(self.0 & (Silence::EARLIER_PIECE | Silence::EARLIER_PERIOD))
+    pub(super) fn without_retries(self) -> SilenceBits {
+        SilenceBits(self.0 & (SilenceBits::EARLIER_PIECE | SilenceBits::EARLIER_PERIOD))
     }
 
     /// Whether the vantage is only remembered, and has shown nothing of this piece.
     pub(super) fn is_since_earlier_piece(self) -> bool {
-        self.0 & Silence::EARLIER_PIECE != 0
+        self.0 & SilenceBits::EARLIER_PIECE != 0
     }
 
     /// Whether the vantage has shown nothing since the connection was last booked.
     pub(super) fn is_since_earlier_period(self) -> bool {
-        self.0 & (Silence::EARLIER_PIECE | Silence::EARLIER_PERIOD) != 0
+        self.0 & (SilenceBits::EARLIER_PIECE | SilenceBits::EARLIER_PERIOD) != 0
     }
 
-    pub(super) fn since_earlier_piece(self) -> Silence {
-        Silence(self.0 | Silence::EARLIER_PIECE)
+    pub(super) fn since_earlier_piece(self) -> SilenceBits {
+        SilenceBits(self.0 | SilenceBits::EARLIER_PIECE)
     }
 }
 
-const _: () = assert!(VAIN_RETRIES < Silence::EARLIER_PIECE);
+const _: () = assert!(VAIN_RETRIES < SilenceBits::EARLIER_PIECE);

@@ -112,7 +112,7 @@ impl ParallelRtt {
         // A reply that carries data may have waited for its application.
         let is_answer = usable
             && observed.ack == Ack::Advances
-            && (segment.span() == 0 || segment.flags.any(Flags::SYN))
+            && (segment.seq_len() == 0 || segment.flags.any(Flags::SYN))
             && !segment.marks.any(Marks::SACK);
         if is_answer {
             self.pair_or_keep(!from_high, tap, RttSample::of_early_ack(segment), segment, rules);

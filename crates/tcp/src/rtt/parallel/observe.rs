@@ -5,7 +5,7 @@ use crosstap_packet::{Segment, Side, TapId};
 use super::{ENOUGH_TIMES, Pair, ParallelRtt, PriorState, TapSample, pick};
 use crate::Rules;
 use crate::connection::{FullState, HalfConnection, SeenFlags};
-use crate::rtt::Estimate;
+use crate::rtt::RttEstimate;
 use crate::rtt::sample::Awaits;
 use crate::seq::SegmentExt;
 use crate::sequence::Observation;
@@ -67,13 +67,13 @@ impl FullState {
 
     /// What is known of the round trip. To judge an old segment, a time across parallel taps is better than none.
     #[inline]
-    pub fn rtt_estimate_for(&self, segment: &Segment) -> Estimate {
+    pub fn rtt_estimate_for(&self, segment: &Segment) -> RttEstimate {
         let (sender, _) = self.pair(segment.sender);
         match self.rtt.estimate() {
-            vague @ (Estimate::Unknown | Estimate::AtMost(_))
+            vague @ (RttEstimate::Unknown | RttEstimate::AtMost(_))
                 if sender.has(SeenFlags::TIMING_PARALLEL) && sender.stream.next.is_after(segment.seq()) =>
             {
-                self.parallel_rtt_us().map_or(vague, Estimate::About)
+                self.parallel_rtt_us().map_or(vague, RttEstimate::About)
             }
             estimate => estimate,
         }

@@ -21,33 +21,33 @@ const MAX_RUNS: usize = 256;
 const MAX_REPORT_DELAY_US: u32 = 3_000_000;
 /// [`Unmatched`] runs in the form in which they can be changed, oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
-pub struct Runs {
-    runs: SmallVec<[Run; 8]>,
+pub struct ResentRuns {
+    runs: SmallVec<[ResentRun; 8]>,
     /// The end of the last run of repeats that was given up because the list was full.
     forgotten: Option<SeqNumber>,
 }
 
 /// Adjoining segments of one size that were retransmitted, or bytes that were reported.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Run {
+pub struct ResentRun {
     start: SeqNumber,
     end: SeqNumber,
     /// Its segments, or the bytes of a report.
     count: u32,
-    kind: Kind,
+    kind: RunKind,
     /// When it was first found acknowledged.
     acked: Option<ShortTime>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-enum Kind {
+enum RunKind {
     Repeat,
     Report,
     /// A retransmission into a hole. Its D-SACK takes nothing from the loss behind the taps.
     Fill,
 }
 
-impl Run {
+impl ResentRun {
     fn len(&self) -> u64 {
         (self.end - self.start).into()
     }
@@ -59,12 +59,12 @@ impl Run {
     }
 
     /// Its parts before, in and after `start..end`, which lies within it. Any may be empty.
-    fn split(self, start: SeqNumber, end: SeqNumber) -> [Run; 3] {
+    fn split(self, start: SeqNumber, end: SeqNumber) -> [ResentRun; 3] {
         let (first, last) = (self.count_before(start), self.count_before(end));
         [
-            Run { end: start, count: first, ..self },
-            Run { start, end, count: last.saturating_sub(first), ..self },
-            Run { start: end, count: self.count - last, ..self },
+            ResentRun { end: start, count: first, ..self },
+            ResentRun { start, end, count: last.saturating_sub(first), ..self },
+            ResentRun { start: end, count: self.count - last, ..self },
         ]
     }
 
@@ -73,11 +73,11 @@ impl Run {
     }
 
     fn has_resent(&self, segment: &Segment) -> bool {
-        self.kind != Kind::Report && self.overlaps(segment.seq(), segment.end())
+        self.kind != RunKind::Report && self.overlaps(segment.seq(), segment.end())
     }
 
     /// Takes in the `next` run if that continues it.
-    fn try_join(&mut self, next: &Run) -> bool {
+    fn try_join(&mut self, next: &ResentRun) -> bool {
         let continues = (self.end, self.kind, self.acked) == (next.start, next.kind, None)
             && self.len() * u64::from(next.count) == next.len() * u64::from(self.count);
         if continues {
@@ -87,15 +87,17 @@ impl Run {
     }
 }
 
-impl Runs {
+impl ResentRuns {
     /// Takes in a run. Returns how many repeated segments are now known to have been reported, and whether a part of
     /// a report may be of repeats that were given up.
-    fn add(&mut self, mut new: Run) -> (u32, bool) {
+    fn add(&mut self, mut new: ResentRun) -> (u32, bool) {
         let (mut reported, mut is_unsure) = (0u32, false);
         while new.count > 0 {
             let overlapping = self.runs.iter().enumerate().filter(|(_, old)| {
-                matches!((old.kind, new.kind), (Kind::Repeat, Kind::Report) | (Kind::Report, Kind::Repeat))
-                    && old.overlaps(new.start, new.end)
+                matches!(
+                    (old.kind, new.kind),
+                    (RunKind::Repeat, RunKind::Report) | (RunKind::Report, RunKind::Repeat)
+                ) && old.overlaps(new.start, new.end)
             });
             let Some((at, &old)) = overlapping.min_by_key(|(_, old)| old.start.later(new.start) - new.start)
             else {
@@ -104,8 +106,11 @@ impl Runs {
             let (start, end) = (old.start.later(new.start), old.end.earlier(new.end));
             let ([old_head, of_old, old_tail], [head, of_new, tail]) =
                 (old.split(start, end), new.split(start, end));
-            reported =
-                reported.saturating_add(if new.kind == Kind::Report { of_old.count } else { of_new.count });
+            reported = reported.saturating_add(if new.kind == RunKind::Report {
+                of_old.count
+            } else {
+                of_new.count
+            });
             self.runs.remove(at);
             self.runs.insert_many(at, [old_head, old_tail].into_iter().filter(|run| run.count > 0));
             is_unsure |= self.keep(head);
@@ -113,21 +118,21 @@ impl Runs {
         }
         is_unsure |= self.keep(new);
         let excess = self.runs.len().saturating_sub(MAX_RUNS);
-        for oldest in self.runs.drain(..excess).filter(|run| run.kind == Kind::Repeat) {
+        for oldest in self.runs.drain(..excess).filter(|run| run.kind == RunKind::Repeat) {
             self.forgotten = Some(self.forgotten.map_or(oldest.end, |end| end.later(oldest.end)));
         }
         (reported, is_unsure)
     }
 
     /// Keeps a run that nothing matches. Returns whether it may report repeats that were given up.
-    fn keep(&mut self, run: Run) -> bool {
+    fn keep(&mut self, run: ResentRun) -> bool {
         if run.count == 0 {
             return false;
         }
         if !self.runs.last_mut().is_some_and(|last| last.try_join(&run)) {
             self.runs.push(run);
         }
-        run.kind == Kind::Report && self.forgotten.is_some_and(|end| end.is_after(run.start))
+        run.kind == RunKind::Report && self.forgotten.is_some_and(|end| end.is_after(run.start))
     }
 
     /// Drops the runs that nothing will match any more. Where no acknowledgements are seen, that is all of them.

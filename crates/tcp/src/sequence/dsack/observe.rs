@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crosstap_packet::{Flags, Segment};
 
-use super::{Kind, Run};
+use super::{ResentRun, RunKind};
 use crate::connection::{PairMut, SeenFlags};
 use crate::seq::{SegmentExt, SeqNumber};
 
@@ -19,8 +19,8 @@ impl PairMut<'_> {
         if segment.flags.any(Flags::SYN) || !end.is_after(start) {
             return;
         }
-        let kind = if repeats > 0 { Kind::Repeat } else { Kind::Fill };
-        let run = Run { start, end, count: repeats.max(1), kind, acked: None };
+        let kind = if repeats > 0 { RunKind::Repeat } else { RunKind::Fill };
+        let run = ResentRun { start, end, count: repeats.max(1), kind, acked: None };
         if self.sender.stream.loss.try_append(run) {
             return;
         }
@@ -45,7 +45,7 @@ impl PairMut<'_> {
         if bytes <= 1 && !self.peer.has(SeenFlags::FIN) && self.peer.stream.next.is_after(start) {
             return;
         }
-        let run = Run { start, end: start + bytes, count: bytes, kind: Kind::Report, acked: None };
+        let run = ResentRun { start, end: start + bytes, count: bytes, kind: RunKind::Report, acked: None };
         let (reported, is_unsure) = self.peer.stream.loss.edit_unmatched(|unmatched| unmatched.add(run));
         self.sender
             .stream

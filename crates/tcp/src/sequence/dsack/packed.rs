@@ -3,7 +3,7 @@
 use crosstap_packet::Segment;
 use smallvec::SmallVec;
 
-use super::{Kind, Run, Runs};
+use super::{ResentRun, ResentRuns, RunKind};
 use crate::seq::{MAX_WINDOW, SegmentExt, SeqNumber, ShortTime};
 use crate::stored::{Reader, Stored, number_bytes, number_in, unzigzag, zigzag};
 
@@ -23,7 +23,7 @@ const MAX_RUN_BYTES: usize = 20;
 pub enum Unmatched {
     Few(PackedRuns),
     /// The list is long, or has been.
-    Many(Box<Runs>),
+    Many(Box<ResentRuns>),
 }
 
 /// Runs in the bytes that they are stored as, which take a quarter of the room. Unless there are none, a byte with
@@ -48,7 +48,7 @@ impl Unmatched {
     pub fn heap_bytes(&self) -> usize {
         match self {
             Unmatched::Few(packed) => packed.heap_bytes(),
-            Unmatched::Many(list) => size_of::<Runs>() + list.runs.capacity() * size_of::<Run>(),
+            Unmatched::Many(list) => size_of::<ResentRuns>() + list.runs.capacity() * size_of::<ResentRun>(),
         }
     }
 
@@ -60,8 +60,8 @@ impl Unmatched {
     }
 
     #[inline]
-    pub fn edit<T>(&mut self, edit: impl FnOnce(&mut Runs) -> T) -> T {
-        let mut unpacked = Runs::default();
+    pub fn edit<T>(&mut self, edit: impl FnOnce(&mut ResentRuns) -> T) -> T {
+        let mut unpacked = ResentRuns::default();
         let list = match self {
             Unmatched::Few(packed) => unpacked.unpack(packed),
             Unmatched::Many(list) => list,
@@ -73,7 +73,7 @@ impl Unmatched {
 
     /// Takes the form that suits its runs. If it is packed, they are those in `unpacked`.
     #[inline(never)]
-    fn settle(&mut self, unpacked: &mut Runs) {
+    fn settle(&mut self, unpacked: &mut ResentRuns) {
         match self {
             Unmatched::Few(packed) if unpacked.is_short() => packed.set(&unpacked.runs),
             Unmatched::Few(_) => *self = Unmatched::Many(Box::new(std::mem::take(unpacked))),
@@ -107,7 +107,7 @@ impl Stored for Unmatched {
     }
 
     fn get(input: &mut Reader) -> Option<Unmatched> {
-        let (mut list, mut unmatched) = (Runs::get(input)?, Unmatched::default());
+        let (mut list, mut unmatched) = (ResentRuns::get(input)?, Unmatched::default());
         list.forgotten = Stored::get(input)?;
         unmatched.settle(&mut list);
         Some(unmatched)
@@ -119,7 +119,7 @@ impl PackedRuns {
     const IS_PLAIN: u8 = 0x80;
 
     /// Replaces its runs by at most [`MAX_PACKED_RUNS`], which are oldest first.
-    fn set(&mut self, runs: &[Run]) {
+    fn set(&mut self, runs: &[ResentRun]) {
         let (mut bytes, mut packing) = ([0; 1 + MAX_PACKED_RUNS * MAX_RUN_BYTES + 8], Packing::default());
         let front = runs.last().map(|newest| newest.end).unwrap_or_default();
         let is_plain = runs.iter().rev().zip(0..).all(|(run, age)| front - run.end <= age * MAX_PLAIN_STEP);
@@ -128,8 +128,8 @@ impl PackedRuns {
         self.replace_start(self.0.len(), if runs.is_empty() { &[] } else { &bytes[..len] });
     }
 
-    /// Does what [`Runs::add`] would for a retransmission, if the list is plain and stays so.
-    pub fn try_append(&mut self, run: Run) -> bool {
+    /// Does what [`ResentRuns::add`] would for a retransmission, if the list is plain and stays so.
+    pub fn try_append(&mut self, run: ResentRun) -> bool {
         let (mut at, mut bytes, mut packing) = (1, [0; 1 + 2 * MAX_RUN_BYTES + 8], Packing::default());
         let Some(mut newest) = Packing::default().take_own(&self.0, &mut at) else { return false };
         let follows = (run.start - newest.end).max(run.end - newest.end) <= MAX_PLAIN_STEP;
@@ -169,7 +169,7 @@ impl PackedRuns {
     }
 
     #[inline(always)]
-    fn iter(&self) -> impl Iterator<Item = Run> {
+    fn iter(&self) -> impl Iterator<Item = ResentRun> {
         let (bytes, mut at, mut packing) = (&self.0[..], 1, Packing::default());
         std::iter::from_fn(move || packing.take_own(bytes, &mut at))
     }
@@ -183,7 +183,7 @@ impl PackedRuns {
     }
 
     pub fn has_resent(&self, segment: &Segment) -> bool {
-        let is_passed = |newest: Run| segment.seq() - newest.end < MAX_WINDOW;
+        let is_passed = |newest: ResentRun| segment.seq() - newest.end < MAX_WINDOW;
         !(self.is_plain() && self.iter().next().is_some_and(is_passed))
             && self.iter().any(|run| run.has_resent(segment))
     }
@@ -197,16 +197,16 @@ impl Stored for PackedRuns {
     }
 
     fn get(input: &mut Reader) -> Option<PackedRuns> {
-        let (list, mut packed) = (Runs::get(input)?, PackedRuns::default());
+        let (list, mut packed) = (ResentRuns::get(input)?, PackedRuns::default());
         (list.runs.len() <= MAX_PACKED_RUNS).then(|| packed.set(&list.runs))?;
         Some(packed)
     }
 }
 
-impl Runs {
+impl ResentRuns {
     /// Reads the number of runs, and then them.
-    fn get(input: &mut Reader) -> Option<Runs> {
-        let (mut list, mut packing) = (Runs::default(), Packing::default());
+    fn get(input: &mut Reader) -> Option<ResentRuns> {
+        let (mut list, mut packing) = (ResentRuns::default(), Packing::default());
         for _ in 0..u32::get(input)? {
             list.runs.push(packing.take(u64::get(input)?, || u32::get(input))?);
         }
@@ -215,7 +215,7 @@ impl Runs {
     }
 
     #[inline(never)]
-    fn unpack(&mut self, packed: &PackedRuns) -> &mut Runs {
+    fn unpack(&mut self, packed: &PackedRuns) -> &mut ResentRuns {
         packed.iter().for_each(|run| self.runs.push(run));
         self.runs.reverse();
         self
@@ -241,7 +241,7 @@ impl Packing {
 
     /// Returns the length of the run. It may overwrite eight bytes beyond that.
     #[inline(always)]
-    fn put(&mut self, run: &Run, out: &mut [u8]) -> usize {
+    fn put(&mut self, run: &ResentRun, out: &mut [u8]) -> usize {
         let mut len = 0;
         let mut put = |number: u64, is_wanted: bool| {
             let (bytes, used) = number_bytes(number);
@@ -264,15 +264,16 @@ impl Packing {
 
     /// The run at `at` in bytes that this process has packed. It moves `at` past it.
     #[inline(always)]
-    fn take_own(&mut self, bytes: &[u8], at: &mut usize) -> Option<Run> {
+    fn take_own(&mut self, bytes: &[u8], at: &mut usize) -> Option<ResentRun> {
         let head = (*at < bytes.len()).then(|| number_in(bytes, at))?;
         self.take(head, || Some(number_in(bytes, at) as u32))
     }
 
     /// The run whose first number is `head`. `next` gives the others.
     #[inline(always)]
-    fn take(&mut self, head: u64, mut next: impl FnMut() -> Option<u32>) -> Option<Run> {
-        let kind = *[Kind::Repeat, Kind::Report, Kind::Fill].get((head % Self::IS_ACKED) as usize)?;
+    fn take(&mut self, head: u64, mut next: impl FnMut() -> Option<u32>) -> Option<ResentRun> {
+        let kind =
+            *[RunKind::Repeat, RunKind::Report, RunKind::Fill].get((head % Self::IS_ACKED) as usize)?;
         let end = self.start - unzigzag(next()?).cast_unsigned();
         self.start = end - next()?;
         let is_acked = head & Self::IS_ACKED != 0;
@@ -280,7 +281,7 @@ impl Packing {
             self.time = self.time.offset_by(unzigzag(next()?));
         }
         let count = u32::try_from(head >> Self::COUNT_SHIFT).ok().filter(|&count| count > 0)?;
-        Some(Run { start: self.start, end, count, kind, acked: is_acked.then_some(self.time) })
+        Some(ResentRun { start: self.start, end, count, kind, acked: is_acked.then_some(self.time) })
     }
 }
 
@@ -296,24 +297,32 @@ mod tests {
         for seed in 0..200 {
             let rng = &mut StdRng::seed_from_u64(seed);
             let (mut list, mut own, mut front) =
-                (Runs::default(), Unmatched::default(), SeqNumber(rng.random()));
+                (ResentRuns::default(), Unmatched::default(), SeqNumber(rng.random()));
             let disorder = *[0.0, 0.02, 0.3].choose(rng).unwrap();
             for turn in 0..150 {
                 let is_odd = rng.random_bool(disorder);
                 let offsets = if is_odd { [-3_000, -50, 1 << 25] } else { [0, 1, 2_000] };
-                let kinds: &[_] =
-                    if is_odd { &[Kind::Report, Kind::Repeat] } else { &[Kind::Repeat, Kind::Fill] };
+                let kinds: &[_] = if is_odd {
+                    &[RunKind::Report, RunKind::Repeat]
+                } else {
+                    &[RunKind::Repeat, RunKind::Fill]
+                };
                 let (start, len) =
                     (front.offset_by(*offsets.choose(rng).unwrap()), 100 * rng.random_range(1..3));
-                let run =
-                    Run { start, end: start + len, count: 1, kind: *kinds.choose(rng).unwrap(), acked: None };
+                let run = ResentRun {
+                    start,
+                    end: start + len,
+                    count: 1,
+                    kind: *kinds.choose(rng).unwrap(),
+                    acked: None,
+                };
                 front = front.later(run.end);
 
                 let asked =
                     Segment { seq: (front - rng.random_range(0..9_000)).0, len, ..Segment::default() };
                 assert_eq!(own.has_resent(&asked), list.runs.iter().any(|run| run.has_resent(&asked)));
                 let is_appended = match &mut own {
-                    Unmatched::Few(packed) => run.kind != Kind::Report && packed.try_append(run),
+                    Unmatched::Few(packed) => run.kind != RunKind::Report && packed.try_append(run),
                     Unmatched::Many(_) => false,
                 };
                 assert_eq!(
@@ -322,7 +331,7 @@ mod tests {
                 );
                 if rng.random_ratio(1, 40) {
                     let sweep =
-                        |list: &mut Runs| list.sweep(front, Some(front), ShortTime(turn * 100_000), 0);
+                        |list: &mut ResentRuns| list.sweep(front, Some(front), ShortTime(turn * 100_000), 0);
                     own.edit(sweep);
                     sweep(&mut list);
                 }

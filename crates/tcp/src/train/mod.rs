@@ -1,13 +1,13 @@
-//! Takes a *span* of ordinary packets at once, without merging its lanes.
+//! Takes a *train* of ordinary packets at once, without merging its lanes.
 //!
-//! A packet is ordinary if it simply continues its direction, as nearly all do. A span has three steps:
+//! A packet is ordinary if it simply continues its direction, as nearly all do. A train has three steps:
 //!
 //! 1. `classify` compares all packets of a batch with the ones before them. The earliest that is not ordinary, in any
-//!    lane, ends the span.
+//!    lane, ends the train.
 //! 2. `timing` finds the packets that may start or end an RTT sample, and gives them to the code that times single packets.
 //! 3. The state takes each lane's last packet, and the sums.
 //!
-//! No rule is written here, only filters for the rules. Each may err on one side, since a shorter span, or one more packet
+//! No rule is written here, only filters for the rules. Each may err on one side, since a shorter train, or one more packet
 //! shown to the timing, changes nothing. A new rule about ordinary packets needs its term in a filter, and the tests that
 //! compare this path's state with the general path's find one that is missing.
 
@@ -28,19 +28,19 @@ use crate::dedup::same_tap::Fingerprint;
 use crate::seq::{SeqNumber, ShortTime};
 use crate::{Bound, Rules};
 
-/// Numbers that are this near each other when a span begins compare alike throughout it.
+/// Numbers that are this near each other when a train begins compare alike throughout it.
 pub const NEAR: u32 = 1 << 29;
-/// The most vantages of one direction that a span can have.
+/// The most vantages of one direction that a train can have.
 const MAX_PARTS: usize = 3;
-/// A key with more lanes gets no spans.
+/// A key with more lanes gets no trains.
 const MAX_LANES: usize = 16;
-/// Each lane adds about as much to the cost of a span as so many single packets cost.
+/// Each lane adds about as much to the cost of a train as so many single packets cost.
 const FEWEST_PER_LANE: usize = 3;
-/// A lane is read no further ahead, since another may end the span.
+/// A lane is read no further ahead, since another may end the train.
 const LONGEST: usize = 32 * WIDTH;
 
-/// A key's lanes, and how far a span may go in them.
-pub struct Span<'a, S: Simd> {
+/// A key's lanes, and how far a train may go in them.
+pub struct Train<'a, S: Simd> {
     pub simd: S,
     pub columns: &'a mut Columns,
     pub lanes: &'a mut [Lane],
@@ -51,9 +51,9 @@ pub struct Span<'a, S: Simd> {
     longest: usize,
 }
 
-/// One lane's packets in a span.
+/// One lane's packets in a train.
 #[derive(Clone, Copy)]
-pub struct Part {
+pub struct LanePackets {
     pub start: usize,
     pub end: usize,
     /// [`MAX_LANES`] if it has none.
@@ -62,27 +62,27 @@ pub struct Part {
     pub vantage: usize,
 }
 
-/// One direction's packets in a span.
+/// One direction's packets in a train.
 #[derive(Clone, Copy)]
-pub struct Way<const PARTS: usize> {
+pub struct DirectionPackets<const PARTS: usize> {
     /// The first brings the new packets, and the others are vantages in series that show their copies.
-    parts: [Part; PARTS],
+    parts: [LanePackets; PARTS],
     count: usize,
     /// The first slot of the part that times the direction.
     pub timed: usize,
 }
 
-impl Part {
+impl LanePackets {
     #[inline(always)]
-    pub fn of(lane: usize, lanes: &[Lane]) -> Part {
-        Part { start: lanes[lane].start(), end: lanes[lane].start(), lane, vantage: 0 }
+    pub fn of(lane: usize, lanes: &[Lane]) -> LanePackets {
+        LanePackets { start: lanes[lane].start(), end: lanes[lane].start(), lane, vantage: 0 }
     }
 
     /// One without a lane. Each part of each side has two of the slots that lanes leave free.
     #[inline(always)]
-    pub fn empty(side: Side, number: usize) -> Part {
+    pub fn empty(side: Side, number: usize) -> LanePackets {
         let start = 2 * (MAX_PARTS * side as usize + number) + 1;
-        Part { start, end: start, lane: MAX_LANES, vantage: 0 }
+        LanePackets { start, end: start, lane: MAX_LANES, vantage: 0 }
     }
 
     #[inline(always)]
@@ -91,15 +91,15 @@ impl Part {
     }
 }
 
-impl<const PARTS: usize> Way<PARTS> {
+impl<const PARTS: usize> DirectionPackets<PARTS> {
     #[inline(always)]
-    fn alone(part: Part) -> Way<PARTS> {
-        Way { parts: [part; PARTS], count: 1, timed: part.start }
+    fn alone(part: LanePackets) -> DirectionPackets<PARTS> {
+        DirectionPackets { parts: [part; PARTS], count: 1, timed: part.start }
     }
 
     #[inline(always)]
-    pub fn in_series(parts: [Part; PARTS], count: usize, timed: usize) -> Way<PARTS> {
-        Way { parts, count, timed }
+    pub fn in_series(parts: [LanePackets; PARTS], count: usize, timed: usize) -> DirectionPackets<PARTS> {
+        DirectionPackets { parts, count, timed }
     }
 
     /// The bounds are for the compiler.
@@ -109,17 +109,17 @@ impl<const PARTS: usize> Way<PARTS> {
     }
 
     #[inline(always)]
-    pub fn lead(&self) -> Part {
+    pub fn lead(&self) -> LanePackets {
         self.parts[0]
     }
 
     #[inline(always)]
-    pub fn parts(&self) -> &[Part] {
+    pub fn parts(&self) -> &[LanePackets] {
         &self.parts[..self.count()]
     }
 
     #[inline(always)]
-    pub fn followers(&self) -> &[Part] {
+    pub fn followers(&self) -> &[LanePackets] {
         &self.parts()[1..]
     }
 }
@@ -127,7 +127,7 @@ impl<const PARTS: usize> Way<PARTS> {
 impl FullState {
     /// Takes the ordinary packets that come next and within `bound`, and returns how many.
     #[inline(never)]
-    pub fn observe_span(&mut self, key: &mut KeyLanes, bound: Bound, rules: &Rules) -> usize {
+    pub fn observe_train(&mut self, key: &mut KeyLanes, bound: Bound, rules: &Rules) -> usize {
         let [low, high] = &self.halves;
         let lanes = key.open_lanes().len();
         if lanes > MAX_LANES
@@ -144,14 +144,14 @@ impl FullState {
             classify::classify_all(level, key.columns, slots);
         }
         let (columns, lanes) = key.open_mut();
-        // Most connections have one vantage each way. Compiled apart, their spans have no loops over parts.
+        // Most connections have one vantage each way. Compiled apart, their trains have no loops over parts.
         let taken = if low.vantages.is_none() && high.vantages.is_none() {
             dispatch!(level, simd => {
-                self.take_span::<_, 1>(&mut Span { simd, columns, lanes, base, limit, longest }, rules)
+                self.take_train::<_, 1>(&mut Train { simd, columns, lanes, base, limit, longest }, rules)
             })
         } else {
             dispatch!(level, simd => {
-                self.take_span::<_, MAX_PARTS>(&mut Span { simd, columns, lanes, base, limit, longest }, rules)
+                self.take_train::<_, MAX_PARTS>(&mut Train { simd, columns, lanes, base, limit, longest }, rules)
             })
         };
         key.note_taken(taken);
@@ -159,28 +159,29 @@ impl FullState {
     }
 
     #[inline(always)]
-    fn take_span<S: Simd, const PARTS: usize>(&mut self, span: &mut Span<S>, rules: &Rules) -> usize {
-        let (mut ways, mut planned) = ([Way::<PARTS>::alone(Part::empty(Side::Low, 0)); 2], 0u32);
+    fn take_train<S: Simd, const PARTS: usize>(&mut self, train: &mut Train<S>, rules: &Rules) -> usize {
+        let (mut ways, mut planned) =
+            ([DirectionPackets::<PARTS>::alone(LanePackets::empty(Side::Low, 0)); 2], 0u32);
         for side in [Side::Low, Side::High] {
-            ways[side as usize] = self.halves[side as usize].plan(span, side, rules);
+            ways[side as usize] = self.halves[side as usize].plan(train, side, rules);
             ways[side as usize].parts().iter().for_each(|part| planned |= 1 << part.lane);
         }
-        for (number, lane) in span.lanes.iter().enumerate() {
-            let first = span.columns.get(Column::Order, lane.start());
-            span.limit = span.limit.min(select(planned >> number & 1 == 0, first, NEVER));
+        for (number, lane) in train.lanes.iter().enumerate() {
+            let first = train.columns.get(Column::Order, lane.start());
+            train.limit = train.limit.min(select(planned >> number & 1 == 0, first, NEVER));
         }
 
         let (mut taken, mut last_us) = (0, 0);
         for way in &mut ways {
             let count = way.count();
             for part in &mut way.parts[..count] {
-                if part.len() > 0 && span.order(part.end - 1) >= span.limit {
-                    part.end = span.seek(part.start, span.limit);
+                if part.len() > 0 && train.order(part.end - 1) >= train.limit {
+                    part.end = train.seek(part.start, train.limit);
                 }
                 if part.len() > 0 {
-                    span.lanes[part.lane].advance_to(part.end);
+                    train.lanes[part.lane].advance_to(part.end);
                     (taken, last_us) =
-                        (taken + part.len(), span.get(Column::Time, part.end - 1).max(last_us));
+                        (taken + part.len(), train.get(Column::Time, part.end - 1).max(last_us));
                 }
             }
         }
@@ -189,64 +190,69 @@ impl FullState {
         }
 
         let bytes_before = [self.halves[0].sighted_bytes, self.halves[1].sighted_bytes];
-        self.time_span(span, &ways, rules);
+        self.time_train(train, &ways, rules);
         for ((sender, way), bytes_before) in self.halves.iter_mut().zip(&ways).zip(bytes_before) {
             sender.sighted_bytes = bytes_before;
             for part in way.parts() {
-                sender.count_sightings(part.len() as u32, span.bytes(part.start, part.end));
+                sender.count_sightings(part.len() as u32, train.bytes(part.start, part.end));
             }
             if way.lead().len() > 0 {
-                sender.carry_on_past(span, way.lead());
+                sender.carry_on_past(train, way.lead());
                 if PARTS > 1 && way.count() == 1 && sender.vantages.is_some() {
-                    sender.note_at_sole_vantage(way.lead().vantage, &span.segment(way.lead().end - 1));
+                    sender.note_at_sole_vantage(way.lead().vantage, &train.segment(way.lead().end - 1));
                 }
                 if PARTS > 1
                     && let Some(vantages) = &mut sender.vantages
                 {
-                    vantages.count_span(span, way.lead());
+                    vantages.count_train(train, way.lead());
                 }
             }
             if let Some(vantages) = sender.vantages.as_deref_mut().filter(|_| way.count() > 1) {
-                vantages.take_span(span, way, rules.lag_us());
+                vantages.take_train(train, way, rules.lag_us());
             }
         }
-        self.last = self.last.max(span.base.wrapping_add(Micros::from_narrow(last_us)));
+        self.last = self.last.max(train.base.wrapping_add(Micros::from_narrow(last_us)));
         taken
     }
 }
 
 impl HalfConnection {
-    /// Whether its stream cannot outrun the peer's acknowledgements within a span, nor they it, nor its sample either.
+    /// Whether its stream cannot outrun the peer's acknowledgements within a train, nor they it, nor its sample either.
     #[inline(always)]
     fn is_near_acks_of(&self, peer: &HalfConnection) -> bool {
         let is_compared = self.has(SeenFlags::POSITION) & peer.has(SeenFlags::ACK);
         (!is_compared | (self.stream.next.distance_to(peer.ack) <= NEAR)) & self.can_sleep(peer)
     }
 
-    /// Finds the lanes that can be part of the span, and ends the span at their first packet that is not ordinary.
+    /// Finds the lanes that can be part of the train, and ends the train at their first packet that is not ordinary.
     #[inline(always)]
-    fn plan<S: Simd, const PARTS: usize>(&self, span: &mut Span<S>, side: Side, rules: &Rules) -> Way<PARTS> {
+    fn plan<S: Simd, const PARTS: usize>(
+        &self,
+        train: &mut Train<S>,
+        side: Side,
+        rules: &Rules,
+    ) -> DirectionPackets<PARTS> {
         let has_vantages = PARTS > 1 && self.vantages.is_some();
-        if has_vantages && let Some(way) = self.plan_series(span, side, rules.lag_us()) {
+        if has_vantages && let Some(way) = self.plan_series(train, side, rules.lag_us()) {
             return way;
         }
         if let Some(vantage) = if has_vantages { self.sole_vantage() } else { Some(0) }
-            && let Some(lane) = span.find_lane(side, self.tap, self.ttl)
-            && let Some(stops) = self.span_stops(self.stream.next, self.ack)
+            && let Some(lane) = train.find_lane(side, self.tap, self.ttl)
+            && let Some(stops) = self.train_stops(self.stream.next, self.ack)
         {
             let skips = select(has_vantages | self.has(SeenFlags::UNRELIABLE_IP_IDS), 0, class::SKIPS_IDS);
-            let mut part = Part { vantage, ..Part::of(lane, span.lanes) };
-            span.extend(&mut part, &self.before_span(), stops | self.leader_stops() | skips);
-            return Way::alone(part);
+            let mut part = LanePackets { vantage, ..LanePackets::of(lane, train.lanes) };
+            train.extend(&mut part, &self.before_train(), stops | self.leader_stops() | skips);
+            return DirectionPackets::alone(part);
         }
-        let part = Part::empty(side, 0);
-        span.write_before(part.start, &self.before_span());
-        Way::alone(part)
+        let part = LanePackets::empty(side, 0);
+        train.write_before(part.start, &self.before_train());
+        DirectionPackets::alone(part)
     }
 
-    /// The classes that end a span in a lane that stands at `next` and `ack`. `None` if no packet there is ordinary.
+    /// The classes that end a train in a lane that stands at `next` and `ack`. `None` if no packet there is ordinary.
     #[inline(always)]
-    pub fn span_stops(&self, next: SeqNumber, ack: SeqNumber) -> Option<u32> {
+    pub fn train_stops(&self, next: SeqNumber, ack: SeqNumber) -> Option<u32> {
         let may_follow_syn = (self.seen & (SeenFlags::SYN | SeenFlags::FOLLOWS_SYN) == SeenFlags::SYN)
             & (self.stream.start + 1 - next < REACH);
         // Picked up midway, a pure ACK that repeats the first may be a late mirror's copy.
@@ -260,7 +266,7 @@ impl HalfConnection {
             .then_some(class::UNUSUAL | select(is_midway & (self.first_ack == ack), class::DUPLICATE, 0))
     }
 
-    /// What else ends a span in the lane that brings its new packets.
+    /// What else ends a train in the lane that brings its new packets.
     #[inline(always)]
     pub fn leader_stops(&self) -> u32 {
         select(self.has(SeenFlags::FIN), class::DATA, 0)
@@ -268,7 +274,7 @@ impl HalfConnection {
     }
 
     #[inline(always)]
-    pub fn before_span(&self) -> Before {
+    pub fn before_train(&self) -> Before {
         Before {
             next: self.stream.next,
             ack: self.ack,
@@ -281,21 +287,21 @@ impl HalfConnection {
 
     /// Moves on past the new packets, of which there is at least one.
     #[inline(always)]
-    fn carry_on_past<S: Simd>(&mut self, span: &Span<S>, lead: Part) {
+    fn carry_on_past<S: Simd>(&mut self, train: &Train<S>, lead: LanePackets) {
         // Only the last three steps between IP IDs leave a trace, and `carry_on` notes the very last.
-        let ip_id = |back: usize| span.get(Column::Misc, lead.end.wrapping_sub(back)) as u16;
+        let ip_id = |back: usize| train.get(Column::Misc, lead.end.wrapping_sub(back)) as u16;
         for back in [3, 2] {
             let mut traits = self.traits;
             traits.note_ids(ip_id(back + 1), ip_id(back));
             self.traits = select(lead.len() >= back, traits, self.traits);
         }
         self.fingerprint.ip_id = ip_id(2);
-        let last = span.segment(lead.end - 1);
+        let last = train.segment(lead.end - 1);
         self.carry_on(&last, Fingerprint::of(&last));
     }
 }
 
-impl<S: Simd> Span<'_, S> {
+impl<S: Simd> Train<'_, S> {
     #[inline(always)]
     pub fn get(&self, column: Column, slot: usize) -> u32 {
         self.columns.get(column, slot)

@@ -1,4 +1,4 @@
-//! A span among vantages in series: one lane leads, and the others show its packets again, a fixed number behind.
+//! A train among vantages in series: one lane leads, and the others show its packets again, a fixed number behind.
 
 use std::hint::select_unpredictable as select;
 
@@ -11,55 +11,55 @@ use super::vantage::Vantage;
 use crate::connection::HalfConnection;
 use crate::dedup::same_tap::Fingerprint;
 use crate::seq::MAX_WINDOW;
-use crate::span::{Before, NEAR, Part, REACH, Span, Way, before_first, class};
+use crate::train::{Before, DirectionPackets, LanePackets, NEAR, REACH, Train, before_first, class};
 
 impl HalfConnection {
-    /// Finds each vantage's lane, and ends the span where one does more than lead or follow. `None` leaves the span as it was.
+    /// Finds each vantage's lane, and ends the train where one does more than lead or follow. `None` leaves the train as it was.
     #[inline(always)]
     pub fn plan_series<S: Simd, const PARTS: usize>(
         &self,
-        span: &mut Span<S>,
+        train: &mut Train<S>,
         side: Side,
         lag_us: u32,
-    ) -> Option<Way<PARTS>> {
+    ) -> Option<DirectionPackets<PARTS>> {
         let vantages = self.vantages.as_deref().filter(|vantages| vantages.is_plain_series())?;
         let list = Some(&vantages.list[..]).filter(|list| (2..=PARTS).contains(&list.len()))?;
-        let mut parts = [Part::empty(side, 0); PARTS];
+        let mut parts = [LanePackets::empty(side, 0); PARTS];
         let (mut timed, mut claimed, mut leader, mut leaders_order) = (parts[0].start, 0u32, None, 0);
         for (number, vantage) in list.iter().enumerate() {
             if !self.is_followed_by(vantage) {
                 return None;
             }
-            let mut part = Part::empty(side, number);
+            let mut part = LanePackets::empty(side, number);
             if let Some(lane) =
-                span.find_lane(side, vantage.tap, vantage.ttl).filter(|lane| claimed >> lane & 1 == 0)
+                train.find_lane(side, vantage.tap, vantage.ttl).filter(|lane| claimed >> lane & 1 == 0)
             {
-                (part, claimed) = (Part::of(lane, span.lanes), claimed | 1 << lane);
+                (part, claimed) = (LanePackets::of(lane, train.lanes), claimed | 1 << lane);
                 timed = select((vantage.tap, vantage.ttl) == (self.tap, self.ttl), part.start, timed);
             }
-            parts[number] = Part { vantage: number, ..part };
+            parts[number] = LanePackets { vantage: number, ..part };
             let leads =
-                self.is_level_with(vantage) & (leader.is_none() | (span.order(part.start) < leaders_order));
+                self.is_level_with(vantage) & (leader.is_none() | (train.order(part.start) < leaders_order));
             (leader, leaders_order) =
-                select(leads, (Some(number), span.order(part.start)), (leader, leaders_order));
+                select(leads, (Some(number), train.order(part.start)), (leader, leaders_order));
         }
         parts.swap(0, leader?);
 
         for number in 0..list.len() {
             let vantage = &list[parts[number].vantage];
             let (before, stops) = match number {
-                0 => (Before { ttl: vantage.ttl, ..self.before_span() }, self.leader_stops()),
-                _ => (vantage.before_span(), 0),
+                0 => (Before { ttl: vantage.ttl, ..self.before_train() }, self.leader_stops()),
+                _ => (vantage.before_train(), 0),
             };
             let stops = stops
-                | self.span_stops(vantage.stream.next, vantage.ack).unwrap_or(u32::MAX)
+                | self.train_stops(vantage.stream.next, vantage.ack).unwrap_or(u32::MAX)
                 | select(vantage.stream.needs_sweeps(), class::SWEEPS, 0);
-            span.extend(&mut parts[number], &before, stops);
+            train.extend(&mut parts[number], &before, stops);
             if number > 0 {
-                self.follow(span, vantage, parts[number], parts[0], lag_us);
+                self.follow(train, vantage, parts[number], parts[0], lag_us);
             }
         }
-        Some(Way::in_series(parts, list.len(), timed))
+        Some(DirectionPackets::in_series(parts, list.len(), timed))
     }
 
     /// Whether a vantage stands within the direction's stream, and not far behind.
@@ -80,19 +80,26 @@ impl HalfConnection {
             & self.was_last_shown_by(vantage)
     }
 
-    /// Ends the span at a follower's first packet that may be no copy, and before the follower is overdue.
+    /// Ends the train at a follower's first packet that may be no copy, and before the follower is overdue.
     #[inline(always)]
-    fn follow<S: Simd>(&self, span: &mut Span<S>, vantage: &Vantage, part: Part, lead: Part, lag_us: u32) {
-        // First come the copies of what was counted before the span. They must not reach into a hole.
+    fn follow<S: Simd>(
+        &self,
+        train: &mut Train<S>,
+        vantage: &Vantage,
+        part: LanePackets,
+        lead: LanePackets,
+        lag_us: u32,
+    ) {
+        // First come the copies of what was counted before the train. They must not reach into a hole.
         let hole = self.stream.first_hole_in(vantage.stream.next, self.stream.next + REACH);
         let held =
             hole.map_or(self.stream.next, |start| start.later(vantage.stream.next).earlier(self.stream.next));
         let pending = part.end.min(part.start + vantage.pending_copies as usize);
-        let (timely, mut copy) = (span.seek_late(part.start, pending, self.last, lag_us), part.start);
+        let (timely, mut copy) = (train.seek_late(part.start, pending, self.last, lag_us), part.start);
         while copy < timely {
             // Both differences are negative unless a number is new.
-            let old = (span.load(Column::End, copy) - (held + 1).0)
-                & (span.load(Column::Ack, copy) - (self.ack + 1).0);
+            let old = (train.load(Column::End, copy) - (held + 1).0)
+                & (train.load(Column::Ack, copy) - (self.ack + 1).0);
             let count = before_first(old.simd_lt(1 << 31).to_bitmask());
             copy = timely.min(copy + count);
             if count < WIDTH {
@@ -103,33 +110,33 @@ impl HalfConnection {
         // Then each has the numbers of the leader's next packet, and comes soon after it.
         let mut original = lead.start;
         while hole.is_none() {
-            let order = span.load(Column::Order, copy);
-            let differs = (span.load(Column::End, copy) ^ span.load(Column::End, original))
-                | (span.load(Column::Ack, copy) ^ span.load(Column::Ack, original));
+            let order = train.load(Column::Order, copy);
+            let differs = (train.load(Column::End, copy) ^ train.load(Column::End, original))
+                | (train.load(Column::Ack, copy) ^ train.load(Column::Ack, original));
             let found = differs.simd_ne(0)
-                | order.simd_le(span.load(Column::Order, original))
-                | (span.load(Column::Time, copy) - span.load(Column::Time, original)).simd_gt(lag_us)
-                | order.simd_ge(span.limit);
+                | order.simd_le(train.load(Column::Order, original))
+                | (train.load(Column::Time, copy) - train.load(Column::Time, original)).simd_gt(lag_us)
+                | order.simd_ge(train.limit);
             let count = before_first(found.to_bitmask());
             (copy, original) = (copy + count, original + count);
             if count < WIDTH {
                 break;
             }
         }
-        span.end_before(copy);
+        train.end_before(copy);
 
-        span.end_before(span.seek_late(original, lead.end, span.time(original), lag_us));
+        train.end_before(train.seek_late(original, lead.end, train.time(original), lag_us));
         if vantage.missed > 0 {
-            let silent = span.seek(lead.start, span.order(part.start).min(span.limit));
-            let overdue = span.seek_late(lead.start, silent, vantage.since, lag_us);
-            span.end_before(select(overdue < silent, overdue, lead.end));
+            let silent = train.seek(lead.start, train.order(part.start).min(train.limit));
+            let overdue = train.seek_late(lead.start, silent, vantage.since, lag_us);
+            train.end_before(select(overdue < silent, overdue, lead.end));
         }
     }
 }
 
 impl Vantage {
     #[inline(always)]
-    fn before_span(&self) -> Before {
+    fn before_train(&self) -> Before {
         Before {
             next: self.stream.next,
             ack: self.ack,
@@ -150,49 +157,61 @@ impl Vantages {
 
     /// Counts the new packets that have data, but for the last, which the direction counts as it takes it.
     #[inline(always)]
-    pub fn count_span<S: Simd>(&mut self, span: &Span<S>, lead: Part) {
+    pub fn count_train<S: Simd>(&mut self, train: &Train<S>, lead: LanePackets) {
         for slot in (lead.start..lead.end - 1).step_by(WIDTH) {
             let inside = (1 << WIDTH.min(lead.end - 1 - slot)) - 1;
-            self.count_segments((span.load(Column::Len, slot).simd_ne(0).to_bitmask() & inside).count_ones());
+            self.count_segments(
+                (train.load(Column::Len, slot).simd_ne(0).to_bitmask() & inside).count_ones(),
+            );
         }
     }
 
     #[inline(always)]
-    pub fn take_span<S: Simd, const PARTS: usize>(&mut self, span: &Span<S>, way: &Way<PARTS>, lag_us: u32) {
+    pub fn take_train<S: Simd, const PARTS: usize>(
+        &mut self,
+        train: &Train<S>,
+        way: &DirectionPackets<PARTS>,
+        lag_us: u32,
+    ) {
         let lead = way.lead();
-        self.probe_span(span, way, lag_us);
+        self.probe_train(train, way, lag_us);
         for part in way.parts().iter().filter(|part| part.len() > 0) {
-            let (vantage, last) = (&mut self.list[part.vantage], span.segment(part.end - 1));
-            vantage.stream.next.0 = span.get(Column::End, part.end - 1);
+            let (vantage, last) = (&mut self.list[part.vantage], train.segment(part.end - 1));
+            vantage.stream.next.0 = train.get(Column::End, part.end - 1);
             vantage.note_latest(&last, Fingerprint::of(&last));
         }
         for part in way.followers() {
-            self.count_copies(part.len() as u32, span.bytes(part.start, part.end));
+            self.count_copies(part.len() as u32, train.bytes(part.start, part.end));
             // The leader's packets from `missed` on came after this vantage's latest.
             let (vantage, mut missed) = (&mut self.list[part.vantage], lead.start);
             if part.len() > 0 {
                 let matched = part.len().saturating_sub(vantage.pending_copies as usize);
-                missed = span.seek(lead.start + matched, span.order(part.end - 1));
+                missed = train.seek(lead.start + matched, train.order(part.end - 1));
                 vantage.pending_copies += (missed - lead.start) as u32;
                 vantage.settle(part.len() as u32, false);
             }
             if missed < lead.end {
-                vantage.miss(span.time(missed), (lead.end - missed) as u32);
+                vantage.miss(train.time(missed), (lead.end - missed) as u32);
             }
         }
     }
 
     /// Shows the probe each new packet that starts one, and a vantage's packets while it awaits one.
     #[inline(always)]
-    fn probe_span<S: Simd, const PARTS: usize>(&mut self, span: &Span<S>, way: &Way<PARTS>, lag_us: u32) {
+    fn probe_train<S: Simd, const PARTS: usize>(
+        &mut self,
+        train: &Train<S>,
+        way: &DirectionPackets<PARTS>,
+        lag_us: u32,
+    ) {
         let (list, lead, mut shown) = (&mut self.list[..], way.lead(), [0; PARTS]);
         way.parts().iter().zip(&mut shown).for_each(|(part, slot)| *slot = part.start);
         loop {
-            let starter = span.seek_late(shown[0], lead.end, self.probe.time, lag_us);
-            let order = span.order(starter).min(span.limit);
+            let starter = train.seek_late(shown[0], lead.end, self.probe.time, lag_us);
+            let order = train.order(starter).min(train.limit);
             for (part, slot) in way.parts().iter().zip(&mut shown) {
-                while list[part.vantage].timing.awaits_probe() & (span.order(*slot) < order) {
-                    let segment = span.segment(*slot);
+                while list[part.vantage].timing.awaits_probe() & (train.order(*slot) < order) {
+                    let segment = train.segment(*slot);
                     self.probe.time(list, part.vantage, &segment, Fingerprint::of(&segment), false, lag_us);
                     *slot += 1;
                 }
@@ -200,11 +219,11 @@ impl Vantages {
             if starter == lead.end {
                 return;
             }
-            let segment = span.segment(starter);
+            let segment = train.segment(starter);
             self.probe.time(list, lead.vantage, &segment, Fingerprint::of(&segment), true, lag_us);
             shown[0] = starter + 1;
             for slot in &mut shown[1..way.parts().len()] {
-                *slot = span.seek(*slot, order);
+                *slot = train.seek(*slot, order);
             }
         }
     }

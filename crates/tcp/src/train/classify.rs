@@ -10,12 +10,12 @@ use fearless_simd::prelude::*;
 use fearless_simd::{Level, dispatch};
 
 use self::class::only_if;
-use super::{Part, Span, before_first};
+use super::{LanePackets, Train, before_first};
 use crate::dedup::same_tap::Fingerprint;
 use crate::seq::{MAX_JUMP, SeqNumber, ShortTime, Timestamp};
 use crate::sequence::{MAX_UNMERGED_BYTES, SWEEP_BITS};
 
-/// No number of a lane crosses a multiple of this within a span. So none moves further.
+/// No number of a lane crosses a multiple of this within a train. So none moves further.
 pub const REACH: u32 = MAX_JUMP;
 const _: () = assert!(REACH == 1 << shape::TTL_SHIFT, "a change of TTL is found as a crossing");
 
@@ -148,7 +148,7 @@ fn classify(columns: &Columns, slot: usize, earlier: Compared) -> u32 {
         | only_if(has(Marks::TIMESTAMPS), class::ECHO_PAST)
 }
 
-impl<S: Simd> Span<'_, S> {
+impl<S: Simd> Train<'_, S> {
     /// Writes the state into the slot before `start` as if it were a packet, so that a first packet is no special case.
     #[inline(always)]
     pub(super) fn write_before(&mut self, start: usize, before: &Before) {
@@ -160,9 +160,9 @@ impl<S: Simd> Span<'_, S> {
         self.columns.set(Column::Time, start - 1, before.time - ShortTime::of(self.base));
     }
 
-    /// Extends `part` up to the span's end, or to its first packet that has one of `stops`, and ends the span there.
+    /// Extends `part` up to the train's end, or to its first packet that has one of `stops`, and ends the train there.
     #[inline(always)]
-    pub fn extend(&mut self, part: &mut Part, before: &Before, stops: u32) {
+    pub fn extend(&mut self, part: &mut LanePackets, before: &Before, stops: u32) {
         let (first, furthest) = (part.start % SLOTS, part.start + self.longest);
         let classes = classify(self.columns, first, Compared::of(before));
         self.columns.set(Column::Notes, first, classes);

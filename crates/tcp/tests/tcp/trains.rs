@@ -1,4 +1,4 @@
-//! Spans must leave exactly the state that the general path would, with any vector instructions.
+//! Trains must leave exactly the state that the general path would, with any vector instructions.
 
 use std::collections::BTreeMap;
 
@@ -14,12 +14,12 @@ use crate::fast_path::{capture, conversation};
 use crate::random::{self, seeds};
 use crate::script::*;
 
-/// Holds the two paths against each other, and counts what spans took.
+/// Holds the two paths against each other, and counts what trains took.
 #[derive(Default)]
 struct Comparison {
     batch: SegmentBatch,
     packets: usize,
-    in_spans: usize,
+    in_trains: usize,
 }
 
 struct Counting<'a>(KeyLanes<'a>, &'a mut usize);
@@ -50,12 +50,12 @@ impl Comparison {
         sightings.sort_by_key(|sighting| (sighting.segment.time, sighting.tap));
         let Some((first, mut rest)) = sightings.split_first() else { return };
         let mut general = Connection::open(first.tap, &first.segment, rules);
-        let mut spanned = general.clone();
+        let mut taken_in_trains = general.clone();
         self.packets += rest.len();
         while !rest.is_empty() {
             let mut lanes = lanes_of(&mut self.batch, &rest[..rest.len().min(rng.random_range(1..2_000))]);
             lanes.level = *vector_levels().choose(rng).unwrap();
-            let packets = &mut Counting(lanes, &mut self.in_spans);
+            let packets = &mut Counting(lanes, &mut self.in_trains);
             while packets.left() > 0 {
                 let longest = *[20, 100, 2_000].choose(rng).unwrap();
                 let count = packets.left().min(rng.random_range(1..longest));
@@ -69,8 +69,13 @@ impl Comparison {
                     let fit = general.fit(*tap, segment, rules);
                     fit.map(|_| general.observe_by_general_path(*tap, segment, rules)).is_some()
                 });
-                let (expected, taken) = (fitting.count(), spanned.observe(packets, bound, rules));
-                assert_eq!((taken, &spanned), (expected, &general), "{name}, from {:?}", rest[0].segment);
+                let (expected, taken) = (fitting.count(), taken_in_trains.observe(packets, bound, rules));
+                assert_eq!(
+                    (taken, &taken_in_trains),
+                    (expected, &general),
+                    "{name}, from {:?}",
+                    rest[0].segment
+                );
                 rest = &rest[taken..];
                 if taken < offered.len() {
                     let (tap, segment) = packets.pop(Bound::NONE).unwrap();
@@ -78,7 +83,7 @@ impl Comparison {
                     rest = &rest[1..];
                     if segment.flags == Flags::SYN || rng.random_bool(0.1) {
                         general = Connection::open(tap, &segment, rules);
-                        spanned = general.clone();
+                        taken_in_trains = general.clone();
                     }
                 }
             }
@@ -87,8 +92,8 @@ impl Comparison {
 
     #[track_caller]
     fn assert_share(&self, least_percent: usize) {
-        let Comparison { packets, in_spans, .. } = self;
-        assert!(100 * in_spans > least_percent * packets, "spans took only {in_spans} of {packets}");
+        let Comparison { packets, in_trains, .. } = self;
+        assert!(100 * in_trains > least_percent * packets, "trains took only {in_trains} of {packets}");
     }
 }
 

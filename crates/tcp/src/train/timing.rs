@@ -1,4 +1,4 @@
-//! Gives the RTT rules each packet of a span that may concern them, with the peer's state as it stood at that packet.
+//! Gives the RTT rules each packet of a train that may concern them, with the peer's state as it stood at that packet.
 //!
 //! One direction is cast as the sender of data, and the other as the sender of ACKs. A packet that is out of its role is
 //! always shown, so each search has few terms. And each role has its own branches for the processor to predict.
@@ -11,30 +11,30 @@ use crosstap_timing::CaptureTime;
 use fearless_simd::prelude::*;
 use fearless_simd::u32x16;
 
-use super::{Part, Span, Way, class};
+use super::{DirectionPackets, LanePackets, Train, class};
 use crate::Rules;
 use crate::connection::{FullState, HalfConnection, PairMut, SeenFlags};
 use crate::rtt::{BULK_BYTES, Wake, is_midstream};
 use crate::sequence::SWEEP_BITS;
 
 impl FullState {
-    /// Times a span's packets. That leaves each direction's numbers, bytes and time at some moment of the span.
+    /// Times a train's packets. That leaves each direction's numbers, bytes and time at some moment of the train.
     #[inline(always)]
-    pub(super) fn time_span<S: Simd, const PARTS: usize>(
+    pub(super) fn time_train<S: Simd, const PARTS: usize>(
         &mut self,
-        span: &mut Span<S>,
-        [low, high]: &[Way<PARTS>; 2],
+        train: &mut Train<S>,
+        [low, high]: &[DirectionPackets<PARTS>; 2],
         rules: &Rules,
     ) {
-        let sent = |way: &Way<PARTS>| span.bytes(way.lead().start, way.lead().end);
+        let sent = |way: &DirectionPackets<PARTS>| train.bytes(way.lead().start, way.lead().end);
         // Of a connection that is seen one way, the lane of ACKs must not be cast as data.
         let is_high = (sent(high), low.lead().len()) > (sent(low), high.lead().len());
         let side = select(is_high, Side::High, Side::Low);
         let (low, high) =
-            (&mut View::of(span, low, &self.halves[0]), &mut View::of(span, high, &self.halves[1]));
+            (&mut PeerView::of(train, low, &self.halves[0]), &mut PeerView::of(train, high, &self.halves[1]));
         let views = if is_high { [high, low] } else { [low, high] };
         time_roles(
-            Span { columns: span.columns, lanes: &mut [], ..*span },
+            Train { columns: train.columns, lanes: &mut [], ..*train },
             self.pair_mut(side),
             views,
             rules,
@@ -44,21 +44,26 @@ impl FullState {
 
 /// The sender of `pair` and the first view are those of the data.
 #[inline(never)]
-fn time_roles<S: Simd>(span: Span<S>, pair: PairMut, [data_view, ack_view]: [&mut View; 2], rules: &Rules) {
-    span.simd.vectorize(
+fn time_roles<S: Simd>(
+    train: Train<S>,
+    pair: PairMut,
+    [data_view, ack_view]: [&mut PeerView; 2],
+    rules: &Rules,
+) {
+    train.simd.vectorize(
         #[inline(always)]
         move || {
-            let (span, is_midstream) = (&{ span }, is_midstream(pair.sender, pair.peer));
+            let (train, is_midstream) = (&{ train }, is_midstream(pair.sender, pair.peer));
             let (data_at, ack_at) = (data_view.timed, ack_view.timed);
             let mut roles = Roles { pair, data_view, ack_view, data_at, ack_at, is_midstream };
             // The arms do the same. But where the sample is known, the compiler drops most terms of the search.
             #[allow(clippy::if_same_then_else)]
             while if roles.pair.sender.sample.is_free() {
-                roles.time_next_data(span, rules)
+                roles.time_next_data(train, rules)
             } else if roles.pair.sender.sample.awaits_ack() {
-                roles.time_next_waking(span, rules)
+                roles.time_next_waking(train, rules)
             } else {
-                roles.time_next_waking(span, rules)
+                roles.time_next_waking(train, rules)
             } {}
         },
     );
@@ -67,70 +72,72 @@ fn time_roles<S: Simd>(span: Span<S>, pair: PairMut, [data_view, ack_view]: [&mu
 struct Roles<'a, 'b> {
     /// Its sender is that of the data.
     pair: PairMut<'a>,
-    data_view: &'a mut View<'b>,
-    ack_view: &'a mut View<'b>,
+    data_view: &'a mut PeerView<'b>,
+    ack_view: &'a mut PeerView<'b>,
     /// The first slot of each timed lane that has not been passed.
     data_at: usize,
     ack_at: usize,
     is_midstream: bool,
 }
 
-/// Each method shows the timing one packet, or returns false at the span's end.
+/// Each method shows the timing one packet, or returns false at the train's end.
 impl Roles<'_, '_> {
     /// The next data will start a sample, so only the ACKs before it need a search.
     #[inline(always)]
-    fn time_next_data<S: Simd>(&mut self, span: &Span<S>, rules: &Rules) -> bool {
-        let data_order = span.order(self.data_at).min(span.limit);
-        if span.order(self.ack_at) < data_order {
+    fn time_next_data<S: Simd>(&mut self, train: &Train<S>, rules: &Rules) -> bool {
+        let data_order = train.order(self.data_at).min(train.limit);
+        if train.order(self.ack_at) < data_order {
             let wake = self.pair.peer.wake(self.pair.sender, self.data_view.is_bulk);
-            self.ack_at = span.next_waking_ack(self.ack_at, data_order, wake);
-            if span.order(self.ack_at) < data_order {
-                return self.time_ack(span, rules);
+            self.ack_at = train.next_waking_ack(self.ack_at, data_order, wake);
+            if train.order(self.ack_at) < data_order {
+                return self.time_ack(train, rules);
             }
         }
-        data_order < span.limit && self.time_data(span, rules)
+        data_order < train.limit && self.time_data(train, rules)
     }
 
     #[inline(always)]
-    fn time_next_waking<S: Simd>(&mut self, span: &Span<S>, rules: &Rules) -> bool {
+    fn time_next_waking<S: Simd>(&mut self, train: &Train<S>, rules: &Rules) -> bool {
         let (data, acks) = (&*self.pair.sender, &*self.pair.peer);
-        let ack_next = span.next_waking_ack(self.ack_at, span.limit, acks.wake(data, self.data_view.is_bulk));
-        let ack_order = span.order(ack_next).min(span.limit);
-        self.data_at = span.next_waking_data(self.data_at, ack_order, data.wake(acks, self.ack_view.is_bulk));
-        if span.order(self.data_at) < ack_order {
-            self.ack_at = span.seek(self.ack_at, span.order(self.data_at));
-            return self.time_data(span, rules);
+        let ack_next =
+            train.next_waking_ack(self.ack_at, train.limit, acks.wake(data, self.data_view.is_bulk));
+        let ack_order = train.order(ack_next).min(train.limit);
+        self.data_at =
+            train.next_waking_data(self.data_at, ack_order, data.wake(acks, self.ack_view.is_bulk));
+        if train.order(self.data_at) < ack_order {
+            self.ack_at = train.seek(self.ack_at, train.order(self.data_at));
+            return self.time_data(train, rules);
         }
         self.ack_at = ack_next;
-        ack_order < span.limit && self.time_ack(span, rules)
+        ack_order < train.limit && self.time_ack(train, rules)
     }
 
     #[inline(always)]
-    fn time_data<S: Simd>(&mut self, span: &Span<S>, rules: &Rules) -> bool {
-        self.ack_view.show(span, self.pair.peer, self.ack_at, self.data_at, self.is_midstream);
-        self.pair.time_slot(span, self.data_at, rules);
+    fn time_data<S: Simd>(&mut self, train: &Train<S>, rules: &Rules) -> bool {
+        self.ack_view.show(train, self.pair.peer, self.ack_at, self.data_at, self.is_midstream);
+        self.pair.time_slot(train, self.data_at, rules);
         self.data_at += 1;
         true
     }
 
     #[inline(always)]
-    fn time_ack<S: Simd>(&mut self, span: &Span<S>, rules: &Rules) -> bool {
+    fn time_ack<S: Simd>(&mut self, train: &Train<S>, rules: &Rules) -> bool {
         let PairMut { side, sender: data, peer: acks, rtt } = &mut self.pair;
-        self.data_view.show(span, data, self.data_at, self.ack_at, self.is_midstream);
-        PairMut { side: side.other(), sender: acks, peer: data, rtt }.time_slot(span, self.ack_at, rules);
+        self.data_view.show(train, data, self.data_at, self.ack_at, self.is_midstream);
+        PairMut { side: side.other(), sender: acks, peer: data, rtt }.time_slot(train, self.ack_at, rules);
         self.ack_at += 1;
         true
     }
 }
 
-/// Makes a direction look as it did at some moment of a span, in every field that the timing reads of a peer.
-struct View<'a> {
-    /// See [`Way::timed`].
+/// Makes a direction look as it did at some moment of a train, in every field that the timing reads of a peer.
+struct PeerView<'a> {
+    /// See [`DirectionPackets::timed`].
     timed: usize,
-    /// It sends in bulk by the span's end.
+    /// It sends in bulk by the train's end.
     is_bulk: bool,
     /// The timing asks only whether its bytes exceed [`BULK_BYTES`]. Until they do, those of the copies count too.
-    counted_copies: &'a [Part],
+    counted_copies: &'a [LanePackets],
     /// The place in its timed lane does not tell all.
     needs_search: bool,
     /// Where the last search of the leading lane ended.
@@ -139,23 +146,23 @@ struct View<'a> {
     bytes: u64,
 }
 
-impl<'a> View<'a> {
+impl<'a> PeerView<'a> {
     #[inline(always)]
     fn of<S: Simd, const PARTS: usize>(
-        span: &Span<S>,
-        way: &'a Way<PARTS>,
+        train: &Train<S>,
+        way: &'a DirectionPackets<PARTS>,
         sender: &HalfConnection,
-    ) -> View<'a> {
-        let bytes: u32 = way.parts().iter().map(|part| span.bytes(part.start, part.end)).sum();
+    ) -> PeerView<'a> {
+        let bytes: u32 = way.parts().iter().map(|part| train.bytes(part.start, part.end)).sum();
         let is_bulk = sender.sighted_bytes.saturating_add(bytes.into()) > BULK_BYTES;
         let counts_copies = is_bulk & (sender.sighted_bytes <= BULK_BYTES) & !way.followers().is_empty();
-        View {
+        PeerView {
             timed: way.timed,
             is_bulk,
             counted_copies: if counts_copies { way.followers() } else { &[] },
             needs_search: counts_copies | (way.timed != way.lead().start),
             lead_next: way.lead().start,
-            bytes: sender.sighted_bytes.wrapping_sub(span.get(Column::End, way.lead().start - 1).into()),
+            bytes: sender.sighted_bytes.wrapping_sub(train.get(Column::End, way.lead().start - 1).into()),
         }
     }
 
@@ -163,7 +170,7 @@ impl<'a> View<'a> {
     #[inline(always)]
     fn show<S: Simd>(
         &mut self,
-        span: &Span<S>,
+        train: &Train<S>,
         peer: &mut HalfConnection,
         mut next: usize,
         slot: usize,
@@ -172,31 +179,31 @@ impl<'a> View<'a> {
         let mut bytes = self.bytes;
         if self.needs_search {
             std::hint::cold_path();
-            let order = span.order(slot);
-            next = span.seek(self.lead_next, order);
+            let order = train.order(slot);
+            next = train.seek(self.lead_next, order);
             self.lead_next = next;
             for part in self.counted_copies {
-                bytes = bytes.wrapping_add(span.bytes(part.start, span.seek(part.start, order)).into());
+                bytes = bytes.wrapping_add(train.bytes(part.start, train.seek(part.start, order)).into());
             }
         }
-        peer.stream.next.0 = span.get(Column::End, next - 1);
-        peer.ack.0 = span.get(Column::Ack, next - 1);
+        peer.stream.next.0 = train.get(Column::End, next - 1);
+        peer.ack.0 = train.get(Column::Ack, next - 1);
         peer.sighted_bytes = bytes.wrapping_add(peer.stream.next.0.into());
         if is_midstream {
-            peer.last = span.time(next - 1);
+            peer.last = train.time(next - 1);
             peer.ts_val.0 =
-                select(peer.has(SeenFlags::TIMESTAMPS), span.get(Column::TsVal, next - 1), peer.ts_val.0);
+                select(peer.has(SeenFlags::TIMESTAMPS), train.get(Column::TsVal, next - 1), peer.ts_val.0);
         }
     }
 }
 
 impl PairMut<'_> {
     #[inline(always)]
-    fn time_slot<S: Simd>(&mut self, span: &Span<S>, slot: usize, rules: &Rules) {
+    fn time_slot<S: Simd>(&mut self, train: &Train<S>, slot: usize, rules: &Rules) {
         // Its class has proved the flags and the bound on the length, and saying so lets the compiler drop rules. The
         // timing reads no other fields, and only the low half of the time.
-        let Segment { seq, ack, ts_val, ts_ecr, len, marks, .. } = span.segment(slot);
-        let time = CaptureTime::from_micros(span.time(slot).0.into());
+        let Segment { seq, ack, ts_val, ts_ecr, len, marks, .. } = train.segment(slot);
+        let time = CaptureTime::from_micros(train.time(slot).0.into());
         let (len, sender) = (len % (1 << SWEEP_BITS), self.side);
         let segment = Segment {
             time,
@@ -210,12 +217,12 @@ impl PairMut<'_> {
             flags: Flags::ACK,
             ..Segment::default()
         };
-        let silence_us = span.time(slot) - span.time(slot - 1);
-        self.time_ordinary(&segment, span.get(Column::Notes, slot) & class::ACK_PAST, silence_us, rules);
+        let silence_us = train.time(slot) - train.time(slot - 1);
+        self.time_ordinary(&segment, train.get(Column::Notes, slot) & class::ACK_PAST, silence_us, rules);
     }
 }
 
-impl<S: Simd> Span<'_, S> {
+impl<S: Simd> Train<'_, S> {
     /// The first slot from `slot` on that `wake` names or that reaches `limit`, in a lane that mostly has pure ACKs.
     #[inline(always)]
     fn next_waking_ack(&self, mut slot: usize, limit: u32, wake: Wake) -> usize {
