@@ -19,6 +19,10 @@ use crate::listing::{Listed, Listing};
 use crate::output;
 use crate::pseudonyms::PseudonymArgs;
 
+/// Only summaries record pauses, and those are not shipped.
+const PAUSES_UNKNOWN: &str = "A table does not show when shards were paused for overload, which leaves packets in no \
+    record. The same search in the sink names the pauses.";
+
 #[derive(clap::Args)]
 pub struct Args {
     /// The directory or s3://bucket/prefix that records were exported to, or the clickhouse://HOST/DATABASE/TABLE that
@@ -88,6 +92,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         let pauses =
             if printed < limit { pause_notes(sink, args.filter.time, shard).await? } else { Vec::new() };
         expiry.iter().chain(&pauses).for_each(|note| eprintln!("crosstap: {note}"));
+    } else if printed < limit {
+        eprintln!("crosstap: {PAUSES_UNKNOWN}");
     }
     output::check_whole(problems)?;
     if printed == 0 && limit > 0 {

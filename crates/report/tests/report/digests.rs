@@ -132,3 +132,14 @@ async fn late_and_abandoned_traffic_shows_once_the_writer_has_come_round() {
     assert!(before[0]["retransmitted_pct"].is_f64() && total("").await["retransmitted_pct"].is_null());
     assert_eq!(digests(&fixture).await.len(), 4 + 1 + 1);
 }
+
+#[tokio::test]
+#[should_panic(expected = "the late summary is missed without a note")]
+async fn a_long_report_counts_a_late_summary_at_once_or_says_that_it_may_not() {
+    let fixture = morning().await;
+    digest_all(&fixture.sink, u64::MAX).await.unwrap();
+    let total = async || report(&fixture.sink, Kind::Loss, &options("--by total")).await.unwrap();
+    let before = total().await;
+    fixture.publish(&fixture.commits()[0]).await;
+    assert!(total().await != before, "the late summary is missed without a note");
+}

@@ -271,3 +271,15 @@ fn a_rise_on_the_senders_side_shows_less_one_pause_between_its_segments() {
         }
     }
 }
+
+/// The queue makes each segment arrive 50 ms later than its timestamp predicts, so the headers do show the rise.
+#[test]
+#[should_panic(expected = "the rise is missed")]
+fn a_rise_on_the_way_from_a_sender_that_pauses_shows_in_full() {
+    let half = handshake().len() + 2_000;
+    let before = stamped_upload(100, 0).into_iter().take(half);
+    let sent = Vec::from_iter(before.chain(stamped_upload(100, 50).into_iter().skip(half)));
+    let record = record(&sent);
+    assert_eq!(record.rtt_min_us, Some(40_000));
+    assert!(record.rtt_max_us >= Some(85_000), "the rise is missed: {:?}", record.rtt_max_us);
+}

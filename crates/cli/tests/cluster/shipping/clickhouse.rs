@@ -59,6 +59,10 @@ fn records_and_the_console_find_in_a_table_what_they_find_in_its_sink() {
         assert!(!expected.is_empty(), "{filter}");
         assert_same_lines(&look_up(&table, filter), &expected, filter);
     }
+    for filter in ["", "--port 1 --address 198.51.100.1"] {
+        let notes = crosstap(&format!("records {table} {filter}")).output().unwrap().stderr;
+        assert!(String::from_utf8_lossy(&notes).contains("paused for overload"), "{filter}");
+    }
     let oldest: Value = look_up(&table, "--limit 1")[0].parse().unwrap();
     assert_eq!(Some(text(&oldest["last_seen"])), all.iter().map(|row| text(&row["last_seen"])).min());
 
