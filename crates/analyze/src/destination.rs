@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use anyhow::{Context, ensure};
-use crosstap_export::{Chunk, Exporter, layout, seal};
+use crosstap_export::{ExportChunk, Exporter, layout, seal};
 use crosstap_packet::TapId;
 use crosstap_sink::{Claim, MinuteWalk, Order, Sink, digest_all, roll_up};
 use crosstap_timing::CaptureTime;
@@ -83,7 +83,7 @@ impl RunSink {
         self.write("analyze", vec![exporter.cut()])
     }
 
-    pub(crate) fn write(&self, name: &str, chunks: Vec<Chunk>) -> anyhow::Result<()> {
+    pub(crate) fn write(&self, name: &str, chunks: Vec<ExportChunk>) -> anyhow::Result<()> {
         Ok(self.runtime.block_on(self.sink.put_all(seal(name, chunks)))?)
     }
 }

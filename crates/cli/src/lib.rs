@@ -35,7 +35,7 @@ struct Cli {
     command: Command,
     /// How log lines on standard error are written. CROSSTAP_LOG sets their level.
     #[arg(long, global = true, display_order = 900, default_value = "text", env = "CROSSTAP_LOG_FORMAT")]
-    log_format: log::Format,
+    log_format: log::LogFormat,
 }
 
 #[derive(Subcommand)]

@@ -14,7 +14,7 @@ use crate::output;
 const PIPE_BYTES: usize = 1 << 16;
 
 #[derive(clap::Args)]
-pub struct Listing {
+pub struct ListingArgs {
     // Gives the key by which other tools' flow logs can be matched. Off, since the column is derived, and not
     // in the sink. Turn it on for such a match. The gain was not measured, and there is no journal entry.
     /// Add a column with each connection's Community ID
@@ -32,13 +32,13 @@ pub struct Listing {
 }
 
 /// What the rows are.
-pub struct Listed {
+pub struct RowKind {
     pub is_joined: bool,
     /// The nodes still hold them.
     pub is_held: bool,
 }
 
-impl Listing {
+impl ListingArgs {
     pub fn limit(&self) -> usize {
         self.limit.unwrap_or(usize::MAX)
     }
@@ -47,7 +47,7 @@ impl Listing {
         self.format == Format::Table
     }
 
-    pub fn start(&self, Listed { is_joined, is_held }: Listed) -> io::Result<Rows<'_>> {
+    pub fn start(&self, RowKind { is_joined, is_held }: RowKind) -> io::Result<ListingPrinter<'_>> {
         let extra = [is_joined.then_some("pieces"), self.community_id.then_some("community_id")];
         let extra: Vec<_> = extra.into_iter().flatten().collect();
         let mut printer = RecordPrinter::with_extra(
@@ -57,7 +57,7 @@ impl Listing {
         )?;
         printer.are_held = is_held;
         printer.fit(output::screen_width());
-        Ok(Rows {
+        Ok(ListingPrinter {
             listing: self,
             printer: (!self.explain).then_some(printer),
             is_held,
@@ -67,8 +67,8 @@ impl Listing {
     }
 }
 
-pub struct Rows<'a> {
-    listing: &'a Listing,
+pub struct ListingPrinter<'a> {
+    listing: &'a ListingArgs,
     /// `None` for plain words.
     printer: Option<RecordPrinter<BufWriter<StdoutLock<'static>>>>,
     is_held: bool,
@@ -76,7 +76,7 @@ pub struct Rows<'a> {
     outcome: io::Result<()>,
 }
 
-impl Rows<'_> {
+impl ListingPrinter<'_> {
     /// Breaks once the limit is reached, or printing has failed.
     pub fn print(&mut self, record: &Record, pieces: Option<usize>, labels: &Labels) -> ControlFlow<()> {
         let pieces = pieces.map(|pieces| Value::Number(pieces as i64));

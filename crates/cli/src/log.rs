@@ -14,16 +14,16 @@ use tracing_subscriber::fmt::writer::BoxMakeWriter;
 /// Beyond this the oldest lines are dropped, since the last ones say why a process ended.
 const QUEUE_BYTES: usize = 1 << 20;
 
-static QUEUE: Queue = Queue::new();
+static QUEUE: LogQueue = LogQueue::new();
 
 #[derive(Clone, Copy, ValueEnum)]
-pub enum Format {
+pub enum LogFormat {
     Text,
     Json,
 }
 
 /// With `is_queued`, logging never blocks, and [`flush`] must come before the exit.
-pub fn start(format: Format, is_queued: bool) -> io::Result<()> {
+pub fn start(format: LogFormat, is_queued: bool) -> io::Result<()> {
     let writer = if is_queued {
         let note_dropped =
             |lines| tracing::warn!("{lines} log lines were dropped: standard error is too slow");
@@ -38,8 +38,8 @@ pub fn start(format: Format, is_queued: bool) -> io::Result<()> {
         .unwrap_or_else(|_| "info,openraft=off,object_store=off,rustls=off,rskafka=off".into());
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer);
     match format {
-        Format::Text => logger.with_target(false).with_ansi(io::stderr().is_terminal()).init(),
-        Format::Json => logger.json().init(),
+        LogFormat::Text => logger.with_target(false).with_ansi(io::stderr().is_terminal()).init(),
+        LogFormat::Json => logger.json().init(),
     }
     Ok(())
 }
@@ -49,22 +49,22 @@ pub fn flush() {
     QUEUE.drain();
 }
 
-struct Queue {
-    state: Mutex<State>,
+struct LogQueue {
+    state: Mutex<QueuedLines>,
     changed: Condvar,
 }
 
-struct State {
+struct QueuedLines {
     lines: VecDeque<Vec<u8>>,
     bytes: usize,
     dropped: u64,
     is_writing: bool,
 }
 
-impl Queue {
-    const fn new() -> Queue {
-        let state = State { lines: VecDeque::new(), bytes: 0, dropped: 0, is_writing: false };
-        Queue { state: Mutex::new(state), changed: Condvar::new() }
+impl LogQueue {
+    const fn new() -> LogQueue {
+        let state = QueuedLines { lines: VecDeque::new(), bytes: 0, dropped: 0, is_writing: false };
+        LogQueue { state: Mutex::new(state), changed: Condvar::new() }
     }
 
     fn serve(&self, mut out: impl Write, note_dropped: impl Fn(u64)) {
@@ -95,7 +95,7 @@ impl Queue {
 }
 
 /// Each write is one whole line.
-impl Write for &Queue {
+impl Write for &LogQueue {
     fn write(&mut self, line: &[u8]) -> io::Result<usize> {
         let mut state = self.state.lock();
         while state.bytes + line.len() > QUEUE_BYTES
@@ -121,7 +121,7 @@ mod tests {
 
     #[test]
     fn a_full_queue_keeps_the_last_lines_and_counts_the_others() {
-        static QUEUE: Queue = Queue::new();
+        static QUEUE: LogQueue = LogQueue::new();
         let line = |number: usize| format!("{number:1023}\n");
         (0..1500).for_each(|number| (&QUEUE).write_all(line(number).as_bytes()).unwrap());
         let file = tempfile::NamedTempFile::new().unwrap();

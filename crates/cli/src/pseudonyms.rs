@@ -3,7 +3,7 @@
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
-use crosstap_output::{Pseudonyms, Search};
+use crosstap_output::{Pseudonyms, TableSearch};
 use ipnet::IpNet;
 
 #[derive(clap::Args)]
@@ -26,11 +26,11 @@ impl PseudonymArgs {
     }
 
     /// A search of the table in ClickHouse, if one is named.
-    pub fn search(&self, table: Option<&str>) -> anyhow::Result<Option<Search>> {
+    pub fn search(&self, table: Option<&str>) -> anyhow::Result<Option<TableSearch>> {
         ensure!(
             table.is_some() || self.pseudonym_key.is_none(),
             "--pseudonym-key is for searching ClickHouse; a sink holds the real addresses"
         );
-        table.map(|table| Search::new(table.parse()?, self.load()?)).transpose()
+        table.map(|table| TableSearch::new(table.parse()?, self.load()?)).transpose()
     }
 }

@@ -29,7 +29,7 @@ use serde_json::json;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use crate::period::{Period, Shown, silent_seconds};
+use crate::period::{PageRange, ShownMinutes, silent_seconds};
 use crate::{OpenSource, StatusSource};
 
 const RECORDS_SHOWN: usize = 200;
@@ -43,7 +43,7 @@ const QUERIES_AT_ONCE: usize = 4;
 
 struct Api {
     sink: Sink,
-    table: Option<crosstap_output::Search>,
+    table: Option<crosstap_output::TableSearch>,
     status: Option<StatusSource>,
     open: Option<OpenSource>,
     turns: Semaphore,
@@ -60,7 +60,7 @@ type Parameters = Query<Vec<(String, String)>>;
 
 pub fn routes(
     sink: Sink,
-    table: Option<crosstap_output::Search>,
+    table: Option<crosstap_output::TableSearch>,
     status: Option<StatusSource>,
     open: Option<OpenSource>,
 ) -> Router {
@@ -76,12 +76,12 @@ pub fn routes(
 async fn describe_sink(
     State(api): State<Arc<Api>>,
     parameters: Parameters,
-) -> Result<Json<serde_json::Value>, Refusal> {
-    let asked: Period = options(parameters)?;
+) -> Result<Json<serde_json::Value>, ErrorResponse> {
+    let asked: PageRange = options(parameters)?;
     let latest = latest_minute(&api.sink).await?;
     let reached = OptionFuture::from(latest.map(|minute| reached(&api.sink, minute))).await.transpose()?;
     let now = crosstap_host::clock::wall_time().as_capture();
-    let Shown { minutes, finished } = asked.resolve(latest, now)?;
+    let ShownMinutes { minutes, finished } = asked.resolve(latest, now)?;
     let text = Value::Time;
     let span = |minutes: Range<u64>| json!({ "from": text(minute_start(minutes.start)), "to": text(minute_start(minutes.end)) });
     Ok(Json(json!({
@@ -94,17 +94,18 @@ async fn describe_sink(
 }
 
 /// Null if the console was given no cluster.
-async fn cluster_status(State(api): State<Arc<Api>>) -> Result<Json<serde_json::Value>, Refusal> {
+async fn cluster_status(State(api): State<Arc<Api>>) -> Result<Json<serde_json::Value>, ErrorResponse> {
     let Some(status) = &api.status else { return Ok(Json(serde_json::Value::Null)) };
-    status().await.map(Json).map_err(|problem| Refusal(StatusCode::BAD_GATEWAY, problem))
+    status().await.map(Json).map_err(|problem| ErrorResponse(StatusCode::BAD_GATEWAY, problem))
 }
 
 async fn report(
     State(api): State<Arc<Api>>,
     Path(kind): Path<String>,
     parameters: Parameters,
-) -> Result<Json<Table>, Refusal> {
-    let kind = Kind::from_str(&kind, false).map_err(|problem| Refusal(StatusCode::NOT_FOUND, problem))?;
+) -> Result<Json<Table>, ErrorResponse> {
+    let kind =
+        Kind::from_str(&kind, false).map_err(|problem| ErrorResponse(StatusCode::NOT_FOUND, problem))?;
     let query: crosstap_report::Query = options(parameters)?;
     let _turn = api.turns.acquire().await;
     let open = match api.open.as_ref().zip(query.ranked_connections()) {
@@ -115,7 +116,7 @@ async fn report(
 }
 
 #[derive(clap::Args)]
-struct Search {
+struct SearchOptions {
     #[command(flatten)]
     filter: RecordFilter,
     // As `records --joined`, which gives the gain and the cost. Off, as there. The page turns it on, so that
@@ -127,8 +128,8 @@ struct Search {
 async fn records(
     State(api): State<Arc<Api>>,
     parameters: Parameters,
-) -> Result<Json<serde_json::Value>, Refusal> {
-    let Search { filter, joined } = options(with_endpoints(parameters))?;
+) -> Result<Json<serde_json::Value>, ErrorResponse> {
+    let SearchOptions { filter, joined } = options(with_endpoints(parameters))?;
     let _turn = api.turns.acquire().await;
     let mut found = Latest::default();
     let search = async {
@@ -165,14 +166,14 @@ async fn records(
 async fn open_connections(
     State(api): State<Arc<Api>>,
     parameters: Parameters,
-) -> Result<Json<serde_json::Value>, Refusal> {
+) -> Result<Json<serde_json::Value>, ErrorResponse> {
     let filter: RecordFilter = options(with_endpoints(parameters))?;
     let Some(ask) = &api.open else { return Ok(Json(serde_json::Value::Null)) };
     let _turn = api.turns.acquire().await;
     let Survey { pieces, position, has_more, mut doubts } =
         ask(filter.clone(), RECORDS_SHOWN).await.map_err(|error| match error.downcast::<ReportError>() {
             Ok(error) => error.into(),
-            Err(error) => Refusal(StatusCode::BAD_GATEWAY, format!("{error:#}")),
+            Err(error) => ErrorResponse(StatusCode::BAD_GATEWAY, format!("{error:#}")),
         })?;
     let mut found = Latest { is_held: true, ..Latest::default() };
     doubts.extend(pieces.join(&api.sink, &filter, |joined| found.add_joined(joined)).await);
@@ -261,7 +262,7 @@ fn with_endpoints(mut parameters: Parameters) -> Parameters {
 }
 
 /// Reads `name=value` as `--name=value`, and `name` alone as `--name`.
-fn options<T: clap::Args + clap::FromArgMatches>(Query(parameters): Parameters) -> Result<T, Refusal> {
+fn options<T: clap::Args + clap::FromArgMatches>(Query(parameters): Parameters) -> Result<T, ErrorResponse> {
     let option = |(name, value): (String, String)| {
         if value.is_empty() { format!("--{name}") } else { format!("--{name}={value}") }
     };
@@ -269,34 +270,34 @@ fn options<T: clap::Args + clap::FromArgMatches>(Query(parameters): Parameters) 
     let matches = command.try_get_matches_from(parameters.into_iter().map(option));
     matches.and_then(|matches| T::from_arg_matches(&matches)).map_err(|error| {
         let message = error.to_string();
-        Refusal(
+        ErrorResponse(
             StatusCode::BAD_REQUEST,
             message.lines().next().unwrap_or_default().replacen("error: ", "", 1),
         )
     })
 }
 
-struct Refusal(StatusCode, String);
+struct ErrorResponse(StatusCode, String);
 
-impl From<SinkError> for Refusal {
-    fn from(error: SinkError) -> Refusal {
-        Refusal(StatusCode::BAD_GATEWAY, error.to_string())
+impl From<SinkError> for ErrorResponse {
+    fn from(error: SinkError) -> ErrorResponse {
+        ErrorResponse(StatusCode::BAD_GATEWAY, error.to_string())
     }
 }
 
-impl From<ReportError> for Refusal {
-    fn from(error: ReportError) -> Refusal {
+impl From<ReportError> for ErrorResponse {
+    fn from(error: ReportError) -> ErrorResponse {
         match error {
-            ReportError::Question(problem) => Refusal(StatusCode::BAD_REQUEST, problem.to_owned()),
+            ReportError::Question(problem) => ErrorResponse(StatusCode::BAD_REQUEST, problem.to_owned()),
             ReportError::UnknownName(problem) | ReportError::MovedTap(problem) => {
-                Refusal(StatusCode::BAD_REQUEST, problem)
+                ErrorResponse(StatusCode::BAD_REQUEST, problem)
             }
             ReportError::Sink(error) => error.into(),
         }
     }
 }
 
-impl IntoResponse for Refusal {
+impl IntoResponse for ErrorResponse {
     fn into_response(self) -> Response {
         (self.0, self.1).into_response()
     }

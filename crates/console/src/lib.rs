@@ -15,7 +15,7 @@ use std::sync::Arc;
 use axum::Router;
 pub use axum::http::HeaderName;
 use crosstap_connections::Survey;
-use crosstap_output::Search;
+use crosstap_output::TableSearch;
 use crosstap_report::RecordFilter;
 use crosstap_sink::Sink;
 use futures::future::BoxFuture;
@@ -33,7 +33,7 @@ pub type OpenSource =
 pub struct Options {
     pub sink: Sink,
     /// Where exported records are searched, if not in the sink.
-    pub search: Option<Search>,
+    pub search: Option<TableSearch>,
     /// Must be a loopback address unless there is a password.
     pub listen: SocketAddr,
     /// Without one, the console's address holds a random token.

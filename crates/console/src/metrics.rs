@@ -9,7 +9,7 @@ use axum::http::StatusCode;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use axum::routing::get;
-use crosstap_report::{Traffic, TrafficRow, latest_traffic};
+use crosstap_report::{LatestTraffic, TrafficRow, latest_traffic};
 use crosstap_sink::Sink;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -50,12 +50,12 @@ const OF_LINKS: [Metric; 7] = [
     ("link_rtt_mean_seconds", "rtt_mean_us", 1e6, "The mean round trip of the connections that crossed it"),
 ];
 
-type Answer = Result<String, String>;
+type ScrapeResult = Result<String, String>;
 
 struct Metrics {
     sink: Sink,
     /// The latest answer, and when it was made. Scrapes wait here while one of them reads the sink.
-    kept: Mutex<Option<(Instant, Answer)>>,
+    kept: Mutex<Option<(Instant, ScrapeResult)>>,
 }
 
 pub fn routes(sink: Sink) -> Router {
@@ -79,9 +79,9 @@ async fn scrape(State(metrics): State<Arc<Metrics>>) -> impl IntoResponse {
         .map_err(|error| (StatusCode::BAD_GATEWAY, error))
 }
 
-fn page(traffic: Option<Traffic>) -> String {
+fn page(traffic: Option<LatestTraffic>) -> String {
     let mut registry = Registry::with_prefix("crosstap_traffic");
-    if let Some(Traffic { end: end_time, sampled_ratio, places, links, omitted }) = traffic {
+    if let Some(LatestTraffic { end: end_time, sampled_ratio, places, links, omitted }) = traffic {
         let end = [(Vec::new(), end_time.since_zero().as_secs() as f64)];
         add(
             &mut registry,
@@ -105,10 +105,15 @@ fn page(traffic: Option<Traffic>) -> String {
     text
 }
 
-type Labels = Vec<(&'static str, String)>;
+type MetricLabels = Vec<(&'static str, String)>;
 
-fn add(registry: &mut Registry, name: &str, help: &str, series: impl IntoIterator<Item = (Labels, f64)>) {
-    let family = Family::<Labels, Gauge<f64, std::sync::atomic::AtomicU64>>::default();
+fn add(
+    registry: &mut Registry,
+    name: &str,
+    help: &str,
+    series: impl IntoIterator<Item = (MetricLabels, f64)>,
+) {
+    let family = Family::<MetricLabels, Gauge<f64, std::sync::atomic::AtomicU64>>::default();
     series.into_iter().for_each(|(labels, value)| _ = family.get_or_create(&labels).set(value));
     registry.register(name, help, family);
 }

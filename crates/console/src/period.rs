@@ -15,7 +15,7 @@ const OLD: Micros = TapHealth::INTERVAL.times(2);
 
 /// The times in the page's address.
 #[derive(clap::Args)]
-pub struct Period {
+pub struct PageRange {
     #[command(flatten)]
     time: TimeRange,
     /// Its length, if it has no `from`.
@@ -24,7 +24,7 @@ pub struct Period {
 }
 
 #[derive(Debug, PartialEq)]
-pub struct Shown {
+pub struct ShownMinutes {
     /// Without a `to` they end with the sink's latest, so that recorded traffic shows as well as live. An empty sink
     /// then has none.
     pub minutes: Option<Range<u64>>,
@@ -32,12 +32,12 @@ pub struct Shown {
     pub finished: Option<Range<u64>>,
 }
 
-impl Period {
+impl PageRange {
     pub fn resolve(
         &self,
         latest: Option<CaptureTime>,
         current_time: CaptureTime,
-    ) -> Result<Shown, ReportError> {
+    ) -> Result<ShownMinutes, ReportError> {
         let end = latest.map(|latest| latest + MINUTE);
         let to = self.time.to.or(end);
         let from = self.time.from.or(to.map(|to| to.saturating_sub(Micros::from_duration(self.range))));
@@ -52,7 +52,7 @@ impl Period {
         let is_live =
             self.time.to.is_none() && latest.is_some_and(|instant| filling.contains(&minute_of(instant)));
         let finished = minutes.clone().map(|all| if is_live { all.start..filling.start } else { all });
-        Ok(Shown { minutes, finished: finished.filter(|minutes| !minutes.is_empty()) })
+        Ok(ShownMinutes { minutes, finished: finished.filter(|minutes| !minutes.is_empty()) })
     }
 }
 
@@ -68,20 +68,20 @@ mod tests {
 
     use super::*;
 
-    fn last_hour(latest: u64, now: u64) -> Shown {
-        let period = Period { time: TimeRange::default(), range: Duration::from_secs(3600) };
+    fn last_hour(latest: u64, now: u64) -> ShownMinutes {
+        let period = PageRange { time: TimeRange::default(), range: Duration::from_secs(3600) };
         period.resolve(Some(minute_start(latest)), minute_start(now) + 20 * SECOND).unwrap()
     }
 
     #[test]
     fn a_pin_leaves_out_the_minutes_that_are_still_being_filled() {
-        let live = Shown { minutes: Some(941..1001), finished: Some(941..999) };
+        let live = ShownMinutes { minutes: Some(941..1001), finished: Some(941..999) };
         assert_eq!(last_hour(1000, 1000), live);
     }
 
     #[test]
     fn a_sink_that_has_stopped_growing_is_finished_and_says_how_old_it_is() {
-        let old = Shown { minutes: Some(941..1001), finished: Some(941..1001) };
+        let old = ShownMinutes { minutes: Some(941..1001), finished: Some(941..1001) };
         assert_eq!(last_hour(1000, 1005), old);
         assert_eq!(
             [0, 19, 26].map(|now| silent_seconds(CaptureTime::from_secs(5), CaptureTime::from_secs(now))),

@@ -13,32 +13,32 @@ const BATCH_ROWS: usize = 512;
 const MAX_BYTES: usize = 2 << 20;
 
 #[derive(Default)]
-pub struct Batches {
-    places: foldhash::HashMap<Kind, u32>,
-    batches: Vec<Batch>,
+pub struct BareBatches {
+    places: foldhash::HashMap<BareBatchKey, u32>,
+    batches: Vec<BareBatch>,
     /// Numbers the lists of missing taps from one on. Zero stands for none.
     missing: foldhash::HashMap<Taps, usize>,
     /// That of the latest row, which the next one often shares.
-    latest: Option<(Kind, usize)>,
+    latest: Option<(BareBatchKey, usize)>,
     memory_bytes: usize,
-    sorter: Sorter,
+    sorter: IsnSorter,
 }
 
 /// The shape's number with the IP version, the minute, and the number of the missing taps.
-type Kind = (u128, u64, usize);
+type BareBatchKey = (u128, u64, usize);
 
 #[derive(Default)]
-struct Batch {
+struct BareBatch {
     rows: Vec<Bare>,
     missing_taps: Taps,
     /// Stands for the rows that have left.
     like: Option<Bare>,
-    /// How many of those had each [`Route`], and the least of their RTTs.
+    /// How many of those had each [`RouteKey`], and the least of their RTTs.
     routes: foldhash::HashMap<u128, (u32, i32)>,
 }
 
 /// The taps of both directions, and those of the RTT.
-type Route = [TapId; 8];
+type RouteKey = [TapId; 8];
 
 /// Takes what leaves the batches.
 pub trait Taker {
@@ -48,7 +48,7 @@ pub trait Taker {
     fn route(&mut self, like: &Bare, connections: u32, missing_taps: &Taps);
 }
 
-impl Batches {
+impl BareBatches {
     pub fn push(&mut self, rows: &[Bare], missing_taps: &[TapId], taker: &mut impl Taker) {
         let new = self.missing.len() + 1;
         let missing =
@@ -77,12 +77,12 @@ impl Batches {
     }
 
     #[inline]
-    fn find(&mut self, kind: Kind, missing_taps: &[TapId]) -> usize {
+    fn find(&mut self, kind: BareBatchKey, missing_taps: &[TapId]) -> usize {
         let place = match self.places.entry(kind) {
             Entry::Occupied(known) => *known.get() as usize,
             Entry::Vacant(new) => {
                 new.insert(self.batches.len() as u32);
-                self.batches.push(Batch { missing_taps: missing_taps.into(), ..Batch::default() });
+                self.batches.push(BareBatch { missing_taps: missing_taps.into(), ..BareBatch::default() });
                 self.memory_bytes += 2 * size_of_val(missing_taps);
                 self.batches.len() - 1
             }
@@ -93,30 +93,31 @@ impl Batches {
 
     /// Hands over all the rest. Like shapes follow each other, so that columns stay constant for longer.
     pub fn drain(&mut self, taker: &mut impl Taker) {
-        let Batches { places, mut batches, .. } = std::mem::take(self);
+        let BareBatches { places, mut batches, .. } = std::mem::take(self);
         for (_, place) in sorted(places) {
             let mut batch = std::mem::take(&mut batches[place as usize]);
             batch.flush(&mut self.sorter, taker);
             let mut like = batch.like.expect("a batch begins with a row");
             for (route, (connections, rtt_us)) in sorted(batch.routes) {
-                let [a, b, c, d, e, f, g, h]: Route = std::array::from_fn(|at| (route >> (16 * at)) as TapId);
+                let [a, b, c, d, e, f, g, h]: RouteKey =
+                    std::array::from_fn(|at| (route >> (16 * at)) as TapId);
                 (like.taps, like.rtt_taps, like.server_rtt_us) = ([[a, b, c], [d, e, f]], [g, h], rtt_us);
                 taker.route(&like, connections, &batch.missing_taps);
             }
         }
-        self.sorter = Sorter::default();
+        self.sorter = IsnSorter::default();
     }
 
     pub fn memory_bytes(&self) -> usize {
         self.memory_bytes
             + self.sorter.rows.capacity() * size_of::<Bare>()
-            + self.batches.capacity() * size_of::<(Batch, Kind, Kind)>()
+            + self.batches.capacity() * size_of::<(BareBatch, BareBatchKey, BareBatchKey)>()
     }
 }
 
-impl Batch {
+impl BareBatch {
     #[inline(never)]
-    fn flush(&mut self, sorter: &mut Sorter, taker: &mut impl Taker) {
+    fn flush(&mut self, sorter: &mut IsnSorter, taker: &mut impl Taker) {
         let Some(&first) = self.rows.first() else { return };
         taker.rows(sorter.by_isn(&self.rows), &self.missing_taps);
         self.like = Some(first);
@@ -125,7 +126,7 @@ impl Batch {
         if !is_booked || rtt_mixes_clocks == Some(true) || !self.missing_taps.is_empty() {
             for row in &self.rows {
                 let ([[a, b, c], [d, e, f]], [g, h]) = (row.taps, row.rtt_taps);
-                let route: Route = [a, b, c, d, e, f, g, h];
+                let route: RouteKey = [a, b, c, d, e, f, g, h];
                 let route = route.iter().rev().fold(0, |route, &tap| route << 16 | u128::from(tap));
                 let (connections, least_us) = self.routes.entry(route).or_insert((0, i32::MAX));
                 (*connections, *least_us) = (*connections + 1, row.server_rtt_us.min(*least_us));
@@ -142,13 +143,13 @@ impl Batch {
 /// A client's ISN is random and fills three columns, which are stored as differences from row to row. In order, each
 /// takes 26 bits and not 33.
 #[derive(Default)]
-struct Sorter {
+struct IsnSorter {
     rows: Vec<Bare>,
     /// For unanswered and answered ones. Batches go up and down by turns, so that no jump lies between them.
     is_descending: [bool; 2],
 }
 
-impl Sorter {
+impl IsnSorter {
     /// A counting sort by the highest bits.
     fn by_isn(&mut self, rows: &[Bare]) -> &[Bare] {
         let is_descending = &mut self.is_descending[usize::from(rows[0].shape.sides[1].sightings > 0)];

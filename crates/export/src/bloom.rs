@@ -12,11 +12,11 @@ use twox_hash::XxHash64;
 
 use crate::AddressText;
 
-type Block = [u32; 8];
-const BLOCK_BYTES: u64 = size_of::<Block>() as u64;
+type BloomBlock = [u32; 8];
+const BLOCK_BYTES: u64 = size_of::<BloomBlock>() as u64;
 
 /// The format's own multipliers, one for each word of a block.
-const SALT: Block =
+const SALT: BloomBlock =
     [0x47b6_137b, 0x4497_4d91, 0x8824_ad5b, 0xa2b7_289d, 0x7054_95c7, 0x2df1_424b, 0x9efc_4947, 0x5c6b_fb31];
 /// Other readers want a power of two of blocks, so a row gets up to twice this. A filter of distinct addresses then
 /// wrongly admits between 0.3% and 6% of the others.
@@ -68,7 +68,7 @@ impl FilterBuilder {
         if self.hashes.is_empty() {
             return None;
         }
-        let count = (self.hashes.len() * LEAST_BITS_PER_ROW).div_ceil(8 * size_of::<Block>());
+        let count = (self.hashes.len() * LEAST_BITS_PER_ROW).div_ceil(8 * size_of::<BloomBlock>());
         let mut blocks = vec![[[0; 4]; 8]; count.next_power_of_two()];
         // With AVX2 a block is one vector. The library's own insertion is compiled without it.
         dispatch!(Level::new(), _ => insert_all(&mut blocks, &self.hashes));
@@ -91,7 +91,7 @@ fn insert_all(blocks: &mut [[[u8; 4]; 8]], hashes: &[u64]) {
 }
 
 pub fn memory_bytes(filter: &Sbbf) -> usize {
-    filter.num_blocks() * size_of::<Block>()
+    filter.num_blocks() * size_of::<BloomBlock>()
 }
 
 /// Where in the file the block lies that would hold `address`, if the chunk has a filter.

@@ -28,7 +28,7 @@ pub enum Cell<'a> {
 
 /// What a column holds. Its lists and words are text taken from a [`Vocabulary`].
 #[derive(Clone, Copy, PartialEq)]
-pub enum Kind {
+pub enum ColumnKind {
     Address,
     Flag,
     Number,
@@ -78,9 +78,9 @@ impl Vocabulary {
     }
 }
 
-pub struct Column {
+pub struct RecordColumn {
     pub name: String,
-    pub kind: Kind,
+    pub kind: ColumnKind,
     /// Whether a record can lack this value.
     pub is_nullable: bool,
 }
@@ -89,18 +89,18 @@ pub const COLUMN_COUNT: usize = 65;
 /// New columns go last, so version 1 has the first of today's.
 pub const VERSION_1_COLUMN_COUNT: usize = 63;
 
-pub static COLUMNS: LazyLock<Vec<Column>> = LazyLock::new(|| {
-    struct Collect(Vec<Column>);
+pub static COLUMNS: LazyLock<Vec<RecordColumn>> = LazyLock::new(|| {
+    struct Collect(Vec<RecordColumn>);
     impl Visitor for Collect {
         fn cell(&mut self, prefix: &str, name: &str, cell: Cell) {
             let kind = match cell {
-                Cell::Address(_) => Kind::Address,
-                Cell::Flag(_) => Kind::Flag,
-                Cell::Number(_) => Kind::Number,
-                Cell::Time(_) => Kind::Time,
-                Cell::Word(vocabulary, _) => Kind::Word(vocabulary),
-                Cell::Taps(_) | Cell::TapPair(_) => Kind::List(Vocabulary::Tap),
-                Cell::Reasons(_) => Kind::List(Vocabulary::Reason),
+                Cell::Address(_) => ColumnKind::Address,
+                Cell::Flag(_) => ColumnKind::Flag,
+                Cell::Number(_) => ColumnKind::Number,
+                Cell::Time(_) => ColumnKind::Time,
+                Cell::Word(vocabulary, _) => ColumnKind::Word(vocabulary),
+                Cell::Taps(_) | Cell::TapPair(_) => ColumnKind::List(Vocabulary::Tap),
+                Cell::Reasons(_) => ColumnKind::List(Vocabulary::Reason),
             };
             let is_nullable = matches!(
                 cell,
@@ -110,7 +110,7 @@ pub static COLUMNS: LazyLock<Vec<Column>> = LazyLock::new(|| {
                     | Cell::Word(_, None)
                     | Cell::TapPair(None)
             );
-            self.0.push(Column { name: format!("{prefix}{name}"), kind, is_nullable });
+            self.0.push(RecordColumn { name: format!("{prefix}{name}"), kind, is_nullable });
         }
     }
     let mut columns = Collect(Vec::new());
@@ -191,7 +191,7 @@ fn signed(value: u64) -> i64 {
 }
 
 /// Yields one row's cells in column order.
-pub trait Row {
+pub trait CellSource {
     fn address(&mut self) -> IpAddr;
     /// A number, time, flag, or the number of a word. Null in a column that the file lacks.
     fn scalar(&mut self) -> Option<i64>;
@@ -201,7 +201,7 @@ pub trait Row {
 
 /// The inverse of [`visit`].
 #[inline(always)]
-pub fn assemble(row: &mut impl Row) -> Record {
+pub fn assemble(row: &mut impl CellSource) -> Record {
     Record {
         client: SocketAddr::new(row.address(), required(row)),
         server: SocketAddr::new(row.address(), required(row)),
@@ -233,7 +233,7 @@ pub fn assemble(row: &mut impl Row) -> Record {
 }
 
 #[inline(always)]
-fn assemble_direction(row: &mut impl Row) -> Direction {
+fn assemble_direction(row: &mut impl CellSource) -> Direction {
     Direction {
         sightings: required(row),
         sighted_bytes: required(row),
@@ -261,24 +261,24 @@ fn assemble_direction(row: &mut impl Row) -> Direction {
 }
 
 #[inline(always)]
-fn optional<T: TryFrom<i64>>(row: &mut impl Row) -> Option<T> {
+fn optional<T: TryFrom<i64>>(row: &mut impl CellSource) -> Option<T> {
     row.scalar()?.try_into().ok()
 }
 
 #[inline(always)]
-fn required<T: TryFrom<i64> + Default>(row: &mut impl Row) -> T {
+fn required<T: TryFrom<i64> + Default>(row: &mut impl CellSource) -> T {
     optional(row).unwrap_or_default()
 }
 
 #[inline(always)]
-fn tap_set(row: &mut impl Row) -> Taps {
+fn tap_set(row: &mut impl CellSource) -> Taps {
     let mut taps = row.list();
     taps.sort_unstable();
     taps
 }
 
 #[inline(always)]
-fn tap_pair(row: &mut impl Row) -> Option<(TapId, TapId)> {
+fn tap_pair(row: &mut impl CellSource) -> Option<(TapId, TapId)> {
     match row.list()[..] {
         [first, second] => Some((first, second)),
         _ => None,
@@ -287,7 +287,7 @@ fn tap_pair(row: &mut impl Row) -> Option<(TapId, TapId)> {
 
 struct Blank;
 
-impl Row for Blank {
+impl CellSource for Blank {
     fn address(&mut self) -> IpAddr {
         IpAddr::from([0; 4])
     }

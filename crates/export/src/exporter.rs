@@ -8,27 +8,27 @@ use crosstap_packet::TapId;
 use crosstap_record::{Bare, Booking, LinkBooking, Output, Record, RecordBatch, Taps};
 use crosstap_timing::CaptureTime;
 
-use crate::batches::{Batches, Taker};
-use crate::encode::{RowGroup, RowGroupBuilder, Scratch, write_file};
+use crate::batches::{BareBatches, Taker};
+use crate::encode::{LevelBuffers, RowGroup, RowGroupBuilder, write_file};
 use crate::layout::DAY_MINUTES;
-use crate::summary::{Gaps, PausedMinutes, PausedShard, Summariser, commit_file};
+use crate::summary::{GapMinutes, PausedMinutes, PausedShard, Summariser, commit_file};
 use crate::{ExportFile, Labels, layout};
 
 /// Encodes one worker's records as they come.
 pub struct Exporter {
-    batches: Batches,
-    writer: Writer,
+    batches: BareBatches,
+    writer: ChunkWriter,
 }
 
-struct Writer {
+struct ChunkWriter {
     labels: Arc<Labels>,
     /// By the day of the records' `last_seen`, and by [`Shape`].
     open: BTreeMap<u64, [Option<Box<RowGroupBuilder>>; 3]>,
-    scratch: Scratch,
+    scratch: LevelBuffers,
     summariser: Summariser,
-    gaps: Gaps,
+    gaps: GapMinutes,
     pauses: PausedMinutes,
-    chunk: Chunk,
+    chunk: ExportChunk,
 }
 
 /// Records of one shape share row groups, so that most of their columns are constant.
@@ -52,16 +52,16 @@ impl Shape {
 
 impl Exporter {
     pub fn new(labels: Arc<Labels>) -> Exporter {
-        let writer = Writer {
+        let writer = ChunkWriter {
             labels,
             open: Default::default(),
-            scratch: Scratch::default(),
+            scratch: LevelBuffers::default(),
             summariser: Summariser::default(),
-            gaps: Gaps::default(),
+            gaps: GapMinutes::default(),
             pauses: PausedMinutes::default(),
-            chunk: Chunk::default(),
+            chunk: ExportChunk::default(),
         };
-        Exporter { batches: Batches::default(), writer }
+        Exporter { batches: BareBatches::default(), writer }
     }
 
     /// Until the next cut, lets the summaries' tables take this much. Among a hundred taps, a table without room for all
@@ -95,7 +95,7 @@ impl Exporter {
 
     /// Includes the encoded records. A cut releases all of it.
     pub fn memory_bytes(&self) -> usize {
-        let Writer { open, scratch, summariser, chunk, .. } = &self.writer;
+        let ChunkWriter { open, scratch, summariser, chunk, .. } = &self.writer;
         let open: usize = open.values().flatten().flatten().map(|builder| builder.memory_bytes()).sum();
         self.batches.memory_bytes()
             + open
@@ -105,9 +105,9 @@ impl Exporter {
     }
 
     /// Takes everything that was pushed since the last cut.
-    pub fn cut(&mut self) -> Chunk {
+    pub fn cut(&mut self) -> ExportChunk {
         self.batches.drain(&mut self.writer);
-        let Writer { labels, open, scratch, summariser, gaps, pauses, chunk } = &mut self.writer;
+        let ChunkWriter { labels, open, scratch, summariser, gaps, pauses, chunk } = &mut self.writer;
         let mut scratch = std::mem::take(scratch);
         for (day, builders) in std::mem::take(open) {
             let finished = builders.into_iter().flatten().map(|builder| builder.finish(labels, &mut scratch));
@@ -149,13 +149,13 @@ impl Output for Exporter {
     }
 }
 
-impl Writer {
+impl ChunkWriter {
     /// Lets `write` add to the row group of records that have the shape and the minute of `like`.
     #[inline]
     fn write_like<T>(
         &mut self,
         like: &Record,
-        write: impl FnOnce(&mut RowGroupBuilder, &Labels, &mut Scratch) -> T,
+        write: impl FnOnce(&mut RowGroupBuilder, &Labels, &mut LevelBuffers) -> T,
     ) -> T {
         let minute = layout::minute_of(like.last_seen);
         let day = minute / DAY_MINUTES;
@@ -169,7 +169,7 @@ impl Writer {
     }
 }
 
-impl Taker for Writer {
+impl Taker for ChunkWriter {
     fn rows(&mut self, mut rows: &[Bare], missing_taps: &Taps) {
         let like = rows[0].record(missing_taps.clone());
         self.summariser.book_bare_endpoints(&like, rows, &self.labels);
@@ -188,7 +188,7 @@ impl Taker for Writer {
 
 /// One worker's encoded records between two cuts.
 #[derive(Default)]
-pub struct Chunk {
+pub struct ExportChunk {
     /// With their days.
     row_groups: Vec<(u64, RowGroup)>,
     /// The minutes in which the records ended.
@@ -201,7 +201,7 @@ pub struct Chunk {
     pauses: Vec<(u64, Vec<u8>)>,
 }
 
-impl Chunk {
+impl ExportChunk {
     pub fn records(&self) -> u64 {
         self.row_groups.iter().map(|(_, row_group)| row_group.rows as u64).sum()
     }
@@ -216,12 +216,12 @@ impl Chunk {
 ///
 /// Gaps go into the commit's summary of their minute. Where it has none they go into a health file, which
 /// stands for no records. Pauses always get such a file, so that a listing shows them.
-pub fn seal(name: &str, chunks: Vec<Chunk>) -> Vec<ExportFile> {
+pub fn seal(name: &str, chunks: Vec<ExportChunk>) -> Vec<ExportFile> {
     seal_in_parts(name, chunks, usize::MAX)
 }
 
 /// As [`seal`], with a record file for about every `part_bytes`, as far as there are chunks for that.
-pub fn seal_in_parts(name: &str, mut chunks: Vec<Chunk>, part_bytes: usize) -> Vec<ExportFile> {
+pub fn seal_in_parts(name: &str, mut chunks: Vec<ExportChunk>, part_bytes: usize) -> Vec<ExportFile> {
     let mut health = BTreeMap::<u64, Vec<Vec<u8>>>::new();
     let gaps: Vec<_> = chunks.iter_mut().flat_map(|chunk| std::mem::take(&mut chunk.gaps)).collect();
     for (minute, file) in gaps {
@@ -245,21 +245,21 @@ pub fn seal_in_parts(name: &str, mut chunks: Vec<Chunk>, part_bytes: usize) -> V
 }
 
 /// Deals the chunks out evenly. The first part gets all summaries, which are much smaller when they are merged.
-fn in_parts(mut chunks: Vec<Chunk>, part_bytes: usize) -> Vec<Vec<Chunk>> {
+fn in_parts(mut chunks: Vec<ExportChunk>, part_bytes: usize) -> Vec<Vec<ExportChunk>> {
     let summaries = chunks.iter_mut().flat_map(|chunk| std::mem::take(&mut chunk.summaries)).collect();
-    let bytes = |chunks: &[Chunk]| chunks.iter().map(Chunk::memory_bytes).sum::<usize>();
+    let bytes = |chunks: &[ExportChunk]| chunks.iter().map(ExportChunk::memory_bytes).sum::<usize>();
     let count = (bytes(&chunks) + part_bytes / 2) / part_bytes;
     let mut parts = Vec::from_iter((0..count.min(chunks.len()).max(1)).map(|_| Vec::new()));
     for chunk in chunks {
         parts.iter_mut().min_by_key(|part| bytes(part)).expect("there is a part").push(chunk);
     }
-    parts[0].push(Chunk { summaries, ..Chunk::default() });
+    parts[0].push(ExportChunk { summaries, ..ExportChunk::default() });
     parts
 }
 
 /// A record file for each day that records ended in, so that a day can be removed alone, and a summary file for each
 /// minute that they ended in or that has bookings. Only the former share the record files' name.
-fn seal_counted(name: &str, chunks: Vec<Chunk>) -> Vec<ExportFile> {
+fn seal_counted(name: &str, chunks: Vec<ExportChunk>) -> Vec<ExportFile> {
     let (mut days, mut record_minutes) = (BTreeMap::<u64, Vec<RowGroup>>::new(), BTreeSet::new());
     let mut minutes = BTreeMap::<u64, Vec<Vec<u8>>>::new();
     for chunk in chunks {

@@ -13,7 +13,7 @@ use crate::summary::{NameId, Names};
 /// Each tap's name and site, by [`TapId`], and the operator's prefix groups.
 #[derive(Clone, Debug, Default)]
 pub struct Labels {
-    taps: Vec<Tap>,
+    taps: Vec<TapLabel>,
     ids: foldhash::HashMap<String, TapId>,
     groups: PrefixGroups,
     /// The groups first, so that a group's index is its id; then taps and sites as they were added.
@@ -26,7 +26,7 @@ pub struct Labels {
 }
 
 #[derive(Clone, Debug)]
-struct Tap {
+struct TapLabel {
     name: String,
     site: String,
 }
@@ -52,7 +52,7 @@ impl Labels {
     fn add(&mut self, name: String, site: String) {
         self.ids.insert(name.clone(), self.taps.len() as TapId);
         self.name_ids.push(NameIds { tap: self.names.id(&name), site: self.names.id(&site) });
-        self.taps.push(Tap { name, site });
+        self.taps.push(TapLabel { name, site });
         self.ranks.take();
     }
 

@@ -1,6 +1,6 @@
 //! The files that crosstap exports, as bytes: records in Parquet, and per-minute summaries. It does no I/O.
 //!
-//! Each worker thread pushes records into its own [`Exporter`] and cuts a [`Chunk`] at every commit.
+//! Each worker thread pushes records into its own [`Exporter`] and cuts a [`ExportChunk`] at every commit.
 //! [`seal`] joins the chunks into files, and [`RecordFile`] decodes one again.
 
 mod address_text;
@@ -20,7 +20,7 @@ pub mod summary;
 
 pub use address_text::AddressText;
 pub use export_file::ExportFile;
-pub use exporter::{Chunk, Exporter, seal, seal_in_parts};
+pub use exporter::{ExportChunk, Exporter, seal, seal_in_parts};
 pub use footer::{Footer, SMALL_FILE_BYTES};
 pub use labels::Labels;
 pub use prefixes::{AutonomousSystems, PrefixError, PrefixGroups, parse_prefix};

@@ -19,7 +19,7 @@ use crosstap_net::AdminClient;
 use crosstap_protocol::admin::Admin;
 use crosstap_protocol::status::Status;
 use process::CLEAN_STOP;
-pub use process::{Process, Usage};
+pub use process::{Process, ProcessUsage};
 use rustix::process::Signal;
 use tokio::net::TcpSocket;
 use tokio::runtime::Runtime;

@@ -27,7 +27,7 @@ pub struct Process {
 
 /// What a process has used since its last start.
 #[derive(Clone, Copy, Debug)]
-pub struct Usage {
+pub struct ProcessUsage {
     pub cpu: Duration,
     pub resident_bytes: u64,
 }
@@ -77,13 +77,13 @@ impl Process {
         self.child.as_mut()?.stdin.take()
     }
 
-    pub fn usage(&self) -> anyhow::Result<Usage> {
+    pub fn usage(&self) -> anyhow::Result<ProcessUsage> {
         let gone = || self.not_running();
         let (pid, mut system) = (sysinfo::Pid::from_u32(self.pid().ok_or_else(gone)?), System::new()?);
         let wanted = ProcessRefreshKind::nothing().without_tasks().with_cpu().with_memory();
         system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, wanted);
         let process = system.process(pid).ok_or_else(gone)?;
-        Ok(Usage {
+        Ok(ProcessUsage {
             cpu: Duration::from_millis(process.accumulated_cpu_time()),
             resident_bytes: process.memory(),
         })

@@ -4,12 +4,12 @@ use std::str::FromStr;
 
 use anyhow::{Context, bail, ensure};
 
-use crate::Table;
+use crate::TableAddress;
 use crate::kafka::Topic;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Destination {
-    ClickHouse(Table),
+    ClickHouse(TableAddress),
     Kafka(Topic),
     StandardOutput,
 }
@@ -38,7 +38,7 @@ impl FromStr for Destination {
             Some((scheme @ ("kafka" | "kafkas"), rest)) => {
                 parse_topic(rest, scheme == "kafkas").map(Destination::Kafka)
             }
-            _ if Table::is_meant_by(text) => text.parse().map(Destination::ClickHouse),
+            _ if TableAddress::is_meant_by(text) => text.parse().map(Destination::ClickHouse),
             _ => bail!("a target is {TABLE_FORM}, {TOPIC_FORM}, or - for standard output"),
         }
     }
@@ -47,17 +47,17 @@ impl FromStr for Destination {
 const TABLE_FORM: &str = "clickhouse[s]://[USER@]HOST[:PORT][/DATABASE[/TABLE]]";
 const TOPIC_FORM: &str = "kafka[s]://HOST[:PORT][,HOST[:PORT]...]/TOPIC";
 
-impl Table {
+impl TableAddress {
     /// Whether the text names a table, well or badly, and not a sink.
     pub fn is_meant_by(text: &str) -> bool {
         matches!(text.split_once("://"), Some(("clickhouse" | "clickhouses", _)))
     }
 }
 
-impl FromStr for Table {
+impl FromStr for TableAddress {
     type Err = anyhow::Error;
 
-    fn from_str(text: &str) -> anyhow::Result<Table> {
+    fn from_str(text: &str) -> anyhow::Result<TableAddress> {
         let (has_tls, default_port, rest) = match text.split_once("://") {
             Some(("clickhouse", rest)) => (false, 8123, rest),
             Some(("clickhouses", rest)) => (true, 8443, rest),
@@ -80,7 +80,7 @@ impl FromStr for Table {
             "write {TABLE_FORM}, with letters, digits, - and _ in the names"
         );
         let server = with_port(server, default_port).with_context(|| format!("write {TABLE_FORM}"))?;
-        Ok(Table { has_tls, user: user.into(), server, database: database.into(), name: name.into() })
+        Ok(TableAddress { has_tls, user: user.into(), server, database: database.into(), name: name.into() })
     }
 }
 

@@ -12,10 +12,10 @@ mod shipper;
 mod target;
 mod tls;
 
-pub use self::clickhouse::{Search, Table};
+pub use self::clickhouse::{TableAddress, TableSearch};
 pub use destination::Destination;
 pub use pseudonyms::Pseudonyms;
-pub use shipper::{Metrics, Options, Share, Shipper};
+pub use shipper::{Options, Share, Shipper, ShipperMetrics};
 
 /// Maps an IPv4 address into `::ffff:0:0/96`.
 fn as_ipv6(address: std::net::IpAddr) -> std::net::Ipv6Addr {

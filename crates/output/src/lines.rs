@@ -8,21 +8,21 @@ use crosstap_record::Record;
 use crosstap_report::text::write_json;
 use crosstap_sink::off_thread;
 
-use crate::target::{Failure, Packer, Target};
+use crate::target::{DeliveryFailure, Packer, Target};
 
 pub struct StandardOutput;
 
 impl Target for StandardOutput {
     type Packer = Lines;
 
-    async fn send(&self, lines: &Bytes) -> Result<(), Failure> {
+    async fn send(&self, lines: &Bytes) -> Result<(), DeliveryFailure> {
         let lines = lines.clone();
         let written = off_thread(move || {
             let mut out = std::io::stdout().lock();
             out.write_all(&lines).and_then(|()| out.flush())
         });
         // Part of a line may have been written, so a second try would garble it.
-        written.await.map_err(|error| Failure::Lasting(error.into()))
+        written.await.map_err(|error| DeliveryFailure::Lasting(error.into()))
     }
 }
 

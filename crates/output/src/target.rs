@@ -7,7 +7,7 @@ pub trait Target {
     type Packer: Packer;
 
     /// Returns once the target has the whole batch. It may have been given the batch before.
-    async fn send(&self, batch: &<Self::Packer as Packer>::Batch) -> Result<(), Failure>;
+    async fn send(&self, batch: &<Self::Packer as Packer>::Batch) -> Result<(), DeliveryFailure>;
 }
 
 /// Encodes records as one batch. A batch has at least one record, and all are of one file and one UTC day.
@@ -22,15 +22,15 @@ pub trait Packer: Default + 'static {
 }
 
 #[derive(Debug)]
-pub enum Failure {
+pub enum DeliveryFailure {
     /// Another try may succeed.
     Passing(anyhow::Error),
     /// The shipper must end.
     Lasting(anyhow::Error),
 }
 
-impl Failure {
-    pub fn passing(error: impl Into<anyhow::Error>) -> Failure {
-        Failure::Passing(error.into())
+impl DeliveryFailure {
+    pub fn passing(error: impl Into<anyhow::Error>) -> DeliveryFailure {
+        DeliveryFailure::Passing(error.into())
     }
 }

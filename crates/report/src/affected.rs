@@ -36,7 +36,7 @@ pub struct StillOpen {
 
 /// What the records of one address or prefix lost on the link.
 #[derive(Default)]
-struct Losses {
+struct AddressLoss {
     records: u64,
     /// Those of them that the nodes still hold, and that have not ended.
     open: u64,
@@ -105,11 +105,11 @@ pub async fn rank(
 struct Ranking<'a> {
     by: By,
     filter: &'a RecordFilter,
-    rows: HashMap<IpNet, Losses>,
+    rows: HashMap<IpNet, AddressLoss>,
 }
 
 impl Ranking<'_> {
-    fn add(&mut self, record: &Record, labels: &Labels) -> &mut Losses {
+    fn add(&mut self, record: &Record, labels: &Labels) -> &mut AddressLoss {
         let address = if self.by == By::Server { record.server } else { record.client }.ip().to_canonical();
         let key = match self.by {
             By::Prefix => IpNet::new_assert(address, PREFIX_BITS[usize::from(address.is_ipv6())]).trunc(),
@@ -130,7 +130,7 @@ impl Ranking<'_> {
     fn into_table(self, limit: usize, open: StillOpen, problems: Vec<Problem>) -> Table {
         let mut rows = Vec::from_iter(self.rows);
         rows.sort_unstable_by_key(|(key, row)| (Reverse(row.lost), *key));
-        let row = |(key, row): (IpNet, Losses)| {
+        let row = |(key, row): (IpNet, AddressLoss)| {
             vec![
                 Value::Text(if self.by == By::Prefix { key.to_string() } else { key.addr().to_string() }),
                 count(row.lost),

@@ -9,7 +9,7 @@ use std::collections::HashMap;
 use crosstap_export::summary::{NameId, Scope, Summary};
 use crosstap_timing::SignedMicros;
 
-pub struct Offset {
+pub struct ClockOffset {
     /// How far the tap's clock is ahead of its peers': the median over them.
     pub ahead: SignedMicros,
     /// The median, over its peers, of how far the bounds lie from their middle.
@@ -18,7 +18,7 @@ pub struct Offset {
 
 /// Only taps that share asymmetric connections with another have an offset, or else all if a clock was
 /// corrected. The offsets are those of the captures' own clocks, before any correction.
-pub fn offsets(summary: &Summary) -> HashMap<NameId, Offset> {
+pub fn offsets(summary: &Summary) -> HashMap<NameId, ClockOffset> {
     let (links, corrections) = (&summary.tables.links, &summary.clock_corrections);
     let correction = |tap: NameId| corrections.get(&tap).copied().unwrap_or_default();
     let corrected = |tap, peer| correction(tap).saturating_sub(correction(peer));
@@ -33,14 +33,14 @@ pub fn offsets(summary: &Summary) -> HashMap<NameId, Offset> {
             errors.push((forth + back_delay).unsigned_abs().signed() / 2);
         }
     }
-    let offset = |(middles, errors)| Offset { ahead: median(middles), error: Some(median(errors)) };
+    let offset = |(middles, errors)| ClockOffset { ahead: median(middles), error: Some(median(errors)) };
     let mut offsets: HashMap<_, _> =
         estimates.into_iter().map(|(tap, estimates)| (tap, offset(estimates))).collect();
     let taps = || summary.tables.aggregates(Scope::Tap).rows().iter().map(|&((tap, _), _)| tap);
     for tap in taps().filter(|_| !corrections.is_empty()) {
         let ahead: Vec<_> = taps().filter(|&peer| peer != tap).map(|peer| corrected(tap, peer)).collect();
         if !ahead.is_empty() {
-            offsets.entry(tap).or_insert(Offset { ahead: median(ahead), error: None });
+            offsets.entry(tap).or_insert(ClockOffset { ahead: median(ahead), error: None });
         }
     }
     offsets

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use crosstap_export::layout::minutes_text;
-use crosstap_sink::{Expired, Source};
+use crosstap_sink::{Expired, FileKind};
 use crosstap_timing::{MICROSECOND, MINUTE, Micros};
 
 use crate::text::Value;
@@ -85,7 +85,7 @@ impl Earlier {
         table.rows.truncate(limit.unwrap_or(usize::MAX));
         table.columns.extend(names);
         let minutes = self.query.time.minutes();
-        if earlier.rows.is_empty() && expired.kept(Source::Summaries, &minutes) == minutes {
+        if earlier.rows.is_empty() && expired.kept(FileKind::Summaries, &minutes) == minutes {
             table.notes.push(format!("The earlier period, {}, has no such traffic.", minutes_text(minutes)));
         }
         earlier.notes.retain(|note| !table.notes.contains(note));

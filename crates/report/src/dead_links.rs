@@ -116,7 +116,7 @@ impl DeadLinkFinder {
             |filter: &Option<String>, name: Option<&String>| filter.is_none() || filter.as_ref() == name;
         let is_wanted =
             |tap: &String| passes(&query.tap, Some(tap)) && passes(&query.site, self.sites.get(tap));
-        let is_whole = |spell: &Spell| self.first_doubtful(&spell.evidence).is_none();
+        let is_whole = |spell: &DeadSpell| self.first_doubtful(&spell.evidence).is_none();
         let mut found = [Vec::new(), Vec::new()];
         for ((up, down), watch) in
             self.links.iter().filter(|((up, down), _)| is_wanted(up) || is_wanted(down))
@@ -124,7 +124,7 @@ impl DeadLinkFinder {
             // Connections that are stopped have begun to be. If no summary says when, the one that did is not there.
             let stall = watch.stall().filter(|stall| !(watch.has_stops && is_whole(stall)));
             let spells = watch.spells.iter().map(|spell| (spell, is_whole(spell)));
-            for (&Spell { since, until, .. }, is_sure) in spells.chain(stall.iter().zip([false])) {
+            for (&DeadSpell { since, until, .. }, is_sure) in spells.chain(stall.iter().zip([false])) {
                 let link = DeadLink { since, until, up: up.clone(), down: down.clone() };
                 if link.overlaps(minute_start(query.time.minutes().start), CaptureTime::MAX)
                     && passes(&query.link, Some(&link.name()))
@@ -152,15 +152,15 @@ fn telling_seconds(link: &LinkStats) -> impl Iterator<Item = u64> {
 
 #[derive(Default)]
 struct Watch {
-    spells: Vec<Spell>,
+    spells: Vec<DeadSpell>,
     /// The latest stops, with the seconds in which they began.
     recent: VecDeque<(CaptureTime, Stops)>,
     /// Whether any has been seen.
     has_stops: bool,
-    silence: Silence,
+    silence: LinkSilence,
 }
 
-struct Spell {
+struct DeadSpell {
     since: CaptureTime,
     until: Option<CaptureTime>,
     /// The minutes that showed it to have begun.
@@ -169,7 +169,7 @@ struct Spell {
 
 /// What has happened since a packet last crossed.
 #[derive(Default)]
-struct Silence {
+struct LinkSilence {
     /// The second in which it did.
     start: CaptureTime,
     /// When connections to several receivers began to stop.
@@ -186,11 +186,11 @@ struct Silence {
 
 impl Watch {
     /// The present silence, if it would be a spell but for its stops.
-    fn stall(&self) -> Option<Spell> {
-        let Silence { start, stopped_since, stalled, .. } = self.silence;
+    fn stall(&self) -> Option<DeadSpell> {
+        let LinkSilence { start, stopped_since, stalled, .. } = self.silence;
         let (since, _) =
             stalled.filter(|&(_, seconds)| seconds >= DEAD_SECONDS && stopped_since.is_none())?;
-        Some(Spell { since, until: None, evidence: minute_of(start)..minute_of(since) + 1 })
+        Some(DeadSpell { since, until: None, evidence: minute_of(start)..minute_of(since) + 1 })
     }
 
     fn add_second(&mut self, now: CaptureTime, link: &LinkStats, is_settled: bool) {
@@ -202,7 +202,7 @@ impl Watch {
         if has_crossed {
             self.end_spell(now);
             let stopped_directions = self.recent.iter().map(|(_, stops)| u64::from(stops.directions)).sum();
-            self.silence = Silence { start: now, stopped_directions, ..Silence::default() };
+            self.silence = LinkSilence { start: now, stopped_directions, ..LinkSilence::default() };
         }
         let silence = &mut self.silence;
         if let Some(stops) = link.stops.get(&(second as u8)) {
@@ -232,7 +232,7 @@ impl Watch {
             silence.stopped_seconds += 1;
             if silence.stopped_seconds == DEAD_SECONDS {
                 let evidence = minute_of(since)..minute_of(now) + 1;
-                self.spells.push(Spell { since, until: None, evidence });
+                self.spells.push(DeadSpell { since, until: None, evidence });
             }
         }
     }

@@ -18,8 +18,8 @@ const GAP: usize = 0;
 
 /// Give it the minutes in order. It keeps no sample.
 #[derive(Default)]
-pub struct Feeds {
-    taps: BTreeMap<String, Feed>,
+pub struct FeedHealth {
+    taps: BTreeMap<String, FeedTotals>,
     drops: DropSums,
     /// The time of the earliest sample of any tap.
     first: Option<CaptureTime>,
@@ -30,7 +30,7 @@ pub struct Feeds {
 }
 
 #[derive(Clone, Copy, Default)]
-struct Feed {
+struct FeedTotals {
     is_sampled: bool,
     /// A sample in the range has its agent's running totals.
     has_agents_totals: bool,
@@ -57,17 +57,18 @@ struct Total {
     is_untold: bool,
 }
 
-impl Feeds {
+impl FeedHealth {
     /// Starts from the totals of the latest minute before the range, which starts at `start`.
-    pub fn after(before: Option<&(u64, Summary)>, start: CaptureTime) -> Feeds {
-        let mut feeds = Feeds::default();
+    pub fn after(before: Option<&(u64, Summary)>, start: CaptureTime) -> FeedHealth {
+        let mut feeds = FeedHealth::default();
         before.inspect(|(minute, before)| feeds.add(*minute, before));
         let is_stale = feeds.end_short_of(start);
         (feeds.last, feeds.start, feeds.drops) = (None, Some(start), DropSums::default());
         for feed in feeds.taps.values_mut() {
             let totals =
                 feed.totals.map(|Total { latest, .. }| Total { latest, is_stale, ..Total::default() });
-            *feed = Feed { totals, is_sampled: false, has_agents_totals: false, max_lag: None, ..*feed };
+            *feed =
+                FeedTotals { totals, is_sampled: false, has_agents_totals: false, max_lag: None, ..*feed };
         }
         feeds
     }
@@ -93,7 +94,7 @@ impl Feeds {
             // A tap that was not sampled when others were is new, so its totals began at zero.
             let is_new = samples.first().map(|sample| sample.time) > self.first;
             let totals = [Total { latest: is_new.then_some(0), ..Total::default() }; 3];
-            let feed = self.taps.entry(name(*tap)).or_insert(Feed { totals, ..Feed::default() });
+            let feed = self.taps.entry(name(*tap)).or_insert(FeedTotals { totals, ..FeedTotals::default() });
             samples.iter().for_each(|sample| feed.add(sample));
         }
         for (tap, carried_gap) in carried {
@@ -111,7 +112,7 @@ impl Feeds {
     }
 
     pub fn has_unsampled_gap(&self) -> bool {
-        self.taps.values().any(Feed::has_unsampled_gap)
+        self.taps.values().any(FeedTotals::has_unsampled_gap)
     }
 
     /// Whether the samples cease too soon to give the totals at that time, as they do while the sink is away.
@@ -180,7 +181,7 @@ impl Feeds {
     }
 }
 
-impl Feed {
+impl FeedTotals {
     /// The running total of its gaps, as last sampled.
     fn latest_gap(&self) -> Option<Micros> {
         self.totals[GAP].latest.map(Micros::from_micros)

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crosstap_export::layout::{SUMMARIES, minute_of, minute_start};
-use crosstap_export::summary::{Digest, Sample, Scope, Summary, Wanted};
+use crosstap_export::summary::{Digest, SampledShare, Scope, Summary, Wanted};
 use crosstap_sink::{MinuteWalk, Order, Sink, SinkError, Stretch, read_digest, read_minute};
 use crosstap_timing::{CaptureTime, MINUTE};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -33,15 +33,15 @@ pub fn each_minute(
 }
 
 /// One minute's summary, or a digest of many.
-pub struct Part {
+pub struct LoadedMinutes {
     pub minutes: Range<u64>,
     pub sums: Summary,
-    pub sample: Sample,
+    pub sample: SampledShare,
     /// A digest's. A minute's are in its sums.
     events: Option<Vec<(u64, Summary)>>,
 }
 
-impl Part {
+impl LoadedMinutes {
     /// What has to be followed from minute to minute, in order.
     pub fn events(&self) -> impl Iterator<Item = (u64, &Summary)> {
         let own = self.events.is_none().then_some((self.minutes.start, &self.sums));
@@ -55,24 +55,24 @@ pub fn each_part(
     stretches: Vec<Stretch>,
     wanted: Wanted,
     summed: Wanted,
-) -> impl Stream<Item = Result<Part, SinkError>> {
+) -> impl Stream<Item = Result<LoadedMinutes, SinkError>> {
     let read = move |Stretch { minutes, digest }| async move {
         let digest = match digest {
             Some(path) => read_digest(sink, path, summed).await?,
             None => None,
         };
         Ok::<_, SinkError>(match digest {
-            Some(Digest { sums, events }) => stream::iter([Ok(Part {
+            Some(Digest { sums, events }) => stream::iter([Ok(LoadedMinutes {
                 minutes,
-                sample: Sample::of_digest(&sums),
+                sample: SampledShare::of_digest(&sums),
                 sums,
                 events: Some(events),
             })])
             .boxed(),
             None => each_minute(sink, minutes, wanted)
-                .map_ok(|(minute, sums)| Part {
+                .map_ok(|(minute, sums)| LoadedMinutes {
                     minutes: minute..minute + 1,
-                    sample: Sample::of_minute(minute, &sums),
+                    sample: SampledShare::of_minute(minute, &sums),
                     sums,
                     events: None,
                 })

@@ -9,7 +9,7 @@ use crosstap_export::{
     Candidate, CellTest, Condition, FormatError, Labels, Problem, RecordFile, parse_prefix,
 };
 use crosstap_record::{Direction, Handshake, PartialScope, Path, Record, Taps};
-use crosstap_sink::{Expired, Order, RecordWalk, Sink, SinkError, Source, audit, off_thread};
+use crosstap_sink::{Expired, FileKind, Order, RecordWalk, Sink, SinkError, audit, off_thread};
 use crosstap_timing::{CaptureTime, Micros};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use ipnet::IpNet;
@@ -102,7 +102,7 @@ impl RecordFilter {
 
     /// What to tell the user if some of the time range has expired. Ask it after the search, during which more may.
     pub async fn expiry_note(&self, sink: &Sink) -> Result<Option<String>, SinkError> {
-        Ok(Expired::read(sink).await?.note(Source::Records, &self.time.minutes()))
+        Ok(Expired::read(sink).await?.note(FileKind::Records, &self.time.minutes()))
     }
 
     /// When the records that pass were last seen, if none stayed open for more than `margin` after the range.
@@ -212,8 +212,9 @@ impl RecordFilter {
         all
     }
 
-    fn search(&self, file: &RecordFile, candidate: &Candidate) -> Result<Found, FormatError> {
-        let mut found = Found { is_version_1: file.footer().is_version_1(), ..Found::default() };
+    fn search(&self, file: &RecordFile, candidate: &Candidate) -> Result<FoundRecords, FormatError> {
+        let mut found =
+            FoundRecords { is_version_1: file.footer().is_version_1(), ..FoundRecords::default() };
         found.records.reserve_exact(file.certain_rows(candidate));
         file.search(candidate, &mut found.labels, |record, labels| {
             if self.passes(&record, labels) {
@@ -226,7 +227,7 @@ impl RecordFilter {
 
 /// Some of the records found, with the names of their taps.
 #[derive(Default)]
-pub struct Found {
+pub struct FoundRecords {
     pub records: Vec<Record>,
     pub labels: Labels,
     /// Whether their file is of version 1, where no record has `resumed_from`.
@@ -236,7 +237,7 @@ pub struct Found {
 }
 
 /// A row group to search, or why a file has none.
-type Part = Result<(Arc<RecordFile>, Candidate), FormatError>;
+type RowGroupToSearch = Result<(Arc<RecordFile>, Candidate), FormatError>;
 
 /// Searches file by file, roughly in the order of `last_seen`, and only as far as the stream is read.
 /// Unreadable files are passed over as problems. The last item has the problems of missing files.
@@ -244,11 +245,14 @@ pub fn find_records(
     sink: &Sink,
     filter: RecordFilter,
     order: Order,
-) -> Result<impl Stream<Item = Result<Found, SinkError>>, ReportError> {
+) -> Result<impl Stream<Item = Result<FoundRecords, SinkError>>, ReportError> {
     filter.check()?;
     let minutes = filter.last_seen(Micros::MAX).minutes();
     let missing = async move {
-        Ok(Found { problems: audit(sink, minutes, Source::Records).await?, ..Found::default() })
+        Ok(FoundRecords {
+            problems: audit(sink, minutes, FileKind::Records).await?,
+            ..FoundRecords::default()
+        })
     };
     Ok(search_files(sink, filter, order).chain(stream::once(missing)))
 }
@@ -258,7 +262,7 @@ pub(crate) fn search_files(
     sink: &Sink,
     filter: RecordFilter,
     order: Order,
-) -> impl Stream<Item = Result<Found, SinkError>> {
+) -> impl Stream<Item = Result<FoundRecords, SinkError>> {
     let walk = RecordWalk::new(sink, filter.last_seen(Micros::MAX).minutes(), order);
     let (conditions, filter) = (Arc::new(filter.conditions()), Arc::new(filter));
     let open = move |file: RecordPath| {
@@ -269,12 +273,12 @@ pub(crate) fn search_files(
             Ok(Vec::from_iter(candidates.map(|candidate| Ok((records.clone(), candidate)))))
         });
         async move {
-            let parts: Vec<Part> = parts.await.unwrap_or_else(|cause| vec![Err(cause)]);
+            let parts: Vec<RowGroupToSearch> = parts.await.unwrap_or_else(|cause| vec![Err(cause)]);
             let file = Arc::new(file);
             Ok(stream::iter(parts).map(move |part| Ok((file.clone(), part))))
         }
     };
-    let search = move |(file, part): (Arc<RecordPath>, Part)| {
+    let search = move |(file, part): (Arc<RecordPath>, RowGroupToSearch)| {
         let filter = filter.clone();
         let found =
             off_thread(move || part.and_then(|(records, candidate)| filter.search(&records, &candidate)));
@@ -283,10 +287,13 @@ pub(crate) fn search_files(
                 Err(SinkError::Unreadable { cause, .. }) => {
                     let minutes = minutes_text(file.minutes.clone());
                     let text = format!("{cause}. Its records of {minutes} are left out");
-                    Ok(Found { problems: vec![sink.problem(&file.path, text)], ..Found::default() })
+                    Ok(FoundRecords {
+                        problems: vec![sink.problem(&file.path, text)],
+                        ..FoundRecords::default()
+                    })
                 }
                 // It has gone since it was listed. The audit at the end tells whether it has expired or is missing.
-                Err(error) if error.is_not_found() => Ok(Found::default()),
+                Err(error) if error.is_not_found() => Ok(FoundRecords::default()),
                 outcome => outcome,
             }
         }

@@ -19,7 +19,7 @@ const SPELLS_NOTED: usize = 3;
 
 /// Why a tap is named for a spell of time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Cause {
+enum AbsenceKind {
     /// Its feed had a gap in each of these seconds.
     Gap,
     /// It made records of these minutes partial in version 1, which did not note when a gap was.
@@ -28,13 +28,13 @@ enum Cause {
     Retired,
 }
 
-type Spell = (Cause, Range<CaptureTime>);
+type AbsenceSpell = (AbsenceKind, Range<CaptureTime>);
 
 /// The taps that a range of minutes lacks.
 #[derive(Default)]
 pub struct MissingTaps {
     /// By name.
-    taps: BTreeMap<String, Tap>,
+    taps: BTreeMap<String, MissingTap>,
     range: Range<CaptureTime>,
     latest_minute: CaptureTime,
     /// How far the cluster had come at the leader's latest sample.
@@ -42,10 +42,10 @@ pub struct MissingTaps {
 }
 
 #[derive(Default)]
-struct Tap {
+struct MissingTap {
     site: Option<String>,
     /// Those of one cause are in order, and do not touch.
-    spells: BTreeMap<Cause, Vec<Range<CaptureTime>>>,
+    spells: BTreeMap<AbsenceKind, Vec<Range<CaptureTime>>>,
     /// Earlier minutes have shown where its first gap began.
     is_traced: bool,
 }
@@ -73,13 +73,13 @@ impl MissingTaps {
         let start = minute_start(minute);
         for &((tap, _), absence) in summary.tables.absences.rows() {
             for second in (0..60).filter(|second| absence.missing_seconds >> second & 1 == 1) {
-                self.extend(summary, tap, Cause::Gap, start + second * SECOND, SECOND);
+                self.extend(summary, tap, AbsenceKind::Gap, start + second * SECOND, SECOND);
             }
             if absence.has_untimed_gap {
-                self.extend(summary, tap, Cause::Untimed, start, MINUTE);
+                self.extend(summary, tap, AbsenceKind::Untimed, start, MINUTE);
             }
             if absence.retired {
-                self.extend(summary, tap, Cause::Retired, start, MINUTE);
+                self.extend(summary, tap, AbsenceKind::Retired, start, MINUTE);
             }
         }
         let samples = summary.tables.health.rows().iter().flat_map(|(_, samples)| samples);
@@ -94,7 +94,7 @@ impl MissingTaps {
             let from = minute_start(minute.saturating_sub(absence.earlier_minutes));
             let length = minute_start(minute).min(self.range.end).saturating_since(from);
             if !length.is_zero() {
-                self.extend(summary, tap, Cause::Gap, from, length);
+                self.extend(summary, tap, AbsenceKind::Gap, from, length);
             }
         }
     }
@@ -119,30 +119,38 @@ impl MissingTaps {
             } else {
                 minute_start(minute.saturating_sub(earlier_minutes))
             };
-            tap.spells.entry(Cause::Gap).and_modify(|spells| spells[0].start = start);
+            tap.spells.entry(AbsenceKind::Gap).and_modify(|spells| spells[0].start = start);
         }
     }
 
     /// Whether a spell may have begun before its start.
-    fn may_be_older(&self, tap: &str, (cause, spell): &Spell) -> bool {
+    fn may_be_older(&self, tap: &str, (cause, spell): &AbsenceSpell) -> bool {
         match cause {
-            Cause::Gap => self.taps[tap].open_start(self.range.start) == Some(spell.start),
-            Cause::Untimed | Cause::Retired => spell.start == self.range.start,
+            AbsenceKind::Gap => self.taps[tap].open_start(self.range.start) == Some(spell.start),
+            AbsenceKind::Untimed | AbsenceKind::Retired => spell.start == self.range.start,
         }
     }
 
     /// Whether a spell lasts as far as the range shows: to its end, or to where the cluster has come. A sample can
     /// reach the sink before the commit that it follows, and without a recent one the run may have gone on unseen.
-    fn is_ongoing(&self, (cause, spell): &Spell) -> bool {
+    fn is_ongoing(&self, (cause, spell): &AbsenceSpell) -> bool {
         let is_present = |sampled| {
             spell.start <= sampled + TapHealth::INTERVAL
                 && sampled <= spell.end + DEFAULT_COMMIT_INTERVAL
                 && self.latest_minute <= spell.end
         };
-        *cause != Cause::Untimed && (self.range.end == spell.end || self.sampled.is_some_and(is_present))
+        *cause != AbsenceKind::Untimed
+            && (self.range.end == spell.end || self.sampled.is_some_and(is_present))
     }
 
-    fn extend(&mut self, summary: &Summary, tap: NameId, cause: Cause, from: CaptureTime, length: Micros) {
+    fn extend(
+        &mut self,
+        summary: &Summary,
+        tap: NameId,
+        cause: AbsenceKind,
+        from: CaptureTime,
+        length: Micros,
+    ) {
         let own = self.taps.entry(summary.names.get(tap).unwrap_or_default().to_owned()).or_default();
         if own.site.is_none() {
             let site = summary.sites.get(&tap).and_then(|&site| summary.names.get(site));
@@ -163,16 +171,16 @@ impl MissingTaps {
     /// Of the taps that were missing.
     pub fn names_and_sites(&self) -> impl Iterator<Item = (&str, Option<&str>)> {
         let missing =
-            self.taps.iter().filter(|(_, tap)| tap.spells.keys().any(|&cause| cause != Cause::Retired));
+            self.taps.iter().filter(|(_, tap)| tap.spells.keys().any(|&cause| cause != AbsenceKind::Retired));
         missing.map(|(name, tap)| (name.as_str(), tap.site.as_deref()))
     }
 
     pub fn has_retired(&self) -> bool {
-        self.taps.values().any(|tap| tap.spells.contains_key(&Cause::Retired))
+        self.taps.values().any(|tap| tap.spells.contains_key(&AbsenceKind::Retired))
     }
 
     /// The taps that have spells of these causes, with those spells in order. The longest away comes first.
-    fn spells(&self, causes: &[Cause]) -> Vec<(&str, Vec<Spell>)> {
+    fn spells(&self, causes: &[AbsenceKind]) -> Vec<(&str, Vec<AbsenceSpell>)> {
         let taps = self.taps.iter().map(|(name, tap)| (name.as_str(), tap.spells(causes)));
         let mut taps: Vec<_> = taps.filter(|(_, spells)| !spells.is_empty()).collect();
         taps.sort_by_key(|(_, spells)| {
@@ -183,8 +191,9 @@ impl MissingTaps {
 
     /// The columns that every report's rows end with.
     pub fn cells(&self) -> Cells {
-        let (missing, retired) = (self.spells(&[Cause::Gap, Cause::Untimed]), self.spells(&[Cause::Retired]));
-        let times = || self.taps.values().filter_map(|tap| tap.spells.get(&Cause::Gap)).flatten();
+        let (missing, retired) =
+            (self.spells(&[AbsenceKind::Gap, AbsenceKind::Untimed]), self.spells(&[AbsenceKind::Retired]));
+        let times = || self.taps.values().filter_map(|tap| tap.spells.get(&AbsenceKind::Gap)).flatten();
         let names = |taps: &[(&str, _)]| {
             Value::List(taps.iter().take(TAPS_NAMED).map(|&(name, _)| name.to_owned()).collect())
         };
@@ -204,7 +213,7 @@ impl MissingTaps {
         });
         let mut spells: Vec<_> = wanted
             .flat_map(|(name, tap)| {
-                let spells = tap.spells(&[Cause::Gap, Cause::Untimed, Cause::Retired]);
+                let spells = tap.spells(&[AbsenceKind::Gap, AbsenceKind::Untimed, AbsenceKind::Retired]);
                 spells.into_iter().map(move |spell| (name, tap.site.as_deref(), spell))
             })
             .collect();
@@ -212,30 +221,30 @@ impl MissingTaps {
         spells
             .into_iter()
             .map(|(name, site, spell)| {
-                let is_exact = spell.0 == Cause::Gap && !self.may_be_older(name, &spell);
+                let is_exact = spell.0 == AbsenceKind::Gap && !self.may_be_older(name, &spell);
                 row(name, site, is_exact, self.is_ongoing(&spell), spell)
             })
             .collect()
     }
 
     pub fn blank_row() -> Cells {
-        row("", None, false, false, (Cause::Gap, Range::default()))
+        row("", None, false, false, (AbsenceKind::Gap, Range::default()))
     }
 
     /// A sentence for each missing tap, and then one for each retired one if `with_retired`.
     pub fn notes(&self, with_retired: bool) -> Vec<String> {
-        let mut taps = self.spells(&[Cause::Gap, Cause::Untimed]);
-        taps.extend(self.spells(if with_retired { &[Cause::Retired] } else { &[] }));
-        let note = |(name, spells): &(&str, Vec<Spell>)| {
-            let phrase = |spell @ (cause, times): &Spell| {
+        let mut taps = self.spells(&[AbsenceKind::Gap, AbsenceKind::Untimed]);
+        taps.extend(self.spells(if with_retired { &[AbsenceKind::Retired] } else { &[] }));
+        let note = |(name, spells): &(&str, Vec<AbsenceSpell>)| {
+            let phrase = |spell @ (cause, times): &AbsenceSpell| {
                 let [from, to] = [times.start, times.end].map(|instant| time(instant).for_table());
                 let from = if self.may_be_older(name, spell) { format!("{from} or earlier") } else { from };
                 match (cause, self.is_ongoing(spell)) {
-                    (Cause::Gap, true) => format!("missing since {from} and not back by {to}"),
-                    (Cause::Gap, false) => format!("missing from {from} to {to}"),
-                    (Cause::Untimed, _) => format!("missing at some time around {from} to {to}"),
-                    (Cause::Retired, true) => format!("retired since {from}"),
-                    (Cause::Retired, false) => format!("retired from {from} to {to}"),
+                    (AbsenceKind::Gap, true) => format!("missing since {from} and not back by {to}"),
+                    (AbsenceKind::Gap, false) => format!("missing from {from} to {to}"),
+                    (AbsenceKind::Untimed, _) => format!("missing at some time around {from} to {to}"),
+                    (AbsenceKind::Retired, true) => format!("retired since {from}"),
+                    (AbsenceKind::Retired, false) => format!("retired from {from} to {to}"),
                 }
             };
             let latest: Vec<_> =
@@ -254,14 +263,14 @@ impl MissingTaps {
     }
 }
 
-impl Tap {
+impl MissingTap {
     /// The start of its first gap, if that is the start of a minute up to `latest` and the minute before is unread.
     fn open_start(&self, latest: CaptureTime) -> Option<CaptureTime> {
-        let start = self.spells.get(&Cause::Gap)?.first()?.start;
+        let start = self.spells.get(&AbsenceKind::Gap)?.first()?.start;
         (!self.is_traced && CaptureTime::ZERO < start && start <= latest).then_some(start)
     }
 
-    fn spells(&self, causes: &[Cause]) -> Vec<Spell> {
+    fn spells(&self, causes: &[AbsenceKind]) -> Vec<AbsenceSpell> {
         let of = |cause| self.spells.get(&cause).into_iter().flatten();
         let mut spells: Vec<_> =
             (causes.iter()).flat_map(|&cause| of(cause).map(move |spell| (cause, spell.clone()))).collect();
@@ -270,11 +279,17 @@ impl Tap {
     }
 }
 
-fn row(tap: &str, site: Option<&str>, is_exact: bool, is_ongoing: bool, (cause, spell): Spell) -> Cells {
+fn row(
+    tap: &str,
+    site: Option<&str>,
+    is_exact: bool,
+    is_ongoing: bool,
+    (cause, spell): AbsenceSpell,
+) -> Cells {
     vec![
         ("tap", Value::Text(tap.to_owned())),
         ("site", site.map_or(Value::Null, |site| Value::Text(site.to_owned()))),
-        ("state", Value::Text(if cause == Cause::Retired { "retired" } else { "missing" }.to_owned())),
+        ("state", Value::Text(if cause == AbsenceKind::Retired { "retired" } else { "missing" }.to_owned())),
         ("from", time(spell.start)),
         ("to", time(spell.end)),
         ("exact", Value::Flag(is_exact)),

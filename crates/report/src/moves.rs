@@ -10,13 +10,13 @@ use crate::text::Value;
 
 /// Give it the minutes in order, from the one before the range.
 #[derive(Default)]
-pub struct Moves {
+pub struct SiteMoves {
     /// Whether each tap was at the site when it was last named.
     was_there: BTreeMap<String, bool>,
     latest: Option<(String, u64)>,
 }
 
-impl Moves {
+impl SiteMoves {
     pub fn add(&mut self, site: &str, minute: u64, summary: &Summary) {
         for (&tap, &own) in &summary.sites {
             let (tap, own) = (summary.names.get(tap).unwrap_or_default(), summary.names.get(own));

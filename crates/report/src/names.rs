@@ -13,14 +13,14 @@ const NAMES_LISTED: usize = 8;
 const NAMES_ONLY: Wanted = Wanted { scope: Some(Scope::Site), links: false, servers: false };
 
 #[derive(Default)]
-struct Known {
+struct KnownNames {
     taps: BTreeSet<String>,
     sites: BTreeSet<String>,
     /// A file could not be read, and may have held any name.
     is_doubtful: bool,
 }
 
-impl Known {
+impl KnownNames {
     fn add(&mut self, summary: &Summary) {
         let name = |&id| summary.names.get(id).map(String::from);
         self.taps.extend(summary.sites.keys().filter_map(name));
@@ -51,7 +51,7 @@ impl Known {
 /// Fails for a name that is neither in the range's summaries nor in the latest. Without a summary in the range it
 /// cannot tell, and passes.
 async fn check(sink: &Sink, time: TimeRange, taps: &[&str], site: Option<&str>) -> Result<(), ReportError> {
-    let (mut known, mut has_summaries) = (Known::default(), false);
+    let (mut known, mut has_summaries) = (KnownNames::default(), false);
     if known.check(taps, site).is_ok() {
         return Ok(());
     }

@@ -3,8 +3,8 @@
 use std::ops::Range;
 
 use crosstap_export::layout::{PAUSED, SUMMARIES, minute_folder};
-use crosstap_export::summary::{Merge, PausedSpell, Pauses, Sample};
-use crosstap_sink::{Expired, Sink, SinkError, Source, Stretch, stretches};
+use crosstap_export::summary::{Merge, PausedSpell, Pauses, SampledShare};
+use crosstap_sink::{Expired, FileKind, Sink, SinkError, Stretch, stretches};
 use crosstap_timing::CaptureTime;
 use futures::TryStreamExt;
 
@@ -24,8 +24,8 @@ pub async fn pause_notes(sink: &Sink, time: TimeRange, shard: Option<u16>) -> Re
     let parts = load::each_part(sink, stretches_to_read(sink, time.minutes()).await?, SMALLEST, SMALLEST);
     let (mut parts, mut pauses) = (std::pin::pin!(parts), Pauses::default());
     let expired = Expired::read(sink).await?;
-    let first_with_records = expired.before(Source::Records).unwrap_or(0).max(time.minutes().start);
-    let mut is_known = expired.before(Source::Summaries) <= Some(first_with_records);
+    let first_with_records = expired.before(FileKind::Records).unwrap_or(0).max(time.minutes().start);
+    let mut is_known = expired.before(FileKind::Summaries) <= Some(first_with_records);
     while let Some(part) = parts.try_next().await? {
         pauses.merge(&part.sums.tables.pauses);
         is_known &= part.sums.problems.is_empty();
@@ -58,7 +58,7 @@ async fn stretches_to_read(sink: &Sink, minutes: Range<u64>) -> Result<Vec<Stret
     Ok(wanted)
 }
 
-pub(crate) fn report_notes(pauses: &Pauses, sample: Sample) -> Vec<String> {
+pub(crate) fn report_notes(pauses: &Pauses, sample: SampledShare) -> Vec<String> {
     let mut notes = notes(pauses, CaptureTime::ZERO..CaptureTime::MAX, "The others are a fair sample.");
     notes.extend((!sample.is_whole()).then(|| {
         format!(
@@ -69,12 +69,12 @@ pub(crate) fn report_notes(pauses: &Pauses, sample: Sample) -> Vec<String> {
     notes
 }
 
-pub(crate) fn sampled_cell(sample: Sample) -> (&'static str, Value) {
+pub(crate) fn sampled_cell(sample: SampledShare) -> (&'static str, Value) {
     (SAMPLED_COLUMN, Value::Decimal(percent(sample)))
 }
 
 /// To a tenth. It is 100 only if no shard was paused.
-fn percent(sample: Sample) -> f64 {
+fn percent(sample: SampledShare) -> f64 {
     if sample.is_whole() { 100.0 } else { ((sample.percent() * 10.0).round() / 10.0).min(99.9) }
 }
 

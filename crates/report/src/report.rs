@@ -4,17 +4,19 @@ use std::ops::Range;
 
 use crosstap_export::Problem;
 use crosstap_export::layout::{minute_start, minutes_text};
-use crosstap_export::summary::{Absence, Aggregate, Merge, NO_NAME, Pauses, Sample, Scope, Summary, Wanted};
-use crosstap_sink::{Expired, Findings, Sink, SinkError, Source, Stretch, inspect, read_minute, stretches};
+use crosstap_export::summary::{
+    Absence, Aggregate, Merge, NO_NAME, Pauses, SampledShare, Scope, Summary, Wanted,
+};
+use crosstap_sink::{Expired, FileKind, Findings, Sink, SinkError, Stretch, inspect, read_minute, stretches};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 
 use crate::compare::Earlier;
 use crate::dead_links::{DeadLinkFinder, LOOK_BACK_MINUTES};
-use crate::health::Feeds;
+use crate::health::FeedHealth;
 use crate::load::SMALLEST;
 use crate::measures::forget_rates;
 use crate::missing::MissingTaps;
-use crate::moves::Moves;
+use crate::moves::SiteMoves;
 use crate::notes::Doubts;
 use crate::time::now;
 use crate::time_rows::TimeRows;
@@ -69,9 +71,9 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
     let unit = by.unit();
     // An expired minute may be half deleted.
     let expired = Expired::read(sink).await?;
-    let range = expired.kept(Source::Summaries, &query.time.minutes());
+    let range = expired.kept(FileKind::Summaries, &query.time.minutes());
     let looked_back =
-        expired.kept(Source::Summaries, &(range.start.saturating_sub(LOOK_BACK_MINUTES)..range.start));
+        expired.kept(FileKind::Summaries, &(range.start.saturating_sub(LOOK_BACK_MINUTES)..range.start));
     let mut finder = DeadLinkFinder::at(now());
     if names_dead_links {
         look_back(sink, looked_back.clone(), &mut finder).await?;
@@ -82,15 +84,15 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
         true => load::latest_before(sink, range.start, SMALLEST).await?,
         false => None,
     };
-    let mut moves = Moves::default();
+    let mut moves = SiteMoves::default();
     if let (Some(site), Some((minute, before))) = (site_of_taps, &before) {
         moves.add(site, *minute, before);
     }
     let before = before.filter(|_| kind == Kind::Taps);
-    let mut feeds = Feeds::after(before.as_ref(), minute_start(range.start));
+    let mut feeds = FeedHealth::after(before.as_ref(), minute_start(range.start));
 
     let (mut all, mut doubts) = (Summary::default(), Doubts::default());
-    let (mut paused, mut sample) = (Pauses::default(), Sample::default());
+    let (mut paused, mut sample) = (Pauses::default(), SampledShare::default());
     let mut worst_minutes = (kind == Kind::Links && unit.is_none()).then(WorstMinutes::default);
     let mut missing = MissingTaps::within(range.clone());
     let (mut ends_with_traffic, mut last_minute) = (false, 0);
@@ -148,7 +150,7 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
     finder.doubt(found.doubtful);
     let mut earlier_doubt = None;
     if finder.has_links() && !looked_back.is_empty() {
-        finder.doubt(inspect(sink, looked_back.clone(), Source::Summaries).await?.doubtful);
+        finder.doubt(inspect(sink, looked_back.clone(), FileKind::Summaries).await?.doubtful);
         earlier_doubt = finder.first_doubtful(&looked_back).map(|minute| {
             let time = minutes_text(minute..minute + 1);
             format!("The summaries of {time} are not whole, so a link that died before the range may not be named.")
@@ -181,7 +183,7 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
         rows.iter_mut().chain([&mut header]).for_each(|row| row.push(pauses::sampled_cell(sample)));
     }
     // More may have expired during the reading.
-    let expiry = Expired::read(sink).await?.note(Source::Summaries, &query.time.minutes());
+    let expiry = Expired::read(sink).await?.note(FileKind::Summaries, &query.time.minutes());
     Ok(Table {
         columns: header.into_iter().map(|(name, _)| name).collect(),
         rows: rows.into_iter().map(|row| row.into_iter().map(|(_, value)| value).collect()).collect(),
@@ -201,7 +203,7 @@ async fn inspect_undigested(sink: &Sink, stretches: &[Stretch]) -> Result<Findin
     let mut all = Findings::default();
     for Stretch { minutes, digest } in stretches {
         if digest.is_none() {
-            let found = inspect(sink, minutes.clone(), Source::Summaries).await?;
+            let found = inspect(sink, minutes.clone(), FileKind::Summaries).await?;
             all.problems.extend(found.problems);
             all.doubtful.extend(found.doubtful);
         }

@@ -1,7 +1,7 @@
 //! The places in which records can be looked up.
 
 use crosstap_export::Problem;
-use crosstap_sink::{Order, Sink, SinkError, Source, audit};
+use crosstap_sink::{FileKind, Order, Sink, SinkError, audit};
 use crosstap_timing::CaptureTime;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
@@ -9,12 +9,12 @@ use futures::{FutureExt, StreamExt};
 
 use crate::joined::version_1;
 use crate::lookup::search_files;
-use crate::{Found, RecordFilter, TimeRange};
+use crate::{FoundRecords, RecordFilter, TimeRange};
 
 /// A sink, or a database that one was shipped to.
 pub trait RecordStore: Sync {
     /// The records that pass `filter`, in any order.
-    fn search(&self, filter: RecordFilter) -> BoxStream<'_, Result<Found, SinkError>>;
+    fn search(&self, filter: RecordFilter) -> BoxStream<'_, Result<FoundRecords, SinkError>>;
 
     /// Why records that were last seen in `time` may be missing.
     fn missing(&self, time: TimeRange) -> BoxFuture<'_, Result<Vec<Problem>, SinkError>>;
@@ -27,12 +27,12 @@ pub trait RecordStore: Sync {
 }
 
 impl RecordStore for Sink {
-    fn search(&self, filter: RecordFilter) -> BoxStream<'_, Result<Found, SinkError>> {
+    fn search(&self, filter: RecordFilter) -> BoxStream<'_, Result<FoundRecords, SinkError>> {
         search_files(self, filter, Order::OldestFirst).boxed()
     }
 
     fn missing(&self, time: TimeRange) -> BoxFuture<'_, Result<Vec<Problem>, SinkError>> {
-        audit(self, time.minutes(), Source::Records).boxed()
+        audit(self, time.minutes(), FileKind::Records).boxed()
     }
 
     fn version_1_reach(&self) -> BoxFuture<'_, Result<CaptureTime, SinkError>> {

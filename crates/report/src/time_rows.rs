@@ -3,10 +3,10 @@
 use std::ops::Range;
 
 use crosstap_export::layout::{DAY_MINUTES, minute_start};
-use crosstap_export::summary::{Aggregate, Merge, Sample, Summary};
+use crosstap_export::summary::{Aggregate, Merge, SampledShare, Summary};
 
 use crate::By;
-use crate::load::Part;
+use crate::load::LoadedMinutes;
 use crate::measures::{Cells, forget_rates};
 use crate::missing::MissingTaps;
 use crate::pauses::sampled_cell;
@@ -17,13 +17,13 @@ use crate::view::{NO_KEY, View};
 const MONDAY_MINUTES: u64 = 3 * DAY_MINUTES;
 
 #[derive(Clone, Copy)]
-pub struct Unit {
+pub struct TimeUnit {
     column: &'static str,
     pub minutes: u64,
 }
 
 impl By {
-    pub(crate) fn unit(self) -> Option<Unit> {
+    pub(crate) fn unit(self) -> Option<TimeUnit> {
         let (column, minutes) = match self {
             By::Minute => ("minute", 1),
             By::Hour => ("hour", 60),
@@ -31,11 +31,11 @@ impl By {
             By::Week => ("week", 7 * DAY_MINUTES),
             _ => return None,
         };
-        Some(Unit { column, minutes })
+        Some(TimeUnit { column, minutes })
     }
 }
 
-impl Unit {
+impl TimeUnit {
     fn around(self, minute: u64) -> Range<u64> {
         let passed = (minute + MONDAY_MINUTES) % self.minutes;
         minute.saturating_sub(passed)..minute + self.minutes - passed
@@ -44,23 +44,23 @@ impl Unit {
 
 /// Give it the parts of a range in order. None may be longer than the unit.
 pub struct TimeRows<'a> {
-    unit: Unit,
+    unit: TimeUnit,
     /// The question's view of an empty summary.
     blank: View<'a>,
     open: Option<OpenRow>,
-    rows: Vec<Row>,
+    rows: Vec<TimeRow>,
 }
 
 #[derive(Default)]
 struct OpenRow {
     minutes: Range<u64>,
     sums: Summary,
-    sample: Sample,
+    sample: SampledShare,
     missing: MissingTaps,
 }
 
 /// A row's cells, but for the dead links, which only later minutes may show.
-struct Row {
+struct TimeRow {
     minutes: Range<u64>,
     measures: Cells,
     /// Those that follow the dead links.
@@ -70,11 +70,11 @@ struct Row {
 }
 
 impl<'a> TimeRows<'a> {
-    pub fn new(unit: Unit, blank: View<'a>) -> TimeRows<'a> {
+    pub fn new(unit: TimeUnit, blank: View<'a>) -> TimeRows<'a> {
         TimeRows { unit, blank, open: None, rows: Vec::new() }
     }
 
-    pub fn add(&mut self, part: Part) {
+    pub fn add(&mut self, part: LoadedMinutes) {
         let minutes = self.unit.around(part.minutes.start);
         self.rows
             .extend(self.open.take_if(|open| open.minutes != minutes).map(|open| open.close(self.blank)));
@@ -100,7 +100,7 @@ impl<'a> TimeRows<'a> {
 }
 
 impl OpenRow {
-    fn close(self, blank: View) -> Row {
+    fn close(self, blank: View) -> TimeRow {
         let OpenRow { minutes, sums, sample, missing } = self;
         let view = View { summary: &sums, missing: &missing, ..blank };
         let mut last = missing.cells();
@@ -119,13 +119,13 @@ impl OpenRow {
         }
         last.push(sampled_cell(sample));
         let is_shown = has_traffic || missing.has_missing() || sums.is_abandoned || !sample.is_whole();
-        Row { minutes, measures, last, is_shown }
+        TimeRow { minutes, measures, last, is_shown }
     }
 }
 
-impl Row {
+impl TimeRow {
     /// Also returns whether the row is shown.
-    fn finish(self, unit: Unit, view: View) -> (Cells, bool) {
+    fn finish(self, unit: TimeUnit, view: View) -> (Cells, bool) {
         let [start, end] = [self.minutes.start, self.minutes.end].map(minute_start);
         let dead_links =
             &Vec::from_iter(view.dead_links.iter().filter(|dead| dead.overlaps(start, end)).cloned());

@@ -4,8 +4,8 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use crosstap_export::layout::{minute_of, minute_start};
-use crosstap_export::summary::{Aggregate, Key, LinkStats, Sample, Scope, Summary, Wanted};
-use crosstap_sink::{Sink, SinkError, Source, inspect, read_minute};
+use crosstap_export::summary::{Aggregate, Key, LinkStats, SampledShare, Scope, Summary, Wanted};
+use crosstap_sink::{FileKind, Sink, SinkError, inspect, read_minute};
 use crosstap_timing::{CaptureTime, DEFAULT_IDLE_TIMEOUT, MINUTE, Micros, SECOND};
 
 use crate::dead_links::{DeadLink, DeadLinkFinder, LOOK_BACK_MINUTES};
@@ -35,7 +35,7 @@ const PLACES: [(&str, Scope, usize); 4] = [
 const MOST_LINKS: usize = 1000;
 
 /// One minute's figures.
-pub struct Traffic {
+pub struct LatestTraffic {
     pub end: CaptureTime,
     /// The share of the traffic that the figures rest on. It is under 1 while shards are paused.
     pub sampled_ratio: f64,
@@ -59,7 +59,7 @@ impl TrafficRow {
         labels: Vec<(&'static str, String)>,
         mut cells: Cells,
         is_whole: bool,
-        minute: &Minute,
+        minute: &FinishedMinute,
     ) -> TrafficRow {
         if minute.lacks_files {
             forget_rates(&mut cells);
@@ -84,21 +84,21 @@ impl TrafficRow {
 }
 
 /// Reads the latest minute that is finished at `now`. `None` if there is none yet.
-pub async fn latest_traffic(sink: &Sink, now: CaptureTime) -> Result<Option<Traffic>, SinkError> {
+pub async fn latest_traffic(sink: &Sink, now: CaptureTime) -> Result<Option<LatestTraffic>, SinkError> {
     let Some((number, is_last)) = finished_minute(sink, now).await? else { return Ok(None) };
     let looked_back = number.saturating_sub(LOOK_BACK_MINUTES)..number;
     let mut finder = DeadLinkFinder::at(now);
     let (summary, before, found, ()) = futures::try_join!(
         read_minute(sink, number, Wanted { servers: false, ..Wanted::ALL }),
         load::latest_before(sink, number, SMALLEST),
-        inspect(sink, looked_back.start..number + 1, Source::Summaries),
+        inspect(sink, looked_back.start..number + 1, FileKind::Summaries),
         look_back(sink, looked_back, &mut finder),
     )?;
     finder.add(number, &summary);
     finder.doubt(found.doubtful);
-    let minute = Minute {
+    let minute = FinishedMinute {
         start: minute_start(number),
-        sample: Sample::of_minute(number, &summary),
+        sample: SampledShare::of_minute(number, &summary),
         lacks_files: finder.first_doubtful(&(number..number + 1)).is_some(),
         is_at_an_end: is_last || before.is_none_or(|(before, _)| before + 1 < number),
     };
@@ -123,7 +123,7 @@ pub async fn latest_traffic(sink: &Sink, now: CaptureTime) -> Result<Option<Traf
     let mut links = minute.links(view);
     omitted.push(("link", links.len().saturating_sub(MOST_LINKS)));
     links.truncate(MOST_LINKS);
-    Ok(Some(Traffic {
+    Ok(Some(LatestTraffic {
         end: minute.start + MINUTE,
         sampled_ratio: minute.sample.percent() / 100.0,
         places,
@@ -156,16 +156,16 @@ fn sampled(summary: &Summary) -> Option<CaptureTime> {
     samples.filter(|sample| !sample.is_opening()).map(|sample| sample.time).max()
 }
 
-struct Minute {
+struct FinishedMinute {
     start: CaptureTime,
-    sample: Sample,
+    sample: SampledShare,
     /// A summary is missing, damaged or abandoned.
     lacks_files: bool,
     /// The sink begins or ends with it, so it was watched only in part.
     is_at_an_end: bool,
 }
 
-impl Minute {
+impl FinishedMinute {
     fn place(&self, view: View, by: &'static str, key: Key, all: &Aggregate) -> TrafficRow {
         let name = |id| view.name(id).unwrap_or_default().to_owned();
         let mut labels = vec![("by", by.to_owned())];

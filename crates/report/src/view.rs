@@ -7,7 +7,7 @@ use crosstap_export::summary::{Aggregate, Key, Measure, NO_NAME, NameId, Scope, 
 use crosstap_timing::SignedMicros;
 
 use crate::dead_links::DeadLink;
-use crate::health::Feeds;
+use crate::health::FeedHealth;
 use crate::measures::{
     Cells, Hidden, failed_handshakes, later_measures, measures, mirror_loss, percentiles, weight,
 };
@@ -178,7 +178,7 @@ impl<'a> View<'a> {
     }
 
     /// Includes the taps that saw nothing, if their health or their gaps were noted.
-    pub fn tap_rows(self, feeds: &Feeds) -> Vec<Cells> {
+    pub fn tap_rows(self, feeds: &FeedHealth) -> Vec<Cells> {
         let tables = &self.summary.tables;
         let missing = tables.absences.rows().iter().filter(|(_, absence)| absence.missing_seconds != 0);
         let noted = feeds
@@ -192,7 +192,7 @@ impl<'a> View<'a> {
         taps.into_iter().map(|(_, tap)| self.tap_row(tap, feeds, offsets.get(&tap))).collect()
     }
 
-    pub fn tap_row(self, tap: NameId, feeds: &Feeds, offset: Option<&clocks::Offset>) -> Cells {
+    pub fn tap_row(self, tap: NameId, feeds: &FeedHealth, offset: Option<&clocks::ClockOffset>) -> Cells {
         let aggregate =
             self.summary.tables.aggregates(Scope::Tap).get((tap, NO_NAME)).cloned().unwrap_or_default();
         let name = self.name(tap).unwrap_or_default();

@@ -27,17 +27,17 @@ const EXPIRY_TIME: Duration = Duration::from_secs(24 * 60 * 60);
 
 /// The files from which an answer comes.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Source {
+pub enum FileKind {
     Records,
     Summaries,
 }
 
-impl Source {
+impl FileKind {
     /// The folders that hold their minutes.
     pub(crate) fn roots(self) -> &'static [&'static str] {
         match self {
-            Source::Records => &[RECORDS, LONG_RECORDS],
-            Source::Summaries => &[SUMMARIES],
+            FileKind::Records => &[RECORDS, LONG_RECORDS],
+            FileKind::Summaries => &[SUMMARIES],
         }
     }
 }
@@ -50,14 +50,14 @@ pub struct Findings {
 }
 
 /// The problems that [`inspect`] finds.
-pub async fn audit(sink: &Sink, minutes: Range<u64>, source: Source) -> Result<Vec<Problem>, SinkError> {
+pub async fn audit(sink: &Sink, minutes: Range<u64>, source: FileKind) -> Result<Vec<Problem>, SinkError> {
     Ok(inspect(sink, minutes, source).await?.problems)
 }
 
 /// Checks the sink's files for these minutes, except those that the [`Expired`] marks cover. Without a mark, the operator
 /// may be deleting files. Then what is older than the oldest record file counts as expired, and the same goes for
 /// summaries unless they are the source.
-pub async fn inspect(sink: &Sink, minutes: Range<u64>, source: Source) -> Result<Findings, SinkError> {
+pub async fn inspect(sink: &Sink, minutes: Range<u64>, source: FileKind) -> Result<Findings, SinkError> {
     let mut expired = Expired::read(sink).await?;
     loop {
         let found = inspect_kept(sink, minutes.clone(), source, expired).await?;
@@ -72,7 +72,7 @@ pub async fn inspect(sink: &Sink, minutes: Range<u64>, source: Source) -> Result
 async fn inspect_kept(
     sink: &Sink,
     minutes: Range<u64>,
-    source: Source,
+    source: FileKind,
     expired: Expired,
 ) -> Result<Findings, SinkError> {
     let walk = |root| MinuteWalk::new(sink, root, 0..u64::MAX, Order::OldestFirst);
@@ -81,20 +81,20 @@ async fn inspect_kept(
         futures::try_join!(sink.top(), first(RECORDS), first(LONG_RECORDS), first(SUMMARIES))?;
     // A report needs no record file, and so need not wait for this.
     let filled = match usual {
-        Some(_) if source == Source::Records => walk(RECORDS).next_with_files().await?.unwrap_or(u64::MAX),
+        Some(_) if source == FileKind::Records => walk(RECORDS).next_with_files().await?.unwrap_or(u64::MAX),
         minute => minute.unwrap_or(0),
     };
-    let records_from = expired.before(Source::Records).or(usual.into_iter().chain(long).min());
-    let oldest_summary = if source == Source::Summaries { 0 } else { summaries.unwrap_or(u64::MAX) };
+    let records_from = expired.before(FileKind::Records).or(usual.into_iter().chain(long).min());
+    let oldest_summary = if source == FileKind::Summaries { 0 } else { summaries.unwrap_or(u64::MAX) };
     let mut audit = Audit {
         sink,
         source,
         began: SystemTime::now(),
         minutes: minutes.start.max(records_from.unwrap_or(u64::MAX))..minutes.end,
-        records_expired_before: expired.before(Source::Records),
+        records_expired_before: expired.before(FileKind::Records),
         first_usual_minute: usual.unwrap_or(0),
         first_filled_minute: filled,
-        summaries_from: expired.before(Source::Summaries).unwrap_or(oldest_summary),
+        summaries_from: expired.before(FileKind::Summaries).unwrap_or(oldest_summary),
         open: Vec::new(),
         summaries_only: BTreeSet::new(),
         listed: BTreeMap::new(),
@@ -113,7 +113,7 @@ async fn inspect_kept(
 
 struct Audit<'a> {
     sink: &'a Sink,
-    source: Source,
+    source: FileKind,
     began: SystemTime,
     minutes: Range<u64>,
     /// With this mark, the next two are not needed to guess what has expired.
@@ -139,7 +139,7 @@ struct OpenFile {
 }
 
 /// A problem, and the minutes that may lack a summary because of it.
-type Verdict = (Problem, Vec<u64>);
+type AuditedProblem = (Problem, Vec<u64>);
 
 /// A file whose counterpart is not listed.
 enum Unpaired {
@@ -164,7 +164,7 @@ impl Audit<'_> {
         let mut folders = BTreeMap::<u64, Vec<&str>>::new();
         for root in [RECORDS, LONG_RECORDS, SUMMARIES] {
             let mut minutes = layout::folder_range(root, &self.minutes);
-            if root != SUMMARIES && self.source == Source::Summaries {
+            if root != SUMMARIES && self.source == FileKind::Summaries {
                 minutes.start = minutes.start.min(self.minutes.start.saturating_sub(LISTED_MINUTES));
                 minutes.end = minutes.end.saturating_add(LISTED_MINUTES);
             }
@@ -199,7 +199,7 @@ impl Audit<'_> {
             match RecordPath::parse(&path) {
                 Some(file) => {
                     let is_read =
-                        |minute: &u64| self.source == Source::Summaries && self.minutes.contains(minute);
+                        |minute: &u64| self.source == FileKind::Summaries && self.minutes.contains(minute);
                     let listed = file.summary_only_minutes().filter(is_read);
                     self.listed.extend(listed.map(|minute| ((minute, file.name.clone()), path.clone())));
                     self.open.push(OpenFile { file, summarised: BTreeSet::new() });
@@ -256,7 +256,7 @@ impl Audit<'_> {
         Ok(())
     }
 
-    async fn judge(&self, unpaired: &Unpaired) -> Result<Option<Verdict>, SinkError> {
+    async fn judge(&self, unpaired: &Unpaired) -> Result<Option<AuditedProblem>, SinkError> {
         Ok(match unpaired {
             Unpaired::Summary { name, minute, holder } => {
                 self.judge_summary(name, *minute, holder).await?.map(|problem| (problem, Vec::new()))
@@ -276,7 +276,7 @@ impl Audit<'_> {
     ) -> Result<Option<Problem>, SinkError> {
         // A report does not read record files, so a missing one matters only as a sign that an older summary
         // may be a copy.
-        if self.source == Source::Summaries
+        if self.source == FileKind::Summaries
             && (layout::is_nodes_commit(name) || layout::is_analyzes_commit(name))
         {
             return Ok(None);
@@ -304,7 +304,7 @@ impl Audit<'_> {
         Ok(Some(self.sink.problem(&summary_path(minute, name), text)))
     }
 
-    async fn judge_records(&self, open: &OpenFile) -> Result<Option<Verdict>, SinkError> {
+    async fn judge_records(&self, open: &OpenFile) -> Result<Option<AuditedProblem>, SinkError> {
         let RecordPath { path, name, minutes, .. } = &open.file;
         if self.is_being_published(path, name).await? {
             return Ok(None);

@@ -9,9 +9,9 @@ use std::ops::Range;
 use crosstap_export::layout::{SUMMARIES, minute_folder};
 use crosstap_export::summary::{DigestBuilder, Wanted};
 
-use crate::digests::{LENGTHS, SHORT_RANGE, Span, list_day};
+use crate::digests::{DigestSpan, LENGTHS, SHORT_RANGE, list_day};
 use crate::{
-    Expired, MinuteWalk, Order, Sink, SinkError, Source, inspect, off_thread, read_digest, read_minute,
+    Expired, FileKind, MinuteWalk, Order, Sink, SinkError, inspect, off_thread, read_digest, read_minute,
 };
 
 /// The most new spans that one step takes on, so that catching up does not hold up the caller's other work.
@@ -30,7 +30,7 @@ pub struct Digester {
 impl Digester {
     /// No more summaries are expected for the minutes before `settled`.
     pub async fn step(&mut self, sink: &Sink, settled: u64) -> Result<(), SinkError> {
-        let end = Span::around(settled, LENGTHS[0]).minutes().start;
+        let end = DigestSpan::around(settled, LENGTHS[0]).minutes().start;
         let recent = end.saturating_sub(SHORT_RANGE);
         // A young sink is as quick to read without digests.
         if find_span(sink, 0..recent, Order::OldestFirst).await?.is_none() {
@@ -69,22 +69,22 @@ pub async fn digest_all(sink: &Sink, settled: u64) -> Result<(), SinkError> {
 }
 
 /// The shortest span around the first of these minutes that has a folder.
-async fn find_span(sink: &Sink, minutes: Range<u64>, order: Order) -> Result<Option<Span>, SinkError> {
+async fn find_span(sink: &Sink, minutes: Range<u64>, order: Order) -> Result<Option<DigestSpan>, SinkError> {
     let minute = MinuteWalk::new(sink, SUMMARIES, minutes, order).next().await?;
-    Ok(minute.map(|minute| Span::around(minute, LENGTHS[0])))
+    Ok(minute.map(|minute| DigestSpan::around(minute, LENGTHS[0])))
 }
 
 /// Renews the digest of a shortest span, and those of the longer ones around it that are over by `end`.
-async fn renew(sink: &Sink, shortest: Span, end: u64) -> Result<(), SinkError> {
+async fn renew(sink: &Sink, shortest: DigestSpan, end: u64) -> Result<(), SinkError> {
     let minute = shortest.minutes().start;
     let mut day = Day { sink, digests: list_day(sink, minute).await? };
     // Retention would delete a digest that begins earlier.
-    let first_kept = Expired::read(sink).await?.before(Source::Summaries).unwrap_or(0);
-    let is_due = |span: Span| first_kept <= span.minutes().start && span.minutes().end <= end;
+    let first_kept = Expired::read(sink).await?.before(FileKind::Summaries).unwrap_or(0);
+    let is_due = |span: DigestSpan| first_kept <= span.minutes().start && span.minutes().end <= end;
     let path = if is_due(shortest) { day.make_of_minutes(shortest).await? } else { None };
     day.keep_only(shortest, path).await?;
     for &[part_length, length] in LENGTHS.array_windows() {
-        let span = Span::around(minute, length);
+        let span = DigestSpan::around(minute, length);
         let path = if is_due(span) { day.make_of_digests(span, part_length).await? } else { None };
         day.keep_only(span, path).await?;
     }
@@ -94,11 +94,11 @@ async fn renew(sink: &Sink, shortest: Span, end: u64) -> Result<(), SinkError> {
 /// One day's digests. Its methods that make one return its path, or `None` if the span can have none.
 struct Day<'a> {
     sink: &'a Sink,
-    digests: BTreeMap<Span, Vec<String>>,
+    digests: BTreeMap<DigestSpan, Vec<String>>,
 }
 
 impl Day<'_> {
-    async fn make_of_minutes(&self, span: Span) -> Result<Option<String>, SinkError> {
+    async fn make_of_minutes(&self, span: DigestSpan) -> Result<Option<String>, SinkError> {
         let (mut minutes, mut sources) = (Vec::new(), Vec::new());
         for minute in span.minutes() {
             let paths = self.sink.list(&minute_folder(SUMMARIES, minute)).await?;
@@ -110,7 +110,7 @@ impl Day<'_> {
             return Ok(Some(path));
         }
         if minutes.is_empty()
-            || !inspect(self.sink, span.minutes(), Source::Summaries).await?.problems.is_empty()
+            || !inspect(self.sink, span.minutes(), FileKind::Summaries).await?.problems.is_empty()
         {
             return Ok(None);
         }
@@ -125,10 +125,10 @@ impl Day<'_> {
         self.put(path, builder).await
     }
 
-    async fn make_of_digests(&self, span: Span, part_length: u64) -> Result<Option<String>, SinkError> {
+    async fn make_of_digests(&self, span: DigestSpan, part_length: u64) -> Result<Option<String>, SinkError> {
         let mut sources = Vec::new();
         for start in span.minutes().step_by(part_length as usize) {
-            let part = Span::around(start, part_length);
+            let part = DigestSpan::around(start, part_length);
             match self.paths(part) {
                 [path] => sources.push(path.clone()),
                 [] if find_span(self.sink, part.minutes(), Order::OldestFirst).await?.is_none() => {}
@@ -156,7 +156,7 @@ impl Day<'_> {
         self.sink.put(&path, file.into()).await.map(|()| Some(path))
     }
 
-    async fn keep_only(&mut self, span: Span, path: Option<String>) -> Result<(), SinkError> {
+    async fn keep_only(&mut self, span: DigestSpan, path: Option<String>) -> Result<(), SinkError> {
         for old in self.digests.insert(span, Vec::from_iter(path.clone())).unwrap_or_default() {
             if Some(&old) != path.as_ref() {
                 self.sink.delete(&old).await?;
@@ -165,7 +165,7 @@ impl Day<'_> {
         Ok(())
     }
 
-    fn paths(&self, span: Span) -> &[String] {
+    fn paths(&self, span: DigestSpan) -> &[String] {
         self.digests.get(&span).map_or(&[], Vec::as_slice)
     }
 }

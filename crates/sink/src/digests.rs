@@ -20,14 +20,14 @@ const LISTINGS_AT_ONCE: usize = 8;
 
 /// Minutes that a digest may stand for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Span {
+pub(crate) struct DigestSpan {
     start: u64,
     length: u64,
 }
 
-impl Span {
-    pub fn around(minute: u64, length: u64) -> Span {
-        Span { start: minute - minute % length, length }
+impl DigestSpan {
+    pub fn around(minute: u64, length: u64) -> DigestSpan {
+        DigestSpan { start: minute - minute % length, length }
     }
 
     pub fn minutes(self) -> Range<u64> {
@@ -40,12 +40,12 @@ impl Span {
     }
 
     /// `None` unless crosstap could have given a digest this path.
-    fn of_path(path: &str) -> Option<Span> {
+    fn of_path(path: &str) -> Option<DigestSpan> {
         let (day, name) = path.strip_prefix(SUMMARIES)?.strip_prefix('/')?.split_once('/')?;
         let (time, rest) = name.strip_suffix(".digest")?.split_once('-')?;
         let ((hour, minute), (length, checksum)) = (time.split_at_checked(2)?, rest.split_once("m-")?);
         let length = length.parse().ok().filter(|length| LENGTHS.contains(length))?;
-        let span = Span::around(folder_minutes(&format!("{day}/{hour}/{minute}"))?.start, length);
+        let span = DigestSpan::around(folder_minutes(&format!("{day}/{hour}/{minute}"))?.start, length);
         (span.path(u32::from_str_radix(checksum, 16).ok()?) == path).then_some(span)
     }
 }
@@ -57,10 +57,13 @@ fn day_folder(minute: u64) -> String {
 }
 
 /// The paths of the digests of a minute's day. A span has several only if two writers saw different files.
-pub(crate) async fn list_day(sink: &Sink, minute: u64) -> Result<BTreeMap<Span, Vec<String>>, SinkError> {
+pub(crate) async fn list_day(
+    sink: &Sink,
+    minute: u64,
+) -> Result<BTreeMap<DigestSpan, Vec<String>>, SinkError> {
     let mut spans = BTreeMap::<_, Vec<_>>::new();
     for path in sink.entries(&day_folder(minute)).await?.files {
-        if let Some(span) = Span::of_path(&path) {
+        if let Some(span) = DigestSpan::of_path(&path) {
             spans.entry(span).or_default().push(path);
         }
     }

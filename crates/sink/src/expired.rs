@@ -7,7 +7,7 @@ use std::ops::Range;
 
 use crosstap_export::layout::{EXPIRED, folder_minutes, minute_folder, minutes_text};
 
-use crate::{Sink, SinkError, Source};
+use crate::{FileKind, Sink, SinkError};
 
 /// For records and for summaries: the minute before which retention has given them up, if it has given up any.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -20,30 +20,30 @@ impl Expired {
     pub async fn read(sink: &Sink) -> Result<Expired, SinkError> {
         let paths = sink.list(EXPIRED).await?;
         let latest = |source| paths.iter().filter_map(|path| marked_minute(source, path)).max();
-        Ok(Expired { records: latest(Source::Records), summaries: latest(Source::Summaries) })
+        Ok(Expired { records: latest(FileKind::Records), summaries: latest(FileKind::Summaries) })
     }
 
-    pub fn before(&self, source: Source) -> Option<u64> {
+    pub fn before(&self, source: FileKind) -> Option<u64> {
         match source {
-            Source::Records => self.records,
-            Source::Summaries => self.summaries,
+            FileKind::Records => self.records,
+            FileKind::Summaries => self.summaries,
         }
     }
 
     /// Those of `minutes` that have not expired.
-    pub fn kept(&self, source: Source, minutes: &Range<u64>) -> Range<u64> {
+    pub fn kept(&self, source: FileKind, minutes: &Range<u64>) -> Range<u64> {
         self.before(source).unwrap_or(0).min(minutes.end).max(minutes.start)..minutes.end
     }
 
     /// What to tell a user who has asked about `minutes`, if any of them have expired.
-    pub fn note(&self, source: Source, minutes: &Range<u64>) -> Option<String> {
+    pub fn note(&self, source: FileKind, minutes: &Range<u64>) -> Option<String> {
         let minute = self.before(source).filter(|&minute| minute > minutes.start)?;
-        let what = if source == Source::Records { "Records" } else { "Summaries" };
+        let what = if source == FileKind::Records { "Records" } else { "Summaries" };
         Some(format!("{what} from before {} have expired.", minutes_text(minute..minute + 1)))
     }
 
     /// Marks everything before `minute` as expired, unless more is already.
-    pub(crate) async fn mark(sink: &Sink, source: Source, minute: u64) -> Result<(), SinkError> {
+    pub(crate) async fn mark(sink: &Sink, source: FileKind, minute: u64) -> Result<(), SinkError> {
         let mut marks = sink.list(EXPIRED).await?;
         marks.retain(|path| marked_minute(source, path).is_some());
         let new = mark_path(source, minute);
@@ -56,15 +56,15 @@ impl Expired {
     }
 }
 
-fn mark_prefix(source: Source) -> String {
+fn mark_prefix(source: FileKind) -> String {
     format!("{EXPIRED}/{}-before-", source.roots()[0])
 }
 
 /// These paths sort as their minutes do.
-fn mark_path(source: Source, minute: u64) -> String {
+fn mark_path(source: FileKind, minute: u64) -> String {
     mark_prefix(source) + &minute_folder("", minute)[1..].replace('/', "_")
 }
 
-fn marked_minute(source: Source, path: &str) -> Option<u64> {
+fn marked_minute(source: FileKind, path: &str) -> Option<u64> {
     Some(folder_minutes(&path.strip_prefix(&mark_prefix(source))?.replace('_', "/"))?.start)
 }

@@ -13,14 +13,14 @@ mod store;
 mod summaries;
 mod walk;
 
-pub use audit::{Findings, Source, audit, inspect};
+pub use audit::{FileKind, Findings, audit, inspect};
 pub use digester::{Digester, digest_all};
 pub use digests::{Stretch, read_digest, stretches};
 pub use expired::Expired;
 pub use off_thread::off_thread;
 pub use records::read_records;
 pub use retention::{Expirer, Retention, Swept};
-pub use shippers::{Cursor, Registration, Shippers};
+pub use shippers::{Registration, ShipperCursor, Shippers};
 pub use store::{Claim, Fingerprint, Sink, SinkError};
 pub use summaries::{SETTLED_MINUTES, first_unkept_minute, read_minute, roll_up, roll_up_before};
 pub use walk::{MinuteWalk, Order, RecordWalk};

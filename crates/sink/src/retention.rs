@@ -12,7 +12,7 @@ use crosstap_export::layout::{
 use crosstap_export::summary::Absence;
 
 use crate::digests::list_day;
-use crate::{Expired, MinuteWalk, Order, Shippers, Sink, SinkError, Source};
+use crate::{Expired, FileKind, MinuteWalk, Order, Shippers, Sink, SinkError};
 
 /// When the taps' clocks jump, the gap that they leave gets files for its first minute and its last ones. So many
 /// minutes are kept beyond a period, since they may never have passed.
@@ -120,8 +120,8 @@ impl Expirer {
 
 async fn delete_records(sink: &Sink, first_kept: u64, swept: &mut Swept) -> Result<(), SinkError> {
     let shippers = Shippers::registered(sink).await?;
-    Expired::mark(sink, Source::Records, first_kept).await?;
-    for root in Source::Records.roots() {
+    Expired::mark(sink, FileKind::Records, first_kept).await?;
+    for root in FileKind::Records.roots() {
         let mut walk = MinuteWalk::new(sink, root, 0..first_kept, Order::OldestFirst);
         while let Some(minute) = walk.next().await? {
             let folder = minute_folder(root, minute);
@@ -140,7 +140,7 @@ async fn delete_records(sink: &Sink, first_kept: u64, swept: &mut Swept) -> Resu
 }
 
 async fn delete_summaries(sink: &Sink, first_kept: u64, swept: &mut Swept) -> Result<(), SinkError> {
-    Expired::mark(sink, Source::Summaries, first_kept).await?;
+    Expired::mark(sink, FileKind::Summaries, first_kept).await?;
     for folder in sink.folders(SUMMARIES).await? {
         let day = folder_minutes(&folder[SUMMARIES.len() + 1..]);
         let Some(day) = day.filter(|day| day.start < first_kept) else { continue };

@@ -19,13 +19,13 @@ const SHIPPERS: &str = "shippers";
 const REGISTERED: &str = "registered";
 
 /// The shippers that are registered in a sink.
-pub struct Shippers(Vec<(Cursor, Registration)>);
+pub struct Shippers(Vec<(ShipperCursor, Registration)>);
 
 impl Shippers {
     pub async fn registered(sink: &Sink) -> Result<Shippers, SinkError> {
         let mut shippers = Vec::new();
         for folder in sink.folders(SHIPPERS).await? {
-            let cursor = Cursor::new(sink, last_part(&folder));
+            let cursor = ShipperCursor::new(sink, last_part(&folder));
             if let Some(registration) = cursor.registration().await? {
                 shippers.push((cursor, registration));
             }
@@ -76,14 +76,14 @@ impl Registration {
 }
 
 /// One shipper's registration and receipts.
-pub struct Cursor {
+pub struct ShipperCursor {
     sink: Sink,
     name: String,
 }
 
-impl Cursor {
-    pub fn new(sink: &Sink, name: &str) -> Cursor {
-        Cursor { sink: sink.clone(), name: name.to_owned() }
+impl ShipperCursor {
+    pub fn new(sink: &Sink, name: &str) -> ShipperCursor {
+        ShipperCursor { sink: sink.clone(), name: name.to_owned() }
     }
 
     /// Its folder, as users know it.
@@ -186,7 +186,7 @@ mod tests {
         let sink = Sink::open(dir.path().to_str().unwrap()).unwrap();
         assert_eq!(awaited(&sink).await, []);
 
-        let (one, other) = (Cursor::new(&sink, "one"), Cursor::new(&sink, "other"));
+        let (one, other) = (ShipperCursor::new(&sink, "one"), ShipperCursor::new(&sink, "other"));
         let from_minute = folder_minutes("2027-01-05").unwrap().start;
         one.register(&Registration { from_minute, addresses: "real".into() }).await.unwrap();
         one.note_delivered("1-of-2", &[FILES[1].into()]).await.unwrap();
@@ -206,7 +206,7 @@ mod tests {
     async fn receipts_go_with_the_last_record_file_of_their_day() {
         let dir = tempfile::tempdir().unwrap();
         let sink = Sink::open(dir.path().to_str().unwrap()).unwrap();
-        let cursor = Cursor::new(&sink, "one");
+        let cursor = ShipperCursor::new(&sink, "one");
         cursor.note_delivered("1-of-1", &FILES.map(String::from)).await.unwrap();
         sink.put(FILES[2], "".into()).await.unwrap();
         cursor.forget_expired_days().await.unwrap();

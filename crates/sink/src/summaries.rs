@@ -25,7 +25,7 @@ pub async fn read_minute(sink: &Sink, minute: u64, wanted: Wanted) -> Result<Sum
             // A larger roll-up has replaced the one listed.
             Err(error) if error.is_not_found() && attempts < 4 => {}
             Err(error) => return Err(error),
-            Ok(Reading { mut summary, unreadable, .. }) => {
+            Ok(MinuteReading { mut summary, unreadable, .. }) => {
                 let problems = unreadable.into_iter().map(|(path, cause)| {
                     let minute = layout::minutes_text(minute..minute + 1);
                     let effect = if path.ends_with(".rollup") {
@@ -100,7 +100,7 @@ pub async fn first_unkept_minute(sink: &Sink, last: u64) -> Result<Option<u64>, 
 
 async fn roll_up_minute(sink: &Sink, minute: u64) -> Result<(), SinkError> {
     let listing = Listing::of(sink, minute).await?;
-    let Reading { summary, covers, unreadable } = listing.read(sink, Wanted::ALL).await?;
+    let MinuteReading { summary, covers, unreadable } = listing.read(sink, Wanted::ALL).await?;
     if let Some((path, cause)) = unreadable.into_iter().next() {
         return Err(sink.unreadable(&path, cause));
     }
@@ -191,12 +191,12 @@ impl Listing {
         Ok(commits)
     }
 
-    async fn read(&self, sink: &Sink, wanted: Wanted) -> Result<Reading, SinkError> {
-        let mut reading = Reading::default();
+    async fn read(&self, sink: &Sink, wanted: Wanted) -> Result<MinuteReading, SinkError> {
+        let mut reading = MinuteReading::default();
         if let Some(RollUp { name, .. }) = self.best_roll_up() {
             let (path, minute) = (self.path(name), self.minute);
             let file = sink.get(&path).await?;
-            reading = off_thread(move || Reading::of_roll_up(path, minute, &file, wanted)).await;
+            reading = off_thread(move || MinuteReading::of_roll_up(path, minute, &file, wanted)).await;
         }
         let rest = self.summaries.iter().filter(|&name| reading.covers.insert(name.clone()));
         let paths: Vec<String> = rest.map(|name| self.path(name)).collect();
@@ -223,27 +223,27 @@ impl RollUp {
 
 /// What has been read of a minute.
 #[derive(Default)]
-struct Reading {
+struct MinuteReading {
     summary: Summary,
     /// The names of the commits' files that it accounts for.
     covers: BTreeSet<String>,
     unreadable: Vec<(String, FormatError)>,
 }
 
-impl Reading {
-    fn of_roll_up(path: String, minute: u64, file: &[u8], wanted: Wanted) -> Reading {
+impl MinuteReading {
+    fn of_roll_up(path: String, minute: u64, file: &[u8], wanted: Wanted) -> MinuteReading {
         let mut summary = Summary::default();
         match covers(file, minute).and_then(|covers| summary.add_file(file, None, wanted).map(|()| covers)) {
-            Ok(covers) => Reading {
+            Ok(covers) => MinuteReading {
                 summary,
                 covers: covers.into_iter().map(String::from).collect(),
-                ..Reading::default()
+                ..MinuteReading::default()
             },
-            Err(cause) => Reading { unreadable: vec![(path, cause)], ..Reading::default() },
+            Err(cause) => MinuteReading { unreadable: vec![(path, cause)], ..MinuteReading::default() },
         }
     }
 
-    fn with_summary(mut self, path: String, file: &[u8], wanted: Wanted) -> Reading {
+    fn with_summary(mut self, path: String, file: &[u8], wanted: Wanted) -> MinuteReading {
         if !path.rsplit('/').next().is_some_and(layout::is_name) {
             self.unreadable.push((path, FormatError::Misnamed));
         } else if let Err(cause) = self.summary.add_file(file, Some(&path), wanted) {

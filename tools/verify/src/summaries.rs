@@ -5,7 +5,9 @@ use std::ops::Range;
 
 use crosstap_export::Labels;
 use crosstap_export::layout::{self, minute_start};
-use crosstap_export::summary::{Aggregate, Count, LinkStats, Merge, NO_NAME, Scope, Summary, Table, Wanted};
+use crosstap_export::summary::{
+    Aggregate, Count, LinkStats, Merge, NO_NAME, Scope, Summary, SummaryTable, Wanted,
+};
 use crosstap_record::{PartialReason, Path, Record, Traffic};
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
@@ -245,7 +247,7 @@ impl Summaries {
             rows: &mut BTreeMap<String, String>,
             title: String,
             summary: &Summary,
-            table: &Table<V>,
+            table: &SummaryTable<V>,
             compared: impl Fn(&V) -> V,
         ) {
             let table = table.rows().iter().map(|(key, row)| (*key, compared(row)));

@@ -23,7 +23,7 @@ const OLDEST_STATUS: Micros = Micros::from_secs(60);
   crosstap check-upgrade stop-nodes status.json notes")]
 pub struct Args {
     /// The step that is next. The exit status is 0 if it is safe
-    step: Step,
+    step: UpgradeStep,
     /// What `crosstap status --json` has just printed
     status: PathBuf,
     /// The files .TAP.hold from the new agents' spool directories, fetched after the status. They may be joined
@@ -35,7 +35,7 @@ pub struct Args {
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
-enum Step {
+enum UpgradeStep {
     /// Safe once every live tap's new agent holds all that the shards have yet to commit, and has room for the downtime
     StopNodes,
     /// Safe once every new agent feeds the new nodes
@@ -87,10 +87,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
         writeln!(out, "tap {} is missing, and has a gap whatever you do", tap.name)?;
     }
     Ok(match args.step {
-        Step::StopNodes => {
+        UpgradeStep::StopNodes => {
             writeln!(out, "safe: stop the nodes now, and have them ready within {:?}", args.downtime)
         }
-        Step::StopOldAgents => writeln!(out, "safe: stop the old agents"),
+        UpgradeStep::StopOldAgents => writeln!(out, "safe: stop the old agents"),
     }?)
 }
 
@@ -99,7 +99,7 @@ fn read(path: &Path) -> anyhow::Result<String> {
 }
 
 impl Upgrade {
-    fn obstacles(&self, step: Step) -> Vec<String> {
+    fn obstacles(&self, step: UpgradeStep) -> Vec<String> {
         if !self.status.ready {
             return vec!["the cluster is not ready".into()];
         }
@@ -112,10 +112,10 @@ impl Upgrade {
             let reason = match (tap.state, note, step) {
                 (TapState::Silent, ..) => Some("is silent, and may be given up on".into()),
                 (TapState::Awaited | TapState::File | TapState::Finished | TapState::Retired, ..) => None,
-                (TapState::Missing, None, _) | (TapState::Missing, _, Step::StopNodes) => None,
+                (TapState::Missing, None, _) | (TapState::Missing, _, UpgradeStep::StopNodes) => None,
                 (TapState::Live, None, _) => Some("has no note from an agent with --take-over".into()),
-                (TapState::Live, Some(note), Step::StopNodes) => self.why_not_held(note),
-                (_, Some(note), Step::StopOldAgents) => {
+                (TapState::Live, Some(note), UpgradeStep::StopNodes) => self.why_not_held(note),
+                (_, Some(note), UpgradeStep::StopOldAgents) => {
                     (tap.feed != Some(note.feed)).then(|| "has not been taken over by its new agent".into())
                 }
             };
@@ -152,7 +152,7 @@ mod tests {
     use super::*;
 
     /// The one obstacle, if any, after a change to an upgrade in which the nodes may be stopped.
-    fn obstacle(step: Step, change: fn(&mut Upgrade)) -> String {
+    fn obstacle(step: UpgradeStep, change: fn(&mut Upgrade)) -> String {
         let taps = vec![PrintedTap { name: "a".into(), state: TapState::Live, feed: Some(1) }];
         let (from, lasts) = (Some(CaptureTime::from_secs(98)), Some(34 * SECOND));
         let mut upgrade = Upgrade {
@@ -173,7 +173,7 @@ mod tests {
 
     #[test]
     fn nodes_may_stop_only_while_every_live_tap_is_held_with_room_to_spare() {
-        let obstacle = |change| obstacle(Step::StopNodes, change);
+        let obstacle = |change| obstacle(UpgradeStep::StopNodes, change);
         assert_eq!(obstacle(|_| {}), "");
         assert!(
             obstacle(|it| it.notes[0].from = Some(CaptureTime::from_secs(100))).contains("do not reach back")
@@ -190,7 +190,7 @@ mod tests {
 
     #[test]
     fn old_agents_may_stop_only_once_the_new_ones_have_their_taps() {
-        let obstacle = |change| obstacle(Step::StopOldAgents, change);
+        let obstacle = |change| obstacle(UpgradeStep::StopOldAgents, change);
         assert!(obstacle(|_| {}).contains("not been taken over"));
         assert!(obstacle(|it| it.status.taps[0].state = TapState::Missing).contains("not been taken over"));
         assert_eq!(obstacle(|it| it.status.taps[0].feed = Some(2)), "");

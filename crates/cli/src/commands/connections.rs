@@ -7,7 +7,7 @@ use crosstap_report::{Joined, RecordFilter};
 use crosstap_sink::Sink;
 
 use crate::arguments::ConfigFile;
-use crate::listing::{Listed, Listing};
+use crate::listing::{ListingArgs, RowKind};
 use crate::output;
 
 #[derive(clap::Args)]
@@ -20,7 +20,7 @@ pub struct Args {
     #[arg(long)]
     joined: bool,
     #[command(flatten)]
-    listing: Listing,
+    listing: ListingArgs,
 }
 
 #[tokio::main]
@@ -32,7 +32,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             .with_shards(ShardFinder::new(&config)?)
             .ask(&args.filter, limit)
             .await?;
-    let mut rows = args.listing.start(Listed { is_joined: true, is_held: true })?;
+    let mut rows = args.listing.start(RowKind { is_joined: true, is_held: true })?;
     if limit > 0 {
         let each = |found: Joined| rows.print(&found.record, Some(found.pieces), found.labels);
         doubts.extend(pieces.join(&sink, &args.filter, each).await);

@@ -22,7 +22,7 @@ pub struct Args {
     #[arg(default_value = ".")]
     dir: PathBuf,
     #[command(flatten)]
-    settings: Box<Settings>,
+    settings: Box<ClusterArgs>,
     /// Only issue credentials for a later node of the cluster in DIR
     #[arg(long, value_name = "NAME", value_delimiter = ',', conflicts_with = "Settings")]
     issue_node: Vec<String>,
@@ -39,7 +39,7 @@ pub struct Args {
 }
 
 #[derive(clap::Args)]
-struct Settings {
+struct ClusterArgs {
     /// A node. Repeat the option, or separate nodes with commas
     #[arg(long, value_name = "NAME=HOST:PORT[@SITE]", value_delimiter = ',', value_parser = parse_node)]
     #[arg(required_unless_present_any = ["issue_node", "issue_tap", "renew"])]
@@ -123,7 +123,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     Ok(())
 }
 
-impl Settings {
+impl ClusterArgs {
     fn into_config(self) -> anyhow::Result<Config> {
         // Paths on the command line start at the working directory, and those in the file do not.
         let sink = match self.sink {

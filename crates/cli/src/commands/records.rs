@@ -7,7 +7,7 @@ use std::time::Duration;
 use crosstap_config::Config;
 use crosstap_connections::ShardFinder;
 use crosstap_export::{Labels, Problem};
-use crosstap_output::{Search, Table};
+use crosstap_output::{TableAddress, TableSearch};
 use crosstap_record::Record;
 use crosstap_report::{
     JoinLimits, Joined, RecordFilter, RecordStore, find_connections, find_records, pause_notes,
@@ -15,7 +15,7 @@ use crosstap_report::{
 use crosstap_sink::{Order, Sink};
 use futures::{StreamExt, TryStreamExt};
 
-use crate::listing::{Listed, Listing};
+use crate::listing::{ListingArgs, RowKind};
 use crate::output;
 use crate::pseudonyms::PseudonymArgs;
 
@@ -49,28 +49,28 @@ pub struct Args {
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
     #[command(flatten)]
-    listing: Listing,
+    listing: ListingArgs,
     #[command(flatten)]
     pseudonyms: PseudonymArgs,
 }
 
-enum Place {
+enum Searched {
     Sink(Sink),
-    Table(Box<Search>),
+    Table(Box<TableSearch>),
 }
 
 #[tokio::main]
 pub async fn run(args: Args) -> anyhow::Result<()> {
-    let place = match args.pseudonyms.search(Table::is_meant_by(&args.sink).then_some(&args.sink))? {
-        Some(search) => Place::Table(Box::new(search)),
-        None => Place::Sink(Sink::open_for_reading(&args.sink).await?),
+    let place = match args.pseudonyms.search(TableAddress::is_meant_by(&args.sink).then_some(&args.sink))? {
+        Some(search) => Searched::Table(Box::new(search)),
+        None => Searched::Sink(Sink::open_for_reading(&args.sink).await?),
     };
     args.filter.check()?;
     let shard = match &args.config {
         Some(path) => ShardFinder::new(&Config::load(path)?)?.shard_of(&args.filter),
         None => None,
     };
-    let mut rows = args.listing.start(Listed { is_joined: args.joined, is_held: false })?;
+    let mut rows = args.listing.start(RowKind { is_joined: args.joined, is_held: false })?;
     let limit = args.listing.limit();
     let problems = if limit == 0 {
         Vec::new()
@@ -78,8 +78,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         let limits = JoinLimits { margin: args.margin.unwrap_or(Duration::MAX), ..JoinLimits::default() };
         let each = |found: Joined| rows.print(&found.record, Some(found.pieces), found.labels);
         let store: &dyn RecordStore = match &place {
-            Place::Sink(sink) => sink,
-            Place::Table(table) => &**table,
+            Searched::Sink(sink) => sink,
+            Searched::Table(table) => &**table,
         };
         find_connections(store, args.filter.clone(), limits, each).await?
     } else {
@@ -87,7 +87,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             .await?
     };
     let printed = rows.finish()?;
-    if let Place::Sink(sink) = &place {
+    if let Searched::Sink(sink) = &place {
         let expiry = args.filter.expiry_note(sink).await?;
         let pauses =
             if printed < limit { pause_notes(sink, args.filter.time, shard).await? } else { Vec::new() };
@@ -98,11 +98,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     output::check_whole(problems)?;
     if printed == 0 && limit > 0 {
         match &place {
-            Place::Sink(sink) => {
+            Searched::Sink(sink) => {
                 args.filter.check_names(sink).await?;
                 output::explain_empty(sink, &args.sink).await?;
             }
-            Place::Table(table) => eprintln!(
+            Searched::Table(table) => eprintln!(
                 "crosstap: nothing in {} matches. If it holds pseudonyms, give their --pseudonym-key and --subscribers",
                 table.address()
             ),
@@ -112,14 +112,16 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
 }
 
 async fn each_record(
-    place: &Place,
+    place: &Searched,
     filter: RecordFilter,
     limit: usize,
     mut each: impl FnMut(&Record, &Labels) -> ControlFlow<()>,
 ) -> anyhow::Result<Vec<Problem>> {
     let mut search = match place {
-        Place::Sink(sink) => find_records(sink, filter, Order::OldestFirst)?.boxed(),
-        Place::Table(table) => table.find(filter, Order::OldestFirst, (limit < usize::MAX).then_some(limit)),
+        Searched::Sink(sink) => find_records(sink, filter, Order::OldestFirst)?.boxed(),
+        Searched::Table(table) => {
+            table.find(filter, Order::OldestFirst, (limit < usize::MAX).then_some(limit))
+        }
     };
     let mut problems = Vec::new();
     while let Some(found) = search.try_next().await? {

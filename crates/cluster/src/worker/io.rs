@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use crosstap_conntrack::Schedule;
-use crosstap_export::{Chunk, Labels};
+use crosstap_export::{ExportChunk, Labels};
 use crosstap_packet::TapId;
 use crosstap_protocol::ids::{CommitId, ShardId};
 use crosstap_protocol::messages::{Data, Load};
@@ -53,7 +53,7 @@ pub enum Job {
     Seal {
         commit: CommitId,
         name: String,
-        chunks: Vec<Chunk>,
+        chunks: Vec<ExportChunk>,
     },
 }
 
@@ -138,7 +138,7 @@ impl Progress {
 
 pub struct Cut {
     pub shards: Vec<ShardCut>,
-    pub chunks: Vec<Chunk>,
+    pub chunks: Vec<ExportChunk>,
     pub counters: WorkCounters,
 }
 

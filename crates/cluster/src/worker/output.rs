@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crosstap_conntrack::Schedule;
 use crosstap_export::summary::PausedShard;
-use crosstap_export::{Chunk, Exporter, Labels};
+use crosstap_export::{ExportChunk, Exporter, Labels};
 use crosstap_packet::TapId;
 use crosstap_record::{Booking, LinkBooking, PartialScope, RecordBatch};
 use crosstap_timing::{CaptureTime, Micros};
@@ -74,7 +74,7 @@ impl ThreadOutput {
         self.into()
     }
 
-    pub fn encode(mut self) -> (Chunk, WorkCounters) {
+    pub fn encode(mut self) -> (ExportChunk, WorkCounters) {
         (self.exporter.cut(), self.counters)
     }
 }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crosstap_conntrack::{Schedule, Scratch};
-use crosstap_export::{Chunk, Labels};
+use crosstap_export::{ExportChunk, Labels};
 use crosstap_protocol::ids::{CommitId, Content, ObjectId, ShardId};
 use crosstap_timing::CaptureTime;
 
@@ -49,7 +49,7 @@ pub(super) enum Work {
     Seal {
         commit: CommitId,
         name: String,
-        chunks: Vec<Chunk>,
+        chunks: Vec<ExportChunk>,
     },
     /// Freeing large tables takes too long to do under the lock.
     Free(Vec<LoadedShard>),
@@ -73,7 +73,7 @@ pub(super) enum Product {
         loan: Loan,
         cut: ShardCut,
     },
-    Encoded(Chunk, WorkCounters),
+    Encoded(ExportChunk, WorkCounters),
     Sealed(Vec<(String, Object)>),
     Freed,
 }
@@ -210,7 +210,7 @@ fn contain<T>(shard: ShardId, step_start: CaptureTime, work: impl FnOnce() -> T)
     })
 }
 
-fn seal(commit: CommitId, name: &str, chunks: Vec<Chunk>) -> Product {
+fn seal(commit: CommitId, name: &str, chunks: Vec<ExportChunk>) -> Product {
     let files = crosstap_export::seal_in_parts(name, chunks, RECORD_FILE_BYTES).into_iter().zip(0..).map(
         |(file, index)| {
             (file.path, Object::new(ObjectId { commit, content: Content::File(index) }, file.bytes))

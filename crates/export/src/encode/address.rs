@@ -10,33 +10,34 @@ use std::sync::LazyLock;
 use fearless_simd::{Level, dispatch};
 
 use super::bits;
-use super::huffman::{BLOCK_CHARACTERS, Blocks, Code, Piece, Stream};
+use super::huffman::{BLOCK_CHARACTERS, Blocks, CodedText, HuffmanCode, HuffmanStream};
 use crate::address_text::{AddressText, MAPPED_PREFIX, elided_groups};
 
-static V4_CODE: Code = Code::new([b"", b".", b"12", b"03456789", b""]);
-static ANY_CODE: Code = Code::new([b"", b"", b":", b"0123456789a", b"bcdef."]);
+static V4_CODE: HuffmanCode = HuffmanCode::new([b"", b".", b"12", b"03456789", b""]);
+static ANY_CODE: HuffmanCode = HuffmanCode::new([b"", b"", b":", b"0123456789a", b"bcdef."]);
 /// Fewer IPv4 addresses in a row than this do not pay for a change of code.
 const WORTH_A_CODE: usize = 64;
 const V4_BLOCK: usize = BLOCK_CHARACTERS / "255.255.255.255".len();
 const V6_BLOCK: usize = BLOCK_CHARACTERS / AddressText::MAX_LENGTH;
 
 /// By value: an octet with its dot, and the last one without.
-type Octets = [[Piece; 256]; 2];
+type Octets = [[CodedText; 256]; 2];
 
 struct Pieces {
     v4_octets: Octets,
     /// The rest are in the code for any address.
     octets: Octets,
     /// A group's high byte, without leading zeros.
-    high: [Piece; 256],
+    high: [CodedText; 256],
     /// Its low byte and the colon: after a high byte, and alone.
-    low: [[Piece; 256]; 2],
-    colon: Piece,
-    mapped: Piece,
+    low: [[CodedText; 256]; 2],
+    colon: CodedText,
+    mapped: CodedText,
 }
 
 static PIECES: LazyLock<Pieces> = LazyLock::new(|| {
-    let each = |code: &Code, text: fn(usize) -> String| std::array::from_fn(|byte| code.piece(&text(byte)));
+    let each =
+        |code: &HuffmanCode, text: fn(usize) -> String| std::array::from_fn(|byte| code.piece(&text(byte)));
     let octets = |code| [each(code, |octet| format!("{octet}.")), each(code, |octet| format!("{octet}"))];
     Pieces {
         v4_octets: octets(&V4_CODE),
@@ -115,7 +116,7 @@ fn number(address: &IpAddr) -> u128 {
 #[inline(always)]
 fn common_prefix(address: u128, differences: u128, is_v4: bool, pieces: &Pieces) -> (usize, i64) {
     let (equal_bits, mut prefix) = (differences.leading_zeros() as usize, (0, 0));
-    let mut add = |piece: Piece| prefix = (prefix.0 + 1, prefix.1 + i64::from(piece.characters));
+    let mut add = |piece: CodedText| prefix = (prefix.0 + 1, prefix.1 + i64::from(piece.characters));
     if is_v4 {
         let octets = address.to_be_bytes().into_iter().take((equal_bits / 8).min(3));
         octets.for_each(|octet| add(pieces.octets[0][usize::from(octet)]));
@@ -129,7 +130,7 @@ fn common_prefix(address: u128, differences: u128, is_v4: bool, pieces: &Pieces)
 impl Pieces {
     /// With its colon.
     #[inline(always)]
-    fn group(&self, group: u16) -> Piece {
+    fn group(&self, group: u16) -> CodedText {
         let [high, low] = group.to_be_bytes().map(usize::from);
         self.high[high].then(self.low[usize::from(high == 0)][low])
     }
@@ -137,9 +138,9 @@ impl Pieces {
 
 /// Returns the number of characters.
 #[inline(always)]
-fn prepend_v4(stream: &mut Stream, address: Ipv4Addr, skipped: usize, pieces: &Octets) -> u8 {
+fn prepend_v4(stream: &mut HuffmanStream, address: Ipv4Addr, skipped: usize, pieces: &Octets) -> u8 {
     let [a, b, c, d] = address.octets().map(usize::from);
-    let kept = |index, octet: usize| if index < skipped { Piece::default() } else { pieces[0][octet] };
+    let kept = |index, octet: usize| if index < skipped { CodedText::default() } else { pieces[0][octet] };
     let (head, tail) = (kept(0, a), kept(1, b).then(kept(2, c)).then(pieces[1][d]));
     stream.prepend(tail);
     if skipped == 0 {
@@ -150,7 +151,7 @@ fn prepend_v4(stream: &mut Stream, address: Ipv4Addr, skipped: usize, pieces: &O
 
 /// Returns the number of characters.
 #[inline(always)]
-fn prepend_v6(stream: &mut Stream, address: Ipv6Addr, skipped: usize, pieces: &Pieces) -> u8 {
+fn prepend_v6(stream: &mut HuffmanStream, address: Ipv6Addr, skipped: usize, pieces: &Pieces) -> u8 {
     if let Some(mapped) = address.to_ipv4_mapped() {
         let characters = prepend_v4(stream, mapped, 0, &pieces.octets);
         stream.prepend(pieces.mapped);
@@ -170,7 +171,11 @@ fn prepend_v6(stream: &mut Stream, address: Ipv6Addr, skipped: usize, pieces: &P
             |index, piece| {
                 // Of an elided run only the first group's colon is left. At the start it has none before it.
                 let colon = if index == 0 { pieces.colon.then(pieces.colon) } else { pieces.colon };
-                select(index == start, colon, select((start..end).contains(&index), Piece::default(), piece))
+                select(
+                    index == start,
+                    colon,
+                    select((start..end).contains(&index), CodedText::default(), piece),
+                )
             },
         ),
     }
@@ -178,14 +183,14 @@ fn prepend_v6(stream: &mut Stream, address: Ipv6Addr, skipped: usize, pieces: &P
 
 #[inline(always)]
 fn prepend_groups(
-    stream: &mut Stream,
+    stream: &mut HuffmanStream,
     groups: [u16; 8],
     skipped: usize,
     pieces: &Pieces,
-    elide: impl Fn(u8, Piece) -> Piece,
+    elide: impl Fn(u8, CodedText) -> CodedText,
 ) -> u8 {
-    let (last, Piece { bits, .. }) = (pieces.group(groups[7]), pieces.colon);
-    let last = Piece { code: last.code >> bits, bits: last.bits - bits, characters: last.characters - 1 };
+    let (last, CodedText { bits, .. }) = (pieces.group(groups[7]), pieces.colon);
+    let last = CodedText { code: last.code >> bits, bits: last.bits - bits, characters: last.characters - 1 };
     let mut characters = 0;
     for pair in (0..4).rev().take_while(|pair| 2 * pair + 1 >= skipped) {
         let (first, second) = (2 * pair, 2 * pair + 1);

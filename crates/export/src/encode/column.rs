@@ -15,7 +15,7 @@ use parquet::schema::types::ColumnDescPtr;
 use super::{address, bits, file::IN_MEMORY};
 use crate::Labels;
 use crate::bloom::{self, FilterBuilder};
-use crate::columns::Kind;
+use crate::columns::ColumnKind;
 
 /// The staged form of a null. No number that a record holds comes near it.
 pub const NULL: i64 = i64::MIN;
@@ -40,12 +40,12 @@ impl ColumnChunk {
 
 /// Buffers that all columns of one exporter share.
 #[derive(Default)]
-pub struct Scratch {
+pub struct LevelBuffers {
     pub(super) levels: Vec<u16>,
     pub(super) repetitions: Vec<u16>,
 }
 
-impl Scratch {
+impl LevelBuffers {
     pub fn memory_bytes(&self) -> usize {
         2 * (self.levels.capacity() + self.repetitions.capacity())
     }
@@ -56,7 +56,7 @@ impl Scratch {
 /// A cell is a number, a flag, the number of a word, or the length of a list. Addresses are staged apart.
 /// While cells repeat, nothing is staged, and the repeats run on across pages.
 pub struct ColumnBuilder {
-    kind: Kind,
+    kind: ColumnKind,
     /// The cell that repeats from row `written` up to the first of `cells`.
     repeated: i64,
     written: usize,
@@ -74,7 +74,7 @@ pub struct ColumnBuilder {
 }
 
 impl ColumnBuilder {
-    pub fn new(kind: Kind) -> ColumnBuilder {
+    pub fn new(kind: ColumnKind) -> ColumnBuilder {
         ColumnBuilder {
             kind,
             repeated: NULL,
@@ -129,17 +129,17 @@ impl ColumnBuilder {
     }
 
     /// Encodes what is staged, up to row `rows`. Returns the cell that later rows need not stage.
-    pub fn end_page(&mut self, rows: usize, scratch: &mut Scratch) -> i64 {
+    pub fn end_page(&mut self, rows: usize, scratch: &mut LevelBuffers) -> i64 {
         if !(self.cells.is_empty() && self.words.is_empty() && self.addresses.is_empty()) {
             self.encode(rows, scratch);
         }
         self.repeated
     }
 
-    fn encode(&mut self, rows: usize, scratch: &mut Scratch) {
+    fn encode(&mut self, rows: usize, scratch: &mut LevelBuffers) {
         /// Fewer repeats than this are not worth a page's header.
         const REPEATS_WORTH_A_PAGE: usize = 256;
-        if self.kind == Kind::Address {
+        if self.kind == ColumnKind::Address {
             if !self.addresses.is_empty() {
                 let (stored, size) = address::page(&self.addresses);
                 self.add_stored_page(stored, size, self.addresses.len(), self.addresses.len());
@@ -148,7 +148,7 @@ impl ColumnBuilder {
             return self.addresses.clear();
         }
         let repeats = rows - self.written - self.cells.len();
-        let stands_alone = !matches!(self.kind, Kind::List(_)) || self.repeated <= 0;
+        let stands_alone = !matches!(self.kind, ColumnKind::List(_)) || self.repeated <= 0;
         if stands_alone && repeats >= REPEATS_WORTH_A_PAGE {
             self.encode_repeats(repeats);
         } else {
@@ -160,7 +160,7 @@ impl ColumnBuilder {
         let page_rows = self.cells.len();
         let mut body = Vec::with_capacity(5 * page_rows);
         let values = match self.kind {
-            Kind::List(_) => self.encode_lists(&mut body, scratch),
+            ColumnKind::List(_) => self.encode_lists(&mut body, scratch),
             _ => self.encode_scalars(&mut body, scratch),
         };
         self.add_page(body, values, page_rows);
@@ -174,7 +174,7 @@ impl ColumnBuilder {
         let mut levels = |level: bool, width| {
             bits::with_length(&mut body, |out| bits::run(out, level.into(), count, width));
         };
-        if let Kind::List(_) = self.kind {
+        if let ColumnKind::List(_) = self.kind {
             levels(false, 1);
             levels(present > 0, 2);
         } else {
@@ -182,25 +182,25 @@ impl ColumnBuilder {
             self.nulls += count - present;
         }
         match self.kind {
-            Kind::Address => unreachable!("addresses are never null"),
-            Kind::Flag => bits::with_length(&mut body, |out| bits::run(out, cell as u16, count, 1)),
-            Kind::Number | Kind::Time => {
+            ColumnKind::Address => unreachable!("addresses are never null"),
+            ColumnKind::Flag => bits::with_length(&mut body, |out| bits::run(out, cell as u16, count, 1)),
+            ColumnKind::Number | ColumnKind::Time => {
                 if present > 0 {
                     self.widen_bounds(cell, cell);
                 }
                 bits::constant_deltas(&mut body, if present > 0 { cell } else { 0 }, present);
             }
-            Kind::Word(_) if present > 0 => {
+            ColumnKind::Word(_) if present > 0 => {
                 let index = self.dictionary.index_of(cell as u16);
                 let width = self.dictionary.append_width(&mut body);
                 bits::run(&mut body, index, count, width);
             }
-            Kind::Word(_) | Kind::List(_) => self.dictionary.append_indexes(&mut body, &mut []),
+            ColumnKind::Word(_) | ColumnKind::List(_) => self.dictionary.append_indexes(&mut body, &mut []),
         }
         self.add_page(body, count, count);
     }
 
-    fn encode_scalars(&mut self, body: &mut Vec<u8>, scratch: &mut Scratch) -> usize {
+    fn encode_scalars(&mut self, body: &mut Vec<u8>, scratch: &mut LevelBuffers) -> usize {
         let count = self.cells.len();
         let small = &mut scratch.levels;
         // Only `NULL` is negative while its predecessor is not, and this form needs no 64-bit comparison.
@@ -223,16 +223,16 @@ impl ColumnBuilder {
             small.extend(cells.iter().map(|&cell| cell as u16));
         };
         match self.kind {
-            Kind::Flag => {
+            ColumnKind::Flag => {
                 narrow(&self.cells);
                 bits::with_length(body, |out| bits::hybrid(out, small, 1));
             }
-            Kind::Word(_) => {
+            ColumnKind::Word(_) => {
                 narrow(&self.cells);
                 self.dictionary.append_indexes(body, small);
             }
             _ => {
-                if self.kind == Kind::Time && !self.cells.is_empty() {
+                if self.kind == ColumnKind::Time && !self.cells.is_empty() {
                     let (least, most) =
                         self.cells.iter().fold((i64::MAX, 0), |(a, b), &time| (a.min(time), b.max(time)));
                     self.widen_bounds(least, most);
@@ -243,8 +243,8 @@ impl ColumnBuilder {
         count
     }
 
-    fn encode_lists(&mut self, body: &mut Vec<u8>, scratch: &mut Scratch) -> usize {
-        let Scratch { levels: definitions, repetitions, .. } = scratch;
+    fn encode_lists(&mut self, body: &mut Vec<u8>, scratch: &mut LevelBuffers) -> usize {
+        let LevelBuffers { levels: definitions, repetitions, .. } = scratch;
         definitions.clear();
         repetitions.clear();
         // Lists of one length mostly follow each other, and those of no or one word need no loop of their own.
@@ -271,17 +271,17 @@ impl ColumnBuilder {
     }
 
     fn widen_bounds(&mut self, least: i64, most: i64) {
-        if self.kind == Kind::Time {
+        if self.kind == ColumnKind::Time {
             self.bounds = Some(self.bounds.map_or((least, most), |(a, b)| (a.min(least), b.max(most))));
         }
     }
 
     fn encoding(&self) -> Encoding {
         match self.kind {
-            Kind::Address => Encoding::DELTA_BYTE_ARRAY,
-            Kind::Flag => Encoding::RLE,
-            Kind::Number | Kind::Time => Encoding::DELTA_BINARY_PACKED,
-            Kind::Word(_) | Kind::List(_) => Encoding::RLE_DICTIONARY,
+            ColumnKind::Address => Encoding::DELTA_BYTE_ARRAY,
+            ColumnKind::Flag => Encoding::RLE,
+            ColumnKind::Number | ColumnKind::Time => Encoding::DELTA_BINARY_PACKED,
+            ColumnKind::Word(_) | ColumnKind::List(_) => Encoding::RLE_DICTIONARY,
         }
     }
 
@@ -303,7 +303,7 @@ impl ColumnBuilder {
     }
 
     /// Encodes all its `rows`, and frees the room for staging. Returns about how many bytes it will write.
-    pub fn encode_rest(&mut self, rows: usize, scratch: &mut Scratch) -> usize {
+    pub fn encode_rest(&mut self, rows: usize, scratch: &mut LevelBuffers) -> usize {
         /// Enough for a page's header, and for most words.
         const SMALL_PART_BYTES: usize = 32;
         self.encode(rows, scratch);
@@ -324,7 +324,7 @@ impl ColumnBuilder {
         let mut encodings = vec![Encoding::RLE, self.encoding()];
         let (mut values, mut size, mut data_start, mut dictionary_start) = (0, 0, start, None);
         let mut writer = SerializedPageWriter::new(out);
-        if let Kind::Word(vocabulary) | Kind::List(vocabulary) = self.kind {
+        if let ColumnKind::Word(vocabulary) | ColumnKind::List(vocabulary) = self.kind {
             let page = self.dictionary.page(|number| vocabulary.word(number, labels));
             let written = writer.write_page(page).expect(IN_MEMORY);
             size += written.uncompressed_size;
@@ -340,8 +340,11 @@ impl ColumnBuilder {
             size += written.uncompressed_size;
             values += i64::from(written.num_values);
         }
-        let codec =
-            if self.kind == Kind::Address { CompressionCodec::ZSTD } else { CompressionCodec::UNCOMPRESSED };
+        let codec = if self.kind == ColumnKind::Address {
+            CompressionCodec::ZSTD
+        } else {
+            CompressionCodec::UNCOMPRESSED
+        };
         let mut metadata = ColumnChunkMetaData::builder(descriptor)
             .set_compression_codec(codec)
             .set_encodings(encodings)
@@ -354,7 +357,7 @@ impl ColumnBuilder {
             let nulls = Some(self.nulls as u64);
             metadata =
                 metadata.set_statistics(Statistics::int64(Some(least), Some(most), None, nulls, false));
-        } else if self.kind == Kind::Address {
+        } else if self.kind == ColumnKind::Address {
             // DuckDB asks a chunk's Bloom filter only if the chunk has statistics.
             metadata = metadata.set_statistics(Statistics::byte_array(None, None, None, Some(0), false));
         }

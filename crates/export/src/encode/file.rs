@@ -12,18 +12,18 @@ use parquet::schema::types::SchemaDescriptor;
 
 use super::RowGroup;
 use super::column::ColumnChunk;
-use crate::columns::{COLUMNS, Column, Kind};
+use crate::columns::{COLUMNS, ColumnKind, RecordColumn};
 use crate::footer::{self, SMALL_FILE_BYTES};
 
 pub const IN_MEMORY: &str = "writing well-formed pages to memory cannot fail";
 
 pub static SCHEMA: LazyLock<SchemaDescriptor> = LazyLock::new(|| {
-    let field = |Column { name, kind, .. }: &Column| match kind {
-        Kind::Address | Kind::Word(_) => format!("optional binary {name} (STRING);"),
-        Kind::Flag => format!("optional boolean {name};"),
-        Kind::Number => format!("optional int64 {name};"),
-        Kind::Time => format!("optional int64 {name} (TIMESTAMP(MICROS,true));"),
-        Kind::List(_) => {
+    let field = |RecordColumn { name, kind, .. }: &RecordColumn| match kind {
+        ColumnKind::Address | ColumnKind::Word(_) => format!("optional binary {name} (STRING);"),
+        ColumnKind::Flag => format!("optional boolean {name};"),
+        ColumnKind::Number => format!("optional int64 {name};"),
+        ColumnKind::Time => format!("optional int64 {name} (TIMESTAMP(MICROS,true));"),
+        ColumnKind::List(_) => {
             format!(
                 "optional group {name} (LIST) {{ repeated group list {{ required binary element (STRING); }} }}"
             )

@@ -10,22 +10,22 @@ const MAX_BITS: u8 = 5;
 const ALPHABET: usize = b'g' as usize;
 
 /// A complete prefix code.
-pub struct Code {
+pub struct HuffmanCode {
     /// By character. Zero for one that has no code.
     bits: [u8; ALPHABET],
 }
 
 /// Some characters in code. The first has the highest bits.
 #[derive(Clone, Copy, Default)]
-pub struct Piece {
+pub struct CodedText {
     pub code: u64,
     pub bits: u8,
     pub characters: u8,
 }
 
-impl Code {
+impl HuffmanCode {
     /// `by_length` has the characters whose codes have 1 bit, 2 bits, and so on.
-    pub const fn new(by_length: [&[u8]; MAX_BITS as usize]) -> Code {
+    pub const fn new(by_length: [&[u8]; MAX_BITS as usize]) -> HuffmanCode {
         let (mut bits, mut used, mut length) = ([0; ALPHABET], 0, 0);
         while length < by_length.len() {
             let mut at = 0;
@@ -36,12 +36,12 @@ impl Code {
             length += 1;
         }
         assert!(used == 1 << MAX_BITS, "the code must be complete");
-        Code { bits }
+        HuffmanCode { bits }
     }
 
     /// Codes ascend from the longest, and among equals in the order of their characters (section 4.2.1.3).
-    pub fn piece(&self, text: &str) -> Piece {
-        text.bytes().fold(Piece::default(), |piece, character| {
+    pub fn piece(&self, text: &str) -> CodedText {
+        text.bytes().fold(CodedText::default(), |piece, character| {
             let (character, bits) = (usize::from(character), self.bits[usize::from(character)]);
             let earlier = self
                 .bits
@@ -49,7 +49,7 @@ impl Code {
                 .enumerate()
                 .filter(|&(other, &own)| own > bits || (own == bits && other < character));
             let used: u64 = earlier.map(|(_, own)| 1 << (MAX_BITS - own)).sum();
-            piece.then(Piece { code: used >> (MAX_BITS - bits), bits, characters: 1 })
+            piece.then(CodedText { code: used >> (MAX_BITS - bits), bits, characters: 1 })
         })
     }
 
@@ -63,11 +63,11 @@ impl Code {
     }
 }
 
-impl Piece {
+impl CodedText {
     /// Both together have at most 56 bits.
     #[inline(always)]
-    pub fn then(self, next: Piece) -> Piece {
-        Piece {
+    pub fn then(self, next: CodedText) -> CodedText {
+        CodedText {
             code: self.code << next.bits | next.code,
             bits: self.bits + next.bits,
             characters: self.characters + next.characters,
@@ -76,16 +76,16 @@ impl Piece {
 }
 
 /// The coded text of one block. A decoder reads it from its end, so it takes the last piece first.
-pub struct Stream<'a> {
+pub struct HuffmanStream<'a> {
     bytes: &'a mut [u8; 1024 + 8],
     bits: usize,
     /// The bits of the last byte.
     pending: u64,
 }
 
-impl Stream<'_> {
+impl HuffmanStream<'_> {
     #[inline(always)]
-    pub fn prepend(&mut self, piece: Piece) {
+    pub fn prepend(&mut self, piece: CodedText) {
         let (at, used) = (self.bits / 8 % 1024, self.bits % 8);
         let word = self.pending | piece.code << used;
         self.bytes[at..at + 8].copy_from_slice(&word.to_le_bytes());
@@ -100,7 +100,7 @@ pub struct Blocks {
     bytes: Vec<u8>,
     characters: usize,
     /// That of the latest block, and where that block starts.
-    latest: Option<(&'static Code, usize)>,
+    latest: Option<(&'static HuffmanCode, usize)>,
 }
 
 impl Blocks {
@@ -108,13 +108,13 @@ impl Blocks {
         Blocks { bytes: Vec::with_capacity(bytes), ..Blocks::default() }
     }
 
-    pub fn is_in(&self, code: &Code) -> bool {
+    pub fn is_in(&self, code: &HuffmanCode) -> bool {
         self.latest.is_some_and(|(latest, _)| std::ptr::eq(latest, code))
     }
 
     /// Adds a block of what `write` prepends. It returns the number of characters.
     #[inline(always)]
-    pub fn add(&mut self, code: &'static Code, write: impl FnOnce(&mut Stream) -> usize) {
+    pub fn add(&mut self, code: &'static HuffmanCode, write: impl FnOnce(&mut HuffmanStream) -> usize) {
         const COMPRESSED: u32 = 2;
         const SAME_CODE: u32 = 3;
         let (start, is_new) = (self.bytes.len(), !self.is_in(code));
@@ -122,11 +122,11 @@ impl Blocks {
         if is_new {
             code.describe(&mut self.bytes);
         }
-        let mut stream = Stream { bytes: &mut [0; _], bits: 0, pending: 0 };
+        let mut stream = HuffmanStream { bytes: &mut [0; _], bits: 0, pending: 0 };
         let characters = write(&mut stream);
         assert!((1..=BLOCK_CHARACTERS).contains(&characters));
         // The highest bit that is set says where the stream begins.
-        stream.prepend(Piece { code: 1, bits: 1, characters: 0 });
+        stream.prepend(CodedText { code: 1, bits: 1, characters: 0 });
         self.bytes.extend_from_slice(&stream.bytes[..stream.bits.div_ceil(8)]);
         let coded_bytes = (self.bytes.len() - start - 6) as u32;
         let literals =

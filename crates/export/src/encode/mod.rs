@@ -10,6 +10,6 @@ mod file;
 mod huffman;
 mod row_group;
 
-pub use column::{NULL, Scratch};
+pub use column::{LevelBuffers, NULL};
 pub use file::{SCHEMA, write_file};
 pub use row_group::{PAGE_ROWS, RowGroup, RowGroupBuilder};

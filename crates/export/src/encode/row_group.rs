@@ -8,7 +8,7 @@ use crosstap_packet::TapId;
 use crosstap_record::{Bare, Record};
 use parquet::file::writer::TrackedWrite;
 
-use super::column::{ColumnBuilder, ColumnChunk, NULL, Scratch, VARYING};
+use super::column::{ColumnBuilder, ColumnChunk, LevelBuffers, NULL, VARYING};
 use super::file::{IN_MEMORY, SCHEMA};
 use crate::Labels;
 use crate::columns::{self, COLUMN_COUNT, COLUMNS, Cell, Visitor};
@@ -52,7 +52,7 @@ impl RowGroupBuilder {
         })
     }
 
-    pub fn push(&mut self, record: &Record, labels: &Labels, scratch: &mut Scratch) {
+    pub fn push(&mut self, record: &Record, labels: &Labels, scratch: &mut LevelBuffers) {
         columns::visit(record, &mut Stager { builder: self, labels, column: 0 });
         self.count_rows(1, scratch);
     }
@@ -64,7 +64,7 @@ impl RowGroupBuilder {
         like: &Record,
         rows: &[Bare],
         labels: &Labels,
-        scratch: &mut Scratch,
+        scratch: &mut LevelBuffers,
     ) -> usize {
         let rows = &rows[..rows.len().min(PAGE_ROWS - self.rows % PAGE_ROWS)];
         columns::visit(like, &mut BatchStager { builder: self, ranks: labels.ranks(), rows, column: 0 });
@@ -74,7 +74,7 @@ impl RowGroupBuilder {
 
     /// They do not cross the end of a page.
     #[inline]
-    fn count_rows(&mut self, count: usize, scratch: &mut Scratch) {
+    fn count_rows(&mut self, count: usize, scratch: &mut LevelBuffers) {
         self.rows += count;
         if self.rows.is_multiple_of(PAGE_ROWS) {
             for (repeated, column) in self.repeated.iter_mut().zip(&mut self.columns) {
@@ -95,7 +95,7 @@ impl RowGroupBuilder {
         size_of::<Self>() + self.memory_bytes
     }
 
-    pub fn finish(mut self, labels: &Labels, scratch: &mut Scratch) -> RowGroup {
+    pub fn finish(mut self, labels: &Labels, scratch: &mut LevelBuffers) -> RowGroup {
         let most_bytes = self.columns.iter_mut().map(|column| column.encode_rest(self.rows, scratch)).sum();
         let mut out = TrackedWrite::new(Vec::with_capacity(most_bytes));
         let columns = (self.columns.into_iter().enumerate())

@@ -13,9 +13,9 @@ use std::sync::Arc;
 use icu_normalizer::ComposingNormalizerBorrowed;
 
 pub use self::line::parse_prefix;
-use self::ranges::{AddressMap, Entry};
+use self::ranges::{AddressBlock, AddressMap};
 pub use self::systems::AutonomousSystems;
-use self::table::Columns;
+use self::table::ListColumns;
 
 /// Every group is a row in every summary file, so their number is limited.
 const MAX_GROUPS: usize = 10_000;
@@ -40,8 +40,8 @@ impl PrefixGroups {
     pub fn parse(text: &str) -> Result<PrefixGroups, PrefixError> {
         let mut groups = BTreeMap::<String, u32>::new();
         // Ascending, and outermost first.
-        let mut blocks = BTreeMap::<(IpAddr, Reverse<IpAddr>), Entry>::new();
-        let (mut names, mut columns) = (Vec::new(), None::<Columns>);
+        let mut blocks = BTreeMap::<(IpAddr, Reverse<IpAddr>), AddressBlock>::new();
+        let (mut names, mut columns) = (Vec::new(), None::<ListColumns>);
         // macOS writes an accent as a character of its own, and the name would be another group's.
         let text = ComposingNormalizerBorrowed::new_nfc().normalize(text);
         let text = text.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n");
@@ -50,7 +50,7 @@ impl PrefixGroups {
             let content = line::content(first_line);
             let may_be_titles = blocks.is_empty() && columns.is_none();
             if may_be_titles && content.is_some() {
-                columns = Columns::of(rest);
+                columns = ListColumns::of(rest);
             }
             let row = columns
                 .as_ref()
@@ -74,7 +74,7 @@ impl PrefixGroups {
             if names.len() > MAX_GROUPS {
                 return Err(fail(format!("there are more than {MAX_GROUPS} groups")));
             }
-            let earlier = blocks.entry((block.first, Reverse(block.last))).or_insert(Entry {
+            let earlier = blocks.entry((block.first, Reverse(block.last))).or_insert(AddressBlock {
                 block,
                 value: group,
                 line,

@@ -9,7 +9,7 @@ use super::line::AddressRange;
 const MAX_INDEX_BITS: u32 = 20;
 
 /// A block, and what its addresses map to.
-pub(super) struct Entry {
+pub(super) struct AddressBlock {
     pub block: AddressRange,
     pub value: u32,
     pub line: usize,
@@ -23,7 +23,9 @@ pub(super) struct AddressMap {
 
 impl AddressMap {
     /// `entries` are ascending and outermost first.
-    pub fn new<'a>(entries: impl Iterator<Item = &'a Entry> + Clone) -> Result<AddressMap, PrefixError> {
+    pub fn new<'a>(
+        entries: impl Iterator<Item = &'a AddressBlock> + Clone,
+    ) -> Result<AddressMap, PrefixError> {
         let family =
             |v4: bool| Ranges::new(entries.clone().filter(|entry| entry.block.first.is_ipv4() == v4));
         Ok(AddressMap { v4: family(true)?, v6: family(false)? })
@@ -65,7 +67,7 @@ struct Ranges {
 
 impl Ranges {
     /// `entries` are ascending and outermost first.
-    fn new<'a>(entries: impl Iterator<Item = &'a Entry>) -> Result<Ranges, PrefixError> {
+    fn new<'a>(entries: impl Iterator<Item = &'a AddressBlock>) -> Result<Ranges, PrefixError> {
         let mut ranges = Ranges::default();
         let mut enclosing = Vec::new();
         for entry in entries {
@@ -101,7 +103,7 @@ impl Ranges {
         self.index = (0..=1 << bits).map(below).collect();
     }
 
-    fn close_before(&mut self, address: u128, enclosing: &mut Vec<&Entry>) {
+    fn close_before(&mut self, address: u128, enclosing: &mut Vec<&AddressBlock>) {
         while let Some(closed) = enclosing.pop_if(|entry| number(entry.block.last) < address) {
             self.starts.push(number(closed.block.last) + 1);
             self.values.push(enclosing.last().map(|entry| entry.value));

@@ -9,7 +9,7 @@ use serde::Deserialize;
 
 use super::PrefixError;
 use super::line::{AddressRange, next_field, parse_prefix};
-use super::ranges::{AddressMap, Entry};
+use super::ranges::{AddressBlock, AddressMap};
 
 /// Tables give this number to addresses that nobody announces.
 const NOT_ROUTED: u32 = 0;
@@ -61,13 +61,13 @@ impl AutonomousSystems {
     }
 }
 
-fn text_entries(text: &str) -> Result<Vec<Entry>, PrefixError> {
+fn text_entries(text: &str) -> Result<Vec<AddressBlock>, PrefixError> {
     let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim).zip(1..);
     let is_titles = |text: &str, line| line == 1 && !next_field(text).0.contains(['.', ':']);
     lines
         .filter(|&(text, line)| !(text.is_empty() || text.starts_with(['#', ';']) || is_titles(text, line)))
         .map(|(text, line)| match parse_line(text) {
-            Ok((block, value)) => Ok(Entry { block, value, line }),
+            Ok((block, value)) => Ok(AddressBlock { block, value, line }),
             Err(problem) => Err(PrefixError { line, problem: format!("{problem} ({FORMS})") }),
         })
         .collect()
@@ -96,7 +96,7 @@ struct MmdbRecord<'a> {
     asn: Option<&'a str>,
 }
 
-fn mmdb_entries(file: &[u8]) -> Result<Vec<Entry>, MaxMindDbError> {
+fn mmdb_entries(file: &[u8]) -> Result<Vec<AddressBlock>, MaxMindDbError> {
     let (reader, mut entries) = (Reader::from_source(file)?, Vec::new());
     for found in reader.networks(Default::default())? {
         let found = found?;
@@ -105,7 +105,7 @@ fn mmdb_entries(file: &[u8]) -> Result<Vec<Entry>, MaxMindDbError> {
             record.autonomous_system_number.or_else(|| AutonomousSystems::parse_number(record.asn?).ok());
         let network = found.network()?;
         let block = IpNet::new_assert(network.ip(), network.prefix()).into();
-        entries.extend(number.map(|value| Entry { block, value, line: 0 }));
+        entries.extend(number.map(|value| AddressBlock { block, value, line: 0 }));
     }
     Ok(entries)
 }

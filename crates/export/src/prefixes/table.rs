@@ -10,7 +10,7 @@ const MASK_TITLES: [&str; 4] = ["netmask", "mask", "length", "wildcard"];
 const LAST_TITLES: [&str; 3] = ["last", "end", "to"];
 const NAME_TITLES: [&str; 2] = ["group", "name"];
 
-pub(super) struct Columns {
+pub(super) struct ListColumns {
     delimiter: u8,
     count: usize,
     address: usize,
@@ -50,9 +50,9 @@ pub(super) fn is_preamble(content: &str) -> bool {
     title == "sep=" || (is_title && !others.split(line::is_padding).any(line::is_like_address))
 }
 
-impl Columns {
+impl ListColumns {
     /// `None` unless `text` begins with titles, and they are other than the addresses and then the name.
-    pub fn of(text: &str) -> Option<Columns> {
+    pub fn of(text: &str) -> Option<ListColumns> {
         b",;\t".iter().find_map(|&delimiter| {
             let titles = cells(first_row(text, delimiter), delimiter);
             let find = |known: &[&str]| {
@@ -63,7 +63,7 @@ impl Columns {
             let (address, name) = (find(&ADDRESS_TITLES)?, find(&NAME_TITLES)?);
             let extent = find(&MASK_TITLES).map(|at| (at, '/')).or(find(&LAST_TITLES).map(|at| (at, '-')));
             let is_plain = (address, name, titles.len()) == (0, 1, 2);
-            (!is_plain).then_some(Columns { delimiter, count: titles.len(), address, extent, name })
+            (!is_plain).then_some(ListColumns { delimiter, count: titles.len(), address, extent, name })
         })
     }
 

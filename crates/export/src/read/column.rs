@@ -10,8 +10,8 @@ use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::serialized_reader::SerializedPageReader;
 
 use super::bits;
-use super::page::{Cells, StoredPage};
-use crate::columns::{COLUMNS, Kind};
+use super::page::{PageCells, StoredPage};
+use crate::columns::{COLUMNS, ColumnKind};
 use crate::encode::SCHEMA;
 use crate::{FormatError, Labels};
 
@@ -22,13 +22,13 @@ pub struct PageRun {
 }
 
 pub struct ColumnReader {
-    kind: Kind,
+    kind: ColumnKind,
     /// The data pages that are yet to come. The first of a run has its first row.
     pages: std::vec::IntoIter<(Option<usize>, Page)>,
     dictionary: Vec<u16>,
     /// Those of the current page.
     rows: Range<usize>,
-    cells: Cells,
+    cells: PageCells,
 }
 
 impl ColumnReader {
@@ -43,7 +43,10 @@ impl ColumnReader {
             let mut first_row = Some(first_row);
             while let Some(page) = stored.get_next_page()? {
                 match (page, kind) {
-                    (Page::DictionaryPage { buf, num_values, .. }, Kind::Word(words) | Kind::List(words)) => {
+                    (
+                        Page::DictionaryPage { buf, num_values, .. },
+                        ColumnKind::Word(words) | ColumnKind::List(words),
+                    ) => {
                         let mut rest = &buf[..];
                         let number =
                             |_| words.number(str::from_utf8(bits::with_length(&mut rest)?).ok()?, labels);
@@ -54,7 +57,13 @@ impl ColumnReader {
                 }
             }
         }
-        Ok(ColumnReader { kind, pages: pages.into_iter(), dictionary, rows: 0..0, cells: Cells::default() })
+        Ok(ColumnReader {
+            kind,
+            pages: pages.into_iter(),
+            dictionary,
+            rows: 0..0,
+            cells: PageCells::default(),
+        })
     }
 
     /// Moves on to the page that holds `row`, and returns that page's rows.
@@ -70,7 +79,7 @@ impl ColumnReader {
             let page = StoredPage { kind, encoding, body: &buf, count, dictionary: &self.dictionary };
             let rows = match kind {
                 // The header of a page of lists does not tell its rows.
-                Kind::List(_) => self.cells.decode(&page),
+                ColumnKind::List(_) => self.cells.decode(&page),
                 _ if count > super::MAX_ROWS => None,
                 _ if start + count <= row => Some(count),
                 _ => self.cells.decode(&page),
@@ -82,7 +91,7 @@ impl ColumnReader {
 
     /// The current page, and the place of `row` in it.
     #[inline(always)]
-    pub fn at(&self, row: usize) -> (&Cells, usize) {
+    pub fn at(&self, row: usize) -> (&PageCells, usize) {
         (&self.cells, row - self.rows.start)
     }
 }

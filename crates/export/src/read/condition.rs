@@ -8,9 +8,9 @@ use parquet::file::metadata::ColumnChunkMetaData;
 use parquet::file::statistics::Statistics;
 
 use super::column::ColumnReader;
-use super::page::Cells;
+use super::page::PageCells;
 use crate::address_text::{MAPPED_PREFIX, parse_address};
-use crate::columns::{COLUMNS, Kind};
+use crate::columns::{COLUMNS, ColumnKind};
 use crate::{AddressText, FormatError, Labels};
 
 /// Holds for a row if any of some columns passes a test.
@@ -66,9 +66,9 @@ impl Condition {
         passed: &mut [bool],
         labels: &mut Labels,
     ) -> Result<(), FormatError> {
-        let marker = Marker { reader, rows, passed };
+        let marker = RowMarker { reader, rows, passed };
         match (&self.test, COLUMNS[column].kind) {
-            (CellTest::Within(prefix), Kind::Address) => {
+            (CellTest::Within(prefix), ColumnKind::Address) => {
                 let start = common_start(prefix);
                 marker.mark(|cells, row| {
                     let text = cells.address_text(row);
@@ -77,13 +77,16 @@ impl Condition {
                         && parse_address(text).is_none_or(|address| prefix.contains(&address.to_canonical()))
                 })
             }
-            (CellTest::Between(range), Kind::Flag | Kind::Number | Kind::Time) => {
+            (CellTest::Between(range), ColumnKind::Flag | ColumnKind::Number | ColumnKind::Time) => {
                 marker.mark(|cells, row| cells.scalar(row).is_some_and(|cell| range.contains(&cell)))
             }
-            (CellTest::Among(words), kind @ (Kind::Word(vocabulary) | Kind::List(vocabulary))) => {
+            (
+                CellTest::Among(words),
+                kind @ (ColumnKind::Word(vocabulary) | ColumnKind::List(vocabulary)),
+            ) => {
                 let numbers = Vec::from_iter(words.iter().filter_map(|word| vocabulary.number(word, labels)));
                 marker.mark(|cells, row| match kind {
-                    Kind::List(_) => cells.list(row).iter().any(|word| numbers.contains(word)),
+                    ColumnKind::List(_) => cells.list(row).iter().any(|word| numbers.contains(word)),
                     _ => cells.scalar(row).is_some_and(|word| numbers.contains(&(word as u16))),
                 })
             }
@@ -92,14 +95,14 @@ impl Condition {
     }
 }
 
-struct Marker<'a> {
+struct RowMarker<'a> {
     reader: ColumnReader,
     rows: &'a [usize],
     passed: &'a mut [bool],
 }
 
-impl Marker<'_> {
-    fn mark(mut self, passes: impl Fn(&Cells, usize) -> bool) -> Result<(), FormatError> {
+impl RowMarker<'_> {
+    fn mark(mut self, passes: impl Fn(&PageCells, usize) -> bool) -> Result<(), FormatError> {
         let mut done = 0;
         while let Some(&first) = self.rows.get(done) {
             let page = self.reader.seek(first)?;

@@ -19,7 +19,7 @@ use self::column::{ColumnReader, bad_value};
 pub use self::condition::{CellTest, Condition};
 pub use self::fetch::FileBytes;
 use crate::address_text::parse_address;
-use crate::columns::{self, COLUMN_COUNT, COLUMNS, Kind};
+use crate::columns::{self, COLUMN_COUNT, COLUMNS, ColumnKind};
 use crate::footer::{Footer, Sectors};
 use crate::{FormatError, Labels, bloom};
 
@@ -191,7 +191,8 @@ impl RecordFile {
         let mut decoded_end = 0;
         // A row's scalars, by column. Most pages are constant, so only a few change from row to row.
         let (mut scalars, mut varying) = ([None; COLUMN_COUNT], Vec::new());
-        let is_scalar = |&column: &usize| !matches!(COLUMNS[column].kind, Kind::Address | Kind::List(_));
+        let is_scalar =
+            |&column: &usize| !matches!(COLUMNS[column].kind, ColumnKind::Address | ColumnKind::List(_));
         for &row in rows {
             if row >= decoded_end {
                 let mut pages = readers.iter_mut().map(|reader| reader.seek(row));
@@ -243,7 +244,7 @@ struct RowCells<'a> {
     is_sound: bool,
 }
 
-impl columns::Row for RowCells<'_> {
+impl columns::CellSource for RowCells<'_> {
     #[inline(always)]
     fn address(&mut self) -> IpAddr {
         let (cells, row) = self.readers[self.column].at(self.row);

@@ -11,7 +11,7 @@ use zstd::zstd_safe::DCtx;
 
 use super::bits::{self, at};
 use crate::AddressText;
-use crate::columns::Kind;
+use crate::columns::ColumnKind;
 use crate::encode::NULL;
 
 /// Far above any page of addresses, which are the only compressed ones.
@@ -32,7 +32,7 @@ thread_local! {
 /// A data page as it is stored.
 #[derive(Clone, Copy)]
 pub struct StoredPage<'a> {
-    pub kind: Kind,
+    pub kind: ColumnKind,
     pub encoding: Encoding,
     pub body: &'a [u8],
     /// Its rows, or the entries of its lists.
@@ -43,15 +43,15 @@ pub struct StoredPage<'a> {
 
 /// The decoded cells of one page. Rows count from its first.
 #[derive(Default)]
-pub struct Cells {
-    /// For each row, or once for all: [`NULL`], a number, a flag, a word's number, or a [`span`] of `words` or `text`.
+pub struct PageCells {
+    /// For each row, or once for all: [`NULL`], a number, a flag, a word's number, or a [`pack_range`] of `words` or `text`.
     cells: Vec<i64>,
     words: Vec<u16>,
     text: Vec<u8>,
     definitions: Vec<u16>,
 }
 
-impl Cells {
+impl PageCells {
     pub fn is_constant(&self) -> bool {
         self.cells.len() == 1
     }
@@ -75,8 +75,8 @@ impl Cells {
     /// Replaces the cells with the page's, and returns its number of rows. `None` if it is damaged.
     pub fn decode(&mut self, page: &StoredPage) -> Option<usize> {
         match page.kind {
-            Kind::List(_) => self.decode_lists(page),
-            Kind::Address => ZSTD.with_borrow_mut(|(zstd, body)| {
+            ColumnKind::List(_) => self.decode_lists(page),
+            ColumnKind::Address => ZSTD.with_borrow_mut(|(zstd, body)| {
                 zstd.decompress(body, page.body).ok()?;
                 body.extend([0; COPY_BYTES]);
                 self.decode_addresses(&StoredPage { body, ..*page })
@@ -92,14 +92,14 @@ impl Cells {
         self.cells.clear();
         match (page.kind, page.encoding) {
             _ if present == 0 => self.cells.push(NULL),
-            (Kind::Number | Kind::Time, Encoding::DELTA_BINARY_PACKED) => {
+            (ColumnKind::Number | ColumnKind::Time, Encoding::DELTA_BINARY_PACKED) => {
                 bits::deltas(&mut body, present, &mut self.cells)?;
             }
-            (Kind::Flag, Encoding::RLE) => {
+            (ColumnKind::Flag, Encoding::RLE) => {
                 bits::hybrid(bits::with_length(&mut body)?, 1, present, &mut self.words)?;
                 self.cells.extend(self.words.iter().map(|&flag| i64::from(flag)));
             }
-            (Kind::Word(_), _) => {
+            (ColumnKind::Word(_), _) => {
                 self.decode_words(&StoredPage { body, count: present, ..*page })?;
                 self.cells.extend(self.words.iter().map(|&word| i64::from(word)));
             }
@@ -141,7 +141,7 @@ impl Cells {
             return None;
         }
         self.cells.clear();
-        self.cells.resize(if words == 0 { 1 } else { rows }, span(0..0));
+        self.cells.resize(if words == 0 { 1 } else { rows }, pack_range(0..0));
         if words > 0 {
             self.decode_words(&StoredPage { body, count: words, ..*page })?;
             self.words.resize(words, self.words[0]);
@@ -151,7 +151,7 @@ impl Cells {
                 begun += usize::from(begins_row);
                 start = std::hint::select_unpredictable(begins_row, end, start);
                 end += usize::from(at(&self.definitions, entry) == LIST_WORD);
-                self.cells[begun - 1] = span(start..end);
+                self.cells[begun - 1] = pack_range(start..end);
             }
         }
         Some(rows)
@@ -185,7 +185,7 @@ impl Cells {
             (head_length, latest) = (shared, latest.end..latest.end + shared + own);
             *self.text[latest.start..].first_chunk_mut()? = head;
             *self.text[latest.start + shared..].first_chunk_mut()? = *body.first_chunk::<COPY_BYTES>()?;
-            (body, *cell) = (&body[own..], span(latest.clone()));
+            (body, *cell) = (&body[own..], pack_range(latest.clone()));
         }
         Some(count).filter(|_| body.len() >= COPY_BYTES)
     }
@@ -199,11 +199,11 @@ fn occurrences(levels: &[u16], wanted: u16, count: usize) -> usize {
 
 /// A range as a cell.
 #[inline(always)]
-fn span(range: Range<usize>) -> i64 {
+fn pack_range(range: Range<usize>) -> i64 {
     (range.start as i64) << 32 | range.end as i64
 }
 
 #[inline(always)]
-fn range_of(span: i64) -> Range<usize> {
-    (span >> 32) as usize..span as u32 as usize
+fn range_of(packed: i64) -> Range<usize> {
+    (packed >> 32) as usize..packed as u32 as usize
 }

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{HealthSample, Key, LinkStats, Sample, Summary, Tables, Wanted, file};
+use super::{HealthSample, Key, LinkStats, SampledShare, Summary, Tables, Wanted, file};
 use crate::FormatError;
 use crate::layout::minute_of;
 
@@ -13,7 +13,7 @@ const MAGIC: &[u8] = b"crosstap digest";
 const ALL_SECONDS: u64 = (1 << 60) - 1;
 
 /// The sums as a summary file, and such a file for each minute that has events.
-type Stored<'a> = (&'a [u8], Vec<(u64, &'a [u8])>);
+type DigestBody<'a> = (&'a [u8], Vec<(u64, &'a [u8])>);
 
 /// A digest as it is read.
 pub struct Digest {
@@ -26,7 +26,7 @@ pub struct Digest {
 impl Digest {
     /// `path` is where the file was found, and `wanted` chooses among the sums.
     pub fn decode(file: &[u8], path: &str, wanted: Wanted) -> Result<Digest, FormatError> {
-        let (sums, events): Stored =
+        let (sums, events): DigestBody =
             postcard::from_bytes(file::unframe(MAGIC, file)?.1).map_err(FormatError::damaged)?;
         let read = |file, wanted| {
             let mut summary = Summary::default();
@@ -55,7 +55,7 @@ pub struct DigestBuilder {
 
 impl DigestBuilder {
     pub fn with_minute(mut self, minute: u64, mut summary: Summary) -> DigestBuilder {
-        summary.tables.pauses.unseen = Sample::of_minute(minute, &summary).unseen;
+        summary.tables.pauses.unseen = SampledShare::of_minute(minute, &summary).unseen;
         self.add_events(minute, &summary);
         self.add_sums(summary);
         self
@@ -90,7 +90,7 @@ impl DigestBuilder {
         let encode = |tables| file::encode(tables, &self.sums.names, site_of, &BTreeMap::new(), &[]);
         let files = Vec::from_iter(self.minutes.values().map(encode));
         let events = self.minutes.keys().copied().zip(files.iter().map(Vec::as_slice)).collect();
-        Some(file::frame::<Stored>(MAGIC, &(&self.sums.encode(&[path]), events)))
+        Some(file::frame::<DigestBody>(MAGIC, &(&self.sums.encode(&[path]), events)))
     }
 
     fn add_sums(&mut self, mut summary: Summary) {

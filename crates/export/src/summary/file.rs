@@ -10,7 +10,7 @@ use super::version_1::{AggregateV1, LinkStatsV1};
 use super::version_2::LinkStatsV2;
 use super::{
     Aggregate, Count, Established, HealthSample, Key, LinkStats, Merge, NO_NAME, NameId, Names, Pauses,
-    SCOPES, Scope, Segments, Summary, Table, Tables, Wanted,
+    SCOPES, Scope, Segments, Summary, SummaryTable, Tables, Wanted,
 };
 use crate::{ExportFile, FormatError, Labels, layout};
 
@@ -159,7 +159,7 @@ impl Summary {
             self.clock_corrections.insert(own_key((place, 0), &ids)?.0, correction);
         }
         let is_wanted = |scope| wanted.scope.is_none_or(|wanted| wanted as usize == scope);
-        let add_aggregates = |table: &mut Table<Aggregate>, rows| match contents.version {
+        let add_aggregates = |table: &mut SummaryTable<Aggregate>, rows| match contents.version {
             1 => add_rows_as(table, rows, &ids, <AggregateV1>::into),
             version => add_extended_rows(table, rows, &ids, version),
         };
@@ -195,7 +195,7 @@ impl Summary {
         } else {
             add_rows_as(&mut self.tables.absences, contents.absences, &ids, <(u64, bool)>::into)?;
             // Once merged, the records that a gap of version 1 made partial cannot be told from later ones.
-            let mut taps = Table::default();
+            let mut taps = SummaryTable::default();
             add_aggregates(&mut taps, contents.aggregates[Scope::Tap as usize])?;
             for (tap, _) in taps.rows.iter().filter(|(_, row)| row.has_version_1 && row.made_partial > 0) {
                 self.tables.absences.row(*tap).has_untimed_gap = true;
@@ -290,7 +290,7 @@ pub(super) fn unframe<'a>(magic: &[u8], file: &'a [u8]) -> Result<(u8, &'a [u8])
 
 pub(super) const PLAIN_DATA: &str = "numbers and strings always serialise";
 
-fn encode_systems(table: &Table<Aggregate>) -> Vec<u8> {
+fn encode_systems(table: &SummaryTable<Aggregate>) -> Vec<u8> {
     const FASTEST: i32 = 1;
     if table.rows.is_empty() {
         return Vec::new();
@@ -302,7 +302,7 @@ fn encode_systems(table: &Table<Aggregate>) -> Vec<u8> {
         .expect("any bytes can be compressed")
 }
 
-fn add_systems(table: &mut Table<Aggregate>, compressed: &[u8]) -> Result<(), FormatError> {
+fn add_systems(table: &mut SummaryTable<Aggregate>, compressed: &[u8]) -> Result<(), FormatError> {
     if compressed.is_empty() {
         return Ok(());
     }
@@ -338,7 +338,7 @@ impl UsedNames {
 
 /// `more` gives what follows each row.
 fn encode_rows<V: Serialize, M: Serialize>(
-    table: &Table<V>,
+    table: &SummaryTable<V>,
     used: &mut UsedNames,
     more: impl Fn(&V) -> M,
 ) -> Vec<u8> {
@@ -377,7 +377,7 @@ fn decode(file: &[u8]) -> Result<FileBody<'_>, FormatError> {
     }
 }
 
-fn add_rows<V>(table: &mut Table<V>, rows: &[u8], ids: &[NameId]) -> Result<(), FormatError>
+fn add_rows<V>(table: &mut SummaryTable<V>, rows: &[u8], ids: &[NameId]) -> Result<(), FormatError>
 where
     V: Merge + DeserializeOwned,
 {
@@ -385,7 +385,7 @@ where
 }
 
 fn add_extended_rows<V: Extended>(
-    table: &mut Table<V>,
+    table: &mut SummaryTable<V>,
     rows: &[u8],
     ids: &[NameId],
     version: u8,
@@ -398,7 +398,7 @@ fn add_extended_rows<V: Extended>(
 
 /// For rows that are stored as `S`.
 fn add_rows_as<S: DeserializeOwned, V: Merge>(
-    table: &mut Table<V>,
+    table: &mut SummaryTable<V>,
     mut rows: &[u8],
     ids: &[NameId],
     convert: impl Fn(S) -> V,

@@ -12,14 +12,14 @@ use crate::layout::{minute_of, minute_start, minutes_until};
 
 /// The gaps that one worker has passed.
 #[derive(Default)]
-pub struct Gaps {
+pub struct GapMinutes {
     /// Since the last cut, by minute and tap.
     minutes: BTreeMap<u64, BTreeMap<TapId, Absence>>,
     /// Each tap's latest gap, which comes in many pieces. With its start in every minute, a report need not read them all.
     latest: BTreeMap<TapId, Range<CaptureTime>>,
 }
 
-impl Gaps {
+impl GapMinutes {
     pub fn note(&mut self, tap: TapId, gap: Range<CaptureTime>) {
         let last_minutes = minute_start(minutes_until(gap.end).saturating_sub(Absence::LAST_MINUTES));
         let since = self.join(tap, &gap);
@@ -74,7 +74,7 @@ mod tests {
 
     #[test]
     fn a_gap_marks_every_second_that_it_touches_in_each_minute() {
-        let mut gaps = Gaps::default();
+        let mut gaps = GapMinutes::default();
         gaps.note(3, at(58) + MICROSECOND..at(122));
         gaps.note(3, at(125)..at(125) + MICROSECOND);
         let seconds: Vec<_> =
@@ -84,7 +84,7 @@ mod tests {
 
     #[test]
     fn a_gap_of_years_takes_an_hour_of_rows() {
-        let mut gaps = Gaps::default();
+        let mut gaps = GapMinutes::default();
         gaps.note(0, at(0)..at(1_800_000_030));
         assert_eq!(gaps.minutes.len(), 62);
         assert!(gaps.minutes.iter().all(|(&minute, taps)| taps[&0].earlier_minutes == minute));

@@ -5,7 +5,7 @@ use smallvec::SmallVec;
 
 use super::round_trips::Timed;
 use super::tallies::Tallies;
-use super::{Aggregate, NO_NAME, NameId, RoundTrips, SCOPES, Scope, Servers, Table, Tables, Victims};
+use super::{Aggregate, NO_NAME, NameId, RoundTrips, SCOPES, Scope, Servers, SummaryTable, Tables, Victims};
 use crate::labels::{Labels, NameIds};
 
 #[derive(Default)]
@@ -13,8 +13,8 @@ pub struct Lasting {
     servers: Servers,
     tallies: Tallies,
     victims: Victims,
-    round_trips: [Table<RoundTrips>; SCOPES],
-    systems: Table<Aggregate>,
+    round_trips: [SummaryTable<RoundTrips>; SCOPES],
+    systems: SummaryTable<Aggregate>,
 }
 
 impl Lasting {

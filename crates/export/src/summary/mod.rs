@@ -35,7 +35,7 @@ pub use digest::{Digest, DigestBuilder};
 pub use drops::{Drops, FeedDrops};
 pub use established::Established;
 pub use file::{commit_file, covers, summary_path};
-pub(crate) use gaps::Gaps;
+pub(crate) use gaps::GapMinutes;
 pub use health::{TapHealth, drops_file, health_file};
 pub use links::{LinkStats, Segments, Stops};
 pub use names::{Key, NO_NAME, NameId, Names};
@@ -43,10 +43,10 @@ pub(crate) use paused_minutes::PausedMinutes;
 pub use pauses::{PausedShard, PausedSpell, Pauses};
 pub use round_trips::{Histogram, RoundTrips};
 pub use rows::{Aggregate, Count, HealthSample, Mean, Merge, TrafficSums, Undetermined};
-pub use sampled_share::Sample;
+pub use sampled_share::SampledShare;
 pub use servers::{Measure, Server, Servers};
 pub(crate) use summariser::Summariser;
-pub use table::Table;
+pub use table::SummaryTable;
 pub use victims::{PREFIX_BITS, Victim, Victims};
 
 use crate::Problem;
@@ -101,27 +101,27 @@ pub struct Summary {
 
 #[derive(Default)]
 pub struct Tables {
-    aggregates: [Table<Aggregate>; SCOPES],
-    systems: Table<Aggregate>,
+    aggregates: [SummaryTable<Aggregate>; SCOPES],
+    systems: SummaryTable<Aggregate>,
     /// With the keys of `aggregates`. Pairs are too many to have any.
-    round_trips: [Table<RoundTrips>; SCOPES],
+    round_trips: [SummaryTable<RoundTrips>; SCOPES],
     pub victims: Victims,
     /// By tap: the sum of its [`crosstap_record::Passage::missed_bytes`].
-    pub missed_bytes: Table<Count>,
+    pub missed_bytes: SummaryTable<Count>,
     /// From one tap to another.
-    pub links: Table<LinkStats>,
+    pub links: SummaryTable<LinkStats>,
     /// By tap.
-    pub health: Table<Vec<HealthSample>>,
+    pub health: SummaryTable<Vec<HealthSample>>,
     /// By tap. It means something only within one minute.
-    pub absences: Table<Absence>,
+    pub absences: SummaryTable<Absence>,
     pub servers: Servers,
     /// By tap. It means something only within one minute.
-    pub drops: Table<FeedDrops>,
+    pub drops: SummaryTable<FeedDrops>,
     pub pauses: Pauses,
 }
 
 impl Tables {
-    pub fn aggregates(&self, scope: Scope) -> &Table<Aggregate> {
+    pub fn aggregates(&self, scope: Scope) -> &SummaryTable<Aggregate> {
         match scope {
             Scope::System => &self.systems,
             _ => &self.aggregates[scope as usize],
@@ -138,7 +138,7 @@ impl Tables {
     }
 
     fn memory_bytes(&self) -> usize {
-        self.aggregates.iter().map(Table::memory_bytes).sum::<usize>() + self.links.memory_bytes()
+        self.aggregates.iter().map(SummaryTable::memory_bytes).sum::<usize>() + self.links.memory_bytes()
     }
 }
 

@@ -10,17 +10,17 @@ use crate::layout::minute_start;
 /// The packets that summaries hold, and an estimate of those that their paused shards would have added. Overload comes
 /// at busy times, so minutes weigh by their traffic.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Sample {
+pub struct SampledShare {
     seen: f64,
     pub(super) unseen: f64,
 }
 
-impl Sample {
-    pub fn of_minute(minute: u64, summary: &Summary) -> Sample {
+impl SampledShare {
+    pub fn of_minute(minute: u64, summary: &Summary) -> SampledShare {
         let (pauses, seen) = (&summary.tables.pauses, packets(summary));
         let cut = pauses.cut.left_out_traffic.sum("packets").unwrap_or(0) as f64;
         let Some(paused_until) = pauses.spans().map(|span| span.end).max() else {
-            return Sample { seen, unseen: cut };
+            return SampledShare { seen, unseen: cut };
         };
         // The sink's latest minute is written only in part. The leader's samples show how far.
         let samples = summary.tables.health.rows().iter().flat_map(|(_, samples)| samples);
@@ -31,11 +31,11 @@ impl Sample {
         let running_us = (f64::from(pauses.all_shards) * written.as_micros() as f64 - paused_us).max(1.0);
         // A minute that has no bookings yet still has a share.
         let seen = seen.max(1.0);
-        Sample { seen, unseen: cut + (seen + cut) * paused_us / running_us }
+        SampledShare { seen, unseen: cut + (seen + cut) * paused_us / running_us }
     }
 
-    pub fn of_digest(sums: &Summary) -> Sample {
-        Sample { seen: packets(sums), unseen: sums.tables.pauses.unseen }
+    pub fn of_digest(sums: &Summary) -> SampledShare {
+        SampledShare { seen: packets(sums), unseen: sums.tables.pauses.unseen }
     }
 
     pub fn is_whole(self) -> bool {
@@ -47,8 +47,8 @@ impl Sample {
     }
 }
 
-impl Merge for Sample {
-    fn merge(&mut self, other: &Sample) {
+impl Merge for SampledShare {
+    fn merge(&mut self, other: &SampledShare) {
         (self.seen, self.unseen) = (self.seen + other.seen, self.unseen + other.unseen);
     }
 }

@@ -44,17 +44,17 @@ pub(super) fn amounts(aggregate: &Aggregate) -> Amounts {
 }
 
 /// An address, and whether it is IPv6, in a form that hashes and compares without a branch.
-pub(super) type Key = (u64, u64, bool);
+pub(super) type ServerKey = (u64, u64, bool);
 
 #[inline(always)]
-pub(super) fn key(address: IpAddr) -> Key {
+pub(super) fn key(address: IpAddr) -> ServerKey {
     match address {
         IpAddr::V4(address) => (0, address.to_bits().into(), false),
         IpAddr::V6(address) => ((address.to_bits() >> 64) as u64, address.to_bits() as u64, true),
     }
 }
 
-pub(super) fn address((high, low, is_v6): Key) -> IpAddr {
+pub(super) fn address((high, low, is_v6): ServerKey) -> IpAddr {
     match is_v6 {
         false => Ipv4Addr::from_bits(low as u32).into(),
         true => Ipv6Addr::from_bits(u128::from(high) << 64 | u128::from(low)).into(),
@@ -64,7 +64,7 @@ pub(super) fn address((high, low, is_v6): Key) -> IpAddr {
 #[derive(Clone, Default, Serialize, Deserialize)]
 pub struct Servers {
     #[serde(skip)]
-    indexes: foldhash::HashMap<Key, u32>,
+    indexes: foldhash::HashMap<ServerKey, u32>,
     rows: Vec<Server>,
     /// Summed over every time that rows were dropped: the most that one of them had.
     dropped: Amounts,
@@ -166,7 +166,7 @@ impl Servers {
     }
 
     pub(super) fn memory_bytes(&self) -> usize {
-        self.rows.capacity() * size_of::<Server>() + self.indexes.capacity() * size_of::<(Key, u32)>()
+        self.rows.capacity() * size_of::<Server>() + self.indexes.capacity() * size_of::<(ServerKey, u32)>()
     }
 
     fn append(&mut self, address: IpAddr) -> u32 {

@@ -7,7 +7,7 @@ use crosstap_record::{Bare, Booking, LinkBooking, PartialScope, Path, Record, Ta
 use smallvec::SmallVec;
 
 use super::lasting::Lasting;
-use super::{Aggregate, LinkStats, Merge, NO_NAME, NameId, Scope, Table, Tables, file, links};
+use super::{Aggregate, LinkStats, Merge, NO_NAME, NameId, Scope, SummaryTable, Tables, file, links};
 use crate::labels::{Labels, NameIds};
 use crate::layout::minute_of;
 
@@ -22,7 +22,7 @@ const BOOKINGS_BETWEEN_CHECKS: u32 = 256;
 /// Keys are ids in [`Labels::names`].
 #[derive(Default)]
 pub struct Summariser {
-    minutes: BTreeMap<u64, Minute>,
+    minutes: BTreeMap<u64, MinuteTables>,
     lasting: BTreeMap<u64, Lasting>,
     /// A minute, and a summary file for it.
     encoded: Vec<(u64, Vec<u8>)>,
@@ -93,7 +93,7 @@ impl Summariser {
     }
 
     fn check_size(&mut self, labels: &Labels) {
-        self.table_bytes = self.minutes.values().map(Minute::memory_bytes).sum();
+        self.table_bytes = self.minutes.values().map(MinuteTables::memory_bytes).sum();
         let server_bytes: usize = self.lasting.values().map(Lasting::server_bytes).sum();
         if server_bytes > SERVER_BYTES || self.lasting_bytes() > LASTING_BYTES {
             self.encode_all(labels);
@@ -151,21 +151,21 @@ impl Summariser {
 
 /// One minute's tables.
 #[derive(Default)]
-struct Minute {
+struct MinuteTables {
     tables: Tables,
     /// By tap: the bookings of which that tap alone saw the client's packets, and none the server's.
     /// They are most bookings, and add the same to four tables, so that is done once for all of them.
     unanswered: Vec<Aggregate>,
     /// The same for the bookings of which one tap alone saw both directions. Keys are [`TapId`]s.
-    symmetric: Table<Aggregate>,
+    symmetric: SummaryTable<Aggregate>,
     /// What the other bookings add to a tap and to its site alike, because no other tap of that site saw
     /// them. Keys are [`TapId`]s.
-    alone_in_site: Table<Aggregate>,
+    alone_in_site: SummaryTable<Aggregate>,
     /// The latest list of missing taps, which seldom changes, and how many records had it that are not counted yet.
     missing: (Taps, u64),
 }
 
-impl Minute {
+impl MinuteTables {
     #[inline]
     fn book_groups(&mut self, booking: &Booking, labels: &Labels) {
         if !labels.groups().names().is_empty() {
@@ -290,7 +290,7 @@ pub(super) fn add_both_directions(aggregate: &mut Aggregate, booking: &Booking, 
 /// Adds the booking once to each place, a tap or a site, that saw it, with the directions seen there.
 #[inline(always)]
 fn add_places(
-    table: &mut Table<Aggregate>,
+    table: &mut SummaryTable<Aggregate>,
     booking: &Booking,
     connections: i64,
     place_of: impl Fn(TapId) -> NameId,
@@ -311,7 +311,7 @@ fn add_places(
     }
 }
 
-fn add_clock_bounds(links: &mut Table<LinkStats>, record: &Record, name: impl Fn(TapId) -> NameId) {
+fn add_clock_bounds(links: &mut SummaryTable<LinkStats>, record: &Record, name: impl Fn(TapId) -> NameId) {
     if let Some((out, back)) = record.rtt_taps.filter(|(out, back)| out != back) {
         for (from, to, delay_us) in [(out, back, record.server_rtt_us), (back, out, record.client_rtt_us)] {
             if delay_us.is_some() {

@@ -4,12 +4,12 @@ use super::{Key, Merge, NameId};
 
 /// Rows by key, in the order of their first use.
 #[derive(Default)]
-pub struct Table<V> {
+pub struct SummaryTable<V> {
     indexes: foldhash::HashMap<Key, u32>,
     pub(super) rows: Vec<(Key, V)>,
 }
 
-impl<V: Merge> Table<V> {
+impl<V: Merge> SummaryTable<V> {
     pub fn rows(&self) -> &[(Key, V)] {
         &self.rows
     }
@@ -35,7 +35,7 @@ impl<V: Merge> Table<V> {
         index as usize
     }
 
-    pub(super) fn merge(&mut self, other: &Table<V>, own: impl Fn(NameId) -> NameId) {
+    pub(super) fn merge(&mut self, other: &SummaryTable<V>, own: impl Fn(NameId) -> NameId) {
         other
             .rows
             .iter()

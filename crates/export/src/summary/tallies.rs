@@ -8,7 +8,7 @@ use std::net::IpAddr;
 
 use crosstap_record::Booking;
 
-use super::servers::{Amounts, Key, Servers, address, amounts, key};
+use super::servers::{Amounts, ServerKey, Servers, address, amounts, key};
 use super::{Aggregate, Measure};
 
 const MAX_TALLIES: usize = 4096;
@@ -21,7 +21,7 @@ const KINDS: usize = 11;
 pub struct Tallies {
     /// What one connection of each kind adds to its server.
     kinds: Vec<Aggregate>,
-    tallies: Vec<Tally>,
+    tallies: Vec<ServerTally>,
     /// An open-addressed table of their positions.
     slots: Vec<u16>,
     hasher: foldhash::fast::RandomState,
@@ -30,8 +30,8 @@ pub struct Tallies {
 }
 
 #[derive(Default)]
-struct Tally {
-    key: Key,
+struct ServerTally {
+    key: ServerKey,
     /// By kind.
     counts: [u16; KINDS],
     connections: u16,
@@ -56,7 +56,7 @@ impl Tallies {
         for key in addresses.map(key) {
             // No predictor can tell whether a server is new. So each gets a tally, which is dropped if it has one.
             let new = self.tallies.len();
-            self.tallies.push(Tally { key, ..Tally::default() });
+            self.tallies.push(ServerTally { key, ..ServerTally::default() });
             let (slot, at) = self.find(key, new);
             self.slots[slot] = at as u16;
             let tally = &mut self.tallies[at];
@@ -72,7 +72,7 @@ impl Tallies {
 
     /// The slot and the position of a key's tally. `last` is the position of one with that key and no slot.
     #[inline(always)]
-    fn find(&self, key: Key, last: usize) -> (usize, usize) {
+    fn find(&self, key: ServerKey, last: usize) -> (usize, usize) {
         let mut slot = self.hasher.hash_one(key) as usize % SLOTS;
         loop {
             let at = usize::from(self.slots[slot]).min(last);
@@ -91,7 +91,7 @@ impl Tallies {
             return;
         }
         let last = self.tallies.len();
-        self.tallies.push(Tally::default());
+        self.tallies.push(ServerTally::default());
         for (address, row) in rows.rows_mut() {
             self.tallies[last].key = key(address);
             let at = self.find(key(address), last).1;
@@ -125,12 +125,12 @@ impl Tallies {
 
     pub fn memory_bytes(&self) -> usize {
         self.kinds.capacity() * size_of::<Aggregate>()
-            + self.tallies.capacity() * size_of::<Tally>()
+            + self.tallies.capacity() * size_of::<ServerTally>()
             + size_of_val(&self.slots[..])
     }
 }
 
-impl Tally {
+impl ServerTally {
     fn amounts(&self) -> [u64; 2] {
         [self.connections.into(), self.packets.into()]
     }

@@ -23,13 +23,13 @@ const HOST_BITS: [u8; 2] = [32 - PREFIX_BITS[0], 128 - PREFIX_BITS[1]];
 
 #[derive(Clone, Default)]
 pub struct Victims {
-    rows: foldhash::HashMap<u64, Row>,
+    rows: foldhash::HashMap<u64, VictimRow>,
     /// Summed over every time that rows were dropped: the most that one of them had.
     dropped: u64,
 }
 
 #[derive(Clone, Copy, Default)]
-struct Row {
+struct VictimRow {
     /// Negative if more handshakes have succeeded after all than have failed.
     failed: i64,
     /// The part of [`Victims::dropped`] from the times at which this row was kept.
@@ -46,7 +46,7 @@ pub struct Victim {
 }
 
 /// [`Victims::dropped`], and each row after the step from the last key to its own.
-type Stored = (u64, Vec<(u64, i64, u64)>);
+type StoredVictims = (u64, Vec<(u64, i64, u64)>);
 
 impl Victims {
     /// In no order.
@@ -83,26 +83,27 @@ impl Victims {
         written.limit(WRITTEN_ROWS);
         let (mut rows, mut last) = (Vec::from_iter(written.rows), 0);
         rows.sort_unstable_by_key(|&(key, _)| key);
-        let step =
-            |(key, row): (u64, Row)| (key - std::mem::replace(&mut last, key), row.failed, row.survived);
-        postcard::to_stdvec::<Stored>(&(written.dropped, rows.into_iter().map(step).collect()))
+        let step = |(key, row): (u64, VictimRow)| {
+            (key - std::mem::replace(&mut last, key), row.failed, row.survived)
+        };
+        postcard::to_stdvec::<StoredVictims>(&(written.dropped, rows.into_iter().map(step).collect()))
     }
 
     pub(super) fn add_encoded(&mut self, bytes: &[u8]) -> postcard::Result<()> {
-        let ((dropped, rows), mut key): (Stored, u64) = (postcard::from_bytes(bytes)?, 0);
+        let ((dropped, rows), mut key): (StoredVictims, u64) = (postcard::from_bytes(bytes)?, 0);
         let row = |(step, failed, survived)| {
             key = key.wrapping_add(step);
-            (key, Row { failed, survived })
+            (key, VictimRow { failed, survived })
         };
         self.add_rows(dropped, rows.into_iter().map(row));
         Ok(())
     }
 
     pub(super) fn memory_bytes(&self) -> usize {
-        self.rows.capacity() * size_of::<(u64, Row)>()
+        self.rows.capacity() * size_of::<(u64, VictimRow)>()
     }
 
-    fn add_rows(&mut self, dropped: u64, rows: impl Iterator<Item = (u64, Row)>) {
+    fn add_rows(&mut self, dropped: u64, rows: impl Iterator<Item = (u64, VictimRow)>) {
         self.dropped = self.dropped.saturating_add(dropped);
         for (key, row) in rows {
             let own = self.rows.entry(key).or_default();
@@ -122,8 +123,9 @@ impl Victims {
         let mut sizes = Vec::from_iter(self.rows.values().map(|row| row.failed.unsigned_abs()));
         let bar = *sizes.select_nth_unstable_by(max_rows / KEPT_SHARE, |a, b| b.cmp(a)).1;
         let leaders = Vec::from_iter(self.rows.drain().filter(|(_, row)| row.failed.unsigned_abs() > bar));
-        let survive =
-            |(key, row): (u64, Row)| (key, Row { survived: row.survived.saturating_add(bar), ..row });
+        let survive = |(key, row): (u64, VictimRow)| {
+            (key, VictimRow { survived: row.survived.saturating_add(bar), ..row })
+        };
         self.rows.extend(leaders.into_iter().map(survive));
         self.dropped = self.dropped.saturating_add(bar);
     }

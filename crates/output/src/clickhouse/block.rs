@@ -19,7 +19,7 @@ use crate::target::Packer;
 
 const ZSTD_LEVEL: i32 = 1;
 
-pub struct Block {
+pub struct NativeBlock {
     /// Every row has it in the column [`BATCH`].
     pub id: u64,
     pub witness: Witness,
@@ -49,7 +49,7 @@ impl Default for BlockPacker {
 }
 
 impl Packer for BlockPacker {
-    type Batch = Block;
+    type Batch = NativeBlock;
     /// The server stores up to a million rows of one partition atomically. Changing this would change the blocks of
     /// a file that an earlier release has shipped in part, and so double its records.
     const MOST_RECORDS: usize = 1 << 18;
@@ -61,11 +61,11 @@ impl Packer for BlockPacker {
             self.witness.max(Some(Witness { last_seen: record.last_seen, client: record.client.ip() }));
     }
 
-    fn finish(self, origin: &str) -> Block {
+    fn finish(self, origin: &str) -> NativeBlock {
         let rows = self.ip_versions.len();
         let id = SipHasher::new().hash(format!("{origin} {rows}").as_bytes());
         let bytes = self.compress(id).expect("a vector takes every write").into();
-        Block { id, witness: self.witness.expect("a batch has a record"), bytes }
+        NativeBlock { id, witness: self.witness.expect("a batch has a record"), bytes }
     }
 }
 

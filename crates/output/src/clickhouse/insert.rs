@@ -10,9 +10,9 @@ use anyhow::anyhow;
 use clickhouse::Client;
 use clickhouse::error::Error;
 
-use super::block::{Block, BlockPacker};
-use super::{Table, explain, query, schema};
-use crate::target::{Failure, Target};
+use super::block::{BlockPacker, NativeBlock};
+use super::{TableAddress, explain, query, schema};
+use crate::target::{DeliveryFailure, Target};
 
 const REQUEST_TIME: Duration = Duration::from_secs(120);
 /// A server that dies between noting a token and storing its block drops every later insert with that token, and
@@ -32,21 +32,21 @@ const REFUSALS: [&str; 8] = [
 
 pub struct Inserter {
     client: Client,
-    table: Table,
+    table: TableAddress,
     retention: Option<Duration>,
     expiry_warning: Once,
 }
 
 impl Inserter {
     /// Creates the table or brings it up to date. Without `keep`, its retention stays as it is.
-    pub async fn connect(table: &Table, keep: Option<Duration>) -> Result<Inserter, Failure> {
-        let client = table.client().map_err(Failure::Lasting)?;
+    pub async fn connect(table: &TableAddress, keep: Option<Duration>) -> Result<Inserter, DeliveryFailure> {
+        let client = table.client().map_err(DeliveryFailure::Lasting)?;
         let retention = ask(table, prepare(&client, table, keep)).await?;
         Ok(Inserter { client, table: table.clone(), retention, expiry_warning: Once::new() })
     }
 
     /// Whether the table has the block, or would drop it at once.
-    async fn is_settled(&self, block: &Block) -> Result<bool, Failure> {
+    async fn is_settled(&self, block: &NativeBlock) -> Result<bool, DeliveryFailure> {
         let sql = query::block_state(&self.table.in_sql(), block);
         let (rows, age_seconds): (u64, i64) =
             ask(&self.table, self.client.query_raw(&sql).fetch_one()).await?;
@@ -59,7 +59,7 @@ impl Inserter {
         Ok(rows > 0 || is_expired)
     }
 
-    async fn insert(&self, block: &Block, token: u32) -> Result<(), Error> {
+    async fn insert(&self, block: &NativeBlock, token: u32) -> Result<(), Error> {
         let mut insert = (self.client.clone().with_header("Content-Encoding", "zstd"))
             .insert_formatted_with(format!("INSERT INTO {} FORMAT Native", self.table.in_sql()))
             .with_setting("async_insert", "0")
@@ -76,11 +76,11 @@ impl Inserter {
 impl Target for Inserter {
     type Packer = BlockPacker;
 
-    async fn send(&self, block: &Block) -> Result<(), Failure> {
+    async fn send(&self, block: &NativeBlock) -> Result<(), DeliveryFailure> {
         let mut tokens = 0..TOKENS;
         while !self.is_settled(block).await? {
             let token = tokens.next().ok_or_else(|| {
-                Failure::Lasting(anyhow!(
+                DeliveryFailure::Lasting(anyhow!(
                     "{} takes rows and then does not show them. The address must lead to one server, no row policy \
                      may hide them, and only --keep may set the table's TTL",
                     self.table
@@ -94,7 +94,11 @@ impl Target for Inserter {
 
 /// Changes only what differs, so that a user who may only read and insert can ship to a table that is ready. Returns the
 /// table's retention.
-async fn prepare(client: &Client, table: &Table, keep: Option<Duration>) -> Result<Option<Duration>, Error> {
+async fn prepare(
+    client: &Client,
+    table: &TableAddress,
+    keep: Option<Duration>,
+) -> Result<Option<Duration>, Error> {
     let about_table = |sql| client.query(sql).bind(&table.database).bind(&table.name);
     let columns: Vec<String> =
         about_table("SELECT name FROM system.columns WHERE database = ? AND table = ?").fetch_all().await?;
@@ -128,13 +132,18 @@ async fn prepare(client: &Client, table: &Table, keep: Option<Duration>) -> Resu
     Ok(keep.or(present))
 }
 
-async fn ask<T>(table: &Table, request: impl Future<Output = Result<T, Error>>) -> Result<T, Failure> {
+async fn ask<T>(
+    table: &TableAddress,
+    request: impl Future<Output = Result<T, Error>>,
+) -> Result<T, DeliveryFailure> {
     let answer = tokio::time::timeout(REQUEST_TIME, request).await.unwrap_or(Err(Error::TimedOut));
     answer.map_err(|error| {
         let kind = match &error {
-            Error::BadResponse(text) if REFUSALS.iter().any(|name| text.contains(name)) => Failure::Lasting,
-            Error::SchemaMismatch(_) | Error::InvalidParams(_) => Failure::Lasting,
-            _ => Failure::Passing,
+            Error::BadResponse(text) if REFUSALS.iter().any(|name| text.contains(name)) => {
+                DeliveryFailure::Lasting
+            }
+            Error::SchemaMismatch(_) | Error::InvalidParams(_) => DeliveryFailure::Lasting,
+            _ => DeliveryFailure::Passing,
         };
         kind(anyhow!("{table}: {}", explain(error)))
     })

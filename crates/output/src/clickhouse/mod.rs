@@ -13,7 +13,7 @@ use std::time::Duration;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 pub use insert::Inserter;
-pub use search::Search;
+pub use search::TableSearch;
 
 /// Less than the time for which a server keeps an idle connection.
 const IDLE_TIME: Duration = Duration::from_secs(2);
@@ -22,7 +22,7 @@ const TCP_KEEPALIVE: Duration = Duration::from_secs(30);
 
 /// Where a table is. Its names hold nothing that could end a quotation.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Table {
+pub struct TableAddress {
     pub(crate) has_tls: bool,
     pub(crate) user: String,
     /// `HOST:PORT`
@@ -31,7 +31,7 @@ pub struct Table {
     pub(crate) name: String,
 }
 
-impl Table {
+impl TableAddress {
     fn in_sql(&self) -> String {
         format!("`{}`.`{}`", self.database, self.name)
     }
@@ -59,9 +59,9 @@ impl Table {
     }
 }
 
-impl fmt::Display for Table {
+impl fmt::Display for TableAddress {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        let Table { server, database, name, .. } = self;
+        let TableAddress { server, database, name, .. } = self;
         write!(out, "clickhouse{}://{server}/{database}/{name}", if self.has_tls { "s" } else { "" })
     }
 }

@@ -10,7 +10,7 @@ use crosstap_sink::Order;
 use crosstap_timing::CaptureTime;
 use ipnet::IpNet;
 
-use super::block::Block;
+use super::block::NativeBlock;
 use super::schema::{BATCH, IP_VERSION};
 use crate::as_ipv6;
 
@@ -18,7 +18,7 @@ use crate::as_ipv6;
 const ROW_NUMBER: &str = "_part_starting_offset + _part_offset";
 
 /// Gives the number of the block's rows at its witness, and that one's age in seconds by the server's clock.
-pub fn block_state(table: &str, Block { id, witness, .. }: &Block) -> String {
+pub fn block_state(table: &str, NativeBlock { id, witness, .. }: &NativeBlock) -> String {
     let (client, last_seen) = (address(witness.client), time(witness.last_seen));
     format!(
         "SELECT count(), toInt64(now()) - toInt64({}) FROM {table} \

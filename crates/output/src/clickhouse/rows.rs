@@ -3,9 +3,9 @@
 use std::net::IpAddr;
 
 use crosstap_export::Labels;
-use crosstap_export::columns::{self, COLUMNS, Column, Kind, Vocabulary};
+use crosstap_export::columns::{self, COLUMNS, ColumnKind, RecordColumn, Vocabulary};
 use crosstap_record::{Record, Taps};
-use crosstap_report::Found;
+use crosstap_report::FoundRecords;
 
 /// Takes an answer in chunks, which may end anywhere.
 #[derive(Default)]
@@ -15,15 +15,15 @@ pub struct RowReader {
 
 impl RowReader {
     /// The records that this chunk completes.
-    pub fn read(&mut self, chunk: &[u8]) -> Result<Found, String> {
+    pub fn read(&mut self, chunk: &[u8]) -> Result<FoundRecords, String> {
         self.unread.extend_from_slice(chunk);
-        let (mut found, mut rest) = (Found::default(), &self.unread[..]);
+        let (mut found, mut rest) = (FoundRecords::default(), &self.unread[..]);
         loop {
-            let mut parser = Parser { bytes: rest, labels: &mut found.labels };
+            let mut parser = RowParser { bytes: rest, labels: &mut found.labels };
             match parser.record() {
                 Ok(record) => found.records.push(record),
-                Err(Stop::CutShort) => break,
-                Err(Stop::UnknownWord(word)) => {
+                Err(ParseStop::CutShort) => break,
+                Err(ParseStop::UnknownWord(word)) => {
                     return Err(format!("this release does not know the value {word:?}"));
                 }
             }
@@ -38,76 +38,76 @@ impl RowReader {
     }
 }
 
-enum Stop {
+enum ParseStop {
     CutShort,
     UnknownWord(String),
 }
 
-struct Parser<'a, 'l> {
+struct RowParser<'a, 'l> {
     bytes: &'a [u8],
     labels: &'l mut Labels,
 }
 
-impl Parser<'_, '_> {
-    fn record(&mut self) -> Result<Record, Stop> {
+impl RowParser<'_, '_> {
+    fn record(&mut self) -> Result<Record, ParseStop> {
         let [ip_version] = self.take()?;
         let (mut addresses, mut scalars, mut lists) =
             (Vec::new(), Vec::with_capacity(COLUMNS.len()), Vec::new());
         for column in COLUMNS.iter() {
             match column.kind {
-                Kind::Address => {
+                ColumnKind::Address => {
                     let address = IpAddr::from(self.take::<16>()?);
                     addresses.push(if ip_version == 4 { address.to_canonical() } else { address });
                 }
-                Kind::List(vocabulary) => {
+                ColumnKind::List(vocabulary) => {
                     lists.push((0..self.length()?).map(|_| self.word(vocabulary)).collect::<Result<_, _>>()?);
                 }
                 _ => scalars.push(self.scalar(column)?),
             }
         }
         let (addresses, scalars, lists) = (addresses.into_iter(), scalars.into_iter(), lists.into_iter());
-        Ok(columns::assemble(&mut Cells { addresses, scalars, lists }))
+        Ok(columns::assemble(&mut ParsedCells { addresses, scalars, lists }))
     }
 
-    fn scalar(&mut self, column: &Column) -> Result<Option<i64>, Stop> {
+    fn scalar(&mut self, column: &RecordColumn) -> Result<Option<i64>, ParseStop> {
         if column.is_nullable && self.take()? == [1] {
             return Ok(None);
         }
         Ok(Some(match column.kind {
-            Kind::Flag => u8::from_le_bytes(self.take()?).into(),
-            Kind::Word(vocabulary) => self.word(vocabulary)?.into(),
+            ColumnKind::Flag => u8::from_le_bytes(self.take()?).into(),
+            ColumnKind::Word(vocabulary) => self.word(vocabulary)?.into(),
             _ => i64::from_le_bytes(self.take()?),
         }))
     }
 
-    fn word(&mut self, vocabulary: Vocabulary) -> Result<u16, Stop> {
+    fn word(&mut self, vocabulary: Vocabulary) -> Result<u16, ParseStop> {
         let length = self.length()?;
-        let word = String::from_utf8_lossy(self.bytes.split_off(..length).ok_or(Stop::CutShort)?);
-        vocabulary.number(&word, self.labels).ok_or_else(|| Stop::UnknownWord(word.into_owned()))
+        let word = String::from_utf8_lossy(self.bytes.split_off(..length).ok_or(ParseStop::CutShort)?);
+        vocabulary.number(&word, self.labels).ok_or_else(|| ParseStop::UnknownWord(word.into_owned()))
     }
 
     /// LEB128: seven bits to a byte, lowest first.
-    fn length(&mut self) -> Result<usize, Stop> {
-        let last = self.bytes.iter().position(|&byte| byte < 0x80).ok_or(Stop::CutShort)?;
-        let digits = self.bytes.split_off(..=last).ok_or(Stop::CutShort)?;
+    fn length(&mut self) -> Result<usize, ParseStop> {
+        let last = self.bytes.iter().position(|&byte| byte < 0x80).ok_or(ParseStop::CutShort)?;
+        let digits = self.bytes.split_off(..=last).ok_or(ParseStop::CutShort)?;
         Ok(digits.iter().rfold(0, |length, digit| length << 7 | usize::from(digit & 0x7f)))
     }
 
-    fn take<const N: usize>(&mut self) -> Result<[u8; N], Stop> {
-        let (&taken, rest) = self.bytes.split_first_chunk().ok_or(Stop::CutShort)?;
+    fn take<const N: usize>(&mut self) -> Result<[u8; N], ParseStop> {
+        let (&taken, rest) = self.bytes.split_first_chunk().ok_or(ParseStop::CutShort)?;
         self.bytes = rest;
         Ok(taken)
     }
 }
 
 /// A row's cells of each sort, in column order.
-struct Cells {
+struct ParsedCells {
     addresses: std::vec::IntoIter<IpAddr>,
     scalars: std::vec::IntoIter<Option<i64>>,
     lists: std::vec::IntoIter<Taps>,
 }
 
-impl columns::Row for Cells {
+impl columns::CellSource for ParsedCells {
     fn address(&mut self) -> IpAddr {
         self.addresses.next().expect("each column has a cell")
     }

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use crosstap_export::columns::{COLUMNS, Column, Kind};
+use crosstap_export::columns::{COLUMNS, ColumnKind, RecordColumn};
 
 /// 4 or 6. Addresses are stored as IPv6, so only this tells IPv4 from a mapped address in an IPv6 packet.
 pub const IP_VERSION: (&str, &str) = ("ip_version", "UInt8");
@@ -10,22 +10,22 @@ pub const IP_VERSION: (&str, &str) = ("ip_version", "UInt8");
 pub const BATCH: (&str, &str) = ("batch", "UInt64");
 
 /// The column's type as it travels. A list cannot be null, so a null pair of taps is an empty list.
-pub fn sent_type(column: &Column) -> String {
+pub fn sent_type(column: &RecordColumn) -> String {
     let plain = match column.kind {
-        Kind::Address => "IPv6",
-        Kind::Flag => "Bool",
-        Kind::Number => "Int64",
-        Kind::Time => "DateTime64(6, 'UTC')",
-        Kind::Word(_) => "String",
-        Kind::List(_) => return "Array(String)".into(),
+        ColumnKind::Address => "IPv6",
+        ColumnKind::Flag => "Bool",
+        ColumnKind::Number => "Int64",
+        ColumnKind::Time => "DateTime64(6, 'UTC')",
+        ColumnKind::Word(_) => "String",
+        ColumnKind::List(_) => return "Array(String)".into(),
     };
     if column.is_nullable { format!("Nullable({plain})") } else { plain.into() }
 }
 
-fn stored_type(column: &Column) -> String {
+fn stored_type(column: &RecordColumn) -> String {
     match column.kind {
-        Kind::Word(_) => format!("LowCardinality({})", sent_type(column)),
-        Kind::List(_) => "Array(LowCardinality(String))".into(),
+        ColumnKind::Word(_) => format!("LowCardinality({})", sent_type(column)),
+        ColumnKind::List(_) => "Array(LowCardinality(String))".into(),
         _ => sent_type(column),
     }
 }

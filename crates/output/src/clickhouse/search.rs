@@ -5,7 +5,7 @@ use std::io;
 use clickhouse::Client;
 use clickhouse::query::BytesCursor;
 use crosstap_export::Problem;
-use crosstap_report::{Found, RecordFilter, RecordStore, TimeRange};
+use crosstap_report::{FoundRecords, RecordFilter, RecordStore, TimeRange};
 use crosstap_sink::{Order, SinkError};
 use crosstap_timing::CaptureTime;
 use futures::future::{self, BoxFuture};
@@ -13,23 +13,23 @@ use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt};
 
 use super::rows::RowReader;
-use super::{Table, explain, query};
+use super::{TableAddress, explain, query};
 use crate::Pseudonyms;
 
 /// A server with more rows has some in most granules, so that a list of them would only take memory.
 const MOST_LISTED_ROWS: u64 = 1_000_000;
 
-pub struct Search {
+pub struct TableSearch {
     client: Client,
-    table: Table,
+    table: TableAddress,
     address: String,
     pseudonyms: Option<Pseudonyms>,
 }
 
-impl Search {
+impl TableSearch {
     /// With the `pseudonyms` that the table was shipped with, filters name real addresses. Rows keep their pseudonyms.
-    pub fn new(table: Table, pseudonyms: Option<Pseudonyms>) -> anyhow::Result<Search> {
-        Ok(Search { client: table.client()?, address: table.to_string(), table, pseudonyms })
+    pub fn new(table: TableAddress, pseudonyms: Option<Pseudonyms>) -> anyhow::Result<TableSearch> {
+        Ok(TableSearch { client: table.client()?, address: table.to_string(), table, pseudonyms })
     }
 
     /// The first records in `order` that pass the filter. With neither an address nor a limit they come in no order,
@@ -39,7 +39,7 @@ impl Search {
         filter: RecordFilter,
         order: Order,
         limit: Option<usize>,
-    ) -> BoxStream<'_, Result<Found, SinkError>> {
+    ) -> BoxStream<'_, Result<FoundRecords, SinkError>> {
         let is_few = limit.is_some() || query::names_an_address(&filter);
         self.select(filter, is_few.then_some(order), limit)
     }
@@ -49,7 +49,7 @@ impl Search {
         mut filter: RecordFilter,
         order: Option<Order>,
         limit: Option<usize>,
-    ) -> BoxStream<'_, Result<Found, SinkError>> {
+    ) -> BoxStream<'_, Result<FoundRecords, SinkError>> {
         if let Some(pseudonyms) = &self.pseudonyms {
             pseudonyms.translate(&mut filter);
         }
@@ -94,8 +94,8 @@ impl Search {
     }
 }
 
-impl RecordStore for Search {
-    fn search(&self, filter: RecordFilter) -> BoxStream<'_, Result<Found, SinkError>> {
+impl RecordStore for TableSearch {
+    fn search(&self, filter: RecordFilter) -> BoxStream<'_, Result<FoundRecords, SinkError>> {
         self.select(filter, None, None)
     }
 

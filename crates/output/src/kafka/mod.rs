@@ -14,7 +14,7 @@ use rskafka::client::ClientBuilder;
 use rskafka::client::partition::{Compression, PartitionClient, UnknownTopicHandling};
 use tokio::sync::Mutex;
 
-use crate::target::{Failure, Target};
+use crate::target::{DeliveryFailure, Target};
 
 /// The client repeats a request for about this long, which lets it follow a partition to its new leader.
 const CLIENTS_PATIENCE: Duration = Duration::from_secs(1);
@@ -36,13 +36,13 @@ pub struct Kafka {
 }
 
 impl Kafka {
-    pub async fn connect(topic: &Topic) -> Result<Kafka, Failure> {
+    pub async fn connect(topic: &Topic) -> Result<Kafka, DeliveryFailure> {
         let kafka = Kafka { topic: topic.clone(), partitions: Mutex::default() };
         kafka.partitions().await?;
         Ok(kafka)
     }
 
-    async fn partitions(&self) -> Result<Arc<[PartitionClient]>, Failure> {
+    async fn partitions(&self) -> Result<Arc<[PartitionClient]>, DeliveryFailure> {
         let mut partitions = self.partitions.lock().await;
         if let Some(partitions) = &*partitions {
             return Ok(partitions.clone());
@@ -50,7 +50,7 @@ impl Kafka {
         let builder = ClientBuilder::new(self.topic.brokers.clone())
             .client_id("crosstap")
             .backoff_config(BackoffConfig { deadline: Some(CLIENTS_PATIENCE), ..BackoffConfig::default() });
-        let builder = security::configure(builder, self.topic.has_tls).map_err(Failure::Lasting)?;
+        let builder = security::configure(builder, self.topic.has_tls).map_err(DeliveryFailure::Lasting)?;
         Ok(partitions.insert(ask(open_partitions(builder, &self.topic.name)).await?.into()).clone())
     }
 }
@@ -58,11 +58,11 @@ impl Kafka {
 impl Target for Kafka {
     type Packer = Messages;
 
-    async fn send(&self, messages: &Arc<Messages>) -> Result<(), Failure> {
+    async fn send(&self, messages: &Arc<Messages>) -> Result<(), DeliveryFailure> {
         let (partitions, messages) = (self.partitions().await?, messages.clone());
         // The client compresses as it sends, so each batch gets a task of its own.
         let sending = tokio::spawn(async move { ask(produce(&partitions, &messages)).await });
-        let outcome = sending.await.map_err(Failure::passing)?;
+        let outcome = sending.await.map_err(DeliveryFailure::passing)?;
         if outcome.is_err() {
             *self.partitions.lock().await = None;
         }
@@ -94,10 +94,10 @@ async fn produce(partitions: &[PartitionClient], messages: &Messages) -> anyhow:
     Ok(())
 }
 
-async fn ask<T>(request: impl Future<Output = anyhow::Result<T>>) -> Result<T, Failure> {
+async fn ask<T>(request: impl Future<Output = anyhow::Result<T>>) -> Result<T, DeliveryFailure> {
     let answer = tokio::time::timeout(REQUEST_TIME, request)
         .await
         .unwrap_or_else(|_| Err(anyhow!("no answer came in time")));
     // The client's errors already quote their causes.
-    answer.map_err(|error| Failure::Passing(anyhow!("Kafka: {error}")))
+    answer.map_err(|error| DeliveryFailure::Passing(anyhow!("Kafka: {error}")))
 }

@@ -9,7 +9,7 @@ use std::net::{IpAddr, Ipv6Addr};
 use aes::cipher::{BlockCipherEncrypt, KeyInit};
 use aes::{Aes128Enc, Block};
 
-pub type Key = [u8; 32];
+pub type CipherKey = [u8; 32];
 
 pub struct Cipher {
     halves: [Aes128Enc; 2],
@@ -17,7 +17,7 @@ pub struct Cipher {
 
 impl Cipher {
     /// `None` if the key's halves are equal, since they would cancel out.
-    pub fn new(key: &Key) -> Option<Cipher> {
+    pub fn new(key: &CipherKey) -> Option<Cipher> {
         let halves = key.as_chunks::<16>().0;
         (halves[0] != halves[1])
             .then(|| Cipher { halves: [0, 1].map(|half| Aes128Enc::new(&halves[half].into())) })

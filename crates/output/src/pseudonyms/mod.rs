@@ -9,7 +9,7 @@ use std::net::{IpAddr, SocketAddr};
 
 use anyhow::Context;
 use aws_lc_rs::hmac;
-use cipher::{Cipher, Key};
+use cipher::{Cipher, CipherKey};
 use crosstap_record::Record;
 use crosstap_report::RecordFilter;
 use ipnet::{IpNet, Ipv4Net, Ipv6Net};
@@ -24,7 +24,7 @@ pub struct Pseudonyms {
 impl Pseudonyms {
     /// `key` is 64 hexadecimal digits. Without `subscribers`, every address is a subscriber's.
     pub fn new(key: &str, subscribers: &[IpNet]) -> anyhow::Result<Pseudonyms> {
-        let key: Key = hex::FromHex::from_hex(key.trim())
+        let key: CipherKey = hex::FromHex::from_hex(key.trim())
             .ok()
             .context("a key is 64 hexadecimal digits, as `openssl rand -hex 32` prints them")?;
         let cipher = Cipher::new(&key).context("a key with two equal halves hides nothing")?;

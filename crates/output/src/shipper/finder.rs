@@ -9,7 +9,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
 
 use crosstap_export::layout::{LONG_RECORDS, RECORDS, RecordPath, folder_range, minute_folder};
-use crosstap_sink::{Cursor, MinuteWalk, Order, Registration, Sink, SinkError};
+use crosstap_sink::{MinuteWalk, Order, Registration, ShipperCursor, Sink, SinkError};
 
 use super::Share;
 
@@ -27,7 +27,7 @@ type Folder = (u64, &'static str);
 
 pub struct Finder<'a> {
     sink: &'a Sink,
-    cursor: &'a Cursor,
+    cursor: &'a ShipperCursor,
     registration: Registration,
     share: Share,
     recent: Sweep,
@@ -41,7 +41,12 @@ pub struct Finder<'a> {
 }
 
 impl<'a> Finder<'a> {
-    pub fn new(sink: &'a Sink, cursor: &'a Cursor, registration: Registration, share: Share) -> Finder<'a> {
+    pub fn new(
+        sink: &'a Sink,
+        cursor: &'a ShipperCursor,
+        registration: Registration,
+        share: Share,
+    ) -> Finder<'a> {
         let (recent, whole, due, settled, hasher) = Default::default();
         Finder {
             sink,
@@ -189,7 +194,7 @@ mod tests {
         all
     }
 
-    fn finder<'a>(sink: &'a Sink, cursor: &'a Cursor, share: &str) -> Finder<'a> {
+    fn finder<'a>(sink: &'a Sink, cursor: &'a ShipperCursor, share: &str) -> Finder<'a> {
         Finder::new(
             sink,
             cursor,
@@ -202,7 +207,7 @@ mod tests {
     async fn a_late_file_is_found_in_any_folder_and_a_rewritten_one_is_not() {
         let dir = tempfile::tempdir().unwrap();
         let sink = Sink::open(dir.path().to_str().unwrap()).unwrap();
-        let cursor = Cursor::new(&sink, "test");
+        let cursor = ShipperCursor::new(&sink, "test");
         let minutes = (0..60).rev().map(|age| NOW - 20 * age).chain((1..6).map(|days| NOW + 1440 * days));
         let early = Vec::from_iter(minutes.map(|minute| add(&sink, minute, "early", 1)));
         let lap = early.len() / SWEPT_FOLDERS + 1;
@@ -223,7 +228,7 @@ mod tests {
     async fn shares_divide_the_files_and_their_number_can_change() {
         let dir = tempfile::tempdir().unwrap();
         let sink = Sink::open(dir.path().to_str().unwrap()).unwrap();
-        let cursor = Cursor::new(&sink, "test");
+        let cursor = ShipperCursor::new(&sink, "test");
         let files = Vec::from_iter((10..70).map(|number| add(&sink, NOW, &format!("n{number}"), 1)));
         let mut found = Vec::new();
         for share in ["1/2", "1/3", "2/3", "3/3"] {

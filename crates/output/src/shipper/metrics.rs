@@ -15,7 +15,7 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 
 /// Clones share their values.
 #[derive(Clone, Default)]
-pub struct Metrics {
+pub struct ShipperMetrics {
     pub(super) records: Counter,
     pub(super) files: Counter,
     pub(super) failures: Counter,
@@ -23,7 +23,7 @@ pub struct Metrics {
     pub(super) unreadable_files: Gauge,
 }
 
-impl Metrics {
+impl ShipperMetrics {
     /// Serves `/metrics` until the future is dropped.
     pub async fn serve(self, listener: TcpListener) -> Infallible {
         let mut registry = Registry::with_prefix("crosstap_ship");

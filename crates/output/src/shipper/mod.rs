@@ -17,11 +17,11 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use crosstap_export::layout::{is_name, minute_of};
-use crosstap_sink::{Cursor, Registration, Sink, SinkError, off_thread};
+use crosstap_sink::{Registration, ShipperCursor, Sink, SinkError, off_thread};
 use crosstap_timing::CaptureTime;
 use finder::Finder;
 use futures::{StreamExt, stream};
-pub use metrics::Metrics;
+pub use metrics::ShipperMetrics;
 pub use share::Share;
 use tokio::time::{Instant, sleep, sleep_until};
 use unreadable::Unreadable;
@@ -29,7 +29,7 @@ use unreadable::Unreadable;
 use crate::clickhouse::Inserter;
 use crate::kafka::Kafka;
 use crate::lines::StandardOutput;
-use crate::target::{Failure, Target};
+use crate::target::{DeliveryFailure, Target};
 use crate::{Destination, Pseudonyms};
 
 /// How often the newest folders are listed.
@@ -56,9 +56,9 @@ pub struct Options {
 
 pub struct Shipper {
     sink: Sink,
-    cursor: Cursor,
+    cursor: ShipperCursor,
     options: Options,
-    metrics: Metrics,
+    metrics: ShipperMetrics,
     is_stopping: AtomicBool,
 }
 
@@ -68,17 +68,17 @@ impl Shipper {
             is_name(&options.name) && options.name.starts_with(|first: char| first.is_ascii_alphanumeric()),
             "a shipper's name begins with a letter or digit, and may also have -, _ and ."
         );
-        let cursor = Cursor::new(&sink, &options.name);
+        let cursor = ShipperCursor::new(&sink, &options.name);
         Ok(Shipper {
             sink,
             cursor,
             options,
-            metrics: Metrics::default(),
+            metrics: ShipperMetrics::default(),
             is_stopping: AtomicBool::new(false),
         })
     }
 
-    pub fn metrics(&self) -> Metrics {
+    pub fn metrics(&self) -> ShipperMetrics {
         self.metrics.clone()
     }
 
@@ -140,14 +140,16 @@ impl Shipper {
                 next_round = Instant::now() + ROUND;
             }
             let mut paths =
-                self.insist(async || finder.find(now_minute).await.map_err(Failure::passing)).await?;
+                self.insist(async || finder.find(now_minute).await.map_err(DeliveryFailure::passing)).await?;
             unreadable.schedule(&mut paths, Instant::now());
             self.deliver_all(target, paths, &mut unreadable).await?;
             if finder.has_swept_all() && Instant::now() >= next_tidying {
                 next_tidying = Instant::now() + TIDY_INTERVAL;
                 finder.forget();
-                self.insist(async || self.cursor.forget_expired_days().await.map_err(Failure::passing))
-                    .await?;
+                self.insist(async || {
+                    self.cursor.forget_expired_days().await.map_err(DeliveryFailure::passing)
+                })
+                .await?;
             }
         }
         tracing::info!(
@@ -194,7 +196,7 @@ impl Shipper {
                 }
             }
             self.insist(async || {
-                self.cursor.note_delivered(&share, &delivered).await.map_err(Failure::passing)
+                self.cursor.note_delivered(&share, &delivered).await.map_err(DeliveryFailure::passing)
             })
             .await?;
             self.metrics.files.inc_by(delivered.len() as u64);
@@ -230,16 +232,21 @@ impl Shipper {
     }
 
     /// Repeats a request after ever longer pauses, until it succeeds or fails for good.
-    async fn insist<T>(&self, mut request: impl AsyncFnMut() -> Result<T, Failure>) -> anyhow::Result<T> {
+    async fn insist<T>(
+        &self,
+        mut request: impl AsyncFnMut() -> Result<T, DeliveryFailure>,
+    ) -> anyhow::Result<T> {
         let (start, mut pause) = (Instant::now(), FIRST_PAUSE);
         loop {
             match request().await {
                 Ok(answer) => return Ok(answer),
-                Err(Failure::Passing(error)) if self.options.follows || start.elapsed() < PATIENCE => {
+                Err(DeliveryFailure::Passing(error))
+                    if self.options.follows || start.elapsed() < PATIENCE =>
+                {
                     tracing::warn!("{error:#}. Trying again in {pause:?}");
                     self.metrics.failures.inc();
                 }
-                Err(Failure::Passing(error) | Failure::Lasting(error)) => return Err(error),
+                Err(DeliveryFailure::Passing(error) | DeliveryFailure::Lasting(error)) => return Err(error),
             }
             sleep(pause).await;
             pause = LONGEST_PAUSE.min(2 * pause);

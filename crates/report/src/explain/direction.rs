@@ -12,7 +12,7 @@ const LEAST_ROUND_TRIPS: f64 = 20.0;
 /// A window that is open has room for about a segment (RFC 9293, section 3.8.6.2.2).
 const LEAST_WINDOW_BYTES: u64 = 1_000;
 
-pub struct Way<'a> {
+pub struct DirectionView<'a> {
     pub record: &'a Record,
     pub labels: &'a Labels,
     /// "client" or "server".
@@ -22,7 +22,7 @@ pub struct Way<'a> {
     pub back: &'a Direction,
 }
 
-impl Way<'_> {
+impl DirectionView<'_> {
     pub fn sentences(&self) -> Vec<String> {
         if self.own.taps.is_empty() {
             return vec!["No tap saw a packet.".into()];

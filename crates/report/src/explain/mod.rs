@@ -10,7 +10,7 @@ use crosstap_packet::TapId;
 use crosstap_record::{Ending, Handshake, PartialReason, PartialScope, Path, Record};
 use crosstap_timing::{CaptureTime, SECOND};
 
-use self::direction::Way;
+use self::direction::DirectionView;
 use self::units::{listed, time};
 use crate::text::Value;
 
@@ -31,7 +31,7 @@ pub struct Explanation {
 impl Explanation {
     /// `is_held` says that a node still holds the connection, so that it has not fallen silent.
     pub fn of(record: &Record, labels: &Labels, is_held: bool) -> Explanation {
-        let way = |receiver, own, back| Way { record, labels, receiver, own, back };
+        let way = |receiver, own, back| DirectionView { record, labels, receiver, own, back };
         let [out, back] = [way("server", &record.c2s, &record.s2c), way("client", &record.s2c, &record.c2s)];
         let mut topics = vec![
             ("Connection", course(record, is_held)),

@@ -60,7 +60,7 @@ impl Packed {
 }
 
 /// The pieces of the families whose digests lie in one share of all digests.
-pub struct Held {
+pub struct HeldPieces {
     pub share: RangeInclusive<u64>,
     /// Names the taps of all its pieces.
     pub labels: Labels,
@@ -69,9 +69,9 @@ pub struct Held {
     scratch: Vec<u8>,
 }
 
-impl Held {
-    pub fn new(share: RangeInclusive<u64>) -> Held {
-        Held {
+impl HeldPieces {
+    pub fn new(share: RangeInclusive<u64>) -> HeldPieces {
+        HeldPieces {
             share,
             labels: Labels::default(),
             pieces: Vec::new(),
@@ -84,7 +84,7 @@ impl Held {
         self.digests.contains(&piece.digest)
     }
 
-    /// `tap_ids` gives the id in [`Held::labels`] for each id in the piece.
+    /// `tap_ids` gives the id in [`HeldPieces::labels`] for each id in the piece.
     pub fn add(&mut self, mut piece: Piece, tap_ids: &[TapId]) {
         let (record, id) = (&mut piece.record, |tap: TapId| tap_ids[usize::from(tap)]);
         for taps in [&mut record.missing_taps, &mut record.c2s.taps, &mut record.s2c.taps] {

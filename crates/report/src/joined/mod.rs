@@ -19,7 +19,7 @@ use crosstap_record::Record;
 use crosstap_sink::SinkError;
 use crosstap_timing::{CaptureTime, Micros};
 use futures::TryStreamExt;
-use held::{Held, Piece};
+use held::{HeldPieces, Piece};
 pub use open::OpenPieces;
 
 use crate::{RecordFilter, RecordStore, ReportError, TimeRange};
@@ -58,17 +58,17 @@ pub async fn find_connections(
     filter.check()?;
     let margin = u64::try_from(limits.margin.as_micros()).map_or(Micros::MAX, Micros::from_micros);
     let last_seen = filter.last_seen(margin);
-    let mut reader = Reader {
+    let mut reader = PieceReader {
         store,
         filter: RecordFilter { time: last_seen, ..filter.clone() },
         version_1_reach: store.version_1_reach().await?,
         read: last_seen,
         problems: Vec::new(),
     };
-    let mut output = Output::new(&filter, each);
+    let mut output = JoinedOutput::new(&filter, each);
     let mut next_digest = Some(0);
     while let Some(first_digest) = next_digest {
-        let mut held = Held::new(first_digest..=u64::MAX);
+        let mut held = HeldPieces::new(first_digest..=u64::MAX);
         reader.gather_later_pieces(&mut held, limits.held_pieces, margin).await?;
         if reader.pass_on(&mut held, &mut output).await?.is_break() {
             return Ok(reader.problems);
@@ -79,17 +79,17 @@ pub async fn find_connections(
     Ok(reader.problems)
 }
 
-struct Output<F> {
+struct JoinedOutput<F> {
     /// Each may be passed by another piece.
     of_a_piece: [RecordFilter; 3],
     of_the_row: RecordFilter,
     each: F,
 }
 
-impl<F: FnMut(Joined) -> ControlFlow<()>> Output<F> {
-    fn new(filter: &RecordFilter, each: F) -> Output<F> {
+impl<F: FnMut(Joined) -> ControlFlow<()>> JoinedOutput<F> {
+    fn new(filter: &RecordFilter, each: F) -> JoinedOutput<F> {
         let RecordFilter { time, active, retransmitted, .. } = *filter;
-        Output {
+        JoinedOutput {
             of_a_piece: [
                 RecordFilter {
                     time,
@@ -121,7 +121,7 @@ impl<F: FnMut(Joined) -> ControlFlow<()>> Output<F> {
     }
 }
 
-struct Reader<'a> {
+struct PieceReader<'a> {
     store: &'a dyn RecordStore,
     /// Its range is of `last_seen`.
     filter: RecordFilter,
@@ -138,11 +138,11 @@ enum Choice {
     Stop,
 }
 
-impl Reader<'_> {
+impl PieceReader<'_> {
     /// Holds every piece of the connections in the time range, except the first pieces within it.
     async fn gather_later_pieces(
         &mut self,
-        held: &mut Held,
+        held: &mut HeldPieces,
         most: usize,
         margin: Micros,
     ) -> Result<(), SinkError> {
@@ -178,8 +178,8 @@ impl Reader<'_> {
     /// Offers the connections that are one record as they are read, and then the others.
     async fn pass_on(
         &mut self,
-        held: &mut Held,
-        output: &mut Output<impl FnMut(Joined) -> ControlFlow<()>>,
+        held: &mut HeldPieces,
+        output: &mut JoinedOutput<impl FnMut(Joined) -> ControlFlow<()>>,
     ) -> Result<ControlFlow<()>, SinkError> {
         let mut flow = ControlFlow::Continue(());
         self.scan(self.filter.time, held, usize::MAX, |piece, held, labels| {
@@ -202,9 +202,9 @@ impl Reader<'_> {
     async fn scan(
         &mut self,
         time: TimeRange,
-        held: &mut Held,
+        held: &mut HeldPieces,
         most_held: usize,
-        mut choose: impl FnMut(&Piece, &Held, &Labels) -> Choice,
+        mut choose: impl FnMut(&Piece, &HeldPieces, &Labels) -> Choice,
     ) -> Result<(), SinkError> {
         if time.is_backwards() {
             return Ok(());

@@ -7,12 +7,12 @@ use std::time::Duration;
 use crosstap_export::{Labels, Problem};
 use crosstap_packet::TapId;
 use crosstap_record::Record;
-use crosstap_sink::{Sink, SinkError, Source, audit};
+use crosstap_sink::{FileKind, Sink, SinkError, audit};
 use crosstap_timing::CaptureTime;
 use tokio::time::timeout;
 
-use super::held::{Held, Piece, endpoints};
-use super::{Choice, Joined, Output, Reader};
+use super::held::{HeldPieces, Piece, endpoints};
+use super::{Choice, Joined, JoinedOutput, PieceReader};
 use crate::{RecordFilter, TimeRange};
 
 /// The search for earlier pieces gives up after this long.
@@ -42,7 +42,7 @@ impl OpenPieces {
         let (later, first): (Vec<_>, _) =
             records.into_iter().partition(|record| record.resumed_from.is_some());
         let tap_ids: Vec<_> = (0..labels.tap_count() as TapId).collect();
-        let mut held = Held::new(0..=u64::MAX);
+        let mut held = HeldPieces::new(0..=u64::MAX);
         held.labels = labels;
         let problems = match timeout(JOIN_TIME, hold_earlier(sink, filter, &later, &mut held)).await {
             Ok(Ok(Some(problems))) => Ok(problems),
@@ -61,7 +61,7 @@ impl OpenPieces {
             }
         };
         later.into_iter().for_each(|record| held.add(Piece::new(record, false, CaptureTime::ZERO), &tap_ids));
-        let mut output = Output::new(filter, each);
+        let mut output = JoinedOutput::new(filter, each);
         let mut connections = held.take_connections().chain(first.into_iter().map(|record| vec![record]));
         _ = connections.try_for_each(|pieces| output.offer(&pieces, &held.labels));
         doubts
@@ -73,7 +73,7 @@ async fn hold_earlier(
     sink: &Sink,
     filter: &RecordFilter,
     later: &[Record],
-    held: &mut Held,
+    held: &mut HeldPieces,
 ) -> Result<Option<Vec<Problem>>, SinkError> {
     let Some(to) = later.iter().map(|record| record.first_seen).max() else {
         return Ok(Some(Vec::new()));
@@ -81,7 +81,7 @@ async fn hold_earlier(
     let time = TimeRange { from: later.iter().filter_map(|record| record.resumed_from).min(), to: Some(to) };
     let resumed_at: HashMap<_, _> =
         later.iter().map(|record| ((endpoints(record), record.resumed_from), record.first_seen)).collect();
-    let mut reader = Reader {
+    let mut reader = PieceReader {
         store: sink,
         filter: filter.clone(),
         version_1_reach: CaptureTime::ZERO,
@@ -89,7 +89,7 @@ async fn hold_earlier(
         problems: Vec::new(),
     };
     let mut count = 0;
-    let choose = |piece: &Piece, _: &Held, _: &Labels| {
+    let choose = |piece: &Piece, _: &HeldPieces, _: &Labels| {
         // The sink may have the open piece too, if it was exported early or has closed meanwhile.
         let resumed_at = resumed_at.get(&(endpoints(&piece.record), piece.began));
         if resumed_at.is_none_or(|&at| at <= piece.record.last_seen) {
@@ -99,7 +99,7 @@ async fn hold_earlier(
         if count > MAX_EARLIER_PIECES { Choice::Stop } else { Choice::Hold }
     };
     reader.scan(time, held, usize::MAX, choose).await?;
-    reader.problems.extend(audit(sink, time.minutes(), Source::Records).await?);
+    reader.problems.extend(audit(sink, time.minutes(), FileKind::Records).await?);
     Problem::keep_first_of_each_file(&mut reader.problems);
     Ok((count <= MAX_EARLIER_PIECES).then_some(reader.problems))
 }

@@ -19,21 +19,21 @@ pub struct CellEnd {
     pub is_numeric: bool,
 }
 
-/// Each cell is a call of [`Line::name`], and then one of a value's.
-pub struct Line<'a> {
+/// Each cell is a call of [`LineWriter::name`], and then one of a value's.
+pub struct LineWriter<'a> {
     format: Format,
     text: &'a mut Vec<u8>,
     /// A table's cells have no separator until they are aligned.
     ends: &'a mut Vec<CellEnd>,
 }
 
-impl<'a> Line<'a> {
+impl<'a> LineWriter<'a> {
     #[inline(always)]
-    pub fn start(format: Format, text: &'a mut Vec<u8>, ends: &'a mut Vec<CellEnd>) -> Line<'a> {
+    pub fn start(format: Format, text: &'a mut Vec<u8>, ends: &'a mut Vec<CellEnd>) -> LineWriter<'a> {
         if format == Format::Jsonl {
             text.push(b'{');
         }
-        Line { format, text, ends }
+        LineWriter { format, text, ends }
     }
 
     /// Closes a row of at least one cell. It adds no newline.
@@ -49,12 +49,12 @@ impl<'a> Line<'a> {
 
     /// Calls `write`, of which each format gets a copy that has no branches on the format.
     #[inline(always)]
-    pub fn with_constant_format(&mut self, write: impl Fn(&mut Line)) {
+    pub fn with_constant_format(&mut self, write: impl Fn(&mut LineWriter)) {
         let (text, ends) = (&mut *self.text, &mut *self.ends);
         match self.format {
-            Format::Table => write(&mut Line { format: Format::Table, text, ends }),
-            Format::Jsonl => write(&mut Line { format: Format::Jsonl, text, ends }),
-            Format::Csv => write(&mut Line { format: Format::Csv, text, ends }),
+            Format::Table => write(&mut LineWriter { format: Format::Table, text, ends }),
+            Format::Jsonl => write(&mut LineWriter { format: Format::Jsonl, text, ends }),
+            Format::Csv => write(&mut LineWriter { format: Format::Csv, text, ends }),
         }
     }
 

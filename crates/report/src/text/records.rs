@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use crosstap_record::{Ending, Record};
 use crosstap_timing::CaptureTime;
 
-use super::line::Line;
+use super::line::LineWriter;
 use super::{Format, RowPrinter, Value};
 use crosstap_export::columns::{COLUMNS, Cell, Visitor, Vocabulary};
 use crosstap_export::{Labels, columns};
@@ -24,7 +24,7 @@ fn is_in_table(name: &str) -> bool {
 /// Appends the record as the JSON object that [`Format::Jsonl`] prints, without the newline.
 pub fn write_json(out: &mut Vec<u8>, record: &Record, labels: &Labels) {
     let no_ends = &mut Vec::new();
-    let mut line = Line::start(Format::Jsonl, out, no_ends);
+    let mut line = LineWriter::start(Format::Jsonl, out, no_ends);
     columns::visit(record, &mut CellWriter { line: &mut line, labels, is_open: false });
     line.finish();
 }
@@ -68,7 +68,7 @@ impl<W: Write> RecordPrinter<W> {
         extra: impl IntoIterator<Item = Value>,
     ) -> io::Result<()> {
         let is_open = self.are_held && record.ending == Ending::Idle;
-        let write = |line: &mut Line| write_record(line, record, labels, is_open);
+        let write = |line: &mut LineWriter| write_record(line, record, labels, is_open);
         self.rows.print_after(write, &Vec::from_iter(extra))
     }
 
@@ -77,7 +77,7 @@ impl<W: Write> RecordPrinter<W> {
     }
 }
 
-fn write_record(line: &mut Line, record: &Record, labels: &Labels, is_open: bool) {
+fn write_record(line: &mut LineWriter, record: &Record, labels: &Labels, is_open: bool) {
     line.with_constant_format(
         #[inline(always)]
         |line| columns::visit(record, &mut CellWriter { line, labels, is_open }),
@@ -85,7 +85,7 @@ fn write_record(line: &mut Line, record: &Record, labels: &Labels, is_open: bool
 }
 
 struct CellWriter<'a, 'b> {
-    line: &'a mut Line<'b>,
+    line: &'a mut LineWriter<'b>,
     labels: &'a Labels,
     is_open: bool,
 }
@@ -128,7 +128,7 @@ pub fn record_columns<'a>() -> impl Iterator<Item = &'a str> {
 
 /// One value for each of [`record_columns`].
 pub fn record_values(record: &Record, labels: &Labels) -> Vec<Value> {
-    let mut collect = Collect { labels, values: Vec::with_capacity(COLUMNS.len()) };
+    let mut collect = ValueCollector { labels, values: Vec::with_capacity(COLUMNS.len()) };
     columns::visit(record, &mut collect);
     collect.values
 }
@@ -143,12 +143,12 @@ pub fn shown_values(record: &Record, labels: &Labels, is_held: bool) -> Vec<Valu
     values
 }
 
-struct Collect<'a> {
+struct ValueCollector<'a> {
     labels: &'a Labels,
     values: Vec<Value>,
 }
 
-impl Visitor for Collect<'_> {
+impl Visitor for ValueCollector<'_> {
     fn cell(&mut self, _: &str, _: &str, cell: Cell) {
         let names =
             |taps: &[u16]| Value::List(taps.iter().map(|&tap| self.labels.tap_name(tap).into()).collect());

@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use crosstap_timing::CaptureTime;
 use serde::{Serialize, Serializer};
 
-use super::line::{CellEnd, Line, time_text};
+use super::line::{CellEnd, LineWriter, time_text};
 use super::table::{Screen, TablePrinter};
 
 /// A table takes its columns' widths from this many rows, and streams the rest.
@@ -45,7 +45,7 @@ fn serialize_time<S: Serializer>(time: &CaptureTime, serializer: S) -> Result<S:
 impl Value {
     pub(crate) fn for_table(&self) -> String {
         let mut text = Vec::new();
-        Line::start(Format::Table, &mut text, &mut Vec::new()).value(self);
+        LineWriter::start(Format::Table, &mut text, &mut Vec::new()).value(self);
         String::from_utf8_lossy(&text).into_owned()
     }
 }
@@ -82,9 +82,9 @@ impl<W: Write> RowPrinter<W> {
     }
 
     /// Prints a row of the cells that `first` writes, and then the `last` values.
-    pub(super) fn print_after(&mut self, first: impl Fn(&mut Line), last: &[Value]) -> io::Result<()> {
+    pub(super) fn print_after(&mut self, first: impl Fn(&mut LineWriter), last: &[Value]) -> io::Result<()> {
         let RowPrinter { out, format, columns, text, ends, table } = self;
-        let mut line = Line::start(*format, text, ends);
+        let mut line = LineWriter::start(*format, text, ends);
         first(&mut line);
         for (name, value) in columns[columns.len().saturating_sub(last.len())..].iter().zip(last) {
             line.name(name);

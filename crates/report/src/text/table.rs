@@ -20,11 +20,11 @@ pub struct Screen {
 pub struct TablePrinter {
     pub screen: Option<Screen>,
     /// The columns of each part. Empty until the first rows are out.
-    parts: Vec<Vec<Column>>,
+    parts: Vec<Vec<AlignedColumn>>,
 }
 
 #[derive(Clone)]
-struct Column {
+struct AlignedColumn {
     index: usize,
     /// One entry a line.
     heading: Vec<String>,
@@ -33,7 +33,7 @@ struct Column {
 }
 
 /// The cells of some rows, end to end.
-struct Rows<'a> {
+struct RowTexts<'a> {
     text: &'a [u8],
     /// If so, a cell has as many characters as bytes.
     is_ascii: bool,
@@ -41,30 +41,38 @@ struct Rows<'a> {
     columns: usize,
 }
 
-struct Cell<'a> {
+struct CellText<'a> {
     /// Its text, and whatever follows that.
     onward: &'a [u8],
     bytes: usize,
     characters: usize,
 }
 
-impl Cell<'_> {
-    fn of(text: &[u8]) -> Cell<'_> {
-        Cell { onward: text, bytes: text.len(), characters: String::from_utf8_lossy(text).chars().count() }
+impl CellText<'_> {
+    fn of(text: &[u8]) -> CellText<'_> {
+        CellText {
+            onward: text,
+            bytes: text.len(),
+            characters: String::from_utf8_lossy(text).chars().count(),
+        }
     }
 }
 
-impl Rows<'_> {
+impl RowTexts<'_> {
     fn all(&self) -> Range<usize> {
         0..self.ends.len() / self.columns
     }
 
     #[inline]
-    fn cell(&self, row: usize, column: usize) -> Cell<'_> {
+    fn cell(&self, row: usize, column: usize) -> CellText<'_> {
         let index = row * self.columns + column;
         let start = index.checked_sub(1).map_or(0, |before| self.ends[before].at);
         let (onward, bytes) = (&self.text[start..], self.ends[index].at - start);
-        if self.is_ascii { Cell { onward, bytes, characters: bytes } } else { Cell::of(&onward[..bytes]) }
+        if self.is_ascii {
+            CellText { onward, bytes, characters: bytes }
+        } else {
+            CellText::of(&onward[..bytes])
+        }
     }
 
     fn has_numbers(&self, column: usize) -> bool {
@@ -81,7 +89,7 @@ impl TablePrinter {
         text: &[u8],
         ends: &[CellEnd],
     ) -> io::Result<()> {
-        let rows = Rows { text, is_ascii: text.is_ascii(), ends, columns: names.len() };
+        let rows = RowTexts { text, is_ascii: text.is_ascii(), ends, columns: names.len() };
         let (mut lines, count) = (Vec::with_capacity(2 * text.len()), rows.all().len());
         let mut is_first = self.parts.is_empty();
         if is_first {
@@ -108,23 +116,23 @@ impl TablePrinter {
 }
 
 /// One line of headings if that fits, else headings broken at their underscores, in as many parts as it takes.
-fn lay_out(names: &[String], rows: &Rows, screen: Option<Screen>) -> Vec<Vec<Column>> {
-    let columns = |stacked: bool| -> Vec<Column> {
+fn lay_out(names: &[String], rows: &RowTexts, screen: Option<Screen>) -> Vec<Vec<AlignedColumn>> {
+    let columns = |stacked: bool| -> Vec<AlignedColumn> {
         let column = |(index, name): (usize, &String)| {
             let words: Vec<_> = if stacked { name.split_inclusive('_').collect() } else { vec![name] };
             let cells = rows.all().map(|row| rows.cell(row, index).characters);
             let width = cells.chain(words.iter().map(|word| word.len())).max().unwrap_or(0);
-            Column { index, heading: wrap(&words, width), width, numeric: rows.has_numbers(index) }
+            AlignedColumn { index, heading: wrap(&words, width), width, numeric: rows.has_numbers(index) }
         };
         names.iter().enumerate().map(column).collect()
     };
     let plain = columns(false);
-    let Some(screen) = screen.filter(|screen| span(&plain) > screen.width) else { return vec![plain] };
+    let Some(screen) = screen.filter(|screen| total_width(&plain) > screen.width) else { return vec![plain] };
     let stacked = columns(true);
     let (keys, others) = stacked.split_at(screen.keys.min(stacked.len()));
     let (mut parts, mut part) = (Vec::new(), keys.to_vec());
     for column in others {
-        if part.len() > keys.len() && span(&part) + GAP + column.width > screen.width {
+        if part.len() > keys.len() && total_width(&part) + GAP + column.width > screen.width {
             parts.push(std::mem::replace(&mut part, keys.to_vec()));
         }
         part.push(column.clone());
@@ -133,7 +141,7 @@ fn lay_out(names: &[String], rows: &Rows, screen: Option<Screen>) -> Vec<Vec<Col
     parts
 }
 
-fn span(columns: &[Column]) -> usize {
+fn total_width(columns: &[AlignedColumn]) -> usize {
     columns.iter().map(|column| column.width + GAP).sum::<usize>().saturating_sub(GAP)
 }
 
@@ -148,26 +156,30 @@ fn wrap(words: &[&str], width: usize) -> Vec<String> {
     lines
 }
 
-fn write_heading(out: &mut Vec<u8>, columns: &[Column]) {
+fn write_heading(out: &mut Vec<u8>, columns: &[AlignedColumn]) {
     let height = columns.iter().map(|column| column.heading.len()).max().unwrap_or(0);
     for from_bottom in (0..height).rev() {
         write_line(out, columns, |column| {
-            Cell::of(column.heading.iter().nth_back(from_bottom).map_or(b"", |line| line.as_bytes()))
+            CellText::of(column.heading.iter().nth_back(from_bottom).map_or(b"", |line| line.as_bytes()))
         });
     }
 }
 
-fn write_rows(out: &mut Vec<u8>, columns: &[Column], rows: &Rows, which: Range<usize>) {
+fn write_rows(out: &mut Vec<u8>, columns: &[AlignedColumn], rows: &RowTexts, which: Range<usize>) {
     which.for_each(|row| write_line(out, columns, |column| rows.cell(row, column.index)));
 }
 
-fn write_line<'a>(out: &mut Vec<u8>, columns: &'a [Column], cell: impl Fn(&'a Column) -> Cell<'a>) {
+fn write_line<'a>(
+    out: &mut Vec<u8>,
+    columns: &'a [AlignedColumn],
+    cell: impl Fn(&'a AlignedColumn) -> CellText<'a>,
+) {
     /// A cell of up to this size is copied with this fixed size, which needs no call.
     const SHORT_BYTES: usize = 32;
     let start = out.len();
-    let (mut at, usual_bytes) = (start, span(columns));
+    let (mut at, usual_bytes) = (start, total_width(columns));
     for column in columns {
-        let Cell { onward, bytes, characters } = cell(column);
+        let CellText { onward, bytes, characters } = cell(column);
         let padding = column.width.saturating_sub(characters);
         // Spaces are laid for a whole line at a time, and the cells are copied over them.
         if out.len() < at + padding + bytes + SHORT_BYTES {

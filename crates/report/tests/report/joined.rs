@@ -4,7 +4,7 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use crosstap_record::{Direction, Ending, Handshake, PartialReason, Path, Record};
-use crosstap_report::text::{Format, RecordPrinter, Value as Cell};
+use crosstap_report::text::{Format, RecordPrinter, Value as CellText};
 use crosstap_report::{JoinLimits, Joined, find_connections};
 use crosstap_timing::{CaptureTime, MINUTE, SECOND};
 use serde_json::{Value, json};
@@ -58,7 +58,9 @@ pub async fn joined_rows(fixture: &Fixture, filter: &str, limits: JoinLimits) ->
     let mut text = Vec::new();
     let mut printer = RecordPrinter::with_extra(&mut text, Format::Jsonl, &["pieces"]).unwrap();
     let print = |found: Joined| {
-        printer.print_with_extra(&found.record, found.labels, [Cell::Number(found.pieces as i64)]).unwrap();
+        printer
+            .print_with_extra(&found.record, found.labels, [CellText::Number(found.pieces as i64)])
+            .unwrap();
         ControlFlow::Continue(())
     };
     assert_eq!(find_connections(&fixture.sink, options(filter), limits, print).await.unwrap(), []);

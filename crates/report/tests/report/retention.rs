@@ -8,7 +8,9 @@ use crosstap_export::layout::{DAY_MINUTES, RECORDS, SUMMARIES, minute_folder, mi
 use crosstap_export::{ExportFile, Exporter, Labels, PrefixGroups, seal};
 use crosstap_record::Record;
 use crosstap_report::{Kind, RecordFilter, find_records, report};
-use crosstap_sink::{Cursor, Expirer, MinuteWalk, Order, Registration, Retention, Sink, Swept, digest_all};
+use crosstap_sink::{
+    Expirer, MinuteWalk, Order, Registration, Retention, ShipperCursor, Sink, Swept, digest_all,
+};
 use crosstap_testkit::{PushWhole, RecordMaker, S3Fault, S3Mock};
 use futures::TryStreamExt;
 use tempfile::TempDir;
@@ -128,7 +130,7 @@ async fn what_is_unshipped_or_partly_young_or_not_crosstaps_is_spared() {
     for path in &strays {
         sink.put(path, "mine".into()).await.unwrap();
     }
-    let (shipper, mut expirer) = (Cursor::new(&sink, "kafka"), keeping(1, 1));
+    let (shipper, mut expirer) = (ShipperCursor::new(&sink, "kafka"), keeping(1, 1));
     shipper.register(&Registration { from_minute: 0, addresses: "real".into() }).await.unwrap();
     let mut delivered = sink.list(RECORDS).await.unwrap();
     delivered.retain(|path| *path != old[0].path);

@@ -7,7 +7,7 @@ use crosstap_export::{Exporter, Labels, PrefixGroups, TapHealth, health_file, se
 use crosstap_record::{
     Booking, Direction, Fate, Handshake, LinkBooking, Opening, Output, Passage, Path, Record,
 };
-use crosstap_report::{Kind, Traffic, TrafficRow, latest_traffic, parse_time, report};
+use crosstap_report::{Kind, LatestTraffic, TrafficRow, latest_traffic, parse_time, report};
 use crosstap_testkit::{PushWhole, RecordMaker};
 use crosstap_timing::{CaptureTime, MINUTE, SECOND};
 
@@ -23,7 +23,7 @@ async fn reach(fixture: &Fixture, time: &str) {
     fixture.publish(&[health_file(&format!("n1-{}", at(time).as_micros()), at(time), &taps)]).await;
 }
 
-async fn traffic(fixture: &Fixture, now: &str) -> Traffic {
+async fn traffic(fixture: &Fixture, now: &str) -> LatestTraffic {
     latest_traffic(&fixture.sink, at(now)).await.unwrap().unwrap()
 }
 
@@ -55,7 +55,7 @@ async fn a_minute_is_shown_once_the_cluster_has_counted_it_whatever_the_clock_sa
 async fn the_figures_are_the_reports_of_that_minute() {
     let fixture = four_whole_minutes().await;
     reach(&fixture, "08:04:25").await;
-    let Traffic { places, links, .. } = traffic(&fixture, "08:04:30").await;
+    let LatestTraffic { places, links, .. } = traffic(&fixture, "08:04:30").await;
     let minute = "--from 2027-01-15T08:03 --to 2027-01-15T08:04";
     let columns = [
         (Kind::Handshakes, "", &["attempts", "established_pct"][..]),
@@ -87,7 +87,7 @@ async fn an_incomplete_minute_has_no_rates_and_no_zeros() {
     reach(&fixture, "08:04:25").await;
     assert_eq!(traffic(&fixture, "08:04:30").await.places[0].figure("whole"), Some(1.0));
     fixture.sink.put(&abandoned_path(minute_of(at("08:03"))), Default::default()).await.unwrap();
-    let Traffic { places, links, .. } = traffic(&fixture, "08:04:30").await;
+    let LatestTraffic { places, links, .. } = traffic(&fixture, "08:04:30").await;
     assert!(places[0].figure("attempts") > Some(0.0) && !links.is_empty());
     for row in places.iter().chain(&links) {
         assert_eq!(row.figure("whole"), Some(0.0));
@@ -143,7 +143,7 @@ async fn only_the_busiest_groups_have_rows() {
         exporter.push_whole(&Record { client, server, c2s, ..like.clone() });
     }
     fixture.publish(&seal("n1-0-1", vec![exporter.cut()])).await;
-    let Traffic { places, omitted, .. } = traffic(&fixture, "09:00").await;
+    let LatestTraffic { places, omitted, .. } = traffic(&fixture, "09:00").await;
     let groups =
         Vec::from_iter(places.iter().filter(|row| row.labels[0].1 == "group").map(|row| &*row.labels[1].1));
     assert_eq!((groups.len(), groups[0], groups[199]), (200, "g249", "g50"));

@@ -18,23 +18,23 @@ use crosstap_export::ExportFile;
 use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, Timespec, Timestamps};
 use rustix::io::Errno;
 
-use super::{Entries, is_hidden};
+use super::{FolderEntries, is_hidden};
 
 /// A write that hangs keeps no more than this of a file that was only lent to it.
 const CHUNK_BYTES: usize = 256 << 10;
 
-pub trait Content {
+pub trait FileContent {
     fn write_to(self, file: &mut File) -> io::Result<()>;
 }
 
-impl Content for &[u8] {
+impl FileContent for &[u8] {
     fn write_to(self, file: &mut File) -> io::Result<()> {
         file.write_all(self)
     }
 }
 
 /// The write fails if their owner gives it up first.
-impl Content for Weak<Bytes> {
+impl FileContent for Weak<Bytes> {
     fn write_to(self, file: &mut File) -> io::Result<()> {
         let mut at = 0;
         loop {
@@ -87,7 +87,7 @@ impl Directory {
         Ok(Some(Fingerprint { file: (own.dev(), own.ino()), changed: (own.ctime(), own.ctime_nsec()) }))
     }
 
-    pub fn put(&self, path: &str, bytes: impl Content) -> io::Result<()> {
+    pub fn put(&self, path: &str, bytes: impl FileContent) -> io::Result<()> {
         let root = self.open()?;
         write_file(&root, path, bytes)?;
         self.check_unchanged(&root)
@@ -200,14 +200,14 @@ impl Directory {
         Ok(all.files)
     }
 
-    pub fn entries(&self, folder: &str) -> io::Result<Entries> {
+    pub fn entries(&self, folder: &str) -> io::Result<FolderEntries> {
         entries(&self.open()?, folder)
     }
 }
 
 /// A folder that does not exist is empty, as in S3.
-fn entries(root: &File, folder: &str) -> io::Result<Entries> {
-    let mut entries = Entries::default();
+fn entries(root: &File, folder: &str) -> io::Result<FolderEntries> {
+    let mut entries = FolderEntries::default();
     let handle = match open_folder(root, if folder.is_empty() { "." } else { folder }) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(entries),
         handle => handle.map_err(|error| naming(folder, error))?,
@@ -235,7 +235,7 @@ fn entries(root: &File, folder: &str) -> io::Result<Entries> {
     Ok(entries)
 }
 
-fn write_file(root: &File, path: &str, bytes: impl Content) -> io::Result<()> {
+fn write_file(root: &File, path: &str, bytes: impl FileContent) -> io::Result<()> {
     let mut parts = path.split('/');
     let name = parts.next_back().expect("a split has a last part");
     let folder = parts.try_fold(root.try_clone()?.into(), make_folder)?;

@@ -14,7 +14,7 @@ use directory::Directory;
 pub use directory::Fingerprint;
 use futures::{StreamExt, TryStreamExt, stream};
 pub use parts::FileParts;
-use s3::Bucket;
+use s3::S3Bucket;
 use tokio::time::timeout;
 
 use crate::off_thread;
@@ -33,18 +33,18 @@ const MANY_FILES: usize = 256;
 #[derive(Clone, Debug)]
 pub struct Sink {
     address: Arc<str>,
-    store: Store,
+    store: Backend,
 }
 
 #[derive(Clone, Debug)]
-enum Store {
+enum Backend {
     Directory(Arc<Directory>),
-    S3(Arc<Bucket>),
+    S3(Arc<S3Bucket>),
 }
 
 /// The paths of what lies directly in a folder.
 #[derive(Debug, Default)]
-pub struct Entries {
+pub struct FolderEntries {
     pub files: Vec<String>,
     pub folders: Vec<String>,
 }
@@ -99,7 +99,7 @@ impl Sink {
             return Sink::open_s3(address, settings);
         }
         let root = std::path::absolute(address).map_err(|error| open_error(address, error))?;
-        Ok(Sink { address: address.into(), store: Store::Directory(Arc::new(Directory { root, marker })) })
+        Ok(Sink { address: address.into(), store: Backend::Directory(Arc::new(Directory { root, marker })) })
     }
 
     /// Like [`Sink::open_existing`], but refuses what [`Sink::top`] does.
@@ -111,7 +111,7 @@ impl Sink {
 
     /// What lies directly in the sink. Fails if crosstap wrote none of it. That is most often an empty mount point
     /// or the sink's parent or child, and would pass for a sink without connections.
-    pub async fn top(&self) -> Result<Entries, SinkError> {
+    pub async fn top(&self) -> Result<FolderEntries, SinkError> {
         let top = self.entries("").await?;
         let has = |name: &str| top.folders.iter().chain(&top.files).any(|own| own == name);
         if [RECORDS, SUMMARIES, NODES, UNFINISHED, NOTHING_FOUND].into_iter().any(has) {
@@ -130,8 +130,8 @@ impl Sink {
         address: &str,
         settings: impl IntoIterator<Item = (String, String)>,
     ) -> Result<Sink, SinkError> {
-        let bucket = Bucket::open(address, settings).map_err(|problem| open_error(address, problem))?;
-        Ok(Sink { address: address.into(), store: Store::S3(Arc::new(bucket)) })
+        let bucket = S3Bucket::open(address, settings).map_err(|problem| open_error(address, problem))?;
+        Ok(Sink { address: address.into(), store: Backend::S3(Arc::new(bucket)) })
     }
 
     /// Whether that address, which need not exist, lies in this sink or in another directory that is one.
@@ -162,26 +162,26 @@ impl Sink {
     }
 
     pub fn is_directory(&self) -> bool {
-        matches!(self.store, Store::Directory(_))
+        matches!(self.store, Backend::Directory(_))
     }
 
     /// That of the marker. A bucket has none.
     pub async fn fingerprint(&self) -> Result<Option<Fingerprint>, SinkError> {
-        let Store::Directory(dir) = &self.store else { return Ok(None) };
+        let Backend::Directory(dir) = &self.store else { return Ok(None) };
         self.describe("look at", "", on_disk(dir, "", |dir, _| dir.fingerprint()).await)
     }
 
     /// How many threads are in requests to a directory, also for callers that have given up. Clones of this count too.
     pub fn busy_threads(&self) -> usize {
-        if let Store::Directory(dir) = &self.store { Arc::strong_count(dir) - 1 } else { 0 }
+        if let Backend::Directory(dir) = &self.store { Arc::strong_count(dir) - 1 } else { 0 }
     }
 
     /// Stores the whole file durably or not at all, in place of any that has this path. Outlasts a short
     /// outage of S3.
     pub async fn put(&self, path: &str, bytes: Bytes) -> Result<(), SinkError> {
         let outcome = match &self.store {
-            Store::Directory(dir) => on_disk(dir, path, move |dir, path| dir.put(path, &bytes[..])).await,
-            Store::S3(bucket) => bucket.put(path, bytes).await,
+            Backend::Directory(dir) => on_disk(dir, path, move |dir, path| dir.put(path, &bytes[..])).await,
+            Backend::S3(bucket) => bucket.put(path, bytes).await,
         };
         self.describe("write", path, outcome)
     }
@@ -192,10 +192,10 @@ impl Sink {
     pub async fn claim(&self, path: &str, bytes: Bytes) -> Result<Option<Claim>, SinkError> {
         let own = bytes.clone();
         let outcome = match &self.store {
-            Store::Directory(dir) => {
+            Backend::Directory(dir) => {
                 on_disk(dir, path, move |dir, path| dir.put_locked(path, &bytes)).await.map(Some)
             }
-            Store::S3(bucket) => bucket.create(path, bytes).await.map(|()| None),
+            Backend::S3(bucket) => bucket.create(path, bytes).await.map(|()| None),
         };
         match outcome {
             Err(error) if error.kind() == io::ErrorKind::AlreadyExists => {
@@ -209,7 +209,7 @@ impl Sink {
     /// [`Sink::put`] for each file, in any order.
     pub async fn put_all(&self, files: Vec<ExportFile>) -> Result<(), SinkError> {
         #[cfg(target_os = "linux")]
-        if let (Store::Directory(dir), MANY_FILES..) = (&self.store, files.len()) {
+        if let (Backend::Directory(dir), MANY_FILES..) = (&self.store, files.len()) {
             return self.describe("write to", "", on_disk(dir, "", move |dir, _| dir.put_many(&files)).await);
         }
         let put = |file: ExportFile| async move { self.put(&file.path, file.bytes).await };
@@ -221,12 +221,12 @@ impl Sink {
     /// freed, though its thread may hang on.
     pub async fn try_put(&self, path: &str, bytes: Bytes, allowance: Duration) -> Result<(), SinkError> {
         match &self.store {
-            Store::Directory(dir) => {
+            Backend::Directory(dir) => {
                 let owned = Arc::new(bytes);
                 let lent = Arc::downgrade(&owned);
                 self.describe("write", path, on_disk(dir, path, move |dir, path| dir.put(path, lent)).await)
             }
-            Store::S3(bucket) => self.describe("write", path, bucket.try_put(path, bytes, allowance).await),
+            Backend::S3(bucket) => self.describe("write", path, bucket.try_put(path, bytes, allowance).await),
         }
     }
 
@@ -248,13 +248,13 @@ impl Sink {
         };
         let put = async { self.try_put(path, bytes, allowance).await.map(|()| Instant::now()) };
         let (first, put) = match &self.store {
-            Store::Directory(_) => (look().await, put.await),
+            Backend::Directory(_) => (look().await, put.await),
             // A request takes a round trip, which a record that is due cannot spare.
-            Store::S3(_) => futures::join!(look(), put),
+            Backend::S3(_) => futures::join!(look(), put),
         };
         let put_at = put?;
         let second = if first.is_some() { look().await } else { None };
-        if let (Store::Directory(dir), Some(first)) = (&self.store, first) {
+        if let (Backend::Directory(dir), Some(first)) = (&self.store, first) {
             // The caller may fail too before it has told anyone. Only the next one's count depends on this.
             _ = on_disk(dir, path, move |dir, path| dir.set_modified(path, first)).await;
         }
@@ -264,8 +264,8 @@ impl Sink {
 
     pub async fn get(&self, path: &str) -> Result<Bytes, SinkError> {
         let outcome = match &self.store {
-            Store::Directory(dir) => on_disk(dir, path, Directory::get).await.map(Bytes::from),
-            Store::S3(bucket) => bucket.get(path).await,
+            Backend::Directory(dir) => on_disk(dir, path, Directory::get).await.map(Bytes::from),
+            Backend::S3(bucket) => bucket.get(path).await,
         };
         self.describe("read", path, outcome)
     }
@@ -278,8 +278,8 @@ impl Sink {
     /// When the file was written, by the store's clock.
     pub async fn modified(&self, path: &str) -> Result<SystemTime, SinkError> {
         let outcome = match &self.store {
-            Store::Directory(dir) => on_disk(dir, path, Directory::modified).await,
-            Store::S3(bucket) => bucket.modified(path).await,
+            Backend::Directory(dir) => on_disk(dir, path, Directory::modified).await,
+            Backend::S3(bucket) => bucket.modified(path).await,
         };
         self.describe("read", path, outcome)
     }
@@ -287,8 +287,8 @@ impl Sink {
     /// Succeeds also if the file is already gone.
     pub async fn delete(&self, path: &str) -> Result<(), SinkError> {
         let outcome = match &self.store {
-            Store::Directory(dir) => on_disk(dir, path, Directory::delete).await,
-            Store::S3(bucket) => bucket.delete(path).await,
+            Backend::Directory(dir) => on_disk(dir, path, Directory::delete).await,
+            Backend::S3(bucket) => bucket.delete(path).await,
         };
         self.describe("delete", path, outcome)
             .or_else(|error| if error.is_not_found() { Ok(()) } else { Err(error) })
@@ -297,7 +297,7 @@ impl Sink {
     /// Deletes those of the files that are there. In a directory it then removes `folder`, and those above it, while they
     /// are empty and not at the sink's top. A crash of the machine may undo any of it.
     pub(crate) async fn delete_all(&self, folder: &str, paths: Vec<String>) -> Result<(), SinkError> {
-        if let Store::Directory(dir) = &self.store {
+        if let Backend::Directory(dir) = &self.store {
             let outcome = on_disk(dir, folder, move |dir, folder| dir.delete_all(folder, &paths)).await;
             return self.describe("delete from", folder, outcome);
         }
@@ -308,20 +308,23 @@ impl Sink {
     /// The paths of all files at any depth under the folder, sorted. `""` is the whole sink.
     pub async fn list(&self, folder: &str) -> Result<Vec<String>, SinkError> {
         let outcome = match &self.store {
-            Store::Directory(dir) => on_disk(dir, folder, Directory::files).await,
-            Store::S3(bucket) => bucket.files(folder).await,
+            Backend::Directory(dir) => on_disk(dir, folder, Directory::files).await,
+            Backend::S3(bucket) => bucket.files(folder).await,
         };
         self.describe("list", folder, outcome).map(|paths| visible_in_order(folder, paths))
     }
 
     /// What lies directly in the folder, sorted.
-    pub async fn entries(&self, folder: &str) -> Result<Entries, SinkError> {
+    pub async fn entries(&self, folder: &str) -> Result<FolderEntries, SinkError> {
         let outcome = match &self.store {
-            Store::Directory(dir) => on_disk(dir, folder, Directory::entries).await,
-            Store::S3(bucket) => bucket.entries(folder).await,
+            Backend::Directory(dir) => on_disk(dir, folder, Directory::entries).await,
+            Backend::S3(bucket) => bucket.entries(folder).await,
         };
-        let Entries { files, folders } = self.describe("list", folder, outcome)?;
-        Ok(Entries { files: visible_in_order(folder, files), folders: visible_in_order(folder, folders) })
+        let FolderEntries { files, folders } = self.describe("list", folder, outcome)?;
+        Ok(FolderEntries {
+            files: visible_in_order(folder, files),
+            folders: visible_in_order(folder, folders),
+        })
     }
 
     /// The paths of the folders directly under the folder, sorted.

@@ -11,37 +11,37 @@ use crosstap_export::FileBytes;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::runtime::Handle;
 
-use super::Store;
-use super::s3::Bucket;
+use super::Backend;
+use super::s3::S3Bucket;
 
 const RANGES_AT_ONCE: usize = 16;
 
 /// A file in the sink, of which the end has been fetched.
 pub struct FileParts {
-    origin: Origin,
+    origin: FileHandle,
     size: u64,
     tail: Bytes,
 }
 
-enum Origin {
+enum FileHandle {
     Disk(File),
-    S3 { bucket: Arc<Bucket>, path: Arc<str>, runtime: Handle },
+    S3 { bucket: Arc<S3Bucket>, path: Arc<str>, runtime: Handle },
 }
 
 impl FileParts {
     /// Fetches the last `tail_bytes`, since S3 tells the size with them. It must be called within a runtime.
-    pub(super) fn open(store: &Store, path: &str, tail_bytes: u64) -> io::Result<FileParts> {
+    pub(super) fn open(store: &Backend, path: &str, tail_bytes: u64) -> io::Result<FileParts> {
         match store {
-            Store::Directory(directory) => {
+            Backend::Directory(directory) => {
                 let file = directory.file(path)?;
                 let size = file.metadata()?.len();
-                let mut parts = FileParts { origin: Origin::Disk(file), size, tail: Bytes::new() };
+                let mut parts = FileParts { origin: FileHandle::Disk(file), size, tail: Bytes::new() };
                 parts.extend_tail(tail_bytes).map(|()| parts)
             }
-            Store::S3(bucket) => {
+            Backend::S3(bucket) => {
                 let (bucket, path, runtime) = (bucket.clone(), Arc::<str>::from(path), Handle::current());
                 let origin =
-                    Origin::S3 { bucket: bucket.clone(), path: path.clone(), runtime: runtime.clone() };
+                    FileHandle::S3 { bucket: bucket.clone(), path: path.clone(), runtime: runtime.clone() };
                 let (tail, size) = wait(&runtime, async move { bucket.get_tail(&path, tail_bytes).await })?;
                 Ok(FileParts { origin, size, tail })
             }
@@ -84,18 +84,18 @@ impl FileBytes for FileParts {
     }
 }
 
-impl Origin {
+impl FileHandle {
     fn read(&self, ranges: Vec<Range<u64>>) -> io::Result<Vec<Bytes>> {
         match self {
             _ if ranges.is_empty() => Ok(Vec::new()),
-            Origin::Disk(file) => {
+            FileHandle::Disk(file) => {
                 let read = |range: Range<u64>| {
                     let mut bytes = vec![0; (range.end - range.start) as usize];
                     file.read_exact_at(&mut bytes, range.start).map(|()| bytes.into())
                 };
                 ranges.into_iter().map(read).collect()
             }
-            Origin::S3 { bucket, path, runtime } => {
+            FileHandle::S3 { bucket, path, runtime } => {
                 let (bucket, path) = (bucket.clone(), path.clone());
                 wait(runtime, async move {
                     let requests = stream::iter(ranges).map(|range| bucket.get_range(&path, range));

@@ -23,7 +23,7 @@ use object_store::{
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
 
-use super::Entries;
+use super::FolderEntries;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
@@ -36,7 +36,7 @@ const MIN_ATTEMPTS: u32 = 3;
 const SLOW_BYTES_PER_SECOND: f64 = 100_000.0;
 
 #[derive(Debug)]
-pub struct Bucket {
+pub struct S3Bucket {
     /// Gives up on a request that is silent for `timeout`, however long a download takes.
     reader: PrefixStore<AmazonS3>,
     /// Has no time limit of its own, since the client counts a whole upload as silence.
@@ -44,19 +44,19 @@ pub struct Bucket {
     timeout: Duration,
 }
 
-impl Bucket {
+impl S3Bucket {
     pub fn open(
         address: &str,
         settings: impl IntoIterator<Item = (String, String)>,
-    ) -> Result<Bucket, String> {
-        Bucket::with_names(address, settings, Names::default())
+    ) -> Result<S3Bucket, String> {
+        S3Bucket::with_names(address, settings, Names::default())
     }
 
     fn with_names(
         address: &str,
         settings: impl IntoIterator<Item = (String, String)>,
         names: Names,
-    ) -> Result<Bucket, String> {
+    ) -> Result<S3Bucket, String> {
         let location =
             address.strip_prefix("s3://").filter(|rest| !rest.is_empty() && !rest.starts_with('/'));
         let location = location.ok_or("expected a directory or s3://bucket/prefix")?;
@@ -81,13 +81,13 @@ impl Bucket {
             let store = builder.with_retry(RetryConfig { backoff, max_retries, retry_timeout }).build();
             Ok::<_, String>(PrefixStore::new(store.map_err(|error| error.to_string())?, prefix.clone()))
         };
-        Ok(Bucket {
+        Ok(S3Bucket {
             reader: store(
                 client.clone().with_read_timeout(timeout),
                 usize::MAX,
                 RETRY_TIME.max(2 * timeout),
             )?,
-            // Brief, so that a node learns of an outage well within a record's deadline.
+            // Retries end soon, so that a node learns of an outage well within a record's deadline.
             writer: store(client, 3, Duration::from_secs(3))?,
             timeout,
         })
@@ -157,10 +157,10 @@ impl Bucket {
         .await
     }
 
-    pub async fn entries(&self, folder: &str) -> io::Result<Entries> {
+    pub async fn entries(&self, folder: &str) -> io::Result<FolderEntries> {
         let folder = parse(folder)?;
         let listing = list_whole(|| self.reader.list_with_delimiter(Some(&folder))).await?;
-        Ok(Entries {
+        Ok(FolderEntries {
             files: listing.objects.into_iter().map(|file| file.location.into()).collect(),
             folders: listing.common_prefixes.into_iter().map(String::from).collect(),
         })
@@ -275,7 +275,7 @@ mod tests {
             HAS_ANSWERED.store(true, Ordering::Relaxed);
             Ok(vec![SocketAddr::from(([127, 0, 0, 1], 0))])
         });
-        let bucket = Bucket::with_names(S3Mock::SINK, settings, names).unwrap();
+        let bucket = S3Bucket::with_names(S3Mock::SINK, settings, names).unwrap();
         bucket.put("a", "b".into()).await.unwrap();
         assert_eq!(bucket.get("a").await.unwrap(), "b");
         assert!(HAS_ANSWERED.load(Ordering::Relaxed), "another resolver was asked");

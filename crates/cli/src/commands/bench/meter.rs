@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 
 use crosstap_agent::{Fleet, wall_time};
 use crosstap_export::{Labels, decode_records, layout};
-use crosstap_local::{LocalCluster, Usage};
+use crosstap_local::{LocalCluster, ProcessUsage};
 use crosstap_sink::Sink;
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros, WallTime};
 
@@ -40,7 +40,7 @@ pub struct Peak {
     resident_bytes: u64,
 }
 
-pub struct Run {
+pub struct Measurements {
     pub elapsed: Duration,
     /// All of this process except the generator.
     pub agent_cpu: Duration,
@@ -51,8 +51,8 @@ pub struct Run {
 }
 
 /// The sum over all nodes.
-fn node_usage(cluster: &LocalCluster) -> anyhow::Result<Usage> {
-    let mut sum = Usage { cpu: Duration::ZERO, resident_bytes: 0 };
+fn node_usage(cluster: &LocalCluster) -> anyhow::Result<ProcessUsage> {
+    let mut sum = ProcessUsage { cpu: Duration::ZERO, resident_bytes: 0 };
     for node in &cluster.nodes {
         let usage = node.usage()?;
         sum.cpu += usage.cpu;
@@ -63,7 +63,7 @@ fn node_usage(cluster: &LocalCluster) -> anyhow::Result<Usage> {
 
 impl Meter {
     pub fn start(cluster: &LocalCluster) -> anyhow::Result<Meter> {
-        let Usage { cpu: node_cpu, resident_bytes: idle_resident_bytes } = node_usage(cluster)?;
+        let ProcessUsage { cpu: node_cpu, resident_bytes: idle_resident_bytes } = node_usage(cluster)?;
         Ok(Meter {
             began: Instant::now(),
             own_cpu: process::cpu_time(),
@@ -96,8 +96,8 @@ impl Meter {
         Ok(())
     }
 
-    pub fn stop(self, cluster: &LocalCluster, generator_cpu: Duration) -> anyhow::Result<Run> {
-        Ok(Run {
+    pub fn stop(self, cluster: &LocalCluster, generator_cpu: Duration) -> anyhow::Result<Measurements> {
+        Ok(Measurements {
             elapsed: self.began.elapsed(),
             agent_cpu: (process::cpu_time() - self.own_cpu).saturating_sub(generator_cpu),
             node_cpu: node_usage(cluster)?.cpu - self.node_cpu,
@@ -126,7 +126,7 @@ impl Peak {
     }
 }
 
-impl Run {
+impl Measurements {
     /// The longest time from the slowest tap's watermark passing a record's last packet to the moment
     /// that the record's file got its name in the sink, which must be a directory.
     pub async fn worst_delay(&self, sink: &Sink) -> anyhow::Result<Duration> {

@@ -51,12 +51,12 @@ impl HttpService for Corrected {
 /// A `Contents` or `CommonPrefixes` element of a listing.
 #[derive(Deserialize)]
 #[serde(rename_all = "PascalCase")]
-struct Entry {
+struct ListingEntry {
     key: Option<String>,
     prefix: Option<String>,
 }
 
-impl Entry {
+impl ListingEntry {
     fn is_path(&self) -> bool {
         let name = self.key.as_deref().or_else(|| self.prefix.as_ref()?.strip_suffix('/'));
         name.is_some_and(|name| Path::parse(name).is_ok_and(|path| path.as_ref() == name))
@@ -78,7 +78,7 @@ fn without_foreign_keys(listing: &[u8]) -> quick_xml::Result<Vec<u8>> {
             _ => false,
         };
         let text = &listing[start..reader.buffer_position() as usize];
-        if !is_entry || quick_xml::de::from_reader(text).is_ok_and(|entry: Entry| entry.is_path()) {
+        if !is_entry || quick_xml::de::from_reader(text).is_ok_and(|entry: ListingEntry| entry.is_path()) {
             kept.extend_from_slice(text);
         }
     }
