@@ -2,9 +2,9 @@
 
     unshare --net --mount python3 overload.py CROSSTAP DIR TAPS TRAFFIC BUFFER LIMIT LOAD
 
-Start several at once, with DIRs side by side. The twin, whose LIMIT is `none`, notes what its nodes use. From the 120th
-to the 720th second, the nodes of the others get 1/LOAD of that: of the processor if LIMIT is `cores`, and of the link
-if it is `kbit_s`. TRAFFIC holds the generator's settings, such as `pps=2M,packets=60`.
+Run the twin first, whose LIMIT is `none`. It notes what its nodes use, for the runs whose DIRs are beside its own. From
+the 120th to the 720th second, their nodes get 1/LOAD of that: a fixed share of a core if LIMIT is `cores`, or a link
+that follows the twin's if it is `kbit_s`. TRAFFIC holds the generator's settings, such as `pps=2M,packets=60`.
 It needs `duckdb`, `ip`, `tc`, and for `cores` the processor's controller of cgroup version 1.
 """
 
@@ -59,9 +59,18 @@ def processor_s() -> list[float]:
     return [sum(map(int, stat.read_text().split()[13:15])) / 100 for stat in stats]
 
 
-def limit(narrow: bool) -> None:
-    lines = TWINS_USE.read_text().splitlines()[-4:] if narrow else []
-    amount = sum(json.loads(line)[LIMIT] / len(lines) / float(LOAD) for line in lines)
+def allowance(second: int) -> float:
+    """What a node may use. The copies grow for ten minutes, as dormant connections pile up, so a link has to as well."""
+    since, until = (
+        (NARROW_S, WIDE_S) if LIMIT == "cores" else (second - 30, second + 40)
+    )
+    lines = TWINS_USE.read_text().splitlines()[since // 10 : until // 10]
+    return median(float(json.loads(line)[LIMIT]) for line in lines) / float(LOAD)
+
+
+def limit(second: int) -> None:
+    narrow = NARROW_S <= second < WIDE_S
+    amount = allowance(second) if narrow else 0
     for node, group in zip(NODES, GROUPS):
         kbit_s = int(amount) if narrow and LIMIT == "kbit_s" else WIDE_KBIT_S
         run(
@@ -138,7 +147,7 @@ def play() -> None:
     profile = f"carrier,skew=0,{TRAFFIC},taps={TAPS},duration={END_S}s,start={start}"
     options = f"--name={','.join(taps)} --buffer={BUFFER} --spool-size=4MiB"
     launch("taps", f"{BINARY} tap --live --generate {profile} {options}")
-    limit(narrow=False)
+    limit(0)
     received, used_s = 0, processor_s()
     for second in range(10, END_S, 10):
         time.sleep(max(0, start + second - time.time()))
@@ -151,7 +160,7 @@ def play() -> None:
                 use = {"kbit_s": kbit_s, "cores": sum(cores[:-1]) / len(NODES)}
                 print(json.dumps(use), file=notes)
         else:
-            limit(narrow=NARROW_S <= second < WIDE_S)
+            limit(second)
         if now := status():
             books = [tap["books"] for tap in now["taps"] if tap["books"]]
             print(
