@@ -183,6 +183,19 @@ fn too_narrow_links_pause_shards_too() {
 }
 
 #[test]
+fn nodes_that_catch_up_after_a_pause_do_not_look_overloaded() {
+    let setup = setup(STEADY_S + 200, 70, |_| {});
+    let run = &mut Run::start(&setup);
+    run.world.pauses.are_allowed = true;
+    run.load(Limit::Processor, 1.5);
+    run.until(STEADY_S + 190);
+    assert!(run.paused() > 0 && run.backlog_s() > 8);
+    for node in run.leaders_status().nodes {
+        assert!((60..90).contains(&node.usage.unwrap().workers_percent), "{:?}", node.usage);
+    }
+}
+
+#[test]
 fn faults_during_a_pause_break_no_promise_and_a_shard_that_panicked_does_not_return() {
     const LAST: ShardId = ShardId(SHARDS - 1);
     let fault = |kind, at_s: u64| Fault { at: at(at_s), duration: 3 * SECOND, kind, node: None, tap: 0 };
@@ -362,4 +375,11 @@ fn a_nodes_full_link_does_not_hold_the_watermarks_of_two_taps_back() {
         let least = run.world.capture_time(run.world.now - 6 * SECOND);
         assert!(run.leaders_status().taps.iter().all(|tap| tap.watermark >= Some(least)));
     });
+}
+
+/// A node knows that its link is full only once copies queue up there. Until then, the taps count as behind.
+#[test]
+#[should_panic(expected = "NeedlesslyPartial")]
+fn no_record_of_two_taps_is_partial_just_after_a_nodes_link_has_filled() {
+    two_taps_on_full_links(|run| run.finish());
 }

@@ -14,6 +14,11 @@ impl Node {
         self.ingest.send_acks(&mut self.cx, &self.shards, &self.shards.ids());
     }
 
+    /// Those of this node's shards that are not paused.
+    pub(super) fn running_shards(&self) -> usize {
+        self.shards.count_below(ShardId(self.cx.cluster.unpaused_shards()))
+    }
+
     pub(super) fn review_load(&mut self) {
         let cx = &mut self.cx;
         let feeds = Feeds::of(&cx.cluster, &self.lags, cx.now);

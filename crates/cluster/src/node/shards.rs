@@ -72,6 +72,10 @@ impl Shards {
         self.owned.len()
     }
 
+    pub fn count_below(&self, end: ShardId) -> usize {
+        self.owned.range(..end).count()
+    }
+
     pub fn loaded(&self) -> usize {
         self.positions.values().sum()
     }

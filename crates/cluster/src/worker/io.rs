@@ -123,7 +123,7 @@ pub struct Progress {
 /// What analysing steps and making their commits has cost since the process started.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Effort {
-    /// Each is one shard's.
+    /// Each is one shard's. Those of paused shards are left out, since one of them can pass many batches at once.
     pub steps: u64,
     /// Summed over the threads.
     pub busy: Micros,

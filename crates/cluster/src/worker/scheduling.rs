@@ -268,7 +268,7 @@ impl Workers {
             Change::Step { step, budget_bytes, .. } => {
                 self.tables.settle(id, table_bytes, budget_bytes);
                 self.effort.busy += took;
-                self.effort.steps += 1;
+                self.effort.steps += u64::from(step.paused.is_none());
                 self.stepping.remove(&(step.from, id));
                 let firsts = self.ready.first().into_iter().chain(self.stepping.first());
                 firsts.min().is_none_or(|&(position, _)| position > step.from)
