@@ -15,6 +15,7 @@ import subprocess
 import sys
 import time
 from pathlib import Path
+from statistics import median
 from typing import Any
 
 BINARY, FOLDER, TAPS, TRAFFIC, BUFFER, LIMIT, LOAD = sys.argv[1:]
@@ -114,7 +115,8 @@ def start_cluster(taps: list[str]) -> None:
         options = f"--name=n{node} --workers=2 --memory=512MiB"
         # A small quota that is spread over many cores starves single threads for seconds.
         core = sorted(os.sched_getaffinity(0))[node]
-        place = f"taskset -c {core} nsenter --net=/run/netns/n{node}"
+        place = f"nsenter --net=/run/netns/n{node}"
+        place += f" taskset -c {core}" if LIMIT == "cores" else ""
         launch(f"n{node}", f"{place} {BINARY} node {options}")
     while not (status() or {}).get("ready"):
         time.sleep(1)
