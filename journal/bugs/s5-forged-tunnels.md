@@ -12,7 +12,7 @@ The parser entered every tunnel, whoever sent it. IPv6's home address option is 
 A tunnel is read if `--tunnel-ends` holds both its outer addresses. Without a list, a live tap reads none, and a file is read at the least depth at which its tap has TCP.
 
 In any other tunnel the parser walks on without changing its state, and gives only `tunnel` (well-formed TCP) or `not_tcp`. So nothing in there is a gap. Without a list, the times of
-`tunnel` frames travel beside the gaps, and mark `one_way` records as `skipped_tunnel`. The ends are counted in a table of 16, in which a newcomer replaces the least.
+`tunnel` frames travel beside the gaps, and mark records that are `one_way` or have `gap_bytes` as `skipped_tunnel`. The ends are counted in a table of 16, in which a newcomer replaces the least.
 
 | option | outcome |
 |---|---|
@@ -35,7 +35,7 @@ With ports, the watch for dark tunnels and [ERSPAN](../erspan.md), `src` grew by
 | GTP-U | 201–224 | 217–252 |
 
 ## What is left
-- A connection whose packets take an unnamed tunnel only at times has `gaps` and no mark. The operator is told of the tunnel.
+- A connection is not marked if the packets that took an unnamed tunnel leave no gap, as its last ones do. The operator is told of the tunnel.
 - Clock alignment still looks into every tunnel when there is no list. A stranger can misdate their own plain connections just as well.
 - A tap with no plain TCP at all, not even a stranger's, reads a stranger's tunnels in a file.
 

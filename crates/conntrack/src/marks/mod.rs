@@ -13,7 +13,7 @@ use std::borrow::Cow;
 use std::ops::Range;
 
 use crosstap_packet::TapId;
-use crosstap_record::{Bare, PartialReason, PartialReasons, PartialScope, Record, Taps};
+use crosstap_record::{Bare, PartialReason, PartialReasons, PartialScope, Path, Record, Taps};
 use crosstap_timing::{CaptureTime, MICROSECOND};
 
 use self::outages::{FeedOutages, Outage};
@@ -78,7 +78,7 @@ impl FeedMarks {
     pub fn mark_bare(&mut self, bare: &mut Bare, until: CaptureTime, time: &Timeline) -> Option<&[TapId]> {
         let (path, seen) = (bare.shape.path, (bare.first_seen, bare.last_seen()));
         let window = time.silent_before(bare.first_seen)..until;
-        if self.tunnels.touch(&window, || path)
+        if self.tunnels.touch(&window, || path == Path::OneWay)
             || self.unwatched.touches(|| Exposure::new(path, seen, window.clone()))
         {
             return None;
@@ -173,7 +173,7 @@ impl FeedMarks {
         {
             reasons.insert(PartialReason::EarlierTapGap);
         }
-        if self.tunnels.touch(&window, || record.path) {
+        if self.tunnels.touch(&window, || record.path == Path::OneWay || record.lacks_bytes()) {
             reasons.insert(PartialReason::SkippedTunnel);
         }
         let exposure = || Exposure::new(record.path, (began(record), record.last_seen), window.clone());

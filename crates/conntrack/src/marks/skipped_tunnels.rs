@@ -1,11 +1,10 @@
 //! The times at which some tap skipped TCP in tunnels that may be real.
 //!
-//! A one-way record of such a time has the reason `skipped_tunnel`, since its other direction may have been skipped.
-//! Two-way records are not marked, because anyone can send packets that look like a tunnel.
+//! A record of such a time has the reason `skipped_tunnel` if it lacks a direction or acknowledged bytes, since those
+//! may have been in a tunnel. No other record is marked, because anyone can send such packets.
 
 use std::ops::Range;
 
-use crosstap_record::Path;
 use crosstap_timing::CaptureTime;
 
 use crate::bytes::{put, put_times, take, take_times};
@@ -43,10 +42,10 @@ impl TunnelTimes {
         self.0.drain(..self.0.partition_point(|span| span.start < horizon).saturating_sub(1));
     }
 
-    /// Whether a record with this window and path is marked.
+    /// Whether a record with this window is marked. `lacks_packets` says whether it is one-way or has gaps.
     #[inline]
-    pub fn touch(&self, window: &Range<CaptureTime>, path: impl FnOnce() -> Path) -> bool {
+    pub fn touch(&self, window: &Range<CaptureTime>, lacks_packets: impl FnOnce() -> bool) -> bool {
         let next = self.0.iter().find(|span| span.end > window.start);
-        next.is_some_and(|span| span.start < window.end) && path() == Path::OneWay
+        next.is_some_and(|span| span.start < window.end) && lacks_packets()
     }
 }

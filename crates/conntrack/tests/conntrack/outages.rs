@@ -338,3 +338,16 @@ fn what_follows_a_partial_connection_that_is_evicted_after_its_reset_is_partial(
         assert_eq!(record.partial_reasons.contains(PartialReason::AfterEviction), has_gap, "{record:?}");
     }
 }
+
+#[test]
+fn skipped_tunnels_mark_a_record_that_lacks_acknowledged_bytes() {
+    let (mut shard, mut ends) = (Shard::new(), Endpoints::new(1, 7));
+    shard.feed(&at_one_tap(ends.establish(START, MS)));
+    let tunnelled = ends.data(START + SECOND).segment.time;
+    shard.tracker.declare_skipped_tunnels(tunnelled..tunnelled + MICROSECOND);
+    let later = tunnelled + SECOND;
+    shard.feed(&at_one_tap([ends.data(later), ends.send(later + MS, Side::High, Flags::ACK, 0)]));
+    let records = shard.finish(START + 200 * SECOND);
+    assert_eq!(records[0].c2s.gap_bytes, Some(100));
+    assert_eq!(Vec::from_iter(records[0].partial_reasons.iter()), [PartialReason::SkippedTunnel]);
+}

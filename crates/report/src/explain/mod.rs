@@ -150,7 +150,9 @@ fn doubts(record: &Record, labels: &Labels) -> Vec<String> {
         PartialReason::EarlierTapGap => "A tap that saw an earlier part of it had a gap.",
         PartialReason::TapBehind => "A tap's feed was late.",
         PartialReason::Unwatched => "It may reach outside the time that a capture covers.",
-        PartialReason::SkippedTunnel => "Its other direction may have been in a tunnel that was not read.",
+        PartialReason::SkippedTunnel => {
+            "The packets that it lacks may have been in a tunnel that was not read."
+        }
         PartialReason::AfterGap => "It began soon after a gap.",
         PartialReason::Evicted => "It was closed early for want of memory.",
         PartialReason::AfterEviction => "An earlier part may have been closed for want of memory.",
