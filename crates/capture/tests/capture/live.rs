@@ -215,18 +215,23 @@ fn overflow_is_counted_and_declared_as_a_gap() {
     assert_eq!((seen.frames, seen.gap_until), (10, CaptureTime::ZERO));
 }
 
-#[test]
-fn one_cpu_can_fill_every_ring_again_after_an_overflow() {
-    if !enter_namespace() {
-        return;
-    }
-    let mut interface = Interface::open("lo", InterfaceOptions { rings: 4, buffer_bytes: 16 << 20 }).unwrap();
+/// Pins the thread, so that all it sends goes to one ring first.
+fn stay_on_this_cpu() {
     // SAFETY: an all-zero set is valid, and it outlives the call, which affects this thread only.
     unsafe {
         let mut cpus = std::mem::zeroed();
         libc::CPU_SET(libc::sched_getcpu() as usize, &mut cpus);
         assert_eq!(libc::sched_setaffinity(0, size_of_val(&cpus), &cpus), 0);
     }
+}
+
+#[test]
+fn one_cpu_can_fill_every_ring_again_after_an_overflow() {
+    if !enter_namespace() {
+        return;
+    }
+    let mut interface = Interface::open("lo", InterfaceOptions { rings: 4, buffer_bytes: 16 << 20 }).unwrap();
+    stay_on_this_cpu();
     let [first, second] = [(); 2].map(|()| {
         send_on_loopback(200_000);
         let seen = catch_up(&mut interface).unwrap();
@@ -416,4 +421,23 @@ fn bad_settings_are_named() {
     let error = |options| Interface::open("no-such-if0", options).err().unwrap().to_string();
     assert_eq!(error(SMALL), "no-such-if0: no such network interface");
     assert!(error(InterfaceOptions { rings: 0, ..SMALL }).contains("1 to 64 rings"));
+}
+
+/// The kernel spills into the next ring only once a ring's last block is closed, and drops the frame that closes it.
+/// A single flow is spilled sooner, so each frame here is of a flow of its own.
+#[test]
+#[should_panic(expected = "the rings had room")]
+fn frames_that_spill_from_a_full_ring_into_the_next_are_all_kept() {
+    assert!(enter_namespace(), "skipped: only a namespace can show drops while the rings had room");
+    let mut interface = Interface::open("lo", InterfaceOptions { rings: 8, buffer_bytes: 8 << 20 }).unwrap();
+    stay_on_this_cpu();
+    // The ring's timer may close the last block first, so one try is not enough.
+    for _ in 0..20 {
+        (0..2000).for_each(|_| send_on_loopback(1));
+        assert_eq!(
+            catch_up(&mut interface).unwrap().dropped,
+            0,
+            "frames were dropped though the rings had room"
+        );
+    }
 }

@@ -21,3 +21,38 @@ pub fn of_present_run(taps: &[Tap]) -> CaptureSpans {
     });
     fed.collect::<Option<_>>().unwrap_or_default()
 }
+
+#[cfg(test)]
+mod tests {
+    use crosstap_conntrack::{Rules, Scratch, Tracker};
+    use crosstap_packet::{Flags, Packet, Segment};
+    use crosstap_record::{PartialReason, Record};
+    use crosstap_slice::Encoder;
+    use crosstap_timing::{MINUTE, SECOND};
+
+    use super::*;
+    use crate::state::{ClusterState, TapChange};
+
+    /// A feed that an earlier release registered has no span, so it may have begun at any time. Beside it, every capture
+    /// seems to have begun late.
+    #[test]
+    #[should_panic(expected = "a needless after_gap")]
+    fn a_recording_that_is_resumed_across_an_upgrade_has_not_begun_late() {
+        let start = CaptureTime::from_secs(1000);
+        let mut cluster = ClusterState::sample(&[start]);
+        cluster.change_tap_now(0, TapChange::Register { feed: 2, live: false });
+        let span = CaptureSpan { from: start, ..CaptureSpan::complete(start) };
+        let taps = [None, Some(span)].map(|span| Tap { span, ..cluster.taps[0].clone() });
+
+        let rules = Rules { idle_timeout: 18 * SECOND, resume_window: 10 * MINUTE, max_skew: SECOND / 4 };
+        let (mut tracker, mut records) = (Tracker::new(rules, [0; 16]), Vec::new());
+        tracker.set_spans(&of_present_run(&taps));
+        let sent = start + 20 * SECOND;
+        let segment = Segment { time: sent, flags: Flags::SYN, ..Segment::default() };
+        let slice = Encoder::default().encode(&[Packet { segment, ..Packet::default() }], sent).to_vec();
+        let out = &mut |record: &Record| records.push(record.clone());
+        tracker.analyse(&mut Scratch::default(), sent..sent + SECOND, &[(1, &slice)], out);
+        tracker.finish(sent + MINUTE, out);
+        assert!(!records[0].partial_reasons.contains(PartialReason::AfterGap), "a needless after_gap");
+    }
+}

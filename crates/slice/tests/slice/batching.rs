@@ -332,3 +332,22 @@ fn a_feed_is_lossy_where_it_was_dark_and_where_a_frame_was_truncated() {
         [whole(13), lossy(14, 100), lossy(15, 0), lossy(22, 50), whole(23), lossy(24, 99), whole(25)];
     assert_eq!(seconds.skip(4).collect::<Vec<_>>(), expected);
 }
+
+/// A tunnel that has ended looks like one that brought the mirror and has failed.
+#[test]
+#[should_panic(expected = "the tap is still dark")]
+fn a_busy_tunnel_that_ends_for_good_does_not_keep_its_tap_dark() {
+    let mut feed = Feed::new(Sharding::new([0; 16], 4), SECOND);
+    feed.set_tunnel_depth(1);
+    let (tunnelled_ms, plain_ms) = (10_000..15_000u64, 15_000..3_600_000);
+    for ms in tunnelled_ms.clone().step_by(10).chain(plain_ms.clone().step_by(1000)) {
+        let outer = [0x45, 0, 0, 60, 0, 0, 0, 0, 64, 4, 0, 0, 10, 1, 0, 1, 10, 1, 0, 2];
+        let ip = [0x45, 0, 0, 40, 0, 0, 0, 0, 64, 6, 0, 0, 10, 0, 0, 1, 10, 0, 0, 2];
+        let tcp = [4, ms as u8, 0, 80, 0, 0, 0, 1, 0, 0, 0, 0, 0x50, 2, 1, 0, 0, 0, 0, 0];
+        let data = &[outer, ip, tcp].concat()[if tunnelled_ms.contains(&ms) { 0 } else { outer.len() }..];
+        let (time, wire_len) = (CaptureTime::from_millis(ms), data.len() as u32);
+        feed.push(&Frame { time, link_type: link_type::RAW, wire_len, data }, false);
+    }
+    assert_eq!(feed.counters().skipped.total(), 0);
+    assert!(!feed.advance(CaptureTime::from_millis(plain_ms.end)), "the tap is still dark");
+}

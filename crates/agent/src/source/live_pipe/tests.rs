@@ -296,3 +296,31 @@ fn a_cards_heartbeats_ask_for_the_time_that_its_batches_wait_for_its_counters() 
     tap.pipe.feed.wait_for_counters(2500 * MILLISECOND);
     assert_eq!(tap.heartbeat().source_delay, 2500 * MILLISECOND);
 }
+
+/// Batches wait for statistics only once the pipe has given some, since most pipes give none before their end.
+#[test]
+#[should_panic(expected = "batches that may lack the dropped frames are whole")]
+fn drops_in_the_first_statistics_reach_back_to_the_start() {
+    let mut tap = Tap::start(1);
+    tap.flow(15_000, 20, 0);
+    tap.notice(Notice::Statistics { interface: 0, frames: 7 });
+    tap.flow(17_000, 20, 0);
+    assert_eq!(tap.gaps_ms(), [(0, 16_000)], "batches that may lack the dropped frames are whole");
+}
+
+/// A new cluster starts where the batches that it first receives end. So whether it counts a second empty batch as a
+/// gap depends on when that arrives.
+#[test]
+#[should_panic(expected = "the time before the start is in several batches")]
+fn the_time_before_a_pipes_start_leaves_in_one_batch() {
+    let mut tap = Tap::start(1);
+    tap.rest(100);
+    tap.flow(5000, 20, 0);
+    let lines = history::read(tap.history.path()).unwrap();
+    let is_before_start =
+        |line: &&history::Line| matches!(line.event, Event::Pushed { to, .. } if to <= EPOCH);
+    assert!(
+        lines.iter().filter(is_before_start).count() <= 1,
+        "the time before the start is in several batches"
+    );
+}

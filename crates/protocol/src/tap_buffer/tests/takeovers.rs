@@ -128,3 +128,11 @@ fn a_replaced_agent_keeps_only_what_its_successor_lacks() {
     buffer.leave_to_other_agent(buffer.replaced_from().unwrap());
     assert_eq!(Vec::from_iter(buffer.unacked().map(|(step, _)| *step)), [at(10)]);
 }
+
+/// The kernel stamps some frames anew for each capture, such as the host's own TCP on a veth, so two agents can put one
+/// into different batches. After an upgrade that changes the wire, no node has the predecessor's tallies to show that.
+#[test]
+#[should_panic(expected = "an unchecked takeover is no gap")]
+fn a_takeover_without_the_predecessors_tallies_is_a_gap() {
+    assert!(!take_over(&mut successor(), welcome(true), 12).is_empty(), "an unchecked takeover is no gap");
+}
