@@ -1,7 +1,7 @@
 //! How many tunnels deep a capture's TCP lies.
 //!
 //! A stranger can wrap packets in more tunnels, but cannot take off those that the network or a mirror adds. So if no
-//! [tunnel ends](crate::tunnel_ends) are named, a capture is read at the least depth at which it has TCP.
+//! [tunnel ends](crate::tunnel_ends()) are named, a capture is read at the least depth at which it has TCP.
 
 use crate::{BusiestTunnels, Frame, Parser, Skip, tunnel_ends};
 

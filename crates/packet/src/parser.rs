@@ -14,7 +14,7 @@ pub(crate) const MAX_HEADERS: u32 = 64;
 /// Turns one tap's frames into packets. It remembers the fragments that it is waiting to complete.
 #[derive(Debug)]
 pub struct Parser {
-    /// How many nested tunnels it enters if no [tunnel ends](crate::tunnel_ends) are named.
+    /// How many nested tunnels it enters if no [tunnel ends](crate::tunnel_ends()) are named.
     pub depth: u8,
     fragments: Fragments,
     trailer: tcp::Trailer,

@@ -17,7 +17,7 @@ pub enum Skip {
     Malformed,
     /// The capture's link type is not one that the parser knows.
     UnknownLink,
-    /// TCP inside a tunnel that is not [read](crate::tunnel_ends).
+    /// TCP inside a tunnel that is not [read](crate::tunnel_ends()).
     Tunnel,
 }
 

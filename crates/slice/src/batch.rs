@@ -25,7 +25,7 @@ pub struct Batch {
     pub to: CaptureTime,
     /// The tap may have missed packets anywhere in the interval.
     pub lossy: bool,
-    /// The [`SkippedTunnels`] within the interval.
+    /// The [`SkippedTunnels`](crate::SkippedTunnels) within the interval.
     pub tunnels: Vec<Range<CaptureTime>>,
     /// The slices that hold packets, in shard order.
     pub slices: Vec<Slice>,

@@ -15,7 +15,7 @@ pub(crate) struct PacketRecord {
     pub time: Option<CaptureTime>,
     pub link_type: u16,
     pub wire_len: u32,
-    /// Its number in [`Records::interfaces`].
+    /// Its number in [`Records::interfaces`](super::Records::interfaces).
     pub interface: u32,
     /// Frames that its interface dropped just before it.
     pub dropped: u32,
