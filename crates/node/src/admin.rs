@@ -129,7 +129,13 @@ async fn risk_of(command: &AdminCommand, node: &Handle) -> Result<Option<String>
         change @ (Admin::AddNode(_)
         | Admin::RetireNode(_)
         | Admin::RetireLostNode(_)
-        | Admin::Abandon { .. }) => node.ask_afresh(move |node, since| node.risk_of(&change, since)).await,
+        | Admin::Abandon { .. }) => {
+            let judge = move |node: &Node, since| match node.risk_of(&change, since) {
+                Some(reason) if node.is_risk_passing(&change, since) => Err(AdminReply::Unavailable(reason)),
+                risk => Ok(risk),
+            };
+            node.ask_afresh(judge).await.transpose()?
+        }
         change @ (Admin::RetireTap(_) | Admin::RetireTaps(_) | Admin::DrainNode(_)) => {
             node.ask(move |node| node.risk_of(&change, node.now())).await
         }
@@ -153,9 +159,9 @@ mod tests {
     use std::sync::Arc;
 
     use crosstap_cluster::settings::Tuning;
-    use crosstap_cluster::state::ClusterState;
+    use crosstap_cluster::state::{ClusterState, Delta, ObjectRef};
     use crosstap_config::{Config, NodeEntry};
-    use crosstap_protocol::ids::NodeId;
+    use crosstap_protocol::ids::{CommitId, Content, NodeId, ObjectId, ShardId};
     use crosstap_timing::{MICROSECOND, SteadyTime};
     use futures::FutureExt;
 
@@ -184,8 +190,7 @@ mod tests {
         handle
     }
 
-    #[tokio::test]
-    async fn a_drain_is_not_judged_by_a_state_that_lacks_the_drain_before_it() {
+    fn three_nodes() -> ClusterState {
         let entry = |name: &str| NodeEntry {
             name: name.into(),
             site: "a".into(),
@@ -194,7 +199,12 @@ mod tests {
             metrics: None,
         };
         let nodes = ["n1", "n2", "n3"].map(entry).into();
-        let mut cluster = crate::setup::genesis(&Config { nodes, ..Config::default() });
+        crate::setup::genesis(&Config { nodes, ..Config::default() })
+    }
+
+    #[tokio::test]
+    async fn a_drain_is_not_judged_by_a_state_that_lacks_the_drain_before_it() {
+        let mut cluster = three_nodes();
         let [first, second] = [(0, "n3"), (1, "n2")].map(|(sequence, name)| AdminCommand {
             sequence,
             id: sequence,
@@ -216,5 +226,23 @@ mod tests {
             await_release("n1", voters.1, leader.1).now_or_never().is_some()
         };
         assert_eq!([Some("n1"), None, Some("n2")].map(is_released), [false, false, true]);
+    }
+
+    #[tokio::test]
+    async fn the_retirement_of_a_drained_node_waits_for_a_holder_that_is_silent() {
+        let mut cluster = three_nodes();
+        let holders = NodeId::all().take(3).collect();
+        NodeId::all().take(3).for_each(|node| cluster.apply(&Command::Boot { node, epoch: 0, nonce: 1 }));
+        let commit = CommitId { node: NodeId(2), epoch: 1, sequence: 1 };
+        let id = ObjectId { commit, content: Content::Delta(ShardId(0)) };
+        let object = ObjectRef { id, len: 1, checksum: 0, holders };
+        let delta = Delta { object, position: Default::default(), open_connections: 0 };
+        Arc::make_mut(&mut cluster.shards[0]).chain.push(delta);
+
+        let retire = AdminCommand { sequence: 0, id: 0, change: Admin::RetireNode("n3".into()) };
+        assert!(risk_of(&retire, &node_with(&cluster)).await.unwrap().unwrap().contains("drain it first"));
+        cluster.apply(&Command::Admin(AdminCommand { change: Admin::DrainNode("n3".into()), ..retire }));
+        let risk = risk_of(&AdminCommand { sequence: 1, ..retire }, &node_with(&cluster)).await;
+        assert!(matches!(risk, Err(AdminReply::Unavailable(_))), "{risk:?}");
     }
 }

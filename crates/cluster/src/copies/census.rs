@@ -151,20 +151,23 @@ impl<'a> Census<'a> {
                 if is_down && matches!(admin, Admin::RetireLostNode(_)) {
                     return None;
                 }
+                if cluster.member(node).up && !self.is_drained(node) {
+                    return Some(format!(
+                        "other nodes have yet to confirm their copies of what node {name} holds"
+                    ));
+                }
                 let is_last = |object: &&ObjectRef| {
                     object.holders.contains(&node)
                         && self.copy(object, node) != Presence::Missing
                         && self.confirmed(object).iter().all(|&holder| holder == node)
                 };
-                match cluster.objects().filter(is_last).count() {
-                    0 => (cluster.member(node).up && !self.is_drained(node)).then(|| {
-                        format!("other nodes have yet to confirm the copies of node {name}; drain it first")
-                    }),
-                    last => Some(format!(
+                let last = cluster.objects().filter(is_last).count();
+                (last > 0).then(|| {
+                    format!(
                         "node {name} may hold the last copy of {last} pieces; let it run and drain it, or if it \
                          is down and its disk is gone for good, add --lose-data"
-                    )),
-                }
+                    )
+                })
             }
             Admin::Abandon { shards, files } => {
                 let may_go = |id: ShardId| cluster.mode(id) == ShardMode::Frozen || self.is_shard_lost(id);
@@ -188,6 +191,15 @@ impl<'a> Census<'a> {
             }
             _ => None,
         }
+    }
+
+    /// Whether `admin` retires a node that is drained by the cluster state, so that it can lack only the other holders'
+    /// confirmation. That comes by itself, with their next reports or a repair.
+    pub fn needs_only_confirmation(&self, admin: &Admin) -> bool {
+        let Admin::RetireNode(name) = admin else { return false };
+        self.cluster.node_named(name).is_some_and(|node| self.cluster.member(node).up)
+            && self.cluster.refusal_reason(admin).is_none()
+            && self.quorum_at_risk(admin).is_none()
     }
 
     fn down_holders(&self, object: &ObjectRef) -> SmallVec<[NodeId; 2]> {

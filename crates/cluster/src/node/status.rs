@@ -33,6 +33,11 @@ impl Node {
         self.cx.cluster.refusal_reason(admin).or(Some(reason))
     }
 
+    /// Whether any [risk](Self::risk_of) of `admin` will pass by itself, so that the order should be repeated and not refused.
+    pub fn is_risk_passing(&self, admin: &Admin, since: SteadyTime) -> bool {
+        self.census(since).needs_only_confirmation(admin)
+    }
+
     fn census(&self, since: SteadyTime) -> Census<'_> {
         Census::new(&self.cx.cluster, |node| {
             self.controller
