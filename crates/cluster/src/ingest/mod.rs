@@ -174,6 +174,10 @@ impl Ingest {
         &self.losses
     }
 
+    pub fn note_sink(&mut self, is_away: bool, now: SteadyTime) {
+        self.losses.note_sink(is_away, now);
+    }
+
     pub fn dark_taps(&self) -> &DarkTaps {
         &self.sessions.dark
     }

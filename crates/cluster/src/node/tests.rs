@@ -4,10 +4,10 @@ use crosstap_conntrack::Due;
 use crosstap_protocol::admin::{Admin, NodeSpec};
 use crosstap_protocol::clock::{ClockId, ClockSample, HostClock, Now};
 use crosstap_protocol::ids::{CommitId, Content, ObjectId, ShardId};
-use crosstap_protocol::messages::{Heartbeat, Hello, Report, ToNode};
+use crosstap_protocol::messages::{Heartbeat, Hello, MinuteLosses, Report, ToNode};
 use crosstap_protocol::seals::Seal;
 use crosstap_protocol::status::Membership;
-use crosstap_timing::{CaptureTime, DEFAULT_FAILURE_TIMEOUT, Micros, SECOND};
+use crosstap_timing::{CaptureTime, DEFAULT_FAILURE_TIMEOUT, MINUTE, Micros, SECOND};
 
 use super::*;
 use crate::budget::tests::cluster_with_chain;
@@ -87,8 +87,7 @@ fn a_welcome_says_how_new_its_list_of_nodes_is() {
     assert_eq!(version, Some(77));
 }
 
-#[test]
-fn a_new_node_reports_a_file_as_published_as_soon_as_a_tap_confirms_its_clock() {
+fn cluster_with_waiting_file() -> (ClusterState, Object) {
     let commit = CommitId { node: NodeId(0), epoch: 0, sequence: 1 };
     let object = Object::new(ObjectId { commit, content: Content::File(0) }, "records".into());
     let holders = [NodeId(0)].into_iter().collect();
@@ -100,6 +99,12 @@ fn a_new_node_reports_a_file_as_published_as_soon_as_a_tap_confirms_its_clock() 
     let mut cluster = ClusterState::sample(&[START]);
     Arc::make_mut(&mut cluster.members[0]).outbox.insert(object.id, file.into());
     Arc::make_mut(&mut cluster.members[0]).up = true;
+    (cluster, object)
+}
+
+#[test]
+fn a_new_node_reports_a_file_as_published_as_soon_as_a_tap_confirms_its_clock() {
+    let (cluster, object) = cluster_with_waiting_file();
     let mut node = start(cluster);
     node.outbox.sync(&node.cx);
     node.outbox.use_sink(SteadyTime::ZERO, Some(SinkId::FIRST));
@@ -254,4 +259,35 @@ fn a_node_asks_for_admission_once_it_has_heard_every_live_tap_and_only_for_its_o
     assert!(!is_admitted(&mut node), "the taps have reached only the old address");
     node.set_own_address("elsewhere");
     assert!(is_admitted(&mut node));
+}
+
+#[test]
+fn drop_counts_are_kept_for_the_next_leader_until_the_sink_has_worked_for_an_hour() {
+    let (mut cluster, _) = cluster_with_waiting_file();
+    let mut node = start(cluster.clone());
+    let (feed, layout) = (cluster.taps[0].feed.unwrap().id, cluster.layout);
+    let hello = Hello { feed, live: true, shards: layout.shards, step: layout.step, span: None };
+    let losses = vec![MinuteLosses { minute: 7, refused: 0, dropped: 5 }];
+    for input in [
+        Input::TapOpened { link: 1, name: "t".into() },
+        Input::FromTap { link: 1, message: ToNode::Hello(hello) },
+        Input::Tick,
+        Input::FromTap { link: 1, message: ToNode::Heartbeat(Heartbeat { losses, ..Heartbeat::default() }) },
+    ] {
+        node.handle(SteadyTime::ZERO, input);
+    }
+    let is_kept_after = |node: &mut Node, minutes| {
+        for _ in 0..minutes {
+            node.handle(node.now() + MINUTE, Input::Tick);
+            node.handle(
+                node.now(),
+                Input::FromTap { link: 1, message: ToNode::Heartbeat(Heartbeat::default()) },
+            );
+        }
+        node.losses().drops(0).contains_key(&(7, 0))
+    };
+    assert!(is_kept_after(&mut node, 300), "they are forgotten while the sink is away");
+    Arc::make_mut(&mut cluster.members[0]).outbox.clear();
+    node.handle(node.now(), Input::ClusterState(cluster.into()));
+    assert!(is_kept_after(&mut node, 50) && !is_kept_after(&mut node, 20));
 }
