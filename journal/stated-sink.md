@@ -24,7 +24,7 @@ About 950 lines in `crates/node` guessed among these, outside the simulator.
 | Option | Why not |
 |---|---|
 | Nodes take a new sink only by a restart | Nothing is published until most have restarted, and an only voter finds no mark of its own there. Going over at once takes a mark and a round trip: in 20 simulated moves no record was late |
-| A file that contradicts the state always ends the node | After "stop all, edit, start all" no node would run to take `move-sink`. So it exits only if another node publishes |
+| A file that contradicts the state always ends the node | After "stop all, edit, start all" no node would run to take `move-sink`. So it exits only if another node publishes, and its vote is not needed: the voter of two nodes once exited, and left no leader for `move-sink` |
 | The state always outranks the file | An operator who only edits the files would go on filling the old sink. It outranks only addresses that the cluster has been moved away from |
 | Store a relative `sink` as it is written | A file that was copied elsewhere would pass. The price is a `move-sink` when a cluster's whole directory is moved |
 | The leader commits its address for all on upgrade | Nodes may mount the sink at different paths. Each commits its own once it has passed the check |
@@ -41,6 +41,10 @@ About 950 lines in `crates/node` guessed among these, outside the simulator.
 `other-sink`, `outbox-full` and the four `sink-` scenarios of the fault test pass unchanged, in a release build, two at a time on three cores, with under 0.1% steal.
 An earlier run of a debug build, three at a time, passed only `other-sink`: the leader changed every few seconds and commits fell behind, by all signs for want of processor time.
 Without the check of the id in `PublishedTo`, the simulator's moves lose records.
+
+## In the simulator
+`tools/sim/src/marks.rs` drives the check through moves, a file that is ahead of a move, a wrong mount on an old node and on a new one, a copy that is swapped in, and empty mount points.
+Two decisions stay in `crates/node`, with tests on real directories: whether a cluster may be founded, and which sink's marks vouch for an only voter. Both come before Raft starts, and the simulator models Raft.
 
 ## Still open
 - A directory that is swapped for a copy under all nodes, without `move-sink`, is accepted. What was published between the copy and the swap is only in the old one.

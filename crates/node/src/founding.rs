@@ -255,4 +255,14 @@ mod tests {
         assert!(!note_within(sink.path(), Duration::from_millis(10)).unwrap());
         fs::File::open(note).unwrap();
     }
+
+    /// An open bug: see journal/stated-sink.md.
+    #[tokio::test]
+    #[should_panic(expected = "one ticket has founded two clusters")]
+    async fn a_ticket_that_is_restored_from_a_backup_founds_nothing_in_a_sink_without_marks() {
+        let (dir, sink) = init();
+        founder(&sink).prepare().await.unwrap();
+        fs::write(dir.path().join(crosstap_config::TICKET_FILE), "").unwrap();
+        assert!(founder(&sink).prepare().await.is_err(), "one ticket has founded two clusters");
+    }
 }

@@ -6,6 +6,7 @@ use crosstap_timing::Micros;
 
 use crate::network::Party;
 use crate::parts::event::{Event, ProcessId};
+use crate::parts::sink::Mount;
 use crate::world::World;
 
 const REQUEST: Micros = Micros::from_millis(20);
@@ -14,8 +15,8 @@ impl World<'_> {
     /// Where the requests of a running node go.
     pub fn place_of(&self, node: usize) -> Option<String> {
         let address = &self.hosts[node].process.as_ref()?.sink.as_ref()?.address;
-        Some(if self.places.wrong_mounts.contains(&node) {
-            format!("{address} of {node}")
+        Some(if self.places.mounts.get(&node) == Some(&Mount::Copy) {
+            format!("a copy of {address}")
         } else {
             address.clone()
         })
@@ -57,6 +58,9 @@ impl World<'_> {
 #[cfg(test)]
 mod tests {
     use std::collections::BTreeMap;
+
+    use std::ops::Range;
+    use std::sync::Arc;
 
     use crosstap_protocol::admin::Admin;
     use crosstap_timing::{MILLISECOND, SECOND, SteadyTime};
@@ -120,14 +124,12 @@ mod tests {
     #[test]
     fn a_node_with_a_wrong_mount_publishes_nothing_until_it_has_the_right_one() {
         let strays = play(3, 1, &[], |world| {
-            world.places.wrong_mounts.insert(1);
+            world.places.mounts.insert(1, Mount::Copy);
             world.run_until(at(40)).unwrap();
-            let obstacle =
-                |world: &World| world.hosts[1].process.as_ref().unwrap().node.status().sink_obstacle;
-            assert!(obstacle(world).unwrap().contains("is not the one that 0, 2 can see"));
-            world.places.wrong_mounts.clear();
+            assert!(obstacle(world, 1).unwrap().contains("is not the one that 0, 2 can see"));
+            world.places.mounts.clear();
             world.run_until(at(42)).unwrap();
-            assert_eq!(obstacle(world), None);
+            assert_eq!(obstacle(world, 1), None);
         });
         assert_eq!(strays, 0);
     }
@@ -152,5 +154,101 @@ mod tests {
             move_sink(world, at(40));
         });
         assert_eq!(strays, 0);
+    }
+
+    fn obstacle(world: &World, node: usize) -> Option<String> {
+        world.hosts[node].process.as_ref().expect("the node has exited").node.status().sink_obstacle
+    }
+
+    /// Changes what running nodes find at the sink's address, and tells them as their driver would. `None` is the real sink.
+    fn remount(world: &mut World, nodes: Range<usize>, mount: Option<Mount>) {
+        for node in nodes {
+            world.places.mounts.remove(&node);
+            world.places.mounts.extend(mount.map(|mount| (node, mount)));
+            let process = ProcessId { node, life: world.hosts[node].life };
+            world.post(process, Micros::ZERO, Input::Sink(SinkEvent::Swapped));
+        }
+    }
+
+    #[test]
+    fn a_running_node_whose_sink_is_swapped_for_a_copy_leaves_its_files_to_the_others() {
+        let strays = play(3, 1, &[], |world| {
+            world.run_until(at(25)).unwrap();
+            remount(world, 1..2, Some(Mount::Copy));
+            world.run_until(at(45)).unwrap();
+            assert!(obstacle(world, 1).unwrap().contains("is not the one that 0, 2 can see"));
+        });
+        assert_eq!(strays, 0);
+    }
+
+    #[test]
+    fn files_wait_while_every_node_finds_an_empty_mount_point() {
+        play(3, 1, &[], |world| {
+            world.run_until(at(25)).unwrap();
+            remount(world, 0..3, Some(Mount::Empty));
+            world.run_until(at(30)).unwrap();
+            assert!(world.raft.cluster.outbox().count() >= 6);
+            remount(world, 0..3, None);
+        });
+    }
+
+    /// An open bug: see journal/stated-sink.md.
+    #[test]
+    #[should_panic(expected = "files go to a copy that the operator has not named")]
+    fn a_copy_that_is_mounted_under_all_nodes_gets_no_files_without_a_move() {
+        play(3, 1, &[], |world| {
+            world.run_until(at(25)).unwrap();
+            remount(world, 0..3, Some(Mount::Copy));
+            world.run_until(at(30)).unwrap();
+            assert_eq!(world.places.strays, 0, "files go to a copy that the operator has not named");
+        });
+    }
+
+    #[test]
+    fn a_new_node_with_a_wrong_mount_stays_out_of_the_cluster_until_it_has_the_right_one() {
+        let strays = play(3, 1, &[(Kind::Join, None, 15, 0)], |world| {
+            // As in a new cluster, no node has stated its address yet.
+            Arc::make_mut(&mut world.raft.cluster).sink = Arc::default();
+            world.places.mounts.insert(3, Mount::Copy);
+            let has_joined = |world: &World| {
+                let cluster = &world.raft.cluster;
+                (cluster.members[3].up, cluster.sink.address("3").is_some())
+            };
+            world.run_until(at(30)).unwrap();
+            assert_eq!(has_joined(world), (false, false));
+            remount(world, 3..4, None);
+            world.run_until(at(35)).unwrap();
+            assert_eq!(has_joined(world), (true, true));
+        });
+        assert_eq!(strays, 0);
+    }
+
+    /// The first node restarts after its file has been given the new sink, but before the operator has moved the cluster there.
+    fn restart_ahead_of_the_move(nodes: usize, then: impl FnOnce(&mut World)) {
+        play(nodes, 1, &[(Kind::Kill, Some(0), 10, 1)], |world| {
+            world.run_until(at(10)).unwrap();
+            world.places.configured.insert(0, "second".into());
+            world.run_until(at(18)).unwrap();
+            then(world);
+        });
+    }
+
+    #[test]
+    fn a_node_whose_file_names_another_sink_exits_if_the_others_can_go_on_without_it() {
+        restart_ahead_of_the_move(3, |world| {
+            assert!(world.hosts[0].process.is_none());
+            world.places.configured.clear();
+            world.hosts[0].powered = true;
+        });
+    }
+
+    #[test]
+    fn the_voter_of_two_nodes_waits_for_the_move_that_its_file_is_ahead_of() {
+        restart_ahead_of_the_move(2, |world| {
+            assert!(obstacle(world, 0).unwrap().contains("`crosstap admin move-sink`"));
+            move_sink(world, at(30));
+            world.run_until(at(35)).unwrap();
+            assert_eq!((world.raft.cluster.sink.address("0"), obstacle(world, 0)), (Some("second"), None));
+        });
     }
 }

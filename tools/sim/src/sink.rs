@@ -7,7 +7,7 @@ use rand::Rng;
 use crate::Violation;
 use crate::network::Party;
 use crate::parts::event::{Event, Upload};
-use crate::parts::sink::Transfer;
+use crate::parts::sink::{Mount, Transfer};
 use crate::time::RandomTimes;
 use crate::world::World;
 
@@ -75,5 +75,6 @@ impl World<'_> {
         self.now >= self.sink_down_until
             && !(cut_off && self.scenario.nodes > 1)
             && self.sink_link.unreachable_from != Some(node)
+            && self.places.mounts.get(&node) != Some(&Mount::Empty)
     }
 }

@@ -165,3 +165,23 @@ fn all_as_voters(cluster: &Cluster) -> Vec<Peer> {
 fn wait_until_all_vote(cluster: &Cluster) {
     wait_until("all vote", || (0..3).all(|node| cluster.node(node).voters().borrow().len() == 3));
 }
+
+/// An open bug: see journal/seats-in-the-log.md.
+#[test]
+#[should_panic(expected = "a confirmed commit is lost")]
+fn the_only_voters_old_disk_loses_no_commit_that_the_other_node_had_yet_to_note() {
+    let mut cluster = Cluster::running(1, 1);
+    cluster.add(0);
+    cluster.converge(0..2);
+    cluster.kill([1]);
+    let old = std::fs::read(cluster.log_file(0)).unwrap();
+    cluster.add(0);
+    cluster.converge([0]);
+    let confirmed = cluster.state(0);
+    cluster.kill([0]);
+    std::fs::write(cluster.log_file(0), old).unwrap();
+
+    cluster.start(0..2);
+    cluster.add(0);
+    assert!(cluster.state(0).numbers.is_superset(&confirmed.numbers), "a confirmed commit is lost");
+}

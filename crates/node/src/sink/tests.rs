@@ -1,12 +1,14 @@
 use std::fs;
 
 use crosstap_cluster::state::SinkId;
+use crosstap_consensus::{LoggedSink, Marks};
 use crosstap_export::layout;
 use tempfile::TempDir;
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::*;
 use crate::handle::Event;
+use crate::seat_marks::SeatMarks;
 
 /// Only a test that has failed waits this long.
 const LIMIT: Duration = Duration::from_secs(60);
@@ -65,4 +67,24 @@ async fn a_mount_that_is_swapped_for_a_copy_in_a_moment_gets_no_records_until_it
 fn slashes_make_no_other_sink() {
     let addresses = ["/srv//a/./b/", "s3://bucket/prefix/"].map(plain_address);
     assert_eq!(addresses, ["/srv/a/b", "s3://bucket/prefix"]);
+}
+
+/// An open bug: see journal/stated-sink.md.
+#[tokio::test]
+#[should_panic(expected = "the old sink vouches for a disk from before the move")]
+async fn a_sink_that_was_away_when_the_cluster_left_it_vouches_for_no_old_disk() {
+    let dir = TempDir::new().unwrap();
+    let (sink, _events) = start(&dir).await;
+    let [old, away, new] = ["records", "away", "new"].map(|name| dir.path().join(name).display().to_string());
+    fs::rename(&old, &away).unwrap();
+    sink.prepare_move(&new, &["n1".into()]).await.unwrap();
+
+    // The old sink returns only once all nodes are off, and the voter starts with its old disk and file.
+    fs::rename(&away, &old).unwrap();
+    let restarted = NodeSink::open(&old, "n1", [1; 16], dir.path(), Handle::new().0).unwrap();
+    let marks = SeatMarks::new(restarted).unwrap().read(LoggedSink { address: Some(old), moves: 0 }).await;
+    assert!(
+        !marks.is_ok_and(|nodes| nodes.contains("n1")),
+        "the old sink vouches for a disk from before the move"
+    );
 }

@@ -1,6 +1,6 @@
 //! The link to the sink, and where each node's requests end up.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use crosstap_timing::{Micros, SteadyTime};
 
@@ -32,10 +32,18 @@ pub const FIRST_SINK: &str = "first";
 pub struct Places {
     /// By node, what its configuration file names in place of [`FIRST_SINK`].
     pub configured: BTreeMap<usize, String>,
-    /// Nodes that find a place of their own at the sink's address.
-    pub wrong_mounts: BTreeSet<usize>,
+    /// By node, what it finds at the sink's address in place of the sink.
+    pub mounts: BTreeMap<usize, Mount>,
     /// By place and node.
     pub marks: BTreeMap<(String, usize), u64>,
     /// How many files have gone to another place than the cluster's.
     pub strays: usize,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum Mount {
+    /// Another directory that has the cluster's marker.
+    Copy,
+    /// A bare mount point. It lacks the marker, so every request fails.
+    Empty,
 }

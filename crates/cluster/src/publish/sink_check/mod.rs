@@ -266,8 +266,11 @@ impl SinkCheck {
         };
         let another_publishes = answers.iter().any(|(_, answer)| answer.is_sure);
         let Some(SinkUse { address, .. }) = &self.using else {
-            // If no node publishes, all may have the new file. They must then run for the operator to move the sink.
-            if another_publishes {
+            // Moving the sink takes a leader, so the node exits only if the others can elect one. With under three voters
+            // they cannot. If none of them publishes, all may have the new file, and all would exit.
+            let voters = cluster.nodes().filter(|(_, member)| member.spec.voter).count();
+            let is_vote_needed = cluster.member(self.me).spec.voter && voters < 3;
+            if another_publishes && !is_vote_needed {
                 self.jobs.extend(self.obstacle.clone().map(SinkJob::Refuse));
             }
             return;
