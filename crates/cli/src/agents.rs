@@ -108,7 +108,7 @@ pub fn entries(files: &Grouped) -> anyhow::Result<Vec<TapEntry>> {
     files.inputs().captured.iter().map(entry).collect()
 }
 
-/// Those taps with their traffic, for the cluster of `config`.
+/// Each tap of the capture files with its traffic, for the cluster of `config`.
 pub fn record(files: Grouped, config: &Config) -> anyhow::Result<Vec<(TapEntry, Recording)>> {
     let entries = entries(&files)?;
     if entries.len() >= MANY_TAPS {

@@ -22,7 +22,7 @@ pub enum LogFormat {
     Json,
 }
 
-/// With `is_queued`, logging never blocks, and [`flush`] must come before the exit.
+/// Starts logging. With `is_queued` it never blocks, and [`flush`] must come before the exit.
 pub fn start(format: LogFormat, is_queued: bool) -> io::Result<()> {
     let writer = if is_queued {
         let note_dropped =

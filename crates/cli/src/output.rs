@@ -16,7 +16,7 @@ pub fn screen_width() -> Option<usize> {
     Some(size.ws_col.into()).filter(|&width| width > 0)
 }
 
-/// Such as "1 tap" or "2 taps".
+/// A count with its noun, such as "1 tap" or "2 taps".
 pub fn counted(count: u64, noun: &str) -> String {
     format!("{count} {noun}{}", if count == 1 { "" } else { "s" })
 }

@@ -59,7 +59,8 @@ pub fn keep_files_private() {
     }
 }
 
-/// There is a socket for each pair of a tap and a node, and a file for each tap that is analysed.
+/// Raises the limit on open files, since there is a socket for each pair of a tap and a node, and a file for each tap
+/// that is analysed.
 pub fn allow_many_files() -> anyhow::Result<()> {
     rlimit::increase_nofile_limit(u64::MAX).map(drop).context("cannot raise the limit on open files")
 }

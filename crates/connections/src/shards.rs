@@ -8,7 +8,7 @@ use crosstap_slice::Sharding;
 pub struct ShardFinder(Sharding);
 
 impl ShardFinder {
-    /// It needs the administrator's or the console's credentials, which hold the key of the hash.
+    /// Needs the administrator's or the console's credentials, which hold the key of the hash that picks shards.
     pub fn new(config: &Config) -> anyhow::Result<ShardFinder> {
         Ok(ShardFinder(Sharding::new(
             config.credentials(&config.reader(Identity::Admin))?.hash_key(),

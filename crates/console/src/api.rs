@@ -38,7 +38,7 @@ const SEARCH_TIME: Duration = Duration::from_secs(15);
 /// Joining reads the whole range twice before it has an answer, so it gives up sooner.
 const JOIN_TIME: Duration = Duration::from_secs(6);
 const HELD_PIECES: usize = 500_000;
-/// Each may take a few hundred megabytes; further ones wait.
+/// How many queries run at once, since each may take a few hundred megabytes. Further ones wait.
 const QUERIES_AT_ONCE: usize = 4;
 
 struct Api {
@@ -197,7 +197,7 @@ fn columns(is_joined: bool) -> Vec<&'static str> {
 struct Latest {
     /// The nodes still hold them.
     is_held: bool,
-    /// By `last_seen`, and then in the order of finding.
+    /// The rows, ordered by `last_seen` and then as they were found.
     rows: BTreeMap<(CaptureTime, usize), (Vec<Value>, Explanation)>,
     count: usize,
     problems: Vec<Problem>,

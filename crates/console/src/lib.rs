@@ -36,7 +36,7 @@ pub struct Options {
     pub search: Option<TableSearch>,
     /// Must be a loopback address unless there is a password.
     pub listen: SocketAddr,
-    /// Without one, the console's address holds a random token.
+    /// Without a password, the console's address holds a random token.
     pub password: Option<String>,
     /// Where a login proxy names the user. It needs a password.
     pub user_header: Option<HeaderName>,

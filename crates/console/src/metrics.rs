@@ -81,8 +81,8 @@ async fn scrape(State(metrics): State<Arc<Metrics>>) -> impl IntoResponse {
 
 fn page(traffic: Option<LatestTraffic>) -> String {
     let mut registry = Registry::with_prefix("crosstap_traffic");
-    if let Some(LatestTraffic { end: end_time, sampled_ratio, places, links, omitted }) = traffic {
-        let end = [(Vec::new(), end_time.since_zero().as_secs() as f64)];
+    if let Some(LatestTraffic { end: minute_end, sampled_ratio, places, links, omitted }) = traffic {
+        let end = [(Vec::new(), minute_end.since_zero().as_secs() as f64)];
         add(
             &mut registry,
             "minute_end_seconds",

@@ -10,7 +10,7 @@ use crosstap_timing::{CaptureTime, MINUTE, Micros};
 
 /// A running cluster's latest minute ended less than this many minutes ago.
 const SILENT_MINUTES: u64 = 2;
-/// Its latest sample is younger than this. The page asks every 10 s, and so warns within 30.
+/// A running cluster's latest sample is younger than this. The page asks every 10 s, and so warns within 30.
 const OLD: Micros = TapHealth::INTERVAL.times(2);
 
 /// The times in the page's address.
@@ -25,10 +25,10 @@ pub struct PageRange {
 
 #[derive(Debug, PartialEq)]
 pub struct ShownMinutes {
-    /// Without a `to` they end with the sink's latest, so that recorded traffic shows as well as live. An empty sink
-    /// then has none.
+    /// The minutes to show. Without a `to` they end with the sink's latest, so that recorded traffic shows as well as
+    /// live. An empty sink then has none.
     pub minutes: Option<Range<u64>>,
-    /// The same without those that live taps are still filling.
+    /// The part of `minutes` that live taps are no longer filling.
     pub finished: Option<Range<u64>>,
 }
 

@@ -25,7 +25,7 @@ static ELIDED: [(u8, u8); 256] = {
     table
 };
 
-/// By value: an octet with its dot, and their length.
+/// Each octet's text with its dot, and that text's length.
 static OCTETS: [([u8; 4], u8); 256] = {
     let mut table = [([0; 4], 0); 256];
     let mut value = 0;
@@ -42,7 +42,7 @@ static OCTETS: [([u8; 4], u8); 256] = {
     table
 };
 
-/// By value: a byte's two hexadecimal digits, the first in the low half.
+/// Each byte's two hexadecimal digits, the first in the low half.
 static HEX_PAIRS: [u16; 256] = {
     let (mut table, digits) = ([0; 256], HEX_DIGITS);
     let mut value = 0;
@@ -61,7 +61,7 @@ pub(crate) fn elided_groups(groups: &[u16; 8]) -> (u8, u8) {
 
 #[derive(Clone, Copy)]
 pub struct AddressText {
-    /// Has room to spare, since each part is written with a copy of fixed size.
+    /// The buffer has room to spare, since each part is written with a copy of fixed size.
     bytes: [u8; 47],
     length: u8,
 }
@@ -175,7 +175,7 @@ fn parse_v6(text: &[u8]) -> Option<Ipv6Addr> {
 
 /// Groups with colons between them, as one number, and how many they are.
 fn parse_groups(text: &[u8]) -> Option<(u128, u32)> {
-    /// By character: its value as a digit, or else one that no group can hold.
+    /// Each character's value as a digit. Other characters have a value that no group can hold.
     static DIGITS: [u32; 256] = {
         let (mut table, mut value) = ([u32::MAX; 256], 0);
         while value < HEX_DIGITS.len() {

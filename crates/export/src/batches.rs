@@ -9,7 +9,7 @@ use crate::layout::minute_of;
 
 /// A batch pays for every column once, and has few enough rows to stay in the cache while they are read by column.
 const BATCH_ROWS: usize = 512;
-/// With more, all batches are to be [drained](Batches::drain).
+/// Once the batches take more memory than this, all of them must be [drained](BareBatches::drain).
 const MAX_BYTES: usize = 2 << 20;
 
 #[derive(Default)]
@@ -18,7 +18,7 @@ pub struct BareBatches {
     batches: Vec<BareBatch>,
     /// Numbers the lists of missing taps from one on. Zero stands for none.
     missing: foldhash::HashMap<Taps, usize>,
-    /// That of the latest row, which the next one often shares.
+    /// The latest row's key and the place of its batch, since the next row often has the same.
     latest: Option<(BareBatchKey, usize)>,
     memory_bytes: usize,
     sorter: IsnSorter,
@@ -145,7 +145,8 @@ impl BareBatch {
 #[derive(Default)]
 struct IsnSorter {
     rows: Vec<Bare>,
-    /// For unanswered and answered ones. Batches go up and down by turns, so that no jump lies between them.
+    /// The sort order for unanswered and for answered connections. It alternates from batch to batch, so that no jump
+    /// lies between two batches.
     is_descending: [bool; 2],
 }
 

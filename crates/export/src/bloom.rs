@@ -23,7 +23,7 @@ const SALT: BloomBlock =
 const LEAST_BITS_PER_ROW: usize = 7;
 /// Where addresses repeat, the filter is halved for as long as it wrongly admits less than this share.
 const FALSE_ADMISSIONS: f64 = 0.02;
-/// So many texts stay in the first-level cache.
+/// How many addresses are turned into text at once: as many as stay in the first-level cache.
 const TEXTS_AT_ONCE: usize = 512;
 
 /// Collects the addresses of one column chunk.

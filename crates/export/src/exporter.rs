@@ -1,4 +1,4 @@
-//! From a worker's records to a commit's files.
+//! Encodes each worker's records and summaries, and joins them into a commit's files.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -22,7 +22,7 @@ pub struct Exporter {
 
 struct ChunkWriter {
     labels: Arc<Labels>,
-    /// By the day of the records' `last_seen`, and by [`Shape`].
+    /// The unfinished row groups, by the day of the records' `last_seen` and by [`Shape`].
     open: BTreeMap<u64, [Option<Box<RowGroupBuilder>>; 3]>,
     scratch: LevelBuffers,
     summariser: Summariser,
@@ -64,7 +64,7 @@ impl Exporter {
         Exporter { batches: BareBatches::default(), writer }
     }
 
-    /// Until the next cut, lets the summaries' tables take this much. Among a hundred taps, a table without room for all
+    /// Lets the summaries' tables take `bytes` until the next cut. Among a hundred taps, a table without room for all
     /// pairs has to encode and decode a row for nearly every booking.
     pub fn allow_summaries(&mut self, bytes: usize) {
         self.writer.summariser.room_bytes = bytes;
@@ -189,15 +189,15 @@ impl Taker for ChunkWriter {
 /// One worker's encoded records between two cuts.
 #[derive(Default)]
 pub struct ExportChunk {
-    /// With their days.
+    /// The finished row groups, each with its day.
     row_groups: Vec<(u64, RowGroup)>,
     /// The minutes in which the records ended.
     record_minutes: BTreeSet<u64>,
     /// Summary files with their minutes.
     summaries: Vec<(u64, Vec<u8>)>,
-    /// The same, of nothing but the taps' gaps.
+    /// Each minute's summary file of only the taps' gaps.
     gaps: Vec<(u64, Vec<u8>)>,
-    /// The same, of nothing but the shards' pauses.
+    /// Each minute's summary file of only the shards' pauses.
     pauses: Vec<(u64, Vec<u8>)>,
 }
 
@@ -220,7 +220,7 @@ pub fn seal(name: &str, chunks: Vec<ExportChunk>) -> Vec<ExportFile> {
     seal_in_parts(name, chunks, usize::MAX)
 }
 
-/// As [`seal`], with a record file for about every `part_bytes`, as far as there are chunks for that.
+/// Like [`seal`], but makes a record file for about every `part_bytes`, as far as there are chunks for that.
 pub fn seal_in_parts(name: &str, mut chunks: Vec<ExportChunk>, part_bytes: usize) -> Vec<ExportFile> {
     let mut health = BTreeMap::<u64, Vec<Vec<u8>>>::new();
     let gaps: Vec<_> = chunks.iter_mut().flat_map(|chunk| std::mem::take(&mut chunk.gaps)).collect();

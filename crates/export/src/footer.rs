@@ -36,9 +36,9 @@ pub const SMALL_FILE_BYTES: u64 = 256 << 10;
 
 pub struct Footer {
     pub(crate) metadata: ParquetMetaData,
-    /// By row group and then by column. `None` in version 1.
+    /// The column chunks' checksums, by row group and then by column. Version 1 has none.
     checksums: Option<Vec<u32>>,
-    /// From the first of those to the end of the file.
+    /// The number of bytes from the first of those checksums to the end of the file.
     length: u64,
 }
 
@@ -97,7 +97,7 @@ impl Footer {
         if self.is_version_1() { VERSION_1_COLUMN_COUNT } else { COLUMN_COUNT }
     }
 
-    /// Its records do not say which connection they resume.
+    /// Whether the file is of version 1, whose records do not say which connection they resume.
     pub fn is_version_1(&self) -> bool {
         self.value(FORMAT_KEY) == Some("1")
     }

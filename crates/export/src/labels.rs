@@ -18,10 +18,10 @@ pub struct Labels {
     groups: PrefixGroups,
     /// The groups first, so that a group's index is its id; then taps and sites as they were added.
     names: Names,
-    /// By tap.
+    /// The numbers of each tap's name and site.
     name_ids: Vec<NameIds>,
     clock_corrections: BTreeMap<NameId, SignedMicros>,
-    /// By tap: its place in the order of the names.
+    /// Each tap's place in the order of the names.
     ranks: OnceLock<Vec<u16>>,
 }
 
@@ -99,7 +99,7 @@ impl Labels {
         sorted
     }
 
-    /// By tap: a number that sorts as its name does.
+    /// A number for each tap that sorts as its name does.
     pub(crate) fn ranks(&self) -> &[u16] {
         self.ranks.get_or_init(|| {
             let (all, mut ranks) =

@@ -98,7 +98,7 @@ pub const LISTED_MINUTES: u64 = 2;
 /// What a record file's path says.
 pub struct RecordPath {
     pub path: String,
-    /// Its commit's name.
+    /// The name of the commit that wrote the file.
     pub name: String,
     pub minutes: Range<u64>,
     /// A bit for each minute that may be listed, from the earliest.

@@ -51,7 +51,7 @@ impl Launch {
 
 pub struct LocalCluster {
     pub config: Config,
-    /// In the order of `config.nodes`.
+    /// The nodes' processes, in the order of `config.nodes`.
     pub nodes: Vec<Process>,
     /// Whether a node that exits by itself is only a warning while the others can carry on.
     pub survives_failures: bool,

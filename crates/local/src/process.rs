@@ -18,7 +18,7 @@ pub struct Process {
     /// What messages call it, before its name.
     kind: &'static str,
     pub name: String,
-    /// Its standard output and error. Each start appends.
+    /// The file that takes the process's standard output and error. Each start appends to it.
     pub log: PathBuf,
     /// `None` if it cannot be started again.
     command: Option<Command>,

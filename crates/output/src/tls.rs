@@ -1,4 +1,4 @@
-//! TLS towards a target.
+//! Sets up TLS for the connection to a target.
 
 use std::path::Path;
 use std::sync::Arc;

@@ -18,7 +18,7 @@ use crate::measures::count;
 use crate::text::Value;
 use crate::{By, OpenPieces, Query, RecordFilter, ReportError, Table, TimeRange, find_records};
 
-/// They take about 200 MB.
+/// This many rows take about 200 MB.
 const MOST_ROWS: usize = 1_000_000;
 
 const NOTE: &str = "These rows are from the records that overlap the range. A record names only its worst link, and not \
@@ -38,10 +38,10 @@ pub struct StillOpen {
 #[derive(Default)]
 struct AddressLoss {
     records: u64,
-    /// Those of them that the nodes still hold, and that have not ended.
+    /// How many of the records the nodes still hold, and have not ended.
     open: u64,
     lost: u64,
-    /// Of the directions that lost them.
+    /// The packets of the directions that lost segments.
     packets: u64,
     last_seen: CaptureTime,
 }

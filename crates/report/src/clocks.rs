@@ -16,8 +16,8 @@ pub struct ClockOffset {
     pub error: Option<SignedMicros>,
 }
 
-/// Only taps that share asymmetric connections with another have an offset, or else all if a clock was
-/// corrected. The offsets are those of the captures' own clocks, before any correction.
+/// Estimates the offsets of the captures' own clocks, before any correction. Only taps that share asymmetric
+/// connections with another get one, unless a clock was corrected: then all do.
 pub fn offsets(summary: &Summary) -> HashMap<NameId, ClockOffset> {
     let (links, corrections) = (&summary.tables.links, &summary.clock_corrections);
     let correction = |tap: NameId| corrections.get(&tap).copied().unwrap_or_default();

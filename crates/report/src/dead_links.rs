@@ -64,7 +64,7 @@ impl DeadLink {
     }
 }
 
-/// Give it the minutes in order.
+/// Finds dead links in the summaries of minutes, which must be added in order.
 #[derive(Default)]
 pub struct DeadLinkFinder {
     /// The present, whose summaries are still coming in.
@@ -109,8 +109,8 @@ impl DeadLinkFinder {
         }
     }
 
-    /// Those that a question is about, in the order in which they died: first the sure ones, and then those for which
-    /// summaries are lacking.
+    /// The dead links that a question is about, in the order in which they died: first the sure ones, and then those
+    /// for which summaries are lacking.
     pub fn finish(&self, query: &Query) -> [Vec<DeadLink>; 2] {
         let passes =
             |filter: &Option<String>, name: Option<&String>| filter.is_none() || filter.as_ref() == name;

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use crosstap_export::summary::{Drops, Summary};
 
-/// By tap and feed. Give it the minutes in order.
+/// The sums of drops, by tap and feed. Minutes must be added in order.
 #[derive(Default)]
 pub struct DropSums(BTreeMap<String, BTreeMap<u64, Drops>>);
 

@@ -16,14 +16,14 @@ use crate::text::Value;
 /// The place of the gaps' total among a feed's.
 const GAP: usize = 0;
 
-/// Give it the minutes in order. It keeps no sample.
+/// Each feed's lag, gaps and drops within a range. Minutes must be added in order, since it keeps no sample.
 #[derive(Default)]
 pub struct FeedHealth {
     taps: BTreeMap<String, FeedTotals>,
     drops: DropSums,
     /// The time of the earliest sample of any tap.
     first: Option<CaptureTime>,
-    /// And of the latest within the range.
+    /// The time of the latest sample within the range.
     last: Option<CaptureTime>,
     /// The range's start, until its first minute is added.
     start: Option<CaptureTime>,
@@ -35,13 +35,13 @@ struct FeedTotals {
     /// A sample in the range has its agent's running totals.
     has_agents_totals: bool,
     max_lag: Option<Micros>,
-    /// Of gaps, refusals and drops.
+    /// The running totals of gaps, refusals and drops.
     totals: [Total; 3],
     /// When its latest sample was taken, openings apart.
     taken: CaptureTime,
     /// The end of the latest second in which it had a gap.
     missing_until: CaptureTime,
-    /// Whether it was missing for all the time between its latest two samples.
+    /// Whether the tap was missing for all the time between its latest two samples.
     is_away: bool,
 }
 
@@ -51,7 +51,7 @@ struct Total {
     gained: Option<u64>,
     /// The latest was sampled so long before the range that a rise from it may lie outside.
     is_stale: bool,
-    /// How much of it belongs to the range is not known.
+    /// It is not known how much of the total belongs to the range.
     is_unknown: bool,
     /// The agent's latest word was that it does not know.
     is_untold: bool,

@@ -1,4 +1,4 @@
-//! The rows of links, which are two taps in series, and the columns that name dead ones.
+//! Builds a report's rows of links, and the columns that name dead links. A link is two taps in series.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -16,7 +16,7 @@ use crate::{By, Kind};
 const DEAD_LINKS_NOTED: usize = 10;
 
 impl<'a> View<'a> {
-    /// As `--link` takes it.
+    /// The link's name, as `--link` takes it.
     pub fn link_name(self, key: Key) -> String {
         self.names(key).map(Option::unwrap_or_default).join(">")
     }
@@ -51,7 +51,7 @@ impl<'a> View<'a> {
         Some(all(link) + misplaced(opposite, link)? - misplaced(link, opposite)?)
     }
 
-    /// Those that lost segments, worst first.
+    /// The links that lost segments, worst first.
     pub fn lossy_links(self) -> Vec<&'a (Key, LinkStats)> {
         let mut links: Vec<_> = self.links().filter(|(_, link)| link.lost.get() > 0).collect();
         links.sort_by_key(|(key, link)| (Reverse(link.lost.get()), self.names(*key)));
@@ -89,7 +89,7 @@ impl<'a> View<'a> {
         [names, self.link_measures(row), spell, self.missing.cells(), self.last_link_cells(row)].concat()
     }
 
-    /// Without a link, as in a minute in which one of its taps was missing, nothing is known.
+    /// A link's figures. Without its row, as in a minute in which one of its taps was missing, all are unknown.
     pub fn link_measures(self, row: Option<&(Key, LinkStats)>) -> Cells {
         let link = row.map(|(_, link)| link);
         let known =
@@ -161,7 +161,7 @@ impl<'a> View<'a> {
         vec![("dead_links", Value::List(names))]
     }
 
-    /// Those that are still dead come first, and then the latest.
+    /// Sentences about dead links. Those that are still dead come first, and then the latest.
     pub fn dead_link_notes(self) -> Vec<String> {
         let mut links: Vec<_> = self.dead_links.iter().collect();
         links.sort_by_key(|dead| (dead.until.is_some(), Reverse(dead.since)));

@@ -13,7 +13,7 @@ use crate::time::now;
 /// Selects only the small tables. Those include the feeds' health, absences and pauses.
 pub const SMALLEST: Wanted = Wanted { scope: Some(Scope::Total), links: false, servers: false };
 
-/// Each holds a table of tap pairs, about 5 MB for 140 taps.
+/// How many minutes are read at once. Each holds a table of tap pairs, about 5 MB for 140 taps.
 pub const MINUTES_AT_ONCE: usize = 16;
 
 pub fn minutes_with_files(sink: &Sink, minutes: Range<u64>) -> impl Stream<Item = Result<u64, SinkError>> {

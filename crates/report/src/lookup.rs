@@ -17,9 +17,9 @@ use serde::{Deserialize, Serialize};
 
 use crate::{ReportError, TimeRange, query};
 
-/// Only their footers are held.
+/// How many files are opened at once. Only their footers are held.
 const FILES_AT_ONCE: usize = 8;
-/// Each may hold 25 MB of records.
+/// How many row groups are searched at once. Each may hold 25 MB of records.
 const ROW_GROUPS_AT_ONCE: usize = 8;
 
 /// A record must pass every filter that is set.

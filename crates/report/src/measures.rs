@@ -42,7 +42,7 @@ const PERCENTILES: [[&str; 3]; 3] = [
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Hidden {
     Nothing,
-    /// Those that one tap alone would have seen, so none is asymmetric.
+    /// Only connections that one tap alone would have seen may be hidden, so none of them is asymmetric.
     AtOneTap,
     Anything,
 }
@@ -186,11 +186,11 @@ pub fn weight(kind: Kind, aggregate: &Aggregate) -> (u64, u64) {
 struct Routes {
     asymmetric: u64,
     answered: u64,
-    /// These are asymmetric too if a missing or retired tap saw one direction alone, or if a side that was silent
-    /// speaks at another tap. Summaries do not say which of the partial connections are among them, so this is the most
-    /// that can be.
+    /// The connections that are asymmetric too if a missing or retired tap saw one direction alone, or if a side that
+    /// was silent speaks at another tap. Summaries do not say which partial connections those are, so this is an upper
+    /// bound.
     open_others: u64,
-    /// These are if such a tap saw their other direction.
+    /// The one-way connections that are asymmetric if such a tap saw their other direction.
     open_one_way: u64,
     open_no_reply: u64,
 }

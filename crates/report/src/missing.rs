@@ -20,11 +20,11 @@ const SPELLS_NOTED: usize = 3;
 /// Why a tap is named for a spell of time.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum AbsenceKind {
-    /// Its feed had a gap in each of these seconds.
+    /// The tap's feed had a gap in each of these seconds.
     Gap,
-    /// It made records of these minutes partial in version 1, which did not note when a gap was.
+    /// The tap made records of these minutes partial in version 1, which did not note when a gap was.
     Untimed,
-    /// It was retired in each of these minutes.
+    /// The tap was retired in each of these minutes.
     Retired,
 }
 
@@ -33,7 +33,7 @@ type AbsenceSpell = (AbsenceKind, Range<CaptureTime>);
 /// The taps that a range of minutes lacks.
 #[derive(Default)]
 pub struct MissingTaps {
-    /// By name.
+    /// The taps that were away, by name.
     taps: BTreeMap<String, MissingTap>,
     range: Range<CaptureTime>,
     latest_minute: CaptureTime,
@@ -44,7 +44,7 @@ pub struct MissingTaps {
 #[derive(Default)]
 struct MissingTap {
     site: Option<String>,
-    /// Those of one cause are in order, and do not touch.
+    /// When the tap was away. Spells of one kind are in order, and do not touch.
     spells: BTreeMap<AbsenceKind, Vec<Range<CaptureTime>>>,
     /// Earlier minutes have shown where its first gap began.
     is_traced: bool,
@@ -168,7 +168,7 @@ impl MissingTaps {
         self.names_and_sites().next().is_some()
     }
 
-    /// Of the taps that were missing.
+    /// The name and site of each tap that was missing.
     pub fn names_and_sites(&self) -> impl Iterator<Item = (&str, Option<&str>)> {
         let missing =
             self.taps.iter().filter(|(_, tap)| tap.spells.keys().any(|&cause| cause != AbsenceKind::Retired));

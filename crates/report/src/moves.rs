@@ -1,4 +1,5 @@
-//! Finds a tap that joined or left a site. Its row holds what it saw at both, so the site cannot select it.
+//! Finds a tap that joined or left a site within a report's range. The tap's row sums what it saw at both sites, so
+//! `--site` cannot select the right part of it.
 
 use std::collections::BTreeMap;
 
@@ -8,7 +9,7 @@ use crosstap_export::summary::Summary;
 use crate::ReportError;
 use crate::text::Value;
 
-/// Give it the minutes in order, from the one before the range.
+/// Follows the taps of a site. Minutes must be added in order, from the one before the range.
 #[derive(Default)]
 pub struct SiteMoves {
     /// Whether each tap was at the site when it was last named.

@@ -84,7 +84,8 @@ impl RecordFilter {
         taps_of(&[&self.tap, &self.c2s_tap, &self.s2c_tap], &self.link)
     }
 
-    /// For a search that found nothing. Ask no sooner, since records may outlive the summaries that named their taps.
+    /// Refuses a tap name that the sink does not know. Call it only after a search has found nothing, since records may
+    /// outlive the summaries that named their taps.
     pub async fn check_names(&self, sink: &Sink) -> Result<(), ReportError> {
         check(sink, self.time, &self.taps(), None).await
     }

@@ -13,7 +13,7 @@ use crate::text::Value;
 use crate::{TimeRange, load};
 
 pub(crate) const SAMPLED_COLUMN: &str = "sampled_pct";
-/// Of more spells, the earlier ones are told as one.
+/// Beyond this many spells, the earlier ones are told in one note.
 const MOST_NOTES: usize = 10;
 const UNKNOWN: &str =
     "Some summaries of this range have expired or are damaged, so a pause of shards would not show.";
@@ -73,7 +73,7 @@ pub(crate) fn sampled_cell(sample: SampledShare) -> (&'static str, Value) {
     (SAMPLED_COLUMN, Value::Decimal(percent(sample)))
 }
 
-/// To a tenth. It is 100 only if no shard was paused.
+/// The share in percent, to a tenth. It is 100 only if no shard was paused.
 fn percent(sample: SampledShare) -> f64 {
     if sample.is_whole() { 100.0 } else { ((sample.percent() * 10.0).round() / 10.0).min(99.9) }
 }

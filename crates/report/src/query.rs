@@ -27,7 +27,7 @@ pub enum Kind {
 }
 
 impl Kind {
-    /// Whether its rows of links have their loss, and say when they were dead.
+    /// Whether this report's rows of links have their loss, and say when they were dead.
     pub(crate) fn has_loss(self) -> bool {
         matches!(self, Kind::Loss | Kind::Links)
     }
@@ -100,12 +100,12 @@ pub struct Query {
 }
 
 impl Query {
-    /// Whether it asks who lost segments on a link, which only the records tell.
+    /// Whether the query asks who lost segments on a link, which only the records tell.
     pub(crate) fn ranks_addresses(&self) -> bool {
         self.link.is_some() && matches!(self.by, Some(By::Client | By::Server | By::Prefix))
     }
 
-    /// Whether it is narrowed to a prefix group or an autonomous system.
+    /// Whether the query is narrowed to a prefix group or an autonomous system.
     pub(crate) fn names_addresses(&self) -> bool {
         self.group.is_some() || self.asn.is_some()
     }
@@ -185,7 +185,7 @@ impl Query {
     }
 }
 
-/// Also reads `A > B`, and `A → B` as the console shows it.
+/// Reads a link's name: `A>B`, `A > B`, or `A → B` as the console shows it.
 pub(crate) fn parse_link(text: &str) -> Result<String, &'static str> {
     let ends = text.split_once(['>', '\u{2192}']);
     let (up, down) = ends.ok_or("write two taps as 'A>B', in quotes for the shell")?;

@@ -32,7 +32,8 @@ pub async fn report(sink: &Sink, kind: Kind, query: &Query) -> Result<Table, Rep
     report_with_open(sink, kind, query, None).await
 }
 
-/// Also ranks the `open` connections, which are the nodes' answer to [`Query::ranked_connections`].
+/// Like [`report()`], but also ranks the `open` connections, which are the nodes' answer to
+/// [`Query::ranked_connections`].
 pub async fn report_with_open(
     sink: &Sink,
     kind: Kind,

@@ -22,7 +22,7 @@ pub trait RecordStore: Sync {
     /// Until when a record can continue one of format version 1.
     fn version_1_reach(&self) -> BoxFuture<'_, Result<CaptureTime, SinkError>>;
 
-    /// Where it is, as users know it.
+    /// Where the store is, as users know it.
     fn address(&self) -> &str;
 }
 

@@ -42,7 +42,8 @@ impl TimeUnit {
     }
 }
 
-/// Give it the parts of a range in order. None may be longer than the unit.
+/// Builds a row for each unit of time. The parts of a range must be added in order, and none may be longer than the
+/// unit.
 pub struct TimeRows<'a> {
     unit: TimeUnit,
     /// The question's view of an empty summary.
@@ -63,9 +64,9 @@ struct OpenRow {
 struct TimeRow {
     minutes: Range<u64>,
     measures: Cells,
-    /// Those that follow the dead links.
+    /// The cells that follow the dead links.
     last: Cells,
-    /// It has traffic that passes the filters, or what is missing leaves that open.
+    /// The row has traffic that passes the filters, or what is missing leaves that open.
     is_shown: bool,
 }
 
@@ -124,7 +125,7 @@ impl OpenRow {
 }
 
 impl TimeRow {
-    /// Also returns whether the row is shown.
+    /// Returns the row's cells, and whether it is shown.
     fn finish(self, unit: TimeUnit, view: View) -> (Cells, bool) {
         let [start, end] = [self.minutes.start, self.minutes.end].map(minute_start);
         let dead_links =

@@ -50,7 +50,7 @@ pub struct TrafficRow {
     /// What the row stands for.
     pub labels: Vec<(&'static str, String)>,
     cells: Cells,
-    /// None of its traffic is known to be missing, but for that of paused shards.
+    /// None of the row's traffic is known to be missing, but for that of paused shards.
     is_whole: bool,
 }
 
@@ -67,8 +67,8 @@ impl TrafficRow {
         TrafficRow { labels, cells, is_whole: is_whole && !minute.lacks_files && !minute.is_at_an_end }
     }
 
-    /// One of the reports' columns, or `whole`, `dead`, `answered`, `failed` or `all_packets`. `None` if it is unknown,
-    /// which a zero is unless the row is whole.
+    /// The row's value in one of the reports' columns, or in `whole`, `dead`, `answered`, `failed` or `all_packets`. It
+    /// is `None` if unknown, and a zero is unknown unless the row is whole.
     pub fn figure(&self, column: &str) -> Option<f64> {
         if column == "whole" {
             return Some(self.is_whole.into());
@@ -132,7 +132,7 @@ pub async fn latest_traffic(sink: &Sink, now: CaptureTime) -> Result<Option<Late
     }))
 }
 
-/// Also returns whether the sink ends within that minute.
+/// Finds the latest finished minute, and whether the sink ends within it.
 ///
 /// The leader's samples say how far the cluster has come. The wall clock would not do: while the cluster waits for a
 /// tap or replaces a node, a minute that is half written would read as a drop in traffic.

@@ -27,11 +27,11 @@ pub struct View<'a> {
     pub by: By,
     pub scope: Scope,
     pub query: &'a Query,
-    /// In the summary's time.
+    /// The taps that were missing in the summary's time.
     pub missing: &'a MissingTaps,
     /// The links that were dead in that time, and pass the filters.
     pub dead_links: &'a [DeadLink],
-    /// Those that may have been.
+    /// The links that may have been dead.
     pub doubted_links: &'a [DeadLink],
 }
 

@@ -8,7 +8,7 @@ use crosstap_export::summary::Summary;
 use crate::measures::{Cells, count};
 use crate::text::Value;
 
-/// By upstream and downstream tap: the minute, and its loss.
+/// Each link's worst minute and its loss, by upstream and downstream tap.
 #[derive(Default)]
 pub struct WorstMinutes(HashMap<[String; 2], (u64, u64)>);
 

@@ -116,7 +116,7 @@ struct Audit<'a> {
     source: FileKind,
     began: SystemTime,
     minutes: Range<u64>,
-    /// With this mark, the next two are not needed to guess what has expired.
+    /// Retention's mark. With it, the next two fields are not needed to guess what has expired.
     records_expired_before: Option<u64>,
     first_usual_minute: u64,
     /// The folders from that minute to this one are empty, as expiry by age leaves them.
@@ -125,9 +125,9 @@ struct Audit<'a> {
     summaries_from: u64,
     /// The record files that reach beyond the minutes checked so far.
     open: Vec<OpenFile>,
-    /// By minute and commit: the latest minutes' summaries without records.
+    /// The latest minutes' summaries without records, by minute and commit.
     summaries_only: BTreeSet<(u64, String)>,
-    /// The same, as record files list them, each with that file's path. They are yet to be checked.
+    /// The summaries without records that record files list, each with that file's path. They are yet to be checked.
     listed: BTreeMap<(u64, String), String>,
     found: Findings,
 }
@@ -146,7 +146,7 @@ enum Unpaired {
     Summary {
         name: String,
         minute: u64,
-        /// Its own path, or that of the roll-up if only that is left.
+        /// The summary's own path, or the roll-up's if only that is left.
         holder: String,
     },
     Records(OpenFile),
@@ -237,7 +237,7 @@ impl Audit<'_> {
         unpaired
     }
 
-    /// Those of the minutes that are checked, and have no summary of the file.
+    /// Those of `minutes` that are checked and have no summary of the file.
     fn lacking(&self, open: &OpenFile, minutes: Range<u64>) -> impl Iterator<Item = u64> {
         let start = minutes.start.max(self.minutes.start).max(self.summaries_from);
         (start..minutes.end.min(self.minutes.end)).filter(|minute| !open.summarised.contains(minute))

@@ -9,7 +9,7 @@ use crosstap_export::layout::{EXPIRED, folder_minutes, minute_folder, minutes_te
 
 use crate::{FileKind, Sink, SinkError};
 
-/// For records and for summaries: the minute before which retention has given them up, if it has given up any.
+/// The minutes before which retention has given up records and summaries, if it has given up any.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Expired {
     records: Option<u64>,
@@ -30,7 +30,7 @@ impl Expired {
         }
     }
 
-    /// Those of `minutes` that have not expired.
+    /// The part of `minutes` that has not expired.
     pub fn kept(&self, source: FileKind, minutes: &Range<u64>) -> Range<u64> {
         self.before(source).unwrap_or(0).min(minutes.end).max(minutes.start)..minutes.end
     }
@@ -60,7 +60,7 @@ fn mark_prefix(source: FileKind) -> String {
     format!("{EXPIRED}/{}-before-", source.roots()[0])
 }
 
-/// These paths sort as their minutes do.
+/// The path of a mark. Such paths sort as their minutes do.
 fn mark_path(source: FileKind, minute: u64) -> String {
     mark_prefix(source) + &minute_folder("", minute)[1..].replace('/', "_")
 }

@@ -86,7 +86,7 @@ impl ShipperCursor {
         ShipperCursor { sink: sink.clone(), name: name.to_owned() }
     }
 
-    /// Its folder, as users know it.
+    /// The cursor's folder, as users know it.
     pub fn location(&self) -> String {
         self.sink.location(&self.path(""))
     }

@@ -20,7 +20,7 @@ const WORTH_A_CODE: usize = 64;
 const V4_BLOCK: usize = BLOCK_CHARACTERS / "255.255.255.255".len();
 const V6_BLOCK: usize = BLOCK_CHARACTERS / AddressText::MAX_LENGTH;
 
-/// By value: an octet with its dot, and the last one without.
+/// Each octet's coded text: with its dot, and without for the last octet of an address.
 type Octets = [[CodedText; 256]; 2];
 
 struct Pieces {
@@ -29,7 +29,7 @@ struct Pieces {
     octets: Octets,
     /// A group's high byte, without leading zeros.
     high: [CodedText; 256],
-    /// Its low byte and the colon: after a high byte, and alone.
+    /// A group's low byte and the colon: as written after a high byte, and alone.
     low: [[CodedText; 256]; 2],
     colon: CodedText,
     mapped: CodedText,
@@ -61,7 +61,7 @@ pub fn page(addresses: &[IpAddr]) -> (Vec<u8>, usize) {
     blocks.frame(&head)
 }
 
-/// Also gives the lengths of each address's two parts.
+/// Codes the addresses' text, and fills in the lengths of each address's shared prefix and own suffix.
 #[inline(always)]
 fn code(addresses: &[IpAddr], prefixes: &mut [i64], suffixes: &mut [i64]) -> Blocks {
     let (pieces, mut blocks, mut at) = (&*PIECES, Blocks::with_capacity(12 * addresses.len()), 0);
@@ -128,7 +128,7 @@ fn common_prefix(address: u128, differences: u128, is_v4: bool, pieces: &Pieces)
 }
 
 impl Pieces {
-    /// With its colon.
+    /// The coded text of an IPv6 group, with its colon.
     #[inline(always)]
     fn group(&self, group: u16) -> CodedText {
         let [high, low] = group.to_be_bytes().map(usize::from);

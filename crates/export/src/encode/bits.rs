@@ -107,7 +107,7 @@ fn delta_header(out: &mut Vec<u8>, block: usize, miniblocks: usize, count: usize
     }
 }
 
-/// With a constant width, every shift and place is a constant too.
+/// Packs a miniblock with code for its width, in which every shift and place is a constant.
 fn pack_miniblock(out: &mut Vec<u8>, values: &[i64; DELTA_MINIBLOCK], width: u32) {
     macro_rules! for_widths {
         ($($width:literal)*) => {

@@ -19,14 +19,14 @@ use crate::columns::ColumnKind;
 
 /// The staged form of a null. No number that a record holds comes near it.
 pub const NULL: i64 = i64::MIN;
-/// In place of the repeated cell, once cells differ.
+/// Stands in place of a column's repeated cell once its cells differ.
 pub const VARYING: i64 = i64::MIN + 1;
 
 /// What describes a column's encoded pages.
 pub struct ColumnChunk {
     pub metadata: ColumnChunkMetaData,
     pub offset_index: OffsetIndexMetaData,
-    /// Only addresses have one.
+    /// Only columns of addresses have a Bloom filter.
     pub bloom_filter: Option<Sbbf>,
 }
 
@@ -69,7 +69,7 @@ pub struct ColumnBuilder {
     /// Each with its number of rows.
     pages: Vec<(CompressedPage, usize)>,
     bounds: Option<(i64, i64)>,
-    /// Not counted for lists.
+    /// The number of null cells. It is not counted for lists.
     nulls: usize,
 }
 
@@ -373,7 +373,7 @@ impl ColumnBuilder {
 #[derive(Default)]
 struct Dictionary {
     words: Vec<u16>,
-    /// By the word's number: its place in `words`.
+    /// Each word's place in `words`, by the word's number.
     indexes: Vec<Option<u16>>,
 }
 

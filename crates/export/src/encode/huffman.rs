@@ -11,11 +11,11 @@ const ALPHABET: usize = b'g' as usize;
 
 /// A complete prefix code.
 pub struct HuffmanCode {
-    /// By character. Zero for one that has no code.
+    /// The length of each character's code, or zero if it has none.
     bits: [u8; ALPHABET],
 }
 
-/// Some characters in code. The first has the highest bits.
+/// A few characters in Huffman code. The first has the highest bits.
 #[derive(Clone, Copy, Default)]
 pub struct CodedText {
     pub code: u64,
@@ -53,7 +53,7 @@ impl HuffmanCode {
         })
     }
 
-    /// Its weights, two to a byte. That of the last character is implied (section 4.2.1.1).
+    /// Writes the code's weights, two to a byte. The last character's weight is implied (section 4.2.1.1).
     fn describe(&self, out: &mut Vec<u8>) {
         let (last, longest) = (self.bits.iter().rposition(|&bits| bits > 0), self.bits.iter().max());
         let (listed, longest) = (&self.bits[..last.unwrap_or(0)], longest.copied().unwrap_or(0));
@@ -99,7 +99,7 @@ impl HuffmanStream<'_> {
 pub struct Blocks {
     bytes: Vec<u8>,
     characters: usize,
-    /// That of the latest block, and where that block starts.
+    /// The latest block's code, and where that block starts.
     latest: Option<(&'static HuffmanCode, usize)>,
 }
 

@@ -15,7 +15,8 @@ use crate::columns::{self, COLUMN_COUNT, COLUMNS, Cell, Visitor};
 
 /// Bounds the staged cells, at 8 bytes each, to about a megabyte.
 pub const PAGE_ROWS: usize = 2048;
-/// So many rows get 11.6 bits each in a Bloom filter of 64 KiB. With 65,536 they would get 8 or 16.
+/// A row group of this size has 11.6 bits for each row in a Bloom filter of 64 KiB. With 65,536 rows it would have 8 or
+/// 16.
 const ROW_GROUP_ROWS: usize = 22 * PAGE_ROWS;
 
 /// An encoded row group, whose offsets count from the start of `bytes`.
@@ -33,7 +34,8 @@ impl RowGroup {
 
 pub struct RowGroupBuilder {
     rows: usize,
-    /// By column: the cell that needs no staging. Apart from `columns`, so that it takes few cache lines.
+    /// Each column's repeated cell, which needs no staging. They lie apart from `columns`, so that they take few cache
+    /// lines.
     repeated: [i64; COLUMN_COUNT],
     columns: [ColumnBuilder; COLUMN_COUNT],
     long_list: SortedTaps,
@@ -72,7 +74,7 @@ impl RowGroupBuilder {
         rows.len()
     }
 
-    /// They do not cross the end of a page.
+    /// Counts `count` more rows, which must not cross the end of a page.
     #[inline]
     fn count_rows(&mut self, count: usize, scratch: &mut LevelBuffers) {
         self.rows += count;

@@ -44,7 +44,7 @@ pub fn parse_prefix(text: &str) -> Result<IpNet, String> {
     })
 }
 
-/// Of a netmask, or else of its inverse, which access lists call a wildcard mask.
+/// The prefix length of a netmask, or else of its inverse, which access lists call a wildcard mask.
 fn mask_length(address: IpAddr, mask: IpAddr) -> Option<u8> {
     match (address, mask) {
         (IpAddr::V4(_), IpAddr::V4(mask)) => {

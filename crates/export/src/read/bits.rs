@@ -5,7 +5,7 @@
 /// Far above the blocks that crosstap writes.
 const MAX_DELTA_BLOCK: usize = 1 << 16;
 
-/// One of the values that a decoder gave.
+/// The value at `index` of a decoder's output, in which a single value may stand for all.
 #[inline(always)]
 pub fn at<T: Copy>(values: &[T], index: usize) -> T {
     values[index.min(values.len().wrapping_sub(1))]

@@ -26,7 +26,7 @@ pub struct ColumnReader {
     /// The data pages that are yet to come. The first of a run has its first row.
     pages: std::vec::IntoIter<(Option<usize>, Page)>,
     dictionary: Vec<u16>,
-    /// Those of the current page.
+    /// The rows of the current page.
     rows: Range<usize>,
     cells: PageCells,
 }

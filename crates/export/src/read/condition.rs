@@ -25,7 +25,7 @@ pub struct Condition {
 pub enum CellTest {
     /// The address lies in this prefix. One that is mapped into IPv6 counts as IPv4.
     Within(IpNet),
-    /// For numbers and times, and for flags as 0 and 1.
+    /// The cell lies in the range. This tests numbers and times, and flags as 0 and 1.
     Between(RangeInclusive<i64>),
     /// The word, or any of the list's, is one of these.
     Among(Vec<String>),

@@ -154,7 +154,7 @@ impl RecordFile {
         Ok(())
     }
 
-    /// They lie after the last row group, from the first Bloom filter on.
+    /// Verifies the checksums of the indexes, which lie after the last row group, from the first Bloom filter on.
     fn check_indexes(&self, sectors: Sectors) -> Result<(), FormatError> {
         let chunks = self.footer.metadata.row_groups().iter().flat_map(|row_group| row_group.columns());
         let start = chunks.filter_map(ColumnChunkMetaData::bloom_filter_offset).min();
@@ -238,7 +238,7 @@ struct RowCells<'a> {
     readers: &'a [ColumnReader],
     scalars: &'a [Option<i64>; COLUMN_COUNT],
     row: usize,
-    /// That of the next cell.
+    /// The column of the next cell.
     column: usize,
     /// False once a text was no address.
     is_sound: bool,

@@ -35,7 +35,7 @@ pub struct StoredPage<'a> {
     pub kind: ColumnKind,
     pub encoding: Encoding,
     pub body: &'a [u8],
-    /// Its rows, or the entries of its lists.
+    /// The number of the page's rows, or of the entries of its lists.
     pub count: usize,
     /// The number of each word of its column chunk.
     pub dictionary: &'a [u16],
@@ -44,7 +44,8 @@ pub struct StoredPage<'a> {
 /// The decoded cells of one page. Rows count from its first.
 #[derive(Default)]
 pub struct PageCells {
-    /// For each row, or once for all: [`NULL`], a number, a flag, a word's number, or a [`pack_range`] of `words` or `text`.
+    /// Each row's cell, or one for all rows: [`NULL`], a number, a flag, a word's number, or a [range](pack_range) of
+    /// `words` or `text`.
     cells: Vec<i64>,
     words: Vec<u16>,
     text: Vec<u8>,

@@ -11,19 +11,19 @@ pub struct Absence {
     pub missing_seconds: u64,
     /// The cluster no longer waited for it.
     pub retired: bool,
-    /// It made records of version 1 partial. That release did not note when a gap was.
+    /// The tap made records of version 1 partial. That release did not note when a gap was.
     pub has_untimed_gap: bool,
-    /// It was also missing for all of so many minutes just before this one, and perhaps for more. Those need have
-    /// no file.
+    /// For how many whole minutes just before this one the tap was also missing, at least. Those minutes may have no
+    /// file.
     pub earlier_minutes: u64,
 }
 
 impl Absence {
-    /// Of a gap in which no tap saw a packet, only the first minute and so many last ones get a file.
+    /// If no tap saw a packet during a gap, only its first minute and this many last ones get a file.
     pub const LAST_MINUTES: u64 = 61;
 }
 
-/// As version 2 stored it.
+/// Converts an absence as version 2 stored it.
 impl From<(u64, bool)> for Absence {
     fn from((missing_seconds, retired): (u64, bool)) -> Absence {
         Absence { missing_seconds, retired, ..Absence::default() }

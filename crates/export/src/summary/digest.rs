@@ -18,8 +18,8 @@ type DigestBody<'a> = (&'a [u8], Vec<(u64, &'a [u8])>);
 /// A digest as it is read.
 pub struct Digest {
     pub sums: Summary,
-    /// By minute, in order. They hold absences, health, drops, what became of packets on links, and each link's loss in
-    /// its worst minute.
+    /// The minutes that have events, in order. Events are absences, health, drops, what became of packets on links, and
+    /// each link's loss in its worst minute.
     pub events: Vec<(u64, Summary)>,
 }
 
@@ -37,18 +37,19 @@ impl Digest {
     }
 }
 
-/// Give it the minutes, or the digests of shorter spans, in order. All keys are names of `sums`.
+/// Builds a digest from minutes, or from the digests of shorter spans, which must come in order. All keys are names of
+/// `sums`.
 #[derive(Default)]
 pub struct DigestBuilder {
     sums: Summary,
     /// The events that are all kept. The first minute is here even if it has none.
     minutes: BTreeMap<u64, Tables>,
     last_minute: u64,
-    /// It has the drops of all the minutes, since reports only add those up.
+    /// The last minute's events. They include the drops of all minutes, since reports only add those up.
     last: Tables,
     samples: BTreeMap<Key, Samples>,
     fates: BTreeMap<Key, Fates>,
-    /// By link: the first minute in which it lost the most, and that loss.
+    /// Each link's worst minute, the first in which it lost the most, and that loss.
     worst: BTreeMap<Key, (u64, i64)>,
     has_moved_tap: bool,
 }
@@ -163,7 +164,8 @@ impl Samples {
 #[derive(Default)]
 struct Fates {
     kept: Vec<(u64, LinkStats)>,
-    /// It is always kept, since a stall means something else on a link that has never had a stop.
+    /// The link's first minute with a stop. It is always kept, since a stall means something else on a link that has
+    /// never had a stop.
     first_with_stops: Option<u64>,
 }
 

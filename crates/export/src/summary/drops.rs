@@ -38,7 +38,7 @@ impl Merge for Drops {
     }
 }
 
-/// By the feed's id.
+/// A tap's drops, by the id of the feed.
 pub type FeedDrops = BTreeMap<u64, Drops>;
 
 impl Merge for FeedDrops {

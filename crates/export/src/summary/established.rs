@@ -1,4 +1,4 @@
-//! The part of a row that is of established connections. Fields and their order are part of the file format.
+//! What established connections add to a row. Fields and their order are part of the file format.
 //!
 //! Only what a failed handshake can add to is kept twice. Loss and round trips are of established connections anyway.
 
@@ -20,7 +20,7 @@ pub struct Established {
     left_out_packets: Count,
     /// A bit for each sum of traffic that had a term.
     known: u16,
-    /// Some of the row is from before version 4, which did not keep this part.
+    /// Part of the row is from before version 4, which did not tell established connections apart.
     pub is_unknown: bool,
 }
 

@@ -21,7 +21,7 @@ const VERSION: u8 = 4;
 /// Keys are positions in `names` plus one, or zero for no name.
 #[derive(Serialize, Deserialize)]
 struct FileBody<'a> {
-    /// Its own path in the sink, which older files lack. In a roll-up, the names of the files that it stands for
+    /// The file's own path in the sink, which older files lack. In a roll-up, the names of the files that it stands for
     /// follow.
     covers: Vec<&'a str>,
     names: Vec<&'a str>,
@@ -129,7 +129,7 @@ pub fn covers(file: &[u8], minute: u64) -> Result<Vec<&str>, FormatError> {
 }
 
 impl Summary {
-    /// As a file that stands for no records.
+    /// Encodes the summary as a file that stands for no records.
     pub fn health_file(&self, name: &str, minute: u64) -> ExportFile {
         let path = summary_path(minute, &format!("{name}.health"));
         ExportFile { bytes: self.encode(&[&path]).into(), path }
@@ -211,7 +211,7 @@ impl Summary {
     }
 }
 
-/// For tables whose keys are ids in [`Labels::names`].
+/// Encodes tables whose keys are ids in [`Labels::names`].
 pub(super) fn encode_labelled(tables: &Tables, labels: &Labels) -> Vec<u8> {
     let site_of = |tap| labels.tap_id(labels.names().get(tap)?).map(|tap| labels.name_ids(tap).site);
     encode(tables, labels.names(), site_of, labels.clock_corrections(), &[])
@@ -317,7 +317,7 @@ fn add_systems(table: &mut SummaryTable<Aggregate>, compressed: &[u8]) -> Result
 }
 
 struct UsedNames {
-    /// By id: its number in the file, or zero.
+    /// Each name's number in the file, or zero if it is unused.
     places: Vec<u32>,
     ids: Vec<NameId>,
 }
@@ -396,7 +396,7 @@ fn add_extended_rows<V: Extended>(
     }
 }
 
-/// For rows that are stored as `S`.
+/// Adds rows that are stored as `S`, and converts each.
 fn add_rows_as<S: DeserializeOwned, V: Merge>(
     table: &mut SummaryTable<V>,
     mut rows: &[u8],

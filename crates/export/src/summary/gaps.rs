@@ -13,7 +13,7 @@ use crate::layout::{minute_of, minute_start, minutes_until};
 /// The gaps that one worker has passed.
 #[derive(Default)]
 pub struct GapMinutes {
-    /// Since the last cut, by minute and tap.
+    /// The absences since the last cut, by minute and tap.
     minutes: BTreeMap<u64, BTreeMap<TapId, Absence>>,
     /// Each tap's latest gap, which comes in many pieces. With its start in every minute, a report need not read them all.
     latest: BTreeMap<TapId, Range<CaptureTime>>,

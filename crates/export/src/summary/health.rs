@@ -29,7 +29,7 @@ impl TapHealth {
 }
 
 impl HealthSample {
-    /// Whether it was not taken at its time, and only says which totals its minute began with.
+    /// Whether the sample only says which totals its minute began with, and was not really taken at its time.
     pub fn is_opening(&self) -> bool {
         self.time == self.time.floor(MINUTE) && self.lag.is_none()
     }

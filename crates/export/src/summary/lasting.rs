@@ -1,4 +1,5 @@
-//! The tables of one minute that a worker keeps until the cut. The pairs of taps fill the others many times before that.
+//! The tables of one minute that a worker keeps in memory until the cut. The other tables have a row for each pair of
+//! taps, so they outgrow their room and are encoded many times before that.
 
 use crosstap_record::{Bare, Booking};
 use smallvec::SmallVec;

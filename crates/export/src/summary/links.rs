@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 use super::rows::least;
 use super::{Count, Mean, Merge};
 
-/// So many receivers do not vanish together by chance.
+/// This many receivers do not vanish together by chance.
 const SEVERAL: usize = 3;
 
 /// The way from one tap to another.
@@ -21,20 +21,20 @@ const SEVERAL: usize = 3;
 pub struct LinkStats {
     /// The packets of established connections that entered it.
     pub packets: Count,
-    /// Those of them of which only the taps' clocks say that they went this way, and not the opposite one.
+    /// The part of `packets` of which only the taps' clocks say that they went this way, and not the opposite one.
     pub guessed_packets: Count,
-    /// Those that are not in `packets`, because a tap had a gap.
+    /// The packets that are not in `packets`, because a tap had a gap.
     pub left_out_packets: Count,
     /// Segments lost on the way.
     pub lost: Count,
     /// The directions of connections that lost them.
     pub lossy_directions: Count,
-    /// It holds loss from version 1, which did not count `packets`.
+    /// The row holds loss from version 1, which did not count `packets`.
     pub has_version_1: bool,
     /// The shortest time from a packet at the first tap to its answer at the second, each by its own clock.
     /// The second tap's clock is ahead of the first's by at most this.
     pub least_delay_us: Option<i32>,
-    /// From tap to tap, each by its own clock. The sum can be negative.
+    /// The delay from tap to tap, each by its own clock. The sum can be negative.
     pub delay_us: Mean,
     pub delay_extremes_us: Option<(i32, i32)>,
     /// End to end, of the connections that crossed it.
@@ -42,22 +42,23 @@ pub struct LinkStats {
     pub rtt_extremes_us: Option<(u32, u32)>,
     pub crossed_seconds: u64,
     pub stopped_seconds: u64,
-    /// By the second in which they began.
+    /// The stopped directions, by the second in which they stopped.
     pub stops: BTreeMap<u8, Stops>,
-    /// By booking period: the directions that went on without the downstream tap.
+    /// How many directions went on without the downstream tap in each booking period.
     pub bypassed: [u32; (MINUTE.as_secs() / BOOKING_PERIOD.as_secs()) as usize],
-    /// It is stored [after the row](super::file::Extended).
+    /// The segments are stored [after the row](super::file::Extended).
     #[serde(skip)]
     pub segments: Segments,
 }
 
-/// Of the packets that entered a link, those whose loss would show: they have data or a FIN.
+/// Counts the packets that entered a link and whose loss would show: those with data or a FIN.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Segments {
     pub all: Count,
-    /// As [`LinkStats::guessed_packets`].
+    /// The segments whose way was guessed, as in [`LinkStats::guessed_packets`].
     pub guessed: Count,
-    /// Some are from before version 4, which did not count them. All its packets stand in, bare ACKs too.
+    /// Part of the count is from before version 4, which did not count segments. All packets stand in for them there,
+    /// bare ACKs too.
     pub has_acks: bool,
 }
 
@@ -97,7 +98,7 @@ impl Stops {
         Stops { directions: 1, receivers: [crc32fast::hash(receiver.to_string().as_bytes())].into() }
     }
 
-    /// For a summary from before receivers were kept, when any stop could make a link dead.
+    /// Stops from a summary that was written before receivers were kept, when any stop could make a link dead.
     pub(super) fn of_any_receivers(directions: u32) -> Stops {
         Stops { directions, receivers: (0..).take(SEVERAL).collect() }
     }
@@ -154,7 +155,7 @@ pub(super) fn book(
 }
 
 impl LinkStats {
-    /// Whether it says what became of any packet.
+    /// Whether the row says what became of any packet.
     pub fn has_fates(&self) -> bool {
         self.crossed_seconds | self.stopped_seconds != 0
             || !self.stops.is_empty()

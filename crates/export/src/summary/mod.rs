@@ -76,7 +76,7 @@ pub struct Wanted {
     /// `None` is all of them. The small table of taps is always read.
     pub scope: Option<Scope>,
     pub links: bool,
-    /// With their prefixes.
+    /// Whether to read the servers and their prefixes.
     pub servers: bool,
 }
 
@@ -103,19 +103,19 @@ pub struct Summary {
 pub struct Tables {
     aggregates: [SummaryTable<Aggregate>; SCOPES],
     systems: SummaryTable<Aggregate>,
-    /// With the keys of `aggregates`. Pairs are too many to have any.
+    /// Histograms of round trips, with the keys of `aggregates`. Pairs are too many to have any.
     round_trips: [SummaryTable<RoundTrips>; SCOPES],
     pub victims: Victims,
-    /// By tap: the sum of its [`crosstap_record::Passage::missed_bytes`].
+    /// Each tap's sum of [`crosstap_record::Passage::missed_bytes`].
     pub missed_bytes: SummaryTable<Count>,
-    /// From one tap to another.
+    /// The links, by upstream and downstream tap.
     pub links: SummaryTable<LinkStats>,
-    /// By tap.
+    /// The leader's samples of each tap's feed.
     pub health: SummaryTable<Vec<HealthSample>>,
-    /// By tap. It means something only within one minute.
+    /// When each tap was missing. The seconds mean something only within one minute.
     pub absences: SummaryTable<Absence>,
     pub servers: Servers,
-    /// By tap. It means something only within one minute.
+    /// What each tap's agents lost. The counts mean something only within one minute.
     pub drops: SummaryTable<FeedDrops>,
     pub pauses: Pauses,
 }

@@ -22,7 +22,7 @@ pub struct Pauses {
     spans: BTreeMap<u16, Spans>,
     /// The traffic that is left out because a pause began or ended within it. No row has it.
     pub cut: Aggregate,
-    /// In a digest, the sum of its minutes' [`Sample::unseen`].
+    /// The estimate of unseen packets. Only a digest has one: the sum of its minutes' [`super::SampledShare::unseen`].
     pub(super) unseen: f64,
 }
 
@@ -30,7 +30,7 @@ pub struct Pauses {
 #[derive(Debug, PartialEq)]
 pub struct PausedSpell {
     pub span: Range<CaptureTime>,
-    /// Those that were at any time in it, in order.
+    /// The shards that were paused at any time in the spell, in order.
     pub shards: Vec<u16>,
     pub all_shards: u16,
 }

@@ -75,9 +75,9 @@ impl Merge for Mean {
 /// `left_out_traffic`; the others are *used*.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Aggregate {
-    /// By [`Handshake`].
+    /// The number of connections with each [`Handshake`].
     pub handshakes: [Count; Handshake::ALL.len()],
-    /// By [`Path`].
+    /// The number of connections with each [`Path`].
     pub paths: [Count; Path::ALL.len()],
     pub undetermined: Undetermined,
     pub traffic: TrafficSums,
@@ -85,12 +85,12 @@ pub struct Aggregate {
     pub partial: Count,
     pub left_out: Count,
     pub left_out_traffic: TrafficSums,
-    /// For a tap or site: the records that list it in `missing_taps`.
+    /// The number of records that list the row's tap or site in `missing_taps`.
     pub made_partial: u64,
     pub handshake_rtt_us: Mean,
-    /// Of each connection's lowest RTT.
+    /// The mean of each connection's lowest RTT.
     pub rtt_base_us: Mean,
-    /// Of [`crosstap_record::RttTerms`].
+    /// The mean of the booked [`crosstap_record::RttTerms`].
     pub rtt_mean_us: Mean,
     pub rtt_min_us: Option<u32>,
     pub rtt_max_us: Option<u32>,
@@ -101,12 +101,12 @@ pub struct Aggregate {
     /// stored [after the row](super::file::Extended), and not for servers.
     #[serde(skip)]
     pub may_be_two_way: Count,
-    /// It is stored after the row too.
+    /// The established connections' part of the row. It is stored after the row too.
     #[serde(skip)]
     pub established: Established,
 }
 
-/// Of the connections in `handshakes` and `paths`, those whose packets a missing tap may have hidden.
+/// Counts the connections in `handshakes` and `paths` whose packets a missing tap may have hidden.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Undetermined {
     pub unanswered: Count,
@@ -336,7 +336,8 @@ impl Merge for TrafficSums {
 pub struct HealthSample {
     pub time: CaptureTime,
     pub gap: Micros,
-    /// These two are the agent's running totals. Since version 4 they are `None`, and [`super::Drops`] are stored.
+    /// This and `dropped` are the agent's running totals. Since version 4 they are `None`, and [`super::Drops`] are
+    /// stored.
     pub refused: Option<u64>,
     pub dropped: Option<u64>,
     pub lag: Option<Micros>,

@@ -53,7 +53,7 @@ impl Merge for SampledShare {
     }
 }
 
-/// By the table of taps, which every reader has.
+/// Sums a summary's packets from the table of taps, which every reader has.
 fn packets(summary: &Summary) -> f64 {
     let rows = summary.tables.aggregates(Scope::Tap).rows().iter();
     let sums = rows.flat_map(|(_, row)| [&row.traffic, &row.left_out_traffic]);

@@ -26,7 +26,7 @@ pub enum Measure {
     Connections,
 }
 
-/// By [`Measure`].
+/// A server's amount of each [`Measure`].
 pub(super) type Amounts = [u64; 5];
 
 /// Corrections are negative, and count by their size.

@@ -13,9 +13,9 @@ use crate::layout::minute_of;
 
 /// Tables larger than this are encoded, which makes them ten times smaller, and started afresh. See [`Summariser::room_bytes`].
 const TABLE_BYTES: usize = 1_500_000;
-/// The same for the servers. It has room for two minutes' at their fullest.
+/// The limit for the tables of servers. It has room for two minutes' tables at their fullest.
 const SERVER_BYTES: usize = 2_000_000;
-/// The same for all [`Lasting`] tables. Only autonomous systems and thousands of groups come near it.
+/// The limit for all [`Lasting`] tables. Only autonomous systems and thousands of groups come near it.
 const LASTING_BYTES: usize = 16_000_000;
 const BOOKINGS_BETWEEN_CHECKS: u32 = 256;
 
@@ -29,7 +29,7 @@ pub struct Summariser {
     encoded_bytes: usize,
     table_bytes: usize,
     bookings: u32,
-    /// It raises [`TABLE_BYTES`].
+    /// How much memory the tables may take, if that is more than [`TABLE_BYTES`].
     pub room_bytes: usize,
 }
 
@@ -153,10 +153,10 @@ impl Summariser {
 #[derive(Default)]
 struct MinuteTables {
     tables: Tables,
-    /// By tap: the bookings of which that tap alone saw the client's packets, and none the server's.
-    /// They are most bookings, and add the same to four tables, so that is done once for all of them.
+    /// For each tap, the sum of the bookings of which that tap alone saw the client's packets, and no tap saw the
+    /// server's. Most bookings are like that and add the same to four tables, so that is done once for all of them.
     unanswered: Vec<Aggregate>,
-    /// The same for the bookings of which one tap alone saw both directions. Keys are [`TapId`]s.
+    /// Like `unanswered`, for the bookings of which one tap alone saw both directions. Keys are [`TapId`]s.
     symmetric: SummaryTable<Aggregate>,
     /// What the other bookings add to a tap and to its site alike, because no other tap of that site saw
     /// them. Keys are [`TapId`]s.

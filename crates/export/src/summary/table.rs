@@ -18,14 +18,14 @@ impl<V: Merge> SummaryTable<V> {
         self.indexes.get(&key).map(|&index| &self.rows[index as usize].1)
     }
 
-    /// It is added if need be.
+    /// The row of `key`, which is added if it is new.
     #[inline]
     pub fn row(&mut self, key: Key) -> &mut V {
         let at = self.position(key);
         &mut self.rows[at].1
     }
 
-    /// That of its [`row`](Self::row).
+    /// The position of the key's [`row`](Self::row).
     #[inline]
     pub(super) fn position(&mut self, key: Key) -> usize {
         let index = *self.indexes.entry(key).or_insert_with(|| {

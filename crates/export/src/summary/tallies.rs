@@ -12,7 +12,7 @@ use super::servers::{Amounts, ServerKey, Servers, address, amounts, key};
 use super::{Aggregate, Measure};
 
 const MAX_TALLIES: usize = 4096;
-/// So many that a search seldom goes on to a second.
+/// With this many slots, a search seldom goes on to a second.
 const SLOTS: usize = 4 * MAX_TALLIES;
 const FREE: u16 = u16::MAX;
 const KINDS: usize = 11;
@@ -25,14 +25,14 @@ pub struct Tallies {
     /// An open-addressed table of their positions.
     slots: Vec<u16>,
     hasher: foldhash::fast::RandomState,
-    /// In all tallies together, so that none overflows.
+    /// The connections in all tallies together. They are counted so that no tally overflows.
     connections: u16,
 }
 
 #[derive(Default)]
 struct ServerTally {
     key: ServerKey,
-    /// By kind.
+    /// The number of connections of each kind.
     counts: [u16; KINDS],
     connections: u16,
     packets: u32,

@@ -26,8 +26,8 @@ pub(super) struct LinkStatsV2 {
 }
 
 impl From<LinkStatsV2> for LinkStats {
-    /// Its counts of directions are for the whole minute. Those that were stopped are put in each second in which a
-    /// run of stops began, and those that went round in the last period that had any.
+    /// Version 2 counted directions for the whole minute. So stopped ones are put in each second in which a run of
+    /// stops began, and bypassing ones in the last period that had any.
     fn from(old: LinkStatsV2) -> LinkStats {
         let stopped = old.stopped_seconds & !old.crossed_seconds;
         let starts = (0..u64::BITS as u8).filter(|second| (stopped & !(stopped << 1)) >> second & 1 == 1);

@@ -49,7 +49,7 @@ pub struct Victim {
 type StoredVictims = (u64, Vec<(u64, i64, u64)>);
 
 impl Victims {
-    /// In no order.
+    /// The prefixes with their counts, in no particular order.
     pub fn rows(&self) -> impl Iterator<Item = Victim> {
         self.rows.iter().filter(|(_, row)| row.failed > 0).map(|(&key, row)| Victim {
             prefix: prefix(key),

@@ -61,7 +61,7 @@ pub fn add_columns(table: &str, present: &[String]) -> Option<String> {
     (!additions.is_empty()).then(|| format!("ALTER TABLE {table} {}", additions.join(", ")))
 }
 
-/// As the server prints it, up to the number.
+/// The table's TTL clause as the server prints it, up to the number.
 const TTL_START: &str = "TTL last_seen + toIntervalSecond(";
 
 pub fn set_retention(table: &str, keep: Duration) -> String {

@@ -27,7 +27,8 @@ pub struct TableSearch {
 }
 
 impl TableSearch {
-    /// With the `pseudonyms` that the table was shipped with, filters name real addresses. Rows keep their pseudonyms.
+    /// Given the `pseudonyms` that the table was shipped with, the search takes real addresses in its filters. Rows
+    /// keep their pseudonyms.
     pub fn new(table: TableAddress, pseudonyms: Option<Pseudonyms>) -> anyhow::Result<TableSearch> {
         Ok(TableSearch { client: table.client()?, address: table.to_string(), table, pseudonyms })
     }

@@ -82,7 +82,7 @@ fn write_key(out: &mut Vec<u8>, record: &Record) {
     .expect("a vector takes every write");
 }
 
-/// As Kafka's own producer chooses it.
+/// The partition of a key, as Kafka's own producer chooses it.
 fn partition_of(key: &[u8], partitions: usize) -> usize {
     (murmur2::murmur2(key, murmur2::KAFKA_SEED) & i32::MAX as u32) as usize % partitions
 }

@@ -18,7 +18,7 @@ use crate::target::{DeliveryFailure, Target};
 
 /// The client repeats a request for about this long, which lets it follow a partition to its new leader.
 const CLIENTS_PATIENCE: Duration = Duration::from_secs(1);
-/// More than the 30 s for which the client lets a broker wait for its replicas.
+/// A request's time limit. It exceeds the 30 s for which the client lets a broker wait for its replicas.
 const REQUEST_TIME: Duration = Duration::from_secs(45);
 
 #[derive(Clone, Debug, PartialEq)]

@@ -123,7 +123,7 @@ impl<'a> Finder<'a> {
 /// Circles through folders, oldest first.
 #[derive(Default)]
 struct Sweep {
-    /// Those that have not reached their end in this lap.
+    /// The walks that have not reached their end in this lap.
     walks: Vec<(&'static str, MinuteWalk)>,
 }
 

@@ -87,7 +87,8 @@ impl Shipper {
         self.is_stopping.store(true, Ordering::Relaxed);
     }
 
-    /// It registers only once the target has answered, so that a mistyped address holds up no retention.
+    /// Delivers the sink's files to `destination`. The shipper registers only once the target has answered, so that a
+    /// mistyped address holds up no retention.
     pub async fn run(&self, destination: &Destination) -> anyhow::Result<()> {
         let registration = self.registration().await?;
         match destination {

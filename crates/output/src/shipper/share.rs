@@ -32,7 +32,7 @@ impl FromStr for Share {
     }
 }
 
-/// As in the name of a receipt.
+/// Writes the share as it stands in the name of a receipt.
 impl fmt::Display for Share {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         write!(out, "{}-of-{}", self.number, self.count)

@@ -12,7 +12,7 @@ const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
 
 #[derive(Default)]
 pub struct Unreadable {
-    /// By path: the latest failure, and the pause after it.
+    /// Each unreadable file's latest failure, and the pause after it.
     files: BTreeMap<String, (Instant, Duration)>,
 }
 

@@ -7,7 +7,7 @@ use crosstap_timing::Micros;
 use super::tap_names;
 use super::units::{bytes, counted, number, rate};
 
-/// In a shorter transfer, the handshake and slow start set the pace.
+/// A transfer is long from this many round trips on. In a shorter one, the handshake and slow start set the pace.
 const LEAST_ROUND_TRIPS: f64 = 20.0;
 /// A window that is open has room for about a segment (RFC 9293, section 3.8.6.2.2).
 const LEAST_WINDOW_BYTES: u64 = 1_000;
@@ -90,7 +90,7 @@ impl DirectionView<'_> {
         self.record.last_seen.saturating_since(self.record.first_seen)
     }
 
-    /// What it sent in an average round trip, if it is a long transfer.
+    /// What the direction carried in an average round trip, if the transfer is long.
     fn flight_bytes(&self) -> Option<u64> {
         let round_trips = self.lasted().as_micros() as f64 / f64::from(self.record.rtt_mean_us?.max(1));
         let flight_bytes = (self.data_bytes() as f64 / round_trips) as u64;
@@ -127,7 +127,7 @@ impl DirectionView<'_> {
         }
     }
 
-    /// Its taps, one on each line. If their order is known, all but the first begin with "then".
+    /// The direction's taps, one on each line. If their order is known, all but the first begin with "then".
     pub fn route(&self) -> Vec<String> {
         match self.order().filter(|_| self.own.taps.len() == 2) {
             Some([up, down]) => vec![up.into(), format!("then {down}")],

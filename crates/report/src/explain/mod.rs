@@ -14,7 +14,7 @@ use self::direction::DirectionView;
 use self::units::{listed, time};
 use crate::text::Value;
 
-/// So many RTT samples suggest that the whole path was timed throughout.
+/// This many RTT samples suggest that the whole path was timed throughout.
 const MANY_SAMPLES: u32 = 20;
 /// A transfer goes one way if it has over this many bytes for each that comes back.
 const BYTES_PER_REPLY: u64 = 100;

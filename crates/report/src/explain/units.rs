@@ -2,7 +2,7 @@
 
 use crosstap_timing::Micros;
 
-/// Such as "1 packet" or "1,200 packets".
+/// A count with its noun, such as "1 packet" or "1,200 packets".
 pub fn counted(count: impl Into<u64>, noun: &str) -> String {
     let count = count.into();
     format!("{} {noun}{}", number(count), if count == 1 { "" } else { "s" })
@@ -32,7 +32,7 @@ pub fn time(time_us: impl Into<u64>) -> String {
     }
 }
 
-/// Such as "a, b and c".
+/// Joins items as in "a, b and c".
 pub fn listed(items: &[impl AsRef<str>]) -> String {
     match &Vec::from_iter(items.iter().map(AsRef::as_ref))[..] {
         [others @ .., last] if !others.is_empty() => format!("{} and {last}", others.join(", ")),
@@ -40,7 +40,7 @@ pub fn listed(items: &[impl AsRef<str>]) -> String {
     }
 }
 
-/// To three digits. Each of `units` is a thousand of the one before.
+/// An amount to three digits, in the unit that suits it. Each of `units` is a thousand of the one before.
 fn scaled(amount: f64, units: &[&str]) -> String {
     if amount >= 999.5 && units.len() > 1 {
         return scaled(amount / 1000.0, &units[1..]);

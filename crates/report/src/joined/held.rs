@@ -18,7 +18,7 @@ pub struct Piece {
     /// What the pieces of a connection have in common: its family is its endpoints and this beginning. Version 1 does
     /// not say, so all connections of a key that may have begun there are one family.
     pub began: Option<CaptureTime>,
-    /// Its family's.
+    /// The hash of the piece's family.
     pub digest: u64,
 }
 
@@ -30,7 +30,7 @@ impl Piece {
         Piece { digest: hasher.finish(), record, is_version_1, began }
     }
 
-    /// Whether it is sure to have no piece before it.
+    /// Whether the piece is sure to be its connection's first.
     pub fn is_first(&self) -> bool {
         self.began.is_some() && self.record.resumed_from.is_none()
     }
@@ -47,7 +47,7 @@ pub fn endpoints(record: &Record) -> [SocketAddr; 2] {
 /// A piece in a third of the memory.
 struct Packed {
     digest: u64,
-    /// Its family's, or 0.
+    /// When the piece's family began, or zero if that is unknown.
     began: CaptureTime,
     bytes: Box<[u8]>,
 }
@@ -101,7 +101,7 @@ impl HeldPieces {
         self.pieces.push(Packed { digest: piece.digest, began, bytes: self.scratch[..].into() });
     }
 
-    /// With more than `most` pieces, it narrows its share until about three quarters of that are left.
+    /// If over `most` pieces are held, narrows the share until about three quarters of that number are left.
     pub fn shrink_to(&mut self, most: usize) {
         if self.pieces.len() > most {
             let mut digests: Vec<_> = self.pieces.iter().map(|piece| piece.digest).collect();

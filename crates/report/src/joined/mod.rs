@@ -80,7 +80,7 @@ pub async fn find_connections(
 }
 
 struct JoinedOutput<F> {
-    /// Each may be passed by another piece.
+    /// Filters that a connection passes if any one of its pieces does. It need not be the same piece for each.
     of_a_piece: [RecordFilter; 3],
     of_the_row: RecordFilter,
     each: F,
@@ -123,7 +123,7 @@ impl<F: FnMut(Joined) -> ControlFlow<()>> JoinedOutput<F> {
 
 struct PieceReader<'a> {
     store: &'a dyn RecordStore,
-    /// Its range is of `last_seen`.
+    /// The filter for pieces, whose time range is of `last_seen`.
     filter: RecordFilter,
     version_1_reach: CaptureTime,
     /// Covers all that has been read.

@@ -17,7 +17,7 @@ use crate::{RecordFilter, TimeRange};
 
 /// The search for earlier pieces gives up after this long.
 const JOIN_TIME: Duration = Duration::from_secs(10);
-/// It also gives up once it has found this many, which take about 200 MB.
+/// The search also gives up once it has found this many pieces, which take about 200 MB.
 const MAX_EARLIER_PIECES: usize = 1_000_000;
 
 /// The latest piece of each of some open connections.

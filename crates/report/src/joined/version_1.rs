@@ -18,7 +18,7 @@ const MAX_SILENCE: Micros = MINUTE.times(60);
 
 /// A connection that began at this time or later continues no record of version 1.
 pub async fn reach(sink: &Sink) -> Result<CaptureTime, SinkError> {
-    /// For the files that the search passes over, and that end a little later.
+    /// Allows for the files that the search passes over, and that end a little later.
     const SLACK: Micros = MINUTE.times(5);
     let mut ends = Vec::new();
     for root in [RECORDS, LONG_RECORDS] {

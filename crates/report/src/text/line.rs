@@ -233,7 +233,7 @@ pub fn time_text(out: &mut Vec<u8>, time_us: i64) {
     out.extend_from_slice(&text);
 }
 
-/// Whether it is all as in a usual tap's name, which every format takes as it is.
+/// Whether the text has only characters of a usual tap's name, which no format has to escape.
 #[inline]
 fn is_usual(text: &[u8]) -> bool {
     static IS_USUAL: [bool; 256] = {

@@ -42,7 +42,7 @@ impl<W: Write> RecordPrinter<W> {
         RecordPrinter::with_extra(out, format, &[])
     }
 
-    /// With further columns after the record's own.
+    /// A printer with the columns `extra` after the record's own.
     pub fn with_extra(out: W, format: Format, extra: &[&str]) -> io::Result<RecordPrinter<W>> {
         let is_shown = |name: &&str| {
             format != Format::Table || is_in_table(name.trim_start_matches("c2s_").trim_start_matches("s2c_"))
@@ -133,7 +133,8 @@ pub fn record_values(record: &Record, labels: &Labels) -> Vec<Value> {
     collect.values
 }
 
-/// The same, but if a node still holds the connection it has not fallen silent, so its `ending` is `open`, not `idle`.
+/// Like [`record_values`], but a connection that a node still holds has not fallen silent, so its `ending` is `open`,
+/// not `idle`.
 pub fn shown_values(record: &Record, labels: &Labels, is_held: bool) -> Vec<Value> {
     let mut values = record_values(record, labels);
     if is_held && record.ending == Ending::Idle {

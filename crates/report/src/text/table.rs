@@ -42,7 +42,7 @@ struct RowTexts<'a> {
 }
 
 struct CellText<'a> {
-    /// Its text, and whatever follows that.
+    /// The cell's text, and whatever follows that.
     onward: &'a [u8],
     bytes: usize,
     characters: usize,

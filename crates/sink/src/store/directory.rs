@@ -259,7 +259,7 @@ fn create_file(parent: impl rustix::fd::AsFd, path: &str) -> io::Result<File> {
     Ok(rustix::fs::openat(parent, path, flags, Mode::from_raw_mode(0o666))?.into())
 }
 
-/// It syncs nothing.
+/// Creates the folders on `path`, without syncing them.
 #[cfg(target_os = "linux")]
 fn make_folders(root: &File, path: &str) -> io::Result<()> {
     let make = || rustix::fs::mkdirat(root, path, Mode::from_raw_mode(0o777));

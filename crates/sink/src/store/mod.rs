@@ -165,7 +165,7 @@ impl Sink {
         matches!(self.store, Backend::Directory(_))
     }
 
-    /// That of the marker. A bucket has none.
+    /// The fingerprint of the sink's marker. A bucket has none.
     pub async fn fingerprint(&self) -> Result<Option<Fingerprint>, SinkError> {
         let Backend::Directory(dir) = &self.store else { return Ok(None) };
         self.describe("look at", "", on_disk(dir, "", |dir, _| dir.fingerprint()).await)

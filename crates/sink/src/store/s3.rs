@@ -39,7 +39,7 @@ const SLOW_BYTES_PER_SECOND: f64 = 100_000.0;
 pub struct S3Bucket {
     /// Gives up on a request that is silent for `timeout`, however long a download takes.
     reader: PrefixStore<AmazonS3>,
-    /// Has no time limit of its own, since the client counts a whole upload as silence.
+    /// The client for uploads. It has no time limit of its own, since the client counts a whole upload as silence.
     writer: PrefixStore<AmazonS3>,
     timeout: Duration,
 }
