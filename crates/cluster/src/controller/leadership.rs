@@ -23,10 +23,10 @@ pub struct StepDown {
     pub heir: Option<NodeId>,
 }
 
-/// What is known of one time in office.
+/// The signs, gathered since this node became the leader, that another voter should lead.
 #[derive(Default)]
 pub struct Leadership {
-    /// If it has not heard most voters by then, it steps down.
+    /// The leader steps down at this time unless it has heard most voters.
     deaf_at: Option<SteadyTime>,
     /// Since when another voter has heard more.
     outdone_since: Option<SteadyTime>,

@@ -47,7 +47,7 @@ pub struct Controller {
     me: NodeId,
     failure_timeout: Micros,
     commit_interval: Micros,
-    /// Raft's, which may differ from those that are declared.
+    /// The voters that Raft counts, which may differ from those that are declared.
     pub voters: Vec<NodeId>,
     leadership: Leadership,
     awake_since: SteadyTime,
@@ -94,7 +94,7 @@ impl Controller {
         }
     }
 
-    /// Silence while this node was not running says nothing about the others.
+    /// Forgets all reports after a start or a pause. Silence while this node was not running says nothing about the others.
     pub fn wake(&mut self, now: SteadyTime) {
         (self.awake_since, self.leading_since, self.leadership) = (now, None, Leadership::default());
         self.nodes.clear();

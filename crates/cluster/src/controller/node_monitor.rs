@@ -85,7 +85,7 @@ pub struct Diagnosis {
 }
 
 impl NodeMonitor {
-    /// What a commit took before `led_since` was spent waiting for a leader, and says nothing of the node's load.
+    /// Takes the node's report. A commit's age counts only from `led_since`, since before that it waited for a leader.
     pub fn handle_report(&mut self, report: Report, led_since: Option<SteadyTime>, now: SteadyTime) {
         // A process that wakes after it was replaced at another address reports until it hears of that.
         let has_successor = self.fresh_report(now, STALL).is_some_and(|last| last.process != report.process);

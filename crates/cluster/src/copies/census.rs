@@ -1,4 +1,4 @@
-//! Which copies exist, by their holders' own word. The cluster state only says where they were once written.
+//! Counts each object's copies from the nodes' reports of their disks. The cluster state only says where copies were once written.
 //!
 //! `status`, draining, retiring and abandoning all go by this.
 

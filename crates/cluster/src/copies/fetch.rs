@@ -13,7 +13,7 @@ const READ_BYTES_PER_US: u64 = 20;
 #[derive(Default)]
 pub(crate) struct Fetcher {
     wanted: BTreeMap<ObjectId, Want>,
-    /// To other nodes. Their links have time limits.
+    /// The pending reads from other nodes. They need no timer, since their links have time limits.
     requests: BTreeMap<RequestId, (ObjectId, NodeId)>,
     own: OwnReads,
 }
@@ -22,7 +22,7 @@ pub(crate) struct Fetcher {
 /// holders are asked in their place.
 #[derive(Default)]
 struct OwnReads {
-    /// With their lengths.
+    /// Each pending read's object, and its length.
     pending: BTreeMap<RequestId, (ObjectId, u64)>,
     /// When the oldest became the oldest. The disk takes them in order.
     oldest_since: SteadyTime,

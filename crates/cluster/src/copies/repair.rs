@@ -124,8 +124,8 @@ impl Copies {
         self.storing.insert(request, (node, objects));
     }
 
-    /// The other nodes plan as if a listed holder had its copy. So one that cannot write it again finds it a disk.
-    /// It counts only confirmed copies, since another listed holder may be in the same plight.
+    /// Sends objects that this node's disk has refused to other disks. No other node would repair them, since the cluster
+    /// state lists this one as a holder. Only confirmed copies count, because another holder's disk may be failing too.
     fn pass_on(&mut self, cx: &mut Context, objects: Vec<Object>) {
         let (rule, mut packs) = (CopyRule::of(&cx.cluster), BTreeMap::<_, Vec<_>>::new());
         for object in objects {
@@ -149,7 +149,7 @@ impl Copies {
         }
     }
 
-    /// It is safe to call with an outdated cluster state.
+    /// Checks the disk, and starts or continues repairs. An outdated cluster state does no harm.
     pub fn tick(&mut self, cx: &mut Context, fetcher: &mut Fetcher, budget_bytes: u64) {
         self.scrubber.tick(cx, &self.packs);
         if !self.storing.is_empty() {
@@ -236,7 +236,7 @@ impl Copies {
         }
     }
 
-    /// The holders that count.
+    /// The holders that are active, and have not been down for long.
     fn holders(&self, cx: &Context, object: &ObjectRef) -> SmallVec<[NodeId; 2]> {
         holders_where(object, |node| {
             cx.cluster.member(node).membership == Membership::Active

@@ -36,7 +36,7 @@ pub(crate) struct Replication {
     groups: Vec<ObjectGroup>,
     attempts: BTreeMap<RequestId, StoreAttempt>,
     started_at: SteadyTime,
-    /// Those on other nodes, the quickest first.
+    /// The stores that other nodes have finished, the quickest first.
     finished: Vec<FinishedStore>,
 }
 

@@ -67,8 +67,8 @@ impl ClusterState {
         self.nodes().map(|(_, member)| member).filter(|member| self.counts_on(member))
     }
 
-    /// A node that was added counts from its first start, so that a cluster of one goes on meanwhile. A new cluster waits
-    /// for those that it was founded with.
+    /// Whether a member counts towards the copies that commits need. An added node counts from its first start, so that a
+    /// cluster of one goes on meanwhile. A new cluster waits for all the nodes that it was founded with.
     pub(crate) fn counts_on(&self, member: &Member) -> bool {
         self.totals.committed_bytes == 0 || member.epoch > 0
     }

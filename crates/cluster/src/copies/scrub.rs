@@ -1,7 +1,7 @@
 //! Reads stored objects back, so that damage is found while the other copy is still there.
 //!
 //! Under load there is time to read only a sample, which is spread over all pack files. A disk that has damaged
-//! one object has probably damaged more, so then everything is read at once. So it is when the node starts.
+//! one object has probably damaged more, so then everything is read at once. Everything is also read when the node starts.
 
 use std::collections::BTreeMap;
 

@@ -9,7 +9,7 @@ use crate::node::{Context, Output};
 use crate::state::Command;
 
 pub(super) struct Admission {
-    /// Those for which this process may speak: the cluster's for it when it started, and the one in its own file.
+    /// The addresses at which this process may ask to be admitted: the cluster state's at its start, and its own file's.
     addresses: Vec<String>,
     next_request: SteadyTime,
 }

@@ -38,7 +38,7 @@ pub(crate) struct Ingest {
 pub(crate) enum Arrival {
     Heartbeat(TapId, Heartbeat),
     Data(RegisteredFeed, Data),
-    /// A successor asks about the agent of its tap, as it has on this link `since` that time. The tap may be undeclared.
+    /// A new agent asks whether its tap's old agent still runs. It first asked at `since`. `tap` is `None` if undeclared.
     Holding {
         tap: Option<TapId>,
         since: SteadyTime,

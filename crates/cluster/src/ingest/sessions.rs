@@ -370,12 +370,13 @@ fn rejection(
     }
 }
 
-/// A takeover goes by time, so it would skip some of these packets or count them twice.
+/// Whether a recording is fed again with another clock correction. A takeover goes by time, so it would skip some of its
+/// packets or count them twice.
 fn would_move_packets(tap: &Tap, hello: Hello) -> bool {
     !hello.live && tap.feed.is_some_and(|feed| differ_in_steps(feed.id, hello.feed))
 }
 
-/// A replay finishes its tap. After that no gap would show that the tap's link goes unwatched.
+/// Whether a replay would take a live agent's tap. It would finish the tap, and no gap would show that the link is unwatched.
 fn would_end_an_agent(tap: &Tap, hello: Hello) -> bool {
     hello.live && is_replay(hello.feed) && tap.is_live() && tap.feed.is_some_and(|feed| !is_replay(feed.id))
 }

@@ -1,4 +1,4 @@
-//! When a recording that has announced its end has lost its agent, so that the next one need not wait for its rest.
+//! Decides when a new agent may replace one that announced the end of its recording, and left before it had sent it all.
 //!
 //! An agent that is paused or cut off is as silent as one whose host has died. A successor that was started beside it
 //! is waiting its turn, and one that was started in its absence is meant to replace it.

@@ -1,4 +1,4 @@
-//! What a node passes on between a live tap's agent and its successor, which have no link to each other.
+//! Relays messages between a live tap's agent and the agent that replaces it, since the two have no link to each other.
 
 use std::collections::{BTreeMap, VecDeque};
 
@@ -42,7 +42,7 @@ impl Takeovers {
         Some(ToTap::Tallies(tallies.iter().copied().collect()))
     }
 
-    /// The last word to the agent that said `hello`, if a successor has taken the tap directly from it.
+    /// Tells the agent that said `hello` where its successor began, if that one has taken the tap directly from it.
     pub fn for_predecessor(&self, id: TapId, tap: &Tap, hello: Hello) -> Option<ToTap> {
         let successor = self.holdings.get(&id)?;
         let is_replaced = hello.live

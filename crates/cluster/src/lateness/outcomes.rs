@@ -1,4 +1,4 @@
-//! Notices that data is being lost or delayed, by what becomes of it and whatever the cause.
+//! Watches drops, gaps, evictions, commits and the outbox, so that `/health/data` shows lost or delayed data whatever the cause.
 
 use std::collections::BTreeMap;
 
@@ -11,7 +11,7 @@ use crosstap_timing::{CaptureTime, Micros, SteadyTime};
 use super::LagTracker;
 use crate::state::ClusterState;
 
-/// How long data may wait unremarked, and for how long a loss is shown.
+/// How long data may wait before that is reported, and for how long a loss stays reported.
 const PATIENCE: Micros = Micros::from_secs(10);
 /// What is left of that for a late tap and the commit itself, after a batch and an interval of the default length.
 const SLACK: Micros = Micros::from_secs(6);
@@ -47,7 +47,7 @@ pub(crate) struct OutcomeWatch {
     files: BTreeMap<ObjectId, SteadyTime>,
 }
 
-/// Watches a counter that may start again from zero. Its first value is history.
+/// Watches a counter that may start again from zero. Its first value is no rise, since it may be old.
 #[derive(Default)]
 struct Rises {
     count: Option<u64>,

@@ -53,8 +53,8 @@ impl Waits {
         self.due.map(|_| if self.ended_at.is_some() { WaitStage::CatchingUp } else { WaitStage::Waiting })
     }
 
-    /// A shard that moves has its slices sent again, to a node that has to catch up from its last commit. So it stays
-    /// for now, unless this node is simply too slow.
+    /// Whether shards that are to move stay for now, because the node is catching up after a wait. Their next owner would
+    /// have to start again from the last commit. After [`CATCH_UP`] they go anyway, since this node may be too slow.
     pub fn keeps_shards(&self, now: SteadyTime) -> bool {
         self.due.and(self.ended_at).is_some_and(|ended_at| now < ended_at + CATCH_UP)
     }
@@ -209,7 +209,7 @@ impl Moment<'_> {
     }
 }
 
-/// The time up to `until` from which `is_due` no longer holds.
+/// Finds by bisection the first time for which `is_due` is false, or else `until`.
 fn first_not(until: CaptureTime, is_due: impl Fn(CaptureTime) -> bool) -> CaptureTime {
     let (mut low, mut high) = (CaptureTime::ZERO, until);
     while low < high {

@@ -18,7 +18,7 @@ const TRANSIT: Micros = ROUND_TRIP.divided_by(2);
 
 #[derive(Default)]
 pub(crate) struct NodeClocks {
-    /// This and `voted` come with the time at which they held.
+    /// This node's own clock. Like the two votes below, it comes with the steady time at which it was taken.
     own: Option<(ClockSample, SteadyTime)>,
     voted: Option<(WallTime, SteadyTime)>,
     /// The last vote in which this node's clock was not the only one, with ties going to the one before.
@@ -81,7 +81,7 @@ impl NodeClocks {
         })
     }
 
-    /// Works out the time by the rule that taps use.
+    /// Works out the wall time by a vote among all known clocks, with the rule that taps use.
     pub fn vote(&mut self, cluster: &ClusterState, now: SteadyTime) {
         let source = |role| {
             move |clock: &RemoteClock| ClockSource { sample: clock.sample_at(now), transit: TRANSIT, role }

@@ -112,9 +112,9 @@ pub enum Output {
     CloseTap {
         link: LinkId,
     },
-    /// For every other voter. It may be lost.
+    /// Send this node's report to every other voter. It may be lost.
     Report(Box<Report>),
-    /// For the Raft log. It may be lost, repeated or overtaken.
+    /// Propose a command for the Raft log. It may be lost, repeated or overtaken.
     Propose(Command),
     /// Ask another voter to lead, if possible `heir`. Nothing may come of it.
     StepDown {

@@ -48,7 +48,7 @@ impl LongSteps {
         }
     }
 
-    /// Whether work that is getting on explains why the node's commit is late.
+    /// Whether a long step that does not hang is running or has just ended, which excuses a late commit.
     pub fn is_working(&self, now: SteadyTime) -> bool {
         let is_long = |running: &Running| now - running.since >= LONG;
         !self.running.values().any(|running| running.hangs(now))

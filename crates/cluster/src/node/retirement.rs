@@ -1,4 +1,6 @@
-//! What the leader checks of an order to retire a tap, and the date that it gives it.
+//! Checks an order to retire a tap, and stamps it with the present capture time.
+//!
+//! Commits trail the capture. Shards skip the tap from the committed position on, so the time up to the stamp is a gap.
 
 use crosstap_protocol::admin::Admin;
 use crosstap_timing::{CaptureTime, Micros, SECOND, WallTime};
@@ -9,7 +11,7 @@ use super::Node;
 const MAX_BACKLOG: Micros = Micros::from_secs(60);
 
 impl Node {
-    /// A retired tap is not waited for from the committed position on, whatever it still holds.
+    /// Refuses to retire a live tap while the cluster is far behind, since the tap's backlog would never be counted.
     pub(super) fn backlog_at_risk(&self, admin: &Admin) -> Option<String> {
         let cluster = &self.cx.cluster;
         let is_live = |name: &&String| {
@@ -35,7 +37,7 @@ impl Node {
         })
     }
 
-    /// `admin` as it is to be proposed.
+    /// Stamps an order to retire taps with the present capture time. Other orders stay as they are.
     pub fn dated(&self, admin: Admin) -> Admin {
         match (admin.taps_to_retire(), self.capture_time()) {
             (names @ [_, ..], Some(at)) => Admin::RetireTapsAt { names: names.to_vec(), at },
@@ -43,7 +45,8 @@ impl Node {
         }
     }
 
-    /// Until a tap is heard, the date needs the wall clock, and the lag that a shard still to be loaded may have.
+    /// Whether the node cannot [stamp](Self::dated) `admin` yet. With no tap heard, it needs the wall clock, and the taps'
+    /// lag behind that clock, which is stored with the shards.
     pub fn is_too_soon_to_date(&self, admin: &Admin) -> bool {
         let (cluster, now) = (&self.cx.cluster, self.cx.now);
         let reports = || cluster.nodes().filter_map(|(node, _)| self.controller.fresh_report(node, now));

@@ -84,7 +84,7 @@ impl Shards {
         self.owned.get(&shard).map_or(0, |owned| owned.assigned_version)
     }
 
-    /// Follows the shard map. Returns false if it has changed under a shard that the workers have, which spoils this value.
+    /// Follows the shard map. Returns false if it has changed under a shard that the workers have, and the node must then start over.
     pub fn sync(&mut self, cx: &mut Context) -> bool {
         let before = self.owned.len();
         let mut intact = true;

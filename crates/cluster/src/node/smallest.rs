@@ -9,7 +9,7 @@ use crate::budget::Smallest;
 use crate::settings::Tuning;
 use crate::state::Member;
 
-/// The leader's word outlasts an election, after which shards move.
+/// How long a node remembers the leader's figure for the smallest node. It outlasts an election, after which shards move.
 const MEMORY: Micros = Micros::from_secs(30);
 
 #[derive(Default)]
@@ -20,7 +20,7 @@ pub(super) struct SmallestNode {
     shards: Option<usize>,
 }
 
-/// Of the nodes that take copies, unless all are much alike.
+/// The usable memory of the smallest active node. `None` if that is within an eighth of the largest node's.
 pub(super) fn least_usable_bytes<'a>(heard: impl Iterator<Item = (&'a Member, &'a Report)>) -> Option<u64> {
     let (mut least_bytes, mut most_bytes) = (u64::MAX, 0);
     for (member, report) in heard {

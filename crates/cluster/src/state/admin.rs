@@ -238,7 +238,7 @@ impl ClusterState {
         }
     }
 
-    /// No connection is open, so the shards hold nothing but the acks of feeds that are over.
+    /// Sets all shards back to time zero. No connection is open, so they lose nothing but the acks of feeds that are over.
     fn reset_time(&mut self, specs: &[TapSpec]) {
         for id in (0..self.layout.shards).map(ShardId) {
             let shard = self.shard_mut(id);
@@ -257,7 +257,7 @@ impl ClusterState {
         self.add_taps(specs.to_vec());
     }
 
-    /// The date moves no shard on, so it cannot have another tap's packets refused.
+    /// Retires a tap, and counts it as missing until `at`. That time moves no shard on, so no other tap's packets are refused.
     fn retire_tap_at(&mut self, name: &str, at: CaptureTime) {
         let Some(id) = self.tap_named(name).filter(|&id| !self.taps[usize::from(id)].retired) else { return };
         let tap = &self.taps[usize::from(id)];

@@ -348,7 +348,7 @@ impl ClusterState {
         self.past_committed(UNCOMMITTED_MARGIN)
     }
 
-    /// Such a time for a tap that is added.
+    /// Where an added tap starts: likewise beyond what any shard has analysed, but with a smaller margin.
     pub(super) fn added_tap_start(&self) -> CaptureTime {
         self.past_committed(ADDED_TAP_MARGIN)
     }

@@ -80,7 +80,7 @@ impl Command {
     }
 }
 
-/// That sink has a file durably. It is void if the sink has been moved since.
+/// A node's report that `sink` has stored a file durably. It is void if the sink has been moved since.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Publication {
     pub sink: SinkId,

@@ -22,7 +22,8 @@ pub struct Tap {
     /// Shards may pass the time before this without the tap's slices, and so make a gap. For a retired tap it is
     /// the time of the order, which `until` precedes by as much as the commits trailed.
     pub given_up: CaptureTime,
-    /// What that was when its feed was registered. A new agent is back, even to a node that has never heard it.
+    /// The value of `given_up` when its feed was registered. It tells even a node that has never heard the new agent that
+    /// the give-up is over.
     pub recovered_from: CaptureTime,
     /// Whether its input broke off, so that it counts as missing after `until`.
     pub broken: bool,

@@ -101,7 +101,7 @@ pub struct Failure {
     pub shard: ShardId,
     pub reason: String,
     pub step_start: CaptureTime,
-    /// Those of that step, if it was being analysed.
+    /// The slices of the step that was being analysed, if any.
     pub slices: Vec<(TapId, Slice)>,
 }
 
@@ -109,7 +109,7 @@ pub struct Failure {
 pub struct Progress {
     /// The position of the shard that is furthest behind.
     pub analysed: Option<CaptureTime>,
-    /// The first shard that is there.
+    /// The lowest shard at that position.
     pub slowest: Option<ShardId>,
     pub changed: bool,
     /// Whether to commit at once: the output budget is used up, records were due or are very many, or all feeds have ended.
@@ -123,7 +123,7 @@ pub struct Progress {
 /// What analysing steps and making their commits has cost since the process started.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Effort {
-    /// Each is one shard's. Those of paused shards are left out, since one of them can pass many batches at once.
+    /// How many steps have been analysed, summed over the shards. Those of paused shards are left out, since one of them can pass many batches at once.
     pub steps: u64,
     /// Summed over the threads.
     pub busy: Micros,

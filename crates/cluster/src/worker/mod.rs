@@ -264,8 +264,8 @@ impl Workers {
         }
     }
 
-    /// With nothing to commit they are never full, or no cut would come to free them. However small the budget, each
-    /// thread may add to a commit once.
+    /// Whether analysis must wait for a cut, because its output has used up the budget. That never holds with nothing to
+    /// commit, since no cut would come. However small the budget, each thread may add to a commit once.
     fn is_full(&self) -> bool {
         let bytes = self.delta_bytes + self.gathered.bytes;
         self.minutes.len() >= MINUTES_PER_CUT

@@ -22,8 +22,8 @@ pub struct ThreadOutput {
     /// The exporter's.
     labels: Arc<Labels>,
     pub counters: WorkCounters,
-    /// Whether the shard that is being tracked is paused, or has just returned. What it leaves out was then cut by the pause.
-    /// That is outside the reports' sample, and must not pass for a hole in it.
+    /// Whether the shard that is being tracked is paused, or has just returned. Its partial connections were then cut by the
+    /// pause. Reports leave paused shards out of their sample, so those must not count as partial there.
     pub is_near_pause: bool,
 }
 

@@ -1,4 +1,4 @@
-//! Whether stored connections were sharded under a given key.
+//! Checks whether stored connections were sharded under a given key, which shows whether a data directory is this cluster's.
 
 use std::collections::BTreeSet;
 

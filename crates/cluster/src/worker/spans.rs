@@ -1,4 +1,4 @@
-//! Which captures make up the present run, and so may leave each other's records `unwatched`.
+//! Finds the time that each capture of the present run covers. A record is `unwatched` if it reaches beyond one of them.
 
 use crosstap_conntrack::CaptureSpans;
 use crosstap_slice::CaptureSpan;
@@ -6,7 +6,7 @@ use crosstap_timing::CaptureTime;
 
 use crate::state::Tap;
 
-/// A live link goes on for good, so beside one no capture's span counts.
+/// The spans of the captures that were fed together last. There are none beside a live tap, which has no end.
 pub fn of_present_run(taps: &[Tap]) -> CaptureSpans {
     if taps.iter().all(|tap| tap.span.is_none()) {
         return CaptureSpans::default();

@@ -1,4 +1,4 @@
-//! Keeps a shard's deadlines through a wait for a tap, and while it catches up afterwards.
+//! Decides which records a shard exports early, so that they are on time while it waits for a tap and catches up afterwards.
 
 use crosstap_conntrack::Due;
 use crosstap_packet::TapId;
@@ -24,7 +24,7 @@ pub struct WaitReport {
     pub foreseen_before: CaptureTime,
 }
 
-/// What a shard's next owner needs to date the deadlines of its open records, which no tap may be left to tell.
+/// Lets a shard's next owner work out when the deadlines of its open records began. The agents that knew may be gone by then.
 #[derive(Clone, Debug, Default)]
 pub struct Dates {
     /// The least by which the slowest tap has trailed the wall clock.

@@ -121,7 +121,7 @@ impl Room {
         self.standing_bytes / self.taps
     }
 
-    /// They must not take the memory that a tap in line is waiting for.
+    /// Whether standing turns may be renewed. They must not take the memory that a tap in line is waiting for.
     pub fn has_room_for_standing_turns(&self) -> bool {
         self.held.bytes + self.reserved_bytes + self.share_bytes() <= self.queue_bytes
     }
@@ -134,8 +134,8 @@ impl Room {
         self.reserved_bytes -= bytes;
     }
 
-    /// Counts a message, here and in what its link holds. No turns add up to as much as this refuses, unless a tap asks
-    /// for the awaited slices and then sends later ones.
+    /// Adds a message to the memory of the node and of its link. It fails if the link holds more than any turns allow,
+    /// which takes a tap that asks for the awaited slices and then sends later ones.
     pub fn hold(&mut self, of_link: &mut HeldSlices, place: Place, bytes: u64) -> Result<(), OutOfTurn> {
         of_link.free(self.awaited);
         if of_link.bytes > 2 * self.window_bytes + self.most_spare_bytes + MAX_FEED_FRAME_BYTES as u64 {

@@ -1,4 +1,6 @@
-//! For how long one tap held each capture time up: until its watermark passed, or the cluster went on without it.
+//! Remembers when the cluster stopped waiting for each of one tap's batches: when the tap was done with it, or was given up on.
+//!
+//! A record's deadline begins only once that has happened for every live tap.
 
 use std::collections::VecDeque;
 use std::ops::Range;

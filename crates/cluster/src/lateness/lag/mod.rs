@@ -29,7 +29,7 @@ use transit::Transit;
 
 /// A review adds at most one pass, so these cover over an hour.
 const PASSES_KEPT: usize = 1 << 14;
-/// At how many of its open records' batches a commit looks for the least lag.
+/// A commit estimates the least lag from at most this many batches.
 const LAG_SAMPLES: u64 = 32;
 /// The most that a tap is allowed for its source's delay.
 const MAX_SOURCE_DELAY: Micros = Micros::from_secs(3);
@@ -258,7 +258,7 @@ impl LagTracker {
         lag.closed_by_agent |= by_agent;
     }
 
-    /// What to commit of where a tap stands that lets the shards go to `reach`. Zero if that is unknown: one that
+    /// The position to commit for an awaited tap that lets the shards go to `reach`. Zero if it is unknown: a tap that
     /// this node has never heard may have been far ahead of the shards when the last node stopped.
     pub fn stand(&self, tap: TapId, reach: CaptureTime, now: SteadyTime) -> CaptureTime {
         let lag = &self.taps[usize::from(tap)];
@@ -363,7 +363,7 @@ impl LagTracker {
         self.released_since(Release::Passed, seen, Micros::ZERO, now)
     }
 
-    /// The time from the pass at `index` until `at`. If nobody saw it come, it is worked back to `sent`.
+    /// The time from the pass at `index` until `at`. If this node did not witness that pass, it counts from when `sent` was captured.
     fn delay_since(&self, index: usize, sent: CaptureTime, at: SteadyTime) -> Micros {
         let Some(Pass { observation, witnessed }) = self.passes.get(index) else {
             // A shard has the packet, so it was passed, although this node has not heard that.

@@ -6,7 +6,7 @@ use crosstap_timing::{Micros, SteadyTime};
 /// The two steady clocks may drift apart by one part in this many.
 const DRIFT: u64 = 1000;
 
-/// It compares each heartbeat with the quickest so far. No wall clock is read, so a wrong one does no harm.
+/// Compares each heartbeat's travel time with the quickest so far. No wall clock is read, so a wrong one does no harm.
 #[derive(Default)]
 pub(super) struct Transit {
     /// The last heartbeat's clock, when it was heard, and how long it had waited.

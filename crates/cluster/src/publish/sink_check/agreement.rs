@@ -21,7 +21,8 @@ pub enum Verdict {
     Unknown,
 }
 
-/// The peers that are sure decide. While none is, as after a restart of all, most of the nodes that are up must agree.
+/// Judges whether this node shares the peers' sink. Peers that already publish decide.
+/// While none does, as after a restart of all, most of the nodes that are up must agree.
 pub fn judge(answers: &[Answer], others_up: usize) -> Verdict {
     let seeing = answers.iter().filter(|answer| answer.sees_mark).count();
     match answers.iter().filter(|answer| answer.is_sure).map(|answer| answer.sees_mark).max() {

@@ -73,7 +73,7 @@ pub(crate) struct SinkCheck {
     configured: Option<String>,
     /// `None` while the configuration contradicts the cluster state.
     using: Option<SinkUse>,
-    /// It is new for each check, since a copy of the sink has the last one.
+    /// The number that this node writes to the sink. It is new for each check, since a copy of the sink has the last one.
     mark: u64,
     /// The node is new to the cluster, and has yet to finish an attempt in which no publishing node lacks its mark.
     is_on_trial: bool,
@@ -168,7 +168,7 @@ impl SinkCheck {
                 round.awaited -= 1;
                 let answer = answer.filter(|answer| answer.sink == cluster.sink.id());
                 round.answers.extend(answer.map(|answer| (node, answer)));
-                // So a peer that hangs holds nothing up.
+                // One publishing peer's yes ends the round, so that a peer that hangs holds nothing up.
                 if round.awaited == 0 || answer.is_some_and(|answer| answer.is_sure && answer.sees_mark) {
                     self.end_round(cluster, now);
                 }
