@@ -70,7 +70,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [Fresh captures](fresh-captures.md) | What captures that nothing was tuned to broke, what was fixed, and what still fails. |
 | [Public captures](public-captures.md) | Each disagreement with tshark, and which side is right. |
 | [Needless marks under spraying](needless-marks-under-spraying.md) | The rules that failed the accuracy gate on new captures, and what replaced them. |
-| [Spans](spans.md) | Ordinary packets are analysed many at a time. |
+| [Trains](spans.md) | Ordinary packets are analysed many at a time. |
 
 ### One shard
 
@@ -183,7 +183,7 @@ These mechanisms are gone too, though entries that still hold speak of them:
 
 | Mechanism | In | Replaced by |
 |---|---|---|
-| Folding | [Analyze](analyze.md), [the open batch](open-batch.md), [milestones](milestones.md), [long batches](long-batches.md), [the nodes' CPU time](node-cpu-time.md) | [Spans](spans.md), which lose nothing |
+| Folding | [Analyze](analyze.md), [the open batch](open-batch.md), [milestones](milestones.md), [long batches](long-batches.md), [the nodes' CPU time](node-cpu-time.md) | [Trains](spans.md), which lose nothing |
 | Credit, which limited what taps sent | [Commits and failover](commit-and-failover.md), [recovery on full links](recovery-traffic.md), [giving up on a tap](giving-up-on-a-tap.md), [the tap agent](tap-agent.md) | [Turns](turns.md) |
 | One commit at a time | [Commits and failover](commit-and-failover.md) | [Commits in flight](commits-in-flight.md) |
 | Load shedding by a slow node | [Recovery on full links](recovery-traffic.md), [long batches](long-batches.md), [the simulator](simulator.md) | [Capacity](capacity.md) |
