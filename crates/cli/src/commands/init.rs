@@ -24,14 +24,14 @@ pub struct Args {
     #[command(flatten)]
     settings: Box<ClusterArgs>,
     /// Only issue credentials for a later node of the cluster in DIR
-    #[arg(long, value_name = "NAME", value_delimiter = ',', conflicts_with = "Settings")]
+    #[arg(long, value_name = "NAME", value_delimiter = ',', conflicts_with = "ClusterArgs")]
     issue_node: Vec<String>,
     /// Only issue credentials for a later tap of the cluster in DIR
-    #[arg(long, value_name = "NAME", value_delimiter = ',', conflicts_with = "Settings")]
+    #[arg(long, value_name = "NAME", value_delimiter = ',', conflicts_with = "ClusterArgs")]
     issue_tap: Vec<String>,
     /// Only replace credentials in DIR with new keys: node-NAME, tap-NAME, admin, console, or all
     #[arg(long, value_name = "PARTY", value_delimiter = ',')]
-    #[arg(conflicts_with_all = ["Settings", "issue_node", "issue_tap"])]
+    #[arg(conflicts_with_all = ["ClusterArgs", "issue_node", "issue_tap"])]
     renew: Vec<String>,
     /// How long the new certificates are valid [default: 2years]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
