@@ -1,4 +1,4 @@
-//! What a party's certificate says.
+//! Reads a party's identity, generation and expiry from its certificate.
 
 use x509_parser::extensions::GeneralName;
 

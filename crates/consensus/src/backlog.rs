@@ -33,7 +33,7 @@ const MEMORY: Duration = Duration::from_secs(300);
 const ANSWER_MEMORY: Duration = Duration::from_secs(3);
 
 pub async fn watch<M: Machine>(local: &Local<M>, raft: &Raft<M>) -> Infallible {
-    let mut backlog = Backlog::default();
+    let mut backlog = PendingEntries::default();
     loop {
         tokio::time::sleep(CHECK_INTERVAL).await;
         let metrics = raft.metrics().borrow_watched().clone();
@@ -72,7 +72,7 @@ struct Log {
 
 /// Counts time in checks, so that a pause of this process is none.
 #[derive(Default)]
-struct Backlog {
+struct PendingEntries {
     /// The last entry at each check that found a new one, until it is applied.
     awaited: VecDeque<Entry>,
     /// An entry has been applied since this node took office.
@@ -88,7 +88,7 @@ struct Entry {
     for_own_disk: Duration,
 }
 
-impl Backlog {
+impl PendingEntries {
     /// Call this every [`CHECK_INTERVAL`], with the log while this node leads. Says whether an entry is overdue.
     fn check(&mut self, log: Option<Log>) -> bool {
         self.since_slow += CHECK_INTERVAL;
@@ -140,7 +140,7 @@ mod tests {
 
     /// A settled leader appends an entry at each check for a minute. Its disk and the commit each trail by so many checks.
     /// Gives the check at which it is first overdue.
-    fn overdue_at(backlog: &mut Backlog, disk: u64, commit: u64) -> Option<u64> {
+    fn overdue_at(backlog: &mut PendingEntries, disk: u64, commit: u64) -> Option<u64> {
         backlog.check(Some(Log { last: Some(0), on_disk: Some(0), applied: Some(0) }));
         (1..600u64).find(|&now| {
             backlog.check(Some(Log {
@@ -153,14 +153,14 @@ mod tests {
 
     #[test]
     fn a_leader_steps_down_if_an_entry_is_slow_though_others_trickle_through() {
-        assert_eq!(overdue_at(&mut Backlog::default(), 0, 10), None);
-        assert_eq!(overdue_at(&mut Backlog::default(), 0, 11), Some(11));
-        assert_eq!(overdue_at(&mut Backlog::default(), 0, u64::MAX), Some(11));
+        assert_eq!(overdue_at(&mut PendingEntries::default(), 0, 10), None);
+        assert_eq!(overdue_at(&mut PendingEntries::default(), 0, 11), Some(11));
+        assert_eq!(overdue_at(&mut PendingEntries::default(), 0, u64::MAX), Some(11));
     }
 
     #[test]
     fn a_new_leader_has_time_to_make_its_links_in_each_term() {
-        let mut backlog = Backlog::default();
+        let mut backlog = PendingEntries::default();
         // Nothing commits until that check. Then the first entry does, and half a second later commits trail by as much.
         for (linked_at, expected) in [(30, None), (30, None), (600, Some(41))] {
             backlog.check(None);
@@ -174,13 +174,13 @@ mod tests {
 
     #[test]
     fn it_stays_if_its_own_disk_is_about_as_slow() {
-        assert_eq!(overdue_at(&mut Backlog::default(), 30, 90), None);
-        assert!(overdue_at(&mut Backlog::default(), 1, 90).is_some());
+        assert_eq!(overdue_at(&mut PendingEntries::default(), 30, 90), None);
+        assert!(overdue_at(&mut PendingEntries::default(), 1, 90).is_some());
     }
 
     #[test]
     fn leaders_that_all_fare_the_same_come_to_stay() {
-        let mut backlog = Backlog::default();
+        let mut backlog = PendingEntries::default();
         for expected in [Some(11), Some(21), Some(41), None] {
             assert_eq!(overdue_at(&mut backlog, 0, 50), expected);
             backlog.step_down();

@@ -25,7 +25,7 @@ const ELECTION_MAX_MS: u64 = ELECTION_MAX.as_millis();
 const LEADER_SILENCE: Duration = Duration::from_millis(2 * ELECTION_MAX_MS);
 const HAND_OVER_TIMEOUT: Duration = Duration::from_millis(500);
 /// Together they are shorter than an election timeout.
-const EARLY_CAMPAIGN_PAUSES_MS: [u64; 5] = [30, 30, 60, 60, 120];
+const FOUNDER_CAMPAIGN_PAUSES_MS: [u64; 5] = [30, 30, 60, 60, 120];
 /// A leader that has crashed stays out of elections for this long, which covers its lease and a split vote. If it
 /// took office again at each start, a node that crashes over and over would lead for ever.
 const SUCCESSION: Duration = Duration::from_millis(4 * ELECTION_MAX_MS);
@@ -105,7 +105,7 @@ impl<M: Machine> Driver<M> {
             }
             raft.runtime_config().elect(true);
             if has_founded {
-                campaign_early(raft).await;
+                campaign_as_founder(raft).await;
             }
             let held = local.store.image().last_held().min(floor.log);
             let applied =
@@ -180,8 +180,8 @@ async fn reach_floor<M: Machine>(local: &Local<M>, raft: &Raft<M>, mut boot: Boo
 
 /// A new cluster has no leader whose silence must be waited out. So its founder asks for pre-votes while the other voters
 /// start, until an election has begun. If none does, the usual timeouts take over.
-async fn campaign_early<M: Machine>(raft: &Raft<M>) {
-    for pause in EARLY_CAMPAIGN_PAUSES_MS.map(Duration::from_millis) {
+async fn campaign_as_founder<M: Machine>(raft: &Raft<M>) {
+    for pause in FOUNDER_CAMPAIGN_PAUSES_MS.map(Duration::from_millis) {
         raft.trigger().elect(true).await.ok();
         if raft.wait(Some(pause)).metrics(|now| now.current_term > 0, "first election").await.is_ok() {
             return;

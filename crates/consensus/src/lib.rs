@@ -32,7 +32,7 @@ use crate::local::Local;
 use crate::machine::StateMachine;
 pub use crate::machine::latest_state;
 pub use crate::rpc::RaftMessages;
-use crate::store::Store;
+use crate::store::LogStore;
 pub use crate::store::is_damage;
 
 pub struct Options<M> {
@@ -66,7 +66,7 @@ impl<M: Machine> Consensus<M> {
     pub async fn start(options: Options<M>) -> Result<Self, Error> {
         let Options { dir, name, tls, seeds, genesis, founding, marks, force_vote } = options;
         let load = tokio::task::spawn_blocking(move || {
-            let store = Store::open(&dir)?;
+            let store = LogStore::open(&dir)?;
             let machine = StateMachine::restore(store.clone(), genesis)?;
             std::io::Result::Ok((store, machine))
         });

@@ -10,14 +10,14 @@ use crate::boot::{Founding, Marks};
 use crate::interface::{Error, Machine, Peer, Readiness};
 use crate::machine::Raft;
 use crate::rpc::{Dialer, Tenures};
-use crate::store::{Record, Store};
+use crate::store::{LogRecord, LogStore};
 use crate::types::Name;
 use crate::vote_gate::VoteGate;
 
 /// What the replica's tasks and handles share.
 pub struct Local<M: Machine> {
     pub name: Name,
-    pub store: Store,
+    pub store: LogStore,
     pub dialer: Arc<Dialer>,
     pub gate: VoteGate,
     pub state: watch::Receiver<Arc<M>>,
@@ -38,7 +38,7 @@ pub struct Local<M: Machine> {
 impl<M: Machine> Local<M> {
     pub fn new(
         name: Name,
-        store: Store,
+        store: LogStore,
         state: watch::Receiver<Arc<M>>,
         tls: Tls,
         seeds: Vec<Peer>,
@@ -99,7 +99,7 @@ impl<M: Machine> Local<M> {
         loop {
             let stored = self.stored_tenures.borrow().clone();
             let latest = self.dialer.seats.other_than(&stored).await;
-            self.store.write_durably(Record::Tenures(latest.clone())).await.map_err(Error::failed)?;
+            self.store.write_durably(LogRecord::Tenures(latest.clone())).await.map_err(Error::failed)?;
             self.stored_tenures.send_replace(latest);
         }
     }

@@ -11,12 +11,12 @@ use openraft::{EntryPayload, RaftSnapshotBuilder, StoredMembership};
 use tokio::sync::watch;
 
 use crate::interface::Machine;
-use crate::store::{self, Image, Record, Store};
+use crate::store::{self, Image, LogRecord, LogStore};
 use crate::types::{Entry, LogId, Snapshot, SnapshotData, SnapshotMeta, Types, decode, encode};
 
 #[derive(Clone)]
 pub struct StateMachine<M> {
-    store: Store,
+    store: LogStore,
     /// The only copy of the state. It is cloned for a change only while a reader holds on to it.
     state: watch::Sender<Arc<M>>,
     applied: SnapshotMeta,
@@ -24,7 +24,7 @@ pub struct StateMachine<M> {
 
 impl<M: Machine> StateMachine<M> {
     /// Rebuilds the state from the stored snapshot and the entries known to be committed.
-    pub fn restore(store: Store, genesis: M) -> io::Result<Self> {
+    pub fn restore(store: LogStore, genesis: M) -> io::Result<Self> {
         let image = store.image().clone();
         let mut machine =
             Self { store, state: watch::Sender::new(Arc::new(genesis)), applied: Default::default() };
@@ -127,7 +127,7 @@ impl<M: Machine> RaftStateMachine<Types> for StateMachine<M> {
     async fn install_snapshot(&mut self, meta: &SnapshotMeta, data: SnapshotData) -> io::Result<()> {
         // Readers see the state only once the disk has it, and the disk gets none that cannot be read.
         let state = decode(&data.state).map_err(unreadable)?;
-        self.store.write_durably(Record::Snapshot(meta.clone(), data)).await?;
+        self.store.write_durably(LogRecord::Snapshot(meta.clone(), data)).await?;
         self.publish(meta, state);
         Ok(())
     }
@@ -138,7 +138,7 @@ impl<M: Machine> RaftStateMachine<Types> for StateMachine<M> {
 }
 
 pub struct SnapshotBuilder<M> {
-    store: Store,
+    store: LogStore,
     state: Arc<M>,
     meta: SnapshotMeta,
 }
@@ -150,7 +150,7 @@ impl<M: Machine> RaftSnapshotBuilder<Types> for SnapshotBuilder<M> {
         let state = self.state.clone();
         let state = tokio::task::spawn_blocking(move || encode(&*state)).await??;
         let data = SnapshotData { cluster: self.store.image().cluster().unwrap_or_default(), state };
-        self.store.write_durably(Record::Snapshot(self.meta.clone(), data.clone())).await?;
+        self.store.write_durably(LogRecord::Snapshot(self.meta.clone(), data.clone())).await?;
         Ok(Snapshot { meta: self.meta.clone(), snapshot: data })
     }
 }

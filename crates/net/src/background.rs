@@ -1,4 +1,5 @@
-//! Work that comes in crowds, and must not hold up the rest.
+//! Limits how many handshakes or calls to non-voters are ready to run at once, so that they cannot delay Raft's
+//! heartbeats.
 
 use std::pin::pin;
 use std::task::Poll;

@@ -1,4 +1,5 @@
-//! The administrator's side of a revocation: the checks against a slip, and telling every node.
+//! The administrator's side of a revocation. It checks that the order locks nobody out by mistake, and then tells
+//! every node.
 //!
 //! It needs no leader, since the leader's key may be the one to revoke.
 

@@ -211,8 +211,8 @@ mod tests {
             change: Admin::DrainNode(name.into()),
         });
         assert!(matches!(risk_of(&first, &node_with(&cluster)).await, Ok(None)));
-        let early = risk_of(&second, &node_with(&cluster)).await;
-        assert!(matches!(early, Err(AdminReply::Unavailable(_))), "both drains pass");
+        let too_soon = risk_of(&second, &node_with(&cluster)).await;
+        assert!(matches!(too_soon, Err(AdminReply::Unavailable(_))), "both drains pass");
         cluster.apply(&Command::Admin(first));
         let reason = risk_of(&second, &node_with(&cluster)).await.unwrap().unwrap();
         assert!(reason.contains("node n3 is draining too"));

@@ -1,4 +1,4 @@
-//! What a node tells an operator about certificates, and the order to revoke some.
+//! Reports the certificates in use to an operator, and carries out the order to revoke some.
 
 use crosstap_config::Certificate;
 use crosstap_net::{Identity, Tls};

@@ -136,7 +136,7 @@ impl Search {
     /// Scans a bounded part of one shard. Returns false once nobody waits for it.
     pub fn go_on(&mut self, inspection: &mut Inspection) -> bool {
         let mut part =
-            Part { query: &self.query, labels: &inspection.labels.clone(), found: &mut self.found };
+            Collector { query: &self.query, labels: &inspection.labels.clone(), found: &mut self.found };
         match inspection.run(&mut self.scan, &mut part) {
             Scanned::Part => {}
             Scanned::Void => self.forget_shard(),
@@ -153,13 +153,13 @@ impl Search {
     }
 }
 
-struct Part<'a> {
+struct Collector<'a> {
     query: &'a Query,
     labels: &'a Labels,
     found: &'a mut BTreeMap<(FlowKey, u8), Record>,
 }
 
-impl Inspector for Part<'_> {
+impl Inspector for Collector<'_> {
     #[inline]
     fn wants(&self, key: &FlowKey) -> bool {
         let endpoints = [Side::Low, Side::High].map(|side| key.endpoint(side));

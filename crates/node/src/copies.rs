@@ -142,10 +142,10 @@ async fn keep(stripes: Vec<Bytes>, disk: &Disk, peer: &str) -> bool {
 /// The asking side. Stores have their own links to each peer, so that a repair cannot hold up a commit.
 pub struct Peers {
     client: Client,
-    queues: HashMap<QueueKey, Queue>,
+    queues: HashMap<QueueKey, CallQueue>,
 }
 
-struct Queue {
+struct CallQueue {
     calls: mpsc::UnboundedSender<Call>,
     session: AbortHandle,
 }
@@ -242,7 +242,10 @@ impl Peers {
                 let idle_limit =
                     if matches!(request, Request::Store(_)) { STORES_IDLE_LIMIT } else { IDLE_LIMIT };
                 let session = CallSession { node: node.clone(), calls, first: None, idle_limit };
-                Queue { calls: queue, session: tokio::spawn(self.client.clone().run(session)).abort_handle() }
+                CallQueue {
+                    calls: queue,
+                    session: tokio::spawn(self.client.clone().run(session)).abort_handle(),
+                }
             });
         let (reply, answer) = oneshot::channel();
         let _ = queue.calls.send(Call {

@@ -16,7 +16,7 @@ use crosstap_sink::off_thread;
 
 use crate::marker::remembered_sink;
 use crate::replica::Replica;
-use crate::store::Store;
+use crate::store::PackStore;
 
 /// How many deltas are read to tell whose an earlier release's data directory is.
 const DELTAS_SAMPLED: usize = 4096;
@@ -45,7 +45,7 @@ pub fn has_pieces(dir: &Path) -> io::Result<bool> {
 /// Whether the connections in `store` were sharded under `hash_key`. `None` if they are too few to tell.
 ///
 /// Earlier releases founded a cluster over another's pieces, and kept them. Its log does not name those.
-pub fn fits_key(dir: &Path, store: &Store, hash_key: [u8; 16], genesis: &ClusterState) -> Option<bool> {
+pub fn fits_key(dir: &Path, store: &PackStore, hash_key: [u8; 16], genesis: &ClusterState) -> Option<bool> {
     let fits = |is_chosen: &dyn Fn(ObjectKey) -> bool| {
         is_sharded_under(hash_key, genesis, store.deltas(is_chosen).take(DELTAS_SAMPLED))
     };

@@ -1,4 +1,4 @@
-//! The store for async callers, on a fixed number of threads.
+//! Runs the blocking calls of the [`PackStore`] for async callers, on a fixed number of threads.
 //!
 //! A failover asks for thousands of objects at once, and each thread has a stack and a heap of its own.
 //! A disk that hangs takes no more reads or writes, since they would wait in memory without limit.
@@ -14,7 +14,7 @@ use futures::future::OptionFuture;
 use tokio::sync::oneshot;
 
 use crate::pack::Pack;
-use crate::store::Store;
+use crate::store::PackStore;
 
 const READS_AT_ONCE: usize = 4;
 const WRITES_AT_ONCE: usize = 4;
@@ -23,13 +23,13 @@ const WRITES_AT_ONCE: usize = 4;
 const HUNG: Micros = Micros::from_secs(5);
 
 #[derive(Clone)]
-struct Queue {
+struct DiskQueue {
     jobs: mpsc::Sender<Box<dyn FnOnce() + Send>>,
     /// From when each thread counts as hung, if it is still at its present job.
     hung_at: Arc<[Mutex<Option<SteadyTime>>]>,
 }
 
-impl Queue {
+impl DiskQueue {
     fn is_hung(&self, now: SteadyTime) -> bool {
         self.hung_at.iter().all(|at| lock(at).is_some_and(|at| now >= at))
     }
@@ -42,15 +42,15 @@ fn lock<T>(mutex: &Mutex<T>) -> std::sync::MutexGuard<'_, T> {
 /// Each kind of work has its own threads, so that loading shards cannot hold up a commit.
 #[derive(Clone)]
 pub struct Disk {
-    store: Arc<Store>,
-    reads: Queue,
-    writes: Queue,
-    scrubs: Queue,
-    deletions: Queue,
+    store: Arc<PackStore>,
+    reads: DiskQueue,
+    writes: DiskQueue,
+    scrubs: DiskQueue,
+    deletions: DiskQueue,
 }
 
 impl Disk {
-    pub fn new(store: Store) -> io::Result<Disk> {
+    pub fn new(store: PackStore) -> io::Result<Disk> {
         Ok(Disk {
             store: Arc::new(store),
             reads: start_threads("disk-read", READS_AT_ONCE)?,
@@ -88,21 +88,21 @@ impl Disk {
 
     fn run_unless_hung<T, F>(
         &self,
-        queue: &Queue,
+        queue: &DiskQueue,
         work: F,
     ) -> OptionFuture<impl Future<Output = T> + use<T, F>>
     where
         T: Send + 'static,
-        F: FnOnce(&Store) -> T + Send + 'static,
+        F: FnOnce(&PackStore) -> T + Send + 'static,
     {
         (!queue.is_hung(crosstap_host::clock::steady())).then(|| self.run(queue, work)).into()
     }
 
     /// Queues the work at once. It is done whether or not its result is awaited.
-    fn run<T, F>(&self, queue: &Queue, work: F) -> impl Future<Output = T> + use<T, F>
+    fn run<T, F>(&self, queue: &DiskQueue, work: F) -> impl Future<Output = T> + use<T, F>
     where
         T: Send + 'static,
-        F: FnOnce(&Store) -> T + Send + 'static,
+        F: FnOnce(&PackStore) -> T + Send + 'static,
     {
         let (store, (sender, result)) = (self.store.clone(), oneshot::channel());
         queue
@@ -113,9 +113,9 @@ impl Disk {
     }
 }
 
-fn start_threads(name: &str, count: usize) -> io::Result<Queue> {
+fn start_threads(name: &str, count: usize) -> io::Result<DiskQueue> {
     let (sender, jobs) = mpsc::channel();
-    let queue = Queue { jobs: sender, hung_at: (0..count).map(|_| Mutex::default()).collect() };
+    let queue = DiskQueue { jobs: sender, hung_at: (0..count).map(|_| Mutex::default()).collect() };
     let jobs = Arc::new(Mutex::new(jobs));
     for index in 0..count {
         let (jobs, hung_at) = (jobs.clone(), queue.hung_at.clone());
@@ -143,7 +143,7 @@ mod tests {
     #[tokio::test]
     async fn a_disk_whose_writes_all_hang_takes_no_more_until_one_returns() {
         let dir = tempfile::tempdir().unwrap();
-        let disk = Disk::new(Store::open(dir.path(), 0, drop).unwrap()).unwrap();
+        let disk = Disk::new(PackStore::open(dir.path(), 0, drop).unwrap()).unwrap();
         let gate = Arc::new(Barrier::new(WRITES_AT_ONCE + 1));
         let hang = |gate: Arc<Barrier>| disk.run(&disk.writes, move |_| _ = (gate.wait(), gate.wait()));
         let hung: Vec<_> = (0..WRITES_AT_ONCE).map(|_| hang(gate.clone())).collect();

@@ -219,8 +219,8 @@ impl Driver {
                     marked.map(move |is_written| Input::Sink(SinkEvent::Marked { mark, is_written })),
                 );
             }
-            SinkJob::Ask { mark, node, limit: limit_time } => {
-                let (peer, limit) = (&self.node.cluster().member(node).spec, limit_time.to_duration());
+            SinkJob::Ask { mark, node, limit } => {
+                let (peer, limit) = (&self.node.cluster().member(node).spec, limit.to_duration());
                 let answer = self.witnesses.check_mark(peer, mark, limit);
                 self.answer(
                     answer.map(move |answer| Input::Sink(SinkEvent::Answered { mark, node, answer })),

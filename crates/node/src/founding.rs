@@ -1,6 +1,7 @@
-//! When a cluster may be founded: on the operator's word, in a sink that is there and that no other cluster has used.
+//! Decides whether a cluster may be founded. The operator must have asked for it, and the sink must exist and belong
+//! to no other cluster.
 //!
-//! Nodes with empty disks cannot tell a new cluster from one that they have lost, so the word holds for one founding only.
+//! Nodes with empty disks cannot tell a new cluster from one that they have lost, so a request allows only one founding.
 
 use std::fs;
 use std::io;

@@ -67,7 +67,7 @@ use reports::Reporter;
 pub use setup::node_spec;
 use sink::NodeSink;
 pub use sink::plain_address;
-use store::Store;
+use store::PackStore;
 use tokio::net::TcpListener;
 use tokio::sync::mpsc;
 
@@ -110,7 +110,7 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
     let metrics_addresses = metrics_addresses.transpose()?;
 
     let to_node = node.clone();
-    let store = Store::open(&data_dir.join("pieces"), setup::reserve_bytes(&options)?, move |input| {
+    let store = PackStore::open(&data_dir.join("pieces"), setup::reserve_bytes(&options)?, move |input| {
         to_node.input(input)
     })
     .with_context(in_data_dir)?;

@@ -1,4 +1,4 @@
-//! Holds the configuration file, and an operator's new settings, against what the cluster runs by.
+//! Compares the configuration file, and an operator's new settings, with the settings that the cluster runs by.
 
 use anyhow::ensure;
 use crosstap_cluster::state::ClusterState;

@@ -1,4 +1,4 @@
-//! From the configuration and the machine to the numbers that the logic runs by.
+//! Works out the logic's first state and its limits from the configuration and the machine's resources.
 
 use anyhow::Context;
 use crosstap_cluster::budget;

@@ -44,12 +44,12 @@ struct Shared {
     data_dir: PathBuf,
     logic: Handle,
     mark: AtomicU64,
-    state: Mutex<State>,
+    state: Mutex<SinkState>,
     hangs: watch::Sender<Hangs>,
 }
 
-struct State {
-    place: Arc<Place>,
+struct SinkState {
+    place: Arc<OpenSink>,
     /// What the logic has last decided. `None` if that sink cannot be opened.
     using: Option<SinkUse>,
     /// The directory that last took this node's mark.
@@ -59,18 +59,18 @@ struct State {
 }
 
 /// The sink at one address. A request stays with the place at which it began, also if the sink is moved meanwhile.
-struct Place {
+struct OpenSink {
     files: Sink,
     marker: Marker,
     mark_reads: MarkReads,
 }
 
-impl Place {
+impl OpenSink {
     /// Touches nothing, since the sink may be away.
-    fn open(address: &str, hash_key: [u8; 16], data_dir: &Path) -> anyhow::Result<Arc<Place>> {
+    fn open(address: &str, hash_key: [u8; 16], data_dir: &Path) -> anyhow::Result<Arc<OpenSink>> {
         let marker = Marker::new(address, hash_key, data_dir)?;
         let files = Sink::open_marked(address, Some(marker.name.clone()))?;
-        Ok(Arc::new(Place { files, marker, mark_reads: MarkReads::default() }))
+        Ok(Arc::new(OpenSink { files, marker, mark_reads: MarkReads::default() }))
     }
 }
 
@@ -92,8 +92,8 @@ impl NodeSink {
         data_dir: &Path,
         logic: Handle,
     ) -> anyhow::Result<NodeSink> {
-        let place = Place::open(&plain_address(address), hash_key, data_dir)?;
-        let state = State { place, using: None, marked: None, is_down: false, failed_to_publish: None };
+        let place = OpenSink::open(&plain_address(address), hash_key, data_dir)?;
+        let state = SinkState { place, using: None, marked: None, is_down: false, failed_to_publish: None };
         Ok(NodeSink(Arc::new(Shared {
             node: node.into(),
             hash_key,
@@ -105,11 +105,11 @@ impl NodeSink {
         })))
     }
 
-    fn state(&self) -> std::sync::MutexGuard<'_, State> {
+    fn state(&self) -> std::sync::MutexGuard<'_, SinkState> {
         self.0.state.lock().expect("no panic happens under this lock")
     }
 
-    fn place(&self) -> Arc<Place> {
+    fn place(&self) -> Arc<OpenSink> {
         self.state().place.clone()
     }
 
@@ -136,7 +136,7 @@ impl NodeSink {
 
     pub fn follow(&self, using: SinkUse) {
         if using.address != self.files().address() {
-            match Place::open(&using.address, self.0.hash_key, &self.0.data_dir) {
+            match OpenSink::open(&using.address, self.0.hash_key, &self.0.data_dir) {
                 Ok(place) => self.state().place = place,
                 Err(error) => {
                     self.state().using = None;
@@ -206,8 +206,8 @@ impl NodeSink {
     }
 
     /// Returns the directory that has taken it.
-    async fn write_mark(&self, place: &Place, mark: u64) -> anyhow::Result<Option<Fingerprint>> {
-        let (Place { files, marker, .. }, node) = (place, &self.0.node);
+    async fn write_mark(&self, place: &OpenSink, mark: u64) -> anyhow::Result<Option<Fingerprint>> {
+        let (OpenSink { files, marker, .. }, node) = (place, &self.0.node);
         if files.is_directory() && !marker.was_seen() {
             self.bounded(files, Duration::ZERO, marker.look(node)).await?;
         }
@@ -239,7 +239,7 @@ impl NodeSink {
     /// Makes `address` fit to be moved to, with the marks of these `voters`, or says why this node cannot write there.
     pub async fn prepare_move(&self, address: &str, voters: &[String]) -> anyhow::Result<()> {
         let Shared { node, hash_key, data_dir, mark, .. } = &*self.0;
-        let place = Place::open(address, *hash_key, data_dir)?;
+        let place = OpenSink::open(address, *hash_key, data_dir)?;
         let new = NewSink {
             address: address.into(),
             marker: place.marker.name.clone(),
@@ -265,7 +265,7 @@ impl NodeSink {
         loop {
             tokio::time::sleep(PROBE_INTERVAL).await;
             let (place, marked, is_down, failed_to_publish) = match &*self.state() {
-                State {
+                SinkState {
                     place,
                     using: Some(SinkUse { is_shared: true, .. }),
                     marked,

@@ -20,38 +20,38 @@ use crate::pack::{Entry, HEADER_BYTES, Header, Pack};
 
 const SCRUB_RETRY: Duration = Duration::from_secs(2);
 
-pub struct Store {
+pub struct PackStore {
     dir: PathBuf,
     reserve_bytes: u64,
     /// The size of the pack files that are being written.
     writing_bytes: AtomicU64,
     next_pack: AtomicU64,
-    places: Mutex<Places>,
+    places: Mutex<Locations>,
     notify: Box<dyn Fn(Input) + Send + Sync>,
 }
 
 /// An object can be in several pack files, after a retry or a repair. A node can hold an object for every shard and
 /// step of an idle timeout, so what the objects of one commit share is kept once.
-type Places = BTreeMap<(CommitId, PackId), Vec<Place>>;
+type Locations = BTreeMap<(CommitId, PackId), Vec<Location>>;
 
 #[derive(Clone, Copy)]
-struct Place {
+struct Location {
     content: Content,
     checksum: u32,
     offset: u64,
     len: u64,
 }
 
-impl Store {
+impl PackStore {
     /// `notify` hears of every pack file that is found or stored, and every object that proves damaged.
     /// No write leaves less than `reserve_bytes` of the disk free.
     pub fn open(
         dir: &Path,
         reserve_bytes: u64,
         notify: impl Fn(Input) + Send + Sync + 'static,
-    ) -> anyhow::Result<Store> {
+    ) -> anyhow::Result<PackStore> {
         fs::create_dir_all(dir)?;
-        let store = Store {
+        let store = PackStore {
             dir: dir.into(),
             reserve_bytes,
             writing_bytes: 0.into(),
@@ -130,7 +130,7 @@ impl Store {
                 Content::File(_) => None,
             }));
         }
-        deltas.retain(|&(_, (commit, _), Place { content, checksum, .. })| {
+        deltas.retain(|&(_, (commit, _), Location { content, checksum, .. })| {
             is_chosen(ObjectKey { id: ObjectId { commit, content }, checksum })
         });
         deltas.sort_by_key(|&(_, (_, pack), place)| Reverse((pack, place.len)));
@@ -154,7 +154,7 @@ impl Store {
         }
     }
 
-    fn read_place(&self, (commit, pack): (CommitId, PackId), place: Place) -> io::Result<Option<Object>> {
+    fn read_place(&self, (commit, pack): (CommitId, PackId), place: Location) -> io::Result<Option<Object>> {
         let (path, object_id) = (self.path(pack), ObjectId { commit, content: place.content });
         let read = direct_io::read(&path, place.offset, place.len as usize);
         let warn = |error: &_| tracing::warn!("cannot read {}: {error}", path.display());
@@ -181,14 +181,14 @@ impl Store {
         self.dir.join(format!("{pack}.bundle"))
     }
 
-    fn places(&self) -> MutexGuard<'_, Places> {
+    fn places(&self) -> MutexGuard<'_, Locations> {
         self.places.lock().expect("no panic under the lock")
     }
 
     fn register(&self, pack: PackId, head_bytes: usize, entries: Vec<Entry>) {
-        let (mut added, mut offset) = (Places::new(), head_bytes as u64);
+        let (mut added, mut offset) = (Locations::new(), head_bytes as u64);
         for &Entry { id: ObjectId { commit, content }, len, checksum } in &entries {
-            added.entry((commit, pack)).or_default().push(Place { content, checksum, offset, len });
+            added.entry((commit, pack)).or_default().push(Location { content, checksum, offset, len });
             offset += len;
         }
         added.values_mut().for_each(Vec::shrink_to_fit);
@@ -245,7 +245,7 @@ mod tests {
     #[test]
     fn a_reopened_store_serves_intact_objects_and_finds_a_damaged_one_unasked() {
         let dir = tempfile::tempdir().unwrap();
-        Store::open(dir.path(), 0, drop).unwrap().write(Pack::of(&[object(1), object(2)])).unwrap();
+        PackStore::open(dir.path(), 0, drop).unwrap().write(Pack::of(&[object(1), object(2)])).unwrap();
         let path = dir.path().join("0.bundle");
         let mut bytes = fs::read(&path).unwrap();
         *bytes.iter_mut().rfind(|byte| **byte == 2).unwrap() ^= 1;
@@ -253,7 +253,7 @@ mod tests {
         fs::write(dir.path().join("1.part"), &bytes).unwrap();
 
         let (sender, inputs) = mpsc::channel();
-        let store = Store::open(dir.path(), 0, move |input| sender.send(input).unwrap()).unwrap();
+        let store = PackStore::open(dir.path(), 0, move |input| sender.send(input).unwrap()).unwrap();
         store.scrub(|_| true);
         let inputs: Vec<_> = inputs.try_iter().collect();
         assert_eq!(store.read(object(1).key()).unwrap().bytes, object(1).bytes);
@@ -268,7 +268,7 @@ mod tests {
     #[test]
     fn no_write_takes_the_reserve() {
         let dir = tempfile::tempdir().unwrap();
-        let store = Store::open(dir.path(), u64::MAX, drop).unwrap();
+        let store = PackStore::open(dir.path(), u64::MAX, drop).unwrap();
         assert_eq!(store.write(Pack::of(&[object(1)])).unwrap_err().kind(), ErrorKind::StorageFull);
         assert_eq!(fs::read_dir(dir.path()).unwrap().count(), 0);
     }
@@ -277,7 +277,7 @@ mod tests {
     fn a_stale_object_does_not_hide_a_newer_one_with_its_id() {
         let dir = tempfile::tempdir().unwrap();
         let (store, newer) =
-            (Store::open(dir.path(), 0, drop).unwrap(), Object::new(object(1).id, "newer".into()));
+            (PackStore::open(dir.path(), 0, drop).unwrap(), Object::new(object(1).id, "newer".into()));
         store.write(Pack::of(&[object(1)])).unwrap();
         assert!(store.read(newer.key()).is_none());
         store.write(Pack::of(std::slice::from_ref(&newer))).unwrap();
@@ -289,9 +289,9 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let file = Pack::of(&[object(1), object(2)]).parts.concat();
         let pack = Pack::check(file.chunks(700).map(|part| part.to_vec().into()).collect()).unwrap();
-        let store = Store::open(dir.path(), 0, drop).unwrap();
+        let store = PackStore::open(dir.path(), 0, drop).unwrap();
         store.write(pack).unwrap();
-        for store in [store, Store::open(dir.path(), 0, drop).unwrap()] {
+        for store in [store, PackStore::open(dir.path(), 0, drop).unwrap()] {
             assert_eq!(store.read(object(1).key()).unwrap().bytes, object(1).bytes);
             assert_eq!(store.read(object(2).key()).unwrap().bytes, object(2).bytes);
         }
@@ -300,13 +300,13 @@ mod tests {
     #[test]
     fn an_object_that_cannot_be_opened_for_now_is_kept_but_not_vouched_for() {
         let dir = tempfile::tempdir().unwrap();
-        let store = Store::open(dir.path(), 0, drop).unwrap();
+        let store = PackStore::open(dir.path(), 0, drop).unwrap();
         store.write(Pack::of(&[object(1)])).unwrap();
         let (path, aside) = (store.path(0), dir.path().join("aside"));
         fs::rename(&path, &aside).unwrap();
         std::os::unix::fs::symlink(&path, &path).unwrap();
         assert!(store.read(object(1).key()).is_none());
-        assert!(Store::open(dir.path(), 0, drop).is_err());
+        assert!(PackStore::open(dir.path(), 0, drop).is_err());
 
         std::thread::scope(|threads| {
             threads.spawn(|| {

@@ -1,4 +1,4 @@
-//! Holds the wire's version to what goes over the wire, so that nobody can change one and forget the other.
+//! Fails a test when a message's layout changes while the wire's version does not.
 
 use crosstap_cluster::state::{StoredCommand, StoredState};
 use crosstap_connections::{Answer, Question};

@@ -19,16 +19,16 @@ const RETURNED_AT_ONCE_BYTES: u64 = 8 << 20;
 const WORK_PER_SEARCH: u32 = 3;
 
 /// The threads end when this is dropped.
-pub struct Threads(Arc<Shared>);
+pub struct Threads(Arc<WorkerPool>);
 
-struct Shared {
-    state: Mutex<State>,
+struct WorkerPool {
+    state: Mutex<PoolState>,
     /// Wakes one idle thread at a time. That one wakes the next if it leaves work behind.
     has_work: Condvar,
     node: Handle,
 }
 
-struct State {
+struct PoolState {
     workers: Workers,
     searches: Searches,
     peak_table_bytes: u64,
@@ -47,14 +47,15 @@ struct Searches {
 
 impl Threads {
     pub fn spawn(count: usize, workers: Workers, node: Handle) -> io::Result<Threads> {
-        let state = State {
+        let state = PoolState {
             workers,
             searches: Searches::default(),
             shrinkages: 0,
             peak_table_bytes: 0,
             is_stopping: false,
         };
-        let threads = Threads(Arc::new(Shared { state: Mutex::new(state), has_work: Condvar::new(), node }));
+        let threads =
+            Threads(Arc::new(WorkerPool { state: Mutex::new(state), has_work: Condvar::new(), node }));
         for index in 0..count {
             let shared = threads.0.clone();
             std::thread::Builder::new().name(format!("worker-{index}")).spawn(move || shared.run(index))?;
@@ -84,12 +85,12 @@ impl Drop for Threads {
     }
 }
 
-impl Shared {
-    fn lock(&self) -> MutexGuard<'_, State> {
+impl WorkerPool {
+    fn lock(&self) -> MutexGuard<'_, PoolState> {
         self.state.lock().expect("a panic under the lock ends the process")
     }
 
-    fn unlock(&self, mut state: MutexGuard<State>) {
+    fn unlock(&self, mut state: MutexGuard<PoolState>) {
         self.tell_node(&mut state);
         let has_work = state.workers.has_work() || !state.searches.waiting.is_empty();
         drop(state);
@@ -99,7 +100,7 @@ impl Shared {
     }
 
     /// This happens under the lock, so that the node gets all outcomes in order.
-    fn tell_node(&self, state: &mut State) {
+    fn tell_node(&self, state: &mut PoolState) {
         while let Some(done) = state.workers.poll() {
             if let WorkerEvent::Progress(progress) = &done.event
                 && state.have_tables_shrunk(progress.load.table_bytes)
@@ -116,7 +117,7 @@ impl Shared {
         let mut state = self.lock();
         while !state.is_stopping {
             self.tell_node(&mut state);
-            let State { workers, searches, .. } = &mut *state;
+            let PoolState { workers, searches, .. } = &mut *state;
             state = if let Some((search, inspection)) = searches.next_part(workers) {
                 self.run_search(state, search, inspection)
             } else if std::mem::replace(&mut shrinkages, state.shrinkages) < state.shrinkages {
@@ -134,7 +135,7 @@ impl Shared {
         }
     }
 
-    fn run_task(&self, worker: usize, task: Task, scratch: &mut Scratch) -> MutexGuard<'_, State> {
+    fn run_task(&self, worker: usize, task: Task, scratch: &mut Scratch) -> MutexGuard<'_, PoolState> {
         let (step, began) = (task.large_step(), Instant::now());
         let is_large = step.is_some();
         if is_large {
@@ -153,10 +154,10 @@ impl Shared {
 
     fn run_search(
         &self,
-        state: MutexGuard<State>,
+        state: MutexGuard<PoolState>,
         mut search: Search,
         mut inspection: Inspection,
-    ) -> MutexGuard<'_, State> {
+    ) -> MutexGuard<'_, PoolState> {
         // Time that the analysis has no use for is not held against the searches.
         let (delays_work, began) = (state.workers.has_work(), Instant::now());
         self.unlock(state);
@@ -169,7 +170,7 @@ impl Shared {
     }
 }
 
-impl State {
+impl PoolState {
     fn have_tables_shrunk(&mut self, table_bytes: u64) -> bool {
         let peak_bytes = self.peak_table_bytes.max(table_bytes);
         let have_shrunk = peak_bytes - table_bytes > RETURNED_AT_ONCE_BYTES.max(peak_bytes / 4);

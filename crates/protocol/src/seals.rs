@@ -21,17 +21,17 @@ pub struct Seal {
 
 #[derive(Default)]
 pub struct Seals {
-    runs: Vec<Run>,
+    runs: Vec<SealRun>,
 }
 
-struct Run {
+struct SealRun {
     first: CaptureTime,
     last: CaptureTime,
     /// On the steady clock, which may have started later.
     sealed_us: i128,
 }
 
-impl Run {
+impl SealRun {
     fn lag_us(&self) -> i128 {
         self.sealed_us - i128::from(self.last.as_micros())
     }
@@ -56,7 +56,7 @@ impl Seals {
             return;
         }
         let sealed_us = i128::from(now.as_micros()) - i128::from(age.as_micros());
-        self.runs.push(Run { first: first.min(last), last, sealed_us });
+        self.runs.push(SealRun { first: first.min(last), last, sealed_us });
         if self.runs.len() > SEALS_KEPT {
             // The older a batch is, the less its error matters, so that old stalls do not crowd out new ones.
             let cost = |&index: &usize| {

@@ -295,7 +295,7 @@ pub struct Totals {
     pub records: u64,
     pub partial_records: u64,
     pub evicted_records: u64,
-    /// Dormant connections that were forgotten early, for want of memory.
+    /// Dormant connections that were forgotten before `resume-window` was over, for want of memory.
     pub evicted_dormant: u64,
     /// Records of live taps that reached the sink after their deadline.
     pub late_records: u64,

@@ -279,10 +279,8 @@ impl Evidence {
     /// The configuration's timeouts, and those that were set since.
     pub fn schedule(&self) -> Schedule {
         let Config { idle_timeout, resume_window, max_skew, .. } = self.config;
-        let [idle, window, max_skew_time] =
-            [idle_timeout, resume_window, max_skew].map(Micros::from_duration);
-        let mut schedule =
-            Schedule::from(Rules { idle_timeout: idle, resume_window: window, max_skew: max_skew_time });
+        let [idle, window, max_skew] = [idle_timeout, resume_window, max_skew].map(Micros::from_duration);
+        let mut schedule = Schedule::from(Rules { idle_timeout: idle, resume_window: window, max_skew });
         for note in &self.notes {
             if let Note::Set { from, idle_timeout: idle, resume_window: window, .. } = *note {
                 let old = schedule.latest();

@@ -186,10 +186,10 @@ mod tests {
 
     /// For a packet in a stall between these seconds, the delay since its end.
     fn since_stall(from: u64, until: u64) -> impl Fn(&World, CaptureTime, CaptureTime) -> Micros {
-        move |world, seen, when| {
+        move |world, seen, arrived| {
             let stall = world.capture_time(at(from))..world.capture_time(at(until));
             let sent = batch_end(world, seen);
-            when - if stall.contains(&sent) { stall.end } else { sent }
+            arrived - if stall.contains(&sent) { stall.end } else { sent }
         }
     }
 
@@ -277,8 +277,8 @@ mod tests {
         }
         world.run().unwrap();
         assert!(
-            assert_agrees(&world, world.raft.cluster.totals, |seen, when| since_last_batch(
-                &world, seen, when
+            assert_agrees(&world, world.raft.cluster.totals, |seen, arrived| since_last_batch(
+                &world, seen, arrived
             )) > 100
         );
     }
@@ -322,9 +322,9 @@ mod tests {
         // The tap falls behind long before the open records, or after them.
         for late_at in [7, 39] {
             let scenario = scenario(&[(Kind::TapVeryLate, late_at, 1), (Kind::PowerCut, 40, 20)]);
-            let (late, _) = late_records(&scenario, |world, seen, when| {
+            let (late, _) = late_records(&scenario, |world, seen, arrived| {
                 let is_behind = batch_end(world, seen) > world.capture_time(at(late_at));
-                since_last_batch(world, seen, when).saturating_sub(u64::from(is_behind) * 8 * SECOND)
+                since_last_batch(world, seen, arrived).saturating_sub(u64::from(is_behind) * 8 * SECOND)
             });
             assert!(late > 100);
         }

@@ -28,10 +28,10 @@ fn late_and_counted(max_lag: Micros) -> (u64, u64) {
     world.run().unwrap();
 
     let mut late = 0;
-    for (_, (bytes, when)) in world.sink.iter().filter(|(path, _)| path.ends_with(".parquet")) {
+    for (_, (bytes, arrived)) in world.sink.iter().filter(|(path, _)| path.ends_with(".parquet")) {
         let count = |record: crosstap_record::Record| {
             let is_of_batch = scenario.layout.ceil(record.last_seen + MICROSECOND) == end;
-            late += u64::from(is_of_batch && *when > sealed + DEADLINE);
+            late += u64::from(is_of_batch && *arrived > sealed + DEADLINE);
         };
         decode_records(bytes.clone(), &mut Labels::default(), count).unwrap();
     }

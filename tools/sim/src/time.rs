@@ -30,10 +30,11 @@ pub trait RandomTimes: Rng {
 
 impl<R: Rng> RandomTimes for R {}
 
+/// How far the clock moves at a time.
 pub const QUANTUM: Micros = Micros::from_millis(10);
 
 /// The traffic starts once the cluster has had time to form.
 pub const TRAFFIC_STARTS: SteadyTime = at(6);
 
-/// By now the records of live traffic are long overdue, so a cluster that waited for this is found late.
+/// When the operator retires dead taps. By then the records of live traffic are long overdue, so a cluster that waited for this is found late.
 pub const RETIRE_THE_DEAD: SteadyTime = at(160);

@@ -12,7 +12,7 @@ use crate::workload::Workload;
 use crate::world::World;
 use crate::{Figures, check};
 
-struct Outcome {
+struct WaitCost {
     figures: Figures,
     /// The sites of the taps that were given up on, and of those that had packets refused.
     given_up: BTreeSet<usize>,
@@ -28,11 +28,11 @@ struct Outcome {
 }
 
 /// Each fault is its kind, its node (`None` is the leader), and its start and length in seconds.
-fn play(faults: &[(Kind, Option<usize>, u64, u64)]) -> Outcome {
+fn play(faults: &[(Kind, Option<usize>, u64, u64)]) -> WaitCost {
     play_with(DEFAULT_MAX_LAG, faults)
 }
 
-fn play_with(max_lag: Micros, faults: &[(Kind, Option<usize>, u64, u64)]) -> Outcome {
+fn play_with(max_lag: Micros, faults: &[(Kind, Option<usize>, u64, u64)]) -> WaitCost {
     play_faults(max_lag, faults.iter().map(fault).collect())
 }
 
@@ -40,7 +40,7 @@ fn fault(&(kind, node, start, length): &(Kind, Option<usize>, u64, u64)) -> Faul
     Fault { at: at(start), duration: length * SECOND, kind, node, tap: 0 }
 }
 
-fn play_faults(max_lag: Micros, faults: Vec<Fault>) -> Outcome {
+fn play_faults(max_lag: Micros, faults: Vec<Fault>) -> WaitCost {
     play_scenario(&scenario(max_lag, faults))
 }
 
@@ -56,7 +56,7 @@ fn scenario(max_lag: Micros, faults: Vec<Fault>) -> Scenario {
     scenario
 }
 
-fn play_scenario(scenario: &Scenario) -> Outcome {
+fn play_scenario(scenario: &Scenario) -> WaitCost {
     let workload = Workload::new(scenario);
     let mut world = World::new(scenario, &workload, false);
     world.run().unwrap();
@@ -66,7 +66,7 @@ fn play_scenario(scenario: &Scenario) -> Outcome {
         world.agents.iter().filter(|agent| agent.acks.iter().any(|a| a.status != AckStatus::Counted));
     let arrivals: BTreeSet<_> = world.sink.values().map(|&(_, at)| at).collect();
     let waits = arrivals.iter().zip(arrivals.iter().skip(1)).map(|(&last, &next)| next - last);
-    Outcome {
+    WaitCost {
         figures: world.figures,
         given_up: taps.filter(|(_, tap)| tap.given_up > CaptureTime::ZERO).map(|(tap, _)| tap % 3).collect(),
         refused: refused.map(|agent| agent.tap % 3).collect(),
@@ -77,13 +77,13 @@ fn play_scenario(scenario: &Scenario) -> Outcome {
     }
 }
 
-fn assert_nothing_lost(Outcome { figures, given_up, refused, .. }: Outcome) {
+fn assert_nothing_lost(WaitCost { figures, given_up, refused, .. }: WaitCost) {
     assert!(figures.records > 1000);
     assert_eq!((figures.partial_records, given_up.len(), refused.len()), (0, 0, 0));
 }
 
 /// Records were exported early, and nothing else was wrong with any.
-fn assert_only_early(Outcome { figures, given_up, refused, late_records, .. }: Outcome) {
+fn assert_only_early(WaitCost { figures, given_up, refused, late_records, .. }: WaitCost) {
     assert!(figures.records > 1000 && figures.partial_records > 0, "{figures:?}");
     assert_eq!((figures.is_whole, given_up.len(), refused.len(), late_records), (true, 0, 0, 0));
 }
@@ -110,7 +110,7 @@ fn one_owner_that_misses_a_tap_for_over_max_lag_cannot_give_it_up() {
     for node in [None, Some(4)] {
         let mut scenario = scenario(3 * SECOND, vec![fault(&(Kind::CutFromOneTap, node, 30, 20))]);
         scenario.tuning.failure_timeout = 5 * SECOND;
-        let Outcome { figures, given_up, refused, .. } = play_scenario(&scenario);
+        let WaitCost { figures, given_up, refused, .. } = play_scenario(&scenario);
         assert_eq!((figures.is_whole, given_up.len(), refused.len()), (true, 0, 0));
     }
 }
@@ -129,7 +129,7 @@ fn cut_after_a_batch(seconds: u64) -> Fault {
 
 #[test]
 fn a_long_site_cut_costs_no_packet_within_a_long_max_lag() {
-    let Outcome { figures, given_up, refused, .. } = play_faults(60 * SECOND, vec![cut_after_a_batch(45)]);
+    let WaitCost { figures, given_up, refused, .. } = play_faults(60 * SECOND, vec![cut_after_a_batch(45)]);
     assert_eq!((figures.is_whole, given_up, refused), (true, [].into(), [].into()));
 }
 
@@ -137,7 +137,7 @@ fn a_long_site_cut_costs_no_packet_within_a_long_max_lag() {
 #[test]
 #[should_panic(expected = "records waited for the site")]
 fn a_long_site_cut_keeps_the_deadline_with_a_long_max_lag() {
-    let Outcome { late_records, .. } = play_faults(60 * SECOND, vec![cut_after_a_batch(45)]);
+    let WaitCost { late_records, .. } = play_faults(60 * SECOND, vec![cut_after_a_batch(45)]);
     assert_eq!(late_records, 0, "records waited for the site");
 }
 
@@ -147,7 +147,7 @@ fn a_long_site_cut_keeps_the_deadline_with_the_default_max_lag() {
 }
 
 /// The node has the tap's last batch, and has not committed it.
-fn play_a_kill_as_a_tap_stalls(max_lag: Micros) -> Outcome {
+fn play_a_kill_as_a_tap_stalls(max_lag: Micros) -> WaitCost {
     let faults = [(Kind::TapStall, None, 0, 45), (Kind::Kill, None, 0, 60)];
     let faults = faults.iter().map(|each| Fault { at: SteadyTime::from_millis(32_050), ..fault(each) });
     play_faults(max_lag, faults.collect())
@@ -155,7 +155,7 @@ fn play_a_kill_as_a_tap_stalls(max_lag: Micros) -> Outcome {
 
 #[test]
 fn a_node_that_fails_as_a_tap_falls_silent_costs_no_packet_within_a_long_max_lag() {
-    let Outcome { refused, .. } = play_a_kill_as_a_tap_stalls(60 * SECOND);
+    let WaitCost { refused, .. } = play_a_kill_as_a_tap_stalls(60 * SECOND);
     assert!(refused.is_empty(), "packets were refused within max-lag");
 }
 
@@ -163,7 +163,7 @@ fn a_node_that_fails_as_a_tap_falls_silent_costs_no_packet_within_a_long_max_lag
 #[test]
 #[should_panic(expected = "records waited for the tap's last batch")]
 fn a_node_that_fails_as_a_tap_falls_silent_keeps_the_deadline_with_a_long_max_lag() {
-    let Outcome { late_records, .. } = play_a_kill_as_a_tap_stalls(60 * SECOND);
+    let WaitCost { late_records, .. } = play_a_kill_as_a_tap_stalls(60 * SECOND);
     assert_eq!(late_records, 0, "records waited for the tap's last batch");
 }
 
@@ -178,7 +178,7 @@ fn a_node_that_fails_as_a_tap_falls_silent_keeps_the_deadline_with_the_default_m
 fn a_site_cut_keeps_the_deadline_of_a_short_idle_timeout() {
     let mut scenario = scenario(DEFAULT_MAX_LAG, vec![cut_after_a_batch(20)]);
     scenario.rules.idle_timeout = 4 * SECOND;
-    let Outcome { late_records, refused, .. } = play_scenario(&scenario);
+    let WaitCost { late_records, refused, .. } = play_scenario(&scenario);
     assert!(refused.is_empty());
     assert_eq!(late_records, 0, "records missed the shorter deadline");
 }

@@ -1,4 +1,5 @@
-//! What the reason `tap_behind` excuses, and when a record may have it. The limits here are the tests' own.
+//! Decides whether a record that was exported early, with the reason `tap_behind`, had cause to be, and whether its
+//! pieces add up. The limits here are the tests' own, and do not follow the system's.
 
 use std::ops::Range;
 

@@ -1,4 +1,5 @@
-//! When the things happened that summaries count, since a summary itself tells only their minute.
+//! Keeps the times of packets and of closed records. The check of summaries' deadlines needs them, since a summary
+//! tells only the minute.
 
 use std::collections::{BTreeMap, HashSet};
 

@@ -1,4 +1,5 @@
-//! Holds the summaries that a cluster committed against its records, against another run's, and to their deadline.
+//! Compares the summaries that a cluster committed with its records and with another run's, and finds when each count
+//! reached the sink.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;

@@ -1,4 +1,5 @@
-//! When a starting process takes its node's [seat](crate::rpc::Seats).
+//! Decides when a starting process takes its node's [seat](crate::rpc::Seats), the right to act under that name in
+//! Raft.
 //!
 //! Taking it is always safe. But it ends the process that had it, which may be the one that the operator wants.
 

@@ -1,4 +1,4 @@
-//! What the only voter has to prove before it takes part.
+//! Checks that the disk of a cluster's only voter is current, before that voter takes part.
 //!
 //! No other voter can tell it that its disk is a copy, or is old. So it starts only at the address in its log, and
 //! only once every node that the sink knows of has shown how far its own log goes.

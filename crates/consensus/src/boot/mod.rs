@@ -1,4 +1,5 @@
-//! What a node does before it takes part in Raft: it asks its peers until the rule gives it a floor.
+//! A node's start in Raft. Its disk may be old or empty, so it first asks its peers until it has a *floor*: a bound
+//! on the votes and entries that it may have forgotten. Only then does it take part.
 
 mod claim;
 mod founding;
@@ -23,7 +24,7 @@ use crate::interface::{Machine, Readiness};
 use crate::local::Local;
 use crate::machine::StateMachine;
 use crate::rpc::{Patience, Request, Response};
-use crate::store::Record;
+use crate::store::LogRecord;
 use crate::types::{Address, Name, Vote, list};
 
 /// The pause between rounds is a tenth of the time since the boot, within these bounds.
@@ -152,7 +153,7 @@ impl<'a, M: Machine> Boot<'a, M> {
         if let Some(vote) =
             floor.vote.clone().filter(|vote| own.is_none_or(|own| own.leader_id < vote.leader_id))
         {
-            local.store.write_durably(Record::Vote(Vote { committed: false, ..vote })).await?;
+            local.store.write_durably(LogRecord::Vote(Vote { committed: false, ..vote })).await?;
         }
         Ok(floor)
     }

@@ -10,16 +10,16 @@ use crosstap_timing::{Micros, NEW_LINK, OLD_LINK, PROPOSAL};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::{Answer, Envelope, MAX_FRAME_BYTES, Request, Response, Seats, Word};
+use super::{Answer, Envelope, KnownTenures, MAX_FRAME_BYTES, Request, Response, Seats};
 use crate::interface::Peer;
 use crate::slow_disks::SlowDisks;
-use crate::store::Store;
+use crate::store::LogStore;
 use crate::types::{Address, Name, decode, encode};
 
 pub struct Dialer {
     client: Client,
     pool: Pool,
-    store: Store,
+    store: LogStore,
     pub seeds: Vec<Peer>,
     pub own_address: Option<Address>,
     pub seats: Seats,
@@ -47,7 +47,7 @@ impl Patience {
 }
 
 impl Dialer {
-    pub fn new(me: &Name, tls: Tls, store: Store, seeds: Vec<Peer>) -> Self {
+    pub fn new(me: &Name, tls: Tls, store: LogStore, seeds: Vec<Peer>) -> Self {
         let own_address = seeds.iter().find(|seed| seed.name == me.as_str()).map(|seed| seed.address.clone());
         let client = Client::new(tls, Service::Raft);
         let (pool, seats) = (Pool::new(client.clone()), Seats::new(me.clone()));
@@ -134,7 +134,7 @@ impl Dialer {
         let address = self.own_address.clone().filter(|_| seats.own.is_some());
         writer.send(&[encode(&Envelope { cluster, address, seats, request })?]).await?;
         let frame = reader.recv(MAX_FRAME_BYTES).await?.ok_or(ErrorKind::UnexpectedEof)?;
-        let (word, answer): (Word, Answer) = decode(&frame)?;
+        let (word, answer): (KnownTenures, Answer) = decode(&frame)?;
         self.seats.hear(&word);
         if matches!(answer, Ok(Response::Aside)) || self.seats.has_lost(peer, word.own) {
             // Or it might win every race against the process that has the seat.

@@ -13,7 +13,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::dialer::{Dialer, Patience};
 pub use self::network::Network;
-use self::seat::Word;
+use self::seat::KnownTenures;
 pub use self::seat::{Seats, Tenure, Tenures};
 pub use self::server::serve;
 use crate::boot::Report;
@@ -27,7 +27,7 @@ pub struct Envelope<R> {
     cluster: Option<ClusterId>,
     /// Where the caller can be reached, by its own configuration, once it has its seat.
     address: Option<Address>,
-    seats: Word,
+    seats: KnownTenures,
     request: R,
 }
 
@@ -68,4 +68,4 @@ pub enum Response {
 type Answer = Result<Response, String>;
 
 /// All that replicas send each other, apart from the commands and states inside.
-pub type RaftMessages = (Envelope<Request>, (Word, Answer));
+pub type RaftMessages = (Envelope<Request>, (KnownTenures, Answer));

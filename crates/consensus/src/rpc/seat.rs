@@ -1,4 +1,4 @@
-//! Which process has a node's name in Raft. Two processes with one vote could elect two leaders.
+//! Seats: only one process at a time may act under a node's name in Raft, and it is said to have that node's seat.
 //!
 //! A process takes the seat before it asks for its floor, with a [`Tenure`] above those before it. A peer that has heard
 //! of that counts nothing more from an earlier process. So for every peer that the floor rests on, the earlier process
@@ -24,7 +24,7 @@ pub type Tenures = BTreeMap<Name, Tenure>;
 
 /// What every request and answer says of seats.
 #[derive(Clone, Default, Serialize, Deserialize)]
-pub struct Word {
+pub struct KnownTenures {
     /// The sender's, once it has taken its seat.
     pub own: Option<Tenure>,
     latest: Tenures,
@@ -32,7 +32,7 @@ pub struct Word {
 
 pub struct Seats {
     me: Name,
-    known: watch::Sender<Word>,
+    known: watch::Sender<KnownTenures>,
 }
 
 impl Seats {
@@ -59,16 +59,16 @@ impl Seats {
     }
 
     /// What to tell `peer`: of all seats, or only of its own and this one.
-    pub fn tell(&self, peer: &Name, of_all: bool) -> Word {
+    pub fn tell(&self, peer: &Name, of_all: bool) -> KnownTenures {
         let known = self.known.borrow();
         if of_all {
             return known.clone();
         }
         let told = [peer, &self.me].into_iter().filter_map(|name| known.latest.get_key_value(name));
-        Word { own: known.own, latest: told.map(|(name, tenure)| (name.clone(), *tenure)).collect() }
+        KnownTenures { own: known.own, latest: told.map(|(name, tenure)| (name.clone(), *tenure)).collect() }
     }
 
-    pub fn hear(&self, word: &Word) {
+    pub fn hear(&self, word: &KnownTenures) {
         self.learn(&word.latest);
     }
 

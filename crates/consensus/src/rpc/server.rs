@@ -4,7 +4,7 @@ use std::io;
 
 use crosstap_net::Link;
 
-use super::{Answer, Envelope, MAX_FRAME_BYTES, Request, Response, Word};
+use super::{Answer, Envelope, KnownTenures, MAX_FRAME_BYTES, Request, Response};
 use crate::boot;
 use crate::interface::{Error, Machine, Readiness};
 use crate::local::Local;
@@ -29,7 +29,7 @@ async fn answer_if_seated<M: Machine>(
     local: &Local<M>,
     caller: Name,
     envelope: Envelope<Request>,
-) -> (Word, Answer) {
+) -> (KnownTenures, Answer) {
     let Envelope { cluster, address, seats: word, request } = envelope;
     let (own_cluster, seats) = (local.store.image().cluster(), &local.dialer.seats);
     if cluster.zip(own_cluster).is_some_and(|(theirs, own)| theirs != own) {
@@ -37,7 +37,7 @@ async fn answer_if_seated<M: Machine>(
             Request::Report => answer(local, request).await,
             _ => Err("belongs to another cluster that was founded with the same credentials".into()),
         };
-        return (Word::default(), answer);
+        return (KnownTenures::default(), answer);
     }
     if is_shut_out(local, &caller, &request) {
         // It may still ask for a report, which is how it finds that out.

@@ -11,7 +11,7 @@ use rustix::io::Errno;
 use tokio::sync::{oneshot, watch};
 
 use super::format::{self, Loaded};
-use super::image::{Image, Record};
+use super::image::{Image, LogRecord};
 use crate::types::Types;
 
 const LOG_FILE: &str = "raft.log";
@@ -23,9 +23,9 @@ const TENURES_FILE: &str = "tenures";
 /// A write that takes this long has failed. Later records wait for it in memory.
 pub const LONGEST_WRITE: Duration = Duration::from_secs(60);
 
-pub enum Job {
+pub enum DiskJob {
     /// If nobody waits for a confirmation, the record goes out with the next write.
-    Write(Box<Record>, Option<IOFlushed<Types>>),
+    Write(Box<LogRecord>, Option<IOFlushed<Types>>),
     /// Writes what is waiting, and drops the sender once the directory is free.
     Close(oneshot::Sender<()>),
 }
@@ -40,7 +40,7 @@ pub struct Disk {
     /// What ended the reading of a damaged log, if the disk did.
     pub read_error: Option<String>,
     image: Image,
-    unwritten: Vec<Record>,
+    unwritten: Vec<LogRecord>,
     /// After one failed write, what is on the disk is unknown, so every later one fails too.
     failure: Option<String>,
 }
@@ -83,18 +83,18 @@ impl Disk {
 
     /// Does the jobs in order, with one `fsync` for all that have queued up. While it writes, `overdue_at` says
     /// when that will have taken too long.
-    pub fn run(mut self, jobs: mpsc::Receiver<Job>, overdue_at: watch::Sender<Option<Instant>>) {
+    pub fn run(mut self, jobs: mpsc::Receiver<DiskJob>, overdue_at: watch::Sender<Option<Instant>>) {
         while let Ok(first) = jobs.recv() {
             let mut waiting = Vec::new();
             let mut closing = None;
             for job in [first].into_iter().chain(jobs.try_iter()) {
                 match job {
-                    Job::Write(record, flushed) => {
+                    DiskJob::Write(record, flushed) => {
                         self.image.apply((*record).clone());
                         self.unwritten.push(*record);
                         waiting.extend(flushed);
                     }
-                    Job::Close(closed) => closing = Some(closed),
+                    DiskJob::Close(closed) => closing = Some(closed),
                 }
             }
             let due = !waiting.is_empty() || closing.is_some();
@@ -119,13 +119,13 @@ impl Disk {
     /// counts such a node as one that has forgotten. They go out with the first other record.
     fn has_to_write(&self) -> bool {
         let shows_a_loss = self.damaged || self.image.vote.is_none();
-        self.unwritten.iter().any(|record| !(shows_a_loss && matches!(record, Record::Tenures(_))))
+        self.unwritten.iter().any(|record| !(shows_a_loss && matches!(record, LogRecord::Tenures(_))))
     }
 
     fn write(&mut self) -> io::Result<()> {
         let records = std::mem::take(&mut self.unwritten);
         match &mut self.log {
-            Some(log) if !records.iter().any(|record| matches!(record, Record::Purge(_))) => {
+            Some(log) if !records.iter().any(|record| matches!(record, LogRecord::Purge(_))) => {
                 log.write_all(&format::batch(&records)?)?;
                 log.sync_data()
             }

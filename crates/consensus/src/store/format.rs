@@ -2,7 +2,7 @@
 //!
 //! A file is a sequence of frames. Each is a 12-byte header (the body's length, the body's CRC-32, and the
 //! CRC-32 of those eight bytes, all little-endian) and a body. The first body is the format's name and
-//! version. Every later one is a list of [`Record`]s in postcard, written with one `fsync`. A file is
+//! version. Every later one is a list of [`LogRecord`]s in postcard, written with one `fsync`. A file is
 //! renamed into place with its first two frames, so only a later frame, and only the last, can be torn.
 //!
 //! Version 1 did not say which release's rules a command or a snapshot follows. It is upgraded in memory as it is
@@ -15,7 +15,7 @@ use std::io;
 use bytes::Bytes;
 use openraft::EntryPayload;
 
-use super::image::{Image, Record};
+use super::image::{Image, LogRecord};
 use crate::types::{decode, encode};
 
 const FORMAT: &[u8] = b"crosstap raft log, version 4";
@@ -35,7 +35,7 @@ pub fn whole_file(image: &Image) -> io::Result<Vec<u8>> {
     Ok([frame(FORMAT)?, batch(&image.records())?].concat())
 }
 
-pub fn batch(records: &[Record]) -> io::Result<Vec<u8>> {
+pub fn batch(records: &[LogRecord]) -> io::Result<Vec<u8>> {
     frame(&encode(&records)?)
 }
 
@@ -44,7 +44,7 @@ pub fn load(mut bytes: &[u8]) -> io::Result<Loaded> {
     let (mut frames, mut is_version_1) = (0, false);
     while let Some((body, rest)) = split_frame(bytes) {
         if frames > 0 {
-            decode::<Vec<Record>>(body)?.into_iter().for_each(|record| image.apply(record));
+            decode::<Vec<LogRecord>>(body)?.into_iter().for_each(|record| image.apply(record));
         } else if body == FORMAT_1 {
             is_version_1 = true;
         } else if ![FORMAT, FORMAT_3, FORMAT_2].contains(&body) {
@@ -64,8 +64,8 @@ pub fn load(mut bytes: &[u8]) -> io::Result<Loaded> {
 }
 
 /// Reads the file in which a release with log version 3 kept the tenures: one frame.
-pub fn load_tenures(bytes: &[u8]) -> Option<Record> {
-    decode(split_frame(bytes)?.0).ok().map(Record::Tenures)
+pub fn load_tenures(bytes: &[u8]) -> Option<LogRecord> {
+    decode(split_frame(bytes)?.0).ok().map(LogRecord::Tenures)
 }
 
 /// Makes each command and the snapshot the first variant of an enum, as [`Machine`](crate::Machine) describes.

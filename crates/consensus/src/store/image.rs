@@ -9,7 +9,7 @@ use crate::rpc::Tenures;
 use crate::types::{ClusterId, Entry, LogId, Membership, SnapshotData, SnapshotMeta, Vote};
 
 #[derive(Clone, Serialize, Deserialize)]
-pub enum Record {
+pub enum LogRecord {
     Vote(Vote),
     Committed(Option<LogId>),
     Append(Vec<Entry>),
@@ -32,26 +32,26 @@ pub struct Image {
 }
 
 impl Image {
-    pub fn apply(&mut self, record: Record) {
+    pub fn apply(&mut self, record: LogRecord) {
         match record {
-            Record::Vote(vote) => self.vote = Some(vote),
-            Record::Committed(log_id) => self.committed = log_id,
-            Record::Append(entries) => {
+            LogRecord::Vote(vote) => self.vote = Some(vote),
+            LogRecord::Committed(log_id) => self.committed = log_id,
+            LogRecord::Append(entries) => {
                 self.entries.extend(entries.into_iter().map(|entry| (entry.log_id.index, entry)))
             }
-            Record::TruncateAfter(log_id) => {
+            LogRecord::TruncateAfter(log_id) => {
                 drop(self.entries.split_off(&log_id.map_or(0, |id| id.index + 1)))
             }
-            Record::Purge(log_id) => {
+            LogRecord::Purge(log_id) => {
                 self.entries = self.entries.split_off(&(log_id.index + 1));
                 self.purged = self.purged.take().max(Some(log_id));
             }
             // A snapshot that was built here can finish after a later one has arrived from the leader.
-            Record::Snapshot(meta, data) if meta.last_log_id >= self.snapshot_log_id() => {
+            LogRecord::Snapshot(meta, data) if meta.last_log_id >= self.snapshot_log_id() => {
                 self.snapshot = Some((meta, data))
             }
-            Record::Snapshot(..) => {}
-            Record::Tenures(tenures) => {
+            LogRecord::Snapshot(..) => {}
+            LogRecord::Tenures(tenures) => {
                 for (name, tenure) in tenures {
                     let known = self.tenures.entry(name).or_insert(tenure);
                     *known = tenure.max(*known);
@@ -61,13 +61,13 @@ impl Image {
     }
 
     /// The records that rebuild this image from nothing.
-    pub fn records(&self) -> Vec<Record> {
-        let mut records = vec![Record::Append(self.entries.values().cloned().collect())];
-        records.push(Record::Committed(self.committed.clone()));
-        records.push(Record::Tenures(self.tenures.clone()));
-        records.extend(self.vote.clone().map(Record::Vote));
-        records.extend(self.purged.clone().map(Record::Purge));
-        records.extend(self.snapshot.clone().map(|(meta, data)| Record::Snapshot(meta, data)));
+    pub fn records(&self) -> Vec<LogRecord> {
+        let mut records = vec![LogRecord::Append(self.entries.values().cloned().collect())];
+        records.push(LogRecord::Committed(self.committed.clone()));
+        records.push(LogRecord::Tenures(self.tenures.clone()));
+        records.extend(self.vote.clone().map(LogRecord::Vote));
+        records.extend(self.purged.clone().map(LogRecord::Purge));
+        records.extend(self.snapshot.clone().map(|(meta, data)| LogRecord::Snapshot(meta, data)));
         records
     }
 

@@ -22,8 +22,8 @@ use openraft::type_config::TypeConfigExt;
 use openraft::{EntryPayload, LogState, RaftLogReader};
 use tokio::sync::{oneshot, watch};
 
-use self::disk::{Disk, Job, LONGEST_WRITE};
-pub use self::image::{Image, Record};
+use self::disk::{Disk, DiskJob, LONGEST_WRITE};
+pub use self::image::{Image, LogRecord};
 use crate::types::{Entry, LogId, Types, Vote};
 
 pub use disk::is_damage;
@@ -43,9 +43,9 @@ pub fn read(dir: &Path) -> io::Result<Option<Image>> {
 }
 
 #[derive(Clone)]
-pub struct Store {
+pub struct LogStore {
     image: Arc<Mutex<Image>>,
-    jobs: mpsc::Sender<Job>,
+    jobs: mpsc::Sender<DiskJob>,
     election_until: watch::Sender<Instant>,
     overdue_at: watch::Receiver<Option<Instant>>,
     /// Whether the file was found damaged when it was opened.
@@ -54,7 +54,7 @@ pub struct Store {
     pub read_error: Option<String>,
 }
 
-impl Store {
+impl LogStore {
     /// Blocks while it reads the directory.
     pub fn open(dir: &Path) -> io::Result<Self> {
         let (disk, loaded) = Disk::open(dir)?;
@@ -87,7 +87,7 @@ impl Store {
         self.overdue_at.borrow().is_some_and(|at| Instant::now() + LONGEST_WRITE > at + SLOW_WRITE)
     }
 
-    pub async fn write_durably(&self, record: Record) -> io::Result<()> {
+    pub async fn write_durably(&self, record: LogRecord) -> io::Result<()> {
         let (flushed, outcome) = Types::oneshot();
         self.write(record, Some(IOFlushed::signal(flushed)))?;
         outcome.await.map_err(|_| closed())?
@@ -95,13 +95,13 @@ impl Store {
 
     pub async fn close(&self) {
         let (closing, done) = oneshot::channel();
-        if self.jobs.send(Job::Close(closing)).is_ok() {
+        if self.jobs.send(DiskJob::Close(closing)).is_ok() {
             let until = self.overdue_at.borrow().unwrap_or(Instant::now() + LONGEST_WRITE);
             tokio::time::timeout_at(until.into(), done).await.ok();
         }
     }
 
-    fn write(&self, record: Record, flushed: Option<IOFlushed<Types>>) -> io::Result<()> {
+    fn write(&self, record: LogRecord, flushed: Option<IOFlushed<Types>>) -> io::Result<()> {
         if self.overdue_at.borrow().is_some_and(|at| Instant::now() >= at) {
             return Err(io::Error::other(format!(
                 "the disk has not taken the Raft log for {LONGEST_WRITE:?}"
@@ -109,7 +109,7 @@ impl Store {
         }
         let mut image = self.image();
         image.apply(record.clone());
-        self.jobs.send(Job::Write(Box::new(record), flushed)).map_err(|_| closed())
+        self.jobs.send(DiskJob::Write(Box::new(record), flushed)).map_err(|_| closed())
     }
 }
 
@@ -128,7 +128,7 @@ fn closed() -> io::Error {
     io::Error::other("the Raft log is closed")
 }
 
-impl RaftLogReader<Types> for Store {
+impl RaftLogReader<Types> for LogStore {
     async fn try_get_log_entries<R: RangeBounds<u64> + Clone + Debug + Send>(
         &mut self,
         range: R,
@@ -157,7 +157,7 @@ impl RaftLogReader<Types> for Store {
     }
 }
 
-impl RaftLogStorage<Types> for Store {
+impl RaftLogStorage<Types> for LogStore {
     type LogReader = Self;
 
     async fn get_log_state(&mut self) -> io::Result<LogState<Types>> {
@@ -172,13 +172,13 @@ impl RaftLogStorage<Types> for Store {
     async fn save_vote(&mut self, vote: &Vote) -> io::Result<()> {
         let began = Instant::now();
         self.election_until.send_replace(began + LONGEST_VOTE_SYNC);
-        self.write_durably(Record::Vote(vote.clone())).await?;
+        self.write_durably(LogRecord::Vote(vote.clone())).await?;
         self.election_until.send_replace(Instant::now() + rest_of_election(began.elapsed()));
         Ok(())
     }
 
     async fn save_committed(&mut self, committed: Option<LogId>) -> io::Result<()> {
-        self.write(Record::Committed(committed), None)
+        self.write(LogRecord::Committed(committed), None)
     }
 
     async fn read_committed(&mut self) -> io::Result<Option<LogId>> {
@@ -190,14 +190,14 @@ impl RaftLogStorage<Types> for Store {
         entries: I,
         flushed: IOFlushed<Types>,
     ) -> io::Result<()> {
-        self.write(Record::Append(entries.into_iter().collect()), Some(flushed))
+        self.write(LogRecord::Append(entries.into_iter().collect()), Some(flushed))
     }
 
     async fn truncate_after(&mut self, last_log_id: Option<LogId>) -> io::Result<()> {
-        self.write(Record::TruncateAfter(last_log_id), None)
+        self.write(LogRecord::TruncateAfter(last_log_id), None)
     }
 
     async fn purge(&mut self, log_id: LogId) -> io::Result<()> {
-        self.write(Record::Purge(log_id), None)
+        self.write(LogRecord::Purge(log_id), None)
     }
 }

@@ -30,10 +30,10 @@ impl From<u64> for Name {
 
 struct Builder;
 
-impl StoreBuilder<Types, Store, StateMachine<Nothing>, TempDir> for Builder {
-    async fn build(&self) -> Result<(TempDir, Store, StateMachine<Nothing>), StorageError<Types>> {
+impl StoreBuilder<Types, LogStore, StateMachine<Nothing>, TempDir> for Builder {
+    async fn build(&self) -> Result<(TempDir, LogStore, StateMachine<Nothing>), StorageError<Types>> {
         let dir = TempDir::new().unwrap();
-        let store = Store::open(dir.path()).unwrap();
+        let store = LogStore::open(dir.path()).unwrap();
         Ok((dir, store.clone(), StateMachine::restore(store, Nothing).unwrap()))
     }
 }
@@ -47,10 +47,10 @@ fn log_id(index: u64) -> LogId {
     LogId::new(Vote::new(1, "n1".into()).leader_id, index)
 }
 
-fn append(indexes: std::ops::Range<u64>) -> Record {
+fn append(indexes: std::ops::Range<u64>) -> LogRecord {
     let entry =
         |index| Entry { log_id: log_id(index), payload: EntryPayload::Normal(Command(vec![7; 20].into())) };
-    Record::Append(indexes.map(entry).collect())
+    LogRecord::Append(indexes.map(entry).collect())
 }
 
 /// A file whose three later frames hold one entry each, and the offsets at which its frames end.
@@ -97,8 +97,8 @@ fn first_frame(version: u32) -> Vec<u8> {
 #[tokio::test]
 async fn a_version_1_log_is_upgraded_once_wherever_the_node_stops() {
     let snapshot =
-        Record::Snapshot(Default::default(), SnapshotData { cluster: 9, state: vec![8; 5].into() });
-    let frames = [vec![snapshot, append(0..2), Record::Committed(Some(log_id(0)))], vec![append(2..3)]];
+        LogRecord::Snapshot(Default::default(), SnapshotData { cluster: 9, state: vec![8; 5].into() });
+    let frames = [vec![snapshot, append(0..2), LogRecord::Committed(Some(log_id(0)))], vec![append(2..3)]];
     let old =
         [first_frame(1), format::batch(&frames[0]).unwrap(), format::batch(&frames[1]).unwrap()].concat();
     let dir = TempDir::new().unwrap();
@@ -108,14 +108,14 @@ async fn a_version_1_log_is_upgraded_once_wherever_the_node_stops() {
     std::fs::write(dir.path().join("raft.log.new"), &first_frame(4)[..30]).unwrap();
 
     for (writes, version) in [(false, 1), (true, 4), (true, 4)] {
-        let store = Store::open(dir.path()).unwrap();
+        let store = LogStore::open(dir.path()).unwrap();
         let image = store.image().clone();
         assert!(!store.damaged && image.committed == Some(log_id(0)));
         assert_eq!(image.snapshot.unwrap().1.state[..], [0, 8, 8, 8, 8, 8]);
         let is_marked = |entry: &&Entry| matches!(&entry.payload, EntryPayload::Normal(command) if command.0 == [&[0], &[7; 20][..]].concat());
         assert_eq!(image.entries.values().filter(is_marked).count(), 3);
         if writes {
-            store.write_durably(Record::Vote(Vote::new(2, "n1".into()))).await.unwrap();
+            store.write_durably(LogRecord::Vote(Vote::new(2, "n1".into()))).await.unwrap();
         }
         store.close().await;
         assert!(std::fs::read(&path).unwrap().starts_with(&first_frame(version)));
@@ -127,12 +127,12 @@ async fn a_version_2_log_is_kept_whole_under_a_name_that_its_release_refuses() {
     let dir = TempDir::new().unwrap();
     let path = dir.path().join("raft.log");
     std::fs::write(&path, [first_frame(2), format::batch(&[append(0..3)]).unwrap()].concat()).unwrap();
-    let store = Store::open(dir.path()).unwrap();
-    store.write_durably(Record::Vote(Vote::new(2, "n1".into()))).await.unwrap();
+    let store = LogStore::open(dir.path()).unwrap();
+    store.write_durably(LogRecord::Vote(Vote::new(2, "n1".into()))).await.unwrap();
     store.close().await;
 
     assert!(std::fs::read(&path).unwrap().starts_with(&first_frame(4)));
-    let image = Store::open(dir.path()).unwrap().image().clone();
+    let image = LogStore::open(dir.path()).unwrap().image().clone();
     let is_same =
         |entry: &&Entry| matches!(&entry.payload, EntryPayload::Normal(command) if command.0[..] == [7; 20]);
     assert_eq!(image.entries.values().filter(is_same).count(), 3);
@@ -142,24 +142,24 @@ async fn a_version_2_log_is_kept_whole_under_a_name_that_its_release_refuses() {
 fn an_unknown_version_is_refused() {
     let dir = TempDir::new().unwrap();
     std::fs::write(dir.path().join("raft.log"), first_frame(5)).unwrap();
-    let message = Store::open(dir.path()).err().unwrap().to_string();
+    let message = LogStore::open(dir.path()).err().unwrap().to_string();
     assert!(message.contains("raft.log") && message.contains("version 5"), "{message}");
 }
 
 #[tokio::test]
 async fn what_was_written_is_there_after_reopening() {
     let dir = TempDir::new().unwrap();
-    let mut store = Store::open(dir.path()).unwrap();
+    let mut store = LogStore::open(dir.path()).unwrap();
     let vote = Vote::new_committed(3, "n2".into());
     store.write_durably(append(0..10)).await.unwrap();
     store.purge(log_id(2)).await.unwrap();
     store.save_vote(&vote).await.unwrap();
     store.truncate_after(Some(log_id(7))).await.unwrap();
     store.save_committed(Some(log_id(5))).await.unwrap();
-    assert!(Store::open(dir.path()).err().unwrap().to_string().contains("another node is using"));
+    assert!(LogStore::open(dir.path()).err().unwrap().to_string().contains("another node is using"));
     store.close().await;
 
-    let image = Store::open(dir.path()).unwrap().image().clone();
+    let image = LogStore::open(dir.path()).unwrap().image().clone();
     assert_eq!((image.vote, image.committed, image.purged), (Some(vote), Some(log_id(5)), Some(log_id(2))));
     assert!(image.entries.into_keys().eq(3..=7));
 }
@@ -170,10 +170,10 @@ async fn a_log_whose_write_hangs_fails_and_lets_its_node_end() {
     // Nothing takes these jobs.
     let (jobs, queue) = mpsc::channel();
     let (writing, overdue_at) = watch::channel(Some(Instant::now() + 60 * LONGEST_WRITE));
-    let store = Store { jobs, overdue_at, ..Store::open(dir.path()).unwrap() };
-    store.write(Record::Committed(None), None).unwrap();
+    let store = LogStore { jobs, overdue_at, ..LogStore::open(dir.path()).unwrap() };
+    store.write(LogRecord::Committed(None), None).unwrap();
     writing.send_replace(Some(Instant::now()));
-    assert!(store.write(Record::Committed(None), None).is_err());
+    assert!(store.write(LogRecord::Committed(None), None).is_err());
     assert_eq!(queue.try_iter().count(), 1);
     store.close().await;
 }
@@ -183,11 +183,11 @@ async fn a_log_that_the_disk_cannot_read_is_damaged_and_is_replaced() {
     let dir = TempDir::new().unwrap();
     // Reading this from its start gives EIO, as a bad sector does.
     std::os::unix::fs::symlink("/proc/self/mem", dir.path().join("raft.log")).unwrap();
-    let store = Store::open(dir.path()).unwrap();
+    let store = LogStore::open(dir.path()).unwrap();
     assert!(store.damaged);
-    store.write_durably(Record::Vote(Vote::new(2, "n1".into()))).await.unwrap();
+    store.write_durably(LogRecord::Vote(Vote::new(2, "n1".into()))).await.unwrap();
     store.close().await;
-    assert!(!Store::open(dir.path()).unwrap().damaged);
+    assert!(!LogStore::open(dir.path()).unwrap().damaged);
 }
 
 /// What a crash would leave of the log.
@@ -198,7 +198,7 @@ fn on_disk(dir: &TempDir) -> format::Loaded {
 #[tokio::test]
 async fn every_vote_is_on_the_disk_when_it_has_been_saved() {
     let dir = TempDir::new().unwrap();
-    let mut store = Store::open(dir.path()).unwrap();
+    let mut store = LogStore::open(dir.path()).unwrap();
     for vote in [Vote::new(3, "n2".into()), Vote::new_committed(3, "n2".into())] {
         store.save_vote(&vote).await.unwrap();
         assert_eq!(on_disk(&dir).image.vote, Some(vote));
@@ -208,7 +208,7 @@ async fn every_vote_is_on_the_disk_when_it_has_been_saved() {
 #[tokio::test]
 async fn a_snapshot_that_the_disk_does_not_take_is_not_shown() {
     use openraft::storage::RaftStateMachine;
-    let store = Store::open(TempDir::new().unwrap().path()).unwrap();
+    let store = LogStore::open(TempDir::new().unwrap().path()).unwrap();
     let mut machine = StateMachine::restore(store, Nothing).unwrap();
     let (state, data) = (machine.subscribe(), SnapshotData { cluster: 9, state: Default::default() });
     machine.install_snapshot(&Default::default(), data).await.expect_err("the directory is gone");
@@ -228,13 +228,13 @@ async fn a_version_3_log_takes_over_the_file_of_tenures_if_there_is_a_sound_one(
     for (file, expected) in
         [(Some(&file[..]), old), (Some(&file[1..]), Tenures::new()), (None, Tenures::new())]
     {
-        let (dir, vote) = (TempDir::new().unwrap(), Record::Vote(Vote::new(2, "n1".into())));
+        let (dir, vote) = (TempDir::new().unwrap(), LogRecord::Vote(Vote::new(2, "n1".into())));
         let log = [first_frame(3), format::batch(&[vote, append(0..3)]).unwrap()].concat();
         std::fs::write(dir.path().join("raft.log"), log).unwrap();
         file.inspect(|bytes| std::fs::write(dir.path().join("tenures"), bytes).unwrap());
-        let store = Store::open(dir.path()).unwrap();
+        let store = LogStore::open(dir.path()).unwrap();
         assert!(!store.damaged && store.image().tenures == expected);
-        store.write_durably(Record::Tenures(Tenures::new())).await.unwrap();
+        store.write_durably(LogRecord::Tenures(Tenures::new())).await.unwrap();
         let image = on_disk(&dir).image;
         assert_eq!((image.tenures, image.entries.len()), (expected, 3));
         assert!(!dir.path().join("tenures").exists());
@@ -245,12 +245,12 @@ async fn a_version_3_log_takes_over_the_file_of_tenures_if_there_is_a_sound_one(
 async fn tenures_leave_a_damaged_log_as_it_is_until_another_record_replaces_it() {
     let (dir, [earlier, later]) = (TempDir::new().unwrap(), [5, 7].map(|number| tenures("n1", number)));
     std::fs::write(dir.path().join("raft.log"), "damage").unwrap();
-    let store = Store::open(dir.path()).unwrap();
+    let store = LogStore::open(dir.path()).unwrap();
     for tenures in [later.clone(), earlier] {
-        store.write_durably(Record::Tenures(tenures)).await.unwrap();
+        store.write_durably(LogRecord::Tenures(tenures)).await.unwrap();
     }
     assert!(on_disk(&dir).damaged);
-    store.write_durably(Record::Vote(Vote::new(2, "n1".into()))).await.unwrap();
+    store.write_durably(LogRecord::Vote(Vote::new(2, "n1".into()))).await.unwrap();
     assert_eq!(on_disk(&dir).image.tenures, later);
 }
 

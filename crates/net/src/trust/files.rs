@@ -1,4 +1,4 @@
-//! A party's files: it takes up renewed credentials, and keeps what is revoked for its next start.
+//! Watches a party's credentials file for a renewal, and saves the list of revocations for its next start.
 
 use std::io;
 use std::path::{Path, PathBuf};

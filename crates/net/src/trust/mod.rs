@@ -1,4 +1,5 @@
-//! Who a party is and whom it believes. Both change while it runs, and all of its links follow.
+//! This party's credentials, and its judgement of its peers' certificates. Renewals and revocations change both while
+//! it runs, and apply to its open links too.
 
 mod calendar;
 mod files;

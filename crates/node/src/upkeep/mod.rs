@@ -1,4 +1,5 @@
-//! What nodes, and above all the leader, do for the sink's readers.
+//! Upkeep of the sink: samples of the taps' health, roll-ups of summaries, and deleting old files. The leader does
+//! most of it.
 
 mod abandoned;
 mod drops;

@@ -1,4 +1,5 @@
-//! A live tap that has yet to learn the cluster's clock goes by its host's, and must know whether that was right.
+//! Checks afterwards whether the host's clock was right. A live tap goes by that clock until it has learned the
+//! cluster's.
 
 use std::ops::RangeInclusive;
 

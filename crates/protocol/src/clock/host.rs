@@ -1,4 +1,4 @@
-//! One process's view of its own wall clock.
+//! Watches this host's wall clock for steps, and makes the samples of it that other processes vote on.
 
 use crosstap_timing::{Micros, SignedMicros, WallTime};
 use serde::{Deserialize, Serialize};

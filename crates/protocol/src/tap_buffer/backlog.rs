@@ -1,4 +1,5 @@
-//! How much of the capture time that a node has yet to be sent is the fault of the tap's own host or link.
+//! Works out how much of a tap's unsent capture time is due to its own host or link. Only that part holds its
+//! watermark back, so a tap is not given up on for a backlog that the cluster has caused.
 
 use crosstap_timing::{CaptureTime, LINK_TIMEOUT, Micros, SECOND, SILENT, SteadyTime};
 
@@ -17,12 +18,12 @@ pub(super) struct Backlog {
     settled_at: SteadyTime,
     sent: CaptureTime,
     watermark: CaptureTime,
-    step: Step,
+    step: StepAccount,
 }
 
 /// The account as it stood at a step's first turn, and the round trips of the turns since.
 #[derive(Default)]
-struct Step {
+struct StepAccount {
     sent: CaptureTime,
     owed: Micros,
     round_trips: Micros,
@@ -49,7 +50,7 @@ impl Backlog {
         if self.sent != self.step.sent {
             let lost = self.owed.saturating_sub(self.step.owed);
             self.owed += lost.min(self.step.round_trips);
-            self.step = Step { sent: self.sent, owed: self.owed, round_trips: Micros::ZERO };
+            self.step = StepAccount { sent: self.sent, owed: self.owed, round_trips: Micros::ZERO };
         }
         self.step.round_trips += round_trip;
     }

@@ -1,4 +1,5 @@
-//! A successor's wait beside the tap's running agent, until it can replace that one without a gap.
+//! Keeps a new agent, the *successor*, waiting beside the tap's running agent until it can replace that one without a
+//! gap.
 //!
 //! Once a new feed is registered, any shard may ask it for all time since the shard's last commit. So the successor
 //! captures and holds its batches, and registers only when every shard has committed the time that it lacks.

@@ -1,4 +1,4 @@
-//! Whether the connections that were open when a tap was added or retired say so.
+//! Checks that connections which were open when a tap was added or retired name that tap as missing.
 
 use std::collections::HashMap;
 
@@ -6,7 +6,7 @@ use crosstap_protocol::tap_buffer::AckStatus;
 
 use super::acks::{Sent, SliceId};
 use super::excuses::{Excuses, UNCOMMITTED};
-use super::records::brief;
+use super::records::describe_record;
 use super::verdict::{Check, Verdict};
 use crate::evidence::Evidence;
 
@@ -26,7 +26,10 @@ pub fn check(evidence: &Evidence, slices: &HashMap<SliceId, Sent>, excuses: &Exc
             let was_open = schedule.silent_before(record.first_seen) + UNCOMMITTED <= edge
                 && edge + UNCOMMITTED <= schedule.deadline(record.last_seen);
             verdict.require(!was_open || record.missing_taps.contains(&tap), Check::GapIsMarked, || {
-                format!("{} does not name tap {tap}, which came or went meanwhile", brief(evidence, record))
+                format!(
+                    "{} does not name tap {tap}, which came or went meanwhile",
+                    describe_record(evidence, record)
+                )
             });
         }
     }

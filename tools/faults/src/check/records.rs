@@ -52,7 +52,7 @@ pub fn check(evidence: &Evidence, expected: &Expected, excuses: &Excuses, verdic
     for (record, arrival) in evidence.records.iter().filter(|(record, _)| is_behind(record)) {
         let of_key = keys[&key_of(record).0].exported.iter().copied();
         verdict.require(early.has_cause(record, *arrival, of_key), Check::PartialHasCause, || {
-            format!("{} was not due at {}", brief(evidence, record), into_run(evidence, *arrival))
+            format!("{} was not due at {}", describe_record(evidence, record), into_run(evidence, *arrival))
         });
     }
     let mut judge = Judge { evidence, expected, excuses, early, verdict };
@@ -101,8 +101,8 @@ impl Judge<'_> {
             self.verdict.require(!is_copy && !is_split, Check::OneRecord, || {
                 format!(
                     "one connection is {} and {}",
-                    brief(self.evidence, earlier),
-                    brief(self.evidence, later)
+                    describe_record(self.evidence, earlier),
+                    describe_record(self.evidence, later)
                 )
             });
         }
@@ -117,7 +117,10 @@ impl Judge<'_> {
                 (format!("{record:#?}"), nearest.map_or(String::new(), |r| format!("{r:#?}")));
             let lines = got.lines().zip(wanted.lines()).filter(|(got, wanted)| got != wanted);
             let lines: Vec<_> = lines.take(4).map(|(got, wanted)| (got.trim(), wanted.trim())).collect();
-            format!("{} differs from the fault-free record: {lines:?}", brief(self.evidence, record))
+            format!(
+                "{} differs from the fault-free record: {lines:?}",
+                describe_record(self.evidence, record)
+            )
         });
     }
 
@@ -136,7 +139,12 @@ impl Judge<'_> {
             self.verdict.require(
                 is_marked || next.is_none_or(|&instant| instant >= until),
                 Check::GapIsMarked,
-                || format!("{} does not name tap {tap}, which lost packets", brief(self.evidence, record)),
+                || {
+                    format!(
+                        "{} does not name tap {tap}, which lost packets",
+                        describe_record(self.evidence, record)
+                    )
+                },
             );
         }
         let overlaps_pause =
@@ -145,7 +153,7 @@ impl Judge<'_> {
             });
         let is_marked = record.partial_reasons.contains(PartialReason::StateLost);
         self.verdict.require(is_marked || !overlaps_pause, Check::GapIsMarked, || {
-            format!("{} does not say that its shard was paused", brief(self.evidence, record))
+            format!("{} does not say that its shard was paused", describe_record(self.evidence, record))
         });
     }
 
@@ -204,12 +212,15 @@ impl Judge<'_> {
                         || is_in_reference(record, reference),
                 ),
             };
-            self.verdict.require(has_cause, check, || format!("nothing excuses {}", brief(evidence, record)));
+            self.verdict.require(has_cause, check, || {
+                format!("nothing excuses {}", describe_record(evidence, record))
+            });
         }
         let shows =
             record.partial_reasons.contains(PartialReason::Evicted) == (record.ending == Ending::Evicted);
-        self.verdict
-            .require(shows, Check::Evictions, || format!("{} hides its eviction", brief(evidence, record)));
+        self.verdict.require(shows, Check::Evictions, || {
+            format!("{} hides its eviction", describe_record(evidence, record))
+        });
     }
 }
 
@@ -217,7 +228,7 @@ fn key_of(record: &Record) -> (FlowKey, Side) {
     FlowKey::of(record.client, record.server).unwrap_or_default()
 }
 
-pub fn brief(evidence: &Evidence, record: &Record) -> String {
+pub fn describe_record(evidence: &Evidence, record: &Record) -> String {
     let Record { client, server, handshake, ending, missing_taps, .. } = record;
     let reasons: Vec<_> = record.partial_reasons.iter().collect();
     let [first, last] = [record.first_seen, record.last_seen].map(|time| into_run(evidence, time));

@@ -9,7 +9,7 @@ use crosstap_timing::{CaptureTime, Micros};
 
 use super::excuses::Excuses;
 use super::expected::Expected;
-use super::records::brief;
+use super::records::describe_record;
 use super::verdict::{Check, Verdict, into_run};
 use crate::evidence::{Evidence, Note};
 
@@ -59,7 +59,7 @@ fn are_linked(evidence: &Evidence, exported: &[&Record], reference: &[&Record], 
                 && (Some(CaptureTime::ZERO)..=piece.resumed_from).contains(&record.resumed_from)
         };
         verdict.require(exported.iter().any(is_linked), Check::Resumption, || {
-            format!("{} was not known again", brief(evidence, piece))
+            format!("{} was not known again", describe_record(evidence, piece))
         });
     }
 }

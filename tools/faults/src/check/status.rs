@@ -59,7 +59,7 @@ pub fn check(evidence: &Evidence, excuses: &Excuses, verdict: &mut Verdict) {
 fn late_records(evidence: &Evidence, excuses: &Excuses) -> RangeInclusive<u64> {
     let (starts, deadline) = (ClockStarts::counted(evidence, excuses), evidence.deadline());
     // A start after a give-up is the latest that is allowed, and the cluster's own is earlier.
-    let early = NODE_ERROR
+    let slack = NODE_ERROR
         + if excuses.silences.iter().any(|one| one.may_be_given_up) { GIVE_UP_SLACK } else { Micros::ZERO };
     let (mut surely, mut maybe) = (0, 0);
     for (record, arrival) in &evidence.records {
@@ -69,7 +69,7 @@ fn late_records(evidence: &Evidence, excuses: &Excuses) -> RangeInclusive<u64> {
         let unnoticed = outages.find(|outage| outage.start.abs_diff(*arrival) <= WATCHER_DELAY);
         let known = unnoticed.map_or(*arrival, |outage| outage.end + CATCH_UP);
         surely += u64::from(*arrival > due + WATCHER_DELAY);
-        maybe += u64::from(known + early > due);
+        maybe += u64::from(known + slack > due);
     }
     surely..=maybe
 }

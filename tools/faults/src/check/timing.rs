@@ -7,7 +7,7 @@ use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_timing::{CaptureTime, Micros};
 
 use super::excuses::{Excuses, Silence, overlap};
-use super::records::brief;
+use super::records::describe_record;
 use super::verdict::{Check, Recovery, Verdict, into_run};
 use crate::evidence::{Evidence, Note};
 
@@ -22,7 +22,7 @@ pub fn check_deadline(evidence: &Evidence, excuses: &Excuses, verdict: &mut Verd
         verdict.worst_delay = verdict.worst_delay.max(arrival.saturating_since(seen));
         let due = deadlines.due(seen, deadline.allowed(seen), *arrival);
         verdict.require(*arrival <= due, Check::Deadline, || {
-            format!("{} arrived at {}", brief(evidence, record), into_run(evidence, *arrival))
+            format!("{} arrived at {}", describe_record(evidence, record), into_run(evidence, *arrival))
         });
     }
 }

@@ -97,8 +97,8 @@ impl fmt::Display for Verdict {
         if self.early_records > 0 {
             write!(f, "\n  {} records are partial because a tap was behind", self.early_records)?;
         }
-        for Recovery { what, silence: silence_time, worst_delay } in &self.faults {
-            let (silence, delay) = (silence_time.as_secs_f64(), worst_delay.as_secs_f64());
+        for Recovery { what, silence, worst_delay } in &self.faults {
+            let (silence, delay) = (silence.as_secs_f64(), worst_delay.as_secs_f64());
             write!(f, "\n  {what}: no answers for {silence:.1} s, worst delay {delay:.1} s")?;
         }
         for (check, (count, examples)) in &self.failures {

@@ -1,4 +1,4 @@
-//! Lasting overload.
+//! Narrows the nodes' links for minutes, so that the cluster cannot carry all the traffic.
 
 use anyhow::ensure;
 use crosstap_timing::SECOND;

@@ -63,12 +63,12 @@ pub fn scenario(seed: u64) -> Scenario {
         if rng.random_bool(0.6) { rng.random_instant(from + SECOND..at(60)) } else { SteadyTime::MAX };
 
     let own_tap = tap_hosts.iter().position(|&tap_host| tap_host == host);
-    let mut when = rng.random_instant(at(10)..at(20));
+    let mut start = rng.random_instant(at(10)..at(20));
     // A lone host knows of its step only while some process that saw it is running.
     let restarts_agents = own_tap.is_some() && rng.random_bool(0.3);
-    while when < at(55) {
+    while start < at(55) {
         let mut fault = Fault {
-            at: when,
+            at: start,
             duration: rng.random_duration(SECOND / 2..5 * SECOND),
             kind: *BESIDES.choose(rng).expect("there are kinds"),
             node: rng.random_bool(0.7).then(|| rng.random_range(0..nodes)),
@@ -78,7 +78,7 @@ pub fn scenario(seed: u64) -> Scenario {
             (fault.kind, fault.tap) = (Kind::TapRestart, tap);
         }
         scenario.faults.push(fault);
-        when += fault.duration + rng.random_duration(4 * SECOND..15 * SECOND);
+        start += fault.duration + rng.random_duration(4 * SECOND..15 * SECOND);
     }
     scenario.wrong_clock = Some(WrongClock { tap_hosts, host, error, span: from..until });
     scenario

@@ -200,8 +200,8 @@ impl Scenario {
             let memory_bytes: u64 = rng.random_range(40_000..200_000);
             scenario.tuning.usable_bytes = memory_bytes - memory_bytes / 3;
         }
-        let mut when = rng.random_instant(at(8)..at(25));
-        while when < at(75) {
+        let mut start = rng.random_instant(at(8)..at(25));
+        while start < at(75) {
             let kind = *Kind::DRAWN.choose(rng).expect("there are kinds");
             let duration = match rng.random_range(0..4) {
                 0 => rng.random_duration(50 * MILLISECOND..SECOND),
@@ -209,7 +209,7 @@ impl Scenario {
                 _ => rng.random_duration(4 * SECOND..if storm { 12 * SECOND } else { 30 * SECOND }),
             };
             let fault = Fault {
-                at: when,
+                at: start,
                 duration,
                 kind,
                 node: rng.random_bool(0.6).then(|| rng.random_range(0..nodes)),
@@ -217,7 +217,7 @@ impl Scenario {
             };
             if scenario.allows(kind) {
                 scenario.faults.push(fault);
-                when += if storm {
+                start += if storm {
                     rng.random_duration(Micros::ZERO..8 * SECOND)
                 } else {
                     duration + rng.random_duration(12 * SECOND..30 * SECOND)

@@ -31,12 +31,12 @@ pub fn scenario(mut scenario: Scenario) -> Scenario {
         };
         // Often just as something fails or comes back.
         let fault = scenario.faults.choose(rng).filter(|_| rng.random_bool(0.6));
-        let when = match fault {
+        let start = match fault {
             Some(fault) if rng.random_bool(0.5) => fault.at + fault.duration,
             Some(fault) => fault.at - rng.random_duration(Micros::ZERO..6 * SECOND),
             None => rng.random_instant(at(0)..at(100)),
         };
-        scenario.changes.push((when, change));
+        scenario.changes.push((start, change));
     }
     scenario
 }

@@ -33,9 +33,10 @@ pub fn scenario(seed: u64) -> Scenario {
         ..Scenario::calm(seed, nodes, taps, rng.random_range(9..=18))
     };
     scenario.tuning.max_lag = *[10, 30, 30].choose(rng).expect("there are limits") * SECOND;
-    let (when, duration) = (rng.random_instant(at(10)..at(30)), rng.random_duration(4 * SECOND..55 * SECOND));
+    let (start, duration) =
+        (rng.random_instant(at(10)..at(30)), rng.random_duration(4 * SECOND..55 * SECOND));
     let mut fault = |kinds: &[Kind]| Fault {
-        at: when,
+        at: start,
         duration,
         kind: *kinds.choose(rng).expect("there are kinds"),
         node: rng.random_bool(0.5).then(|| rng.random_range(0..nodes)),
@@ -44,9 +45,9 @@ pub fn scenario(seed: u64) -> Scenario {
     let (silence, beside) = (fault(SILENCES), fault(BESIDES));
     scenario.faults.push(silence);
     if scenario.storm {
-        let (when, duration) =
-            (when + rng.random_duration(Micros::ZERO..duration), rng.random_duration(SECOND..45 * SECOND));
-        scenario.faults.push(Fault { at: when, duration, ..beside });
+        let (start, duration) =
+            (start + rng.random_duration(Micros::ZERO..duration), rng.random_duration(SECOND..45 * SECOND));
+        scenario.faults.push(Fault { at: start, duration, ..beside });
     }
     scenario
 }
