@@ -39,7 +39,7 @@ plant "ack before commit" cluster/src/node/commit_cycle.rs \
     's/WorkerEvent::Cut\(cut\) => \{?/WorkerEvent::Cut(cut) if { let early = cut.shards.iter().map(|c| crate::worker::ShardCut { delta: c.delta.clone(), ack_states: c.ack_states.clone(), ..*c }); self.shards.handle_committed(early.collect()); self.ingest.send_acks(cx, &self.shards, &self.shards.ids()); false } => unreachable!(), $&/'
 plant "no fencing" cluster/src/state/apply.rs \
     's/if member.epoch != epoch \|\| sequence <= member.last_commit \{.*?return self.fence\(node\);\s*\}/if member.epoch == epoch && sequence <= member.last_commit { return; }/s'
-plant "a forgotten gap" cluster/src/worker/coverage.rs 's/report\(tap as TapId, missed.start[^;]*;//'
+plant "a forgotten gap" cluster/src/worker/coverage.rs 's/report\(\s*tap as TapId,\s*missed.start[^;]*;//'
 plant "a refused slice is called counted" cluster/src/worker/coverage.rs \
     's/self.ack_states\[tap\].uncounted.insert\(missed.clone\(\)\);//' $silent
 plant "a new feed inherits the old ack state" cluster/src/worker/coverage.rs 's/uncounted: Spans::before\(\*received\)/uncounted: Spans::default()/'
@@ -50,18 +50,18 @@ plant "each holder names a file its own way" cluster/src/publish/outbox.rs \
 lag=cluster/src/lateness/lag/mod.rs monitor=cluster/src/controller/tap_monitor.rs
 plant "waiting: only 5 s" $lag 's/> self.max_lag;/> 5 * crosstap_timing::SECOND;/' $silent
 plant "waiting: 12 s too long" $lag 's/> self.max_lag;/> self.max_lag + 12 * crosstap_timing::SECOND;/' $silent
-plant "waiting: giving up trails by max-lag" $lag 's/give_up = present;/give_up = present - self.max_lag;/' $silent
+plant "waiting: giving up trails by max-lag" $lag 's/(give_up = present\w*);/$1 - self.max_lag;/' $silent
 plant "waiting: a killed agent is waited for" $lag 's/lag.hung_up \|= /lag.hung_up &= /'
 plant "waiting: any closed link means a dead agent" $lag 's/now - lag.heard_at < PROMPT_CLOSE/true/' $silent
 plant "waiting: one node may give up a tap" $monitor 's/is_most\(backers.count\(\)\)/true/' one_owner_that_misses_a_tap
 plant "evictions go uncounted" cluster/src/worker/counters.rs 's/self.totals.evicted_records \+= [^;]*;//'
 plant "waiting: a give-up goes on after the tap is back" $lag 's/if is_overdue \|\| report.hung_up/if tap.given_up > Default::default() || is_overdue || report.hung_up/' $silent
 plant "a record is called ambiguous" cluster/src/worker/output.rs \
-    's/self.counters.count\(record\);/let record = &mut record.clone(); if record.first_seen.as_micros() % 500 == 0 { record.partial_reasons.insert(crosstap_record::PartialReason::Ambiguous) } $&/'
+    's/self.counters.write\(batch\);/let batch: &RecordBatch = &batch.records().map(|mut record| { if record.first_seen.as_micros() % 500 == 0 { record.partial_reasons.insert(crosstap_record::PartialReason::Ambiguous) } record }).collect(); $&/; s/let batch: &RecordBatch/batch.book_narrow(|booking| self.book(booking)); $&/'
 worker=cluster/src/worker/mod.rs schedule=conntrack/src/schedule/timeline.rs dormant=conntrack/src/dormant/stored.rs
 plant "settings: each node changes when it hears" $worker \
     's/self.schedule = Arc::new\(schedule\);.*?Overtaken\);\s*\}/let from = self.shards.values().map(|shard| shard.position).max().unwrap_or_default(); Arc::make_mut(&mut self.schedule).change(crosstap_conntrack::Period { from, ..schedule.latest() });/s' $resuming
-plant "settings: a commit may pass an unknown change" cluster/src/state/apply.rs 's/\.chain\(unknown_timeouts\)//' $resuming
+plant "settings: a commit may pass an unknown change" cluster/src/state/apply.rs 's/\.chain\(unknown_timeouts\w*\)//' $resuming
 plant "settings: a worker that is past a change goes on" $worker 's/self.emit\(WorkerEvent::Overtaken\);//' $resuming
 plant "settings: a longer timeout revives what has expired" $schedule 's/\.max\(earlier\)//' $resuming
 plant "settings: deltas go by the latest timeout" cluster/src/state/apply.rs \
@@ -69,9 +69,9 @@ plant "settings: deltas go by the latest timeout" cluster/src/state/apply.rs \
 plant "settings: nodes keep the file's max-lag" cluster/src/state/settings.rs 's/=> max_lag,/=> configured,/' $resuming
 plant "resuming: dormant connections go with their delta" $dormant 's/store_due\(needed_from,/store_due(Default::default(),/' $resuming
 plant "resuming: a gap in the silence is forgotten" conntrack/src/dormant/mod.rs 's/Full \{ exposed_since: entry.exposed_since\(\), /Full { /' $resuming
-plant "resuming: an eviction marks no later piece" conntrack/src/dormant/eviction.rs 's/seen.end > 0 &&/false &&/' $resuming
+plant "resuming: an eviction marks no later piece" conntrack/src/dormant/eviction.rs 's/seen.end > CaptureTime::ZERO &&/false &&/' $resuming
 plant "booking: a failover loses what was booked" conntrack/src/checkpoint/coding.rs 's/out.extend_from_slice\(baseline\);//'
-plant "booking: no sweep" conntrack/src/track/expiry.rs 's/if next_line\(state.horizon\) <= horizon/if false/' $resuming
+plant "booking: no sweep" conntrack/src/track/expiry.rs 's/if next_line\(state.time.horizon\(\)\) <= horizon/if false/' $resuming
 plant "booking: a node's minutes begin a second late" cluster/src/worker/output.rs \
     's/self.exporter.book\(booking\)/self.exporter.book(&Booking { time: booking.time - 1 * crosstap_timing::SECOND, ..booking.clone() })/'
 exit $status
