@@ -1,4 +1,4 @@
-//! Finds the time that each capture of the present run covers. A record is `unwatched` if it reaches beyond one of them.
+//! Finds the time that each capture of the present run covers. A record is `unwatched` if it may have had packets outside one of them.
 
 use crosstap_conntrack::CaptureSpans;
 use crosstap_slice::CaptureSpan;

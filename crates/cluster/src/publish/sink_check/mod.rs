@@ -28,7 +28,7 @@ const LONGEST_PAUSE: Micros = Micros::from_millis(500);
 /// Too few answers are usual for this long, while the other nodes start.
 const QUIET_WAIT: Micros = Micros::from_secs(10);
 
-/// What the driver tells a [`SinkCheck`].
+/// What the driver tells the check of the sink.
 pub enum SinkEvent {
     /// The sink in this node's configuration file. Due once, at the start.
     Configured(String),
@@ -46,7 +46,7 @@ pub enum SinkEvent {
     Swapped,
 }
 
-/// What a [`SinkCheck`] asks of the driver, which answers each `Mark` and `Ask` in bounded time.
+/// What the check of the sink asks of the driver, which answers each `Mark` and `Ask` in bounded time.
 #[derive(Debug, PartialEq)]
 pub enum SinkJob {
     /// From now on, publish and answer other nodes' questions by this.
