@@ -2,41 +2,6 @@
 
 The manual lists [those that are open](../docs/known-issues.md). This page has the rest.
 
-## Open, without a test
-
-Worst first.
-
-| | |
-|---|---|
-| With a single voter, a lost or rolled-back disk loses the last commits that no other node had noted | [seats](seats-in-the-log.md) |
-| A sink that is swapped for a copy under all nodes, without `move-sink`, is accepted. A restored `founding-ticket` founds again if the sink shows no marks. An old sink that no node could write to still vouches for an only voter's old disk | [the sink](stated-sink.md) |
-| Loss behind a proxy that raises the TTL is booked between the taps if only one direction passes both, or in a short connection whose taps' clocks are 120 ms apart | [TTLs](changing-ttls.md) |
-| A handover after loss or reordering can count as retransmissions. A sampled mirror adds about one to ten uploads. Sprayed layers stay unmarked if no tap lacks 6 kB | [TTLs](changing-ttls.md) |
-| Retransmissions so early that they pass for reordering can make sprayed taps with offset clocks seem in series. A scripted case counts 15,400 of 18,000 bytes, unmarked | [lookalikes](lookalikes.md) |
-| On new captures that nothing was tuned to, the accuracy gate against 0.6.0 failed 7 of 180 cells. Two are since mended, four are one connection each, and the error in `bytes` behind a mirror grows by 10.4% | [accuracy](../docs/accuracy.md#against-the-last-release) |
-| A live tap's clock error that is longer than `idle-timeout` marks nothing. Nor does one that begins and ends while taps in series never pause | [clocks](connections-that-contradict-clocks.md) |
-| The kernel stamps a host's own TCP on a veth once for each ring. In an upgrade that changes the wire, such a frame on a batch's line could count twice or never, unmarked. Reasoned, not seen | [takeovers](takeovers.md) |
-| Under overload, one node can stay behind for good, so that only 34 to 42% of the records were whole and punctual in one run of two. On links of a few Mb/s, commits stall and nothing is paused | [overload](overload.md) |
-| With two taps, a node's full link passes for slow taps, which makes records partial. The warning that commits trail is silent while every tap's watermark is held back | [overload](overload.md) |
-| After an overload that stalled all commits, shards can be paused just as it ends. One run spooled 4.7 M packets so | [promises](promise-check-of-takeovers-and-pauses.md) |
-| Shards pause when the taps' buffers are half full, so also for an overload that would just have fitted. A search in ClickHouse does not mention pauses | [overload](overload.md) |
-| Drops that a live pipe reports in its first statistics, or in ones over 21 s apart, mark only 2 s | [fresh frames](fresh-frames.md) |
-| A connection that is partly inside an unnamed tunnel has unmarked `gaps` | [tunnels](bugs/s5-forged-tunnels.md) |
-| When memory is short, a failover takes over 4 s on an overloaded machine. `evict-and-kill` then fails | [commits](commits-in-flight.md) |
-| A running download can miss a rise of the RTT on its server's side, and a short gap takes asymmetry's lower bound to 0% | [trial](operator-trial.md) |
-| Whether the 2 s before a live pipe's first start count as its gap is a race | [gaps](bugs/feed-gap-too-small.md) |
-| If 160 nodes start at once on saturated cores, or all have far less processor than they need at idle, the leader can change again and again | [many nodes](idle-links-and-many-nodes.md) |
-| In the simulator, a site cut of 20 s makes records up to 7 s late on links with twice the usual traffic's room. With links a fifth too narrow, records become partial in 2 seeds of 5 | [turns](turns.md) |
-| A live agent that is stopped while its rings fill loses a few hundred frames. The batches are marked | [several cores](live-cores.md) |
-| A report of over three hours misses a late summary until the leader has checked that digest again | [digests](digests.md) |
-| Drop counts are lost without a mark if the sink is away for over an hour and the leader changes | [summaries](figures-in-summaries.md) |
-| A real connection of over 100,000 packets a second that passes a bound counts as a flood. A storm of repeats in an old connection does not for a long time | [floods](flood-on-one-key.md) |
-| A busy named tunnel that ends for good keeps its tap dark until its next frame, or the agent's restart | [tunnels](bugs/s5-forged-tunnels.md) |
-| Recordings that are resumed across the upgrade from 0.6.0 can give needless `after_gap` marks | [promises](promise-check-of-0.7.0.md) |
-| Just after a drain, `retire-node` can say "drain it first" while another node is paused. A repeat works | [promises](promise-check-of-takeovers-and-pauses.md) |
-| With too little memory for the burst, a node's death at 90% of full load made records 3 s late | [full load](full-load-with-turns.md) |
-| With two nodes, a voter that restarts between the edit of its file and `move-sink` exits. Put the old sink back in the file | [promises](promise-check-of-0.7.0.md) |
-
 ## Seen once, or suspected
 
 No test shows these.
@@ -55,6 +20,8 @@ No test shows these.
 | | |
 |---|---|
 | Version 2 of the summaries kept only the last hour of a gap without traffic, and its roll-ups from `analyze` count twice if they are copied to another minute. The files lack the facts | [W9](bugs/w9-gaps-and-lag.md), [W10](bugs/w10-unnoticed-files.md) |
+| A table in ClickHouse cannot name pauses of shards. `records` says so | [overload](overload.md) |
+| Even a short gap takes asymmetry's lower bound to 0%, since it can hide any number of connections | [trial](operator-trial.md) |
 | A record gives its taps in path order only where something was lost between them | [trial](operator-trial.md) |
 | A node with less memory than the guide asks for falls behind distant taps | [windows](bugs/window-taken-for-a-narrow-link.md) |
 | With a store that takes 3 s a request, a node's restart made 200 to 730 of 10,035 records late. That is two faults at once | [moved sink](bugs/sink-moved-while-a-node-is-away.md) |

@@ -1,5 +1,39 @@
 # Upgrading killed clusters of the released versions
 
+## To 0.7.0
+
+    scripts/upgrades.py NEW/crosstap DIR ea96e91/crosstap 0209a84/crosstap 80ce08a3/crosstap
+
+The script says what it does. Each cluster had three nodes and three taps, at 30,000 packets/s for 180 s. All six ran at once on a very busy machine.
+The two oldest programs were built without LTO. "Acknowledged" is what the live taps were told had been counted; files are checked against the generator's truth, connection by connection.
+
+| new build, seed | from | feed | committed before the kill | sightings in the sink | acknowledged | records | partial | packets in no report |
+|---|---|---|--:|--:|--:|--:|--:|--:|
+| before the time types, 81792 | ea96e91 | files | 1,956,253 | 5,344,432 | | 19,377 | 0 | 0 |
+| | 0209a84 | files | 1,810,265 | 5,344,432 | | 19,377 | 0 | 0 |
+| | 80ce08a3 | files | 1,961,483 | 5,344,432 | | 19,377 | 0 | 0 |
+| | ea96e91 | live | not printed | 4,693,144 | 4,693,144 | 18,853 | 14,879 | 1,720,569 |
+| | 0209a84 | live | 1,859,645 | 4,688,433 | 4,688,433 | 18,832 | 14,806 | 0 |
+| | 80ce08a3 | live | 1,827,075 | 5,138,842 | 5,138,842 | 19,041 | 15,091 | 0 |
+| 30701ad6, 92801 | ea96e91 | files | 1,953,856 | 5,530,211 | | 19,379 | 0 | 0 |
+| | 0209a84 | files | 1,927,083 | 5,530,211 | | 19,379 | 0 | 0 |
+| | 80ce08a3 | files | 2,115,197 | 5,530,211 | | 19,379 | 0 | 0 |
+| | ea96e91 | live | 1,845,659 | 4,863,846 | 4,863,846 | 18,716 | 14,670 | 56,548 |
+| | 0209a84 | live | 1,822,037 | 4,832,002 | 4,832,002 | 18,637 | 14,666 | 0 |
+| | 80ce08a3 | live | 1,855,205 | 5,343,116 | 5,343,116 | 19,043 | 14,970 | 0 |
+
+No acknowledged packet was lost or doubled, and reports have every minute. Most live records are partial, since the taps' start and the full stop are gaps.
+
+The script failed twice while it was written, and was changed each time:
+- A first run, from 80ce08a3 alone with seed 95885, resumed the files without `--complete`, which the changelog asks for. Every packet was there, but 887 records were `unwatched`, and 3,286 had a needless
+  `after_gap`. That is a [known issue](../docs/known-issues.md). Its live cluster passed.
+- With seed 81792 it demanded that reports have all the records' packets, also from ea96e91's live taps. That release summed only whole records, as its upgrade steps say. Its minutes had exactly their 146,348 packets.
+  For that release the script now demands only the whole records' packets.
+
+With seed 92801, 0.6.0 and 0.7.0 take 7 real packets for copies, and 0209a84 none. `analyze` does the same without any upgrade.
+
+## To 0.3.0
+
 Three nodes and three taps of ea96e91, and then of 0209a84, ran generated traffic with open connections and, for 0209a84, silent ones. The sink was moved away until
 files waited in the outbox, and all nodes were killed. The new nodes were started on the same disks and killed four times, after 0.03 to 3 s, and then left to run.
 File taps were killed and resumed. Live taps were stopped, and started again with a gap.
