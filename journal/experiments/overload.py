@@ -1,10 +1,11 @@
 """Overloads three nodes for ten minutes, and prints what becomes of the records.
 
-    unshare --net --mount python3 overload.py CROSSTAP DIR TAPS TRAFFIC BUFFER LIMIT LOAD
+    unshare --net --mount python3 overload.py CROSSTAP DIR TAPS TRAFFIC BUFFER LIMIT LOAD [OPTION...]
 
-Run the twin first, whose LIMIT is `none`. It notes what its nodes use, for the runs whose DIRs are beside its own. From
-the 120th to the 720th second, their nodes get 1/LOAD of that: a fixed share of a core if LIMIT is `cores`, or a link
-that follows the twin's if it is `kbit_s`. TRAFFIC holds the generator's settings, such as `pps=2M,packets=60`.
+From the 120th to the 720th second, the nodes get 1/LOAD of what they use unloaded. If LIMIT is `cores`, that is a fixed
+share of a core, by their own use just before. If it is `kbit_s`, their links follow those of a twin that has run with a
+LIMIT of `none`, in a DIR beside theirs. TRAFFIC holds the generator's settings, such as `pps=2M,packets=60`, and any
+OPTIONs go to `crosstap init`.
 It needs `duckdb`, `ip`, `tc`, and for `cores` the processor's controller of cgroup version 1.
 """
 
@@ -18,8 +19,9 @@ from pathlib import Path
 from statistics import median
 from typing import Any
 
-BINARY, FOLDER, TAPS, TRAFFIC, BUFFER, LIMIT, LOAD = sys.argv[1:]
+BINARY, FOLDER, TAPS, TRAFFIC, BUFFER, LIMIT, LOAD, *OPTIONS = sys.argv[1:]
 TWINS_USE = Path(FOLDER).with_name("twins-use.jsonl")
+OWN_USE = Path(FOLDER, "use.jsonl")
 COUNTS = Path(FOLDER, "counts.csv")
 PERIOD_US = 20_000
 WIDE_KBIT_S = 10_000_000
@@ -62,10 +64,9 @@ def processor_s() -> list[float]:
 
 def allowance(second: int) -> float:
     """What a node may use. The copies grow for ten minutes, as dormant connections pile up, so a link has to as well."""
-    since, until = (
-        (NARROW_S, WIDE_S) if LIMIT == "cores" else (second - 30, second + 40)
-    )
-    lines = TWINS_USE.read_text().splitlines()[since // 10 : until // 10]
+    notes = OWN_USE if LIMIT == "cores" else TWINS_USE
+    since, until = (80, NARROW_S) if LIMIT == "cores" else (second - 30, second + 40)
+    lines = notes.read_text().splitlines()[since // 10 : until // 10]
     return median(float(json.loads(line)[LIMIT]) for line in lines) / float(LOAD)
 
 
@@ -108,7 +109,7 @@ def start_cluster(taps: list[str]) -> None:
         run(f"ip route add 10.0.{node}.2 dev to{node} congctl cubic")
     nodes = ",".join(f"n{node}=10.0.{node}.2:7400@dc{node}" for node in NODES)
     run(
-        f"{BINARY} init {FOLDER} --node {nodes} --shards 144 --tap "
+        f"{BINARY} init {FOLDER} --node {nodes} --shards 144 {' '.join(OPTIONS)} --tap "
         + ",".join(f"{t}@{t[:3]}" for t in taps)
     )
     for node in NODES:
@@ -157,11 +158,10 @@ def play() -> None:
         kbit_s = (received - before) // (125 * len(NODES) * 10)
         before_s, used_s = used_s, processor_s()
         cores = [round((new - old) / 10, 3) for old, new in zip(before_s, used_s)]
-        if LIMIT == "none":
-            with TWINS_USE.open("a") as notes:
-                use = {"kbit_s": kbit_s, "cores": sum(cores[:-1]) / len(NODES)}
-                print(json.dumps(use), file=notes)
-        else:
+        with (TWINS_USE if LIMIT == "none" else OWN_USE).open("a") as notes:
+            use = {"kbit_s": kbit_s, "cores": sum(cores[:-1]) / len(NODES)}
+            print(json.dumps(use), file=notes)
+        if LIMIT != "none":
             limit(second)
         if now := status():
             books = [tap["books"] for tap in now["taps"] if tap["books"]]
