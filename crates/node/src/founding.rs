@@ -52,15 +52,45 @@ impl Founder {
                 is_allowed,
                 "it takes the operator's word. {advice}. If not, start a node that has its data"
             );
-            self.sink.mark(&sink).await
+            if !is_ordered {
+                self.check_ticket_unspent(&sink).await?;
+            }
+            self.sink.mark(&sink).await.map(|()| sink)
         };
         let prepared = tokio::time::timeout(SINK_TIMEOUT, prepare).await;
         let prepared = prepared.with_context(|| format!("the sink {} does not answer", self.sink.address));
-        let used = prepared.flatten().and_then(|()| match crosstap_config::remove_ticket(&self.config_dir) {
-            Err(error) if !is_ordered => bail!("its ticket cannot be used up ({error}). {advice}"),
-            _ => Ok(()),
-        });
-        used.map_err(|error| format!("no cluster was found, and none can be founded: {error:#}"))
+        let used =
+            prepared.flatten().and_then(|sink| match crosstap_config::remove_ticket(&self.config_dir) {
+                Err(error) if !is_ordered => bail!("its ticket cannot be used up ({error}). {advice}"),
+                _ => Ok(sink),
+            });
+        let sink =
+            used.map_err(|error| format!("no cluster was found, and none can be founded: {error:#}"))?;
+        // The note comes last, or one that arrived after its time limit would refuse the next attempt. The ticket is gone
+        // by now, so the founding goes on without a note.
+        let noted = tokio::time::timeout(SINK_TIMEOUT, sink.put(&self.note_path(), Default::default())).await;
+        if !matches!(noted, Ok(Ok(()))) {
+            tracing::warn!(
+                "the sink has no note of this founding, so a restored ticket could found another cluster"
+            );
+        }
+        Ok(())
+    }
+
+    /// The empty file that shows that this configuration has founded a cluster. It outlasts the removal of `nodes/`.
+    fn note_path(&self) -> String {
+        format!(".founded-{}", self.sink.marker.trim_start_matches(layout::MARKER_PREFIX))
+    }
+
+    async fn check_ticket_unspent(&self, sink: &Sink) -> anyhow::Result<()> {
+        match sink.get(&self.note_path()).await {
+            Err(error) if error.is_not_found() => Ok(()),
+            Err(error) => Err(error.into()),
+            Ok(_) => bail!(
+                "its ticket has founded one before. Start a node that has that cluster's data, or if it is gone for \
+                 good, run `crosstap admin found`"
+            ),
+        }
     }
 }
 
@@ -257,13 +287,14 @@ mod tests {
         fs::File::open(note).unwrap();
     }
 
-    /// An open bug: see journal/stated-sink.md.
     #[tokio::test]
-    #[should_panic(expected = "one ticket has founded two clusters")]
     async fn a_ticket_that_is_restored_from_a_backup_founds_nothing_in_a_sink_without_marks() {
         let (dir, sink) = init();
         founder(&sink).prepare().await.unwrap();
         fs::write(dir.path().join(crosstap_config::TICKET_FILE), "").unwrap();
         assert!(founder(&sink).prepare().await.is_err(), "one ticket has founded two clusters");
+        let ordered = founder(&sink);
+        ordered.order();
+        ordered.prepare().await.unwrap();
     }
 }
