@@ -272,7 +272,17 @@ fn a_rise_on_the_senders_side_shows_less_one_pause_between_its_segments() {
     }
 }
 
-/// The queue makes each segment arrive 50 ms later than its timestamp predicts, so the headers do show the rise.
+#[test]
+fn a_sender_whose_clock_stands_for_a_moment_gives_the_same_packets_as_a_rise_on_the_way_from_it() {
+    let second_half = |queue_ms| stamped_upload(100, queue_ms).into_iter().skip(handshake().len() + 2_000);
+    for (mut stood, queued) in second_half(0).zip(second_half(50)) {
+        let segment = &mut stood.segment;
+        *(if segment.len > 0 { &mut segment.ts_val } else { &mut segment.ts_ecr }) -= 50;
+        assert_eq!((stood.tap, stood.segment), (queued.tap, queued.segment));
+    }
+}
+
+/// The queue makes each segment arrive 50 ms later than its timestamp predicts. So does the clock in the test above.
 #[test]
 #[should_panic(expected = "the rise is missed")]
 fn a_rise_on_the_way_from_a_sender_that_pauses_shows_in_full() {
