@@ -163,7 +163,9 @@ impl Driver {
                 Output::Store { request, node, objects } => self.store(request, node, objects),
                 Output::Fetch { request, node, key, len } => self.fetch(request, node, key, len),
                 Output::Publish { request, path, bytes, allowance, may_be_there } => {
-                    let upload = self.sink.publish(path, bytes, allowance.to_duration(), may_be_there);
+                    let present = self.node.cluster().highest_position();
+                    let upload =
+                        self.sink.publish(path, bytes, allowance.to_duration(), may_be_there, present);
                     self.answer(async move {
                         let held = upload.await;
                         let held_for = held.map_or(Micros::ZERO, Micros::from_duration);
@@ -215,9 +217,7 @@ impl Driver {
             SinkJob::Use(using) => self.sink.follow(using),
             SinkJob::Mark { mark } => {
                 let marked = self.sink.leave_mark(mark);
-                self.answer(
-                    marked.map(move |is_written| Input::Sink(SinkEvent::Marked { mark, is_written })),
-                );
+                self.answer(marked.map(move |outcome| Input::Sink(SinkEvent::Marked { mark, outcome })));
             }
             SinkJob::Ask { mark, node, limit } => {
                 let (peer, limit) = (&self.node.cluster().member(node).spec, limit.to_duration());

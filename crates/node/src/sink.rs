@@ -3,6 +3,7 @@
 //! [`crosstap_cluster::publish`] decides which sink that is, and whether the node may publish there.
 
 mod hangs;
+mod serial;
 
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
@@ -14,12 +15,15 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, anyhow};
 use bytes::Bytes;
 use crosstap_cluster::node::Input;
-use crosstap_cluster::publish::{Answer, LONGEST_ANSWER, SinkEvent, SinkUse};
-use crosstap_sink::{Fingerprint, Sink};
+use crosstap_cluster::publish::{Answer, LONGEST_ANSWER, MarkOutcome, SinkEvent, SinkUse};
+use crosstap_export::layout::{minute_of, summary_minute};
+use crosstap_sink::{Fingerprint, SETTLING_MINUTES, Sink, withdraw_digests};
+use crosstap_timing::CaptureTime;
 use tokio::sync::watch;
 use tokio::time::timeout;
 
 use self::hangs::Hangs;
+use self::serial::Serial;
 use crate::founding::NewSink;
 use crate::handle::Handle;
 use crate::mark_reads::MarkReads;
@@ -54,6 +58,8 @@ struct SinkState {
     using: Option<SinkUse>,
     /// The directory that last took this node's mark.
     marked: Option<Fingerprint>,
+    /// That directory is an older copy of the sink, so this node vouches for no other in it.
+    is_older_copy: bool,
     is_down: bool,
     failed_to_publish: Option<Instant>,
 }
@@ -63,14 +69,16 @@ struct OpenSink {
     files: Sink,
     marker: Marker,
     mark_reads: MarkReads,
+    serial: Serial,
 }
 
 impl OpenSink {
     /// Touches nothing, since the sink may be away.
-    fn open(address: &str, hash_key: [u8; 16], data_dir: &Path) -> anyhow::Result<Arc<OpenSink>> {
+    fn open(address: &str, node: &str, hash_key: [u8; 16], data_dir: &Path) -> anyhow::Result<Arc<OpenSink>> {
         let marker = Marker::new(address, hash_key, data_dir)?;
         let files = Sink::open_marked(address, Some(marker.name.clone()))?;
-        Ok(Arc::new(OpenSink { files, marker, mark_reads: MarkReads::default() }))
+        let serial = Serial::new(files.clone(), node, data_dir);
+        Ok(Arc::new(OpenSink { files, marker, mark_reads: MarkReads::default(), serial }))
     }
 }
 
@@ -92,8 +100,15 @@ impl NodeSink {
         data_dir: &Path,
         logic: Handle,
     ) -> anyhow::Result<NodeSink> {
-        let place = OpenSink::open(&plain_address(address), hash_key, data_dir)?;
-        let state = SinkState { place, using: None, marked: None, is_down: false, failed_to_publish: None };
+        let place = OpenSink::open(&plain_address(address), node, hash_key, data_dir)?;
+        let state = SinkState {
+            place,
+            using: None,
+            marked: None,
+            is_older_copy: false,
+            is_down: false,
+            failed_to_publish: None,
+        };
         Ok(NodeSink(Arc::new(Shared {
             node: node.into(),
             hash_key,
@@ -136,7 +151,7 @@ impl NodeSink {
 
     pub fn follow(&self, using: SinkUse) {
         if using.address != self.files().address() {
-            match OpenSink::open(&using.address, self.0.hash_key, &self.0.data_dir) {
+            match OpenSink::open(&using.address, &self.0.node, self.0.hash_key, &self.0.data_dir) {
                 Ok(place) => self.state().place = place,
                 Err(error) => {
                     self.state().using = None;
@@ -150,16 +165,18 @@ impl NodeSink {
     }
 
     /// `None` unless the present sink has the file durably. For one that `may_be_there`, it says how long the sink had it
-    /// before.
+    /// before. `present` is the latest time that a shard has committed.
     pub fn publish(
         &self,
         path: String,
         bytes: Bytes,
         allowance: Duration,
         may_be_there: bool,
+        present: CaptureTime,
     ) -> impl Future<Output = Option<Duration>> + use<> {
         let (sink, place) = (self.clone(), self.place());
         let marked = self.state().marked;
+        let id = self.state().using.as_ref().map(|using| using.id);
         async move {
             let (began, len, files) = (Instant::now(), bytes.len(), &place.files);
             let write = async {
@@ -168,6 +185,9 @@ impl NodeSink {
                 } else {
                     files.try_put(&path, bytes, allowance).await.map(|()| Duration::ZERO)?
                 };
+                if let Some(minute) = summary_minute(&path) {
+                    withdraw_digests_if_settled(files, minute, minute_of(present)).await;
+                }
                 // A look before the write would miss a swap between the two.
                 Ok((held, files.fingerprint().await?))
             };
@@ -178,7 +198,14 @@ impl NodeSink {
             }
             sink.state().failed_to_publish = outcome.is_err().then(Instant::now);
             let (held, directory) = sink.note(outcome)?;
-            sink.is_same(directory, marked).then_some(held)
+            if !sink.is_same(directory, marked) {
+                return None;
+            }
+            if let Some((id, directory)) = id.zip(directory) {
+                let check_anew = move || sink.0.logic.input(Input::Sink(SinkEvent::Swapped));
+                tokio::spawn(async move { place.serial.raise_in_turn(id, directory, check_anew).await });
+            }
+            Some(held)
         }
     }
 
@@ -190,18 +217,26 @@ impl NodeSink {
         directory == marked
     }
 
-    /// Leaves this node's mark for the others to find, and returns whether that worked.
-    pub fn leave_mark(&self, mark: u64) -> impl Future<Output = bool> + use<> {
+    /// Leaves this node's mark for the others to find.
+    pub fn leave_mark(&self, mark: u64) -> impl Future<Output = MarkOutcome> + use<> {
         self.0.mark.store(mark, Relaxed);
-        let (sink, place, is_open) = (self.clone(), self.place(), self.state().using.is_some());
+        let (sink, place, using) = (self.clone(), self.place(), self.state().using.clone());
         async move {
-            if !is_open {
-                return false;
-            }
-            let outcome = sink.write_mark(&place, mark).await;
+            let Some(SinkUse { id, .. }) = using else { return MarkOutcome::Failed };
+            let write = async {
+                let directory = sink.write_mark(&place, mark).await?;
+                let compare = async { Ok(place.serial.is_older_copy(id).await?) };
+                Ok((directory, sink.bounded(&place.files, Duration::ZERO, compare).await?))
+            };
+            let outcome = write.await;
             // The logic may have begun another check meanwhile.
             let is_wanted = sink.0.mark.load(Relaxed) == mark;
-            is_wanted && sink.note(outcome).map(|directory| sink.state().marked = directory).is_some()
+            let Some((directory, is_older_copy)) = is_wanted.then(|| sink.note(outcome)).flatten() else {
+                return MarkOutcome::Failed;
+            };
+            let mut state = sink.state();
+            (state.marked, state.is_older_copy) = (directory, is_older_copy);
+            if is_older_copy { MarkOutcome::InOlderCopy } else { MarkOutcome::Written }
         }
     }
 
@@ -219,11 +254,11 @@ impl NodeSink {
         self.bounded_write(files, Duration::ZERO, write).await
     }
 
-    /// What the sink shows of another node's mark, or `None` if it cannot be read.
+    /// What the sink shows of another node's mark, or `None` if it cannot be read or is an older copy.
     pub async fn answer(&self, node: &str, mark: u64) -> Option<Answer> {
         let (place, using) = {
             let state = self.state();
-            (state.place.clone(), state.using.clone()?)
+            (state.place.clone(), state.using.clone().filter(|_| !state.is_older_copy)?)
         };
         let (files, path) = (place.files.clone(), mark_path(node));
         let read = async move {
@@ -239,7 +274,7 @@ impl NodeSink {
     /// Makes `address` fit to be moved to, with the marks of these `voters`, or says why this node cannot write there.
     pub async fn prepare_move(&self, address: &str, voters: &[String]) -> anyhow::Result<()> {
         let Shared { node, hash_key, data_dir, mark, .. } = &*self.0;
-        let place = OpenSink::open(address, *hash_key, data_dir)?;
+        let place = OpenSink::open(address, node, *hash_key, data_dir)?;
         let new = NewSink {
             address: address.into(),
             marker: place.marker.name.clone(),
@@ -271,6 +306,7 @@ impl NodeSink {
                     marked,
                     is_down,
                     failed_to_publish,
+                    ..
                 } => (place.clone(), *marked, *is_down, *failed_to_publish),
                 _ => continue,
             };
@@ -303,6 +339,16 @@ impl NodeSink {
             _ => {}
         }
         outcome.ok()
+    }
+}
+
+/// Call it after adding a file to the summaries of `minute`, so that long reports count that file at once.
+pub async fn withdraw_digests_if_settled(sink: &Sink, minute: u64, present: u64) {
+    if minute + SETTLING_MINUTES < present
+        && let Err(error) = withdraw_digests(sink, minute).await
+    {
+        // A sink that allows no deletion must still take files.
+        tracing::warn!("reports of over three hours lack a late file until its digest is renewed: {error}");
     }
 }
 

@@ -1,7 +1,7 @@
 //! Writes digests, and replaces those whose minutes have gained or lost files.
 //!
 //! Readers trust a digest without listing its minutes. So one is made only of minutes in which nothing is wrong, and
-//! the writer keeps coming back to it.
+//! the writer keeps coming back to it. Whoever adds a late file [withdraws](crate::withdraw_digests) it.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -99,12 +99,7 @@ struct Day<'a> {
 
 impl Day<'_> {
     async fn make_of_minutes(&self, span: DigestSpan) -> Result<Option<String>, SinkError> {
-        let (mut minutes, mut sources) = (Vec::new(), Vec::new());
-        for minute in span.minutes() {
-            let paths = self.sink.list(&minute_folder(SUMMARIES, minute)).await?;
-            minutes.extend((!paths.is_empty()).then_some(minute));
-            sources.extend(paths);
-        }
+        let (minutes, sources) = self.list_minutes(span).await?;
         let path = span.path(checksum(&sources));
         if self.paths(span).contains(&path) {
             return Ok(Some(path));
@@ -122,7 +117,18 @@ impl Day<'_> {
             }
             builder = off_thread(move || builder.with_minute(minute, summary)).await;
         }
-        self.put(path, builder).await
+        self.put(path, builder, async { Ok(self.list_minutes(span).await?.1 == sources) }).await
+    }
+
+    /// The minutes that have files, and those files.
+    async fn list_minutes(&self, span: DigestSpan) -> Result<(Vec<u64>, Vec<String>), SinkError> {
+        let (mut minutes, mut sources) = (Vec::new(), Vec::new());
+        for minute in span.minutes() {
+            let paths = self.sink.list(&minute_folder(SUMMARIES, minute)).await?;
+            minutes.extend((!paths.is_empty()).then_some(minute));
+            sources.extend(paths);
+        }
+        Ok((minutes, sources))
     }
 
     async fn make_of_digests(&self, span: DigestSpan, part_length: u64) -> Result<Option<String>, SinkError> {
@@ -140,20 +146,32 @@ impl Day<'_> {
             return Ok(Some(path));
         }
         let mut builder = DigestBuilder::default();
-        for source in sources {
+        for source in &sources {
             let Some(digest) = read_digest(self.sink, source.clone(), Wanted::ALL).await? else {
                 // The next round makes it anew.
-                return self.sink.delete(&source).await.map(|()| None);
+                return self.sink.delete(source).await.map(|()| None);
             };
             builder = off_thread(move || builder.with_digest(digest)).await;
         }
-        self.put(path, builder).await
+        let is_current = async {
+            let day = list_day(self.sink, span.minutes().start).await?;
+            Ok(sources.iter().all(|source| day.values().any(|paths| paths.contains(source))))
+        };
+        self.put(path, builder, is_current).await
     }
 
-    async fn put(&self, path: String, builder: DigestBuilder) -> Result<Option<String>, SinkError> {
+    /// The writer of a late file withdraws only the digests that it finds. So `is_current` looks at the sources again once
+    /// this one can be found.
+    async fn put(
+        &self,
+        path: String,
+        builder: DigestBuilder,
+        is_current: impl Future<Output = Result<bool, SinkError>>,
+    ) -> Result<Option<String>, SinkError> {
         let own_path = path.clone();
         let Some(file) = off_thread(move || builder.encode(&own_path)).await else { return Ok(None) };
-        self.sink.put(&path, file.into()).await.map(|()| Some(path))
+        self.sink.put(&path, file.into()).await?;
+        if is_current.await? { Ok(Some(path)) } else { self.sink.delete(&path).await.map(|()| None) }
     }
 
     async fn keep_only(&mut self, span: DigestSpan, path: Option<String>) -> Result<(), SinkError> {

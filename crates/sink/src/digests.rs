@@ -16,6 +16,8 @@ use crate::{Sink, SinkError, off_thread};
 pub(crate) const LENGTHS: [u64; 4] = [10, 60, 360, DAY_MINUTES];
 /// A range of up to so many minutes is read minute by minute, and so always shows the sink as it is.
 pub(crate) const SHORT_RANGE: u64 = 180;
+/// A cluster digests no minute that is younger. Handshakes that are retried, and stalls that end, seldom add to an older one.
+pub const SETTLING_MINUTES: u64 = 15;
 const LISTINGS_AT_ONCE: usize = 8;
 
 /// Minutes that a digest may stand for.
@@ -68,6 +70,23 @@ pub(crate) async fn list_day(
         }
     }
     Ok(spans)
+}
+
+/// Deletes the digests that stand for a minute which has just gained a file. Reports then read that minute's own files.
+pub async fn withdraw_digests(sink: &Sink, minute: u64) -> Result<(), SinkError> {
+    // A longer digest may be made of one just before that is deleted, so it looks again.
+    for _ in LENGTHS {
+        let mut day = list_day(sink, minute).await?;
+        let spans = LENGTHS.iter().filter_map(|&length| day.remove(&DigestSpan::around(minute, length)));
+        let paths = Vec::from_iter(spans.flatten());
+        if paths.is_empty() {
+            break;
+        }
+        for path in paths {
+            sink.delete(&path).await?;
+        }
+    }
+    Ok(())
 }
 
 /// A part of a range of minutes.

@@ -15,7 +15,7 @@ mod walk;
 
 pub use audit::{FileKind, Findings, audit, inspect};
 pub use digester::{Digester, digest_all};
-pub use digests::{Stretch, read_digest, stretches};
+pub use digests::{SETTLING_MINUTES, Stretch, read_digest, stretches, withdraw_digests};
 pub use expired::Expired;
 pub use off_thread::off_thread;
 pub use records::read_records;

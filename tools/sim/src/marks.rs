@@ -1,7 +1,7 @@
 //! Where each node's sink really is, and the marks by which nodes find that out.
 
 use crosstap_cluster::node::Input;
-use crosstap_cluster::publish::{Answer, SinkEvent, SinkJob};
+use crosstap_cluster::publish::{Answer, MarkOutcome, SinkEvent, SinkJob};
 use crosstap_timing::Micros;
 
 use crate::network::Party;
@@ -29,7 +29,14 @@ impl World<'_> {
             SinkJob::Mark { mark } => {
                 let place = self.place_of(me).filter(|_| self.reaches_sink(me));
                 let is_written = place.map(|place| self.places.marks.insert((place, me), mark)).is_some();
-                self.post(from, request, Input::Sink(SinkEvent::Marked { mark, is_written }));
+                // A copy lacks the sink's last files.
+                let is_older = self.places.mounts.get(&me) == Some(&Mount::Copy) && !self.sink.is_empty();
+                let outcome = match (is_written, is_older) {
+                    (false, _) => MarkOutcome::Failed,
+                    (true, false) => MarkOutcome::Written,
+                    (true, true) => MarkOutcome::InOlderCopy,
+                };
+                self.post(from, request, Input::Sink(SinkEvent::Marked { mark, outcome }));
             }
             SinkJob::Ask { mark, node, limit } => {
                 let peer = node.index();
@@ -192,15 +199,16 @@ mod tests {
         });
     }
 
-    /// An open bug: see journal/stated-sink.md.
     #[test]
-    #[should_panic(expected = "files go to a copy that the operator has not named")]
     fn a_copy_that_is_mounted_under_all_nodes_gets_no_files_without_a_move() {
         play(3, 1, &[], |world| {
-            world.run_until(at(25)).unwrap();
+            world.run_until(at(35)).unwrap();
+            assert!(!world.sink.is_empty(), "a copy of an empty sink lacks nothing");
             remount(world, 0..3, Some(Mount::Copy));
-            world.run_until(at(30)).unwrap();
+            world.run_until(at(40)).unwrap();
             assert_eq!(world.places.strays, 0, "files go to a copy that the operator has not named");
+            assert!(obstacle(world, 0).unwrap().contains("is an older copy"));
+            remount(world, 0..3, None);
         });
     }
 

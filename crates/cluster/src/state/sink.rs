@@ -10,6 +10,14 @@ pub struct SinkId(u64);
 
 impl SinkId {
     pub const FIRST: SinkId = SinkId(0);
+
+    pub fn moves(self) -> u64 {
+        self.0
+    }
+
+    pub fn next(self) -> SinkId {
+        SinkId(self.0 + 1)
+    }
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -32,7 +40,7 @@ impl StatedSink {
     }
 
     pub fn moves(&self) -> u64 {
-        self.id.0
+        self.id.moves()
     }
 
     /// The addresses of earlier sinks, but not the one at which this node reaches the present one.
@@ -53,7 +61,7 @@ impl StatedSink {
     }
 
     pub(super) fn move_to(&mut self, addresses: BTreeMap<String, String>) {
-        self.id.0 += 1;
+        self.id = self.id.next();
         self.former.extend(std::mem::replace(&mut self.addresses, addresses).into_values());
     }
 }

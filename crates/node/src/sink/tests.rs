@@ -21,12 +21,49 @@ async fn start(dir: &TempDir) -> (NodeSink, UnboundedReceiver<Event>) {
     let sink = NodeSink::open(&address, "n1", [1; 16], dir.path(), logic).unwrap();
     sink.prepare_move(&address, &[]).await.unwrap();
     sink.follow(SinkUse { id: SinkId::FIRST, address, is_shared: true });
-    assert!(sink.leave_mark(7).await);
+    assert_eq!(sink.leave_mark(7).await, MarkOutcome::Written);
     (sink, events)
 }
 
 async fn publishes(sink: &NodeSink) -> bool {
-    sink.publish("file".into(), Bytes::new(), Duration::ZERO, false).await.is_some()
+    sink.publish("file".into(), Bytes::new(), Duration::ZERO, false, CaptureTime::ZERO).await.is_some()
+}
+
+async fn wait_for_serial(dir: &TempDir, count: u64) {
+    let began = Instant::now();
+    while fs::read_to_string(dir.path().join("sink-serial")).ok() != Some(format!("0 {count}\n")) {
+        assert!(began.elapsed() < LIMIT, "the serial number was not raised");
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+}
+
+#[tokio::test]
+async fn a_sink_that_is_rolled_back_in_place_is_checked_anew_and_vouches_for_no_node() {
+    let dir = TempDir::new().unwrap();
+    let (sink, mut events) = start(&dir).await;
+    let serial = dir.path().join("records/nodes/n1.serial");
+    fs::write(&serial, "0 5\n").unwrap();
+    assert!(publishes(&sink).await);
+    wait_for_serial(&dir, 6).await;
+    fs::write(&serial, "0 5\n").unwrap();
+    publishes(&sink).await;
+    let event = timeout(LIMIT, events.recv()).await.unwrap();
+    assert!(matches!(event, Some(Event::Input(Input::Sink(SinkEvent::Swapped)))));
+    assert_eq!(sink.leave_mark(8).await, MarkOutcome::InOlderCopy);
+    assert!(sink.answer("n1", 8).await.is_none());
+}
+
+#[tokio::test]
+async fn a_late_summary_takes_the_digests_of_its_minute_away() {
+    let dir = TempDir::new().unwrap();
+    let (sink, _events) = start(&dir).await;
+    let digest = |span| format!("summaries/1970-01-01/{span}-00000000.digest");
+    for span in ["0000-10m", "0000-60m", "0010-10m"] {
+        sink.files().put(&digest(span), Bytes::new()).await.unwrap();
+    }
+    let (path, present) = ("summaries/1970-01-01/00/03/n1-0-1-1.summary", CaptureTime::from_secs(7200));
+    sink.publish(path.into(), Bytes::new(), Duration::ZERO, false, present).await.unwrap();
+    assert_eq!(sink.files().entries("summaries/1970-01-01").await.unwrap().files, [digest("0010-10m")]);
 }
 
 #[tokio::test]
@@ -49,16 +86,18 @@ async fn a_mount_that_is_swapped_for_a_copy_in_a_moment_gets_no_records_until_it
     let dir = TempDir::new().unwrap();
     let (sink, mut events) = start(&dir).await;
     assert!(publishes(&sink).await && events.is_empty());
+    wait_for_serial(&dir, 1).await;
     let [own, copy, gone] = ["records", "copy", "gone"].map(|name| dir.path().join(name));
     assert!(std::process::Command::new("cp").arg("-a").args([&own, &copy]).status().unwrap().success());
     fs::rename(&own, gone).unwrap();
     fs::rename(copy, &own).unwrap();
     assert!(own.join(layout::marker_name(&[1; 16])).exists());
-    let begun_before_the_check = sink.publish("file".into(), Bytes::new(), Duration::ZERO, false);
+    let begun_before_the_check =
+        sink.publish("file".into(), Bytes::new(), Duration::ZERO, false, CaptureTime::ZERO);
     assert!(!publishes(&sink).await, "it publishes to a copy that no other node has");
     assert!(matches!(events.try_recv(), Ok(Event::Input(Input::Sink(SinkEvent::Swapped)))));
 
-    assert!(sink.leave_mark(8).await);
+    assert_eq!(sink.leave_mark(8).await, MarkOutcome::Written);
     assert!(begun_before_the_check.await.is_none());
     assert!(publishes(&sink).await && events.is_empty());
 }

@@ -14,7 +14,9 @@ use crosstap_consensus::Consensus;
 use crosstap_export::{TapHealth, health_file, layout};
 use crosstap_host::memory::return_spare_memory;
 use crosstap_protocol::status::{Status, TapState};
-use crosstap_sink::{Digester, Retention, Sink, SinkError, first_unkept_minute, off_thread, roll_up_before};
+use crosstap_sink::{
+    Digester, Retention, SETTLING_MINUTES, Sink, SinkError, first_unkept_minute, off_thread, roll_up_before,
+};
 use crosstap_timing::{CaptureTime, SignedMicros};
 use drops::UnwrittenDrops;
 use rota::Rota;
@@ -22,11 +24,9 @@ use samples::Sample;
 
 use crate::handle::Handle;
 use crate::replica::Replica;
-use crate::sink::NodeSink;
+use crate::sink::{NodeSink, withdraw_digests_if_settled};
 
 const UPKEEP_INTERVAL: Duration = TapHealth::INTERVAL.to_duration();
-/// Handshakes that are retried, and stalls that end, seldom add to a minute that is older than this.
-const SETTLING_MINUTES: u64 = 15;
 
 /// Keeps up the sink until the returned value is dropped.
 ///
@@ -69,6 +69,16 @@ async fn keep_up(shared: NodeSink, node: Handle) {
         };
         if !status.is_leaders_view() {
             (is_beginning, recorded) = (false, None);
+            let Some(outages) = node.ask(|node| node.losses().outages()).await else { continue };
+            if drops.is_followers_turn(outages) {
+                let minute = layout::minute_of(status.committed);
+                let Some(known) = node.ask(move |node| node.losses().drops(minute)).await else { continue };
+                drops.note_losses(known);
+            }
+            if !drops.is_empty() && shared.is_up() {
+                let sample = Sample::before(status.committed, health(&status));
+                counting.note(record_drops(sink, &status.node, &sample, &mut drops).await);
+            }
             if Rota::of(&status).has_duty() && shared.may_publish() {
                 rolling_up.note(roll_up(sink, &status).await);
                 return_memory().await;
@@ -141,6 +151,7 @@ async fn record_drops(
     let (name, present) = (file_name(node, sample.time), layout::minute_of(sample.time));
     while let Some((minute, file)) = drops.next(&name, present, &sample.taps) {
         sink.put(&file.path, file.bytes).await?;
+        withdraw_digests_if_settled(sink, minute, present).await;
         drops.note_written(minute);
     }
     Ok(())

@@ -1,12 +1,12 @@
 //! Long reports give the same answers from digests as from the minutes' own files.
 
 use clap::ValueEnum;
-use crosstap_export::layout::{abandoned_path, minute_of};
+use crosstap_export::layout::{abandoned_path, minute_of, summary_minute};
 use crosstap_export::summary::{Drops, PausedShard, drops_file};
 use crosstap_export::{Exporter, TapHealth, health_file, seal};
 use crosstap_record::{Fate, LinkBooking, Output, Passage, Record};
 use crosstap_report::{Kind, Table, report};
-use crosstap_sink::{Digester, digest_all};
+use crosstap_sink::{Digester, digest_all, withdraw_digests};
 use crosstap_testkit::PushWhole;
 use crosstap_timing::{CaptureTime, MICROSECOND, MILLISECOND, MINUTE, SECOND};
 
@@ -134,12 +134,18 @@ async fn late_and_abandoned_traffic_shows_once_the_writer_has_come_round() {
 }
 
 #[tokio::test]
-#[should_panic(expected = "the late summary is missed without a note")]
-async fn a_long_report_counts_a_late_summary_at_once_or_says_that_it_may_not() {
+async fn a_long_report_counts_a_late_summary_once_its_writer_has_withdrawn_the_digests() {
     let fixture = morning().await;
     digest_all(&fixture.sink, u64::MAX).await.unwrap();
     let total = async || report(&fixture.sink, Kind::Loss, &options("--by total")).await.unwrap();
     let before = total().await;
-    fixture.publish(&fixture.commits()[0]).await;
-    assert!(total().await != before, "the late summary is missed without a note");
+    let late = &fixture.commits()[0];
+    fixture.publish(late).await;
+    for minute in late.iter().filter_map(|file| summary_minute(&file.path)) {
+        withdraw_digests(&fixture.sink, minute).await.unwrap();
+    }
+    let after = total().await;
+    assert!(after != before, "the late summary is missed");
+    digest_all(&fixture.sink, u64::MAX).await.unwrap();
+    assert_eq!(total().await, after);
 }

@@ -34,7 +34,7 @@ pub enum SinkEvent {
     Configured(String),
     Marked {
         mark: u64,
-        is_written: bool,
+        outcome: MarkOutcome,
     },
     /// There is no answer from a node that is silent, or cannot read its sink.
     Answered {
@@ -44,6 +44,14 @@ pub enum SinkEvent {
     },
     /// The directory at the sink's address is no longer the one that took the mark.
     Swapped,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum MarkOutcome {
+    Failed,
+    Written,
+    /// It was written to a copy of the sink that was made before this node last published.
+    InOlderCopy,
 }
 
 /// What the check of the sink asks of the driver, which answers each `Mark` and `Ask` in bounded time.
@@ -77,6 +85,8 @@ pub(crate) struct SinkCheck {
     mark: u64,
     /// The node is new to the cluster, and has yet to finish an attempt in which no publishing node lacks its mark.
     is_on_trial: bool,
+    /// The last mark went to an older copy of the sink. All nodes may share that copy, so their answers do not clear it.
+    is_older_copy: bool,
     stage: CheckStage,
     began_at: SteadyTime,
     /// How long the slower of the last write and the last round of questions took.
@@ -116,6 +126,7 @@ impl SinkCheck {
             using: None,
             mark: first_mark,
             is_on_trial: false,
+            is_older_copy: false,
             stage: CheckStage::Idle,
             began_at: SteadyTime::ZERO,
             slowest: Micros::ZERO,
@@ -154,9 +165,11 @@ impl SinkCheck {
                     self.ask(cluster, now, false);
                 }
             }
-            (SinkEvent::Marked { mark, is_written }, &mut CheckStage::Marking { since })
+            (SinkEvent::Marked { mark, outcome }, &mut CheckStage::Marking { since })
                 if mark == self.mark =>
             {
+                let is_written = outcome != MarkOutcome::Failed;
+                self.is_older_copy = outcome == MarkOutcome::InOlderCopy;
                 if is_written || self.is_on_trial {
                     self.slowest = self.slowest.max(now - since);
                     self.ask(cluster, now, is_written);
@@ -284,6 +297,10 @@ impl SinkCheck {
         self.is_on_trial &= another_publishes && verdict == Verdict::Foreign;
         match verdict {
             _ if !(is_marked || self.is_on_trial) => {}
+            Verdict::Shared | Verdict::Unknown if self.is_older_copy => self.set_obstacle(format!(
+                "the sink {address} is an older copy of the one that this node has published to; mount that one \
+                 there, or to go on in the copy, run `crosstap admin move-sink` and add the files that it lacks"
+            )),
             Verdict::Shared => {
                 if self.obstacle.take().is_some() {
                     tracing::info!("the other nodes share the sink {address}");

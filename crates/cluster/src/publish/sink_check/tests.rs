@@ -59,7 +59,9 @@ impl Rig {
         self.check.tick(self.now).into_iter().for_each(|command| self.apply(command));
         while let Some(job) = self.check.poll() {
             match job {
-                SinkJob::Mark { mark } => self.handle(SinkEvent::Marked { mark, is_written: true }),
+                SinkJob::Mark { mark } => {
+                    self.handle(SinkEvent::Marked { mark, outcome: MarkOutcome::Written })
+                }
                 SinkJob::Ask { mark, node, .. } => self.handle(SinkEvent::Answered { mark, node, answer }),
                 job => rest.push(job),
             }
@@ -165,7 +167,7 @@ fn the_others_get_twice_as_long_to_read_a_mark_as_it_took_to_write() {
     for (written_s, limit_s) in [(0, 2), (3, 6), (60, 30)] {
         let mut rig = Rig::start(Some("old"), "old");
         rig.now = NOW + written_s * SECOND;
-        rig.handle(SinkEvent::Marked { mark: rig.check.mark, is_written: true });
+        rig.handle(SinkEvent::Marked { mark: rig.check.mark, outcome: MarkOutcome::Written });
         assert!(
             matches!(rig.check.jobs.back(), Some(&SinkJob::Ask { limit, .. }) if limit == limit_s * SECOND)
         );
@@ -181,7 +183,7 @@ fn a_starting_node_of_160_first_calls_only_a_few_peers() {
     let mut calls = 0;
     while let Some(job) = rig.check.poll() {
         match job {
-            SinkJob::Mark { mark } => rig.handle(SinkEvent::Marked { mark, is_written: true }),
+            SinkJob::Mark { mark } => rig.handle(SinkEvent::Marked { mark, outcome: MarkOutcome::Written }),
             SinkJob::Ask { .. } => calls += 1,
             _ => {}
         }
