@@ -11,7 +11,7 @@ Connections that are resent past another tap, or queue that long between two, ar
 |---|---|
 | Mark when an early acknowledgement's sample completes too late, and at a direction's first segment | Kept. It finds split directions. |
 | Mark a joining tap's first sighting if it repeats bytes after a silence | It marked a generated route change and a failed first handshake. It is kept only with a timestamp, or for the stream's first bytes. |
-| Mark a late copy of the probe that times links | Not built. A busy connection replaces its probe once `lag_us` is over. Holding it longer would cost a lossy link its delay samples, and a lost probe's retransmission can look like it. |
+| Mark a late copy of the probe that times links | [Tried later](last-rows.md). A busy connection replaces its probe once `lag_us` is over. Holding it longer would cost a lossy link its delay samples, and a lost probe's retransmission can look like it. |
 | Mark the copy of a tap's latest packet if it comes over `lag_us` after it | Kept instead. It needs no state, and one comparison in the fast path. An error that begins and ends while a series never pauses is missed. |
 | Mark half-open connections too | Three property tests then booked one `half_open` more than the records had. The marks now wait for a plain acknowledgement. |
 

@@ -21,7 +21,7 @@ Only the last was built.
 
 With hours and days alone, a week's ends could be 133 single minutes. With spans of 10 minutes and six hours they are 33 at most, and about 20 digests lie between.
 
-The price is that a long report trusts a digest. The leader goes back over them, and compares a checksum of their files' names. Until it has, a late file is not in a long report.
+The price is that a long report trusts a digest. The leader goes back over them, and compares a checksum of their files' names. Until it has, a late file is not in a long report, unless [a node wrote it](last-rows.md).
 Ranges of up to three hours use no digest, so incidents, alerts and the fault test read the sink as before.
 
 ## Results

@@ -15,7 +15,7 @@ On three nodes whose leader was paused for 40 s, `report taps` had all 331,258 p
 
 Nodes first forgot a count after an hour, so a change of leader in a longer outage of the sink lost it. That hour now stands still while a file has waited in the outbox for over 10 s.
 Keeping every count for a week was rejected on paper: each new leader would write all those minutes again.
-A node that restarts in an outage is still told only the last 15 committed minutes, and lacks the earlier ones if it leads when the sink returns.
+A node that restarts in an outage is still told only the last 15 committed minutes, and lacks the earlier ones if it leads when the sink returns. [The other nodes now write those](last-rows.md).
 
 A refused packet now counts in the minute of its timestamp, also if that is long past. The leader's microsecond-apart samples for replaced agents are gone. A running total that falls is null,
 whether old or that of the gaps, unless an opening of zero says that a cluster began. **Limit:** nodes keep the counts for an hour. A leader keeps unwritten ones until its upkeep restarts.

@@ -47,8 +47,7 @@ Without the check of the id in `PublishedTo`, the simulator's moves lose records
 Two decisions stay in `crates/node`, with tests on real directories: whether a cluster may be founded, and which sink's marks vouch for an only voter. Both come before Raft starts, and the simulator models Raft.
 
 ## Still open
-- A directory that is swapped for a copy under all nodes, without `move-sink`, is accepted. What was published between the copy and the swap is only in the old one.
-- A ticket that is restored from a backup founds again, if the sink shows no marks.
+- A copy under all nodes and a restored ticket were [mostly closed later](last-rows.md).
 - An only voter reads the marks at its file's address, and at its log's only if those lack its own. An old disk from before a move is noticed only by the new sink's marks.
 
 ## Lines
