@@ -196,24 +196,6 @@ fn nodes_that_catch_up_after_a_pause_do_not_look_overloaded() {
 }
 
 #[test]
-fn a_node_that_catches_up_after_a_pause_waits_for_its_copies() {
-    let setup = setup(STEADY_S + 170, 70, |scenario| scenario.tuning.usable_bytes = 2 << 20);
-    let run = &mut Run::start(&setup);
-    run.world.pauses.are_allowed = true;
-    run.load(Limit::Processor, 1.5);
-    run.until(STEADY_S + 150);
-    assert!(run.paused() > 0 && run.backlog_s() > 30);
-    // Only the first node's link stays wide.
-    run.world.hosts[1..].iter_mut().for_each(|host| host.inbound.bytes_per_second = Some(1000));
-    let [before, after] = [154, 158].map(|second| {
-        run.until(STEADY_S + second);
-        run.world.figures.tap_bytes
-    });
-    // The two narrow links take 8,000 bytes, and a message each may be on its way.
-    assert!(after - before < 10_000, "the taps sent {} bytes", after - before);
-}
-
-#[test]
 fn faults_during_a_pause_break_no_promise_and_a_shard_that_panicked_does_not_return() {
     const LAST: ShardId = ShardId(SHARDS - 1);
     let fault = |kind, at_s: u64| Fault { at: at(at_s), duration: 3 * SECOND, kind, node: None, tap: 0 };

@@ -128,10 +128,6 @@ impl Ingest {
         self.turns.tick(cx.now, |link, message| cx.emit(Output::ToTap { link, message }));
     }
 
-    pub fn hold_turns(&mut self, are_held: bool) {
-        self.turns.set_held(are_held);
-    }
-
     pub fn send_acks(&self, cx: &mut Context, shards: &Shards, ids: &[ShardId]) {
         self.sessions.send_acks(cx, shards, ids);
     }

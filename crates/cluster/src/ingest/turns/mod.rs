@@ -38,7 +38,6 @@ pub(super) struct Turns {
     room: Room,
     inflow: Inflow,
     copies: CopiesFirst,
-    are_held: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -93,7 +92,6 @@ impl Turns {
             room: Room::new(tuning, size.taps, size.step),
             inflow: Inflow::default(),
             copies: CopiesFirst::default(),
-            are_held: false,
         }
     }
 
@@ -105,11 +103,6 @@ impl Turns {
     /// Takes the first slices that the node has yet to analyse. `None` if it has no shard.
     pub fn handle_progress(&mut self, awaited: Option<Place>) {
         self.room.handle_progress(awaited);
-    }
-
-    /// While turns are held, taps that ask have to wait.
-    pub fn set_held(&mut self, are_held: bool) {
-        self.are_held = are_held;
     }
 
     pub fn set_spare(&mut self, spare: SpareMemory) {
@@ -208,7 +201,7 @@ impl Turns {
 
     /// The next turn to give.
     pub fn poll(&mut self, now: SteadyTime) -> Option<(LinkId, ToTap)> {
-        let next = self.next_in_line().filter(|_| !self.are_held);
+        let next = self.next_in_line();
         let is_link_full = next.is_some() && self.inflow.is_full(self.size, &self.copies);
         self.inflow.set_busy(is_link_full, now);
         let (id, bytes, since) = next.filter(|_| !is_link_full)?;
