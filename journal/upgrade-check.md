@@ -21,6 +21,12 @@ The two oldest programs were built without LTO. "Acknowledged" is what the live 
 | | ea96e91 | live | 1,845,659 | 4,863,846 | 4,863,846 | 18,716 | 14,670 | 56,548 |
 | | 0209a84 | live | 1,822,037 | 4,832,002 | 4,832,002 | 18,637 | 14,666 | 0 |
 | | 80ce08a3 | live | 1,855,205 | 5,343,116 | 5,343,116 | 19,043 | 14,970 | 0 |
+| c33dc3d0, 19844 | ea96e91 | files | 1,899,214 | 6,298,853 | | 19,333 | 0 | 0 |
+| | 0209a84 | files | 1,840,367 | 6,298,853 | | 19,333 | 0 | 0 |
+| | 80ce08a3 | files | 1,899,214 | 6,298,853 | | 19,333 | 0 | 0 |
+| | ea96e91 | live | 1,840,367 | 5,518,898 | 5,518,898 | 19,056 | 15,623 | 1,904,423 |
+| | 0209a84 | live | 1,851,633 | 5,517,886 | 5,517,886 | 18,743 | 15,285 | 0 |
+| | 80ce08a3 | live | 1,861,402 | 6,085,668 | 6,085,668 | 19,097 | 15,614 | 0 |
 
 No acknowledged packet was lost or doubled, and reports have every minute. Most live records are partial, since the taps' start and the full stop are gaps.
 
