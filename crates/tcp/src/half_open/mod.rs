@@ -32,6 +32,7 @@ const CLIENT: usize = 0;
 const SERVER: usize = 1;
 /// Set in the stored length if the high bits of the taps follow. Stored since version 3.
 const HAS_HIGH_TAPS: u8 = 0x80;
+const SPAN_MASK: u32 = (1 << SPAN_BITS) - 1;
 const UNTIMED: Micros = Micros::from_micros((1 << REPLY_BITS) - 1);
 
 /// A connection that has shown nothing but a SYN, its answer and their retries.
@@ -131,7 +132,7 @@ impl HalfOpen {
     /// Takes in a segment if it can. If not, nothing changes: promote the connection, and ask that one.
     #[inline]
     pub fn try_observe(&mut self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
-        self.after(tap, segment, rules).map(|next| *self = next).is_some()
+        self.observe_if_regular(tap, segment, rules).is_some()
     }
 
     /// The same as [`Connection::fit`] of the promoted connection.
@@ -165,7 +166,7 @@ impl HalfOpen {
 
     #[inline]
     pub fn last_seen(&self) -> CaptureTime {
-        self.first_seen() + Micros::from_narrow(self.span & ((1 << SPAN_BITS) - 1))
+        self.first_seen() + Micros::from_narrow(self.span & SPAN_MASK)
     }
 
     /// Appends the state, in the format of [`crate::STATE_VERSION`]. A lone SYN takes 21 bytes.
@@ -244,6 +245,15 @@ impl HalfOpen {
         )
     }
 
+    #[inline(always)]
+    fn set_reply(&mut self, reply: Micros) {
+        let (reply_us, mut head) = (reply.as_micros(), self.head);
+        head.set_reply_part(reply_us >> 16);
+        self.halves[SERVER].set_reply_part(reply_us >> 10);
+        self.halves[CLIENT].set_reply_part(reply_us >> 4);
+        (self.head, self.span) = (head, self.span & SPAN_MASK | (reply_us as u32) << SPAN_BITS);
+    }
+
     #[inline]
     fn matches_isn(&self, step: HandshakeStep, segment: &Segment) -> bool {
         let [client_isn, _] = self.isns;
@@ -288,11 +298,11 @@ impl HalfOpen {
         }
     }
 
-    /// The state after a segment, if the pattern stays regular.
+    /// Takes in a segment if the pattern stays regular. `None` leaves the state unchanged.
     #[inline]
-    fn after(&self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<HalfOpen> {
+    fn observe_if_regular(&mut self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<()> {
         let step = HandshakeStep::of(segment).filter(|&step| self.matches_isn(step, segment))?;
-        let (mut head, mut halves, mut isns) = (self.head, self.halves, self.isns);
+        let (at, mut head) = (step.half(), self.head);
         let span = segment
             .time
             .checked_since(self.first_seen())
@@ -301,17 +311,17 @@ impl HalfOpen {
         if since >= rules.idle_timeout || tap >> TAP_BITS != 0 {
             return None;
         }
-        let (at, mut reply) = (step.half(), self.reply());
-        if halves[at].packets() == 0 {
+        let half = self.halves[at];
+        if half.packets() == 0 {
             if step == HandshakeStep::ClientReset || head.client_reset() == 1 {
                 return None;
             }
             if at == SERVER {
-                isns[SERVER] = segment.seq();
+                self.isns[SERVER] = segment.seq();
                 head.set_refused((step == HandshakeStep::Refusal).into());
             }
-            halves[at] = first_round(tap, segment);
-            reply = span.min(UNTIMED);
+            self.halves[at] = first_round(tap, segment);
+            self.set_reply(span.min(UNTIMED));
         } else {
             let latest = match (at, head.refused(), head.client_reset()) {
                 (SERVER, 1, _) => HandshakeStep::Refusal,
@@ -320,29 +330,29 @@ impl HalfOpen {
                 _ => HandshakeStep::Syn,
             };
             let abandons = (latest, step) == (HandshakeStep::Syn, HandshakeStep::ClientReset);
-            if (step != latest && !abandons) || (at == SERVER && segment.seq() != isns[SERVER]) {
+            if (step != latest && !abandons) || (at == SERVER && segment.seq() != self.isns[SERVER]) {
                 return None;
             }
-            let half_age = if head.server_first() == at as u64 { span } else { span.saturating_sub(reply) };
-            let waited = if halves[at].packets() == 1 { half_age } else { since };
+            let half_age =
+                if head.server_first() == at as u64 { span } else { span.saturating_sub(self.reply()) };
+            let waited = if half.packets() == 1 { half_age } else { since };
             // The time since this direction's last sighting is only known if the other direction has not come
             // between. At a known mirror, a matching header hash shows that the round is the latest all the
             // same.
-            let is_latest_round = halves[at].has_retried_since_quick_retry()
-                || (halves[at].mirrored() == 1
+            let is_latest_round = half.has_retried_since_quick_retry()
+                || (half.mirrored() == 1
                     && !lacks_id_and_timestamp(segment)
-                    && halves[at].header_hash() == HeaderHash::of(segment));
+                    && half.header_hash() == HeaderHash::of(segment));
             let round_age = if head.server_last() == at as u64 || is_latest_round { since } else { half_age };
-            let repeat = if abandons { Repeat::Differs } else { self.judge_repeat(at, segment, round_age) };
-            halves[at] = next_sighting(halves[at], tap, segment, repeat, waited <= rules.lag())?;
+            let repeat =
+                || if abandons { Repeat::Differs } else { self.judge_repeat(at, segment, round_age) };
+            self.halves[at] = next_sighting(half, tap, segment, abandons, repeat, waited <= rules.lag())?;
             head.set_client_reset(head.client_reset() | u64::from(abandons));
         }
         head.set_server_last(at as u64);
-        let reply_us = reply.as_micros();
-        head.set_reply_part(reply_us >> 16);
-        halves[SERVER].set_reply_part(reply_us >> 10);
-        halves[CLIENT].set_reply_part(reply_us >> 4);
-        Some(HalfOpen { head, halves, isns, span: span.as_narrow() | (reply_us as u32) << SPAN_BITS })
+        head.set_reply_part(self.head.reply_part());
+        (self.head, self.span) = (head, self.span & !SPAN_MASK | span.as_narrow());
+        Some(())
     }
 }
 
@@ -357,19 +367,22 @@ fn first_round(tap: TapId, segment: &Segment) -> PackedHalf {
 
 /// A direction after one more sighting: a copy at another tap, a mirror's copy, or a new round. `timely` says
 /// that a copy at another tap is still possible.
+#[inline(always)]
 fn next_sighting(
     mut half: PackedHalf,
     tap: TapId,
     segment: &Segment,
-    repeat: Repeat,
+    differs: bool,
+    repeat: impl FnOnce() -> Repeat,
     timely: bool,
 ) -> Option<PackedHalf> {
-    let differs = repeat == Repeat::Differs;
     let index = (0..half.tap_count()).find(|&index| half.tap(index) == tap).unwrap_or(half.tap_count());
     let seen_here = half.seen_at() >> index & 1 == 1;
     if half.sightings() == MAX_SIGHTINGS {
         return None;
     }
+    // Most sightings are a tap's first of the round, and need no judging.
+    let repeat = if seen_here { repeat() } else { Repeat::Differs };
     if index == half.tap_count() {
         if differs || !timely || index == MAX_TAPS || half.packets() > 1 {
             return None;
