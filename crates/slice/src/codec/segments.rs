@@ -68,15 +68,23 @@ impl From<Range<CaptureTime>> for StepTimes {
 
 #[derive(Default)]
 pub struct SegmentSink {
-    packets: Vec<(PacketFields, Side)>,
-    /// From the highest bits down: a packet's time, its tie, and its place in `packets`.
+    /// The packets' parts lie apart, as the decoder leaves them. A copy across them would stall the processor.
+    shapes: Vec<[u32; 8]>,
+    clocks: Vec<[u32; 4]>,
+    senders: Vec<Side>,
+    /// From the highest bits down: a packet's time, its tie, and its place in those lists.
     order: Vec<u64>,
+    /// The first and the last time that the piece's packets may have.
+    times: [u32; 2],
 }
 
-const PLACE_BITS: u32 = PIECE_PACKETS.ilog2();
+const TIE_SHIFT: u32 = PIECE_PACKETS.ilog2();
+const TIME_SHIFT: u32 = TIE_SHIFT + clocks::TIE_BITS as u32;
+const _: () = assert!(MAX_STEP.as_micros() - 1 <= u64::MAX >> TIME_SHIFT);
 
 impl SegmentSink {
     /// A piece's segments in the tap's order. None is earlier than the piece, unless that is beyond the step.
+    #[inline(always)]
     pub fn decode(
         &mut self,
         level: Level,
@@ -85,24 +93,38 @@ impl SegmentSink {
         piece: &Piece,
         step: StepTimes,
     ) -> impl Iterator<Item = Segment> + use<'_> {
-        self.packets.clear();
+        self.shapes.clear();
+        self.clocks.clear();
+        self.senders.clear();
         self.order.clear();
+        self.times = [piece.time, step.last];
         dispatch!(level, simd => decoder.decode(simd, slice, piece, self));
-        self.order.extend(self.packets.iter_mut().zip(0..).map(|((packet, _), place)| {
-            let [time, _, _, tie] = &mut packet.clocks;
-            *time = piece.time.max(*time).min(step.last);
-            (u64::from(*time) << clocks::TIE_BITS | u64::from(*tie % (1 << clocks::TIE_BITS))) << PLACE_BITS
-                | place
-        }));
-        self.order.sort_unstable();
-        let packets = self.order.iter().map(|&order| &self.packets[order as usize % PIECE_PACKETS]);
-        packets.map(move |(packet, sender)| packet.segment(*sender, step.start))
+        if !self.order.is_sorted() {
+            self.order.sort_unstable();
+        }
+        let SegmentSink { shapes, clocks, senders, order, .. } = &*self;
+        order.iter().map(move |&order| {
+            let place = order as usize % PIECE_PACKETS;
+            let mut packet = PacketFields { shape: shapes[place], clocks: clocks[place] };
+            packet.clocks[clocks::TIME] = (order >> TIME_SHIFT) as u32;
+            packet.segment(senders[place], step.start)
+        })
     }
 }
 
 impl PacketSink for SegmentSink {
     #[inline(always)]
     fn take<S: Simd>(&mut self, _: S, _: u32, sender: Side, stretch: &DecodedPackets, packets: usize) {
-        self.packets.extend((0..packets).map(|at| (stretch.packet(at), sender)));
+        for at in 0..packets {
+            let ([time, _, _, tie], [first, last]) = (stretch.clocks[at], self.times);
+            self.order.push(
+                u64::from(time.max(first).min(last)) << TIME_SHIFT
+                    | u64::from(tie % (1 << clocks::TIE_BITS)) << TIE_SHIFT
+                    | self.shapes.len() as u64,
+            );
+            self.senders.push(sender);
+            self.shapes.push(stretch.shapes[at]);
+            self.clocks.push(stretch.clocks[at]);
+        }
     }
 }
