@@ -1,7 +1,7 @@
 //! The frame of a slice, and its list of pieces.
 
 use bytes::Bytes;
-use crosstap_packet::{FlowKey, KeyWords, Row};
+use crosstap_packet::{FlowKey, KeyWords, Row, prefetch_bytes};
 use fearless_simd::{Level, dispatch};
 
 use super::bits::{BitReader, BitWriter, read_varint, write_varint};
@@ -69,19 +69,10 @@ fn walk<const READS_KEYS: bool>(
     bytes: &[u8],
     mut take: impl FnMut(FlowKey, Piece),
 ) -> Result<(), SliceError> {
-    match *bytes.first().ok_or(SliceError::Malformed)? {
-        VERSION => {}
-        other => return Err(SliceError::Version(other)),
-    }
-    let mut start = 1;
-    let (v4_pieces, v6_pieces) = (read_varint(bytes, &mut start), read_varint(bytes, &mut start));
-    let (sizes_bytes, keys_bytes) = (read_varint(bytes, &mut start), read_varint(bytes, &mut start));
-    let directory_bytes = sizes_bytes as usize + keys_bytes as usize;
-    if start + directory_bytes > bytes.len() || u32::try_from(bytes.len()).is_err() {
-        return Err(SliceError::Malformed);
-    }
-    let (end, mut key_start) = (bytes.len() - directory_bytes, bytes.len() - keys_bytes as usize);
-    let mut sizes = Sizes { bits: BitReader::new(bytes, end), unclaimed: start..end, time: 0 };
+    let SliceParts { v4_pieces, v6_pieces, pieces_start, sizes_start, keys_start } = SliceParts::of(bytes)?;
+    let mut key_start = keys_start;
+    let mut sizes =
+        Sizes { bits: BitReader::new(bytes, sizes_start), unclaimed: pieces_start..sizes_start, time: 0 };
     let (mut v4_keys, mut v6_keys) = (KeyCoder::default(), KeyCoder::default());
     for _ in 0..v4_pieces {
         let piece = sizes.next()?;
@@ -92,8 +83,48 @@ fn walk<const READS_KEYS: bool>(
         let piece = sizes.next()?;
         take(FlowKey::V6(if READS_KEYS { v6_keys.read(bytes, &mut key_start) } else { [0; _] }), piece);
     }
-    let adds_up = sizes.bits.next_byte() == end + sizes_bytes as usize && sizes.unclaimed.is_empty();
+    let adds_up = sizes.bits.next_byte() == keys_start && sizes.unclaimed.is_empty();
     if adds_up { Ok(()) } else { Err(SliceError::Malformed) }
+}
+
+/// Starts loading the beginnings of a directory's two lists. The processor's own prefetcher takes over in long ones.
+#[inline(always)]
+pub fn prefetch_directory(bytes: &[u8]) {
+    const PREFETCH_BYTES: usize = 1024;
+    if let Ok(SliceParts { sizes_start, keys_start, .. }) = SliceParts::of(bytes) {
+        for list in [&bytes[sizes_start..keys_start], &bytes[keys_start..]] {
+            prefetch_bytes(list.as_ptr(), list.len().min(PREFETCH_BYTES));
+        }
+    }
+}
+
+/// What a slice's first bytes say about the rest.
+struct SliceParts {
+    v4_pieces: u32,
+    v6_pieces: u32,
+    /// These three ascend, and lie within the slice.
+    pieces_start: usize,
+    sizes_start: usize,
+    keys_start: usize,
+}
+
+impl SliceParts {
+    #[inline(always)]
+    fn of(bytes: &[u8]) -> Result<SliceParts, SliceError> {
+        match *bytes.first().ok_or(SliceError::Malformed)? {
+            VERSION => {}
+            other => return Err(SliceError::Version(other)),
+        }
+        let mut start = 1;
+        let (v4_pieces, v6_pieces) = (read_varint(bytes, &mut start), read_varint(bytes, &mut start));
+        let (sizes_bytes, keys_bytes) = (read_varint(bytes, &mut start), read_varint(bytes, &mut start));
+        let directory_bytes = sizes_bytes as usize + keys_bytes as usize;
+        if start + directory_bytes > bytes.len() || u32::try_from(bytes.len()).is_err() {
+            return Err(SliceError::Malformed);
+        }
+        let (sizes_start, keys_start) = (bytes.len() - directory_bytes, bytes.len() - keys_bytes as usize);
+        Ok(SliceParts { v4_pieces, v6_pieces, pieces_start: start, sizes_start, keys_start })
+    }
 }
 
 struct Sizes<'a> {

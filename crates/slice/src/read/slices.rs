@@ -12,7 +12,9 @@ use fearless_simd::{Level, Simd, dispatch};
 
 use super::groups::{Groups, Keys};
 use crate::Sorted;
-use crate::codec::{Decoder, LaneSink, Order, Piece, SegmentSink, StepTimes, read_entries, read_lone};
+use crate::codec::{
+    Decoder, LaneSink, Order, Piece, SegmentSink, StepTimes, prefetch_directory, read_entries, read_lone,
+};
 
 /// How many pieces ahead their bytes are fetched.
 const PIECES_AHEAD: usize = 6;
@@ -106,7 +108,11 @@ impl StepReader {
         } = self;
         v4.clear();
         v6.clear();
+        slices.iter().for_each(|(_, bytes)| prefetch(bytes.as_ptr()));
         dispatch!(level, _ => for (&(_, bytes), slice) in slices.iter().zip(0..) {
+            if let Some((_, next)) = slices.get(slice as usize + 1) {
+                prefetch_directory(next);
+            }
             _ = read_entries(bytes, #[inline(always)] |key, piece| match key {
                 FlowKey::V4(key) => v4.push((key, Listed { piece, slice })),
                 FlowKey::V6(key) => v6.push((key, Listed { piece, slice })),
