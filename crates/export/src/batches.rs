@@ -2,13 +2,15 @@
 
 use std::collections::hash_map::Entry;
 
-use crosstap_packet::{FlowKey, TapId};
+use crosstap_packet::{FlowKey, TapId, prefetch_bytes};
 use crosstap_record::{Bare, BareShape, Taps};
 
 use crate::layout::minute_of;
 
 /// A batch pays for every column once, and has few enough rows to stay in the cache while they are read by column.
 const BATCH_ROWS: usize = 512;
+/// How many rows ahead a batch fetches its room.
+const ROWS_AHEAD: usize = 3;
 /// Once the batches take more memory than this, all of them must be [drained](BareBatches::drain).
 const MAX_BYTES: usize = 2 << 20;
 
@@ -69,6 +71,8 @@ impl BareBatches {
                 }
                 self.memory_bytes += batch.memory_bytes();
             }
+            // Many batches fill in turn, more than the processor's own prefetcher follows.
+            prefetch_bytes(batch.rows.as_ptr_range().end.wrapping_add(ROWS_AHEAD).cast(), size_of::<Bare>());
             batch.rows.push(*row);
         }
         if self.memory_bytes() > MAX_BYTES {

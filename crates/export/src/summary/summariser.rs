@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use crosstap_packet::TapId;
 use crosstap_record::{Bare, Booking, LinkBooking, PartialScope, Path, Record, Taps};
+use fearless_simd::{Level, dispatch};
 use smallvec::SmallVec;
 
 use super::lasting::Lasting;
@@ -177,8 +178,13 @@ impl MinuteTables {
 
     /// The booking's traffic is that of all the `connections`.
     fn book_taps(&mut self, booking: &Booking, connections: i64, labels: &Labels) {
+        // The sums saturate, which the oldest x86-64 cannot do in vectors.
+        dispatch!(Level::new(), _ => self.add_to_taps(booking, connections, labels));
+    }
+
+    #[inline(always)]
+    fn add_to_taps(&mut self, booking: &Booking, connections: i64, labels: &Labels) {
         let tables = &mut self.tables;
-        let add_to = |aggregate: &mut Aggregate| add_both_directions(aggregate, booking, connections);
         // Some rows get their names only at the cut, where a panic would end the process and not just stop a shard.
         booking.taps[0].iter().for_each(|&tap| _ = labels.name_ids(tap));
         match booking.taps {
@@ -189,7 +195,9 @@ impl MinuteTables {
                 }
                 self.unanswered[tap].add(booking, connections);
             }
-            [[out], [back]] if out == back => add_to(self.symmetric.row(((*out).into(), NO_NAME))),
+            [[out], [back]] if out == back => {
+                add_both_directions(self.symmetric.row(((*out).into(), NO_NAME)), booking, connections)
+            }
             [c2s, s2c] => {
                 let tap_name = |tap: TapId| labels.name_ids(tap).tap;
                 let name_at = |taps: &[TapId], index| taps.get(index).map_or(NO_NAME, |&tap| tap_name(tap));
@@ -203,7 +211,7 @@ impl MinuteTables {
                         pairs.push(at);
                     }
                 }
-                add_to(tables.row(Scope::Total, (NO_NAME, NO_NAME)));
+                add_both_directions(tables.row(Scope::Total, (NO_NAME, NO_NAME)), booking, connections);
                 let site_name = |tap: TapId| labels.name_ids(tap).site;
                 let taps = || c2s.iter().chain(s2c).copied();
                 if taps().any(|tap| taps().any(|other| tap < other && site_name(tap) == site_name(other))) {
@@ -212,9 +220,10 @@ impl MinuteTables {
                 } else {
                     add_places(&mut self.alone_in_site, booking, connections, NameId::from);
                 }
-                pairs
-                    .into_iter()
-                    .for_each(|at| add_to(&mut tables.aggregates[Scope::Pair as usize].rows[at].1));
+                for at in pairs {
+                    let (_, pair) = &mut tables.aggregates[Scope::Pair as usize].rows[at];
+                    add_both_directions(pair, booking, connections);
+                }
             }
         }
     }

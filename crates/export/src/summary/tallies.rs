@@ -6,6 +6,7 @@
 use std::hash::BuildHasher;
 use std::net::IpAddr;
 
+use crosstap_packet::prefetch_bytes;
 use crosstap_record::Booking;
 
 use super::servers::{Amounts, ServerKey, Servers, address, amounts, key};
@@ -40,7 +41,12 @@ struct ServerTally {
 
 impl Tallies {
     /// Adds `booking`, which is a whole bare connection, to each of `addresses`.
-    pub fn add(&mut self, booking: &Booking, addresses: impl Iterator<Item = IpAddr>, rows: &mut Servers) {
+    pub fn add(
+        &mut self,
+        booking: &Booking,
+        addresses: impl Iterator<Item = IpAddr> + Clone,
+        rows: &mut Servers,
+    ) {
         let mut one = Aggregate::default();
         one.add(booking, 1);
         let packets = amounts(&one)[Measure::Packets as usize] as u32;
@@ -52,6 +58,11 @@ impl Tallies {
         self.kinds.extend((kind == self.kinds.len()).then_some(one));
         if self.slots.is_empty() {
             (self.slots, self.tallies) = (vec![FREE; SLOTS], Vec::with_capacity(MAX_TALLIES + 1));
+        }
+        // The tables have left the cache since the last batch. In a loop of their own, the misses overlap.
+        for key in addresses.clone().map(key) {
+            let at = usize::from(self.slots[self.first_slot(key)]).min(self.tallies.len());
+            prefetch_bytes(self.tallies.as_ptr().wrapping_add(at).cast(), size_of::<ServerTally>());
         }
         for key in addresses.map(key) {
             // No predictor can tell whether a server is new. So each gets a tally, which is dropped if it has one.
@@ -70,10 +81,15 @@ impl Tallies {
         }
     }
 
+    #[inline(always)]
+    fn first_slot(&self, key: ServerKey) -> usize {
+        self.hasher.hash_one(key) as usize % SLOTS
+    }
+
     /// The slot and the position of a key's tally. `last` is the position of one with that key and no slot.
     #[inline(always)]
     fn find(&self, key: ServerKey, last: usize) -> (usize, usize) {
-        let mut slot = self.hasher.hash_one(key) as usize % SLOTS;
+        let mut slot = self.first_slot(key);
         loop {
             let at = usize::from(self.slots[slot]).min(last);
             let own = self.tallies[at].key;
