@@ -144,6 +144,10 @@ impl Network {
             let clients = self.host(scope, 7, 8, move |scope, index| {
                 scope.spawn(move || fetch(scope, index, self.routes[index].load, switches));
             });
+            // A real link does not wait for a processor. If this one did, a transfer's packets could reach the second tap
+            // so late that they contradict the clocks, and reports would rightly leave the transfer out.
+            // On Linux this applies to the calling thread alone. Only root may do it.
+            _ = rustix::process::setpriority_process(None, -20);
             self.carry(&clients, &servers, switches)
         })
     }
