@@ -37,6 +37,8 @@ does it hold full load three times within 27 s, and then a site's cut and loss? 
 
 Those runs showed single nodes throttling their taps for no good reason. Does the build that mends this hold? And are the few slow copies that set it off BBR's doing? A short run of the build before, with Cubic, answers the second.
 
+It held until a machine with three taps lost half its cores. So the release is asked once more, with 70 tap machines of two taps each: three runs at full load, a site's cut, its loss, and nodes on half their cores.
+
 ## Machines and method
 
 Virtual AMD EPYC machines of 8 cores on shared hosts, in seven sites on a line, with round trips of 10 to 40 ms. Their tunnels take about one of the cores, and TCP was BBR.

@@ -36,3 +36,11 @@ Stalls that were put into the links' thread reproduce it. The last ended about 1
 
 One stall in smooth traffic is a dropout, through which a tap stays busy. After a shorter stall it is not ten times the longest pause, so the traffic just seems to have pauses.
 The agent then does as the manual says: a tap that is not busy is never dark. The log of [the earlier failure](../restored-checks.md) was not read.
+
+## A transfer that was left out
+
+At a load average of 200, a link showed 6,373 of its transfer's 12,590 packets. Starving the test's own threads alone, with 60 or 150 busy loops on their core, also loses long transfers from the reports; 15 loops do not.
+The transfers were `ambiguous` then, which is what a packet that reaches the second tap long after the first makes them. Single stalls of 0.4 and 1.2 s did not do it.
+
+The links' thread now has the highest priority, as a real link waits for no processor. The checks are the same. Three runs then passed at a load average of 360, with priority for the nodes too.
+Eight copies at once, without any priority at a load average of 500, had all failed.

@@ -1,0 +1,40 @@
+# What made single nodes and shards fall behind at full load
+
+At [full load](full-load-with-turns.md) most records took 22 s, and most of a dead leader's 25 s. But each run had a few shards, or one node, that took 28 s or more.
+We had put that down to the hosts' stolen time. The nodes' logs of every copy showed four causes of our own.
+
+Each change has a unit test that failed before it. **None was run alone on separate machines,** since a run takes 70 core-hours, and two sets of machines differ by more than one change gains.
+The first two came together, and then the other two.
+
+## Shards waited for their state
+A move made its target the standby, and let it fetch up to 10 MB/s of what it lacked after the hand-over. That fetch is one new TCP stream on busy links, so 4 to 8 MB took 1.2 s.
+The shard stood still meanwhile. A failover had the same wait wherever the dead node's standbys were new, and took 2.3 to 3 s to start such shards, against 1 s for the others.
+
+A standby now copies the earlier deltas while the shard runs, and the hand-over waits for that. A failover picks the node that holds most of the state. A shard with all its state at hand loads in 0.15 to 0.3 s.
+The price is copies for standbys that never take their shard, and that a slow node is relieved a few seconds later if its targets hold nothing.
+
+## A late rival deposed the new leader
+openraft grants a pre-vote while an election is under way. A distant voter got its pre-votes after the others had voted, and campaigned in the same term under a higher name.
+It could not win against the new leader's lease, but its answer to a heartbeat ended that leader's office. That cost 1 s. This is read from five nodes' timestamps and openraft's source, and was not reproduced.
+
+A voter already refused pre-votes while its vote was being synced. It now does for a round trip longer. Letting the deposed leader campaign again at once was the other option, and would have been a new rule.
+
+## One slow peer passed for a full link
+["Copies come first"](overload.md) cut a node's senders from 24 to 3 when any one peer's copies had been arriving for 2 s. About one copy in a thousand takes that long.
+The node then received 210 MB/s where it needed 290, with idle cores, for 10 to 15 s. In one run three nodes did so, each just after such a copy, and 5.9 M records were late.
+
+It now takes over a quarter of the peers. In the simulator's site cut on narrow links, that raised the mean of ten seeds' worst delays from 31.4 to 31.9 s.
+
+We guessed that BBR made the slow copies, by keeping a low estimate for a stream that mostly idles. Cubic was no better, on another set of machines:
+
+| a copy's time in ms | median | 90% | 99% | 99.9% |
+|---|--:|--:|--:|--:|
+| BBR, two runs | 370, 399 | 878, 872 | 1,343, 1,309 | 2,049, 1,926 |
+| Cubic | 322 | 744 | 1,420 | 2,384 |
+
+## Record files piled up beside a slow node
+Files passed over any node that was rated down, and went to the next in turn. That node got two to four times its share, 32 to 40 MB from single peers, and was rated down in its turn. The rule is gone.
+
+## The test's own limit
+A generating tap takes 1.1 to 1.4 cores, on two threads. A busy host left one machine only 2.6 of its 8 cores. So a machine with three or four taps fell behind in five runs,
+and once one with two, which made records partial. The last runs have two taps on each machine.
