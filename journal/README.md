@@ -125,7 +125,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [Commits in flight](commits-in-flight.md) | A node has up to four commits under way at once. |
 | [Capacity](capacity.md) | Place shards by how busy each node is. Any thread takes any shard. |
 | [A flat profile](flat-profile.md) | Some twenty attempts at a node's processor time, and why the target is missed. |
-| [Whole pieces of work](whole-pieces-of-work.md) | Page faults, huge pages, a smaller cache and profile-guided builds in `bench`, none of which paid. |
+| [Whole pieces of work](whole-pieces-of-work.md) | Page faults, huge pages, a smaller cache and profile-guided builds in `bench`, and why none was kept. |
 | [The cost of missing taps](cost-of-missing-taps.md) | Lone SYNs keep their short cut while taps are late or dead. |
 | [Overload](overload.md) | Under overload, give up the same shards everywhere, so that the rest stay whole. |
 | [Certificates](certificates.md) | A new certificate can revoke all earlier ones of its holder. Several clocks must agree on an expiry. |

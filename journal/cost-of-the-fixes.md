@@ -127,3 +127,18 @@ Earlier, a node's threads other than workers took 21 ns. [Rows](rows-at-the-tap.
 
 The host held the processors back for 8 and 11 s in the third pair, and under 0.4 s in all other runs. **So the gains that a busy machine showed do not show on an idle one.**
 At 705d4859 agents took 73 to 78 ns for 90 to 93, and nodes 106 to 114 for 110 to 123. A connection was 422 to 448 B resident, for 485 to 497.
+
+## At 0ca92d10
+
+Alternately on an idle machine of 32 cores, with `taps=14,seed=68207`, in M packets per CPU-second. The last three kinds ran at once. **All four aims are missed.**
+
+| `bench --profile` | 80ce08a3 | 0ca92d10 | ratio of each pair | aim |
+|---|---|---|---|--:|
+| `full,scale=0.01,duration=50s` | 4.14, 4.06, 4.48 | 4.81, 4.54, 5.19 | 1.16, 1.12, 1.16 | 1.4 |
+| `full,scale=0.005,packets=60,duration=22s` | 3.21, 3.08, 4.12 | 3.41, 3.45, 3.42 | 1.06, 1.12, 0.83 | 1.3 |
+| `full,scale=0.002,packets=10,duration=22s` | 1.69, 1.60, 2.23 | 1.57, 1.59, 1.55 | 0.93, 0.99, 0.70 | 1 |
+| `lone-syns,pps=300k` | 0.63, 0.72, 0.94 | 0.65, 0.63, 0.68 | 1.03, 0.87, 0.72 | 1 |
+
+The host held the processors back for 1 to 5 s in each run of the first two pairs. The third pair is uneven: 0.2 s for 80ce08a3, and 33 s for the other.
+In `full`, agents took 76 to 87 ns for 95 to 110, and nodes 117 to 133 for 129 to 141. A packet took 3.90 B on the wire for 6.90, and 1.39 B in commits for 1.49.
+A connection was 408 to 417 B resident for 466 to 471, and 247 to 249 B in tables. The worst delay was 20.1 s.
