@@ -128,11 +128,11 @@ Earlier, a node's threads other than workers took 21 ns. [Rows](rows-at-the-tap.
 The host held the processors back for 8 and 11 s in the third pair, and under 0.4 s in all other runs. **So the gains that a busy machine showed do not show on an idle one.**
 At 705d4859 agents took 73 to 78 ns for 90 to 93, and nodes 106 to 114 for 110 to 123. A connection was 422 to 448 B resident, for 485 to 497.
 
-## At 0ca92d10
+## At 4db776a0
 
 Alternately on an idle machine of 32 cores, with `taps=14,seed=68207`, in M packets per CPU-second. The last three kinds ran at once. **All four aims are missed.**
 
-| `bench --profile` | 80ce08a3 | 0ca92d10 | ratio of each pair | aim |
+| `bench --profile` | 80ce08a3 | 4db776a0 | ratio of each pair | aim |
 |---|---|---|---|--:|
 | `full,scale=0.01,duration=50s` | 4.14, 4.06, 4.48 | 4.81, 4.54, 5.19 | 1.16, 1.12, 1.16 | 1.4 |
 | `full,scale=0.005,packets=60,duration=22s` | 3.21, 3.08, 4.12 | 3.41, 3.45, 3.42 | 1.06, 1.12, 0.83 | 1.3 |

@@ -23,5 +23,5 @@ So a build script warns if the variable is absent, and the manual gives it.
 ## Runs
 - **From a `file://` URL,** at e53a80e5 with these changes, with no name and without `--locked`: it installed and gave the warning. Outside the checkout, that binary ran `demo` and
   about 50 of the manual's commands, with files, veth interfaces and a `tcpdump` pipe. All exited with 0. Those for S3, ClickHouse, Kafka, systemd, Docker and fuzzing were not run.
-- **The same at c33dc3d0,** with `--locked` and the variable: no warning, and the same commands passed. A first try failed to compile, because it reused the earlier commit's `--target-dir`, whose crates Cargo took for fresh.
+- **The same at ad118af3,** with `--locked` and the variable: no warning, and the same commands passed. A first try failed to compile, because it reused the earlier commit's `--target-dir`, whose crates Cargo took for fresh.
 - **The Debian package,** at 30701ad6: it built with no warning, `apt-get install` took it, `demo` ran outside the checkout, and the four units passed `systemd-analyze verify`.

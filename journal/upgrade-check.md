@@ -21,7 +21,7 @@ The two oldest programs were built without LTO. "Acknowledged" is what the live 
 | | ea96e91 | live | 1,845,659 | 4,863,846 | 4,863,846 | 18,716 | 14,670 | 56,548 |
 | | 0209a84 | live | 1,822,037 | 4,832,002 | 4,832,002 | 18,637 | 14,666 | 0 |
 | | 80ce08a3 | live | 1,855,205 | 5,343,116 | 5,343,116 | 19,043 | 14,970 | 0 |
-| c33dc3d0, 19844 | ea96e91 | files | 1,899,214 | 6,298,853 | | 19,333 | 0 | 0 |
+| ad118af3, 19844 | ea96e91 | files | 1,899,214 | 6,298,853 | | 19,333 | 0 | 0 |
 | | 0209a84 | files | 1,840,367 | 6,298,853 | | 19,333 | 0 | 0 |
 | | 80ce08a3 | files | 1,899,214 | 6,298,853 | | 19,333 | 0 | 0 |
 | | ea96e91 | live | 1,840,367 | 5,518,898 | 5,518,898 | 19,056 | 15,623 | 1,904,423 |

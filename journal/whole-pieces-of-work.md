@@ -23,9 +23,9 @@ Those passes mostly timed replays. This one looked at `bench` itself for work th
 
 | attempt | result | kept |
 |---|---|---|
-| **[Profile-guided optimisation](experiments/flat-profile/trained-build.patch)**, on 7030aa2b | 1.24 times 80ce08a3, for a plain build's 1.16 on another machine | no |
+| **[Profile-guided optimisation](experiments/flat-profile/trained-build.patch)**, on 889b13d1 | 1.24 times 80ce08a3, for a plain build's 1.16 on another machine | no |
 | Nodes that never return memory | nodes 95 → 94 ns, resident 504 → 535 B, in one pair | no |
-| [A line of the tap's cache for every 16 misses](experiments/flat-profile/smaller-cache.patch), not for each, on c33dc3d0 | 0.99 | no |
+| [A line of the tap's cache for every 16 misses](experiments/flat-profile/smaller-cache.patch), not for each, on ad118af3 | 0.99 | no |
 
 ### Profile-guided optimisation
 It is the usual cure for a flat profile, and I expected a tenth or more. The script trains on four kinds of traffic in a cluster and on `analyze`, with another seed than was timed.
@@ -40,7 +40,7 @@ The host held the processors back for over 20 s in each run of the third pair.
 | `lone-syns,pps=300k` | 0.63, 0.81, 0.74 | 0.77, 0.77, 0.65 | 1.23, 0.96, 0.87 |
 
 The first ratios of the last three rows flatter it, since 80ce08a3 had the machine's first run. In the two quiet runs of `full`, agents took 73 and 76 ns, as they do
-in a plain build, and nodes 97 and 101. That is 0.80 of 80ce08a3's nodes, where [the next plain build](cost-of-the-fixes.md#at-0ca92d10) had 0.91 to 0.94.
+in a plain build, and nodes 97 and 101. That is 0.80 of 80ce08a3's nodes, where [the next plain build](cost-of-the-fixes.md#at-4db776a0) had 0.91 to 0.94.
 So the nodes probably gain an eighth. That is not proved: the two never ran on one machine, and earlier plain builds have shown 1.24 in all too.
 The build takes 305 s where a plain one takes 110 to 140, and needs an `llvm-profdata` that fits the compiler. It was not timed with AVX2 alone.
 
