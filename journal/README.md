@@ -126,6 +126,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [Capacity](capacity.md) | Place shards by how busy each node is. Any thread takes any shard. |
 | [A flat profile](flat-profile.md) | Some twenty attempts at a node's processor time, and why the target is missed. |
 | [Whole pieces of work](whole-pieces-of-work.md) | Page faults, huge pages, a smaller cache and profile-guided builds in `bench`, and why none was kept. |
+| [The cost of a connection](short-connections.md) | Profiles of short connections and lone SYNs, six small gains, and why the targets are missed. |
 | [The cost of missing taps](cost-of-missing-taps.md) | Lone SYNs keep their short cut while taps are late or dead. |
 | [Overload](overload.md) | Under overload, give up the same shards everywhere, so that the rest stay whole. |
 | [Certificates](certificates.md) | A new certificate can revoke all earlier ones of its holder. Several clocks must agree on an expiry. |
