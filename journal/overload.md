@@ -58,7 +58,7 @@ The links followed an unloaded twin's, at two thirds of its rate, with 14 taps. 
 | `retransmitted_pct`; the twin has 0.6115 | 0.5987 | 0.5999 |
 | the same of the last six minutes; the twin has 0.6118 | 0.5946 | 0.5919 |
 
-- **In the second run one node never caught up.** Its link was full while another's carried two thirds as much. No shards left it, probably because a rating must now hold for 20 s, and the readings are noisy.
+- **In the second run one node never caught up.** Its link was full while another's carried two thirds as much. The likely cause, and larger runs, are in [a later entry](overload-on-real-nodes.md).
 - **Loss is off by 1.9 to 3.3%, which is more than the fiftieth that we wanted.** It is the sample's error. In the twin's own records, the connections that these runs kept have 3.0% and 3.2% less loss than all.
   Random halves of its 305,000 connections with data have a standard deviation of 1.6%. Full load has 440 times as many. An earlier run with 42 taps was 2% too high.
 - `sampled_pct` was within two points of the true share of packets in every finished minute.
@@ -84,8 +84,8 @@ Late records are now counted from the sealing, whatever the watermark does. The 
 Early exports and give-ups still go by the watermark. By the sealing, every open record would be due at once under a backlog of 25 s.
 The scenario then passed with its checks unchanged, and counted 87,838 late records.
 
-**Still open.** With two taps, a node's full link still passes for slow taps there: 92,000 and 105,000 records were partial, and none with 14 taps.
-And commits are said to trail only if they trail the taps' watermarks. When all of those are held back, `status` gives no such warning, even 53 s behind the clock.
+**[Mended later](overload-on-real-nodes.md#what-was-wrong).** With two taps, a node's full link still passed for slow taps there: 92,000 and 105,000 records were partial, and none with 14 taps.
+And commits were said to trail only if they trailed the taps' watermarks. When all of those were held back, `status` gave no such warning, even 53 s behind the clock.
 
 ## What the simulator showed
 - One large batch looked like a failed return, at a load of 0.3. A slip must now last 4 s.
