@@ -213,6 +213,7 @@ These mechanisms are gone too, though entries that still hold speak of them:
 | [Full load](full-load.md) | What limits the cluster on separate machines, and why bundles bypass the page cache |
 | [An operator's trial](operator-trial.md) | Alerts, console and reports against real TCP, and thirty healthy minutes |
 | [Accuracy](accuracy-results.md) | Every scenario, beside tshark and tcptrace |
+| [The cost of alerts and look-ups](cost-of-alerts-and-look-ups.md) | `bench` beside builds without each, and their other goals measured again |
 | [Speed and memory](performance-results.md) | The runs before the manual's |
 | [Fault test](fault-test-results.md) | Failover time and worst delay for every fault |
 

@@ -68,5 +68,5 @@ The next step would be to hash a SYN's key in the helpers: opening directions is
 
 ## On an idle machine
 
-[The manual](../docs/performance.md#a-live-tap) has three runs at c5272db7. Four cores took 4.8, 2.9 and 2.3 times what one took on the veth pair, and 1.8 to 2.0 times behind it.
+In three runs at c5272db7, four cores took 18.1 to 20.5 M packets/s from the veth pair, and 28.1 to 30.0 behind it. Four cores took 4.8, 2.9 and 2.3 times what one took on the veth pair, and 1.8 to 2.0 times behind it.
 The slowest run on one core lost 3,112 frames, in batches that were marked. Lone SYNs on one core did not end within the 15 s allowed.
