@@ -38,6 +38,13 @@ The two about taps have since been [replaced by six](giving-up-on-a-tap.md#when-
 We expected "no fencing" to double records. It stops the cluster instead: a stale commit names pieces that their holders
 have already deleted as garbage, or so we read it; we did not trace those seeds.
 
+Two planted bugs that the seeds stopped catching now have tests of their own, which the script runs. Both edits still do harm.
+
+| planted bug | why the seeds miss it, as read from the code | what its test shows |
+|---|---|---|
+| giving up trails by `max-lag` (0 of 300 seeds) | It used to make records late. Early exports now keep the deadline, and the checkers allow them for as long as a tap is away. | 3 s after the give-up is due, the shards trail by 25 s. Without the bug they trail by under 5 s. |
+| a commit may pass an unknown change (0 of 100; once 2 of 300) | A commit must reach over 5 s past every committed position, and land after the order but before its node hears of that. | Raft stalls for 10 s, and then takes the order first. A record is exported twice. |
+
 ## What it found, and what it missed
 
 At first it found one bug, the [trailing node](commit-and-failover.md#what-testing-changed). Later the same family found two

@@ -12,11 +12,13 @@ cd "$scratch"
 export RUSTFLAGS=-Awarnings
 
 # Prints the checker of each failure, in the seeds from a first one on or in the simulator's test of that name.
+# A test that fails is named too, since it may fail by an assertion of its own.
 failures() {
     if [[ $1 == [0-9]* ]]; then
         target/checked/crosstap-sim seeds "$1" 300 2>/dev/null | sed -nE 's/^seed [0-9]+: ([A-Za-z]+).*/\1/p'
     else
-        cargo test -q --profile checked -p crosstap-sim --lib "$1" 2>&1 | sed -nE 's/.*Err. value: ([A-Za-z]+).*/\1/p'
+        cargo test -q --profile checked -p crosstap-sim --lib "$1" 2>&1 |
+            sed -nE 's/.*Err. value: ([A-Za-z]+).*/\1/p; s/^---- (.*) stdout ----$/\1/p'
     fi
 }
 
@@ -50,7 +52,7 @@ plant "each holder names a file its own way" cluster/src/publish/outbox.rs \
 lag=cluster/src/lateness/lag/mod.rs monitor=cluster/src/controller/tap_monitor.rs
 plant "waiting: only 5 s" $lag 's/> self.max_lag;/> 5 * crosstap_timing::SECOND;/' $silent
 plant "waiting: 12 s too long" $lag 's/> self.max_lag;/> self.max_lag + 12 * crosstap_timing::SECOND;/' $silent
-plant "waiting: giving up trails by max-lag" $lag 's/(give_up = present\w*);/$1 - self.max_lag;/' $silent
+plant "waiting: giving up trails by max-lag" $lag 's/(give_up = present\w*);/$1 - self.max_lag;/' the_shards_catch_up_once
 plant "waiting: a killed agent is waited for" $lag 's/lag.hung_up \|= /lag.hung_up &= /'
 plant "waiting: any closed link means a dead agent" $lag 's/now - lag.heard_at < PROMPT_CLOSE/true/' $silent
 plant "waiting: one node may give up a tap" $monitor 's/is_most\(backers.count\(\)\)/true/' one_owner_that_misses_a_tap
@@ -61,7 +63,7 @@ plant "a record is called ambiguous" cluster/src/worker/output.rs \
 worker=cluster/src/worker/mod.rs schedule=conntrack/src/schedule/timeline.rs dormant=conntrack/src/dormant/stored.rs
 plant "settings: each node changes when it hears" $worker \
     's/self.schedule = Arc::new\(schedule\);.*?Overtaken\);\s*\}/let from = self.shards.values().map(|shard| shard.position).max().unwrap_or_default(); Arc::make_mut(&mut self.schedule).change(crosstap_conntrack::Period { from, ..schedule.latest() });/s' $resuming
-plant "settings: a commit may pass an unknown change" cluster/src/state/apply.rs 's/\.chain\(unknown_timeouts\w*\)//' $resuming
+plant "settings: a commit may pass an unknown change" cluster/src/state/apply.rs 's/\.chain\(unknown_timeouts\w*\)//' a_new_timeout_voids
 plant "settings: a worker that is past a change goes on" $worker 's/self.emit\(WorkerEvent::Overtaken\);//' $resuming
 plant "settings: a longer timeout revives what has expired" $schedule 's/\.max\(earlier\)//' $resuming
 plant "settings: deltas go by the latest timeout" cluster/src/state/apply.rs \

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use crosstap_cluster::budget::MAX_COMMITS_IN_FLIGHT;
+use crosstap_protocol::admin::{Admin, SettingsChange};
 use crosstap_protocol::ids::ShardId;
 use crosstap_timing::{CaptureTime, MILLISECOND, Micros, SECOND};
 
@@ -67,6 +68,28 @@ fn a_panic_voids_every_commit_in_flight() {
         assert!(world.raft.cluster.stopped.keys().eq([&VICTIM]));
         check::promises(world).unwrap();
     });
+}
+
+/// A new timeout holds from 5 s past what is committed, so Raft is held up until the commits in flight go further.
+#[test]
+fn a_new_timeout_voids_the_commits_in_flight_that_have_passed_its_start() {
+    let profile = "carrier,packets=20,data=30%,taps=3,pps=600,silent=4,silence=1m,duration=60s".into();
+    let scenario = Scenario { profile, storm: true, ..Scenario::calm(0, 3, 3, 6) };
+    let workload = Workload::new(&scenario);
+    let world = &mut World::new(&scenario, &workload, false);
+    world.run_until(at(35)).unwrap();
+    world.raft.is_stalled = true;
+    world.run_until(at(45)).unwrap();
+
+    // Slow disks delay the news of the order, so the nodes propose their commits again before they hear of it.
+    world.hosts.iter_mut().for_each(|host| host.disk.delay = 4 * SECOND);
+    world.raft.is_stalled = false;
+    world.orders.push(Admin::Set(SettingsChange { idle_timeout: Some(40 * SECOND), ..Default::default() }));
+    world.run_until(at(45) + QUANTUM * 2).unwrap();
+    assert_eq!(world.changes.len(), 1);
+    world.hosts.iter_mut().for_each(|host| host.disk.delay = Micros::ZERO);
+    world.run().unwrap();
+    check::promises(world).unwrap();
 }
 
 /// A batch takes several commits here, and their stores together take longer than the batch lasts.

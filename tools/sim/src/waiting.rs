@@ -307,6 +307,19 @@ fn only_the_taps_of_a_site_that_stays_away_are_given_up_on() {
     }
 }
 
+/// No checker sees shards that go on trailing, since early exports keep the deadlines and are allowed while a tap is away.
+#[test]
+fn the_shards_catch_up_once_a_silent_tap_is_given_up_on() {
+    let scenario = scenario(DEFAULT_MAX_LAG, vec![fault(&(Kind::TapStall, None, 30, 60))]);
+    let workload = Workload::new(&scenario);
+    let mut world = World::new(&scenario, &workload, false);
+    for time in (at(33) + DEFAULT_MAX_LAG).steps_until(at(90), SECOND) {
+        world.run_until(time).unwrap();
+        let trail = world.capture_time(time) - world.raft.cluster.lowest_position();
+        assert!(trail < 5 * SECOND, "the shards trail by {trail:?} at {time:?}");
+    }
+}
+
 #[test]
 fn a_killed_agent_is_not_waited_for() {
     let outcome = play(&[(Kind::TapDies, None, 30, 0)]);
