@@ -58,6 +58,9 @@ A simulated copy has one stream where a real one has up to four, so a real large
 
 With links a fifth too narrow for 96 s (`none --headroom 0.8`), the worst delay was 74 to 93 s with the limit and 70 to 78 s without. Two seeds of five had partial records either way, which we did not trace.
 
+At 8d5ca556, seed 4 of the site cut failed as `NeedlesslyPartial`: 77 s after the cut ended, a node that had been given 12 of the 42 shards evicted 36 of 27,846 records. The trial allows no eviction, although a node has only 4 MiB.
+With evictions allowed, every other check passes; the trial checks no deadline. At 5eb2b491 seeds 0 to 4 all pass, with worst delays of 30.3 to 34.7 s, but 70 s after the cut their shards still trail and are spread unevenly.
+
 ## Turns that drive a link into loss
 Three nodes took 2 M packets/s from 42 taps. Then each node's link was narrowed for 60 s to two thirds of its load, by a token bucket with 100 ms of queue.
 The rule for taps' own links gives 28 turns there. BBR does not slow down for loss, so Raft's and the taps' heartbeats stalled for seconds. Each figure is one run, on a busy machine.
