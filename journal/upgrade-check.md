@@ -27,6 +27,12 @@ The two oldest programs were built without LTO. "Acknowledged" is what the live 
 | | ea96e91 | live | 1,840,367 | 5,518,898 | 5,518,898 | 19,056 | 15,623 | 1,904,423 |
 | | 0209a84 | live | 1,851,633 | 5,517,886 | 5,517,886 | 18,743 | 15,285 | 0 |
 | | 80ce08a3 | live | 1,861,402 | 6,085,668 | 6,085,668 | 19,097 | 15,614 | 0 |
+| cf5fbd9d, 24871 | ea96e91 | files | 1,933,478 | 5,308,181 | | 19,357 | 0 | 0 |
+| | 0209a84 | files | 1,996,179 | 5,308,181 | | 19,357 | 0 | 0 |
+| | 80ce08a3 | files | 1,981,763 | 5,308,181 | | 19,357 | 0 | 0 |
+| | ea96e91 | live | 1,803,934 | 5,133,447 | 5,133,447 | 19,092 | 14,340 | 1,939,674 |
+| | 0209a84 | live | 1,811,601 | 4,702,821 | 4,702,821 | 18,841 | 14,069 | 0 |
+| | 80ce08a3 | live | 1,803,934 | 5,096,395 | 5,096,395 | 19,019 | 14,267 | 0 |
 
 No acknowledged packet was lost or doubled, and reports have every minute. Most live records are partial, since the taps' start and the full stop are gaps.
 
