@@ -7,6 +7,7 @@ A model that wrote none of the code ran these after the last fix. Each ran once,
 | [The promises](#the-promise-check), in 18 runs | No acknowledged packet was lost or doubled, and every whole record equalled the fault-free one. Three runs were flagged, for behaviour that the manual describes |
 | `crosstap-faults run --jobs 24` | All 104 scenarios passed, with 1,461 M packets and 17.8 M records. It took 9 minutes beside the soak, with 0.1% of steal time. [Times](../docs/performance.md#failover) |
 | `crosstap-sim seeds 13100000 10000`, profile `checked` | All passed. The worst delay was 27.6 s |
+| [A soak](#the-soak) of 30 minutes with faults | Exact, and no record late. The nodes' memory grew by 7% |
 | [Upgrades](upgrade-check.md) of killed clusters of the three releases | All six passed |
 | [Names and units](#names-and-units), against 82064674 | The same |
 
@@ -47,7 +48,7 @@ The check caught all six ways in which the evidence of `targets` was then tamper
 | `pause` | 2 M packets/s on links cut to two thirds of their load for 138 s, then 51 takeovers and 8 node faults | 907,309,389 | 64.3 s | Exact; 47 of 96 shards paused, and all returned. **Flagged** for 353,084 late records (3) |
 | `admin-faults` | Nodes added, drained and retired, with a fault in each step | 118,448,136 | 19.7 s | ok |
 | `nemesis-wild` | Up to three faults at once | 123,778,688 | 25.4 s | ok |
-| `admin-repeat` | An admin command that is sent again | 27,397,675 | 19.2 s | ok |
+| `admin-repeat` | The leader pauses before it answers `retire-tap`, and wakes once the tap has been added again | 27,397,675 | 19.2 s | ok |
 | `clock-tap` | An agent's clock an hour ahead | 347,630 | 18.8 s | ok (4) |
 | `clock-node-kill` | A node's clock an hour ahead, and another node killed | 387,378 | 19.5 s | ok (4) |
 | `files-killed` | File taps killed and resumed | 12,027,690 | | Equal to the fault-free run |
@@ -58,6 +59,23 @@ The check caught all six ways in which the evidence of `targets` was then tamper
 4. All records were partial, as is usual just after a live pipe's start. So these two runs check the counts and the cluster's time, and not the columns.
 
 **Not checked here:** a process's memory budget, retention, pseudonyms, live interfaces, delay on links, a real power cut, and full load. ClickHouse was chdb behind the tests' HTTP front, and Kafka was librdkafka's mock.
+
+## The soak
+
+Five nodes took 100,000 packets/s from 14 uneven taps, one of them 3 s late, with 40,000 open connections. There were 58 takeovers and 140 node faults, of which 73 hit the leader:
+20 each of kills, quick restarts, pauses, cuts, one-way cuts, old disks and empty disks.
+
+All 174,903,051 packets were counted once, and all 514,014 records equalled the fault-free ones, as did the reports. `verify` passed. The worst delay was 19.9 s, and a shard's answers were at most 3.8 s apart.
+All 216 readers exited with 0. A shipper that ran throughout gave each line once, and those that were killed missed none.
+
+| Medians, in MiB | minutes 0–5 | 5–10 | 10–15 | 15–20 | 20–25 | 25–30 |
+|---|--:|--:|--:|--:|--:|--:|
+| all nodes, resident | 259 | 263 | 265 | 269 | 271 | 276 |
+| the two that never restarted | 54, 54 | 56, 58 | 57, 59 | 59, 61 | 60, 61 | 61, 62 |
+| all nodes, on disk | 23.4 | 25.4 | 26.5 | 26.9 | 27.6 | 28.1 |
+| an agent that was never replaced | 48 | 48 | 48 | 48 | 48 | 48 |
+
+**The nodes' memory and disk had not levelled off.** A node that never restarted still gained about 1 MiB in five minutes. The cause was not traced, and 30 minutes cannot rule out a slow leak.
 
 ## Names and units
 
