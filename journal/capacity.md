@@ -35,7 +35,7 @@ Seven nodes, one of them at half speed, and the leader killed at 40 s. Worst del
 That one fencing was not traced. A first try with 28 shards and 8,000 packets/s fenced two nodes, after the rating of one had fallen four times in 11 s. Probably a single shard
 was more than one thread could do, which no placement cures. The simulator lacks the excuse for long batches that real nodes have.
 
-[Runs on separate machines](full-load-with-turns.md#what-was-changed) later narrowed the band for busy workers, and made the figures medians.
+[Runs on separate machines](full-load-with-turns.md#what-was-changed-before-that) later narrowed the band for busy workers, and made the figures medians.
 
 Load shedding also reacted to a slow disk. Capacity does not: a commit goes round a slow disk anyway.
 

@@ -101,7 +101,29 @@ Its generators fell up to 18 s and 12 s behind. The judge counts from the tap th
 A packet took 77 and 80 ns at the nodes, and 4.0 B on the wire. The median node used 3.3 cores and received 230 MB/s, and the largest was 5.1 GB resident.
 On Zen 3 a packet took 118 ns, the workers were 70% busy before the fault, and the taps fell 13 s behind. The two runs at 70% did not cut off the leader's site.
 
-## What was changed
+## After the stragglers were mended
+
+[Four more changes](stragglers.md) followed: 5ef4921d has the first two, and ec25b2de all four. The builds that ran were those commits before a rebase. cf5fbd9d is the release.
+Each ran on a new set of Zen 5 machines: 11 a site for the first two, and 13 for the last. Between runs, the nodes' places went to the machines with the least stolen time.
+
+| code | load | fault | length | worst delay, s | what else happened |
+|---|--:|---|--:|---|---|
+| 5ef4921d | 100% | the leader* | stopped at 130 s | 31.7 | two taps fell 12 s behind, and one node throttled its taps |
+| | 100% | none* | stopped at 95 s | 29.1 | half of the nodes started late, and four taps fell behind |
+| | 100% | the leader* | stopped at 150 s | 26.5 through the failover; then 35.7 | nodes throttled their taps |
+| | 100% | none*, with Cubic | stopped at 62 s | 30.8 | three nodes lost 1.5 to 2.7 cores |
+| ec25b2de | 100% | the leader | 300 s | **25.7** in the first 250 s; then 39.5 | a machine with three taps lost 4 cores. `status` had 28.5 s, and none late |
+| | 70% | cut, with the leader | 125 s | 31.4 before the cut; 30.2 after | the programs started late, so the feeds had a gap, and the nodes were still behind at the cut |
+| **cf5fbd9d** | 70% | cut | 125 s | **32.9**, and 3.0 M late | see below |
+| | 100% | none* | stopped at 125 s | 31.0 | the sink started late, and a machine with two taps lost 4 cores. The leader stepped down while the nodes caught up |
+| | 100% | none* | 300 s | 23.8 | we missed the moment for the fault |
+| | 100% | none* | 300 s | 27.6 | the same |
+| | 100% | the leader | 300 s | **37.8**, and 768 M late | some taps were about 10 s behind from before the fault. `status`, which counts from the slowest, had 30.0 s, and none late. No record was partial for the fault |
+
+**The cut that 65bbd4ad had passed once failed here.** Records were on time for 15 s after its end. Then copies between a few nodes took 4 to 6 s, while some of those lost 1 to 3 cores and 140 shards moved back to the site.
+Nearly all late files were two nodes'. The returning nodes now copy state in advance, which adds to the links' load just then. Whether that is the cause was not tested.
+
+## What was changed before that
 
 - **Foresight.** Catching up is bound by the processor, at 1.3 to 1.6 times real time, and a commit then takes 3 to 6 s to reach the sink. But a record was held until 25 s, although a busy node could not possibly close it by then.
   It now goes up to 4 s sooner. Without it three cuts of three were late, and with it none of four.
@@ -121,7 +143,7 @@ On Zen 3 a packet took 118 ns, the workers were 70% busy before the fault, and t
 
 ## Still open
 
-- The worst records after a leader's death are those of single shards, which were moving or on a node that already trailed. A move costs 3 to 6 s, and the repair of copies begins in the middle of such moves.
-- In the last run the new leader was elected twice, a second apart. That was not traced.
-- The test needs more tap machines, so that one can lose half its cores.
-- A site's cut or loss at full load, and a kill with a quarter of the burst's memory. The slow node was not tried again after the changes to capacity.
+- No load has held three times through a fault, and no build's first run has held.
+- Shards move back to a returning site while the others are still 15 s behind. Waiting longer was tried only together with other changes.
+- A slow node is rated down about 10 s after it turns slow.
+- A site's cut or loss at full load, and a kill with a quarter of the burst's memory. The slow node and the lost site were not tried with the release.
