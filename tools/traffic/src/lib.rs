@@ -10,6 +10,7 @@ mod address;
 mod calendar;
 mod connection;
 mod frame;
+mod lanes;
 mod mix;
 mod nanos;
 mod profile;
@@ -26,7 +27,7 @@ use crosstap_packet::TapId;
 pub use frame::{Block, SNAP_LEN};
 use mix::Mix;
 pub use profile::{Profile, ProfileError};
-pub use tap::{Draft, TapTraffic};
+pub use tap::TapTraffic;
 pub use truth::{DirectionTruth, Sample, Silence, TapSightings, Truth, TruthPart, key_hash};
 
 /// All the traffic of a profile. Cheap to clone.
@@ -69,11 +70,14 @@ impl Traffic {
 
     /// The frames of one tap. Panics if there is no such tap.
     pub fn tap(&self, index: usize) -> TapTraffic {
-        let (routes, share) = &self.taps[index];
+        TapTraffic::new(Arc::clone(&self.mix), index as TapId, &self.taps[index].0, self.peak_pps(index))
+    }
+
+    fn peak_pps(&self, tap: usize) -> f64 {
+        let (routes, share) = &self.taps[tap];
         let settings = &self.mix.settings;
         let elephant_pps = if routes.contains(&mix::ELEPHANT_ROUTE) { settings.elephant_pps() } else { 0.0 };
-        let peak_pps = (settings.pps + settings.silent_pps() + settings.burst) * share + elephant_pps;
-        TapTraffic::new(Arc::clone(&self.mix), index as TapId, routes, peak_pps)
+        (settings.pps + settings.silent_pps() + settings.burst) * share + elephant_pps
     }
 
     /// About how many frames all taps see together, without generating them.

@@ -10,6 +10,7 @@ use crate::address::Ends;
 use crate::calendar::Calendar;
 use crate::connection::Connection;
 use crate::frame::{Block, Direction, Sighting};
+use crate::lanes::{CHUNK_SIGHTINGS, Lane, Lot, Turn, counts_to_starts};
 use crate::mix::Mix;
 use crate::nanos::US;
 use crate::routes::View;
@@ -18,6 +19,8 @@ use crate::wire::{CLIENT, Observer, SERVER, Sent};
 
 /// Connections are woken in slots of 2²⁴ ns, about 17 ms.
 const WAKE_SHIFT: u32 = 24;
+/// This slot holds all that precedes the start.
+pub const FIRST_WAKE_SLOT: i64 = -1;
 /// Blocks are sized for about this many frames, and stay in the processor's cache.
 const BLOCK_FRAMES: f64 = 3000.0;
 /// A connection is fetched from memory this many turns before its own.
@@ -39,35 +42,8 @@ pub struct TapTraffic {
     /// A block is `1 << block_shift` microseconds long.
     block_shift: u32,
     scratch: Scratch,
-}
-
-/// A block's packets, not yet sorted or written as frames. Reuse it from one `draft` to the next.
-#[derive(Default)]
-pub struct Draft {
-    span: Range<CaptureTime>,
-    block_shift: u32,
-    chunks: Vec<Vec<Sighting>>,
-    /// The addresses of the next block's sightings, which are fetched from memory while this one is rendered.
-    next: Vec<Range<usize>>,
-}
-
-impl Draft {
-    pub fn render(&self, block: &mut Block) {
-        let (mut chunks, mut lines) = (self.next.iter(), 0..0);
-        let fetch = |_: &&Sighting| {
-            if lines.is_empty()
-                && let Some(chunk) = chunks.next()
-            {
-                lines = chunk.clone();
-            }
-            prefetch_far(std::ptr::without_provenance::<u8>(lines.start));
-            lines.start += size_of::<Sighting>();
-        };
-        block.render(
-            self.span.clone(),
-            in_time_order(&self.chunks, self.block_shift).into_iter().inspect(fetch),
-        );
-    }
+    /// Set if it simulates only a share of the tap's connections.
+    lane: Option<Lane>,
 }
 
 /// A connection, and the index of the tap's views of it.
@@ -111,48 +87,78 @@ impl TapTraffic {
             cursors,
             connections: Vec::new(),
             vacant: Vec::new(),
-            sleeping: Calendar::new(-1, (peak_pps as usize / 10_000).clamp(4, 128)),
+            sleeping: Calendar::new(FIRST_WAKE_SLOT, (peak_pps as usize / 10_000).clamp(4, 128)),
             pending: Calendar::new(0, (peak_pps as usize / 2_000).clamp(4, 64)),
             block_shift: ((BLOCK_FRAMES * 1e6 / peak_pps) as u64).max(1).ilog2().clamp(8, 15),
             scratch: Scratch::default(),
+            lane: None,
         }
     }
 
     /// Puts the next frames in `block`; a quiet stretch gives a block without any.
     /// Returns false, and empties `block`, once the traffic has ended.
     pub fn fill(&mut self, block: &mut Block) -> bool {
-        let mut draft = Draft::default();
-        let more = self.draft(&mut draft);
-        draft.render(block);
-        self.recycle(&mut draft);
+        let more = !self.next_block_us().is_empty();
+        while !self.is_next_block_complete() {
+            self.wake_next_slot();
+        }
+        let (span, chunks) = self.pop_block();
+        // The next block's sightings are fetched from memory while this one is rendered.
+        let (mut next_chunks, mut lines) = (self.pending.next_addresses().into_iter(), 0..0);
+        let fetch = |_: &&Sighting| {
+            if lines.is_empty()
+                && let Some(chunk) = next_chunks.next()
+            {
+                lines = chunk;
+            }
+            prefetch_far(std::ptr::without_provenance::<u8>(lines.start));
+            lines.start += size_of::<Sighting>();
+        };
+        block.render(span, in_time_order(&chunks, self.block_shift).into_iter().inspect(fetch));
+        chunks.into_iter().for_each(|chunk| self.pending.recycle(chunk));
         more
     }
 
-    /// The first half of [`fill`](Self::fill). The second, [`Draft::render`], may run on another thread.
-    pub fn draft(&mut self, draft: &mut Draft) -> bool {
-        self.recycle(draft);
-        let start = CaptureTime::ZERO + Micros::from_duration(self.mix.settings.start);
-        let end_us = self.mix.end_ns / US;
-        let from_us = (self.pending.next_slot() << self.block_shift).min(end_us);
-        let until_us = (from_us + (1 << self.block_shift)).min(end_us);
-        while self.sleeping.next_slot() << WAKE_SHIFT < until_us * US {
-            self.wake_next_slot();
+    pub(crate) fn into_lane(self, lane: Lane) -> TapTraffic {
+        TapTraffic { lane: Some(lane), pending: Calendar::new(0, CHUNK_SIGHTINGS), ..self }
+    }
+
+    pub(crate) fn block_shift(&self) -> u32 {
+        self.block_shift
+    }
+
+    /// Simulates a lane's next wake slot. Returns false once the traffic has ended.
+    pub(crate) fn fill_lot(&mut self, lot: &mut Lot) -> bool {
+        if self.next_block_us().is_empty() {
+            return false;
         }
-        let span = start + Micros::from_micros(from_us as u64)..start + Micros::from_micros(until_us as u64);
-        *draft = Draft {
-            span,
-            block_shift: self.block_shift,
-            chunks: self.pending.pop(),
-            next: self.pending.next_addresses(),
-        };
-        from_us < end_us
+        lot.blocks.drain(..).flat_map(|(_, chunks)| chunks).for_each(|chunk| self.pending.recycle(chunk));
+        self.wake_next_slot();
+        lot.log = self.lane.as_mut().expect("only a lane fills lots").log.take();
+        while !self.next_block_us().is_empty() && self.is_next_block_complete() {
+            lot.blocks.push(self.pop_block());
+        }
+        true
     }
 
-    fn recycle(&mut self, draft: &mut Draft) {
-        draft.chunks.drain(..).for_each(|chunk| self.pending.recycle(chunk));
+    /// Empty once the traffic has ended.
+    fn next_block_us(&self) -> Range<i64> {
+        let start_us = |block: i64| (block << self.block_shift).min(self.mix.end_ns / US);
+        start_us(self.pending.next_slot())..start_us(self.pending.next_slot() + 1)
     }
 
-    /// Sends every packet that is due in the next slot. The first slot holds all that precedes the start.
+    fn is_next_block_complete(&self) -> bool {
+        self.sleeping.next_slot() << WAKE_SHIFT >= self.next_block_us().end * US
+    }
+
+    fn pop_block(&mut self) -> (Range<CaptureTime>, Vec<Vec<Sighting>>) {
+        let origin = CaptureTime::ZERO + Micros::from_duration(self.mix.settings.start);
+        let time = |us: i64| origin + Micros::from_micros(us as u64);
+        let Range { start, end } = self.next_block_us();
+        (time(start)..time(end), self.pending.pop())
+    }
+
+    /// Sends every packet that is due in the next slot.
     fn wake_next_slot(&mut self) {
         let chunks = self.sleeping.pop();
         let due = chunks.concat();
@@ -178,8 +184,15 @@ impl TapTraffic {
                     && arrival.at_ns < until_ns
                 {
                     cursor.index += 1;
+                    let serial = arrival.serial;
+                    if self.lane.as_ref().is_some_and(|lane| !lane.owns(serial)) {
+                        continue;
+                    }
                     let ends = Ends::draw(&mut arrival, &mix);
                     if let Some(connection) = Connection::begin(arrival, ends, &mix) {
+                        if let Some(lane) = &mut self.lane {
+                            lane.log.new_serials.push(serial);
+                        }
                         let entry = Watched { connection, views: cursor.views };
                         let place = self.vacant.pop().unwrap_or(self.connections.len() as u32);
                         match self.connections.get_mut(place as usize) {
@@ -203,18 +216,24 @@ impl TapTraffic {
             end_ns: mix.end_ns,
             block_shift: self.block_shift,
             pending: &mut self.pending,
+            stamps_us: self.lane.as_mut().map(|lane| &mut lane.log.stamps_us),
         };
-        while connection.wake_ns < until_ns {
+        let next_slot = loop {
+            if connection.wake_ns >= until_ns {
+                break (connection.wake_ns < mix.end_ns).then_some(connection.wake_ns >> WAKE_SHIFT);
+            }
             connection.step(mix, &mut self.scratch, &mut observer);
             if connection.is_over() {
-                let Some(successor) = connection.successor(mix) else { return self.vacant.push(place) };
+                let Some(successor) = connection.successor(mix) else { break None };
                 *connection = successor;
             }
+        };
+        match next_slot {
+            Some(slot) => self.sleeping.push(slot, || place),
+            None => self.vacant.push(place),
         }
-        if connection.wake_ns < mix.end_ns {
-            self.sleeping.push(connection.wake_ns >> WAKE_SHIFT, || place);
-        } else {
-            self.vacant.push(place);
+        if let Some(Lane { log, .. }) = &mut self.lane {
+            log.turns.push(Turn { stamps_end: log.stamps_us.len(), next_slot });
         }
     }
 }
@@ -227,6 +246,8 @@ struct TapObserver<'a> {
     end_ns: i64,
     block_shift: u32,
     pending: &'a mut Calendar<Sighting>,
+    /// A lane's log of the sightings.
+    stamps_us: Option<&'a mut Vec<u64>>,
 }
 
 impl Observer for TapObserver<'_> {
@@ -239,6 +260,9 @@ impl Observer for TapObserver<'_> {
         {
             let stamp_us = stamp_ns as u64 / US as u64;
             let offset_us = (stamp_us & ((1 << self.block_shift) - 1)) as u16;
+            if let Some(stamps_us) = &mut self.stamps_us {
+                stamps_us.push(stamp_us);
+            }
             let mut header = sent.header;
             header.ttl -= view.routers_before;
             let direction = &self.directions[sent.sender];
@@ -265,7 +289,7 @@ fn in_time_order(chunks: &[Vec<Sighting>], bits: u32) -> Vec<&Sighting> {
     for chunk in chunks {
         chunk.iter().for_each(|sighting| starts[usize::from(sighting.offset_us)] += 1);
     }
-    starts.iter_mut().fold(0, |total, start| total + std::mem::replace(start, total));
+    counts_to_starts(&mut starts);
     for chunk in chunks {
         for sighting in chunk {
             let start = &mut starts[usize::from(sighting.offset_us)];

@@ -1,5 +1,6 @@
 //! Where a tap's frames come from.
 
+mod batch_stock;
 mod crew;
 mod holdback;
 mod limit;

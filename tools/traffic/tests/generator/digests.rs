@@ -1,16 +1,18 @@
 //! A profile's frames and truth never change, so that figures from different releases can be compared.
 
+use std::time::Duration;
+
 use crosstap_traffic::{Block, Sample};
 
 use crate::traffic;
 
 /// The CRC-32 of the frames of a profile's first taps, with their times and lengths, and that of its truth.
-fn digests(profile: &str) -> [u32; 2] {
+/// Without lanes, the frames are made on this thread.
+fn digests(profile: &str, lanes: u8) -> [u32; 2] {
     let (traffic, mut block) = (traffic(profile), Block::default());
     let (mut frames, mut truth) = (crc32fast::Hasher::new(), crc32fast::Hasher::new());
     for tap in 0..traffic.tap_names().len().min(4) {
-        let mut tap = traffic.tap(tap);
-        while tap.fill(&mut block) {
+        let mut add = |block: &Block| {
             let mut bytes = Vec::new();
             for frame in block.frames() {
                 bytes.extend_from_slice(&frame.time.as_micros().to_le_bytes());
@@ -18,6 +20,13 @@ fn digests(profile: &str) -> [u32; 2] {
                 bytes.extend_from_slice(frame.data);
             }
             frames.update(&bytes);
+            true
+        };
+        if lanes == 0 {
+            let mut tap = traffic.tap(tap);
+            while tap.fill(&mut block) && add(&block) {}
+        } else {
+            traffic.run_in_lanes(tap, lanes, Duration::default, add);
         }
     }
     for connection in traffic.truth(Sample(16.try_into().unwrap())) {
@@ -56,5 +65,17 @@ fn frames_and_truth_are_those_of_earlier_releases() {
             [0x0976_4372, 0x55cc_cfae],
         ),
     ];
-    assert_eq!(pinned.map(|(profile, _)| (profile, digests(profile))), pinned);
+    for lanes in [0, 3] {
+        assert_eq!(pinned.map(|(profile, _)| (profile, digests(profile, lanes))), pinned, "{lanes} lanes");
+    }
+}
+
+#[test]
+fn lanes_stop_when_the_caller_does() {
+    let mut blocks = 0;
+    traffic("demo,duration=1h").run_in_lanes(0, 2, Duration::default, |_| {
+        blocks += 1;
+        blocks < 50
+    });
+    assert_eq!(blocks, 50);
 }
