@@ -17,8 +17,20 @@ Only the last was built.
 | As binaries of the product's package, behind a feature | The same commands would stop working, and the fault test depends on that package. `cargo-fuzz` needs a package with binaries in either case |
 | **Their manifests in a hidden folder, `.package/`** | Sources, names and commands stay, but for `--fuzz-dir`. The manifest is in an unusual place, and must list its tests and examples. CI checks that it does |
 
-mimalloc's crate has no feature for the page size, and reads it only from the environment. Keeping the setting under `--git` would take a fork of that crate.
-So a build script warns if the variable is absent, and the manual gives it.
+## The allocator's pages
+The page size is a constant in mimalloc's C. Its crate has no feature for it, and reads it only from `MIMALLOC_DEFINES` in the environment.
+
+| Option | Why, or why not |
+|---|---|
+| Warn if the variable is absent, and give it in the manual | Built first. Every user had to know of it |
+| Options at run time | [Those that were tried](resident-memory.md#attempts) saved less memory, or cost CPU |
+| A fork of the crate, through `[patch]` | Not built. It would put a copy of mimalloc in the repository |
+| **`crates/allocator` compiles the crate's own sources again, with the constant** | Nothing is copied. It repeats the crate's compiler flags, so it pins the crate's version |
+
+The new object is linked whole, so the linker takes nothing from the crate's own. A test checks the page size. In the `dev` profile the object file has the same bytes as the one that the variable gave, so nothing was timed.
+Targets other than `x86_64-unknown-linux-gnu` keep mimalloc's usual pages.
+
+One setting is left in `.cargo/config.toml`. Without `AWS_LC_SYS_NO_JITTER_ENTROPY=1`, an installed binary also seeds its random generator from CPU jitter, which costs 30 ms at a process's start.
 
 ## Runs
 - **From a `file://` URL,** at e53a80e5 with these changes, with no name and without `--locked`: it installed and gave the warning. Outside the checkout, that binary ran `demo` and

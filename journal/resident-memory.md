@@ -54,7 +54,7 @@ These are runs of `bench` on four cores of a busy Zen 5, at aa811d1 and just aft
 
 The first three are `experiments/large-blocks-apart.patch`, on aa811d1, with the limit in `BIG`. The estimate had been 430 B for the first. It gained
 nothing, so the waste is in the half-empty pages of blocks from 10 to 80 KiB, and not in what large buffers leave behind. Making those pages smaller needs no
-allocator of our own and no unsafe code, only a definition in `.cargo/config.toml`. A build that ignores that file, as `cargo install --git` does, has the old pages.
+allocator of our own and no unsafe code, only a definition for the C compiler, which [every build now gets](installing.md#the-allocators-pages).
 
 They have a price in large tables. `tracker fill established 20000000` takes 346 B for each, not 341. After all have expired, 510 MB of the 6.9 GB stay resident, not 110, because only whole huge pages are
 returned. Without huge pages, as in a node that is short of memory, it is 63 MB.

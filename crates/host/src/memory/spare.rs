@@ -74,12 +74,6 @@ mod tests {
     use super::has_room;
 
     #[test]
-    #[cfg(target_arch = "x86_64")]
-    fn the_allocator_is_built_with_the_small_pages_of_the_cargo_configuration() {
-        assert_eq!(mimalloc::Arena::min_size(), 4 << 20);
-    }
-
-    #[test]
     fn room_ends_at_two_thirds_of_a_large_budget_and_a_small_one_has_none() {
         assert!(has_room(24 << 30, 15 << 30, false));
         assert!(!has_room(24 << 30, 17 << 30, false));
