@@ -17,6 +17,8 @@ pub const HARMLESS: Micros = Micros::from_secs(4);
 const LEAD: Micros = Micros::from_secs(5);
 /// A busy node may export so much sooner still, since it can foresee that it will not close the record in time.
 const BUSY_LEAD: Micros = Micros::from_secs(4);
+/// A node is busy if its workers need at least this long for their backlog.
+const LONG_BACKLOG: Micros = Micros::from_secs(2);
 
 /// A time in which a tap held the cluster up, in capture time.
 pub struct Wait {
@@ -30,8 +32,17 @@ pub struct EarlyExports {
     pub waits: Vec<Wait>,
     pub schedule: Schedule,
     pub deadline: Deadline,
-    /// Whether the test has made the nodes' workers busy.
-    pub has_busy_workers: bool,
+    pub workers: Workers,
+}
+
+/// What a test knows of how busy the nodes' workers were.
+pub enum Workers {
+    /// Their work took no time.
+    Idle,
+    /// The test has made them busy.
+    Busy,
+    /// At each of these times, the busiest node needed this many percent of a batch's length to analyse it.
+    Measured(Vec<(CaptureTime, u64)>),
 }
 
 pub fn is_behind(record: &Record) -> bool {
@@ -49,6 +60,22 @@ impl Wait {
     }
 }
 
+impl Workers {
+    /// How much sooner than others a node may export while it has yet to analyse `backlog`.
+    fn extra_lead(&self, backlog: Range<CaptureTime>) -> Micros {
+        match self {
+            Workers::Idle => Micros::ZERO,
+            Workers::Busy => BUSY_LEAD,
+            Workers::Measured(samples) => {
+                let meanwhile = samples.iter().filter(|(time, _)| backlog.contains(time));
+                let percent = meanwhile.map(|&(_, percent)| percent).max().unwrap_or(0);
+                let work = backlog.end.saturating_since(backlog.start) * percent / 100;
+                if work < LONG_BACKLOG { Micros::ZERO } else { work.min(BUSY_LEAD) }
+            }
+        }
+    }
+}
+
 impl EarlyExports {
     /// Whether a record with that reason was exported when it was nearly late, while one of the taps that it names
     /// held it up. Or else it must hold the packets that came after such a record, among those `of_key`.
@@ -59,9 +86,7 @@ impl EarlyExports {
         of_key: impl IntoIterator<Item = &'a Record>,
     ) -> bool {
         let seen = record.last_seen;
-        let lead = LEAD + if self.has_busy_workers { BUSY_LEAD } else { Micros::ZERO };
-        let was_due = arrived + lead >= seen + self.deadline.least_allowed(seen)
-            && record.missing_taps.iter().any(|&tap| self.held_up(tap, seen..self.schedule.deadline(seen)));
+        let was_due = record.missing_taps.iter().any(|&tap| self.was_due(tap, seen, arrived));
         let goes_on = |earlier: &Record| {
             is_behind(earlier)
                 && earlier.last_seen < seen
@@ -75,12 +100,19 @@ impl EarlyExports {
         // Waits that follow each other closely are named together.
         let since = self.schedule.silent_before(self.schedule.silent_before(record.first_seen));
         let until = record.last_seen + self.deadline.allowed(record.last_seen);
-        is_behind(record) && self.held_up(tap, since..until)
+        is_behind(record) && self.waits_over(tap, since..until).next().is_some()
     }
 
-    /// Whether `tap` can have held up the analysis of any of `times`.
-    fn held_up(&self, tap: TapId, times: Range<CaptureTime>) -> bool {
-        self.waits.iter().any(|wait| {
+    /// Whether a record that was last `seen` then, and that `tap` held up, was nearly late when it `arrived`.
+    fn was_due(&self, tap: TapId, seen: CaptureTime, arrived: CaptureTime) -> bool {
+        let left = (seen + self.deadline.least_allowed(seen)).saturating_since(arrived);
+        self.waits_over(tap, seen..self.schedule.deadline(seen))
+            .any(|wait| left <= LEAD + self.workers.extra_lead(wait.backlog.start..arrived))
+    }
+
+    /// The waits for `tap` that can have held up the analysis of any of `times`.
+    fn waits_over(&self, tap: TapId, times: Range<CaptureTime>) -> impl Iterator<Item = &Wait> {
+        self.waits.iter().filter(move |wait| {
             wait.tap == tap
                 && wait.is_long()
                 && wait.backlog.start < times.end
@@ -178,4 +210,19 @@ fn add_up(pieces: &[&Record], whole: &Record) -> bool {
         && (last.last_seen, ending(last)) == (whole.last_seen, ending(whole))
         && pieces.windows(2).all(follows)
         && [whole.client, whole.server].into_iter().all(sender_adds_up)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_measured_node_may_export_sooner_only_by_what_a_long_backlog_takes() {
+        let at = CaptureTime::from_secs;
+        let lead_s = |second, percent| {
+            Workers::Measured(vec![(at(second), percent)]).extra_lead(at(20)..at(40)).as_secs()
+        };
+        assert_eq!([0, 9, 10, 15, 20, 300].map(|percent| lead_s(30, percent)), [0, 0, 2, 3, 4, 4]);
+        assert_eq!([19, 41].map(|second| lead_s(second, 300)), [0, 0], "it was busy at another time");
+    }
 }

@@ -24,7 +24,7 @@ use crosstap_sink::{Sink, SinkError};
 use crosstap_timing::{DEFAULT_IDLE_TIMEOUT, DEFAULT_RESUME_WINDOW};
 use crosstap_traffic::{Block, Sample, Traffic, key_hash};
 pub use deadline::{DEADLINE, Deadline};
-pub use early::{EarlyExports, HARMLESS, Wait, early_pieces_add_up, is_behind, may_split};
+pub use early::{EarlyExports, HARMLESS, Wait, Workers, early_pieces_add_up, is_behind, may_split};
 use entry::Entry;
 pub use events::{Closings, PacketTimes};
 use rayon::prelude::*;

@@ -5,7 +5,8 @@ use std::collections::HashMap;
 use crosstap_packet::{FlowKey, Side, TapId};
 use crosstap_record::{Ending, PartialReason, Record};
 use crosstap_verify::{
-    EarlyExports, earlier_tries, early_pieces_add_up, exposure, is_behind, is_in_reference, may_split,
+    EarlyExports, Workers, earlier_tries, early_pieces_add_up, exposure, is_behind, is_in_reference,
+    may_split,
 };
 
 use super::excuses::{Excuses, overlap};
@@ -47,7 +48,7 @@ pub fn check(evidence: &Evidence, expected: &Expected, excuses: &Excuses, verdic
         waits: excuses.waits(),
         schedule: expected.schedule.clone(),
         deadline: evidence.deadline(),
-        has_busy_workers: false,
+        workers: measured_workers(evidence),
     };
     for (record, arrival) in evidence.records.iter().filter(|(record, _)| is_behind(record)) {
         let of_key = keys[&key_of(record).0].exported.iter().copied();
@@ -69,6 +70,15 @@ pub fn check(evidence: &Evidence, expected: &Expected, excuses: &Excuses, verdic
             judge.partial_has_cause(record, exported, reference);
         }
     }
+}
+
+/// Other processes on the machine can make real nodes busy in any scenario, so this goes by what `status` showed.
+fn measured_workers(evidence: &Evidence) -> Workers {
+    let busiest = evidence.samples.iter().filter_map(|sample| {
+        let percents = sample.status.nodes.iter().filter_map(|node| Some(node.usage?.workers_percent));
+        Some((sample.wall, percents.max()?))
+    });
+    Workers::Measured(busiest.collect())
 }
 
 impl Judge<'_> {

@@ -144,9 +144,10 @@ pub const OF_EARLY_EXPORTS: &[Tampering] = &[
         }
     }),
     ("a record is exported long before it is due", Check::PartialHasCause, |evidence| {
-        let early = evidence.records.iter_mut().filter(|(record, _)| is_behind(record));
-        let (record, arrival) = early.min_by_key(|(record, _)| record.last_seen).unwrap();
-        *arrival = record.last_seen + 20 * SECOND;
+        export_first_early_record_after(evidence, 20, 100);
+    }),
+    ("a node with little to do exports as soon as a busy one", Check::PartialHasCause, |evidence| {
+        export_first_early_record_after(evidence, 24, 5);
     }),
     ("an early record names a healthy tap", Check::PartialHasCause, |evidence| {
         records(evidence, true).next().unwrap().missing_taps.insert(0, 0);
@@ -329,6 +330,15 @@ fn late_only_by_tampering(mut evidence: Evidence, honest: &Evidence) -> Evidence
     let untouched = records.chain(summaries).filter(|(arrival, honest_time)| **arrival == *honest_time);
     untouched.for_each(|(arrival, _)| *arrival = honest.profile.start());
     evidence
+}
+
+/// The record arrives `seconds` after its last packet, and `status` shows all nodes as that busy throughout.
+fn export_first_early_record_after(evidence: &mut Evidence, seconds: u64, workers_percent: u64) {
+    let early = evidence.records.iter_mut().filter(|(record, _)| is_behind(record));
+    let (record, arrival) = early.min_by_key(|(record, _)| record.last_seen).unwrap();
+    *arrival = record.last_seen + seconds * SECOND;
+    let nodes = evidence.samples.iter_mut().flat_map(|sample| &mut sample.status.nodes);
+    nodes.filter_map(|node| node.usage.as_mut()).for_each(|usage| usage.workers_percent = workers_percent);
 }
 
 fn records(evidence: &mut Evidence, partial: bool) -> impl Iterator<Item = &mut Record> {
