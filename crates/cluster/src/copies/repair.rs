@@ -532,6 +532,24 @@ mod tests {
         assert_eq!(first_fetches(26), [0, 36, 46, 56], "no node steps in while copies are being made");
     }
 
+    /// The thread that looks also answers the leader. This is one of its jobs that grow with the shards, which together
+    /// can get the node fenced: see journal/bugs/h15-many-shards.md.
+    #[test]
+    #[should_panic(expected = "one look goes through 65535 shards")]
+    fn one_look_at_the_disk_covers_no_more_shards_than_a_new_cluster_can_have() {
+        const MOST_NEW_SHARDS: usize = 16_384;
+        let (mut cx, _) = holder_of_a_delta();
+        let state = std::sync::Arc::make_mut(&mut cx.cluster);
+        for number in 1..u16::MAX {
+            let mut shard = state.shards[0].clone();
+            std::sync::Arc::make_mut(&mut shard).chain[0].object.id.content = Content::Delta(ShardId(number));
+            state.shards.push(shard);
+        }
+        // The disk is empty, so each delta that is looked for is lacking.
+        let looked_for = Copies::default().inventory(&cx).lacking.len();
+        assert!(looked_for <= MOST_NEW_SHARDS, "one look goes through {looked_for} shards");
+    }
+
     #[test]
     fn surveys_are_rarer_with_very_many_shards() {
         let waits = |shards| {

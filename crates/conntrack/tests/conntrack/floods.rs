@@ -232,9 +232,10 @@ fn is_only_counted(record: &Record) -> bool {
     record.c2s.retransmissions.is_none()
 }
 
-#[test]
-fn a_fast_transfer_is_no_flood_though_it_has_passed_a_bound() {
-    const HOLES: u64 = 5_000;
+const HOLES: u64 = 5_000;
+
+/// An upload that recovers from heavy loss, and then sends 100,000 segments in 0.2 s.
+fn fast_transfer_past_a_bound() -> Vec<Packet> {
     let mut ends = Endpoints::new(1, 7);
     let mut packets = ends.establish(START, MS).to_vec();
     // Every other segment of a flight is lost, which leaves more holes than a stream remembers.
@@ -248,8 +249,13 @@ fn a_fast_transfer_is_no_flood_though_it_has_passed_a_bound() {
         packets.extend([(); 10].map(|()| ends.data(now)));
         packets.push(ends.send(now, Side::High, Flags::ACK, 0));
     }
+    packets
+}
+
+#[test]
+fn a_fast_transfer_is_no_flood_though_it_has_passed_a_bound() {
     let mut shard = Shard::new();
-    shard.feed(&at_one_tap(packets));
+    shard.feed(&at_one_tap(fast_transfer_past_a_bound()));
     let [record] = &shard.finish(START + 60 * SECOND)[..] else { panic!("it is one connection") };
     assert!(record.partial_reasons.contains(PartialReason::Overflow));
     assert!(!is_only_counted(record));
@@ -257,6 +263,18 @@ fn a_fast_transfer_is_no_flood_though_it_has_passed_a_bound() {
         (record.c2s.packets, record.c2s.retransmissions),
         (3 + 2 * HOLES + 100_000, Some(HOLES as u32))
     );
+}
+
+/// A transfer counts as orderly only if its answers are seen.
+#[test]
+#[should_panic(expected = "the transfer is taken for a flood")]
+fn a_fast_transfer_that_has_passed_a_bound_is_no_flood_though_its_acks_are_not_seen() {
+    let one_way =
+        fast_transfer_past_a_bound().into_iter().filter(|packet| packet.segment.sender == Side::Low);
+    let mut shard = Shard::new();
+    shard.feed(&at_one_tap(one_way));
+    let records = shard.finish(START + 60 * SECOND);
+    assert!(!records.iter().any(is_only_counted), "the transfer is taken for a flood");
 }
 
 /// A key's rate is taken as the mean since its oldest open connection began.

@@ -149,3 +149,17 @@ async fn a_long_report_counts_a_late_summary_once_its_writer_has_withdrawn_the_d
     digest_all(&fixture.sink, u64::MAX).await.unwrap();
     assert_eq!(total().await, after);
 }
+
+/// Only nodes withdraw digests, and a report does not list the minutes that a digest stands for.
+#[tokio::test]
+#[should_panic(expected = "a digest hides the copied summary")]
+async fn a_long_report_counts_a_summary_that_was_copied_into_the_sink() {
+    let [plain, digested] = [morning().await, morning().await];
+    let total = async |fixture: &Fixture| fixture.report(Kind::Loss, &options("--by total")).await;
+    digest_all(&digested.sink, u64::MAX).await.unwrap();
+    assert_eq!(total(&digested).await, total(&plain).await);
+    for fixture in [&plain, &digested] {
+        fixture.publish(&fixture.commits()[0]).await;
+    }
+    assert_eq!(total(&digested).await, total(&plain).await, "a digest hides the copied summary");
+}

@@ -327,6 +327,34 @@ fn a_handover_during_a_recovery_adds_no_retransmission() {
     assert_eq!(retransmissions_beside_handover(&[62], 0.0), Some(1), "forwarded segments count");
 }
 
+/// Each packet passes tap A or B, `hops` routers, and tap C or D. `seed` decides which taps.
+fn seen_in_two_sprayed_layers(upload: &Upload, offset_ms: f64, hops: i8, seed: u32) -> Record {
+    let mut hash = seed;
+    seen(upload, offset_ms, |packet| {
+        hash = hash.wrapping_mul(1_664_525).wrapping_add(1_013_904_223);
+        let mut taps = [[A, B][hash as usize >> 31], [C, D][hash as usize >> 30 & 1]];
+        taps.rotate_left(usize::from(packet.sighting.segment.sender == Side::High));
+        let mut sightings = packet.along(&taps, 2);
+        sightings[1] = with_hops(sightings[1], hops - 1);
+        sightings
+    })
+}
+
+/// The mark goes by the taps' layout alone. About half of such records would be wrong: see journal/last-misreadings.md.
+#[test]
+#[should_panic(expected = "an exact record is marked")]
+fn a_short_connection_behind_bridged_layers_is_not_marked_if_its_counts_are_exact() {
+    let [upload, ..] = Upload::all(&[]).map(|upload| Upload { burst: 4, bursts: 2, ..upload });
+    let counts =
+        |record: &Record| [&record.c2s, &record.s2c].map(|way| (way.packets, way.bytes, way.retransmissions));
+    let exact = counts(&seen(&upload, 0.0, |packet| vec![packet.sighting]));
+    for seed in 0..20 {
+        let record = seen_in_two_sprayed_layers(&upload, 0.0, 0, seed);
+        let is_marked = record.partial_reasons.contains(PartialReason::Ambiguous);
+        assert!(!is_marked || counts(&record) != exact, "an exact record is marked, with seed {seed}");
+    }
+}
+
 #[test]
 fn behind_two_sprayed_layers_the_packets_are_right_or_the_record_is_marked() {
     // Of the short upload, no tap lacks many bytes.
@@ -335,15 +363,7 @@ fn behind_two_sprayed_layers_the_packets_are_right_or_the_record_is_marked() {
         cases(&[]).flat_map(|case| shapes.map(|shape| (case.clone(), shape)))
     {
         let upload = Upload { burst, bursts, ..upload };
-        let mut hash = 1u32;
-        let record = seen(&upload, offset_ms, |packet| {
-            hash = hash.wrapping_mul(1_664_525).wrapping_add(1_013_904_223);
-            let mut taps = [[A, B][hash as usize >> 31], [C, D][hash as usize >> 30 & 1]];
-            taps.rotate_left(usize::from(packet.sighting.segment.sender == Side::High));
-            let mut sightings = packet.along(&taps, 2);
-            sightings[1] = with_hops(sightings[1], hops - 1);
-            sightings
-        });
+        let record = seen_in_two_sprayed_layers(&upload, offset_ms, hops, 1);
         let (packets, ..) = upload.volume();
         let is_right =
             record.c2s.packets.abs_diff(packets) + record.s2c.packets.abs_diff(packets - 1) <= packets / 40;
