@@ -24,21 +24,39 @@ pub struct Task {
     pub earlier: Vec<Slice>,
 }
 
+/// The threads' working memory, which outlasts them. Otherwise the kernel would clear new pages for every step.
+#[derive(Default)]
+pub struct Sealers(Vec<Arc<Mutex<Sealer>>>);
+
 #[derive(Clone)]
 struct Queue {
     tasks: Arc<Mutex<Vec<Task>>>,
     sealed: Sender<(Slice, RowLog)>,
 }
 
+impl Sealers {
+    /// Says how many threads the next step gets, and frees the memory of any others.
+    pub fn resize(&mut self, threads: usize) {
+        self.0.resize_with(threads, Arc::default);
+    }
+}
+
 impl SealingThreads {
-    pub fn start(mut tasks: Vec<Task>, threads: usize) -> SealingThreads {
+    /// Starts a thread for each of the sealers.
+    pub fn start(mut tasks: Vec<Task>, sealers: &Sealers) -> SealingThreads {
         // The largest goes first, so that the others are sealed beside an elephant's shard, and not before it.
         tasks.sort_by_key(|task| task.log.rows.chunks().len());
         let ((sender, sealed), missing) = (mpsc::channel(), tasks.len());
         let queue = Queue { tasks: Arc::new(Mutex::new(tasks)), sealed: sender };
-        for queue in vec![queue.clone(); threads] {
+        for sealer in &sealers.0 {
+            let (queue, sealer) = (queue.clone(), Arc::clone(sealer));
+            let work = move || {
+                let mut sealer = sealer.lock().expect("nothing panics under the lock");
+                queue.work(&mut sealer);
+                sealer.end_step();
+            };
             let thread = std::thread::Builder::new().name("seal".into());
-            thread.spawn(move || queue.work(&mut Sealer::default())).expect("the system starts a thread");
+            thread.spawn(work).expect("the system starts a thread");
         }
         SealingThreads { queue, sealed, missing }
     }
