@@ -1,7 +1,7 @@
 //! The threads that help a live feed's own thread, while frames come fast.
 //!
-//! They only parse. The feed's thread still takes everything, in order, so the clock guard, darkness, fragments and
-//! the order of mirrors see exactly what they would see without help.
+//! They only read the rings and parse. The feed's thread still takes everything, in order, so the clock guard, darkness,
+//! fragments and the order of mirrors see exactly what they would see without help.
 
 #[cfg(test)]
 mod tests;
@@ -14,6 +14,7 @@ use crosstap_packet::Frame;
 use crosstap_protocol::clock::ClockGuard;
 use crosstap_slice::ParsedAhead;
 use parking_lot::Mutex;
+use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
 
 /// A thread takes this many frames at a time: a *piece*.
@@ -71,6 +72,11 @@ impl Crew {
             own();
         });
         result.expect("a scope waits for its tasks")
+    }
+
+    /// Shares the jobs among the crew's threads, and waits for all.
+    pub fn for_each<T: Send>(&self, jobs: &mut [T], run: impl Fn(&mut T) + Send + Sync) {
+        self.pool.install(|| jobs.par_iter_mut().for_each(run));
     }
 
     /// Does what `guard.push_all(frames(0..count))` does.

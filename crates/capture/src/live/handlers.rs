@@ -22,18 +22,18 @@ pub(super) struct Handlers {
 }
 
 impl Handlers {
-    /// Whether a received frame was sure to find a handler. If not, later ones of its protocol will.
+    /// Whether a received frame was sure to find a handler.
     #[inline]
-    pub fn handle_frame(&mut self, protocol: u16, stamp_ns: u64) -> bool {
-        if c_int::from(protocol) == libc::ETH_P_IP {
-            return true;
-        }
-        let known = self.protocols.iter().find(|(known, _)| *known == protocol);
-        let from_ns = known.map(|&(_, from_ns)| from_ns);
-        if from_ns.is_none() && self.protocols.len() < MAX_HANDLERS {
+    pub fn had_handler(&self, protocol: u16, stamp_ns: u64) -> bool {
+        c_int::from(protocol) == libc::ETH_P_IP
+            || self.protocols.iter().any(|&(known, from_ns)| known == protocol && from_ns <= stamp_ns)
+    }
+
+    /// Notes a protocol for the next [`bind`](Self::bind).
+    pub fn add(&mut self, protocol: u16) {
+        if self.protocols.iter().all(|&(known, _)| known != protocol) && self.protocols.len() < MAX_HANDLERS {
             self.protocols.push((protocol, u64::MAX));
         }
-        from_ns.is_some_and(|from_ns| from_ns <= stamp_ns)
     }
 
     /// Gives the new protocols their handlers on an interface.

@@ -12,8 +12,10 @@ pub(super) struct Merge {
 }
 
 /// One ring's frames. They come nearly in order: several CPUs share a ring, and stamp a frame before they copy it.
+/// Different threads may fill the queues, so those share no cache line.
 #[derive(Clone, Default)]
-struct Queue {
+#[repr(align(64))]
+pub(super) struct Queue {
     frames: VecDeque<Waiting>,
     latest_ns: u64,
     is_unsorted: bool,
@@ -24,15 +26,9 @@ impl Merge {
         Merge { queues: vec![Queue::default(); rings] }
     }
 
-    #[inline]
-    pub fn add(&mut self, frame: Waiting) {
-        let queue = &mut self.queues[usize::from(frame.ring)];
-        queue.frames.push_back(frame);
-        if frame.time_ns >= queue.latest_ns {
-            queue.latest_ns = frame.time_ns;
-        } else if !queue.is_unsorted {
-            queue.move_last_forward();
-        }
+    /// One for each ring, in the rings' order.
+    pub fn queues(&mut self) -> &mut [Queue] {
+        &mut self.queues
     }
 
     /// The latest time of any frame so far.
@@ -58,6 +54,16 @@ impl Merge {
 }
 
 impl Queue {
+    #[inline]
+    pub fn add(&mut self, frame: Waiting) {
+        self.frames.push_back(frame);
+        if frame.time_ns >= self.latest_ns {
+            self.latest_ns = frame.time_ns;
+        } else if !self.is_unsorted {
+            self.move_last_forward();
+        }
+    }
+
     #[inline(never)]
     fn move_last_forward(&mut self) {
         for at in (1..self.frames.len()).rev().take(MOST_PASSED) {
@@ -88,7 +94,7 @@ mod tests {
             }));
             let (mut merge, mut taken) = (Merge::new(3), Vec::new());
             for (some, due_ns) in frames.chunks(1000).zip([1200 - late_ns, 1400 - late_ns, u64::MAX]) {
-                some.iter().for_each(|&frame| merge.add(frame));
+                some.iter().for_each(|&frame| merge.queues()[usize::from(frame.ring)].add(frame));
                 merge.take_before(due_ns, taken.push_mut(Vec::new()));
             }
             let taken = taken.concat();

@@ -9,6 +9,7 @@ mod losses;
 mod merge;
 mod ring;
 mod round;
+mod scan;
 mod socket;
 
 use std::collections::VecDeque;
@@ -16,16 +17,18 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use crosstap_packet::{Frame, Parser, Skip, link_type};
+use crosstap_packet::link_type;
 use crosstap_timing::{CaptureTime, Micros};
 
 use self::handlers::Handlers;
 use self::link::{Counters, Links};
 use self::losses::Losses;
 use self::merge::Merge;
-use self::ring::{Merged, Ring};
+use self::ring::Ring;
 pub use self::round::Round;
 use self::round::{Frames, Waiting};
+use self::scan::Findings;
+pub use self::scan::RingScan;
 pub use self::socket::ArrivalStamps;
 use self::socket::Socket;
 use crate::{CaptureError, Fault};
@@ -173,6 +176,11 @@ impl Interface {
     /// A removed interface gives its remaining frames, then [`Fault::InterfaceRemoved`].
     /// Earlier rounds may still be in use, but the rings have that much less room until they are dropped.
     pub fn poll(&mut self) -> Result<Round, CaptureError> {
+        self.poll_with(|scans| scans.iter_mut().for_each(RingScan::run))
+    }
+
+    /// The same, but `run_all` must run each scan once. It may do so in any order, and on any threads.
+    pub fn poll_with(&mut self, run_all: impl FnOnce(&mut [RingScan])) -> Result<Round, CaptureError> {
         let mut list = self.release();
         if !self.rings.iter().any(|ring| ring.has_backlog) {
             std::thread::sleep(ROUND.saturating_sub(self.last_round.elapsed()));
@@ -183,7 +191,7 @@ impl Interface {
         let now_ns = wall_clock_ns();
         let (dropped, is_up) =
             self.check_link(now_ns).map_err(|fault| CaptureError { name: self.name.clone(), fault })?;
-        let dropped = dropped + self.collect(now_ns);
+        let dropped = dropped + self.collect(now_ns, run_all);
         self.waiting.take_before(self.watermark_ns, &mut list);
         let watermark = CaptureTime::from_micros(self.watermark_ns.saturating_sub(1) / 1000);
         let has_lro = self.rings[0].socket.has_lro(self.index);
@@ -240,57 +248,41 @@ impl Interface {
 
     /// Merges the rings' new frames into `waiting`, and moves the watermark over those that are due.
     /// Returns how many frames turned out to be lost.
-    fn collect(&mut self, now_ns: u64) -> u64 {
+    fn collect(&mut self, now_ns: u64, run_all: impl FnOnce(&mut [RingScan])) -> u64 {
         // A frame that comes after its time has passed, or from the future, is due at once.
         let stand_in_ns = self.watermark_ns.saturating_sub(1);
         let future_ns = now_ns + 1_000_000_000;
         let has_stepped_back = now_ns < self.last_round_ns;
         let backlogs = self.rings.iter().filter(|ring| ring.has_backlog);
         let far_ns = backlogs.map(|ring| ring.covered_ns + FAR_AHEAD_NS).min().unwrap_or(u64::MAX);
-        let (mut covered_ns, mut lost) = (now_ns, 0);
-        for (index, ring) in self.rings.iter_mut().enumerate() {
+        let mut scans = Vec::new();
+        for (index, (ring, queue)) in (0..).zip(self.rings.iter_mut().zip(self.waiting.queues())) {
             let most_blocks = match () {
                 _ if has_stepped_back => usize::MAX,
                 _ if ring.covered_ns > far_ns => 1,
                 _ => ROUND_BLOCKS,
             };
-            covered_ns = covered_ns.min(ring.collect(now_ns, most_blocks, |found| {
-                let (stamp_ns, offset) = (found.stamp_ns, found.offset);
-                if found.received_as.is_some_and(|protocol| !self.handlers.handle_frame(protocol, stamp_ns)) {
-                    self.losses.handle_unhandled(stamp_ns);
-                }
-                let (link_type, wire_len, data) = (self.link_type, found.wire_len, found.data);
-                let skip = || {
-                    Parser::to_depth(0)
-                        .parse(&Frame { time: CaptureTime::ZERO, link_type, wire_len, data })
-                        .err()
-                };
-                let segment_len = match found.merged {
-                    Merged::Nothing => None,
-                    Merged::Segments(len) => Some(len),
-                    Merged::UdpDatagrams => {
-                        // If they are a tunnel's, only the first one's inner headers were copied.
-                        lost += u64::from(skip().is_none());
-                        None
-                    }
-                };
-                let restamped = !(stand_in_ns..future_ns).contains(&stamp_ns);
-                let time_ns = if restamped { stand_in_ns } else { stamp_ns };
-                // The host's own LLDP, DHCP or router solicitations would make a dark mirror seem alive.
-                if found.received_as.is_some() || !matches!(skip(), Some(Skip::NotIp | Skip::NotTcp)) {
-                    let (len, ring) = (data.len() as u16, index as u8);
-                    self.waiting.add(Waiting {
-                        time_ns,
-                        offset,
-                        wire_len,
-                        len,
-                        ring,
-                        restamped,
-                        segment_len,
-                    });
-                }
-                time_ns
-            }));
+            scans.push(RingScan {
+                ring,
+                queue,
+                handlers: &self.handlers,
+                index,
+                link_type: self.link_type,
+                now_ns,
+                credible_ns: stand_in_ns..future_ns,
+                most_blocks,
+                findings: Findings::default(),
+            });
+        }
+        run_all(&mut scans);
+        let (mut covered_ns, mut lost) = (now_ns, 0);
+        for findings in Vec::from_iter(scans.into_iter().map(|scan| scan.findings)) {
+            covered_ns = covered_ns.min(findings.covered_ns);
+            lost += findings.lost;
+            for (protocol, stamp_ns) in findings.unhandled {
+                self.handlers.add(protocol);
+                self.losses.handle_unhandled(stamp_ns);
+            }
         }
         lost += self.losses.settle(if has_stepped_back { u64::MAX } else { covered_ns });
         let due_ns = match has_stepped_back {

@@ -1,0 +1,70 @@
+//! The part of a poll that concerns only one ring, so that threads can read the rings side by side.
+
+use std::ops::Range;
+
+use crosstap_packet::{Frame, Parser, Skip};
+use crosstap_timing::CaptureTime;
+
+use super::handlers::Handlers;
+use super::merge::Queue;
+use super::ring::{Merged, Ring};
+use super::round::Waiting;
+
+/// The job of finding one ring's new frames. See [`Interface::poll_with`](super::Interface::poll_with).
+#[repr(align(64))]
+pub struct RingScan<'a> {
+    pub(super) ring: &'a mut Ring,
+    pub(super) queue: &'a mut Queue,
+    pub(super) handlers: &'a Handlers,
+    pub(super) index: u8,
+    pub(super) link_type: u16,
+    pub(super) now_ns: u64,
+    /// A frame that is stamped outside this time is moved to its start.
+    pub(super) credible_ns: Range<u64>,
+    pub(super) most_blocks: usize,
+    pub(super) findings: Findings,
+}
+
+/// What a scan has learnt, besides the frames in its queue.
+#[derive(Default)]
+pub(super) struct Findings {
+    /// No further frame entered the ring before this time.
+    pub covered_ns: u64,
+    pub lost: u64,
+    /// The protocol and timestamp of each received frame for which the kernel may have found no handler.
+    pub unhandled: Vec<(u16, u64)>,
+}
+
+impl RingScan<'_> {
+    pub fn run(&mut self) {
+        self.findings.covered_ns = self.ring.collect(self.now_ns, self.most_blocks, |found| {
+            let (stamp_ns, offset) = (found.stamp_ns, found.offset);
+            if let Some(protocol) = found.received_as
+                && !self.handlers.had_handler(protocol, stamp_ns)
+            {
+                self.findings.unhandled.push((protocol, stamp_ns));
+            }
+            let (link_type, wire_len, data) = (self.link_type, found.wire_len, found.data);
+            let skip = || {
+                Parser::to_depth(0).parse(&Frame { time: CaptureTime::ZERO, link_type, wire_len, data }).err()
+            };
+            let segment_len = match found.merged {
+                Merged::Nothing => None,
+                Merged::Segments(len) => Some(len),
+                Merged::UdpDatagrams => {
+                    // If they are a tunnel's, only the first one's inner headers were copied.
+                    self.findings.lost += u64::from(skip().is_none());
+                    None
+                }
+            };
+            let restamped = !self.credible_ns.contains(&stamp_ns);
+            let time_ns = if restamped { self.credible_ns.start } else { stamp_ns };
+            // The host's own LLDP, DHCP or router solicitations would make a dark mirror seem alive.
+            if found.received_as.is_some() || !matches!(skip(), Some(Skip::NotIp | Skip::NotTcp)) {
+                let (len, ring) = (data.len() as u16, self.index);
+                self.queue.add(Waiting { time_ns, offset, wire_len, len, ring, restamped, segment_len });
+            }
+            time_ns
+        });
+    }
+}
