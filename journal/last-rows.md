@@ -63,6 +63,7 @@ One CPU sent 2,000 frames to a stopped reader with eight rings of 1 MiB, 20 time
 | All rings in turn (`PACKET_FANOUT_LB`) | 0 |
 
 Both cures make all receive queues share a lock or a counter for every frame. The loss needs a stall that fills a ring, is counted, and is a gap. So a cure should first be timed on a card with many queues, and we have none.
+With several senders, [a second cause showed](live-cores.md#frames-lost-in-rings-that-have-room).
 
 ### A clock error that begins and ends
 When a link's probe is replaced, mark the record if a tap is still showing copies and has not come to that probe. Both forms pass the issue's test.

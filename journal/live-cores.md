@@ -70,3 +70,47 @@ The next step would be to hash a SYN's key in the helpers: opening directions is
 
 In three runs at c5272db7, four cores took 18.1 to 20.5 M packets/s from the veth pair, and 28.1 to 30.0 behind it. Four cores took 4.8, 2.9 and 2.3 times what one took on the veth pair, and 1.8 to 2.0 times behind it.
 The slowest run on one core lost 3,112 frames, in batches that were marked. Lone SYNs on one core did not end within the 15 s allowed.
+
+## After the codec got faster
+
+One core had gained more than four, and the ratio on the veth pair was 1.5 to 2.9. The senders and the kernel's copy are not in that figure, since the rings are filled first.
+A profile of four cores, which took 20.1 M packets/s, gave these nanoseconds for each packet:
+
+| stage | threads | ns |
+|---|---|--:|
+| walking the rings' headers, and merging | one helper | 18, and 9 |
+| parsing | all helpers | 26 |
+| the kernel's clearing of new pages, for those two | | 9 |
+| finding directions and logging | the feed's | 30 |
+| sealing, and clearing new pages for it | three | 30, and 15 |
+
+So two serial stages were about equally slow. Each change was timed alternately with its parent, on four cores, in M packets/s. The load average was 5 to 71.
+
+| change | where | before | after | |
+|---|---|---|---|---|
+| Sealing threads keep their memory | behind | 26.0, 37.3, 36.8, 29.3 | 39.8, 39.1, 31.7, 34.8 | Kept, since their clearing fell to under 5 ns in the profile. The rates are within the noise |
+| | veth | 24.1, 18.9 | 18.8, 20.6 | |
+| Sealing threads at nice 10, so that they yield to the feed's | behind | 39.8, 39.1, 31.7, 34.8 | 36.6, 41.1, 30.3, 26.8 | No gain. It was set from outside, and not built |
+| **Helpers walk the rings side by side** | veth | 17.4, 20.8, 19.0 | 25.2, 26.2, 20.6 | Kept |
+
+On the veth pair one core took 8.6 and 7.9 before both changes, and 7.8, 9.0 and 9.7 between them.
+With both, four pairs gave 1.9, 2.8, 2.8 and 2.4 times, so the aim is met in half of them. Behind the interface three pairs gave 2.0, 1.3 and 2.7, which misses it.
+There the feed's thread never rests, and needs 23 ns at best of the 48 or more that one core takes. Going further means dividing the directions and logs among threads, which we did not build.
+
+## Frames lost in rings that have room
+
+We had blamed the frame that [closes a ring's last block](last-rows.md#frames-that-spill-from-a-full-ring). That explains one frame for each ring, but not hundreds.
+[`fanout.py`](experiments/live-cores/fanout.py) fills four rings that nobody reads, with no agent at all. They hold 1.38 M frames. Each cell has three runs.
+
+| the kernel's fanout | lost: one sender, 58% full | eight senders, 65% full | eight, 83% full | M frames/s of eight, 58% full |
+|---|---|---|---|---|
+| by CPU (the product's) | 3, 1, 1 | none | 21, 14, 15 | 2.7, 2.8, 2.8 |
+| by the flow's hash | none | none | 17, 34, 24 | 2.3, 2.4, 2.2 |
+| at random | none | none | 33, 23, 22 | 2.4, 2.6, 2.4 |
+| one ring after another | none | none | 20,235, 17,850, 19,309 | 1.3, 1.4, 1.2 |
+
+The likely cause is in the kernel's `__packet_rcv_has_room`. Once a ring is three quarters full, it looks at the current block without the ring's lock.
+If another CPU is just handing that block over, the ring seems full. We read this in the source, and did not trace it.
+
+No fanout cures that. Hash and random cure the single frame, but slow the receiving cores by 7 to 21% all the time. Random could also swap a flow's frames of equal timestamps.
+So the fanout stays, and the manual counts only three quarters of the rings. `TPACKET_V2` has no blocks, but its fixed slots would hold under half as many frames. It was not tried.
