@@ -140,3 +140,20 @@ have helped 4,005,002, whose record was such a one. The price is that after a lo
 
 The three pass, as do 4,600 other seeds. So do 420 runs with a power cut, a site cut or a deaf node at 60 moments of a late tap's wait, but those passed before too.
 A node that hears no tap can still name healthy ones by their own watermarks, if it keeps its shards for 4 to 6 s. No seed has shown a record with such a name.
+
+## The fault test and busy nodes
+
+`site-away-leader` once failed `PartialHasCause` on saturated cores, with records that had left too soon. The check was wrong. The manual lets a busy node export up to 4 s sooner,
+and the simulator allows that, but the fault test took its nodes for idle.
+
+| Option | Verdict |
+|---|---|
+| No sooner exports | Not built. A busy node needs that time to keep the deadline |
+| Always allow the 4 s | Not built. It would hide needless marks on idle nodes |
+| **Allow the time that the backlog takes, by the workers' load in `status`** | Chosen. That is nothing if it is under 2 s, and at most 4 s |
+
+We ran the scenario once with `pps=300k,packets=50`, in a debug build on busy cores. `status` showed workers up to 21% busy, and no record was late.
+On that same evidence, the old check failed 9,800 of 132,869 `tap_behind` records, and the new one none.
+Two doctored histories must still fail: a record that is 1 s too soon on nodes that are 5% busy, and one that is 5 s too soon on saturated ones.
+
+The check believes the nodes' own figures, and goes by the busiest node.

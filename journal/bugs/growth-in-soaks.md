@@ -36,6 +36,37 @@ Meanwhile its resident memory rose from 148 to 183 MiB. So the growth is no leak
 What is in use is bounded by `--buffer`. A soak of 90 minutes on 0.5.0, with 12 pipes and 299 events on a shared machine, showed it level off. The medians of each quarter of an hour were
 172, 191, 200, 204, 204 and 206 MiB. The nodes' memory, threads, descriptors and disk stayed flat.
 
+## The nodes
+In [a soak of 0.7.0](../last-check-of-0.7.0.md#the-soak), the nodes' resident memory grew by 7% in 30 minutes, and their disks by 20%. We found two causes that fit, and no leak.
+That soak's evidence was not kept, so these are new runs.
+
+**Connections gain state as they age.** The generator's long connections start with no history, and with that soak's mix they live for up to about 40 minutes. We gave the tracker alone a tenth of such traffic:
+
+    cargo run -p crosstap-conntrack --example tracker -- load carrier,taps=14,pps=10k,established=4k,duration=60m --shards 2 --step 2s
+
+| After minutes | 3 | 8 | 18 | 28 | 60 | 120 | 240 |
+|---|--:|--:|--:|--:|--:|--:|--:|
+| tables, MB | 1.93 | 2.07 | 2.03 | 2.15 | 2.21 | 2.25 | 2.26 |
+| one shard's stored deltas, MB | 0.6 | 0.8 | 0.6 | 0.9 | 0.9 | 1.0 | 1.0 |
+
+So both still grow after 30 minutes, and then level off. The tables count against the node's budget.
+
+**The allocator keeps what faults have used.** Two clusters of five nodes took 8,000 packets/s of short connections, with a `resume-window` of a minute, so that their tables stayed level.
+Each had 131 faults (kills, restarts, pauses and empty disks) and 69 takeovers. One was built with the C library's allocator, which tells the bytes in use.
+These are medians in MiB, of nodes that never restarted. Both such nodes led at times.
+
+| Minutes | 0–5 | 5–10 | 10–15 | 15–20 | 20–25 | 25–30 |
+|---|--:|--:|--:|--:|--:|--:|
+| C library, in use | 6.3 | 6.7 | 6.7 | 6.8 | 6.9 | 6.9 |
+| the same node, resident without files | 14.1 | 15.0 | 15.2 | 16.0 | 15.7 | 16.0 |
+| mimalloc, likewise | 35.6 | 44.8 | 46.5 | 50.2 | 50.3 | 48.5 |
+| mimalloc with `--memory 2GiB`, which returns memory at once | 17.2 | 18.8 | 18.8 | 19.3 | 19.8 | 20.2 |
+
+Another node ran under `heaptrack`. It held 4.96 MB after 14 minutes and 5.00 MB after 30, and no caller had gained over 40 kB.
+Of the 16 that gained most, one grows with time: `LagTracker::passes` gains 24 B for each batch, and stops at 16,384 entries. Descriptors, threads and Raft's log stayed level.
+
+**Not shown:** where the last row levels off. These runs had no network cuts or old disks, and cannot exclude a leak of about 10 KiB a minute.
+
 ## Open: an agent calls retired nodes for ever
 **Found by** that longer soak. In its last half hour, the descriptors of an agent of two taps rose from 31 to 351, in steps of about 40 as nodes were retired.
 
