@@ -18,6 +18,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [Benchmark method](benchmark-method.md) | `bench` runs a hundredth of full load, paced, because running flat out flatters it. |
 | [Compiler flags and the idle cost](flags-and-idle-cost.md) | Keep thin LTO and the timers: neither change gained anything. |
 | [Traffic generator](traffic-generator.md) | A connection is a pure function of the seed, so 140 taps agree without talking. |
+| [Generating in lanes](generating-in-lanes.md) | A heavy generating tap uses several threads and works ahead, so it keeps up on slow cores. |
 | [Checking against the truth](checking-against-the-truth.md) | Check each connection, exactly, with `partial` excusing as little as it can. |
 
 ### Captures and taps
