@@ -31,7 +31,7 @@ pub trait Machine: Clone + Serialize + DeserializeOwned + Send + Sync + 'static 
         false
     }
 
-    /// What the state says of the sink that has the [`Marks`], for this peer.
+    /// What the state says of the sink that has the [`SinkMarks`], for this peer.
     fn sink(&self, _name: &str) -> LoggedSink {
         LoggedSink::default()
     }

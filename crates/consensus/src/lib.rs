@@ -25,7 +25,7 @@ use std::sync::Arc;
 use crosstap_net::{Link, Tls};
 use tokio::sync::watch;
 
-pub use crate::boot::{Founding, LoggedSink, Marks};
+pub use crate::boot::{Founding, LoggedSink, SinkMarks};
 use crate::driver::Driver;
 pub use crate::interface::{Error, Machine, Peer, Readiness};
 use crate::local::Local;
@@ -45,7 +45,7 @@ pub struct Options<M> {
     /// The first state. It counts only if this node founds the cluster.
     pub genesis: M,
     pub founding: Founding,
-    pub marks: Arc<dyn Marks>,
+    pub marks: Arc<dyn SinkMarks>,
     /// The operator's override: do not wait for voters that are gone or have lost their disks, or for the
     /// only voter to prove its seat.
     /// It may lose committed commands.

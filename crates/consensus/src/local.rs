@@ -6,7 +6,7 @@ use std::sync::{Arc, OnceLock};
 use crosstap_net::Tls;
 use tokio::sync::watch;
 
-use crate::boot::{Founding, Marks};
+use crate::boot::{Founding, SinkMarks};
 use crate::interface::{Error, Machine, Peer, Readiness};
 use crate::machine::Raft;
 use crate::rpc::{Dialer, Tenures};
@@ -22,7 +22,7 @@ pub struct Local<M: Machine> {
     pub gate: VoteGate,
     pub state: watch::Receiver<Arc<M>>,
     pub founding: Founding,
-    pub marks: Arc<dyn Marks>,
+    pub marks: Arc<dyn SinkMarks>,
     /// Set once the node has a floor.
     pub raft: OnceLock<Raft<M>>,
     pub leader: watch::Sender<Option<String>>,
@@ -43,7 +43,7 @@ impl<M: Machine> Local<M> {
         tls: Tls,
         seeds: Vec<Peer>,
         founding: Founding,
-        marks: Arc<dyn Marks>,
+        marks: Arc<dyn SinkMarks>,
     ) -> Self {
         let dialer = Arc::new(Dialer::new(&name, tls, store.clone(), seeds));
         let tenures = store.image().tenures.clone();

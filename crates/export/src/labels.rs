@@ -8,7 +8,7 @@ use crosstap_record::Taps;
 use crosstap_timing::SignedMicros;
 
 use crate::PrefixGroups;
-use crate::summary::{NameId, Names};
+use crate::summary::{NameId, NameTable};
 
 /// Each tap's name and site, by [`TapId`], and the operator's prefix groups.
 #[derive(Clone, Debug, Default)]
@@ -17,7 +17,7 @@ pub struct Labels {
     ids: foldhash::HashMap<String, TapId>,
     groups: PrefixGroups,
     /// The groups first, so that a group's index is its id; then taps and sites as they were added.
-    names: Names,
+    names: NameTable,
     /// The numbers of each tap's name and site.
     name_ids: Vec<NameIds>,
     clock_corrections: BTreeMap<NameId, SignedMicros>,
@@ -65,7 +65,7 @@ impl Labels {
         &self.clock_corrections
     }
 
-    pub(crate) fn names(&self) -> &Names {
+    pub(crate) fn names(&self) -> &NameTable {
         &self.names
     }
 

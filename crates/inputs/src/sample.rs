@@ -10,12 +10,12 @@ use crosstap_timing::{CaptureTime, Micros};
 use crate::flows::{FlowName, Flows, Known};
 use crate::input::InputFile;
 use crate::prescan::Prescan;
-use crate::sieve::{Sieve, Sighted, Sighting};
+use crate::sieve::{HashSighting, Sieve, Sighted};
 use crate::tap::CapturedTap;
 
 #[derive(Default)]
 pub struct Sample {
-    pub sightings: Vec<Sighting>,
+    pub sightings: Vec<HashSighting>,
     pub flows: Flows,
     /// The first frame of any kind.
     pub first: Option<CaptureTime>,

@@ -19,7 +19,7 @@ const CHOSEN_PACKETS: usize = 32;
 /// A hash stands for a sequence number, a TCP timestamp or a whole packet. This is how a packet relates to
 /// it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Role {
+pub enum HashRole {
     /// It sends a sequence number or a TCP timestamp.
     Question,
     /// It acknowledges or echoes one.
@@ -29,9 +29,9 @@ pub enum Role {
 }
 
 #[derive(Clone, Copy)]
-pub struct Sighting {
+pub struct HashSighting {
     pub hash: u64,
-    pub role: Role,
+    pub role: HashRole,
     pub time: CaptureTime,
     pub ttl: u8,
     /// Nobody can tell which of its sendings another tap saw (Karn's rule, RFC 6298 section 3).
@@ -45,7 +45,7 @@ pub struct Sighting {
 
 pub struct Sieve {
     /// Only hashes up to `highest_hash` are kept, so that all taps sample the same packets.
-    sightings: HashTable<Sighting>,
+    sightings: HashTable<HashSighting>,
     hasher: RandomState,
     highest_hash: u64,
     is_guessed: bool,
@@ -87,7 +87,7 @@ impl Sieve {
         self.is_guessed && self.sightings.len() < self.max_sightings / 2
     }
 
-    pub fn finish(&mut self) -> Vec<Sighting> {
+    pub fn finish(&mut self) -> Vec<HashSighting> {
         self.note_chosen();
         self.sightings.iter().copied().collect()
     }
@@ -108,13 +108,13 @@ impl Sieve {
             let rank = u64::from(rank(name, number)) << 32;
             if rank <= self.highest_hash {
                 let hash = rank | FixedState::default().hash_one((name.key_hash, kind)) >> 32;
-                self.note(Sighting {
+                self.note(HashSighting {
                     hash,
                     role,
                     time,
                     ttl: segment.ttl(),
                     // Nothing tells it from an earlier packet that the sample may lack, as with keep-alives.
-                    is_repeated: role == Role::Itself && is_stale && !is_distinct,
+                    is_repeated: role == HashRole::Itself && is_stale && !is_distinct,
                     is_distinct,
                     is_prompt,
                 });
@@ -125,31 +125,36 @@ impl Sieve {
         if is_known || is_distinct {
             let fields =
                 (own, segment.seq(), segment.ack, segment.end, flags.0, segment.ip_id(), segment.ts_val);
-            note(Role::Itself, FixedState::default().hash_one(fields), numbers.itself, true);
+            note(HashRole::Itself, FixedState::default().hash_one(fields), numbers.itself, true);
         }
         // A single byte may be a keep-alive, which was acknowledged long ago.
         if flags.any(Flags::SYN | Flags::FIN) || segment.end.wrapping_sub(segment.seq()) > 1 {
-            note(Role::Question, own.into(), numbers.end, false);
+            note(HashRole::Question, own.into(), numbers.end, false);
         }
         if flags.any(Flags::ACK) {
             let is_refusal = flags.any(Flags::RST) && segment.seq() == 0;
-            note(Role::Answer, other.into(), numbers.ack, is_known || is_refusal || flags.any(Flags::SYN));
+            note(
+                HashRole::Answer,
+                other.into(),
+                numbers.ack,
+                is_known || is_refusal || flags.any(Flags::SYN),
+            );
         }
         // These outlast a firewall that shifts sequence numbers, and time a side that sends only ACKs.
         if has_timestamps {
-            note(Role::Question, (!own).into(), numbers.ts_val, false);
-            note(Role::Answer, (!other).into(), numbers.ts_ecr, false);
+            note(HashRole::Question, (!own).into(), numbers.ts_val, false);
+            note(HashRole::Answer, (!other).into(), numbers.ts_ecr, false);
         }
     }
 
     #[inline(always)]
-    fn note(&mut self, new: Sighting) {
-        let is_alike = |old: &Sighting| (old.hash == new.hash) & (old.role == new.role);
+    fn note(&mut self, new: HashSighting) {
+        let is_alike = |old: &HashSighting| (old.hash == new.hash) & (old.role == new.role);
         let entry = self
             .sightings
             .entry(self.hasher.hash_one(new.hash), is_alike, |old| self.hasher.hash_one(old.hash));
         let first = entry.or_insert(new).into_mut();
-        first.is_repeated |= (new.role != Role::Answer) & (new.time > first.time + REPEAT);
+        first.is_repeated |= (new.role != HashRole::Answer) & (new.time > first.time + REPEAT);
         if self.sightings.len() > self.max_sightings {
             self.halve();
         }

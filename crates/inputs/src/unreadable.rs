@@ -3,7 +3,7 @@
 
 use anyhow::anyhow;
 use crosstap_capture::Interfaces;
-use crosstap_packet::{Obstacle, TcpSearch};
+use crosstap_packet::{ParserStop, TcpSearch};
 
 use crate::CapturedTap;
 
@@ -37,7 +37,7 @@ fn search(tap: &CapturedTap, interfaces: &Interfaces) -> TcpSearch {
     search
 }
 
-fn fault(tap: &CapturedTap, obstacle: Obstacle) -> anyhow::Error {
+fn fault(tap: &CapturedTap, obstacle: ParserStop) -> anyhow::Error {
     let obstacle = obstacle.with_advice();
     match &tap.files[..] {
         [file] => anyhow!("{}: no TCP could be read: {obstacle}", file.name()),

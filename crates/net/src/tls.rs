@@ -22,7 +22,7 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::handshake::{Admission, Greeting};
 use crate::stream::{LIST_BYTES, SMALL_BYTES, Stream};
-use crate::trust::{End, Files, Herald, Peer, Refusal, Revocations, Scope, Trust, clock_s, denied};
+use crate::trust::{End, Files, Herald, Peer, Refusal, RevocationScope, Revocations, Trust, clock_s, denied};
 use crate::{Link, Service, direct, handshake, outdated};
 
 const HANDSHAKE_TIMEOUT: Duration = crosstap_timing::LINK_TIMEOUT.to_duration();
@@ -137,7 +137,7 @@ impl Tls {
 
     /// The caller's part after TLS. Returns revocations that the node is known to have.
     async fn greet(&self, stream: &mut Stream, me: &Identity, node: &Certificate) -> io::Result<Revocations> {
-        let (scope, known) = (Scope::of(me), self.trust.revocations());
+        let (scope, known) = (RevocationScope::of(me), self.trust.revocations());
         if known.covers(node) {
             return Err(Refusal::Revoked.of(&node.party));
         }
@@ -181,7 +181,7 @@ impl Tls {
         service: Service,
     ) -> io::Result<Revocations> {
         let theirs: Greeting = handshake::receive(stream, SMALL_BYTES).await?;
-        let (scope, known) = (Scope::of(&caller.party), self.trust.revocations());
+        let (scope, known) = (RevocationScope::of(&caller.party), self.trust.revocations());
         let allowed = if service.admits(&caller.party) { Ok(()) } else { Err(Refusal::WrongService) };
         let verdict = allowed.and_then(|()| self.trust.judge(caller, theirs.clock_s)).map(|()| {
             let greeting = Greeting { clock_s: clock_s(), revocations_digest: known.digest(scope) };

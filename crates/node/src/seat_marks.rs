@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::OnceLock;
 use std::time::Duration;
 
-use crosstap_consensus::{LoggedSink, Marks};
+use crosstap_consensus::{LoggedSink, SinkMarks};
 use crosstap_export::layout::NODES;
 use crosstap_sink::{Sink, SinkError};
 use futures::future::BoxFuture;
@@ -34,7 +34,7 @@ impl SeatMarks {
     }
 }
 
-impl Marks for SeatMarks {
+impl SinkMarks for SeatMarks {
     /// The configuration's sink comes first, since an old log may name one that the cluster has left. But a file that
     /// is ahead of `admin move-sink`, or behind it, must not keep the node from starting.
     fn read(&self, logged: LoggedSink) -> BoxFuture<'_, Result<BTreeSet<String>, String>> {

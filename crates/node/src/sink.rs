@@ -17,7 +17,7 @@ use bytes::Bytes;
 use crosstap_cluster::node::Input;
 use crosstap_cluster::publish::{Answer, LONGEST_ANSWER, MarkOutcome, SinkEvent, SinkUse};
 use crosstap_export::layout::{minute_of, summary_minute};
-use crosstap_sink::{Fingerprint, SETTLING_MINUTES, Sink, withdraw_digests};
+use crosstap_sink::{DirectoryId, SETTLING_MINUTES, Sink, withdraw_digests};
 use crosstap_timing::CaptureTime;
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -57,7 +57,7 @@ struct SinkState {
     /// What the logic has last decided. `None` if that sink cannot be opened.
     using: Option<SinkUse>,
     /// The directory that last took this node's mark.
-    marked: Option<Fingerprint>,
+    marked: Option<DirectoryId>,
     /// That directory is an older copy of the sink, so this node vouches for no other in it.
     is_older_copy: bool,
     is_down: bool,
@@ -210,7 +210,7 @@ impl NodeSink {
     }
 
     /// Whether the directory is the one that took the mark. If not, the logic is told.
-    fn is_same(&self, directory: Option<Fingerprint>, marked: Option<Fingerprint>) -> bool {
+    fn is_same(&self, directory: Option<DirectoryId>, marked: Option<DirectoryId>) -> bool {
         if directory != marked && marked == self.state().marked {
             self.0.logic.input(Input::Sink(SinkEvent::Swapped));
         }
@@ -241,7 +241,7 @@ impl NodeSink {
     }
 
     /// Returns the directory that has taken it.
-    async fn write_mark(&self, place: &OpenSink, mark: u64) -> anyhow::Result<Option<Fingerprint>> {
+    async fn write_mark(&self, place: &OpenSink, mark: u64) -> anyhow::Result<Option<DirectoryId>> {
         let (OpenSink { files, marker, .. }, node) = (place, &self.0.node);
         if files.is_directory() && !marker.was_seen() {
             self.bounded(files, Duration::ZERO, marker.look(node)).await?;

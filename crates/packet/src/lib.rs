@@ -44,7 +44,7 @@ pub use segment::{Flags, Marks, Packet, Segment, TapId};
 pub use skip::{Skip, SkipCounts};
 pub use tunnel_ends::{BusiestTunnels, TunnelCount, name_tunnel_ends, tunnel_ends};
 pub use tunnel_ports::{UdpTunnel, name_tunnel_ports, tunnel_ports};
-pub use unread::{Obstacle, TcpSearch};
+pub use unread::{ParserStop, TcpSearch};
 pub use way::{Way, Wrapping};
 
 /// One captured frame, borrowed from the file buffer or ring that holds it.

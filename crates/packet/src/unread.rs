@@ -11,7 +11,7 @@ use crate::{Frame, Parsed, Parser, Skip, guess, link, tcp, tunnel};
 
 /// Where the parser stopped in a frame that may hold TCP.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Obstacle {
+pub enum ParserStop {
     LinkType(u16),
     EtherType(u16),
     /// An IEEE 802.3 length, then an unknown header, then IP.
@@ -33,7 +33,7 @@ pub struct TcpSearch {
     has_found: bool,
     frames: u64,
     sampled: u64,
-    obstacles: BTreeMap<Obstacle, u64>,
+    obstacles: BTreeMap<ParserStop, u64>,
 }
 
 impl TcpSearch {
@@ -77,7 +77,7 @@ impl TcpSearch {
 
     /// The most frequent obstacle. `None` if TCP was found, or if nearly all frames plainly hold none, as
     /// ARP and DNS do.
-    pub fn obstacle(&self) -> Option<Obstacle> {
+    pub fn obstacle(&self) -> Option<ParserStop> {
         self.most_frequent(1).filter(|_| !self.has_found).map(|(obstacle, _)| obstacle)
     }
 
@@ -87,18 +87,18 @@ impl TcpSearch {
         Some(format!("{percent}% of its first frames are skipped: {}", obstacle.with_advice()))
     }
 
-    fn most_frequent(&self, least_percent: u64) -> Option<(Obstacle, u64)> {
+    fn most_frequent(&self, least_percent: u64) -> Option<(ParserStop, u64)> {
         let (&obstacle, &count) = self.obstacles.iter().max_by_key(|&(_, count)| count)?;
         let percent = count * 100 / self.sampled;
         (percent >= least_percent).then_some((obstacle, percent))
     }
 }
 
-fn obstacle(frame: &Frame<'_>) -> Option<Obstacle> {
+fn obstacle(frame: &Frame<'_>) -> Option<ParserStop> {
     let stopped = |skip, otherwise| match skip {
-        Skip::UnknownLink => Some(Obstacle::LinkType(frame.link_type)),
-        Skip::Truncated => Some(Obstacle::SnapLength),
-        Skip::Malformed => Some(Obstacle::Malformed),
+        Skip::UnknownLink => Some(ParserStop::LinkType(frame.link_type)),
+        Skip::Truncated => Some(ParserStop::SnapLength),
+        Skip::Malformed => Some(ParserStop::Malformed),
         Skip::Fragment | Skip::Tunnel => None,
         Skip::NotIp | Skip::NotTcp => otherwise,
     };
@@ -111,7 +111,7 @@ fn obstacle(frame: &Frame<'_>) -> Option<Obstacle> {
         };
         (next, unknown) = match layer.datagram(rest) {
             None => (layer.enter(rest), unknown_layer(layer, rest, unknown)),
-            Some(Err(skip)) => return stopped(skip, Some(Obstacle::Malformed)),
+            Some(Err(skip)) => return stopped(skip, Some(ParserStop::Malformed)),
             Some(Ok(mut datagram)) => {
                 while datagram.fragment.is_none() && datagram.starts_with_extension() {
                     if let Err(skip) = datagram.read_extension(false) {
@@ -129,43 +129,43 @@ fn obstacle(frame: &Frame<'_>) -> Option<Obstacle> {
                 let (protocol, payload) = (datagram.protocol, datagram.payload);
                 let inner = tunnel::enter(&datagram);
                 if inner.is_ok() && !datagram.addresses.are_tunnel_ends(true) {
-                    return Some(Obstacle::TunnelEnds);
+                    return Some(ParserStop::TunnelEnds);
                 }
                 (inner, unknown_tunnel(protocol, payload))
             }
         };
     }
-    Some(Obstacle::Malformed)
+    Some(ParserStop::Malformed)
 }
 
 /// GRE announces its payload with an EtherType, and is the better name for an unknown one.
-fn unknown_layer(layer: Layer, rest: Rest<'_>, before: Option<Obstacle>) -> Option<Obstacle> {
+fn unknown_layer(layer: Layer, rest: Rest<'_>, before: Option<ParserStop>) -> Option<ParserStop> {
     /// From here on, PPP's protocols carry no packets.
     const PPP_CONTROL: u16 = 0x4000;
     match layer {
-        Layer::Typed(0..=ether_type::MAX_LENGTH) => guess::hides_ip(rest).then_some(Obstacle::Llc),
+        Layer::Typed(0..=ether_type::MAX_LENGTH) => guess::hides_ip(rest).then_some(ParserStop::Llc),
         Layer::Serial if !link::is_cisco_hdlc(rest) => {
             let (protocol, _) = link::ppp_protocol(rest).ok()?;
-            (protocol < PPP_CONTROL).then_some(Obstacle::PppProtocol(protocol))
+            (protocol < PPP_CONTROL).then_some(ParserStop::PppProtocol(protocol))
         }
         Layer::Typed(kind) if !ether_type::WITHOUT_IP.contains(&kind) => {
-            before.filter(|&before| before == Obstacle::GreType(kind)).or(Some(Obstacle::EtherType(kind)))
+            before.filter(|&before| before == ParserStop::GreType(kind)).or(Some(ParserStop::EtherType(kind)))
         }
         _ => None,
     }
 }
 
-fn unknown_tunnel(ip_protocol: u8, payload: Rest<'_>) -> Option<Obstacle> {
+fn unknown_tunnel(ip_protocol: u8, payload: Rest<'_>) -> Option<ParserStop> {
     /// ICMP, IGMP, RSVP, ICMPv6, no next header, EIGRP, OSPF, PIM, VRRP and SCTP.
     const WITHOUT_TCP: [u8; 10] = [1, 2, 46, 58, 59, 88, 89, 103, 112, 132];
     match (ip_protocol, payload.peek::<4>()) {
         (protocol::UDP, Ok(ports)) => {
             let encrypted =
                 [be16(ports, 2), be16(ports, 0)].into_iter().find(|&port| udp_name(port).is_some());
-            encrypted.or(guess::hides_ip(payload).then_some(be16(ports, 2))).map(Obstacle::UdpPort)
+            encrypted.or(guess::hides_ip(payload).then_some(be16(ports, 2))).map(ParserStop::UdpPort)
         }
-        (protocol::GRE, Ok(header)) => Some(Obstacle::GreType(be16(header, 2))),
-        _ => (!WITHOUT_TCP.contains(&ip_protocol)).then_some(Obstacle::IpProtocol(ip_protocol)),
+        (protocol::GRE, Ok(header)) => Some(ParserStop::GreType(be16(header, 2))),
+        _ => (!WITHOUT_TCP.contains(&ip_protocol)).then_some(ParserStop::IpProtocol(ip_protocol)),
     }
 }
 
@@ -194,11 +194,11 @@ fn link_name(link_type: u16) -> Option<&'static str> {
     }
 }
 
-impl Obstacle {
+impl ParserStop {
     /// What it is, and the option that may remove it.
     pub fn with_advice(self) -> String {
         match self {
-            Obstacle::UdpPort(port) if udp_name(port).is_none() => {
+            ParserStop::UdpPort(port) if udp_name(port).is_none() => {
                 format!("{self}, unless `--tunnel-port KIND={port}` names its kind")
             }
             _ => self.to_string(),
@@ -206,18 +206,18 @@ impl Obstacle {
     }
 }
 
-impl fmt::Display for Obstacle {
+impl fmt::Display for ParserStop {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         let (what, name) = match *self {
-            Obstacle::SnapLength => return f.write_str("the snap length ends before the TCP header does"),
-            Obstacle::TunnelEnds => {
+            ParserStop::SnapLength => return f.write_str("the snap length ends before the TCP header does"),
+            ParserStop::TunnelEnds => {
                 return f.write_str("a tunnel has an outer address that --tunnel-ends leaves out");
             }
-            Obstacle::Malformed => {
+            ParserStop::Malformed => {
                 return f.write_str("the headers are malformed, or the link type is wrong");
             }
-            Obstacle::LinkType(number) => (format!("link type {number}"), link_name(number)),
-            Obstacle::EtherType(kind) => {
+            ParserStop::LinkType(number) => (format!("link type {number}"), link_name(number)),
+            ParserStop::EtherType(kind) => {
                 let name = match kind {
                     ether_type::MACSEC => Some("encrypted MACsec"),
                     ether_type::MPLS => Some("MPLS with an unknown payload"),
@@ -225,8 +225,8 @@ impl fmt::Display for Obstacle {
                 };
                 (format!("EtherType {kind:#06x}"), name)
             }
-            Obstacle::Llc => ("the header between an IEEE 802.3 length and IP".to_owned(), None),
-            Obstacle::PppProtocol(number) => {
+            ParserStop::Llc => ("the header between an IEEE 802.3 length and IP".to_owned(), None),
+            ParserStop::PppProtocol(number) => {
                 let name = match number {
                     0x002d | 0x002f | 0x0061..=0x0069 => Some("compressed headers"),
                     0x0053 | 0x00fd => Some("compressed or encrypted"),
@@ -234,7 +234,7 @@ impl fmt::Display for Obstacle {
                 };
                 (format!("PPP protocol {number:#06x}"), name)
             }
-            Obstacle::IpProtocol(number) => {
+            ParserStop::IpProtocol(number) => {
                 let name = match number {
                     protocol::ESP => Some("IPsec ESP, which is encrypted"),
                     protocol::L2TP => Some("L2TPv3 with an unknown payload"),
@@ -242,8 +242,8 @@ impl fmt::Display for Obstacle {
                 };
                 (format!("IP protocol {number}"), name)
             }
-            Obstacle::GreType(kind) => (format!("a GRE tunnel of type {kind:#06x}"), None),
-            Obstacle::UdpPort(port) => (format!("a tunnel on UDP port {port}"), udp_name(port)),
+            ParserStop::GreType(kind) => (format!("a GRE tunnel of type {kind:#06x}"), None),
+            ParserStop::UdpPort(port) => (format!("a tunnel on UDP port {port}"), udp_name(port)),
         };
         match name {
             Some(name) => write!(f, "{what} ({name}) is not supported"),

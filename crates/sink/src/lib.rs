@@ -21,6 +21,6 @@ pub use off_thread::off_thread;
 pub use records::read_records;
 pub use retention::{Expirer, Retention, Swept};
 pub use shippers::{Registration, ShipperCursor, Shippers};
-pub use store::{Claim, Fingerprint, Sink, SinkError};
+pub use store::{Claim, DirectoryId, Sink, SinkError};
 pub use summaries::{SETTLED_MINUTES, first_unkept_minute, read_minute, roll_up, roll_up_before};
 pub use walk::{MinuteWalk, Order, RecordWalk};

@@ -5,7 +5,7 @@ use crosstap_protocol::ids::ShardId;
 use crosstap_timing::{CaptureTime, Micros};
 
 use super::cut::{Cutting, Gathered};
-use super::envelope::Envelope;
+use super::envelope::DeltaHeader;
 use super::output::ThreadOutput;
 use super::shard::LoadedShard;
 use super::tables::{Change, Loan, ShardTables};
@@ -228,7 +228,7 @@ impl Workers {
         id
     }
 
-    fn handle_loaded(&mut self, state: ShardState, result: Result<(Box<ShardTables>, Envelope), String>) {
+    fn handle_loaded(&mut self, state: ShardState, result: Result<(Box<ShardTables>, DeltaHeader), String>) {
         let ShardState { shard: id, position, mode, .. } = state;
         let (wait, dates) = result
             .as_ref()

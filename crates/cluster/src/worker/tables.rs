@@ -12,7 +12,7 @@ use crosstap_slice::Slice;
 use crosstap_timing::{BOOKING_PERIOD, CaptureTime, DEFAULT_IDLE_TIMEOUT, Micros};
 
 use super::ShardState;
-use super::envelope::Envelope;
+use super::envelope::DeltaHeader;
 use super::output::ThreadOutput;
 use crate::state::ShardMode;
 
@@ -106,8 +106,8 @@ impl ShardTables {
         state: &ShardState,
         schedule: Arc<Schedule>,
         hash_key: [u8; 16],
-    ) -> Result<(Box<ShardTables>, Envelope), String> {
-        let (envelope, mut changes) = Envelope::open(&state.deltas)?;
+    ) -> Result<(Box<ShardTables>, DeltaHeader), String> {
+        let (envelope, mut changes) = DeltaHeader::open(&state.deltas)?;
         // With no delta its state was abandoned, and with an empty one it has been frozen.
         let has_missed_time = changes.last().is_none_or(|change| change.is_empty());
         changes.retain(|change| !change.is_empty() && state.mode != ShardMode::Frozen);
@@ -201,7 +201,7 @@ impl ShardTables {
     }
 
     /// Gives the delta, and whether it needs no earlier one.
-    pub fn take_delta(&mut self, envelope: &Envelope, extent: Extent) -> (Bytes, bool) {
+    pub fn take_delta(&mut self, envelope: &DeltaHeader, extent: Extent) -> (Bytes, bool) {
         let extent = if std::mem::take(&mut self.needs_whole_delta) { Extent::Whole } else { extent };
         let mut delta = envelope.encode();
         match extent {

@@ -7,7 +7,7 @@ use crosstap_export::{ExportChunk, Labels};
 use crosstap_protocol::ids::{CommitId, Content, ObjectId, ShardId};
 use crosstap_timing::CaptureTime;
 
-use super::envelope::Envelope;
+use super::envelope::DeltaHeader;
 use super::output::ThreadOutput;
 use super::shard::LoadedShard;
 use super::tables::{Change, Extent, Loan, ShardTables, Step};
@@ -42,7 +42,7 @@ pub(super) enum Work {
         loan: Loan,
         commit: CommitId,
         position: CaptureTime,
-        envelope: Envelope,
+        envelope: DeltaHeader,
         extent: Extent,
     },
     Encode(Box<ThreadOutput>),
@@ -66,7 +66,7 @@ pub(super) enum Product {
     /// The state has no deltas any more.
     Loaded {
         state: ShardState,
-        result: Result<(Box<ShardTables>, Envelope), String>,
+        result: Result<(Box<ShardTables>, DeltaHeader), String>,
     },
     Tracked(Tracked),
     Delta {

@@ -12,7 +12,7 @@ use crate::interface::{Machine, Peer};
 use crate::types::{Name, list};
 
 /// The marks that nodes leave in the sink, which is not rolled back with any node's disk. Errors are for the operator.
-pub trait Marks: Send + Sync {
+pub trait SinkMarks: Send + Sync {
     /// The nodes that have run, or have been given a vote. It fails if the sink is away, or shows that the log is out of date, and says what to do.
     fn read(&self, logged: LoggedSink) -> BoxFuture<'_, Result<BTreeSet<String>, String>>;
 

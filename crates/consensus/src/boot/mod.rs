@@ -17,7 +17,7 @@ use futures::stream::FuturesUnordered;
 use openraft::storage::RaftStateMachine;
 
 pub use self::founding::Founding;
-pub use self::lone::{LoggedSink, Marks};
+pub use self::lone::{LoggedSink, SinkMarks};
 pub use self::rule::{CAMPAIGN_LIMIT, Floor, Report, is_majority, is_quorum};
 use self::rule::{Obstacle, Poll, QUARANTINE};
 use crate::interface::{Machine, Readiness};

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crosstap_config::{Config, Identity, NodeEntry};
-use crosstap_consensus::{Consensus, Error, Machine, Marks, Options, Peer, Readiness};
+use crosstap_consensus::{Consensus, Error, Machine, Options, Peer, Readiness, SinkMarks};
 use crosstap_net::Tls;
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
@@ -70,7 +70,7 @@ impl Sink {
     }
 }
 
-impl Marks for Sink {
+impl SinkMarks for Sink {
     fn read(&self, _: crosstap_consensus::LoggedSink) -> BoxFuture<'_, Result<BTreeSet<String>, String>> {
         ready(self.0.lock().unwrap().clone().ok_or("the sink is away".into())).boxed()
     }

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use super::version_1::{AggregateV1, LinkStatsV1};
 use super::version_2::LinkStatsV2;
 use super::{
-    Aggregate, Count, Established, HealthSample, Key, LinkStats, Merge, NO_NAME, NameId, Names, Pauses,
+    Aggregate, Count, Established, HealthSample, Key, LinkStats, Merge, NO_NAME, NameId, NameTable, Pauses,
     SCOPES, Scope, Segments, Summary, SummaryTable, Tables, Wanted,
 };
 use crate::{ExportFile, FormatError, Labels, layout};
@@ -220,7 +220,7 @@ pub(super) fn encode_labelled(tables: &Tables, labels: &Labels) -> Vec<u8> {
 /// Writes only the names that the tables use.
 pub(super) fn encode(
     tables: &Tables,
-    names: &Names,
+    names: &NameTable,
     site_of: impl Fn(NameId) -> Option<NameId>,
     clock_corrections: &BTreeMap<NameId, SignedMicros>,
     covers: &[&str],

@@ -38,7 +38,7 @@ pub use file::{commit_file, covers, summary_path};
 pub(crate) use gaps::GapMinutes;
 pub use health::{TapHealth, drops_file, health_file};
 pub use links::{LinkStats, Segments, Stops};
-pub use names::{Key, NO_NAME, NameId, Names};
+pub use names::{Key, NO_NAME, NameId, NameTable};
 pub(crate) use paused_minutes::PausedMinutes;
 pub use pauses::{PausedShard, PausedSpell, Pauses};
 pub use round_trips::{Histogram, RoundTrips};
@@ -87,7 +87,7 @@ impl Wanted {
 /// Tables whose keys are numbered names.
 #[derive(Default)]
 pub struct Summary {
-    pub names: Names,
+    pub names: NameTable,
     /// Each tap's site.
     pub sites: BTreeMap<NameId, NameId>,
     /// What was taken off the timestamps of the taps whose clocks were corrected.

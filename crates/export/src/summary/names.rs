@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-/// A name's number in a [`Names`].
+/// A name's number in a [`NameTable`].
 pub type NameId = u32;
 /// Stands for no tap in a pair, and fills the rest of a key with fewer than two names.
 pub const NO_NAME: NameId = NameId::MAX;
@@ -10,12 +10,12 @@ pub type Key = (NameId, NameId);
 
 /// Numbers names in the order of their first use.
 #[derive(Clone, Debug, Default)]
-pub struct Names {
+pub struct NameTable {
     pub(super) list: Vec<Arc<str>>,
     ids: foldhash::HashMap<Arc<str>, NameId>,
 }
 
-impl Names {
+impl NameTable {
     pub fn id(&mut self, name: &str) -> NameId {
         self.find(name).unwrap_or_else(|| {
             let (name, id) = (Arc::<str>::from(name), self.list.len() as NameId);
@@ -26,7 +26,7 @@ impl Names {
     }
 
     /// Turns the numbers of `other` into its own.
-    pub(super) fn translate(&mut self, other: &Names) -> impl Fn(NameId) -> NameId + use<> {
+    pub(super) fn translate(&mut self, other: &NameTable) -> impl Fn(NameId) -> NameId + use<> {
         let ids: Vec<NameId> = other.list.iter().map(|name| self.id(name)).collect();
         move |id| ids.get(id as usize).copied().unwrap_or(NO_NAME)
     }

@@ -11,7 +11,7 @@ use crosstap_timing::SignedMicros;
 use super::matching::for_each_match;
 use super::pair::{self, Comparison, Delays, QUICK};
 use crate::sample::Sample;
-use crate::sieve::Role;
+use crate::sieve::HashRole;
 
 /// The common time is cut into so many parts, of at least this length. Each must show the same on its own.
 const PARTS: usize = 8;
@@ -26,7 +26,7 @@ pub fn find(
 ) -> BTreeMap<(usize, usize), Comparison> {
     let mut answers = BTreeMap::<_, Vec<_>>::new();
     for_each_match(wholes, |(from, first), (to, second)| {
-        if second.role == Role::Answer {
+        if second.role == HashRole::Answer {
             answers.entry((from.min(to), from.max(to))).or_default().push(Answer {
                 time: if from < to { first.time } else { second.time }.since_zero().signed(),
                 way: usize::from(from > to),

@@ -6,7 +6,7 @@ use crosstap_timing::SignedMicros;
 
 use super::pair::{self, Comparison, Delays};
 use crate::sample::Sample;
-use crate::sieve::{Role, Sighting};
+use crate::sieve::{HashRole, HashSighting};
 
 /// Compares the clocks of each pair of taps that share traffic. A pair has the lower tap's number first.
 pub fn compare(samples: &[Sample], tolerance: SignedMicros) -> BTreeMap<(usize, usize), Comparison> {
@@ -21,7 +21,10 @@ pub fn compare(samples: &[Sample], tolerance: SignedMicros) -> BTreeMap<(usize, 
 }
 
 /// Gives `each` a sighting and its tap, and then one at another tap that cannot have come before it.
-pub fn for_each_match(samples: &[Sample], mut each: impl FnMut((usize, &Sighting), (usize, &Sighting))) {
+pub fn for_each_match(
+    samples: &[Sample],
+    mut each: impl FnMut((usize, &HashSighting), (usize, &HashSighting)),
+) {
     let mut sightings = Vec::with_capacity(samples.iter().map(|sample| sample.sightings.len()).sum());
     for (sample, tap) in samples.iter().zip(0u32..) {
         let certain = sample.sightings.iter().zip(0u32..).filter(|(sighting, _)| !sighting.is_repeated);
@@ -34,8 +37,8 @@ pub fn for_each_match(samples: &[Sample], mut each: impl FnMut((usize, &Sighting
         for (from, first) in alike.iter().map(find) {
             for (to, second) in alike.iter().map(find).filter(|&(to, _)| to != from) {
                 let is_before = match (first.role, second.role) {
-                    (Role::Question, Role::Answer) => true,
-                    (Role::Itself, Role::Itself) => first.ttl >= second.ttl,
+                    (HashRole::Question, HashRole::Answer) => true,
+                    (HashRole::Itself, HashRole::Itself) => first.ttl >= second.ttl,
                     _ => false,
                 };
                 if is_before {

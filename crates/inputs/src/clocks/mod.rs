@@ -32,7 +32,7 @@ pub use self::steps::ClockSteps;
 use crate::input::{HEAD_FRAMES, InputFile, SMALL_BYTES};
 use crate::prescan::{self, Prescan, PrescanReader, Prescanned};
 use crate::sample::Sample;
-use crate::sieve::{Role, Sighting};
+use crate::sieve::{HashRole, HashSighting};
 use crate::tap::CapturedTap;
 use crate::text::seconds;
 
@@ -205,12 +205,12 @@ pub fn show_the_same_traffic(a: &Arc<InputFile>, b: &Arc<InputFile>, tolerance: 
     shared * 2 >= (a_offset[1] - a_offset[0]).max(b_offset[1] - b_offset[0]) || proved(&samples).is_some()
 }
 
-fn drop_what_resending_explains(sightings: &mut Vec<Sighting>) {
-    let questions = sightings.iter().filter(|sighting| sighting.role == Role::Question);
+fn drop_what_resending_explains(sightings: &mut Vec<HashSighting>) {
+    let questions = sightings.iter().filter(|sighting| sighting.role == HashRole::Question);
     let asked: HashSet<_> = questions.map(|sighting| sighting.hash).collect();
     sightings.retain(|sighting| match sighting.role {
-        Role::Question => true,
-        Role::Answer => !asked.contains(&sighting.hash),
-        Role::Itself => sighting.is_distinct,
+        HashRole::Question => true,
+        HashRole::Answer => !asked.contains(&sighting.hash),
+        HashRole::Itself => sighting.is_distinct,
     });
 }

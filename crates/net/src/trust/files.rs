@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::Context;
 use crosstap_config::{Credentials, read_revocations, write_revocations};
 
-use super::{Revocations, Scope, Trust, lock};
+use super::{RevocationScope, Revocations, Trust, lock};
 
 /// How often a running program reads its credentials file.
 pub const REREAD_INTERVAL: Duration = Duration::from_secs(1);
@@ -51,8 +51,9 @@ impl Files {
     pub fn save(&self) -> anyhow::Result<()> {
         let Some((path, saved)) = &mut *lock(&self.kept) else { return Ok(()) };
         let known = self.trust.revocations();
-        if known.successors(Scope::All).any(|successor| saved.lacks(successor)) {
-            write_revocations(path, known.successors(Scope::All)).context("cannot note what is revoked")?;
+        if known.successors(RevocationScope::All).any(|successor| saved.lacks(successor)) {
+            write_revocations(path, known.successors(RevocationScope::All))
+                .context("cannot note what is revoked")?;
             *saved = known;
         }
         Ok(())

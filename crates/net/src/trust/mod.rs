@@ -20,7 +20,7 @@ use crosstap_protocol::certificates::CertificateStatus;
 pub use files::{Files, REREAD_INTERVAL};
 pub use keys::Keys;
 pub use peer::{End, Herald, Notice, Peer};
-pub use revocations::{Revocations, Scope};
+pub use revocations::{RevocationScope, Revocations};
 use roll::Roll;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::keys::has_signed;
-use super::{Keys, Refusal, Revocations, Scope, Trust, clock_s, lock};
+use super::{Keys, Refusal, RevocationScope, Revocations, Trust, clock_s, lock};
 use crate::stream::invalid;
 
 /// Keeps a proof from passing for any other signature of the same key.
@@ -50,7 +50,7 @@ impl Peer {
 
     /// Taps and the console only hear of revocations.
     pub fn may_revoke(&self) -> bool {
-        Scope::of(&self.certificate().party) == Scope::All
+        RevocationScope::of(&self.certificate().party) == RevocationScope::All
     }
 
     /// Returns once the certificate that the link rests on is revoked.
@@ -104,7 +104,7 @@ impl Peer {
 pub struct Herald {
     challenge: Vec<u8>,
     /// `None` if this party passes no revocations on.
-    scope: Option<Scope>,
+    scope: Option<RevocationScope>,
     keys: watch::Receiver<Arc<Keys>>,
     revocations: watch::Receiver<Revocations>,
     told_keys: Arc<Keys>,
@@ -115,10 +115,10 @@ impl Herald {
     /// The peer knows of these keys and revocations from the handshake.
     pub fn new(peer: &Peer, told_keys: Arc<Keys>, told_revocations: Revocations) -> Herald {
         let own_end = if peer.end == End::Caller { End::Listener } else { End::Caller };
-        let may_revoke = Scope::of(&told_keys.certificate.party) == Scope::All;
+        let may_revoke = RevocationScope::of(&told_keys.certificate.party) == RevocationScope::All;
         Herald {
             challenge: peer.challenge(own_end),
-            scope: may_revoke.then(|| Scope::of(&peer.certificate().party)),
+            scope: may_revoke.then(|| RevocationScope::of(&peer.certificate().party)),
             keys: peer.trust.keys.subscribe(),
             revocations: peer.trust.revocations.subscribe(),
             told_keys,

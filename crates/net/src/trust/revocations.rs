@@ -13,17 +13,17 @@ use siphasher::sip::SipHasher13;
 
 /// Whose revocations the two ends of a link share.
 #[derive(Clone, Copy, PartialEq)]
-pub enum Scope {
+pub enum RevocationScope {
     All,
     /// Taps and the console meet nobody else.
     Nodes,
 }
 
-impl Scope {
-    pub fn of(caller: &Identity) -> Scope {
+impl RevocationScope {
+    pub fn of(caller: &Identity) -> RevocationScope {
         match caller {
-            Identity::Node(_) | Identity::Admin => Scope::All,
-            Identity::Tap(_) | Identity::Console => Scope::Nodes,
+            Identity::Node(_) | Identity::Admin => RevocationScope::All,
+            Identity::Tap(_) | Identity::Console => RevocationScope::Nodes,
         }
     }
 }
@@ -52,19 +52,21 @@ impl Revocations {
         is_news
     }
 
-    pub fn successors(&self, scope: Scope) -> impl Iterator<Item = &Certificate> {
+    pub fn successors(&self, scope: RevocationScope) -> impl Iterator<Item = &Certificate> {
         let all = self.successors.values();
-        all.filter(move |successor| scope == Scope::All || matches!(successor.party, Identity::Node(_)))
+        all.filter(move |successor| {
+            scope == RevocationScope::All || matches!(successor.party, Identity::Node(_))
+        })
     }
 
     /// The successors that `earlier` lacks, in DER.
-    pub fn since(&self, earlier: &Revocations, scope: Scope) -> Vec<Vec<u8>> {
+    pub fn since(&self, earlier: &Revocations, scope: RevocationScope) -> Vec<Vec<u8>> {
         let news = self.successors(scope).filter(|successor| earlier.lacks(successor));
         news.map(|successor| successor.der.clone()).collect()
     }
 
     /// Lets two parties see that they agree without sending their lists.
-    pub fn digest(&self, scope: Scope) -> u64 {
+    pub fn digest(&self, scope: RevocationScope) -> u64 {
         let mut digest = SipHasher13::new();
         for successor in self.successors(scope) {
             digest.write(successor.party.label().as_bytes());
@@ -104,9 +106,9 @@ mod tests {
     #[test]
     fn a_tap_agrees_with_a_node_once_it_has_the_revocations_of_nodes() {
         let (node, tap) = (list(&[("tap-a", 5), ("node-a", 7), ("admin", 9)]), list(&[("node-a", 7)]));
-        assert_eq!(node.digest(Scope::Nodes), tap.digest(Scope::Nodes));
-        assert_ne!(node.digest(Scope::All), tap.digest(Scope::All));
-        assert_eq!(node.since(&list(&[]), Scope::Nodes), [[7]]);
-        assert_eq!(node.since(&tap, Scope::All), [[5], [9]]);
+        assert_eq!(node.digest(RevocationScope::Nodes), tap.digest(RevocationScope::Nodes));
+        assert_ne!(node.digest(RevocationScope::All), tap.digest(RevocationScope::All));
+        assert_eq!(node.since(&list(&[]), RevocationScope::Nodes), [[7]]);
+        assert_eq!(node.since(&tap, RevocationScope::All), [[5], [9]]);
     }
 }

@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use crosstap_cluster::state::SinkId;
 use crosstap_export::layout::NODES;
-use crosstap_sink::{Fingerprint, Sink, SinkError, off_thread};
+use crosstap_sink::{DirectoryId, Sink, SinkError, off_thread};
 
 const NOTE_FILE: &str = "sink-serial";
 /// The files that are published within this time share a number.
@@ -61,7 +61,7 @@ impl Serial {
 
     /// Call it after publishing a file to `directory`, on a task of its own. It calls `on_older_copy` in place of writing
     /// to one.
-    pub async fn raise_in_turn(&self, sink: SinkId, directory: Fingerprint, on_older_copy: impl FnOnce()) {
+    pub async fn raise_in_turn(&self, sink: SinkId, directory: DirectoryId, on_older_copy: impl FnOnce()) {
         if self.is_queued.swap(true, SeqCst) {
             return;
         }
@@ -77,7 +77,7 @@ impl Serial {
     }
 
     /// False if the sink is an older copy.
-    async fn raise(&self, sink: SinkId, directory: Option<Fingerprint>) -> anyhow::Result<bool> {
+    async fn raise(&self, sink: SinkId, directory: Option<DirectoryId>) -> anyhow::Result<bool> {
         let Some(count) = self.present_count(sink).await? else { return Ok(false) };
         let text = Number { moves: sink.moves(), count: count.saturating_add(1) }.text();
         self.files.put(&self.path, text.clone().into()).await?;

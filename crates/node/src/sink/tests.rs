@@ -1,7 +1,7 @@
 use std::fs;
 
 use crosstap_cluster::state::SinkId;
-use crosstap_consensus::{LoggedSink, Marks};
+use crosstap_consensus::{LoggedSink, SinkMarks};
 use crosstap_export::layout;
 use tempfile::TempDir;
 use tokio::sync::mpsc::UnboundedReceiver;

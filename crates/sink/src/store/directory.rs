@@ -52,7 +52,7 @@ impl FileContent for Weak<Bytes> {
 /// Tells a marker from its copy. Another file system may get the same device and inode, but no copy of a file keeps its
 /// time of change.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Fingerprint {
+pub struct DirectoryId {
     file: (u64, u64),
     changed: (i64, i64),
 }
@@ -81,10 +81,10 @@ impl Directory {
         Ok(root.into())
     }
 
-    pub fn fingerprint(&self) -> io::Result<Option<Fingerprint>> {
+    pub fn fingerprint(&self) -> io::Result<Option<DirectoryId>> {
         let Some(marker) = &self.marker else { return Ok(None) };
         let own = open_file(self.open()?, marker)?.metadata()?;
-        Ok(Some(Fingerprint { file: (own.dev(), own.ino()), changed: (own.ctime(), own.ctime_nsec()) }))
+        Ok(Some(DirectoryId { file: (own.dev(), own.ino()), changed: (own.ctime(), own.ctime_nsec()) }))
     }
 
     pub fn put(&self, path: &str, bytes: impl FileContent) -> io::Result<()> {

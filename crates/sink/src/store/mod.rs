@@ -11,7 +11,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use bytes::Bytes;
 use directory::Directory;
-pub use directory::Fingerprint;
+pub use directory::DirectoryId;
 use futures::{StreamExt, TryStreamExt, stream};
 pub use parts::FileParts;
 use s3::S3Bucket;
@@ -166,7 +166,7 @@ impl Sink {
     }
 
     /// The fingerprint of the sink's marker. A bucket has none.
-    pub async fn fingerprint(&self) -> Result<Option<Fingerprint>, SinkError> {
+    pub async fn fingerprint(&self) -> Result<Option<DirectoryId>, SinkError> {
         let Backend::Directory(dir) = &self.store else { return Ok(None) };
         self.describe("look at", "", on_disk(dir, "", |dir, _| dir.fingerprint()).await)
     }
