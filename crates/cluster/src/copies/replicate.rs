@@ -38,6 +38,8 @@ pub(crate) struct Replication {
     started_at: SteadyTime,
     /// The stores that other nodes have finished, the quickest first.
     finished: Vec<FinishedStore>,
+    /// How many groups each node has been sent whose standby it is not.
+    dealt: BTreeMap<NodeId, usize>,
 }
 
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
@@ -92,6 +94,7 @@ impl Replication {
             attempts: BTreeMap::new(),
             started_at: cx.now,
             finished: Vec::new(),
+            dealt: BTreeMap::new(),
         }
     }
 
@@ -142,7 +145,10 @@ impl Replication {
         }
         let mut stores: BTreeMap<(NodeId, bool), Vec<usize>> = BTreeMap::new();
         for (index, group) in self.groups.iter().enumerate() {
-            while let Some(node) = group.next_holder(cx, rule, slow_disks, &expected[index], &tried[index]) {
+            while let Some(node) =
+                group.next_holder(cx, rule, slow_disks, &self.dealt, &expected[index], &tried[index])
+            {
+                *self.dealt.entry(node).or_default() += usize::from(Some(node) != group.standby);
                 expected[index].push(node);
                 tried[index].push(node);
                 stores.entry((node, group.is_files)).or_default().push(index);
@@ -181,14 +187,18 @@ impl ObjectGroup {
         cx: &Context,
         rule: CopyRule,
         slow_disks: &SlowDisks,
+        dealt: &BTreeMap<NodeId, usize>,
         expected: &[NodeId],
         tried: &[NodeId],
     ) -> Option<NodeId> {
         let members = cx.cluster.members.len() as u64;
+        let ring = || cx.cluster.nodes().filter(|(_, member)| member.up);
+        let places = ring().count() as u64;
+        let own_place = ring().take_while(|&(node, _)| node < cx.me).count() as u64;
         let commit = self.objects[0].id.commit;
         let turn = match self.is_files {
-            // Every node sends each part equally far round the nodes, so that all get the same number.
-            true => members / 2 + self.part + members - u64::from(cx.me.0),
+            // Every node sends each part equally far round the nodes that are up, so that all get the same number.
+            true => places / 2 + self.part + places - own_place,
             false => {
                 commit.sequence + u64::from(commit.node.0) + u64::from(self.standby.map_or(0, |node| node.0))
             }
@@ -196,11 +206,10 @@ impl ObjectGroup {
         // To avoid many disks would crowd the commit into the few streams to the others.
         let slow = cx.cluster.nodes().filter(|&(node, _)| is_slow(slow_disks, node, cx.now)).count() as u64;
         let avoids_slow = slow <= members.div_ceil(3);
-        let candidates = cx
-            .cluster
-            .nodes()
-            .filter(|&(node, member)| member.up && !tried.contains(&node) && rule.gains_from(expected, node));
-        let best = candidates.min_by_key(|&(node, member)| {
+        let candidates = (0..)
+            .zip(ring())
+            .filter(|&(_, (node, _))| !tried.contains(&node) && rule.gains_from(expected, node));
+        let best = candidates.min_by_key(|&(place, (node, member))| {
             (
                 rule.crowds(expected, node),
                 avoids_slow && is_slow(slow_disks, node, cx.now),
@@ -208,10 +217,12 @@ impl ObjectGroup {
                 // A standby in this node's site is the target of a move, and needs the copy more.
                 Some(node) != self.standby,
                 node != cx.me,
-                (u64::from(node.0) + turn) % members,
+                // Or all that passes over slow nodes would go to the next one, and make that slow too.
+                dealt.get(&node).copied().unwrap_or(0),
+                (place + turn) % places,
             )
         });
-        best.map(|(node, _)| node)
+        best.map(|(_, (node, _))| node)
     }
 }
 
@@ -221,6 +232,9 @@ fn is_slow(slow_disks: &SlowDisks, node: NodeId, now: SteadyTime) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use std::ops::Range;
+    use std::sync::Arc;
+
     use super::*;
     use crate::copies::rule::tests::cluster;
     use crosstap_protocol::ids::{CommitId, ShardId};
@@ -288,6 +302,37 @@ mod tests {
         assert_eq!(case.asked(), [0, 2, 3, 4]);
     }
 
+    /// The nodes to which `me`, one of 21, sends four large files while some are `down` and some have been `slow`.
+    fn targets_of_four_files(me: u16, down: Range<u16>, slow: Range<u16>) -> Vec<u16> {
+        let mut case = Case::new("aaabbbcccdddeeefffggg", 1);
+        case.cx.me = NodeId(me);
+        for node in down {
+            Arc::make_mut(&mut Arc::make_mut(&mut case.cx.cluster).members[usize::from(node)]).up = false;
+        }
+        case.slow_disks = slow.map(|node| (NodeId(node), SteadyTime::from_secs(1))).collect();
+        let commit = CommitId { node: NodeId(me), epoch: 1, sequence: 1 };
+        let bytes = bytes::Bytes::from(vec![0; LARGE_FILE_BYTES]);
+        let file = |index| Object::new(ObjectId { commit, content: Content::File(index) }, bytes.clone());
+        case.replication = Replication::new(&case.cx, (0..4).map(file).collect());
+        case.poll(Micros::ZERO);
+        case.asked().into_iter().filter(|&node| node != me).collect()
+    }
+
+    #[test]
+    fn the_files_that_pass_over_slow_nodes_do_not_pile_up_at_the_next() {
+        for first_slow in 3..18 {
+            assert_eq!(targets_of_four_files(0, 0..0, first_slow..first_slow + 3).len(), 4);
+        }
+    }
+
+    #[test]
+    fn all_nodes_get_as_many_files_while_a_site_is_down() {
+        let targets: Vec<_> = (3..21).flat_map(|me| targets_of_four_files(me, 0..3, 0..0)).collect();
+        for node in 3..21 {
+            assert_eq!(targets.iter().filter(|&&target| target == node).count(), 4, "{node}");
+        }
+    }
+
     #[test]
     fn no_node_gets_the_files_of_two_others() {
         for sites in ["aaabbbcccdddeeefffggg", "abcdefgabcdefgabcdefg", "abcabc", "abc"] {
@@ -295,8 +340,8 @@ mod tests {
                 let mut case = Case::new(sites, u64::from(me * me));
                 case.cx.me = NodeId(me);
                 // A slow node is not passed over. Its files would slow its neighbour down, and then the next one.
-                let members = &mut std::sync::Arc::make_mut(&mut case.cx.cluster).members;
-                std::sync::Arc::make_mut(&mut members[1]).capacity = 80;
+                let members = &mut Arc::make_mut(&mut case.cx.cluster).members;
+                Arc::make_mut(&mut members[1]).capacity = 80;
                 case.poll(Micros::ZERO);
                 case.asked().into_iter().find(|&node| node != me)
             };
@@ -365,7 +410,7 @@ mod tests {
     fn four_standbys(sites: &str) -> Case {
         let mut case = Case::new(sites, 1);
         let shard = |node| crate::state::Shard { standby: Some(NodeId(node)), ..Default::default() }.into();
-        std::sync::Arc::make_mut(&mut case.cx.cluster).shards = (1..=4).map(shard).collect();
+        Arc::make_mut(&mut case.cx.cluster).shards = (1..=4).map(shard).collect();
         let commit = CommitId { node: NodeId(0), epoch: 1, sequence: 1 };
         let id = |shard| ObjectId { commit, content: Content::Delta(ShardId(shard)) };
         let deltas = (0..4).map(|shard| Object::new(id(shard), vec![0; 10].into()));
@@ -388,7 +433,7 @@ mod tests {
     fn among_three_nodes_two_slow_disks_do_not_get_each_others_stores() {
         let mut case = Case::new("abc", 1);
         let shard = |node| crate::state::Shard { standby: Some(NodeId(node)), ..Default::default() }.into();
-        std::sync::Arc::make_mut(&mut case.cx.cluster).shards = (1..=2).map(shard).collect();
+        Arc::make_mut(&mut case.cx.cluster).shards = (1..=2).map(shard).collect();
         let commit = CommitId { node: NodeId(0), epoch: 1, sequence: 1 };
         let contents = [Content::Delta(ShardId(0)), Content::Delta(ShardId(1)), Content::File(0)];
         let objects = contents.map(|content| Object::new(ObjectId { commit, content }, vec![0; 10].into()));
