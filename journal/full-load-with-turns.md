@@ -39,6 +39,10 @@ Those runs showed single nodes throttling their taps for no good reason. Does th
 
 It held until a machine with three taps lost half its cores. So the release is asked once more, with 70 tap machines of two taps each: three runs at full load, a site's cut, its loss, and nodes on half their cores.
 
+Its taps fell behind again, and its site cut failed because [copies piled up at single nodes](stragglers.md#copies-piled-up-behind-slow-and-absent-nodes). That needs 21 nodes on real links to show.
+With those copies dealt out evenly and a cheaper generator: does full load hold three times, and 70% through a cut and a loss? If not, which load does hold three times?
+That takes the 21 nodes and 49 tap machines, of three taps each. The slow node is asked of seven nodes afterwards.
+
 ## Machines and method
 
 Virtual AMD EPYC machines of 8 cores on shared hosts, in seven sites on a line, with round trips of 10 to 40 ms. Their tunnels take about one of the cores, and TCP was BBR.

@@ -35,6 +35,14 @@ We guessed that BBR made the slow copies, by keeping a low estimate for a stream
 ## Record files piled up beside a slow node
 Files passed over any node that was rated down, and went to the next in turn. That node got two to four times its share, 32 to 40 MB from single peers, and was rated down in its turn. The rule is gone.
 
+## Copies piled up behind slow and absent nodes
+The same pile had two more causes, which we found in the logs of the site cut that cf5fbd9d failed. We had suspected the advance copies, wrongly or at least not alone.
+Files also pass over a node whose last copy was slow, and over one that is down, and all went to the next in turn. That copy was then slow for its size, so the next commit passed over one node more.
+
+One node that was catching up sent 41 MB to node 6, then 39 MB to node 8, 66 MB to node 9 and 92 MB to node 10, in place of 10 MB each. Each took 3 to 6 s, and its commits waited for them.
+
+Turns now go round the nodes that are up, and no node gets a second group of a commit while another has none. While a site is down, the node after it gets four files of the others' commits, where it got seven.
+
 ## The test's own limit
 A generating tap takes 1.1 to 1.4 cores, on two threads. A busy host left one machine only 2.6 of its 8 cores. So a machine with three or four taps fell behind in five runs,
 and once one with two, which made records partial. The last runs have two taps on each machine.
