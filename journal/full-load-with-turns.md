@@ -40,8 +40,8 @@ Those runs showed single nodes throttling their taps for no good reason. Does th
 It held until a machine with three taps lost half its cores. So the release is asked once more, with 70 tap machines of two taps each: three runs at full load, a site's cut, its loss, and nodes on half their cores.
 
 Its taps fell behind again, and its site cut failed because [copies piled up at single nodes](stragglers.md#copies-piled-up-behind-slow-and-absent-nodes). That needs 21 nodes on real links to show.
-With those copies dealt out evenly and a cheaper generator: does full load hold three times, and 70% through a cut and a loss? If not, which load does hold three times?
-That takes the 21 nodes and 49 tap machines, of three taps each. The slow node is asked of seven nodes afterwards.
+With those copies dealt out evenly and [a generator that works ahead](generating-in-lanes.md): does full load hold three times, and 70% through a cut and a loss? If not, which load does hold three times?
+That takes the 21 nodes and 63 tap machines, since a tap still takes 1.15 cores. The slow node is asked of seven nodes afterwards.
 
 ## Machines and method
 
