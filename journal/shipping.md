@@ -64,6 +64,21 @@ cut a quiet customer's look-up in 13 M rows from 0.18–0.46 CPU-seconds to 0.04
 The very first look-up, at 265 M rows, took 1.7 s. A part with a match costs about 20 ms, for opening 67 columns, so a merged table should do better.
 `local_filesystem_read_method = 'pread'` halved that. It is left to the server's profile, since a read-only user may not change settings, and the gain may be peculiar to tmpfs.
 
+### Where a busy customer's time goes
+The table had 312 M rows in 70 parts, in memory: ten parts made as above, each attached seven times. The queries went straight to chdb's front, once each and in this order, on ten shared cores.
+
+| Query | Rows | Seconds | Engine's CPU |
+|---|--:|--:|--:|
+| The row numbers as server, from the projection | 14 | 0.07 | 0.20 |
+| One column, as client | 259 | 0.06 | 0.23 |
+| All columns, as client: their first read | 259 | 1.23 | 6.99 |
+| All columns, as server | 14 | 0.16 | 0.51 |
+| As client, with `pread` | 259 | 0.20 | 0.84 |
+| As server, with `pread` | 14 | 0.13 | 0.21 |
+| As client, with the default way of reading, but no pools for prefetching or prefixes | 259 | 0.47 | 2.36 |
+
+So finding the rows is cheap, and the time goes into reading all columns of each part. Later queries had warm caches, so the gain of `pread` is nearer 2.36 to 0.84 than 6.99 to 0.84.
+
 ## Kafka's client
 | Client | Verdict |
 |---|---|
