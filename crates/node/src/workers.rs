@@ -14,6 +14,9 @@ use crate::handle::Handle;
 
 /// Free memory goes back to the system when the tables have shrunk by this, and by a quarter.
 const RETURNED_AT_ONCE_BYTES: u64 = 8 << 20;
+/// It waits this long first. What leaves the tables becomes records, whose files and copies need memory at once, and
+/// the kernel clears each page that it hands out again.
+const RETURN_DELAY: Duration = Duration::from_secs(5);
 
 /// While there is analysis to do, it gets this many times as long as the searches.
 const WORK_PER_SEARCH: u32 = 3;
@@ -32,8 +35,8 @@ struct PoolState {
     workers: Workers,
     searches: Searches,
     peak_table_bytes: u64,
-    /// How often the tables have shrunk much. Each thread has memory of its own to return then.
-    shrinkages: u64,
+    /// When each thread is to return its free memory, since the tables have shrunk much.
+    returns_due: Vec<Option<Instant>>,
     is_stopping: bool,
 }
 
@@ -50,7 +53,7 @@ impl Threads {
         let state = PoolState {
             workers,
             searches: Searches::default(),
-            shrinkages: 0,
+            returns_due: vec![None; count],
             peak_table_bytes: 0,
             is_stopping: false,
         };
@@ -105,7 +108,8 @@ impl WorkerPool {
             if let WorkerEvent::Progress(progress) = &done.event
                 && state.have_tables_shrunk(progress.load.table_bytes)
             {
-                state.shrinkages += 1;
+                let due = Instant::now() + RETURN_DELAY;
+                state.returns_due.fill(Some(due));
                 self.has_work.notify_all();
             }
             self.node.input(Input::FromWorker(done));
@@ -113,14 +117,16 @@ impl WorkerPool {
     }
 
     fn run(&self, index: usize) {
-        let (mut scratch, mut shrinkages) = (Scratch::default(), 0);
+        let mut scratch = Scratch::default();
         let mut state = self.lock();
         while !state.is_stopping {
             self.tell_node(&mut state);
-            let PoolState { workers, searches, .. } = &mut *state;
+            let PoolState { workers, searches, returns_due, .. } = &mut *state;
+            let until_return = returns_due[index].map(|due| due.saturating_duration_since(Instant::now()));
             state = if let Some((search, inspection)) = searches.next_part(workers) {
                 self.run_search(state, search, inspection)
-            } else if std::mem::replace(&mut shrinkages, state.shrinkages) < state.shrinkages {
+            } else if until_return == Some(Duration::ZERO) {
+                state.returns_due[index] = None;
                 self.unlock(state);
                 // By itself the allocator returns memory only while it is busy, which it may not be after a burst.
                 crosstap_host::memory::return_spare_memory();
@@ -130,7 +136,8 @@ impl WorkerPool {
                 self.run_task(index, task, &mut scratch)
             } else {
                 self.tell_node(&mut state);
-                self.has_work.wait(state).expect("a panic under the lock ends the process")
+                let woken = self.has_work.wait_timeout(state, until_return.unwrap_or(Duration::MAX));
+                woken.expect("a panic under the lock ends the process").0
             };
         }
     }
