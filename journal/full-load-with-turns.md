@@ -41,7 +41,7 @@ It held until a machine with three taps lost half its cores. So the release is a
 
 Its taps fell behind again, and its site cut failed because [copies piled up at single nodes](stragglers.md#copies-piled-up-behind-slow-and-absent-nodes). That needs 21 nodes on real links to show.
 With those copies dealt out evenly and [a generator that works ahead](generating-in-lanes.md): does full load hold three times, and 70% through a cut and a loss? If not, which load does hold three times?
-That takes the 21 nodes and 63 tap machines, since a tap still takes 1.15 cores. The slow node is asked of seven nodes afterwards.
+The slow node is asked of seven nodes first. There three taps left half of a machine idle, so the 21 nodes get 56 tap machines.
 
 ## Machines and method
 
