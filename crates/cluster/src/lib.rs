@@ -15,6 +15,7 @@ pub mod node;
 pub mod object;
 pub mod publish;
 pub mod settings;
+pub mod sink_identity;
 pub mod state;
 pub mod worker;
 

@@ -2,10 +2,10 @@
 
 use std::fmt::Debug;
 
+use crosstap_protocol::boot::LoggedSink;
+pub use crosstap_protocol::boot::Peer;
+use serde::Serialize;
 use serde::de::DeserializeOwned;
-use serde::{Deserialize, Serialize};
-
-use crate::boot::LoggedSink;
 
 /// The replicated state. It and its commands are stored and sent in the postcard format.
 ///
@@ -35,13 +35,6 @@ pub trait Machine: Clone + Serialize + DeserializeOwned + Send + Sync + 'static 
     fn sink(&self, _name: &str) -> LoggedSink {
         LoggedSink::default()
     }
-}
-
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Peer {
-    pub name: String,
-    pub address: String,
-    pub voter: bool,
 }
 
 /// How far a node has come since it started.

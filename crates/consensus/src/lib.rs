@@ -23,9 +23,10 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use crosstap_net::{Link, Tls};
+pub use crosstap_protocol::boot::LoggedSink;
 use tokio::sync::watch;
 
-pub use crate::boot::{Founding, LoggedSink, SinkMarks};
+pub use crate::boot::{Founding, SinkMarks};
 use crate::driver::Driver;
 pub use crate::interface::{Error, Machine, Peer, Readiness};
 use crate::local::Local;

@@ -1,7 +1,5 @@
-//! Decides whether a cluster may be founded. The operator must have asked for it, and the sink must exist and belong
-//! to no other cluster.
-//!
-//! Nodes with empty disks cannot tell a new cluster from one that they have lost, so a request allows only one founding.
+//! The files, clock and time limits around the [decision to found](crosstap_cluster::sink_identity::founding) a cluster.
+//! It also tells a new sink's directory from a bare mount point.
 
 use std::fs;
 use std::io;
@@ -10,10 +8,12 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, bail, ensure};
+use anyhow::{Context, Error, ensure};
+use crosstap_cluster::sink_identity::founding::{self, Ticket};
 use crosstap_config::Config;
-use crosstap_export::layout;
 use crosstap_sink::{Sink, off_thread};
+
+use crate::sink_files::Requests;
 
 const SINK_TIMEOUT: Duration = Duration::from_secs(10);
 
@@ -43,66 +43,41 @@ impl Founder {
     /// Marks the sink and uses the ticket up, for a cluster that is about to be founded. Or it says why none may be.
     pub async fn prepare(self: Arc<Self>) -> Result<(), String> {
         let is_ordered = self.ordered_at.lock().unwrap().is_some_and(|at| at.elapsed() < ORDER_LASTS);
-        let advice = "If this is a new cluster, run `crosstap admin found`";
+        let marker = &self.sink.marker;
         let prepare = async {
             let sink = self.sink.open().await?;
-            check_unused(&sink).await?;
-            let is_allowed = is_ordered || crosstap_config::has_ticket(&self.config_dir);
-            ensure!(
-                is_allowed,
-                "it takes the operator's word. {advice}. If not, start a node that has its data"
-            );
-            if !is_ordered {
-                self.check_ticket_unspent(&sink).await?;
-            }
-            self.sink.mark(&sink).await.map(|()| sink)
+            founding::prepare(&Requests::retried(&sink), marker, &*self, is_ordered)
+                .await
+                .map_err(Error::msg)?;
+            Ok(sink)
         };
         let prepared = tokio::time::timeout(SINK_TIMEOUT, prepare).await;
         let prepared = prepared.with_context(|| format!("the sink {} does not answer", self.sink.address));
-        let used =
-            prepared.flatten().and_then(|sink| match crosstap_config::remove_ticket(&self.config_dir) {
-                Err(error) if !is_ordered => bail!("its ticket cannot be used up ({error}). {advice}"),
-                _ => Ok(sink),
-            });
-        let sink =
-            used.map_err(|error| format!("no cluster was found, and none can be founded: {error:#}"))?;
-        // The note comes last, or one that arrived after its time limit would refuse the next attempt. The ticket is gone
-        // by now, so the founding goes on without a note.
-        let noted = tokio::time::timeout(SINK_TIMEOUT, sink.put(&self.note_path(), Default::default())).await;
-        if !matches!(noted, Ok(Ok(()))) {
+        let sink = prepared
+            .flatten()
+            .map_err(|error| format!("no cluster was found, and none can be founded: {error:#}"))?;
+        let note = async {
+            remove_note_of_init(&sink).await;
+            founding::leave_note(&Requests::retried(&sink), marker).await
+        };
+        // The ticket is gone by now, so the founding goes on without a note.
+        if !matches!(tokio::time::timeout(SINK_TIMEOUT, note).await, Ok(Ok(()))) {
             tracing::warn!(
                 "the sink has no note of this founding, so a restored ticket could found another cluster"
             );
         }
         Ok(())
     }
-
-    /// The empty file that shows that this configuration has founded a cluster. It outlasts the removal of `nodes/`.
-    fn note_path(&self) -> String {
-        format!(".founded-{}", self.sink.marker.trim_start_matches(layout::MARKER_PREFIX))
-    }
-
-    async fn check_ticket_unspent(&self, sink: &Sink) -> anyhow::Result<()> {
-        match sink.get(&self.note_path()).await {
-            Err(error) if error.is_not_found() => Ok(()),
-            Err(error) => Err(error.into()),
-            Ok(_) => bail!(
-                "its ticket has founded one before. Start a node that has that cluster's data, or if it is gone for \
-                 good, run `crosstap admin found`"
-            ),
-        }
-    }
 }
 
-async fn check_unused(sink: &Sink) -> anyhow::Result<()> {
-    ensure!(
-        sink.entries(layout::NODES).await?.files.is_empty(),
-        "a cluster has used the sink {}. If it still runs, give this node its present configuration. If it is gone \
-         for good, remove {}, which holds no records, and run `crosstap admin found`",
-        sink.address(),
-        sink.location(layout::NODES)
-    );
-    Ok(())
+impl Ticket for Founder {
+    fn exists(&self) -> bool {
+        crosstap_config::has_ticket(&self.config_dir)
+    }
+
+    fn remove(&self) -> Result<(), String> {
+        crosstap_config::remove_ticket(&self.config_dir).map_err(|error| error.to_string())
+    }
 }
 
 /// A sink that a cluster is about to be founded in, or moved to.
@@ -130,14 +105,15 @@ impl NewSink {
     }
 
     pub async fn mark(&self, sink: &Sink) -> anyhow::Result<()> {
-        // One that is there may be another user's, which this one cannot replace.
-        if sink.is_directory() && sink.get(&self.marker).await.is_err() {
-            sink.put(&self.marker, Default::default()).await?;
-        }
-        if sink.is_directory() {
-            _ = sink.delete(SEEN_BY_INIT).await;
-        }
+        founding::leave_marker(&Requests::retried(sink), &self.marker).await.map_err(Error::msg)?;
+        remove_note_of_init(sink).await;
         Ok(())
+    }
+}
+
+async fn remove_note_of_init(sink: &Sink) {
+    if sink.is_directory() {
+        _ = sink.delete(SEEN_BY_INIT).await;
     }
 }
 
@@ -189,6 +165,9 @@ fn may_be_unmounted(sink: &Path, data_dir: &Path, fstab: &str) -> io::Result<boo
 
 #[cfg(test)]
 mod tests {
+    use crosstap_cluster::sink_identity::marks::mark_path;
+    use crosstap_export::layout;
+
     use super::*;
 
     fn seen_by_init(dir: &Path) -> PathBuf {
@@ -257,7 +236,7 @@ mod tests {
         let (_dir, sink) = init();
         founder(&sink).prepare().await.unwrap();
         fs::create_dir(sink.join(layout::NODES)).unwrap();
-        fs::write(sink.join(crate::marker::mark_path("n1")), "start 1").unwrap();
+        fs::write(sink.join(mark_path("n1")), "start 1").unwrap();
         let ordered = founder(&sink);
         ordered.order();
         assert!(ordered.prepare().await.unwrap_err().contains("a cluster has used the sink"));

@@ -26,6 +26,7 @@ mod seat_marks;
 mod settings;
 mod setup;
 mod sink;
+mod sink_files;
 mod store;
 mod stripes;
 mod tap_link;

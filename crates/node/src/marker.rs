@@ -8,6 +8,7 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use crosstap_cluster::sink_identity::marks::mark_path;
 use crosstap_export::layout;
 use crosstap_sink::{Sink, off_thread};
 
@@ -62,11 +63,6 @@ impl Marker {
 /// Where the node of this data directory last found its marker.
 pub fn remembered_sink(data_dir: &Path) -> Option<PathBuf> {
     fs::read_to_string(data_dir.join(MEMO_FILE)).ok().map(PathBuf::from)
-}
-
-/// The file that a node writes as it starts, for the others to find.
-pub fn mark_path(node: &str) -> String {
-    format!("{}/{node}.mark", layout::NODES)
 }
 
 #[cfg(test)]

@@ -2,7 +2,6 @@
 
 use crosstap_cluster::state::{StoredCommand, StoredState};
 use crosstap_consensus::{LoggedSink, Machine, Peer};
-use crosstap_protocol::admin::NodeSpec;
 use serde::{Deserialize, Serialize};
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -16,8 +15,7 @@ impl Machine for Replica {
     }
 
     fn peers(&self) -> Vec<Peer> {
-        let peer = |NodeSpec { name, address, voter, .. }| Peer { name, address, voter };
-        self.0.current().nodes().map(|(_, member)| peer(member.spec.clone())).collect()
+        self.0.current().peers()
     }
 
     /// A node boots only once it has checked its file and its sink against the cluster's.
@@ -27,12 +25,10 @@ impl Machine for Replica {
     }
 
     fn has_retired(&self, name: &str) -> bool {
-        let cluster = self.0.current();
-        cluster.node_named(name).is_none() && cluster.members.iter().any(|member| member.spec.name == name)
+        self.0.current().has_retired(name)
     }
 
     fn sink(&self, name: &str) -> LoggedSink {
-        let sink = &self.0.current().sink;
-        LoggedSink { address: sink.address(name).map(String::from), moves: sink.moves() }
+        self.0.current().sink.as_logged_by(name)
     }
 }

@@ -1,19 +1,17 @@
-//! The marks in the sink's `nodes/`, by which the only voter tells that its disk is current.
-//!
-//! Every running node keeps `NAME.mark` there. `NAME.voter` is empty, and is written before that node gets a vote.
-//! They prove nothing in a sink that the cluster [has left](crate::left_sinks).
+//! Raft's access to the [marks](crosstap_cluster::sink_identity::marks) in the sink, with a bound on time and threads.
 
 use std::collections::BTreeSet;
 use std::sync::OnceLock;
 use std::time::Duration;
 
+use bytes::Bytes;
+use crosstap_cluster::sink_identity::{SinkFiles, marks};
 use crosstap_consensus::{LoggedSink, SinkMarks};
-use crosstap_export::layout::NODES;
 use crosstap_sink::{Sink, SinkError};
 use futures::future::BoxFuture;
 
-use crate::left_sinks::noted_moves;
 use crate::sink::NodeSink;
+use crate::sink_files::Requests;
 
 const TIMEOUT: Duration = Duration::from_secs(15);
 /// A request to a dead mount keeps its thread, and Raft needs some too.
@@ -32,81 +30,60 @@ impl SeatMarks {
         let unchecked = Sink::open_marked(sink.files().address(), None)?;
         Ok(SeatMarks { sink, unchecked, logged: OnceLock::new() })
     }
+
+    fn open_logged(&self, address: &str) -> Result<Bounded<'_>, String> {
+        let open = || Sink::open_marked(address, None).map_err(|error| error.to_string());
+        Ok(Bounded(self.logged.get_or_init(open).as_ref()?))
+    }
 }
 
 impl SinkMarks for SeatMarks {
-    /// The configuration's sink comes first, since an old log may name one that the cluster has left. But a file that
-    /// is ahead of `admin move-sink`, or behind it, must not keep the node from starting.
     fn read(&self, logged: LoggedSink) -> BoxFuture<'_, Result<BTreeSet<String>, String>> {
         Box::pin(async move {
-            let marker = self.sink.marker_name();
-            let (mut sink, mut files) = (&self.unchecked, files_in(&self.unchecked).await);
-            let is_decisive = files.as_ref().is_ok_and(|files| match noted_moves(files, &marker) {
-                0 => marked_nodes(files).contains(self.sink.node()),
-                moves => moves > logged.moves,
-            });
-            if let Some(address) = logged.address.filter(|address| !is_decisive && address != sink.address())
-            {
-                let open = || Sink::open_marked(&address, None).map_err(|error| error.to_string());
-                sink = self.logged.get_or_init(open).as_ref()?;
-                files = files_in(sink).await;
-            }
-            let files = files?;
-            let moves = noted_moves(&files, &marker);
-            if moves > logged.moves {
-                return Err(format!(
-                    "the cluster has left the sink {}, and this node's disk is from before that; give it the \
-                     present configuration and start the other nodes, or if it is to go on from here by itself, \
-                     remove the files {}",
-                    sink.address(),
-                    sink.location(&format!("{NODES}/*.moved"))
-                ));
-            }
-            Ok(marked_nodes(&files))
+            let (marker, open) = (self.sink.marker_name(), |address: &str| self.open_logged(address));
+            marks::read(self.sink.node(), &marker, Bounded(&self.unchecked), logged, open).await
         })
     }
 
     fn add_voter<'a>(&'a self, name: &'a str) -> BoxFuture<'a, Result<(), String>> {
-        Box::pin(async move {
-            let (sink, path) = (&self.sink.files(), voter_path(name));
-            bounded(sink, sink.try_put(&path, Default::default(), Duration::ZERO)).await
-        })
+        Box::pin(async move { marks::add_voter(&Bounded(&self.sink.files()), name).await })
     }
 }
 
-pub fn voter_path(name: &str) -> String {
-    format!("{NODES}/{name}.voter")
-}
+struct Bounded<'a>(&'a Sink);
 
-async fn files_in(sink: &Sink) -> Result<Vec<String>, String> {
-    let entries = bounded(sink, sink.entries(NODES)).await;
-    entries.map(|entries| entries.files).map_err(|error| format!("{error}; bring the sink back"))
-}
-
-async fn bounded<T>(sink: &Sink, request: impl Future<Output = Result<T, SinkError>>) -> Result<T, String> {
-    let address = sink.address();
-    if sink.busy_threads() >= MAX_THREADS {
-        return Err(format!("requests to the sink {address} hang; once it is repaired, restart this node"));
+impl Bounded<'_> {
+    async fn run<T>(&self, request: impl Future<Output = Result<T, String>>) -> Result<T, String> {
+        let address = self.0.address();
+        if self.0.busy_threads() >= MAX_THREADS {
+            return Err(format!(
+                "requests to the sink {address} hang; once it is repaired, restart this node"
+            ));
+        }
+        tokio::time::timeout(TIMEOUT, request)
+            .await
+            .map_err(|_| format!("the sink {address} does not answer"))?
     }
-    let answer = tokio::time::timeout(TIMEOUT, request).await;
-    answer.map_err(|_| format!("the sink {address} does not answer"))?.map_err(|error| error.to_string())
 }
 
-fn marked_nodes(paths: &[String]) -> BTreeSet<String> {
-    let files = paths.iter().filter_map(|path| path.rsplit('/').next());
-    files
-        .filter_map(|file| file.strip_suffix(".mark").or(file.strip_suffix(".voter")))
-        .map(String::from)
-        .collect()
-}
+impl SinkFiles for Bounded<'_> {
+    fn address(&self) -> &str {
+        self.0.address()
+    }
 
-#[cfg(test)]
-mod tests {
-    use super::*;
+    fn is_directory(&self) -> bool {
+        self.0.is_directory()
+    }
 
-    #[test]
-    fn either_mark_names_a_node_and_other_files_are_no_marks() {
-        let paths = ["a.b.mark", "n1.voter", "notes.txt"].map(|name| format!("{NODES}/{name}"));
-        assert_eq!(marked_nodes(&paths), ["a.b".into(), "n1".into()].into());
+    async fn node_files(&self) -> Result<Vec<String>, String> {
+        self.run(Requests::once(self.0).node_files()).await
+    }
+
+    async fn get(&self, path: &str) -> Result<Option<Bytes>, String> {
+        self.run(Requests::once(self.0).get(path)).await
+    }
+
+    async fn put(&self, path: &str, bytes: Bytes) -> Result<(), String> {
+        self.run(Requests::once(self.0).put(path, bytes)).await
     }
 }

@@ -12,10 +12,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, anyhow};
+use anyhow::{Context, Error, anyhow};
 use bytes::Bytes;
 use crosstap_cluster::node::Input;
 use crosstap_cluster::publish::{Answer, LONGEST_ANSWER, MarkOutcome, SinkEvent, SinkUse};
+use crosstap_cluster::sink_identity::marks;
 use crosstap_export::layout::{minute_of, summary_minute};
 use crosstap_sink::{DirectoryId, SETTLING_MINUTES, Sink, withdraw_digests};
 use crosstap_timing::CaptureTime;
@@ -27,8 +28,8 @@ use self::serial::Serial;
 use crate::founding::NewSink;
 use crate::handle::Handle;
 use crate::mark_reads::MarkReads;
-use crate::marker::{Marker, mark_path};
-use crate::seat_marks::voter_path;
+use crate::marker::Marker;
+use crate::sink_files::Requests;
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
 /// A rule that removes old files from the sink must never find a running node's mark old.
@@ -225,7 +226,7 @@ impl NodeSink {
             let Some(SinkUse { id, .. }) = using else { return MarkOutcome::Failed };
             let write = async {
                 let directory = sink.write_mark(&place, mark).await?;
-                let compare = async { Ok(place.serial.is_older_copy(id).await?) };
+                let compare = place.serial.is_older_copy(id);
                 Ok((directory, sink.bounded(&place.files, Duration::ZERO, compare).await?))
             };
             let outcome = write.await;
@@ -248,7 +249,7 @@ impl NodeSink {
         }
         let write = async {
             let directory = files.fingerprint().await?;
-            files.try_put(&mark_path(node), mark_text(mark).into(), Duration::ZERO).await?;
+            marks::leave(&Requests::once(files), node, mark).await.map_err(Error::msg)?;
             Ok(directory)
         };
         self.bounded_write(files, Duration::ZERO, write).await
@@ -260,13 +261,8 @@ impl NodeSink {
             let state = self.state();
             (state.place.clone(), state.using.clone().filter(|_| !state.is_older_copy)?)
         };
-        let (files, path) = (place.files.clone(), mark_path(node));
-        let read = async move {
-            match files.get(&path).await {
-                Ok(bytes) => Some(bytes == mark_text(mark)),
-                Err(error) => error.is_not_found().then_some(false),
-            }
-        };
+        let (files, writer) = (place.files.clone(), node.to_owned());
+        let read = async move { marks::is_there(&Requests::once(&files), &writer, mark).await.ok() };
         let sees_mark = place.mark_reads.sees(node, mark, LONGEST_ANSWER.to_duration(), read).await?;
         Some(Answer { sink: using.id, sees_mark, is_sure: using.is_shared })
     }
@@ -282,13 +278,9 @@ impl NodeSink {
         };
         let prepare = async {
             new.mark(&new.open().await?).await?;
-            for voter in voters {
-                place.files.try_put(&voter_path(voter), Bytes::new(), Duration::ZERO).await?;
-            }
-            Ok(place
-                .files
-                .try_put(&mark_path(node), mark_text(mark.load(Relaxed)).into(), Duration::ZERO)
-                .await?)
+            marks::prepare_move(&Requests::once(&place.files), voters, node, mark.load(Relaxed))
+                .await
+                .map_err(Error::msg)
         };
         timeout(MOVE_TIMEOUT, prepare).await.with_context(|| anyhow!("the sink {address} does not answer"))?
     }
@@ -350,10 +342,6 @@ pub async fn withdraw_digests_if_settled(sink: &Sink, minute: u64, present: u64)
         // A sink that allows no deletion must still take files.
         tracing::warn!("reports of over three hours lack a late file until its digest is renewed: {error}");
     }
-}
-
-fn mark_text(mark: u64) -> String {
-    format!("start {mark}")
 }
 
 #[cfg(test)]

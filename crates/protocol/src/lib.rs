@@ -2,6 +2,7 @@
 //! no I/O, and knows nothing of how a node works inside.
 
 pub mod admin;
+pub mod boot;
 pub mod certificates;
 pub mod clock;
 pub mod ids;

@@ -30,6 +30,7 @@ pub use command::{Command, Commit, Placement, Publication, ShardCommit, TapChang
 use crosstap_conntrack::Schedule;
 use crosstap_packet::TapId;
 use crosstap_protocol::admin::{NodeSpec, TapSpec};
+use crosstap_protocol::boot::Peer;
 use crosstap_protocol::ids::{CommitId, Content, NodeId, ObjectId, ObjectKey, ShardId};
 use crosstap_protocol::status::{Membership, Totals};
 use crosstap_timing::{CaptureTime, Micros};
@@ -149,6 +150,16 @@ impl ClusterState {
 
     pub fn node_named(&self, name: &str) -> Option<NodeId> {
         self.nodes().find(|(_, member)| member.spec.name == name).map(|(node, _)| node)
+    }
+
+    pub fn has_retired(&self, name: &str) -> bool {
+        self.node_named(name).is_none() && self.members.iter().any(|member| member.spec.name == name)
+    }
+
+    /// Who should be in the Raft group.
+    pub fn peers(&self) -> Vec<Peer> {
+        let peer = |NodeSpec { name, address, voter, .. }| Peer { name, address, voter };
+        self.nodes().map(|(_, member)| peer(member.spec.clone())).collect()
     }
 
     pub fn tap_named(&self, name: &str) -> Option<TapId> {

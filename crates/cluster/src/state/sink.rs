@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
+use crosstap_protocol::boot::LoggedSink;
 use serde::{Deserialize, Serialize};
 
 /// How often the operator has moved the sink. A move to the same address counts too.
@@ -41,6 +42,10 @@ impl StatedSink {
 
     pub fn moves(&self) -> u64 {
         self.id.moves()
+    }
+
+    pub fn as_logged_by(&self, node: &str) -> LoggedSink {
+        LoggedSink { address: self.address(node).map(String::from), moves: self.moves() }
     }
 
     /// The addresses of earlier sinks, but not the one at which this node reaches the present one.

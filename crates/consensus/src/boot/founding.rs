@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::io;
 
+use crosstap_protocol::boot::{self, DiskReport};
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use openraft::StoredMembership;
@@ -25,23 +26,14 @@ impl Default for Founding {
     }
 }
 
-pub fn with_leftovers(poll: &Poll) -> Vec<Name> {
-    poll.reports.iter().filter(|(_, report)| report.has_leftovers).map(|(name, _)| name.clone()).collect()
-}
-
-/// The one node that may found the cluster: the configured voter with the first name.
-pub fn founder(seeds: &[Peer]) -> Option<Name> {
-    seeds.iter().filter(|seed| seed.voter).map(|seed| seed.name.as_str()).min().map(Name::from)
-}
-
-/// The nodes that must still confirm that they have no cluster: all voters, or all nodes if there is one voter.
-pub fn missing_consent(seeds: &[Peer], poll: &Poll, force: bool) -> Vec<Name> {
-    let lone_voter = seeds.iter().filter(|seed| seed.voter).count() == 1;
-    let needed = seeds.iter().filter(|seed| seed.voter || lone_voter).map(|seed| seed.name.as_str().into());
-    let empty = |name: &Name| {
-        poll.reports.get(name).is_some_and(|report| report.cluster.is_none() && (force || !report.damaged))
-    };
-    needed.filter(|name| !empty(name)).collect()
+/// Why the other nodes' answers allow this one no founding. With `force`, a damaged log counts as none.
+pub fn check_consent(seeds: &[Peer], poll: &Poll, force: bool) -> Result<(), String> {
+    let disks = poll.reports.iter().map(|(name, report)| DiskReport {
+        name: name.as_str(),
+        is_empty: report.cluster.is_none() && (force || !report.damaged),
+        has_leftovers: report.has_leftovers,
+    });
+    boot::check_consent(poll.me.as_str(), seeds, &Vec::from_iter(disks))
 }
 
 /// The first state, as a snapshot at index 0, from which every other node gets it.

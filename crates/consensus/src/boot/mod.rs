@@ -17,7 +17,7 @@ use futures::stream::FuturesUnordered;
 use openraft::storage::RaftStateMachine;
 
 pub use self::founding::Founding;
-pub use self::lone::{LoggedSink, SinkMarks};
+pub use self::lone::SinkMarks;
 pub use self::rule::{CAMPAIGN_LIMIT, Floor, Report, is_majority, is_quorum};
 use self::rule::{Obstacle, Poll, QUARANTINE};
 use crate::interface::{Machine, Readiness};
@@ -102,7 +102,7 @@ impl<'a, M: Machine> Boot<'a, M> {
             self.can_be_succeeded = poll.can_be_succeeded();
             let verdict = match self.judge(&poll) {
                 Ok(floor) => self.check_seat(&poll).await.map(|()| Some(floor)),
-                Err(Obstacle::NoCluster) if self.may_found(&poll) => Ok(None),
+                Err(Obstacle::NoCluster) if self.check_consent(&poll).is_ok() => Ok(None),
                 // No other node makes up for the log, and the next process may be able to read it.
                 Err(Obstacle::NoCluster | Obstacle::DisksLost(_))
                     if let Some(error) = &local.store.read_error
@@ -184,14 +184,8 @@ impl<'a, M: Machine> Boot<'a, M> {
         Ok(Floor { vote: Some(vote), log: meta.last_log_id })
     }
 
-    fn may_found(&self, poll: &Poll) -> bool {
-        self.is_founder()
-            && self.missing_consent(poll).is_empty()
-            && founding::with_leftovers(poll).is_empty()
-    }
-
-    fn missing_consent(&self, poll: &Poll) -> Vec<Name> {
-        founding::missing_consent(&self.local.dialer.seeds, poll, self.force_vote)
+    fn check_consent(&self, poll: &Poll) -> Result<(), String> {
+        founding::check_consent(&self.local.dialer.seeds, poll, self.force_vote)
     }
 
     /// Why this node waits, in words for the operator.
@@ -202,23 +196,8 @@ impl<'a, M: Machine> Boot<'a, M> {
                 "another release of crosstap runs on {names}; stop it and install the same on all nodes"
             );
         }
-        let with_leftovers = founding::with_leftovers(poll);
         match obstacle {
-            Obstacle::NoCluster if !with_leftovers.is_empty() => format!(
-                "no cluster was found, and an earlier one's data is on {}; start a node that has its Raft log, or \
-                 to begin anew, move those data directories away, with the records that they have not published",
-                list(&with_leftovers)
-            ),
-            Obstacle::NoCluster => match &self.missing_consent(poll)[..] {
-                [] => format!(
-                    "the cluster is for {} to found",
-                    list(founding::founder(&self.local.dialer.seeds).as_slice())
-                ),
-                missing => format!(
-                    "no cluster was found, and founding one needs {} running, with empty disks",
-                    list(missing)
-                ),
-            },
+            Obstacle::NoCluster => self.check_consent(poll).err().unwrap_or_default(),
             Obstacle::TwoClusters => "the nodes belong to two clusters that were founded separately".into(),
             Obstacle::Silent(names) => {
                 format!("there is no answer from {}; if that is for good, see --force-vote", list(&names))
@@ -292,7 +271,7 @@ impl<'a, M: Machine> Boot<'a, M> {
     }
 
     fn is_founder(&self) -> bool {
-        founding::founder(&self.local.dialer.seeds).as_ref() == Some(&self.local.name)
+        crosstap_protocol::boot::founder(&self.local.dialer.seeds) == Some(self.local.name.as_str())
     }
 
     /// Asks the known voters, and the nodes that their reports name, until there is a floor or nobody left to ask.

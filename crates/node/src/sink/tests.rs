@@ -70,7 +70,7 @@ async fn a_late_summary_takes_the_digests_of_its_minute_away() {
 async fn a_running_node_renews_its_mark_so_that_no_cluster_is_founded_beside_it() {
     let dir = TempDir::new().unwrap();
     let (sink, _events) = start(&dir).await;
-    let mark = dir.path().join("records").join(mark_path("n1"));
+    let mark = dir.path().join("records").join(marks::mark_path("n1"));
     fs::remove_file(&mark).unwrap();
     tokio::spawn(sink.clone().watch(Duration::ZERO));
     let began = Instant::now();
