@@ -76,4 +76,16 @@ plant "booking: a failover loses what was booked" conntrack/src/checkpoint/codin
 plant "booking: no sweep" conntrack/src/track/expiry.rs 's/if next_line\(state.time.horizon\(\)\) <= horizon/if false/' $resuming
 plant "booking: a node's minutes begin a second late" cluster/src/worker/output.rs \
     's/self.exporter.book\(booking\)/self.exporter.book(&Booking { time: booking.time - 1 * crosstap_timing::SECOND, ..booking.clone() })/'
+identity=cluster/src/sink_identity boot=protocol/src/boot.rs
+plant "sink: founding, marks are ignored" $identity/founding.rs 's/if !sink.node_files/if false && !sink.node_files/' boot::
+plant "sink: founding, the ticket stays" $identity/founding.rs 's/match ticket.remove\(\)/match Ok::<(), String>(())/' boot::
+plant "sink: founding, no note of a spent ticket" $identity/founding.rs 's/sink.put\(&note_path\(marker\), Bytes::new\(\)\).await/Ok(())/' boot::
+plant "sink: founding, leftovers are ignored" $boot 's/!with_leftovers.is_empty\(\)/false/' boot::
+plant "sink: founding, a silent voter consents" $boot 's/!missing.is_empty\(\)/false/' boot::
+plant "sink: only voter, needs no mark of its own" $boot 's/!marks.contains\(me\)/false/' boot::
+plant "sink: only voter, waits for no marked node" $boot 's/in_file.chain\(marks.iter\(\).map\(String::as_str\)\)/in_file/' boot::
+plant "sink: only voter, waits for a retired node" $boot 's/!has_retired\(name\)/true/' boot::
+plant "sink: only voter, a left sink gets no note" $identity/moves.rs 's/if files.is_empty\(\)/if true/' boot::
+plant "sink: only voter, never looks in its log's sink" $identity/marks.rs 's/!is_decisive/false/' boot::
+plant "sink: older copy, the serial number is not raised" $identity/serial.rs 's/saturating_add\(1\)/saturating_add(0)/' marks::
 exit $status

@@ -18,7 +18,6 @@ use crate::network::Party;
 use crate::parts::event::{Call, Event, ProcessId, Upload};
 use crate::parts::host::{Bug, Host, Process};
 use crate::parts::inbound::Stream;
-use crate::parts::sink::FIRST_SINK;
 use crate::processor::Threads;
 use crate::time::RandomTimes;
 use crate::world::World;
@@ -38,6 +37,7 @@ impl World<'_> {
         let host = &mut self.hosts[node];
         (host.powered, host.process, host.life, host.paused_until) =
             (false, None, host.life + 1, SteadyTime::ZERO);
+        host.is_in_raft = false;
     }
 
     pub fn step_host(&mut self, node: usize) {
@@ -61,6 +61,8 @@ impl World<'_> {
         }
         let outputs: Vec<_> = std::iter::from_fn(|| process.node.poll()).collect();
         outputs.into_iter().for_each(|output| self.carry_out(node, output));
+        self.raise_serial(node);
+        self.note_moves(node);
 
         let Host { process, speed, has_been_busy, .. } = &mut self.hosts[node];
         *has_been_busy |= speed.us_per_packet > 0.0 || speed.us_per_step > 0.0;
@@ -112,8 +114,11 @@ impl World<'_> {
             leader: None,
             leader_heard: SteadyTime::ZERO,
             sink: None,
+            is_in_older_copy: false,
+            owes_serial: false,
+            next_serial: SteadyTime::ZERO,
         };
-        let configured = self.places.configured.get(&node).map_or(FIRST_SINK, String::as_str);
+        let configured = self.places.configured_for(node);
         process.post(now, Input::Sink(SinkEvent::Configured(configured.into())));
         process.post(now, Input::Voters(NodeId::all().take(self.scenario.voters()).collect()));
         for (&pack, objects) in &host.disk.packs {

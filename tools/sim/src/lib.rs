@@ -6,6 +6,7 @@
 mod agent;
 #[cfg(test)]
 mod backlog;
+mod boot;
 #[cfg(test)]
 mod chains;
 mod check;

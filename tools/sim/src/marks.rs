@@ -1,12 +1,14 @@
-//! Where each node's sink really is, and the marks by which nodes find that out.
+//! Where each node's sink really is, and the marks, serial numbers and notes by which nodes find that out.
 
 use crosstap_cluster::node::Input;
-use crosstap_cluster::publish::{Answer, MarkOutcome, SinkEvent, SinkJob};
-use crosstap_timing::Micros;
+use crosstap_cluster::publish::{Answer, MarkOutcome, SinkEvent, SinkJob, SinkUse};
+use crosstap_cluster::sink_identity::{founding, marks, moves, serial};
+use crosstap_timing::{Micros, SECOND};
 
 use crate::network::Party;
 use crate::parts::event::{Event, ProcessId};
-use crate::parts::sink::Mount;
+use crate::parts::host::Process;
+use crate::parts::sink::{MARKER, ReachedSink, at_once};
 use crate::world::World;
 
 const REQUEST: Micros = Micros::from_millis(20);
@@ -14,28 +16,27 @@ const REQUEST: Micros = Micros::from_millis(20);
 impl World<'_> {
     /// Where the requests of a running node go.
     pub fn place_of(&self, node: usize) -> Option<String> {
-        let address = &self.hosts[node].process.as_ref()?.sink.as_ref()?.address;
-        Some(if self.places.mounts.get(&node) == Some(&Mount::Copy) {
-            format!("a copy of {address}")
-        } else {
-            address.clone()
-        })
+        Some(self.places.place(node, &self.sink_in_use(node)?.0.address))
+    }
+
+    fn sink_in_use(&self, node: usize) -> Option<(&SinkUse, ReachedSink<'_>)> {
+        let using = self.hosts[node].process.as_ref()?.sink.as_ref()?;
+        Some((using, self.unchecked_sink(node, &using.address).if_marked()))
+    }
+
+    fn process_mut(&mut self, node: usize) -> &mut Process {
+        self.hosts[node].process.as_mut().expect("it is running")
     }
 
     pub fn check_sink(&mut self, from: ProcessId, job: SinkJob) {
         let (me, request) = (from.node, REQUEST + self.sink_link.delay);
         match job {
-            SinkJob::Use(using) => self.hosts[me].process.as_mut().expect("it is running").sink = Some(using),
+            SinkJob::Use(using) => {
+                let process = self.process_mut(me);
+                (process.sink, process.owes_serial) = (Some(using), false);
+            }
             SinkJob::Mark { mark } => {
-                let place = self.place_of(me).filter(|_| self.reaches_sink(me));
-                let is_written = place.map(|place| self.places.marks.insert((place, me), mark)).is_some();
-                // A copy lacks the sink's last files.
-                let is_older = self.places.mounts.get(&me) == Some(&Mount::Copy) && !self.sink.is_empty();
-                let outcome = match (is_written, is_older) {
-                    (false, _) => MarkOutcome::Failed,
-                    (true, false) => MarkOutcome::Written,
-                    (true, true) => MarkOutcome::InOlderCopy,
-                };
+                let outcome = self.leave_mark(me, mark).unwrap_or(MarkOutcome::Failed);
                 self.post(from, request, Input::Sink(SinkEvent::Marked { mark, outcome }));
             }
             SinkJob::Ask { mark, node, limit } => {
@@ -54,31 +55,79 @@ impl World<'_> {
         }
     }
 
+    fn leave_mark(&mut self, node: usize, mark: u64) -> Option<MarkOutcome> {
+        let (name, (using, sink)) = (node.to_string(), self.sink_in_use(node)?);
+        at_once(marks::leave(&sink, &name, mark)).ok()?;
+        let note = &self.hosts[node].disk.serial_note;
+        let is_older = at_once(serial::is_older_copy(&sink, using.id, &name, note)).ok()?;
+        self.process_mut(node).is_in_older_copy = is_older;
+        Some(if is_older { MarkOutcome::InOlderCopy } else { MarkOutcome::Written })
+    }
+
     fn read_mark(&self, reader: usize, writer: usize, mark: u64) -> Option<Answer> {
-        let using =
-            self.hosts[reader].process.as_ref()?.sink.as_ref().filter(|_| self.reaches_sink(reader))?;
-        let sees_mark = self.places.marks.get(&(self.place_of(reader)?, writer)) == Some(&mark);
+        self.hosts[reader].process.as_ref().filter(|process| !process.is_in_older_copy)?;
+        let (using, sink) = self.sink_in_use(reader)?;
+        let sees_mark = at_once(marks::is_there(&sink, &writer.to_string(), mark)).ok()?;
         Some(Answer { sink: using.id, sees_mark, is_sure: using.is_shared })
+    }
+
+    pub fn raise_serial(&mut self, node: usize) {
+        let now = self.now;
+        let process = self.process_mut(node);
+        if !process.owes_serial || now < process.next_serial {
+            return;
+        }
+        (process.owes_serial, process.next_serial) = (false, now + serial::SHORTEST_INTERVAL);
+        let (using, sink) = self.sink_in_use(node).expect("it has published");
+        match at_once(serial::raise(&sink, using.id, &node.to_string(), &self.hosts[node].disk.serial_note)) {
+            Ok(Some(note)) => self.hosts[node].disk.serial_note = note,
+            Ok(None) => self.process_mut(node).post(now, Input::Sink(SinkEvent::Swapped)),
+            Err(_) => {}
+        }
+    }
+
+    pub fn note_moves(&self, node: usize) {
+        let Some(process) = self.hosts[node].process.as_ref().filter(|_| self.now.is_multiple_of(SECOND))
+        else {
+            return;
+        };
+        let stated = &process.node.cluster().sink;
+        for left in stated.left_by(&node.to_string()) {
+            _ = at_once(moves::leave_note(
+                &self.unchecked_sink(node, left).if_marked(),
+                MARKER,
+                stated.moves(),
+            ));
+        }
+    }
+
+    /// What the leader does before it proposes a move.
+    pub fn prepare_move(&self, leader: usize, address: &str) -> Result<(), String> {
+        let sink = self.unchecked_sink(leader, address);
+        let voters = Vec::from_iter((0..self.scenario.voters()).map(|voter| voter.to_string()));
+        at_once(founding::leave_marker(&sink, MARKER))?;
+        at_once(marks::prepare_move(&sink, &voters, &leader.to_string(), 0))
     }
 }
 
 #[cfg(test)]
-mod tests {
+pub mod tests {
     use std::collections::BTreeMap;
 
     use std::ops::Range;
     use std::sync::Arc;
 
     use crosstap_protocol::admin::Admin;
-    use crosstap_timing::{MILLISECOND, SECOND, SteadyTime};
+    use crosstap_timing::{MILLISECOND, SteadyTime};
 
     use super::*;
     use crate::check;
+    use crate::parts::sink::{FIRST_SINK, Mount};
     use crate::scenario::{Fault, Kind, Scenario};
-    use crate::time::at;
+    use crate::time::{QUANTUM, at};
     use crate::workload::Workload;
 
-    fn play(
+    pub fn play(
         nodes: usize,
         seed: u64,
         faults: &[(Kind, Option<usize>, u64, u64)],
@@ -107,7 +156,7 @@ mod tests {
         world.places.strays
     }
 
-    fn move_sink(world: &mut World, at: SteadyTime) {
+    pub fn move_sink(world: &mut World, at: SteadyTime) {
         let order = Admin::MoveSink { address: "second".into(), own_addresses: BTreeMap::new() };
         world.schedule(at - world.now, Event::Order(order));
     }
@@ -131,6 +180,7 @@ mod tests {
     #[test]
     fn a_node_with_a_wrong_mount_publishes_nothing_until_it_has_the_right_one() {
         let strays = play(3, 1, &[], |world| {
+            world.places.take_copy(FIRST_SINK);
             world.places.mounts.insert(1, Mount::Copy);
             world.run_until(at(40)).unwrap();
             assert!(obstacle(world, 1).unwrap().contains("is not the one that 0, 2 can see"));
@@ -181,6 +231,7 @@ mod tests {
     fn a_running_node_whose_sink_is_swapped_for_a_copy_leaves_its_files_to_the_others() {
         let strays = play(3, 1, &[], |world| {
             world.run_until(at(25)).unwrap();
+            world.places.take_copy(FIRST_SINK);
             remount(world, 1..2, Some(Mount::Copy));
             world.run_until(at(45)).unwrap();
             assert!(obstacle(world, 1).unwrap().contains("is not the one that 0, 2 can see"));
@@ -199,11 +250,36 @@ mod tests {
         });
     }
 
+    /// `take_copy` runs the cluster and copies its sink. All nodes then restart in that copy, which lacks some files.
+    fn restart_in_an_older_copy(take_copy: impl FnOnce(&mut World) -> usize) {
+        play(3, 1, &[], |world| {
+            let copied_files = take_copy(world);
+            assert!(copied_files < world.sink.len(), "the copy lacks nothing");
+            for node in 0..3 {
+                world.kill(node);
+                world.hosts[node].powered = true;
+                world.places.mounts.insert(node, Mount::Copy);
+            }
+            world.run_until(world.now + 7 * SECOND).unwrap();
+            assert_eq!(world.places.strays, 0, "files go to a copy that the operator has not named");
+            assert!((0..3).any(|node| obstacle(world, node).unwrap().contains("is an older copy")));
+            remount(world, 0..3, None);
+        });
+    }
+
+    /// Returns how many published files the copy has.
+    fn copy_and_go_on(world: &mut World) -> usize {
+        world.run_until(at(30)).unwrap();
+        world.places.take_copy(FIRST_SINK);
+        let copied_files = world.sink.len();
+        world.run_until(at(35)).unwrap();
+        copied_files
+    }
+
     #[test]
     fn a_copy_that_is_mounted_under_all_nodes_gets_no_files_without_a_move() {
         play(3, 1, &[], |world| {
-            world.run_until(at(35)).unwrap();
-            assert!(!world.sink.is_empty(), "a copy of an empty sink lacks nothing");
+            copy_and_go_on(world);
             remount(world, 0..3, Some(Mount::Copy));
             world.run_until(at(40)).unwrap();
             assert_eq!(world.places.strays, 0, "files go to a copy that the operator has not named");
@@ -213,10 +289,55 @@ mod tests {
     }
 
     #[test]
+    fn nodes_that_restart_in_an_older_copy_of_a_directory_publish_nothing() {
+        restart_in_an_older_copy(copy_and_go_on);
+    }
+
+    /// An open bug, like the next two: see journal/last-rows.md.
+    #[test]
+    #[should_panic(expected = "files go to a copy that the operator has not named")]
+    fn nodes_that_restart_in_an_older_copy_of_a_bucket_publish_nothing() {
+        restart_in_an_older_copy(|world| {
+            world.places.are_buckets = true;
+            copy_and_go_on(world)
+        });
+    }
+
+    #[test]
+    #[should_panic(expected = "files go to a copy that the operator has not named")]
+    fn nodes_that_restart_in_an_older_copy_without_serial_numbers_publish_nothing() {
+        restart_in_an_older_copy(|world| {
+            let copied_files = copy_and_go_on(world);
+            let copy = world.places.files.get_mut().get_mut(&Mount::Copy.place(FIRST_SINK)).unwrap();
+            copy.retain(|path, _| !path.ends_with(".serial"));
+            copied_files
+        });
+    }
+
+    #[test]
+    #[should_panic(expected = "files go to a copy that the operator has not named")]
+    fn nodes_that_restart_in_a_copy_that_lacks_only_their_last_files_publish_nothing() {
+        restart_in_an_older_copy(|world| {
+            world.run_until(at(30)).unwrap();
+            loop {
+                let (copied_files, serials) = (world.sink.len(), world.places.files.clone());
+                world.places.take_copy(FIRST_SINK);
+                world.run_until(world.now + QUANTUM).unwrap();
+                let is_unchanged = world.places.files.borrow()[FIRST_SINK] == serials.borrow()[FIRST_SINK];
+                if world.sink.len() > copied_files && is_unchanged {
+                    return copied_files;
+                }
+                assert!(world.now < at(45), "every file has a serial number of its own");
+            }
+        });
+    }
+
+    #[test]
     fn a_new_node_with_a_wrong_mount_stays_out_of_the_cluster_until_it_has_the_right_one() {
         let strays = play(3, 1, &[(Kind::Join, None, 15, 0)], |world| {
             // As in a new cluster, no node has stated its address yet.
             Arc::make_mut(&mut world.raft.cluster).sink = Arc::default();
+            world.places.take_copy(FIRST_SINK);
             world.places.mounts.insert(3, Mount::Copy);
             let has_joined = |world: &World| {
                 let cluster = &world.raft.cluster;

@@ -42,6 +42,11 @@ impl World<'_> {
         let Some((index, order)) = next.and_then(|index| Some((index, dated(&self.orders[index])?))) else {
             return;
         };
+        if let Admin::MoveSink { address, .. } = &order
+            && self.prepare_move(leader, address).is_err()
+        {
+            return;
+        }
         self.orders.remove(index);
         if let Admin::AddTaps(specs) = &order {
             let tap = self.workload.tap_names.iter().position(|name| *name == specs[0].name);

@@ -22,8 +22,12 @@ use crate::world::World;
 const LEADER_MEMORY: Micros = Micros::from_millis(1100);
 
 impl World<'_> {
-    fn is_awake(&self, node: usize) -> bool {
+    pub fn is_running(&self, node: usize) -> bool {
         self.hosts[node].powered && self.now >= self.hosts[node].paused_until
+    }
+
+    fn is_awake(&self, node: usize) -> bool {
+        self.is_running(node) && self.hosts[node].is_in_raft
     }
 
     /// Whether `a`'s calls to `b` are answered.
@@ -61,6 +65,9 @@ impl World<'_> {
             let delay = leader
                 .map_or(Micros::ZERO, |leader| self.network.delay(Party::Node(leader), Party::Node(node)));
             let host = &mut self.hosts[node];
+            if leader.is_some() {
+                host.disk.log = Some(cluster.clone());
+            }
             let Some(process) = &mut host.process else { continue };
             if leader.is_some() {
                 process.leader_heard = now;
@@ -114,6 +121,9 @@ impl World<'_> {
         self.figures.log_bytes += crosstap_protocol::messages::encode(command).len() as u64;
         let (taps, sequence) = (self.raft.cluster.taps.clone(), self.raft.cluster.admin_log.next_sequence());
         Arc::make_mut(&mut self.raft.cluster).apply(command);
+        if let Some(leader) = self.raft.leader {
+            self.hosts[leader].disk.log = Some(self.raft.cluster.clone());
+        }
         self.ends.follow(&self.raft.cluster);
         for file in command.commits().iter().flat_map(|commit| &commit.files) {
             if self.raft.cluster.object(file.object.id).is_some() {

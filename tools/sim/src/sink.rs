@@ -7,7 +7,7 @@ use rand::Rng;
 use crate::Violation;
 use crate::network::Party;
 use crate::parts::event::{Event, Upload};
-use crate::parts::sink::{Mount, Transfer};
+use crate::parts::sink::{Mount, ReachedSink, Transfer};
 use crate::time::RandomTimes;
 use crate::world::World;
 
@@ -60,6 +60,11 @@ impl World<'_> {
         } else if arrives && self.sink.entry(path.clone()).or_insert((bytes.clone(), self.now)).0 != bytes {
             return Err(Violation::Duplicate(format!("{path} was published with other bytes")));
         }
+        if let Some(process) =
+            self.hosts[from.node].process.as_mut().filter(|_| arrives && !self.places.are_buckets)
+        {
+            process.owes_serial |= process.sink.as_ref().is_some_and(|using| using.is_shared);
+        }
         // An upload can succeed without its sender learning of it.
         let durable = arrives && self.rng.random_bool(0.98);
         let held =
@@ -69,12 +74,21 @@ impl World<'_> {
     }
 
     pub fn reaches_sink(&self, node: usize) -> bool {
+        self.has_link_to_sink(node) && self.places.mounts.get(&node) != Some(&Mount::Empty)
+    }
+
+    /// What a node finds at an address, whether or not that has the cluster's marker.
+    pub fn unchecked_sink(&self, node: usize, address: &str) -> ReachedSink<'_> {
+        let place = self.has_link_to_sink(node).then(|| self.places.place(node, address));
+        ReachedSink { places: &self.places, address: address.into(), place }
+    }
+
+    fn has_link_to_sink(&self, node: usize) -> bool {
         // The only voter has no other voter to be cut off from, so the other node stands for one.
         let cut_off = (0..self.scenario.voters().max(2))
             .all(|other| other == node || !self.network.connects(Party::Node(node), Party::Node(other)));
         self.now >= self.sink_down_until
             && !(cut_off && self.scenario.nodes > 1)
             && self.sink_link.unreachable_from != Some(node)
-            && self.places.mounts.get(&node) != Some(&Mount::Empty)
     }
 }

@@ -24,6 +24,8 @@ pub enum Violation {
     UncountedEviction(String),
     UncountedLateness(String),
     Stuck(String),
+    /// A second cluster was founded, or an only voter went on from a log that lacks commits.
+    Forked(String),
     /// A command took effect twice.
     Repeated(String),
     /// The cluster's time is in the future.

@@ -172,6 +172,9 @@ impl<'a> World<'a> {
             .changes
             .iter()
             .for_each(|&(at, change)| world.schedule(at.since_zero(), Event::Order(Admin::Set(change))));
+        world.hosts[0].has_ticket.set(true);
+        world.step_boots();
+        assert!(world.raft.is_founded, "new disks, a new sink and a ticket found no cluster");
         world
     }
 
@@ -227,6 +230,7 @@ impl<'a> World<'a> {
                 let event = entry.remove();
                 self.happen(event)?;
             }
+            self.step_boots();
             self.step_sink_link(QUANTUM);
             self.step_operator();
             (0..self.agents.len()).for_each(|agent| self.step_agent(agent));
@@ -238,7 +242,7 @@ impl<'a> World<'a> {
             }
             if self.now.is_multiple_of(4 * SECOND) {
                 for host in &mut self.hosts {
-                    host.backups.push_back(host.disk.packs.clone());
+                    host.backups.push_back(host.disk.clone());
                     host.backups.drain(..host.backups.len().saturating_sub(2));
                 }
             }

@@ -30,15 +30,14 @@ fn assert_waits(world: &mut World, others: &[usize], words: &str) {
 /// Switches the cluster off for `trials`. Then it gets its disks and sinks back, and must keep every promise.
 fn while_off(world: &mut World, trials: impl FnOnce(&mut World)) {
     let before = Vec::from_iter(world.hosts.iter().map(|host| (host.powered, host.disk.clone())));
-    let files = world.places.files.clone();
+    let (files, configured) = (world.places.files.clone(), world.places.configured.clone());
     power_off(world);
     trials(world);
     for (host, (powered, disk)) in world.hosts.iter_mut().zip(before) {
         (host.powered, host.disk, host.old_seeds) = (powered, disk, None);
     }
-    world.places.files = files;
+    (world.places.files, world.places.configured) = (files, configured);
     world.places.mounts.clear();
-    world.places.configured.clear();
 }
 
 fn wipe_disks(world: &mut World) {
@@ -127,6 +126,7 @@ fn the_only_voter_starts_on_its_latest_disk_and_on_no_other() {
     play(1, 1, &[(Kind::Join, None, 15, 0)], |world| {
         let (alone, mut logs) = (world.raft.cluster.peers(), vec![None]);
         move_sink(world, at(8));
+        world.places.configured.insert(1, "second".into());
         for time in [5, 12, 20, 25] {
             world.run_until(at(time)).unwrap();
             logs.push(world.hosts[0].disk.log.clone());

@@ -1,11 +1,15 @@
 //! A machine's state: its node's process and its disk.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
 
 use bytes::Bytes;
 use crosstap_cluster::node::{Input, Node, PackId};
 use crosstap_cluster::object::Object;
 use crosstap_cluster::publish::SinkUse;
+use crosstap_cluster::state::ClusterState;
+use crosstap_protocol::boot::Peer;
 use crosstap_protocol::clock::HostClock;
 use crosstap_protocol::ids::ShardId;
 use crosstap_timing::{CaptureTime, Micros, SteadyTime};
@@ -16,6 +20,11 @@ use crate::processor::{Speed, Threads};
 #[derive(Default)]
 pub struct Host {
     pub powered: bool,
+    /// It has passed the checks of its start.
+    pub is_in_raft: bool,
+    pub has_ticket: Cell<bool>,
+    /// The nodes in its configuration file, if that is out of date.
+    pub old_seeds: Option<Vec<Peer>>,
     pub paused_until: SteadyTime,
     /// Counts the processes, so that nothing meant for one reaches the next.
     pub life: u64,
@@ -26,7 +35,7 @@ pub struct Host {
     /// Whether its workers have ever run at a speed at which packets take time.
     pub has_been_busy: bool,
     /// The disk as it was some time ago.
-    pub backups: VecDeque<BTreeMap<PackId, Vec<Object>>>,
+    pub backups: VecDeque<Disk>,
 }
 
 pub struct Process {
@@ -42,6 +51,11 @@ pub struct Process {
     pub leader: Option<usize>,
     pub leader_heard: SteadyTime,
     pub sink: Option<SinkUse>,
+    /// Its last mark went to an older copy of the sink.
+    pub is_in_older_copy: bool,
+    /// It has published since it last raised its serial number.
+    pub owes_serial: bool,
+    pub next_serial: SteadyTime,
 }
 
 impl Process {
@@ -74,8 +88,11 @@ impl Bug {
 }
 
 /// Holds only what is synced. A write that is under way dies with its process.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Disk {
+    /// The state at the end of its Raft log.
+    pub log: Option<Arc<ClusterState>>,
+    pub serial_note: Bytes,
     pub packs: BTreeMap<PackId, Vec<Object>>,
     /// The slices that were being analysed when a shard panicked.
     pub kept: BTreeMap<String, Bytes>,

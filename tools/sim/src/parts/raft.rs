@@ -8,6 +8,9 @@ use crosstap_timing::SteadyTime;
 
 pub struct Raft {
     pub cluster: Arc<ClusterState>,
+    pub is_founded: bool,
+    /// `admin found` is running.
+    pub founding_is_ordered: bool,
     pub leader: Option<usize>,
     /// When the next leader is elected, while this one lacks a majority.
     pub election: Option<SteadyTime>,
@@ -23,6 +26,8 @@ impl Raft {
     pub fn new(genesis: ClusterState) -> Raft {
         Raft {
             cluster: Arc::new(genesis),
+            is_founded: false,
+            founding_is_ordered: false,
             leader: None,
             election: None,
             is_stalled: false,
