@@ -3,27 +3,48 @@
 use std::hint::select_unpredictable as select;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, dispatch, u8x16, u16x8, u32x8};
+
 /// What precedes an IPv4 address that is mapped into IPv6.
 pub(crate) const MAPPED_PREFIX: &str = "::ffff:";
 const HEX_DIGITS: &[u8] = b"0123456789abcdef";
 
-/// For each set of zero groups, where the run that `::` replaces starts and ends (RFC 5952, 4.2).
-static ELIDED: [(u8, u8); 256] = {
-    let mut table = [(8, 8); 256];
+/// For each set of zero groups, the [`GroupForm`] of each group (RFC 5952, 4.2).
+static FORMS: [[u32; 8]; 256] = {
+    let mut table = [[GroupForm::Digits as u32; 8]; 256];
     let mut zeros = 0;
     while zeros < 256 {
-        let (mut start, mut longest) = (0, 1);
-        while start < 8 {
-            let length = (zeros as u8 >> start).trailing_ones() as u8;
-            if length > longest {
-                (table[zeros], longest) = ((start, start + length), length);
+        let (mut at, mut start, mut longest) = (0, 0, 0);
+        while at < 8 {
+            let length = (zeros as u8 >> at).trailing_ones() as usize;
+            if length > longest && length > 1 {
+                (start, longest) = (at, length);
             }
-            start += 1;
+            at += 1;
+        }
+        while longest > 0 {
+            longest -= 1;
+            table[zeros][start + longest] = match (start, longest) {
+                (0, 0) => GroupForm::TwoColons,
+                (_, 0) => GroupForm::Colon,
+                _ => GroupForm::Nothing,
+            } as u32;
         }
         zeros += 1;
     }
     table
 };
+
+/// Of a run that `::` replaces, only the first group's colon is left. At the start it has none before it, so it gets two.
+/// Those forms are numbered by their lengths.
+pub(crate) enum GroupForm {
+    Nothing = 0,
+    Colon = 1,
+    TwoColons = 2,
+    /// With a colon, except in the last group.
+    Digits = 3,
+}
 
 /// Each octet's text with its dot, and that text's length.
 static OCTETS: [([u8; 4], u8); 256] = {
@@ -42,21 +63,45 @@ static OCTETS: [([u8; 4], u8); 256] = {
     table
 };
 
-/// Each byte's two hexadecimal digits, the first in the low half.
-static HEX_PAIRS: [u16; 256] = {
-    let (mut table, digits) = ([0; 256], HEX_DIGITS);
-    let mut value = 0;
-    while value < 256 {
-        table[value] = u16::from_le_bytes([digits[value / 16], digits[value % 16]]);
-        value += 1;
-    }
-    table
-};
+/// The eight groups of an IPv6 address.
+pub(crate) struct AddressGroups<S: Simd> {
+    pub high_bytes: u32x8<S>,
+    pub low_bytes: u32x8<S>,
+    /// The number of each one's [`GroupForm`].
+    pub forms: u32x8<S>,
+}
 
-/// Where the groups that `::` replaces start and end. Both are 8 if it replaces none.
-#[inline(always)]
-pub(crate) fn elided_groups(groups: &[u16; 8]) -> (u8, u8) {
-    ELIDED[groups.iter().rev().fold(0, |zeros, &group| zeros << 1 | usize::from(group == 0))]
+impl<S: Simd> AddressGroups<S> {
+    #[inline(always)]
+    pub fn of(simd: S, address: &Ipv6Addr) -> AddressGroups<S> {
+        let (front, back) = u16x8::from_bytes(u8x16::load_array(simd, address.octets())).widen();
+        let groups = front.combine(back);
+        let forms = FORMS[usize::from(groups.simd_eq(0).to_bitmask() as u8)];
+        AddressGroups {
+            high_bytes: groups & 0xff,
+            low_bytes: groups >> 8,
+            forms: u32x8::load_array(simd, forms),
+        }
+    }
+
+    /// Each one's text from the lowest byte up, filled up with colons, and its length with the colon after it.
+    #[inline(always)]
+    fn texts(&self) -> (u32x8<S>, u32x8<S>) {
+        const ONES: u32 = u32::from_le_bytes([1; 4]);
+        const COLONS: u32 = ONES * b':' as u32;
+        let bytes = self.high_bytes | self.low_bytes << 16;
+        let values = (bytes >> 4 | bytes << 8) & (0xf * ONES);
+        let letters = (values + 6 * ONES) >> 4 & ONES;
+        let digits = values + u32::from(b'0') * ONES + letters * u32::from(b'a' - b'0' - 10);
+        let splat = |number: u32| u32x8::splat(bytes.simd, number);
+        let mut zeros = splat(0);
+        for leading in [0xff, 0xffff, 0xff_ffff] {
+            zeros += (values & leading).simd_eq(0).select(splat(1), splat(0));
+        }
+        let has_digits = self.forms.simd_eq(GroupForm::Digits as u32);
+        let texts = has_digits.select((digits ^ COLONS) >> (zeros << 3), splat(0)) ^ COLONS;
+        (texts, has_digits.select(splat("ffff:".len() as u32) - zeros, self.forms))
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -72,21 +117,26 @@ impl AddressText {
 
     pub fn of(address: IpAddr) -> AddressText {
         let mut text = AddressText::EMPTY;
-        text.set(address);
+        dispatch!(Level::new(), simd => text.set(simd, &address));
         text
     }
 
     #[inline(always)]
-    pub(crate) fn set(&mut self, address: IpAddr) {
+    pub(crate) fn set<S: Simd>(&mut self, simd: S, address: &IpAddr) {
         self.length = match address {
-            IpAddr::V4(address) => self.put_v4(0, address),
-            IpAddr::V6(address) => self.put_v6(address),
+            IpAddr::V4(address) => self.put_v4(0, *address),
+            IpAddr::V6(address) => self.put_v6(simd, address),
         } as u8;
     }
 
     #[inline(always)]
     pub fn as_bytes(&self) -> &[u8] {
         &self.bytes[..self.length.into()]
+    }
+
+    #[inline(always)]
+    pub(crate) fn first<const LENGTH: usize>(&self) -> &[u8] {
+        &self.bytes[..LENGTH]
     }
 
     #[inline(always)]
@@ -108,30 +158,20 @@ impl AddressText {
     }
 
     #[inline(always)]
-    fn put_v6(&mut self, address: Ipv6Addr) -> usize {
+    fn put_v6<S: Simd>(&mut self, simd: S, address: &Ipv6Addr) -> usize {
         if let Some(mapped) = address.to_ipv4_mapped() {
             let at = self.put(0, MAPPED_PREFIX.as_bytes());
             return self.put_v4(at, mapped);
         }
-        let groups = address.segments();
-        let (start, end) = elided_groups(&groups);
-        if start == end {
-            return self.put_groups(0, &groups);
+        let (groups, mut at) = (AddressGroups::of(simd, address), 0);
+        let (texts, lengths) = groups.texts();
+        // From memory, each lane costs one load.
+        let [texts, lengths]: &[[u32; 8]; 2] = &std::hint::black_box([*texts, *lengths]);
+        for (text, length) in texts.iter().zip(lengths) {
+            self.put(at, &(u64::from(*text) | u64::from(b':') << u32::BITS).to_le_bytes());
+            at += *length as usize;
         }
-        let at = self.put_groups(0, &groups[..start.into()]);
-        let at = self.put(at, b"::");
-        self.put_groups(at, &groups[end.into()..])
-    }
-
-    #[inline(always)]
-    fn put_groups(&mut self, mut at: usize, groups: &[u16]) -> usize {
-        for group in groups {
-            let [high, low] = group.to_be_bytes().map(|byte| u64::from(HEX_PAIRS[usize::from(byte)]));
-            let leading_zeros = (group | 1).leading_zeros() as usize / 4;
-            self.put(at, &((high | low << 16 | u64::from(b':') << 32) >> (8 * leading_zeros)).to_le_bytes());
-            at += "ffff:".len() - leading_zeros;
-        }
-        at - usize::from(!groups.is_empty())
+        at - usize::from(groups.forms[7] == GroupForm::Digits as u32)
     }
 
     #[inline(always)]
@@ -199,6 +239,20 @@ fn parse_groups(text: &[u8]) -> Option<(u128, u32)> {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn every_instruction_set_spells_every_form_as_the_standard_library_does() {
+        for level in crosstap_packet::vector_levels() {
+            for (zeros, group) in
+                (0..256).flat_map(|zeros| [0x9, 0xa0, 0xf00, 0x1b0c].map(|group| (zeros, group)))
+            {
+                let groups: [u16; 8] = std::array::from_fn(|at| group * (zeros >> at & 1));
+                let (address, mut text) = (IpAddr::from(groups), AddressText::EMPTY);
+                dispatch!(level, simd => text.set(simd, &address));
+                assert_eq!(text.as_bytes(), address.to_string().as_bytes(), "{level:?}");
+            }
+        }
+    }
 
     #[test]
     fn text_that_is_no_address_is_refused() {

@@ -5,7 +5,7 @@
 use std::net::IpAddr;
 use std::ops::Range;
 
-use fearless_simd::{Level, dispatch};
+use fearless_simd::{Level, Simd, dispatch};
 use parquet::bloom_filter::Sbbf;
 use parquet::file::metadata::ColumnChunkMetaData;
 use twox_hash::XxHash64;
@@ -24,7 +24,26 @@ const LEAST_BITS_PER_ROW: usize = 7;
 /// Where addresses repeat, the filter is halved for as long as it wrongly admits less than this share.
 const FALSE_ADMISSIONS: f64 = 0.02;
 /// How many addresses are turned into text at once: as many as stay in the first-level cache.
-const TEXTS_AT_ONCE: usize = 512;
+const TEXTS_AT_ONCE: usize = 1 << u8::BITS;
+
+type Texts = [AddressText; TEXTS_AT_ONCE];
+type TextHasher = fn(&Texts, &[u8], &mut Vec<u64>);
+
+macro_rules! hashers {
+    ($($length:literal)*) => { [$(hash_chosen::<$length>),*] };
+}
+
+/// One for each length of text, in which the compiler has unrolled the hash's loops.
+static HASHERS: [TextHasher; AddressText::MAX_LENGTH + 1] = hashers!(
+    0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28 29 30 31 32 33 34 35 36 37 38 39
+);
+
+fn hash_chosen<const LENGTH: usize>(texts: &Texts, chosen: &[u8], hashes: &mut Vec<u64>) {
+    hashes.extend(chosen.iter().map(
+        #[inline(always)]
+        |&index| hash(texts[usize::from(index)].first::<LENGTH>()),
+    ));
+}
 
 /// Collects the addresses of one column chunk.
 #[derive(Default)]
@@ -33,29 +52,32 @@ pub struct FilterBuilder {
 }
 
 impl FilterBuilder {
-    /// The hash branches on a text's length, so texts are made first and then hashed in order of length.
     pub fn add(&mut self, addresses: &[IpAddr]) {
-        let (mut texts, mut order) = ([AddressText::EMPTY; TEXTS_AT_ONCE], [0u16; TEXTS_AT_ONCE]);
+        dispatch!(Level::new(), simd => self.add_hashes(simd, addresses));
+    }
+
+    /// The hash branches on a text's length, so texts are made first and then hashed in order of length.
+    #[inline(always)]
+    fn add_hashes<S: Simd>(&mut self, simd: S, addresses: &[IpAddr]) {
+        let mut texts = [AddressText::EMPTY; TEXTS_AT_ONCE];
+        let mut by_length = [[0; TEXTS_AT_ONCE]; HASHERS.len()];
         for addresses in addresses.chunks(TEXTS_AT_ONCE) {
-            let (texts, order) = (&mut texts[..addresses.len()], &mut order[..addresses.len()]);
-            for (text, address) in texts.iter_mut().zip(addresses) {
-                text.set(*address);
+            let mut counts = [0; HASHERS.len()];
+            for ((text, address), index) in texts.iter_mut().zip(addresses).zip(0..=u8::MAX) {
+                text.set(simd, address);
+                let length = text.as_bytes().len();
+                by_length[length][counts[length] % TEXTS_AT_ONCE] = index;
+                counts[length] += 1;
                 // A look-up of an IPv4 address also finds it mapped into IPv6, and should need no second block.
                 if let IpAddr::V6(address) = address
                     && let Some(mapped) = address.to_ipv4_mapped()
                 {
-                    self.hashes.push(hash(&AddressText::of(mapped.into())));
+                    self.hashes.push(hash(AddressText::of(mapped.into()).as_bytes()));
                 }
             }
-            let mut places = [0u32; AddressText::MAX_LENGTH + 1];
-            texts.iter().for_each(|text| places[text.as_bytes().len()] += 1);
-            places.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
-            for (text, index) in texts.iter().zip(0..) {
-                let place = &mut places[text.as_bytes().len()];
-                order[*place as usize] = index;
-                *place += 1;
+            for length in (0..HASHERS.len()).filter(|&length| counts[length] > 0) {
+                HASHERS[length](&texts, &by_length[length][..counts[length]], &mut self.hashes);
             }
-            self.hashes.extend(order.iter().map(|&index| hash(&texts[usize::from(index)])));
         }
     }
 
@@ -100,7 +122,7 @@ pub fn block_of(chunk: &ColumnChunkMetaData, address: &AddressText) -> Option<Ra
     let end = u64::try_from(chunk.bloom_filter_offset()?).ok()? + length;
     // The header before the blocks is shorter than one of them.
     let blocks = Some(length / BLOCK_BYTES).filter(|&blocks| blocks > 0)?;
-    let start = end - (blocks - block_number(hash(address), blocks)) * BLOCK_BYTES;
+    let start = end - (blocks - block_number(hash(address.as_bytes()), blocks)) * BLOCK_BYTES;
     Some(start..start + BLOCK_BYTES)
 }
 
@@ -110,11 +132,39 @@ pub fn may_hold(block: &[u8], address: &AddressText) -> bool {
 }
 
 #[inline(always)]
-fn hash(text: &AddressText) -> u64 {
-    XxHash64::oneshot(0, text.as_bytes())
+fn hash(text: &[u8]) -> u64 {
+    XxHash64::oneshot(0, text)
 }
 
 #[inline(always)]
 fn block_number(hash: u64, blocks: u64) -> u64 {
     ((hash >> 32) * blocks) >> 32
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::BTreeSet;
+
+    use rand::prelude::*;
+
+    use super::*;
+
+    #[test]
+    fn addresses_of_every_length_are_found_by_the_librarys_hash() {
+        let rng = &mut StdRng::seed_from_u64(1);
+        let mut addresses = vec![IpAddr::from([0xff; 16]); 2 * TEXTS_AT_ONCE];
+        for _ in 0..3000 {
+            let least = rng.random_range(0..=16);
+            let groups = [(); 8].map(|()| rng.random::<u16>().unbounded_shr(least + rng.random_range(0..4)));
+            addresses.extend([IpAddr::from(groups), rng.random::<[u8; 4]>().into()]);
+        }
+        addresses.extend((0..128).map(|bits| IpAddr::from((u128::MAX >> bits).to_be_bytes())));
+        addresses.push([0; 16].into());
+        let lengths = BTreeSet::from_iter(addresses.iter().map(|address| address.to_string().len()));
+        assert!(lengths.into_iter().eq("::".len()..=AddressText::MAX_LENGTH));
+        let mut builder = FilterBuilder::default();
+        builder.add(&addresses);
+        let filter = builder.finish().unwrap();
+        assert!(addresses.iter().all(|address| filter.check(address.to_string().as_bytes())));
+    }
 }

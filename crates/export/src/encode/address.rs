@@ -3,15 +3,15 @@
 //! That encoding leaves out what a value shares with the one before. Here it is the leading octets or groups that a
 //! whole block has in common, so the lengths of those prefixes cost next to nothing.
 
-use std::hint::select_unpredictable as select;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::sync::LazyLock;
 
-use fearless_simd::{Level, dispatch};
+use fearless_simd::prelude::*;
+use fearless_simd::{Level, dispatch, u32x8};
 
 use super::bits;
 use super::huffman::{BLOCK_CHARACTERS, Blocks, CodedText, HuffmanCode, HuffmanStream};
-use crate::address_text::{AddressText, MAPPED_PREFIX, elided_groups};
+use crate::address_text::{AddressGroups, AddressText, GroupForm, MAPPED_PREFIX};
 
 static V4_CODE: HuffmanCode = HuffmanCode::new([b"", b".", b"12", b"03456789", b""]);
 static ANY_CODE: HuffmanCode = HuffmanCode::new([b"", b"", b":", b"0123456789a", b"bcdef."]);
@@ -23,15 +23,17 @@ const V6_BLOCK: usize = BLOCK_CHARACTERS / AddressText::MAX_LENGTH;
 /// Each octet's coded text: with its dot, and without for the last octet of an address.
 type Octets = [[CodedText; 256]; 2];
 
+const AFTER_HIGH: usize = GroupForm::Digits as usize + 256;
+
 struct Pieces {
     v4_octets: Octets,
     /// The rest are in the code for any address.
     octets: Octets,
     /// A group's high byte, without leading zeros.
     high: [CodedText; 256],
-    /// A group's low byte and the colon: as written after a high byte, and alone.
-    low: [[CodedText; 256]; 2],
-    colon: CodedText,
+    /// A group's low byte, with the colon and without for the last group. Each has these parts: a zero group in each
+    /// [`GroupForm`], the other groups that have no high byte, and from [`AFTER_HIGH`] on the rest.
+    low: [[CodedText; AFTER_HIGH + 256]; 2],
     mapped: CodedText,
 }
 
@@ -39,12 +41,21 @@ static PIECES: LazyLock<Pieces> = LazyLock::new(|| {
     let each =
         |code: &HuffmanCode, text: fn(usize) -> String| std::array::from_fn(|byte| code.piece(&text(byte)));
     let octets = |code| [each(code, |octet| format!("{octet}.")), each(code, |octet| format!("{octet}"))];
+    let low = |colon: &str| {
+        std::array::from_fn(|at| {
+            ANY_CODE.piece(&match at {
+                AFTER_HIGH.. => format!("{:02x}{colon}", at - AFTER_HIGH),
+                _ => at
+                    .checked_sub(GroupForm::Digits as usize)
+                    .map_or(":".repeat(at), |byte| format!("{byte:x}{colon}")),
+            })
+        })
+    };
     Pieces {
         v4_octets: octets(&V4_CODE),
         octets: octets(&ANY_CODE),
         high: each(&ANY_CODE, |byte| if byte == 0 { String::new() } else { format!("{byte:x}") }),
-        low: [each(&ANY_CODE, |byte| format!("{byte:02x}:")), each(&ANY_CODE, |byte| format!("{byte:x}:"))],
-        colon: ANY_CODE.piece(":"),
+        low: [low(":"), low("")],
         mapped: ANY_CODE.piece(MAPPED_PREFIX),
     }
 });
@@ -53,7 +64,7 @@ static PIECES: LazyLock<Pieces> = LazyLock::new(|| {
 pub fn page(addresses: &[IpAddr]) -> (Vec<u8>, usize) {
     let (mut prefixes, mut suffixes) = (vec![0; addresses.len()], vec![0; addresses.len()]);
     // The oldest x86-64 is slow to shift by a variable.
-    let blocks = dispatch!(Level::new(), _ => code(addresses, &mut prefixes, &mut suffixes));
+    let blocks = dispatch!(Level::new(), simd => code(simd, addresses, &mut prefixes, &mut suffixes));
     let mut head = Vec::with_capacity(2 * addresses.len());
     bits::with_length(&mut head, |out| bits::run(out, 1, addresses.len(), 1));
     bits::deltas(&mut head, &prefixes);
@@ -63,7 +74,7 @@ pub fn page(addresses: &[IpAddr]) -> (Vec<u8>, usize) {
 
 /// Codes the addresses' text, and fills in the lengths of each address's shared prefix and own suffix.
 #[inline(always)]
-fn code(addresses: &[IpAddr], prefixes: &mut [i64], suffixes: &mut [i64]) -> Blocks {
+fn code<S: Simd>(simd: S, addresses: &[IpAddr], prefixes: &mut [i64], suffixes: &mut [i64]) -> Blocks {
     let (pieces, mut blocks, mut at) = (&*PIECES, Blocks::with_capacity(12 * addresses.len()), 0);
     for run in addresses.chunk_by(|a, b| a.is_ipv4() == b.is_ipv4()) {
         let is_v4 = run[0].is_ipv4();
@@ -88,9 +99,9 @@ fn code(addresses: &[IpAddr], prefixes: &mut [i64], suffixes: &mut [i64]) -> Blo
                 |stream| {
                     for (row, (address, suffix)) in block.iter().zip(&mut *suffixes).enumerate().rev() {
                         let skipped = if row == 0 { first_shares.0 } else { shared };
-                        *suffix = i64::from(match *address {
-                            IpAddr::V4(address) => prepend_v4(stream, address, skipped, octets),
-                            IpAddr::V6(address) => prepend_v6(stream, address, skipped, pieces),
+                        *suffix = i64::from(match address {
+                            IpAddr::V4(address) => prepend_v4(stream, *address, skipped, octets),
+                            IpAddr::V6(address) => prepend_v6(simd, stream, address, skipped, pieces),
                         });
                     }
                     suffixes.iter().sum::<i64>() as usize
@@ -116,29 +127,20 @@ fn number(address: &IpAddr) -> u128 {
 #[inline(always)]
 fn common_prefix(address: u128, differences: u128, is_v4: bool, pieces: &Pieces) -> (usize, i64) {
     let (equal_bits, mut prefix) = (differences.leading_zeros() as usize, (0, 0));
-    let mut add = |piece: CodedText| prefix = (prefix.0 + 1, prefix.1 + i64::from(piece.characters));
+    let mut add = |characters: u32| prefix = (prefix.0 + 1, prefix.1 + i64::from(characters));
     if is_v4 {
         let octets = address.to_be_bytes().into_iter().take((equal_bits / 8).min(3));
-        octets.for_each(|octet| add(pieces.octets[0][usize::from(octet)]));
+        octets.for_each(|octet| add(pieces.octets[0][usize::from(octet)].characters()));
     } else {
         let groups = Ipv6Addr::from_bits(address).segments().into_iter().take((equal_bits / 16).min(7));
-        groups.take_while(|&group| group != 0).for_each(|group| add(pieces.group(group)));
+        groups.take_while(|&group| group != 0).for_each(|group| add(group.ilog2() / 4 + "f:".len() as u32));
     }
     prefix
 }
 
-impl Pieces {
-    /// The coded text of an IPv6 group, with its colon.
-    #[inline(always)]
-    fn group(&self, group: u16) -> CodedText {
-        let [high, low] = group.to_be_bytes().map(usize::from);
-        self.high[high].then(self.low[usize::from(high == 0)][low])
-    }
-}
-
 /// Returns the number of characters.
 #[inline(always)]
-fn prepend_v4(stream: &mut HuffmanStream, address: Ipv4Addr, skipped: usize, pieces: &Octets) -> u8 {
+fn prepend_v4(stream: &mut HuffmanStream, address: Ipv4Addr, skipped: usize, pieces: &Octets) -> u32 {
     let [a, b, c, d] = address.octets().map(usize::from);
     let kept = |index, octet: usize| if index < skipped { CodedText::default() } else { pieces[0][octet] };
     let (head, tail) = (kept(0, a), kept(1, b).then(kept(2, c)).then(pieces[1][d]));
@@ -146,60 +148,38 @@ fn prepend_v4(stream: &mut HuffmanStream, address: Ipv4Addr, skipped: usize, pie
     if skipped == 0 {
         stream.prepend(head);
     }
-    head.characters + tail.characters
+    head.characters() + tail.characters()
 }
 
 /// Returns the number of characters.
 #[inline(always)]
-fn prepend_v6(stream: &mut HuffmanStream, address: Ipv6Addr, skipped: usize, pieces: &Pieces) -> u8 {
+fn prepend_v6<S: Simd>(
+    simd: S,
+    stream: &mut HuffmanStream,
+    address: &Ipv6Addr,
+    skipped: usize,
+    pieces: &Pieces,
+) -> u32 {
     if let Some(mapped) = address.to_ipv4_mapped() {
         let characters = prepend_v4(stream, mapped, 0, &pieces.octets);
         stream.prepend(pieces.mapped);
-        return characters + pieces.mapped.characters;
+        return characters + pieces.mapped.characters();
     }
-    let groups = address.segments();
-    let (start, end) = elided_groups(&groups);
-    // Each address has a copy of the loop that suits it, and a server's or a client's are mostly alike.
-    match start == end {
-        true => prepend_groups(stream, groups, skipped, pieces, |_, piece| piece),
-        false => prepend_groups(
-            stream,
-            groups,
-            skipped,
-            pieces,
-            #[inline(always)]
-            |index, piece| {
-                // Of an elided run only the first group's colon is left. At the start it has none before it.
-                let colon = if index == 0 { pieces.colon.then(pieces.colon) } else { pieces.colon };
-                select(
-                    index == start,
-                    colon,
-                    select((start..end).contains(&index), CodedText::default(), piece),
-                )
-            },
-        ),
-    }
-}
-
-#[inline(always)]
-fn prepend_groups(
-    stream: &mut HuffmanStream,
-    groups: [u16; 8],
-    skipped: usize,
-    pieces: &Pieces,
-    elide: impl Fn(u8, CodedText) -> CodedText,
-) -> u8 {
-    let (last, CodedText { bits, .. }) = (pieces.group(groups[7]), pieces.colon);
-    let last = CodedText { code: last.code >> bits, bits: last.bits - bits, characters: last.characters - 1 };
-    let mut characters = 0;
-    for pair in (0..4).rev().take_while(|pair| 2 * pair + 1 >= skipped) {
-        let (first, second) = (2 * pair, 2 * pair + 1);
-        let mut piece = elide(second as u8, if second == 7 { last } else { pieces.group(groups[second]) });
-        if first >= skipped {
-            piece = elide(first as u8, pieces.group(groups[first])).then(piece);
-        }
+    let AddressGroups { high_bytes, low_bytes, forms } = AddressGroups::of(simd, address);
+    let lows = high_bytes.simd_eq(0).select(forms, u32x8::splat(simd, AFTER_HIGH as u32)) + low_bytes;
+    // From memory, each lane costs one load.
+    let (lows, octets, mut characters) = (std::hint::black_box(*lows), address.octets(), 0);
+    let group = |at: usize| {
+        pieces.high[usize::from(octets[2 * at])].then(pieces.low[usize::from(at == 7)][lows[at] as usize])
+    };
+    for first in [6, 4, 2, 0] {
+        let piece = match skipped.saturating_sub(first) {
+            0 => group(first).then(group(first + 1)),
+            1 => group(first + 1),
+            _ => break,
+        };
         stream.prepend(piece);
-        characters += piece.characters;
+        characters += piece.characters();
     }
     characters
 }

@@ -18,9 +18,9 @@ pub struct HuffmanCode {
 /// A few characters in Huffman code. The first has the highest bits.
 #[derive(Clone, Copy, Default)]
 pub struct CodedText {
-    pub code: u64,
-    pub bits: u8,
-    pub characters: u8,
+    code: u64,
+    /// The lowest byte counts bits, and the next counts characters. So one addition serves both.
+    lengths: u32,
 }
 
 impl HuffmanCode {
@@ -49,7 +49,8 @@ impl HuffmanCode {
                 .enumerate()
                 .filter(|&(other, &own)| own > bits || (own == bits && other < character));
             let used: u64 = earlier.map(|(_, own)| 1 << (MAX_BITS - own)).sum();
-            piece.then(CodedText { code: used >> (MAX_BITS - bits), bits, characters: 1 })
+            piece
+                .then(CodedText { code: used >> (MAX_BITS - bits), lengths: 1 << u8::BITS | u32::from(bits) })
         })
     }
 
@@ -68,10 +69,19 @@ impl CodedText {
     #[inline(always)]
     pub fn then(self, next: CodedText) -> CodedText {
         CodedText {
-            code: self.code << next.bits | next.code,
-            bits: self.bits + next.bits,
-            characters: self.characters + next.characters,
+            code: self.code.wrapping_shl(next.lengths) | next.code,
+            lengths: self.lengths + next.lengths,
         }
+    }
+
+    #[inline(always)]
+    fn bits(self) -> usize {
+        usize::from(self.lengths as u8)
+    }
+
+    #[inline(always)]
+    pub fn characters(self) -> u32 {
+        self.lengths >> u8::BITS
     }
 }
 
@@ -89,8 +99,8 @@ impl HuffmanStream<'_> {
         let (at, used) = (self.bits / 8 % 1024, self.bits % 8);
         let word = self.pending | piece.code << used;
         self.bytes[at..at + 8].copy_from_slice(&word.to_le_bytes());
-        self.pending = word >> ((used + usize::from(piece.bits)) & !7);
-        self.bits += usize::from(piece.bits);
+        self.pending = word >> ((used + piece.bits()) & !7);
+        self.bits += piece.bits();
     }
 }
 
@@ -126,7 +136,7 @@ impl Blocks {
         let characters = write(&mut stream);
         assert!((1..=BLOCK_CHARACTERS).contains(&characters));
         // The highest bit that is set says where the stream begins.
-        stream.prepend(CodedText { code: 1, bits: 1, characters: 0 });
+        stream.prepend(CodedText { code: 1, lengths: 1 });
         self.bytes.extend_from_slice(&stream.bytes[..stream.bits.div_ceil(8)]);
         let coded_bytes = (self.bytes.len() - start - 6) as u32;
         let literals =
