@@ -35,12 +35,9 @@ struct BareBatch {
     missing_taps: Taps,
     /// Stands for the rows that have left.
     like: Option<Bare>,
-    /// How many of those had each [`RouteKey`], and the least of their RTTs.
+    /// How many of those had each [route](Bare::route), and the least of their RTTs.
     routes: foldhash::HashMap<u128, (u32, i32)>,
 }
-
-/// The taps of both directions, and those of the RTT.
-type RouteKey = [TapId; 8];
 
 /// Takes what leaves the batches.
 pub trait Taker {
@@ -103,8 +100,7 @@ impl BareBatches {
             batch.flush(&mut self.sorter, taker);
             let mut like = batch.like.expect("a batch begins with a row");
             for (route, (connections, rtt_us)) in sorted(batch.routes) {
-                let [a, b, c, d, e, f, g, h]: RouteKey =
-                    std::array::from_fn(|at| (route >> (16 * at)) as TapId);
+                let [a, b, c, d, e, f, g, h] = std::array::from_fn(|at| (route >> (16 * at)) as TapId);
                 (like.taps, like.rtt_taps, like.server_rtt_us) = ([[a, b, c], [d, e, f]], [g, h], rtt_us);
                 taker.route(&like, connections, &batch.missing_taps);
             }
@@ -128,12 +124,12 @@ impl BareBatch {
         let BareShape { is_booked, rtt_mixes_clocks, .. } = first.shape;
         // Any other row adds nothing to the summaries.
         if !is_booked || rtt_mixes_clocks == Some(true) || !self.missing_taps.is_empty() {
-            for row in &self.rows {
-                let ([[a, b, c], [d, e, f]], [g, h]) = (row.taps, row.rtt_taps);
-                let route: RouteKey = [a, b, c, d, e, f, g, h];
-                let route = route.iter().rev().fold(0, |route, &tap| route << 16 | u128::from(tap));
+            // A step's connections close tap by tap, so most have the route of the one before.
+            for rows in self.rows.chunk_by(|a, b| a.route() == b.route()) {
+                let route = rows[0].route().iter().rev().fold(0, |route, &tap| route << 16 | u128::from(tap));
                 let (connections, least_us) = self.routes.entry(route).or_insert((0, i32::MAX));
-                (*connections, *least_us) = (*connections + 1, row.server_rtt_us.min(*least_us));
+                *connections += rows.len() as u32;
+                *least_us = rows.iter().fold(*least_us, |least_us, row| row.server_rtt_us.min(least_us));
             }
         }
         self.rows.clear();

@@ -125,13 +125,12 @@ impl Output for Exporter {
     fn write(&mut self, batch: &RecordBatch) {
         // Narrow rows may wait for the cut, where a panic would end the process and not just stop a shard.
         for (rows, missing_taps) in batch.narrow_runs() {
-            let highest = rows.iter().map(|row| {
-                row.taps.as_flattened().iter().chain(&row.rtt_taps).fold(0, |most, &tap| tap.max(most))
+            let highest = rows.iter().fold([0; 8], |most: [TapId; 8], row| {
+                let taps = row.route();
+                std::array::from_fn(|at| most[at].max(taps[at]))
             });
-            highest
-                .chain(missing_taps.iter().copied())
-                .max()
-                .inspect(|&tap| _ = self.writer.labels.name_ids(tap));
+            let highest = highest.iter().filter(|_| !rows.is_empty()).chain(missing_taps).max();
+            highest.inspect(|&&tap| _ = self.writer.labels.name_ids(tap));
             self.batches.push(rows, missing_taps, &mut self.writer);
         }
         for record in batch.wide() {

@@ -94,6 +94,13 @@ impl Bare {
         self.first_seen + Micros::from_micros(self.span_us.into())
     }
 
+    /// The taps of both directions, and those of the RTT.
+    #[inline(always)]
+    pub fn route(&self) -> [TapId; 8] {
+        let ([[a, b, c], [d, e, f]], [g, h]) = (self.taps, self.rtt_taps);
+        [a, b, c, d, e, f, g, h]
+    }
+
     /// The same as [`Record::partial_scope_under`].
     #[inline(always)]
     pub fn partial_scope_under(

@@ -56,8 +56,18 @@ impl WorkCounters {
         other.last_seen.iter().for_each(|(span, records)| self.count_last_seen(span.start, *records));
     }
 
-    #[inline]
+    /// The buckets mostly follow each other without a hole, and then need no search.
+    #[inline(always)]
     fn count_last_seen(&mut self, time: CaptureTime, records: u64) {
+        let first = self.last_seen.first().map_or(time, |(span, _)| span.start);
+        let guess = time.wrapping_since(first).as_narrow() / self.bucket.as_narrow().max(1);
+        match self.last_seen.get_mut(guess as usize).filter(|(span, _)| span.contains(&time)) {
+            Some((_, count)) => *count += records,
+            None => self.search_and_count(time, records),
+        }
+    }
+
+    fn search_and_count(&mut self, time: CaptureTime, records: u64) {
         let index = self.last_seen.partition_point(|(span, _)| span.end <= time);
         match self.last_seen.get_mut(index).filter(|(span, _)| span.start <= time) {
             Some((_, count)) => *count += records,

@@ -101,12 +101,9 @@ impl ColumnBuilder {
         self.cells.extend(cells);
     }
 
-    /// Returns them as they are staged.
     #[inline(always)]
-    pub fn stage_words(&mut self, words: impl Iterator<Item = u16>) -> &mut [u16] {
-        let start = self.words.len();
+    pub fn stage_words(&mut self, words: impl IntoIterator<Item = u16>) {
         self.words.extend(words);
-        &mut self.words[start..]
     }
 
     #[inline(always)]

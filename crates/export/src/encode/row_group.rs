@@ -144,9 +144,7 @@ impl Visitor for BatchStager<'_> {
                 let RowGroupBuilder { columns, long_list, .. } = self.builder;
                 if !taps.is_empty() {
                     let by_name = long_list.by_name(taps, self.ranks);
-                    self.rows
-                        .iter()
-                        .for_each(|_| _ = columns[self.column].stage_words(by_name.iter().copied()));
+                    self.rows.iter().for_each(|_| columns[self.column].stage_words(by_name.iter().copied()));
                 }
                 self.shared(taps.len() as i64);
             }
@@ -178,18 +176,11 @@ impl BatchStager<'_> {
 
     fn taps(&mut self, side: usize, count: usize) {
         let ranks = self.ranks;
-        let ordered =
-            |a: TapId, b: TapId| select(ranks[usize::from(a)] < ranks[usize::from(b)], [a, b], [b, a]);
         match count {
             0 => self.shared(0),
             1 => self.lists(|row| [row.taps[side][0]]),
-            2 => self.lists(|row| ordered(row.taps[side][0], row.taps[side][1])),
-            _ => self.lists(|row| {
-                let [a, b] = ordered(row.taps[side][0], row.taps[side][1]);
-                let [b, c] = ordered(b, row.taps[side][2]);
-                let [a, b] = ordered(a, b);
-                [a, b, c]
-            }),
+            2 => self.lists(|row| two_by_name([row.taps[side][0], row.taps[side][1]], ranks)),
+            _ => self.lists(|row| three_by_name(row.taps[side], ranks)),
         }
     }
 
@@ -237,7 +228,9 @@ impl Visitor for Stager<'_> {
                 match *taps {
                     [] => {}
                     [tap] => column.stage_word(tap),
-                    _ => stage_by_name(column, taps, self.labels, &mut self.builder.long_list),
+                    [a, b] => column.stage_words(two_by_name([a, b], self.labels.ranks())),
+                    [a, b, c] => column.stage_words(three_by_name([a, b, c], self.labels.ranks())),
+                    _ => stage_long_list(column, taps, self.labels, &mut self.builder.long_list),
                 }
                 taps.len() as i64
             }
@@ -261,15 +254,21 @@ impl Visitor for Stager<'_> {
     }
 }
 
-fn stage_by_name(column: &mut ColumnBuilder, taps: &[u16], labels: &Labels, long_list: &mut SortedTaps) {
-    /// Few directions cross more.
-    const USUAL_TAPS: usize = 3;
-    let ranks = labels.ranks();
-    if taps.len() > USUAL_TAPS {
-        column.stage_words(long_list.by_name(taps, ranks).iter().copied());
-    } else {
-        column.stage_words(taps.iter().copied()).sort_unstable_by_key(|&tap| ranks[usize::from(tap)]);
-    }
+#[inline(always)]
+fn two_by_name([a, b]: [TapId; 2], ranks: &[u16]) -> [TapId; 2] {
+    select(ranks[usize::from(a)] < ranks[usize::from(b)], [a, b], [b, a])
+}
+
+#[inline(always)]
+fn three_by_name([a, b, c]: [TapId; 3], ranks: &[u16]) -> [TapId; 3] {
+    let [a, b] = two_by_name([a, b], ranks);
+    let [b, c] = two_by_name([b, c], ranks);
+    let [a, b] = two_by_name([a, b], ranks);
+    [a, b, c]
+}
+
+fn stage_long_list(column: &mut ColumnBuilder, taps: &[u16], labels: &Labels, long_list: &mut SortedTaps) {
+    column.stage_words(long_list.by_name(taps, labels.ranks()).iter().copied());
 }
 
 /// The latest list of taps that was sorted by name. While a site is away, every record misses the same ones.
