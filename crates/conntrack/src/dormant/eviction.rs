@@ -97,7 +97,7 @@ impl Dormant {
 
     /// Whether the record that `opener` begins, perhaps as a `resumed` piece, might differ had no connection been
     /// evicted that could resume.
-    #[inline]
+    #[inline(always)]
     pub fn follows_eviction(
         &self,
         hash: u64,
@@ -112,7 +112,7 @@ impl Dormant {
     }
 
     /// Whether `opener` might have resumed a connection, had that not been evicted.
-    #[inline]
+    #[inline(always)]
     fn may_resume_evicted(&self, hash: u64, opener: &Segment, time: &Timeline) -> bool {
         let (seen, now) = (&self.evicted_seen, opener.time);
         let may_be_established = || {

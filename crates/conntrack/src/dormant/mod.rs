@@ -246,16 +246,20 @@ impl Dormant {
     }
 
     /// Whether a dormant connection on `key` may have something to say of `segment`.
-    #[inline]
+    #[inline(always)]
     pub fn concerns(&self, key: &[u8], hash: u64, segment: &Segment) -> bool {
+        self.may_resume(hash, segment) && self.holds_for(key, hash, segment)
+    }
+
+    #[inline(never)]
+    fn holds_for(&self, key: &[u8], hash: u64, segment: &Segment) -> bool {
         let Dormant { established, attempts, strays, .. } = self;
-        self.may_resume(hash, segment)
-            && (attempts.holds(key, hash)
-                || (!is_syn(segment) && (established.holds(key, hash) || strays.holds(key, hash))))
+        attempts.holds(key, hash)
+            || (!is_syn(segment) && (established.holds(key, hash) || strays.holds(key, hash)))
     }
 
     /// The same by the hash alone.
-    #[inline]
+    #[inline(always)]
     fn may_resume(&self, hash: u64, segment: &Segment) -> bool {
         let Dormant { established, attempts, strays, .. } = self;
         attempts.may_hold(hash) || (!is_syn(segment) && (established.may_hold(hash) || strays.may_hold(hash)))

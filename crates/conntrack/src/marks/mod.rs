@@ -102,6 +102,9 @@ impl FeedMarks {
         window: Range<CaptureTime>,
         time: &Timeline,
     ) -> bool {
+        if self.unwatched.late_start().is_none() && self.outages.is_empty() {
+            return false;
+        }
         let since = time.silent_before(time.tried_since(began)) + MICROSECOND;
         let has_begun =
             self.unwatched.late_start().is_some_and(|instant| (since..=window.start).contains(&instant));

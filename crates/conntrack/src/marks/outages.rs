@@ -49,6 +49,11 @@ struct CachedOverlap {
 }
 
 impl FeedOutages {
+    #[inline(always)]
+    pub fn is_empty(&self) -> bool {
+        self.outages.is_empty()
+    }
+
     pub fn stored_bytes(&self) -> usize {
         size_of_val(&self.outages[..])
     }

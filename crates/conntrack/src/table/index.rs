@@ -27,6 +27,8 @@ pub(crate) trait Hashes {
 pub(crate) struct Index {
     /// Addressed by linear hashing on the hash's lowest bits.
     parts: Vec<Subindex>,
+    /// As many of those bits as number all parts.
+    part_mask: usize,
     len: usize,
     buckets: usize,
 }
@@ -102,9 +104,8 @@ impl Index {
 
     #[inline]
     fn part_of(&self, hash: u64) -> usize {
-        let mask = self.parts.len().next_power_of_two() - 1;
-        let part = hash as usize & mask;
-        if part < self.parts.len() { part } else { part & mask >> 1 }
+        let part = hash as usize & self.part_mask;
+        if part < self.parts.len() { part } else { part & self.part_mask >> 1 }
     }
 
     #[cold]
@@ -118,6 +119,7 @@ impl Index {
         let new = self.parts.len();
         self.parts.reserve_exact(1);
         self.parts.push(Subindex::default());
+        self.part_mask = self.parts.len().next_power_of_two() - 1;
         if new == 0 {
             return self.rebuild(0, &[], 0);
         }

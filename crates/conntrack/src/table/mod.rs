@@ -141,7 +141,7 @@ impl<const N: usize> ConnectionStore<N> {
     pub fn prefetch_entries(&self, hash: u64, hint: SlotHint) {
         let fetch = |slot| in_table!(&self.tables, slot, |table| table.try_get(slot).map_or((), prefetch));
         match hint {
-            SlotHint::Absent => self.brief.prefetch_rows(hash),
+            SlotHint::Absent => _ = self.brief.prefetch_rows(hash),
             SlotHint::Only(slot) => fetch(slot),
             SlotHint::Several => self.index.candidates(hash, fetch),
         }

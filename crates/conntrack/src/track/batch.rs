@@ -51,6 +51,8 @@ struct Queued {
     /// Its position in the batch.
     at: u32,
     is_v6: bool,
+    /// Set only if it has a single packet, and surely no connection.
+    is_new: bool,
 }
 
 /// Evaluates `$body` with `$store` bound to the store of one IP version.
@@ -118,23 +120,21 @@ impl Tracker {
             }
             let halfway = turn.wrapping_sub(BUCKETS_AHEAD / 2);
             if let Some(BatchKey { packets, .. }) = keys.get(halfway) {
-                let Queued { look_up: LookUp { hash, hint }, is_v6, .. } = &mut queue[halfway];
+                let Queued { look_up, is_v6, is_new, .. } = &mut queue[halfway];
                 in_store!(self, *is_v6, |store| {
-                    *hint = store.hint(*hash);
-                    if *packets == 1 {
-                        store.prefetch_entries(*hash, *hint);
-                    }
+                    look_up.hint = store.hint(look_up.hash);
+                    *is_new = *packets == 1 && store.is_new_or_prefetch(*look_up);
                 });
             }
             let Some(at) = turn.checked_sub(BUCKETS_AHEAD) else { continue };
-            let Queued { look_up, is_v6, .. } = queue[at];
+            let queued @ Queued { look_up: LookUp { hash, .. }, is_new, .. } = queue[at];
             let syn = batch.only_segment(&keys[at]).filter(|(_, only)| only.flags.any(Flags::SYN));
             let is_taken = syn.is_some_and(|(tap, syn)| match &keys[at].key {
-                FlowKey::V4(key) => self.v4.absorb_single(key, look_up, (*tap, syn), &mut self.state),
-                FlowKey::V6(key) => self.v6.absorb_single(key, look_up, (*tap, syn), &mut self.state),
+                FlowKey::V4(key) => self.v4.absorb_single((key, hash), is_new, (*tap, syn), &mut self.state),
+                FlowKey::V6(key) => self.v6.absorb_single((key, hash), is_new, (*tap, syn), &mut self.state),
             });
             if !is_taken {
-                queue[kept] = Queued { look_up, at: at as u32, is_v6 };
+                queue[kept] = Queued { at: at as u32, ..queued };
                 kept += 1;
             } else if (at - kept) % BUDGET_CHECK_KEYS == 0 {
                 self.enforce_budget(out);

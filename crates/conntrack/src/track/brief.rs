@@ -44,20 +44,33 @@ impl<const N: usize> ConnectionStore<N> {
         self.brief.prefetch_index(hash);
     }
 
+    /// Whether a key with a single sighting is surely in neither the tables nor the log. If not, its entries are fetched.
+    #[inline(always)]
+    pub fn is_new_or_prefetch(&self, LookUp { hash, hint }: LookUp) -> bool {
+        if matches!(hint, SlotHint::Absent) {
+            return !self.brief.prefetch_rows(hash);
+        }
+        self.prefetch_entries(hash, hint);
+        false
+    }
+
     /// Takes a key's only sighting in a step, if it is a brief connection.
     #[inline(always)]
     pub fn absorb_single(
         &mut self,
-        key: &[u8; N],
-        LookUp { hash, hint }: LookUp,
+        (key, hash): (&[u8; N], u64),
+        is_new: bool,
         sighting: Sighting,
         state: &mut TrackerState,
     ) -> bool {
+        (is_new || !self.knows(key, hash)) && self.begin_brief_of_one(key, hash, sighting, state)
+    }
+
+    #[inline(never)]
+    fn knows(&self, key: &[u8; N], hash: u64) -> bool {
         let mut is_known = self.brief.holds(key, hash);
-        if !matches!(hint, SlotHint::Absent) || self.brief.has_moved_any {
-            self.find(key, hash, |_| is_known = true);
-        }
-        !is_known && self.begin_brief_of_one(key, hash, sighting, state)
+        self.find(key, hash, |_| is_known = true);
+        is_known
     }
 
     /// This is by far the commonest, and its state stays in registers.

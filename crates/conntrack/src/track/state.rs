@@ -93,7 +93,7 @@ impl TrackerState {
     }
 
     /// Whether the record that `opener` begins, perhaps as a `resumed` piece, might differ had nothing been evicted.
-    #[inline]
+    #[inline(always)]
     pub fn follows_eviction(&mut self, hash: u64, opener: &Segment, resumed: Option<&Full>) -> bool {
         if self.filter.contains(hash, opener.time) {
             // Eviction may have cut a handshake into parts, none of which shows that a late retry is due.

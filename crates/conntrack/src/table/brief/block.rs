@@ -7,6 +7,9 @@
 //! | keys | end to end |
 //! | states | the same |
 
+use std::ops::Range;
+
+use crosstap_packet::prefetch_bytes;
 use crosstap_tcp::{HalfOpen, SingleSyn};
 use crosstap_timing::CaptureTime;
 
@@ -15,7 +18,7 @@ use crate::cpu::{prefetch, set_bits};
 use crate::table::entry::allocated_bytes;
 
 /// The index names a row by one byte. With twice as many, the allocator wastes up to 5 B more for each.
-pub(super) const ROWS: usize = 128;
+pub(super) const ROWS: usize = u128::BITS as usize;
 const WHOLE: CaptureTime = CaptureTime::MAX;
 
 pub(super) struct BriefBlock<const N: usize> {
@@ -69,10 +72,14 @@ impl<const N: usize> BriefBlock<N> {
     }
 
     pub fn reserve(&mut self, rows: usize) {
-        self.keys.reserve_exact(rows);
+        fn reserve_and_fetch<T>(column: &mut Vec<T>, rows: usize) {
+            column.reserve_exact(rows);
+            prefetch_bytes(column.as_ptr_range().end.cast(), rows * size_of::<T>());
+        }
+        reserve_and_fetch(&mut self.keys, rows);
         match &mut self.states {
-            States::Single { syns, .. } => syns.reserve_exact(rows),
-            States::Whole(states) => states.reserve_exact(rows),
+            States::Single { syns, .. } => reserve_and_fetch(syns, rows),
+            States::Whole(states) => reserve_and_fetch(states, rows),
         }
     }
 
@@ -141,6 +148,17 @@ impl<const N: usize> BriefBlock<N> {
         }
     }
 
+    /// The same rows, in runs of neighbours.
+    fn runs(&self) -> impl Iterator<Item = Range<usize>> {
+        let mut left = u128::from(self.present[0]) | u128::from(self.present[1]) << u64::BITS;
+        std::iter::from_fn(move || {
+            let start = left.trailing_zeros();
+            let end = start + left.checked_shr(start)?.trailing_ones();
+            left &= u128::MAX.unbounded_shl(end);
+            Some(start as usize..end as usize)
+        })
+    }
+
     /// Shows `leaves` each connection, and removes those for which it is true.
     #[inline(always)]
     pub fn drain(&mut self, mut leaves: impl FnMut(&[u8; N], HalfOpen) -> bool) {
@@ -180,9 +198,11 @@ impl<const N: usize> BriefBlock<N> {
         let base = if let States::Single { base, .. } = self.states { base } else { WHOLE };
         put(out, [self.len() as u64]);
         put_times(out, [base]);
-        self.each_row(|row| out.extend_from_slice(&self.keys[row]));
+        self.runs().for_each(|rows| out.extend_from_slice(self.keys[rows].as_flattened()));
         match &self.states {
-            States::Single { syns, .. } => self.each_row(|row| out.extend_from_slice(&syns[row].0)),
+            States::Single { syns, .. } => {
+                self.runs().for_each(|rows| out.extend(syns[rows].iter().flat_map(|syn| syn.0)))
+            }
             States::Whole(states) => self.each_row(|row| states[row].encode(out)),
         }
     }

@@ -68,12 +68,16 @@ impl<const N: usize> BriefLog<N> {
         self.index.prefetch(hash);
     }
 
-    #[inline]
-    pub fn prefetch_rows(&self, hash: u64) {
+    /// The second stage. False if the log surely has no key with this hash.
+    #[inline(always)]
+    pub fn prefetch_rows(&self, hash: u64) -> bool {
+        let mut has_any = false;
         self.index.find(hash, |place| {
             self.blocks[self.position(place)].prefetch(place.row.into());
+            has_any = true;
             false
         });
+        has_any
     }
 
     #[inline(always)]

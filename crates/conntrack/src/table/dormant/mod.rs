@@ -106,7 +106,7 @@ impl DormantTable {
     }
 
     /// False if it holds no key with this hash. It reads only the index.
-    #[inline]
+    #[inline(always)]
     pub fn may_hold(&self, hash: u64) -> bool {
         let mut found = false;
         self.index.candidates(hash, |_| found = true);

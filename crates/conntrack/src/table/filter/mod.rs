@@ -62,11 +62,13 @@ impl EvictionFilter {
         self.block_bytes + self.generations.capacity() * allocated_bytes(size_of::<Generation>())
     }
 
-    #[inline]
+    #[inline(always)]
     pub fn contains(&self, hash: u64, time: CaptureTime) -> bool {
-        if self.generations.is_empty() {
-            return false;
-        }
+        !self.generations.is_empty() && self.any_generation_contains(hash, time)
+    }
+
+    #[inline(never)]
+    fn any_generation_contains(&self, hash: u64, time: CaptureTime) -> bool {
         // No early exit, so that the generations' cache misses overlap.
         let pattern = pattern(hash);
         self.generations.iter().fold(false, |found, generation| {
