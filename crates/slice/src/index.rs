@@ -1,7 +1,7 @@
 //! Finds a run's number by the hash of its key.
 
 use fearless_simd::prelude::*;
-use fearless_simd::{Level, dispatch, u32x8};
+use fearless_simd::u32x8;
 
 const SLOTS: usize = 8;
 /// The table grows when its buckets hold this many on average.
@@ -52,13 +52,7 @@ impl RunIndex {
     /// The first run with this hash that `matches`. If there is none, `new` is entered, which must be below the number
     /// that the table was sized for.
     #[inline(always)]
-    pub fn find_or_add(&mut self, hash: u32, new: usize, matches: impl Fn(usize) -> bool) -> usize {
-        let matches = |run| matches(run as usize);
-        dispatch!(Level::baseline(), simd => self.find_or_add_with(simd, hash, new as u32, matches)) as usize
-    }
-
-    #[inline(always)]
-    pub(crate) fn find_or_add_with<S: Simd>(
+    pub(crate) fn find_or_add<S: Simd>(
         &mut self,
         simd: S,
         hash: u32,

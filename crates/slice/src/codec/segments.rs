@@ -68,14 +68,19 @@ impl From<Range<CaptureTime>> for StepTimes {
 
 #[derive(Default)]
 pub struct SegmentSink {
-    /// The packets' parts lie apart, as the decoder leaves them. A copy across them would stall the processor.
-    shapes: Vec<[u32; 8]>,
-    clocks: Vec<[u32; 4]>,
-    senders: Vec<Side>,
-    /// From the highest bits down: a packet's time, its tie, and its place in those lists.
+    packets: Vec<SunkPacket>,
+    /// From the highest bits down: a packet's time, its tie, and its place in that list.
     order: Vec<u64>,
     /// The first and the last time that the piece's packets may have.
     times: [u32; 2],
+}
+
+/// A packet's parts lie apart, as the decoder leaves them. A copy across them would stall the processor.
+#[repr(C)]
+struct SunkPacket {
+    shape: [u32; 8],
+    sender: Side,
+    clocks: [u32; 4],
 }
 
 const TIE_SHIFT: u32 = PIECE_PACKETS.ilog2();
@@ -93,21 +98,19 @@ impl SegmentSink {
         piece: &Piece,
         step: StepTimes,
     ) -> impl Iterator<Item = Segment> + use<'_> {
-        self.shapes.clear();
-        self.clocks.clear();
-        self.senders.clear();
+        self.packets.clear();
         self.order.clear();
         self.times = [piece.time, step.last];
         dispatch!(level, simd => decoder.decode(simd, slice, piece, self));
         if !self.order.is_sorted() {
             self.order.sort_unstable();
         }
-        let SegmentSink { shapes, clocks, senders, order, .. } = &*self;
+        let SegmentSink { packets, order, .. } = &*self;
         order.iter().map(move |&order| {
-            let place = order as usize % PIECE_PACKETS;
-            let mut packet = PacketFields { shape: shapes[place], clocks: clocks[place] };
+            let SunkPacket { shape, sender, clocks } = packets[order as usize % PIECE_PACKETS];
+            let mut packet = PacketFields { shape, clocks };
             packet.clocks[clocks::TIME] = (order >> TIME_SHIFT) as u32;
-            packet.segment(senders[place], step.start)
+            packet.segment(sender, step.start)
         })
     }
 }
@@ -120,11 +123,9 @@ impl PacketSink for SegmentSink {
             self.order.push(
                 u64::from(time.max(first).min(last)) << TIME_SHIFT
                     | u64::from(tie % (1 << clocks::TIE_BITS)) << TIE_SHIFT
-                    | self.shapes.len() as u64,
+                    | self.packets.len() as u64,
             );
-            self.senders.push(sender);
-            self.shapes.push(stretch.shapes[at]);
-            self.clocks.push(stretch.clocks[at]);
+            self.packets.push(SunkPacket { shape: stretch.shapes[at], sender, clocks: stretch.clocks[at] });
         }
     }
 }

@@ -1,9 +1,11 @@
 //! Finds the runs that have the same key.
 
-use std::hash::{BuildHasher, Hash};
+use std::hash::{BuildHasher, Hasher};
 use std::hint::select_unpredictable as select;
 
+use crosstap_packet::FlowKey;
 use crosstap_packet::batch::SegmentBatch;
+use fearless_simd::Simd;
 use foldhash::fast::RandomState;
 
 use crate::RunIndex;
@@ -17,6 +19,31 @@ pub enum Keys {
     Repeated,
 }
 
+/// A key whose hash is compiled for its length. `Hash` would call a function for slices of any length.
+pub(super) trait GroupKey: Eq {
+    fn hash_with(&self, state: &RandomState) -> u64;
+}
+
+impl<const N: usize> GroupKey for [u8; N] {
+    #[inline(always)]
+    fn hash_with(&self, state: &RandomState) -> u64 {
+        let (mut hasher, (words, rest)) = (state.build_hasher(), self.as_chunks());
+        words.iter().for_each(|&word| hasher.write_u64(u64::from_le_bytes(word)));
+        hasher.write_u64(rest.iter().rev().fold(0, |word, &byte| word << u8::BITS | u64::from(byte)));
+        hasher.finish()
+    }
+}
+
+impl GroupKey for FlowKey {
+    #[inline(always)]
+    fn hash_with(&self, state: &RandomState) -> u64 {
+        match self {
+            FlowKey::V4(key) => key.hash_with(state),
+            FlowKey::V6(key) => key.hash_with(state),
+        }
+    }
+}
+
 /// The runs of each key, as a chain.
 ///
 /// Keys of like shape are put together. Most keys have few packets, and cost the decoder and the analysis mainly
@@ -28,6 +55,8 @@ pub(super) struct Groups {
     spare: Vec<Group>,
     /// For each run, its key's next one.
     next: Vec<u32>,
+    /// Of each run's key, if keys may repeat.
+    hashes: Vec<u32>,
     index: RunIndex,
     hasher: RandomState,
 }
@@ -63,24 +92,30 @@ impl Group {
 
 impl Groups {
     /// Groups so many `runs`, given the `key` and the `packets` of each.
-    #[inline]
-    pub fn find<'a, K: Hash + Eq + 'a>(
+    #[inline(always)]
+    pub fn find<'a, S: Simd, K: GroupKey + 'a>(
         &mut self,
+        simd: S,
         runs: usize,
         keys: Keys,
         key: impl Fn(usize) -> &'a K,
         packets: impl Fn(usize) -> usize,
     ) {
-        let Groups { groups, next, index, hasher, .. } = self;
+        let Groups { groups, next, hashes, index, hasher, .. } = self;
         groups.clear();
         next.clear();
         next.resize(runs, NONE);
         index.reset(if keys == Keys::Distinct { 0 } else { runs });
+        hashes.clear();
+        if keys == Keys::Repeated {
+            // In a loop of their own, the multiplications overlap.
+            hashes.extend((0..runs).map(|run| RunIndex::usable(key(run).hash_with(hasher) as u32)));
+        }
         for run in 0..runs {
             let mut found = groups.len();
-            if keys == Keys::Repeated {
-                let hash = RunIndex::usable(hasher.hash_one(key(run)) as u32);
-                found = index.find_or_add(hash, found, |group| key(groups[group].first as usize) == key(run));
+            if let Some(&hash) = hashes.get(run) {
+                let matches = |group: u32| key(groups[group as usize].first as usize) == key(run);
+                found = index.find_or_add(simd, hash, found as u32, matches) as usize;
             }
             if let Some(group) = groups.get_mut(found) {
                 next[group.last as usize] = run as u32;
@@ -130,7 +165,7 @@ impl Groups {
 
     pub fn memory_bytes(&self) -> usize {
         // The index has up to four slots for each run.
-        5 * self.next.capacity() * size_of::<u32>()
+        6 * self.next.capacity() * size_of::<u32>()
             + (self.groups.capacity() + self.spare.capacity()) * size_of::<Group>()
     }
 }

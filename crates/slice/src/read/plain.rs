@@ -3,6 +3,7 @@
 use crosstap_packet::batch::{Run, SegmentBatch};
 use crosstap_packet::{FlowKey, Row, TapId, prefetch, prefetch_bytes};
 use crosstap_timing::CaptureTime;
+use fearless_simd::{Level, dispatch};
 
 use super::groups::{Groups, Keys};
 use crate::RowRun;
@@ -36,7 +37,8 @@ impl RunReader {
         batch: &mut SegmentBatch,
         mut take: impl FnMut(&mut SegmentBatch),
     ) {
-        self.groups.find(runs.len(), keys, |run| runs[run].key, |run| runs[run].items.items().len());
+        let packets = |run: usize| runs[run].items.items().len();
+        dispatch!(Level::new(), simd => self.groups.find(simd, runs.len(), keys, |run| runs[run].key, packets));
         batch.clear(start);
         let mut own = Vec::new();
         for group in 0..self.groups.len() {

@@ -10,7 +10,7 @@ use crosstap_packet::{FlowKey, Segment, TapId, prefetch, prefetch_bytes};
 use crosstap_timing::{CaptureTime, Micros};
 use fearless_simd::{Level, Simd, dispatch};
 
-use super::groups::{Groups, Keys};
+use super::groups::{GroupKey, Groups, Keys};
 use crate::Sorted;
 use crate::codec::{
     Decoder, LaneSink, Order, Piece, SegmentSink, StepTimes, prefetch_directory, read_entries, read_lone,
@@ -121,9 +121,9 @@ impl StepReader {
         batch.clear(step.start);
         let mut filler = Filler { level, step, slices, batch, take, memory, slot: FIRST_SLOT, segments: 0 };
         // One IP version at a time, so that no branch depends on it.
-        groups.find(v4.len(), Keys::Repeated, |piece| &v4[piece].0, |piece| v4[piece].1.piece.packets.into());
+        group(level, groups, v4);
         dispatch!(level, _ => filler.add_keys(v4, groups, by_key, ends, FlowKey::V4));
-        groups.find(v6.len(), Keys::Repeated, |piece| &v6[piece].0, |piece| v6[piece].1.piece.packets.into());
+        group(level, groups, v6);
         dispatch!(level, _ => filler.add_keys(v6, groups, by_key, ends, FlowKey::V6));
         filler.hand_over();
     }
@@ -138,6 +138,11 @@ impl StepReader {
             + bytes(&self.by_key)
             + bytes(&self.ends)
     }
+}
+
+fn group<K: GroupKey>(level: Level, groups: &mut Groups, list: &[(K, Listed)]) {
+    let packets = |piece: usize| list[piece].1.piece.packets.into();
+    dispatch!(level, simd => groups.find(simd, list.len(), Keys::Repeated, |piece| &list[piece].0, packets));
 }
 
 type Take<'a> = &'a mut dyn FnMut(&mut SegmentBatch);

@@ -34,7 +34,7 @@ impl Joined {
             for (at, (Opening { key, key_hash, sender }, lane)) in chunk.iter().zip(lanes).enumerate() {
                 prefetch(next.wrapping_add(at));
                 let (hash, new) = (RunIndex::usable(*key_hash), keys.len() as u32);
-                let run = index.find_or_add_with(simd, hash, new, |run| keys[run as usize].matches(key));
+                let run = index.find_or_add(simd, hash, new, |run| keys[run as usize].matches(key));
                 if run == new {
                     keys.extend_from_slice(std::slice::from_ref(key));
                 }
