@@ -1,6 +1,6 @@
 //! The `Connections` service, by which an administrator asks the running nodes for their open connections.
 //!
-//! [`Surveyor`] sends each node one [`Question`] and gets one [`Answer`]. It merges those into a [`Survey`], whose
+//! [`Surveyor`] sends each node one [`Question`] and gets one [`NodeAnswer`]. It merges those into a [`Survey`], whose
 //! pieces can then be joined with the earlier ones in the sink.
 
 mod messages;
@@ -8,7 +8,7 @@ mod shards;
 mod survey;
 mod surveyor;
 
-pub use messages::{ANSWER_TIME, Answer, MAX_ROWS_PER_NODE, Question, ShardAnswer};
+pub use messages::{ANSWER_TIME, MAX_ROWS_PER_NODE, NodeAnswer, Question, ShardAnswer};
 pub use shards::ShardFinder;
 pub use survey::Survey;
 pub use surveyor::Surveyor;

@@ -21,7 +21,7 @@ pub struct Question {
 }
 
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Answer {
+pub struct NodeAnswer {
     /// The names of the taps, by id.
     pub taps: Vec<String>,
     pub shards: Vec<ShardAnswer>,

@@ -7,7 +7,7 @@ use crosstap_protocol::ids::ShardId;
 use crosstap_report::{OpenPieces, StillOpen};
 use crosstap_timing::CaptureTime;
 
-use crate::{Answer, ShardAnswer};
+use crate::{NodeAnswer, ShardAnswer};
 
 /// A message names so many runs of shards at most.
 const RUNS_LISTED: usize = 32;
@@ -42,8 +42,8 @@ impl Survey {
     }
 
     /// Each of `answers` is a node's, or says why that node gave none. The first `shard_count` shards should answer.
-    pub fn of(shard_count: u16, answers: Vec<Result<Answer, String>>) -> Survey {
-        let (mut all, mut failures) = (Answer::default(), Vec::new());
+    pub fn of(shard_count: u16, answers: Vec<Result<NodeAnswer, String>>) -> Survey {
+        let (mut all, mut failures) = (NodeAnswer::default(), Vec::new());
         for answer in answers {
             let Ok(answer) = answer.map_err(|failure| failures.push(failure)) else { continue };
             // A tap keeps its id, so the longest list has all the others' names.
@@ -111,9 +111,9 @@ mod tests {
         CaptureTime::from_secs(second)
     }
 
-    fn answer(shards: &[u16], position: CaptureTime) -> Result<Answer, String> {
+    fn answer(shards: &[u16], position: CaptureTime) -> Result<NodeAnswer, String> {
         let shard = |&id| ShardAnswer { shard: ShardId(id), position, records: Vec::new() };
-        Ok(Answer { shards: shards.iter().map(shard).collect(), ..Answer::default() })
+        Ok(NodeAnswer { shards: shards.iter().map(shard).collect(), ..NodeAnswer::default() })
     }
 
     #[test]

@@ -11,7 +11,7 @@ use futures::future::join_all;
 use tokio::time::timeout;
 
 use crate::shards::{ShardFinder, describe_pause};
-use crate::{ANSWER_TIME, Answer, Question, Survey};
+use crate::{ANSWER_TIME, NodeAnswer, Question, Survey};
 
 /// All nodes together are asked for at most this many matches.
 const MAX_ROWS: usize = 200_000;
@@ -59,7 +59,7 @@ impl Surveyor {
         Ok(survey)
     }
 
-    async fn ask_node(&self, node: &NodeStatus, question: &Question) -> anyhow::Result<Answer> {
+    async fn ask_node(&self, node: &NodeStatus, question: &Question) -> anyhow::Result<NodeAnswer> {
         // The configuration may reach it under another address than its peers do.
         let listed = self.admin.listed_nodes().iter().filter(|entry| entry.name == node.name);
         let target =

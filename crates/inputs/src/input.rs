@@ -34,7 +34,7 @@ pub struct InputFile {
     pub size_bytes: u64,
     pub compression: Option<Compression>,
     pub contents: Contents,
-    pub head: Head,
+    pub head: FirstFrames,
     /// The empty files that were left out of its folder. One may be a lost part of its rotation.
     pub empty_neighbours: Arc<[PathBuf]>,
     last: OnceLock<CaptureTime>,
@@ -43,7 +43,7 @@ pub struct InputFile {
 
 /// What the first [`HEAD_FRAMES`] show.
 #[derive(Default)]
-pub struct Head {
+pub struct FirstFrames {
     /// `None` if there is no frame.
     pub first: Option<CaptureTime>,
     /// The highest timestamp, without what a step back adds to later ones.
@@ -163,7 +163,7 @@ impl InputFile {
     /// It is faster if it `trusts` that the first frames are in order.
     fn look_at_head(&mut self, trusts: bool) -> Option<CaptureFile> {
         self.head.starts_calmly = trusts;
-        let (mut head, mut frames, mut repeats, mut is_coarse) = (Head::default(), 0, 0, true);
+        let (mut head, mut frames, mut repeats, mut is_coarse) = (FirstFrames::default(), 0, 0, true);
         let (mut search, mut bytes, mut last) = (TcpSearch::default(), 0, CaptureTime::ZERO);
         let capture = self.look_at_stamps(&Interfaces::All, |frame, stamp| {
             search.add(*frame);

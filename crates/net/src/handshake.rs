@@ -9,10 +9,10 @@ use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
 use crate::stream::{Stream, invalid};
-use crate::trust::{Notice, Refusal};
+use crate::trust::{Refusal, TrustNotice};
 
 /// What links carry besides their services' frames.
-pub type LinkMessages = (Greeting, Result<Admission, Refusal>, Notice);
+pub type LinkMessages = (Greeting, Result<Admission, Refusal>, TrustNotice);
 
 #[derive(Serialize, Deserialize)]
 pub struct Greeting {

@@ -1,6 +1,6 @@
 //! Frames on an authenticated stream: a 32-bit big-endian length, then that many bytes.
 //!
-//! A frame that follows [`NOTICE_MARK`] is the link's own [`Notice`], which the service never sees.
+//! A frame that follows [`NOTICE_MARK`] is the link's own [`TrustNotice`], which the service never sees.
 
 use std::io;
 use std::io::{ErrorKind, IoSlice};
@@ -15,7 +15,7 @@ use tokio::task::JoinSet;
 use tokio::time::timeout;
 
 use crate::stream::{LIST_BYTES, SMALL_BYTES, Stream, invalid};
-use crate::trust::{Herald, Notice, Peer};
+use crate::trust::{FarEnd, Herald, TrustNotice};
 
 /// A length that no frame has.
 const NOTICE_MARK: [u8; 4] = [u8::MAX; 4];
@@ -27,7 +27,7 @@ const CLOCK_INTERVAL: Duration = Duration::from_secs(10);
 pub struct Link {
     stream: Box<Stream>,
     herald: Herald,
-    peer: Arc<Peer>,
+    peer: Arc<FarEnd>,
 }
 
 impl std::fmt::Debug for Link {
@@ -37,7 +37,7 @@ impl std::fmt::Debug for Link {
 }
 
 impl Link {
-    pub(crate) fn new(stream: Stream, herald: Herald, peer: Arc<Peer>) -> Link {
+    pub(crate) fn new(stream: Stream, herald: Herald, peer: Arc<FarEnd>) -> Link {
         Link { stream: Box::new(stream), herald, peer }
     }
 
@@ -75,7 +75,7 @@ impl Link {
 
 pub struct Reader {
     stream: ReadHalf<Box<Stream>>,
-    peer: Arc<Peer>,
+    peer: Arc<FarEnd>,
     is_in_notice: bool,
     header: [u8; 4],
     header_bytes: usize,
@@ -168,7 +168,7 @@ impl Reader {
 
 pub struct Writer {
     outlet: Arc<Mutex<Outlet>>,
-    peer: Arc<Peer>,
+    peer: Arc<FarEnd>,
     _notices: JoinSet<()>,
 }
 
@@ -232,7 +232,7 @@ impl Outlet {
         self.stream.flush().await
     }
 
-    async fn write_notice(&mut self, notice: &Notice) -> io::Result<()> {
+    async fn write_notice(&mut self, notice: &TrustNotice) -> io::Result<()> {
         let body = messages::encode(notice);
         self.write(&mut [&NOTICE_MARK[..], &(body.len() as u32).to_be_bytes(), &body].map(IoSlice::new)).await
     }
@@ -254,7 +254,7 @@ async fn send_notices(mut herald: Herald, outlet: Weak<Mutex<Outlet>>) {
     }
 }
 
-async fn unless_revoked<T>(peer: &Peer, work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+async fn unless_revoked<T>(peer: &FarEnd, work: impl Future<Output = io::Result<T>>) -> io::Result<T> {
     tokio::select! {
         biased;
         error = peer.revoked() => Err(error),

@@ -22,7 +22,9 @@ use tokio_rustls::{TlsAcceptor, TlsConnector};
 
 use crate::handshake::{Admission, Greeting};
 use crate::stream::{LIST_BYTES, SMALL_BYTES, Stream};
-use crate::trust::{End, Files, Herald, Peer, Refusal, RevocationScope, Revocations, Trust, clock_s, denied};
+use crate::trust::{
+    End, FarEnd, Files, Herald, Refusal, RevocationScope, Revocations, Trust, clock_s, denied,
+};
 use crate::{Link, Service, direct, handshake, outdated};
 
 const HANDSHAKE_TIMEOUT: Duration = crosstap_timing::LINK_TIMEOUT.to_duration();
@@ -127,7 +129,7 @@ impl Tls {
                 return Err(denied(format!("{} answered instead", node.party)));
             }
             let shared = self.greet(&mut stream, &keys.certificate.party, &node).await?;
-            let peer = Peer::new(self.trust.clone(), End::Listener, node, link_secret);
+            let peer = FarEnd::new(self.trust.clone(), End::Listener, node, link_secret);
             Ok(Link::new(stream, Herald::new(&peer, keys, shared), peer))
         };
         in_time(handshake)
@@ -167,7 +169,7 @@ impl Tls {
                 Service::ALL.into_iter().find(|service| Some(service.protocol().as_bytes()) == protocol);
             let service = service.ok_or_else(|| denied(format!("{identity} named no service")))?;
             let shared = self.admit(&mut stream, &caller, service).await?;
-            let peer = Peer::new(self.trust.clone(), End::Caller, caller, link_secret);
+            let peer = FarEnd::new(self.trust.clone(), End::Caller, caller, link_secret);
             Ok((identity, service, Link::new(stream, Herald::new(&peer, keys, shared), peer)))
         })
         .await

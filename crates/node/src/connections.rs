@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::Context;
 use crosstap_cluster::worker::{Inspection, Inspector, Scan, Scanned};
-use crosstap_connections::{ANSWER_TIME, Answer, MAX_ROWS_PER_NODE, Question, ShardAnswer};
+use crosstap_connections::{ANSWER_TIME, MAX_ROWS_PER_NODE, NodeAnswer, Question, ShardAnswer};
 use crosstap_export::Labels;
 use crosstap_net::Link;
 use crosstap_packet::{FlowKey, Side};
@@ -39,7 +39,7 @@ pub async fn serve(link: Link, services: &Services) -> anyhow::Result<()> {
     Ok(timeout(ANSWER_TIME, writer.send(&[bytes])).await??)
 }
 
-async fn answer(question: Question, services: &Services, deadline: Instant) -> Answer {
+async fn answer(question: Question, services: &Services, deadline: Instant) -> NodeAnswer {
     let [matches, to_join] = [question.rows.min(MAX_ROWS_PER_NODE), MAX_ROWS_PER_NODE].map(Room::new);
     let query = Arc::new(Query { question, matches, to_join });
     let (sender, mut finished) = mpsc::unbounded_channel();
@@ -61,7 +61,7 @@ async fn answer(question: Question, services: &Services, deadline: Instant) -> A
     let is_sink_behind =
         timeout_at(deadline, await_earlier_pieces(&shards, state.clone())).await != Ok(Some(()));
     let taps = state.borrow().0.current().taps.iter().map(|tap| tap.spec.name.clone()).collect();
-    Answer {
+    NodeAnswer {
         taps,
         shards,
         has_more: query.matches.is_exceeded(),

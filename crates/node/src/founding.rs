@@ -9,7 +9,7 @@ use std::sync::{Arc, Mutex, mpsc};
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, Error, ensure};
-use crosstap_cluster::sink_identity::founding::{self, Ticket};
+use crosstap_cluster::sink_identity::founding::{self, FoundingTicket};
 use crosstap_config::Config;
 use crosstap_sink::{Sink, off_thread};
 
@@ -70,7 +70,7 @@ impl Founder {
     }
 }
 
-impl Ticket for Founder {
+impl FoundingTicket for Founder {
     fn exists(&self) -> bool {
         crosstap_config::has_ticket(&self.config_dir)
     }

@@ -5,7 +5,7 @@
 
 use std::cell::Cell;
 
-use crosstap_cluster::sink_identity::founding::{self, Ticket};
+use crosstap_cluster::sink_identity::founding::{self, FoundingTicket};
 use crosstap_cluster::sink_identity::marks;
 use crosstap_cluster::state::ClusterState;
 use crosstap_protocol::boot::{DiskReport, OnlyVoter, Peer, check_consent};
@@ -17,7 +17,7 @@ use crate::world::World;
 
 struct TicketFile<'a>(&'a Cell<bool>);
 
-impl Ticket for TicketFile<'_> {
+impl FoundingTicket for TicketFile<'_> {
     fn exists(&self) -> bool {
         self.0.get()
     }

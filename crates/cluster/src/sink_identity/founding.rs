@@ -10,7 +10,7 @@ use super::SinkFiles;
 const ADVICE: &str = "If this is a new cluster, run `crosstap admin found`";
 
 /// The file that `init` leaves beside the configuration, as the operator's word for one founding.
-pub trait Ticket {
+pub trait FoundingTicket {
     fn exists(&self) -> bool;
 
     /// Once this has succeeded, no crash brings the ticket back.
@@ -22,7 +22,7 @@ pub trait Ticket {
 pub async fn prepare(
     sink: &impl SinkFiles,
     marker: &str,
-    ticket: &impl Ticket,
+    ticket: &impl FoundingTicket,
     is_ordered: bool,
 ) -> Result<(), String> {
     if !sink.node_files().await?.is_empty() {

@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use crosstap_protocol::boot::{LoggedSink, OnlyVoter};
 use futures::future::BoxFuture;
 
-use super::rule::{Poll, Report};
+use super::rule::{BootReport, Poll};
 use crate::interface::{Machine, Peer};
 
 /// The marks that nodes leave in the sink, which is not rolled back with any node's disk. Errors are for the operator.
@@ -18,7 +18,7 @@ pub trait SinkMarks: Send + Sync {
 }
 
 /// Whether this is the report of an only voter whose log holds nothing but the founding. It may lack its mark.
-pub fn is_new(own: &Report) -> bool {
+pub fn is_new(own: &BootReport) -> bool {
     own.last_log.as_ref().is_some_and(|last| last.index == 0)
         && own.membership.as_ref().is_some_and(|(group, _)| group.voter_ids().count() == 1)
 }

@@ -18,7 +18,7 @@ use openraft::storage::RaftStateMachine;
 
 pub use self::founding::Founding;
 pub use self::lone::SinkMarks;
-pub use self::rule::{CAMPAIGN_LIMIT, Floor, Report, is_majority, is_quorum};
+pub use self::rule::{BootReport, CAMPAIGN_LIMIT, Floor, is_majority, is_quorum};
 use self::rule::{Obstacle, Poll, QUARANTINE};
 use crate::interface::{Machine, Readiness};
 use crate::local::Local;
@@ -34,11 +34,11 @@ const LONGEST_PAUSE: Duration = Duration::from_millis(250);
 const QUIET_WAIT: Duration = Duration::from_secs(5);
 const REMOVAL_CHECK: Duration = Duration::from_secs(2);
 
-pub fn report<M: Machine>(local: &Local<M>) -> Report {
+pub fn report<M: Machine>(local: &Local<M>) -> BootReport {
     let (started, trusted) = (local.raft.get().is_some(), local.gate.is_open());
     let home = claim::home(local).cloned();
     let image = local.store.image();
-    Report {
+    BootReport {
         cluster: image.cluster(),
         tenure: local.dialer.seats.own(),
         vote: image.vote.clone(),

@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
-use super::rule::{Poll, Report};
+use super::rule::{BootReport, Poll};
 use crate::types::{LogId, Membership, Name, Vote};
 
 const SAFE: &str = "every later leader has every committed entry";
@@ -148,18 +148,18 @@ impl Group {
         Vote { committed, ..Vote::new(term as u64, self.names[node].clone()) }
     }
 
-    fn report(&self, disk: Disk, trusted: bool) -> Report {
+    fn report(&self, disk: Disk, trusted: bool) -> BootReport {
         let log_id = |last: u32| {
             LogId::new(self.vote((last as u8, true)).leader_id, u64::from(disk.log.count_ones()) - 1)
         };
-        Report {
+        BootReport {
             vote: disk
                 .vote
                 .map(|(ballot, won)| self.vote((ballot, won || self.variant == Variant::TrustsCandidate))),
             last_log: disk.log.checked_ilog2().map(log_id),
             membership: (disk.log != 0).then(|| (self.membership.clone(), true)),
             trusted,
-            ..Report::default()
+            ..BootReport::default()
         }
     }
 

@@ -18,7 +18,7 @@ pub const QUARANTINE: Duration = crosstap_timing::QUARANTINE.to_duration();
 
 /// What a node holds at the moment.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
-pub struct Report {
+pub struct BootReport {
     pub cluster: Option<ClusterId>,
     pub tenure: Option<Tenure>,
     pub vote: Option<Vote>,
@@ -36,7 +36,7 @@ pub struct Report {
     pub has_leftovers: bool,
 }
 
-impl Report {
+impl BootReport {
     /// An old disk that looks sound does not count.
     fn shows_a_loss(&self) -> bool {
         self.vote.is_none() || self.damaged
@@ -66,7 +66,7 @@ pub enum Obstacle {
 pub struct Poll {
     pub me: Name,
     /// This node's own report is among them.
-    pub reports: BTreeMap<Name, Report>,
+    pub reports: BTreeMap<Name, BootReport>,
     /// Whether a report was left out because it came from another cluster than this node's.
     pub met_another_cluster: bool,
     /// Whether the round began a [`QUARANTINE`] after the voters that answered had heard of this process.
@@ -76,7 +76,7 @@ pub struct Poll {
 impl Poll {
     pub fn floor(&self) -> Result<Floor, Obstacle> {
         let (membership, committed) = self.membership()?;
-        let shows_a_loss = |name: &Name| self.reports.get(name).is_some_and(Report::shows_a_loss);
+        let shows_a_loss = |name: &Name| self.reports.get(name).is_some_and(BootReport::shows_a_loss);
         // Voters that have only moved back must go on, so this counts only beside a loss that shows.
         let has_loss = membership.voter_ids().any(|name| shows_a_loss(&name));
         let lost = |name: &Name| shows_a_loss(name) || (has_loss && self.is_old_host(name, membership));
@@ -106,7 +106,7 @@ impl Poll {
         }
 
         // A learner's uncommitted entries do not count: no voter may have them to supply.
-        let held = |(name, report): (&Name, &Report)| match witnesses.contains(name) {
+        let held = |(name, report): (&Name, &BootReport)| match witnesses.contains(name) {
             true => report.last_log.clone(),
             false => report.committed.clone(),
         };
@@ -205,7 +205,7 @@ impl Poll {
     }
 }
 
-fn highest_vote<'a>(reports: impl Iterator<Item = &'a Report>) -> Option<&'a Vote> {
+fn highest_vote<'a>(reports: impl Iterator<Item = &'a BootReport>) -> Option<&'a Vote> {
     reports.filter_map(|report| report.vote.as_ref()).max_by_key(|vote| (&vote.leader_id, vote.committed))
 }
 
@@ -225,12 +225,12 @@ mod tests {
     fn poll(answers: [(u64, &str, bool, bool); 4]) -> Poll {
         let names = ["n0", "n1", "n2", "n3", "n4"].map(Name::from);
         let membership = Membership::new_with_defaults(vec![names.iter().cloned().collect()], []);
-        let report = |(term, node, committed, trusted): (u64, &str, bool, bool)| Report {
+        let report = |(term, node, committed, trusted): (u64, &str, bool, bool)| BootReport {
             vote: Some(Vote { committed, ..Vote::new(term, node.into()) }),
             last_log: Some(LogId::new(Vote::new(1, "n0".into()).leader_id, 7)),
             membership: Some((membership.clone(), true)),
             trusted,
-            ..Report::default()
+            ..BootReport::default()
         };
         let reports = names.iter().cloned().zip(answers.map(report)).collect();
         Poll { me: "n2".into(), reports, met_another_cluster: false, after_quarantine: true }
@@ -276,7 +276,7 @@ mod tests {
             let mut poll = poll([standing; 4]);
             poll.reports.insert("n4".into(), poll.reports[&poll.me].clone());
             poll.reports.values_mut().take(homes).for_each(|report| report.home = Some("former".into()));
-            poll.reports.values_mut().rev().take(wiped).for_each(|report| *report = Report::default());
+            poll.reports.values_mut().rev().take(wiped).for_each(|report| *report = BootReport::default());
             poll.floor().is_ok()
         };
         assert!(floor(5, 0, BOOTING) && floor(1, 1, BOOTING) && floor(2, 1, RUNNING));

@@ -16,7 +16,7 @@ pub use self::network::Network;
 use self::seat::KnownTenures;
 pub use self::seat::{Seats, Tenure, Tenures};
 pub use self::server::serve;
-use crate::boot::Report;
+use crate::boot::BootReport;
 use crate::types::{Address, ClusterId, Command, SnapshotData, SnapshotMeta, Types, Vote};
 
 /// Bounds a snapshot, and so the size of the state.
@@ -51,7 +51,7 @@ impl Request {
 
 #[derive(Serialize, Deserialize)]
 pub enum Response {
-    Report(Box<Report>),
+    Report(Box<BootReport>),
     Append {
         result: StreamAppendResult<Types>,
         has_slow_disk: bool,

@@ -30,7 +30,7 @@ pub enum DiskJob {
     Close(oneshot::Sender<()>),
 }
 
-pub struct Disk {
+pub struct LogFile {
     dir: PathBuf,
     /// The open directory, which carries the lock.
     handle: File,
@@ -45,7 +45,7 @@ pub struct Disk {
     failure: Option<String>,
 }
 
-impl Disk {
+impl LogFile {
     /// Locks the directory and reads its log. It changes no file.
     pub fn open(dir: &Path) -> io::Result<(Self, Loaded)> {
         fs::create_dir_all(dir).map_err(naming(dir))?;

@@ -22,7 +22,7 @@ use openraft::type_config::TypeConfigExt;
 use openraft::{EntryPayload, LogState, RaftLogReader};
 use tokio::sync::{oneshot, watch};
 
-use self::disk::{Disk, DiskJob, LONGEST_WRITE};
+use self::disk::{DiskJob, LONGEST_WRITE, LogFile};
 pub use self::image::{Image, LogRecord};
 use crate::types::{Entry, LogId, Types, Vote};
 
@@ -38,7 +38,7 @@ const SLOW_WRITE: Duration = Duration::from_millis(200);
 
 /// What the directory holds, unless its log is damaged. It blocks, and changes no file.
 pub fn read(dir: &Path) -> io::Result<Option<Image>> {
-    let (_, loaded) = Disk::open(dir)?;
+    let (_, loaded) = LogFile::open(dir)?;
     Ok((!loaded.damaged).then_some(loaded.image))
 }
 
@@ -57,7 +57,7 @@ pub struct LogStore {
 impl LogStore {
     /// Blocks while it reads the directory.
     pub fn open(dir: &Path) -> io::Result<Self> {
-        let (disk, loaded) = Disk::open(dir)?;
+        let (disk, loaded) = LogFile::open(dir)?;
         let read_error = disk.read_error.clone();
         let (jobs, queue) = mpsc::channel();
         let (writing, overdue_at) = watch::channel(None);

@@ -3,7 +3,7 @@
 use std::process::Command;
 use std::sync::Arc;
 
-use crosstap_connections::{Answer, ShardAnswer, Survey};
+use crosstap_connections::{NodeAnswer, ShardAnswer, Survey};
 use crosstap_console::OpenSource;
 use crosstap_export::{Exporter, Labels, PrefixGroups};
 use crosstap_protocol::ids::ShardId;
@@ -160,7 +160,7 @@ async fn a_links_page_ranks_a_download_that_is_still_open_and_names_silent_shard
     let taps = vec!["east".to_owned(), "west".to_owned()];
     let shards =
         vec![ShardAnswer { shard: ShardId(0), position: CaptureTime::from_micros(1), records: vec![record] }];
-    let answer = Answer { taps, shards, ..Answer::default() };
+    let answer = NodeAnswer { taps, shards, ..NodeAnswer::default() };
     let ask = move || std::future::ready(Ok(Survey::of(2, vec![Ok(answer.clone())])));
     let server = incident(Some(Box::new(move |_, _| Box::pin(ask())))).await;
     let page = render(&chromium, &server, "?link=east%3Ewest").await;

@@ -2,7 +2,7 @@
 
 use std::sync::{Arc, Mutex};
 
-use crosstap_connections::{Answer, ShardAnswer, Survey};
+use crosstap_connections::{NodeAnswer, ShardAnswer, Survey};
 use crosstap_protocol::ids::ShardId;
 use crosstap_record::{Ending, Record};
 use crosstap_testkit::find_program;
@@ -12,7 +12,7 @@ use serde_json::{Value, json};
 use crate::browser::render;
 use crate::server::{MARKUP_TAP, Server};
 
-type Answers = Arc<Mutex<Vec<Result<Answer, String>>>>;
+type Answers = Arc<Mutex<Vec<Result<NodeAnswer, String>>>>;
 
 /// A cluster of two shards. It fails while there are no answers.
 async fn start() -> (Server, Answers) {
@@ -29,11 +29,11 @@ async fn start() -> (Server, Answers) {
     )
 }
 
-fn answer(shard: u16, records: Vec<Record>) -> Result<Answer, String> {
+fn answer(shard: u16, records: Vec<Record>) -> Result<NodeAnswer, String> {
     let shards =
         vec![ShardAnswer { shard: ShardId(shard), position: CaptureTime::from_secs(1_800_000_600), records }];
     let taps = (0..140).map(|tap| if tap == 0 { MARKUP_TAP.into() } else { format!("tap{tap}") }).collect();
-    Ok(Answer { taps, shards, ..Answer::default() })
+    Ok(NodeAnswer { taps, shards, ..NodeAnswer::default() })
 }
 
 #[tokio::test]

@@ -30,7 +30,7 @@ impl TimeProvider for StoppedClock {
     }
 }
 
-pub struct Keys {
+pub struct TlsKeys {
     pub credentials: Credentials,
     pub certificate: Certificate,
     pub client: Arc<ClientConfig>,
@@ -39,8 +39,8 @@ pub struct Keys {
     key: Arc<dyn SigningKey>,
 }
 
-impl Keys {
-    pub fn new(credentials: &Credentials) -> io::Result<Keys> {
+impl TlsKeys {
+    pub fn new(credentials: &Credentials) -> io::Result<TlsKeys> {
         let identity = &credentials.identity;
         let unusable =
             |why| io::Error::new(ErrorKind::InvalidData, format!("the credentials of {identity}: {why}"));
@@ -56,7 +56,7 @@ impl Keys {
     fn configure(
         credentials: &Credentials,
         certificate: Certificate,
-    ) -> Result<Keys, Box<dyn std::error::Error>> {
+    ) -> Result<TlsKeys, Box<dyn std::error::Error>> {
         let provider = Arc::new(CryptoProvider {
             cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
             ..aws_lc_rs::default_provider()
@@ -82,7 +82,7 @@ impl Keys {
         server.alpn_protocols =
             Service::ALL.map(Service::protocol).into_iter().chain(outdated).map(Vec::from).collect();
         server.send_tls13_tickets = 0;
-        Ok(Keys {
+        Ok(TlsKeys {
             credentials: credentials.clone(),
             certificate,
             client: Arc::new(client),
@@ -103,7 +103,7 @@ impl Keys {
     }
 }
 
-/// Checks what [`Keys::sign`] has made.
+/// Checks what [`TlsKeys::sign`] has made.
 pub fn has_signed(certificate: &Certificate, message: &[u8], signature: &[u8]) -> bool {
     webpki::EndEntityCert::try_from(&certificate.der.as_slice().into())
         .and_then(|signer| signer.verify_signature(webpki::aws_lc_rs::ECDSA_P256_SHA256, message, signature))

@@ -18,8 +18,8 @@ use calendar::Calendar;
 use crosstap_config::{Certificate, Credentials, Identity};
 use crosstap_protocol::certificates::CertificateStatus;
 pub use files::{Files, REREAD_INTERVAL};
-pub use keys::Keys;
-pub use peer::{End, Herald, Notice, Peer};
+pub use keys::TlsKeys;
+pub use peer::{End, FarEnd, Herald, TrustNotice};
 pub use revocations::{RevocationScope, Revocations};
 use roll::Roll;
 use serde::{Deserialize, Serialize};
@@ -28,7 +28,7 @@ use tokio::sync::watch;
 use crate::stream::invalid;
 
 pub struct Trust {
-    keys: watch::Sender<Arc<Keys>>,
+    keys: watch::Sender<Arc<TlsKeys>>,
     revocations: watch::Sender<Revocations>,
     calendar: Mutex<Calendar>,
     callers: Mutex<Roll>,
@@ -58,14 +58,14 @@ impl Refusal {
 impl Trust {
     pub fn new(credentials: &Credentials) -> io::Result<Arc<Trust>> {
         Ok(Arc::new(Trust {
-            keys: watch::Sender::new(Arc::new(Keys::new(credentials)?)),
+            keys: watch::Sender::new(Arc::new(TlsKeys::new(credentials)?)),
             revocations: watch::Sender::default(),
             calendar: Mutex::default(),
             callers: Mutex::default(),
         }))
     }
 
-    pub fn keys(&self) -> Arc<Keys> {
+    pub fn keys(&self) -> Arc<TlsKeys> {
         self.keys.borrow().clone()
     }
 
@@ -75,7 +75,7 @@ impl Trust {
 
     /// Uses these credentials from now on, unless they would cut this party off.
     pub fn take_up(&self, credentials: &Credentials) -> anyhow::Result<()> {
-        let (old, new) = (self.keys(), Keys::new(credentials)?);
+        let (old, new) = (self.keys(), TlsKeys::new(credentials)?);
         ensure!(
             credentials.is_of_same_cluster(&old.credentials) && old.is_genuine(&new.certificate),
             "it is another cluster's"

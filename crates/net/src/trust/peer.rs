@@ -1,5 +1,5 @@
-//! Keeps an open link's trust up to date. Between the service's frames, each end sends [`Notice`]s: its [`Herald`]
-//! makes them, and the other end's [`Peer`] takes them.
+//! Keeps an open link's trust up to date. Between the service's frames, each end sends [`TrustNotice`]s: its [`Herald`]
+//! makes them, and the other end's [`FarEnd`] takes them.
 
 use std::io;
 use std::sync::{Arc, Mutex};
@@ -9,14 +9,14 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
 use super::keys::has_signed;
-use super::{Keys, Refusal, RevocationScope, Revocations, Trust, clock_s, lock};
+use super::{Refusal, RevocationScope, Revocations, TlsKeys, Trust, clock_s, lock};
 use crate::stream::invalid;
 
 /// Keeps a proof from passing for any other signature of the same key.
 const PROOF_CONTEXT: &[u8] = b"crosstap renewed certificate";
 
 #[derive(Serialize, Deserialize)]
-pub enum Notice {
+pub enum TrustNotice {
     /// The sender has a new certificate, so the link outlasts the old one's revocation. The proof is the new key's
     /// signature of a secret that only this link has, so it is of no use on a link that a stolen old key has opened.
     Renewed { certificate: Vec<u8>, proof: Vec<u8> },
@@ -33,7 +33,7 @@ pub enum End {
 }
 
 /// The far end of one link.
-pub struct Peer {
+pub struct FarEnd {
     trust: Arc<Trust>,
     end: End,
     certificate: Mutex<Arc<Certificate>>,
@@ -41,9 +41,9 @@ pub struct Peer {
     link_secret: [u8; 32],
 }
 
-impl Peer {
-    pub fn new(trust: Arc<Trust>, end: End, certificate: Certificate, link_secret: [u8; 32]) -> Arc<Peer> {
-        let peer = Peer { trust, end, certificate: Mutex::new(Arc::new(certificate)), link_secret };
+impl FarEnd {
+    pub fn new(trust: Arc<Trust>, end: End, certificate: Certificate, link_secret: [u8; 32]) -> Arc<FarEnd> {
+        let peer = FarEnd { trust, end, certificate: Mutex::new(Arc::new(certificate)), link_secret };
         peer.enrol();
         Arc::new(peer)
     }
@@ -59,10 +59,10 @@ impl Peer {
         Refusal::Revoked.of(&self.certificate().party)
     }
 
-    pub fn handle_notice(&self, notice: Notice) -> io::Result<()> {
+    pub fn handle_notice(&self, notice: TrustNotice) -> io::Result<()> {
         let party = &self.certificate().party;
         match notice {
-            Notice::Renewed { certificate, proof } => {
+            TrustNotice::Renewed { certificate, proof } => {
                 let renewed = Certificate::parse(&certificate).filter(|renewed| {
                     renewed.party == *party
                         && self.trust.keys().is_genuine(renewed)
@@ -76,9 +76,9 @@ impl Peer {
                 *lock(&self.certificate) = Arc::new(renewed);
                 self.enrol();
             }
-            Notice::Revoked(successors) if self.may_revoke() => self.trust.learn(&successors)?,
-            Notice::Revoked(_) => return Err(invalid(format!("{party} may not revoke"))),
-            Notice::Clock(clock_s) => self.trust.handle_clock(party, clock_s),
+            TrustNotice::Revoked(successors) if self.may_revoke() => self.trust.learn(&successors)?,
+            TrustNotice::Revoked(_) => return Err(invalid(format!("{party} may not revoke"))),
+            TrustNotice::Clock(clock_s) => self.trust.handle_clock(party, clock_s),
         }
         Ok(())
     }
@@ -105,15 +105,15 @@ pub struct Herald {
     challenge: Vec<u8>,
     /// `None` if this party passes no revocations on.
     scope: Option<RevocationScope>,
-    keys: watch::Receiver<Arc<Keys>>,
+    keys: watch::Receiver<Arc<TlsKeys>>,
     revocations: watch::Receiver<Revocations>,
-    told_keys: Arc<Keys>,
+    told_keys: Arc<TlsKeys>,
     told_revocations: Revocations,
 }
 
 impl Herald {
     /// The peer knows of these keys and revocations from the handshake.
-    pub fn new(peer: &Peer, told_keys: Arc<Keys>, told_revocations: Revocations) -> Herald {
+    pub fn new(peer: &FarEnd, told_keys: Arc<TlsKeys>, told_revocations: Revocations) -> Herald {
         let own_end = if peer.end == End::Caller { End::Listener } else { End::Caller };
         let may_revoke = RevocationScope::of(&told_keys.certificate.party) == RevocationScope::All;
         Herald {
@@ -127,7 +127,7 @@ impl Herald {
     }
 
     /// Waits for news. A renewal comes before the revocation that would end the link without it. This is cancel safe.
-    pub async fn next(&mut self) -> Notice {
+    pub async fn next(&mut self) -> TrustNotice {
         loop {
             if let Some(notice) = self.poll_renewal().or_else(|| self.poll_revocations()) {
                 return notice;
@@ -141,26 +141,26 @@ impl Herald {
     }
 
     /// Only nodes tell the time.
-    pub fn clock(&self) -> Option<Notice> {
-        matches!(self.told_keys.certificate.party, Identity::Node(_)).then(|| Notice::Clock(clock_s()))
+    pub fn clock(&self) -> Option<TrustNotice> {
+        matches!(self.told_keys.certificate.party, Identity::Node(_)).then(|| TrustNotice::Clock(clock_s()))
     }
 
-    fn poll_renewal(&mut self) -> Option<Notice> {
+    fn poll_renewal(&mut self) -> Option<TrustNotice> {
         let keys = self.keys.borrow_and_update().clone();
         if Arc::ptr_eq(&std::mem::replace(&mut self.told_keys, keys.clone()), &keys) {
             return None;
         }
-        Some(Notice::Renewed {
+        Some(TrustNotice::Renewed {
             certificate: keys.certificate.der.clone(),
             proof: keys.sign(&self.challenge)?,
         })
     }
 
-    fn poll_revocations(&mut self) -> Option<Notice> {
+    fn poll_revocations(&mut self) -> Option<TrustNotice> {
         let known = self.revocations.borrow_and_update().clone();
         let news = known.since(&self.told_revocations, self.scope?);
         self.told_revocations = known;
-        (!news.is_empty()).then_some(Notice::Revoked(news))
+        (!news.is_empty()).then_some(TrustNotice::Revoked(news))
     }
 }
 
@@ -183,14 +183,14 @@ mod tests {
         crosstap_config::create(dir.path(), &Config { nodes: vec![node], ..Config::default() }).unwrap();
         let config = Config::load(dir.path()).unwrap();
         let trust = Trust::new(&config.credentials(&Identity::Console).unwrap()).unwrap();
-        let peer = |end, link| Peer::new(trust.clone(), end, trust.keys().certificate.clone(), [link; 32]);
+        let peer = |end, link| FarEnd::new(trust.clone(), end, trust.keys().certificate.clone(), [link; 32]);
         let [console, admin] = [Identity::Console, Identity::Admin].map(|party| {
             crosstap_config::renew(dir.path(), &party, DEFAULT_VALIDITY).unwrap();
-            Keys::new(&config.credentials(&party).unwrap()).unwrap()
+            TlsKeys::new(&config.credentials(&party).unwrap()).unwrap()
         });
-        let is_taken = |keys: &Keys, end, link| {
+        let is_taken = |keys: &TlsKeys, end, link| {
             let proof = keys.sign(&peer(end, link).challenge(end)).unwrap();
-            let notice = Notice::Renewed { certificate: keys.certificate.der.clone(), proof };
+            let notice = TrustNotice::Renewed { certificate: keys.certificate.der.clone(), proof };
             peer(End::Caller, 1).handle_notice(notice).is_ok()
         };
         assert!(is_taken(&console, End::Caller, 1));
@@ -199,7 +199,9 @@ mod tests {
         assert!(!is_taken(&admin, End::Caller, 1));
 
         assert!(
-            peer(End::Caller, 1).handle_notice(Notice::Revoked(vec![admin.certificate.der.clone()])).is_err()
+            peer(End::Caller, 1)
+                .handle_notice(TrustNotice::Revoked(vec![admin.certificate.der.clone()]))
+                .is_err()
         );
         assert!(trust.revocations().lacks(&admin.certificate));
     }

@@ -6,23 +6,23 @@ use crosstap_timing::{CaptureTime, MICROSECOND, MINUTE, Micros};
 
 /// The taps' health at one capture time.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Sample {
+pub struct HealthSample {
     pub time: CaptureTime,
     pub taps: Vec<TapHealth>,
 }
 
-impl Sample {
+impl HealthSample {
     /// A minute's very start is kept for openings, and the microsecond after it for a [`beginning`](Self::beginning).
-    pub fn before(committed: CaptureTime, taps: Vec<TapHealth>) -> Sample {
+    pub fn before(committed: CaptureTime, taps: Vec<TapHealth>) -> HealthSample {
         let start = (committed - MICROSECOND).floor(MINUTE);
-        Sample {
+        HealthSample {
             time: (committed - MICROSECOND).clamp(start + 2 * MICROSECOND, start + MINUTE - MICROSECOND),
             taps,
         }
     }
 
     /// What to write of this sample, given the one written last.
-    pub fn news(&self, last: Option<&Sample>) -> Vec<Sample> {
+    pub fn news(&self, last: Option<&HealthSample>) -> Vec<HealthSample> {
         let Some(last) = last else { return vec![self.clone()] };
         if last.time == self.time {
             // A tap that is waited for holds the time still, while its lag grows.
@@ -38,16 +38,16 @@ impl Sample {
 
     /// Says that a new cluster's totals began at zero: as `first_minute` opened or, if it has no minute to itself, just
     /// before this sample.
-    pub fn beginning(&self, first_minute: Option<u64>) -> Sample {
+    pub fn beginning(&self, first_minute: Option<u64>) -> HealthSample {
         self.edited(first_minute.map_or(self.time - MICROSECOND, minute_start), |tap| {
             (tap.lag, tap.gap, tap.retired) = (None, Micros::ZERO, false);
         })
     }
 
-    fn edited(&self, time: CaptureTime, edit: impl Fn(&mut TapHealth)) -> Sample {
+    fn edited(&self, time: CaptureTime, edit: impl Fn(&mut TapHealth)) -> HealthSample {
         let mut taps = self.taps.clone();
         taps.iter_mut().for_each(edit);
-        Sample { time, taps }
+        HealthSample { time, taps }
     }
 }
 
@@ -59,12 +59,12 @@ mod tests {
 
     const GAP: Micros = Micros::from_micros(4);
 
-    fn sample(second: u64, lag: Micros, gap: Micros) -> Sample {
+    fn sample(second: u64, lag: Micros, gap: Micros) -> HealthSample {
         let tap = TapHealth { lag: Some(lag), gap, ..TapHealth::default() };
-        Sample::before(CaptureTime::from_secs(second), vec![tap])
+        HealthSample::before(CaptureTime::from_secs(second), vec![tap])
     }
 
-    fn news(last: &Sample, now: &Sample) -> Vec<(CaptureTime, Option<Micros>, Micros)> {
+    fn news(last: &HealthSample, now: &HealthSample) -> Vec<(CaptureTime, Option<Micros>, Micros)> {
         let news = now.news(Some(last)).into_iter();
         news.map(|sample| (sample.time, sample.taps[0].lag, sample.taps[0].gap)).collect()
     }
