@@ -40,6 +40,9 @@ fn definitions() -> impl Iterator<Item = (&'static str, String)> {
 /// Rows are sorted by client, and a projection lists where each server's rows are. Those are scattered, so that each
 /// costs a granule and a compressed block of every column, which are therefore small.
 ///
+/// A look-up reads all columns of each part that has a match, and a wide part has files for each column. So parts stay
+/// compact, in one file, until merges have made them few. Wide ones are smaller, and faster to scan.
+///
 /// The server syncs an insert before it answers, because the cursor then moves on for good.
 pub fn create_table(table: &str) -> String {
     let columns: String = definitions().map(|(_, definition)| format!("    {definition},\n")).collect();
@@ -47,8 +50,8 @@ pub fn create_table(table: &str) -> String {
         "CREATE TABLE IF NOT EXISTS {table} (
 {columns}    PROJECTION by_server (SELECT _part_offset ORDER BY server_ip)
 ) ENGINE = MergeTree PARTITION BY toDate(last_seen) ORDER BY (client_ip, last_seen)
-SETTINGS index_granularity = 1024, min_compress_block_size = 16384, ttl_only_drop_parts = 1,
-    materialize_ttl_recalculate_only = 1, non_replicated_deduplication_window = 10000,
+SETTINGS index_granularity = 1024, min_compress_block_size = 16384, min_rows_for_wide_part = 32000000,
+    ttl_only_drop_parts = 1, materialize_ttl_recalculate_only = 1, non_replicated_deduplication_window = 10000,
     fsync_after_insert = 1, fsync_part_directory = 1, min_rows_to_fsync_after_merge = 1"
     )
 }

@@ -26,6 +26,17 @@ fn varied_source() -> Source {
 }
 
 #[test]
+fn a_large_insert_is_stored_in_one_file_of_columns() {
+    let Some(server) = ClickHouse::start() else { return };
+    let mut source = Source::new();
+    source.add("large", 30_000);
+    succeed(&mut source.ship(&format!("--to {} --once", server.table("records"))));
+    // By default a part of this size is wide.
+    let large = "system.parts WHERE table = 'records' AND data_uncompressed_bytes > 10485760";
+    assert_eq!(server.sql(&format!("SELECT DISTINCT part_type FROM {large}")), "Compact");
+}
+
+#[test]
 fn records_and_the_console_find_in_a_table_what_they_find_in_its_sink() {
     let Some(server) = ClickHouse::start() else { return };
     let (source, table) = (varied_source(), server.table("records"));
