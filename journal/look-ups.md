@@ -120,4 +120,3 @@ The first version still lost to DuckDB on tables, by 3.6 s to 3.2 s. In its prof
 - On S3 a file takes about 30 requests. One filter for each file would need three, but Parquet has no place for it.
 - The profile on S3 is flat: 30% is the kernel, 7% zstd's Huffman stream, and no other function has over 4%. For a server with 29 rows, two runs each without LTO on a busy machine took
   0.94 to 0.98 CPU-seconds, 0.77 to 0.81 with `TOKIO_WORKER_THREADS=1`, and 0.83 to 0.86 with `MIMALLOC_ALLOW_THP=0`. Neither is the default, since what they cost a full scan was not measured.
-- The filter's columns are fetched again with the rest. [A patch](experiments/look-ups/held-pages.patch) keeps them. The tests have not been run on it.

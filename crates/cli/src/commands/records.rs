@@ -59,7 +59,8 @@ enum Searched {
     Table(Box<TableSearch>),
 }
 
-#[tokio::main]
+// Records are decoded on other threads. More than one for the requests would mostly wake each other.
+#[tokio::main(worker_threads = 1)]
 pub async fn run(args: Args) -> anyhow::Result<()> {
     let place = match args.pseudonyms.search(TableAddress::is_meant_by(&args.sink).then_some(&args.sink))? {
         Some(search) => Searched::Table(Box::new(search)),

@@ -16,6 +16,7 @@ use crate::encode::SCHEMA;
 use crate::{FormatError, Labels};
 
 /// Pages that follow each other in a column chunk, with their headers.
+#[derive(Clone)]
 pub struct PageRun {
     pub first_row: usize,
     pub bytes: Bytes,

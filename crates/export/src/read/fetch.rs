@@ -1,5 +1,6 @@
 //! Fetches parts of a record file, and checks each against the file's checksums.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
 
@@ -43,22 +44,29 @@ impl Fetched {
     }
 }
 
+/// The pages that one search of a row group has fetched, by column. Its rows only get fewer, so they serve to its end.
+#[derive(Default)]
+pub(super) struct HeldPages(BTreeMap<usize, Vec<PageRun>>);
+
 impl RecordFile {
-    /// A reader for each of `columns` that can seek to each of `rows`.
+    /// A reader for each of `columns` that can seek to each of `rows`. It fetches the columns that `held` lacks.
     pub(super) fn column_readers(
         &self,
         row_group: usize,
         columns: &[usize],
         rows: &[usize],
+        held: &mut HeldPages,
         labels: &mut Labels,
     ) -> Result<Vec<ColumnReader>, FormatError> {
-        // With as many rows as pages, two thirds of the pages are needed, and one request for all is cheaper.
-        let are_few = rows.len() < self.rows(row_group)? / PAGE_ROWS;
+        let lacking = Vec::from_iter(columns.iter().copied().filter(|column| !held.0.contains_key(column)));
+        let needed_pages = rows.chunk_by(|row, next| row / PAGE_ROWS == next / PAGE_ROWS).count();
+        let spares_a_page = needed_pages < self.rows(row_group)?.div_ceil(PAGE_ROWS);
         let runs = match self.sectors {
-            Some(sectors) if are_few => self.fetch_pages(sectors, row_group, columns, rows)?,
-            _ => self.fetch_chunks(row_group, columns)?,
+            Some(sectors) if spares_a_page => self.fetch_pages(sectors, row_group, &lacking, rows)?,
+            _ => self.fetch_chunks(row_group, &lacking)?,
         };
-        columns.iter().zip(runs).map(|(&column, runs)| ColumnReader::new(column, runs, labels)).collect()
+        held.0.extend(lacking.into_iter().zip(runs));
+        columns.iter().map(|column| ColumnReader::new(*column, held.0[column].clone(), labels)).collect()
     }
 
     fn fetch_chunks(&self, row_group: usize, columns: &[usize]) -> Result<Vec<Vec<PageRun>>, FormatError> {

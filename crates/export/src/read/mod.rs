@@ -18,6 +18,7 @@ use parquet::file::metadata::ColumnChunkMetaData;
 use self::column::{ColumnReader, bad_value};
 pub use self::condition::{CellTest, Condition};
 pub use self::fetch::FileBytes;
+use self::fetch::HeldPages;
 use crate::address_text::parse_address;
 use crate::columns::{self, COLUMN_COUNT, COLUMNS, ColumnKind};
 use crate::footer::{Footer, Sectors};
@@ -109,13 +110,14 @@ impl RecordFile {
     ) -> Result<(), FormatError> {
         let search = || {
             let mut rows = Vec::from_iter(0..self.rows(candidate.row_group)?);
+            let mut held = HeldPages::default();
             for condition in &candidate.conditions {
-                self.keep_passing(candidate.row_group, condition, &mut rows, labels)?;
+                self.keep_passing(candidate.row_group, condition, &mut rows, &mut held, labels)?;
                 if rows.is_empty() {
                     return Ok(());
                 }
             }
-            self.assemble(candidate.row_group, &rows, labels, each)
+            self.assemble(candidate.row_group, &rows, &mut held, labels, each)
         };
         // The library panics on some damage that a version 1 file has no checksum to reveal.
         crosstap_host::panic::contain(search).map_err(FormatError::Damaged)?
@@ -166,10 +168,11 @@ impl RecordFile {
         row_group: usize,
         condition: &Condition,
         rows: &mut Vec<usize>,
+        held: &mut HeldPages,
         labels: &mut Labels,
     ) -> Result<(), FormatError> {
         let mut passed = vec![false; rows.len()];
-        let readers = self.column_readers(row_group, &condition.columns, rows, labels)?;
+        let readers = self.column_readers(row_group, &condition.columns, rows, held, labels)?;
         for (&column, reader) in condition.columns.iter().zip(readers) {
             condition.mark(column, reader, rows, &mut passed, labels)?;
         }
@@ -182,11 +185,12 @@ impl RecordFile {
         &self,
         row_group: usize,
         rows: &[usize],
+        held: &mut HeldPages,
         labels: &mut Labels,
         mut each: impl FnMut(Record, &Labels),
     ) -> Result<(), FormatError> {
         let columns = Vec::from_iter(0..self.footer.columns());
-        let mut readers = self.column_readers(row_group, &columns, rows, labels)?;
+        let mut readers = self.column_readers(row_group, &columns, rows, held, labels)?;
         // Before this row, no column needs another page.
         let mut decoded_end = 0;
         // A row's scalars, by column. Most pages are constant, so only a few change from row to row.

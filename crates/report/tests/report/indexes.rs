@@ -120,6 +120,40 @@ async fn on_s3_a_look_up_of_one_address_fetches_a_small_part() {
 }
 
 #[tokio::test]
+async fn on_s3_a_filter_that_many_rows_pass_fetches_no_column_twice() {
+    let ((mock, sink), line) = (on_s3(), "--address 0.0.0.0/0");
+    assert!(look_up(&sink, line).await.unwrap() == expected(line));
+    assert!(mock.served_bytes() <= COMMIT.files[0].bytes.len(), "{}", mock.served_bytes());
+}
+
+#[tokio::test]
+async fn on_s3_only_the_parts_that_failed_are_fetched_again() {
+    let ((mock, sink), line) = (on_s3(), format!("--address {MAPPED}"));
+    let mut sound_requests = Vec::new();
+    for fault in [|| None, || Some(S3Fault::Status(503)), || Some(S3Fault::CutShort)] {
+        let ((sender, sound), mut requests) = (std::sync::mpsc::channel(), 0);
+        mock.set_faults(move |_, key| {
+            key.ends_with(".parquet").then(|| requests += 1)?;
+            fault().filter(|_| requests % 4 == 0).or_else(|| sender.send(()).ok().and(None))
+        });
+        assert_eq!(look_up(&sink, &line).await.unwrap(), expected(&line));
+        sound_requests.push(sound.try_iter().count());
+    }
+    assert_eq!(sound_requests, [sound_requests[0]; 3]);
+}
+
+#[tokio::test]
+async fn on_s3_an_answer_that_is_not_the_range_is_an_error() {
+    let ((mock, sink), mut requests) = (on_s3(), 0);
+    mock.set_faults(move |_, key| {
+        requests += usize::from(key.ends_with(".parquet"));
+        (requests == 3).then_some(S3Fault::Status(206))
+    });
+    let error = look_up(&sink, &format!("--address {MAPPED}")).await.unwrap_err().to_string();
+    assert!(error.contains("did not send the range"), "{error}");
+}
+
+#[tokio::test]
 async fn on_s3_a_refused_part_is_an_error_and_an_empty_file_is_damaged() {
     let ((mock, sink), line) = (on_s3(), format!("--address {MAPPED}"));
     let mut requests = 0;

@@ -8,13 +8,10 @@ use std::sync::{Arc, mpsc};
 
 use bytes::Bytes;
 use crosstap_export::FileBytes;
-use futures::{StreamExt, TryStreamExt, stream};
 use tokio::runtime::Handle;
 
 use super::Backend;
 use super::s3::S3Bucket;
-
-const RANGES_AT_ONCE: usize = 16;
 
 /// A file in the sink, of which the end has been fetched.
 pub struct FileParts {
@@ -97,10 +94,7 @@ impl FileHandle {
             }
             FileHandle::S3 { bucket, path, runtime } => {
                 let (bucket, path) = (bucket.clone(), path.clone());
-                wait(runtime, async move {
-                    let requests = stream::iter(ranges).map(|range| bucket.get_range(&path, range));
-                    requests.buffered(RANGES_AT_ONCE).try_collect().await
-                })
+                wait(runtime, async move { bucket.get_ranges(&path, &ranges).await })
             }
         }
     }

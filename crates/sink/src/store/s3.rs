@@ -2,6 +2,7 @@
 
 mod answers;
 mod credentials;
+mod ranges;
 
 use std::error::Error;
 use std::io;
@@ -23,6 +24,7 @@ use object_store::{
 use rand::seq::SliceRandom;
 use tokio::time::Instant;
 
+use self::ranges::RangeBatch;
 use super::FolderEntries;
 
 const DEFAULT_TIMEOUT: Duration = Duration::from_secs(10);
@@ -30,6 +32,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a command keeps trying a store that answers with errors.
 const RETRY_TIME: Duration = Duration::from_secs(30);
 const MAX_BACKOFF: Duration = Duration::from_secs(2);
+const RANGES_AT_ONCE: usize = 16;
 /// A command's write is tried this often at least, each time with twice the time limit.
 const MIN_ATTEMPTS: u32 = 3;
 /// A command's first attempt at a write allows for a link this slow.
@@ -138,10 +141,13 @@ impl S3Bucket {
         within(CONNECT_TIMEOUT, self.writer.head(path)).await.is_ok_and(|file| file.size == 0)
     }
 
-    pub async fn get_range(&self, path: &str, range: Range<u64>) -> io::Result<Bytes> {
-        let length = range.end - range.start;
-        let bytes = self.reader.get_range(&parse(path)?, range).await?;
-        if bytes.len() as u64 == length { Ok(bytes) } else { Err(io::ErrorKind::UnexpectedEof.into()) }
+    pub async fn get_ranges(&self, path: &str, ranges: &[Range<u64>]) -> io::Result<Vec<Bytes>> {
+        let (path, mut parts) = (parse(path)?, Vec::new());
+        for batch in ranges.chunks(RANGES_AT_ONCE).map(RangeBatch::new) {
+            self.reader.get_opts(&path, batch.options()).await?;
+            parts.extend(batch.parts()?);
+        }
+        Ok(parts)
     }
 
     pub async fn modified(&self, path: &str) -> io::Result<SystemTime> {

@@ -1,14 +1,16 @@
 use std::time::{Duration, SystemTime};
 
 use bytes::Bytes;
-use crosstap_export::{Exporter, Labels, seal};
-use crosstap_sink::{Sink, read_records};
+use crosstap_export::{Exporter, Labels, SMALL_FILE_BYTES, seal};
+use crosstap_sink::{Sink, off_thread, read_records};
 use crosstap_testkit::{PushWhole, RecordMaker, S3Server};
 
 async fn stores_lists_and_reads(sink: Sink) {
     let maker = RecordMaker::new(1, 5);
     let mut exporter = Exporter::new(Labels::new(maker.tap_names_and_sites(), Default::default()).into());
-    maker.take(1000).for_each(|record| exporter.push_whole(&record));
+    // The file is too large to be fetched with its footer.
+    const RECORDS: usize = 10_000;
+    maker.take(RECORDS).for_each(|record| exporter.push_whole(&record));
     assert!(sink.list("").await.unwrap().is_empty());
     let files = seal("n1-0-1", vec![exporter.cut()]);
     for file in files.iter().chain(&files) {
@@ -22,7 +24,14 @@ async fn stores_lists_and_reads(sink: Sink) {
     );
     let (mut read, mut labels) = (0, Labels::default());
     read_records(&sink, &mut labels, |_| read += 1).await.unwrap();
-    assert_eq!((read, labels.tap_count()), (1000, 5));
+    assert_eq!((read, labels.tap_count()), (RECORDS, 5));
+    let (reader, path) = (sink.clone(), files[0].path.clone());
+    let in_parts = off_thread(move || {
+        let mut read = 0;
+        reader.record_file_in_parts(&path)?.decode_all(&mut Labels::default(), |_| read += 1).map(|()| read)
+    });
+    assert!(files[0].bytes.len() as u64 > SMALL_FILE_BYTES);
+    assert_eq!(in_parts.await.unwrap(), RECORDS);
 
     sink.put("connections/foreign.parquet", Bytes::from_static(b"PAR1")).await.unwrap();
     let error = read_records(&sink, &mut labels, drop).await.unwrap_err().to_string();

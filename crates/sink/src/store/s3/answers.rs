@@ -1,4 +1,5 @@
-//! Corrects two kinds of answer before `object_store` reads them, since it has no option for either.
+//! Corrects two kinds of answer before `object_store` reads them, since it has no option for either. Also hands
+//! a request for several ranges to its [`RangeBatch`].
 
 use std::io;
 
@@ -11,6 +12,8 @@ use object_store::client::{
 use object_store::path::Path;
 use quick_xml::events::Event;
 use serde::Deserialize;
+
+use super::RangeBatch;
 
 const CONFLICT: u16 = 409;
 
@@ -28,9 +31,12 @@ struct Corrected(HttpClient);
 
 #[async_trait]
 impl HttpService for Corrected {
-    async fn call(&self, request: HttpRequest) -> Result<HttpResponse, HttpError> {
+    async fn call(&self, mut request: HttpRequest) -> Result<HttpResponse, HttpError> {
         let is_listing = request.uri().query().is_some_and(|query| query.contains("list-type=2"));
-        let response = self.0.execute(request).await?;
+        let response = match request.extensions_mut().remove::<RangeBatch>() {
+            Some(batch) => batch.fetch(&self.0, &request).await?,
+            None => self.0.execute(request).await?,
+        };
         if response.status() == CONFLICT {
             // S3 did nothing, because another request for the key was under way. The library would report that the
             // object exists, which S3 says with 412. It repeats a request that fails in this way.
