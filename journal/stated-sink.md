@@ -44,7 +44,7 @@ Without the check of the id in `PublishedTo`, the simulator's moves lose records
 
 ## In the simulator
 `tools/sim/src/marks.rs` drives the check through moves, a file that is ahead of a move, a wrong mount on an old node and on a new one, a copy that is swapped in, and empty mount points.
-Two decisions stay in `crates/node`, with tests on real directories: whether a cluster may be founded, and which sink's marks vouch for an only voter. Both come before Raft starts, and the simulator models Raft.
+Whether a cluster may be founded, and which sink's marks vouch for an only voter, stayed in `crates/node` at first. They [followed later](simulating-the-start.md).
 
 ## Still open
 - A copy under all nodes and a restored ticket were [mostly closed later](last-rows.md).
