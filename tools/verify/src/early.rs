@@ -61,13 +61,13 @@ impl Wait {
 }
 
 impl Workers {
-    /// How much sooner than others a node may export while it has yet to analyse `backlog`.
-    fn extra_lead(&self, backlog: Range<CaptureTime>) -> Micros {
+    /// How much sooner than others a node may export, by the time `arrived`, a record that takes `backlog` to close.
+    fn extra_lead(&self, backlog: Range<CaptureTime>, arrived: CaptureTime) -> Micros {
         match self {
             Workers::Idle => Micros::ZERO,
             Workers::Busy => BUSY_LEAD,
             Workers::Measured(samples) => {
-                let meanwhile = samples.iter().filter(|(time, _)| backlog.contains(time));
+                let meanwhile = samples.iter().filter(|(time, _)| (backlog.start..arrived).contains(time));
                 let percent = meanwhile.map(|&(_, percent)| percent).max().unwrap_or(0);
                 let work = backlog.end.saturating_since(backlog.start) * percent / 100;
                 if work < LONG_BACKLOG { Micros::ZERO } else { work.min(BUSY_LEAD) }
@@ -106,8 +106,10 @@ impl EarlyExports {
     /// Whether a record that was last `seen` then, and that `tap` held up, was nearly late when it `arrived`.
     fn was_due(&self, tap: TapId, seen: CaptureTime, arrived: CaptureTime) -> bool {
         let left = (seen + self.deadline.least_allowed(seen)).saturating_since(arrived);
-        self.waits_over(tap, seen..self.schedule.deadline(seen))
-            .any(|wait| left <= LEAD + self.workers.extra_lead(wait.backlog.start..arrived))
+        let closing = self.schedule.deadline(seen);
+        let extra_lead =
+            |wait: &Wait| self.workers.extra_lead(wait.backlog.start..closing.min(arrived), arrived);
+        self.waits_over(tap, seen..closing).any(|wait| left <= LEAD + extra_lead(wait))
     }
 
     /// The waits for `tap` that can have held up the analysis of any of `times`.
@@ -214,15 +216,34 @@ fn add_up(pieces: &[&Record], whole: &Record) -> bool {
 
 #[cfg(test)]
 mod tests {
+    use crosstap_conntrack::Rules;
+
     use super::*;
 
     #[test]
     fn a_measured_node_may_export_sooner_only_by_what_a_long_backlog_takes() {
         let at = CaptureTime::from_secs;
         let lead_s = |second, percent| {
-            Workers::Measured(vec![(at(second), percent)]).extra_lead(at(20)..at(40)).as_secs()
+            Workers::Measured(vec![(at(second), percent)]).extra_lead(at(20)..at(40), at(40)).as_secs()
         };
         assert_eq!([0, 9, 10, 15, 20, 300].map(|percent| lead_s(30, percent)), [0, 0, 2, 3, 4, 4]);
         assert_eq!([19, 41].map(|second| lead_s(second, 300)), [0, 0], "it was busy at another time");
+    }
+
+    #[test]
+    fn traffic_from_after_a_records_closing_is_no_reason_to_export_it_sooner() {
+        let at = CaptureTime::from_secs;
+        let [idle_timeout, resume_window, max_skew] = [18, 0, 0].map(Micros::from_secs);
+        let was_due = |percent| {
+            let exports = EarlyExports {
+                waits: vec![Wait { tap: 0, span: at(100)..at(120), backlog: at(95)..at(132) }],
+                schedule: Schedule::from(Rules { idle_timeout, resume_window, max_skew }),
+                deadline: Deadline::default(),
+                workers: Workers::Measured(vec![(at(112), percent)]),
+            };
+            // It goes 3 s sooner than on an idle node, and closes 15 s into the backlog.
+            exports.was_due(0, at(92), at(114))
+        };
+        assert_eq!([19, 20].map(was_due), [false, true]);
     }
 }
