@@ -73,9 +73,9 @@ def judge(programs: Path, folder: Path) -> tuple[list[str], list[str]]:
 
 
 def edit_line(path: Path, word: str, change: Callable[[str], list[str]]) -> None:
-    """Replaces the last line that has the word."""
+    """Replaces the first line that has the word."""
     all_lines = lines(path)
-    at = max(at for at, line in enumerate(all_lines) if word in line)
+    at = min(at for at, line in enumerate(all_lines) if word in line)
     all_lines[at : at + 1] = change(all_lines[at])
     path.write_text("".join(line + "\n" for line in all_lines))
 

@@ -121,7 +121,7 @@ class Rig:
 
     def declare(self, nodes: int = 5, taps: int = 14, options: Sequence[str] = ()) -> None:
         self.sites = {f"n{at + 1}": f"dc{at % NODE_SITES + 1}" for at in range(nodes)}
-        self.taps = [f"dc{at * TAP_SITES // taps + 1}-tap{at + 1:0{len(str(taps))}}" for at in range(taps)]
+        self.taps = [f"dc{at * min(TAP_SITES, taps) // taps + 1}-tap{at + 1:0{len(str(taps))}}" for at in range(taps)]
         addresses = ",".join(f"{node}={self.host(node)}:7400@{site}" for node, site in self.sites.items())
         names = ",".join(f"{tap}@{self.tap_host(tap)}" for tap in self.taps)
         words = ["--node", addresses, "--tap", names, "--sink", self.sink, "--shards=96", *options]
