@@ -1,6 +1,6 @@
 //! The deadline for records, and the time that a failover takes.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crosstap_agent::history::Event;
 use crosstap_protocol::tap_buffer::AckStatus;
@@ -63,25 +63,32 @@ impl ClockStarts {
     }
 
     fn with(evidence: &Evidence, excuses: &Excuses, earliest: fn(&Silence) -> CaptureTime) -> ClockStarts {
-        let mut passes = Vec::new();
+        let mut pushes = Vec::new();
         for agent in &evidence.agents {
-            for event in &agent.events {
-                if let Event::Pushed { from, to, wall, .. } = *event
-                    && !excuses.was_down(agent.tap, &(from..to))
-                {
-                    let silence = excuses.silences.iter().find(|silence| {
-                        silence.tap == agent.tap
-                            && silence.span.start <= wall.as_capture()
-                            && from < silence.span.end
-                    });
-                    let pass = match silence {
-                        Some(silence) if silence.waited < silence.span.end => silence.waited,
-                        Some(silence) => wall.as_capture().max(earliest(silence)),
-                        None => wall.as_capture(),
-                    };
-                    passes.push((from, pass));
-                }
+            pushes.extend(agent.events.iter().filter_map(|event| match *event {
+                Event::Pushed { from, to, wall, .. } => Some((wall.as_capture(), agent.tap, from, to)),
+                _ => None,
+            }));
+        }
+        pushes.sort_unstable();
+        let (mut passes, mut watermarks) = (Vec::new(), BTreeMap::new());
+        for (wall, tap, from, to) in pushes {
+            // A successor's batches begin at time zero, but what its predecessor has passed stays passed.
+            let watermark = watermarks.entry(tap).or_insert(CaptureTime::ZERO);
+            let newly_passed = from.max(*watermark)..to;
+            *watermark = to.max(*watermark);
+            if newly_passed.is_empty() || excuses.was_down(tap, &(from..to)) {
+                continue;
             }
+            let silence = excuses.silences.iter().find(|silence| {
+                silence.tap == tap && silence.span.start <= wall && newly_passed.start < silence.span.end
+            });
+            let pass = match silence {
+                Some(silence) if silence.waited < silence.span.end => silence.waited,
+                Some(silence) => wall.max(earliest(silence)),
+                None => wall,
+            };
+            passes.push((newly_passed.start, pass));
         }
         passes.sort_unstable();
         for at in 1..passes.len() {

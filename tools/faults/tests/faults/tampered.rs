@@ -7,7 +7,7 @@ use crosstap_export::layout::minute_of;
 use crosstap_export::summary::commit_file;
 use crosstap_export::{Exporter, seal};
 use crosstap_faults::check::{Check, check};
-use crosstap_faults::evidence::{Evidence, Note, Spooled};
+use crosstap_faults::evidence::{Agent, Evidence, Note, Spooled};
 use crosstap_protocol::ids::ShardId;
 use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_record::{Booking, Ending, Handshake, Opening, Output, PartialReason, Path, Record};
@@ -121,6 +121,12 @@ pub const OF_RECORDS: &[Tampering] = &[
         evidence.notes.push(Note::TapSilent { tap, from, until: from + 45 * SECOND });
     }),
     ("a record is late", Check::Deadline, |evidence| evidence.records[0].1 += 30 * SECOND),
+    ("a record is late, and a tap is taken over afterwards", Check::Deadline, |evidence| {
+        evidence.records[0].1 += 30 * SECOND;
+        let (from, to) = (CaptureTime::ZERO, evidence.profile.end());
+        let first = Event::Pushed { from, to, lossy: true, slices: Vec::new(), wall: to.as_wall() };
+        evidence.agents.push(Agent { tap: 0, events: vec![first] });
+    }),
     ("a failover is slow", Check::Failover, |evidence| {
         let from = evidence.profile.start() + 10 * SECOND;
         evidence.notes.push(Note::Fault { what: "a crash".into(), wall: from, failover: true });
