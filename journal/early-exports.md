@@ -157,3 +157,13 @@ On that same evidence, the old check failed 9,800 of 132,869 `tap_behind` record
 Two doctored histories must still fail: a record that is 1 s too soon on nodes that are 5% busy, and one that is 5 s too soon on saturated ones.
 
 The check believes the nodes' own figures, and goes by the busiest node.
+
+### The independent review
+
+A model that had not written that change held it against the promise: up to 4 s sooner, once the backlog shows that the record cannot be closed in time.
+
+**The check was a little looser than that.** It took the backlog to run until the record's arrival. To close the record, a node need only analyse up to its last packet plus the idle timeout, which is 3 to 7 s less.
+For a record that goes 3 s sooner, 14 s into a stall, workers that were 16% busy were excuse enough, where it takes 20%. The backlog now ends at the closing, and a test of that boundary failed first.
+
+The rest holds. The limit of 4 s is the manual's. The simulator's two cases are as they were, and on idle nodes the check is the old one. The doctored histories are still caught.
+Two things stay looser, and the test's README names the first: the busiest node excuses all, and its highest figure since the wait began counts.

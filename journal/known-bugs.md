@@ -261,6 +261,7 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [A retry was told that the packets of a file which nobody had read were counted](bugs/unread-file-called-counted.md)
 - [A file could be acknowledged in a folder that was not durable](bugs/unsynced-sink-folder.md)
 - [`verify --gaps` failed sound records](bugs/verify-gaps-false-alarm.md)
+- [The fault test checked no deadline before a takeover](bugs/deadlines-before-a-takeover.md)
 - [The SQL views counted a connection twice while the sink grew](bugs/views-on-a-running-sink.md)
 - [A new voter that refused to start had been given its vote](bugs/vote-for-a-node-that-refuses-to-start.md)
 - [`init` put three of five voters in one of three sites](bugs/voters-in-one-site.md)
