@@ -16,6 +16,7 @@ mod names;
 mod paused_minutes;
 mod pauses;
 mod round_trips;
+mod routes;
 mod rows;
 mod sampled_share;
 mod servers;
