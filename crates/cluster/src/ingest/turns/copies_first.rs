@@ -3,6 +3,9 @@
 //! While taps have a backlog, they fill the link, and the copies get only their streams' share. If that is less than the
 //! analysis produces, copies queue up, time out and are sent again, and in the end nothing is committed. So fewer taps may
 //! send while many peers' copies arrive without a break.
+//!
+//! A node that stands still for a few seconds sees the same queue, and then needs its whole link to catch up. So the taps
+//! come back quickly at first, and more slowly each time that the copies queue up again.
 
 use std::collections::BTreeMap;
 
@@ -13,10 +16,13 @@ use crosstap_timing::{COPY_NOTICE, DEFAULT_COMMIT_INTERVAL, HEARTBEAT, Micros, S
 const QUEUEING: Micros = DEFAULT_COMMIT_INTERVAL;
 /// A longer time between two notices is a break. One is left out where a copy ends and the next begins.
 const BREAK: Micros = COPY_NOTICE.times(5).divided_by(2);
-/// The number of senders is halved this often while copies queue up, and doubled that often while they do not.
+/// The number of senders is halved this often while copies queue up.
 const HALVING: Micros = Micros::from_millis(500);
-const DOUBLING: Micros = Micros::from_secs(8);
 const MOST_HALVINGS: u32 = 3;
+/// It is doubled this often while they do not: after their first queue, their second, and any later one.
+const DOUBLING: [Micros; 3] = [Micros::from_secs(1), Micros::from_secs(3), Micros::from_secs(8)];
+/// Earlier queues are forgotten once all taps have been back for this long.
+const CALM: Micros = Micros::from_secs(20);
 /// A full link holds up more than one in this many of the peers that send copies. Fewer are slow for reasons of their own.
 const QUEUEING_ONE_IN: usize = 4;
 /// A peer counts as one that sends copies for this long after its last notice.
@@ -28,6 +34,9 @@ pub(super) struct CopiesFirst {
     arriving: BTreeMap<NodeId, (SteadyTime, SteadyTime)>,
     halvings: u32,
     changed_at: SteadyTime,
+    /// How often copies have queued up again after a doubling.
+    relapses: usize,
+    is_recovering: bool,
     polled_at: SteadyTime,
 }
 
@@ -39,6 +48,7 @@ impl CopiesFirst {
             *first = now;
         }
         if now - *first >= QUEUEING && now - self.changed_at >= HALVING && self.are_many_queueing(now) {
+            self.relapses += usize::from(std::mem::take(&mut self.is_recovering));
             (self.halvings, self.changed_at) = (MOST_HALVINGS.min(self.halvings + 1), now);
         }
     }
@@ -50,8 +60,11 @@ impl CopiesFirst {
     }
 
     pub fn tick(&mut self, now: SteadyTime) {
-        if self.halvings > 0 && now - self.changed_at >= DOUBLING {
-            (self.halvings, self.changed_at) = (self.halvings - 1, now);
+        let unchanged = now - self.changed_at;
+        if self.halvings > 0 && unchanged >= DOUBLING[self.relapses.min(DOUBLING.len() - 1)] {
+            (self.halvings, self.changed_at, self.is_recovering) = (self.halvings - 1, now, true);
+        } else if unchanged >= CALM {
+            (self.relapses, self.is_recovering) = (0, false);
         }
     }
 
@@ -93,7 +106,19 @@ mod tests {
 
     #[test]
     fn taps_give_way_while_a_peers_copies_queue_up() {
-        assert_eq!(senders([1, 2, 9, 20, 40], |second| (second < 10).then_some(1)), [24, 12, 3, 6, 24]);
+        assert_eq!(senders([1, 2, 9], |second| (second < 10).then_some(1)), [24, 12, 3]);
+    }
+
+    #[test]
+    fn taps_are_back_within_3_s_of_a_single_queue() {
+        assert_eq!(senders([4, 6, 7, 8], |second| (second < 5).then_some(1)), [3, 6, 12, 24]);
+    }
+
+    #[test]
+    fn taps_come_back_slowly_while_the_queue_keeps_returning_and_quickly_after_a_calm() {
+        let queues = |second| [0..5, 10..15, 20..25, 70..75].iter().any(|queue| queue.contains(&second));
+        let seconds = [17, 18, 31, 33, 49, 74, 78];
+        assert_eq!(senders(seconds, |second| queues(second).then_some(1)), [3, 6, 3, 6, 24, 3, 24]);
     }
 
     #[test]
