@@ -133,7 +133,7 @@ def multiply(address: str, table: str, rows: int) -> None:
 
 def look_up_customers(binary: str, address: str, pid: int, table: str) -> None:
     """Each customer is looked up once, so that no look-up gains from an earlier one."""
-    for customer in [5_000_000, 5_000_001, 5_000_002, 10_000, 10_001, 10_002, 100]:
+    for customer in [5_000_000, 5_000_001, 5_000_002, 10_000, 10_001, 10_002, 100, 101, 102, 0]:
         prefix = f"IPv6NumToString(toFixedString({IPV6_PREFIX}, 16)) || '/56'"
         for own in sql(address, f"WITH {customer} AS customer SELECT {IPV4}, {prefix}").split():
             command = [binary, "records", f"clickhouse://{address}/default/{table}"]

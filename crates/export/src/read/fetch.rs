@@ -6,6 +6,7 @@ use std::ops::Range;
 
 use bytes::Bytes;
 use parquet::file::page_index::index_reader::decode_offset_index;
+use parquet::file::page_index::offset_index::PageLocation;
 
 use super::RecordFile;
 use super::column::{ColumnReader, PageRun};
@@ -107,13 +108,14 @@ impl RecordFile {
             let index = decode_offset_index(&indexes.get(index_place))?;
             let dictionary =
                 chunk.dictionary_page_offset().map(|start| start as u64..chunk.data_page_offset() as u64);
-            let pages = rows.iter().filter_map(|&row| {
-                let page = index.page_locations().iter().rfind(|page| page.first_row_index <= row as i64)?;
-                Some((page.first_row_index as usize, place(page.offset, page.compressed_page_size)))
-            });
-            let mut own = Vec::from_iter(dictionary.map(|place| (0, place)).into_iter().chain(pages));
-            own.dedup();
-            wanted.push(own);
+            let locations = index.page_locations();
+            let rows_before =
+                |page: &PageLocation| rows.partition_point(|&row| (row as i64) < page.first_row_index);
+            let ends = locations.iter().skip(1).map(rows_before).chain([rows.len()]);
+            let pages = (locations.iter().zip(ends).filter(|&(page, end)| rows_before(page) < end)).map(
+                |(page, _)| (page.first_row_index as usize, place(page.offset, page.compressed_page_size)),
+            );
+            wanted.push(Vec::from_iter(dictionary.map(|place| (0, place)).into_iter().chain(pages)));
         }
         let places = Vec::from_iter(wanted.iter().flatten().map(|(_, place)| place.clone()));
         let fetched = self.fetch_checked(sectors, &places)?;
