@@ -131,6 +131,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [The cost of a connection](short-connections.md) | Profiles of short connections and lone SYNs, six small gains, and why the targets are missed. |
 | [The cost of missing taps](cost-of-missing-taps.md) | Lone SYNs keep their short cut while taps are late or dead. |
 | [Overload](overload.md) | Under overload, give up the same shards everywhere, so that the rest stay whole. |
+| [Sizing a pause](sizing-a-pause.md) | Pause before the backlog is large, and correct a cut that frees too little. |
 | [Overload on real nodes](overload-on-real-nodes.md) | Ten minutes with too little processor or link, and what a node does when its own link is full. |
 | [Certificates](certificates.md) | A new certificate can revoke all earlier ones of its holder. Several clocks must agree on an expiry. |
 | [Idle links and many nodes](idle-links-and-many-nodes.md) | What an idle link costs, and runs with up to 200 nodes. |

@@ -176,6 +176,36 @@ fn with_too_little_processor_half_of_all_connections_are_whole_and_punctual_afte
     });
 }
 
+/// The first pause keeps a majority running, which soon leaves too little room for catching up.
+#[test]
+fn more_shards_are_paused_when_a_growing_load_slows_the_catching_up() {
+    const SECONDS: u64 = 540;
+    let setup = setup(STEADY_S + SECONDS, 130, |scenario| scenario.tuning.usable_bytes = 2 << 20);
+    let run = &mut Run::start(&setup);
+    run.world.pauses.are_allowed = true;
+    for second in (0..SECONDS).step_by(10) {
+        run.load(Limit::Processor, 1.5 + 0.25 * second as f64 / 600.0);
+        run.until(STEADY_S + second + 10);
+    }
+    let (backlog_s, paused) = (run.backlog_s(), run.paused());
+    assert!(backlog_s <= 12 && paused < SHARDS * 3 / 5, "{backlog_s} s behind with {paused} paused");
+    run.finish();
+}
+
+/// The shards that go on must first work off all that has piled up, with the little room that a majority leaves.
+#[test]
+#[should_panic(expected = "still late")]
+fn records_are_punctual_a_minute_after_shards_are_paused() {
+    let setup = setup(STEADY_S + 200, 130, |_| {});
+    let run = &mut Run::start(&setup);
+    run.world.pauses.are_allowed = true;
+    run.load(Limit::Processor, 1.5);
+    run.until(STEADY_S + 130);
+    assert!(run.paused() > 0);
+    run.until(STEADY_S + 190);
+    assert!(run.backlog_s() <= 12, "still late");
+}
+
 /// At this scale a commit's fixed parts take most of a link, so no pause makes records punctual.
 #[test]
 fn too_narrow_links_pause_shards_too() {
@@ -308,6 +338,17 @@ fn overload_pauses_nothing_while_it_can_wait_in_recordings_or_in_large_buffers()
     }
 }
 
+/// It would leave the buffers five sixths full. But nobody knows when an overload will end.
+#[test]
+#[should_panic(expected = "NeedlessPause")]
+fn an_overload_that_just_fits_in_the_buffers_pauses_nothing() {
+    let setup = setup(STEADY_S + 300, 130, |_| {});
+    let run = &mut Run::start(&setup);
+    run.load(Limit::Processor, 1.5);
+    run.until(STEADY_S + 300);
+    run.finish();
+}
+
 /// Lets `slow_down` build a backlog for a minute. `status` must count the records that come over 30 s after their batch.
 fn counts_late_records(slow_down: impl FnOnce(&mut Run)) {
     let setup = setup(STEADY_S + 80, 130, |scenario| scenario.tuning.max_lag = 60 * SECOND);
@@ -356,12 +397,14 @@ fn status_says_that_commits_trail_while_all_watermarks_are_held_back() {
     assert!((run.backlog_s() / 2..=run.backlog_s()).contains(&said_s), "{said_s} s of {}", run.backlog_s());
 }
 
+fn two_taps(scenario: &mut Scenario) {
+    (scenario.taps, scenario.tuning.usable_bytes) = (2, 8 << 20);
+    scenario.profile += ",taps=2,pps=20k,packets=600,established=200";
+}
+
 /// Narrows the nodes' links for a minute. Two taps never have to wait for a turn, and so cannot tell whose link is full.
 fn two_taps_on_full_links(inspect: impl FnOnce(&mut Run)) {
-    let setup = setup(STEADY_S + 70, 130, |scenario| {
-        (scenario.taps, scenario.tuning.usable_bytes) = (2, 8 << 20);
-        scenario.profile += ",taps=2,pps=20k,packets=600,established=200";
-    });
+    let setup = setup(STEADY_S + 70, 130, two_taps);
     let run = &mut Run::start(&setup);
     run.load(Limit::Links, 1.5);
     run.until(STEADY_S + 60);
@@ -382,4 +425,38 @@ fn a_nodes_full_link_does_not_hold_the_watermarks_of_two_taps_back() {
 #[should_panic(expected = "NeedlesslyPartial")]
 fn no_record_of_two_taps_is_partial_just_after_a_nodes_link_has_filled() {
     two_taps_on_full_links(|run| run.finish());
+}
+
+/// Its copies crawl over its peers' full links while theirs get through, so its own link or disk seems to be at fault.
+#[test]
+#[should_panic(expected = "a sound node was fenced")]
+fn no_node_loses_its_shards_because_all_links_are_full() {
+    let setup = setup(STEADY_S + 300, 130, two_taps);
+    let run = &mut Run::start(&setup);
+    run.load(Limit::Links, 1.6);
+    run.until(STEADY_S + 60);
+    assert!(run.world.raft.cluster.members.iter().all(|member| member.epoch == 1), "a sound node was fenced");
+}
+
+/// A copy that crawls over one full link is sent over another as well.
+#[test]
+#[should_panic(expected = "copies were sent twice")]
+fn full_links_carry_each_copy_once() {
+    let setup = setup(STEADY_S + 90, 130, |_| {});
+    let run = &mut Run::start(&setup);
+    run.load(Limit::Links, 1.5);
+    run.until(STEADY_S + 90);
+    let (sent, needed) = (run.world.figures.stored_bytes, run.world.raft.cluster.totals.committed_bytes);
+    assert!(sent < needed * 6 / 5, "copies were sent twice: {sent} bytes for {needed}");
+}
+
+#[test]
+#[should_panic(expected = "a buffer overflowed")]
+fn shards_are_paused_before_a_buffer_overflows_although_commits_move_in_fits() {
+    let setup = setup(STEADY_S + 180, 130, |_| {});
+    let run = &mut Run::start(&setup);
+    run.world.pauses.are_allowed = true;
+    run.load(Limit::Links, 6.0);
+    run.until(STEADY_S + 170);
+    assert!(!run.has_dropped(), "a buffer overflowed");
 }

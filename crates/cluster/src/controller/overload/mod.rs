@@ -21,21 +21,27 @@ use crate::state::ClusterState;
 /// built for loads it for 60 s and an idle timeout.
 const LASTING: Micros = Micros::from_secs(120);
 const LASTING_PARTS: u64 = 6;
-/// A buffer is going to overflow if it is this full, and the rest will be gone within this time. To wait longer would
-/// leave the remaining shards a backlog that takes them over twice as long to work off as it took to grow.
-const THREATENED_PERCENT: u8 = 50;
-const THREATENED_WITHIN: Micros = Micros::from_secs(240);
+/// A buffer is going to overflow if it will be full within this time. Under 1.5 times the load, each second that a pause
+/// waits makes records late for two to four more.
+const THREATENED_WITHIN: Micros = Micros::from_secs(300);
 /// A buffer that drops slices is at least this full, also just after an acknowledgement.
 const OVERFLOWING_PERCENT: u8 = 90;
-/// The remaining shards get this part of what the nodes can carry. The rest is for catching up.
-const AIMED_LOAD: f64 = 0.75;
-/// They may get up to this part, if that keeps a majority of the connections whole.
-const HIGHEST_LOAD: f64 = 0.86;
+/// Commits that are slower than this make no room in a full buffer.
+const GAINING_SPEED: f64 = 1.03;
+/// A pause that seems needed waits this long, to see whether the overload has just ended.
+const CONFIRMED_AFTER: Micros = Micros::from_secs(6);
+
+/// A pause leaves so many shards running that they catch up in this time. They may turn out slower, since not all of a
+/// node's work is for its running shards, and since the load may grow.
+const AIMED_CATCH_UP: Micros = Micros::from_secs(120);
+/// They may take this long if no more than a bare majority runs. A shard that is paused has no whole records for about
+/// as long after its return.
+const LONGEST_CATCH_UP: Micros = Micros::from_secs(300);
 const MAJORITY: f64 = 0.51;
-/// With a lower speed than this, they would be late for an hour.
-const CATCHING_UP_SPEED: f64 = 1.03;
-/// Nothing is paused while commits have been catching up over this time.
-const LATELY: Micros = Micros::from_secs(8);
+/// A pause makes room for at least this backlog, so that the shards have some to spare once they are punctual.
+const LEAST_BACKLOG: Micros = Micros::from_secs(20);
+/// A longer backlog gets more time in proportion. A pause refuses its shards' part of it, which may be hours of traffic.
+const MOST_BACKLOG: Micros = Micros::from_secs(60);
 /// One shard in this many always runs.
 const LEAST_ONE_IN: u16 = 16;
 
@@ -51,9 +57,12 @@ const CALM_SLIP: Micros = Micros::from_millis(500);
 const CAREFUL_ONE_FOR: u16 = 8;
 const CAREFUL_RETURNS: u32 = 3;
 const BOLD_ONE_FOR: u16 = 4;
-/// A return has failed if commits slip by this much soon after it, and are still slipping in both halves of this time.
+/// A return has failed if commits slip by this much soon after it, and have lost ground over this time. A few seconds
+/// more would make the records of the other shards late.
 const FAILED_SLIP: Micros = Micros::from_millis(1500);
-const FAILING: Micros = Micros::from_secs(12);
+const FAILING: Micros = Micros::from_secs(8);
+/// Commits may slip for this long after a node has come or gone.
+const FAILOVER: Micros = Micros::from_secs(12);
 /// A shorter slip may come of one large batch.
 const SLIPPED_FOR: Micros = Micros::from_secs(4);
 
@@ -61,10 +70,12 @@ const SLIPPED_FOR: Micros = Micros::from_secs(4);
 pub struct Overload {
     /// As of the last review.
     paused: u16,
+    running: u16,
     position: CaptureTime,
     epochs: u64,
     /// Since the last change of `paused`, and the last time that something other than load held the shards up.
     pace: Pace,
+    need: Option<Need>,
     /// How many were paused before the returns that have followed one another since.
     paused_before_returns: u16,
     returns: u32,
@@ -74,6 +85,14 @@ pub struct Overload {
     next_return: SteadyTime,
     /// Until then, commits may slip because a node has come or gone.
     failover_until: SteadyTime,
+}
+
+/// A pause that seems needed, and waits to be confirmed.
+#[derive(Clone, Copy)]
+struct Need {
+    since: SteadyTime,
+    /// Of the commits until then.
+    speed: f64,
 }
 
 impl Overload {
@@ -97,19 +116,18 @@ impl Overload {
         let waits_for_one = |feeds: &Feeds| feeds.straggles > PUNCTUAL.max(backlog / 2);
         let awaits_sink = reports.iter().any(|report| report.awaits_sink);
         let Some(feeds) = feeds.filter(|feeds| !awaits_sink && !waits_for_one(feeds)) else {
-            self.pace = Pace::default();
+            (self.pace, self.need) = Default::default();
             return self.paused;
         };
         if has_moved {
             self.pace.add(Advance { at: now, position, mean, backlog });
         }
-        let all = cluster.layout.shards;
         if let Some(speed) = self.speed_of_failed_return(now) {
-            self.paused_for(speed, all).min(self.paused_before_returns)
-        } else if let Some(speed) = self.speed_under_overload(feeds, backlog) {
-            self.paused_for(speed, all)
+            self.paused_for(speed, backlog).min(self.paused_before_returns)
+        } else if let Some(speed) = self.speed_under_confirmed_overload(feeds, backlog, now) {
+            self.paused_for(speed, backlog)
         } else {
-            self.paused - self.returning(all, reports, now)
+            self.paused - self.returning(reports, now)
         }
     }
 
@@ -117,13 +135,14 @@ impl Overload {
     fn follow(&mut self, cluster: &ClusterState, now: SteadyTime) {
         let epochs = cluster.members.iter().map(|member| member.epoch).sum();
         if std::mem::replace(&mut self.epochs, epochs) != epochs {
-            self.failover_until = now + FAILING;
+            self.failover_until = now + FAILOVER;
         }
         let before = std::mem::replace(&mut self.paused, cluster.pause.shards);
+        self.running = cluster.layout.shards - self.paused;
         if self.paused == before {
             return;
         }
-        self.pace = Pace::default();
+        (self.pace, self.need) = Default::default();
         if self.paused < before {
             (self.returns, self.trial_until) = (self.returns + 1, now + LASTING);
             return;
@@ -138,17 +157,49 @@ impl Overload {
     /// is done before the others are late.
     fn speed_of_failed_return(&self, now: SteadyTime) -> Option<f64> {
         let is_on_trial = (self.failover_until..self.trial_until).contains(&now);
-        let best = self.pace.speeds(FAILING, 2, Advance::gain_of_slowest)?.pop()?;
-        (is_on_trial && best < 1.0 && self.pace.slip(SLIPPED_FOR) >= FAILED_SLIP).then_some(best)
+        let speed = self.pace.speeds(FAILING, 1, Advance::gain_of_slowest)?.pop()?;
+        (is_on_trial && speed < 1.0 && self.pace.slip(SLIPPED_FOR) >= FAILED_SLIP).then_some(speed)
+    }
+
+    /// The first commit after a stall can complete the picture of an overload, although it comes of that overload's end.
+    /// And the usual speed stays low for a minute afterwards. So the commits that follow have to be too slow as well.
+    fn speed_under_confirmed_overload(
+        &mut self,
+        feeds: Feeds,
+        backlog: Micros,
+        now: SteadyTime,
+    ) -> Option<f64> {
+        self.need = self
+            .need
+            .or_else(|| Some(Need { since: now, speed: self.speed_under_overload(feeds, backlog)? }));
+        let Need { since, speed } = self.need.take_if(|need| now >= need.since + CONFIRMED_AFTER)?;
+        let has_ended =
+            self.pace.speed_since(since).is_some_and(|lately| lately >= self.least_speed(backlog));
+        (!has_ended).then_some(speed)
+    }
+
+    /// Slower commits do not count as catching up. Only a buffer's overflow justifies a first pause, but lateness does
+    /// a further one.
+    fn least_speed(&self, backlog: Micros) -> f64 {
+        if self.paused == 0 {
+            return GAINING_SPEED;
+        }
+        let within = if self.running > self.majority() { AIMED_CATCH_UP } else { LONGEST_CATCH_UP };
+        speed_to_clear(backlog.saturating_sub(LATE), within)
+    }
+
+    fn majority(&self) -> u16 {
+        (f64::from(self.paused + self.running) * MAJORITY).ceil() as u16
     }
 
     fn speed_under_overload(&self, feeds: Feeds, backlog: Micros) -> Option<f64> {
         let speeds = self.pace.speeds(LASTING, LASTING_PARTS, Advance::gain_of_cluster)?;
-        // The median, since a failover may have slowed one part further.
-        let (usual, best) = (speeds[speeds.len() / 2], speeds[speeds.len() - 1]);
+        // A failover may have slowed one part, and one commit more or less changes any part's speed by a tenth.
+        let [_worst, ref middle @ .., best] = speeds[..] else { return None };
+        let usual = middle.iter().sum::<f64>() / middle.len() as f64;
         let loses_steadily = usual < 1.0 && 1.0 - best >= (1.0 - usual) / 2.0 && backlog > LATE;
         let stays_late =
-            usual < CATCHING_UP_SPEED && self.pace.backlogs(LASTING)?.all(|duration| duration > LATE);
+            usual < self.least_speed(backlog) && self.pace.backlogs(LASTING)?.all(|duration| duration > LATE);
         let is_needed = if self.paused > 0 {
             loses_steadily || stays_late
         } else {
@@ -156,23 +207,22 @@ impl Overload {
             (loses_steadily && is_going_to_overflow(feeds.fullest_percent, backlog, usual))
                 || (stays_late && feeds.fullest_percent >= OVERFLOWING_PERCENT)
         };
-        // The median tells of an overload for up to a minute after its end.
-        let has_ended = self.pace.speeds(LATELY, 1, Advance::gain_of_slowest)?[0] >= CATCHING_UP_SPEED;
-        (is_needed && !has_ended).then_some(usual)
+        is_needed.then_some(usual)
     }
 
-    /// How many of `all` shards to pause, if those that run now go at `speed`.
-    fn paused_for(&self, speed: f64, all: u16) -> u16 {
-        let running = all - self.paused;
-        let (carried, majority) = (f64::from(running) * speed, (f64::from(all) * MAJORITY).ceil());
-        let least = if majority <= carried * HIGHEST_LOAD { majority } else { 0.0 };
-        let fitting = (carried * AIMED_LOAD).round().max(least) as u16;
-        all - fitting.min(running - 1).max(all.div_ceil(LEAST_ONE_IN))
+    /// How many shards to pause, if those that run now go at `speed`.
+    fn paused_for(&self, speed: f64, backlog: Micros) -> u16 {
+        let (all, majority) = (self.paused + self.running, f64::from(self.majority()));
+        let carried = f64::from(self.running) * speed;
+        let catching_up = |within| carried / speed_to_clear(backlog.max(LEAST_BACKLOG), within);
+        let least = if majority <= catching_up(LONGEST_CATCH_UP) { majority } else { 0.0 };
+        let fitting = catching_up(AIMED_CATCH_UP).round().max(least) as u16;
+        all - fitting.min(self.running - 1).max(all.div_ceil(LEAST_ONE_IN))
     }
 
     /// How many shards may return. A link's spare room shows only when it is used, so a return is a trial.
-    fn returning(&self, all: u16, reports: &[&Report], now: SteadyTime) -> u16 {
-        let running = all - self.paused;
+    fn returning(&self, reports: &[&Report], now: SteadyTime) -> u16 {
+        let running = self.running;
         let one_for = if self.returns < CAREFUL_RETURNS { CAREFUL_ONE_FOR } else { BOLD_ONE_FOR };
         let more = (running / one_for).max(1).min(self.paused);
         let typical_percent = crate::median(reports.iter().copied().filter_map(busy_percent)).unwrap_or(0);
@@ -195,9 +245,13 @@ fn positions(cluster: &ClusterState) -> [CaptureTime; 2] {
     [trailing, trailing + ahead.iter().map(|&position| (position - trailing) / count).sum::<Micros>()]
 }
 
+/// The speed at which `backlog` is gone `within` that time.
+fn speed_to_clear(backlog: Micros, within: Micros) -> f64 {
+    1.0 + backlog.min(MOST_BACKLOG).share_of(within)
+}
+
 /// Whether a buffer that `backlog` fills so far is going to overflow, if the shards go on at `speed`.
 fn is_going_to_overflow(full_percent: u8, backlog: Micros, speed: f64) -> bool {
     let later_us = backlog.as_micros() as f64 + (1.0 - speed) * THREATENED_WITHIN.as_micros() as f64;
-    full_percent >= THREATENED_PERCENT
-        && f64::from(full_percent) * later_us >= 100.0 * backlog.as_micros() as f64
+    f64::from(full_percent) * later_us >= 100.0 * backlog.as_micros() as f64
 }

@@ -58,6 +58,12 @@ impl Pace {
         Some(speeds)
     }
 
+    /// The slowest node's speed from where it stood at `time`. `None` if it has not moved since.
+    pub fn speed_since(&self, time: SteadyTime) -> Option<f64> {
+        let (from, to) = (self.0.iter().rfind(|advance| advance.at <= time)?, self.0.back()?);
+        (to.at > from.at).then(|| from.gain_of_slowest(to).share_of(to.at - from.at))
+    }
+
     /// The backlogs in the last `span`, if all that time is known.
     pub fn backlogs(&self, span: Micros) -> Option<impl Iterator<Item = Micros>> {
         let first = self.before(span)?;

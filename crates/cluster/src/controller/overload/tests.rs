@@ -14,6 +14,8 @@ struct Model {
     report: Report,
     /// Whether the backlog is one tap's.
     straggles: bool,
+    /// The part of the full load that no pause sheds.
+    fixed_share: f64,
 }
 
 /// Over some time.
@@ -32,6 +34,7 @@ impl Model {
             position_s: 0.0,
             report: Report::default(),
             straggles: false,
+            fixed_share: 0.0,
         }
     }
 
@@ -39,7 +42,8 @@ impl Model {
     fn play(&mut self, seconds: Range<u64>, load: f64) -> Worst {
         let mut worst = Worst::default();
         for second in seconds {
-            let speed = f64::from(SHARDS) / f64::from(self.cluster.unpaused_shards()) / load;
+            let running_share = f64::from(self.cluster.unpaused_shards()) / f64::from(SHARDS);
+            let speed = 1.0 / (self.fixed_share + (1.0 - self.fixed_share) * running_share) / load;
             self.position_s = (self.position_s + speed).min(second as f64);
             let position = CaptureTime::from_micros((self.position_s * 1e6) as u64);
             let backlog_s = second as f64 - self.position_s;
@@ -66,19 +70,72 @@ impl Model {
 #[test]
 fn half_too_much_load_pauses_under_half_in_time_and_failed_returns_make_nothing_late() {
     let mut model = Model::new();
-    assert_eq!(model.play(1..170, 1.5).paused, 0, "the buffer has room yet");
-    assert!(model.play(170..500, 1.5).backlog_s < 65.0);
-    let settled = model.play(500..3600, 1.5);
+    assert_eq!(model.play(1..120, 1.5).paused, 0, "the overload has not lasted yet");
+    assert!(model.play(120..270, 1.5).backlog_s < 45.0);
+    let settled = model.play(270..3600, 1.5);
     assert!(settled.paused < SHARDS / 2 && settled.backlog_s < 5.0);
     model.play(3600..3900, 0.7);
     assert_eq!(model.cluster.pause.shards, 0);
 }
 
 #[test]
+fn a_majority_is_punctual_after_six_minutes_although_the_load_grows_by_a_sixth() {
+    let mut model = Model::new();
+    for second in 1..600 {
+        let now = model.play(second..second + 1, 1.5 + 0.25 * second as f64 / 600.0);
+        assert!(now.paused < SHARDS / 2 && (second < 360 || now.backlog_s < 8.0), "after {second} s");
+    }
+}
+
+#[test]
+fn shards_catch_up_within_seven_minutes_of_any_rise_in_the_load() {
+    for load in (155..250).step_by(5).map(|percent| f64::from(percent) / 100.0) {
+        let mut model = Model::new();
+        assert!(model.play(1..140, 1.5).paused > 0);
+        model.play(140..560, load);
+        assert!(model.play(560..1500, load).backlog_s < 8.0, "at a load of {load}");
+    }
+}
+
+#[test]
+fn a_backlog_of_an_hour_costs_no_more_shards_than_one_of_a_minute() {
+    let overload = Overload { running: SHARDS, ..Overload::default() };
+    let paused_for = |backlog_s| overload.paused_for(0.75, Micros::from_secs(backlog_s));
+    assert_eq!([paused_for(60), paused_for(3600)], [SHARDS / 2 - 1; 2]);
+}
+
+#[test]
+fn a_pause_that_frees_too_little_is_deepened_as_far_as_a_bare_majority() {
+    let mut model = Model { fixed_share: 0.25, ..Model::new() };
+    let first = model.play(1..200, 1.35).paused;
+    assert!(model.play(200..320, 1.35).paused > first);
+    model.play(320..440, 1.35);
+    let settled = model.play(440..1200, 1.35);
+    assert!(settled.paused < SHARDS / 2 && settled.backlog_s < 8.0, "{} s", settled.backlog_s);
+}
+
+/// On a full link, commits gain ground for some seconds and then lose more.
+#[test]
+fn a_return_that_fails_in_fits_is_taken_back_before_records_are_late() {
+    let mut model = Model::new();
+    let paused = model.play(1..200, 1.5).paused;
+    let returned = (200..900).find(|&second| model.play(second..second + 1, 1.5).paused < paused).unwrap();
+    for second in 1..60 {
+        let load = if second % 9 < 6 { 1.5 } else { f64::INFINITY };
+        let now = model.play(returned + second..returned + second + 1, load);
+        assert!(now.backlog_s < 5.0, "{} s behind after {second} s", now.backlog_s);
+        if now.paused == paused {
+            return;
+        }
+    }
+    panic!("the return was not taken back");
+}
+
+#[test]
 fn slight_overload_pauses_only_when_the_buffer_is_nearly_full() {
     let mut model = Model::new();
-    assert_eq!(model.play(1..2200, 1.05).paused, 0);
-    let later = model.play(2200..3000, 1.05);
+    assert_eq!(model.play(1..2100, 1.05).paused, 0);
+    let later = model.play(2100..3000, 1.05);
     assert!(later.paused > 0 && later.backlog_s < 120.0);
 }
 
@@ -107,6 +164,17 @@ fn nothing_is_paused_once_the_commits_catch_up() {
     model.straggles = false;
     assert_eq!(model.play(400..505, 20.0).paused, 0, "the overload has not lasted yet");
     assert_eq!(model.play(505..900, 0.3).paused, 0);
+}
+
+#[test]
+fn the_first_commit_after_a_stall_pauses_nothing_if_the_overload_has_ended() {
+    for stall_s in 1..60 {
+        let mut model = Model::new();
+        let end = 115 + stall_s;
+        for (seconds, load) in [(1..115, 5.0), (115..end, f64::INFINITY), (end..600, 0.7)] {
+            assert_eq!(model.play(seconds, load).paused, 0, "after a stall of {stall_s} s");
+        }
+    }
 }
 
 #[test]
