@@ -3,10 +3,10 @@
     unshare --net --mount python3 overload.py CROSSTAP DIR TAPS TRAFFIC BUFFER LIMIT LOAD [OPTION...]
 
 From the 120th to the 720th second, the nodes get 1/LOAD of what they use unloaded. If LIMIT is `cores`, that is a fixed
-share of a core, by their own use just before. If it is `kbit_s`, their links follow those of a twin that has run with a
-LIMIT of `none`, in a DIR beside theirs. TRAFFIC holds the generator's settings, such as `pps=2M,packets=60`, and any
-OPTIONs go to `crosstap init`.
-It needs `duckdb`, `ip`, `tc`, and for `cores` the processor's controller of cgroup version 1.
+share of a core, which is set in the first 90 s so that commits go at a speed of 1/LOAD. If it is `kbit_s`, their links
+follow those of a twin that has run with a LIMIT of `none`, in a DIR beside theirs. TRAFFIC holds the generator's
+settings, such as `pps=2M,packets=60`, and any OPTIONs go to `crosstap init`.
+It needs four cores, `duckdb`, `ip`, `tc`, and for `cores` the processor's controller of cgroup version 1.
 """
 
 import json
@@ -16,20 +16,23 @@ import subprocess
 import sys
 import time
 from pathlib import Path
-from statistics import median
+from statistics import mean, median
 from typing import Any
 
 BINARY, FOLDER, TAPS, TRAFFIC, BUFFER, LIMIT, LOAD, *OPTIONS = sys.argv[1:]
 TWINS_USE = Path(FOLDER).with_name("twins-use.jsonl")
-OWN_USE = Path(FOLDER, "use.jsonl")
 COUNTS = Path(FOLDER, "counts.csv")
 PERIOD_US = 20_000
+QUOTAS_COST = 1.18
 WIDE_KBIT_S = 10_000_000
 NODES = [1, 2, 3]
 GROUPS = [Path(f"/sys/fs/cgroup/cpu/overload-{os.getpid()}-n{node}") for node in NODES]
+CORES = sorted(os.sched_getaffinity(0))
 NARROW_S, WIDE_S, END_S = 120, 720, 1020
 CONFIG = f"--config={FOLDER}/crosstap.toml"
 processes: list[subprocess.Popen[bytes]] = []
+# For each tenth second: a node's mean processor time, and the committed position, both in seconds.
+progress: dict[int, tuple[float, float]] = {}
 
 
 def run(line: str) -> str:
@@ -64,10 +67,21 @@ def processor_s() -> list[float]:
 
 def allowance(second: int) -> float:
     """What a node may use. The copies grow for ten minutes, as dormant connections pile up, so a link has to as well."""
-    notes = OWN_USE if LIMIT == "cores" else TWINS_USE
-    since, until = (80, NARROW_S) if LIMIT == "cores" else (second - 30, second + 40)
-    lines = notes.read_text().splitlines()[since // 10 : until // 10]
+    if LIMIT == "cores":
+        return needed_cores(second) / float(LOAD)
+    lines = TWINS_USE.read_text().splitlines()[second // 10 - 3 : second // 10 + 4]
     return median(float(json.loads(line)[LIMIT]) for line in lines) / float(LOAD)
+
+
+def needed_cores(second: int) -> float:
+    """A node's processor time for a second of traffic. A quota raises it, so it is measured again under the quota."""
+    is_guess = second < NARROW_S + 30
+    since, until = (80, NARROW_S) if is_guess else (NARROW_S, NARROW_S + 90)
+    known = [at for at in progress if since <= at <= until]
+    used_s, committed_s = (
+        last - first for first, last in zip(progress[known[0]], progress[known[-1]])
+    )
+    return used_s / committed_s * (QUOTAS_COST if is_guess else 1)
 
 
 def limit(second: int) -> None:
@@ -115,9 +129,7 @@ def start_cluster(taps: list[str]) -> None:
     for node in NODES:
         options = f"--name=n{node} --workers=2 --memory=512MiB"
         # A small quota that is spread over many cores starves single threads for seconds.
-        core = sorted(os.sched_getaffinity(0))[node]
-        place = f"nsenter --net=/run/netns/n{node}"
-        place += f" taskset -c {core}" if LIMIT == "cores" else ""
+        place = f"nsenter --net=/run/netns/n{node} taskset -c {CORES[node - 1]}"
         launch(f"n{node}", f"{place} {BINARY} node {options}")
     while not (status() or {}).get("ready"):
         time.sleep(1)
@@ -149,7 +161,9 @@ def play() -> None:
     start = (int(time.time()) + 65) // 60 * 60
     profile = f"carrier,skew=0,{TRAFFIC},taps={TAPS},duration={END_S}s,start={start}"
     options = f"--name={','.join(taps)} --buffer={BUFFER} --spool-size=4MiB"
-    launch("taps", f"{BINARY} tap --live --generate {profile} {options}")
+    place = "taskset -c " + ",".join(map(str, CORES[len(NODES) :]))
+    launch("taps", f"{place} {BINARY} tap --live --generate {profile} {options}")
+    print("start", start, flush=True)
     limit(0)
     received, used_s = 0, processor_s()
     for second in range(10, END_S, 10):
@@ -158,12 +172,8 @@ def play() -> None:
         kbit_s = (received - before) // (125 * len(NODES) * 10)
         before_s, used_s = used_s, processor_s()
         cores = [round((new - old) / 10, 3) for old, new in zip(before_s, used_s)]
-        with (TWINS_USE if LIMIT == "none" else OWN_USE).open("a") as notes:
-            use = {"kbit_s": kbit_s, "cores": sum(cores[:-1]) / len(NODES)}
-            print(json.dumps(use), file=notes)
-        if LIMIT != "none":
-            limit(second)
         if now := status():
+            progress[second] = (mean(used_s[:-1]), now["committed_us"] / 10**6)
             books = [tap["books"] for tap in now["taps"] if tap["books"]]
             print(
                 second,
@@ -173,11 +183,17 @@ def play() -> None:
                     for name in ["partial", "late"]
                 ),
                 f"dropped {sum(own['dropped'] for own in books)}",
+                f"committed {now['totals']['committed_bytes'] // 10**6} MB",
                 f"link {kbit_s} kbit/s cores {cores}",
                 [node["shards"] for node in now["nodes"]],
                 [list((node["usage"] or {}).values()) for node in now["nodes"]],
                 flush=True,
             )
+        if LIMIT == "none":
+            with TWINS_USE.open("a") as notes:
+                print(json.dumps({"kbit_s": kbit_s}), file=notes)
+        else:
+            limit(second)
         count_records(start)
     processes[-1].wait(60)
     time.sleep(5)
