@@ -203,6 +203,7 @@ impl PairMut<'_> {
             peer_repeats_ack: peer.has(SeenFlags::DUPLICATE_ACK),
             peer_has_asked: peer.has(SeenFlags::SACK | SeenFlags::PLAIN_DUPLICATE),
             was_resent: segment.seq_len() > 0 && sender.stream.has_resent(segment),
+            may_be_copy: false,
             peer_proves_series: peer.vantages.as_ref().is_some_and(|own| own.proves_series(tap, sender.tap)),
             peer_had_zero_window: peer.has(SeenFlags::ZERO_WINDOW),
             handshake_retried: [sender, peer].iter().any(|side| {

@@ -9,6 +9,10 @@ use crate::rtt::RttStats;
 use crate::seq::MAX_JUMP;
 use crate::sequence::{CaptureLoss, Hole};
 
+/// If at most one retransmission in this many may be a copy, those are `unclassified` and the counts stand. So a few
+/// such packets do not take a long connection's loss out of the reports.
+const RETRANSMISSIONS_PER_DOUBT: u32 = 10;
+
 impl FullState {
     #[inline]
     pub fn record(&self, key: &FlowKey) -> Record {
@@ -194,6 +198,7 @@ fn direction(full: &FullState, side: Side, established: bool, taps: Taps) -> Dir
     if let bytes @ 1.. = sender.doubtful_copied_bytes() {
         (copies, copied_bytes, counters.repeats) = (copies - 1, 0, counters.repeats.saturating_add(1));
         counters.count_retransmissions(1, bytes);
+        counters.doubtful = counters.doubtful.saturating_add(1);
     }
     if sender.has(SeenFlags::QUICK_RETRY) && vantages.is_some_and(|vantages| vantages.has_duplicates()) {
         copies = copies.saturating_add(1);
@@ -215,8 +220,7 @@ fn direction(full: &FullState, side: Side, established: bool, taps: Taps) -> Dir
     let capture_loss = acks_seen
         .then(|| capture_loss(sender, peer))
         .filter(|capture_loss| capture_loss.count == 0 || !full.may_have_passed_uncaptured(side));
-    let between =
-        vantages.and_then(|vantages| vantages.loss_between(&sender.stream, peer)).filter(|_| established);
+    let between = vantages.and_then(|vantages| vantages.loss_between(sender, peer)).filter(|_| established);
     if let (Some(vantages), Some(between)) = (vantages, between) {
         counters.unclassified -= vantages.classified_upstream(counters.unclassified, between.lost);
     }
@@ -234,6 +238,8 @@ fn direction(full: &FullState, side: Side, established: bool, taps: Taps) -> Dir
     // spuriously.
     let lost_after = Some(counters.repeats.saturating_sub(explained)).filter(|&lost| lost == 0 || acks_seen);
     let unexplained = unrequested.saturating_sub(spurious.unwrap_or(0));
+    let samples = vantages.map_or(0, |vantages| vantages.possible_samples(sender));
+    let doubtful = counters.doubtful.saturating_add(samples).min(counters.retransmissions);
     // Between parallel taps, reordering looks just like a longer route or a later clock.
     let is_sprayed = sender.has(SeenFlags::SPRAYED) && !vantages.is_some_and(|vantages| vantages.in_series());
     let counted = || Direction {
@@ -246,7 +252,7 @@ fn direction(full: &FullState, side: Side, established: bool, taps: Taps) -> Dir
         retransmitted_bytes: Some(counters.retransmitted_bytes),
         spurious_retransmissions: spurious,
         reordered: (!is_sprayed).then_some(counters.reordered),
-        unclassified: Some(counters.unclassified.saturating_add(unexplained)),
+        unclassified: Some(counters.unclassified.saturating_add(unexplained).saturating_add(doubtful)),
         gaps: capture_loss.map(|capture_loss| capture_loss.count),
         gap_bytes: capture_loss.map(|capture_loss| capture_loss.bytes),
         lost_before_tap: established.then(|| counters.retransmissions_into_holes()),
@@ -258,16 +264,25 @@ fn direction(full: &FullState, side: Side, established: bool, taps: Taps) -> Dir
         last_seq,
     };
     if vantages.is_some_and(|vantages| vantages.all_see_part_of(&sender.stream)) {
+        return Direction { reordered: None, ..without_loss_counts(counted()) };
+    }
+    if doubtful > counters.retransmissions / RETRANSMISSIONS_PER_DOUBT {
         return without_loss_counts(counted());
+    }
+    if between.is_none()
+        && counters.repeats > 0
+        && vantages.is_some_and(|vantages| vantages.has_loss_around_proxy(sender, peer))
+    {
+        return Direction { lost_before_tap: None, lost_after_tap: None, ..counted() };
     }
     counted()
 }
 
-/// For a direction in which a copy at another tap cannot be told from a retransmission.
+/// For a direction in which a copy cannot be told from a retransmission.
 #[cold]
 fn without_loss_counts(mut direction: Direction) -> Direction {
     (direction.retransmissions, direction.retransmitted_bytes) = (None, None);
-    (direction.spurious_retransmissions, direction.reordered, direction.unclassified) = (None, None, None);
+    (direction.spurious_retransmissions, direction.unclassified) = (None, None);
     (direction.lost_before_tap, direction.lost_after_tap) = (None, None);
     (direction.lost_between_taps, direction.lost_between) = (None, None);
     direction

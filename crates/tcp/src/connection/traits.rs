@@ -7,6 +7,10 @@ const MSS: u8 = 0x0f;
 /// How many more packets must have an IP ID near the one before, until the IDs are believed to count.
 const ID_DOUBTS: u8 = 0x30;
 const ONE_ID_DOUBT: u8 = 0x10;
+/// Its latest repeat ended before the newest byte.
+const IN_RUN: u8 = 0x40;
+/// An earlier run of repeats ended so.
+const STOPPED_SHORT: u8 = 0x80;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Traits(u8);
@@ -47,6 +51,19 @@ impl Traits {
         let is_far = (step > MAX_IDS_APART) & (earlier != 0) & (later != 0);
         let doubts = if is_far { ID_DOUBTS } else { (self.0 & ID_DOUBTS).saturating_sub(ONE_ID_DOUBT) };
         self.0 = self.0 & !ID_DOUBTS | doubts;
+    }
+
+    /// Takes in a repeat. It `reaches_front` if it ends with the newest byte at its tap.
+    pub fn note_repeat(&mut self, continues_run: bool, reaches_front: bool) {
+        if self.0 & IN_RUN != 0 && !continues_run {
+            self.0 |= STOPPED_SHORT;
+        }
+        self.0 = if reaches_front { self.0 & !IN_RUN } else { self.0 | IN_RUN };
+    }
+
+    /// Whether it has repeated a segment and not all that followed it.
+    pub fn repeats_selectively(self) -> bool {
+        self.0 & (IN_RUN | STOPPED_SHORT) != 0
     }
 
     /// Whether one of its last three steps between IP IDs was too long for a counter.

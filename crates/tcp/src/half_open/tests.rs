@@ -10,6 +10,11 @@ const RULES: Rules = Rules {
     max_skew: Micros::from_millis(250),
 };
 
+fn segment_at(time_us: u64, flags: Flags, sender: Side, seq: u32, ack: u32) -> Segment {
+    let time = CaptureTime::from_micros(time_us);
+    Segment { time, flags, sender, seq, ack, window: 9, ..Segment::default() }
+}
+
 #[test]
 fn the_compact_record_and_fit_equal_those_of_the_full_state() {
     let key = FlowKey::V4([1, 1, 1, 1, 0, 80, 2, 2, 2, 2, 9, 9]);
@@ -28,16 +33,7 @@ fn the_compact_record_and_fit_equal_those_of_the_full_state() {
             };
             time_us += [0, 30, 20_000, 400_000, 1_000_000, 5_000_000][rng.random_range(0..6)];
             let (tap, ttl) = (rng.random_range(0..3), rng.random_range(63..65));
-            let segment = Segment {
-                time: CaptureTime::from_micros(time_us),
-                flags,
-                sender,
-                seq,
-                ack,
-                ttl,
-                window: 9,
-                ..Segment::default()
-            };
+            let segment = Segment { ttl, ..segment_at(time_us, flags, sender, seq, ack) };
             let before = half_open;
             match &mut half_open {
                 None => half_open = HalfOpen::open(tap, &segment, &RULES),
@@ -105,16 +101,7 @@ fn the_numbers_of_the_taps_change_nothing_else() {
             };
             time_us += [0, 30, 20_000, 1_000_000][rng.random_range(0..4)];
             let (tap, ip_id) = (rng.random_range(0..4), rng.random_range(0..3));
-            let segment = Segment {
-                time: CaptureTime::from_micros(time_us),
-                flags,
-                sender,
-                seq,
-                ack,
-                ip_id,
-                window: 9,
-                ..Segment::default()
-            };
+            let segment = Segment { ip_id, ..segment_at(time_us, flags, sender, seq, ack) };
             for (half_open, tap) in pair.iter_mut().zip([tap, HIGH[usize::from(tap)]]) {
                 match half_open {
                     None => *half_open = HalfOpen::open(tap, &segment, &RULES),

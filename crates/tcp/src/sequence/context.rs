@@ -27,6 +27,8 @@ pub struct SegmentContext {
     pub peer_has_asked: bool,
     /// Bytes of the segment in hand have lately been retransmitted.
     pub was_resent: bool,
+    /// It repeats bytes with headers as old as a copy's.
+    pub may_be_copy: bool,
     /// The other direction has proved the segment's tap to be in series with the one that times this direction.
     pub peer_proves_series: bool,
     pub peer_had_zero_window: bool,

@@ -30,6 +30,11 @@ pub struct SequenceCounters {
     pub zero_windows: u32,
     pub retransmitted_bytes: u64,
     pub repeated_bytes: u64,
+    /// The repeats that may as well have been copies, and where the latest of them ended.
+    pub doubtful: u32,
+    pub(super) doubtful_end: SeqNumber,
+    /// The retransmissions that two taps in series may each have added, if one of them shows only samples.
+    pub maybe_twice: u32,
 }
 
 stored_struct!(SequenceCounters {
@@ -43,7 +48,10 @@ stored_struct!(SequenceCounters {
     dsacks,
     zero_windows,
     retransmitted_bytes,
-    repeated_bytes
+    repeated_bytes,
+    doubtful @ 4,
+    doubtful_end @ 4,
+    maybe_twice @ 4
 });
 
 /// A maximum segment size in four bits, rounded up. It only serves to count the segments in a merged frame.
@@ -102,6 +110,11 @@ impl SequenceCounters {
                     && overtaken == Some(Overtaken::ByARoundTrip)
                     && self.retransmissions_into_holes() >= segments;
                 add(&mut self.repeats, segments);
+                // The later copies of a run have newer headers than its first.
+                if context.may_be_copy || (self.doubtful > 0 && segment.seq() == self.doubtful_end) {
+                    add(&mut self.doubtful, segments);
+                    self.doubtful_end = segment.end();
+                }
                 // No timer is this short, so such a SYN was sent before the one ahead of it reached the tap. A
                 // TTL of zero marks a round that the compact state plays back.
                 let is_queued =
@@ -190,6 +203,9 @@ impl SequenceCounters {
             zero_windows: self.zero_windows.max(other.zero_windows),
             retransmitted_bytes: self.retransmitted_bytes.max(other.retransmitted_bytes),
             repeated_bytes: self.repeated_bytes.max(other.repeated_bytes),
+            doubtful: self.doubtful.max(other.doubtful),
+            doubtful_end: self.doubtful_end,
+            maybe_twice: self.maybe_twice,
         };
     }
 }

@@ -259,20 +259,18 @@ impl LossState {
 
 #[inline]
 fn small(counters: &SequenceCounters) -> Option<Small> {
-    if counters.unrequested > 0 || counters.run.is_some() {
+    if counters.unrequested | counters.doubtful | counters.maybe_twice > 0 || counters.run.is_some() {
         return None;
     }
-    let SequenceCounters {
-        retransmissions,
-        repeats,
-        spurious,
-        reordered,
-        unclassified,
-        dsacks,
-        zero_windows,
-        ..
-    } = *counters;
-    let counts = [retransmissions, repeats, spurious, reordered, unclassified, dsacks, zero_windows];
+    let counts = [
+        counters.retransmissions,
+        counters.repeats,
+        counters.spurious,
+        counters.reordered,
+        counters.unclassified,
+        counters.dsacks,
+        counters.zero_windows,
+    ];
     u8::try_from(counts.iter().fold(0, |all, count| all | count)).ok()?;
     Some((
         counts.map(|count| count as u8),

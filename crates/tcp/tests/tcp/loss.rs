@@ -330,9 +330,9 @@ fn an_original_that_its_retransmission_overtook_is_reordered() {
     assert_eq!(causes(&c2s(stamped))[..4], [1, 1, 0, 0]);
     let counted = [data(50.0, 0).id(10), data(51.0, 2).id(12), data(90.0, 1).id(13), data(130.0, 1).id(11)];
     assert_eq!(causes(&c2s(counted)), [1, 1, 0, 0, 0]);
-    // Where no original is missing, it is a retransmission by a stack that repeats its IDs.
+    // Where no original is missing, it is a forwarded copy, or a retransmission by a stack that repeats its IDs.
     let repeated = [data(50.0, 0).id(10), data(51.0, 1).id(11), data(52.0, 2).id(12), data(130.0, 1).id(11)];
-    assert_eq!(causes(&c2s(repeated)), [1, 0, 0, 0, 1]);
+    assert_eq!(c2s(repeated).retransmissions, None);
 }
 
 #[test]

@@ -10,6 +10,7 @@ mod links;
 mod lookalikes;
 mod loss;
 mod middleboxes;
+mod misreadings;
 mod queues;
 mod random;
 mod released;

@@ -25,11 +25,11 @@ fn cases(lost: &[u32]) -> impl Iterator<Item = (Upload, f64)> {
 
 /// The record of an upload whose packets the taps show as `show` says.
 #[track_caller]
-fn seen(upload: &Upload, offset_ms: f64, show: impl FnMut(&Packet) -> Vec<Sighting>) -> Record {
+pub fn seen(upload: &Upload, offset_ms: f64, show: impl FnMut(&Packet) -> Vec<Sighting>) -> Record {
     record(&shifted(&Vec::from_iter(upload.packets().iter().flat_map(show)), C, offset_ms))
 }
 
-fn with_hops(sighting: Sighting, more: i8) -> Sighting {
+pub fn with_hops(sighting: Sighting, more: i8) -> Sighting {
     sighting.with(|segment| segment.ttl = segment.ttl.wrapping_add_signed(-more))
 }
 
@@ -194,14 +194,70 @@ fn what_a_proxy_resends_is_on_no_link_though_no_round_trip_orders_the_taps() {
 }
 
 #[test]
-#[should_panic(expected = "a sound link is blamed")]
 fn what_a_proxy_resends_is_on_no_link_though_no_tap_shows_the_receiver() {
-    for (upload, offset_ms) in cases(&[1]) {
-        assert_eq!(
-            through_proxy(&upload, offset_ms, true, &[]).c2s.lost_between,
-            None,
-            "a sound link is blamed"
-        );
+    for (upload, offset_ms) in cases(&[1]).chain(cases(&[26, 27, 50])) {
+        let c2s = through_proxy(&upload, offset_ms, true, &[]).c2s;
+        assert_eq!((c2s.lost_between_taps, c2s.lost_between), (None, None), "{upload:?} {offset_ms}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "a sound link is blamed")]
+fn what_a_proxy_resends_is_on_no_link_though_its_sender_repeats_a_segment_past_it() {
+    // The repeat of the last segment passes both taps.
+    for (upload, offset_ms) in cases(&[26, 27, 95]) {
+        let c2s = through_proxy(&upload, offset_ms, true, &[]).c2s;
+        assert_eq!(c2s.lost_between, None, "a sound link is blamed");
+    }
+}
+
+#[test]
+fn what_a_proxy_resends_is_on_no_link_though_there_is_loss_before_it_too() {
+    for (upload, offset_ms) in cases(&[26, 50]) {
+        for (reach, back) in [(0, &[][..]), (0, &[B]), (1, &[]), (1, &[B])] {
+            let record = seen(&upload, offset_ms, |packet| {
+                let is_proxys = index_of(packet) == Some(50);
+                let mut sightings =
+                    packet.along(route([&[A, C], back], packet), if is_proxys { 2 } else { reach });
+                sightings.iter_mut().skip(1).for_each(|own| *own = with_hops(*own, -4));
+                sightings.split_off((is_proxys && !packet.is_lost).into())
+            });
+            assert_eq!(record.c2s.lost_between_taps, None, "{upload:?} {offset_ms} {reach} {back:?}");
+        }
+    }
+}
+
+/// The record of two stories of which the taps show just the same.
+#[track_caller]
+fn record_of_twins(twins: [Vec<Sighting>; 2]) -> Record {
+    let [one, other] = twins.each_ref().map(|story| {
+        let mut shown = Vec::from_iter(story.iter().map(|own| (own.tap, own.segment)));
+        shown.sort_by_key(|&(tap, segment)| (tap, segment.time));
+        shown
+    });
+    assert_eq!(one, other);
+    record(&twins[0])
+}
+
+#[test]
+fn a_proxy_that_resends_the_last_segment_looks_just_like_loss_on_a_link() {
+    // The packets pass C, a router and A. The last segment is repeated, and the link loses that.
+    let sent = [
+        client(0.0, "S", 999, 0, 0),
+        client(40.0, "A", 1_000, 5_000, 0),
+        data(50.0, 0),
+        data(300.0, 0),
+        data(400.0, 1),
+    ];
+    for headers in ALL_HEADERS {
+        let story = |show: fn(Sighting) -> [Sighting; 2]| {
+            let shown = dressed(sent.to_vec(), headers).into_iter().flat_map(show);
+            Vec::from_iter(shown.filter(|own| own.tap == C || !(290.0..310.0).contains(&own.ms())))
+        };
+        let lossy_link = story(|own| [own.at(C), own.routed(A, 1.0)]);
+        // They pass A, whose clock is 2 ms ahead, a proxy and C. The proxy repeats what was lost behind both.
+        let proxy = shifted(&story(|own| [with_hops(own, 1).later(-1.0), own.at(C)]), A, 2.0);
+        assert_eq!(record_of_twins([lossy_link, proxy]).c2s.lost_between, Some((C, A)), "{headers:?}");
     }
 }
 
@@ -241,18 +297,14 @@ fn a_sampled_mirror_beside_a_full_one_invents_no_loss_and_is_on_no_link() {
                 sightings
             });
             let case = format!("{upload:?} {offset_ms} {sampled} {one_in}");
-            assert_eq!(
-                (record.c2s.retransmissions, losses(&record.c2s)),
-                (Some(3), [Some(0), None, Some(3)]),
-                "{case}"
-            );
+            let found = (record.c2s.retransmissions, losses(&record.c2s));
+            assert_eq!(found, (Some(3), [Some(0), None, Some(3)]), "{case}");
             assert!(record.c2s.packets.abs_diff(upload.volume().0) <= 3, "{case}: {}", record.c2s.packets);
         }
     }
 }
 
 #[test]
-#[should_panic(expected = "samples count as retransmissions")]
 fn a_sampled_mirror_whose_clock_leads_by_round_trips_adds_no_retransmission() {
     for (upload, one_in) in
         Upload::all(&[3, 12]).into_iter().flat_map(|own| [2, 3, 4].map(|one_in| (own.clone(), one_in)))
@@ -264,7 +316,7 @@ fn a_sampled_mirror_whose_clock_leads_by_round_trips_adds_no_retransmission() {
             sightings.retain(|own| own.tap != A || (packet.is_clients() && shown.is_multiple_of(one_in)));
             sightings
         });
-        assert!(record.c2s.retransmissions <= Some(2), "samples count as retransmissions");
+        assert!(matches!(record.c2s.retransmissions, None | Some(2)), "{one_in} {:?}", record.c2s);
     }
 }
 
@@ -294,37 +346,83 @@ fn segments_that_a_cell_forwards_are_copies_at_either_tap_in_series_or_both() {
     }
 }
 
-/// The retransmissions of an upload in IPv6, in which a cell forwards segments 67 to 71 after 15 ms.
-/// Segment 2 is `late_ms` late.
-fn retransmissions_beside_handover(lost: &[u32], late_ms: f64) -> Option<u32> {
-    let [upload, ..] =
-        Upload::all(lost).map(|upload| Upload { has_ids: false, has_timestamps: true, ..upload });
-    let record = seen(&upload, 0.0, |packet| {
-        let segment = packet.sighting.segment;
-        match (segment.len > 0).then(|| (segment.seq - 1_000) / SEGMENT_BYTES) {
-            Some(2) => vec![packet.sighting.later(late_ms)],
-            Some(67..72) => vec![packet.sighting, packet.sighting.later(15.0)],
-            _ => vec![packet.sighting],
-        }
+/// An upload in which a cell forwards segments 67 to 71 after `held_ms`. Segment 2 is `late_ms` late.
+fn with_handover(
+    upload: &Upload,
+    layout: [&[TapId]; 2],
+    offset_ms: f64,
+    late_ms: f64,
+    held_ms: f64,
+) -> Direction {
+    let record = seen(upload, offset_ms, |packet| {
+        let delays_ms = match index_of(packet) {
+            Some(2) => vec![late_ms],
+            Some(67..72) => vec![0.0, held_ms],
+            _ => vec![0.0],
+        };
+        packet.delayed_by(&delays_ms, layout)
     });
-    record.c2s.retransmissions
+    record.c2s
+}
+
+#[track_caller]
+fn assert_handover_is_right_or_null(lost: &[u32], late_ms: f64) {
+    for (upload, offset_ms) in cases(lost).filter(|(upload, _)| upload.has_ids || upload.has_timestamps) {
+        for (layout, held_ms) in LAYOUTS.into_iter().flat_map(|layout| [(layout, 15.0), (layout, 140.0)]) {
+            let c2s = with_handover(&upload, layout, offset_ms, late_ms, held_ms);
+            let is_null = (c2s.retransmissions, losses(&c2s)) == (None, [None; 3]);
+            assert!(
+                is_null || volume(&c2s) == upload.volume(),
+                "{upload:?} {offset_ms} {layout:?} {held_ms}: {c2s:?}"
+            );
+        }
+    }
 }
 
 #[test]
 fn a_handover_after_a_repaired_loss_adds_no_retransmission() {
-    assert_eq!(retransmissions_beside_handover(&[2], 0.0), Some(1));
+    let [_, _, ipv6_with_timestamps, _] = Upload::all(&[2]);
+    assert_eq!(with_handover(&ipv6_with_timestamps, LAYOUTS[1], 0.0, 0.0, 15.0).retransmissions, Some(1));
+    assert_handover_is_right_or_null(&[2], 0.0);
 }
 
 #[test]
-#[should_panic(expected = "forwarded segments count")]
 fn a_handover_on_a_path_that_has_reordered_adds_no_retransmission() {
-    assert_eq!(retransmissions_beside_handover(&[], 0.5), Some(0), "forwarded segments count");
+    assert_handover_is_right_or_null(&[], 0.5);
 }
 
 #[test]
-#[should_panic(expected = "forwarded segments count")]
 fn a_handover_during_a_recovery_adds_no_retransmission() {
-    assert_eq!(retransmissions_beside_handover(&[62], 0.0), Some(1), "forwarded segments count");
+    assert_handover_is_right_or_null(&[62], 0.0);
+}
+
+#[test]
+fn a_few_doubtful_repeats_among_many_are_unclassified_and_leave_the_counts() {
+    let [_, _, upload, _] = Upload::all(&Vec::from_iter((10..610).map(|burst| 12 * burst)));
+    let c2s = with_handover(&Upload { bursts: 612, ..upload }, LAYOUTS[0], 0.0, 0.5, 15.0);
+    assert_eq!((c2s.retransmissions, c2s.unclassified), (Some(601), Some(1)));
+}
+
+#[test]
+fn a_bare_sample_of_the_last_segment_looks_just_like_a_retransmission_on_another_route() {
+    let sent = after_handshake((0..20).map(|index| data(100.0 + 0.1 * f64::from(index), index)));
+    let story = |last: Sighting, offset_ms| shifted(&[&sent[..], &[last.at(C)]].concat(), C, offset_ms);
+    let (sampled, resent) = (story(sent[22], -40.0), story(sent[22].later(60.0), -100.0));
+    assert_eq!(record_of_twins([sampled, resent]).c2s.retransmissions, Some(1));
+}
+
+#[test]
+fn a_handover_with_bare_headers_looks_just_like_a_retransmission() {
+    let [.., bare] = Upload::all(&[67, 68, 69]);
+    for layout in LAYOUTS {
+        let (packets, show) = (bare.packets(), |packet: &Packet| packet.along(route(layout, packet), 2));
+        let retransmitted = packets.iter().flat_map(show).collect();
+        // The sender sends each segment once. A cell holds three of them for a round trip, and forwards them.
+        let copies = packets.iter().filter(|own| own.is_lost).flat_map(show).map(|own| own.later(40.7));
+        let forwarded =
+            packets.iter().filter(|own| !own.is_retry(&bare)).flat_map(show).chain(copies).collect();
+        assert_eq!(record_of_twins([retransmitted, forwarded]).c2s.retransmissions, Some(3));
+    }
 }
 
 /// Each packet passes tap A or B, `hops` routers, and tap C or D. `seed` decides which taps.

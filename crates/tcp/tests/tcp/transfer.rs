@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use crosstap_packet::{Marks, Side, TapId};
 
+use crate::routes::route;
 use crate::script::*;
 
 /// The upload's segments leave in bursts, one for each round trip. A lost one is retransmitted with the next burst.
@@ -88,7 +89,23 @@ impl Upload {
     }
 }
 
+/// Which of the upload's segments a packet carries.
+pub fn index_of(packet: &Packet) -> Option<u32> {
+    let segment = packet.sighting.segment;
+    (segment.len > 0).then(|| (segment.seq - 1_000) / SEGMENT_BYTES)
+}
+
 impl Packet {
+    pub fn is_retry(&self, upload: &Upload) -> bool {
+        index_of(self).is_some_and(|index| self.sighting.ms() > upload.sent_ms(index) + 1.0)
+    }
+
+    /// Its sightings if it passes its direction's taps once after each of `delays_ms`.
+    pub fn delayed_by(&self, delays_ms: &[f64], layout: [&[TapId]; 2]) -> Vec<Sighting> {
+        let sightings = self.along(route(layout, self), 2);
+        delays_ms.iter().flat_map(|&ms| sightings.iter().map(move |own| own.later(ms))).collect()
+    }
+
     pub fn is_clients(&self) -> bool {
         self.sighting.segment.sender == Side::Low
     }

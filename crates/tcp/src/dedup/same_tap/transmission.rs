@@ -8,27 +8,69 @@ use crosstap_packet::{Marks, Segment};
 
 use super::{COPY_US, Fingerprint, LATE_COPY_US, LatestPacket, lacks_id_and_timestamp};
 use crate::rtt::RttEstimate;
-use crate::seq::{SegmentExt, SeqNumber, Timestamp};
+use crate::seq::{SegmentExt, Timestamp};
 use crate::sequence::{LONG_HOLD_US, LONGEST_TIMER_US, SURELY_RETRANSMITTED_US, TICK_US};
 
 /// So many packets show whether their IP IDs count.
 const TELLING_IDS: u64 = 4;
 /// The newest segments of a stream, however short its flight.
 const FRONT_SEGMENTS: u32 = 8;
+/// A timeout seems shorter at a tap if the packet before it was held up.
+const LEAST_TIMEOUT_US: u32 = SURELY_RETRANSMITTED_US / 4 * 3;
 
 impl LatestPacket<'_> {
     #[inline]
     pub fn is_followed_by_old_packet(&self, segment: &Segment) -> bool {
-        segment.len > 1
-            && self.seen_len(segment) == segment.seq_len()
+        self.is_repeat_without_newer_headers(segment)
             && self.silence_us(segment) < SURELY_RETRANSMITTED_US
-            && !self.is_older_than(segment)
-            && !self.may_follow_its_retransmission()
-            && !self.is_its_probe(segment)
             && (self.has_old_timestamp(segment)
                 || self.has_old_ip_id(segment)
                 || self.precedes_any_answer(segment)
                 || self.lacks_cause(segment))
+    }
+
+    /// Whether a repeat has headers as old as a copy's. Unless it is [known for one](Self::is_followed_by_old_packet), it
+    /// may also be a retransmission that was overtaken or held up.
+    #[inline]
+    pub fn may_be_followed_by_old_packet(&self, segment: &Segment) -> bool {
+        self.is_repeat_without_newer_headers(segment) && self.has_headers_of_copy(segment)
+    }
+
+    #[inline]
+    fn is_repeat_without_newer_headers(&self, segment: &Segment) -> bool {
+        segment.len > 1
+            && self.seen_len(segment) == segment.seq_len()
+            && !self.is_older_than(segment)
+            && !self.may_follow_its_retransmission()
+            && !self.is_its_probe(segment)
+    }
+
+    #[cold]
+    fn has_headers_of_copy(&self, segment: &Segment) -> bool {
+        let silence_us = self.silence_us(segment);
+        // A timer's retransmission may have the old IP ID, and the timestamp of a slow clock.
+        let may_end_timeout = silence_us >= LEAST_TIMEOUT_US;
+        // Sooner than this, the latest packet over again shows a mirror.
+        let is_latest_again =
+            silence_us > LATE_COPY_US && segment.ip_id != 0 && Fingerprint::of(segment) == self.fingerprint;
+        let has_old_id = is_latest_again || self.has_id_of_original(segment);
+        let Some(newest) = self.ts_val.filter(|_| segment.marks.any(Marks::TIMESTAMPS)) else {
+            return has_old_id && !may_end_timeout;
+        };
+        let is_of_latest_tick = newest == segment.ts_val();
+        let queued_us =
+            if !has_old_id && self.may_have_queued(segment, is_of_latest_tick) { 0 } else { silence_us };
+        is_held_long(newest, segment, queued_us)
+            && (has_old_id || self.ids_behind(segment).is_none())
+            && !(is_of_latest_tick && may_end_timeout)
+    }
+
+    /// Whether it may be a retransmission that left with the latest packet, and has queued behind it: it was asked for,
+    /// or is the next of a run. If the RTT sample is free, the receiver has only asked since the latest new data.
+    fn may_have_queued(&self, segment: &Segment, is_of_latest_tick: bool) -> bool {
+        let is_asked_for = self.context.peer_repeats_ack && self.context.ack == Some(segment.seq());
+        (is_asked_for && !self.sender.sample.is_free())
+            || (is_of_latest_tick && self.sender.stream.has_resent_byte(segment.seq() - 1))
     }
 
     /// Whether a mirror would have copied earlier packets, so that a segment's copy is more likely a stray. If it is not,
@@ -55,11 +97,8 @@ impl LatestPacket<'_> {
     /// Whether the receiver waits for bytes that have been retransmitted. That recovery may repeat others too, and a late
     /// clock shows the requests only afterwards.
     fn is_retransmission_awaited(&self) -> bool {
-        !self.context.was_resent && self.context.ack.is_some_and(|ack| self.has_resent_byte(ack))
-    }
-
-    fn has_resent_byte(&self, seq: SeqNumber) -> bool {
-        self.sender.stream.has_resent(&Segment { seq: seq.0, len: 1, ..Segment::default() })
+        !self.context.was_resent
+            && self.context.ack.is_some_and(|ack| self.sender.stream.has_resent_byte(ack))
     }
 
     /// Whether a recovery may be under way, in which the segment is the next to be retransmitted.
@@ -68,7 +107,7 @@ impl LatestPacket<'_> {
             && !self.context.was_resent
             && (self.context.ack.is_none()
                 || self.is_retransmission_awaited()
-                || self.has_resent_byte(segment.seq() - 1))
+                || self.sender.stream.has_resent_byte(segment.seq() - 1))
     }
 
     /// Whether it took much longer than the latest packet to reach the tap, on a path that keeps packets in order.
@@ -78,20 +117,23 @@ impl LatestPacket<'_> {
         let may_go_on = (newest == segment.ts_val() && segment.end() != self.stream.next)
             && self.may_continue_recovery(segment);
         let queued_us = if self.context.peer_repeats_ack || may_go_on { 0 } else { self.silence_us(segment) };
-        let held_us = (newest - segment.ts_val()).saturating_mul(TICK_US).saturating_add(queued_us);
-        (LONG_HOLD_US..LONGEST_TIMER_US).contains(&held_us) && self.stream.counters().reordered == 0
+        is_held_long(newest, segment, queued_us) && self.stream.counters().reordered == 0
     }
 
     /// Whether its IP ID is as far behind the latest as its first transmission's is, on a path that keeps packets in order.
     fn has_old_ip_id(&self, segment: &Segment) -> bool {
-        let segments_behind = (self.stream.next - segment.end()) / segment.len;
         // Some stacks retransmit with the old ID. But not with the old timestamp, nor so soon unless asked.
         let is_believed = segment.marks.any(Marks::TIMESTAMPS) || !self.context.peer_repeats_ack;
         is_believed
             && self.stream.counters().reordered == 0
             && self.silence_us(segment) <= LATE_COPY_US
             && self.sender.sightings >= TELLING_IDS
-            && self.ids_behind(segment).is_some_and(|ids| u32::from(ids) >= segments_behind.max(1))
+            && self.has_id_of_original(segment)
+    }
+
+    fn has_id_of_original(&self, segment: &Segment) -> bool {
+        let segments_behind = (self.stream.next - segment.end()) / segment.len;
+        self.ids_behind(segment).is_some_and(|ids| u32::from(ids) >= segments_behind.max(1))
     }
 
     /// Whether its original came under half a round trip ago. A retransmission can queue behind its original, but
@@ -130,4 +172,11 @@ impl LatestPacket<'_> {
             && self.is_repeated_without_cause(segment)
             && self.silence_us(segment) <= if is_bare { COPY_US } else { LATE_COPY_US }
     }
+}
+
+/// Whether a segment took much longer to reach the tap than the packet with the `newest` timestamp, which came
+/// `queued_us` before it.
+fn is_held_long(newest: Timestamp, segment: &Segment, queued_us: u32) -> bool {
+    let held_us = (newest - segment.ts_val()).saturating_mul(TICK_US).saturating_add(queued_us);
+    (LONG_HOLD_US..LONGEST_TIMER_US).contains(&held_us)
 }

@@ -58,12 +58,13 @@ impl Vantages {
 
     /// `None` unless the direction has crossed two taps in series. A quick retry can make sprayed taps seem so, but
     /// they then lack each other's bytes.
-    pub fn loss_between(&self, union: &Stream, peer: &HalfConnection) -> Option<LossBetweenTaps> {
+    pub fn loss_between(&self, sender: &HalfConnection, peer: &HalfConnection) -> Option<LossBetweenTaps> {
+        let union = &sender.stream;
         let hops = self.hops(peer.vantages.as_deref());
         if !hops.is_empty() && self.all_lack_much_of(union) {
             return None;
         }
-        if hops.iter().any(|hop| self.may_hide_proxy(hop, peer)) {
+        if hops.iter().any(|hop| self.may_hide_proxy(hop, sender, peer)) {
             return None;
         }
         let losses = self.losses(&hops, peer.highest_ack());
@@ -77,19 +78,52 @@ impl Vantages {
     }
 
     /// Whether a link's repeats may be those of a proxy between its taps, whose fresh TTL puts them in the wrong order.
-    /// The receiver has reported a hole, so the last tap before it must have shown a hole or a repeat. But the tap
-    /// that is taken for downstream has shown neither.
-    fn may_hide_proxy(&self, hop @ Hop { up, down, .. }: &Hop, peer: &HalfConnection) -> bool {
-        let is_flawless = |stream: &Stream| {
-            let SequenceCounters { retransmissions, reordered, unclassified, .. } = stream.counters();
-            [retransmissions, reordered, unclassified, stream.capture_loss().count] == [0; 4]
-                && stream.holes().next().is_none()
-        };
-        peer.has(SeenFlags::SACK)
-            && is_flawless(&down.stream)
-            && !down.is_cut_off()
-            && order_by_round_trip(up, down, peer.vantages.as_deref()) == 0
+    /// The holes then do not fit that order.
+    fn may_hide_proxy(&self, hop: &Hop, sender: &HalfConnection, peer: &HalfConnection) -> bool {
+        (self.lacks_hole(hop, sender, peer) || hop.loses_backwards(&sender.stream))
+            && hop.may_be_reversed(peer)
+    }
+
+    /// A link's loss leaves a hole behind it, unless all later segments were lost too. The receiver's SACKs rule that
+    /// out, and so does a sender that does not repeat them.
+    fn lacks_hole(
+        &self,
+        hop @ Hop { up, down, .. }: &Hop,
+        sender: &HalfConnection,
+        peer: &HalfConnection,
+    ) -> bool {
+        if up.repeats() == 0 || down.repeats() > 0 {
+            return false;
+        }
+        let is_selective = sender.traits.repeats_selectively()
+            && up.lacks(&sender.stream) == 0
+            && !up.stream.next.is_after(down.stream.next);
+        ((peer.has(SeenFlags::SACK) && down.holes_ever() == [0; 2])
+            || (is_selective && !down.has_more_holes_than(up)))
             && self.lost_on(hop, peer.highest_ack()) > 0
+    }
+
+    /// Whether both a proxy and its sender seem to have retransmitted. Each tap then shows only one's repeats, so the
+    /// counts do not say where anything was lost.
+    pub fn has_loss_around_proxy(&self, sender: &HalfConnection, peer: &HalfConnection) -> bool {
+        let hops = self.hops(peer.vantages.as_deref());
+        hops.iter().any(|hop| hop.loses_backwards(&sender.stream) && hop.may_be_reversed(peer))
+    }
+
+    /// How many of the direction's retransmissions may be a sampled mirror's copies.
+    pub fn possible_samples(&self, sender: &HalfConnection) -> u32 {
+        let union = &sender.stream;
+        let shows_samples =
+            |vantage: &Vantage| vantage.lacks(union) > u64::from(union.next - union.start) / PARTIAL_SHARE;
+        let twice =
+            Some(union.counters().maybe_twice).filter(|&twice| twice > 0 && self.active().any(shows_samples));
+        let overlap = if sender.has(SeenFlags::SPRAYED) { 0 } else { self.overlap_without_move() };
+        overlap.saturating_add(twice.unwrap_or(0))
+    }
+
+    /// The repeats of vantage `at` that are left out of its links' loss.
+    fn left_out(&self, at: usize) -> u32 {
+        self.extras.as_ref().and_then(|extras| extras.left_out.get(at)).copied().unwrap_or(0)
     }
 
     pub fn has_crossed_link(&self) -> bool {
@@ -208,10 +242,8 @@ impl Vantages {
 
     /// What a link has lost since the route last changed.
     fn lost_on(&self, &Hop { up, down, at, .. }: &Hop, ack: Option<SeqNumber>) -> u32 {
-        let left_out = |at: usize| self.extras.as_ref().and_then(|extras| extras.left_out.get(at));
-        let counted = |vantage: &Vantage, at: usize| {
-            i64::from(vantage.repeats()) - i64::from(left_out(at).copied().unwrap_or(0))
-        };
+        let counted =
+            |vantage: &Vantage, at: usize| i64::from(vantage.repeats()) - i64::from(self.left_out(at));
         let unrepeated = (counted(up, at[0]) - counted(down, at[1])).clamp(0, u32::MAX.into()) as u32;
         // With an early clock, the downstream tap only seems to miss the packets that it has shown already.
         let is_level = (up.fingerprint, up.stream.next) == (down.fingerprint, down.stream.next)
@@ -239,7 +271,41 @@ impl Vantages {
     }
 }
 
+impl Hop<'_> {
+    /// Whether the tap that seems downstream has repeats, and the other more holes. So it is if segments are lost on
+    /// the way to a proxy. The holes that a lossy mirror makes prove nothing.
+    fn loses_backwards(&self, union: &Stream) -> bool {
+        let Hop { up, down, .. } = self;
+        down.repeats() > 0
+            && up.has_more_holes_than(down)
+            && !down.has_more_holes_than(up)
+            && up.lacks(union) == 0
+    }
+
+    /// Whether neither a round trip nor a dead link confirms the taps' order. A tap that has shown all bytes only
+    /// seems cut off, since a slow clock shows the other's repeats after the end.
+    fn may_be_reversed(&self, peer: &HalfConnection) -> bool {
+        let Hop { up, down, .. } = self;
+        let is_dead =
+            down.is_cut_off() && (up.stream.next.is_after(down.stream.next) || down.has_more_holes_than(up));
+        !is_dead && order_by_round_trip(up, down, peer.vantages.as_deref()) == 0
+    }
+}
+
 impl Vantage {
+    /// The segments that it has shown reordered, and its other holes, open or not.
+    fn holes_ever(&self) -> [u32; 2] {
+        let (counters, open) = (self.stream.counters(), self.stream.holes().count() as u32);
+        let others =
+            [counters.retransmissions_into_holes(), counters.unclassified, self.stream.capture_loss().count];
+        [counters.reordered, others.into_iter().fold(open, u32::saturating_add)]
+    }
+
+    /// In either kind.
+    fn has_more_holes_than(&self, other: &Vantage) -> bool {
+        self.holes_ever().into_iter().zip(other.holes_ever()).any(|(own, others)| own > others)
+    }
+
     #[inline]
     pub(super) fn repeats(&self) -> u32 {
         self.stream.counters().repeats

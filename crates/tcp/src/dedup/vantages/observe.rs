@@ -79,6 +79,8 @@ impl HalfConnection {
         context: &SegmentContext,
     ) -> (Observation, bool) {
         let (tap, ttl) = (vantages.list[at].tap, vantages.list[at].ttl);
+        let may_be_copy = vantages.may_be_old_packet(at, segment, self, context);
+        let context = &SegmentContext { may_be_copy, ..*context };
         // A vantage that is alone keeps no stream of its own: the direction's is the same.
         if vantages.active().count() == 1 {
             if vantages.list[at].active {
@@ -126,6 +128,7 @@ impl HalfConnection {
             vantages.begin_series(segment, self, context);
         } else if let repeats @ 1.. = vantages.list[at].repeats().saturating_sub(repeats_before) {
             vantages.note_repeats(at, segment, repeats, counted, context);
+            self.note_repeat(segment, vantages.list[at].stream.next, context);
         }
         if vantages.in_series()
             && segment.flags.any(Flags::ACK)
@@ -356,7 +359,16 @@ impl HalfConnection {
             };
             vantage.stream.count(segment, &own, false, &SegmentContext { ack_is_timely, ..context });
             let repeated_before = self.stream.counters().repeated_bytes;
-            self.stream.edit_counters(|counters| counters.raise_to(&vantage.stream.counters()));
+            // A sampled mirror is found to be in series late, and the counts that a vantage takes over then may include
+            // this retransmission.
+            self.stream.edit_counters(|counters| {
+                let before = counters.retransmissions;
+                counters.raise_to(&vantage.stream.counters());
+                if context.was_resent {
+                    counters.maybe_twice =
+                        counters.maybe_twice.saturating_add(counters.retransmissions - before);
+                }
+            });
             new_bytes =
                 new_bytes.saturating_add((self.stream.counters().repeated_bytes - repeated_before) as u32);
         }

@@ -12,7 +12,6 @@ use crosstap_packet::{Flags, Marks, Segment, Side, TapId};
 
 use super::TIMEOUT_US;
 use super::sample::{Awaits, RttSample};
-use crate::Rules;
 use crate::ageing::Ageing;
 use crate::seq::{SegmentExt, SeqNumber, ShortTime};
 use crate::sequence::{Ack, Data, Observation};
@@ -93,7 +92,7 @@ impl ParallelRtt {
         segment: &Segment,
         observed: Observation,
         before: PriorState,
-        rules: &Rules,
+        lag_us: u32,
     ) {
         let from_high = segment.sender == Side::High;
         let usable = !segment.flags.any(Flags::RST) && !segment.marks.any(Marks::RESTAMPED);
@@ -107,7 +106,7 @@ impl ParallelRtt {
         self.clocks_disagree |=
             observed.data == Data::InOrder && before.peer_ack.is_some_and(|ack| !segment.end().is_after(ack));
 
-        let max_age_us = TIMEOUT_US + rules.lag_us();
+        let max_age_us = TIMEOUT_US + lag_us;
         self.samples.retain(|own| own.sample.age_us(segment) <= max_age_us);
         // A reply that carries data may have waited for its application.
         let is_answer = usable
@@ -115,7 +114,7 @@ impl ParallelRtt {
             && (segment.seq_len() == 0 || segment.flags.any(Flags::SYN))
             && !segment.marks.any(Marks::SACK);
         if is_answer {
-            self.pair_or_keep(!from_high, tap, RttSample::of_early_ack(segment), segment, rules);
+            self.pair_or_keep(!from_high, tap, RttSample::of_early_ack(segment), segment, lag_us);
         }
         match observed.data {
             Data::OutOfOrder => {
@@ -127,7 +126,7 @@ impl ParallelRtt {
                 }
             }
             Data::InOrder if usable => {
-                self.pair_or_keep(from_high, tap, RttSample::of_data(segment), segment, rules)
+                self.pair_or_keep(from_high, tap, RttSample::of_data(segment), segment, lag_us)
             }
             _ => {}
         }
@@ -141,7 +140,7 @@ impl ParallelRtt {
         tap: TapId,
         sample: RttSample,
         segment: &Segment,
-        rules: &Rules,
+        lag_us: u32,
     ) {
         let is_counterpart = |own: &TapSample| {
             (own.from_high, own.sample.awaited_ack()) == (from_high, sample.awaited_ack())
@@ -152,7 +151,7 @@ impl ParallelRtt {
         {
             let is_data = sample.awaits == Awaits::Ack;
             let (data_tap, ack_tap) = if is_data { (tap, other.tap) } else { (other.tap, tap) };
-            let earliest_us = if tap == other.tap { 0 } else { -i64::from(rules.lag_us()) };
+            let earliest_us = if tap == other.tap { 0 } else { -i64::from(lag_us) };
             if let Some(least_us) = other.sample.side_us(segment).filter(|&us| i64::from(us) >= earliest_us) {
                 self.add(Pair { from_high, data_tap, ack_tap, least_us });
             }

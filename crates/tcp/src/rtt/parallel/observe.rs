@@ -38,7 +38,7 @@ impl FullState {
         let mut parallel_rtt = self
             .take_parallel_rtt()
             .unwrap_or_else(|| Box::new(self.start_parallel_rtt(segment.sender, before)));
-        parallel_rtt.observe(tap, segment, observed, before, rules);
+        parallel_rtt.observe(tap, segment, observed, before, rules.lag_us());
         let is_parallel = self.halves.iter().any(HalfConnection::has_parallel_taps);
         let is_series =
             self.halves.iter().any(|sender| sender.vantages.as_ref().is_some_and(|l| l.in_series()));

@@ -1,0 +1,123 @@
+//! Random uploads through a handover, a proxy or a sampled mirror. Each count must be right, null or called in doubt.
+
+use std::collections::BTreeMap;
+
+use crosstap_packet::TapId;
+use crosstap_record::Direction;
+use rand::prelude::*;
+
+use crate::routes::{LAYOUTS, losses, route, seen, with_hops};
+use crate::script::*;
+use crate::transfer::*;
+
+const UPLOADS: u64 = 1_500;
+
+/// An upload whose last segment arrives, and the offset of tap C's clock.
+fn upload(rng: &mut StdRng, loss: f64) -> (Upload, f64) {
+    let (burst, bursts) = (rng.random_range(4..24), rng.random_range(3..12));
+    let upload = Upload {
+        has_ids: rng.random(),
+        has_timestamps: rng.random(),
+        rtt_ms: rng.random_range(15..150).into(),
+        burst,
+        bursts,
+        lost: (0..burst * bursts - 1).filter(|_| rng.random_bool(loss)).collect(),
+    };
+    (upload, *[0.0, -3.0, 30.0, -120.0, 120.0].choose(rng).unwrap())
+}
+
+/// The seeds for which `show` gives a count that is wrong by more than it calls in doubt. Over `least_right` in 100 must
+/// be exact.
+fn misread_seeds(least_right: u64, show: impl Fn(&mut StdRng) -> (Upload, Direction)) -> Vec<u64> {
+    let (mut right, mut wrong) = (0, Vec::new());
+    for seed in 0..UPLOADS {
+        let (upload, c2s) = show(&mut StdRng::seed_from_u64(seed));
+        let lost = upload.lost.len() as u32;
+        match c2s.retransmissions.zip(c2s.unclassified) {
+            None => assert_eq!(losses(&c2s), [None; 3], "seed {seed}"),
+            Some((counted, _)) if counted == lost => right += 1,
+            Some((counted, doubted)) if (lost..=lost + doubted).contains(&counted) => {}
+            Some(_) => wrong.push(seed),
+        }
+    }
+    assert!(100 * right > least_right * UPLOADS, "{right}");
+    wrong
+}
+
+#[test]
+fn no_segment_that_a_cell_forwards_is_a_sure_retransmission() {
+    let wrong = misread_seeds(40, |rng| {
+        let (loss, late_ms) = *[(0.0, 0.0), (0.03, 0.0), (0.0, 0.5)].choose(rng).unwrap();
+        let (mut upload, offset_ms) = upload(rng, loss);
+        upload.has_ids |= !upload.has_timestamps;
+        let layout = *LAYOUTS.choose(rng).unwrap();
+        let first = rng.random_range(upload.burst..upload.burst * upload.bursts);
+        let (held, held_ms) = (first..first + rng.random_range(1..8), rng.random_range(10..120).into());
+        let record = seen(&upload, offset_ms, |packet| {
+            let delays_ms = match index_of(packet).filter(|_| !packet.is_retry(&upload)) {
+                Some(1) => vec![late_ms],
+                Some(index) if held.contains(&index) => vec![0.0, held_ms],
+                _ => vec![0.0],
+            };
+            packet.delayed_by(&delays_ms, layout)
+        });
+        (upload, record.c2s)
+    });
+    assert_eq!(wrong, [0; 0]);
+}
+
+fn misread_beside_sampled_mirror() -> Vec<u64> {
+    misread_seeds(96, |rng| {
+        let loss = *[0.0, 0.02].choose(rng).unwrap();
+        let (upload, offset_ms) = upload(rng, loss);
+        let (sampled, one_in) = (*[A, C].choose(rng).unwrap(), *[2, 3, 5, 10, 30].choose(rng).unwrap());
+        let (shows_acks, last) = (rng.random::<bool>(), upload.burst * upload.bursts - 1);
+        let record = seen(&upload, offset_ms, |packet| {
+            let mut sightings = packet.along(route(LAYOUTS[2], packet), 2);
+            // A sample of the last segment may look just like a retransmission on another route.
+            let is_sample = rng.random_ratio(1, one_in)
+                && (shows_acks || packet.is_clients())
+                && index_of(packet) != Some(last);
+            sightings.retain(|own| own.tap != sampled || is_sample);
+            sightings
+        });
+        (upload, record.c2s)
+    })
+}
+
+#[test]
+fn hardly_any_sample_of_a_mirror_is_a_sure_retransmission() {
+    let wrong = misread_beside_sampled_mirror();
+    assert!(wrong.len() as u64 <= UPLOADS / 500, "{wrong:?}");
+}
+
+#[test]
+#[should_panic(expected = "samples count as retransmissions")]
+fn no_sample_of_a_mirror_is_a_sure_retransmission() {
+    assert_eq!(misread_beside_sampled_mirror(), [0; 0], "samples count as retransmissions");
+}
+
+#[test]
+fn no_proxy_puts_loss_on_a_sound_link_and_none_is_suspected_on_a_lossy_one() {
+    for seed in 0..UPLOADS {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let (upload, offset_ms) = upload(rng, 0.03);
+        let (has_proxy, other_reach) = (rng.random_bool(0.7), rng.random_range(0..3));
+        let back: &[TapId] = if rng.random() { &[B] } else { &[] };
+        let mut draw = |&index| (index, if rng.random_bool(0.4) { other_reach } else { 2 });
+        let reaches: BTreeMap<u32, usize> = upload.lost.iter().map(&mut draw).collect();
+        let record = seen(&upload, offset_ms, |packet| {
+            let reach = index_of(packet).and_then(|index| reaches.get(&index)).copied().unwrap_or(2);
+            let mut sightings = packet.along(route([&[A, C], back], packet), reach);
+            sightings.iter_mut().skip(1).filter(|_| has_proxy).for_each(|own| *own = with_hops(*own, -4));
+            sightings.split_off((has_proxy && reach == 2 && packet.is_retry(&upload)).into())
+        });
+        let between = reaches.values().filter(|&&reach| reach == 1).count() as u32;
+        let found = (record.c2s.lost_between_taps, record.c2s.lost_between);
+        let is_right = found == (Some(between), (between > 0).then_some((A, C)));
+        assert!(
+            is_right || (has_proxy && found == (None, None)),
+            "seed {seed}: {upload:?} {reaches:?} {found:?}"
+        );
+    }
+}
