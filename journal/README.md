@@ -61,6 +61,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [The same transmission](the-same-transmission.md) | Runs of retransmissions for D-SACKs, copies of single packets, and late originals. |
 | [Lookalikes](lookalikes.md) | Which real retransmissions passed for copies on new captures, and how the rules were narrowed. |
 | [The last misreadings](last-misreadings.md) | Six rules for proxies, handovers and sprayed taps, and seven that failed. |
+| [Doubtful repeats](doubtful-repeats.md) | Counts become null where a repeat may be a copy or a proxy's, and what headers cannot decide. |
 | [Contradicted clocks](connections-that-contradict-clocks.md) | A connection that contradicts the clocks marks itself. |
 | [Joining on evidence](joining-on-evidence.md) | A segment joins a connection on evidence. Nearness alone makes the records ambiguous. |
 | [Shifted sequence numbers](shifted-sequence-numbers.md) | Translate a middlebox's second numbering into the first. |

@@ -48,7 +48,7 @@ The letters are those of [the patch](experiments/last-misreadings.patch).
 
 ## What is left
 
-The first four have a test in `crates/tcp/tests/tcp/routes.rs` that is expected to fail.
+The first five were [taken up later](doubtful-repeats.md).
 
 | Situation | Wrong | Why |
 |---|---|---|
