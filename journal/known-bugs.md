@@ -142,6 +142,7 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [A mirror that went dark just after its agent's restart had no gap](bugs/dark-just-after-a-restart.md)
 - [Restarting an agent ended a dark mirror's gap](bugs/darkness-and-restarts.md)
 - [Times after the year 9999 could abort a command](bugs/dates-beyond-9999.md)
+- [The fault test checked no deadline before a takeover](bugs/deadlines-before-a-takeover.md)
 - [When all disks turn slow, one node can be fenced (open)](bugs/disks-that-all-turn-slow.md)
 - [Distant nodes caught up too slowly after a cut, and exported nothing early](bugs/distant-nodes-catch-up-late.md)
 - [Draining two of three nodes never ended](bugs/draining-two-of-three.md)
@@ -261,7 +262,6 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [A retry was told that the packets of a file which nobody had read were counted](bugs/unread-file-called-counted.md)
 - [A file could be acknowledged in a folder that was not durable](bugs/unsynced-sink-folder.md)
 - [`verify --gaps` failed sound records](bugs/verify-gaps-false-alarm.md)
-- [The fault test checked no deadline before a takeover](bugs/deadlines-before-a-takeover.md)
 - [The SQL views counted a connection twice while the sink grew](bugs/views-on-a-running-sink.md)
 - [A new voter that refused to start had been given its vote](bugs/vote-for-a-node-that-refuses-to-start.md)
 - [`init` put three of five voters in one of three sites](bugs/voters-in-one-site.md)
