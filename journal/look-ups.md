@@ -67,7 +67,7 @@ CPU-seconds, in three runs each. 80ce08a3 reads all bytes.
 | a server | 26 | 1.9% | 12.8 to 15.7 | 0.15 to 0.19 | 11.6 to 13.0 | 0.57 to 0.70 |
 
 100 random clients read 1.4% to 2.3%, and on a burst's files 1.0% to 2.2%. Of 100 random servers, **11 read over 3%: the line is at about 85 rows.** With 533 rows it was 9.4% and 0.67 s,
-and the busiest server reads everything. No index helps there, since its rows are in every page. On S3 the requests take most of the time, and **the twentieth is only just reached, or just missed.**
+and the busiest server reads everything. No index helps there, since its rows are in every page. On S3 the requests took most of the time, and the twentieth was only just reached, or just missed, until they were [made cheaper](#cheaper-requests-to-s3).
 
 On files without indexes, the new decoder alone takes 2.6 s against 9.7 s.
 
@@ -114,9 +114,61 @@ For a table, DuckDB writes only the table's 18 columns, as CSV. The time range i
 It takes records, which are assembled from decoded pages, and not the pages themselves. So joined rows, open connections and shipped records with pseudonyms all have the same writer.
 The first version still lost to DuckDB on tables, by 3.6 s to 3.2 s. In its profile the standard library's parsing of addresses had 15%, and calls to copy a few bytes 9%. Those were replaced together.
 
+## Cheaper requests to S3
+
+The files were made again: 30.6 M records and 1,469 MB. All runs were on four cores of a machine with a load of 70 to 170 and under 0.1% of steal time in the final runs. That about doubles
+every CPU time, 80ce08a3's too. A file takes 54 requests, 48 of them for its filters' blocks. In a profile, requests had about 60% of the time, and the `object_store` library alone 20%, mostly to sign them.
+
+CPU-seconds for a server with 29 rows, as medians of five alternating runs without LTO. Each line's change is alone.
+
+| change | before | after | bytes read | verdict |
+|---|--:|--:|--:|---|
+| Keep the filter's pages, and fetch by pages whenever that spares one | 1.06 | 1.08 | 2.0%, from 2.1% | Built, for [busy addresses](#what-a-busy-address-must-read) |
+| One signature for 16 ranges | 1.04 | 0.86 | | Built |
+| One thread for requests | 0.86 | 0.80 | | Built. A scan for a /24 took 8.7 against 8.9, and 10.2 s on the clock against 9.6 |
+| Fetch across gaps of 4 KiB, not 2 | 1.08 | 0.93 | 2.4% | No: these spend the 3% |
+| The same, 8 KiB | 1.08 | 0.85 | 2.9% | No |
+| The same, 16 KiB | 1.08 | 0.60 | 4.8% | No |
+| 4 or 64 ranges at once, not 16 | 1.08 | 1.13, 1.09 | | No gain |
+| No huge pages | 0.99 | 1.05, in three runs | | No gain, though an earlier trial had shown one |
+| Not loading the host's certificates | 0.86 | 0.87 | | No gain |
+
+A signature need not cover `Range`. SeaweedFS accepts that, and Amazon's S3 was not tried. Presigned addresses would save as much, but leave a key to the file in every proxy's log, and bypass the library's retries.
+
+The first version walked a chunk's pages for each row and column, which took the busiest server from 15.1 to 17.0. With a search for each page it is 14.0 against 14.7.
+
+With LTO, in three alternating runs on SeaweedFS, and with the same output:
+
+| rows | 80ce08a3 | before, without LTO | now | 80ce08a3 takes this many times as long |
+|--:|--:|--:|--:|--:|
+| 0 | 22.3 to 22.5 | 0.88 to 0.95 | 0.63 | 35 to 36 |
+| 29 | 22.4 to 23.6 | 0.94 to 1.01 | 0.62 to 0.70 | 32 to 37 |
+| 85 | 24.7 to 25.6 | 1.22 to 1.33 | 0.86 to 0.93 | 27 to 29 |
+| 250 | 28.1 to 29.4 | 1.92 to 1.98 | 1.38 to 1.41 | 20 to 21 |
+
+This load favours the ratio: the earlier code had 23 here for 29 rows, and 17 to 19 on another day. From a directory the ratio for 85 rows is 59 to 65.
+One run of `compare.py` on 12 files had all 22 filters below DuckDB as tables, at 86% of its time at most.
+
+## What a busy address must read
+
+Shares of all bytes. The last three columns are calculated from the footers and the rows' places.
+
+| a server's rows | read before | read now | the rows themselves | the pages that hold them | their row groups' `server_ip` |
+|--:|--:|--:|--:|--:|--:|
+| 0 | 1.7% | 1.7% | | | |
+| 29 | 2.1% | 2.0% | 0.0001% | 0.15% | 0.18% |
+| 85 | 2.7% | 2.6% | 0.0003% | 0.5% | 0.5% |
+| 150 | 3.9% | 3.7% | 0.0005% | 0.9% | 0.9% |
+| 250 | 5.0% | 4.8% | 0.0007% | 1.5% | 1.4% |
+| 499 | 8.4% | 7.9% | 0.0015% | 2.9% | 2.6% |
+| 2,604 | 30% | 27% | 0.008% | 13% | 8.3% |
+| 35,794 | 107% | 79% | 0.11% | 73% | 12% |
+| 1,157,578 | 107% | 89% | 3.5% | 86% | 12% |
+
+**The goal of 3% is missed from about 110 rows on.** That is 9.4% of the 262,137 servers, and 112 of the 18.4 M clients. Only the busiest server's answer is itself over 3%.
+From 500 rows on the pages alone are, so no index can meet it. That would take smaller pages or a second copy in the servers' order. Neither was built: the files have 3% left of their 8%.
+
 ## What is left
 
-- An IPv6 customer is a prefix, which costs a scan of both address columns. Most of that is zstd's single Huffman stream.
-- On S3 a file takes about 30 requests. One filter for each file would need three, but Parquet has no place for it.
-- The profile on S3 is flat: 30% is the kernel, 7% zstd's Huffman stream, and no other function has over 4%. For a server with 29 rows, two runs each without LTO on a busy machine took
-  0.94 to 0.98 CPU-seconds, 0.77 to 0.81 with `TOKIO_WORKER_THREADS=1`, and 0.83 to 0.86 with `MIMALLOC_ALLOW_THP=0`. Neither is the default, since what they cost a full scan was not measured.
+- An IPv6 customer is a prefix, which costs a scan of both address columns. Most of that is zstd's single Huffman stream, which is also 14% of a look-up on S3.
+- One filter for each file would need three requests to S3, but Parquet has no place for it.

@@ -79,6 +79,41 @@ The table had 312 M rows in 70 parts, in memory: ten parts made as above, each a
 
 So finding the rows is cheap, and the time goes into reading all columns of each part. Later queries had warm caches, so the gain of `pread` is nearer 2.36 to 0.84 than 6.99 to 0.84.
 
+### Compact parts
+A compact part has all columns in one file. Each layout below got the same part of 4.35 M rows, attached 20 times, on ext4. The figures are the engine's CPU-seconds in one run, on four cores of a machine with a load of over 100.
+The client has 4 rows in each part, and the server about 100. The scan sums one column by another.
+
+| Layout, rows in a granule | Bytes a row | Client: first, again | Server | Scan |
+|---|--:|--:|--:|--:|
+| Wide, 1,024 (before) | 66 | 1.37, 0.28 | 5.0 | 2.8 |
+| Wide, 256 | 84 | 1.42, 0.16 | 3.1 | 4.4 |
+| Compact, 1,024 (chosen for parts under 32 M rows) | 74 | 0.13, 0.07 | 3.2 | 4.7 |
+| Compact, 256 | 95 | 0.18, 0.07 | 1.8 | 8.3 |
+| Compact, 1,024, all columns compressed together | 63 | 0.10, 0.08 | 4.6 | 45 |
+| The same, 256 | 71 | 0.14, 0.06 | 2.0 | 52 |
+
+A wide part's cost is for each part, whatever its size. So large parts stay wide: 300 M rows make nine at most, and most of a carrier's rows keep the smaller size and the faster scan.
+The price is paid on young rows. Shipping the 4.35 M records took the engine 21.4 to 21.5 CPU-seconds against 18.2 to 19.3, and merging their 32 parts into one **64 to 65 against 41 to 46**.
+Those are two and three alternating runs, since the last was cut off.
+
+Then 300 M rows were made as above. Seconds for the whole command, with each customer asked once:
+
+| Customer | Records | 69 compact parts, tmpfs | 37 compact and 4 wide, tmpfs | 9 wide, tmpfs | 9 wide, ext4's cache |
+|---|--:|--:|--:|--:|--:|
+| the median | 2–18 | 0.25–0.45 | 0.15–0.37 | 0.25–0.38 | 0.17–0.34 |
+| the busiest in 1,000 | 153–338 | 0.35–0.41 | 0.31–0.45 | 0.28–0.47 | 0.19–0.29 |
+| the busiest in 100,000 | 1,564–3,175 | 0.57–0.76 | 0.59–1.06 | 0.87–1.56 | 0.35–0.64 |
+| the eleventh | 5,036–10,027 | | 1.3–2.1 | | 0.95–1.5 |
+| the busiest | 33,019–64,161 | 4.1–6.1 | 6.9–8.1 | 10.7–12.2 | 4.8–6.4 |
+
+The server merged the four wide parts, each from eight. The nine are those four, attached two or three times each, with 313 M rows. Its own first choice, to merge all 69 at once, had written 3 columns after 400 s and was stopped.
+
+The gain of `pread` is peculiar to tmpfs: 4.6 CPU-seconds against 1.9 there, and 5.0 against 5.1 on ext4. So the query does not set it.
+
+**The very busiest still miss the second,** from about 5,000 records on. By the skew's formula that is some 40 of the 10 M customers. The answer's size is not the cause.
+The busiest one's 55,654 rows as a client take 0.11 to 0.14 s. Its 6,183 rows as a server lie in 5,275 granules, so the engine decodes 5.4 M rows, in 5.1 s and 13 CPU-seconds.
+Smaller granules would not even halve that. The second copy would end it, for twice the disks.
+
 ## Kafka's client
 | Client | Verdict |
 |---|---|
@@ -122,3 +157,6 @@ Run once each:
 - All 415 keys of one sink went to the partition that librdkafka's murmur2 gives. The 4.35 M records have as many different keys.
 - `kafkas://` delivered through a TLS proxy before the mock, and failed with an unknown authority or without the client's certificate.
 - Two shares kept their cursor in SeaweedFS, and a third run repeated nothing.
+
+[`manual.sh`](experiments/shipping/manual.sh) takes the manual's commands for S3, Kafka and ClickHouse from its pages, and runs them unchanged on 200 connections. Their hosts and ports are served on loopback, by SeaweedFS,
+the mock and chdb. It also runs three nodes on S3, `admin move-sink`, `console --search`, and the ready queries through `file()` and `s3()`. All worked, and none had to be mended. The systemd unit was not run.
