@@ -151,6 +151,7 @@ and the target 50 times.
 | Kafka, one broker or all three | 181,536 | Each of them, in 187,841 messages |
 
 The mock keeps its log in memory, so its brokers are only switched off: their connections drop, and they refuse new ones. The test suite makes 6 and 2 such kills.
+With compact parts it ran again with 90 kills: ClickHouse had exactly the 108,680 records, and Kafka all 105,107, in 114,952 messages.
 
 Run once each:
 - The released sinks of versions 1 and 2 come back from ClickHouse line for line. The tests do that for version 3.
