@@ -130,6 +130,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [A flat profile](flat-profile.md) | Some twenty attempts at a node's processor time, and why the target is missed. |
 | [Whole pieces of work](whole-pieces-of-work.md) | Page faults, huge pages, a smaller cache and profile-guided builds in `bench`, and why none was kept. |
 | [The cost of a connection](short-connections.md) | Profiles of short connections and lone SYNs, six small gains, and why the targets are missed. |
+| [Short connections, again](short-connections-again.md) | Addresses in vectors, and bookings summed by route. Code in huge pages gained nothing. |
 | [The cost of missing taps](cost-of-missing-taps.md) | Lone SYNs keep their short cut while taps are late or dead. |
 | [Overload](overload.md) | Under overload, give up the same shards everywhere, so that the rest stay whole. |
 | [Sizing a pause](sizing-a-pause.md) | Pause before the backlog is large, and correct a cut that frees too little. |

@@ -1,7 +1,7 @@
 # Speed and memory, release by release
 
-The runs before the [manual's figures](../docs/performance.md), on virtual machines on shared hosts. All but the last two sections are from
-ea96e91 or before.
+The runs before the [manual's figures](../docs/performance.md), on virtual machines on shared hosts. The sections before
+[the second release](#at-the-second-release) are from ea96e91 or before.
 
 ## The whole system, per CPU-second
 
@@ -146,3 +146,19 @@ noise: ea96e91's own three runs differed by 16%.
 
 We guessed that whole passes could be removed from a short connection's way, as they had been from a packet's. Only a lone SYN's way was simple enough for that. A connection of ten packets
 pays 5 to 45 ns a packet at each of a dozen stages, and the best change took a fifth off one of them. Full load is short of network and not of processor, so the slower codec stays.
+
+## At 0.7.0
+
+The [manual's figures](../docs/performance.md), beside 80ce08a3's. All ran alternately on idle AMD EPYC machines of 32 cores.
+
+At e66de2a2, by [`parts.sh`](experiments/figures/parts.sh) with seed 61403, on a machine without AVX-512. 80ce08a3 had the machine to itself, while the new build's other parts ran beside its files.
+
+| CPU-seconds | 80ce08a3 | e66de2a2 | speed-up in each pair | aim |
+|---|---|---|---|--:|
+| `analyze`, `whole` | 2.31, 1.89, 1.96 | 1.54, 0.86, 0.86 | **1.50**, 2.20, 2.28 | 2 |
+| `analyze`, `small` | 3.00, 2.29, 2.47 | 1.10, 1.05, 0.91 | 2.73, 2.18, 2.71 | 2 |
+| `demo`, `whole` | 3.95, 3.33, 3.64 | 2.78, 2.78, 2.25 | **1.42, 1.20, 1.62** | 2 |
+| `demo`, `small` | 4.48, 4.17, 4.06 | 2.63, 2.66, 2.61 | **1.70, 1.57, 1.56** | 2 |
+
+`analyze` was 3.6 to 5.2 times as fast as Argus, so it **misses 5** in seven runs of nine. [Reading files](reading-files.md) has the profiles and attempts for both misses.
+Four cores took 2.46, 2.32 and 2.58 times what one took on the veth pair, so **a live tap misses 2.5 in two pairs of three**. Behind the interface they took 2.46, 1.90 and 1.91 times as much.

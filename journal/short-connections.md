@@ -77,5 +77,7 @@ With both, the default `bench` took 86 ns at the nodes, beside 83 before this pa
 `scripts/same-records.py --cluster` gives the same answers for all 268 inputs before and after this pass.
 
 ## What is left
+[Another pass](short-connections-again.md) took these up.
+
 - Tallies and the victims' prefixes take about 58 ns for each record of lone SYNs, and the Bloom filters about as much.
 - Counting records by the time of their last packet takes a binary search for each, about 8 to 13 ns.

@@ -47,7 +47,7 @@ open() {
     "$crosstap" replay --live --generate "carrier,taps=14,established=2.2M,pps=1M,duration=100s,seed=$seed" >/dev/null 2>&1 &
     sleep 40
     "$crosstap" connections --format jsonl --established --retransmitted --limit 2000 >"$work/some" 2>/dev/null
-    link=$(grep -oP '[a-z0-9-]+>[a-z0-9-]+' "$work/some" | sort | uniq -c | sort -rn | awk 'NR == 1 { print $2 }')
+    link=$(grep -oP '(?<=lost_between":\[")[^]]+' "$work/some" | tr -d '"' | tr , '>' | sort | uniq -c | sort -rn | awk 'NR == 1 { print $2 }')
     "$crosstap" status | grep '^n1' | awk '{ print "half open", $7, "established", $8, "tables", $10, $11 }'
     grep -oP '(?<="client_ip":")[^"]+' "$work/some" | uniq | sed -n '1,40s/^/--address /p' | time_questions
     for _ in $(seq 10); do echo "--link $link"; done | time_questions
