@@ -19,6 +19,17 @@ and all four mixes of IP IDs and timestamps, but for handovers with neither. The
 
 The few that are missing from a sum have a count that is too high by no more than their `unclassified`. `packets` and `bytes` still include the doubtful copies.
 
+| Gate against 0.6.0, with `--complete` | Cells that fail | Most directions that became null |
+|---|--:|--:|
+| The lab captures and generated traffic, seed 7101 | none | 0.11% |
+| New captures, seeds 19771 to 19773, by which rules were chosen | none | 0.26% |
+| New captures, seeds 9781 to 9783, first scored when all changes were made | 2 of 190 | 0.27% |
+
+Both cells are of sprayed layers: marks rise from 0 to 3, and the error in `unclassified` from 11 to 14. They were not traced. This change sets no mark.
+The captures were made at load averages of up to 150 on 32 cores. All 246 cases of capture files pass.
+
+The larger state moved the simulator's timing, so that seed 0 of the site cut on half-full links was just in time. Seeds 1 to 5 still have 85 to 558 late records, and that expected failure now asks five seeds.
+
 ## The rules
 
 The last column is from earlier builds with a switch for each rule, on about 9,000 handovers or 4,000 sampled uploads.
