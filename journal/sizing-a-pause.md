@@ -4,7 +4,7 @@
 With the default `resume-window` and 1.5 times too little processor, [only 33% of the connections](overload-on-real-nodes.md) had whole, punctual records in the ninth minute. The aim is half.
 
 ## What limits the share
-A bare majority of 74 in 144 shards should go at a speed of 1.3 under that load. On real nodes it goes at 1.1 to 1.2, so the backlog shrinks up to three times more slowly than the rule expected.
+A bare majority of 74 in 144 shards should go at a speed of 1.3 under that load. On real nodes it went at 1.03 to 1.25, so the backlog often shrinks far more slowly than the rule expected.
 
 - **A pause sheds less work than its share.** With 81 shards running we expected a speed of 1.24, and saw 1.15. A quarter of a node's time was outside its workers.
 - **A new cluster's load grows** while dormant connections pile up. From the second to the twelfth minute, the unloaded twin's links went from 60 to 80 Mbit/s.
@@ -22,6 +22,44 @@ Each row was checked alone, by taking it out of the controller and running the m
 | While more than a bare majority runs, pause more if catching up would take over 120 s | A cut that frees too little is never deepened |
 | Take a return back after 8 s of lost ground, and not after 6 s twice in a row | Commits that move in fits slip for over 17 s |
 | Confirm a need for 6 s | The first commit after a stall of 2 s pauses shards, although the overload has ended |
+
+## On real nodes
+**With the default `resume-window`, four of seven runs of the final controller reach half. The other three give 41 to 47%.** So the aim is not met reliably.
+
+    overload.py CROSSTAP DIR 14 pps=2M,packets=60,data=50% 87MiB cores 1.58
+    overload.py CROSSTAP DIR 14 pps=2M,packets=60,data=50% 87MiB kbit_s 1.5
+
+[The method](overload-on-real-nodes.md#method) is unchanged, except that the quota is found in the overload's first 90 s. *Load* comes from the slowest shard's speed before the pause.
+*Good* is for the ninth and the tenth minute. The *draft* lacks the third and fourth of the changes above. The final build also logged each commit, and lacks fe9062a8.
+
+| limit | controller, buffer | load | paused, after | last late record | good | loss, against the twin | all back after the end |
+|---|---|--:|---|--:|---|--:|--:|
+| processor | draft, 53 MiB | 1.45 | 63, 120 s | 290 s | 56.2%, 56.3% | +0.2% | 70 s |
+| | draft, 53 MiB | 1.49 | 66, 120 s | 300 s | 54.2%, 54.2% | -0.3% | 100 s |
+| | draft, 68 MiB | 1.50 | 65, 120 s | 520 s | **49.2%**, 54.9% | -1.0% | 170 s |
+| | final, 87 MiB | 1.49 | 68, 120 s; 70, 340 s | 410 s | 51.3%, 51.4% | +0.5% | not in 290 s (1) |
+| | final, 87 MiB | 1.52 | 69, 120 s | 390 s | 52.1%, 52.1% | -0.2% | not in 290 s (1) |
+| | final, 87 MiB | 1.53 | 69, 120 s; 84, 240 s | 300 s | **41.8%, 41.7%** (2) | +1.0% | 140 s |
+| | final, 110 MiB | 1.55 | 70, 180 s | 480 s | 50.9%, 51.4% | +0.4% | 140 s |
+| link | draft, 53 MiB | 1.73 | 70, 130 s | 590 s | **49.6%, 46.3%** (3) | -0.1% | 230 s |
+| | draft, 53 MiB | 1.78 | 70, 120 s | 610 s | 51.4%, **38.1%** (4) | +0.3% | 180 s |
+| | final, 87 MiB | 1.53 | 70, 120 s | 580 s | **46.9%, 46.3%** (4) | -0.3% | 170 s |
+| | final, 87 MiB | 1.70 | 70, 120 s | 390 s | 51.1%, 51.4% | +0.2% | 140 s |
+| | final, 87 MiB | 1.60 | 70, 130 s; 85, 250 s | 340 s | **41.0%, 41.0%** (5) | -0.1% | stopped after 100 s, with 16 left |
+
+No run dropped a packet or fenced a node, and `asymmetric_pct` was within 0.05% of the twin's. Up to five clusters shared six cores of a machine with a load average of 100 to 230 on 32, and 3% steal time.
+One more run on links was stopped, since its links carried only 28 of their 40 Mbit/s during a build.
+
+1. Other runs began on the generator's cores after the overload had ended. The taps fell up to 20 s behind, and some records were late or partial.
+2. The majority went at a speed of 1.03, so more shards were paused. The machine's speed swung widely: the generator's steady work took from 0.31 to 0.55 cores.
+3. A second return failed, and was taken back only after 30 s. With the final controller, no failed return made a record late.
+4. Records were punctual for minutes, and then late again with no return. The cores were overbooked then, which is the likely cause. It was not traced.
+5. One node raced far ahead of the others, and the majority went at about 1.1 with a backlog of 55 s. More shards were paused. The cause was not traced; see the next section for a suspect.
+
+In runs 2 and 5 the second cut ended the lateness, but the shards that it paused had no whole records until the overload was over. A shard that returns needs 298 s for that.
+Half is thus within reach only while a bare majority gains over a tenth on the clock. [Serving the low shards first](#when-to-pause) would remove that condition, since they would have no backlog.
+
+Of 504 new simulator seeds, 84 from each family's 871,000th on, 501 passed. Seeds 2871021, 2871048 and 4871000 gave `LateForASite`, which is an open bug. None paused a shard.
 
 ## Narrow links
 In the simulator, links that carry two thirds of the traffic of two taps get 1.35 bytes of copies for each byte that is committed. A copy that crawls over one full link is also sent over another.
