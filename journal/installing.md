@@ -37,3 +37,9 @@ One setting is left in `.cargo/config.toml`. Without `AWS_LC_SYS_NO_JITTER_ENTRO
   about 50 of the manual's commands, with files, veth interfaces and a `tcpdump` pipe. All exited with 0. Those for S3, ClickHouse, Kafka, systemd, Docker and fuzzing were not run.
 - **The same at ad118af3,** with `--locked` and the variable: no warning, and the same commands passed. A first try failed to compile, because it reused the earlier commit's `--target-dir`, whose crates Cargo took for fresh.
 - **The Debian package,** at 30701ad6: it built with no warning, `apt-get install` took it, `demo` ran outside the checkout, and the four units passed `systemd-analyze verify`.
+- **Both at b08d0222,** after the last change to the product in 0.7.0: `cargo install --locked --git file://…` with no name, and `packaging/build-deb` with `apt-get install`.
+  Outside the checkout, each binary ran `demo` (54,057 connections, none partial) and every `crosstap` and `duckdb` command of the README. All that end by themselves exited with 0.
+  `up` and two live taps on veths, in a network namespace, were sent 20 connections of 460 packets, and the sink had 20 records of 460. The rest of the manual's commands were not run again.
+
+The changelog was then compared with each commit to the product since 019a842e. It lacked four changes, which were added: spare copies that are dealt out evenly, rings that are read side by side,
+the coding threads' memory, and the wait before a node returns memory. Later changes to pauses, turns and ClickHouse's table concern features that are new in 0.7.0, and have no line of their own. Nor have pure savings of CPU time.
