@@ -43,6 +43,8 @@ Its taps fell behind again, and its site cut failed because [copies piled up at 
 With those copies dealt out evenly and [a generator that works ahead](generating-in-lanes.md): does full load hold three times, and 70% through a cut and a loss? If not, which load does hold three times?
 The slow node is asked of seven nodes first. There three taps left half of a machine idle, so the 21 nodes get 56 tap machines.
 
+Those runs showed [a node throttled for 20 s after a hiccup](stragglers.md#a-hiccup-passed-for-a-full-link). The mended build is asked the same on those machines, and whether it still gets through a site's cut, which does fill the links.
+
 ## Machines and method
 
 Virtual AMD EPYC machines of 8 cores on shared hosts, in seven sites on a line, with round trips of 10 to 40 ms. Their tunnels take about one of the cores, and TCP was BBR.
