@@ -215,7 +215,7 @@ These mechanisms are gone too, though entries that still hold speak of them:
 | [What the fixes cost](cost-of-the-fixes.md) | Speed, memory, availability and formats |
 | [Site cut](site-cut.md) | An independent check on separate machines: nothing is lost, but waiting makes records late |
 | [Full load with turns](full-load-with-turns.md) | Every run of 0.7.0 on separate machines, and what each led to |
-| [Stragglers](stragglers.md) | Four reasons of our own why single nodes and shards fell behind at full load |
+| [Stragglers](stragglers.md) | The reasons of our own why single nodes and shards fell behind at full load |
 | [Full load](full-load.md) | What limits the cluster on separate machines, and why bundles bypass the page cache |
 | [An operator's trial](operator-trial.md) | Alerts, console and reports against real TCP, and thirty healthy minutes |
 | [Accuracy](accuracy-results.md) | Every scenario, beside tshark and tcptrace |

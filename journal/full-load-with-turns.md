@@ -109,7 +109,7 @@ On Zen 3 a packet took 118 ns, the workers were 70% busy before the fault, and t
 
 ## After the stragglers were mended
 
-[Four more changes](stragglers.md) followed: 5ef4921d has the first two, and ec25b2de all four. The builds that ran were those commits before a rebase. cf5fbd9d is the release.
+[Four more changes](stragglers.md) followed: 5ef4921d has the first two, and ec25b2de all four. The builds that ran were those commits before a rebase. cf5fbd9d was to be the release.
 Each ran on a new set of Zen 5 machines: 11 a site for the first two, and 13 for the last. Between runs, the nodes' places went to the machines with the least stolen time.
 
 | code | load | fault | length | worst delay, s | what else happened |
@@ -128,6 +128,36 @@ Each ran on a new set of Zen 5 machines: 11 a site for the first two, and 13 for
 
 **The cut that 65bbd4ad had passed once failed here.** Records were on time for 15 s after its end. Then copies between a few nodes took 4 to 6 s, while some of those lost 1 to 3 cores and 140 shards moved back to the site.
 Nearly all late files were two nodes'. The returning nodes now copy state in advance, which adds to the links' load just then. Whether that is the cause was not tested.
+
+## With a generator that keeps up
+
+cb38d84c deals spare copies out evenly, and its taps work ahead. No tap fell behind in these runs. The second build adds [one change](stragglers.md#a-hiccup-passed-for-a-full-link) and a few savings: it is d617a5f5 with the change of fe9062a8.
+The release has later changes to pausing, look-ups, speed and the tracker's doubtful repeats, and has not run on separate machines with them.
+
+Seven Zen 4 nodes came first, with 14 tap machines. Then one set of Zen 5 machines, 11 a site, took all other runs, in this order. The machine that led at the start was always a node.
+The other places went to the machines that did most in 10 s of compressing, anew for the second build.
+
+| code | nodes | load | fault | length | worst delay, s | late records | what else happened |
+|---|--:|--:|---|--:|--:|--:|---|
+| cb38d84c | 7 | 75% | the leader; one node on four cores from the start | 130 s | 21.6 | 0 | |
+| | 7 | 75% | the leader; one node on four cores from then | 130 s | 22.4 | 0 | |
+| | 21 | 100% | the leader | 300 s | **32.5** | 312,073 | late only at the start, when a new machine lost 3 to 4 cores; 28.7 s after the fault |
+| | 21 | 100% | the leader | 300 s | **31.6** | 125,486 | a hiccup passed for a full link |
+| | 21 | 70% | cut | 125 s | 29.3 | 0 | three nodes lost 3 cores or more at times |
+| | 21 | 70% | lost | 125 s | 29.3 | 0 | |
+| the second build | 21 | 100% | the leader | 300 s | 25.9 | 0 | a second node's machine vanished at 141 s, for good. It counts as hit |
+| | 21 | 100% | the leader | 300 s | **27.9** | 0 | |
+| | 21 | 80% | the leader | 300 s | 26.4 | 0 | |
+| | 21 | 80% | the leader | 300 s | 24.9 | 0 | |
+| | 21 | 80% | the leader | 300 s | 26.6 | 0 | |
+| | 21 | 100% | the leader | 300 s | 25.8 | 0 | |
+| | 21 | 70% | cut | 125 s | 29.3 | 0 | |
+
+In every run the counters balanced, the sample was true, no healthy node was fenced and no shard paused. A leader's death made no record partial. Neither cut took the leader's site. No load between 80% and 100% was tried.
+
+**What limited the run of 27.9 s.** It passed 27 s on three nodes. Two had lost 1 to 3.6 cores to their hosts for a few seconds. The third had 54 shards, and caught up no faster than it fell behind.
+With the burst and 20 nodes, the median machine had 4 to 6 cores busy, tunnels included, and the busiest over 7. Commits stayed 9 to 13 s behind until the burst had ended, against 6 to 7 s outside it.
+The runs at 80% were hardly better, so a stolen core at the moment of the failover weighs more than a fifth of the load. The machine with the sink's filer and the watcher was 75 to 95% busy throughout, which may add to every figure.
 
 ## What was changed before that
 
@@ -149,7 +179,8 @@ Nearly all late files were two nodes'. The returning nodes now copy state in adv
 
 ## Still open
 
-- No load has held three times through a fault, and no build's first run has held.
+- No build's first three runs at full load have all stayed within 27 s.
+- A shard that moves while it is behind loses about 2 to 3 s more. Several of the worst delays seem to be such shards.
 - Shards move back to a returning site while the others are still 15 s behind. Waiting longer was tried only together with other changes.
-- A slow node is rated down about 10 s after it turns slow.
-- A site's cut or loss at full load, and a kill with a quarter of the burst's memory. The slow node and the lost site were not tried with the release.
+- A slow node is rated down about 10 s after it turns slow. One that analyses at a third of the pace took 30 s, since its windows grow with its batches.
+- A site's cut or loss at full load, and a kill with a quarter of the burst's memory.

@@ -43,6 +43,22 @@ One node that was catching up sent 41 MB to node 6, then 39 MB to node 8, 66 MB 
 
 Turns now go round the nodes that are up, and no node gets a second group of a commit while another has none. While a site is down, the node after it gets four files of the others' commits, where it got seven.
 
+## A hiccup passed for a full link
+In cb38d84c's second run, a host took 3 to 5 of a node's cores for 4 s, just before the leader died. All its peers' copies queued up, so it cut its senders from 24 to 3, and doubled them only every 8 s.
+With idle cores it received 73 to 94 MB/s for 6 s, and 150 to 240 for 8 s more, where it needed 250. The leader took that for a narrow link, and rated it at 32%.
+Its 30 shards moved while they were up to 17 s behind, and their records took up to 31.6 s. Nodes do not log the cut, so this is read from the rates, which match its steps. Two nodes showed the same rates in the first run.
+
+One queue cannot tell a full link from a node that stood still, but what follows can: on a full link the queue comes back. So the senders now double every second after a first queue, every 3 s after a second, and every 8 s from then on.
+A full link pays with two more rounds of queueing. The simulator's tests of narrow links pass as before.
+
+| full load, on the same set of machines | worst delay, s | late records |
+|---|---|---|
+| before | 32.5, 31.6 | 312,073; 125,486 |
+| after | 25.9, 27.9, 25.8 | none |
+
+That is not the change's gain alone: the nodes' places were dealt anew in between, and the second build also has four small savings of processor time (82 and 83 ns a packet before, 80 to 85 after).
+We weighed a higher floor for the senders, which a narrow link cannot bear, and a quicker rating, which would move more shards for hiccups. Neither was built.
+
 ## The test's own limit
 A generating tap takes 1.1 to 1.4 cores, on two threads. A busy host left one machine only 2.6 of its 8 cores. So a machine with three or four taps fell behind in five runs,
-and once one with two, which made records partial. The last runs have two taps on each machine.
+and once one with two, which made records partial. Since [the generator works ahead](generating-in-lanes.md), machines with three taps have kept up.
