@@ -155,7 +155,7 @@ The other places went to the machines that did most in 10 s of compressing, anew
 
 In every run the counters balanced, the sample was true, no healthy node was fenced and no shard paused. A leader's death made no record partial. Neither cut took the leader's site. No load between 80% and 100% was tried.
 
-**What limited the run of 27.9 s.** It passed 27 s on three nodes. Two had lost 1 to 3.6 cores to their hosts for a few seconds. The third had 54 shards, and caught up no faster than it fell behind.
+**What limited the run of 27.9 s.** It passed 27 s on three nodes. Two had lost 1 to 3.6 cores to their hosts for a few seconds. The third lost few, but was slower than most, and had been rated down only a little.
 With the burst and 20 nodes, the median machine had 4 to 6 cores busy, tunnels included, and the busiest over 7. Commits stayed 9 to 13 s behind until the burst had ended, against 6 to 7 s outside it.
 The runs at 80% were hardly better, so a stolen core at the moment of the failover weighs more than a fifth of the load. The machine with the sink's filer and the watcher was 75 to 95% busy throughout, which may add to every figure.
 

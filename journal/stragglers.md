@@ -46,7 +46,7 @@ Turns now go round the nodes that are up, and no node gets a second group of a c
 ## A hiccup passed for a full link
 In cb38d84c's second run, a host took 3 to 5 of a node's cores for 4 s, just before the leader died. All its peers' copies queued up, so it cut its senders from 24 to 3, and doubled them only every 8 s.
 With idle cores it received 73 to 94 MB/s for 6 s, and 150 to 240 for 8 s more, where it needed 250. The leader took that for a narrow link, and rated it at 32%.
-Its 30 shards moved while they were up to 17 s behind, and their records took up to 31.6 s. Nodes do not log the cut, so this is read from the rates, which match its steps. Two nodes showed the same rates in the first run.
+About 30 of its shards moved while they were up to 17 s behind, and their records took up to 31.6 s. Nodes do not log the cut, so this is read from the rates, which match its steps. Two nodes showed the same rates in the first run.
 
 One queue cannot tell a full link from a node that stood still, but what follows can: on a full link the queue comes back. So the senders now double every second after a first queue, every 3 s after a second, and every 8 s from then on.
 A full link pays with two more rounds of queueing. The simulator's tests of narrow links pass as before.
