@@ -39,7 +39,7 @@ With 3 ns to copy, the feed's thread keeps 26 ns. So the limit is 2.5 times behi
 The machine was a virtual Zen 5 of 32 hardware threads, with a load average of 13 to 50 on the others and 1.8% steal. Which threads share a core is hidden, and
 one thread's own rate varied twofold. `experiments/live-cores/all.sh` repeats the runs on the interface and behind it.
 
-**On an interface**, `run.py` sends to a veth pair, stops the real agent, fills 4 GiB of rings with 14 M frames, and times the agent until it is idle.
+**On an interface**, `drain_rings.py` sends to a veth pair, stops the real agent, fills 4 GiB of rings with 14 M frames, and times the agent until it is idle.
 Our senders reached only 1.3 M frames/s, so this is the rate at which a backlog goes, and not a sustained one. No node ran, so TLS is not in it.
 A few hundred frames of each run were lost while the agent stood, and their batches were lossy. The single-threaded agent lost some too.
 **Behind it**, the `crew_speed` example plays frames from memory into batches without a pause.

@@ -24,7 +24,7 @@ live() {
     for cores in "${1%%,*}" "$1"; do
         echo "mix $cores: $(taskset -c "$cores" "$built/examples/crew_speed" "$mix")"
         echo "syns $cores: $(taskset -c "$cores" "$built/examples/crew_speed" "lone-syns,pps=4M,taps=1,duration=2s,seed=$seed")"
-        echo "veth $cores: $(unshare -n python3 "$here/run.py" "$crosstap" "$work/send" "$work"/mix/*.pcap "$cores" 2>/dev/null)"
+        echo "veth $cores: $(unshare -n python3 "$here/drain_rings.py" "$crosstap" "$work/send" "$work"/mix/*.pcap "$cores" 2>/dev/null)"
     done
 }
 

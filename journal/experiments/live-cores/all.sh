@@ -18,7 +18,7 @@ done
 for run in mix:plain:14 mix:plain:14 mix:plain:14 syns:plain:14 elephant:plain:14 mix:vxlan:7 mix:erspan:7; do
     IFS=: read -r name wrap millions <<<"$run"
     for cores in $one $four; do
-        echo "veth, $name, $wrap, $cores: $(unshare -n taskset -c "$senders" python3 "$here/run.py" "$built/crosstap" \
+        echo "veth, $name, $wrap, $cores: $(unshare -n taskset -c "$senders" python3 "$here/drain_rings.py" "$built/crosstap" \
             "$work/send" "$work/$name"/*.pcap "$cores" --wrap "$wrap" --frames "${millions}000000" 2>/dev/null)"
     done
 done

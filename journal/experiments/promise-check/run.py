@@ -16,9 +16,9 @@ import traceback
 from pathlib import Path
 
 from clients import keep_records
-from judge import judge, tamper
+from fault_plans import ALL
 from rig import Rig
-from scenarios import ALL
+from verdict import judge, tamper
 
 ISOLATED = ["unshare", "--net", "--mount", "--pid", "--fork", "--kill-child", "--mount-proc"]
 
