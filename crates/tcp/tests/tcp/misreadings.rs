@@ -1,6 +1,7 @@
 //! Random uploads through a handover, a proxy or a sampled mirror. Each count must be right, null or called in doubt.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use crosstap_packet::TapId;
 use crosstap_record::Direction;
@@ -28,9 +29,13 @@ fn upload(rng: &mut StdRng, loss: f64) -> (Upload, f64) {
 
 /// The seeds for which `show` gives a count that is wrong by more than it calls in doubt. Over `least_right` in 100 must
 /// be exact.
-fn misread_seeds(least_right: u64, show: impl Fn(&mut StdRng) -> (Upload, Direction)) -> Vec<u64> {
+fn misread_seeds(
+    seeds: Range<u64>,
+    least_right: u64,
+    show: impl Fn(&mut StdRng) -> (Upload, Direction),
+) -> Vec<u64> {
     let (mut right, mut wrong) = (0, Vec::new());
-    for seed in 0..UPLOADS {
+    for seed in seeds.clone() {
         let (upload, c2s) = show(&mut StdRng::seed_from_u64(seed));
         let lost = upload.lost.len() as u32;
         match c2s.retransmissions.zip(c2s.unclassified) {
@@ -40,34 +45,43 @@ fn misread_seeds(least_right: u64, show: impl Fn(&mut StdRng) -> (Upload, Direct
             Some(_) => wrong.push(seed),
         }
     }
-    assert!(100 * right > least_right * UPLOADS, "{right}");
+    assert!(100 * right > least_right * (seeds.end - seeds.start), "{right}");
     wrong
+}
+
+fn through_handover(rng: &mut StdRng) -> (Upload, Direction) {
+    let (loss, late_ms) = *[(0.0, 0.0), (0.03, 0.0), (0.0, 0.5)].choose(rng).unwrap();
+    let (mut upload, offset_ms) = upload(rng, loss);
+    upload.has_ids |= !upload.has_timestamps;
+    let layout = *LAYOUTS.choose(rng).unwrap();
+    let first = rng.random_range(upload.burst..upload.burst * upload.bursts);
+    let (held, held_ms) = (first..first + rng.random_range(1..8), rng.random_range(10..120).into());
+    let record = seen(&upload, offset_ms, |packet| {
+        let delays_ms = match index_of(packet).filter(|_| !packet.is_retry(&upload)) {
+            Some(1) => vec![late_ms],
+            Some(index) if held.contains(&index) => vec![0.0, held_ms],
+            _ => vec![0.0],
+        };
+        packet.delayed_by(&delays_ms, layout)
+    });
+    (upload, record.c2s)
 }
 
 #[test]
 fn no_segment_that_a_cell_forwards_is_a_sure_retransmission() {
-    let wrong = misread_seeds(40, |rng| {
-        let (loss, late_ms) = *[(0.0, 0.0), (0.03, 0.0), (0.0, 0.5)].choose(rng).unwrap();
-        let (mut upload, offset_ms) = upload(rng, loss);
-        upload.has_ids |= !upload.has_timestamps;
-        let layout = *LAYOUTS.choose(rng).unwrap();
-        let first = rng.random_range(upload.burst..upload.burst * upload.bursts);
-        let (held, held_ms) = (first..first + rng.random_range(1..8), rng.random_range(10..120).into());
-        let record = seen(&upload, offset_ms, |packet| {
-            let delays_ms = match index_of(packet).filter(|_| !packet.is_retry(&upload)) {
-                Some(1) => vec![late_ms],
-                Some(index) if held.contains(&index) => vec![0.0, held_ms],
-                _ => vec![0.0],
-            };
-            packet.delayed_by(&delays_ms, layout)
-        });
-        (upload, record.c2s)
-    });
-    assert_eq!(wrong, [0; 0]);
+    assert_eq!(misread_seeds(0..UPLOADS, 40, through_handover), [0; 0]);
+}
+
+/// About one upload in 10,000 is misread. This range holds the first.
+#[test]
+#[should_panic(expected = "forwarded segments count as retransmissions")]
+fn no_rare_handover_past_taps_in_series_is_a_sure_retransmission() {
+    let wrong = misread_seeds(3_000..3_500, 40, through_handover);
+    assert_eq!(wrong, [0; 0], "forwarded segments count as retransmissions");
 }
 
 fn misread_beside_sampled_mirror() -> Vec<u64> {
-    misread_seeds(96, |rng| {
+    misread_seeds(0..UPLOADS, 96, |rng| {
         let loss = *[0.0, 0.02].choose(rng).unwrap();
         let (upload, offset_ms) = upload(rng, loss);
         let (sampled, one_in) = (*[A, C].choose(rng).unwrap(), *[2, 3, 5, 10, 30].choose(rng).unwrap());
