@@ -151,6 +151,37 @@ pays 5 to 45 ns a packet at each of a dozen stages, and the best change took a f
 
 The [manual's figures](../docs/performance.md), beside 80ce08a3's. All ran alternately on idle AMD EPYC machines of 32 cores.
 
+At 2a164900, `crosstap bench` with `seed=84629`, on a machine without AVX-512. The default ran alone, and the others three at a time. The manual has their profiles.
+The host held the processors back for 3.9 s in 80ce08a3's second run, and for at most 1.2 s in the others.
+
+| M packets per CPU-second | 80ce08a3 | 2a164900 | ratio of each pair | aim |
+|---|---|---|---|--:|
+| the default | 4.39, 4.31, 4.80 | 5.39, 5.31, 5.31 | **1.23, 1.23, 1.11** | 1.4 |
+| `packets=60` | 4.30, 3.94, 4.15 | 4.49, 4.71, 4.82 | **1.04, 1.20, 1.16** | 1.3 |
+| `packets=10`, at half the scale | 2.12, 1.97, 2.13 | 2.08, 2.17, 2.23 | **0.98**, 1.10, 1.05 | 1 |
+| lone SYNs | 0.75, 0.74, 0.79 | 0.78, 0.82, 0.82 | 1.05, 1.11, 1.04 | 1 |
+| `nat` | 1.27, 1.25, 1.32 | 1.33, 1.57, 1.47 | 1.05, 1.26, 1.11 | 1 |
+| one elephant | 7.31, 7.58, 7.29 | 9.59, 11.07, 10.19 | 1.31, 1.46, 1.40 | 1 |
+| a full-size tap: its agent's ns a packet | 137, 140, 138 | 69, 62, 65 | **1.99, 2.26, 2.12** | 2.5 |
+
+With the default, a packet took 3.92 B on the wire for 6.90, and 1.42 B in commits for 1.51. A connection was 423 to 451 B resident, for 476 to 491.
+One record of 1.9 M was partial in each run, where 80ce08a3 had none. Its reason was not looked up. VLAN, MPLS and GTP-U were last timed in [the pass over the tap](tap-speed.md).
+
+Two earlier series ran four kinds at once, which crowds the machine more. d617a5f5 has all of [the last pass](short-connections-again.md) but the sums by route, and they gain under 2%.
+**So `packets=10` and lone SYNs are level with 80ce08a3 rather than surely ahead.**
+
+| ratio of each pair | seed | the default | `packets=60` | `packets=10` | lone SYNs |
+|---|--:|---|---|---|---|
+| cb38d84c | 52711 | 1.13, 1.03, 1.13 | 1.14, 1.00, 1.12 | 1.05, 0.93, 0.99 | 1.07, 0.90, 0.97 |
+| d617a5f5 | 30917 | 1.09, 1.10, 1.13 | 1.01, 1.07, 1.04 | 0.91, 0.96, 0.92 | 0.93, 0.96, 1.08 |
+
+| missed aim | profile and attempts | change of design |
+|---|---|---|
+| the default | [nodes](flat-profile.md), [whole runs](whole-pieces-of-work.md) | a decoder of two passes |
+| `packets=60` and `packets=10` | [first](short-connections.md), [second](short-connections-again.md). They profile `packets=10`, which has more of the same costs | sums by route |
+| a full-size tap | [rows](rows-at-the-tap.md), [second pass](tap-speed.md) | rows, and one stream of bits |
+| `demo`, and beside Argus | [reading files](reading-files.md) | rows in blocks |
+
 At e66de2a2, by [`parts.sh`](experiments/figures/parts.sh) with seed 61403, on a machine without AVX-512. 80ce08a3 had the machine to itself, while the new build's other parts ran beside its files.
 
 | CPU-seconds | 80ce08a3 | e66de2a2 | speed-up in each pair | aim |
