@@ -4,7 +4,9 @@
 
 ## 0.7.0
 
-At cf5fbd9d, **all 104 scenarios passed** in one run. [The last check](last-check-of-0.7.0.md) has that run, and two of an earlier build that had failures on overloaded cores.
+At 2a164900, **all 104 scenarios passed** in [one run](check-after-spare-copies.md), the first to check [deadlines before a takeover](bugs/deadlines-before-a-takeover.md).
+
+At cf5fbd9d, **all 104 scenarios passed** in one run. [That check](last-check-of-0.7.0.md) has that run, and two of an earlier build that had failures on overloaded cores.
 
 At 82064674, the whole suite ran once with `--jobs 36` on 32 cores, beside four other clusters, in 8.4 minutes. **All 104 scenarios passed**, with 1,469 M packets and 17.8 M records.
 The new one is `overload`, which pauses shards. It had 92,030 late records, the worst after 69.2 s, and spooled 25.5 M packets.

@@ -1,4 +1,6 @@
-# The last check of 0.7.0, at cf5fbd9d
+# The check of 0.7.0 at cf5fbd9d
+
+[A later check](check-after-spare-copies.md) followed more changes.
 
 A model that wrote none of the code ran these after the last fix. Each ran once, on one AMD EPYC of 32 cores. [Earlier runs](#earlier-runs), with their failures, come last.
 

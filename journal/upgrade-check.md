@@ -33,6 +33,12 @@ The two oldest programs were built without LTO. "Acknowledged" is what the live 
 | | ea96e91 | live | 1,803,934 | 5,133,447 | 5,133,447 | 19,092 | 14,340 | 1,939,674 |
 | | 0209a84 | live | 1,811,601 | 4,702,821 | 4,702,821 | 18,841 | 14,069 | 0 |
 | | 80ce08a3 | live | 1,803,934 | 5,096,395 | 5,096,395 | 19,019 | 14,267 | 0 |
+| 2a164900, 39800 | ea96e91 | files | 1,824,759 | 5,174,433 | | 19,332 | 0 | 0 |
+| | 0209a84 | files | 1,960,373 | 5,174,433 | | 19,332 | 0 | 0 |
+| | 80ce08a3 | files | 2,191,084 | 5,174,433 | | 19,332 | 0 | 0 |
+| | ea96e91 | live | 1,802,754 | 4,525,106 | 4,525,106 | 18,551 | 14,232 | 1,761,556 |
+| | 0209a84 | live | 1,822,555 | 4,523,761 | 4,523,761 | 18,546 | 14,162 | 0 |
+| | 80ce08a3 | live | 1,837,043 | 4,968,010 | 4,968,010 | 18,991 | 14,560 | 0 |
 
 No acknowledged packet was lost or doubled, and reports have every minute. Most live records are partial, since the taps' start and the full stop are gaps.
 
