@@ -165,7 +165,7 @@ The host held the processors back for 3.9 s in 80ce08a3's second run, and for at
 | a full-size tap: its agent's ns a packet | 137, 140, 138 | 69, 62, 65 | **1.99, 2.26, 2.12** | 2.5 |
 
 With the default, a packet took 3.92 B on the wire for 6.90, and 1.42 B in commits for 1.51. A connection was 423 to 451 B resident, for 476 to 491.
-One record of 1.9 M was partial in each run, where 80ce08a3 had none. Its reason was not looked up. VLAN, MPLS and GTP-U were last timed in [the pass over the tap](tap-speed.md).
+One record of 1.9 M was partial in each run, where 80ce08a3 had none. It is `ambiguous`: four keep-alives at two taps, of which one tap saw only three, and the first came 5 ms into the capture. VLAN, MPLS and GTP-U were last timed in [the pass over the tap](tap-speed.md).
 
 Two earlier series ran four kinds at once, which crowds the machine more. d617a5f5 has all of [the last pass](short-connections-again.md) but the sums by route, and they gain under 2%.
 **So `packets=10` and lone SYNs are level with 80ce08a3 rather than surely ahead.**
