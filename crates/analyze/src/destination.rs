@@ -5,7 +5,7 @@ use std::ops::Range;
 use anyhow::{Context, ensure};
 use crosstap_export::{ExportChunk, Exporter, layout, seal};
 use crosstap_packet::TapId;
-use crosstap_sink::{Claim, MinuteWalk, Order, Sink, digest_all, roll_up};
+use crosstap_sink::{Claim, MinuteWalk, Sink, WalkOrder, digest_all, roll_up};
 use crosstap_timing::CaptureTime;
 use tokio::runtime::Runtime;
 
@@ -68,7 +68,7 @@ impl RunSink {
         gaps: &[(TapId, Range<CaptureTime>)],
         mut exporter: Exporter,
     ) -> anyhow::Result<()> {
-        let mut minutes = MinuteWalk::new(&self.sink, layout::SUMMARIES, 0..u64::MAX, Order::OldestFirst);
+        let mut minutes = MinuteWalk::new(&self.sink, layout::SUMMARIES, 0..u64::MAX, WalkOrder::OldestFirst);
         let mut ends = Vec::new();
         while let Some(minute) = self.runtime.block_on(minutes.next())? {
             ends.push(layout::minute_start(minute + 1));

@@ -16,16 +16,16 @@ use crate::block::SHARDS;
 use crate::budget::Budget;
 use crate::queue::ReadQuota;
 use crate::round::{Round, RoundSizer};
-use crate::shard::{Scratch, Shard};
+use crate::shard::{ShardTracker, ThreadScratch};
 use crate::steps::Steps;
-use crate::{Analysis, AnalysisResult, Progress, Tap};
+use crate::{Analysis, AnalysisProgress, AnalysisResult, Tap};
 
 /// Called on a writer after each round. It also reports an error that the writer has met.
 pub type EndRound<W> = fn(&mut W) -> anyhow::Result<()>;
 
-enum Task<'a, W> {
+enum RoundTask<'a, W> {
     Read(&'a mut Tap, ReadQuota),
-    Analyse(&'a mut [Shard], &'a mut W),
+    Analyse(&'a mut [ShardTracker], &'a mut W),
 }
 
 /// How many records the writers have taken, and the first error that one met.
@@ -56,9 +56,11 @@ pub fn run<W: Output + Send>(
     let Analysis { mut taps, settings, schedule, mut progress, stop } = analysis;
     let pool = rayon_core::ThreadPoolBuilder::new().num_threads(budget.threads).build();
     let pool = pool.with_context(|| format!("cannot start --threads {}", budget.threads))?;
-    let scratches: Vec<Mutex<Scratch>> = (0..pool.current_num_threads()).map(|_| Mutex::default()).collect();
-    let mut shards: Vec<_> =
-        (0..SHARDS).map(|index| Shard::new(index, schedule.clone(), budget.table_bytes / SHARDS)).collect();
+    let scratches: Vec<Mutex<ThreadScratch>> =
+        (0..pool.current_num_threads()).map(|_| Mutex::default()).collect();
+    let mut shards: Vec<_> = (0..SHARDS)
+        .map(|index| ShardTracker::new(index, schedule.clone(), budget.table_bytes / SHARDS))
+        .collect();
     let shards_per_writer = SHARDS / writers.len();
     let (steps, mut pace) = (Steps::new(schedule), RoundSizer::new(budget.held_bytes));
     taps.iter_mut().for_each(|tap| tap.inlet.queue().steps = Some(steps.clone()));
@@ -74,9 +76,9 @@ pub fn run<W: Output + Send>(
             Vec::from_iter(taps.iter_mut().zip(quotas).filter(|(tap, _)| tap.watermark().is_some()));
         reads.sort_by_key(|(_, quota)| std::cmp::Reverse(quota.most_bytes));
         let analyses = shards.chunks_mut(shards_per_writer).zip(&mut *writers);
-        let reads = reads.into_iter().map(|(tap, quota)| Task::Read(tap, quota));
-        let analyses = analyses.map(|(shards, writer)| Task::Analyse(shards, writer));
-        let run = |tasks: &mut (dyn Iterator<Item = Task<W>> + Send), round: &Round| {
+        let reads = reads.into_iter().map(|(tap, quota)| RoundTask::Read(tap, quota));
+        let analyses = analyses.map(|(shards, writer)| RoundTask::Analyse(shards, writer));
+        let run = |tasks: &mut (dyn Iterator<Item = RoundTask<W>> + Send), round: &Round| {
             let tasks = Mutex::new(tasks);
             pool.broadcast(|thread| {
                 let scratch = &mut *scratches[thread.index()].lock().unwrap();
@@ -117,7 +119,11 @@ pub fn run<W: Output + Send>(
                 stopped,
             });
         }
-        progress(Progress { frames: counters.read(), records: written.records, horizon: round.horizon });
+        progress(AnalysisProgress {
+            frames: counters.read(),
+            records: written.records,
+            horizon: round.horizon,
+        });
         if stop.load(Ordering::Relaxed) {
             stopped = true;
             taps.iter_mut().for_each(Tap::abandon);
@@ -146,11 +152,17 @@ fn mark_loss_after_last_packet(
         .extend(lossy.into_iter().map(|id| (id, last.horizon.saturating_sub(MICROSECOND)..CaptureTime::MAX)));
 }
 
-impl<W: Output> Task<'_, W> {
-    fn run(self, round: &Round, scratch: &mut Scratch, end_round: EndRound<W>, written: &Mutex<Written>) {
+impl<W: Output> RoundTask<'_, W> {
+    fn run(
+        self,
+        round: &Round,
+        scratch: &mut ThreadScratch,
+        end_round: EndRound<W>,
+        written: &Mutex<Written>,
+    ) {
         match self {
-            Task::Read(tap, quota) => tap.read(quota),
-            Task::Analyse(shards, writer) => {
+            RoundTask::Read(tap, quota) => tap.read(quota),
+            RoundTask::Analyse(shards, writer) => {
                 let mut own = Written::default();
                 shards.iter_mut().for_each(|shard| shard.run(round, scratch, &mut (&mut own, &mut *writer)));
                 let error = end_round(writer).err();

@@ -4,7 +4,7 @@ use crosstap_inputs::{CaptureEvent, CapturedTap, Grouped, Inputs, PrescanReader,
 use crosstap_slice::Feed;
 use crosstap_timing::CaptureTime;
 
-use crate::queue::{Queue, ReadQuota};
+use crate::queue::{ReadQuota, TapQueue};
 use crate::steps::Steps;
 use crate::{Inlet, Rules, Tap, spools};
 
@@ -27,11 +27,11 @@ pub fn open_taps(grouped: Grouped, rules: Rules) -> anyhow::Result<Vec<Tap>> {
 struct IntoBlocks(Steps);
 
 impl PrescanReader for IntoBlocks {
-    type Cutter = Queue;
+    type Cutter = TapQueue;
     type Output = Inlet;
 
-    fn start(&self, tap: &CapturedTap) -> Option<Feed<Queue>> {
-        let mut queue = Queue::new();
+    fn start(&self, tap: &CapturedTap) -> Option<Feed<TapQueue>> {
+        let mut queue = TapQueue::new();
         queue.steps = Some(self.0.clone());
         queue.set_quota(ReadQuota::ALL);
         let mut feed = Feed::with(queue);
@@ -39,7 +39,7 @@ impl PrescanReader for IntoBlocks {
         Some(feed)
     }
 
-    fn finish(&self, tap: &CapturedTap, mut feed: Feed<Queue>) -> Option<Inlet> {
+    fn finish(&self, tap: &CapturedTap, mut feed: Feed<TapQueue>) -> Option<Inlet> {
         feed.flush();
         feed.batcher.finish();
         (feed.batcher.held_bytes() <= tap.plain_bytes() as usize + READER_BYTES).then(|| Inlet::with(feed))

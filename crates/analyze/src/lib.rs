@@ -45,7 +45,7 @@ pub struct Settings {
 
 /// How far a run has come.
 #[derive(Clone, Copy, Debug)]
-pub struct Progress {
+pub struct AnalysisProgress {
     pub frames: u64,
     pub records: u64,
     /// The capture time up to which all taps have been analysed.
@@ -78,7 +78,7 @@ pub struct Analysis {
     taps: Vec<Tap>,
     settings: Settings,
     schedule: Schedule,
-    progress: Box<dyn FnMut(Progress) + Send>,
+    progress: Box<dyn FnMut(AnalysisProgress) + Send>,
     stop: Arc<AtomicBool>,
 }
 
@@ -105,7 +105,7 @@ impl Analysis {
     }
 
     /// Calls `progress` after every round.
-    pub fn on_progress(&mut self, progress: impl FnMut(Progress) + Send + 'static) {
+    pub fn on_progress(&mut self, progress: impl FnMut(AnalysisProgress) + Send + 'static) {
         self.progress = Box::new(progress);
     }
 

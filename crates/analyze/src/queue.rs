@@ -39,7 +39,7 @@ impl ReadQuota {
         ReadQuota { until: CaptureTime::MAX, enough_bytes: usize::MAX, most_bytes: usize::MAX };
 }
 
-pub struct Queue {
+pub struct TapQueue {
     blocks: VecDeque<Portion>,
     block_bytes: usize,
     open: OpenStep,
@@ -63,9 +63,9 @@ pub struct Queue {
     pub skipped_tunnels: SkippedTunnels,
 }
 
-impl Queue {
-    pub fn new() -> Queue {
-        Queue {
+impl TapQueue {
+    pub fn new() -> TapQueue {
+        TapQueue {
             blocks: VecDeque::new(),
             block_bytes: 0,
             open: OpenStep::new(sharding()),
@@ -166,7 +166,7 @@ impl Queue {
     }
 }
 
-impl Cutter for Queue {
+impl Cutter for TapQueue {
     #[inline(always)]
     fn open_step(&mut self) -> &mut OpenStep {
         &mut self.open

@@ -7,28 +7,28 @@ use crate::round::Round;
 
 /// A thread's working memory.
 #[derive(Default)]
-pub struct Scratch {
+pub struct ThreadScratch {
     runs: RunScratch,
     rooms: Vec<SortRoom>,
 }
 
-pub struct Shard {
+pub struct ShardTracker {
     index: usize,
     tracker: Tracker,
 }
 
-impl Shard {
-    pub fn new(index: usize, schedule: Schedule, budget_bytes: usize) -> Shard {
+impl ShardTracker {
+    pub fn new(index: usize, schedule: Schedule, budget_bytes: usize) -> ShardTracker {
         let mut tracker = Tracker::new(schedule, rand::random());
         tracker.set_budget(budget_bytes);
-        Shard { index, tracker }
+        ShardTracker { index, tracker }
     }
 
     pub fn stats(&self) -> Stats {
         self.tracker.stats()
     }
 
-    pub fn run(&mut self, round: &Round, scratch: &mut Scratch, out: &mut impl Output) {
+    pub fn run(&mut self, round: &Round, scratch: &mut ThreadScratch, out: &mut impl Output) {
         self.tracker.set_spans(&round.spans);
         for (tap, gap) in &round.gaps {
             self.tracker.declare_gap(*tap, gap.clone());

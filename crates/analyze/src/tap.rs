@@ -6,9 +6,9 @@ use crosstap_packet::{Frame, Marks, Packet};
 use crosstap_slice::{CaptureSpan, Feed, ParseCounters};
 use crosstap_timing::{CaptureTime, MICROSECOND, SignedMicros};
 
-use crate::queue::{Queue, ReadQuota};
+use crate::queue::{ReadQuota, TapQueue};
 
-type Source = Box<dyn FnMut(&mut Inlet) -> bool + Send>;
+type TapSource = Box<dyn FnMut(&mut Inlet) -> bool + Send>;
 
 /// One capture point.
 pub struct Tap {
@@ -18,7 +18,7 @@ pub struct Tap {
     pub(crate) clock_correction: SignedMicros,
     /// The time that the capture covers. The end is found while reading, and kept in the inlet.
     pub(crate) span: CaptureSpan,
-    source: Option<Source>,
+    source: Option<TapSource>,
     pub(crate) inlet: Inlet,
 }
 
@@ -32,7 +32,7 @@ impl Tap {
             clock_correction: SignedMicros::ZERO,
             span: CaptureSpan::complete(CaptureTime::ZERO),
             source: Some(Box::new(source)),
-            inlet: Inlet::with(Feed::with(Queue::new())),
+            inlet: Inlet::with(Feed::with(TapQueue::new())),
         }
     }
 
@@ -95,7 +95,7 @@ impl Tap {
 
 /// Where a source puts what it reads.
 pub struct Inlet {
-    pub(crate) feed: Feed<Queue>,
+    pub(crate) feed: Feed<TapQueue>,
     /// It looks at its memory once it has counted so many packets.
     check_at_packets: u64,
     last_item: CaptureTime,
@@ -106,7 +106,7 @@ pub struct Inlet {
 }
 
 impl Inlet {
-    pub(crate) fn with(feed: Feed<Queue>) -> Inlet {
+    pub(crate) fn with(feed: Feed<TapQueue>) -> Inlet {
         Inlet {
             feed,
             check_at_packets: 0,
@@ -194,7 +194,7 @@ impl Inlet {
         self.feed.batcher.end()
     }
 
-    pub(crate) fn queue(&mut self) -> &mut Queue {
+    pub(crate) fn queue(&mut self) -> &mut TapQueue {
         &mut self.feed.batcher
     }
 

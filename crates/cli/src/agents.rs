@@ -159,20 +159,20 @@ pub fn watch(
 
 /// The taps' failures as one error, with each distinct message once.
 pub fn check(outcomes: &[TapResult]) -> anyhow::Result<()> {
-    struct Failure<'a> {
+    struct AgentFailure<'a> {
         message: String,
         first_tap: &'a str,
         other_taps: usize,
     }
-    let mut failures: Vec<Failure> = Vec::new();
+    let mut failures: Vec<AgentFailure> = Vec::new();
     for TapResult { name, failure, .. } in outcomes {
         let Some(message) = failure.as_ref().map(|failure| format!("{failure:#}")) else { continue };
         match failures.iter_mut().find(|known| known.message == message) {
             Some(known) => known.other_taps += 1,
-            None => failures.push(Failure { message, first_tap: name, other_taps: 0 }),
+            None => failures.push(AgentFailure { message, first_tap: name, other_taps: 0 }),
         }
     }
-    let line = |Failure { message, first_tap, other_taps }: &Failure| match other_taps {
+    let line = |AgentFailure { message, first_tap, other_taps }: &AgentFailure| match other_taps {
         0 => format!("tap {first_tap}: {message}"),
         _ => format!("tap {first_tap} and {other_taps} more: {message}"),
     };

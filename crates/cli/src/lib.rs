@@ -32,14 +32,14 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 #[command(name = "crosstap", version)]
 struct Cli {
     #[command(subcommand)]
-    command: Command,
+    command: CliCommand,
     /// How log lines on standard error are written. CROSSTAP_LOG sets their level.
     #[arg(long, global = true, display_order = 900, default_value = "text", env = "CROSSTAP_LOG_FORMAT")]
     log_format: log::LogFormat,
 }
 
 #[derive(Subcommand)]
-enum Command {
+enum CliCommand {
     /// Analyse capture files in one process, one file per tap
     Analyze(analyze::Args),
     /// Start a local cluster, feed it files or generated traffic, and print what it found
@@ -97,37 +97,37 @@ pub fn main() -> ExitCode {
 }
 
 fn run(Cli { command, log_format }: Cli) -> anyhow::Result<()> {
-    use Command::{Bench, Console, Demo, Node, Replay, Ship, Tap};
+    use CliCommand::{Bench, Console, Demo, Node, Replay, Ship, Tap};
     // The other commands serve nobody, and their lines stay in order with what else they print.
     log::start(
         log_format,
         matches!(command, Node(_) | Tap(_) | Replay(_) | Demo(_) | Bench(_) | Console(_) | Ship(_)),
     )?;
     // `gen` writes made-up traffic, and `init` a file that services must read and keys that it closes itself.
-    if !matches!(command, Command::Gen(_) | Command::Init(_)) {
+    if !matches!(command, CliCommand::Gen(_) | CliCommand::Init(_)) {
         process::keep_files_private();
     }
     match command {
-        Command::Analyze(args) => analyze::run(args),
-        Command::Demo(args) => demo::run(*args),
-        Command::Up(args) => up::run(args),
-        Command::Init(args) => init::run(args),
-        Command::Check(args) => check::run(args),
-        Command::CheckUpgrade(args) => check_upgrade::run(args),
-        Command::Node(args) => node::run(args),
-        Command::Tap(args) => tap::run(*args),
-        Command::Replay(args) => replay::run(*args),
-        Command::Gen(args) => generate::run(args),
-        Command::Verify(args) => verify::run(args),
-        Command::Status(args) => status::run(args),
-        Command::Admin(args) => admin::run(args),
-        Command::Records(args) => records::run(args),
-        Command::Connections(args) => connections::run(args),
-        Command::Report(args) => report::run(args),
-        Command::Ship(args) => ship::run(args),
-        Command::Console(args) => console::run(args),
-        Command::Bench(args) => bench::run(*args),
-        Command::Completions { shell } => {
+        CliCommand::Analyze(args) => analyze::run(args),
+        CliCommand::Demo(args) => demo::run(*args),
+        CliCommand::Up(args) => up::run(args),
+        CliCommand::Init(args) => init::run(args),
+        CliCommand::Check(args) => check::run(args),
+        CliCommand::CheckUpgrade(args) => check_upgrade::run(args),
+        CliCommand::Node(args) => node::run(args),
+        CliCommand::Tap(args) => tap::run(*args),
+        CliCommand::Replay(args) => replay::run(*args),
+        CliCommand::Gen(args) => generate::run(args),
+        CliCommand::Verify(args) => verify::run(args),
+        CliCommand::Status(args) => status::run(args),
+        CliCommand::Admin(args) => admin::run(args),
+        CliCommand::Records(args) => records::run(args),
+        CliCommand::Connections(args) => connections::run(args),
+        CliCommand::Report(args) => report::run(args),
+        CliCommand::Ship(args) => ship::run(args),
+        CliCommand::Console(args) => console::run(args),
+        CliCommand::Bench(args) => bench::run(*args),
+        CliCommand::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "crosstap", &mut script);
             Ok(std::io::stdout().write_all(&script)?)

@@ -5,7 +5,7 @@ use std::ops::ControlFlow;
 
 use crosstap_export::Labels;
 use crosstap_record::Record;
-use crosstap_report::text::{Format, RecordPrinter, Value};
+use crosstap_report::text::{RecordPrinter, TextFormat, Value};
 use crosstap_report::{Explanation, community_id};
 
 use crate::output;
@@ -25,7 +25,7 @@ pub struct ListingArgs {
     limit: Option<usize>,
     /// How records are printed; a table shows the main columns only
     #[arg(long, default_value = "table")]
-    format: Format,
+    format: TextFormat,
     /// Tell each connection in plain words
     #[arg(long, conflicts_with_all = ["format", "community_id"])]
     explain: bool,
@@ -44,7 +44,7 @@ impl ListingArgs {
     }
 
     pub fn is_table(&self) -> bool {
-        self.format == Format::Table
+        self.format == TextFormat::Table
     }
 
     pub fn start(&self, RowKind { is_joined, is_held }: RowKind) -> io::Result<ListingPrinter<'_>> {

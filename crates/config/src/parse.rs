@@ -26,13 +26,13 @@ const MAX_NODES: usize = 1000;
 const MAX_TAPS: usize = 10_000;
 const EXCERPT_CHARS: usize = 60;
 
-pub(crate) struct Fault {
+pub(crate) struct ConfigFault {
     /// The byte of the text at which the fault lies, if it has a place.
     pub offset: Option<usize>,
     pub message: String,
 }
 
-impl Fault {
+impl ConfigFault {
     fn at<T>(value: &Spanned<T>, key: &str, message: impl std::fmt::Display) -> Self {
         Self { offset: Some(value.span().start), message: format!("{key}: {message}") }
     }
@@ -47,9 +47,10 @@ struct Versioned {
     version: Option<Spanned<i64>>,
 }
 
+/// The file as it is written, before its values are checked.
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, rename_all = "kebab-case")]
-struct File {
+struct RawConfig {
     #[serde(rename = "version")]
     _version: Option<i64>,
     shards: Option<Spanned<i64>>,
@@ -69,14 +70,14 @@ struct File {
     autonomous_systems: Option<PathBuf>,
     memory: Quantity,
     #[serde(default)]
-    node: Vec<Node>,
+    node: Vec<RawNode>,
     #[serde(default)]
-    tap: Vec<Tap>,
+    tap: Vec<RawTap>,
 }
 
 #[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Node {
+#[serde(deny_unknown_fields, expecting = "struct Node")]
+struct RawNode {
     name: Text,
     site: Option<Text>,
     address: Text,
@@ -91,28 +92,32 @@ struct Node {
 }
 
 #[derive(Deserialize)]
-#[serde(deny_unknown_fields)]
-struct Tap {
+#[serde(deny_unknown_fields, expecting = "struct Tap")]
+struct RawTap {
     name: Text,
     site: Option<Text>,
 }
 
 /// Parses a file that lies in `dir`.
-pub(crate) fn parse(text: &str, dir: PathBuf) -> Result<Config, Fault> {
+pub(crate) fn parse(text: &str, dir: PathBuf) -> Result<Config, ConfigFault> {
     let syntax = |error: toml::de::Error| {
         let offset = error.span().map(|span| span.start);
         let line = offset.and_then(|offset| text.lines().nth(line_number(text, offset) - 1));
         // Quoting shows up invisible characters.
         let excerpt =
             line.map(|line| format!(", in {:?}", line.chars().take(EXCERPT_CHARS).collect::<String>()));
-        Fault { offset, message: format!("{}{}", error.message(), excerpt.unwrap_or_default()) }
+        ConfigFault { offset, message: format!("{}{}", error.message(), excerpt.unwrap_or_default()) }
     };
     // The version comes first, because a later version's keys are unknown here.
     let versioned: Versioned = toml::from_str(text).map_err(syntax)?;
     if let Some(version) = versioned.version.filter(|version| *version.get_ref() != VERSION) {
-        return Err(Fault::at(&version, "version", format!("this release reads only version {VERSION}")));
+        return Err(ConfigFault::at(
+            &version,
+            "version",
+            format!("this release reads only version {VERSION}"),
+        ));
     }
-    let file: File = toml::from_str(text).map_err(syntax)?;
+    let file: RawConfig = toml::from_str(text).map_err(syntax)?;
 
     let default = Config::default();
     let (ms, s) = (Duration::from_millis, Duration::from_secs);
@@ -168,7 +173,7 @@ pub(crate) fn line_number(text: &str, offset: usize) -> usize {
 }
 
 /// A site spelled two ways would pass for two, and could then hold both copies of a commit.
-fn one_spelling<'a>(sites: impl Iterator<Item = &'a Text>) -> Result<(), Fault> {
+fn one_spelling<'a>(sites: impl Iterator<Item = &'a Text>) -> Result<(), ConfigFault> {
     let mut spellings = HashMap::new();
     for site in sites {
         let spelling = site.get_ref();
@@ -176,7 +181,7 @@ fn one_spelling<'a>(sites: impl Iterator<Item = &'a Text>) -> Result<(), Fault> 
             .entry(spelling.trim_end_matches('.').replace('_', "-").to_lowercase())
             .or_insert(spelling);
         if first != spelling {
-            return Err(Fault::at(
+            return Err(ConfigFault::at(
                 site,
                 "site",
                 format!("{spelling:?} is also spelled {first:?}: choose one"),
@@ -186,12 +191,14 @@ fn one_spelling<'a>(sites: impl Iterator<Item = &'a Text>) -> Result<(), Fault> 
     Ok(())
 }
 
-fn shards(value: &Spanned<i64>) -> Result<u16, Fault> {
+fn shards(value: &Spanned<i64>) -> Result<u16, ConfigFault> {
     let shards = u16::try_from(*value.get_ref()).ok().filter(|&shards| shards > 0);
-    shards.ok_or_else(|| Fault::at(value, "shards", format!("{} is not from 1 to 65535", value.get_ref())))
+    shards.ok_or_else(|| {
+        ConfigFault::at(value, "shards", format!("{} is not from 1 to 65535", value.get_ref()))
+    })
 }
 
-fn retention_period(key: &str, value: &Quantity) -> Result<Option<Duration>, Fault> {
+fn retention_period(key: &str, value: &Quantity) -> Result<Option<Duration>, ConfigFault> {
     value.is_some().then(|| duration(key, value, Duration::MAX, RETENTION_PERIODS)).transpose()
 }
 
@@ -200,19 +207,19 @@ fn duration(
     value: &Quantity,
     default: Duration,
     range: RangeInclusive<Duration>,
-) -> Result<Duration, Fault> {
+) -> Result<Duration, ConfigFault> {
     let Some(value) = value else { return Ok(default) };
     let Some(duration) = value.get_ref().as_str().and_then(|text| crosstap_timing::parse_duration(text).ok())
     else {
         let advice = "give a number and a unit in quotes, such as \"250ms\" or \"18s\"";
-        return Err(Fault::at(value, key, format!("{} is not a duration: {advice}", value.get_ref())));
+        return Err(ConfigFault::at(value, key, format!("{} is not a duration: {advice}", value.get_ref())));
     };
     if !range.contains(&duration) {
         let [given, least, most] = [duration, *range.start(), *range.end()].map(format_duration);
-        return Err(Fault::at(value, key, format!("{given} is not from {least} to {most}")));
+        return Err(ConfigFault::at(value, key, format!("{given} is not from {least} to {most}")));
     }
     if duration.subsec_nanos() % 1000 != 0 {
-        return Err(Fault::at(value, key, "must be a whole number of microseconds"));
+        return Err(ConfigFault::at(value, key, "must be a whole number of microseconds"));
     }
     Ok(duration)
 }
@@ -224,7 +231,7 @@ struct Setting<'a> {
     value: Duration,
 }
 
-fn shorter(short: Setting, least_margin: Micros, long: Setting, otherwise: &str) -> Result<(), Fault> {
+fn shorter(short: Setting, least_margin: Micros, long: Setting, otherwise: &str) -> Result<(), ConfigFault> {
     let margin = least_margin.to_duration();
     if short.value + margin < long.value {
         return Ok(());
@@ -232,67 +239,75 @@ fn shorter(short: Setting, least_margin: Micros, long: Setting, otherwise: &str)
     let by = if margin.is_zero() { String::new() } else { format!(" by over {}", format_duration(margin)) };
     let [short_text, long_text] =
         [short, long].map(|Setting { key, value, .. }| format!("{key} ({})", format_duration(value)));
-    Err(Fault {
+    Err(ConfigFault {
         offset: short.written.as_ref().or(long.written.as_ref()).map(|value| value.span().start),
         message: format!("{short_text} must be shorter than {long_text}{by}, or {otherwise}"),
     })
 }
 
-fn memory(value: &Spanned<toml::Value>) -> Result<u64, Fault> {
+fn memory(value: &Spanned<toml::Value>) -> Result<u64, ConfigFault> {
     let problem = match value.get_ref().as_str().and_then(|text| text.parse::<ByteSize>().ok()) {
         Some(size) if size >= MIN_MEMORY => return Ok(size.as_u64()),
         Some(_) => format!("is less than {MIN_MEMORY}"),
         None => "is not a size: give a number and a unit in quotes, such as \"24GiB\"".into(),
     };
-    Err(Fault::at(value, "memory", format!("{} {problem}", value.get_ref())))
+    Err(ConfigFault::at(value, "memory", format!("{} {problem}", value.get_ref())))
 }
 
-fn sink(value: &Text, dir: &std::path::Path) -> Result<String, Fault> {
+fn sink(value: &Text, dir: &std::path::Path) -> Result<String, ConfigFault> {
     let sink = value.get_ref();
     match sink.split_once("://") {
         Some(("s3", rest)) if !rest.is_empty() && !rest.starts_with('/') => Ok(sink.clone()),
         None if !sink.is_empty() && sink.trim() == sink => Ok(dir.join(sink).display().to_string()),
-        _ => Err(Fault::at(value, "sink", format!("{sink:?} is neither a directory nor s3://BUCKET/PREFIX"))),
+        _ => Err(ConfigFault::at(
+            value,
+            "sink",
+            format!("{sink:?} is neither a directory nor s3://BUCKET/PREFIX"),
+        )),
     }
 }
 
-fn checked(key: &str, value: &Text, check: fn(&str) -> Result<(), String>) -> Result<String, Fault> {
-    check(value.get_ref()).map_err(|message| Fault::at(value, key, message))?;
+fn checked(key: &str, value: &Text, check: fn(&str) -> Result<(), String>) -> Result<String, ConfigFault> {
+    check(value.get_ref()).map_err(|message| ConfigFault::at(value, key, message))?;
     Ok(value.get_ref().clone())
 }
 
-fn site(value: &Option<Text>) -> Result<String, Fault> {
+fn site(value: &Option<Text>) -> Result<String, ConfigFault> {
     value.as_ref().map_or(Ok(DEFAULT_SITE.into()), |site| checked("site", site, check_name))
 }
 
-fn distinct<'a>(key: &str, values: impl Iterator<Item = &'a Text>, most: usize) -> Result<(), Fault> {
+fn distinct<'a>(key: &str, values: impl Iterator<Item = &'a Text>, most: usize) -> Result<(), ConfigFault> {
     let mut seen = HashSet::new();
     for value in values {
         if !seen.insert(value.get_ref()) {
-            return Err(Fault::at(value, key, format!("{:?} is given twice", value.get_ref())));
+            return Err(ConfigFault::at(value, key, format!("{:?} is given twice", value.get_ref())));
         }
         if seen.len() > most {
-            return Err(Fault::at(value, key, format!("a cluster has at most {most}")));
+            return Err(ConfigFault::at(value, key, format!("a cluster has at most {most}")));
         }
     }
     Ok(())
 }
 
-fn nodes(nodes: &[Node]) -> Result<Vec<NodeEntry>, Fault> {
+fn nodes(nodes: &[RawNode]) -> Result<Vec<NodeEntry>, ConfigFault> {
     distinct("node", nodes.iter().map(|node| &node.name), MAX_NODES)?;
     distinct("address", nodes.iter().map(|node| &node.address), MAX_NODES)?;
     let Some(first) = nodes.first() else {
-        return Err(Fault { offset: None, message: "a cluster needs at least one [[node]]".into() });
+        return Err(ConfigFault { offset: None, message: "a cluster needs at least one [[node]]".into() });
     };
     let voters = nodes.iter().filter(|node| node.voter).count();
     // Even numbers are passed through whenever a voter is added, replaced or retired.
     if !(1..=5).contains(&voters) {
         let last = nodes.iter().rfind(|node| node.voter).unwrap_or(first);
-        return Err(Fault::at(&last.name, "voter", format!("1 to 5 nodes must be voters, but {voters} are")));
+        return Err(ConfigFault::at(
+            &last.name,
+            "voter",
+            format!("1 to 5 nodes must be voters, but {voters} are"),
+        ));
     }
-    let entry = |node: &Node| {
+    let entry = |node: &RawNode| {
         if let Some(metrics) = node.metrics.as_ref().filter(|metrics| **metrics == node.address) {
-            return Err(Fault::at(metrics, "metrics", "must differ from the node's address"));
+            return Err(ConfigFault::at(metrics, "metrics", "must differ from the node's address"));
         }
         Ok(NodeEntry {
             name: checked("node", &node.name, check_name)?,
@@ -309,11 +324,11 @@ fn nodes(nodes: &[Node]) -> Result<Vec<NodeEntry>, Fault> {
     nodes.iter().map(entry).collect()
 }
 
-fn taps(taps: &[Tap]) -> Result<Vec<TapEntry>, Fault> {
+fn taps(taps: &[RawTap]) -> Result<Vec<TapEntry>, ConfigFault> {
     distinct("tap", taps.iter().map(|tap| &tap.name), MAX_TAPS)?;
     let entry =
-        |tap: &Tap| Ok(TapEntry { name: checked("tap", &tap.name, check_name)?, site: site(&tap.site)? });
-    let mut taps = taps.iter().map(entry).collect::<Result<Vec<_>, Fault>>()?;
+        |tap: &RawTap| Ok(TapEntry { name: checked("tap", &tap.name, check_name)?, site: site(&tap.site)? });
+    let mut taps = taps.iter().map(entry).collect::<Result<Vec<_>, ConfigFault>>()?;
     taps.sort_by(|a, b| a.name.cmp(&b.name));
     Ok(taps)
 }

@@ -18,10 +18,11 @@ use crosstap_export::{Labels, Problem};
 use crosstap_record::Record;
 use crosstap_report::text::{Value, record_columns, shown_values};
 use crosstap_report::{
-    Explanation, JoinLimits, Joined, Kind, RecordFilter, RecordStore, ReportError, Table, community_id,
-    find_connections, find_records, latest_minute, pause_notes, reached, report_with_open,
+    Explanation, JoinLimits, JoinedConnection, RecordFilter, RecordStore, ReportError, ReportKind,
+    ReportTable, community_id, find_connections, find_records, latest_minute, pause_notes, reached,
+    report_with_open,
 };
-use crosstap_sink::{Order, Sink, SinkError};
+use crosstap_sink::{Sink, SinkError, WalkOrder};
 use crosstap_timing::CaptureTime;
 use futures::TryStreamExt;
 use futures::future::OptionFuture;
@@ -103,9 +104,9 @@ async fn report(
     State(api): State<Arc<Api>>,
     Path(kind): Path<String>,
     parameters: Parameters,
-) -> Result<Json<Table>, ErrorResponse> {
-    let kind =
-        Kind::from_str(&kind, false).map_err(|problem| ErrorResponse(StatusCode::NOT_FOUND, problem))?;
+) -> Result<Json<ReportTable>, ErrorResponse> {
+    let kind = ReportKind::from_str(&kind, false)
+        .map_err(|problem| ErrorResponse(StatusCode::NOT_FOUND, problem))?;
     let query: crosstap_report::Query = options(parameters)?;
     let _turn = api.turns.acquire().await;
     let open = match api.open.as_ref().zip(query.ranked_connections()) {
@@ -204,7 +205,7 @@ struct Latest {
 }
 
 impl Latest {
-    fn add_joined(&mut self, found: Joined) -> ControlFlow<()> {
+    fn add_joined(&mut self, found: JoinedConnection) -> ControlFlow<()> {
         self.add(&found.record, found.labels, Some(found.pieces));
         ControlFlow::Continue(())
     }
@@ -222,8 +223,11 @@ impl Latest {
     /// Stops once it has enough.
     async fn add_records(&mut self, api: &Api, filter: RecordFilter) -> Result<(), ReportError> {
         // What was open in a past range may end at any later time, but mostly soon.
-        let order =
-            if filter.active && filter.time.to.is_some() { Order::OldestFirst } else { Order::NewestFirst };
+        let order = if filter.active && filter.time.to.is_some() {
+            WalkOrder::OldestFirst
+        } else {
+            WalkOrder::NewestFirst
+        };
         let mut search = match &api.table {
             Some(table) => filter.check().map(|()| table.find(filter, order, Some(RECORDS_SHOWN + 1)))?,
             None => Box::pin(find_records(&api.sink, filter, order)?),

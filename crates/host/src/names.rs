@@ -18,11 +18,11 @@ type Resolve = dyn Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync;
 
 pub struct Names {
     resolve: Arc<Resolve>,
-    entries: Mutex<HashMap<String, watch::Sender<Entry>>>,
+    entries: Mutex<HashMap<String, watch::Sender<CachedLookUp>>>,
 }
 
 #[derive(Default)]
-struct Entry {
+struct CachedLookUp {
     /// A failure does not replace addresses. Old ones do no harm, since the certificate says who answers.
     answer: Option<Result<Vec<SocketAddr>, Arc<io::Error>>>,
     is_under_way: bool,
@@ -63,13 +63,13 @@ impl Names {
         }
         let mut entry = self.look_up(address);
         _ = timeout(FRESH_WAIT, entry.wait_for(|entry| !entry.is_under_way)).await;
-        let is_usable = |entry: &Entry| !entry.is_under_way || matches!(entry.answer, Some(Ok(_)));
+        let is_usable = |entry: &CachedLookUp| !entry.is_under_way || matches!(entry.answer, Some(Ok(_)));
         let answer = entry.wait_for(is_usable).await.ok().and_then(|entry| entry.answer.clone());
         answer.ok_or(ErrorKind::NotFound)?.map_err(|error| io::Error::new(error.kind(), error))
     }
 
     /// Starts a look-up unless one is under way. It has a thread of its own, for which no exit waits.
-    fn look_up(&self, address: &str) -> watch::Receiver<Entry> {
+    fn look_up(&self, address: &str) -> watch::Receiver<CachedLookUp> {
         let entry = self.entries.lock().unwrap().entry(address.into()).or_default().clone();
         if entry.send_if_modified(|entry| !std::mem::replace(&mut entry.is_under_way, true)) {
             let (resolve, address, result) = (self.resolve.clone(), address.to_owned(), entry.clone());
@@ -82,7 +82,7 @@ impl Names {
     }
 }
 
-fn finish(entry: &watch::Sender<Entry>, answer: io::Result<Vec<SocketAddr>>) {
+fn finish(entry: &watch::Sender<CachedLookUp>, answer: io::Result<Vec<SocketAddr>>) {
     entry.send_modify(|entry| {
         entry.is_under_way = false;
         if answer.is_ok() || !matches!(entry.answer, Some(Ok(_))) {

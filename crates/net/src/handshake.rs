@@ -8,11 +8,11 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 
-use crate::stream::{Stream, invalid};
+use crate::stream::{TlsStream, invalid};
 use crate::trust::{Refusal, TrustNotice};
 
 /// What links carry besides their services' frames.
-pub type LinkMessages = (Greeting, Result<Admission, Refusal>, TrustNotice);
+pub type LinkMessages = (Greeting, Result<Acceptance, Refusal>, TrustNotice);
 
 #[derive(Serialize, Deserialize)]
 pub struct Greeting {
@@ -21,19 +21,19 @@ pub struct Greeting {
 }
 
 #[derive(Serialize, Deserialize)]
-pub struct Admission {
+pub struct Acceptance {
     pub greeting: Greeting,
     /// The listener's revocations, unless the caller has the same.
     pub successors: Vec<Vec<u8>>,
 }
 
-pub async fn send(stream: &mut Stream, message: &(impl Serialize + Sync)) -> io::Result<()> {
+pub async fn send(stream: &mut TlsStream, message: &(impl Serialize + Sync)) -> io::Result<()> {
     let body = messages::encode(message);
     stream.write_all(&[&(body.len() as u32).to_be_bytes()[..], &body].concat()).await?;
     stream.flush().await
 }
 
-pub async fn receive<T: DeserializeOwned>(stream: &mut Stream, max_bytes: usize) -> io::Result<T> {
+pub async fn receive<T: DeserializeOwned>(stream: &mut TlsStream, max_bytes: usize) -> io::Result<T> {
     let length = stream.read_u32().await? as usize;
     if length > max_bytes {
         return Err(invalid(format!("a greeting of {length} bytes exceeds the limit of {max_bytes}")));

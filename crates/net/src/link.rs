@@ -14,7 +14,7 @@ use tokio::sync::Mutex;
 use tokio::task::JoinSet;
 use tokio::time::timeout;
 
-use crate::stream::{LIST_BYTES, SMALL_BYTES, Stream, invalid};
+use crate::stream::{LIST_BYTES, SMALL_BYTES, TlsStream, invalid};
 use crate::trust::{FarEnd, Herald, TrustNotice};
 
 /// A length that no frame has.
@@ -25,7 +25,7 @@ const CLOCK_INTERVAL: Duration = Duration::from_secs(10);
 /// A connection to an authenticated peer. It closes when both halves are dropped. Both fail once the peer's
 /// certificate is revoked.
 pub struct Link {
-    stream: Box<Stream>,
+    stream: Box<TlsStream>,
     herald: Herald,
     peer: Arc<FarEnd>,
 }
@@ -37,7 +37,7 @@ impl std::fmt::Debug for Link {
 }
 
 impl Link {
-    pub(crate) fn new(stream: Stream, herald: Herald, peer: Arc<FarEnd>) -> Link {
+    pub(crate) fn new(stream: TlsStream, herald: Herald, peer: Arc<FarEnd>) -> Link {
         Link { stream: Box::new(stream), herald, peer }
     }
 
@@ -57,7 +57,7 @@ impl Link {
     pub fn split(self) -> (Reader, Writer) {
         let (read, write) = tokio::io::split(self.stream);
         let outlet =
-            Arc::new(Mutex::new(Outlet { stream: write, is_between_frames: true, is_in_use: false }));
+            Arc::new(Mutex::new(SendingHalf { stream: write, is_between_frames: true, is_in_use: false }));
         let mut notices = JoinSet::new();
         notices.spawn(send_notices(self.herald, Arc::downgrade(&outlet)));
         let reader = Reader {
@@ -74,7 +74,7 @@ impl Link {
 }
 
 pub struct Reader {
-    stream: ReadHalf<Box<Stream>>,
+    stream: ReadHalf<Box<TlsStream>>,
     peer: Arc<FarEnd>,
     is_in_notice: bool,
     header: [u8; 4],
@@ -167,7 +167,7 @@ impl Reader {
 }
 
 pub struct Writer {
-    outlet: Arc<Mutex<Outlet>>,
+    outlet: Arc<Mutex<SendingHalf>>,
     peer: Arc<FarEnd>,
     _notices: JoinSet<()>,
 }
@@ -211,15 +211,15 @@ impl Writer {
 }
 
 /// The sending half, which the service's frames and the link's notices take in turns.
-struct Outlet {
-    stream: WriteHalf<Box<Stream>>,
+struct SendingHalf {
+    stream: WriteHalf<Box<TlsStream>>,
     /// False after a write that was cancelled, when a notice would be read as the rest of its frame.
     is_between_frames: bool,
     /// Whether the service has sent anything since the time was last told.
     is_in_use: bool,
 }
 
-impl Outlet {
+impl SendingHalf {
     async fn write(&mut self, mut unsent: &mut [IoSlice<'_>]) -> io::Result<()> {
         self.is_between_frames = false;
         while !unsent.is_empty() {
@@ -239,7 +239,7 @@ impl Outlet {
 }
 
 /// A task of its own, since some services never send in one direction.
-async fn send_notices(mut herald: Herald, outlet: Weak<Mutex<Outlet>>) {
+async fn send_notices(mut herald: Herald, outlet: Weak<Mutex<SendingHalf>>) {
     loop {
         let news = timeout(CLOCK_INTERVAL, herald.next()).await.ok();
         let Some(outlet) = outlet.upgrade() else { return };

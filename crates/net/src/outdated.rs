@@ -6,7 +6,7 @@ use crosstap_config::Identity;
 use tokio::io::AsyncWriteExt;
 
 use crate::handshake;
-use crate::stream::Stream;
+use crate::stream::TlsStream;
 
 /// Each old protocol, and the variant of the node's message in it that carries a reason for refusing.
 pub const PROTOCOLS: [(&str, u8); 4] =
@@ -17,7 +17,7 @@ const REASON: &str =
 /// The byte with which those releases' nodes ended the handshake.
 const ADMITTED: u8 = 1;
 
-pub async fn turn_away(peer: &Identity, mut stream: Stream, refusal: u8) -> io::Error {
+pub async fn turn_away(peer: &Identity, mut stream: TlsStream, refusal: u8) -> io::Error {
     if stream.write_u8(ADMITTED).await.is_ok()
         && handshake::send(&mut stream, &(refusal, REASON)).await.is_ok()
     {

@@ -22,7 +22,7 @@ use crate::trust::REREAD_INTERVAL;
 const TAKE_UP_WAIT: Duration = REREAD_INTERVAL.saturating_mul(3);
 
 /// What each node that answered has in use, by its name. Its own certificate is first.
-type Usage = BTreeMap<String, Vec<CertificateStatus>>;
+type CertificatesInUse = BTreeMap<String, Vec<CertificateStatus>>;
 
 impl AdminClient {
     /// Revokes the certificates that came before `successors`. Unless `may_cut_off` is set, none of them may be in use
@@ -79,9 +79,9 @@ impl AdminClient {
         &self,
         addresses: &BTreeMap<String, String>,
         request: &AdminRequest,
-    ) -> (Usage, Vec<String>) {
+    ) -> (CertificatesInUse, Vec<String>) {
         let asked = addresses.iter().map(|(name, address)| self.ask(name, address, request, STATUS_TIMEOUT));
-        let (mut usage, mut failures) = (Usage::new(), Vec::new());
+        let (mut usage, mut failures) = (CertificatesInUse::new(), Vec::new());
         for (name, reply) in addresses.keys().zip(join_all(asked).await) {
             match reply {
                 Ok(AdminReply::Certificates(in_use)) => _ = usage.insert(name.clone(), in_use),
@@ -95,7 +95,12 @@ impl AdminClient {
 }
 
 /// Why the certificates before `successors` should not be revoked now.
-fn obstacle(successors: &[Certificate], usage: &Usage, voters: &[&str], may_cut_off: bool) -> Option<String> {
+fn obstacle(
+    successors: &[Certificate],
+    usage: &CertificatesInUse,
+    voters: &[&str],
+    may_cut_off: bool,
+) -> Option<String> {
     let lost_nodes = BTreeSet::from_iter(successors.iter().filter_map(|successor| {
         let Identity::Node(name) = &successor.party else { return None };
         let own = usage.get(name).and_then(|in_use| in_use.first());
@@ -171,7 +176,7 @@ mod tests {
             der: Vec::new(),
         };
         let voters = ["a", "b", "c"];
-        let usage = Usage::from_iter(voters.iter().zip(own).map(|(&name, &generation)| {
+        let usage = CertificatesInUse::from_iter(voters.iter().zip(own).map(|(&name, &generation)| {
             (name.into(), [&[used(&format!("node-{name}"), generation, true)], callers].concat())
         }));
         let successors = Vec::from_iter(parties.iter().map(successor));

@@ -5,7 +5,7 @@ use std::io::ErrorKind;
 
 use tokio::net::TcpStream;
 
-pub(crate) type Stream = tokio_rustls::TlsStream<TcpStream>;
+pub(crate) type TlsStream = tokio_rustls::TlsStream<TcpStream>;
 
 /// Room for a greeting, or for a certificate and its proof.
 pub const SMALL_BYTES: usize = 4 << 10;

@@ -20,10 +20,10 @@ use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::handshake::{Admission, Greeting};
-use crate::stream::{LIST_BYTES, SMALL_BYTES, Stream};
+use crate::handshake::{Acceptance, Greeting};
+use crate::stream::{LIST_BYTES, SMALL_BYTES, TlsStream};
 use crate::trust::{
-    End, FarEnd, Files, Herald, Refusal, RevocationScope, Revocations, Trust, clock_s, denied,
+    End, FarEnd, Herald, Refusal, RevocationScope, Revocations, Trust, TrustFiles, clock_s, denied,
 };
 use crate::{Link, Service, direct, handshake, outdated};
 
@@ -44,7 +44,7 @@ const LINK_SECRET_LABEL: &[u8] = b"EXPERIMENTAL crosstap link secret";
 #[derive(Clone)]
 pub struct Tls {
     trust: Arc<Trust>,
-    files: Arc<Files>,
+    files: Arc<TrustFiles>,
     names: Arc<Names>,
 }
 
@@ -60,7 +60,7 @@ impl Tls {
     /// Uses these credentials, and reads no file.
     pub fn new(credentials: &Credentials) -> io::Result<Self> {
         let trust = Trust::new(credentials)?;
-        Ok(Tls { files: Files::new(trust.clone()), trust, names: Arc::default() })
+        Ok(Tls { files: TrustFiles::new(trust.clone()), trust, names: Arc::default() })
     }
 
     /// Uses renewed credentials from now on, also on open links. It refuses any that would cut this party off.
@@ -124,7 +124,7 @@ impl Tls {
             let connector = TlsConnector::from(keys.client.clone());
             let stream =
                 connector.with_alpn(vec![service.protocol().into()]).connect(server_name, socket).await?;
-            let ((node, link_secret), mut stream) = (peer_of(stream.get_ref().1)?, Stream::from(stream));
+            let ((node, link_secret), mut stream) = (peer_of(stream.get_ref().1)?, TlsStream::from(stream));
             if !matches!(&node.party, Identity::Node(name) if name == node_name) {
                 return Err(denied(format!("{} answered instead", node.party)));
             }
@@ -138,15 +138,20 @@ impl Tls {
     }
 
     /// The caller's part after TLS. Returns revocations that the node is known to have.
-    async fn greet(&self, stream: &mut Stream, me: &Identity, node: &Certificate) -> io::Result<Revocations> {
+    async fn greet(
+        &self,
+        stream: &mut TlsStream,
+        me: &Identity,
+        node: &Certificate,
+    ) -> io::Result<Revocations> {
         let (scope, known) = (RevocationScope::of(me), self.trust.revocations());
         if known.covers(node) {
             return Err(Refusal::Revoked.of(&node.party));
         }
         handshake::send(stream, &Greeting { clock_s: clock_s(), revocations_digest: known.digest(scope) })
             .await?;
-        let verdict: Result<Admission, Refusal> = handshake::receive(stream, LIST_BYTES).await?;
-        let Admission { greeting, successors } = verdict.map_err(|refusal| refusal.of(me))?;
+        let verdict: Result<Acceptance, Refusal> = handshake::receive(stream, LIST_BYTES).await?;
+        let Acceptance { greeting, successors } = verdict.map_err(|refusal| refusal.of(me))?;
         self.trust.learn(&successors)?;
         self.trust.judge(node, greeting.clock_s).map_err(|refusal| refusal.of(&node.party))?;
         let known = self.trust.revocations();
@@ -158,7 +163,7 @@ impl Tls {
         in_time(async {
             let keys = self.trust.keys();
             let stream = TlsAcceptor::from(keys.server.clone()).accept(tune(socket)?).await?;
-            let ((caller, link_secret), mut stream) = (peer_of(stream.get_ref().1)?, Stream::from(stream));
+            let ((caller, link_secret), mut stream) = (peer_of(stream.get_ref().1)?, TlsStream::from(stream));
             let (identity, protocol) = (caller.party.clone(), stream.get_ref().1.alpn_protocol());
             if let Some(&(_, refusal)) =
                 outdated::PROTOCOLS.iter().find(|(old, _)| Some(old.as_bytes()) == protocol)
@@ -178,7 +183,7 @@ impl Tls {
     /// The listener's part after TLS. Returns revocations that the caller is known to have.
     async fn admit(
         &self,
-        stream: &mut Stream,
+        stream: &mut TlsStream,
         caller: &Certificate,
         service: Service,
     ) -> io::Result<Revocations> {
@@ -189,7 +194,7 @@ impl Tls {
             let greeting = Greeting { clock_s: clock_s(), revocations_digest: known.digest(scope) };
             let agree = greeting.revocations_digest == theirs.revocations_digest;
             let successors = if agree { Vec::new() } else { known.since(&Revocations::default(), scope) };
-            Admission { greeting, successors }
+            Acceptance { greeting, successors }
         });
         handshake::send(stream, &verdict).await?;
         verdict.map(|_| known).map_err(|refusal| refusal.of(&caller.party))

@@ -15,7 +15,7 @@ use crosstap_export::layout::{DAY_MINUTES, RECORDS, SUMMARIES, minute_folder, mi
 use crosstap_export::summary::{Summary, Wanted, commit_file};
 use crosstap_export::{ExportFile, Exporter, Labels, PrefixGroups, TapHealth, health_file, seal};
 use crosstap_record::{Fate, LinkBooking, Output, Passage, Record};
-use crosstap_report::{By, Kind, Query, TimeRange, report};
+use crosstap_report::{By, Query, ReportKind, TimeRange, report};
 use crosstap_sink::{Sink, digest_all, roll_up};
 use crosstap_testkit::{PushWhole, RecordMaker, S3Server, cpu_seconds};
 use crosstap_timing::{BOOKING_PERIOD, CaptureTime, MICROSECOND, MINUTE};
@@ -51,9 +51,9 @@ async fn main() {
         timed("all digests", async || digest_all(&sink, end - UNDIGESTED_MINUTES).await.map(|()| 0).unwrap())
             .await;
     }
-    let others = [By::Hour, By::Day, By::Link, By::Server].map(|by| (Kind::Loss, Some(by)));
-    let questions = Kind::value_variants().iter().map(|&kind| (kind, None)).chain(others);
-    for (kind, by) in questions.chain([(Kind::Handshakes, Some(By::Prefix))]) {
+    let others = [By::Hour, By::Day, By::Link, By::Server].map(|by| (ReportKind::Loss, Some(by)));
+    let questions = ReportKind::value_variants().iter().map(|&kind| (kind, None)).chain(others);
+    for (kind, by) in questions.chain([(ReportKind::Handshakes, Some(By::Prefix))]) {
         for (range, from) in [("hour", end - 60), ("week", start)] {
             let time = TimeRange { from: Some(minute_start(from)), to: Some(minute_start(end)) };
             for _ in 0..3 {

@@ -9,14 +9,14 @@ use crosstap_export::layout::minute_start;
 use crosstap_export::summary::PREFIX_BITS;
 use crosstap_export::{Labels, Problem};
 use crosstap_record::{Ending, Record};
-use crosstap_sink::{Order, Sink};
+use crosstap_sink::{Sink, WalkOrder};
 use crosstap_timing::CaptureTime;
 use futures::TryStreamExt;
 use ipnet::IpNet;
 
 use crate::measures::count;
 use crate::text::Value;
-use crate::{By, OpenPieces, Query, RecordFilter, ReportError, Table, TimeRange, find_records};
+use crate::{By, OpenPieces, Query, RecordFilter, ReportError, ReportTable, TimeRange, find_records};
 
 /// This many rows take about 200 MB.
 const MOST_ROWS: usize = 1_000_000;
@@ -71,7 +71,7 @@ pub async fn rank(
     by: By,
     limit: usize,
     open: Option<StillOpen>,
-) -> Result<Table, ReportError> {
+) -> Result<ReportTable, ReportError> {
     let open = open.unwrap_or_else(|| StillOpen { pieces: None, doubts: vec![NOT_ASKED.into()] });
     let (mut ranking, mut problems) = (Ranking { by, filter: &filter, rows: HashMap::new() }, Vec::new());
     // The sink may have an open piece too, or parts of it, if it was exported early or has closed meanwhile.
@@ -85,7 +85,7 @@ pub async fn rank(
     let is_counted = |record: &Record| {
         counted.get(&(record.client, record.server)).is_some_and(|times| times.contains(&record.first_seen))
     };
-    let mut search = pin!(find_records(sink, filter.clone(), Order::OldestFirst)?);
+    let mut search = pin!(find_records(sink, filter.clone(), WalkOrder::OldestFirst)?);
     while let Some(found) = search.try_next().await? {
         for record in found.records.iter().filter(|record| !is_counted(record)) {
             ranking.add(record, &found.labels);
@@ -127,7 +127,7 @@ impl Ranking<'_> {
         row
     }
 
-    fn into_table(self, limit: usize, open: StillOpen, problems: Vec<Problem>) -> Table {
+    fn into_table(self, limit: usize, open: StillOpen, problems: Vec<Problem>) -> ReportTable {
         let mut rows = Vec::from_iter(self.rows);
         rows.sort_unstable_by_key(|(key, row)| (Reverse(row.lost), *key));
         let row = |(key, row): (IpNet, AddressLoss)| {
@@ -145,7 +145,7 @@ impl Ranking<'_> {
             By::Prefix => "prefix",
             _ => "client",
         };
-        Table {
+        ReportTable {
             columns: vec![key, "lost_between_taps", "packets", "records", "last_seen", "open"],
             rows: rows.into_iter().take(limit).map(row).collect(),
             notes: [vec![NOTE.into()], open.doubts].concat(),

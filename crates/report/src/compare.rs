@@ -8,7 +8,7 @@ use crosstap_timing::{MICROSECOND, MINUTE, Micros};
 
 use crate::text::Value;
 use crate::time::now;
-use crate::{By, Query, ReportError, Table, TimeRange};
+use crate::{By, Query, ReportError, ReportTable, TimeRange};
 
 macro_rules! with_earlier {
     ($($column:literal),*) => { [$(($column, concat!("earlier_", $column))),*] };
@@ -60,7 +60,13 @@ impl Earlier {
     }
 
     /// Adds the columns of `earlier`, which answers its query, to `table`. Rows that only it has come last, up to `limit`.
-    pub fn join(&self, table: &mut Table, mut earlier: Table, limit: Option<usize>, expired: Expired) {
+    pub fn join(
+        &self,
+        table: &mut ReportTable,
+        mut earlier: ReportTable,
+        limit: Option<usize>,
+        expired: Expired,
+    ) {
         let (keys, width) = (table.key_columns(), table.columns.len());
         let position = |column| table.columns.iter().position(|&own| own == column);
         let (compared, names): (Vec<_>, Vec<&str>) =

@@ -3,26 +3,26 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
-use crosstap_export::summary::{Count, Key, LinkStats, NO_NAME, Scope};
+use crosstap_export::summary::{Count, LinkStats, NO_NAME, RowKey, Scope};
 use crosstap_timing::CaptureTime;
 
 use crate::dead_links::DeadLink;
 use crate::measures::{Cells, count, is_much, percent};
 use crate::text::Value;
 use crate::view::View;
-use crate::{By, Kind};
+use crate::{By, ReportKind};
 
 /// How many dead links get a note.
 const DEAD_LINKS_NOTED: usize = 10;
 
 impl<'a> View<'a> {
     /// The link's name, as `--link` takes it.
-    pub fn link_name(self, key: Key) -> String {
+    pub fn link_name(self, key: RowKey) -> String {
         self.names(key).map(Option::unwrap_or_default).join(">")
     }
 
     /// The links that pass the filters. Other pairs of taps are in the table only for their clocks.
-    pub fn links(self) -> impl Iterator<Item = &'a (Key, LinkStats)> {
+    pub fn links(self) -> impl Iterator<Item = &'a (RowKey, LinkStats)> {
         self.summary.tables.links.rows().iter().filter(move |&&(key @ (up, down), ref link)| {
             (self.link_packets(key, link) != Some(0) || link.lost.get() > 0)
                 && (self.is_wanted_tap(up) || self.is_wanted_tap(down))
@@ -30,14 +30,19 @@ impl<'a> View<'a> {
         })
     }
 
-    fn link_packets(self, key: Key, link: &LinkStats) -> Option<u64> {
+    fn link_packets(self, key: RowKey, link: &LinkStats) -> Option<u64> {
         self.entered(key, link, |link| [link.packets, link.guessed_packets])
     }
 
     /// How many entered a link, where `counts` gives a row's number of them, and how many of those are guessed. Where
     /// nothing else says which way a direction went, it is booked in the order of the taps' clocks. A negative delay shows
     /// that those have the order wrong.
-    fn entered(self, (up, down): Key, link: &LinkStats, counts: fn(&LinkStats) -> [Count; 2]) -> Option<u64> {
+    fn entered(
+        self,
+        (up, down): RowKey,
+        link: &LinkStats,
+        counts: fn(&LinkStats) -> [Count; 2],
+    ) -> Option<u64> {
         let all = |link| counts(link)[0].get();
         let Some(opposite) = self.summary.tables.links.get((down, up)) else { return Some(all(link)) };
         // Those of `to` that are booked on `from`. They cannot be told from any that `from` has of its own.
@@ -52,7 +57,7 @@ impl<'a> View<'a> {
     }
 
     /// The links that lost segments, worst first.
-    pub fn lossy_links(self) -> Vec<&'a (Key, LinkStats)> {
+    pub fn lossy_links(self) -> Vec<&'a (RowKey, LinkStats)> {
         let mut links: Vec<_> = self.links().filter(|(_, link)| link.lost.get() > 0).collect();
         links.sort_by_key(|(key, link)| (Reverse(link.lost.get()), self.names(*key)));
         links
@@ -61,7 +66,7 @@ impl<'a> View<'a> {
     /// The worst first, and of those the ones that are still dead. The loss report leaves out links that lost
     /// nothing, unless one was asked for by name.
     pub fn link_rows(self) -> Vec<Cells> {
-        let lists_all = self.query.link.is_some() || self.kind != Kind::Loss;
+        let lists_all = self.query.link.is_some() || self.kind != ReportKind::Loss;
         let listed = self.links().filter(|(_, link)| lists_all || link.lost.get() > 0);
         let mut links: BTreeMap<_, _> = listed.map(|row| (self.names(row.0), Some(row))).collect();
         for dead in self.dead_links.iter().filter(|_| self.kind.has_loss()) {
@@ -72,7 +77,7 @@ impl<'a> View<'a> {
         links.sort_by_key(|&(ends, row)| {
             let link = row.map(|(_, link)| link);
             Reverse(match self.kind {
-                Kind::Rtt => (false, link.and_then(delay_mean_us)),
+                ReportKind::Rtt => (false, link.and_then(delay_mean_us)),
                 _ => (
                     self.latest_spell(ends).is_some_and(|dead| dead.until.is_none()),
                     link.map(|link| link.lost.0),
@@ -82,7 +87,7 @@ impl<'a> View<'a> {
         links.into_iter().map(|(ends, row)| self.link_row(ends, row)).collect()
     }
 
-    pub fn link_row(self, ends: [Option<&str>; 2], row: Option<&(Key, LinkStats)>) -> Cells {
+    pub fn link_row(self, ends: [Option<&str>; 2], row: Option<&(RowKey, LinkStats)>) -> Cells {
         let [up, down] = ends.map(|tap| tap.map_or(Value::Null, |tap| Value::Text(tap.to_owned())));
         let names = vec![("upstream_tap", up), ("downstream_tap", down)];
         let spell = self.spell_cells(self.latest_spell(ends));
@@ -90,7 +95,7 @@ impl<'a> View<'a> {
     }
 
     /// A link's figures. Without its row, as in a minute in which one of its taps was missing, all are unknown.
-    pub fn link_measures(self, row: Option<&(Key, LinkStats)>) -> Cells {
+    pub fn link_measures(self, row: Option<&(RowKey, LinkStats)>) -> Cells {
         let link = row.map(|(_, link)| link);
         let known =
             |value: fn(&LinkStats) -> Option<i64>| link.and_then(value).map_or(Value::Null, Value::Number);
@@ -107,14 +112,15 @@ impl<'a> View<'a> {
                 ("rtt_max_us", known(|link| Some(link.rtt_extremes_us?.1.into()))),
             ]
         };
-        if self.kind == Kind::Rtt {
+        if self.kind == ReportKind::Rtt {
             return [vec![packets_cell], delays()].concat();
         }
         let segments = self.link_segments(row);
         // Around a line or a route change, a loss and its segment can be booked apart.
         let lost = link.zip(segments).map(|(link, segments)| link.lost.get().min(segments));
-        let is_doubted =
-            |&(key, _): &(Key, _)| self.doubted_links.iter().any(|dead| dead.name() == self.link_name(key));
+        let is_doubted = |&(key, _): &(RowKey, _)| {
+            self.doubted_links.iter().any(|dead| dead.name() == self.link_name(key))
+        };
         let lost = lost.filter(|_| !row.is_some_and(is_doubted));
         let upstream =
             row.and_then(|((up, _), _)| self.summary.tables.aggregates(Scope::Tap).get((*up, NO_NAME)));
@@ -127,17 +133,17 @@ impl<'a> View<'a> {
             packets_cell,
             ("lost_pct", percent(lost, segments.unwrap_or(0))),
         ];
-        if self.kind == Kind::Links { [losses, delays()].concat() } else { losses }
+        if self.kind == ReportKind::Links { [losses, delays()].concat() } else { losses }
     }
 
     /// The packets whose loss would show. Before version 4, all packets stand in for them.
-    fn link_segments(self, row: Option<&(Key, LinkStats)>) -> Option<u64> {
+    fn link_segments(self, row: Option<&(RowKey, LinkStats)>) -> Option<u64> {
         let (key, link) = row.filter(|(_, link)| !link.has_version_1)?;
         self.entered(*key, link, |link| [link.segments.all, link.segments.guessed])
     }
 
     /// The columns that end a link's row.
-    pub fn last_link_cells(self, row: Option<&(Key, LinkStats)>) -> Cells {
+    pub fn last_link_cells(self, row: Option<&(RowKey, LinkStats)>) -> Cells {
         let segments = self.link_segments(row.filter(|(_, link)| !link.segments.has_acks));
         Vec::from_iter(self.kind.has_loss().then(|| ("segments", segments.map_or(Value::Null, count))))
     }
@@ -148,7 +154,7 @@ impl<'a> View<'a> {
         if self.query.link.is_some() {
             return self.spell_cells(self.dead_links.last());
         }
-        if self.kind != Kind::Loss
+        if self.kind != ReportKind::Loss
             || !(matches!(self.by, By::Total | By::Tap) || self.by.unit().is_some())
             || self.query.names_addresses()
         {
@@ -180,7 +186,7 @@ impl<'a> View<'a> {
     fn spell_cells(self, dead: Option<&DeadLink>) -> Cells {
         let time = |instant: Option<CaptureTime>| instant.map_or(Value::Null, Value::Time);
         match self.kind {
-            Kind::Loss | Kind::Links => vec![
+            ReportKind::Loss | ReportKind::Links => vec![
                 ("dead_since", time(dead.map(|dead| dead.since))),
                 ("dead_until", time(dead.and_then(|dead| dead.until))),
             ],

@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crosstap_export::layout::{SUMMARIES, minute_of, minute_start};
 use crosstap_export::summary::{Digest, SampledShare, Scope, Summary, Wanted};
-use crosstap_sink::{MinuteWalk, Order, Sink, SinkError, Stretch, read_digest, read_minute};
+use crosstap_sink::{MinuteStretch, MinuteWalk, Sink, SinkError, WalkOrder, read_digest, read_minute};
 use crosstap_timing::{CaptureTime, MINUTE};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 
@@ -17,7 +17,7 @@ pub const SMALLEST: Wanted = Wanted { scope: Some(Scope::Total), links: false, s
 pub const MINUTES_AT_ONCE: usize = 16;
 
 pub fn minutes_with_files(sink: &Sink, minutes: Range<u64>) -> impl Stream<Item = Result<u64, SinkError>> {
-    let walk = MinuteWalk::new(sink, SUMMARIES, minutes, Order::OldestFirst);
+    let walk = MinuteWalk::new(sink, SUMMARIES, minutes, WalkOrder::OldestFirst);
     stream::try_unfold(walk, |mut walk| async { Ok(walk.next().await?.map(|minute| (minute, walk))) })
 }
 
@@ -52,11 +52,11 @@ impl LoadedMinutes {
 /// All that the stretches hold, in order. Of a digest's sums it reads `summed` in place of `wanted`.
 pub fn each_part(
     sink: &Sink,
-    stretches: Vec<Stretch>,
+    stretches: Vec<MinuteStretch>,
     wanted: Wanted,
     summed: Wanted,
 ) -> impl Stream<Item = Result<LoadedMinutes, SinkError>> {
-    let read = move |Stretch { minutes, digest }| async move {
+    let read = move |MinuteStretch { minutes, digest }| async move {
         let digest = match digest {
             Some(path) => read_digest(sink, path, summed).await?,
             None => None,
@@ -88,7 +88,7 @@ pub async fn latest_before(
     minute: u64,
     wanted: Wanted,
 ) -> Result<Option<(u64, Summary)>, SinkError> {
-    match MinuteWalk::new(sink, SUMMARIES, 0..minute, Order::NewestFirst).next().await? {
+    match MinuteWalk::new(sink, SUMMARIES, 0..minute, WalkOrder::NewestFirst).next().await? {
         Some(minute) => Ok(Some((minute, read_minute(sink, minute, wanted).await?))),
         None => Ok(None),
     }
@@ -99,7 +99,7 @@ pub async fn latest_before(
 pub async fn latest_minute(sink: &Sink) -> Result<Option<CaptureTime>, SinkError> {
     const ALLOWED_AHEAD_MINUTES: u64 = 10;
     for end in [minute_of(now()) + ALLOWED_AHEAD_MINUTES, u64::MAX] {
-        if let Some(minute) = MinuteWalk::new(sink, SUMMARIES, 0..end, Order::NewestFirst).next().await? {
+        if let Some(minute) = MinuteWalk::new(sink, SUMMARIES, 0..end, WalkOrder::NewestFirst).next().await? {
             return Ok(Some(minute_start(minute)));
         }
     }

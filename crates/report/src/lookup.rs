@@ -9,7 +9,7 @@ use crosstap_export::{
     Candidate, CellTest, Condition, FormatError, Labels, Problem, RecordFile, parse_prefix,
 };
 use crosstap_record::{Direction, Handshake, PartialScope, Path, Record, Taps};
-use crosstap_sink::{Expired, FileKind, Order, RecordWalk, Sink, SinkError, audit, off_thread};
+use crosstap_sink::{Expired, FileKind, RecordWalk, Sink, SinkError, WalkOrder, audit, off_thread};
 use crosstap_timing::{CaptureTime, Micros};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 use ipnet::IpNet;
@@ -244,7 +244,7 @@ type RowGroupToSearch = Result<(Arc<RecordFile>, Candidate), FormatError>;
 pub fn find_records(
     sink: &Sink,
     filter: RecordFilter,
-    order: Order,
+    order: WalkOrder,
 ) -> Result<impl Stream<Item = Result<FoundRecords, SinkError>>, ReportError> {
     filter.check()?;
     let minutes = filter.last_seen(Micros::MAX).minutes();
@@ -261,7 +261,7 @@ pub fn find_records(
 pub(crate) fn search_files(
     sink: &Sink,
     filter: RecordFilter,
-    order: Order,
+    order: WalkOrder,
 ) -> impl Stream<Item = Result<FoundRecords, SinkError>> {
     let walk = RecordWalk::new(sink, filter.last_seen(Micros::MAX).minutes(), order);
     let (conditions, filter) = (Arc::new(filter.conditions()), Arc::new(filter));

@@ -4,7 +4,7 @@ use crosstap_export::summary::{Aggregate, Mean, RoundTrips, Undetermined};
 use crosstap_record::{Handshake, Path};
 use crosstap_timing::Micros;
 
-use crate::Kind;
+use crate::ReportKind;
 use crate::text::Value;
 
 pub type Cells = Vec<(&'static str, Value)>;
@@ -53,14 +53,14 @@ pub fn forget_rates(cells: &mut Cells) {
 }
 
 /// `has_retired` says whether a tap was retired in the aggregate's time.
-pub fn measures(kind: Kind, aggregate: &Aggregate, has_retired: bool) -> Cells {
+pub fn measures(kind: ReportKind, aggregate: &Aggregate, has_retired: bool) -> Cells {
     let mut cells = vec![("connections", count(aggregate.connections()))];
     cells.extend(match kind {
-        Kind::Asymmetry => asymmetry(aggregate, has_retired),
-        Kind::Loss | Kind::Links => loss(aggregate),
-        Kind::Rtt => rtt(aggregate),
-        Kind::Handshakes => handshakes(aggregate),
-        Kind::Taps | Kind::Gaps => traffic(aggregate),
+        ReportKind::Asymmetry => asymmetry(aggregate, has_retired),
+        ReportKind::Loss | ReportKind::Links => loss(aggregate),
+        ReportKind::Rtt => rtt(aggregate),
+        ReportKind::Handshakes => handshakes(aggregate),
+        ReportKind::Taps | ReportKind::Gaps => traffic(aggregate),
     });
     for (_, value) in cells.iter_mut().filter(|(column, _)| is_biased(column, aggregate)) {
         *value = Value::Null;
@@ -108,11 +108,12 @@ fn other_taps(aggregate: &Aggregate) -> u64 {
 }
 
 /// The columns that follow the first release's, so that those keep their places in CSV.
-pub fn later_measures(kind: Kind, aggregate: &Aggregate, has_retired: bool, hidden: Hidden) -> Cells {
+pub fn later_measures(kind: ReportKind, aggregate: &Aggregate, has_retired: bool, hidden: Hidden) -> Cells {
     let Undetermined { unanswered, half_open, no_reply, .. } = aggregate.undetermined;
     let mut cells = match kind {
-        Kind::Asymmetry => {
-            let [least, most] = Routes::of(aggregate, has_retired).bounds(aggregate.left_out.get(), hidden);
+        ReportKind::Asymmetry => {
+            let [least, most] =
+                PathCounts::of(aggregate, has_retired).bounds(aggregate.left_out.get(), hidden);
             vec![
                 ("undetermined", count(maybe_one_way(aggregate) + no_reply.get())),
                 ("maybe_one_way", count(maybe_one_way(aggregate))),
@@ -121,17 +122,17 @@ pub fn later_measures(kind: Kind, aggregate: &Aggregate, has_retired: bool, hidd
                 ("asymmetric_max_pct", most),
             ]
         }
-        Kind::Handshakes => vec![
+        ReportKind::Handshakes => vec![
             ("undetermined", count(unanswered.get() + half_open.get())),
             ("maybe_unanswered", count(unanswered.get())),
             ("maybe_half_open", count(half_open.get())),
             ("handshake_retries", sum(aggregate, "handshake_retries")),
         ],
-        Kind::Loss => vec![
+        ReportKind::Loss => vec![
             ("handshake_retries", sum(aggregate, "handshake_retries")),
             ("left_out_packets", left_out_packets(aggregate)),
         ],
-        Kind::Rtt | Kind::Taps | Kind::Gaps | Kind::Links => Vec::new(),
+        ReportKind::Rtt | ReportKind::Taps | ReportKind::Gaps | ReportKind::Links => Vec::new(),
     };
     cells.push(("other_taps", count(other_taps(aggregate))));
     cells
@@ -172,18 +173,18 @@ pub fn mirror_loss(aggregate: &Aggregate, shown_elsewhere: u64) -> Cells {
 }
 
 /// Rows with more of this come first.
-pub fn weight(kind: Kind, aggregate: &Aggregate) -> (u64, u64) {
+pub fn weight(kind: ReportKind, aggregate: &Aggregate) -> (u64, u64) {
     match kind {
-        Kind::Asymmetry => (aggregate.paths[Path::Asymmetric as usize].get(), aggregate.connections()),
-        Kind::Loss => (aggregate.traffic.sum("retransmissions").unwrap_or(0), aggregate.connections()),
-        Kind::Rtt => (aggregate.rtt_base_us.terms.get(), aggregate.connections()),
-        Kind::Handshakes => (aggregate.connections(), 0),
-        Kind::Taps | Kind::Gaps | Kind::Links => (0, 0),
+        ReportKind::Asymmetry => (aggregate.paths[Path::Asymmetric as usize].get(), aggregate.connections()),
+        ReportKind::Loss => (aggregate.traffic.sum("retransmissions").unwrap_or(0), aggregate.connections()),
+        ReportKind::Rtt => (aggregate.rtt_base_us.terms.get(), aggregate.connections()),
+        ReportKind::Handshakes => (aggregate.connections(), 0),
+        ReportKind::Taps | ReportKind::Gaps | ReportKind::Links => (0, 0),
     }
 }
 
 /// The counts behind the asymmetric share.
-struct Routes {
+struct PathCounts {
     asymmetric: u64,
     answered: u64,
     /// The connections that are asymmetric too if a missing or retired tap saw one direction alone, or if a side that
@@ -195,15 +196,15 @@ struct Routes {
     open_no_reply: u64,
 }
 
-impl Routes {
-    fn of(aggregate: &Aggregate, has_retired: bool) -> Routes {
+impl PathCounts {
+    fn of(aggregate: &Aggregate, has_retired: bool) -> PathCounts {
         let paths = |path: Path| aggregate.paths[path as usize].get();
         let open = |path, undetermined: u64| if has_retired { paths(path) } else { undetermined };
         let Undetermined { one_way, no_reply, .. } = aggregate.undetermined;
         let open_one_way = open(Path::OneWay, one_way.get());
         let others = paths(Path::Symmetric) + paths(Path::OneWay).saturating_sub(open_one_way);
         let partial_others = other_taps(aggregate).saturating_sub(one_way.get() + no_reply.get());
-        Routes {
+        PathCounts {
             asymmetric: paths(Path::Asymmetric),
             answered: answered(aggregate),
             open_others: open(Path::Symmetric, partial_others + aggregate.may_be_two_way.get()).min(others),
@@ -243,7 +244,7 @@ fn asymmetry(aggregate: &Aggregate, has_retired: bool) -> Cells {
             Path::Symmetric | Path::Asymmetric => 0,
         })
     };
-    let routes = Routes::of(aggregate, has_retired);
+    let routes = PathCounts::of(aggregate, has_retired);
     let mut cells: Cells = Path::ALL.iter().map(|&path| (path.as_str(), count(certain(path)))).collect();
     cells.push((
         "asymmetric_pct",

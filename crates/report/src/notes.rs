@@ -6,7 +6,7 @@ use crosstap_export::layout::minutes_text;
 use crosstap_export::summary::{Scope, Summary, Undetermined};
 
 use crate::view::View;
-use crate::{By, Kind};
+use crate::{By, ReportKind};
 
 /// What any tap's row shows, in any minute of a range.
 #[derive(Default)]
@@ -50,40 +50,40 @@ impl Doubts {
             let time = minutes_text(minutes.clone());
             format!("Some traffic of {time} was abandoned, so its counts are too low and it has no rates or means.")
         });
-        if kind == Kind::Gaps {
+        if kind == ReportKind::Gaps {
             return abandoned.collect();
         }
-        let mut notes = missing.notes(kind == Kind::Asymmetry);
+        let mut notes = missing.notes(kind == ReportKind::Asymmetry);
         notes.extend(abandoned);
         let mut note = |holds: bool, text: &str| notes.extend(holds.then(|| text.to_owned()));
         let open = match kind {
             _ if is_of_links => {
                 "While one of its taps is missing, a link shows only the connections that stall on it."
             }
-            Kind::Asymmetry => {
+            ReportKind::Asymmetry => {
                 "A direction that no tap saw may have crossed a missing one, so those connections are undetermined."
             }
-            Kind::Handshakes => {
+            ReportKind::Handshakes => {
                 "An answer that no tap saw may have crossed a missing one, so those handshakes are undetermined."
             }
             _ => "What passed only missing taps is in no row.",
         };
         note(missing.has_missing(), open);
         note(
-            kind == Kind::Asymmetry && self.has_open_path && !missing.has_missing(),
+            kind == ReportKind::Asymmetry && self.has_open_path && !missing.has_missing(),
             "A direction that no tap saw is undetermined if it may have passed unwatched, as near the ends of a capture \
              file or in a skipped tunnel, or if its side may only have been silent since the taps picked it up.",
         );
         note(
-            kind == Kind::Handshakes && self.has_open_handshake && !missing.has_missing(),
+            kind == ReportKind::Handshakes && self.has_open_handshake && !missing.has_missing(),
             "An answer that no tap saw is undetermined if it may have passed unwatched, as near the ends of a capture file.",
         );
         note(
-            kind == Kind::Asymmetry && missing.has_retired(),
+            kind == ReportKind::Asymmetry && missing.has_retired(),
             "What is one_way or no_reply may be asymmetric through a retired tap.",
         );
         note(
-            self.has_left_out && kind != Kind::Taps,
+            self.has_left_out && kind != ReportKind::Taps,
             "Traffic is left out where one of its own taps had a gap, or it is partial for another reason. Where that is \
              over a tenth, the rest gives no rate or mean.",
         );

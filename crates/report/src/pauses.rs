@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crosstap_export::layout::{PAUSED, SUMMARIES, minute_folder};
 use crosstap_export::summary::{Merge, PausedSpell, Pauses, SampledShare};
-use crosstap_sink::{Expired, FileKind, Sink, SinkError, Stretch, stretches};
+use crosstap_sink::{Expired, FileKind, MinuteStretch, Sink, SinkError, stretches};
 use crosstap_timing::CaptureTime;
 use futures::TryStreamExt;
 
@@ -39,7 +39,7 @@ pub async fn pause_notes(sink: &Sink, time: TimeRange, shard: Option<u16>) -> Re
 }
 
 /// Leaves out the minutes whose listing shows that they have no pause. A roll-up may hide one, but is small.
-async fn stretches_to_read(sink: &Sink, minutes: Range<u64>) -> Result<Vec<Stretch>, SinkError> {
+async fn stretches_to_read(sink: &Sink, minutes: Range<u64>) -> Result<Vec<MinuteStretch>, SinkError> {
     let mut wanted = Vec::new();
     for stretch in stretches(sink, minutes, u64::MAX).await? {
         if stretch.digest.is_some() {
@@ -49,7 +49,10 @@ async fn stretches_to_read(sink: &Sink, minutes: Range<u64>) -> Result<Vec<Stret
         let may_tell = |path: &String| path.ends_with(".rollup") || path.contains(PAUSED);
         let look = |minute| async move {
             let paths = sink.list(&minute_folder(SUMMARIES, minute)).await?;
-            Ok(paths.iter().any(may_tell).then_some(Stretch { minutes: minute..minute + 1, digest: None }))
+            Ok(paths
+                .iter()
+                .any(may_tell)
+                .then_some(MinuteStretch { minutes: minute..minute + 1, digest: None }))
         };
         let found =
             load::minutes_with_files(sink, stretch.minutes).map_ok(look).try_buffered(load::MINUTES_AT_ONCE);

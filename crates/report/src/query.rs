@@ -9,7 +9,7 @@ use crosstap_export::summary::Scope;
 use crate::{ReportError, TimeRange};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, ValueEnum)]
-pub enum Kind {
+pub enum ReportKind {
     /// Which taps see only one direction of their connections, and where the other goes
     Asymmetry,
     /// Network loss and where it happens, apart from what the taps failed to capture
@@ -26,10 +26,10 @@ pub enum Kind {
     Links,
 }
 
-impl Kind {
+impl ReportKind {
     /// Whether this report's rows of links have their loss, and say when they were dead.
     pub(crate) fn has_loss(self) -> bool {
-        matches!(self, Kind::Loss | Kind::Links)
+        matches!(self, ReportKind::Loss | ReportKind::Links)
     }
 }
 
@@ -111,14 +111,14 @@ impl Query {
     }
 
     /// The kind of rows, and the summaries' table that they come from.
-    pub(crate) fn plan(&self, kind: Kind) -> Result<(By, Scope), ReportError> {
+    pub(crate) fn plan(&self, kind: ReportKind) -> Result<(By, Scope), ReportError> {
         let refuse = |problem| Err(ReportError::Question(problem));
         let by = self.by.unwrap_or(match kind {
-            Kind::Links => By::Link,
+            ReportKind::Links => By::Link,
             _ if self.group.is_some() => By::Group,
             _ if self.asn.is_some() => By::Asn,
             _ if self.link.is_some() => By::Link,
-            Kind::Asymmetry => By::Pair,
+            ReportKind::Asymmetry => By::Pair,
             _ => By::Tap,
         });
         let is_narrowed = self.tap.is_some() || self.site.is_some() || self.names_addresses();
@@ -126,11 +126,11 @@ impl Query {
             return refuse(BACKWARDS);
         } else if self.group.is_some() && self.asn.is_some() {
             return refuse("autonomous systems are not counted by group; leave out one or the other");
-        } else if matches!(kind, Kind::Taps | Kind::Gaps) && by != By::Tap {
+        } else if matches!(kind, ReportKind::Taps | ReportKind::Gaps) && by != By::Tap {
             return refuse(
                 "this report has its rows by tap, so it takes none of --by, --group, --asn and --link",
             );
-        } else if (by == By::Link || self.link.is_some()) && !(kind.has_loss() || kind == Kind::Rtt) {
+        } else if (by == By::Link || self.link.is_some()) && !(kind.has_loss() || kind == ReportKind::Rtt) {
             return refuse("besides the links report, only the loss and rtt reports know links");
         } else if self.link.is_some() && is_narrowed {
             return refuse(
@@ -140,21 +140,21 @@ impl Query {
             return refuse(
                 "--link goes with --by link, total, minute, hour, day, week, client, server or prefix",
             );
-        } else if self.ranks_addresses() && kind == Kind::Rtt {
+        } else if self.ranks_addresses() && kind == ReportKind::Rtt {
             return refuse(
                 "a record names a link only for its loss, so only the loss and links reports rank a link's addresses",
             );
-        } else if (self.ranks_addresses() || kind == Kind::Gaps) && self.compare.is_some() {
+        } else if (self.ranks_addresses() || kind == ReportKind::Gaps) && self.compare.is_some() {
             return refuse("gaps and a link's addresses cannot be compared with an earlier period");
         } else if self.link.is_none()
             && (by == By::Client
-                || by == By::Prefix && kind != Kind::Handshakes
-                || kind == Kind::Links && by != By::Link)
+                || by == By::Prefix && kind != ReportKind::Handshakes
+                || kind == ReportKind::Links && by != By::Link)
         {
             return refuse("these rows are of one link, so name it with --link");
         } else if by == By::Link && self.names_addresses() {
             return refuse("links are not counted by prefix group or autonomous system; leave that out");
-        } else if by == By::Server && kind == Kind::Asymmetry {
+        } else if by == By::Server && kind == ReportKind::Asymmetry {
             return refuse("only the loss, rtt and handshakes reports have rows by server");
         } else if matches!(by, By::Server | By::Prefix) && is_narrowed {
             return refuse("summaries do not split servers by tap, site or group; ask the records instead");

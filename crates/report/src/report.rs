@@ -7,7 +7,9 @@ use crosstap_export::layout::{minute_start, minutes_text};
 use crosstap_export::summary::{
     Absence, Aggregate, Merge, NO_NAME, Pauses, SampledShare, Scope, Summary, Wanted,
 };
-use crosstap_sink::{Expired, FileKind, Findings, Sink, SinkError, Stretch, inspect, read_minute, stretches};
+use crosstap_sink::{
+    AuditFindings, Expired, FileKind, MinuteStretch, Sink, SinkError, inspect, read_minute, stretches,
+};
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 
 use crate::compare::Earlier;
@@ -22,13 +24,13 @@ use crate::time::now;
 use crate::time_rows::TimeRows;
 use crate::view::{NO_KEY, View};
 use crate::worst_minutes::WorstMinutes;
-use crate::{By, Kind, Query, ReportError, StillOpen, Table, affected, load, pauses};
+use crate::{By, Query, ReportError, ReportKind, ReportTable, StillOpen, affected, load, pauses};
 
 /// The most minutes that are read to learn when gaps began.
 const TRACED_MINUTES: usize = 30;
 
 /// Answers from the sink's summaries alone, except for a link's addresses. `docs/reports.md` defines the columns.
-pub async fn report(sink: &Sink, kind: Kind, query: &Query) -> Result<Table, ReportError> {
+pub async fn report(sink: &Sink, kind: ReportKind, query: &Query) -> Result<ReportTable, ReportError> {
     report_with_open(sink, kind, query, None).await
 }
 
@@ -36,10 +38,10 @@ pub async fn report(sink: &Sink, kind: Kind, query: &Query) -> Result<Table, Rep
 /// [`Query::ranked_connections`].
 pub async fn report_with_open(
     sink: &Sink,
-    kind: Kind,
+    kind: ReportKind,
     query: &Query,
     open: Option<StillOpen>,
-) -> Result<Table, ReportError> {
+) -> Result<ReportTable, ReportError> {
     let (by, scope) = query.plan(kind)?;
     query.check_names(sink).await?;
     let (summary, missing) = (&Summary::default(), &MissingTaps::default());
@@ -63,11 +65,11 @@ pub async fn report_with_open(
 }
 
 /// `blank` is the question's view of an empty summary.
-async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
+async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<ReportTable, ReportError> {
     let View { kind, by, scope, query, .. } = blank;
     let is_of_links = by == By::Link || query.link.is_some();
-    let names_dead_links = is_of_links || matches!(kind, Kind::Loss | Kind::Handshakes);
-    let links = names_dead_links || kind == Kind::Taps;
+    let names_dead_links = is_of_links || matches!(kind, ReportKind::Loss | ReportKind::Handshakes);
+    let links = names_dead_links || kind == ReportKind::Taps;
     let wanted = Wanted { scope: Some(scope), links, servers: matches!(by, By::Server | By::Prefix) };
     let unit = by.unit();
     // An expired minute may be half deleted.
@@ -81,7 +83,7 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
     }
     // A site's own rows are kept apart from the start, and a minute's row has one minute's sites.
     let site_of_taps = query.site.as_deref().filter(|_| scope != Scope::Site && by != By::Minute);
-    let before = match kind == Kind::Taps || site_of_taps.is_some() {
+    let before = match kind == ReportKind::Taps || site_of_taps.is_some() {
         true => load::latest_before(sink, range.start, SMALLEST).await?,
         false => None,
     };
@@ -89,18 +91,18 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
     if let (Some(site), Some((minute, before))) = (site_of_taps, &before) {
         moves.add(site, *minute, before);
     }
-    let before = before.filter(|_| kind == Kind::Taps);
+    let before = before.filter(|_| kind == ReportKind::Taps);
     let mut feeds = FeedHealth::after(before.as_ref(), minute_start(range.start));
 
     let (mut all, mut doubts) = (Summary::default(), Doubts::default());
     let (mut paused, mut sample) = (Pauses::default(), SampledShare::default());
-    let mut worst_minutes = (kind == Kind::Links && unit.is_none()).then(WorstMinutes::default);
+    let mut worst_minutes = (kind == ReportKind::Links && unit.is_none()).then(WorstMinutes::default);
     let mut missing = MissingTaps::within(range.clone());
     let (mut ends_with_traffic, mut last_minute) = (false, 0);
     let mut time_rows = unit.map(|unit| TimeRows::new(unit, blank));
     let stretches = stretches(sink, range.clone(), unit.map_or(u64::MAX, |unit| unit.minutes)).await?;
     // A digest has what shows dead links apart from the links' sums, which are many.
-    let sums_links = is_of_links || (unit.is_none() && matches!(kind, Kind::Loss | Kind::Taps));
+    let sums_links = is_of_links || (unit.is_none() && matches!(kind, ReportKind::Loss | ReportKind::Taps));
     let parts = load::each_part(sink, stretches.clone(), wanted, Wanted { links: sums_links, ..wanted });
     let read = parts.err_into().try_for_each(|mut part| {
         // Links have only ever held established connections.
@@ -113,7 +115,7 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
         for (minute, events) in part.events() {
             last_minute = minute;
             missing.add(minute, events);
-            if kind == Kind::Taps {
+            if kind == ReportKind::Taps {
                 feeds.add(minute, events);
             }
             worst_minutes.iter_mut().for_each(|worst| worst.add(minute, events));
@@ -165,8 +167,8 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
     let view = View { summary: &all, missing: &missing, dead_links, doubted_links, ..blank };
     let nothing = Aggregate::default();
     let (mut header, mut rows) = match (kind, by, time_rows) {
-        (Kind::Gaps, ..) => (MissingTaps::blank_row(), missing.rows(query)),
-        (Kind::Taps, ..) => (blank.tap_row(NO_NAME, &feeds, None), view.tap_rows(&feeds)),
+        (ReportKind::Gaps, ..) => (MissingTaps::blank_row(), missing.rows(query)),
+        (ReportKind::Taps, ..) => (blank.tap_row(NO_NAME, &feeds, None), view.tap_rows(&feeds)),
         (.., Some(time_rows)) => time_rows.finish(view),
         _ if is_of_links => (blank.link_row([None; 2], None), view.link_rows()),
         (_, By::Server, _) => (blank.server_row(String::new(), &nothing, 0.0), view.server_rows()),
@@ -180,12 +182,12 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
     if all.is_abandoned {
         rows.iter_mut().for_each(forget_rates);
     }
-    if unit.is_none() && kind != Kind::Gaps {
+    if unit.is_none() && kind != ReportKind::Gaps {
         rows.iter_mut().chain([&mut header]).for_each(|row| row.push(pauses::sampled_cell(sample)));
     }
     // More may have expired during the reading.
     let expiry = Expired::read(sink).await?.note(FileKind::Summaries, &query.time.minutes());
-    Ok(Table {
+    Ok(ReportTable {
         columns: header.into_iter().map(|(name, _)| name).collect(),
         rows: rows.into_iter().map(|row| row.into_iter().map(|(_, value)| value).collect()).collect(),
         notes: [
@@ -200,9 +202,9 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<Table, ReportError> {
 }
 
 /// Audits the files of the stretches that have no digest. The others were audited when theirs was written.
-async fn inspect_undigested(sink: &Sink, stretches: &[Stretch]) -> Result<Findings, SinkError> {
-    let mut all = Findings::default();
-    for Stretch { minutes, digest } in stretches {
+async fn inspect_undigested(sink: &Sink, stretches: &[MinuteStretch]) -> Result<AuditFindings, SinkError> {
+    let mut all = AuditFindings::default();
+    for MinuteStretch { minutes, digest } in stretches {
         if digest.is_none() {
             let found = inspect(sink, minutes.clone(), FileKind::Summaries).await?;
             all.problems.extend(found.problems);

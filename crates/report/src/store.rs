@@ -1,7 +1,7 @@
 //! The places in which records can be looked up.
 
 use crosstap_export::Problem;
-use crosstap_sink::{FileKind, Order, Sink, SinkError, audit};
+use crosstap_sink::{FileKind, Sink, SinkError, WalkOrder, audit};
 use crosstap_timing::CaptureTime;
 use futures::future::BoxFuture;
 use futures::stream::BoxStream;
@@ -28,7 +28,7 @@ pub trait RecordStore: Sync {
 
 impl RecordStore for Sink {
     fn search(&self, filter: RecordFilter) -> BoxStream<'_, Result<FoundRecords, SinkError>> {
-        search_files(self, filter, Order::OldestFirst).boxed()
+        search_files(self, filter, WalkOrder::OldestFirst).boxed()
     }
 
     fn missing(&self, time: TimeRange) -> BoxFuture<'_, Result<Vec<Problem>, SinkError>> {

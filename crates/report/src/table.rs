@@ -5,7 +5,7 @@ use std::io::{self, Write};
 use crosstap_export::Problem;
 
 use crate::pauses::SAMPLED_COLUMN;
-use crate::text::{Format, RowPrinter, Value};
+use crate::text::{RowPrinter, TextFormat, Value};
 
 /// The columns that say what a row stands for.
 const TIME_COLUMNS: [&str; 4] = ["minute", "hour", "day", "week"];
@@ -27,7 +27,7 @@ const KEY_COLUMNS: [&str; 11] = [
 const NOTED_COLUMNS: [&str; 3] = ["missing_from", "missing_to", "retired_taps"];
 
 #[derive(Clone, Debug, PartialEq, serde::Serialize)]
-pub struct Table {
+pub struct ReportTable {
     pub columns: Vec<&'static str>,
     pub rows: Vec<Vec<Value>>,
     /// Sentences on the taps that were missing, and on what the rows leave open.
@@ -36,9 +36,9 @@ pub struct Table {
     pub problems: Vec<Problem>,
 }
 
-impl Table {
-    /// `width` is the screen's, if a table has to fit one. Only [`Format::Table`] has the notes.
-    pub fn print(&self, out: impl Write, format: Format, width: Option<usize>) -> io::Result<()> {
+impl ReportTable {
+    /// `width` is the screen's, if a table has to fit one. Only [`TextFormat::Table`] has the notes.
+    pub fn print(&self, out: impl Write, format: TextFormat, width: Option<usize>) -> io::Result<()> {
         let is_noted = |at: usize| {
             let name = self.columns[at];
             NOTED_COLUMNS.contains(&name)
@@ -46,7 +46,7 @@ impl Table {
                     && !self.rows.iter().any(|row| matches!(row[at], Value::Decimal(..100.0))))
                 || (name == "missing_taps" && !TIME_COLUMNS.contains(&self.columns[0]))
         };
-        let shown = (0..self.columns.len()).filter(|&at| format != Format::Table || !is_noted(at));
+        let shown = (0..self.columns.len()).filter(|&at| format != TextFormat::Table || !is_noted(at));
         let columns: Vec<String> = shown.clone().map(|at| self.columns[at].to_owned()).collect();
         let mut out = io::BufWriter::new(out);
         let mut printer = RowPrinter::new(&mut out, format, columns)?;
@@ -55,7 +55,7 @@ impl Table {
             .iter()
             .try_for_each(|row| printer.print(&Vec::from_iter(shown.clone().map(|at| row[at].clone()))))?;
         printer.finish()?;
-        if format == Format::Table && !self.notes.is_empty() {
+        if format == TextFormat::Table && !self.notes.is_empty() {
             writeln!(out)?;
             self.print_notes(&mut out, "", width)?;
         }

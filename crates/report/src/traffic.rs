@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
 use crosstap_export::layout::{minute_of, minute_start};
-use crosstap_export::summary::{Aggregate, Key, LinkStats, SampledShare, Scope, Summary, Wanted};
+use crosstap_export::summary::{Aggregate, LinkStats, RowKey, SampledShare, Scope, Summary, Wanted};
 use crosstap_sink::{FileKind, Sink, SinkError, inspect, read_minute};
 use crosstap_timing::{CaptureTime, DEFAULT_IDLE_TIMEOUT, MINUTE, Micros, SECOND};
 
@@ -17,7 +17,7 @@ use crate::missing::MissingTaps;
 use crate::report::{has_traffic, look_back};
 use crate::text::Value;
 use crate::view::View;
-use crate::{By, Kind, Query, load};
+use crate::{By, Query, ReportKind, load};
 
 /// A minute's last connections are counted this long after its end.
 const COUNTED_WITHIN: Micros = DEFAULT_IDLE_TIMEOUT.plus(SECOND);
@@ -107,7 +107,7 @@ pub async fn latest_traffic(sink: &Sink, now: CaptureTime) -> Result<Option<Late
         links.retain(|dead| dead.overlaps(minute.start, minute.start + MINUTE));
         links
     });
-    let (kind, by, scope) = (Kind::Loss, By::Link, Scope::Total);
+    let (kind, by, scope) = (ReportKind::Loss, By::Link, Scope::Total);
     let view = View { summary: &summary, kind, by, scope, query, missing, dead_links, doubted_links };
 
     let (mut places, mut omitted) = (Vec::new(), Vec::new());
@@ -166,7 +166,7 @@ struct FinishedMinute {
 }
 
 impl FinishedMinute {
-    fn place(&self, view: View, by: &'static str, key: Key, all: &Aggregate) -> TrafficRow {
+    fn place(&self, view: View, by: &'static str, key: RowKey, all: &Aggregate) -> TrafficRow {
         let name = |id| view.name(id).unwrap_or_default().to_owned();
         let mut labels = vec![("by", by.to_owned())];
         labels.extend((view.scope != Scope::Total).then(|| (by, name(key.0))));
@@ -178,12 +178,12 @@ impl FinishedMinute {
             ("all_packets", all.traffic.sum("packets").map_or(Value::Null, count)),
             ("failed", count(failed_handshakes(all))),
         ];
-        cells.extend(measures(Kind::Handshakes, all, has_retired));
+        cells.extend(measures(ReportKind::Handshakes, all, has_retired));
         if !all.established.is_unknown {
             let mut established = all.clone();
             established.keep_established();
             cells.push(("answered", count(answered(&established))));
-            for kind in [Kind::Loss, Kind::Rtt, Kind::Asymmetry] {
+            for kind in [ReportKind::Loss, ReportKind::Rtt, ReportKind::Asymmetry] {
                 cells.extend(measures(kind, &established, has_retired));
             }
         }
@@ -202,10 +202,10 @@ impl FinishedMinute {
         links.sort_by_cached_key(|&(own, row)| {
             Reverse((is_among(view.dead_links, own), row.map(|(_, link)| (link.lost, link.packets))))
         });
-        let row = |(own, row): (_, Option<&(Key, LinkStats)>)| {
+        let row = |(own, row): (_, Option<&(RowKey, LinkStats)>)| {
             let mut cells = view.link_measures(row);
             cells.extend(view.last_link_cells(row));
-            cells.extend(View { kind: Kind::Rtt, ..view }.link_measures(row));
+            cells.extend(View { kind: ReportKind::Rtt, ..view }.link_measures(row));
             // Only a packet that crossed shows a link to be alive.
             let is_dead = is_among(view.dead_links, own);
             let has_crossed = row.is_some_and(|(_, link)| link.crossed_seconds != 0);

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
-use crosstap_export::summary::{Aggregate, Key, Measure, NO_NAME, NameId, Scope, Server, Summary};
+use crosstap_export::summary::{Aggregate, Measure, NO_NAME, NameId, RowKey, Scope, Server, Summary};
 use crosstap_timing::SignedMicros;
 
 use crate::dead_links::DeadLink;
@@ -13,17 +13,17 @@ use crate::measures::{
 };
 use crate::missing::MissingTaps;
 use crate::text::Value;
-use crate::{By, Kind, Query, clocks};
+use crate::{By, Query, ReportKind, clocks};
 
 /// How many of a row's lossiest links the loss report names.
 const LINKS_NAMED: usize = 3;
 
-pub const NO_KEY: Key = (NO_NAME, NO_NAME);
+pub const NO_KEY: RowKey = (NO_NAME, NO_NAME);
 
 #[derive(Clone, Copy)]
 pub struct View<'a> {
     pub summary: &'a Summary,
-    pub kind: Kind,
+    pub kind: ReportKind,
     pub by: By,
     pub scope: Scope,
     pub query: &'a Query,
@@ -40,7 +40,7 @@ impl<'a> View<'a> {
         self.summary.names.get(id)
     }
 
-    pub fn names(self, (first, second): Key) -> [Option<&'a str>; 2] {
+    pub fn names(self, (first, second): RowKey) -> [Option<&'a str>; 2] {
         [self.name(first), self.name(second)]
     }
 
@@ -61,7 +61,7 @@ impl<'a> View<'a> {
     }
 
     /// The rows that pass the filters.
-    pub fn aggregates(self) -> impl Iterator<Item = &'a (Key, Aggregate)> {
+    pub fn aggregates(self) -> impl Iterator<Item = &'a (RowKey, Aggregate)> {
         let rows = self.summary.tables.aggregates(self.scope).rows().iter();
         let rows =
             rows.filter(move |(_, row)| !self.query.established || row.established != Default::default());
@@ -81,13 +81,13 @@ impl<'a> View<'a> {
         aggregates.sort_by_cached_key(|(key, aggregate)| {
             (Reverse(weight(self.kind, aggregate)), names(*key), *key)
         });
-        let links: Vec<Key> = self.lossy_links().into_iter().map(|(key, _)| *key).collect();
+        let links: Vec<RowKey> = self.lossy_links().into_iter().map(|(key, _)| *key).collect();
         let shown = aggregates.into_iter().take(self.query.limit.unwrap_or(usize::MAX));
         shown.map(|(key, aggregate)| self.place_row(*key, aggregate, &links)).collect()
     }
 
     /// All of the row of a tap, pair, site, group or autonomous system, or of the total.
-    pub fn place_row(self, key: Key, aggregate: &Aggregate, links: &[Key]) -> Cells {
+    pub fn place_row(self, key: RowKey, aggregate: &Aggregate, links: &[RowKey]) -> Cells {
         let mut cells = self.aggregate_row(key, aggregate, links);
         cells.extend(self.dead_link_cells(self.name(key.0).filter(|_| self.by == By::Tap)));
         cells.extend(self.missing.cells());
@@ -95,15 +95,15 @@ impl<'a> View<'a> {
         cells
     }
 
-    pub fn percentile_cells(self, key: Key, aggregate: &Aggregate) -> Cells {
-        match self.kind == Kind::Rtt && !matches!(self.scope, Scope::Pair | Scope::System) {
+    pub fn percentile_cells(self, key: RowKey, aggregate: &Aggregate) -> Cells {
+        match self.kind == ReportKind::Rtt && !matches!(self.scope, Scope::Pair | Scope::System) {
             true => percentiles(self.summary.tables.round_trips(self.scope, key), aggregate),
             false => Vec::new(),
         }
     }
 
     /// `links` are the lossy ones, worst first.
-    pub fn aggregate_row(self, (first, second): Key, aggregate: &Aggregate, links: &[Key]) -> Cells {
+    pub fn aggregate_row(self, (first, second): RowKey, aggregate: &Aggregate, links: &[RowKey]) -> Cells {
         let mut cells = match self.by {
             By::Tap => vec![("tap", self.text(first))],
             By::Pair => vec![("c2s_tap", self.text(first)), ("s2c_tap", self.text(second))],
@@ -113,7 +113,9 @@ impl<'a> View<'a> {
             _ => Vec::new(),
         };
         cells.extend(measures(self.kind, aggregate, self.missing.has_retired()));
-        if self.kind == Kind::Loss && matches!(self.by, By::Total | By::Tap) && !self.query.names_addresses()
+        if self.kind == ReportKind::Loss
+            && matches!(self.by, By::Total | By::Tap)
+            && !self.query.names_addresses()
         {
             let own =
                 links.iter().filter(|&&(up, down)| self.by == By::Total || up == first || down == first);
@@ -130,7 +132,7 @@ impl<'a> View<'a> {
     }
 
     /// What missing taps may have kept out of a row. A minute's row has no key, and stands for what the query names.
-    pub fn hidden(self, key: Key) -> Hidden {
+    pub fn hidden(self, key: RowKey) -> Hidden {
         let [first, second] = self.names(key);
         let mut missing = self.missing.names_and_sites();
         let is_blind = match self.scope {
@@ -150,13 +152,13 @@ impl<'a> View<'a> {
     /// The servers that have any of what the report is about, worst first.
     pub fn server_rows(self) -> Vec<Cells> {
         let [measure, whole] = match self.kind {
-            Kind::Loss => [Measure::Retransmissions, Measure::Packets],
-            Kind::Rtt => [Measure::RttSum; 2],
+            ReportKind::Loss => [Measure::Retransmissions, Measure::Packets],
+            ReportKind::Rtt => [Measure::RttSum; 2],
             _ => [Measure::FailedHandshakes, Measure::Connections],
         };
         let rank = |server: &Server| match self.kind {
-            Kind::Rtt => server.aggregate.rtt_mean_us.get().unwrap_or(0),
-            Kind::Loss => server.aggregate.traffic.sum("retransmissions").unwrap_or(0),
+            ReportKind::Rtt => server.aggregate.rtt_mean_us.get().unwrap_or(0),
+            ReportKind::Loss => server.aggregate.traffic.sum("retransmissions").unwrap_or(0),
             _ => failed_handshakes(&server.aggregate),
         };
         let table = &self.summary.tables.servers;
@@ -197,7 +199,7 @@ impl<'a> View<'a> {
             self.summary.tables.aggregates(Scope::Tap).get((tap, NO_NAME)).cloned().unwrap_or_default();
         let name = self.name(tap).unwrap_or_default();
         let mut cells = vec![("tap", self.text(tap)), ("site", self.text(self.site_of(tap)))];
-        cells.extend(measures(Kind::Taps, &aggregate, false));
+        cells.extend(measures(ReportKind::Taps, &aggregate, false));
         cells.extend(feeds.cells(name));
         cells.push((
             "clock_offset_us",
@@ -210,7 +212,7 @@ impl<'a> View<'a> {
                 .map(SignedMicros::as_micros)
                 .map_or(Value::Null, Value::Number),
         ));
-        cells.extend(later_measures(Kind::Taps, &aggregate, false, Hidden::Nothing));
+        cells.extend(later_measures(ReportKind::Taps, &aggregate, false, Hidden::Nothing));
         cells.extend(self.missing.cells());
         let missed = self.summary.tables.missed_bytes.get((tap, NO_NAME));
         cells.extend(mirror_loss(&aggregate, missed.map_or(0, |bytes| bytes.get())));

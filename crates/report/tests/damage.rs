@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
 use crosstap_export::{Exporter, FormatError, Labels, PrefixGroups, decode_records, seal};
-use crosstap_report::text::{Format, RecordPrinter};
+use crosstap_report::text::{RecordPrinter, TextFormat};
 use crosstap_testkit::{PushWhole, RecordMaker};
 
 const VERSION_1: &[u8] = include_bytes!(
@@ -37,7 +37,7 @@ unsafe impl GlobalAlloc for Watched {
 fn print(file: Vec<u8>) -> Result<Vec<u8>, FormatError> {
     let (mut records, mut labels, mut text) = (Vec::new(), Labels::default(), Vec::new());
     decode_records(file.into(), &mut labels, |record| records.push(record))?;
-    let mut printer = RecordPrinter::new(&mut text, Format::Csv).unwrap();
+    let mut printer = RecordPrinter::new(&mut text, TextFormat::Csv).unwrap();
     records.iter().for_each(|record| printer.print(record, &labels).unwrap());
     printer.finish().unwrap();
     Ok(text)

@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use crosstap_export::layout::minute_start;
 use crosstap_export::summary::HealthSample;
 use crosstap_export::{TapHealth, health_file};
-use crosstap_report::{Kind, Query, report};
+use crosstap_report::{Query, ReportKind, report};
 use crosstap_sink::Sink;
 use crosstap_timing::MICROSECOND;
 
@@ -46,7 +46,7 @@ async fn a_report_does_not_keep_the_health_samples_of_its_range() {
             .unwrap();
     }
     let sink = Sink::open(dir.path().to_str().unwrap()).unwrap();
-    for kind in [Kind::Loss, Kind::Taps] {
+    for kind in [ReportKind::Loss, ReportKind::Taps] {
         report(&sink, kind, &Query::default()).await.unwrap();
     }
     let (peak, samples) = (PEAK.load(Ordering::Relaxed), MINUTES * taps.len() * size_of::<HealthSample>());

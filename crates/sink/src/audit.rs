@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::summaries::Listing;
-use crate::{Expired, MinuteWalk, Order, Sink, SinkError};
+use crate::{Expired, MinuteWalk, Sink, SinkError, WalkOrder};
 use crosstap_export::layout::{
     LISTED_MINUTES, LONG_RECORDS, RECORDS, RecordPath, SUMMARIES, UNFINISHED, WITHOUT_RECORDS,
 };
@@ -43,7 +43,7 @@ impl FileKind {
 }
 
 #[derive(Default)]
-pub struct Findings {
+pub struct AuditFindings {
     pub problems: Vec<Problem>,
     /// The minutes that may lack a summary because of them.
     pub doubtful: Vec<Range<u64>>,
@@ -57,7 +57,7 @@ pub async fn audit(sink: &Sink, minutes: Range<u64>, source: FileKind) -> Result
 /// Checks the sink's files for these minutes, except those that the [`Expired`] marks cover. Without a mark, the operator
 /// may be deleting files. Then what is older than the oldest record file counts as expired, and the same goes for
 /// summaries unless they are the source.
-pub async fn inspect(sink: &Sink, minutes: Range<u64>, source: FileKind) -> Result<Findings, SinkError> {
+pub async fn inspect(sink: &Sink, minutes: Range<u64>, source: FileKind) -> Result<AuditFindings, SinkError> {
     let mut expired = Expired::read(sink).await?;
     loop {
         let found = inspect_kept(sink, minutes.clone(), source, expired).await?;
@@ -74,8 +74,8 @@ async fn inspect_kept(
     minutes: Range<u64>,
     source: FileKind,
     expired: Expired,
-) -> Result<Findings, SinkError> {
-    let walk = |root| MinuteWalk::new(sink, root, 0..u64::MAX, Order::OldestFirst);
+) -> Result<AuditFindings, SinkError> {
+    let walk = |root| MinuteWalk::new(sink, root, 0..u64::MAX, WalkOrder::OldestFirst);
     let first = |root| async move { walk(root).next().await };
     let (top, usual, long, summaries) =
         futures::try_join!(sink.top(), first(RECORDS), first(LONG_RECORDS), first(SUMMARIES))?;
@@ -98,7 +98,7 @@ async fn inspect_kept(
         open: Vec::new(),
         summaries_only: BTreeSet::new(),
         listed: BTreeMap::new(),
-        found: Findings::default(),
+        found: AuditFindings::default(),
     };
     if top.files.iter().any(|path| path == UNFINISHED) {
         let text = "the run of `crosstap analyze` that writes here has not finished, so records are missing";
@@ -129,7 +129,7 @@ struct Audit<'a> {
     summaries_only: BTreeSet<(u64, String)>,
     /// The summaries without records that record files list, each with that file's path. They are yet to be checked.
     listed: BTreeMap<(u64, String), String>,
-    found: Findings,
+    found: AuditFindings,
 }
 
 struct OpenFile {
@@ -168,7 +168,7 @@ impl Audit<'_> {
                 minutes.start = minutes.start.min(self.minutes.start.saturating_sub(LISTED_MINUTES));
                 minutes.end = minutes.end.saturating_add(LISTED_MINUTES);
             }
-            let mut walk = MinuteWalk::new(sink, root, minutes, Order::OldestFirst);
+            let mut walk = MinuteWalk::new(sink, root, minutes, WalkOrder::OldestFirst);
             while let Some(minute) = walk.next().await? {
                 folders.entry(minute).or_default().push(root);
             }

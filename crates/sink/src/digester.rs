@@ -11,7 +11,7 @@ use crosstap_export::summary::{DigestBuilder, Wanted};
 
 use crate::digests::{DigestSpan, LENGTHS, SHORT_RANGE, list_day};
 use crate::{
-    Expired, FileKind, MinuteWalk, Order, Sink, SinkError, inspect, off_thread, read_digest, read_minute,
+    Expired, FileKind, MinuteWalk, Sink, SinkError, WalkOrder, inspect, off_thread, read_digest, read_minute,
 };
 
 /// The most new spans that one step takes on, so that catching up does not hold up the caller's other work.
@@ -33,17 +33,17 @@ impl Digester {
         let end = DigestSpan::around(settled, LENGTHS[0]).minutes().start;
         let recent = end.saturating_sub(SHORT_RANGE);
         // A young sink is as quick to read without digests.
-        if find_span(sink, 0..recent, Order::OldestFirst).await?.is_none() {
+        if find_span(sink, 0..recent, WalkOrder::OldestFirst).await?.is_none() {
             return Ok(());
         }
         self.reached = self.reached.clamp(recent, end);
         for _ in 0..NEW_SPANS_PER_STEP {
-            let Some(span) = find_span(sink, self.reached..end, Order::OldestFirst).await? else { break };
+            let Some(span) = find_span(sink, self.reached..end, WalkOrder::OldestFirst).await? else { break };
             self.reached = span.minutes().end;
             renew(sink, span, end).await?;
         }
         for (round, first) in self.rounds.iter_mut().zip([recent, 0]) {
-            let span = find_span(sink, first..(*round).clamp(first, end), Order::NewestFirst).await?;
+            let span = find_span(sink, first..(*round).clamp(first, end), WalkOrder::NewestFirst).await?;
             *round = span.map_or(end, |span| span.minutes().start);
             if let Some(span) = span {
                 renew(sink, span, end).await?;
@@ -56,12 +56,12 @@ impl Digester {
 /// Brings all digests of the minutes before `settled` up to date at once.
 pub async fn digest_all(sink: &Sink, settled: u64) -> Result<(), SinkError> {
     let end = settled - settled % LENGTHS[0];
-    let Some(first) = find_span(sink, 0..end, Order::OldestFirst).await? else { return Ok(()) };
+    let Some(first) = find_span(sink, 0..end, WalkOrder::OldestFirst).await? else { return Ok(()) };
     let mut reached = first.minutes().start;
-    if find_span(sink, reached + SHORT_RANGE..u64::MAX, Order::OldestFirst).await?.is_none() {
+    if find_span(sink, reached + SHORT_RANGE..u64::MAX, WalkOrder::OldestFirst).await?.is_none() {
         return Ok(());
     }
-    while let Some(span) = find_span(sink, reached..end, Order::OldestFirst).await? {
+    while let Some(span) = find_span(sink, reached..end, WalkOrder::OldestFirst).await? {
         reached = span.minutes().end;
         renew(sink, span, end).await?;
     }
@@ -69,7 +69,11 @@ pub async fn digest_all(sink: &Sink, settled: u64) -> Result<(), SinkError> {
 }
 
 /// The shortest span around the first of these minutes that has a folder.
-async fn find_span(sink: &Sink, minutes: Range<u64>, order: Order) -> Result<Option<DigestSpan>, SinkError> {
+async fn find_span(
+    sink: &Sink,
+    minutes: Range<u64>,
+    order: WalkOrder,
+) -> Result<Option<DigestSpan>, SinkError> {
     let minute = MinuteWalk::new(sink, SUMMARIES, minutes, order).next().await?;
     Ok(minute.map(|minute| DigestSpan::around(minute, LENGTHS[0])))
 }
@@ -137,7 +141,7 @@ impl Day<'_> {
             let part = DigestSpan::around(start, part_length);
             match self.paths(part) {
                 [path] => sources.push(path.clone()),
-                [] if find_span(self.sink, part.minutes(), Order::OldestFirst).await?.is_none() => {}
+                [] if find_span(self.sink, part.minutes(), WalkOrder::OldestFirst).await?.is_none() => {}
                 _ => return Ok(None),
             }
         }

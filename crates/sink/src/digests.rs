@@ -91,16 +91,20 @@ pub async fn withdraw_digests(sink: &Sink, minute: u64) -> Result<(), SinkError>
 
 /// A part of a range of minutes.
 #[derive(Clone, Debug)]
-pub struct Stretch {
+pub struct MinuteStretch {
     pub minutes: Range<u64>,
     /// The path of the digest that stands for exactly these minutes.
     pub digest: Option<String>,
 }
 
 /// Divides `minutes` among as few digests as can be, of up to `longest` minutes each, and the stretches between them.
-pub async fn stretches(sink: &Sink, minutes: Range<u64>, longest: u64) -> Result<Vec<Stretch>, SinkError> {
+pub async fn stretches(
+    sink: &Sink,
+    minutes: Range<u64>,
+    longest: u64,
+) -> Result<Vec<MinuteStretch>, SinkError> {
     if minutes.end.saturating_sub(minutes.start) <= SHORT_RANGE || longest < LENGTHS[0] {
-        return Ok(vec![Stretch { minutes, digest: None }]);
+        return Ok(vec![MinuteStretch { minutes, digest: None }]);
     }
     let folders = sink.folders(SUMMARIES).await?;
     let days = folders.iter().filter_map(|folder| folder_minutes(&folder[SUMMARIES.len() + 1..]));
@@ -115,12 +119,12 @@ pub async fn stretches(sink: &Sink, minutes: Range<u64>, longest: u64) -> Result
     let (mut stretches, mut reached) = (Vec::new(), minutes.start);
     for (span, mut paths) in digests {
         if span.start >= reached {
-            stretches.push(Stretch { minutes: reached..span.start, digest: None });
-            stretches.push(Stretch { minutes: span.minutes(), digest: paths.pop() });
+            stretches.push(MinuteStretch { minutes: reached..span.start, digest: None });
+            stretches.push(MinuteStretch { minutes: span.minutes(), digest: paths.pop() });
             reached = span.minutes().end;
         }
     }
-    stretches.push(Stretch { minutes: reached..minutes.end, digest: None });
+    stretches.push(MinuteStretch { minutes: reached..minutes.end, digest: None });
     stretches.retain(|stretch| !stretch.minutes.is_empty());
     Ok(stretches)
 }

@@ -13,9 +13,9 @@ mod store;
 mod summaries;
 mod walk;
 
-pub use audit::{FileKind, Findings, audit, inspect};
+pub use audit::{AuditFindings, FileKind, audit, inspect};
 pub use digester::{Digester, digest_all};
-pub use digests::{SETTLING_MINUTES, Stretch, read_digest, stretches, withdraw_digests};
+pub use digests::{MinuteStretch, SETTLING_MINUTES, read_digest, stretches, withdraw_digests};
 pub use expired::Expired;
 pub use off_thread::off_thread;
 pub use records::read_records;
@@ -23,4 +23,4 @@ pub use retention::{Expirer, Retention, Swept};
 pub use shippers::{Registration, ShipperCursor, Shippers};
 pub use store::{Claim, DirectoryId, Sink, SinkError};
 pub use summaries::{SETTLED_MINUTES, first_unkept_minute, read_minute, roll_up, roll_up_before};
-pub use walk::{MinuteWalk, Order, RecordWalk};
+pub use walk::{MinuteWalk, RecordWalk, WalkOrder};

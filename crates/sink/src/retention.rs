@@ -12,7 +12,7 @@ use crosstap_export::layout::{
 use crosstap_export::summary::Absence;
 
 use crate::digests::list_day;
-use crate::{Expired, FileKind, MinuteWalk, Order, Shippers, Sink, SinkError};
+use crate::{Expired, FileKind, MinuteWalk, Shippers, Sink, SinkError, WalkOrder};
 
 /// When the taps' clocks jump, the gap that they leave gets files for its first minute and its last ones. So many
 /// minutes are kept beyond a period, since they may never have passed.
@@ -102,7 +102,7 @@ impl Expirer {
     async fn count_minutes(&mut self, sink: &Sink, present: u64) -> Result<(), SinkError> {
         let (start, mut new) = (self.minutes.last().map_or(0, |last| last + 1), BTreeSet::new());
         for root in [SUMMARIES, RECORDS] {
-            let mut walk = MinuteWalk::new(sink, root, start..present, Order::OldestFirst);
+            let mut walk = MinuteWalk::new(sink, root, start..present, WalkOrder::OldestFirst);
             while let Some(minute) = walk.next().await? {
                 new.insert(minute);
             }
@@ -122,7 +122,7 @@ async fn delete_records(sink: &Sink, first_kept: u64, swept: &mut Swept) -> Resu
     let shippers = Shippers::registered(sink).await?;
     Expired::mark(sink, FileKind::Records, first_kept).await?;
     for root in FileKind::Records.roots() {
-        let mut walk = MinuteWalk::new(sink, root, 0..first_kept, Order::OldestFirst);
+        let mut walk = MinuteWalk::new(sink, root, 0..first_kept, WalkOrder::OldestFirst);
         while let Some(minute) = walk.next().await? {
             let folder = minute_folder(root, minute);
             let paths = sink.list(&folder).await?;
@@ -151,7 +151,7 @@ async fn delete_summaries(sink: &Sink, first_kept: u64, swept: &mut Swept) -> Re
         swept.deleted_files += paths.len();
         sink.delete_all(&folder, paths).await?;
     }
-    let mut walk = MinuteWalk::new(sink, SUMMARIES, 0..first_kept, Order::OldestFirst);
+    let mut walk = MinuteWalk::new(sink, SUMMARIES, 0..first_kept, WalkOrder::OldestFirst);
     while let Some(minute) = walk.next().await? {
         let (folder, abandoned) = (minute_folder(SUMMARIES, minute), abandoned_path(minute));
         let mut paths = sink.entries(&folder).await?.files;

@@ -13,7 +13,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crosstap_export::FormatError;
 use crosstap_export::layout::{LONG_RECORDS, RECORDS, RecordPath, folder_minutes};
 
-use crate::{MinuteWalk, Order, Sink, SinkError};
+use crate::{MinuteWalk, Sink, SinkError, WalkOrder};
 
 const SHIPPERS: &str = "shippers";
 const REGISTERED: &str = "registered";
@@ -131,7 +131,7 @@ impl ShipperCursor {
         for root in [RECORDS, LONG_RECORDS] {
             for day in self.sink.folders(&self.path(root)).await? {
                 let Some(minutes) = folder_minutes(last_part(&day)) else { continue };
-                let mut records = MinuteWalk::new(&self.sink, root, minutes, Order::NewestFirst);
+                let mut records = MinuteWalk::new(&self.sink, root, minutes, WalkOrder::NewestFirst);
                 if records.next_with_files().await?.is_none() {
                     let receipts = self.sink.list(&day).await?;
                     for receipts in receipts.chunk_by(|one, next| folder_of(one) == folder_of(next)) {

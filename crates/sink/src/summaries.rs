@@ -58,7 +58,7 @@ pub async fn roll_up_before(
     end: u64,
     is_own: impl Fn(u64, &Listing) -> bool,
 ) -> Result<usize, SinkError> {
-    let mut minutes = crate::MinuteWalk::new(sink, layout::SUMMARIES, 0..end, crate::Order::NewestFirst);
+    let mut minutes = crate::MinuteWalk::new(sink, layout::SUMMARIES, 0..end, crate::WalkOrder::NewestFirst);
     let (mut due, mut settled) = (Vec::new(), 0);
     while settled < SETTLED_MINUTES
         && let Some(minute) = minutes.next().await?
@@ -86,7 +86,8 @@ pub async fn roll_up_before(
 /// The first of the minutes up to `last` that follow every health sample and roll-up among them. A minute gets its first of
 /// either from a leader, so to one that has yet to write any, those that it finds are an earlier cluster's.
 pub async fn first_unkept_minute(sink: &Sink, last: u64) -> Result<Option<u64>, SinkError> {
-    let mut minutes = crate::MinuteWalk::new(sink, layout::SUMMARIES, 0..last + 1, crate::Order::NewestFirst);
+    let mut minutes =
+        crate::MinuteWalk::new(sink, layout::SUMMARIES, 0..last + 1, crate::WalkOrder::NewestFirst);
     let mut first = last;
     while let Some(minute) = minutes.next().await? {
         let listing = Listing::of(sink, minute).await?;

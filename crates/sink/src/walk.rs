@@ -9,7 +9,7 @@ use crosstap_export::layout::{
 use crate::{Sink, SinkError};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Order {
+pub enum WalkOrder {
     #[default]
     OldestFirst,
     NewestFirst,
@@ -20,13 +20,13 @@ pub struct MinuteWalk {
     sink: Sink,
     root: &'static str,
     minutes: Range<u64>,
-    order: Order,
+    order: WalkOrder,
     /// Folders with their minutes, the next one last.
     pending: Vec<(String, Range<u64>)>,
 }
 
 impl MinuteWalk {
-    pub fn new(sink: &Sink, root: &'static str, minutes: Range<u64>, order: Order) -> MinuteWalk {
+    pub fn new(sink: &Sink, root: &'static str, minutes: Range<u64>, order: WalkOrder) -> MinuteWalk {
         MinuteWalk { sink: sink.clone(), root, minutes, order, pending: vec![(root.to_owned(), 0..u64::MAX)] }
     }
 
@@ -36,7 +36,7 @@ impl MinuteWalk {
                 return Ok(Some(minutes.start));
             }
             let mut folders = self.sink.folders(&folder).await?;
-            if self.order == Order::OldestFirst {
+            if self.order == WalkOrder::OldestFirst {
                 folders.reverse();
             }
             for folder in folders {
@@ -69,7 +69,7 @@ pub struct RecordWalk {
 }
 
 impl RecordWalk {
-    pub fn new(sink: &Sink, minutes: Range<u64>, order: Order) -> RecordWalk {
+    pub fn new(sink: &Sink, minutes: Range<u64>, order: WalkOrder) -> RecordWalk {
         let [usual, long] = [RECORDS, LONG_RECORDS]
             .map(|root| MinuteWalk::new(sink, root, folder_range(root, &minutes), order));
         RecordWalk { usual, long, minutes, files: Vec::new() }
@@ -83,7 +83,7 @@ impl RecordWalk {
                 let paths = walk.sink.list(&minute_folder(walk.root, minute)).await?;
                 let files = paths.iter().filter_map(|path| RecordPath::parse(path));
                 self.files = files.filter(|file| overlap(&file.minutes, &self.minutes)).collect();
-                if walk.order == Order::OldestFirst {
+                if walk.order == WalkOrder::OldestFirst {
                     self.files.reverse();
                 }
             }

@@ -10,9 +10,9 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
-use crosstap_analyze::{Analysis, AnalysisResult, Progress, Rules, RunSink, Settings, open_taps};
+use crosstap_analyze::{Analysis, AnalysisProgress, AnalysisResult, Rules, RunSink, Settings, open_taps};
 use crosstap_config::{Config, IDLE_TIMEOUTS, MAX_SKEW, RESUME_WINDOWS};
-use crosstap_report::text::{Format, RecordPrinter};
+use crosstap_report::text::{RecordPrinter, TextFormat};
 use crosstap_slice::ParseCounters;
 use crosstap_timing::Micros;
 use humantime::{format_duration, parse_duration};
@@ -39,7 +39,7 @@ pub struct Args {
     out: Option<String>,
     /// How records are printed without --out
     #[arg(long, default_value = "table")]
-    format: Format,
+    format: TextFormat,
     /// How many threads to use [default: one per core]
     #[arg(long, value_name = "N")]
     threads: Option<NonZero<usize>>,
@@ -157,9 +157,9 @@ fn output_error(error: std::io::Error) -> anyhow::Error {
     }
 }
 
-fn progress_printer() -> impl FnMut(Progress) + Send {
+fn progress_printer() -> impl FnMut(AnalysisProgress) + Send {
     let mut progress = output::ProgressTimer::start();
-    move |Progress { frames, records, horizon }| {
+    move |AnalysisProgress { frames, records, horizon }| {
         if progress.is_due() {
             let time = output::system_time(horizon);
             eprintln!(

@@ -10,8 +10,8 @@ use anyhow::Context;
 use crosstap_agent::{Faults, Source};
 use crosstap_config::Config;
 use crosstap_local::{DEFAULT_SHARDS, LocalCluster};
-use crosstap_report::text::Format;
-use crosstap_report::{By, Kind, Query};
+use crosstap_report::text::TextFormat;
+use crosstap_report::{By, Query, ReportKind};
 use crosstap_sink::Sink;
 use crosstap_traffic::Profile;
 
@@ -132,10 +132,10 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 async fn reports(sink: &Sink) -> anyhow::Result<String> {
     let mut text = Vec::new();
     let reports = [
-        ("Handshakes", Kind::Handshakes, Some(By::Total)),
-        ("Asymmetry between taps", Kind::Asymmetry, None),
-        ("Loss", Kind::Loss, None),
-        ("RTT", Kind::Rtt, None),
+        ("Handshakes", ReportKind::Handshakes, Some(By::Total)),
+        ("Asymmetry between taps", ReportKind::Asymmetry, None),
+        ("Loss", ReportKind::Loss, None),
+        ("RTT", ReportKind::Rtt, None),
     ];
     for (title, kind, by) in reports {
         writeln!(text, "\n{title}")?;
@@ -143,8 +143,8 @@ async fn reports(sink: &Sink) -> anyhow::Result<String> {
         let more = table.rows.len().saturating_sub(ROWS_SHOWN);
         table.rows.truncate(ROWS_SHOWN);
         // The first table's notes name the missing taps for all.
-        table.notes.retain(|_| kind == Kind::Handshakes);
-        table.print(&mut text, Format::Table, output::screen_width())?;
+        table.notes.retain(|_| kind == ReportKind::Handshakes);
+        table.print(&mut text, TextFormat::Table, output::screen_width())?;
         if more > 0 {
             writeln!(text, "and {}", output::counted(more as u64, "more row"))?;
         }

@@ -10,9 +10,9 @@ use crosstap_export::{Labels, Problem};
 use crosstap_output::{TableAddress, TableSearch};
 use crosstap_record::Record;
 use crosstap_report::{
-    JoinLimits, Joined, RecordFilter, RecordStore, find_connections, find_records, pause_notes,
+    JoinLimits, JoinedConnection, RecordFilter, RecordStore, find_connections, find_records, pause_notes,
 };
-use crosstap_sink::{Order, Sink};
+use crosstap_sink::{Sink, WalkOrder};
 use futures::{StreamExt, TryStreamExt};
 
 use crate::listing::{ListingArgs, RowKind};
@@ -77,7 +77,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Vec::new()
     } else if args.joined {
         let limits = JoinLimits { margin: args.margin.unwrap_or(Duration::MAX), ..JoinLimits::default() };
-        let each = |found: Joined| rows.print(&found.record, Some(found.pieces), found.labels);
+        let each = |found: JoinedConnection| rows.print(&found.record, Some(found.pieces), found.labels);
         let store: &dyn RecordStore = match &place {
             Searched::Sink(sink) => sink,
             Searched::Table(table) => &**table,
@@ -119,9 +119,9 @@ async fn each_record(
     mut each: impl FnMut(&Record, &Labels) -> ControlFlow<()>,
 ) -> anyhow::Result<Vec<Problem>> {
     let mut search = match place {
-        Searched::Sink(sink) => find_records(sink, filter, Order::OldestFirst)?.boxed(),
+        Searched::Sink(sink) => find_records(sink, filter, WalkOrder::OldestFirst)?.boxed(),
         Searched::Table(table) => {
-            table.find(filter, Order::OldestFirst, (limit < usize::MAX).then_some(limit))
+            table.find(filter, WalkOrder::OldestFirst, (limit < usize::MAX).then_some(limit))
         }
     };
     let mut problems = Vec::new();

@@ -6,8 +6,8 @@ use anyhow::{Context, ensure};
 use crosstap_config::Config;
 use crosstap_connections::{Survey, Surveyor};
 use crosstap_net::{AdminClient, Identity};
-use crosstap_report::text::Format;
-use crosstap_report::{By, Kind, Query, StillOpen, report_with_open};
+use crosstap_report::text::TextFormat;
+use crosstap_report::{By, Query, ReportKind, StillOpen, report_with_open};
 use crosstap_sink::Sink;
 use tokio::runtime::{Builder, Runtime};
 
@@ -19,7 +19,7 @@ const READING_THREADS: usize = 32;
 #[derive(clap::Args)]
 pub struct Args {
     #[arg(value_name = "REPORT")]
-    kind: Kind,
+    kind: ReportKind,
     /// The directory or s3://bucket/prefix that records were exported to
     sink: String,
     #[command(flatten)]
@@ -29,7 +29,7 @@ pub struct Args {
     config: Option<PathBuf>,
     /// How rows are printed
     #[arg(long, default_value = "table")]
-    format: Format,
+    format: TextFormat,
 }
 
 pub fn run(args: Args) -> anyhow::Result<()> {
@@ -46,7 +46,7 @@ async fn answer(args: Args) -> anyhow::Result<()> {
     let has_all_open = open.as_ref().is_none_or(|open| open.doubts.is_empty());
     let table = report_with_open(&sink, args.kind, &args.query, open).await?;
     table.print(std::io::stdout().lock(), args.format, output::screen_width())?;
-    if args.format != Format::Table {
+    if args.format != TextFormat::Table {
         table.print_notes(std::io::stderr().lock(), "crosstap: ", None)?;
     }
     output::check_whole(table.problems)?;

@@ -9,7 +9,7 @@ use crosstap_protocol::messages::LongStep;
 use crosstap_protocol::status::{
     Membership, NodeStatus, SettingsStatus, Status, StoppedShard, TapState, TapStatus,
 };
-use crosstap_report::text::{Format, RowPrinter, Value};
+use crosstap_report::text::{RowPrinter, TextFormat, Value};
 use crosstap_timing::{CaptureTime, Micros};
 
 use crate::arguments::ConfigFile;
@@ -222,7 +222,7 @@ fn print_table(
     rows: impl Iterator<Item = Vec<Value>>,
 ) -> io::Result<()> {
     writeln!(out)?;
-    let mut table = RowPrinter::new(out, Format::Table, columns.split(' ').map(String::from).collect())?;
+    let mut table = RowPrinter::new(out, TextFormat::Table, columns.split(' ').map(String::from).collect())?;
     table.fit(output::screen_width(), 1);
     for row in rows {
         table.print(&row)?;

@@ -25,7 +25,7 @@ type Octets = [[CodedText; 256]; 2];
 
 const AFTER_HIGH: usize = GroupForm::Digits as usize + 256;
 
-struct Pieces {
+struct AddressCodes {
     v4_octets: Octets,
     /// The rest are in the code for any address.
     octets: Octets,
@@ -37,7 +37,7 @@ struct Pieces {
     mapped: CodedText,
 }
 
-static PIECES: LazyLock<Pieces> = LazyLock::new(|| {
+static PIECES: LazyLock<AddressCodes> = LazyLock::new(|| {
     let each =
         |code: &HuffmanCode, text: fn(usize) -> String| std::array::from_fn(|byte| code.piece(&text(byte)));
     let octets = |code| [each(code, |octet| format!("{octet}.")), each(code, |octet| format!("{octet}"))];
@@ -51,7 +51,7 @@ static PIECES: LazyLock<Pieces> = LazyLock::new(|| {
             })
         })
     };
-    Pieces {
+    AddressCodes {
         v4_octets: octets(&V4_CODE),
         octets: octets(&ANY_CODE),
         high: each(&ANY_CODE, |byte| if byte == 0 { String::new() } else { format!("{byte:x}") }),
@@ -125,7 +125,7 @@ fn number(address: &IpAddr) -> u128 {
 /// How many leading octets or groups of `address` have no `differences`, and the length of their text. It stops
 /// before the last, and before a group that may be elided.
 #[inline(always)]
-fn common_prefix(address: u128, differences: u128, is_v4: bool, pieces: &Pieces) -> (usize, i64) {
+fn common_prefix(address: u128, differences: u128, is_v4: bool, pieces: &AddressCodes) -> (usize, i64) {
     let (equal_bits, mut prefix) = (differences.leading_zeros() as usize, (0, 0));
     let mut add = |characters: u32| prefix = (prefix.0 + 1, prefix.1 + i64::from(characters));
     if is_v4 {
@@ -158,7 +158,7 @@ fn prepend_v6<S: Simd>(
     stream: &mut HuffmanStream,
     address: &Ipv6Addr,
     skipped: usize,
-    pieces: &Pieces,
+    pieces: &AddressCodes,
 ) -> u32 {
     if let Some(mapped) = address.to_ipv4_mapped() {
         let characters = prepend_v4(stream, mapped, 0, &pieces.octets);

@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{HealthSample, Key, LinkStats, SampledShare, Summary, Tables, Wanted, file};
+use super::{HealthSample, LinkStats, RowKey, SampledShare, Summary, SummaryTables, Wanted, file};
 use crate::FormatError;
 use crate::layout::minute_of;
 
@@ -43,14 +43,14 @@ impl Digest {
 pub struct DigestBuilder {
     sums: Summary,
     /// The events that are all kept. The first minute is here even if it has none.
-    minutes: BTreeMap<u64, Tables>,
+    minutes: BTreeMap<u64, SummaryTables>,
     last_minute: u64,
     /// The last minute's events. They include the drops of all minutes, since reports only add those up.
-    last: Tables,
-    samples: BTreeMap<Key, Samples>,
-    fates: BTreeMap<Key, Fates>,
+    last: SummaryTables,
+    samples: BTreeMap<RowKey, Samples>,
+    fates: BTreeMap<RowKey, Fates>,
     /// Each link's worst minute, the first in which it lost the most, and that loss.
-    worst: BTreeMap<Key, (u64, i64)>,
+    worst: BTreeMap<RowKey, (u64, i64)>,
     has_moved_tap: bool,
 }
 
@@ -106,7 +106,7 @@ impl DigestBuilder {
 
     fn add_events(&mut self, minute: u64, summary: &Summary) {
         let (own, tables) = (self.sums.names.translate(&summary.names), &summary.tables);
-        let own_key = |&(first, second): &Key| (own(first), own(second));
+        let own_key = |&(first, second): &RowKey| (own(first), own(second));
         if self.minutes.is_empty() || !tables.absences.rows.is_empty() {
             self.minutes.entry(minute).or_default().absences.merge(&tables.absences, &own);
         }

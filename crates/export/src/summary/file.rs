@@ -9,8 +9,8 @@ use serde::{Deserialize, Serialize};
 use super::version_1::{AggregateV1, LinkStatsV1};
 use super::version_2::LinkStatsV2;
 use super::{
-    Aggregate, Count, Established, HealthSample, Key, LinkStats, Merge, NO_NAME, NameId, NameTable, Pauses,
-    SCOPES, Scope, Segments, Summary, SummaryTable, Tables, Wanted,
+    Aggregate, Count, Established, HealthSample, LinkStats, Merge, NO_NAME, NameId, NameTable, Pauses,
+    RowKey, SCOPES, Scope, Segments, Summary, SummaryTable, SummaryTables, Wanted,
 };
 use crate::{ExportFile, FormatError, Labels, layout};
 
@@ -25,7 +25,7 @@ struct FileBody<'a> {
     /// follow.
     covers: Vec<&'a str>,
     names: Vec<&'a str>,
-    sites: Vec<Key>,
+    sites: Vec<RowKey>,
     aggregates: [&'a [u8]; SCOPES],
     links: &'a [u8],
     health: &'a [u8],
@@ -118,7 +118,7 @@ pub fn covers(file: &[u8], minute: u64) -> Result<Vec<&str>, FormatError> {
     }
     // Before version 3, only its samples tell.
     while own.is_none() && !health.is_empty() {
-        let ((_, samples), rest): ((Key, Vec<HealthSample>), _) =
+        let ((_, samples), rest): ((RowKey, Vec<HealthSample>), _) =
             postcard::take_from_bytes(health).map_err(FormatError::damaged)?;
         (own, health) = (samples.first().map(|sample| folder(layout::minute_of(sample.time))), rest);
     }
@@ -212,14 +212,14 @@ impl Summary {
 }
 
 /// Encodes tables whose keys are ids in [`Labels::names`].
-pub(super) fn encode_labelled(tables: &Tables, labels: &Labels) -> Vec<u8> {
+pub(super) fn encode_labelled(tables: &SummaryTables, labels: &Labels) -> Vec<u8> {
     let site_of = |tap| labels.tap_id(labels.names().get(tap)?).map(|tap| labels.name_ids(tap).site);
     encode(tables, labels.names(), site_of, labels.clock_corrections(), &[])
 }
 
 /// Writes only the names that the tables use.
 pub(super) fn encode(
-    tables: &Tables,
+    tables: &SummaryTables,
     names: &NameTable,
     site_of: impl Fn(NameId) -> Option<NameId>,
     clock_corrections: &BTreeMap<NameId, SignedMicros>,
@@ -233,7 +233,7 @@ pub(super) fn encode(
     let drops = encode_rows(&tables.drops, &mut used, |_| ());
     let missed_bytes = encode_rows(&tables.missed_bytes, &mut used, |_| ());
     let round_trips = tables.round_trips.each_ref().map(|table| encode_rows(table, &mut used, |_| ()));
-    let taps: Vec<Key> = used.ids.iter().filter_map(|&tap| Some((tap, site_of(tap)?))).collect();
+    let taps: Vec<RowKey> = used.ids.iter().filter_map(|&tap| Some((tap, site_of(tap)?))).collect();
     let contents = FileBody {
         covers: covers.to_vec(),
         clock_corrections: clock_corrections
@@ -295,7 +295,7 @@ fn encode_systems(table: &SummaryTable<Aggregate>) -> Vec<u8> {
     if table.rows.is_empty() {
         return Vec::new();
     }
-    let append = |out, ((number, _), row): &(Key, Aggregate)| {
+    let append = |out, ((number, _), row): &(RowKey, Aggregate)| {
         postcard::to_extend(&(number, row, row.more()), out).expect(PLAIN_DATA)
     };
     zstd::bulk::compress(&table.rows.iter().fold(Vec::new(), append), FASTEST)
@@ -323,7 +323,7 @@ struct UsedNames {
 }
 
 impl UsedNames {
-    fn key(&mut self, key: Key) -> Key {
+    fn key(&mut self, key: RowKey) -> RowKey {
         let mut place = |id: NameId| {
             let Some(place) = self.places.get_mut(id as usize) else { return 0 };
             if *place == 0 {
@@ -342,7 +342,7 @@ fn encode_rows<V: Serialize, M: Serialize>(
     used: &mut UsedNames,
     more: impl Fn(&V) -> M,
 ) -> Vec<u8> {
-    let append = |out, (key, row): &(Key, V)| {
+    let append = |out, (key, row): &(RowKey, V)| {
         postcard::to_extend(&(used.key(*key), row, more(row)), out).expect(PLAIN_DATA)
     };
     table.rows.iter().fold(Vec::new(), append)
@@ -404,14 +404,15 @@ fn add_rows_as<S: DeserializeOwned, V: Merge>(
     convert: impl Fn(S) -> V,
 ) -> Result<(), FormatError> {
     while !rows.is_empty() {
-        let ((key, row), rest) = postcard::take_from_bytes::<(Key, S)>(rows).map_err(FormatError::damaged)?;
+        let ((key, row), rest) =
+            postcard::take_from_bytes::<(RowKey, S)>(rows).map_err(FormatError::damaged)?;
         table.row(own_key(key, ids)?).merge(&convert(row));
         rows = rest;
     }
     Ok(())
 }
 
-fn own_key((first, second): Key, ids: &[NameId]) -> Result<Key, FormatError> {
+fn own_key((first, second): RowKey, ids: &[NameId]) -> Result<RowKey, FormatError> {
     let id = |place| ids.get(place as usize).copied();
     id(first).zip(id(second)).ok_or_else(|| FormatError::damaged("a row has no name"))
 }

@@ -6,7 +6,7 @@ use std::ops::Range;
 use crosstap_packet::TapId;
 use crosstap_timing::{CaptureTime, MINUTE, SECOND};
 
-use super::{Absence, Merge, NO_NAME, Tables, file};
+use super::{Absence, Merge, NO_NAME, SummaryTables, file};
 use crate::Labels;
 use crate::layout::{minute_of, minute_start, minutes_until};
 
@@ -52,7 +52,7 @@ impl GapMinutes {
     /// Takes a summary file for each minute.
     pub fn cut(&mut self, labels: &Labels) -> Vec<(u64, Vec<u8>)> {
         let encode = |(minute, taps): (u64, BTreeMap<TapId, Absence>)| {
-            let mut tables = Tables::default();
+            let mut tables = SummaryTables::default();
             for (tap, absence) in taps {
                 *tables.absences.row((labels.name_ids(tap).tap, NO_NAME)) = absence;
             }

@@ -6,7 +6,9 @@ use smallvec::SmallVec;
 
 use super::round_trips::Timed;
 use super::tallies::Tallies;
-use super::{Aggregate, NO_NAME, NameId, RoundTrips, SCOPES, Scope, Servers, SummaryTable, Tables, Victims};
+use super::{
+    Aggregate, NO_NAME, NameId, RoundTrips, SCOPES, Scope, Servers, SummaryTable, SummaryTables, Victims,
+};
 use crate::labels::{Labels, NameIds};
 
 #[derive(Default)]
@@ -62,7 +64,7 @@ impl Lasting {
             + timed_rows * RoundTrips::USUAL_HEAP_BYTES
     }
 
-    pub fn move_to(mut self, tables: &mut Tables) {
+    pub fn move_to(mut self, tables: &mut SummaryTables) {
         self.tallies.settle(&mut self.servers);
         (tables.servers, tables.victims) = (self.servers, self.victims);
         (tables.round_trips, tables.systems) = (self.round_trips, self.systems);

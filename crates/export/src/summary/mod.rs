@@ -39,7 +39,7 @@ pub use file::{commit_file, covers, summary_path};
 pub(crate) use gaps::GapMinutes;
 pub use health::{TapHealth, drops_file, health_file};
 pub use links::{LinkStats, Segments, Stops};
-pub use names::{Key, NO_NAME, NameId, NameTable};
+pub use names::{NO_NAME, NameId, NameTable, RowKey};
 pub(crate) use paused_minutes::PausedMinutes;
 pub use pauses::{PausedShard, PausedSpell, Pauses};
 pub use round_trips::{Histogram, RoundTrips};
@@ -93,7 +93,7 @@ pub struct Summary {
     pub sites: BTreeMap<NameId, NameId>,
     /// What was taken off the timestamps of the taps whose clocks were corrected.
     pub clock_corrections: BTreeMap<NameId, SignedMicros>,
-    pub tables: Tables,
+    pub tables: SummaryTables,
     /// The files that it should hold and does not.
     pub problems: Vec<Problem>,
     /// An operator has given up some of its traffic, and nobody knows how much.
@@ -101,7 +101,7 @@ pub struct Summary {
 }
 
 #[derive(Default)]
-pub struct Tables {
+pub struct SummaryTables {
     aggregates: [SummaryTable<Aggregate>; SCOPES],
     systems: SummaryTable<Aggregate>,
     /// Histograms of round trips, with the keys of `aggregates`. Pairs are too many to have any.
@@ -121,7 +121,7 @@ pub struct Tables {
     pub pauses: Pauses,
 }
 
-impl Tables {
+impl SummaryTables {
     pub fn aggregates(&self, scope: Scope) -> &SummaryTable<Aggregate> {
         match scope {
             Scope::System => &self.systems,
@@ -129,12 +129,12 @@ impl Tables {
         }
     }
 
-    pub fn round_trips(&self, scope: Scope, key: Key) -> Option<&RoundTrips> {
+    pub fn round_trips(&self, scope: Scope, key: RowKey) -> Option<&RoundTrips> {
         self.round_trips.get(scope as usize)?.get(key)
     }
 
     #[inline]
-    fn row(&mut self, scope: Scope, key: Key) -> &mut Aggregate {
+    fn row(&mut self, scope: Scope, key: RowKey) -> &mut Aggregate {
         self.aggregates[scope as usize].row(key)
     }
 
@@ -146,7 +146,7 @@ impl Tables {
 impl Summary {
     /// Takes failed handshakes out of every row. Returns whether all rows could tell them apart.
     pub fn keep_established(&mut self) -> bool {
-        let Tables { aggregates, systems, servers, .. } = &mut self.tables;
+        let SummaryTables { aggregates, systems, servers, .. } = &mut self.tables;
         let rows =
             aggregates.iter_mut().chain([systems]).flat_map(|table| &mut table.rows).map(|(_, row)| row);
         let mut is_known = true;

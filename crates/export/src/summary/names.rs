@@ -6,7 +6,7 @@ use std::sync::Arc;
 pub type NameId = u32;
 /// Stands for no tap in a pair, and fills the rest of a key with fewer than two names.
 pub const NO_NAME: NameId = NameId::MAX;
-pub type Key = (NameId, NameId);
+pub type RowKey = (NameId, NameId);
 
 /// Numbers names in the order of their first use.
 #[derive(Clone, Debug, Default)]

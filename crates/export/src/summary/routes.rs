@@ -63,12 +63,12 @@ impl RouteTerm for RouteSums {
 }
 
 #[derive(Default)]
-pub struct Routes {
+pub struct RouteTable {
     indexes: foldhash::HashMap<[u64; 2], u32>,
     pub sums: Vec<RouteSums>,
 }
 
-impl Routes {
+impl RouteTable {
     /// False if the booking's route has no row, and gets none. `check` is shown the taps of a new one.
     #[inline(always)]
     pub fn add(&mut self, booking: &Booking, connections: i64, check: impl Fn(TapId)) -> bool {

@@ -8,8 +8,8 @@ use fearless_simd::{Level, dispatch};
 use smallvec::SmallVec;
 
 use super::lasting::Lasting;
-use super::routes::{RouteTerm, Routes};
-use super::{Aggregate, LinkStats, Merge, NO_NAME, NameId, Scope, SummaryTable, Tables, file, links};
+use super::routes::{RouteTable, RouteTerm};
+use super::{Aggregate, LinkStats, Merge, NO_NAME, NameId, Scope, SummaryTable, SummaryTables, file, links};
 use crate::labels::{Labels, NameIds};
 use crate::layout::minute_of;
 
@@ -154,14 +154,14 @@ impl Summariser {
 /// One minute's tables.
 #[derive(Default)]
 struct MinuteTables {
-    tables: Tables,
+    tables: SummaryTables,
     /// For each tap, the sum of the bookings of which that tap alone saw the client's packets, and no tap saw the
     /// server's. Most bookings are like that and add the same to four tables, so that is done once for all of them.
     unanswered: Vec<Aggregate>,
     /// Like `unanswered`, for the bookings of which one tap alone saw both directions. Keys are [`TapId`]s.
     symmetric: SummaryTable<Aggregate>,
     /// The bookings of the first other routes that have come.
-    routes: Routes,
+    routes: RouteTable,
     /// What the other bookings add to a tap and to its site alike, because no other tap of that site saw
     /// them. Keys are [`TapId`]s.
     alone_in_site: SummaryTable<Aggregate>,
@@ -273,7 +273,7 @@ impl MinuteTables {
             + self.alone_in_site.memory_bytes()
     }
 
-    fn finish(mut self, labels: &Labels) -> Tables {
+    fn finish(mut self, labels: &Labels) -> SummaryTables {
         self.count_missing(labels);
         for sums in std::mem::take(&mut self.routes).sums {
             self.add_to_route(sums.taps(), &sums, labels);

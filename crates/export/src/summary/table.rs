@@ -1,33 +1,33 @@
 //! One table of a summary: rows that merge by key.
 
-use super::{Key, Merge, NameId};
+use super::{Merge, NameId, RowKey};
 
 /// Rows by key, in the order of their first use.
 #[derive(Default)]
 pub struct SummaryTable<V> {
-    indexes: foldhash::HashMap<Key, u32>,
-    pub(super) rows: Vec<(Key, V)>,
+    indexes: foldhash::HashMap<RowKey, u32>,
+    pub(super) rows: Vec<(RowKey, V)>,
 }
 
 impl<V: Merge> SummaryTable<V> {
-    pub fn rows(&self) -> &[(Key, V)] {
+    pub fn rows(&self) -> &[(RowKey, V)] {
         &self.rows
     }
 
-    pub fn get(&self, key: Key) -> Option<&V> {
+    pub fn get(&self, key: RowKey) -> Option<&V> {
         self.indexes.get(&key).map(|&index| &self.rows[index as usize].1)
     }
 
     /// The row of `key`, which is added if it is new.
     #[inline]
-    pub fn row(&mut self, key: Key) -> &mut V {
+    pub fn row(&mut self, key: RowKey) -> &mut V {
         let at = self.position(key);
         &mut self.rows[at].1
     }
 
     /// The position of the key's [`row`](Self::row).
     #[inline]
-    pub(super) fn position(&mut self, key: Key) -> usize {
+    pub(super) fn position(&mut self, key: RowKey) -> usize {
         let index = *self.indexes.entry(key).or_insert_with(|| {
             self.rows.push((key, V::default()));
             self.rows.len() as u32 - 1
@@ -43,6 +43,6 @@ impl<V: Merge> SummaryTable<V> {
     }
 
     pub(super) fn memory_bytes(&self) -> usize {
-        self.rows.capacity() * size_of::<(Key, V)>() + self.indexes.capacity() * size_of::<(Key, u64)>()
+        self.rows.capacity() * size_of::<(RowKey, V)>() + self.indexes.capacity() * size_of::<(RowKey, u64)>()
     }
 }

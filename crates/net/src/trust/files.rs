@@ -13,15 +13,15 @@ use super::{RevocationScope, Revocations, Trust, lock};
 /// How often a running program reads its credentials file.
 pub const REREAD_INTERVAL: Duration = Duration::from_secs(1);
 
-pub struct Files {
+pub struct TrustFiles {
     trust: Arc<Trust>,
     /// Where revocations are kept, and what that file holds.
     kept: Mutex<Option<(PathBuf, Revocations)>>,
 }
 
-impl Files {
-    pub fn new(trust: Arc<Trust>) -> Arc<Files> {
-        Arc::new(Files { trust, kept: Mutex::default() })
+impl TrustFiles {
+    pub fn new(trust: Arc<Trust>) -> Arc<TrustFiles> {
+        Arc::new(TrustFiles { trust, kept: Mutex::default() })
     }
 
     /// Starts a thread, since a disk may hang. The thread ends once this is dropped.
@@ -74,7 +74,7 @@ impl Files {
     }
 }
 
-fn watch(files: &Weak<Files>, credentials: &Path) {
+fn watch(files: &Weak<TrustFiles>, credentials: &Path) {
     let mut told = Vec::new();
     loop {
         std::thread::sleep(REREAD_INTERVAL);

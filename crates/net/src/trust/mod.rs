@@ -17,7 +17,7 @@ use anyhow::ensure;
 use calendar::Calendar;
 use crosstap_config::{Certificate, Credentials, Identity};
 use crosstap_protocol::certificates::CertificateStatus;
-pub use files::{Files, REREAD_INTERVAL};
+pub use files::{REREAD_INTERVAL, TrustFiles};
 pub use keys::TlsKeys;
 pub use peer::{End, FarEnd, Herald, TrustNotice};
 pub use revocations::{RevocationScope, Revocations};

@@ -6,7 +6,7 @@ use std::net::IpAddr;
 use crosstap_export::columns::COLUMNS;
 use crosstap_record::Handshake;
 use crosstap_report::{RecordFilter, TimeRange};
-use crosstap_sink::Order;
+use crosstap_sink::WalkOrder;
 use crosstap_timing::CaptureTime;
 use ipnet::IpNet;
 
@@ -44,7 +44,7 @@ pub fn select(
     table: &str,
     filter: &RecordFilter,
     server_rows: Option<&str>,
-    order: Option<Order>,
+    order: Option<WalkOrder>,
     limit: Option<usize>,
 ) -> String {
     let columns = COLUMNS.iter().fold(IP_VERSION.0.to_owned(), |list, column| list + ", " + &column.name);
@@ -59,8 +59,8 @@ pub fn select(
         );
     }
     sql.extend(order.map(|order| match order {
-        Order::OldestFirst => " ORDER BY last_seen",
-        Order::NewestFirst => " ORDER BY last_seen DESC",
+        WalkOrder::OldestFirst => " ORDER BY last_seen",
+        WalkOrder::NewestFirst => " ORDER BY last_seen DESC",
     }));
     sql.extend(limit.map(|limit| format!(" LIMIT {limit}")));
     // A merge gives rows other numbers, so all of the query must see the same parts.

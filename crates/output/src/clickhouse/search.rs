@@ -6,7 +6,7 @@ use clickhouse::Client;
 use clickhouse::query::BytesCursor;
 use crosstap_export::Problem;
 use crosstap_report::{FoundRecords, RecordFilter, RecordStore, TimeRange};
-use crosstap_sink::{Order, SinkError};
+use crosstap_sink::{SinkError, WalkOrder};
 use crosstap_timing::CaptureTime;
 use futures::future::{self, BoxFuture};
 use futures::stream::{self, BoxStream};
@@ -38,7 +38,7 @@ impl TableSearch {
     pub fn find(
         &self,
         filter: RecordFilter,
-        order: Order,
+        order: WalkOrder,
         limit: Option<usize>,
     ) -> BoxStream<'_, Result<FoundRecords, SinkError>> {
         let is_few = limit.is_some() || query::names_an_address(&filter);
@@ -48,7 +48,7 @@ impl TableSearch {
     fn select(
         &self,
         mut filter: RecordFilter,
-        order: Option<Order>,
+        order: Option<WalkOrder>,
         limit: Option<usize>,
     ) -> BoxStream<'_, Result<FoundRecords, SinkError>> {
         if let Some(pseudonyms) = &self.pseudonyms {
@@ -78,7 +78,7 @@ impl TableSearch {
     async fn ask(
         &self,
         filter: &RecordFilter,
-        order: Option<Order>,
+        order: Option<WalkOrder>,
         limit: Option<usize>,
     ) -> clickhouse::error::Result<BytesCursor> {
         let table = self.table.in_sql();

@@ -9,7 +9,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::ops::Range;
 
 use crosstap_export::layout::{LONG_RECORDS, RECORDS, RecordPath, folder_range, minute_folder};
-use crosstap_sink::{MinuteWalk, Order, Registration, ShipperCursor, Sink, SinkError};
+use crosstap_sink::{MinuteWalk, Registration, ShipperCursor, Sink, SinkError, WalkOrder};
 
 use super::Share;
 
@@ -84,7 +84,7 @@ impl<'a> Finder<'a> {
                     .advance(self.sink, |_| now.saturating_sub(RECENT_MINUTES)..end, &mut self.due)
                     .await?;
                 for root in ROOTS {
-                    let mut newest = MinuteWalk::new(self.sink, root, 0..end, Order::NewestFirst);
+                    let mut newest = MinuteWalk::new(self.sink, root, 0..end, WalkOrder::NewestFirst);
                     take_folders(&mut newest, root, NEWEST_FOLDERS, &mut self.due).await?;
                 }
             }
@@ -139,7 +139,7 @@ impl Sweep {
         let mut walks = std::mem::take(&mut self.walks);
         if walks.is_empty() {
             walks.extend(
-                ROOTS.map(|root| (root, MinuteWalk::new(sink, root, minutes(root), Order::OldestFirst))),
+                ROOTS.map(|root| (root, MinuteWalk::new(sink, root, minutes(root), WalkOrder::OldestFirst))),
             );
         }
         let mut unfinished = Vec::new();

@@ -40,7 +40,7 @@ impl Default for JoinLimits {
 }
 
 /// A connection that was found.
-pub struct Joined<'a> {
+pub struct JoinedConnection<'a> {
     pub record: Record,
     pub pieces: usize,
     pub labels: &'a Labels,
@@ -53,7 +53,7 @@ pub async fn find_connections(
     store: &dyn RecordStore,
     filter: RecordFilter,
     limits: JoinLimits,
-    each: impl FnMut(Joined) -> ControlFlow<()>,
+    each: impl FnMut(JoinedConnection) -> ControlFlow<()>,
 ) -> Result<Vec<Problem>, ReportError> {
     filter.check()?;
     let margin = u64::try_from(limits.margin.as_micros()).map_or(Micros::MAX, Micros::from_micros);
@@ -86,7 +86,7 @@ struct JoinedOutput<F> {
     each: F,
 }
 
-impl<F: FnMut(Joined) -> ControlFlow<()>> JoinedOutput<F> {
+impl<F: FnMut(JoinedConnection) -> ControlFlow<()>> JoinedOutput<F> {
     fn new(filter: &RecordFilter, each: F) -> JoinedOutput<F> {
         let RecordFilter { time, active, retransmitted, .. } = *filter;
         JoinedOutput {
@@ -114,7 +114,7 @@ impl<F: FnMut(Joined) -> ControlFlow<()>> JoinedOutput<F> {
         if self.of_a_piece.iter().all(|filter| pieces.iter().any(|piece| filter.passes(piece, labels))) {
             let record = combine(pieces);
             if self.of_the_row.passes(&record, labels) {
-                return (self.each)(Joined { record, pieces: pieces.len(), labels });
+                return (self.each)(JoinedConnection { record, pieces: pieces.len(), labels });
             }
         }
         ControlFlow::Continue(())
@@ -179,7 +179,7 @@ impl PieceReader<'_> {
     async fn pass_on(
         &mut self,
         held: &mut HeldPieces,
-        output: &mut JoinedOutput<impl FnMut(Joined) -> ControlFlow<()>>,
+        output: &mut JoinedOutput<impl FnMut(JoinedConnection) -> ControlFlow<()>>,
     ) -> Result<ControlFlow<()>, SinkError> {
         let mut flow = ControlFlow::Continue(());
         self.scan(self.filter.time, held, usize::MAX, |piece, held, labels| {

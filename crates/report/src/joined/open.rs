@@ -12,7 +12,7 @@ use crosstap_timing::CaptureTime;
 use tokio::time::timeout;
 
 use super::held::{HeldPieces, Piece, endpoints};
-use super::{Choice, Joined, JoinedOutput, PieceReader};
+use super::{Choice, JoinedConnection, JoinedOutput, PieceReader};
 use crate::{RecordFilter, TimeRange};
 
 /// The search for earlier pieces gives up after this long.
@@ -36,7 +36,7 @@ impl OpenPieces {
         self,
         sink: &Sink,
         filter: &RecordFilter,
-        each: impl FnMut(Joined) -> ControlFlow<()>,
+        each: impl FnMut(JoinedConnection) -> ControlFlow<()>,
     ) -> Vec<String> {
         let OpenPieces { records, labels } = self;
         let (later, first): (Vec<_>, _) =

@@ -6,7 +6,7 @@ use std::ops::Range;
 
 use crosstap_export::layout::{LONG_RECORDS, RECORDS, RecordPath, minute_folder, minute_start};
 use crosstap_record::{Handshake, Record};
-use crosstap_sink::{MinuteWalk, Order, Sink, SinkError};
+use crosstap_sink::{MinuteWalk, Sink, SinkError, WalkOrder};
 use crosstap_timing::{CaptureTime, MINUTE, Micros};
 
 use super::held::Piece;
@@ -44,7 +44,7 @@ async fn first_if_old(
     minutes: Range<u64>,
     writers: usize,
 ) -> Result<Option<(u64, u64)>, SinkError> {
-    let mut walk = MinuteWalk::new(sink, root, minutes, Order::OldestFirst);
+    let mut walk = MinuteWalk::new(sink, root, minutes, WalkOrder::OldestFirst);
     while let Some(minute) = walk.next().await? {
         let paths = sink.list(&minute_folder(root, minute)).await?;
         let mut asked = BTreeSet::new();

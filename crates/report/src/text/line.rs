@@ -1,4 +1,4 @@
-//! Writes the cells of one row as text, in any [`Format`]. Records and reports both go through it.
+//! Writes the cells of one row as text, in any [`TextFormat`]. Records and reports both go through it.
 //!
 //! Its methods are inlined, so that a caller with a constant format and constant names pays for neither.
 
@@ -8,7 +8,7 @@ use std::net::IpAddr;
 use chrono::{DateTime, Datelike, SecondsFormat, Timelike};
 use crosstap_export::AddressText;
 
-use super::{Format, Value};
+use super::{TextFormat, Value};
 
 const IN_MEMORY: &str = "writing to memory cannot fail";
 
@@ -21,7 +21,7 @@ pub struct CellEnd {
 
 /// Each cell is a call of [`LineWriter::name`], and then one of a value's.
 pub struct LineWriter<'a> {
-    format: Format,
+    format: TextFormat,
     text: &'a mut Vec<u8>,
     /// A table's cells have no separator until they are aligned.
     ends: &'a mut Vec<CellEnd>,
@@ -29,8 +29,8 @@ pub struct LineWriter<'a> {
 
 impl<'a> LineWriter<'a> {
     #[inline(always)]
-    pub fn start(format: Format, text: &'a mut Vec<u8>, ends: &'a mut Vec<CellEnd>) -> LineWriter<'a> {
-        if format == Format::Jsonl {
+    pub fn start(format: TextFormat, text: &'a mut Vec<u8>, ends: &'a mut Vec<CellEnd>) -> LineWriter<'a> {
+        if format == TextFormat::Jsonl {
             text.push(b'{');
         }
         LineWriter { format, text, ends }
@@ -39,10 +39,10 @@ impl<'a> LineWriter<'a> {
     /// Closes a row of at least one cell. It adds no newline.
     #[inline(always)]
     pub fn finish(self) {
-        if self.format != Format::Table {
+        if self.format != TextFormat::Table {
             let _last_comma = self.text.pop();
         }
-        if self.format == Format::Jsonl {
+        if self.format == TextFormat::Jsonl {
             self.text.push(b'}');
         }
     }
@@ -52,21 +52,21 @@ impl<'a> LineWriter<'a> {
     pub fn with_constant_format(&mut self, write: impl Fn(&mut LineWriter)) {
         let (text, ends) = (&mut *self.text, &mut *self.ends);
         match self.format {
-            Format::Table => write(&mut LineWriter { format: Format::Table, text, ends }),
-            Format::Jsonl => write(&mut LineWriter { format: Format::Jsonl, text, ends }),
-            Format::Csv => write(&mut LineWriter { format: Format::Csv, text, ends }),
+            TextFormat::Table => write(&mut LineWriter { format: TextFormat::Table, text, ends }),
+            TextFormat::Jsonl => write(&mut LineWriter { format: TextFormat::Jsonl, text, ends }),
+            TextFormat::Csv => write(&mut LineWriter { format: TextFormat::Csv, text, ends }),
         }
     }
 
     #[inline(always)]
-    pub fn format(&self) -> Format {
+    pub fn format(&self) -> TextFormat {
         self.format
     }
 
     /// The next cell's name, in two parts that need no escaping.
     #[inline(always)]
     pub fn plain_name(&mut self, prefix: &str, name: &str) {
-        if self.format == Format::Jsonl {
+        if self.format == TextFormat::Jsonl {
             self.text.push(b'"');
             self.text.extend_from_slice(prefix.as_bytes());
             self.text.extend_from_slice(name.as_bytes());
@@ -77,7 +77,7 @@ impl<'a> LineWriter<'a> {
     /// The next cell's name.
     #[inline(always)]
     pub fn name(&mut self, name: &str) {
-        if self.format == Format::Jsonl {
+        if self.format == TextFormat::Jsonl {
             json_text(self.text, name);
             self.text.push(b':');
         }
@@ -99,9 +99,9 @@ impl<'a> LineWriter<'a> {
     #[inline(always)]
     pub fn null(&mut self) {
         match self.format {
-            Format::Table => self.text.push(b'-'),
-            Format::Jsonl => self.text.extend_from_slice(b"null"),
-            Format::Csv => {}
+            TextFormat::Table => self.text.push(b'-'),
+            TextFormat::Jsonl => self.text.extend_from_slice(b"null"),
+            TextFormat::Csv => {}
         }
         self.end_cell(false);
     }
@@ -127,9 +127,9 @@ impl<'a> LineWriter<'a> {
     #[inline(always)]
     fn decimal(&mut self, decimal: f64) {
         match self.format {
-            Format::Table => write!(self.text, "{decimal:.3}").expect(IN_MEMORY),
-            Format::Jsonl => serde_json::to_writer(&mut *self.text, &decimal).expect(IN_MEMORY),
-            Format::Csv => write!(self.text, "{decimal}").expect(IN_MEMORY),
+            TextFormat::Table => write!(self.text, "{decimal:.3}").expect(IN_MEMORY),
+            TextFormat::Jsonl => serde_json::to_writer(&mut *self.text, &decimal).expect(IN_MEMORY),
+            TextFormat::Csv => write!(self.text, "{decimal}").expect(IN_MEMORY),
         }
         self.end_cell(true);
     }
@@ -140,7 +140,7 @@ impl<'a> LineWriter<'a> {
         const WHOLE_SECOND: &[u8] = b".000000Z";
         self.quote();
         time_text(self.text, time_us);
-        if self.format == Format::Table && self.text.ends_with(WHOLE_SECOND) {
+        if self.format == TextFormat::Table && self.text.ends_with(WHOLE_SECOND) {
             self.text.truncate(self.text.len() - WHOLE_SECOND.len());
             self.text.push(b'Z');
         }
@@ -168,9 +168,9 @@ impl<'a> LineWriter<'a> {
     #[inline(always)]
     fn text(&mut self, text: &str) {
         match self.format {
-            Format::Table => table_text(self.text, [text]),
-            Format::Jsonl => json_text(self.text, text),
-            Format::Csv => csv_text(self.text, [text]),
+            TextFormat::Table => table_text(self.text, [text]),
+            TextFormat::Jsonl => json_text(self.text, text),
+            TextFormat::Csv => csv_text(self.text, [text]),
         }
         self.end_cell(false);
     }
@@ -178,20 +178,20 @@ impl<'a> LineWriter<'a> {
     #[inline(always)]
     pub fn list<'t>(&mut self, items: impl IntoIterator<Item = &'t str>) {
         match self.format {
-            Format::Table => table_text(self.text, items),
-            Format::Jsonl => {
+            TextFormat::Table => table_text(self.text, items),
+            TextFormat::Jsonl => {
                 self.text.push(b'[');
                 join(self.text, items, b',', json_text);
                 self.text.push(b']');
             }
-            Format::Csv => csv_text(self.text, items),
+            TextFormat::Csv => csv_text(self.text, items),
         }
         self.end_cell(false);
     }
 
     #[inline(always)]
     fn quote(&mut self) {
-        if self.format == Format::Jsonl {
+        if self.format == TextFormat::Jsonl {
             self.text.push(b'"');
         }
     }
@@ -199,8 +199,8 @@ impl<'a> LineWriter<'a> {
     #[inline(always)]
     fn end_cell(&mut self, is_numeric: bool) {
         match self.format {
-            Format::Table => self.ends.push(CellEnd { at: self.text.len(), is_numeric }),
-            Format::Jsonl | Format::Csv => self.text.push(b','),
+            TextFormat::Table => self.ends.push(CellEnd { at: self.text.len(), is_numeric }),
+            TextFormat::Jsonl | TextFormat::Csv => self.text.push(b','),
         }
     }
 }

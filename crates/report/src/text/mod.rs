@@ -6,4 +6,4 @@ mod rows;
 mod table;
 
 pub use records::{RecordPrinter, record_columns, record_values, shown_values, write_json};
-pub use rows::{Format, RowPrinter, Value};
+pub use rows::{RowPrinter, TextFormat, Value};

@@ -6,7 +6,7 @@ use crosstap_record::{Ending, Record};
 use crosstap_timing::CaptureTime;
 
 use super::line::LineWriter;
-use super::{Format, RowPrinter, Value};
+use super::{RowPrinter, TextFormat, Value};
 use crosstap_export::columns::{COLUMNS, Cell, Visitor, Vocabulary};
 use crosstap_export::{Labels, columns};
 
@@ -21,10 +21,10 @@ fn is_in_table(name: &str) -> bool {
         || matches!(name, "bytes" | "taps" | "retransmissions")
 }
 
-/// Appends the record as the JSON object that [`Format::Jsonl`] prints, without the newline.
+/// Appends the record as the JSON object that [`TextFormat::Jsonl`] prints, without the newline.
 pub fn write_json(out: &mut Vec<u8>, record: &Record, labels: &Labels) {
     let no_ends = &mut Vec::new();
-    let mut line = LineWriter::start(Format::Jsonl, out, no_ends);
+    let mut line = LineWriter::start(TextFormat::Jsonl, out, no_ends);
     columns::visit(record, &mut CellWriter { line: &mut line, labels, is_open: false });
     line.finish();
 }
@@ -38,14 +38,15 @@ pub struct RecordPrinter<W: Write> {
 
 impl<W: Write> RecordPrinter<W> {
     /// `out` should be buffered.
-    pub fn new(out: W, format: Format) -> io::Result<RecordPrinter<W>> {
+    pub fn new(out: W, format: TextFormat) -> io::Result<RecordPrinter<W>> {
         RecordPrinter::with_extra(out, format, &[])
     }
 
     /// A printer with the columns `extra` after the record's own.
-    pub fn with_extra(out: W, format: Format, extra: &[&str]) -> io::Result<RecordPrinter<W>> {
+    pub fn with_extra(out: W, format: TextFormat, extra: &[&str]) -> io::Result<RecordPrinter<W>> {
         let is_shown = |name: &&str| {
-            format != Format::Table || is_in_table(name.trim_start_matches("c2s_").trim_start_matches("s2c_"))
+            format != TextFormat::Table
+                || is_in_table(name.trim_start_matches("c2s_").trim_start_matches("s2c_"))
         };
         let columns =
             record_columns().filter(is_shown).chain(extra.iter().copied()).map(String::from).collect();
@@ -94,7 +95,7 @@ impl Visitor for CellWriter<'_, '_> {
     #[inline(always)]
     fn cell(&mut self, prefix: &str, name: &str, cell: Cell) {
         let (line, labels) = (&mut *self.line, self.labels);
-        if line.format() == Format::Table && !is_in_table(name) {
+        if line.format() == TextFormat::Table && !is_in_table(name) {
             return;
         }
         line.plain_name(prefix, name);

@@ -1,4 +1,4 @@
-//! Prints rows of values in any [`Format`].
+//! Prints rows of values in any [`TextFormat`].
 
 use std::io::{self, Write};
 
@@ -12,7 +12,7 @@ use super::table::{Screen, TablePrinter};
 const ROWS_MEASURED: usize = 1000;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, clap::ValueEnum)]
-pub enum Format {
+pub enum TextFormat {
     /// Aligned columns, for reading
     #[default]
     Table,
@@ -45,7 +45,7 @@ fn serialize_time<S: Serializer>(time: &CaptureTime, serializer: S) -> Result<S:
 impl Value {
     pub(crate) fn for_table(&self) -> String {
         let mut text = Vec::new();
-        LineWriter::start(Format::Table, &mut text, &mut Vec::new()).value(self);
+        LineWriter::start(TextFormat::Table, &mut text, &mut Vec::new()).value(self);
         String::from_utf8_lossy(&text).into_owned()
     }
 }
@@ -53,7 +53,7 @@ impl Value {
 /// Call [`RowPrinter::finish`] after the last row.
 pub struct RowPrinter<W: Write> {
     out: W,
-    format: Format,
+    format: TextFormat,
     columns: Vec<String>,
     /// The row that is being written, or a table's rows that wait to be aligned.
     text: Vec<u8>,
@@ -62,11 +62,11 @@ pub struct RowPrinter<W: Write> {
 }
 
 impl<W: Write> RowPrinter<W> {
-    pub fn new(out: W, format: Format, columns: Vec<String>) -> io::Result<RowPrinter<W>> {
+    pub fn new(out: W, format: TextFormat, columns: Vec<String>) -> io::Result<RowPrinter<W>> {
         let header: Vec<_> = columns.iter().cloned().map(Value::Text).collect();
         let (text, ends, table) = Default::default();
         let mut printer = RowPrinter { out, format, columns, text, ends, table };
-        if format == Format::Csv {
+        if format == TextFormat::Csv {
             printer.print(&header)?;
         }
         Ok(printer)
@@ -91,7 +91,7 @@ impl<W: Write> RowPrinter<W> {
             line.value(value);
         }
         line.finish();
-        if *format != Format::Table {
+        if *format != TextFormat::Table {
             text.push(b'\n');
             out.write_all(text.drain(..).as_slice())
         } else if ends.len() >= ROWS_MEASURED * columns.len() {
@@ -102,7 +102,7 @@ impl<W: Write> RowPrinter<W> {
     }
 
     pub fn finish(mut self) -> io::Result<()> {
-        if self.format == Format::Table {
+        if self.format == TextFormat::Table {
             self.table.print(&mut self.out, &self.columns, &self.text, &self.ends)?;
         }
         self.out.flush()

@@ -2,7 +2,7 @@
 
 use crosstap_export::{Exporter, seal};
 use crosstap_record::{Booking, Handshake, Opening, Output, Path, Record};
-use crosstap_report::Kind;
+use crosstap_report::ReportKind;
 use serde_json::Value;
 
 use crate::fixture::{Fixture, options};
@@ -27,9 +27,9 @@ async fn attempts_of_other_minutes_neither_pass_100_percent_nor_rank_their_serve
         (0..5).for_each(|_| exporter.book(&Booking { counted, replaced, ..whole }));
     });
     let fixture = fixture.await;
-    let minutes = fixture.report(Kind::Handshakes, &options("--by minute")).await;
+    let minutes = fixture.report(ReportKind::Handshakes, &options("--by minute")).await;
     assert_eq!(minutes[0]["established_pct"], 100.0);
-    assert_eq!(fixture.report(Kind::Handshakes, &options("--by server")).await, [] as [Value; 0]);
+    assert_eq!(fixture.report(ReportKind::Handshakes, &options("--by server")).await, [] as [Value; 0]);
 }
 
 #[tokio::test]
@@ -42,7 +42,7 @@ async fn the_rate_of_retransmissions_is_null_once_merged_frames_hide_over_a_tent
         });
         let fixture = fixture.await;
         for by in ["--by total", "--by minute", "--by server"] {
-            let rows = fixture.report(Kind::Loss, &options(by)).await;
+            let rows = fixture.report(ReportKind::Loss, &options(by)).await;
             assert_eq!(
                 [&rows[0]["retransmissions"], &rows[0]["retransmitted_pct"]],
                 [&2.into(), &rate],

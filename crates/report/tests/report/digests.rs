@@ -5,7 +5,7 @@ use crosstap_export::layout::{abandoned_path, minute_of, summary_minute};
 use crosstap_export::summary::{Drops, PausedShard, drops_file};
 use crosstap_export::{Exporter, TapHealth, health_file, seal};
 use crosstap_record::{Fate, LinkBooking, Output, Passage, Record};
-use crosstap_report::{Kind, Table, report};
+use crosstap_report::{ReportKind, ReportTable, report};
 use crosstap_sink::{Digester, digest_all, withdraw_digests};
 use crosstap_testkit::PushWhole;
 use crosstap_timing::{CaptureTime, MICROSECOND, MILLISECOND, MINUTE, SECOND};
@@ -55,15 +55,15 @@ async fn morning() -> Fixture {
     fixture
 }
 
-async fn answers(fixture: &Fixture) -> Vec<Table> {
+async fn answers(fixture: &Fixture) -> Vec<ReportTable> {
     let others = [
-        (Kind::Loss, "--by hour"),
-        (Kind::Rtt, "--by week --site dc1"),
-        (Kind::Links, "--by day --link dc1-tap01>dc2-tap01"),
-        (Kind::Loss, "--by group --established"),
+        (ReportKind::Loss, "--by hour"),
+        (ReportKind::Rtt, "--by week --site dc1"),
+        (ReportKind::Links, "--by day --link dc1-tap01>dc2-tap01"),
+        (ReportKind::Loss, "--by group --established"),
     ];
     let mut tables = Vec::new();
-    for (kind, line) in Kind::value_variants().iter().map(|&kind| (kind, "")).chain(others) {
+    for (kind, line) in ReportKind::value_variants().iter().map(|&kind| (kind, "")).chain(others) {
         for range in [
             "",
             "--from 2027-01-15T08:10 --to 2027-01-15T12:03",
@@ -89,7 +89,7 @@ async fn digests_change_no_answer_even_when_they_are_damaged() {
         "{notes}"
     );
     assert_eq!(
-        fixture.report(Kind::Loss, &options("--by week")).await[0]["week"],
+        fixture.report(ReportKind::Loss, &options("--by week")).await[0]["week"],
         "2027-01-11T00:00:00.000000Z"
     );
 
@@ -101,7 +101,7 @@ async fn digests_change_no_answer_even_when_they_are_damaged() {
     for path in paths {
         fixture.sink.put(&path, "damaged".into()).await.unwrap();
     }
-    assert_eq!(report(&fixture.sink, Kind::Asymmetry, &options("")).await.unwrap(), expected[0]);
+    assert_eq!(report(&fixture.sink, ReportKind::Asymmetry, &options("")).await.unwrap(), expected[0]);
 }
 
 #[tokio::test]
@@ -112,8 +112,9 @@ async fn late_and_abandoned_traffic_shows_once_the_writer_has_come_round() {
             digester.step(&fixture.sink, minute_of(START) + 2000).await.unwrap();
         }
     };
-    let total =
-        async |range| fixture.report(Kind::Loss, &options(&format!("--by total {range}"))).await.remove(0);
+    let total = async |range| {
+        fixture.report(ReportKind::Loss, &options(&format!("--by total {range}"))).await.remove(0)
+    };
     go_round().await;
     let short = "--from 2027-01-15T08:00 --to 2027-01-15T09:00";
     let before = [total("").await, total(short).await];
@@ -137,7 +138,7 @@ async fn late_and_abandoned_traffic_shows_once_the_writer_has_come_round() {
 async fn a_long_report_counts_a_late_summary_once_its_writer_has_withdrawn_the_digests() {
     let fixture = morning().await;
     digest_all(&fixture.sink, u64::MAX).await.unwrap();
-    let total = async || report(&fixture.sink, Kind::Loss, &options("--by total")).await.unwrap();
+    let total = async || report(&fixture.sink, ReportKind::Loss, &options("--by total")).await.unwrap();
     let before = total().await;
     let late = &fixture.commits()[0];
     fixture.publish(late).await;
@@ -155,7 +156,7 @@ async fn a_long_report_counts_a_late_summary_once_its_writer_has_withdrawn_the_d
 #[should_panic(expected = "a digest hides the copied summary")]
 async fn a_long_report_counts_a_summary_that_was_copied_into_the_sink() {
     let [plain, digested] = [morning().await, morning().await];
-    let total = async |fixture: &Fixture| fixture.report(Kind::Loss, &options("--by total")).await;
+    let total = async |fixture: &Fixture| fixture.report(ReportKind::Loss, &options("--by total")).await;
     digest_all(&digested.sink, u64::MAX).await.unwrap();
     assert_eq!(total(&digested).await, total(&plain).await);
     for fixture in [&plain, &digested] {

@@ -5,8 +5,8 @@ use std::sync::Arc;
 
 use crosstap_export::{ExportFile, Exporter, Labels, PrefixGroups, seal};
 use crosstap_record::Record;
-use crosstap_report::text::Format;
-use crosstap_report::{Kind, Query, report};
+use crosstap_report::text::TextFormat;
+use crosstap_report::{Query, ReportKind, report};
 use crosstap_sink::Sink;
 use crosstap_testkit::{PushWhole, RecordMaker};
 use crosstap_timing::MILLISECOND;
@@ -80,9 +80,9 @@ impl Fixture {
     }
 
     /// The report's rows, as it prints them in JSON.
-    pub async fn report(&self, kind: Kind, query: &Query) -> Vec<serde_json::Value> {
+    pub async fn report(&self, kind: ReportKind, query: &Query) -> Vec<serde_json::Value> {
         let mut text = Vec::new();
-        report(&self.sink, kind, query).await.unwrap().print(&mut text, Format::Jsonl, None).unwrap();
+        report(&self.sink, kind, query).await.unwrap().print(&mut text, TextFormat::Jsonl, None).unwrap();
         serde_json::Deserializer::from_slice(&text).into_iter().map(Result::unwrap).collect()
     }
 }

@@ -7,7 +7,7 @@ use crosstap_export::{ExportFile, Exporter, Labels, PrefixGroups, seal};
 use crosstap_record::Record;
 use crosstap_report::text::write_json;
 use crosstap_report::{RecordFilter, find_records};
-use crosstap_sink::{Order, Sink, SinkError};
+use crosstap_sink::{Sink, SinkError, WalkOrder};
 use crosstap_testkit::{DuckDb, PushWhole, RecordMaker, S3Fault, S3Mock};
 use crosstap_timing::MICROSECOND;
 use futures::TryStreamExt;
@@ -46,7 +46,8 @@ fn json(record: &Record, labels: &Labels) -> Vec<u8> {
 
 /// The rows in order, and the number of problems.
 async fn look_up(sink: &Sink, line: &str) -> Result<(Vec<Vec<u8>>, usize), SinkError> {
-    let found: Vec<_> = find_records(sink, options(line), Order::OldestFirst).unwrap().try_collect().await?;
+    let found: Vec<_> =
+        find_records(sink, options(line), WalkOrder::OldestFirst).unwrap().try_collect().await?;
     let rows = found.iter().flat_map(|found| found.records.iter().map(|record| json(record, &found.labels)));
     let mut rows = Vec::from_iter(rows);
     rows.sort();
@@ -182,7 +183,7 @@ async fn damage_anywhere_is_noticed_or_leaves_the_answer_right() {
         noticed += answer.1.min(1);
         // The indexes lie here.
         if start >= 96 * stretch {
-            let all = find_records(&fixture.sink, RecordFilter::default(), Order::OldestFirst).unwrap();
+            let all = find_records(&fixture.sink, RecordFilter::default(), WalkOrder::OldestFirst).unwrap();
             assert!(all.try_any(async |found| !found.problems.is_empty()).await.unwrap(), "at {start}");
         }
     }

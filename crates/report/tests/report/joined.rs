@@ -4,8 +4,8 @@ use std::ops::ControlFlow;
 use std::time::Duration;
 
 use crosstap_record::{Direction, Ending, Handshake, PartialReason, Path, Record};
-use crosstap_report::text::{Format, RecordPrinter, Value as CellText};
-use crosstap_report::{JoinLimits, Joined, find_connections};
+use crosstap_report::text::{RecordPrinter, TextFormat, Value as CellText};
+use crosstap_report::{JoinLimits, JoinedConnection, find_connections};
 use crosstap_timing::{CaptureTime, MINUTE, SECOND};
 use serde_json::{Value, json};
 
@@ -56,8 +56,8 @@ pub fn add_version_1_files(fixture: &Fixture) {
 /// The rows as `records --joined` prints them, in the order of their beginning.
 pub async fn joined_rows(fixture: &Fixture, filter: &str, limits: JoinLimits) -> Vec<Value> {
     let mut text = Vec::new();
-    let mut printer = RecordPrinter::with_extra(&mut text, Format::Jsonl, &["pieces"]).unwrap();
-    let print = |found: Joined| {
+    let mut printer = RecordPrinter::with_extra(&mut text, TextFormat::Jsonl, &["pieces"]).unwrap();
+    let print = |found: JoinedConnection| {
         printer
             .print_with_extra(&found.record, found.labels, [CellText::Number(found.pieces as i64)])
             .unwrap();

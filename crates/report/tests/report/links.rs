@@ -3,9 +3,9 @@
 use crosstap_export::{Exporter, seal};
 use crosstap_record::{Direction, Ending, Handshake, Record};
 use crosstap_report::{
-    Kind, OpenPieces, RecordFilter, StillOpen, find_records, parse_time, report, report_with_open,
+    OpenPieces, RecordFilter, ReportKind, StillOpen, find_records, parse_time, report, report_with_open,
 };
-use crosstap_sink::Order;
+use crosstap_sink::WalkOrder;
 use crosstap_testkit::PushWhole;
 use futures::TryStreamExt;
 use serde_json::{Value, json};
@@ -45,7 +45,7 @@ async fn incident() -> Fixture {
 }
 
 async fn cells(fixture: &Fixture, line: &str, columns: &[&str]) -> Value {
-    let rows = fixture.report(Kind::Links, &options(line)).await;
+    let rows = fixture.report(ReportKind::Links, &options(line)).await;
     rows.iter()
         .map(|row| Value::from_iter(columns.iter().map(|name| row.get(name).unwrap().clone())))
         .collect()
@@ -68,9 +68,9 @@ async fn all_links_are_ranked_with_their_worst_minutes() {
 #[tokio::test]
 async fn a_links_minutes_have_the_columns_of_the_loss_and_rtt_reports() {
     let (fixture, query) = (incident().await, options(&format!("{LINK} --by minute")));
-    let both = fixture.report(Kind::Links, &query).await;
+    let both = fixture.report(ReportKind::Links, &query).await;
     assert_eq!(Vec::from_iter(both.iter().map(|row| &row["lost_between_taps"])), [2, 11, 9]);
-    for kind in [Kind::Loss, Kind::Rtt] {
+    for kind in [ReportKind::Loss, ReportKind::Rtt] {
         for (row, both) in fixture.report(kind, &query).await.iter().zip(&both) {
             row.as_object().unwrap().iter().for_each(|(name, value)| assert_eq!(both.get(name), Some(value)));
         }
@@ -106,12 +106,12 @@ async fn a_links_clients_servers_and_prefixes_are_ranked_by_what_they_lost_on_it
 async fn a_filter_that_links_cannot_take_is_refused_with_its_cause() {
     let fixture = incident().await;
     for (kind, line, cause) in [
-        (Kind::Links, "--group business", "not counted by prefix group"),
-        (Kind::Links, "--by minute", "name it with --link"),
-        (Kind::Loss, "--by client", "name it with --link"),
-        (Kind::Links, "--link a>b --by client --site dc1", "cannot be narrowed"),
-        (Kind::Rtt, "--link a>b --by server", "only for its loss"),
-        (Kind::Links, "--link dc1-tap01>typo --by client", "no tap \"typo\""),
+        (ReportKind::Links, "--group business", "not counted by prefix group"),
+        (ReportKind::Links, "--by minute", "name it with --link"),
+        (ReportKind::Loss, "--by client", "name it with --link"),
+        (ReportKind::Links, "--link a>b --by client --site dc1", "cannot be narrowed"),
+        (ReportKind::Rtt, "--link a>b --by server", "only for its loss"),
+        (ReportKind::Links, "--link dc1-tap01>typo --by client", "no tap \"typo\""),
     ] {
         let error = report(&fixture.sink, kind, &options(line)).await.expect_err(line).to_string();
         assert!(error.contains(cause), "{line}: {error}");
@@ -123,7 +123,7 @@ async fn open_connections_are_ranked_with_the_records_and_count_once() {
     let (fixture, query) = (incident().await, options(&format!("{LINK} --by client --limit 2")));
     let filter: RecordFilter = options("--address 100.64.1.2");
     let found: Vec<_> =
-        find_records(&fixture.sink, filter, Order::OldestFirst).unwrap().try_collect().await.unwrap();
+        find_records(&fixture.sink, filter, WalkOrder::OldestFirst).unwrap().try_collect().await.unwrap();
     let found = found.into_iter().find(|found| !found.records.is_empty()).unwrap();
     let exported = &found.records[0];
     let with_loss = |port, lost| Record {
@@ -137,10 +137,10 @@ async fn open_connections_are_ranked_with_the_records_and_count_once() {
     let records = vec![with_loss(1, 6), with_loss(2, 30), ended, with_loss(3, 0)];
     let open = StillOpen { pieces: Some(OpenPieces { records, labels: found.labels }), doubts: Vec::new() };
     let cells = |rows: Vec<Vec<_>>| Value::from_iter(rows.iter().map(|row| json!([row[0], row[1], row[5]])));
-    let table = report_with_open(&fixture.sink, Kind::Links, &query, Some(open)).await.unwrap();
+    let table = report_with_open(&fixture.sink, ReportKind::Links, &query, Some(open)).await.unwrap();
     assert_eq!(cells(table.rows), json!([["100.64.1.2", 41, 2], ["2001:db8:1:2::1", 9, 0]]));
 
-    let table = report(&fixture.sink, Kind::Links, &query).await.unwrap();
+    let table = report(&fixture.sink, ReportKind::Links, &query).await.unwrap();
     assert_eq!(cells(table.rows), json!([["2001:db8:1:2::1", 9, null], ["100.64.1.1", 7, null]]));
     assert!(table.notes[1].contains("still open are not in these rows"), "{:?}", table.notes);
 }

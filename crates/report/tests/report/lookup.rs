@@ -1,5 +1,5 @@
 use crosstap_report::{community_id, find_records};
-use crosstap_sink::Order;
+use crosstap_sink::WalkOrder;
 use crosstap_testkit::DuckDb;
 use futures::TryStreamExt;
 
@@ -51,7 +51,7 @@ async fn each_filter_finds_what_duckdb_finds() {
     let answers = duckdb.query(&questions.iter().map(select).collect::<String>());
     assert_eq!(answers.len(), questions.len());
     for ((line, _), answer) in questions.iter().zip(answers) {
-        for order in [Order::OldestFirst, Order::NewestFirst] {
+        for order in [WalkOrder::OldestFirst, WalkOrder::NewestFirst] {
             let found: Vec<_> =
                 find_records(&fixture.sink, options(line), order).unwrap().try_collect().await.unwrap();
             let mut times: Vec<_> =
@@ -88,6 +88,6 @@ async fn a_link_that_version_1_named_without_loss_does_not_match() {
     fixture.publish(&fixture.commits().concat()).await;
     let filter = options(&format!("--link {}>{}", fixture.labels.tap_name(0), fixture.labels.tap_name(1)));
     let found: Vec<_> =
-        find_records(&fixture.sink, filter, Order::OldestFirst).unwrap().try_collect().await.unwrap();
+        find_records(&fixture.sink, filter, WalkOrder::OldestFirst).unwrap().try_collect().await.unwrap();
     assert_eq!(found.iter().map(|found| found.records.len()).sum::<usize>(), fixture.records.len() / 3);
 }

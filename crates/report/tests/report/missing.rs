@@ -4,8 +4,8 @@ use crosstap_export::layout::{SUMMARIES, abandoned_path, minute_folder, minute_o
 use crosstap_export::summary::{Wanted, summary_path};
 use crosstap_export::{Exporter, TapHealth, health_file, seal};
 use crosstap_record::{Direction, Handshake, PartialReason, Path, Record};
-use crosstap_report::text::Format;
-use crosstap_report::{Kind, parse_time, report};
+use crosstap_report::text::TextFormat;
+use crosstap_report::{ReportKind, parse_time, report};
 use crosstap_sink::read_minute;
 use crosstap_testkit::PushWhole;
 use crosstap_timing::{CaptureTime, MINUTE};
@@ -76,7 +76,7 @@ fn column(rows: &[Value], name: &str) -> Value {
     rows.iter().map(|row| row.get(name).expect(name).clone()).collect()
 }
 
-async fn printed(fixture: &Fixture, kind: Kind, line: &str, format: Format) -> String {
+async fn printed(fixture: &Fixture, kind: ReportKind, line: &str, format: TextFormat) -> String {
     let (table, mut text) = (report(&fixture.sink, kind, &options(line)).await.unwrap(), Vec::new());
     assert_eq!(table.problems, []);
     table.print(&mut text, format, None).unwrap();
@@ -85,7 +85,7 @@ async fn printed(fixture: &Fixture, kind: Kind, line: &str, format: Format) -> S
 
 #[tokio::test]
 async fn loss_uses_what_whole_taps_saw_and_is_null_where_there_is_none() {
-    let rows = with_a_tap_down().await.report(Kind::Loss, &options("--by minute")).await;
+    let rows = with_a_tap_down().await.report(ReportKind::Loss, &options("--by minute")).await;
     assert_eq!(column(&rows, "connections"), json!([2, 0, 3, 0]));
     assert_eq!(column(&rows, "partial"), json!([0, 1, 0, 0]));
     assert_eq!(column(&rows, "other_taps"), json!([0, 0, 3, 0]));
@@ -100,40 +100,44 @@ async fn every_format_names_the_missing_tap_and_its_time() {
     let tap = fixture.labels.tap_name(MISSING);
     let (from, to) = ("2027-01-15T08:01:10.000000Z", "2027-01-15T08:03:05.000000Z");
     assert_eq!(
-        fixture.report(Kind::Gaps, &options("")).await,
+        fixture.report(ReportKind::Gaps, &options("")).await,
         [
             json!({"tap": tap, "site": "dc2", "state": "missing", "from": from, "to": to, "exact": true, "ongoing": false})
         ]
     );
-    assert!(fixture.report(Kind::Gaps, &options("--site dc1")).await.is_empty());
+    assert!(fixture.report(ReportKind::Gaps, &options("--site dc1")).await.is_empty());
     let note = format!("Tap {tap} was missing from 2027-01-15T08:01:10Z to 2027-01-15T08:03:05Z.\n");
-    for kind in [Kind::Asymmetry, Kind::Loss, Kind::Rtt, Kind::Handshakes, Kind::Taps] {
+    for kind in
+        [ReportKind::Asymmetry, ReportKind::Loss, ReportKind::Rtt, ReportKind::Handshakes, ReportKind::Taps]
+    {
         let row = &fixture.report(kind, &options("")).await[0];
         assert_eq!(
             json!([row["missing_taps"], row["missing_from"], row["missing_to"]]),
             json!([[tap], from, to])
         );
-        let csv = printed(&fixture, kind, "", Format::Csv).await;
+        let csv = printed(&fixture, kind, "", TextFormat::Csv).await;
         assert_eq!(csv.matches(&format!(",{tap},{from},{to},")).count(), csv.lines().count() - 1);
-        assert!(printed(&fixture, kind, "", Format::Table).await.contains(&note));
-        assert!(!printed(&fixture, kind, "--to 2027-01-15T08:01", Format::Table).await.contains("issing"));
+        assert!(printed(&fixture, kind, "", TextFormat::Table).await.contains(&note));
+        assert!(
+            !printed(&fixture, kind, "--to 2027-01-15T08:01", TextFormat::Table).await.contains("issing")
+        );
     }
-    let rows = fixture.report(Kind::Rtt, &options("--by minute")).await;
+    let rows = fixture.report(ReportKind::Rtt, &options("--by minute")).await;
     assert_eq!(column(&rows, "missing_taps"), json!([[], [tap], [tap], [tap]]));
-    let no_links = printed(&fixture, Kind::Loss, "--by link", Format::Table).await;
+    let no_links = printed(&fixture, ReportKind::Loss, "--by link", TextFormat::Table).await;
     assert!(no_links.contains(&note) && no_links.contains("a link shows only"), "{no_links}");
 }
 
 #[tokio::test]
 async fn conclusions_from_absence_are_undetermined() {
     let fixture = with_a_tap_down().await;
-    let rows = fixture.report(Kind::Asymmetry, &options("--by minute --to 2027-01-15T08:03")).await;
+    let rows = fixture.report(ReportKind::Asymmetry, &options("--by minute --to 2027-01-15T08:03")).await;
     assert_eq!(column(&rows, "asymmetric_pct"), json!([50.0, null, null]));
     assert_eq!(column(&rows, "asymmetric_min_pct"), json!([50.0, 0.0, 0.0]));
     assert_eq!(column(&rows, "asymmetric_max_pct"), json!([50.0, 100.0, 100.0]));
     assert_eq!(json!([rows[2]["one_way"], rows[2]["no_reply"], rows[2]["undetermined"]]), json!([0, 0, 2]));
 
-    let row = &fixture.report(Kind::Handshakes, &options("--by minute")).await[2];
+    let row = &fixture.report(ReportKind::Handshakes, &options("--by minute")).await[2];
     assert_eq!(json!([row["attempts"], row["unanswered"], row["maybe_unanswered"]]), json!([3, 0, 1]));
     assert_eq!(row["established_pct"], 200.0 / 3.0);
 }
@@ -151,11 +155,11 @@ async fn retiring_a_tap_does_not_make_its_routes_symmetric() {
     let remaining = TapHealth { tap: fixture.labels.tap_name(0).into(), ..TapHealth::default() };
     fixture.publish(&[health_file("n1-1", at("08:01:10"), &[retired, remaining])]).await;
 
-    let rows = fixture.report(Kind::Asymmetry, &options("--by minute")).await;
+    let rows = fixture.report(ReportKind::Asymmetry, &options("--by minute")).await;
     assert_eq!(column(&rows, "asymmetric_pct"), json!([50.0, null]));
     assert_eq!(column(&rows, "asymmetric_max_pct"), json!([50.0, 100.0]));
     assert_eq!(column(&rows, "retired_taps"), json!([[], [tap]]));
-    let table = printed(&fixture, Kind::Asymmetry, "", Format::Table).await;
+    let table = printed(&fixture, ReportKind::Asymmetry, "", TextFormat::Table).await;
     assert!(table.contains(&format!("Tap {tap} was retired since 2027-01-15T08:01:00Z.")), "{table}");
 }
 
@@ -183,17 +187,17 @@ async fn a_biased_remainder_gives_no_rate_and_the_bounds_hold_the_truth() {
         commit(&fixture, &format!("n1-0-{asymmetric}"), &records.concat()).await;
     }
     for (kind, name, rate) in [
-        (Kind::Asymmetry, "asymmetric_pct", json!(0.0)),
-        (Kind::Loss, "retransmitted_pct", json!(1.0)),
-        (Kind::Handshakes, "established_pct", json!(100.0)),
-        (Kind::Rtt, "rtt_mean_us", json!(1000)),
-        (Kind::Rtt, "rtt_base_us", json!(900)),
-        (Kind::Rtt, "handshake_rtt_us", json!(900)),
+        (ReportKind::Asymmetry, "asymmetric_pct", json!(0.0)),
+        (ReportKind::Loss, "retransmitted_pct", json!(1.0)),
+        (ReportKind::Handshakes, "established_pct", json!(100.0)),
+        (ReportKind::Rtt, "rtt_mean_us", json!(1000)),
+        (ReportKind::Rtt, "rtt_base_us", json!(900)),
+        (ReportKind::Rtt, "handshake_rtt_us", json!(900)),
     ] {
         let rows = fixture.report(kind, &options("--by minute")).await;
         assert_eq!(column(&rows, name), json!([null, null, rate]), "{name}");
     }
-    let rows = fixture.report(Kind::Asymmetry, &options("--by minute")).await;
+    let rows = fixture.report(ReportKind::Asymmetry, &options("--by minute")).await;
     assert_eq!(column(&rows, "asymmetric_min_pct"), json!([0.0, 0.0, 0.0]));
     assert_eq!(column(&rows, "asymmetric_max_pct"), json!([76.0, 11.0, 10.0]));
 }
@@ -201,13 +205,15 @@ async fn a_biased_remainder_gives_no_rate_and_the_bounds_hold_the_truth() {
 #[tokio::test]
 async fn records_that_a_gap_marks_much_later_make_no_further_gap() {
     let fixture = with_a_tap_down().await;
-    let gaps = fixture.report(Kind::Gaps, &options("")).await;
+    let gaps = fixture.report(ReportKind::Gaps, &options("")).await;
     let late =
         ["08:05:30", "08:06:30", "08:09:00"].map(|time| in_gap(connection(&fixture, time, &[0], &[0])));
     commit(&fixture, "n1-0-2", &late).await;
-    assert_eq!(fixture.report(Kind::Gaps, &options("")).await, gaps);
+    assert_eq!(fixture.report(ReportKind::Gaps, &options("")).await, gaps);
     assert!(
-        !printed(&fixture, Kind::Loss, "--from 2027-01-15T08:04", Format::Table).await.contains("issing")
+        !printed(&fixture, ReportKind::Loss, "--from 2027-01-15T08:04", TextFormat::Table)
+            .await
+            .contains("issing")
     );
 }
 
@@ -219,12 +225,13 @@ async fn a_gap_has_no_end_until_the_cluster_is_past_it() {
         let health = TapHealth { tap: tap.into(), ..TapHealth::default() };
         fixture.publish(&[health_file(&format!("n1-{}", at(time).as_micros()), at(time), &[health])]).await;
     };
-    let is_ongoing = async |line| fixture.report(Kind::Gaps, &options(line)).await[0]["ongoing"] == true;
+    let is_ongoing =
+        async |line| fixture.report(ReportKind::Gaps, &options(line)).await[0]["ongoing"] == true;
     sample("08:02:58").await;
     assert!(is_ongoing("").await);
     let note =
         format!("Tap {tap} was missing since 2027-01-15T08:01:10Z and not back by 2027-01-15T08:03:05Z.");
-    assert!(printed(&fixture, Kind::Loss, "", Format::Table).await.contains(&note));
+    assert!(printed(&fixture, ReportKind::Loss, "", TextFormat::Table).await.contains(&note));
     sample("08:03:08").await;
     assert!(!is_ongoing("").await);
     assert!(is_ongoing("--to 2027-01-15T08:02").await, "the range's end is not the gap's");
@@ -240,7 +247,7 @@ async fn a_gap_of_version_1_is_listed_beside_the_upgrades() {
             std::fs::remove_dir_all(fixture.dir.path().join(minute_folder(SUMMARIES, minute))).unwrap();
             fixture.sink.put(&summary_path(minute, "all"), merged.encode(&[]).into()).await.unwrap();
         }
-        let rows = fixture.report(Kind::Gaps, &options("")).await;
+        let rows = fixture.report(ReportKind::Gaps, &options("")).await;
         assert_eq!(column(&rows, "tap"), json!(["dc2-tap2", "dc1-tap1", "dc2-tap2", "dc3-tap3", "dc4-tap4"]));
         assert_eq!(column(&rows, "exact"), json!([false, true, true, true, true]));
         assert_eq!(
@@ -255,35 +262,35 @@ async fn the_first_releases_columns_keep_their_places() {
     let fixture = Fixture::empty();
     for (kind, line, released) in [
         (
-            Kind::Asymmetry,
+            ReportKind::Asymmetry,
             "",
             "c2s_tap,s2c_tap,connections,symmetric,asymmetric,one_way,no_reply,asymmetric_pct,bytes,partial,",
         ),
-        (Kind::Loss, "--by link", "upstream_tap,downstream_tap,lost_between_taps,directions,"),
+        (ReportKind::Loss, "--by link", "upstream_tap,downstream_tap,lost_between_taps,directions,"),
         (
-            Kind::Loss,
+            ReportKind::Loss,
             "--by total",
             "connections,packets,retransmissions,retransmitted_pct,spurious,reordered,lost_before_tap,\
             lost_between_taps,lost_after_tap,capture_gaps,capture_gap_bytes,partial,lossy_links,",
         ),
         (
-            Kind::Rtt,
+            ReportKind::Rtt,
             "--by minute",
             "minute,connections,measured,rtt_min_us,rtt_base_us,rtt_mean_us,rtt_max_us,handshake_rtt_us,partial,",
         ),
         (
-            Kind::Handshakes,
+            ReportKind::Handshakes,
             "",
             "tap,connections,attempts,established_pct,complete,inferred,refused,unanswered,half_open,midstream,partial,",
         ),
         (
-            Kind::Taps,
+            ReportKind::Taps,
             "",
             "tap,site,connections,packets,bytes,capture_gaps,made_partial,partial,max_lag_ms,feed_gap_ms,refused,\
             dropped,clock_offset_us,clock_error_us,",
         ),
     ] {
-        let header = printed(&fixture, kind, line, Format::Csv).await;
+        let header = printed(&fixture, kind, line, TextFormat::Csv).await;
         assert!(header.starts_with(released), "{header}");
     }
 }
@@ -307,7 +314,7 @@ async fn a_gap_of_hours_without_any_traffic_is_whole_in_every_range() {
         ("01:00", "02:00", &[]),
     ] {
         let line = format!("--from 2027-01-15T{from} --to 2027-01-15T{to}");
-        let rows = fixture.report(Kind::Gaps, &options(&line)).await;
+        let rows = fixture.report(ReportKind::Gaps, &options(&line)).await;
         let spell =
             |row: &Value| ["from", "to"].map(|end| row[end].as_str().unwrap()[11..19].to_owned()).join(" ");
         let (mut spells, mut expected) = (Vec::from_iter(rows.iter().map(spell)), expected.to_vec());
@@ -334,12 +341,15 @@ async fn a_gap_is_given_from_its_own_start_and_not_from_that_of_the_range() {
         for (from, is_traced) in [("08:00", true), ("08:20", true), ("08:58", has_one_worker)] {
             let line = format!("--from 2027-01-15T{from} --to 2027-01-15T08:59");
             let since = if is_traced { "07:59:42Z and" } else { "08:28:00Z or earlier and" };
-            let table = printed(&fixture, Kind::Loss, &line, Format::Table).await;
+            let table = printed(&fixture, ReportKind::Loss, &line, TextFormat::Table).await;
             assert!(table.contains(&format!("missing since 2027-01-15T{since}")), "{table}");
-            let gaps = fixture.report(Kind::Gaps, &options(&line)).await;
+            let gaps = fixture.report(ReportKind::Gaps, &options(&line)).await;
             assert_eq!(column(&gaps, "from"), json!([format!("2027-01-15T{}.000000Z", &since[..8])]));
             assert_eq!(gaps[0]["exact"], is_traced);
-            assert_eq!(fixture.report(Kind::Taps, &options(&line)).await[0]["missing_from"], gaps[0]["from"]);
+            assert_eq!(
+                fixture.report(ReportKind::Taps, &options(&line)).await[0]["missing_from"],
+                gaps[0]["from"]
+            );
         }
     }
 }
@@ -349,7 +359,7 @@ async fn a_retirement_before_the_range_is_not_dated_to_its_start() {
     let fixture = Fixture::empty();
     let retired = TapHealth { tap: "old".into(), retired: true, ..TapHealth::default() };
     fixture.publish(&[health_file("n1-1", at("08:01:10"), &[retired])]).await;
-    let table = printed(&fixture, Kind::Asymmetry, "--from 2027-01-15T08:01", Format::Table).await;
+    let table = printed(&fixture, ReportKind::Asymmetry, "--from 2027-01-15T08:01", TextFormat::Table).await;
     assert!(table.contains("2027-01-15T08:01:00Z or earlier"), "{table}");
 }
 
@@ -383,16 +393,17 @@ async fn every_rows_bounds_hold_the_share_that_all_taps_would_have_shown() {
             let query = options(&format!("--by {by}"));
             let key =
                 |row: &Value| ["tap", "c2s_tap", "s2c_tap", "site", "group"].map(|name| row[name].clone());
-            let truths = whole.report(Kind::Asymmetry, &query).await;
-            for row in blind.report(Kind::Asymmetry, &query).await {
+            let truths = whole.report(ReportKind::Asymmetry, &query).await;
+            for row in blind.report(ReportKind::Asymmetry, &query).await {
                 let Some(truth) = truths.iter().find(|truth| key(truth) == key(&row)) else { continue };
                 let bounds = row["asymmetric_min_pct"].as_f64()..=row["asymmetric_max_pct"].as_f64();
                 assert!(bounds.contains(&truth["asymmetric_pct"].as_f64()), "{by}: {row} for {truth}");
             }
         }
         if routes == apart {
-            let pairs =
-                blind.report(Kind::Asymmetry, &options(&format!("--tap {}", whole.labels.tap_name(2)))).await;
+            let pairs = blind
+                .report(ReportKind::Asymmetry, &options(&format!("--tap {}", whole.labels.tap_name(2))))
+                .await;
             assert_eq!(column(&pairs, "asymmetric_min_pct"), json!([100.0]), "both its taps were there");
         }
     }
@@ -407,19 +418,21 @@ async fn a_minute_with_abandoned_traffic_is_noted_and_has_counts_but_no_rates() 
     }
     crosstap_sink::roll_up(&fixture.sink).await.unwrap();
     for (kind, rate) in [
-        (Kind::Loss, "retransmitted_pct"),
-        (Kind::Handshakes, "established_pct"),
-        (Kind::Asymmetry, "asymmetric_max_pct"),
+        (ReportKind::Loss, "retransmitted_pct"),
+        (ReportKind::Handshakes, "established_pct"),
+        (ReportKind::Asymmetry, "asymmetric_max_pct"),
     ] {
         let rows = fixture.report(kind, &options("--by minute")).await;
         assert_eq!(column(&rows, "connections"), json!([1, 1, 0]));
         assert_eq!(Vec::from_iter(rows.iter().map(|row| row[rate].is_null())), [false, true, true]);
         assert_eq!(column(&fixture.report(kind, &options("")).await, rate), json!([null]));
     }
-    for kind in [Kind::Loss, Kind::Taps, Kind::Gaps] {
-        let table = printed(&fixture, kind, "", Format::Table).await;
+    for kind in [ReportKind::Loss, ReportKind::Taps, ReportKind::Gaps] {
+        let table = printed(&fixture, kind, "", TextFormat::Table).await;
         assert!(table.contains("2027-01-15 08:01 to 2027-01-15 08:02 was abandoned"), "{table}");
-        assert!(!printed(&fixture, kind, "--to 2027-01-15T08:01", Format::Table).await.contains("abandoned"));
+        assert!(
+            !printed(&fixture, kind, "--to 2027-01-15T08:01", TextFormat::Table).await.contains("abandoned")
+        );
     }
 }
 
@@ -437,11 +450,13 @@ async fn unwatched_records_are_used_and_a_note_says_why_some_are_undetermined() 
     };
     let answered = connection(&fixture, "08:00", &[0], &[MISSING]);
     commit(&fixture, "n1-0-1", &[answered, lone_syn].map(unwatched)).await;
-    let row = &fixture.report(Kind::Asymmetry, &options("--by total")).await[0];
+    let row = &fixture.report(ReportKind::Asymmetry, &options("--by total")).await[0];
     let figures = ["connections", "partial", "asymmetric_pct", "maybe_no_reply"].map(|name| &row[name]);
     assert_eq!(json!(figures), json!([2, 0, 100.0, 1]));
-    for (kind, is_noted) in [(Kind::Asymmetry, true), (Kind::Handshakes, true), (Kind::Loss, false)] {
-        assert_eq!(printed(&fixture, kind, "", Format::Table).await.contains("unwatched"), is_noted);
+    for (kind, is_noted) in
+        [(ReportKind::Asymmetry, true), (ReportKind::Handshakes, true), (ReportKind::Loss, false)]
+    {
+        assert_eq!(printed(&fixture, kind, "", TextFormat::Table).await.contains("unwatched"), is_noted);
     }
 }
 
@@ -458,7 +473,7 @@ async fn a_commit_in_several_record_files_reads_as_it_does_in_one_and_misses_not
         let files = crosstap_export::seal_in_parts("n1-a-0-1", chunks.into(), part_bytes);
         assert_eq!(files.iter().filter(|file| file.path.ends_with(".parquet")).count(), record_files);
         fixture.publish(&files).await;
-        answers.push(printed(&fixture, Kind::Loss, "--by minute", Format::Jsonl).await);
+        answers.push(printed(&fixture, ReportKind::Loss, "--by minute", TextFormat::Jsonl).await);
     }
     assert_eq!(answers[0], answers[1]);
 }

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crosstap_export::{AutonomousSystems, Labels, PrefixGroups};
 use crosstap_record::{PartialScope, Record};
-use crosstap_report::{Kind, report};
+use crosstap_report::{ReportKind, report};
 use crosstap_testkit::RecordMaker;
 use serde_json::json;
 
@@ -14,7 +14,7 @@ use crate::fixture::{Fixture, TAPS, options};
 #[tokio::test]
 async fn percentiles_are_within_a_sixteenth_of_the_records() {
     let fixture = Fixture::full().await;
-    let row = &fixture.report(Kind::Rtt, &options("--tap dc1-tap01 --by hour")).await[0];
+    let row = &fixture.report(ReportKind::Rtt, &options("--tap dc1-tap01 --by hour")).await[0];
     let is_used = |record: &&Record| {
         !record.is_attempt()
             && record.partial_scope() != Some(PartialScope::OwnTaps)
@@ -38,19 +38,19 @@ async fn percentiles_are_within_a_sixteenth_of_the_records() {
 async fn a_range_with_older_summaries_has_no_percentiles_and_says_that_it_lacks_prefixes() {
     let fixture = Fixture::full().await;
     fixture.copy_in("upgraded");
-    let days = fixture.report(Kind::Rtt, &options("--by day")).await;
+    let days = fixture.report(ReportKind::Rtt, &options("--by day")).await;
     assert!(days[0]["rtt_p50_us"].is_null() && days[1]["rtt_p50_us"].is_u64(), "{days:?}");
-    assert!(fixture.report(Kind::Rtt, &options("--by total")).await[0]["rtt_p50_us"].is_null());
-    let victims = report(&fixture.sink, Kind::Handshakes, &options("--by prefix")).await.unwrap();
+    assert!(fixture.report(ReportKind::Rtt, &options("--by total")).await[0]["rtt_p50_us"].is_null());
+    let victims = report(&fixture.sink, ReportKind::Handshakes, &options("--by prefix")).await.unwrap();
     assert!(victims.notes.iter().any(|note| note.contains("neither prefixes")), "{:?}", victims.notes);
 }
 
 #[tokio::test]
 async fn an_earlier_period_stands_beside_each_row_also_where_its_traffic_has_gone() {
     let fixture = Fixture::full().await;
-    let minutes = fixture.report(Kind::Loss, &options("--by minute")).await;
+    let minutes = fixture.report(ReportKind::Loss, &options("--by minute")).await;
     let line = "--by minute --from 2027-01-15T08:04 --to 2027-01-15T08:07 --compare 3m";
-    let rows = fixture.report(Kind::Loss, &options(line)).await;
+    let rows = fixture.report(ReportKind::Loss, &options(line)).await;
     let packets = |minute: usize| &minutes[minute]["packets"];
     assert_eq!(
         json!(Vec::from_iter(rows.iter().map(|row| [&row["packets"], &row["earlier_packets"]]))),
@@ -63,7 +63,8 @@ async fn an_earlier_period_stands_beside_each_row_also_where_its_traffic_has_gon
         ("--from 1h --compare 90s", "rows are"),
         ("--from 1h --by day --compare 1h", "rows are"),
     ] {
-        let refusal = report(&fixture.sink, Kind::Loss, &options(line)).await.expect_err(line).to_string();
+        let refusal =
+            report(&fixture.sink, ReportKind::Loss, &options(line)).await.expect_err(line).to_string();
         assert!(refusal.ends_with(ending), "{line}: {refusal}");
     }
 }
@@ -79,7 +80,7 @@ async fn a_flood_that_is_spread_over_a_prefix_is_one_row_beside_a_scan() {
     }
     fixture.publish(&fixture.commits().concat()).await;
     crosstap_sink::roll_up(&fixture.sink).await.unwrap();
-    let row = &fixture.report(Kind::Handshakes, &options("--by prefix")).await[0];
+    let row = &fixture.report(ReportKind::Handshakes, &options("--by prefix")).await[0];
     assert_eq!(
         json!([row["prefix"], row["failed"], row["error_pct"]]),
         json!(["198.18.16.0/20", 20_000, 0.0])
@@ -94,7 +95,7 @@ async fn autonomous_systems_have_the_rows_of_groups_with_the_same_prefixes() {
     let labels = Arc::new(Labels::new(RecordMaker::new(0, TAPS).tap_names_and_sites(), groups));
     let fixture = Fixture { labels, ..Fixture::empty() };
     fixture.publish(&fixture.commits().concat()).await;
-    for kind in [Kind::Loss, Kind::Handshakes, Kind::Asymmetry] {
+    for kind in [ReportKind::Loss, ReportKind::Handshakes, ReportKind::Asymmetry] {
         let mut groups = fixture.report(kind, &options("--by group --established")).await;
         assert_eq!(groups.len(), 3);
         for row in &mut groups {

@@ -2,8 +2,8 @@
 
 use crosstap_export::summary::PausedShard;
 use crosstap_export::{Exporter, seal};
-use crosstap_report::text::Format;
-use crosstap_report::{Kind, latest_traffic, pause_notes, report};
+use crosstap_report::text::TextFormat;
+use crosstap_report::{ReportKind, latest_traffic, pause_notes, report};
 use crosstap_timing::{CaptureTime, MINUTE, SECOND};
 
 use crate::fixture::{Fixture, options};
@@ -26,20 +26,20 @@ async fn paused() -> Fixture {
 async fn a_report_keeps_its_rates_and_says_what_share_they_rest_on() {
     let (whole, paused) = (Fixture::full().await, paused().await);
     let by_minute = &options("--by minute --from 2027-01-15T08:00");
-    let rows = paused.report(Kind::Loss, by_minute).await;
+    let rows = paused.report(ReportKind::Loss, by_minute).await;
     let shares = Vec::from_iter(rows.iter().map(|row| row["sampled_pct"].as_f64().unwrap()));
     assert_eq!(shares, [100.0, 100.0, 62.5, 50.0, 75.0, 75.0]);
-    for (row, unpaused) in rows.iter().zip(whole.report(Kind::Loss, by_minute).await) {
+    for (row, unpaused) in rows.iter().zip(whole.report(ReportKind::Loss, by_minute).await) {
         assert_eq!(row["retransmitted_pct"], unpaused["retransmitted_pct"]);
     }
 
     let query = &options("--by total --from 2027-01-15T08:03 --to 2027-01-15T08:04");
     for (fixture, is_told) in [(&whole, false), (&paused, true)] {
         let mut text = Vec::new();
-        report(&fixture.sink, Kind::Asymmetry, query)
+        report(&fixture.sink, ReportKind::Asymmetry, query)
             .await
             .unwrap()
-            .print(&mut text, Format::Table, None)
+            .print(&mut text, TextFormat::Table, None)
             .unwrap();
         let text = String::from_utf8(text).unwrap();
         for words in ["sampled_pct", "up to 2 of 4", "had 50% of the range's traffic"] {

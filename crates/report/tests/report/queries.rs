@@ -5,7 +5,7 @@ use std::process::Command;
 use crosstap_export::{Exporter, seal};
 use crosstap_record::{Direction, Handshake, PartialScope, Record};
 use crosstap_report::JoinLimits;
-use crosstap_report::text::{Format, RecordPrinter};
+use crosstap_report::text::{RecordPrinter, TextFormat};
 use crosstap_testkit::{DuckDb, PushWhole, RecordMaker, find_program};
 use crosstap_timing::MICROSECOND;
 use serde_json::Value;
@@ -125,7 +125,7 @@ async fn clickhouse_reads_every_value() {
     let Some(read) = ask_clickhouse(&fixture, Versions::One, "SELECT * FROM records") else { return };
 
     let mut text = Vec::new();
-    let mut printer = RecordPrinter::new(&mut text, Format::Jsonl).unwrap();
+    let mut printer = RecordPrinter::new(&mut text, TextFormat::Jsonl).unwrap();
     fixture.records.iter().for_each(|record| printer.print(record, &fixture.labels).unwrap());
     printer.finish().unwrap();
     let printed: Vec<Value> =

@@ -1,7 +1,7 @@
 //! Every report equals the same question asked of the raw records in DuckDB.
 
-use crosstap_report::text::Format;
-use crosstap_report::{Kind, Query, report};
+use crosstap_report::text::TextFormat;
+use crosstap_report::{Query, ReportKind, report};
 use crosstap_sink::roll_up;
 use crosstap_testkit::DuckDb;
 use serde_json::Value;
@@ -9,7 +9,7 @@ use serde_json::Value;
 use crate::fixture::{Fixture, options};
 
 /// The measures of one report over rows with `whole`, and `c` and `s` saying which directions count.
-fn measures(kind: Kind) -> String {
+fn measures(kind: ReportKind) -> String {
     let sum = |column: &str| {
         let side = |prefix, counts| format!("sum({prefix}_{column}) FILTER (whole AND {counts})");
         let (c2s, s2c) = (side("c2s", "c"), side("s2c", "s"));
@@ -47,7 +47,7 @@ fn measures(kind: Kind) -> String {
         format!("{} AS {name}", only_if(condition, format!("floor(avg(r.{column}) FILTER (whole))::BIGINT")))
     };
     let mut columns = match kind {
-        Kind::Asymmetry => [
+        ReportKind::Asymmetry => [
             counts("path", &["symmetric", "asymmetric", "one_way", "no_reply"]),
             {
                 let [asymmetric, answered] = ["path = 'asymmetric'", "path != 'no_reply'"].map(count);
@@ -74,7 +74,7 @@ fn measures(kind: Kind) -> String {
             sums(&[("bytes", "bytes")]),
         ]
         .concat(),
-        Kind::Loss => [
+        ReportKind::Loss => [
             sums(&["packets", "retransmissions", "reordered"].map(|name| (name, name))),
             sums(&["lost_before_tap", "lost_between_taps", "lost_after_tap"].map(|name| (name, name))),
             sums(&[
@@ -93,7 +93,7 @@ fn measures(kind: Kind) -> String {
             vec![format!("{left_out_packets} AS left_out_packets")],
         ]
         .concat(),
-        Kind::Rtt => vec![
+        ReportKind::Rtt => vec![
             format!("{} AS measured", count("r.rtt_min_us IS NOT NULL")),
             "min(r.rtt_min_us) FILTER (whole) AS rtt_min_us, max(r.rtt_max_us) FILTER (whole) AS rtt_max_us"
                 .into(),
@@ -101,7 +101,7 @@ fn measures(kind: Kind) -> String {
             mean("rtt_mean_us", &has_the_packets, "rtt_mean_us"),
             mean("handshake_rtt_us", &has_both, "handshake_rtt_us"),
         ],
-        Kind::Handshakes => {
+        ReportKind::Handshakes => {
             let attempts = count("handshake != 'midstream'");
             let established = count("handshake IN ('complete', 'inferred')");
             let ends = counts(
@@ -118,7 +118,7 @@ fn measures(kind: Kind) -> String {
             ]
             .concat()
         }
-        Kind::Taps | Kind::Gaps | Kind::Links => {
+        ReportKind::Taps | ReportKind::Gaps | ReportKind::Links => {
             sums(&[("packets", "packets"), ("bytes", "bytes"), ("gaps", "capture_gaps")])
         }
     };
@@ -219,10 +219,10 @@ async fn every_report_equals_duckdb_on_the_records() {
         ("--by group --established", BY_GROUP, "\"group\",", ESTABLISHED),
         ("--by minute --group business", BY_GROUP, "minute,", "\"group\" = 'business'"),
     ];
-    let kinds = [Kind::Asymmetry, Kind::Loss, Kind::Rtt, Kind::Handshakes];
+    let kinds = [ReportKind::Asymmetry, ReportKind::Loss, ReportKind::Rtt, ReportKind::Handshakes];
     let asked: Vec<_> =
         kinds.iter().flat_map(|&kind| questions.iter().map(move |question| (kind, question))).collect();
-    let select = |&(kind, (_, rows, keys, condition)): &(Kind, &(&str, &str, &str, &str))| {
+    let select = |&(kind, (_, rows, keys, condition)): &(ReportKind, &(&str, &str, &str, &str))| {
         let select =
             format!("SELECT {keys} {} FROM ({rows}) r WHERE {condition} GROUP BY ALL", measures(kind));
         format!("SELECT list(answer) AS rows FROM ({select}) answer;")
@@ -244,7 +244,7 @@ async fn every_report_equals_duckdb_on_the_records() {
            FROM (SELECT c2s_lost_between AS link, c2s_lost_between_taps AS lost FROM records WHERE whole UNION ALL
                  SELECT s2c_lost_between, s2c_lost_between_taps FROM records WHERE whole)
            WHERE lost > 0 GROUP BY ALL ORDER BY 3 DESC, 1, 2"));
-    let actual = fixture.report(Kind::Loss, &options("--by link")).await;
+    let actual = fixture.report(ReportKind::Loss, &options("--by link")).await;
     assert!(actual.is_sorted_by_key(|link| -link["lost_between_taps"].as_i64().unwrap()));
     let rate_and_death = 5;
     assert_same("links", actual, &links, rate_and_death);
@@ -252,7 +252,7 @@ async fn every_report_equals_duckdb_on_the_records() {
         .iter()
         .map(|link| format!("{}>{}", link["upstream_tap"], link["downstream_tap"]).replace('"', ""));
     assert_eq!(
-        fixture.report(Kind::Loss, &options("--by total")).await[0]["lossy_links"],
+        fixture.report(ReportKind::Loss, &options("--by total")).await[0]["lossy_links"],
         Value::from_iter(worst)
     );
 
@@ -261,10 +261,10 @@ async fn every_report_equals_duckdb_on_the_records() {
                 (SELECT count(*) FROM records WHERE list_contains(missing_taps, tap)) AS made_partial
             FROM (SELECT tap, {} FROM ({BY_TAP}) r GROUP BY ALL)",
         preamble(&fixture),
-        measures(Kind::Taps),
+        measures(ReportKind::Taps),
     ));
     let health_and_clock = 6;
-    assert_same("taps", fixture.report(Kind::Taps, &Query::default()).await, &taps, health_and_clock);
+    assert_same("taps", fixture.report(ReportKind::Taps, &Query::default()).await, &taps, health_and_clock);
 }
 
 #[tokio::test]
@@ -277,13 +277,17 @@ async fn the_worst_servers_lead_and_equal_duckdb_on_the_records() {
     }
     fixture.publish(&fixture.commits().concat()).await;
     roll_up(&fixture.sink).await.unwrap();
-    for (kind, rank) in
-        [(Kind::Loss, "retransmissions"), (Kind::Handshakes, "attempts"), (Kind::Rtt, "rtt_mean_us")]
-    {
+    for (kind, rank) in [
+        (ReportKind::Loss, "retransmissions"),
+        (ReportKind::Handshakes, "attempts"),
+        (ReportKind::Rtt, "rtt_mean_us"),
+    ] {
         let mut rows = fixture.report(kind, &options("--by server")).await;
-        assert!(rows[..5].is_sorted_by_key(|row| -row[rank].as_i64().unwrap()) || kind == Kind::Handshakes);
+        assert!(
+            rows[..5].is_sorted_by_key(|row| -row[rank].as_i64().unwrap()) || kind == ReportKind::Handshakes
+        );
         let is_busy = |row: &Value| row["server"].as_str().unwrap().starts_with("192.0.2.");
-        assert!(rows[..5].iter().all(is_busy) || kind == Kind::Rtt, "{kind:?}");
+        assert!(rows[..5].iter().all(is_busy) || kind == ReportKind::Rtt, "{kind:?}");
         rows.retain(is_busy);
         let expected = duckdb.query(&format!(
             "{} SELECT server, {} FROM ({BY_SERVER}) r WHERE server LIKE '192.0.2.%' GROUP BY ALL",
@@ -297,22 +301,22 @@ async fn the_worst_servers_lead_and_equal_duckdb_on_the_records() {
 #[tokio::test]
 async fn a_links_minutes_add_up_to_its_row() {
     let fixture = Fixture::full().await;
-    let worst = fixture.report(Kind::Loss, &options("--by link")).await.remove(0);
+    let worst = fixture.report(ReportKind::Loss, &options("--by link")).await.remove(0);
     let link = format!("--link {}>{}", worst["upstream_tap"], worst["downstream_tap"]).replace('"', "");
-    let minutes = fixture.report(Kind::Loss, &options(&format!("{link} --by minute"))).await;
+    let minutes = fixture.report(ReportKind::Loss, &options(&format!("{link} --by minute"))).await;
     let lost: Vec<u64> = minutes.iter().filter_map(|row| row["lost_between_taps"].as_u64()).collect();
     assert!(lost.len() > 1 && worst["lost_between_taps"] == lost.iter().sum::<u64>(), "{minutes:?}");
-    assert_eq!(fixture.report(Kind::Loss, &options(&link)).await, [worst]);
+    assert_eq!(fixture.report(ReportKind::Loss, &options(&link)).await, [worst]);
 }
 
 #[tokio::test]
 async fn names_stay_text_in_csv() {
     let fixture = Fixture::full().await;
     let mut text = Vec::new();
-    report(&fixture.sink, Kind::Rtt, &options("--group =upper()"))
+    report(&fixture.sink, ReportKind::Rtt, &options("--group =upper()"))
         .await
         .unwrap()
-        .print(&mut text, Format::Csv, None)
+        .print(&mut text, TextFormat::Csv, None)
         .unwrap();
     let text = String::from_utf8(text).unwrap();
     assert!(text.starts_with("group,connections,") && text.contains("\n'=upper(),"), "{text}");
@@ -322,21 +326,21 @@ async fn names_stay_text_in_csv() {
 async fn a_question_that_summaries_cannot_answer_is_refused() {
     let fixture = Fixture::empty();
     for (kind, line) in [
-        (Kind::Loss, "--by tap --group business"),
-        (Kind::Loss, "--group business --site dc1"),
-        (Kind::Loss, "--by site --tap dc1-tap01"),
-        (Kind::Handshakes, "--by link"),
-        (Kind::Handshakes, "--link a>b --by minute"),
-        (Kind::Loss, "--link a>b --by tap"),
-        (Kind::Loss, "--link a>b --site dc1"),
-        (Kind::Asymmetry, "--by server"),
-        (Kind::Loss, "--by server --tap dc1-tap01"),
-        (Kind::Gaps, "--by minute"),
-        (Kind::Taps, "--by pair"),
-        (Kind::Rtt, "--from 2027-01-02 --to 2027-01-01"),
+        (ReportKind::Loss, "--by tap --group business"),
+        (ReportKind::Loss, "--group business --site dc1"),
+        (ReportKind::Loss, "--by site --tap dc1-tap01"),
+        (ReportKind::Handshakes, "--by link"),
+        (ReportKind::Handshakes, "--link a>b --by minute"),
+        (ReportKind::Loss, "--link a>b --by tap"),
+        (ReportKind::Loss, "--link a>b --site dc1"),
+        (ReportKind::Asymmetry, "--by server"),
+        (ReportKind::Loss, "--by server --tap dc1-tap01"),
+        (ReportKind::Gaps, "--by minute"),
+        (ReportKind::Taps, "--by pair"),
+        (ReportKind::Rtt, "--from 2027-01-02 --to 2027-01-01"),
     ] {
         assert!(report(&fixture.sink, kind, &options(line)).await.is_err(), "{line}");
     }
-    let table = report(&fixture.sink, Kind::Taps, &Query::default()).await.unwrap();
+    let table = report(&fixture.sink, ReportKind::Taps, &Query::default()).await.unwrap();
     assert!(table.rows.is_empty() && table.columns.contains(&"clock_offset_us"));
 }

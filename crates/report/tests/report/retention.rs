@@ -7,9 +7,9 @@ use std::time::Duration;
 use crosstap_export::layout::{DAY_MINUTES, RECORDS, SUMMARIES, minute_folder, minute_start};
 use crosstap_export::{ExportFile, Exporter, Labels, PrefixGroups, seal};
 use crosstap_record::Record;
-use crosstap_report::{Kind, RecordFilter, find_records, report};
+use crosstap_report::{RecordFilter, ReportKind, find_records, report};
 use crosstap_sink::{
-    Expirer, MinuteWalk, Order, Registration, Retention, ShipperCursor, Sink, Swept, digest_all,
+    Expirer, MinuteWalk, Registration, Retention, ShipperCursor, Sink, Swept, WalkOrder, digest_all,
 };
 use crosstap_testkit::{PushWhole, RecordMaker, S3Fault, S3Mock};
 use futures::TryStreamExt;
@@ -59,13 +59,13 @@ fn keeping(record_hours: u64, summary_hours: u64) -> Expirer {
 
 /// The first minutes that have a folder of records and of summaries.
 async fn oldest(sink: &Sink) -> [u64; 2] {
-    let first = async |root| MinuteWalk::new(sink, root, 0..u64::MAX, Order::OldestFirst).next().await;
+    let first = async |root| MinuteWalk::new(sink, root, 0..u64::MAX, WalkOrder::OldestFirst).next().await;
     [first(RECORDS).await, first(SUMMARIES).await].map(|minute| minute.unwrap().unwrap() - START)
 }
 
 /// The numbers of records and of problems that a look-up of everything gives.
 async fn look_up(sink: &Sink) -> (usize, usize) {
-    let search = find_records(sink, RecordFilter::default(), Order::OldestFirst).unwrap();
+    let search = find_records(sink, RecordFilter::default(), WalkOrder::OldestFirst).unwrap();
     let found: Vec<_> = search.try_collect().await.unwrap();
     found.iter().fold((0, 0), |sums, found| (sums.0 + found.records.len(), sums.1 + found.problems.len()))
 }
@@ -84,7 +84,7 @@ async fn records_and_summaries_each_go_after_their_own_period_and_readers_say_so
         };
         assert_eq!(look_up(&sink).await, (300 - first_kept[0] as usize, 0));
         assert_eq!(RecordFilter::default().expiry_note(&sink).await.unwrap(), note("Records", first_kept[0]));
-        let table = report(&sink, Kind::Asymmetry, &options("--by minute")).await.unwrap();
+        let table = report(&sink, ReportKind::Asymmetry, &options("--by minute")).await.unwrap();
         assert_eq!((table.rows.len(), table.problems), (300 - first_kept[1] as usize, Vec::new()));
         assert_eq!(
             table.notes.into_iter().find(|note| note.contains("expired")),
@@ -94,7 +94,7 @@ async fn records_and_summaries_each_go_after_their_own_period_and_readers_say_so
         let recent = "--from 2027-01-15T02:58 --to 2027-01-15T03:30";
         assert_eq!(options::<RecordFilter>(recent).expiry_note(&sink).await.unwrap(), None);
         let compared =
-            report(&sink, Kind::Asymmetry, &options(&format!("{recent} --compare 2h"))).await.unwrap();
+            report(&sink, ReportKind::Asymmetry, &options(&format!("{recent} --compare 2h"))).await.unwrap();
         let earlier =
             Vec::from_iter(compared.notes.into_iter().filter(|note| note.contains("earlier period")));
         assert_eq!(earlier, Vec::from_iter(note("In the earlier period: Summaries", first_kept[1])));
@@ -157,12 +157,12 @@ async fn what_is_unshipped_or_partly_young_or_not_crosstaps_is_spared() {
 async fn digests_go_with_their_first_minute_and_do_not_come_back() {
     let (_dir, sink) = directory(commits(0..197));
     digest_all(&sink, START + 197).await.unwrap();
-    let kept = report(&sink, Kind::Asymmetry, &options("--from 2027-01-15T01:15")).await.unwrap().rows;
+    let kept = report(&sink, ReportKind::Asymmetry, &options("--from 2027-01-15T01:15")).await.unwrap().rows;
     keeping(0, 1).sweep(&sink, START + 197).await.unwrap();
     for _ in 0..2 {
         let digests = sink.entries("summaries/2027-01-15").await.unwrap().files;
         assert!(digests[0].starts_with("summaries/2027-01-15/0120-10m-"), "{digests:?}");
-        assert_eq!(report(&sink, Kind::Asymmetry, &options("")).await.unwrap().rows, kept);
+        assert_eq!(report(&sink, ReportKind::Asymmetry, &options("")).await.unwrap().rows, kept);
         digest_all(&sink, START + 197).await.unwrap();
     }
 }
@@ -175,7 +175,7 @@ async fn on_s3_a_sweep_that_fails_halfway_leaves_no_problem_and_the_next_finishe
     let refuses = |method: &str, key: &str| method == "DELETE" && key.contains("/00/04/");
     mock.set_faults(move |method, key| refuses(method, key).then_some(S3Fault::Status(403)));
     assert!(keeping(1, 1).sweep(&sink, START + 128).await.is_err());
-    let table = report(&sink, Kind::Asymmetry, &options("--by minute")).await.unwrap();
+    let table = report(&sink, ReportKind::Asymmetry, &options("--by minute")).await.unwrap();
     assert_eq!((table.rows.len(), table.problems), (124, Vec::new()));
 
     mock.set_faults(|_, _| None);

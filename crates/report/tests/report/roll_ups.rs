@@ -1,14 +1,14 @@
 use crosstap_export::health_file;
 use crosstap_export::layout::{minute_of, minute_start};
-use crosstap_report::{Kind, Query, RecordFilter, find_records, report};
-use crosstap_sink::{Order, Sink, roll_up, roll_up_before};
+use crosstap_report::{Query, RecordFilter, ReportKind, find_records, report};
+use crosstap_sink::{Sink, WalkOrder, roll_up, roll_up_before};
 use crosstap_testkit::S3Server;
 use futures::TryStreamExt;
 
 use crate::fixture::{Fixture, options};
 
 async fn counted(fixture: &Fixture) -> u64 {
-    let total = &fixture.report(Kind::Handshakes, &options("--by total")).await[0];
+    let total = &fixture.report(ReportKind::Handshakes, &options("--by total")).await[0];
     total["connections"].as_u64().unwrap() + total["partial"].as_u64().unwrap()
 }
 
@@ -23,15 +23,15 @@ async fn counts_each_commit_once(fixture: Fixture) {
         let publish = async { [fixture.publish(commit).await, fixture.publish(commit).await] };
         let query = Query::default();
         let (first, second, read, _) =
-            tokio::join!(roll_up(sink), roll_up(sink), report(sink, Kind::Rtt, &query), publish);
+            tokio::join!(roll_up(sink), roll_up(sink), report(sink, ReportKind::Rtt, &query), publish);
         first.and(second).unwrap();
         read.unwrap();
     }
     assert_eq!(counted(&fixture).await, fixture.records.len() as u64);
-    let search = find_records(sink, RecordFilter::default(), Order::OldestFirst).unwrap();
+    let search = find_records(sink, RecordFilter::default(), WalkOrder::OldestFirst).unwrap();
     let found: Vec<_> = search.try_collect().await.unwrap();
     assert_eq!(found.iter().map(|found| found.records.len()).sum::<usize>(), fixture.records.len());
-    let before = fixture.report(Kind::Loss, &options("--by pair")).await;
+    let before = fixture.report(ReportKind::Loss, &options("--by pair")).await;
     tokio::spawn({
         let sink = sink.clone();
         async move { roll_up(&sink).await }
@@ -45,7 +45,7 @@ async fn counts_each_commit_once(fixture: Fixture) {
     for path in paths_ending(sink, ".summary").await {
         sink.delete(&path).await.unwrap();
     }
-    assert_eq!(fixture.report(Kind::Loss, &options("--by pair")).await, before);
+    assert_eq!(fixture.report(ReportKind::Loss, &options("--by pair")).await, before);
 }
 
 #[tokio::test]
@@ -71,7 +71,7 @@ async fn a_damaged_or_newer_summary_is_named_and_never_rolled_up() {
         damaged[at] ^= 8;
         fixture.sink.put(&path, damaged.into()).await.unwrap();
         let error =
-            report(&fixture.sink, Kind::Rtt, &Query::default()).await.unwrap().problems[0].to_string();
+            report(&fixture.sink, ReportKind::Rtt, &Query::default()).await.unwrap().problems[0].to_string();
         assert!(error.contains(&path) && error.contains(problem), "{error}");
     }
     assert!(roll_up(&fixture.sink).await.is_err());

@@ -1,9 +1,9 @@
-use crosstap_report::text::{Format, RowPrinter, Value};
+use crosstap_report::text::{RowPrinter, TextFormat, Value};
 
 fn table(width: Option<usize>, rows: i64) -> String {
     let mut text = Vec::new();
     let columns = ["tap", "lost_before_tap", "lost_after_tap"].map(String::from).to_vec();
-    let mut printer = RowPrinter::new(&mut text, Format::Table, columns).unwrap();
+    let mut printer = RowPrinter::new(&mut text, TextFormat::Table, columns).unwrap();
     printer.fit(width, 1);
     for row in 1..=rows {
         printer.print(&[Value::Text("east".into()), Value::Number(row), Value::Number(-row)]).unwrap();

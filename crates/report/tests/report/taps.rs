@@ -1,7 +1,7 @@
 use crosstap_export::layout::minute_of;
 use crosstap_export::summary::{Drops, HealthSample, NO_NAME, Summary, drops_file};
 use crosstap_export::{Exporter, Labels, TapHealth, health_file, seal};
-use crosstap_report::{Kind, Query, parse_time, report};
+use crosstap_report::{Query, ReportKind, parse_time, report};
 use crosstap_sink::roll_up;
 use crosstap_testkit::{PushWhole, RecordMaker};
 use crosstap_timing::{CaptureTime, HOUR, MICROSECOND, MILLISECOND, Micros, SECOND};
@@ -12,7 +12,7 @@ use crate::fixture::{Fixture, TAPS, options};
 #[tokio::test]
 async fn a_wrong_clock_stands_out_from_its_peers() {
     let fixture = Fixture::full().await;
-    let rows = fixture.report(Kind::Taps, &Query::default()).await;
+    let rows = fixture.report(ReportKind::Taps, &Query::default()).await;
     for tap in 0..TAPS {
         let row = rows.iter().find(|row| row["tap"] == fixture.labels.tap_name(tap)).unwrap();
         let miss =
@@ -48,7 +48,7 @@ async fn publish_drops(fixture: &Fixture, time: &str, feed: u64, refused: u64, d
 }
 
 async fn refused_and_dropped(fixture: &Fixture, line: &str) -> serde_json::Value {
-    let row = &fixture.report(Kind::Taps, &options(&line.replace('T', "2027-01-15T"))).await[0];
+    let row = &fixture.report(ReportKind::Taps, &options(&line.replace('T', "2027-01-15T"))).await[0];
     json!([row["refused"], row["dropped"]])
 }
 
@@ -121,7 +121,7 @@ async fn feed_health_is_what_the_totals_gained_within_the_range() {
         ("--from 2027-01-15T08:01 --to 2027-01-15T08:02", json!([400, 24, 0, 12])),
         ("--from 2027-01-15T08:02", json!([0, 8, 0, 4])),
     ] {
-        let row = &fixture.report(Kind::Taps, &options(line)).await[0];
+        let row = &fixture.report(ReportKind::Taps, &options(line)).await[0];
         assert_eq!(
             json!([row["max_lag_ms"], row["feed_gap_ms"], row["refused"], row["dropped"]]),
             expected,
@@ -137,7 +137,7 @@ async fn a_range_counts_a_new_taps_first_drops_and_those_since_an_outage() {
     for (tap, time, total) in [("old", "08:19:50", 10), ("new", "08:30:01", 5), ("old", "08:30:01", 13)] {
         publish_old(&fixture, tap, totals(time, total, None)).await;
     }
-    let rows = fixture.report(Kind::Taps, &options("--from 2027-01-15T08:20")).await;
+    let rows = fixture.report(ReportKind::Taps, &options("--from 2027-01-15T08:20")).await;
     let dropped: Vec<_> = rows.iter().map(|row| json!([row["tap"], row["dropped"]])).collect();
     assert_eq!(dropped, [json!(["new", 5]), json!(["old", 3])]);
 }
@@ -147,7 +147,7 @@ async fn totals_from_before_the_oldest_minute_are_not_booked_on_it() {
     let fixture = Fixture::empty();
     let gained_after = async |time: &str, total, lag| {
         publish_old(&fixture, "a", totals(time, total, lag)).await;
-        let row = &fixture.report(Kind::Taps, &options("")).await[0];
+        let row = &fixture.report(ReportKind::Taps, &options("")).await[0];
         json!([row["feed_gap_ms"], row["dropped"]])
     };
     assert_eq!(gained_after("00:00:08", 500, Some(Micros::ZERO)).await, json!([null, null]));
@@ -185,7 +185,7 @@ async fn sampled(samples: &[(&str, u64)]) -> Fixture {
 
 async fn dropped(fixture: &Fixture, from: &str, to: &str) -> Option<u64> {
     let line = format!("--from 2027-01-15T{from} --to 2027-01-15T{to}");
-    let row = &fixture.report(Kind::Taps, &options(&line)).await[0];
+    let row = &fixture.report(ReportKind::Taps, &options(&line)).await[0];
     assert_eq!(row["feed_gap_ms"], row["dropped"]);
     row["dropped"].as_u64()
 }
@@ -230,7 +230,7 @@ async fn gaps_by_minute(gaps_ms: &[(u64, u64)], sampled_s: &[u64]) -> [u64; 4] {
     let mut totals = [0; 4];
     for (total, (from, to)) in totals.iter_mut().zip([(0, 1), (1, 2), (2, 3), (0, 3)]) {
         let query = options(&format!("--from 2027-01-15T08:0{from} --to 2027-01-15T08:0{to}"));
-        let rows = fixture.report(Kind::Taps, &query).await;
+        let rows = fixture.report(ReportKind::Taps, &query).await;
         *total = rows.first().and_then(|row| row["feed_gap_ms"].as_u64()).unwrap_or(u64::MAX);
     }
     totals
@@ -305,20 +305,21 @@ async fn a_tap_that_changes_site_within_a_commit_keeps_its_connections() {
     after.iter().for_each(|record| exporter.push_whole(record));
     moved.publish(&seal("n1", vec![exporter.cut()])).await;
 
-    for kind in [Kind::Handshakes, Kind::Loss] {
+    for kind in [ReportKind::Handshakes, ReportKind::Loss] {
         assert_eq!(
             moved.report(kind, &options("--by tap")).await,
             steady.report(kind, &options("--by tap")).await
         );
     }
-    let sites = moved.report(Kind::Handshakes, &options("--by site")).await;
+    let sites = moved.report(ReportKind::Handshakes, &options("--by site")).await;
     let at_annex = after.iter().filter(|record| record.c2s.taps.contains(&0) || record.s2c.taps.contains(&0));
     let whole = at_annex
         .filter(|record| record.partial_scope() != Some(crosstap_record::PartialScope::OwnTaps))
         .count();
     assert_eq!(sites.iter().find(|row| row["site"] == "annex").unwrap()["connections"], whole);
     let former = RecordMaker::new(3, TAPS).tap_names_and_sites().remove(0).1;
-    let at_former = moved.report(Kind::Handshakes, &options(&format!("--by site --site {former}"))).await;
+    let at_former =
+        moved.report(ReportKind::Handshakes, &options(&format!("--by site --site {former}"))).await;
     assert_eq!(
         at_former[0]["connections"],
         sites.iter().find(|row| row["site"] == *former).unwrap()["connections"]
@@ -337,7 +338,7 @@ async fn a_site_that_all_its_taps_leave_within_a_commit_can_be_asked_for() {
     exporter.set_labels(Labels::new(taps, moved.labels.groups().clone()).into());
     moved.records.iter().for_each(|record| exporter.push_whole(record));
     moved.publish(&seal("n1", vec![exporter.cut()])).await;
-    let rows = moved.report(Kind::Handshakes, &options(&format!("--by site --site {former}"))).await;
+    let rows = moved.report(ReportKind::Handshakes, &options(&format!("--by site --site {former}"))).await;
     assert_eq!(rows[0]["site"], *former);
 }
 
@@ -354,18 +355,18 @@ async fn a_site_is_not_given_what_its_tap_saw_at_another() {
         fixture.publish(&[health_file(&format!("n1-{minute}"), time, &taps)]).await;
     }
     for (kind, line, is_refused) in [
-        (Kind::Loss, "--site bergen", true),
-        (Kind::Taps, "--site oslo", true),
-        (Kind::Gaps, "--site bergen", true),
-        (Kind::Asymmetry, "--site bergen", true),
-        (Kind::Loss, "--site bergen --by link", true),
-        (Kind::Loss, "--site bergen --from 2027-01-15T08:02", true),
-        (Kind::Loss, "--site bergen --from 2027-01-15T08:03", false),
-        (Kind::Loss, "--site oslo --to 2027-01-15T08:02", false),
-        (Kind::Loss, "--site bergen --by site", false),
-        (Kind::Loss, "--site bergen --by minute", false),
-        (Kind::Loss, "--site bodo", false),
-        (Kind::Loss, "", false),
+        (ReportKind::Loss, "--site bergen", true),
+        (ReportKind::Taps, "--site oslo", true),
+        (ReportKind::Gaps, "--site bergen", true),
+        (ReportKind::Asymmetry, "--site bergen", true),
+        (ReportKind::Loss, "--site bergen --by link", true),
+        (ReportKind::Loss, "--site bergen --from 2027-01-15T08:02", true),
+        (ReportKind::Loss, "--site bergen --from 2027-01-15T08:03", false),
+        (ReportKind::Loss, "--site oslo --to 2027-01-15T08:02", false),
+        (ReportKind::Loss, "--site bergen --by site", false),
+        (ReportKind::Loss, "--site bergen --by minute", false),
+        (ReportKind::Loss, "--site bodo", false),
+        (ReportKind::Loss, "", false),
     ] {
         let error = report(&fixture.sink, kind, &options(line)).await.err().map(|error| error.to_string());
         assert_eq!(error.is_some(), is_refused, "{line}: {error:?}");

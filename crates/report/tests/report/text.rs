@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use crosstap_export::{Exporter, Labels, PrefixGroups, seal};
-use crosstap_report::text::{Format, RecordPrinter, record_columns, record_values, write_json};
+use crosstap_report::text::{RecordPrinter, TextFormat, record_columns, record_values, write_json};
 use crosstap_testkit::{DuckDb, PushWhole, RecordMaker, awkward_records};
 
 #[test]
@@ -21,7 +21,7 @@ fn duckdb_reads_the_same_values_as_the_text_output_shows() {
     });
     std::fs::write(dir.path().join("r.parquet"), &seal("n1-0-1", chunks.collect())[0].bytes).unwrap();
     let mut text = Vec::new();
-    let mut printer = RecordPrinter::new(&mut text, Format::Jsonl).unwrap();
+    let mut printer = RecordPrinter::new(&mut text, TextFormat::Jsonl).unwrap();
     records.iter().for_each(|record| printer.print(record, &labels).unwrap());
     printer.finish().unwrap();
     std::fs::write(dir.path().join("r.jsonl"), text).unwrap();
@@ -48,7 +48,7 @@ fn any_name_of_a_tap_stays_text_in_every_format() {
     let mut record = RecordMaker::new(1, 3).next().unwrap();
     for (tap, name) in (0..).zip(names) {
         record.c2s.taps = [tap].into_iter().collect();
-        let [json, csv, table] = [Format::Jsonl, Format::Csv, Format::Table].map(|format| {
+        let [json, csv, table] = [TextFormat::Jsonl, TextFormat::Csv, TextFormat::Table].map(|format| {
             let mut text = Vec::new();
             let mut printer = RecordPrinter::new(&mut text, format).unwrap();
             printer.print(&record, &labels).and_then(|()| printer.finish()).unwrap();

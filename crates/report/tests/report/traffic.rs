@@ -7,7 +7,7 @@ use crosstap_export::{Exporter, Labels, PrefixGroups, TapHealth, health_file, se
 use crosstap_record::{
     Booking, Direction, Fate, Handshake, LinkBooking, Opening, Output, Passage, Path, Record,
 };
-use crosstap_report::{Kind, LatestTraffic, TrafficRow, latest_traffic, parse_time, report};
+use crosstap_report::{LatestTraffic, ReportKind, TrafficRow, latest_traffic, parse_time, report};
 use crosstap_testkit::{PushWhole, RecordMaker};
 use crosstap_timing::{CaptureTime, MINUTE, SECOND};
 
@@ -58,10 +58,10 @@ async fn the_figures_are_the_reports_of_that_minute() {
     let LatestTraffic { places, links, .. } = traffic(&fixture, "08:04:30").await;
     let minute = "--from 2027-01-15T08:03 --to 2027-01-15T08:04";
     let columns = [
-        (Kind::Handshakes, "", &["attempts", "established_pct"][..]),
-        (Kind::Loss, "--established", &["packets", "retransmissions", "retransmitted_pct"]),
-        (Kind::Rtt, "--established", &["rtt_mean_us", "rtt_base_us"]),
-        (Kind::Asymmetry, "--established", &["asymmetric_pct", "bytes"]),
+        (ReportKind::Handshakes, "", &["attempts", "established_pct"][..]),
+        (ReportKind::Loss, "--established", &["packets", "retransmissions", "retransmitted_pct"]),
+        (ReportKind::Rtt, "--established", &["rtt_mean_us", "rtt_base_us"]),
+        (ReportKind::Asymmetry, "--established", &["asymmetric_pct", "bytes"]),
     ];
     for (by, (kind, only, columns)) in
         ["tap", "site", "group"].into_iter().flat_map(|by| columns.map(|own| (by, own)))
@@ -73,7 +73,7 @@ async fn the_figures_are_the_reports_of_that_minute() {
             assert_eq!(figure.map(|x| x as f32), row[column].as_f64().map(|x| x as f32), "{column} of {row}");
         }
     }
-    let worst = &fixture.report(Kind::Loss, &options(&format!("{minute} --by link"))).await[0];
+    let worst = &fixture.report(ReportKind::Loss, &options(&format!("{minute} --by link"))).await[0];
     let name = format!("{}>{}", worst["upstream_tap"], worst["downstream_tap"]).replace('"', "");
     assert_eq!(
         labelled(&links, "link", &name).figure("lost_between_taps"),
@@ -173,7 +173,7 @@ async fn an_attempt_that_succeeds_later_is_established_with_all_its_packets() {
         let mut exporter = Exporter::new(fixture.labels.clone());
         exporter.book(&booking);
         fixture.publish(&seal(name, vec![exporter.cut()])).await;
-        fixture.report(Kind::Loss, &options("--by total --established")).await
+        fixture.report(ReportKind::Loss, &options("--by total --established")).await
     };
     let (first, all) = (Booking::of(&attempt), Booking::of(whole));
     assert!(publish("n1-0-1", first.clone()).await.is_empty());
@@ -186,7 +186,7 @@ async fn an_attempt_that_succeeds_later_is_established_with_all_its_packets() {
 #[tokio::test]
 async fn established_servers_lack_only_the_failed_handshakes() {
     let fixture = four_whole_minutes().await;
-    let rows = fixture.report(Kind::Loss, &options("--by server --established")).await;
+    let rows = fixture.report(ReportKind::Loss, &options("--by server --established")).await;
     let own = fixture.records.iter().filter(|record| record.server.ip().to_string() == rows[0]["server"]);
     let (failed, established): (Vec<&Record>, Vec<_>) = own.partition(|record| record.handshake.is_attempt());
     assert!(!failed.is_empty() && rows[0]["error_pct"] == 0.0);
@@ -196,7 +196,7 @@ async fn established_servers_lack_only_the_failed_handshakes() {
 #[tokio::test]
 async fn older_summaries_do_not_pass_for_having_no_established_connections() {
     let fixture = Fixture::upgraded();
-    let refusal = report(&fixture.sink, Kind::Loss, &options("--established")).await.unwrap_err();
+    let refusal = report(&fixture.sink, ReportKind::Loss, &options("--established")).await.unwrap_err();
     assert!(refusal.to_string().contains("before version 4"), "{refusal}");
     let total = &traffic(&fixture, "09:00").await.places[0];
     assert!(total.figure("all_packets") > Some(0.0));

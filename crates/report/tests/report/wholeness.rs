@@ -8,8 +8,8 @@ use crosstap_export::Problem;
 use crosstap_export::layout::minute_of;
 use crosstap_record::{Fate, LinkBooking, Output, Passage, Record, RecordBatch};
 use crosstap_report::text::Value;
-use crosstap_report::{Kind, find_records, report};
-use crosstap_sink::{Order, roll_up};
+use crosstap_report::{ReportKind, find_records, report};
+use crosstap_sink::{WalkOrder, roll_up};
 use crosstap_testkit::PushWhole;
 use crosstap_timing::MINUTE;
 use futures::TryStreamExt;
@@ -36,8 +36,9 @@ impl Fixture {
     }
 
     async fn reported(&self, range: &str) -> Answer {
-        let table =
-            report(&self.sink, Kind::Handshakes, &options(&format!("--by minute {range}"))).await.unwrap();
+        let table = report(&self.sink, ReportKind::Handshakes, &options(&format!("--by minute {range}")))
+            .await
+            .unwrap();
         let counts = table.rows.iter().flat_map(|row| table.columns.iter().zip(row)).map(|cell| match cell {
             (&("connections" | "partial"), &Value::Number(count)) => count as usize,
             _ => 0,
@@ -46,7 +47,7 @@ impl Fixture {
     }
 
     async fn found(&self, range: &str) -> Answer {
-        let search = find_records(&self.sink, options(range), Order::OldestFirst).unwrap();
+        let search = find_records(&self.sink, options(range), WalkOrder::OldestFirst).unwrap();
         let found: Vec<_> = search.try_collect().await.unwrap();
         let count = found.iter().map(|found| found.records.len()).sum();
         (count, self.texts(found.into_iter().flat_map(|found| found.problems).collect()))
@@ -302,9 +303,9 @@ fn the_manuals_command_names_the_earliest_day_that_reaches_into_one_that_is_kept
 async fn a_sink_that_is_replaced_by_an_empty_folder_is_an_error() {
     let fixture = Fixture::full().await;
     fs::remove_dir_all(fixture.path("")).and_then(|()| fs::create_dir(fixture.path(""))).unwrap();
-    assert!(report(&fixture.sink, Kind::Loss, &options("")).await.is_err());
+    assert!(report(&fixture.sink, ReportKind::Loss, &options("")).await.is_err());
     assert!(crosstap_report::latest_minute(&fixture.sink).await.is_err());
-    let search = find_records(&fixture.sink, options(""), Order::OldestFirst).unwrap();
+    let search = find_records(&fixture.sink, options(""), WalkOrder::OldestFirst).unwrap();
     assert!(search.try_collect::<Vec<_>>().await.is_err());
 }
 
@@ -324,7 +325,7 @@ async fn a_link_is_not_called_dead_for_a_minute_that_lacks_a_file() {
         crosstap_export::seal(name, vec![exporter.cut()])
     };
     let names_dead_link = async |range| {
-        let notes = report(&fixture.sink, Kind::Loss, &options(range)).await.unwrap().notes;
+        let notes = report(&fixture.sink, ReportKind::Loss, &options(range)).await.unwrap().notes;
         notes.iter().any(|note| note.contains("dead"))
     };
     let ranges = ["", "--from 2027-01-15T08:03"];
