@@ -14,11 +14,11 @@ use crate::certificate::generation_uri;
 use crate::{ConfigError, Identity, NODE_SERVER_NAME};
 
 /// A year as `humantime` has it.
-const YEAR_S: u64 = 31_557_600;
-pub const DEFAULT_VALIDITY: Duration = Duration::from_secs(2 * YEAR_S);
-const VALIDITIES: RangeInclusive<Duration> = Duration::from_secs(1)..=Duration::from_secs(100 * YEAR_S);
-/// The start of 2020, in Unix seconds. Every certificate is valid then: each is from 1975 on, which is rcgen's default.
-pub const EARLIEST_ISSUE_S: u64 = 1_577_836_800;
+pub(crate) const YEAR: Duration = Duration::from_secs(31_557_600);
+pub const DEFAULT_VALIDITY: Duration = YEAR.saturating_mul(2);
+const VALIDITIES: RangeInclusive<Duration> = Duration::from_secs(1)..=YEAR.saturating_mul(100);
+/// The start of 2020, since the Unix epoch. Every certificate is valid then: each is from 1975 on, which is rcgen's default.
+pub const EARLIEST_ISSUE: Duration = Duration::from_secs(1_577_836_800);
 
 pub(crate) const CERTIFICATE: &str = "CERTIFICATE";
 const PRIVATE_KEY: &str = "PRIVATE KEY";
@@ -68,7 +68,7 @@ impl Terms {
             return Err(ConfigError::Setting("a certificate is valid for 1s to 100 years".into()));
         }
         let issued = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default();
-        if issued.as_secs() < EARLIEST_ISSUE_S {
+        if issued < EARLIEST_ISSUE {
             return Err(ConfigError::Setting("this host's clock is years behind; set it first".into()));
         }
         Ok(Terms { generation: 0, issued, valid_for })

@@ -11,6 +11,7 @@ use humantime::format_duration;
 use serde::Deserialize;
 use toml::Spanned;
 
+use crate::credentials::YEAR;
 use crate::names::{check_address, check_listen_address, check_name};
 use crate::{Config, DEFAULT_SITE, IDLE_TIMEOUTS, MAX_SKEW, MIN_MEMORY, NodeEntry, RESUME_WINDOWS, TapEntry};
 
@@ -19,9 +20,7 @@ pub(crate) const VERSION: i64 = 1;
 /// first release. `init` writes today's default.
 const UNSTATED_BATCH: Duration = Duration::from_millis(250);
 /// The lower end keeps a slip such as `6m`, meant as months, from deleting a sink.
-const RETENTION_PERIODS: RangeInclusive<Duration> =
-    Duration::from_secs(3600)..=Duration::from_secs(100 * YEAR_S);
-const YEAR_S: u64 = 31_557_600;
+const RETENTION_PERIODS: RangeInclusive<Duration> = Duration::from_secs(3600)..=YEAR.saturating_mul(100);
 const MAX_NODES: usize = 1000;
 const MAX_TAPS: usize = 10_000;
 const EXCERPT_CHARS: usize = 60;

@@ -23,14 +23,14 @@ use crosstap_report::{
     report_with_open,
 };
 use crosstap_sink::{Sink, SinkError, WalkOrder};
-use crosstap_timing::CaptureTime;
+use crosstap_timing::{CaptureTime, Micros};
 use futures::TryStreamExt;
 use futures::future::OptionFuture;
 use serde_json::json;
 use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
-use crate::period::{PageRange, ShownMinutes, silent_seconds};
+use crate::period::{PageRange, ShownMinutes, silent_for};
 use crate::{OpenSource, StatusSource};
 
 const RECORDS_SHOWN: usize = 200;
@@ -90,7 +90,7 @@ async fn describe_sink(
         "latest_minute": latest.map(text),
         "period": minutes.map(span),
         "pin": finished.map(span),
-        "silent_seconds": reached.and_then(|reached| silent_seconds(reached, now)),
+        "silent_seconds": reached.and_then(|reached| silent_for(reached, now)).map(Micros::as_secs),
     })))
 }
 

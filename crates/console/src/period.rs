@@ -57,8 +57,8 @@ impl PageRange {
 }
 
 /// How old the sink's newest data is, if a running cluster would have written more since.
-pub fn silent_seconds(reached: CaptureTime, now: CaptureTime) -> Option<u64> {
-    now.checked_since(reached).filter(|&age| age > OLD).map(Micros::as_secs)
+pub fn silent_for(reached: CaptureTime, now: CaptureTime) -> Option<Micros> {
+    now.checked_since(reached).filter(|&age| age > OLD)
 }
 
 #[cfg(test)]
@@ -84,8 +84,8 @@ mod tests {
         let old = ShownMinutes { minutes: Some(941..1001), finished: Some(941..1001) };
         assert_eq!(last_hour(1000, 1005), old);
         assert_eq!(
-            [0, 19, 26].map(|now| silent_seconds(CaptureTime::from_secs(5), CaptureTime::from_secs(now))),
-            [None, None, Some(21)]
+            [0, 19, 26].map(|now| silent_for(CaptureTime::from_secs(5), CaptureTime::from_secs(now))),
+            [None, None, Some(21 * SECOND)]
         );
     }
 }

@@ -81,9 +81,9 @@ impl FeedHealth {
             .collect();
         let name = |tap| summary.names.get(tap).unwrap_or_default().to_owned();
         let rows = summary.tables.health.rows();
-        let times_us = || rows.iter().flat_map(|(_, samples)| samples).map(|sample| sample.time);
-        self.first = self.first.or_else(|| times_us().min());
-        self.last = self.last.max(times_us().max());
+        let times = || rows.iter().flat_map(|(_, samples)| samples).map(|sample| sample.time);
+        self.first = self.first.or_else(|| times().min());
+        self.last = self.last.max(times().max());
         // A retired tap has no samples, and is not new when it returns.
         for ((tap, _), _) in summary.tables.absences.rows().iter().filter(|(_, absence)| absence.retired) {
             self.taps.entry(name(*tap)).or_default();

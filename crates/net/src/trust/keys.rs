@@ -2,9 +2,8 @@
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use std::time::Duration;
 
-use crosstap_config::{Certificate, Credentials, EARLIEST_ISSUE_S};
+use crosstap_config::{Certificate, Credentials, EARLIEST_ISSUE};
 use rustls::client::Resumption;
 use rustls::crypto::{CryptoProvider, aws_lc_rs};
 use rustls::pki_types::{CertificateDer, PrivatePkcs8KeyDer, UnixTime};
@@ -19,7 +18,7 @@ use crate::{Service, outdated};
 
 /// A time at which every certificate is valid. rustls checks them as of then, since it would go by this host's clock
 /// alone. [`Trust::judge`](super::Trust::judge) checks the expiry.
-const ALL_VALID: UnixTime = UnixTime::since_unix_epoch(Duration::from_secs(EARLIEST_ISSUE_S));
+const ALL_VALID: UnixTime = UnixTime::since_unix_epoch(EARLIEST_ISSUE);
 
 #[derive(Debug)]
 struct StoppedClock;

@@ -8,7 +8,7 @@ use std::fmt;
 use crosstap_export::Labels;
 use crosstap_packet::TapId;
 use crosstap_record::{Ending, Handshake, PartialReason, PartialScope, Path, Record};
-use crosstap_timing::{CaptureTime, SECOND};
+use crosstap_timing::{CaptureTime, Micros, SECOND};
 
 use self::direction::DirectionView;
 use self::units::{listed, time};
@@ -77,7 +77,7 @@ fn moment(time: CaptureTime) -> String {
 
 /// How it began and ended.
 fn course(record: &Record, is_held: bool) -> Vec<String> {
-    let lasted = time(record.last_seen.saturating_since(record.first_seen).as_micros());
+    let lasted = time(record.last_seen.saturating_since(record.first_seen));
     let beginning = match (record.resumed_from, record.handshake) {
         (Some(since), _) => {
             &format!("It began at {}, and these figures are only of a later part.", moment(since))
@@ -114,7 +114,7 @@ fn round_trips(record: &Record) -> Vec<String> {
     let mut sentences = Vec::new();
     if let (Some(least), Some(mean), Some(most)) = (record.rtt_min_us, record.rtt_mean_us, record.rtt_max_us)
     {
-        let [least, mean, most] = [least, mean, most].map(time);
+        let [least, mean, most] = [least, mean, most].map(Micros::from_narrow).map(time);
         sentences.push(if least == most {
             format!("{mean}.")
         } else {
@@ -122,8 +122,8 @@ fn round_trips(record: &Record) -> Vec<String> {
         });
     }
     for (side_us, end) in [(record.client_rtt_us, "client"), (record.server_rtt_us, "server")] {
-        sentences.extend(side_us.map(|side_us| match u32::try_from(side_us) {
-            Ok(side_us) => format!("From the taps to the {end} and back took {} at best.", time(side_us)),
+        sentences.extend(side_us.map(|side_us| match u32::try_from(side_us).map(Micros::from_narrow) {
+            Ok(side) => format!("From the taps to the {end} and back took {} at best.", time(side)),
             Err(_) => format!("The {end}'s side reads below zero."),
         }));
     }

@@ -23,10 +23,9 @@ pub fn rate(bytes: u64, time: Micros) -> String {
     scaled(bytes as f64 * 8e6 / time.as_micros() as f64, &["bit/s", "kbit/s", "Mbit/s", "Gbit/s"])
 }
 
-pub fn time(time_us: impl Into<u64>) -> String {
-    let time_us = time_us.into();
-    match time_us / 1_000_000 {
-        ..120 => scaled(time_us as f64, &["µs", "ms", "s"]),
+pub fn time(length: Micros) -> String {
+    match length.as_secs() {
+        ..120 => scaled(length.as_micros() as f64, &["µs", "ms", "s"]),
         seconds @ 120..7200 => format!("{} min {} s", seconds / 60, seconds % 60),
         seconds => format!("{} h {} min", seconds / 3600, seconds / 60 % 60),
     }
