@@ -22,7 +22,7 @@ const MAX_OUTPUT_BYTES: usize = 1024 * MIB;
 const BYTES_PER_THREAD: usize = 64 * MIB;
 
 impl Settings {
-    /// As many of the threads as the memory has room for.
+    /// The number of threads to run: `threads`, or fewer if the memory has no room for so many.
     pub fn usable_threads(&self) -> usize {
         self.threads.min(self.memory_bytes / BYTES_PER_THREAD).max(1)
     }

@@ -54,7 +54,7 @@ pub struct TapQueue {
     /// Nothing before this time is still to be sealed.
     pub watermark: CaptureTime,
     step: Range<CaptureTime>,
-    /// Set before the first packet.
+    /// How capture time is cut into steps. It is set before the first packet.
     pub steps: Option<Steps>,
     quota: ReadQuota,
     pub is_full: bool,

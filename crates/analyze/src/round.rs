@@ -37,7 +37,7 @@ pub struct Round {
 /// What a round has of one of the [`Steps`].
 pub struct RoundStep {
     pub span: Range<CaptureTime>,
-    /// In (tap, position) order.
+    /// The taps' shares of the step, in (tap, position) order.
     pub portions: Vec<(TapId, Portion)>,
 }
 

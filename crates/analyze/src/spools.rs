@@ -77,7 +77,7 @@ fn gaps(mut entries: Vec<SpoolEntry>, step: Micros) -> Vec<Range<CaptureTime>> {
 }
 
 struct Spools {
-    /// Each is open only while an entry is read, since there may be more than a process can hold open.
+    /// The spool files. Each is open only while an entry is read, since there may be more than a process can hold open.
     paths: Vec<PathBuf>,
     /// The unread entries in time order, each with its file's index.
     entries: Peekable<vec::IntoIter<(usize, SpoolEntry)>>,

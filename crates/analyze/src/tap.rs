@@ -96,7 +96,7 @@ impl Tap {
 /// Where a source puts what it reads.
 pub struct Inlet {
     pub(crate) feed: Feed<TapQueue>,
-    /// It looks at its memory once it has counted so many packets.
+    /// The packet count at which the inlet next checks its memory.
     check_at_packets: u64,
     last_item: CaptureTime,
     lost_since: Option<CaptureTime>,

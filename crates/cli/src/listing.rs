@@ -69,7 +69,7 @@ impl ListingArgs {
 
 pub struct ListingPrinter<'a> {
     listing: &'a ListingArgs,
-    /// `None` for plain words.
+    /// Prints the rows. `None` if each connection is told in plain words instead.
     printer: Option<RecordPrinter<BufWriter<StdoutLock<'static>>>>,
     is_held: bool,
     printed: usize,

@@ -11,7 +11,8 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
 
-/// Beyond this the oldest lines are dropped, since the last ones say why a process ended.
+/// The most bytes of log lines that may wait. Beyond it the oldest are dropped, since the last ones say why a process
+/// ended.
 const QUEUE_BYTES: usize = 1 << 20;
 
 static QUEUE: LogQueue = LogQueue::new();

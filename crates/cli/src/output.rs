@@ -43,7 +43,7 @@ impl ProgressTimer {
         ProgressTimer { interval, printed: Instant::now() }
     }
 
-    /// True once in every interval.
+    /// Whether it is time for a line of progress, which is so once in every interval.
     pub fn is_due(&mut self) -> bool {
         let is_due = self.printed.elapsed() >= self.interval;
         if is_due {

@@ -30,7 +30,7 @@ pub fn stop_flag() -> io::Result<Arc<AtomicBool>> {
     set_on_signal(&stop).map(|()| stop)
 }
 
-/// False under `nohup`, and where that cannot be told.
+/// Whether SIGHUP would end this process. False under `nohup`, and where that cannot be told.
 fn hangup_would_kill() -> bool {
     let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
     let ignored =

@@ -17,7 +17,7 @@ pub struct Tunnels {
     tunnel_port: Vec<(UdpTunnel, u16)>,
 }
 
-/// `None` stands for the word `none`.
+/// A prefix that may hold a tunnel's outer address. `None` stands for the word `none`.
 type TunnelEnd = Option<IpNet>;
 
 fn tunnel_end(text: &str) -> Result<TunnelEnd, String> {

@@ -19,7 +19,7 @@ pub struct Certificate {
 }
 
 impl Certificate {
-    /// `None` if it is damaged or names no party.
+    /// Reads a certificate. `None` if it is damaged or names no party.
     pub fn parse(der: &[u8]) -> Option<Certificate> {
         let (_, parsed) = x509_parser::parse_x509_certificate(der).ok()?;
         let names = &parsed.subject_alternative_name().ok()??.value.general_names;

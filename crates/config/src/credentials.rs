@@ -56,13 +56,13 @@ impl Credentials {
 #[derive(Clone, Copy)]
 pub(crate) struct Terms {
     generation: u64,
-    /// Since the Unix epoch.
+    /// When the certificate is issued, since the Unix epoch.
     issued: Duration,
     valid_for: Duration,
 }
 
 impl Terms {
-    /// For a new cluster's certificates, issued now.
+    /// The terms of a new cluster's certificates, issued now.
     pub fn first(valid_for: Duration) -> Result<Terms, ConfigError> {
         if !VALIDITIES.contains(&valid_for) {
             return Err(ConfigError::Setting("a certificate is valid for 1s to 100 years".into()));
@@ -74,8 +74,9 @@ impl Terms {
         Ok(Terms { generation: 0, issued, valid_for })
     }
 
-    /// For a later one. The clock puts it after those of which no trace is left here, and `latest` puts it after
-    /// the others even if the clock is or was wrong.
+    /// The terms of a renewed certificate, whose generation must exceed its party's earlier ones. The clock puts it
+    /// after those of which no trace is left here, and `latest` puts it after the others even if the clock is or was
+    /// wrong.
     pub fn after(self, latest: u64) -> Terms {
         Terms { generation: latest.saturating_add(1).max(self.issued.as_micros() as u64), ..self }
     }

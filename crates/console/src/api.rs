@@ -94,7 +94,7 @@ async fn describe_sink(
     })))
 }
 
-/// Null if the console was given no cluster.
+/// The cluster's status, or null if the console was given no cluster.
 async fn cluster_status(State(api): State<Arc<Api>>) -> Result<Json<serde_json::Value>, ErrorResponse> {
     let Some(status) = &api.status else { return Ok(Json(serde_json::Value::Null)) };
     status().await.map(Json).map_err(|problem| ErrorResponse(StatusCode::BAD_GATEWAY, problem))
@@ -163,7 +163,7 @@ async fn records(
     })))
 }
 
-/// Null if the console was given no cluster.
+/// The open connections that match the request, or null if the console was given no cluster.
 async fn open_connections(
     State(api): State<Arc<Api>>,
     parameters: Parameters,

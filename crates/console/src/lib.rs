@@ -34,7 +34,7 @@ pub struct Options {
     pub sink: Sink,
     /// Where exported records are searched, if not in the sink.
     pub search: Option<TableSearch>,
-    /// Must be a loopback address unless there is a password.
+    /// Where the console listens. It must be a loopback address unless there is a password.
     pub listen: SocketAddr,
     /// Without a password, the console's address holds a random token.
     pub password: Option<String>,

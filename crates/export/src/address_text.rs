@@ -36,13 +36,13 @@ static FORMS: [[u32; 8]; 256] = {
     table
 };
 
-/// Of a run that `::` replaces, only the first group's colon is left. At the start it has none before it, so it gets two.
-/// Those forms are numbered by their lengths.
+/// How one group of an IPv6 address is written. Of a run that `::` replaces, only the first group's colon is left. At
+/// the start it has none before it, so it gets two. Those forms are numbered by their lengths.
 pub(crate) enum GroupForm {
     Nothing = 0,
     Colon = 1,
     TwoColons = 2,
-    /// With a colon, except in the last group.
+    /// The group's digits and a colon, which the last group lacks.
     Digits = 3,
 }
 
@@ -84,7 +84,7 @@ impl<S: Simd> AddressGroups<S> {
         }
     }
 
-    /// Each one's text from the lowest byte up, filled up with colons, and its length with the colon after it.
+    /// Each group's text from the lowest byte up, filled up with colons, and its length with the colon after it.
     #[inline(always)]
     fn texts(&self) -> (u32x8<S>, u32x8<S>) {
         const ONES: u32 = u32::from_le_bytes([1; 4]);

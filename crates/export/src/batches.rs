@@ -33,7 +33,7 @@ type BareBatchKey = (u128, u64, usize);
 struct BareBatch {
     rows: Vec<Bare>,
     missing_taps: Taps,
-    /// Stands for the rows that have left.
+    /// A row that stands for those that have left the batch.
     like: Option<Bare>,
     /// How many of those had each [route](Bare::route), and the least of their RTTs.
     routes: foldhash::HashMap<u128, (u32, i32)>,

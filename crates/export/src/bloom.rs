@@ -33,7 +33,7 @@ macro_rules! hashers {
     ($($length:literal)*) => { [$(hash_chosen::<$length>),*] };
 }
 
-/// One for each length of text, in which the compiler has unrolled the hash's loops.
+/// A hash function for each length of text, so that the compiler can unroll the hash's loops.
 static HASHERS: [TextHasher; AddressText::MAX_LENGTH + 1] = hashers!(
     0 1 2 3 4 5 6 7 8 9 10 11 12 13 14 15 16 17 18 19 20 21 22 23 24 25 26 27 28 29 30 31 32 33 34 35 36 37 38 39
 );
@@ -85,7 +85,7 @@ impl FilterBuilder {
         self.hashes.capacity() * size_of::<u64>()
     }
 
-    /// `None` if nothing was added.
+    /// The finished Bloom filter, or `None` if no address was added.
     pub fn finish(self) -> Option<Sbbf> {
         if self.hashes.is_empty() {
             return None;

@@ -19,9 +19,9 @@ pub enum Cell<'a> {
     Number(Option<i64>),
     Time(Option<i64>),
     Word(Vocabulary, Option<u16>),
-    /// Shown sorted by name.
+    /// A set of taps, which is shown sorted by name.
     Taps(&'a [TapId]),
-    /// Shown in its own order.
+    /// Two taps, which are shown in this order.
     TapPair(Option<(TapId, TapId)>),
     Reasons(PartialReasons),
 }

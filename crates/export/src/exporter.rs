@@ -93,7 +93,7 @@ impl Exporter {
         self.writer.pauses.book_cut(booking);
     }
 
-    /// Includes the encoded records. A cut releases all of it.
+    /// The memory that the exporter holds, including its encoded records. A cut releases all of it.
     pub fn memory_bytes(&self) -> usize {
         let ChunkWriter { open, scratch, summariser, chunk, .. } = &self.writer;
         let open: usize = open.values().flatten().flatten().map(|builder| builder.memory_bytes()).sum();

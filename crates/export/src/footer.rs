@@ -84,7 +84,7 @@ impl Footer {
         Ok(footer)
     }
 
-    /// `None` unless the file, which has this size, has indexes.
+    /// The checksummed sectors of the file, which has `size` bytes. `None` if it has no indexes.
     pub(crate) fn sectors(&self, size: u64) -> Option<Sectors> {
         self.value(SECTORS_KEY).filter(|value| value.parse() == Ok(SECTOR_BYTES))?;
         let with_checksums = size.checked_sub(self.length)?;

@@ -69,7 +69,7 @@ pub fn abandoned_path(minute: u64) -> String {
     format!("{}/{ABANDONED}", minute_folder(SUMMARIES, minute))
 }
 
-/// `None` unless the path is a summary's.
+/// The minute that a summary is filed under. `None` if the path is not a summary's.
 pub fn summary_minute(path: &str) -> Option<u64> {
     let (folder, _) = path.strip_prefix(SUMMARIES)?.strip_prefix('/')?.rsplit_once('/')?;
     folder_minutes(folder).map(|minutes| minutes.start)
@@ -118,7 +118,7 @@ impl RecordPath {
         RecordPath { path, name: name.to_owned(), minutes, listed }
     }
 
-    /// `None` unless crosstap could have given a file this path.
+    /// Reads a record file's path. `None` if crosstap could not have given a file this path.
     pub fn parse(path: &str) -> Option<RecordPath> {
         let rest = path.strip_prefix(LONG_RECORDS).or(path.strip_prefix(RECORDS))?;
         let (folder, file) = rest.strip_prefix('/')?.rsplit_once('/')?;

@@ -12,10 +12,11 @@ use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpListener;
 use tokio::task::{AbortHandle, JoinSet};
 
-/// A further one ends the oldest. Refusing it instead would let idle strangers lock everybody else out.
+/// The most connections that are open at once. A further one ends the oldest, since refusing it would let idle
+/// strangers lock everybody else out.
 const CONNECTIONS: usize = 64;
 const HEAD_BYTES: usize = 64 << 10;
-/// For a request's head to arrive, which is also how long a connection may be idle.
+/// How long a request's head may take to arrive, which is also how long a connection may be idle.
 const HEAD_TIME: Duration = Duration::from_secs(10);
 
 /// Serves until the future is dropped.

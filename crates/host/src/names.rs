@@ -35,7 +35,7 @@ impl Default for Names {
 }
 
 impl Names {
-    /// With a resolver other than the host's.
+    /// Looks names up with `resolve`, in place of the host's resolver.
     pub fn new(resolve: impl Fn(&str) -> io::Result<Vec<SocketAddr>> + Send + Sync + 'static) -> Names {
         Names { resolve: Arc::new(resolve), entries: Mutex::default() }
     }

@@ -24,7 +24,8 @@ use rustix::process::Signal;
 use tokio::net::TcpSocket;
 use tokio::runtime::Runtime;
 
-/// Enough for a few dozen workers. Every shard costs every tap a little, even when it is idle.
+/// A local cluster's shards: enough for a few dozen workers. Every shard costs every tap a little, even when it is
+/// idle.
 pub const DEFAULT_SHARDS: u16 = 96;
 const MAX_NODES: usize = 200;
 /// Marks a directory as a local cluster's, and is locked while that runs.

@@ -20,7 +20,7 @@ pub struct Process {
     pub name: String,
     /// The file that takes the process's standard output and error. Each start appends to it.
     pub log: PathBuf,
-    /// `None` if it cannot be started again.
+    /// The command that restarts the process. `None` if it cannot be started again.
     command: Option<Command>,
     child: Option<Child>,
 }
@@ -64,7 +64,7 @@ impl Process {
         Ok(())
     }
 
-    /// `None` once it has been killed or waited for.
+    /// The process's id. `None` once it has been killed or waited for.
     pub fn pid(&self) -> Option<u32> {
         self.child.as_ref().map(Child::id)
     }

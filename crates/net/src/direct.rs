@@ -26,8 +26,8 @@ pub(crate) async fn connect(address: SocketAddr) -> io::Result<TcpStream> {
     socket.connect(address).await
 }
 
-/// For an accepted socket. Linux keeps the hop limit of the handshake's last packet in its multicast options,
-/// which TCP has no other use for. False in any doubt.
+/// Whether an accepted socket's connection ends at the peer's own host. False in any doubt. Linux keeps the hop limit
+/// of the handshake's last packet in its multicast options, which TCP has no other use for.
 pub(crate) fn is_direct(socket: &TcpStream) -> bool {
     let (options, is_v4) = (SockRef::from(socket), socket.local_addr().is_ok_and(|own| own.is_ipv4()));
     let hop_limit = if is_v4 { options.multicast_ttl_v4() } else { options.multicast_hops_v6() };

@@ -53,7 +53,7 @@ impl Link {
         Ok(move || socket.set_linger(Some(Duration::ZERO)))
     }
 
-    /// It must be called within a tokio runtime.
+    /// Splits the link into its reading and writing halves. It must be called within a tokio runtime.
     pub fn split(self) -> (Reader, Writer) {
         let (read, write) = tokio::io::split(self.stream);
         let outlet =
@@ -213,7 +213,7 @@ impl Writer {
 /// The sending half, which the service's frames and the link's notices take in turns.
 struct SendingHalf {
     stream: WriteHalf<Box<TlsStream>>,
-    /// False after a write that was cancelled, when a notice would be read as the rest of its frame.
+    /// Whether a notice may be sent now. After a write that was cancelled, it would be read as the rest of that frame.
     is_between_frames: bool,
     /// Whether the service has sent anything since the time was last told.
     is_in_use: bool,

@@ -18,12 +18,12 @@ pub struct Bare {
     /// The server's counts only if the handshake is half open.
     pub isns: [u32; 2],
     pub first_seen: CaptureTime,
-    /// From the first packet to the last.
+    /// The time from the first packet to the last.
     pub span_us: u32,
-    /// With `rtt_taps`, it counts only if the shape is timed.
+    /// The time from the SYN to its answer. This and `rtt_taps` mean something only if the shape is timed.
     pub server_rtt_us: i32,
     pub rtt_taps: [TapId; 2],
-    /// As many as the shape says, in ascending order. The rest are zero.
+    /// Each direction's taps: as many as the shape says, in ascending order. The rest are zero.
     pub taps: [[TapId; 3]; 2],
 }
 
@@ -33,7 +33,7 @@ pub struct BareShape {
     pub handshake: Handshake,
     pub ending: Ending,
     pub path: Path,
-    /// `None` unless the answer is timed.
+    /// Whether the SYN and its answer were timed by different taps' clocks. `None` if the answer was not timed.
     pub rtt_mixes_clocks: Option<bool>,
     pub partial_reasons: PartialReasons,
     /// If so, the row stands for no record.

@@ -16,7 +16,8 @@ pub struct Booking<'a> {
     pub server: SocketAddr,
     /// Client to server, then server to client, as in `traffic`.
     pub taps: [&'a [TapId]; 2],
-    /// `None` if no tap was missing. What has [`PartialScope::OwnTaps`] is left out of the reports' rates.
+    /// In what way the booking is partial, or `None` if no tap was missing. What has [`PartialScope::OwnTaps`] is left
+    /// out of the reports' rates.
     pub scope: Option<PartialScope>,
     /// See [`Record::is_attempt`].
     pub is_attempt: bool,
@@ -68,7 +69,7 @@ pub struct Opening {
     pub handshake_rtt_us: Option<u32>,
     pub rtt_min_us: Option<u32>,
     pub sides: Sides,
-    /// It is `one_way` so far, and the taps may yet see its other side, which may only have been silent.
+    /// The connection is `one_way` so far, but the taps may yet see its other side, which may only have been silent.
     pub may_be_two_way: bool,
 }
 
@@ -96,7 +97,7 @@ impl Sides {
 }
 
 impl Opening {
-    /// `None` for a later piece, whose connection has been counted.
+    /// What the record adds once for its connection. `None` for a later piece, whose connection has been counted.
     #[inline]
     pub fn of(record: &Record) -> Option<Opening> {
         let Record { handshake, path, handshake_rtt_us, rtt_min_us, .. } = *record;
@@ -143,7 +144,7 @@ impl RttTerms {
 /// Counts of one direction, or sums of them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Traffic {
-    /// In the order of [`Traffic::COLUMNS`].
+    /// The sums, in the order of [`Traffic::COLUMNS`].
     pub counts: [i64; Traffic::COLUMNS.len()],
     /// A bit for each count that is not null.
     pub known: u16,

@@ -56,7 +56,7 @@ pub struct Record {
 }
 
 impl Record {
-    /// `None` unless the record is partial.
+    /// In what way the record is partial, or `None` if it is whole.
     #[inline]
     pub fn partial_scope(&self) -> Option<PartialScope> {
         self.partial_scope_under(self.partial_reasons, &self.missing_taps)

@@ -11,7 +11,7 @@ use crate::{PartialScope, Record, RttTerms};
 pub struct LinkBooking<'a> {
     /// The connection so far. Its last packet decides the minute.
     pub record: &'a Record,
-    /// Since the last booking: client to server, then server to client.
+    /// What each direction met on its links since the last booking: client to server, then server to client.
     pub passages: [Passages; 2],
     pub rtt: RttTerms,
     pub scope: Option<PartialScope>,
@@ -37,7 +37,7 @@ pub struct Passage {
     pub is_guessed: bool,
     /// The packets that entered the link.
     pub packets: u64,
-    /// Those of them with data or a FIN. Only their loss shows, since only they are sent again.
+    /// The packets with data or a FIN. Only their loss shows, since only they are sent again.
     pub segments: u64,
     /// Negative if an earlier count is revised.
     pub lost: i32,
@@ -59,11 +59,11 @@ pub struct Passage {
 pub enum Fate {
     #[default]
     Unknown,
-    /// They reached the downstream tap.
+    /// The packets reached the downstream tap.
     Crossed { until: CaptureTime },
-    /// They reached neither the downstream tap nor the receiver, however often they were retransmitted.
+    /// The packets reached neither the downstream tap nor the receiver, however often they were retransmitted.
     Stopped { since: CaptureTime },
-    /// They went on, and the downstream tap did not show them.
+    /// The packets went on, and the downstream tap did not show them.
     Bypassed,
 }
 

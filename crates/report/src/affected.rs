@@ -28,7 +28,7 @@ const NOT_ASKED: &str = "The nodes were not asked, so connections that are still
 
 /// What the running nodes hold of a link's connections.
 pub struct StillOpen {
-    /// `None` if the nodes could not be asked.
+    /// The pieces that the nodes still hold. `None` if the nodes could not be asked.
     pub pieces: Option<OpenPieces>,
     /// Sentences on why some may be missing.
     pub doubts: Vec<String>,

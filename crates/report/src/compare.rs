@@ -41,7 +41,7 @@ pub struct Earlier {
 }
 
 impl Earlier {
-    /// `None` unless `query` asks for a comparison.
+    /// The earlier question that `query` is compared with. `None` if it asks for no comparison.
     pub fn of(query: &Query, by: By) -> Result<Option<Earlier>, ReportError> {
         let Some(shift) = query.compare else { return Ok(None) };
         let offset = Micros::from_duration(shift);

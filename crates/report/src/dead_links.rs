@@ -31,7 +31,7 @@ const STOPPED_PER_BYPASSED: u64 = 8;
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct DeadLink {
     pub since: CaptureTime,
-    /// `None` if nothing has been seen to get through since.
+    /// When packets got through again. `None` if none has been seen to.
     pub until: Option<CaptureTime>,
     pub up: String,
     pub down: String,

@@ -179,7 +179,7 @@ impl<'a> View<'a> {
         cells
     }
 
-    /// Includes the taps that saw nothing, if their health or their gaps were noted.
+    /// The rows of the report on taps. Taps that saw nothing have one too, if their health or their gaps were noted.
     pub fn tap_rows(self, feeds: &FeedHealth) -> Vec<Cells> {
         let tables = &self.summary.tables;
         let missing = tables.absences.rows().iter().filter(|(_, absence)| absence.missing_seconds != 0);

@@ -41,7 +41,7 @@ impl DigestSpan {
         format!("{}/{hour:02}{minute:02}-{}m-{checksum:08x}.digest", day_folder(self.start), self.length)
     }
 
-    /// `None` unless crosstap could have given a digest this path.
+    /// Reads a digest's path. `None` if crosstap could not have given a digest this path.
     fn of_path(path: &str) -> Option<DigestSpan> {
         let (day, name) = path.strip_prefix(SUMMARIES)?.strip_prefix('/')?.split_once('/')?;
         let (time, rest) = name.strip_suffix(".digest")?.split_once('-')?;
@@ -129,7 +129,7 @@ pub async fn stretches(
     Ok(stretches)
 }
 
-/// `None` if it is damaged or has just been replaced. The minutes' own files then give the answer.
+/// Reads a digest. `None` if it is damaged or has just been replaced. The minutes' own files then give the answer.
 pub async fn read_digest(sink: &Sink, path: String, wanted: Wanted) -> Result<Option<Digest>, SinkError> {
     match sink.get(&path).await {
         Ok(file) => Ok(off_thread(move || Digest::decode(&file, &path, wanted).ok()).await),

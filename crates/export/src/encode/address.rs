@@ -27,7 +27,7 @@ const AFTER_HIGH: usize = GroupForm::Digits as usize + 256;
 
 struct AddressCodes {
     v4_octets: Octets,
-    /// The rest are in the code for any address.
+    /// Like `v4_octets`, but this and the later fields are in the code that suits any address.
     octets: Octets,
     /// A group's high byte, without leading zeros.
     high: [CodedText; 256],

@@ -65,7 +65,7 @@ impl HuffmanCode {
 }
 
 impl CodedText {
-    /// Both together have at most 56 bits.
+    /// Appends `next`. The two texts together must have at most 56 bits.
     #[inline(always)]
     pub fn then(self, next: CodedText) -> CodedText {
         CodedText {

@@ -51,7 +51,8 @@ pub(super) fn is_preamble(content: &str) -> bool {
 }
 
 impl ListColumns {
-    /// `None` unless `text` begins with titles, and they are other than the addresses and then the name.
+    /// Finds a list's columns by their titles. `None` unless `text` begins with titles, and they are other than the
+    /// addresses and then the name.
     pub fn of(text: &str) -> Option<ListColumns> {
         b",;\t".iter().find_map(|&delimiter| {
             let titles = cells(first_row(text, delimiter), delimiter);

@@ -2,7 +2,7 @@
 //!
 //! Most pages repeat one value. The decoders may then give it just once, so their output is indexed through [`at`].
 
-/// Far above the blocks that crosstap writes.
+/// The largest block that is decoded. Those that crosstap writes are far smaller, so a larger one is damage.
 const MAX_DELTA_BLOCK: usize = 1 << 16;
 
 /// The value at `index` of a decoder's output, in which a single value may stand for all.

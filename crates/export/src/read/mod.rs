@@ -24,7 +24,7 @@ use crate::columns::{self, COLUMN_COUNT, COLUMNS, ColumnKind};
 use crate::footer::{Footer, Sectors};
 use crate::{FormatError, Labels, bloom};
 
-/// Far above the rows of any row group.
+/// The most rows that a row group may claim. Those that crosstap writes have far fewer.
 const MAX_ROWS: usize = 1 << 19;
 
 /// Calls `each` with every record in the file. Tap ids follow `labels`, which gains the taps that it lacks.
@@ -36,7 +36,7 @@ pub fn decode_records(file: Bytes, labels: &mut Labels, each: impl FnMut(Record)
 pub struct RecordFile {
     bytes: Box<dyn FileBytes>,
     footer: Footer,
-    /// `None` in a file without Bloom filters and offset indexes.
+    /// The checksummed parts in which the file can be fetched. `None` if it has no Bloom filters and offset indexes.
     sectors: Option<Sectors>,
 }
 
@@ -244,7 +244,7 @@ struct RowCells<'a> {
     row: usize,
     /// The column of the next cell.
     column: usize,
-    /// False once a text was no address.
+    /// Whether every text in a column of addresses has been an address so far.
     is_sound: bool,
 }
 

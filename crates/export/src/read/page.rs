@@ -14,9 +14,9 @@ use crate::AddressText;
 use crate::columns::ColumnKind;
 use crate::encode::NULL;
 
-/// Far above any page of addresses, which are the only compressed ones.
+/// The most bytes that a page may decompress to. Pages of addresses, the only compressed ones, are far smaller.
 const MAX_DECOMPRESSED_BYTES: usize = 1 << 20;
-/// Far above any page, even one of long lists of taps.
+/// The most list entries that a page may claim. Even a page of long lists of taps has far fewer.
 const MAX_LIST_ENTRIES: usize = 1 << 24;
 /// Parts of addresses are copied with this fixed size, which is faster than with their own.
 const COPY_BYTES: usize = AddressText::MAX_LENGTH.next_multiple_of(16);
@@ -62,7 +62,7 @@ impl PageCells {
         Some(at(&self.cells, row)).filter(|&cell| cell != NULL)
     }
 
-    /// Empty if it is null.
+    /// The numbers of the words in a row's list. A null list has none.
     #[inline(always)]
     pub fn list(&self, row: usize) -> &[u16] {
         &self.words[range_of(at(&self.cells, row))]

@@ -68,7 +68,7 @@ impl DigestBuilder {
         self
     }
 
-    /// `None` if a tap changed its site, since a report must then be able to name the minute.
+    /// The digest's file. `None` if a tap changed its site, since a report must then be able to name the minute.
     pub fn encode(mut self, path: &str) -> Option<Vec<u8>> {
         if self.has_moved_tap {
             return None;

@@ -59,7 +59,7 @@ pub(super) trait Extended: Merge + Serialize + DeserializeOwned {
 
     fn more(&self) -> Self::More;
 
-    /// `None` for a row of an earlier version.
+    /// Completes the row with what is stored after it. `more` is `None` for a row of an earlier version.
     fn with(self, more: Option<Self::More>) -> Self;
 }
 

@@ -74,7 +74,7 @@ const SCOPES: usize = 5;
 /// Which tables to read from files.
 #[derive(Clone, Copy, Debug)]
 pub struct Wanted {
-    /// `None` is all of them. The small table of taps is always read.
+    /// The scope whose table is read, or `None` for all. The small table of taps is always read.
     pub scope: Option<Scope>,
     pub links: bool,
     /// Whether to read the servers and their prefixes.

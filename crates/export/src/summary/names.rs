@@ -35,7 +35,7 @@ impl NameTable {
         self.ids.get(name).copied()
     }
 
-    /// `None` for [`NO_NAME`].
+    /// The name that has this number. `None` for [`NO_NAME`].
     pub fn get(&self, id: NameId) -> Option<&str> {
         self.list.get(id as usize).map(|name| &**name)
     }

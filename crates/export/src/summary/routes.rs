@@ -9,7 +9,7 @@ use crosstap_record::Booking;
 use super::{Aggregate, Merge};
 
 pub const MOST_ROUTES: usize = 512;
-/// Of one direction.
+/// The most taps in one direction of a route that gets a row.
 const MOST_TAPS: usize = 3;
 
 /// What a row of the summaries gains from the connections of one route.
@@ -69,7 +69,8 @@ pub struct RouteTable {
 }
 
 impl RouteTable {
-    /// False if the booking's route has no row, and gets none. `check` is shown the taps of a new one.
+    /// Adds the booking to its route's row. Returns false if the route has no row, and gets none. `check` is shown the
+    /// taps of a new route.
     #[inline(always)]
     pub fn add(&mut self, booking: &Booking, connections: i64, check: impl Fn(TapId)) -> bool {
         if booking.taps.iter().any(|taps| taps.len() > MOST_TAPS) {

@@ -18,7 +18,7 @@ pub trait Merge: Default {
 pub struct Count(pub i64);
 
 impl Count {
-    /// Zero where more was taken back than booked, as in a range that holds only the correction.
+    /// The sum, or zero where more was taken back than booked, as in a range that holds only the correction.
     pub fn get(self) -> u64 {
         self.0.max(0).cast_unsigned()
     }
@@ -28,8 +28,8 @@ impl Count {
         self.0 = self.0.saturating_add(term);
     }
 
-    /// `None` if it may have passed its limit, as five months of bytes do at 140 full taps. Later corrections can have
-    /// taken it a little below that.
+    /// The count, unless it may have passed its limit, as five months of bytes do at 140 full taps. Later corrections
+    /// can have taken it a little below that.
     fn unless_full(self) -> Option<Count> {
         (self.0 < i64::MAX - i64::MAX / 128).then_some(self)
     }
@@ -50,7 +50,7 @@ pub struct Mean {
 }
 
 impl Mean {
-    /// Rounded down.
+    /// The mean, rounded down.
     pub fn get(self) -> Option<u64> {
         self.sum.unless_full()?.get().checked_div(self.terms.get())
     }

@@ -52,7 +52,7 @@ fn has_room(budget_bytes: u64, resident_bytes: u64, was_short: bool) -> bool {
     budget_bytes.saturating_sub(resident_bytes + margin_bytes) >= ROOM_BYTES.max(budget_bytes / 3)
 }
 
-/// They are faster, unless most of each is never used.
+/// Turns huge pages on or off for this process. They are faster, unless most of each is never used.
 pub fn use_huge_pages(uses: bool) -> io::Result<()> {
     #[cfg(target_os = "linux")]
     rustix::thread::disable_transparent_huge_pages(!uses)?;

@@ -96,7 +96,7 @@ impl TlsKeys {
         self.verifier.verify_client_cert(&certificate.der.as_slice().into(), &[], ALL_VALID).is_ok()
     }
 
-    /// `None` for a key of another kind than renewals make.
+    /// Signs `message` with the party's key. `None` if that key is of another kind than renewals make.
     pub fn sign(&self, message: &[u8]) -> Option<Vec<u8>> {
         self.key.choose_scheme(&[SignatureScheme::ECDSA_NISTP256_SHA256])?.sign(message).ok()
     }

@@ -103,7 +103,7 @@ impl FarEnd {
 /// Knows what one link's peer has yet to be told.
 pub struct Herald {
     challenge: Vec<u8>,
-    /// `None` if this party passes no revocations on.
+    /// Which revocations this party passes on to the peer, if any.
     scope: Option<RevocationScope>,
     keys: watch::Receiver<Arc<TlsKeys>>,
     revocations: watch::Receiver<Revocations>,

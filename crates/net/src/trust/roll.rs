@@ -12,7 +12,7 @@ pub struct Roll {
 
 struct Shown {
     last: Certificate,
-    /// Each is alive while its link is open and rests on it.
+    /// The certificates on the party's links. Each is alive while its link is open and rests on it.
     on_links: Vec<Weak<Certificate>>,
 }
 

@@ -31,7 +31,8 @@ pub struct Topic {
 
 pub struct Kafka {
     topic: Topic,
-    /// `None` after a failure, since the client would keep a connection that has gone silent.
+    /// A client for each partition. They are dropped after a failure, since they would keep a connection that has gone
+    /// silent.
     partitions: Mutex<Option<Arc<[PartitionClient]>>>,
 }
 

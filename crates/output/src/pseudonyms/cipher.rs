@@ -16,7 +16,7 @@ pub struct Cipher {
 }
 
 impl Cipher {
-    /// `None` if the key's halves are equal, since they would cancel out.
+    /// Sets up the cipher. `None` if the key's halves are equal, since they would cancel out.
     pub fn new(key: &CipherKey) -> Option<Cipher> {
         let halves = key.as_chunks::<16>().0;
         (halves[0] != halves[1])

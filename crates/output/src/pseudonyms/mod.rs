@@ -16,7 +16,7 @@ use ipnet::{IpNet, Ipv4Net, Ipv6Net};
 
 pub struct Pseudonyms {
     cipher: Cipher,
-    /// Sorted, and none within another.
+    /// The prefixes whose addresses get pseudonyms. They are sorted, and none lies within another.
     subscribers: Vec<IpNet>,
     fingerprint: String,
 }

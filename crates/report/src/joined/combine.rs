@@ -78,7 +78,7 @@ fn combine_direction(pieces: &[Record], side: fn(&Record) -> &Direction) -> Dire
     }
 }
 
-/// `None` if a term is unknown, or if there is none.
+/// The sum of `terms`. `None` if a term is unknown, or if there is none.
 fn known_sum<T>(terms: impl Iterator<Item = Option<T>>, add: fn(T, T) -> T) -> Option<T> {
     terms.reduce(|sum, term| Some(add(sum?, term?)))?
 }

@@ -36,7 +36,7 @@ pub struct Peak {
     half_open: u64,
     established: u64,
     table_bytes: u64,
-    /// Beyond that of idle nodes.
+    /// The nodes' resident memory, less that of idle nodes.
     resident_bytes: u64,
 }
 
