@@ -134,6 +134,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [The cost of missing taps](cost-of-missing-taps.md) | Lone SYNs keep their short cut while taps are late or dead. |
 | [Overload](overload.md) | Under overload, give up the same shards everywhere, so that the rest stay whole. |
 | [Sizing a pause](sizing-a-pause.md) | Pause before the backlog is large, and correct a cut that frees too little. |
+| [Low shards first](low-shards-first.md) | Under overload, let the backlog gather in the shards that a pause would take. |
 | [Overload on real nodes](overload-on-real-nodes.md) | Ten minutes with too little processor or link, and what a node does when its own link is full. |
 | [Certificates](certificates.md) | A new certificate can revoke all earlier ones of its holder. Several clocks must agree on an expiry. |
 | [Idle links and many nodes](idle-links-and-many-nodes.md) | What an idle link costs, and runs with up to 200 nodes. |

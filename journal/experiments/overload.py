@@ -24,14 +24,13 @@ TWINS_USE = Path(FOLDER).with_name("twins-use.jsonl")
 COUNTS = Path(FOLDER, "counts.csv")
 PERIOD_US = 20_000
 QUOTAS_COST = 1.18
-WIDE_KBIT_S = 10_000_000
 NODES = [1, 2, 3]
 GROUPS = [Path(f"/sys/fs/cgroup/cpu/overload-{os.getpid()}-n{node}") for node in NODES]
 CORES = sorted(os.sched_getaffinity(0))
 NARROW_S, WIDE_S, END_S = 120, 720, 1020
 CONFIG = f"--config={FOLDER}/crosstap.toml"
 processes: list[subprocess.Popen[bytes]] = []
-# For each tenth second: a node's mean processor time, and the committed position, both in seconds.
+# For each tenth second: a node's mean processor time, and the committed traffic, both in seconds.
 progress: dict[int, tuple[float, float]] = {}
 
 
@@ -88,10 +87,9 @@ def limit(second: int) -> None:
     narrow = NARROW_S <= second < WIDE_S
     amount = allowance(second) if narrow else 0
     for node, group in zip(NODES, GROUPS):
-        kbit_s = int(amount) if narrow and LIMIT == "kbit_s" else WIDE_KBIT_S
-        run(
-            f"tc qdisc replace dev to{node} root tbf rate {kbit_s}kbit burst 32kb latency 100ms"
-        )
+        bucket = f"tbf rate {int(amount)}kbit burst 32kb latency 100ms"
+        queue = bucket if narrow and LIMIT == "kbit_s" else "pfifo"
+        run(f"tc qdisc replace dev to{node} root {queue}")
         if LIMIT == "cores":
             group.mkdir(exist_ok=True)
             for name, value in {
@@ -141,7 +139,8 @@ def count_records(start: int) -> None:
     query = f"""
         set threads = 1;
         select floor((epoch(last_seen) - {start}) / 60)::int, count(*), count_if(not partial),
-            count_if(not partial and epoch(last_modified) + 1 - epoch(last_seen) <= 30)
+            count_if(not partial and epoch(last_modified) + 1 - epoch(last_seen) <= 30),
+            coalesce(max(epoch(last_modified) + 1 - epoch(last_seen)) filter (not partial), 0)
         from read_parquet({files}, filename = true) join read_blob({files}) using (filename) group by 1"""
     if files:
         with COUNTS.open("a") as counts:
@@ -173,10 +172,15 @@ def play() -> None:
         before_s, used_s = used_s, processor_s()
         cores = [round((new - old) / 10, 3) for old, new in zip(before_s, used_s)]
         if now := status():
-            progress[second] = (mean(used_s[:-1]), now["committed_us"] / 10**6)
             books = [tap["books"] for tap in now["taps"] if tap["books"]]
+            # Not the committed position, which stands still while shards are deferred.
+            done_s = (
+                second * now["totals"]["packets"] / sum(own["read"] for own in books)
+            )
+            progress[second] = (mean(used_s[:-1]), done_s)
             print(
                 second,
+                f"done {done_s:.1f}",
                 f"behind {time.time() - now['committed_us'] / 10**6:.1f} paused {now['paused_shards']}",
                 *(
                     f"{name} {now['totals'][name + '_records']}"
@@ -211,6 +215,7 @@ finally:
     for group in filter(Path.exists, GROUPS):
         group.rmdir()
 QUERY = f"""
-    select minute, sum(records) as records, sum(whole) as whole, sum(punctual) as punctual
-    from '{COUNTS}' as counts(minute, records, whole, punctual) group by 1 order by 1"""
+    select minute, sum(records) as records, sum(whole) as whole, sum(punctual) as punctual,
+        round(max(delay_s), 1) as worst_delay_s
+    from '{COUNTS}' as counts(minute, records, whole, punctual, delay_s) group by 1 order by 1"""
 subprocess.run(["duckdb", "-csv", "-c", QUERY], check=True)

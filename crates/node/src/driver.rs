@@ -261,6 +261,11 @@ fn log_changes(old: &ClusterState, new: &ClusterState, me: NodeId) {
         let reason = &stop.reason;
         tracing::error!("shard {shard} refuses its packets until `crosstap admin resume-shards`: {reason}");
     }
+    match (old.pause.defers, new.pause.defers) {
+        (false, true) => tracing::warn!("the nodes are overloaded, and serve half of the shards first"),
+        (true, false) => tracing::info!("no shard is served first any more"),
+        _ => {}
+    }
     match (new.pause.shards, new.layout.shards) {
         (paused, _) if paused == old.pause.shards => {}
         (0, _) => tracing::info!("no shard is paused any more"),

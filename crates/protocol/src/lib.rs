@@ -10,6 +10,7 @@ pub mod messages;
 pub mod seals;
 pub mod status;
 pub mod tap_buffer;
+pub mod tier;
 pub mod turn;
 
 pub use crosstap_timing::spans;

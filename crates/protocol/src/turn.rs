@@ -15,7 +15,8 @@ pub(crate) const QUIET_PART_BYTES: u64 = 1;
 /// A turn is for at most this many data messages, however small they are. Each costs the node work.
 pub const MESSAGES_PER_TURN: u32 = 48;
 
-/// The start of a step, and a shard. Taps send their slices in this order, and nodes analyse them in it.
+/// The start of a step, and a shard. Within a [precedence](crate::tier::Precedence), taps send their slices
+/// in this order, and nodes analyse them in it.
 pub type Place = (CaptureTime, ShardId);
 
 /// A tap's request for a turn. It replaces any earlier one.

@@ -79,6 +79,7 @@ impl<'a> Run<'a> {
         let us_per_packet = (*end - *start).as_micros() as f64 / packets as f64;
         let us_per_step = self.world.scenario.layout.step.as_micros() as f64 / f64::from(SHARDS);
         let threads = self.world.scenario.nodes * self.world.scenario.tuning.workers;
+        self.world.pauses.may_defer |= load > 1.0;
         for host in &mut self.world.hosts {
             host.speed = Default::default();
             match limit {
@@ -192,9 +193,38 @@ fn more_shards_are_paused_when_a_growing_load_slows_the_catching_up() {
     run.finish();
 }
 
-/// The shards that go on must first work off all that has piled up, with the little room that a majority leaves.
+/// Once the others are paused, the fullest node gains only 6% on the clock. It would need ten minutes for an even part of
+/// the backlog.
 #[test]
-#[should_panic(expected = "still late")]
+fn a_majority_with_hardly_any_room_to_spare_goes_on_and_is_punctual() {
+    let setup = setup(STEADY_S + 300, 130, |scenario| scenario.tuning.usable_bytes = 2 << 20);
+    let run = &mut Run::start(&setup);
+    run.world.pauses.are_allowed = true;
+    run.load(Limit::Processor, 1.5);
+    run.until(STEADY_S + 130);
+    run.load(Limit::Processor, 1.68);
+    run.until(STEADY_S + 300);
+    run.finish();
+    let share = run.share_whole_and_punctual(STEADY_S + 180, STEADY_S + 280);
+    assert!(share >= 0.5, "{share}");
+}
+
+#[test]
+fn deferred_shards_lose_nothing_if_the_overload_ends_before_a_pause() {
+    let setup = setup(STEADY_S + 200, 130, |scenario| scenario.tuning.usable_bytes = 2 << 20);
+    let run = &mut Run::start(&setup);
+    run.load(Limit::Processor, 1.5);
+    run.until(STEADY_S + 100);
+    assert!(run.world.raft.cluster.pause.defers && run.backlog_s() > 60);
+    run.load(Limit::Processor, 0.5);
+    run.until(STEADY_S + 190);
+    assert!(!run.world.raft.cluster.pause.defers);
+    assert!(run.world.raft.cluster.members.iter().all(|member| member.epoch == 1), "a sound node was fenced");
+    run.finish();
+    assert!(!run.has_dropped());
+}
+
+#[test]
 fn records_are_punctual_a_minute_after_shards_are_paused() {
     let setup = setup(STEADY_S + 200, 130, |_| {});
     let run = &mut Run::start(&setup);

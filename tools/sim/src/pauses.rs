@@ -18,6 +18,8 @@ const NEWS: Micros = Micros::from_secs(2);
 pub struct Pauses {
     /// Set by a test that overloads the nodes for long. Otherwise no shard may be paused.
     pub are_allowed: bool,
+    /// Set by a test that overloads them at all. Otherwise no shard may be deferred either.
+    pub may_defer: bool,
     of_shards: BTreeMap<ShardId, Vec<Spell>>,
 }
 
@@ -61,7 +63,8 @@ impl World<'_> {
                 _ => {}
             }
         }
-        if cluster.pause.shards > 0 && !self.pauses.are_allowed {
+        let defers_needlessly = cluster.pause.defers && !self.pauses.may_defer;
+        if (cluster.pause.shards > 0 || defers_needlessly) && !self.pauses.are_allowed {
             return Err(Violation::NeedlessPause(format!(
                 "{:?} at {} s",
                 cluster.pause,

@@ -192,7 +192,7 @@ impl Controller {
         commands
     }
 
-    /// Pauses shards, or lets some return. Every voter watches the load, so that a new leader need not begin afresh.
+    /// Defers or pauses shards, or lets some return. Every voter watches the load, so that a new leader need not begin afresh.
     pub(crate) fn review_load(
         &mut self,
         cluster: &ClusterState,
@@ -201,9 +201,7 @@ impl Controller {
     ) -> Option<Command> {
         let report_of = |(node, _)| self.nodes.get(&node)?.fresh_report(now, self.failure_timeout);
         let reports: Vec<_> = cluster.nodes().filter_map(report_of).collect();
-        let shards = self.overload.review(cluster, feeds, &reports, now);
-        (self.leading_since.is_some() && shards != cluster.pause.shards)
-            .then_some(Command::Pause { changed_version: cluster.pause.changed_version, shards })
+        self.overload.review(cluster, feeds, &reports, now).filter(|_| self.leading_since.is_some())
     }
 
     pub fn poll_step_down(&mut self) -> Option<StepDown> {

@@ -43,9 +43,8 @@ pub fn plan(cluster: &ClusterState, health: &[Health], moves: &mut Moves, now: S
     let mut plan: Vec<_> = current.clone().collect();
 
     let has_owner = |p: &Placement| p.owner.is_some_and(|node| level(node) > Health::Gone);
-    // Paused shards are shared out apart from the others, so that a pause relieves every node alike.
-    let (unpaused, paused) = plan.split_at_mut(cluster.unpaused_shards().into());
-    for plan in [unpaused, paused] {
+    // Each tier is shared out by itself, so that deferring or pausing shards relieves every node alike.
+    for plan in by_tier(cluster, &mut plan) {
         let mut shares = Shares::new(cluster);
         for p in &mut *plan {
             p.moving_to = p.moving_to.filter(|target| has_owner(p) && healthy.contains(target));
@@ -75,11 +74,16 @@ pub fn plan(cluster: &ClusterState, health: &[Health], moves: &mut Moves, now: S
     }
     moves.hand_over(cluster, &mut plan, now);
     // Only running shards have much to copy, so their standbys must be even by themselves.
-    let (unpaused, paused) = plan.split_at_mut(cluster.unpaused_shards().into());
-    for plan in [unpaused, paused] {
+    for plan in by_tier(cluster, &mut plan) {
         scatter_standbys(cluster, plan, &at_least(Health::Suspect), moves);
     }
     plan.into_iter().zip(current).filter(|(new, old)| new != old).map(|(new, _)| new).collect()
+}
+
+fn by_tier<'a>(cluster: &ClusterState, plan: &'a mut [Placement]) -> [&'a mut [Placement]; 3] {
+    let (running, paused) = plan.split_at_mut(cluster.tiers().first_paused.index());
+    let (prompt, deferred) = running.split_at_mut(cluster.tiers().first_deferred.index());
+    [prompt, deferred, paused]
 }
 
 /// The nodes that may take shards that have no owner. Draining ones do if nobody else can.

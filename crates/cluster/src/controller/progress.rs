@@ -2,7 +2,7 @@
 //!
 //! It goes by the committed positions, so it needs no help from the node, and a restart does not start its clock
 //! afresh. A tap that most nodes wait for, and overload that they share, hold the typical position back too. A full
-//! outbox and a shard with no copy left are no node's fault.
+//! outbox, a deferred shard and one with no copy left are no node's fault.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -11,6 +11,7 @@ use crate::state::ClusterState;
 use crosstap_packet::TapId;
 use crosstap_protocol::ids::NodeId;
 use crosstap_protocol::messages::Report;
+use crosstap_protocol::tier::Tier;
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SteadyTime};
 
 /// A node that loads and commits its shards at least this fast is busy, not stalled.
@@ -42,7 +43,9 @@ impl Standstills {
         now: SteadyTime,
     ) -> Vec<NodeId> {
         let mut lowest = vec![None; cluster.members.len()];
-        for (_, shard) in cluster.shards() {
+        let tiers = cluster.tiers();
+        let is_deferred = |id| tiers.of(id) == Tier::Deferred;
+        for (_, shard) in cluster.shards().filter(|&(id, _)| !is_deferred(id)) {
             if let Some(lowest) = shard.owner.map(|owner| &mut lowest[owner.index()]) {
                 *lowest = Some(shard.position.min(lowest.unwrap_or(CaptureTime::MAX)));
             }
@@ -55,7 +58,9 @@ impl Standstills {
             let standstill = earlier.copied().unwrap_or(Standstill { position, since: now, typical });
             let are_lost = || {
                 let census = Census::new(cluster, &report_of);
-                shards_of(node).all(|(id, shard)| shard.position > position || census.is_beyond_loading(id))
+                shards_of(node).all(|(id, shard)| {
+                    shard.position > position || is_deferred(id) || census.is_beyond_loading(id)
+                })
             };
             // A loss starts the clock afresh so early that a shard has time to load once it is abandoned.
             let is_excused = report_of(node)

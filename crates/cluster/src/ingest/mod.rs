@@ -12,7 +12,6 @@ use admission::Admission;
 use crosstap_packet::TapId;
 use crosstap_protocol::ids::{NodeId, ShardId};
 use crosstap_protocol::messages::{DarkTaps, Data, Heartbeat, ToNode, ToTap};
-use crosstap_protocol::turn::Place;
 use crosstap_timing::{Micros, SteadyTime};
 pub use losses::{DropsByMinute, LossHistory};
 use refusals::Refusals;
@@ -24,6 +23,7 @@ use turns::{ClusterSize, Turns};
 use crate::node::{Context, LinkId, Output, Shards};
 use crate::settings::Tuning;
 use crate::state::{ClusterState, Tap};
+use crate::worker::Awaited;
 
 pub(crate) struct Ingest {
     sessions: TapSessions,
@@ -112,7 +112,7 @@ impl Ingest {
 
     /// Call it after a tap's message, and whenever the analysis has moved on. `awaited` is the first slices that it
     /// has yet to take.
-    pub fn give_turns(&mut self, cx: &mut Context, awaited: Option<Place>, spare: SpareMemory) {
+    pub fn give_turns(&mut self, cx: &mut Context, awaited: Awaited, spare: SpareMemory) {
         self.turns.set_spare(spare);
         self.turns.handle_progress(awaited);
         while let Some((link, message)) = self.turns.poll(cx.now) {

@@ -82,7 +82,8 @@ impl Waits {
 
     /// Returns what to tell the workers, if anything.
     pub fn review(&mut self, moment: Moment, progress: &Progress) -> Option<WaitReport> {
-        let (now, analysed) = (moment.now, progress.analysed.unwrap_or(CaptureTime::ZERO));
+        let (now, analysed) =
+            (moment.now, progress.awaited.analysed(moment.cluster.layout.step).unwrap_or(CaptureTime::ZERO));
         if !moment.lags.knows_present(now) || (now < self.next_review && !self.has_more_due(moment)) {
             return None;
         }

@@ -7,10 +7,9 @@ use crate::controller::Feeds;
 use crate::worker::Job;
 
 impl Node {
-    /// Tells the workers and the taps which shards are paused.
+    /// Tells the workers and the taps which shards are deferred or paused.
     pub(super) fn follow_pause(&mut self) {
-        let first_paused = ShardId(self.cx.cluster.unpaused_shards());
-        self.cx.emit(Output::ToWorker(Job::PauseFrom(first_paused)));
+        self.cx.emit(Output::ToWorker(Job::Tiers(self.cx.cluster.tiers())));
         self.ingest.send_acks(&mut self.cx, &self.shards, &self.shards.ids());
     }
 

@@ -242,7 +242,7 @@ impl Shards {
             assigned_version: *assigned_version,
             committed: *committed,
             refused,
-            is_paused: cx.cluster.is_paused(shard),
+            tier: cx.cluster.tiers().of(shard),
         })
     }
 

@@ -44,7 +44,9 @@ impl ClusterState {
                     self.placed_version = self.version;
                 }
             }
-            Command::Pause { changed_version, shards } => self.set_pause(*changed_version, *shards),
+            Command::Pause { changed_version, shards, defers } => {
+                self.set_pause(*changed_version, *shards, *defers)
+            }
             Command::Taps { seen_version, changes } => {
                 changes.iter().for_each(|&(tap, change)| self.change_tap(tap, *seen_version, change))
             }

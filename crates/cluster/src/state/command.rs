@@ -67,10 +67,11 @@ pub enum Command {
         placed_version: u64,
         capacities: Vec<(NodeId, u8)>,
     },
-    /// The leader sets how many shards are [paused](super::Pause), unless `changed_version` is out of date.
+    /// The leader sets how many shards are [paused](super::Pause) and whether any are deferred, unless `changed_version` is out of date.
     Pause {
         changed_version: u64,
         shards: u16,
+        defers: bool,
     },
 }
 

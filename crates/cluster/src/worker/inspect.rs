@@ -64,7 +64,10 @@ impl Workers {
         let Some(&id) = scan.left.last().filter(|_| scan.boot_nonce == self.boot_nonce) else {
             return NextPart::Finished;
         };
-        match self.shards.get(&id).filter(|shard| shard.mode == ShardMode::Running && id < self.first_paused)
+        match self
+            .shards
+            .get(&id)
+            .filter(|shard| shard.mode == ShardMode::Running && id < self.tiers.first_paused)
         {
             None => {
                 scan.leave_shard();

@@ -8,11 +8,11 @@ use crosstap_export::{ExportChunk, Labels};
 use crosstap_packet::TapId;
 use crosstap_protocol::ids::{CommitId, ShardId};
 use crosstap_protocol::messages::{Data, Load};
-use crosstap_protocol::turn::Place;
+use crosstap_protocol::tier::Tiers;
 use crosstap_slice::Slice;
 use crosstap_timing::{CaptureTime, Micros};
 
-use super::{AckState, Dates, Wait, WaitReport, WorkCounters};
+use super::{AckState, Awaited, Dates, Wait, WaitReport, WorkCounters};
 use crate::object::Object;
 use crate::state::{ShardMode, Tap};
 
@@ -26,8 +26,7 @@ pub enum Job {
         labels: Arc<Labels>,
     },
     Schedule(Schedule),
-    /// The shards from this one up are paused, and no others.
-    PauseFrom(ShardId),
+    Tiers(Tiers),
     Budget {
         shard_bytes: usize,
     },
@@ -107,10 +106,7 @@ pub struct Failure {
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Progress {
-    /// The position of the shard that is furthest behind.
-    pub analysed: Option<CaptureTime>,
-    /// The lowest shard at that position.
-    pub slowest: Option<ShardId>,
+    pub awaited: Awaited,
     pub changed: bool,
     /// Whether to commit at once: the output budget is used up, records were due or are very many, or all feeds have ended.
     pub urgent: bool,
@@ -127,13 +123,6 @@ pub struct Effort {
     pub steps: u64,
     /// Summed over the threads.
     pub busy: Micros,
-}
-
-impl Progress {
-    /// The first slices that the workers have yet to analyse.
-    pub fn awaited(&self) -> Option<Place> {
-        self.analysed.zip(self.slowest)
-    }
 }
 
 pub struct Cut {

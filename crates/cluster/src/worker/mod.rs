@@ -5,6 +5,7 @@
 //!
 //! This file takes the node's jobs. `scheduling.rs` chooses each next task, and takes its result.
 
+mod awaited;
 mod counters;
 mod coverage;
 mod cut;
@@ -26,6 +27,7 @@ mod wait;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+pub use awaited::Awaited;
 pub use counters::WorkCounters;
 pub use coverage::AckState;
 pub use crosstap_conntrack::Scratch;
@@ -33,6 +35,7 @@ use crosstap_conntrack::{CaptureSpans, Schedule};
 use crosstap_export::Labels;
 use crosstap_protocol::ids::{CommitId, ShardId};
 use crosstap_protocol::messages::Load;
+use crosstap_protocol::tier::Tiers;
 use crosstap_timing::CaptureTime;
 use cut::{Cutting, Gathered};
 pub use inspect::{Inspection, Inspector, NextPart, Scan, Scanned};
@@ -75,7 +78,7 @@ pub struct Workers {
     spans: CaptureSpans,
     labels: Arc<Labels>,
     shards: BTreeMap<ShardId, LoadedShard>,
-    first_paused: ShardId,
+    tiers: Tiers,
     /// Shards that can take a step, by position, so that the oldest goes first.
     ready: BTreeSet<(CaptureTime, ShardId)>,
     /// Shards that are taking one, by the position that they had.
@@ -121,7 +124,7 @@ impl Workers {
             spans: CaptureSpans::default(),
             labels: Arc::default(),
             shards: BTreeMap::new(),
-            first_paused: ShardId(cluster.layout.shards),
+            tiers: cluster.tiers(),
             ready: BTreeSet::new(),
             stepping: BTreeSet::new(),
             loads: VecDeque::new(),
@@ -147,7 +150,7 @@ impl Workers {
             Job::Reset { boot_nonce } => self.reset(boot_nonce),
             Job::Taps { taps, labels } => self.set_taps(taps, labels),
             Job::Schedule(schedule) => self.set_schedule(schedule),
-            Job::PauseFrom(shard) => self.first_paused = shard,
+            Job::Tiers(tiers) => self.set_tiers(tiers),
             Job::Budget { shard_bytes } => {
                 let sizes = self.shards.iter().map(|(&id, shard)| (id, shard.sizes.table_bytes));
                 self.tables = TableBudget::new(shard_bytes, self.threads, sizes);
@@ -202,6 +205,12 @@ impl Workers {
         self.schedule = Arc::new(schedule);
         if self.shards.values().any(|shard| shard.position > from) {
             self.emit(WorkerEvent::Overtaken);
+        }
+    }
+
+    fn set_tiers(&mut self, tiers: Tiers) {
+        if std::mem::replace(&mut self.tiers, tiers) != tiers {
+            self.report_progress();
         }
     }
 
@@ -287,6 +296,7 @@ impl Workers {
         Progress {
             load: Load { packets: self.packets, ..Load::default() },
             effort: self.effort,
+            awaited: Awaited::new(self.tiers),
             ..Progress::default()
         }
     }

@@ -2,6 +2,8 @@
 
 use crosstap_export::layout::minute_of;
 use crosstap_protocol::ids::ShardId;
+use crosstap_protocol::tier::Precedence;
+use crosstap_protocol::turn::Place;
 use crosstap_timing::{CaptureTime, Micros};
 
 use super::cut::{Cutting, Gathered};
@@ -91,7 +93,10 @@ impl Workers {
         if let Some(id) = self.unreviewed.iter().rfind(|id| self.is_free(id)) {
             return Some(Next::Review(*id));
         }
-        self.ready.iter().find(|(_, id)| self.is_free(id)).map(|&(position, id)| Next::Step(position, id))
+        let first_in = |precedence| {
+            self.ready.iter().find(|(_, id)| self.tiers.precedence(*id) == precedence && self.is_free(id))
+        };
+        Precedence::BOTH.into_iter().find_map(first_in).map(|&(position, id)| Next::Step(position, id))
     }
 
     fn is_free(&self, id: &ShardId) -> bool {
@@ -129,7 +134,7 @@ impl Workers {
         self.ready.remove(&(position, id));
         self.stepping.insert((position, id));
         let shard = self.shards.get_mut(&id).expect("ready shards are loaded");
-        let step = shard.plan_step(&self.taps, id >= self.first_paused);
+        let step = shard.plan_step(&self.taps, id >= self.tiers.first_paused);
         self.minutes.extend((step.to > position).then_some(minute_of(step.to)));
         if shard.is_ready(&self.taps) {
             self.ready.insert((step.to, id));
@@ -270,7 +275,11 @@ impl Workers {
                 self.effort.busy += took;
                 self.effort.steps += u64::from(step.paused.is_none());
                 self.stepping.remove(&(step.from, id));
-                let firsts = self.ready.first().into_iter().chain(self.stepping.first());
+                let shares_precedence =
+                    |place: &&Place| self.tiers.precedence(place.1) == self.tiers.precedence(id);
+                let firsts = [&self.ready, &self.stepping]
+                    .into_iter()
+                    .filter_map(|all| all.iter().find(shares_precedence));
                 firsts.min().is_none_or(|&(position, _)| position > step.from)
             }
             Change::Shrink { budget_bytes, .. } => {

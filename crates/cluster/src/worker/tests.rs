@@ -168,7 +168,10 @@ fn sparse_traffic_is_committed_before_its_files_outgrow_a_raft_entry() {
     let mut worker = worker(&[CaptureTime::ZERO]);
     (0..1000).for_each(|minute| pass_minute(&mut worker, minute));
     let WorkerEvent::Progress(progress) = last_outcome(&mut worker) else { panic!("there is no report") };
-    assert_eq!((progress.analysed, progress.urgent), (Some(minute_start(MINUTES_PER_CUT as u64)), true));
+    assert_eq!(
+        (progress.awaited.analysed(SECOND), progress.urgent),
+        (Some(minute_start(MINUTES_PER_CUT as u64)), true)
+    );
     worker.cut(COMMIT);
     assert!(worker.work());
 }
@@ -196,7 +199,10 @@ fn loading_a_shard_looks_at_no_other() {
     };
     worker.handle(Job::LoadShard(state));
     worker.work();
-    assert_eq!((worker.progress.analysed, worker.progress.load.dormant), (Some(minute_start(1)), 0));
+    assert_eq!(
+        (worker.progress.awaited.analysed(SECOND), worker.progress.load.dormant),
+        (Some(minute_start(1)), 0)
+    );
 }
 
 #[test]

@@ -170,7 +170,7 @@ mod tests {
                 assigned_version: 1,
                 committed: CaptureTime::from_secs(70),
                 refused,
-                is_paused: false,
+                tier: Default::default(),
             };
             buffer.handle_message(node, ToTap::ShardAcks(vec![ack]), SteadyTime::ZERO);
             let told =

@@ -46,7 +46,7 @@ mod tests {
                 assigned_version: 1,
                 committed: to,
                 refused: Spans::default(),
-                is_paused: false,
+                tier: Default::default(),
             });
             buffer.handle_message(0, ToTap::ShardAcks(acks.collect()), SteadyTime::ZERO);
         }

@@ -6,6 +6,7 @@ use crosstap_timing::{CaptureTime, MICROSECOND, Micros, ROUND_TRIP};
 use super::shard_queue::ShardQueue;
 use crate::ids::ShardId;
 use crate::messages::{Data, Part, ToNode};
+use crate::tier::{Precedence, Tier};
 use crate::turn::{Ask, Place, Turn};
 
 /// A data message takes no further slices past this size, so that heartbeats get through.
@@ -23,6 +24,8 @@ pub(super) struct Sender {
     caught_up: CaptureTime,
     /// What it has asked for since its last turn.
     asked: Option<Place>,
+    /// Of its last request. The node has not found room for the slices of a lower precedence.
+    asked_precedence: Precedence,
     /// Whether the node has said that the turn has to wait.
     is_waiting: bool,
     turn: Option<Turn>,
@@ -69,12 +72,16 @@ impl Sender {
         self.standing.extend(more);
     }
 
-    /// The start of the oldest step before `until` that one of the shards lacks, or else `until`.
+    /// The start of the oldest step before `until` that a shard of the first precedence lacks, or else `until`.
     pub fn sent(&self, queues: &[ShardQueue], until: CaptureTime) -> CaptureTime {
-        self.first_unsent(queues, until).map_or(until, |(step_start, _)| step_start)
+        match self.first_unsent(queues, until) {
+            Some((Precedence::First, (step_start, _))) => step_start,
+            _ => until,
+        }
     }
 
-    /// The next message towards sending the time before `until`. The oldest step goes first, and so do resends.
+    /// The next message towards sending the time before `until`. Within a precedence the oldest step goes first, and so
+    /// do resends.
     pub fn poll(
         &mut self,
         queues: &mut [ShardQueue],
@@ -84,18 +91,20 @@ impl Sender {
     ) -> Option<ToNode> {
         let turn = self.turn.take();
         let first = self.first_unsent(queues, until);
-        self.caught_up = first.map_or(until, |(step_start, _)| step_start);
-        let first = first.filter(|_| !turn.is_some_and(Turn::is_over));
-        let Some(from @ (step_start, _)) = first else { return turn.map(|_| ToNode::Yield) };
+        self.caught_up = if first.is_none() { until } else { CaptureTime::ZERO };
+        let first = first.filter(|&(precedence, _)| {
+            turn.is_none_or(|turn| !turn.is_over() && precedence <= self.asked_precedence)
+        });
+        let Some((precedence, from @ (step_start, _))) = first else { return turn.map(|_| ToNode::Yield) };
         if turn.is_none() {
             // It asks anew after a takeover, since the node then lacks older slices and may be waiting for just those.
             if self.asked == Some(from) {
                 return None;
             }
-            let step_bytes = self.step_bytes(queues, step_start);
+            let step_bytes = self.step_bytes(queues, precedence, step_start);
             // Once it has asked, the node counts all data against the turn that it may have sent already.
             if self.asked.is_some() || !self.standing.covers(step_bytes) {
-                self.asked = Some(from);
+                (self.asked, self.asked_precedence) = (Some(from), precedence);
                 return Some(ToNode::Ask(Ask {
                     from,
                     step_bytes,
@@ -103,7 +112,7 @@ impl Sender {
                 }));
             }
         }
-        let parts = self.next_parts(queues, step_start, until, turn.unwrap_or(self.standing));
+        let parts = self.next_parts(queues, precedence, step_start, until, turn.unwrap_or(self.standing));
         let data = Data { step_start, settled, parts };
         match turn {
             Some(turn) => self.turn = Some(turn.after(&data)).filter(|rest| !rest.is_over()),
@@ -112,35 +121,48 @@ impl Sender {
         Some(ToNode::Data(data))
     }
 
-    /// The cost of what the shards lack of the step.
-    fn step_bytes(&self, queues: &[ShardQueue], step_start: CaptureTime) -> u64 {
+    /// The cost of what the shards of one precedence lack of the step.
+    fn step_bytes(&self, queues: &[ShardQueue], precedence: Precedence, step_start: CaptureTime) -> u64 {
         let queues = self.shards.iter().map(|shard| &queues[shard.index()]);
-        queues.filter(|queue| queue.sent == step_start).map(ShardQueue::next_cost_bytes).sum()
+        queues
+            .filter(|queue| queue.next_step() == (precedence, step_start))
+            .map(ShardQueue::next_cost_bytes)
+            .sum()
     }
 
-    fn first_unsent(&self, queues: &[ShardQueue], until: CaptureTime) -> Option<Place> {
+    fn first_unsent(&self, queues: &[ShardQueue], until: CaptureTime) -> Option<(Precedence, Place)> {
         if until <= self.caught_up {
             return None;
         }
-        let places = self.shards.iter().map(|&shard| (queues[shard.index()].sent, shard));
-        places.min().filter(|&(step_start, _)| step_start < until)
+        let unsent = |&shard: &ShardId| {
+            let (precedence, step_start) = queues[shard.index()].next_step();
+            (step_start < until).then_some((precedence, (step_start, shard)))
+        };
+        self.shards.iter().filter_map(unsent).min()
     }
 
     /// One message's worth of the step.
     fn next_parts(
         &self,
         queues: &mut [ShardQueue],
+        precedence: Precedence,
         step_start: CaptureTime,
         until: CaptureTime,
         turn: Turn,
     ) -> Vec<Part> {
+        let prompt =
+            self.shards.iter().map(|shard| &queues[shard.index()]).filter(|queue| queue.tier == Tier::Prompt);
+        let prompt_sent = prompt.map(|queue| queue.sent).min().unwrap_or(step_start);
         let (mut parts, mut bytes, mut cost_bytes) = (Vec::new(), 0, 0);
         for &shard in &self.shards {
             let queue = &mut queues[shard.index()];
             let has_its_share = parts.len() * MESSAGES_PER_STEP >= self.shards.len();
             let most_bytes = if has_its_share { SMALL_MESSAGE_BYTES } else { MESSAGE_BYTES };
-            if queue.sent == step_start && bytes < most_bytes && cost_bytes < turn.left_bytes() {
-                let part = queue.next_part(shard, until);
+            if queue.next_step() == (precedence, step_start)
+                && bytes < most_bytes
+                && cost_bytes < turn.left_bytes()
+            {
+                let part = queue.next_part(shard, until, prompt_sent);
                 (bytes, cost_bytes) = (bytes + part.slice.len(), cost_bytes + part.cost_bytes());
                 parts.push(part);
             }

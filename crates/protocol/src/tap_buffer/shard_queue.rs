@@ -10,6 +10,7 @@ use super::{Ack, AckStatus};
 use crate::ids::ShardId;
 use crate::messages::{Gaps, Part, ShardAck};
 use crate::spans::Spans;
+use crate::tier::{Precedence, Tier};
 use crate::turn::{QUIET_PART_BYTES, SLICE_OVERHEAD_BYTES};
 
 #[derive(Default)]
@@ -35,7 +36,7 @@ pub(super) struct ShardQueue {
     pub committed: CaptureTime,
     refused: Spans,
     /// As its owner last said.
-    is_paused: bool,
+    pub tier: Tier,
 }
 
 pub(super) fn cost_bytes(slice: &Slice) -> u64 {
@@ -53,7 +54,7 @@ impl ShardQueue {
 
     /// Returns whether the shard now goes to `node`, which must be sent every slice that has no ack.
     pub fn handle_ack(&mut self, node: usize, ack: ShardAck) -> bool {
-        let ShardAck { assigned_version, committed, refused, is_paused, .. } = ack;
+        let ShardAck { assigned_version, committed, refused, tier, .. } = ack;
         // An ack reports only what is committed, so it holds even if it comes from a former owner.
         if committed >= self.committed {
             (self.committed, self.refused) = (committed, refused);
@@ -70,7 +71,7 @@ impl ShardQueue {
             (self.assigned_version, self.sent) = (assigned_version, CaptureTime::ZERO);
         }
         if self.route == Some(node) {
-            self.is_paused = is_paused;
+            self.tier = tier;
         }
         self.sent = self.sent.max(committed);
         starts_over
@@ -109,7 +110,7 @@ impl ShardQueue {
     pub fn pop_overlap(&mut self, span: &Range<CaptureTime>) -> Option<Ack> {
         let index = self.index_from(span.start);
         self.held.get(index).filter(|(step_start, _)| span.contains(step_start))?;
-        if self.is_paused {
+        if self.is_paused() {
             // The successor takes what the shard has passed for delivered, so only this agent can spool it.
             return self.remove(index, AckStatus::Refused).map(|ack| Ack { is_doubtful: true, ..ack });
         }
@@ -137,18 +138,24 @@ impl ShardQueue {
         Some(ack)
     }
 
+    pub fn next_step(&self) -> (Precedence, CaptureTime) {
+        (self.tier.precedence(), self.sent)
+    }
+
     /// What [`next_part`](Self::next_part) will cost.
     pub fn next_cost_bytes(&self) -> u64 {
         let next = self.held.get(self.index_from(self.sent)).filter(|(start, _)| *start == self.sent);
-        next.filter(|_| !self.is_paused).map_or(QUIET_PART_BYTES, |(_, slice)| cost_bytes(slice))
+        next.filter(|_| !self.is_paused()).map_or(QUIET_PART_BYTES, |(_, slice)| cost_bytes(slice))
     }
 
-    /// Sends the step at `sent`, and the quiet time that follows it.
-    pub fn next_part(&mut self, shard: ShardId, captured: CaptureTime) -> Part {
-        let mut unsent = self.held.range(self.index_from(self.sent)..).peekable();
+    /// Sends the step at `sent`, and the quiet time that follows it. A paused shard also passes all steps before
+    /// `prompt_sent`, since it may have been deferred for minutes.
+    pub fn next_part(&mut self, shard: ShardId, captured: CaptureTime, prompt_sent: CaptureTime) -> Part {
+        let from = if self.is_paused() { self.sent.max(prompt_sent) } else { self.sent };
+        let mut unsent = self.held.range(self.index_from(from)..).peekable();
         let slice = unsent.next_if(|(step_start, _)| *step_start == self.sent).map(|(_, slice)| slice);
         // It stays held until the refusal is committed, like any other slice.
-        let slice = slice.filter(|_| !self.is_paused);
+        let slice = slice.filter(|_| !self.is_paused());
         let to = unsent.next().map_or(captured, |&(step_start, _)| step_start);
         let mut gaps = self.gaps.clipped(self.sent..to);
         // The shard has gone back to before an ack, and those slices are gone.
@@ -160,13 +167,17 @@ impl ShardQueue {
                 missed: gaps,
                 unread: self.unread.clipped(self.sent + u64::from(slice.is_some()) * MICROSECOND..to),
                 tunnels: self.tunnels.clipped(self.sent..to),
-                is_withheld: self.is_paused,
+                is_withheld: self.is_paused(),
             },
             slice: slice.map(|slice| slice.bytes.clone()).unwrap_or_default(),
             packets: slice.map_or(0, |slice| slice.packets),
         };
         (self.sent, self.ever_sent) = (to, self.ever_sent.max(to));
         part
+    }
+
+    fn is_paused(&self) -> bool {
+        self.tier == Tier::Paused
     }
 
     fn index_from(&self, time: CaptureTime) -> usize {

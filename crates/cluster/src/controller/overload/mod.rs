@@ -1,11 +1,12 @@
-//! Decides how many shards to pause, so that the others stay whole and on time under lasting overload.
+//! Decides when to defer the high shards and how many to pause, so that the others stay whole and on time under lasting overload.
 //!
 //! It goes by the outcome: the committed position moves, but steadily more slowly than time does. So it need not know
 //! whether processors or links are short. A fault looks different, since the position stands and then catches up.
-//! `journal/overload.md` has the reasons and the measurements.
+//! `journal/overload.md` and `journal/low-shards-first.md` have the reasons and the measurements.
 
 mod feeds;
 mod pace;
+mod positions;
 #[cfg(test)]
 mod tests;
 
@@ -13,9 +14,10 @@ use crosstap_protocol::messages::Report;
 use crosstap_timing::{CaptureTime, Micros, SteadyTime};
 pub(crate) use feeds::Feeds;
 use pace::{Advance, Pace};
+use positions::Positions;
 
 use super::capacity::busy_percent;
-use crate::state::ClusterState;
+use crate::state::{ClusterState, Command, Pause};
 
 /// Overload is lasting once ground is lost in each of so many parts of this time. The SYN burst that the cluster is
 /// built for loads it for 60 s and an idle timeout.
@@ -31,13 +33,20 @@ const GAINING_SPEED: f64 = 1.03;
 /// A pause that seems needed waits this long, to see whether the overload has just ended.
 const CONFIRMED_AFTER: Micros = Micros::from_secs(6);
 
+/// Deferring loses no packet, so it is enough that late commits lose ground in each of so many parts of this time.
+const SLIPPING: Micros = Micros::from_secs(30);
+const SLIPPING_PARTS: u64 = 3;
+/// With more backlog than this all records are late, so deferring some makes none late that would have been on time.
+const ALL_LATE: Micros = Micros::from_secs(12);
+/// A SYN burst raises the open connections for each established one at least so many times. At full load it doubles them.
+const BURST_RISE: f64 = 1.5;
+
 /// A pause leaves so many shards running that they catch up in this time. They may turn out slower, since not all of a
 /// node's work is for its running shards, and since the load may grow.
 const AIMED_CATCH_UP: Micros = Micros::from_secs(120);
 /// They may take this long if no more than a bare majority runs. A shard that is paused has no whole records for about
 /// as long after its return.
 const LONGEST_CATCH_UP: Micros = Micros::from_secs(300);
-const MAJORITY: f64 = 0.51;
 /// A pause makes room for at least this backlog, so that the shards have some to spare once they are punctual.
 const LEAST_BACKLOG: Micros = Micros::from_secs(20);
 /// A longer backlog gets more time in proportion. A pause refuses its shards' part of it, which may be hours of traffic.
@@ -71,6 +80,7 @@ pub struct Overload {
     /// As of the last review.
     paused: u16,
     running: u16,
+    majority: u16,
     position: CaptureTime,
     epochs: u64,
     /// Since the last change of `paused`, and the last time that something other than load held the shards up.
@@ -96,20 +106,37 @@ struct Need {
 }
 
 impl Overload {
-    /// How many shards should be paused.
+    /// What should change, if anything.
     pub fn review(
         &mut self,
         cluster: &ClusterState,
         feeds: Option<Feeds>,
         reports: &[&Report],
         now: SteadyTime,
-    ) -> u16 {
+    ) -> Option<Command> {
+        let (shards, defers) = self.decide(cluster, feeds, reports, now);
+        let Pause { changed_version, .. } = cluster.pause;
+        ((shards, defers) != (cluster.pause.shards, cluster.pause.defers)).then_some(Command::Pause {
+            changed_version,
+            shards,
+            defers,
+        })
+    }
+
+    /// How many shards should be paused, and whether any should be deferred.
+    fn decide(
+        &mut self,
+        cluster: &ClusterState,
+        feeds: Option<Feeds>,
+        reports: &[&Report],
+        now: SteadyTime,
+    ) -> (u16, bool) {
         if !cluster.has_live_tap() {
             *self = Overload::default();
-            return 0;
+            return (0, false);
         }
         self.follow(cluster, now);
-        let [trailing, mean] = positions(cluster);
+        let Positions { trailing, mean, of_prompt } = Positions::of(cluster);
         let position = trailing.max(self.position);
         let has_moved = std::mem::replace(&mut self.position, position) < position;
         let backlog = feeds.map_or(Micros::ZERO, |feeds| feeds.captured.saturating_since(position));
@@ -117,18 +144,40 @@ impl Overload {
         let awaits_sink = reports.iter().any(|report| report.awaits_sink);
         let Some(feeds) = feeds.filter(|feeds| !awaits_sink && !waits_for_one(feeds)) else {
             (self.pace, self.need) = Default::default();
-            return self.paused;
+            return (self.paused, false);
         };
         if has_moved {
-            self.pace.add(Advance { at: now, position, mean, backlog });
+            self.pace.add(Advance {
+                at: now,
+                position,
+                mean,
+                backlog,
+                open_per_established: open_per_established(reports),
+            });
         }
-        if let Some(speed) = self.speed_of_failed_return(now) {
-            self.paused_for(speed, backlog).min(self.paused_before_returns)
+        let prompt_backlog = backlog.min(feeds.captured.saturating_since(of_prompt));
+        let paused = if let Some(speed) = self.speed_of_failed_return(now) {
+            self.paused_for(speed, backlog, prompt_backlog).min(self.paused_before_returns)
         } else if let Some(speed) = self.speed_under_confirmed_overload(feeds, backlog, now) {
-            self.paused_for(speed, backlog)
+            self.paused_for(speed, backlog, prompt_backlog)
         } else {
             self.paused - self.returning(reports, now)
-        }
+        };
+        let defers = if cluster.pause.defers { !self.is_punctual() } else { self.is_slipping(backlog) };
+        (paused, defers || paused.max(self.paused) > 0)
+    }
+
+    /// Whether all records are late, and get steadily later for another cause than a SYN burst.
+    fn is_slipping(&self, backlog: Micros) -> bool {
+        let speeds = || self.pace.speeds(SLIPPING, SLIPPING_PARTS, Advance::gain_of_cluster);
+        backlog > ALL_LATE
+            && self.pace.backlogs(SLIPPING).is_some_and(|mut all| all.all(|duration| duration > LATE))
+            && speeds().is_some_and(|all| all.iter().all(|&speed| speed < 1.0))
+            && self.pace.rise_in_open_per_established(SLIPPING) < Some(BURST_RISE)
+    }
+
+    fn is_punctual(&self) -> bool {
+        self.pace.backlogs(CALM).is_some_and(|mut all| all.all(|duration| duration <= PUNCTUAL))
     }
 
     /// Notes what any leader has changed.
@@ -138,7 +187,7 @@ impl Overload {
             self.failover_until = now + FAILOVER;
         }
         let before = std::mem::replace(&mut self.paused, cluster.pause.shards);
-        self.running = cluster.layout.shards - self.paused;
+        (self.running, self.majority) = (cluster.layout.shards - self.paused, cluster.majority_of_shards());
         if self.paused == before {
             return;
         }
@@ -184,12 +233,8 @@ impl Overload {
         if self.paused == 0 {
             return GAINING_SPEED;
         }
-        let within = if self.running > self.majority() { AIMED_CATCH_UP } else { LONGEST_CATCH_UP };
+        let within = if self.running > self.majority { AIMED_CATCH_UP } else { LONGEST_CATCH_UP };
         speed_to_clear(backlog.saturating_sub(LATE), within)
-    }
-
-    fn majority(&self) -> u16 {
-        (f64::from(self.paused + self.running) * MAJORITY).ceil() as u16
     }
 
     fn speed_under_overload(&self, feeds: Feeds, backlog: Micros) -> Option<f64> {
@@ -210,13 +255,14 @@ impl Overload {
         is_needed.then_some(usual)
     }
 
-    /// How many shards to pause, if those that run now go at `speed`.
-    fn paused_for(&self, speed: f64, backlog: Micros) -> u16 {
-        let (all, majority) = (self.paused + self.running, f64::from(self.majority()));
+    /// How many shards to pause, if those that run now go at `speed`. A bare majority has only `prompt_backlog`.
+    fn paused_for(&self, speed: f64, backlog: Micros, prompt_backlog: Micros) -> u16 {
+        let (all, majority) = (self.paused + self.running, f64::from(self.majority));
         let carried = f64::from(self.running) * speed;
-        let catching_up = |within| carried / speed_to_clear(backlog.max(LEAST_BACKLOG), within);
-        let least = if majority <= catching_up(LONGEST_CATCH_UP) { majority } else { 0.0 };
-        let fitting = catching_up(AIMED_CATCH_UP).round().max(least) as u16;
+        let catching_up =
+            |backlog: Micros, within| carried / speed_to_clear(backlog.max(LEAST_BACKLOG), within);
+        let least = if majority <= catching_up(prompt_backlog, LONGEST_CATCH_UP) { majority } else { 0.0 };
+        let fitting = catching_up(backlog, AIMED_CATCH_UP).round().max(least) as u16;
         all - fitting.min(self.running - 1).max(all.div_ceil(LEAST_ONE_IN))
     }
 
@@ -227,22 +273,14 @@ impl Overload {
         let more = (running / one_for).max(1).min(self.paused);
         let typical_percent = crate::median(reports.iter().copied().filter_map(busy_percent)).unwrap_or(0);
         let may_fit = typical_percent * u64::from(running + more) < 100 * u64::from(running);
-        let is_punctual =
-            self.pace.backlogs(CALM).is_some_and(|mut all| all.all(|duration| duration <= PUNCTUAL));
-        let is_calm = is_punctual && self.pace.slip(SLIPPED_FOR) < CALM_SLIP;
+        let is_calm = self.is_punctual() && self.pace.slip(SLIPPED_FOR) < CALM_SLIP;
         if is_calm && may_fit && now >= self.next_return { more } else { 0 }
     }
 }
 
-/// Where the slowest node's shards are, and the mean position. Both leave out the last few shards. Those may be stuck, or
-/// too busy for any thread, and would gain nothing by a pause.
-fn positions(cluster: &ClusterState) -> [CaptureTime; 2] {
-    let running = &cluster.shards[..cluster.unpaused_shards().into()];
-    let mut positions = Vec::from_iter(running.iter().map(|shard| shard.position));
-    let half_a_node = positions.len() / (2 * cluster.nodes().count().max(1));
-    let (_, &mut trailing, ahead) = positions.select_nth_unstable(half_a_node);
-    let count = ahead.len() as u64 + 1;
-    [trailing, trailing + ahead.iter().map(|&position| (position - trailing) / count).sum::<Micros>()]
+fn open_per_established(reports: &[&Report]) -> f64 {
+    let total = |count: fn(&Report) -> u64| reports.iter().copied().map(count).sum::<u64>().max(1) as f64;
+    total(|report| report.load.half_open + report.load.established) / total(|report| report.load.established)
 }
 
 /// The speed at which `backlog` is gone `within` that time.

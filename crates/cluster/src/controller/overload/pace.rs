@@ -19,6 +19,8 @@ pub struct Advance {
     pub mean: CaptureTime,
     /// What all taps had captured beyond the slowest node.
     pub backlog: Micros,
+    /// All open connections, the half-open included, for each established one.
+    pub open_per_established: f64,
 }
 
 impl Advance {
@@ -66,8 +68,18 @@ impl Pace {
 
     /// The backlogs in the last `span`, if all that time is known.
     pub fn backlogs(&self, span: Micros) -> Option<impl Iterator<Item = Micros>> {
+        Some(self.within(span)?.map(|advance| advance.backlog))
+    }
+
+    /// The highest in the last `span`, as a multiple of the lowest that is known.
+    pub fn rise_in_open_per_established(&self, span: Micros) -> Option<f64> {
+        let ratio = |advance: &Advance| advance.open_per_established;
+        Some(self.within(span)?.map(ratio).reduce(f64::max)? / self.0.iter().map(ratio).reduce(f64::min)?)
+    }
+
+    fn within(&self, span: Micros) -> Option<impl Iterator<Item = &Advance>> {
         let first = self.before(span)?;
-        Some(self.0.iter().filter(|advance| advance.at >= first.at).map(|advance| advance.backlog))
+        Some(self.0.iter().filter(|advance| advance.at >= first.at))
     }
 
     /// How much further behind than at its best the position has stayed for all of the last `span`.

@@ -2,7 +2,6 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use super::*;
-use crate::state::Command;
 
 const SHARDS: u16 = 64;
 
@@ -22,6 +21,7 @@ struct Model {
 #[derive(Default)]
 struct Worst {
     paused: u16,
+    defers: bool,
     backlog_s: f64,
 }
 
@@ -58,10 +58,14 @@ impl Model {
                 },
             };
             let now = SteadyTime::from_secs(second);
-            let shards = self.overload.review(&self.cluster, Some(feeds), &[&self.report], now);
-            self.cluster
-                .apply(&Command::Pause { changed_version: self.cluster.pause.changed_version, shards });
-            worst = Worst { paused: worst.paused.max(shards), backlog_s: worst.backlog_s.max(backlog_s) };
+            if let Some(command) = self.overload.review(&self.cluster, Some(feeds), &[&self.report], now) {
+                self.cluster.apply(&command);
+            }
+            worst = Worst {
+                paused: worst.paused.max(self.cluster.pause.shards),
+                defers: worst.defers || self.cluster.pause.defers,
+                backlog_s: worst.backlog_s.max(backlog_s),
+            };
         }
         worst
     }
@@ -99,8 +103,13 @@ fn shards_catch_up_within_seven_minutes_of_any_rise_in_the_load() {
 
 #[test]
 fn a_backlog_of_an_hour_costs_no_more_shards_than_one_of_a_minute() {
-    let overload = Overload { running: SHARDS, ..Overload::default() };
-    let paused_for = |backlog_s| overload.paused_for(0.75, Micros::from_secs(backlog_s));
+    let overload = Overload {
+        running: SHARDS,
+        majority: Model::new().cluster.majority_of_shards(),
+        ..Overload::default()
+    };
+    let paused_for =
+        |backlog_s| overload.paused_for(0.75, Micros::from_secs(backlog_s), Micros::from_secs(backlog_s));
     assert_eq!([paused_for(60), paused_for(3600)], [SHARDS / 2 - 1; 2]);
 }
 
@@ -153,6 +162,25 @@ fn a_burst_and_the_closing_of_its_records_pause_nothing_however_high() {
         let mut model = Model::new();
         for (seconds, load) in [(1..200, 0.9), (200..278, load), (278..900, 0.9)] {
             assert_eq!(model.play(seconds, load).paused, 0);
+        }
+    }
+}
+
+#[test]
+fn shards_are_deferred_only_once_all_records_are_late_and_until_all_are_punctual() {
+    let mut model = Model::new();
+    assert!(!model.play(1..200, 1.06).defers);
+    assert!(model.play(200..230, 1.06).defers);
+    model.play(230..300, 0.7);
+    assert!(!model.cluster.pause.defers);
+}
+
+#[test]
+fn a_standstill_of_any_length_defers_nothing_however_slowly_commits_catch_up() {
+    for end in 101..200 {
+        let mut model = Model::new();
+        for (seconds, load) in [(1..100, 0.9), (100..end, f64::INFINITY), (end..400, 0.99)] {
+            assert!(!model.play(seconds, load).defers, "until {end} s");
         }
     }
 }

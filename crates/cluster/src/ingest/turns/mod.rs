@@ -1,4 +1,4 @@
-//! Gives taps their turns to send slices: the oldest first, as far as the node's memory and its link have room.
+//! Gives taps their turns to send slices: by precedence and age, as far as the node's memory and its link have room.
 //!
 //! `journal/turns.md` has the reasons and the measurements.
 
@@ -15,6 +15,7 @@ use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use copies_first::CopiesFirst;
 use crosstap_protocol::ids::{NodeId, ShardId};
 use crosstap_protocol::messages::{Data, ToTap};
+use crosstap_protocol::tier::Precedence;
 use crosstap_protocol::turn::{Ask, Place, Turn};
 use crosstap_timing::{CaptureTime, HEARTBEAT, Micros, ROUND_TRIP, SteadyTime};
 use inflow::Inflow;
@@ -24,6 +25,7 @@ use room::{HeldSlices, Room};
 use crate::node::LinkId;
 use crate::settings::Tuning;
 use crate::state::ClusterState;
+use crate::worker::Awaited;
 
 /// No step is this large. It keeps sums of what taps claim from overflowing.
 const MAX_STEP_BYTES: u64 = 1 << 40;
@@ -34,7 +36,7 @@ pub(super) struct Turns {
     size: ClusterSize,
     links: BTreeMap<LinkId, Link>,
     /// The links that have asked, in the order in which they are served.
-    queue: BTreeSet<(Place, Rank, LinkId)>,
+    queue: BTreeSet<(Precedence, Place, Rank, LinkId)>,
     room: Room,
     inflow: Inflow,
     copies: CopiesFirst,
@@ -100,8 +102,13 @@ impl Turns {
         self.room.share_among(size.taps);
     }
 
-    /// Takes the first slices that the node has yet to analyse. `None` if it has no shard.
-    pub fn handle_progress(&mut self, awaited: Option<Place>) {
+    pub fn handle_progress(&mut self, awaited: Awaited) {
+        if awaited.tiers() != self.room.tiers() {
+            let requeue = |&(_, from, rank, id): &(_, Place, _, _)| {
+                (awaited.tiers().precedence(from.1), from, rank, id)
+            };
+            self.queue = self.queue.iter().map(requeue).collect();
+        }
         self.room.handle_progress(awaited);
     }
 
@@ -135,7 +142,9 @@ impl Turns {
         self.inflow.forget(id);
         match link.state {
             TurnState::Idle => {}
-            TurnState::Waiting { ask, .. } => _ = self.queue.remove(&(ask.from, link.rank, id)),
+            TurnState::Waiting { ask, .. } => {
+                _ = self.queue.remove(&(self.room.precedence(ask), ask.from, link.rank, id))
+            }
             TurnState::Sending { turn, .. } => self.room.release(turn.left_bytes()),
         }
     }
@@ -146,13 +155,13 @@ impl Turns {
         link.state = match link.state {
             TurnState::Idle => TurnState::Waiting { ask, since: now, is_told: false },
             TurnState::Waiting { ask: earlier, since, is_told } => {
-                self.queue.remove(&(earlier.from, link.rank, id));
+                self.queue.remove(&(self.room.precedence(earlier), earlier.from, link.rank, id));
                 TurnState::Waiting { ask, since, is_told }
             }
             // It has crossed the turn, after which the tap asks again if it has to.
             TurnState::Sending { .. } => return,
         };
-        self.queue.insert((ask.from, link.rank, id));
+        self.queue.insert((self.room.precedence(ask), ask.from, link.rank, id));
         if link.step.is_none_or(|(start, _)| start != ask.from.0) {
             let last = link.step.replace((ask.from.0, ask.step_bytes));
             self.room.resize_step(last.map_or(0, |(_, bytes)| bytes), ask.step_bytes);
@@ -243,9 +252,9 @@ impl Turns {
         self.inflow.busy()
     }
 
-    /// The link with the oldest request, the size of its turn and when it asked, if there is memory for it.
+    /// The link with the first request, the size of its turn and when it asked, if there is memory for it.
     fn next_in_line(&self) -> Option<(LinkId, u64, SteadyTime)> {
-        let &(_, _, id) = self.queue.first()?;
+        let &(.., id) = self.queue.first()?;
         let link = self.links.get(&id)?;
         let (TurnState::Waiting { ask, since, .. }, (_, whole_bytes)) = (link.state, link.step?) else {
             return None;

@@ -3,11 +3,13 @@
 use std::collections::BTreeMap;
 
 use crosstap_protocol::messages::MAX_FEED_FRAME_BYTES;
+use crosstap_protocol::tier::{Precedence, Tiers};
 use crosstap_protocol::turn::{Ask, Place};
 use crosstap_timing::Micros;
 
 use super::OutOfTurn;
 use crate::settings::Tuning;
+use crate::worker::Awaited;
 
 /// What keeping a data message costs beyond its slices.
 const MESSAGE_OVERHEAD_BYTES: u64 = 256;
@@ -42,8 +44,7 @@ pub(super) struct Room {
     taps: u64,
     /// The size of a step: the sum of those that the taps last asked for.
     step_bytes: u64,
-    /// The first slices that the node has yet to analyse.
-    awaited: Option<Place>,
+    awaited: Awaited,
     held: HeldSlices,
     /// For turns whose slices have yet to arrive.
     reserved_bytes: u64,
@@ -52,6 +53,12 @@ pub(super) struct Room {
 /// Data messages that have arrived and are not analysed, by their last slices.
 #[derive(Default)]
 pub(super) struct HeldSlices {
+    tiers: Tiers,
+    queues: [HeldQueue; 2],
+}
+
+#[derive(Default)]
+struct HeldQueue {
     by_place: BTreeMap<Place, u64>,
     bytes: u64,
 }
@@ -69,7 +76,7 @@ impl Room {
             step,
             taps: taps.max(1),
             step_bytes: 0,
-            awaited: None,
+            awaited: Awaited::default(),
             held: HeldSlices::default(),
             reserved_bytes: 0,
         }
@@ -88,7 +95,15 @@ impl Room {
         self.step_bytes = self.step_bytes - from_bytes + to_bytes;
     }
 
-    pub fn handle_progress(&mut self, awaited: Option<Place>) {
+    pub fn tiers(&self) -> Tiers {
+        self.awaited.tiers()
+    }
+
+    pub fn precedence(&self, ask: Ask) -> Precedence {
+        self.tiers().precedence(ask.from.1)
+    }
+
+    pub fn handle_progress(&mut self, awaited: Awaited) {
         self.awaited = awaited;
         self.held.free(awaited);
     }
@@ -96,7 +111,8 @@ impl Room {
     /// The size of the turn that `ask` can have now, if the tap's whole step has `whole_bytes`. `is_alone` says that no
     /// other tap is waiting.
     pub fn turn_bytes(&self, ask: Ask, whole_bytes: u64, is_alone: bool) -> Option<u64> {
-        let (awaited, share_bytes) = (self.awaited?, self.share_bytes());
+        let precedence = self.precedence(ask);
+        let (awaited, share_bytes) = (self.awaited.of_precedence(precedence)?, self.share_bytes());
         // A shard needs every tap's slice. So of a step that does not fit, each tap sends the same part at a time.
         // Two such parts fit, and one travels while the other is analysed.
         let part_bytes =
@@ -108,8 +124,14 @@ impl Room {
         let limit_bytes = if ask.from.0 <= awaited.0 { self.window_bytes } else { self.queue_bytes };
         let is_near = ask.from.0 <= awaited.0.saturating_add(STEPS_AHEAD * self.step);
         let spare_bytes = if is_near || self.spare.is_stocking_up { self.spare.bytes } else { 0 };
-        let mut free_bytes =
-            (limit_bytes + spare_bytes).saturating_sub(self.held.bytes + self.reserved_bytes);
+        let [first_bytes, second_bytes] = self.held.queues.each_ref().map(|queue| queue.bytes);
+        // Deferred slices may wait for long. So each precedence has a queue of its own, and both fit in the window.
+        let (precedence_bytes, others_bytes) = match precedence {
+            Precedence::First => (limit_bytes + spare_bytes, second_bytes),
+            Precedence::Second => (self.queue_bytes, first_bytes),
+        };
+        let most_bytes = (precedence_bytes + others_bytes).min(self.window_bytes + spare_bytes);
+        let mut free_bytes = most_bytes.saturating_sub(self.held.bytes() + self.reserved_bytes);
         // Only the awaited slices can free any memory, so they never wait for it.
         if ask.from <= awaited {
             free_bytes = free_bytes.max(share_bytes);
@@ -123,7 +145,7 @@ impl Room {
 
     /// Whether standing turns may be renewed. They must not take the memory that a tap in line is waiting for.
     pub fn has_room_for_standing_turns(&self) -> bool {
-        self.held.bytes + self.reserved_bytes + self.share_bytes() <= self.queue_bytes
+        self.held.bytes() + self.reserved_bytes + self.share_bytes() <= self.queue_bytes
     }
 
     pub fn reserve(&mut self, bytes: u64) {
@@ -138,12 +160,11 @@ impl Room {
     /// which takes a tap that asks for the awaited slices and then sends later ones.
     pub fn hold(&mut self, of_link: &mut HeldSlices, place: Place, bytes: u64) -> Result<(), OutOfTurn> {
         of_link.free(self.awaited);
-        if of_link.bytes > 2 * self.window_bytes + self.most_spare_bytes + MAX_FEED_FRAME_BYTES as u64 {
+        if of_link.bytes() > 2 * self.window_bytes + self.most_spare_bytes + MAX_FEED_FRAME_BYTES as u64 {
             return Err(OutOfTurn);
         }
         for held in [of_link, &mut self.held] {
-            *held.by_place.entry(place).or_default() += bytes + MESSAGE_OVERHEAD_BYTES;
-            held.bytes += bytes + MESSAGE_OVERHEAD_BYTES;
+            held.add(place, bytes + MESSAGE_OVERHEAD_BYTES);
         }
         Ok(())
     }
@@ -155,7 +176,29 @@ impl Room {
 }
 
 impl HeldSlices {
-    /// Frees what comes before `awaited`. A node without shards holds nothing.
+    fn bytes(&self) -> u64 {
+        self.queues.iter().map(|queue| queue.bytes).sum()
+    }
+
+    fn add(&mut self, place: Place, bytes: u64) {
+        let queue = &mut self.queues[self.tiers.precedence(place.1) as usize];
+        *queue.by_place.entry(place).or_default() += bytes;
+        queue.bytes += bytes;
+    }
+
+    fn free(&mut self, awaited: Awaited) {
+        if std::mem::replace(&mut self.tiers, awaited.tiers()) != awaited.tiers() {
+            let all = std::mem::take(&mut self.queues).into_iter().flat_map(|queue| queue.by_place);
+            all.for_each(|(place, bytes)| self.add(place, bytes));
+        }
+        for precedence in Precedence::BOTH {
+            self.queues[precedence as usize].free(awaited.of_precedence(precedence));
+        }
+    }
+}
+
+impl HeldQueue {
+    /// Frees what comes before `awaited`. A precedence without shards holds nothing.
     fn free(&mut self, awaited: Option<Place>) {
         while let Some(first) = self.by_place.first_entry()
             && awaited.is_none_or(|awaited| *first.key() < awaited)

@@ -1,5 +1,6 @@
 use bytes::Bytes;
 use crosstap_protocol::messages::Part;
+use crosstap_protocol::tier::Tiers;
 use crosstap_timing::{MILLISECOND, SECOND};
 
 use super::*;
@@ -35,6 +36,12 @@ struct Tap {
 
 fn place(slices: u64) -> Place {
     (CaptureTime::from_secs(slices / SHARDS), ShardId((slices % SHARDS) as u16))
+}
+
+fn awaited(slices: u64) -> Awaited {
+    let mut awaited = Awaited::default();
+    awaited.add(place(slices));
+    awaited
 }
 
 fn data((step_start, shard): Place, slice: Bytes) -> Data {
@@ -91,7 +98,7 @@ impl Rig {
     fn step(&mut self) {
         self.now += MILLISECOND;
         let (now, analysed) = (self.now, self.analysed_slices());
-        self.turns.handle_progress(Some(place(analysed)));
+        self.turns.handle_progress(awaited(analysed));
         self.turns.tick(now, |_, _| {});
         while let Some((link, ToTap::Turn { turn, .. })) = self.turns.poll(now) {
             self.taps[link as usize].turn = Some((turn, now + self.round_trip_ms * MILLISECOND));
@@ -167,7 +174,7 @@ fn a_round_trip_brings_several_small_steps() {
 #[test]
 fn a_standing_turn_is_renewed_when_half_is_used_and_only_while_there_is_memory() {
     let Rig { mut turns, tuning, now, zeros, .. } = Rig::new(512, &[1], 1);
-    turns.handle_progress(Some(place(0)));
+    turns.handle_progress(awaited(0));
     let mut renewals = 0;
     let sent = (1..1000).take_while(|step| {
         turns.tick(now, |_, _| renewals += 1);
@@ -220,7 +227,7 @@ fn a_closed_link_gives_back_its_turns_memory() {
     let mut rig = Rig::new(64, &[128; 2], 1);
     let later = Ask { from: place(SHARDS), step_bytes: 4 * MIB, has_more: false };
     (0..2).for_each(|link| rig.turns.handle_ask(link, later, rig.now));
-    rig.turns.handle_progress(Some(place(0)));
+    rig.turns.handle_progress(awaited(0));
     let (first, _) = rig.turns.poll(rig.now).unwrap();
     assert_eq!(rig.turns.poll(rig.now), None);
     rig.turns.close(first);
@@ -228,9 +235,29 @@ fn a_closed_link_gives_back_its_turns_memory() {
 }
 
 #[test]
+fn deferred_slices_neither_come_before_later_prompt_ones_nor_take_their_memory() {
+    let Rig { mut turns, tuning, now, zeros, .. } = Rig::new(64, &[128; 2], 1);
+    let (prompt, deferred) = (place(9 * SHARDS), place(SHARDS - 1));
+    let ask = |from| Ask { from, step_bytes: tuning.queue_bytes(), has_more: false };
+    turns.handle_ask(0, ask(deferred), now);
+    turns.handle_ask(1, ask(prompt), now);
+    let mut awaited = Awaited::new(Tiers { first_deferred: deferred.1, ..Tiers::default() });
+    [prompt, deferred].into_iter().for_each(|place| awaited.add(place));
+    turns.handle_progress(awaited);
+    assert_eq!(turns.poll(now).unwrap().0, 1);
+    turns.end_turn(1, now);
+
+    assert_eq!(turns.poll(now).unwrap().0, 0);
+    turns.handle_data(0, &data(deferred, zeros.slice(..tuning.queue_bytes() as usize)), now).unwrap();
+    turns.handle_ask(1, ask(place(10 * SHARDS)), now);
+    let Some((1, ToTap::Turn { turn, .. })) = turns.poll(now) else { panic!("no turn for the next step") };
+    assert!(turn.left_bytes() > tuning.queue_bytes() / 2);
+}
+
+#[test]
 fn data_is_refused_without_a_turn_and_from_a_tap_that_keeps_sending_other_steps_than_it_asks_for() {
     let Rig { mut turns, taps, now, zeros, .. } = Rig::new(64, &[1], 1);
-    turns.handle_progress(Some(place(0)));
+    turns.handle_progress(awaited(0));
     assert_eq!(turns.handle_data(0, &data(place(0), zeros.clone()), now), Err(OutOfTurn));
     let refused = (1..100).find(|step| {
         turns.handle_ask(0, taps[0].ask(), now);
@@ -246,7 +273,7 @@ fn senders_after(seconds: u64, is_lossy: impl Fn(LinkId, u64) -> bool) -> usize 
     let size = ClusterSize { taps: 42, nodes: 3, step: 2 * SECOND };
     let (mut turns, mut now) =
         (Turns::new(NodeId(0), &Tuning::with_usable_bytes(1024 * MIB), size), SteadyTime::ZERO);
-    turns.handle_progress(Some(place(0)));
+    turns.handle_progress(awaited(0));
     for link in 0..size.taps {
         turns.open(link, now);
         turns.end_turn(link, now);

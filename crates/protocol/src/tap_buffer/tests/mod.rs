@@ -9,6 +9,7 @@ use crate::ids::ShardId;
 use crate::messages::{Hello, NodeAddress, ShardAck, ToNode, ToTap};
 use crate::messages::{MAX_FEED_FRAME_BYTES, Part};
 use crate::spans::Spans;
+use crate::tier::Tier;
 use crate::turn::Turn;
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SECOND, SteadyTime};
 
@@ -97,7 +98,7 @@ fn ack(assigned_version: u64, committed_s: u64, refused: Spans) -> ToTap {
         assigned_version,
         committed,
         refused,
-        is_paused: false,
+        tier: Default::default(),
     }])
 }
 
@@ -170,7 +171,7 @@ fn a_live_tap_withholds_a_paused_shards_slices_and_keeps_them_for_the_spool() {
         assigned_version: 1,
         committed: CaptureTime::ZERO,
         refused: Spans::default(),
-        is_paused: true,
+        tier: Tier::Paused,
     };
     for (live, packets, status) in [(true, 0, AckStatus::Refused), (false, 1, AckStatus::Overlap)] {
         let buffer = &mut tap(live);
@@ -331,7 +332,7 @@ fn on_a_new_link_and_after_a_stall_a_tap_tells_where_it_stands_before_it_sends_b
         assigned_version: 1,
         committed: at(2),
         refused: Spans::default(),
-        is_paused: false,
+        tier: Default::default(),
     };
     buffer.hear(0, ToTap::ShardAcks(vec![ack]));
     push(&mut buffer, 2, 24);

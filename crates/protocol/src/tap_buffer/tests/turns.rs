@@ -24,13 +24,12 @@ fn push_step(buffer: &mut TapBuffer, shards: impl Iterator<Item = u16>, slice_ki
 }
 
 fn assignment(shards: impl Iterator<Item = u16>, committed: CaptureTime) -> ToTap {
-    let ack = |id| ShardAck {
-        shard: ShardId(id),
-        assigned_version: 1,
-        committed,
-        refused: Spans::default(),
-        is_paused: false,
-    };
+    assignment_in(Tier::Prompt, shards, committed)
+}
+
+fn assignment_in(tier: Tier, shards: impl Iterator<Item = u16>, committed: CaptureTime) -> ToTap {
+    let ack =
+        |id| ShardAck { shard: ShardId(id), assigned_version: 1, committed, refused: Spans::default(), tier };
     ToTap::ShardAcks(shards.map(ack).collect())
 }
 
@@ -70,6 +69,35 @@ fn small_turns_take_a_step_in_the_order_of_its_shards() {
     let shards =
         |bytes| Vec::from_iter(data_parts(&said(buffer, Some(bytes))).iter().map(|part| part.shard.0));
     assert_eq!([4 << 16, 0, 1, 2 << 16].map(shards), [vec![0, 1, 2, 3], vec![], vec![4], vec![5, 6]]);
+}
+
+/// Has sent three steps of shard 0 in one large turn, and none of the deferred shard 1.
+fn tap_with_deferred_backlog() -> TapBuffer {
+    let mut buffer = tap_of(2);
+    (0..3).for_each(|_| push_step(&mut buffer, 0..2, 1));
+    buffer.hear(0, assignment(0..1, CaptureTime::ZERO));
+    buffer.hear(0, assignment_in(Tier::Deferred, 1..2, CaptureTime::ZERO));
+    only_ask(&mut buffer);
+    let messages = said(&mut buffer, Some(1 << 30));
+    assert_eq!(Vec::from_iter(data_parts(&messages).iter().map(|part| part.shard.0)), [0; 3]);
+    let [.., ToNode::Yield, ToNode::Ask(ask)] = messages[..] else { panic!("{messages:?}") };
+    assert_eq!(ask.from, (at(0), ShardId(1)));
+    buffer
+}
+
+#[test]
+fn a_new_batch_of_a_prompt_shard_goes_before_a_deferred_shards_backlog() {
+    let buffer = &mut tap_with_deferred_backlog();
+    push_step(buffer, 0..2, 1);
+    assert_eq!(only_ask(buffer).from, (at(3), ShardId(0)));
+}
+
+#[test]
+fn a_deferred_shard_that_is_paused_reaches_the_others_in_one_part() {
+    let buffer = &mut tap_with_deferred_backlog();
+    buffer.hear(0, assignment_in(Tier::Paused, 1..2, CaptureTime::ZERO));
+    let messages = said(buffer, Some(1 << 30));
+    assert_eq!(Vec::from_iter(data_parts(&messages).iter().map(|part| part.covers)), [3 * SECOND]);
 }
 
 #[test]

@@ -1,5 +1,7 @@
 //! What a node makes of its taps' lags while it waits for one, and afterwards.
 
+use crosstap_protocol::ids::ShardId;
+
 use super::*;
 use crate::lateness::{Moment, Waits};
 use crate::worker::{Progress, WaitReport};
@@ -7,7 +9,8 @@ use crate::worker::{Progress, WaitReport};
 impl Listener {
     fn review(&self, waits: &mut Waits, analysed: CaptureTime, workers_percent: u64) -> WaitReport {
         let (cluster, lags, wall) = (&self.cluster, &self.lags, Some(self.present().as_wall()));
-        let progress = Progress { analysed: Some(analysed), is_waiting: true, ..Progress::default() };
+        let mut progress = Progress { is_waiting: true, ..Progress::default() };
+        progress.awaited.add((analysed, ShardId(0)));
         waits.review(Moment { cluster, lags, now: self.now, wall, workers_percent }, &progress).unwrap()
     }
 
