@@ -247,8 +247,11 @@ fn nodes_that_catch_up_after_a_pause_do_not_look_overloaded() {
     let setup = setup(STEADY_S + 200, 70, |_| {});
     let run = &mut Run::start(&setup);
     run.world.pauses.are_allowed = true;
-    run.load(Limit::Processor, 1.5);
-    run.until(STEADY_S + 190);
+    // The shards that go on have little backlog at the pause, so a brief peak gives them one.
+    for (load, until_s) in [(1.5, 130), (4.0, 160), (1.5, 190)] {
+        run.load(Limit::Processor, load);
+        run.until(STEADY_S + until_s);
+    }
     assert!(run.paused() > 0 && run.backlog_s() > 8);
     for node in run.leaders_status().nodes {
         assert!((60..90).contains(&node.usage.unwrap().workers_percent), "{:?}", node.usage);
