@@ -224,8 +224,13 @@ impl Shared {
         }
         let batched: u64 = delivery.batches.iter().chain(&delivery.strays).map(Batch::packets).sum();
         let staged = state.staged + (delivery.counters.packets - state.delivered_packets) - batched;
-        let skips_much =
-            state.unnamed_tunnels.handle_counters(&self.name, self.hello.live, &delivery.counters, steady());
+        let skips_much = crosstap_packet::tunnel_ends().is_none()
+            && state.unnamed_tunnels.handle_counters(
+                &self.name,
+                self.hello.live,
+                &delivery.counters,
+                steady(),
+            );
         let counters = state.buffer.counters_mut();
         counters.read = delivery.counters.read() - counters.overlap;
         counters.capture_drops = delivery.capture_drops;

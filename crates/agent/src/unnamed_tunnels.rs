@@ -1,6 +1,6 @@
 //! Tells the operator of tunnelled TCP that a tap skips because no tunnel ends are named.
 
-use crosstap_packet::{TcpDepths, tunnel_ends};
+use crosstap_packet::TcpDepths;
 use crosstap_slice::ParseCounters;
 use crosstap_timing::{Micros, SteadyTime};
 
@@ -27,9 +27,6 @@ impl UnnamedTunnels {
         now: SteadyTime,
     ) -> bool {
         let (read, skipped) = (counters.read(), counters.skipped.tunnels());
-        if tunnel_ends().is_some() {
-            return false;
-        }
         let (lately_read, lately_skipped) = (read - self.earlier[1].0, skipped - self.earlier[1].1);
         if now >= self.period_began + PERIOD {
             (self.earlier, self.period_began) = ([(read, skipped), self.earlier[0]], now);
