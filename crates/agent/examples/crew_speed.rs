@@ -19,6 +19,8 @@ static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
 const ROUND_FRAMES: usize = 65_536;
 const LAPS: u64 = 8;
+/// In so many laps memory is first touched, which can be slow in a virtual machine.
+const FIRST_LAPS: u64 = 2;
 
 /// Of the process, and of this thread.
 fn cpu_ns() -> [i64; 2] {
@@ -44,7 +46,12 @@ fn main() -> anyhow::Result<()> {
     let mut guard = ClockGuard::new(sharding, 2 * SECOND, SECOND / 4, true_clocks(start), start);
     guard.set_sealing_threads(Crew::spare_cores());
     let (began, began_cpu_ns, mut batched) = (Instant::now(), cpu_ns(), 0);
-    for shift in (0..LAPS).map(|lap| lap * Micros::from_duration(profile.duration())) {
+    let mut warm_since = began;
+    for lap in 0..LAPS {
+        let shift = lap * Micros::from_duration(profile.duration());
+        if lap == FIRST_LAPS {
+            warm_since = Instant::now();
+        }
         for round in frames.chunks(ROUND_FRAMES) {
             let some = |places: std::ops::Range<usize>| {
                 places.map(move |at| {
@@ -65,11 +72,15 @@ fn main() -> anyhow::Result<()> {
                 guard.poll_delivery().iter().flat_map(|it| &it.batches).map(|it| it.packets()).sum::<u64>();
         }
     }
+    let warm_rate =
+        ((LAPS - FIRST_LAPS) * frames.len() as u64) as f64 / warm_since.elapsed().as_secs_f64() / 1e6;
     batched += guard.close().batches.iter().map(|batch| batch.packets()).sum::<u64>();
     anyhow::ensure!(batched == LAPS * frames.len() as u64, "only {batched} packets are in the batches");
     let rate = batched as f64 / began.elapsed().as_secs_f64() / 1e6;
     let [all_ns, own_ns] =
         [0, 1].map(|clock| (cpu_ns()[clock] - began_cpu_ns[clock]) as f64 / batched as f64);
-    println!("{rate:.1} M packets/s, {all_ns:.1} ns of CPU each, {own_ns:.1} of them on the feed's thread");
+    println!(
+        "{rate:.1} M packets/s, {all_ns:.1} ns of CPU each, {own_ns:.1} of them on the feed's thread; {warm_rate:.1} M once warm"
+    );
     Ok(())
 }

@@ -88,9 +88,10 @@ def main() -> None:
         batched = sum(
             packets for line in lines for _, packets in line.get("slices", [])
         )
-        lossy = sum(line["lossy"] for line in lines if line.get("slices"))
+        # The senders stop in mid-flight, which the agent rightly takes for a dark mirror. That marks the last batch.
+        lossy = sum([line["lossy"] for line in lines if line.get("slices")][:-1])
         print(
-            f"{result}; {2 * options.frames - batched} missing, {lossy} batches lossy"
+            f"{result}; {2 * options.frames - batched} missing, {lossy} batches lossy before the last"
         )
 
 
