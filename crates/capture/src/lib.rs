@@ -23,7 +23,7 @@ pub use error::{CaptureError, Fault};
 pub use file::{CaptureFile, Interfaces, Origin, STDIN};
 pub use input::{Compression, decompressed};
 #[cfg(target_os = "linux")]
-pub use live::{ArrivalStamps, Interface, InterfaceOptions, RingScan, Round};
+pub use live::{ArrivalStamps, Interface, InterfaceOptions, PollJob, Round};
 pub use order::StampOrder;
 pub use overlap::MAX_OVERLAP;
 pub use records::{Listener, Notice};

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use crosstap_capture::{Interface, InterfaceOptions, RingScan, Round};
+use crosstap_capture::{Interface, InterfaceOptions, Round};
 use crosstap_host::clock::wall_time;
 use crosstap_packet::{Frame, TcpSearch};
 use crosstap_protocol::clock::{ClockGuard, Guarded, describe_time_ahead};
@@ -228,7 +228,7 @@ pub fn capture(
         let is_set_back = round.watermark > wall_time().as_capture() + slicing.max_skew;
         match crew.as_ref().filter(|_| round.frame_count() >= CREW_FRAMES && !is_set_back) {
             Some(crew) => {
-                let poll = || interface.poll_with(|scans| crew.for_each(scans, RingScan::run));
+                let poll = || interface.poll_with(|jobs| crew.for_each(jobs, |job| job.run()));
                 next_round = Some(crew.beside(|| feed.handle_round(&round, Some(crew)), poll));
             }
             None => feed.handle_round(&round, None),

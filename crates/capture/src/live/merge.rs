@@ -1,11 +1,16 @@
 //! Puts the frames of all rings in time order.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
+use super::job::{PollJob, RunAll, run_with};
 use super::round::Waiting;
 
 /// A frame is moved past this many others as it is added. If that is not enough, all its ring's frames are sorted.
 const MOST_PASSED: usize = 64;
+
+/// A [`Section`] has about so many frames of the busiest ring, so that it is merged in the processor's cache.
+const SECTION_FRAMES: usize = 1024;
 
 pub(super) struct Merge {
     queues: Vec<Queue>,
@@ -19,6 +24,14 @@ pub(super) struct Queue {
     frames: VecDeque<Waiting>,
     latest_ns: u64,
     is_unsorted: bool,
+}
+
+/// The job of merging the frames from a span of time.
+struct Section<'a> {
+    queues: &'a [Queue],
+    /// Where those frames lie in each queue.
+    places: Vec<Range<usize>>,
+    merged: &'a mut [Waiting],
 }
 
 impl Merge {
@@ -36,24 +49,57 @@ impl Merge {
         self.queues.iter().fold(0, |latest_ns, queue| latest_ns.max(queue.latest_ns))
     }
 
-    /// Fills the empty list `due` with the frames from before this time, in time order.
-    pub fn take_before(&mut self, time_ns: u64, due: &mut Vec<Waiting>) {
+    /// Replaces the list `due` with the frames from before this time, in time order.
+    pub fn take_before(&mut self, time_ns: u64, due: &mut Vec<Waiting>, run_all: &RunAll) {
         for Queue { frames, is_unsorted, .. } in &mut self.queues {
             if std::mem::take(is_unsorted) {
                 frames.make_contiguous().sort_by_key(|frame| frame.time_ns);
             }
-            let (count, (front, back)) =
-                (frames.partition_point(|frame| frame.time_ns < time_ns), frames.as_slices());
-            due.extend_from_slice(&front[..count.min(front.len())]);
-            due.extend_from_slice(&back[..count.saturating_sub(front.len())]);
-            frames.drain(..count);
+        }
+        let queues = &self.queues[..];
+        let counts = Vec::from_iter(queues.iter().map(|queue| queue.count_before(time_ns)));
+        due.resize(counts.iter().sum(), Waiting::default());
+        let (busiest, &count) =
+            queues.iter().zip(&counts).max_by_key(|(_, count)| **count).expect("there is a ring");
+        let ends_ns =
+            busiest.frames.range(..count).step_by(SECTION_FRAMES).skip(1).map(|frame| frame.time_ns);
+        let (mut sections, mut places, mut rest) = (Vec::new(), vec![0..0; queues.len()], &mut due[..]);
+        for end_ns in ends_ns.chain([time_ns]) {
+            for (places, queue) in places.iter_mut().zip(queues) {
+                *places = places.end..queue.count_before(end_ns);
+            }
+            let len: usize = places.iter().map(Range::len).sum();
+            let merged = rest.split_off_mut(..len).expect("there is room for all that are due");
+            sections.push(Section { queues, places: places.clone(), merged });
+        }
+        run_with(run_all, &mut sections);
+        self.queues.iter_mut().zip(counts).for_each(|(queue, count)| drop(queue.frames.drain(..count)));
+    }
+}
+
+impl PollJob for Section<'_> {
+    fn run(&mut self) {
+        let mut free = &mut *self.merged;
+        for (queue, &Range { start, end }) in self.queues.iter().zip(&self.places) {
+            let (front, back) = queue.frames.as_slices();
+            let len = front.len();
+            for frames in [
+                &front[start.min(len)..end.min(len)],
+                &back[start.saturating_sub(len)..end.saturating_sub(len)],
+            ] {
+                free.split_off_mut(..frames.len()).expect("the places are as many").copy_from_slice(frames);
+            }
         }
         // This sort merges the runs that it finds.
-        due.sort_by_key(|frame| frame.time_ns);
+        self.merged.sort_by_key(|frame| frame.time_ns);
     }
 }
 
 impl Queue {
+    fn count_before(&self, time_ns: u64) -> usize {
+        self.frames.partition_point(|frame| frame.time_ns < time_ns)
+    }
+
     #[inline]
     pub fn add(&mut self, frame: Waiting) {
         self.frames.push_back(frame);
@@ -80,6 +126,30 @@ impl Queue {
 mod tests {
     use super::*;
 
+    fn run_backwards(jobs: &mut [&mut dyn PollJob]) {
+        jobs.iter_mut().rev().for_each(|job| job.run());
+    }
+
+    #[test]
+    fn sections_of_uneven_rings_give_the_order_of_one_sort() {
+        for equals in [1, 7, 3000] {
+            let mut frames = Vec::from_iter((0..40_000).map(|offset| Waiting {
+                time_ns: u64::from(offset / equals),
+                ring: [2, 0, 2, 3, 2][offset as usize % 5],
+                offset,
+                ..Waiting::default()
+            }));
+            let (mut merge, mut due, mut taken) = (Merge::new(4), Vec::new(), Vec::new());
+            for (some, end) in frames.chunks(8000).zip([7000, 8000, 23_000, 30_000, 50_000]) {
+                some.iter().for_each(|&frame| merge.queues()[usize::from(frame.ring)].add(frame));
+                merge.take_before(u64::from(end / equals), &mut due, &run_backwards);
+                taken.extend(due.iter().map(|frame| frame.offset));
+            }
+            frames.sort_by_key(|frame| (frame.time_ns, frame.ring));
+            assert!(frames.iter().map(|frame| frame.offset).eq(taken), "{equals} frames a nanosecond");
+        }
+    }
+
     #[test]
     fn late_frames_go_among_those_that_wait_and_behind_their_rings_equals() {
         for late_ns in [0, 5, 1000] {
@@ -95,7 +165,7 @@ mod tests {
             let (mut merge, mut taken) = (Merge::new(3), Vec::new());
             for (some, due_ns) in frames.chunks(1000).zip([1200 - late_ns, 1400 - late_ns, u64::MAX]) {
                 some.iter().for_each(|&frame| merge.queues()[usize::from(frame.ring)].add(frame));
-                merge.take_before(due_ns, taken.push_mut(Vec::new()));
+                merge.take_before(due_ns, taken.push_mut(Vec::new()), &run_backwards);
             }
             let taken = taken.concat();
             assert!(taken.is_sorted_by_key(|frame| (frame.time_ns, frame.ring, frame.offset)));

@@ -4,6 +4,7 @@
 
 mod filter;
 mod handlers;
+mod job;
 mod link;
 mod losses;
 mod merge;
@@ -21,14 +22,15 @@ use crosstap_packet::link_type;
 use crosstap_timing::{CaptureTime, Micros};
 
 use self::handlers::Handlers;
+pub use self::job::PollJob;
+use self::job::{RunAll, run_with};
 use self::link::{Counters, Links};
 use self::losses::Losses;
 use self::merge::Merge;
 use self::ring::Ring;
 pub use self::round::Round;
 use self::round::{Frames, Waiting};
-use self::scan::Findings;
-pub use self::scan::RingScan;
+use self::scan::{Findings, RingScan};
 pub use self::socket::ArrivalStamps;
 use self::socket::Socket;
 use crate::{CaptureError, Fault};
@@ -176,11 +178,11 @@ impl Interface {
     /// A removed interface gives its remaining frames, then [`Fault::InterfaceRemoved`].
     /// Earlier rounds may still be in use, but the rings have that much less room until they are dropped.
     pub fn poll(&mut self) -> Result<Round, CaptureError> {
-        self.poll_with(|scans| scans.iter_mut().for_each(RingScan::run))
+        self.poll_with(|jobs| jobs.iter_mut().for_each(|job| job.run()))
     }
 
-    /// The same, but `run_all` must run each scan once. It may do so in any order, and on any threads.
-    pub fn poll_with(&mut self, run_all: impl FnOnce(&mut [RingScan])) -> Result<Round, CaptureError> {
+    /// The same, but `run_all` must run each job once. It may do so in any order, and on any threads.
+    pub fn poll_with(&mut self, run_all: impl Fn(&mut [&mut dyn PollJob])) -> Result<Round, CaptureError> {
         let mut list = self.release();
         if !self.rings.iter().any(|ring| ring.has_backlog) {
             std::thread::sleep(ROUND.saturating_sub(self.last_round.elapsed()));
@@ -191,8 +193,8 @@ impl Interface {
         let now_ns = wall_clock_ns();
         let (dropped, is_up) =
             self.check_link(now_ns).map_err(|fault| CaptureError { name: self.name.clone(), fault })?;
-        let dropped = dropped + self.collect(now_ns, run_all);
-        self.waiting.take_before(self.watermark_ns, &mut list);
+        let dropped = dropped + self.collect(now_ns, &run_all);
+        self.waiting.take_before(self.watermark_ns, &mut list, &run_all);
         let watermark = CaptureTime::from_micros(self.watermark_ns.saturating_sub(1) / 1000);
         let has_lro = self.rings[0].socket.has_lro(self.index);
         let is_inexact = has_lro && list.iter().any(|frame| frame.segment_len.is_some());
@@ -205,7 +207,7 @@ impl Interface {
         Ok(Round { gap_until, dropped, is_up, has_lro, frames, watermark })
     }
 
-    /// Gives the kernel the blocks of the rounds that have been dropped. Returns an empty list with the memory of one.
+    /// Gives the kernel the blocks of the rounds that have been dropped. Returns one's list, for its memory.
     fn release(&mut self) -> Vec<Waiting> {
         let (mut list, mut unused_ns) = (Vec::new(), 0);
         while let Some((frames, watermark_ns)) = self.given.front_mut()
@@ -218,7 +220,6 @@ impl Interface {
         let first = self.given.iter().find_map(|(frames, _)| frames.list.first());
         let unused_ns = first.map_or(unused_ns, |first| first.time_ns.min(unused_ns));
         self.rings.iter_mut().for_each(|ring| ring.release_before(unused_ns));
-        list.clear();
         list
     }
 
@@ -248,7 +249,7 @@ impl Interface {
 
     /// Merges the rings' new frames into `waiting`, and moves the watermark over those that are due.
     /// Returns how many frames turned out to be lost.
-    fn collect(&mut self, now_ns: u64, run_all: impl FnOnce(&mut [RingScan])) -> u64 {
+    fn collect(&mut self, now_ns: u64, run_all: &RunAll) -> u64 {
         // A frame that comes after its time has passed, or from the future, is due at once.
         let stand_in_ns = self.watermark_ns.saturating_sub(1);
         let future_ns = now_ns + 1_000_000_000;
@@ -274,7 +275,7 @@ impl Interface {
                 findings: Findings::default(),
             });
         }
-        run_all(&mut scans);
+        run_with(run_all, &mut scans);
         let (mut covered_ns, mut lost) = (now_ns, 0);
         for findings in Vec::from_iter(scans.into_iter().map(|scan| scan.findings)) {
             covered_ns = covered_ns.min(findings.covered_ns);

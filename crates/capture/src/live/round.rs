@@ -10,7 +10,7 @@ use crosstap_timing::CaptureTime;
 use super::filter::PLAIN_TCP_BYTES;
 use super::ring::Mapping;
 
-const PREFETCH_FRAMES: usize = 12;
+const PREFETCH_FRAMES: usize = 24;
 /// Ethernet, IPv6, and TCP with timestamps.
 const USUAL_HEADER_BYTES: u16 = 14 + 40 + 32;
 
@@ -37,7 +37,7 @@ pub(super) struct Frames {
 }
 
 /// A frame in a ring. All but its bytes is here, so a thread that leaves the parsing to others need not touch the ring.
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Default)]
 pub(super) struct Waiting {
     pub time_ns: u64,
     pub offset: u32,

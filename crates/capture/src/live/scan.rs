@@ -6,13 +6,14 @@ use crosstap_packet::{Frame, Parser, Skip};
 use crosstap_timing::CaptureTime;
 
 use super::handlers::Handlers;
+use super::job::PollJob;
 use super::merge::Queue;
 use super::ring::{Merged, Ring};
 use super::round::Waiting;
 
-/// The job of finding one ring's new frames. See [`Interface::poll_with`](super::Interface::poll_with).
+/// The job of finding one ring's new frames.
 #[repr(align(64))]
-pub struct RingScan<'a> {
+pub(super) struct RingScan<'a> {
     pub(super) ring: &'a mut Ring,
     pub(super) queue: &'a mut Queue,
     pub(super) handlers: &'a Handlers,
@@ -35,8 +36,8 @@ pub(super) struct Findings {
     pub unhandled: Vec<(u16, u64)>,
 }
 
-impl RingScan<'_> {
-    pub fn run(&mut self) {
+impl PollJob for RingScan<'_> {
+    fn run(&mut self) {
         self.findings.covered_ns = self.ring.collect(self.now_ns, self.most_blocks, |found| {
             let (stamp_ns, offset) = (found.stamp_ns, found.offset);
             if let Some(protocol) = found.received_as
