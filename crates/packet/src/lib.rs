@@ -38,7 +38,7 @@ pub use mirror::{Erspan, Granularity, MirrorSession};
 pub use parsed::{Flow, Parsed, SegmentIdentity};
 pub use parser::Parser;
 pub use plain::{parse_plain, vector_levels};
-pub use prefetch::{CACHE_LINE_BYTES, prefetch, prefetch_bytes, prefetch_far};
+pub use prefetch::{CACHE_LINE_BYTES, prefetch, prefetch_bytes, prefetch_far, prefetch_to_write};
 pub use row::{Extra, Row};
 pub use segment::{Flags, Marks, Packet, Segment, TapId};
 pub use skip::{Skip, SkipCounts};

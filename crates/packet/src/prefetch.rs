@@ -34,6 +34,19 @@ pub fn prefetch_far<T>(address: *const T) {
     prefetch(address);
 }
 
+/// Prefetches a line, and takes it from the other cores that have it.
+#[inline(always)]
+#[allow(clippy::not_unsafe_ptr_arg_deref)]
+pub fn prefetch_to_write<T>(address: *const T) {
+    // SAFETY: as in `prefetch`. Processors that lack the instruction skip it.
+    #[cfg(target_arch = "x86_64")]
+    unsafe {
+        std::arch::asm!("prefetchw [{}]", in(reg) address, options(nostack, readonly, preserves_flags));
+    }
+    #[cfg(not(target_arch = "x86_64"))]
+    prefetch(address);
+}
+
 /// Starts loading every cache line of the `len` bytes at `start`.
 #[inline(always)]
 pub fn prefetch_bytes(start: *const u8, len: usize) {

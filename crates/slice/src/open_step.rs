@@ -1,10 +1,11 @@
 //! The step that a tap is filling, and the [`Cutter`] trait, through which its owner decides where steps end.
 
-use std::ops::Range;
+use std::ops::{Range, RangeInclusive};
 
 use crosstap_packet::Parsed;
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
+use crate::step::Parcel;
 use crate::{ClosedStep, Grid, Sharding, SortedRuns, StepSize, StepSorter};
 
 /// A [`Cutter`] is asked at least once in each *window*: the capture time between two multiples of this.
@@ -106,6 +107,20 @@ impl OpenStep {
     pub(crate) fn accept_many(&mut self, packets: usize, last: CaptureTime) {
         self.end = last + MICROSECOND;
         self.sorter.accept_many(packets);
+        self.watch_size();
+    }
+
+    /// Takes some of a parcel's packets, which could go in the [`free_places`](Self::free_places). They count their
+    /// times from the start of the `span`, and the last is at its end.
+    pub(crate) fn accept_all(
+        &mut self,
+        parcel: &Parcel,
+        places: Range<usize>,
+        span: RangeInclusive<CaptureTime>,
+    ) {
+        self.end = *span.end() + MICROSECOND;
+        let delay = *span.start() - self.sorter.free_places().0;
+        self.sorter.accept_all(parcel, places, delay.as_narrow());
         self.watch_size();
     }
 

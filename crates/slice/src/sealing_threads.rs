@@ -85,6 +85,8 @@ impl Queue {
             slices.push(sealer.seal(shard, &log));
             // Nobody listens if the batcher has been dropped.
             _ = self.sealed.send((join_shard(slices), log));
+            // The threads that parse for the feed may be waiting for this core, and their work is more urgent.
+            std::thread::yield_now();
         }
     }
 }

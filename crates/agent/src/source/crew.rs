@@ -18,9 +18,9 @@ use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};
 
 /// A thread takes this many frames at a time: a *piece*.
-const PIECE_FRAMES: usize = 1024;
+const PIECE_FRAMES: usize = 2048;
 /// So many pieces may be parsed ahead of the feed. They take 12 MiB.
-const PIECES: usize = 128;
+const PIECES: usize = 64;
 /// More would only wait for the feed's thread.
 const MOST_THREADS: usize = 5;
 
@@ -31,6 +31,8 @@ type Captured<'f> = (Frame<'f>, bool, Option<NonZeroU16>);
 pub struct Crew {
     pool: ThreadPool,
     pieces: Vec<Mutex<ParseJob>>,
+    /// How many have been used. They take turns, since each keeps the memory that it has once lent to the feed.
+    turns: AtomicUsize,
 }
 
 /// It is locked for as long as it is being parsed.
@@ -61,7 +63,7 @@ impl Crew {
 
     fn new(threads: usize) -> Result<Crew, ThreadPoolBuildError> {
         let pool = ThreadPoolBuilder::new().num_threads(threads).thread_name(|_| "crew".into()).build()?;
-        Ok(Crew { pool, pieces: (0..PIECES).map(|_| Mutex::default()).collect() })
+        Ok(Crew { pool, pieces: (0..PIECES).map(|_| Mutex::default()).collect(), turns: AtomicUsize::new(0) })
     }
 
     /// Runs `own` on this thread and `other` on one of the crew's, and returns what that gives.
@@ -97,14 +99,16 @@ impl Crew {
         places: Range<usize>,
         frames: impl Fn(Range<usize>) -> I + Sync,
     ) {
-        let pieces = &self.pieces[..places.len().div_ceil(PIECE_FRAMES)];
+        let count = places.len().div_ceil(PIECE_FRAMES);
+        let turn = self.turns.fetch_add(count, Ordering::Relaxed) % PIECES;
+        let pieces = Vec::from_iter(self.pieces.iter().cycle().skip(turn).take(count));
         let start = |index: usize| places.end.min(places.start + index * PIECE_FRAMES);
         pieces.iter().for_each(|piece| piece.lock().state = State::Untouched);
         let next = AtomicUsize::new(0);
         // Returns false once every piece has been offered to a thread.
         let parse_next = || {
             let index = next.fetch_add(1, Ordering::Relaxed);
-            if let Some(mut piece) = pieces.get(index).and_then(Mutex::try_lock)
+            if let Some(mut piece) = pieces.get(index).and_then(|piece| piece.try_lock())
                 && piece.state == State::Untouched
             {
                 let plain = |(frame, restamped, segment_len): Captured<'f>| {

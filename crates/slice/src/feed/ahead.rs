@@ -5,22 +5,20 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use crosstap_packet::{Frame, Parsed, Parser, Skip, Stations, prefetch_far};
+use crosstap_packet::{Frame, Parsed, Parser, Row, Skip, Stations};
 use crosstap_timing::{CaptureTime, Micros};
 use fearless_simd::{Level, Simd, dispatch};
 
 use super::Feed;
 use crate::darkness::Darkness;
+use crate::step::{GROUP_PACKETS, Packer, Parcel};
 use crate::{Cutter, WINDOW};
-
-/// Another core has written a stretch's packets, so the feed fetches them this far ahead.
-const PREFETCH_PACKETS: usize = 64;
 
 /// Consecutive frames, parsed for a [`Feed`] whose tunnel depth has not been set. Reuse it.
 #[derive(Default)]
 pub struct ParsedAhead {
     stretches: Vec<Stretch>,
-    packets: Vec<Parsed>,
+    parcel: Parcel,
 }
 
 /// Frames in time order that [`Parser::parse_plain`] knows. Either all came in tunnels, or none.
@@ -35,6 +33,7 @@ pub struct Stretch {
     packets: Range<usize>,
     /// Those of the last packet.
     stations: Stations,
+    last_packet: CaptureTime,
 }
 
 impl ParsedAhead {
@@ -42,43 +41,43 @@ impl ParsedAhead {
     #[inline]
     pub fn parse<'f>(&mut self, frames: impl ExactSizeIterator<Item = Option<Frame<'f>>>) {
         self.stretches.clear();
-        self.packets.resize(frames.len().max(self.packets.len()), Parsed::default());
         dispatch!(Level::new(), simd => self.parse_with(simd, frames));
     }
 
     #[inline(always)]
     fn parse_with<'f, S: Simd>(&mut self, simd: S, frames: impl Iterator<Item = Option<Frame<'f>>>) {
-        let (parser, mut packets) = (Parser::to_depth(0), 0);
+        let (parser, mut packer, mut group) =
+            (Parser::to_depth(0), self.parcel.clear(), [Parsed::default(); GROUP_PACKETS]);
+        // It stays out of the list until it ends, so that it can be in registers.
+        let mut stretch = Stretch::empty(0, 0, CaptureTime::ZERO, false);
         for (place, frame) in frames.enumerate() {
-            let (Some(frame @ Frame { time, .. }), packet) = (frame, &mut self.packets[packets]) else {
-                continue;
-            };
+            let Some(frame @ Frame { time, .. }) = frame else { continue };
+            let packet = &mut group[stretch.packets.end % GROUP_PACKETS];
+            let since_first = time.wrapping_since(*stretch.span.start()).as_micros() as u32 & Row::TIME;
             let Some((outcome @ (Ok(()) | Err(Skip::NotTcp)), is_tunnelled)) =
-                parser.parse_plain(simd, &frame, 0, packet)
+                parser.parse_plain(simd, &frame, since_first, packet)
             else {
                 continue;
             };
-            let stretch = match self.stretches.last_mut() {
-                Some(last) if last.goes_on_with(place, time, is_tunnelled) => last,
-                _ => self.stretches.push_mut(Stretch {
-                    frames: place..place,
-                    span: time..=time,
-                    longest_pause: Micros::ZERO,
-                    is_tunnelled,
-                    packets: packets..packets,
-                    stations: Stations::default(),
-                }),
-            };
-            let (first, last_time) = stretch.span.clone().into_inner();
-            stretch.longest_pause = stretch.longest_pause.max(time - last_time);
-            (stretch.frames.end, stretch.span) = (place + 1, first..=time);
+            if !stretch.goes_on_with(place, time, is_tunnelled) {
+                std::hint::cold_path();
+                let next = Stretch::empty(place, stretch.packets.end, time, is_tunnelled);
+                self.stretches.push(std::mem::replace(&mut stretch, next));
+                packet.row.set_time(0);
+            }
+            stretch.longest_pause = stretch.longest_pause.max(time - *stretch.span.end());
+            (stretch.frames.end, stretch.span) = (place + 1, *stretch.span.start()..=time);
             if outcome.is_ok() {
-                packet.row.set_time((time - first).as_narrow());
                 stretch.stations.note(frame.data);
-                packets += 1;
-                stretch.packets.end = packets;
+                (stretch.last_packet, stretch.packets.end) = (time, stretch.packets.end + 1);
+                if stretch.packets.end.is_multiple_of(GROUP_PACKETS) {
+                    pack(&mut packer, &group, GROUP_PACKETS);
+                }
             }
         }
+        pack(&mut packer, &group, stretch.packets.end % GROUP_PACKETS);
+        self.stretches.push(stretch);
+        self.stretches.retain(|stretch| !stretch.frames.is_empty());
     }
 
     pub fn stretches(&self) -> &[Stretch] {
@@ -86,7 +85,25 @@ impl ParsedAhead {
     }
 }
 
+#[inline(never)]
+fn pack(packer: &mut Packer, group: &[Parsed; GROUP_PACKETS], count: usize) {
+    dispatch!(Level::new(), simd => packer.add(simd, group, count));
+}
+
 impl Stretch {
+    #[inline(always)]
+    fn empty(frame: usize, packet: usize, time: CaptureTime, is_tunnelled: bool) -> Stretch {
+        Stretch {
+            frames: frame..frame,
+            span: time..=time,
+            longest_pause: Micros::ZERO,
+            is_tunnelled,
+            packets: packet..packet,
+            stations: Stations::default(),
+            last_packet: time,
+        }
+    }
+
     #[inline(always)]
     fn goes_on_with(&self, place: usize, time: CaptureTime, is_tunnelled: bool) -> bool {
         (place, is_tunnelled) == (self.frames.end, self.is_tunnelled)
@@ -106,15 +123,16 @@ impl<C: Cutter> Feed<C> {
     /// Takes one of the stretches of `parsed`, as [`push_all`](Self::push_all) would its frames. If it returns false, it
     /// has taken nothing, and needs the frames.
     pub fn push_stretch(&mut self, parsed: &ParsedAhead, stretch: &Stretch) -> bool {
-        let (packets, (first, last)) =
-            (&parsed.packets[stretch.packets.clone()], stretch.span.clone().into_inner());
+        let (packets, (first, last)) = (stretch.packets.clone(), stretch.span.clone().into_inner());
         let skipped = stretch.frames.len() - packets.len();
         let open = self.batcher.open_step().free_places().0;
         let is_taken = (open.contains(&first) && open.contains(&last))
             && self.mirror_order.released().is_none()
             && stretch.is_routine(&self.darkness)
             && match &mut self.tunnels {
-                Some(tunnels) if stretch.is_tunnelled => tunnels.pass_stretch(stretch, packets),
+                Some(tunnels) if stretch.is_tunnelled => {
+                    tunnels.pass_stretch(stretch, packets.clone().map(|at| parsed.parcel.packet(at)))
+                }
                 Some(_) => skipped == 0,
                 None => !stretch.is_tunnelled,
             };
@@ -124,28 +142,9 @@ impl<C: Cutter> Feed<C> {
             self.counters.packets += packets.len() as u64;
             if !packets.is_empty() {
                 self.stations = stretch.stations;
+                self.batcher.open_step().accept_all(&parsed.parcel, packets, first..=stretch.last_packet);
             }
-            dispatch!(self.batcher.open_step().sorter.level, _ => self.accept_all(packets, first));
         }
         is_taken
-    }
-
-    /// The packets lie in the open window, and count their times from `first`.
-    #[inline(always)]
-    fn accept_all(&mut self, mut packets: &[Parsed], first: CaptureTime) {
-        let step = self.batcher.open_step();
-        while !packets.is_empty() {
-            let (_, origin, places) = step.free_places();
-            let (some, rest) = packets.split_at(places.len().min(packets.len()));
-            for (place, packet) in places.iter_mut().zip(some) {
-                let later = std::ptr::from_ref(packet).wrapping_add(PREFETCH_PACKETS);
-                prefetch_far(later);
-                prefetch_far(later.wrapping_byte_add(size_of::<Parsed>() / 2));
-                *place = *packet;
-                place.row.set_time(packet.row.time() + (first - origin).as_narrow());
-            }
-            step.accept_many(some.len(), first + Micros::from_narrow(some[some.len() - 1].row.time()));
-            packets = rest;
-        }
     }
 }

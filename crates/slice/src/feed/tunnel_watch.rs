@@ -49,7 +49,7 @@ impl TunnelWatch {
     }
 
     /// Takes a stretch that came in tunnels, with its packets, unless a silence in it is worth judging.
-    pub fn pass_stretch(&mut self, stretch: &Stretch, packets: &[Parsed]) -> bool {
+    pub fn pass_stretch(&mut self, stretch: &Stretch, packets: impl Iterator<Item = Parsed>) -> bool {
         let is_routine = stretch.is_routine(&self.darkness);
         if is_routine {
             self.was_busy = None;
@@ -58,7 +58,7 @@ impl TunnelWatch {
                 self.handle_tunnelled(
                     *stretch.span.start() + Micros::from_narrow(packet.row.time()),
                     Wrapping::Tunnel,
-                    Some(packet),
+                    Some(&packet),
                 );
             }
         }

@@ -9,6 +9,7 @@ use fearless_simd::{u8x64, u32x8};
 
 use super::group::{GROUP_PACKETS, Group, Route, places};
 use super::logs::Logs;
+use super::packets::{Form, Packets};
 use crate::Sharding;
 use crate::activity::Activity;
 use crate::unrolled::for_each_place;
@@ -64,7 +65,7 @@ impl Line {
 /// Few packets follow a SYN or RST. So those get the hash zero, which takes no line, and a flood of them leaves
 /// the cache alone.
 #[inline(always)]
-fn hash(Parsed { row, flow, .. }: &Parsed) -> u32 {
+pub fn hash(Parsed { row, flow, .. }: &Parsed) -> u32 {
     const ODD: u128 = 0x9e37_79b9_7f4a_7c15;
     // It leaves out IPv6's prefixes, since flows that differ in nothing else are rare.
     let pair = |at: usize| u64::from(flow.addresses[at]) | u64::from(flow.addresses[at + 1]) << 32;
@@ -118,13 +119,16 @@ impl Directions {
 
     /// Sets the group's hashes, and starts fetching their lines.
     #[inline(always)]
-    pub fn hash(&self, group: &mut Group) {
+    pub fn hash(&self, parsed: &impl Packets, group: &mut Group) {
         let (lines, last) = (self.lines.as_ptr(), self.lines.len() - 1);
         for_each_place(
             group.len,
             #[inline(always)]
             |at| {
-                group.hashes[at] = hash(&group.packets[at]);
+                group.hashes[at] = match parsed.form() {
+                    Form::Parsed(packets) => hash(&packets[at]),
+                    Form::Lent(lent) => lent.hashes[at],
+                };
                 prefetch_far(lines.wrapping_add(group.hashes[at] as usize & last));
             },
         );
@@ -132,18 +136,25 @@ impl Directions {
 
     /// Sets the routes of a group that has been hashed, and makes the openings that this takes. Its packets `v6` are IPv6.
     #[inline(always)]
-    pub fn find<S: Simd>(&mut self, simd: S, group: &mut Group, v6: u64, logs: &mut Logs) {
-        let missed = self.look_up(simd, group);
+    pub fn find<S: Simd>(
+        &mut self,
+        simd: S,
+        parsed: &impl Packets,
+        group: &mut Group,
+        v6: u64,
+        logs: &mut Logs,
+    ) {
+        let missed = self.look_up(simd, parsed, group);
         group.with_openings = 0;
         if missed == 0 {
             return;
         }
         let cached = missed & with_hashes(simd, group);
-        let entered = self.enter(simd, group, cached);
+        let entered = self.enter(simd, parsed, group, cached);
         let followers = cached & !entered;
         // Each IP version has loops of its own, since no predictor can guess the version.
-        self.assign_shards(simd, group, missed & !followers & !v6, false);
-        self.assign_shards(simd, group, missed & !followers & v6, true);
+        self.assign_shards(simd, parsed, group, missed & !followers & !v6, false);
+        self.assign_shards(simd, parsed, group, missed & !followers & v6, true);
         group.with_openings = missed & !followers;
         self.open(group, missed & !followers, logs);
         for at in places(followers) {
@@ -159,7 +170,7 @@ impl Directions {
 
     /// Returns the packets that it has not found. It has no branch, so its loads overlap.
     #[inline(always)]
-    fn look_up<S: Simd>(&self, simd: S, group: &mut Group) -> u64 {
+    fn look_up<S: Simd>(&self, simd: S, parsed: &impl Packets, group: &mut Group) -> u64 {
         let (last, mut likenesses) = (self.lines.len() - 1, [u8::MAX; GROUP_PACKETS]);
         let lines = &self.lines[..=last];
         for_each_place(
@@ -168,7 +179,7 @@ impl Directions {
             |at| {
                 let line = &lines[group.hashes[at] as usize & last];
                 group.routes[at] = line.route;
-                likenesses[at] = line.likeness(simd, &group.packets[at].flow);
+                likenesses[at] = line.likeness(simd, parsed.flow(at));
             },
         );
         u8x64::load_array_ref(simd, std::hint::black_box(&likenesses)).simd_ne(u8::MAX).to_bitmask()
@@ -177,11 +188,11 @@ impl Directions {
     /// Gives lines to the `missed` packets. Returns those that are the first of their direction. The
     /// others get that packet's place for their opening.
     #[inline(always)]
-    fn enter<S: Simd>(&mut self, simd: S, group: &mut Group, missed: u64) -> u64 {
+    fn enter<S: Simd>(&mut self, simd: S, parsed: &impl Packets, group: &mut Group, missed: u64) -> u64 {
         let (last, mut new) = (self.lines.len() - 1, 0);
         let lines = &mut self.lines[..=last];
         for at in places(missed) {
-            let (flow, hash) = (&group.packets[at].flow, group.hashes[at]);
+            let (flow, hash) = (parsed.flow(at), group.hashes[at]);
             let line = &mut lines[hash as usize & last];
             // The line may hold a direction that the look-up did not find only if this loop has entered it.
             let is_new = !line.holds(simd, flow);
@@ -210,10 +221,17 @@ impl Directions {
     }
 
     #[inline(always)]
-    fn assign_shards<S: Simd>(&mut self, simd: S, group: &mut Group, mut packets: u64, is_v6: bool) {
+    fn assign_shards<S: Simd>(
+        &mut self,
+        simd: S,
+        parsed: &impl Packets,
+        group: &mut Group,
+        mut packets: u64,
+        is_v6: bool,
+    ) {
         let (sharding, openings) = (&self.sharding, &mut group.openings);
         for at in places(packets) {
-            let flow = &group.packets[at].flow;
+            let flow = parsed.flow(at);
             (openings[at].key, openings[at].sender) = flow.key_as(is_v6);
             group.routes[at].connection = Activity::connection(flow).into();
         }

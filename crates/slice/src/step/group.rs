@@ -15,10 +15,9 @@ pub fn places(packets: u64) -> impl Iterator<Item = usize> {
     set_bits(packets).map(|at| at % GROUP_PACKETS)
 }
 
-/// Packets that pass through the sorter's loops together. Only the first `len` count.
+/// What is known of packets that pass through the sorter's loops together. Only the first `len` count.
 #[repr(C, align(64))]
 pub struct Group {
-    pub packets: Each<Parsed>,
     /// Of their flows.
     pub hashes: Each<u32>,
     pub routes: Each<Route>,
@@ -26,6 +25,13 @@ pub struct Group {
     pub openings: Each<Opening>,
     pub with_openings: u64,
     pub len: usize,
+}
+
+/// A group with room for its packets.
+#[repr(C)]
+pub struct Slot {
+    pub packets: Each<Parsed>,
+    pub group: Group,
 }
 
 /// Where a direction's packets go.
@@ -39,11 +45,16 @@ pub struct Route {
     pub connection: u16,
 }
 
+impl Default for Slot {
+    fn default() -> Slot {
+        Slot { packets: [Parsed::default(); _], group: Group::default() }
+    }
+}
+
 impl Default for Group {
     fn default() -> Group {
         let opening = Opening { key: FlowKey::default().words(), key_hash: 0, sender: Side::Low };
         Group {
-            packets: [Parsed::default(); _],
             hashes: [0; _],
             routes: [Route::default(); _],
             openings: [opening; _],

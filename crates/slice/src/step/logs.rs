@@ -1,22 +1,22 @@
 //! Every shard's log while a step fills.
 
-use crosstap_packet::{Extra, Row};
+use crosstap_packet::Row;
 
 use super::StepSize;
+use super::filing_thread::FilingThread;
 use super::group::{Group, places};
-use super::lists::Lists;
-use crate::rows::{Opening, RowLog};
+use super::lists::StepLists;
+use super::packets::{Form, Packets};
+use crate::rows::RowLog;
 use crate::unrolled::for_each_place;
 
 /// The ends of so many logs stay in the cache from one packet to the next.
 const NEAR_SHARDS: usize = 256;
 
 pub struct Logs {
-    /// The allocator gives a larger chunk a page of its own, of which up to a third is wasted.
-    rows: Lists<Row, 512>,
-    /// About a tenth of the packets bring an opening, and as many an extra.
-    openings: Lists<Opening, 256>,
-    extras: Lists<Extra, 512>,
+    /// They are empty while a `filing` thread has the step's.
+    lists: StepLists,
+    filing: Option<Box<FilingThread>>,
     /// How many openings each shard has.
     opened: Vec<u32>,
     size: StepSize,
@@ -25,8 +25,12 @@ pub struct Logs {
 impl Logs {
     pub fn new(shards: u16) -> Logs {
         let shards = usize::from(shards);
-        let (rows, openings, extras) = (Lists::new(shards), Lists::new(shards), Lists::new(shards));
-        Logs { rows, openings, extras, opened: vec![0; shards], size: StepSize::default() }
+        Logs {
+            lists: StepLists::new(shards),
+            filing: None,
+            opened: vec![0; shards],
+            size: StepSize::default(),
+        }
     }
 
     #[inline(always)]
@@ -37,7 +41,9 @@ impl Logs {
     /// Returns the number of a shard's next opening, which must come with the next group that is added.
     #[inline(always)]
     pub fn open(&mut self, shard: u16) -> u32 {
-        self.openings.expect(shard);
+        if self.filing.is_none() {
+            self.lists.openings.appender().expect(shard);
+        }
         self.size.openings += 1;
         let opened = &mut self.opened[usize::from(shard)];
         std::mem::replace(opened, *opened + 1)
@@ -46,53 +52,73 @@ impl Logs {
     /// Starts fetching the memory for a group that has its routes. In a loop of their own, the fetches also overlap their
     /// walks of the page tables.
     #[inline(always)]
-    pub fn expect(&self, group: &Group, with_extras: u64) {
+    pub fn expect(&mut self, group: &Group, with_extras: u64) {
+        if self.filing.is_some() {
+            return;
+        }
+        let (rows, extras) = (self.lists.rows.appender(), self.lists.extras.appender());
         if self.opened.len() > NEAR_SHARDS {
             for_each_place(
                 group.len,
                 #[inline(always)]
-                |at| self.rows.expect(group.routes[at].shard),
+                |at| rows.expect(group.routes[at].shard),
             );
         }
         for at in places(with_extras) {
-            self.extras.expect(group.routes[at].shard);
+            extras.expect(group.routes[at].shard);
         }
     }
 
-    /// Logs a group that has its routes. Returns its packets of 64 KiB or more.
+    /// Logs a group that has its routes. Returns a set of its packets that holds those of 64 KiB or more.
     #[inline(always)]
-    pub fn add(&mut self, group: &Group, with_extras: u64) -> u64 {
-        let mut rows = self.rows.appender();
-        for (packet, route) in group.packets[..group.len].iter().zip(&group.routes) {
-            rows.append(route.shard, &packet.row).0[Row::NUMBER] = route.opening;
+    pub fn add(&mut self, packets: &impl Packets, group: &Group, with_extras: u64) -> u64 {
+        self.size.items += group.len;
+        self.size.extras += with_extras.count_ones() as usize;
+        if let Some(filing) = &mut self.filing {
+            filing.add(packets.form(), group, with_extras);
+            return with_extras;
         }
-        let mut openings = self.openings.appender();
+        let mut rows = self.lists.rows.appender();
+        for (row, route) in packets.rows().zip(&group.routes[..group.len]) {
+            let logged = rows.append(route.shard, row);
+            logged.0[Row::NUMBER] = route.opening;
+            if let Form::Lent(lent) = packets.form() {
+                logged.0[Row::CLOCK] = row.0[Row::CLOCK] + lent.delay;
+            }
+        }
+        let mut openings = self.lists.openings.appender();
         for at in places(group.with_openings) {
             openings.append(group.routes[at].shard, &group.openings[at]);
         }
-        let (mut extras, mut huge) = (self.extras.appender(), 0);
+        let (mut extras, mut huge) = (self.lists.extras.appender(), 0);
         for at in places(with_extras) {
-            extras.append(group.routes[at].shard, &group.packets[at].extra);
-            huge |= u64::from(group.packets[at].extra.len_high != 0) << at;
+            extras.append(group.routes[at].shard, packets.extra(at));
+            huge |= u64::from(packets.extra(at).len_high != 0) << at;
         }
-        self.size.items += group.len;
-        self.size.extras += with_extras.count_ones() as usize;
         huge
+    }
+
+    /// Leaves the lists to a thread, up to the step's end.
+    pub fn start_filing(&mut self) {
+        self.filing.get_or_insert_with(|| Box::new(FilingThread::start(self.lists.take())));
     }
 
     /// Ends the step, and takes out its logs.
     pub fn close(&mut self) -> impl Iterator<Item = RowLog> {
+        if let Some(filing) = self.filing.take() {
+            self.lists = filing.finish();
+        }
         self.opened.fill(0);
         self.size = StepSize::default();
-        let lists = self.rows.close().zip(self.openings.close()).zip(self.extras.close());
+        let lists = self.lists.rows.close().zip(self.lists.openings.close()).zip(self.lists.extras.close());
         lists.map(|((rows, openings), extras)| RowLog { rows, openings, extras })
     }
 
     /// Keeps the memory of a log that has been sealed.
     pub fn reuse(&mut self, RowLog { rows, openings, extras }: RowLog) {
-        self.rows.reuse(rows);
-        self.openings.reuse(openings);
-        self.extras.reuse(extras);
+        self.lists.rows.reuse(rows);
+        self.lists.openings.reuse(openings);
+        self.lists.extras.reuse(extras);
     }
 
     /// Between steps, frees all that it keeps.

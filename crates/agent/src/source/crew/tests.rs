@@ -3,7 +3,7 @@
 use std::sync::Once;
 
 use crosstap_protocol::clock::{Estimate, Reading};
-use crosstap_slice::{Batch, Sharding};
+use crosstap_slice::{Batch, Sharding, StepRoom};
 use crosstap_timing::{CaptureTime, MINUTE, Micros, SECOND, SignedMicros, SteadyTime};
 use crosstap_traffic::{Block, Profile, Traffic};
 
@@ -59,7 +59,7 @@ struct Made {
     counters: String,
 }
 
-fn feed(frames: &[Owned], round_frames: usize, threads: usize) -> Made {
+fn feed(frames: &[Owned], round_frames: usize, room: StepRoom, threads: usize) -> Made {
     let clocks = |now: CaptureTime| {
         let cluster = Estimate { offset: SignedMicros::ZERO, transit: Micros::ZERO };
         Reading {
@@ -71,6 +71,7 @@ fn feed(frames: &[Owned], round_frames: usize, threads: usize) -> Made {
     };
     let (start, crew) = (frames[0].time.floor(SECOND), (threads > 0).then(|| Crew::new(threads).unwrap()));
     let mut guard = ClockGuard::new(Sharding::new([1; 16], 64), SECOND, SECOND / 4, clocks(start), start);
+    guard.set_room(room);
     guard.set_sealing_threads(threads);
     for round in frames.chunks(round_frames) {
         let some = |places: Range<usize>| round[places].iter().map(Owned::captured);
@@ -88,11 +89,15 @@ fn feed(frames: &[Owned], round_frames: usize, threads: usize) -> Made {
 
 /// Returns what any number of threads make of the frames.
 fn assert_same_with_help(frames: &[Owned], round_frames: usize) -> Made {
+    assert_same_in_room(frames, round_frames, StepRoom::DEFAULT)
+}
+
+fn assert_same_in_room(frames: &[Owned], round_frames: usize, room: StepRoom) -> Made {
     static NAMED: Once = Once::new();
     NAMED.call_once(|| crosstap_packet::name_tunnel_ends(vec!["192.0.2.0/30".parse().unwrap()]));
-    let alone = feed(frames, round_frames, 0);
-    for threads in [1, 3] {
-        assert!(feed(frames, round_frames, threads) == alone, "with {threads} more threads");
+    let alone = feed(frames, round_frames, room, 0);
+    for threads in 1..=MOST_THREADS {
+        assert!(feed(frames, round_frames, room, threads) == alone, "with {threads} more threads");
     }
     alone
 }
@@ -111,6 +116,20 @@ fn gaps(made: &Made) -> Vec<u64> {
 fn an_elephant_among_other_traffic_in_rounds_that_exceed_the_pieces() {
     let frames = generate("elephant,taps=1,pps=500k,established=1k,duration=60ms");
     assert_eq!(packets(&assert_same_with_help(&frames, 150_000).batches), frames.len());
+}
+
+#[test]
+fn steps_that_get_every_kind_of_thread_whole_and_in_parts() {
+    let mut frames = generate("carrier,taps=1,pps=500k,established=5k,duration=1600ms");
+    // These end stretches of every length, and pass the crew by.
+    for at in (1..800).map(|count| count * count) {
+        frames[at].restamped = true;
+    }
+    let [whole, in_parts] = [usize::MAX, 8 << 20].map(|enough_bytes| {
+        assert_same_in_room(&frames, 50_000, StepRoom { enough_bytes, ..StepRoom::DEFAULT })
+    });
+    assert!(whole != in_parts, "joining parts changes the order of runs");
+    assert_eq!([packets(&whole.batches), packets(&in_parts.batches)], [frames.len(); 2]);
 }
 
 #[test]

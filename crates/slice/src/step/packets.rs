@@ -1,0 +1,81 @@
+//! The two forms in which a group's packets pass through a step's loops.
+
+use std::sync::Arc;
+
+use crosstap_packet::{Extra, Flow, Parsed, Row};
+
+use super::columns::Contents;
+use super::group::Each;
+
+/// A group's packets, in either [`Form`].
+pub trait Packets {
+    fn flow(&self, at: usize) -> &Flow;
+    /// There may be more than the group has.
+    fn rows(&self) -> impl Iterator<Item = &Row>;
+    fn extra(&self, at: usize) -> &Extra;
+    fn form(&self) -> Form<'_>;
+}
+
+#[derive(Clone, Copy)]
+pub enum Form<'a> {
+    /// By the sorter's own thread.
+    Parsed(&'a Each<Parsed>),
+    Lent(&'a LentGroup<'a>),
+}
+
+/// A whole group of a parcel's packets.
+#[derive(Clone, Copy)]
+pub struct LentGroup<'a> {
+    pub flows: &'a Each<Flow>,
+    pub hashes: &'a Each<u32>,
+    pub summaries: &'a Each<u32>,
+    pub contents: &'a Arc<Contents>,
+    /// The place of its first packet in the contents.
+    pub first: usize,
+    /// Its times count from so many microseconds after the step's start.
+    pub delay: u32,
+}
+
+impl Packets for Each<Parsed> {
+    #[inline(always)]
+    fn flow(&self, at: usize) -> &Flow {
+        &self[at].flow
+    }
+
+    #[inline(always)]
+    fn rows(&self) -> impl Iterator<Item = &Row> {
+        self.iter().map(|packet| &packet.row)
+    }
+
+    #[inline(always)]
+    fn extra(&self, at: usize) -> &Extra {
+        &self[at].extra
+    }
+
+    #[inline(always)]
+    fn form(&self) -> Form<'_> {
+        Form::Parsed(self)
+    }
+}
+
+impl Packets for LentGroup<'_> {
+    #[inline(always)]
+    fn flow(&self, at: usize) -> &Flow {
+        &self.flows[at]
+    }
+
+    #[inline(always)]
+    fn rows(&self) -> impl Iterator<Item = &Row> {
+        self.contents.rows[self.first..].iter()
+    }
+
+    #[inline(always)]
+    fn extra(&self, at: usize) -> &Extra {
+        self.contents.extra(self.first + at)
+    }
+
+    #[inline(always)]
+    fn form(&self) -> Form<'_> {
+        Form::Lent(self)
+    }
+}
