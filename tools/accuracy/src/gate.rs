@@ -57,8 +57,10 @@ pub struct Row {
     before: Cells,
     after: Cells,
     true_packets: u64,
-    /// The counts in usable records that were right and are wrong.
-    pub spoiled: Vec<String>,
+    /// Each count whose error has grown, and each connection that has lost its usable record.
+    pub worse: Vec<String>,
+    /// How many counts in usable records were right and are wrong.
+    spoiled: usize,
     /// How many were wrong and are right.
     mended: usize,
 }
@@ -68,7 +70,8 @@ pub struct Row {
 struct Sum {
     score: Score,
     left_out: LeftOut,
-    spoiled: Vec<String>,
+    worse: Vec<String>,
+    spoiled: usize,
     mended: usize,
     /// Directions that lack a count which the baseline gave, since it is null or their record is not usable.
     newly_null: usize,
@@ -141,7 +144,7 @@ impl Row {
                 pcap::write(&feed.packets, &files[files.len() - 1])?;
             }
             let mut baseline = None;
-            for (program, Sum { score: sum, left_out, spoiled, mended, newly_null }) in
+            for (program, Sum { score: sum, left_out, worse, spoiled, mended, newly_null }) in
                 programs.iter().zip(&mut sums)
             {
                 let mut records = Records::from_program(program, &files)?;
@@ -158,21 +161,13 @@ impl Row {
                 *newly_null +=
                     nulled.map(|(_, after)| (after.id, after.column[0])).collect::<HashSet<_>>().len();
                 for (before, after) in pairs {
-                    let (
-                        &Verdict { id: (client, server, _), column: [way, column], truth, .. },
-                        Some(before),
-                        Some(after),
-                    ) = (before, before.reported, after.reported)
-                    else {
-                        continue;
-                    };
-                    if before == truth && after != truth {
-                        spoiled.push(format!(
-                            "{} {variant}: {client} to {server}, {way}_{column} is {after}, not {truth}",
-                            scenario.name
-                        ));
+                    worse.extend(
+                        worsening(before, after).map(|what| format!("{} {variant}: {what}", scenario.name)),
+                    );
+                    if let (Some(old), Some(new)) = (before.reported, after.reported) {
+                        *spoiled += usize::from(old == after.truth && new != after.truth);
+                        *mended += usize::from(old != after.truth && new == after.truth);
                     }
-                    *mended += usize::from(before != truth && after == truth);
                 }
             }
         }
@@ -181,7 +176,8 @@ impl Row {
             before: cells(&sums[0]),
             after: cells(sum),
             true_packets: sum.score.counts.packets.truth,
-            spoiled: sum.spoiled.clone(),
+            worse: sum.worse.clone(),
+            spoiled: sum.spoiled,
             mended: sum.mended,
         });
         Ok(rows.collect())
@@ -203,6 +199,20 @@ impl Row {
             _ => after <= before + before / 10,
         }
     }
+}
+
+/// Says how a count has become worse, if it has. A null is taken for zero.
+fn worsening(before: &Verdict, after: &Verdict) -> Option<String> {
+    let &Verdict { id: (client, server, _), column: [way, column], truth, reported } = after;
+    let old = before.reported?;
+    // Only a missing record has no `packets`.
+    if (column, reported) == ("packets", None) {
+        return (way == "c2s").then(|| format!("{client} to {server} has no usable record"));
+    }
+    (reported.unwrap_or(0).abs_diff(truth) > old.abs_diff(truth)).then(|| {
+        let new = reported.map_or("null".into(), |count| count.to_string());
+        format!("{client} to {server}, {way}_{column} was {old} and is {new}, not {truth}")
+    })
 }
 
 fn cells(Sum { score, left_out, newly_null, .. }: &Sum) -> Cells {
@@ -233,7 +243,7 @@ fn cells(Sum { score, left_out, newly_null, .. }: &Sum) -> Cells {
 
 impl fmt::Display for Row {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let (spoiled, mended) = (self.spoiled.len(), self.mended);
+        let (spoiled, mended) = (self.spoiled, self.mended);
         write!(f, "| {} | {spoiled}; {mended} |", self.name)?;
         (0..COLUMNS.len()).try_for_each(|column| match (self.before[column], self.after[column]) {
             (before, after) if before == after => write!(f, " {before} |"),

@@ -88,7 +88,7 @@ fn main() -> Result<()> {
             print_header("case", &[&["counts spoiled; mended"], &gate::COLUMNS[..]].concat());
             rows.iter().for_each(|row| println!("{row}"));
             for row in &rows {
-                row.spoiled.iter().for_each(|count| eprintln!("{}: {count}", row.name));
+                row.worse.iter().for_each(|count| eprintln!("{}: {count}", row.name));
             }
             ensure!(rows.iter().all(gate::Row::passes), "the cells in bold fail the gate");
             Ok(())
