@@ -199,6 +199,7 @@ impl PairMut<'_> {
                 || self.rtt.side_us(self.side).is_some_and(is_timely),
             clocks_agree: sender.tap == peer.tap
                 || [Side::Low, Side::High].iter().all(|&side| self.rtt.side_us(side) > Some(0)),
+            ack_has_one_clock: !peer.vantages.as_ref().is_some_and(|own| own.in_parallel()),
             peer_lacks_sack: peer.lacks_sack(),
             peer_repeats_ack: peer.has(SeenFlags::DUPLICATE_ACK),
             peer_has_asked: peer.has(SeenFlags::SACK | SeenFlags::PLAIN_DUPLICATE),

@@ -18,6 +18,8 @@ pub struct SegmentContext {
     pub ack_is_timely: bool,
     /// Neither direction's acknowledgements are stamped before their data.
     pub clocks_agree: bool,
+    /// No parallel tap, whose clock may be any other, shows the receiver's acknowledgements.
+    pub ack_has_one_clock: bool,
     /// The receiver seems to lack SACK. Of taps in series, only the one that times the direction goes by
     /// this.
     pub peer_lacks_sack: bool,

@@ -33,7 +33,7 @@ pub struct SequenceCounters {
     /// The repeats that may as well have been copies, and where the latest of them ended.
     pub doubtful: u32,
     pub(super) doubtful_end: SeqNumber,
-    /// The retransmissions that two taps in series may each have added, if one of them shows only samples.
+    /// The retransmissions that two taps may each have added, if one of them shows only samples.
     pub maybe_twice: u32,
 }
 
@@ -145,7 +145,9 @@ impl SequenceCounters {
                 Some(cause) => cause,
                 None => match Cause::by_age(segment, &opener, context.rtt, self.reordered > 0) {
                     // The receiver has these bytes, so they were not lost.
-                    Cause::Retransmitted if is_acked && context.clocks_agree => Cause::Unknown,
+                    Cause::Retransmitted if is_acked && context.clocks_agree && context.ack_has_one_clock => {
+                        Cause::Unknown
+                    }
                     cause => cause,
                 },
             },
@@ -187,6 +189,19 @@ impl SequenceCounters {
     /// Retransmitted segments whose first transmission was not seen.
     pub fn retransmissions_into_holes(&self) -> u32 {
         self.retransmissions.saturating_sub(self.repeats)
+    }
+
+    /// The segments that filled a hole, and are not known to have been reordered.
+    pub fn late_fills(&self) -> u32 {
+        self.retransmissions_into_holes().saturating_add(self.unclassified)
+    }
+
+    /// Whether it has more segments that may have been retransmitted.
+    #[inline]
+    pub fn has_more_resent_than(&self, other: &SequenceCounters) -> bool {
+        self.retransmissions > other.retransmissions
+            || self.unclassified > other.unclassified
+            || self.repeats > other.repeats
     }
 
     /// Raises each count to `other`'s. Taps in series see the same events, so the best view wins.

@@ -238,3 +238,54 @@ fn a_late_syn_ack_with_another_ttl_still_proves_a_series() {
     let record = record(&skewed);
     assert_eq!((record.s2c.packets, record.partial_reasons.is_empty()), (401, true));
 }
+
+#[test]
+fn duplicate_acks_after_a_sprayed_syn_ack_show_no_mirror() {
+    // The first segment is late, so the server's first ACKs are alike.
+    let acks = [60.0, 60.1, 60.2, 60.3].map(|ms| ack(ms, 0).at(D));
+    let mut sent = after_handshake((1..5).map(|index| data(50.0, index)).chain(acks));
+    sent.push(sent[1].routed(C, 1.5));
+    // Only the first is taken for the SYN-ACK's copy.
+    assert_eq!(record(&sent).s2c.packets, 4);
+}
+
+#[test]
+fn sprayed_duplicate_acks_prove_no_series() {
+    let taps = [D, C, B, C, D, B, C, D];
+    let duplicates = taps.into_iter().zip(0..).map(|(tap, at)| ack(62.0 + 2.0 * f64::from(at), 2).at(tap));
+    let sent = (0..11).map(|index| data(50.0, index)).chain([ack(60.0, 1).at(C)]).chain(duplicates);
+    assert_eq!(record(&after_handshake(sent)).s2c.packets, 10);
+}
+
+#[test]
+fn a_flight_that_is_resent_on_a_new_route_after_a_long_timeout_is_no_copy() {
+    let flight = |ms: f64| (0..8).map(move |index| data(ms + 0.1 * f64::from(index), index));
+    let sent = flight(50.0).chain(flight(3_400.0).map(|own| own.at(C))).chain([ack(3_420.0, 8)]);
+    let c2s = record(&after_handshake(sent)).c2s;
+    assert_eq!((c2s.bytes, c2s.retransmissions), (1_600, Some(8)));
+}
+
+#[test]
+fn a_chance_match_before_a_route_change_puts_no_loss_on_a_link() {
+    // Tap C joins with a retransmission, which looks like a copy.
+    let sprayed = [data(50.0, 0), data(70.0, 0).at(C), data(100.0, 1), data(330.0, 1), data(340.0, 1).at(C)];
+    let moved = (2..9).map(|index| data(400.0 + f64::from(index), index).at(D));
+    let c2s = record(&after_handshake(sprayed.into_iter().chain(moved).chain([ack(420.0, 9)]))).c2s;
+    assert_eq!(c2s.lost_between, None);
+}
+
+#[test]
+fn a_merged_run_of_retransmissions_far_behind_the_front_is_no_duplicate() {
+    let merged = client(53.5, "A", 1_300, 5_000, 700);
+    let mut sent =
+        after_handshake((0..30).map(|index| data(50.0 + 0.1 * f64::from(index), index)).chain([merged]));
+    sent[..2].iter_mut().for_each(|syn| syn.segment.mss = 100);
+    assert_eq!(record(&sent).c2s.retransmissions, Some(7));
+}
+
+#[test]
+fn acks_that_move_to_an_early_clock_leave_a_retransmission_classified() {
+    let sent = [data(50.0, 0), data(50.2, 2), ack(60.0, 1), ack(60.2, 1), data(95.0, 1), ack(105.0, 3).at(C)];
+    let c2s = record(&shifted(&after_handshake(sent), C, -30.0)).c2s;
+    assert_eq!((c2s.retransmissions, c2s.unclassified), (Some(1), Some(0)));
+}

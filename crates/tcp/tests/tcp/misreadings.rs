@@ -49,6 +49,17 @@ fn misread_seeds(
     wrong
 }
 
+#[track_caller]
+fn assert_right_or_null(seeds: &[u64], show: impl Fn(&mut StdRng) -> (Upload, Direction)) {
+    for &seed in seeds {
+        let (upload, c2s) = show(&mut StdRng::seed_from_u64(seed));
+        assert!(
+            c2s.retransmissions.is_none_or(|counted| counted as usize == upload.lost.len()),
+            "seed {seed}: {c2s:?}"
+        );
+    }
+}
+
 fn through_handover(rng: &mut StdRng) -> (Upload, Direction) {
     let (loss, late_ms) = *[(0.0, 0.0), (0.03, 0.0), (0.0, 0.5)].choose(rng).unwrap();
     let (mut upload, offset_ms) = upload(rng, loss);
@@ -72,43 +83,44 @@ fn no_segment_that_a_cell_forwards_is_a_sure_retransmission() {
     assert_eq!(misread_seeds(0..UPLOADS, 40, through_handover), [0; 0]);
 }
 
-/// About one upload in 10,000 is misread. This range holds the first.
+/// With the single seeds, the copies reach a tap that has yet to show a retransmission.
 #[test]
-#[should_panic(expected = "forwarded segments count as retransmissions")]
 fn no_rare_handover_past_taps_in_series_is_a_sure_retransmission() {
     let wrong = misread_seeds(3_000..3_500, 40, through_handover);
     assert_eq!(wrong, [0; 0], "forwarded segments count as retransmissions");
+    assert_right_or_null(&[18_505, 27_784, 31_791, 33_893, 34_987], through_handover);
 }
 
-fn misread_beside_sampled_mirror() -> Vec<u64> {
-    misread_seeds(0..UPLOADS, 96, |rng| {
-        let loss = *[0.0, 0.02].choose(rng).unwrap();
-        let (upload, offset_ms) = upload(rng, loss);
-        let (sampled, one_in) = (*[A, C].choose(rng).unwrap(), *[2, 3, 5, 10, 30].choose(rng).unwrap());
-        let (shows_acks, last) = (rng.random::<bool>(), upload.burst * upload.bursts - 1);
-        let record = seen(&upload, offset_ms, |packet| {
-            let mut sightings = packet.along(route(LAYOUTS[2], packet), 2);
-            // A sample of the last segment may look just like a retransmission on another route.
-            let is_sample = rng.random_ratio(1, one_in)
-                && (shows_acks || packet.is_clients())
-                && index_of(packet) != Some(last);
-            sightings.retain(|own| own.tap != sampled || is_sample);
-            sightings
-        });
-        (upload, record.c2s)
-    })
-}
-
-#[test]
-fn hardly_any_sample_of_a_mirror_is_a_sure_retransmission() {
-    let wrong = misread_beside_sampled_mirror();
-    assert!(wrong.len() as u64 <= UPLOADS / 500, "{wrong:?}");
+fn beside_sampled_mirror(rng: &mut StdRng) -> (Upload, Direction) {
+    let loss = *[0.0, 0.02].choose(rng).unwrap();
+    let (upload, offset_ms) = upload(rng, loss);
+    let (sampled, one_in) = (*[A, C].choose(rng).unwrap(), *[2, 3, 5, 10, 30].choose(rng).unwrap());
+    let (shows_acks, last) = (rng.random::<bool>(), upload.burst * upload.bursts - 1);
+    let record = seen(&upload, offset_ms, |packet| {
+        let mut sightings = packet.along(route(LAYOUTS[2], packet), 2);
+        // A sample of the last segment may look just like a retransmission on another route.
+        let is_sample = rng.random_ratio(1, one_in)
+            && (shows_acks || packet.is_clients())
+            && index_of(packet) != Some(last);
+        sightings.retain(|own| own.tap != sampled || is_sample);
+        sightings
+    });
+    (upload, record.c2s)
 }
 
 #[test]
-#[should_panic(expected = "samples count as retransmissions")]
 fn no_sample_of_a_mirror_is_a_sure_retransmission() {
-    assert_eq!(misread_beside_sampled_mirror(), [0; 0], "samples count as retransmissions");
+    assert_eq!(
+        misread_seeds(0..UPLOADS, 96, beside_sampled_mirror),
+        [0; 0],
+        "samples count as retransmissions"
+    );
+    assert_right_or_null(&[2_491, 3_295, 3_829, 4_478, 6_223, 8_057, 20_333], beside_sampled_mirror);
+}
+
+#[test]
+fn a_sampled_mirror_that_times_a_direction_hides_no_retransmission() {
+    assert_right_or_null(&[57_375, 84_304, 93_936], beside_sampled_mirror);
 }
 
 #[test]
@@ -133,5 +145,22 @@ fn no_proxy_puts_loss_on_a_sound_link_and_none_is_suspected_on_a_lossy_one() {
             is_right || (has_proxy && found == (None, None)),
             "seed {seed}: {upload:?} {reaches:?} {found:?}"
         );
+    }
+}
+
+#[test]
+fn no_proxy_puts_loss_on_a_sound_link_though_its_sender_repeats_some_segments_past_it() {
+    for seed in 0..UPLOADS {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let (upload, offset_ms) = upload(rng, 0.03);
+        let back: &[TapId] = [&[][..], &[A], &[B], &[C]].choose(rng).unwrap();
+        let proxys = Vec::from_iter(upload.lost.iter().copied().filter(|_| rng.random()));
+        let record = seen(&upload, offset_ms, |packet| {
+            let mut sightings = packet.along(route([&[A, C], back], packet), 2);
+            sightings.iter_mut().skip(1).for_each(|own| *own = with_hops(*own, -4));
+            let is_proxys = index_of(packet).is_some_and(|index| proxys.contains(&index));
+            sightings.split_off((is_proxys && packet.is_retry(&upload)).into())
+        });
+        assert_eq!(record.c2s.lost_between, None, "seed {seed}: {upload:?} {proxys:?}");
     }
 }

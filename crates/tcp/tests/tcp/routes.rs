@@ -202,7 +202,6 @@ fn what_a_proxy_resends_is_on_no_link_though_no_tap_shows_the_receiver() {
 }
 
 #[test]
-#[should_panic(expected = "a sound link is blamed")]
 fn what_a_proxy_resends_is_on_no_link_though_its_sender_repeats_a_segment_past_it() {
     // The repeat of the last segment passes both taps.
     for (upload, offset_ms) in cases(&[26, 27, 95]) {
@@ -317,6 +316,39 @@ fn a_sampled_mirror_whose_clock_leads_by_round_trips_adds_no_retransmission() {
             sightings
         });
         assert!(matches!(record.c2s.retransmissions, None | Some(2)), "{one_in} {:?}", record.c2s);
+    }
+}
+
+#[test]
+fn a_tap_that_leads_by_round_trips_and_missed_the_syn_doubles_no_retransmission() {
+    for upload in Upload::all(&[3, 14, 26]) {
+        let record = seen(&upload, -240.0, |packet| {
+            let mut sightings = packet.along(route([&[A, C], &[A]], packet), 2);
+            sightings.retain(|own| own.tap == A || own.segment.len > 0);
+            sightings
+        });
+        assert_eq!(record.c2s.retransmissions, Some(3), "{upload:?}");
+    }
+}
+
+#[test]
+fn a_tap_that_trails_stays_on_the_route_when_a_stall_ends() {
+    // The link loses segment 1 twice, and then every fifth.
+    for stall_ms in [450.0, 520.0, 900.0] {
+        let resumed = |index: u32| 300.0 + stall_ms + 4.0 * f64::from(index);
+        let mut lost = vec![data(300.0, 1), data(520.0, 1)];
+        let mut passed = after_handshake([data(50.0, 0), ack(60.0, 1)]);
+        for index in 1..100 {
+            let is_lost = index % 5 == 0;
+            lost.extend(is_lost.then(|| data(resumed(index) - 3.0, index)));
+            passed.extend([data(resumed(index), index), ack(resumed(index) + 0.9, index + 1)]);
+        }
+        let lost_times = Vec::from_iter(lost.iter().map(|own| own.segment.time));
+        let mut sent = dressed([passed, lost].concat(), Headers::Ids);
+        let passes = |own: &&Sighting| own.tap == A && !lost_times.contains(&own.segment.time);
+        sent.extend(Vec::from_iter(sent.iter().filter(passes).map(|own| own.routed(C, 240.0))));
+        let c2s = record(&sent).c2s;
+        assert_eq!((c2s.retransmissions, c2s.lost_between_taps), (Some(21), Some(21)), "{stall_ms}");
     }
 }
 

@@ -24,6 +24,7 @@ pub struct LatestPacket<'a> {
     /// The direction's RTT sample was taken at this vantage.
     pub is_timed: bool,
     /// It is the direction's first packet, which is seldom a duplicate ACK. Other taps may have shown it too.
+    /// After a SYN this says nothing, since an ACK at a sprayed tap can pass for the SYN's copy.
     pub is_first: bool,
     pub sender: &'a HalfConnection,
     pub context: &'a SegmentContext,
@@ -53,7 +54,7 @@ impl LatestPacket<'_> {
         if fingerprint == self.fingerprint {
             let max_wait_us = if segment.ip_id == 0 { COPY_US } else { LATE_COPY_US };
             if silence_us <= max_wait_us
-                && (is_distinctive(segment) || self.is_first)
+                && (is_distinctive(segment) || (self.is_first && !self.sender.has(SeenFlags::ANY_SYN)))
                 && !self.may_be_late_original(segment)
             {
                 return Some(CopyPattern::Adjacent);

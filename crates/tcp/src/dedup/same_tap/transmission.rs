@@ -23,10 +23,14 @@ impl LatestPacket<'_> {
     pub fn is_followed_by_old_packet(&self, segment: &Segment) -> bool {
         self.is_repeat_without_newer_headers(segment)
             && self.silence_us(segment) < SURELY_RETRANSMITTED_US
-            && (self.has_old_timestamp(segment)
-                || self.has_old_ip_id(segment)
+            && (self.has_old_headers(segment)
                 || self.precedes_any_answer(segment)
                 || self.lacks_cause(segment))
+    }
+
+    /// Whether a repeat's own headers show that it is old, whatever other taps have shown.
+    pub fn has_old_headers(&self, segment: &Segment) -> bool {
+        self.has_old_timestamp(segment) || self.has_old_ip_id(segment)
     }
 
     /// Whether a repeat has headers as old as a copy's. Unless it is [known for one](Self::is_followed_by_old_packet), it
@@ -155,7 +159,8 @@ impl LatestPacket<'_> {
         let is_bare = !segment.marks.any(Marks::TIMESTAMPS) && self.ids_behind(segment).is_none();
         let has_resent = self.sender.stream.counters().retransmissions > 0;
         let behind = self.stream.next - segment.end();
-        let is_at_front = behind / segment.len < FRONT_SEGMENTS;
+        let unmerged_len = segment.len / context.mss.segments_in(segment.len);
+        let is_at_front = behind / unmerged_len < FRONT_SEGMENTS;
         let is_outside_recovery = match context.ack {
             Some(ack) if segment.end().is_after(ack) => {
                 // Each retransmission frees the RTT sample, and only new data takes it again.

@@ -5,6 +5,7 @@ use crosstap_packet::TapId;
 use super::ack_evidence::AckEvidence;
 use super::join::Join;
 use super::overlap::Overlap;
+use super::repeat_tally::RepeatTally;
 use crate::rtt::ParallelRtt;
 use crate::seq::ShortTime;
 use crate::stored::{Reader, Stored, stored_struct};
@@ -13,8 +14,8 @@ use crate::stored::{Reader, Stored, stored_struct};
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub(super) struct Extras {
     pub(super) links: Vec<LinkLoss>,
-    /// By vantage: its repeats that say nothing of its links.
-    pub(super) left_out: Vec<u32>,
+    /// By vantage.
+    pub(super) repeats: Vec<RepeatTally>,
     pub(super) join: Option<Join>,
     /// Lost between taps before any packet had crossed a link.
     pub(super) lost_syns: u32,
@@ -35,12 +36,12 @@ impl Extras {
     /// To compare with the default would call `memcmp` on an empty list's dangling pointer, which is very slow.
     #[inline]
     pub(super) fn parts(&self) -> u8 {
-        let Extras { links, left_out, join, lost_syns, acks, parallel_rtt, former_ttls, overlap } = self;
+        let Extras { links, repeats, join, lost_syns, acks, parallel_rtt, former_ttls, overlap } = self;
         let are_present = [
             !links.is_empty(),
             *acks != AckEvidence::default(),
             parallel_rtt.is_some(),
-            !left_out.is_empty(),
+            !repeats.is_empty(),
             join.is_some(),
             *lost_syns != 0,
             !former_ttls.is_empty(),
@@ -62,9 +63,17 @@ impl Extras {
     /// Leaves more of a vantage's repeats out of its links' loss.
     pub(super) fn leave_out(&mut self, at: usize, repeats: u32) {
         if repeats != 0 {
-            self.left_out.resize(self.left_out.len().max(at + 1), 0);
-            self.left_out[at] = self.left_out[at].saturating_add(repeats);
+            let tally = self.tally(at);
+            tally.left_out = tally.left_out.saturating_add(repeats);
         }
+    }
+
+    /// A vantage's tally, which is added if need be.
+    pub(super) fn tally(&mut self, at: usize) -> &mut RepeatTally {
+        let lacking = (at + 1).saturating_sub(self.repeats.len());
+        self.repeats.reserve_exact(lacking);
+        self.repeats.extend(std::iter::repeat_n(RepeatTally::default(), lacking));
+        &mut self.repeats[at]
     }
 }
 

@@ -45,6 +45,11 @@ impl Vantages {
         self.may_be_layers() && self.timed(false).next().is_some() && self.layer(ttl).count() > 1
     }
 
+    /// Whether there are enough vantages for layers, and several have this TTL.
+    pub(super) fn has_room_for_layer(&self, ttl: u8) -> bool {
+        self.list.len() >= LEAST_VANTAGES && self.layer(ttl).count() > 1
+    }
+
     /// Whether the vantages of each TTL lack much of `union` between them. Those that came first may have been taken
     /// for parallel at the time, and then know no holes. But a bridge between them would have shown.
     fn shares_out(&self, union: &Stream) -> bool {

@@ -11,6 +11,7 @@ use smallvec::SmallVec;
 
 use super::Vantages;
 use super::extras::{Link, LinkLoss};
+use super::repeat_tally::RepeatTally;
 use super::route::{Hop, UNSEEN_FLIGHT, order_by_round_trip};
 use super::vantage::Vantage;
 use crate::connection::{HalfConnection, SeenFlags};
@@ -85,20 +86,20 @@ impl Vantages {
     }
 
     /// A link's loss leaves a hole behind it, unless all later segments were lost too. The receiver's SACKs rule that
-    /// out, and so does a sender that does not repeat them.
+    /// out, and so does a [selective](super::repeat_tally) repeat that only the first tap shows.
     fn lacks_hole(
         &self,
-        hop @ Hop { up, down, .. }: &Hop,
+        hop @ Hop { up, down, at, .. }: &Hop,
         sender: &HalfConnection,
         peer: &HalfConnection,
     ) -> bool {
-        if up.repeats() == 0 || down.repeats() > 0 {
+        if up.repeats() <= down.repeats() {
             return false;
         }
-        let is_selective = sender.traits.repeats_selectively()
+        let is_selective = self.tally(at[0]).may_be_more_selective_than(&self.tally(at[1]))
             && up.lacks(&sender.stream) == 0
             && !up.stream.next.is_after(down.stream.next);
-        ((peer.has(SeenFlags::SACK) && down.holes_ever() == [0; 2])
+        ((peer.has(SeenFlags::SACK) && down.repeats() == 0 && down.holes_ever() == [0; 2])
             || (is_selective && !down.has_more_holes_than(up)))
             && self.lost_on(hop, peer.highest_ack()) > 0
     }
@@ -110,20 +111,19 @@ impl Vantages {
         hops.iter().any(|hop| hop.loses_backwards(&sender.stream) && hop.may_be_reversed(peer))
     }
 
-    /// How many of the direction's retransmissions may be a sampled mirror's copies.
-    pub fn possible_samples(&self, sender: &HalfConnection) -> u32 {
-        let union = &sender.stream;
-        let shows_samples =
-            |vantage: &Vantage| vantage.lacks(union) > u64::from(union.next - union.start) / PARTIAL_SHARE;
-        let twice =
-            Some(union.counters().maybe_twice).filter(|&twice| twice > 0 && self.active().any(shows_samples));
-        let overlap = if sender.has(SeenFlags::SPRAYED) { 0 } else { self.overlap_without_move() };
-        overlap.saturating_add(twice.unwrap_or(0))
+    pub(super) fn tally(&self, at: usize) -> RepeatTally {
+        self.extras.as_ref().and_then(|extras| extras.repeats.get(at)).copied().unwrap_or_default()
     }
 
-    /// The repeats of vantage `at` that are left out of its links' loss.
-    fn left_out(&self, at: usize) -> u32 {
-        self.extras.as_ref().and_then(|extras| extras.left_out.get(at)).copied().unwrap_or(0)
+    /// Takes in a segment that vantage `at` has just counted as retransmitted or unclassified.
+    #[cold]
+    pub(super) fn tally_retransmission(&mut self, at: usize, segment: &Segment, context: &SegmentContext) {
+        let reaches_front = segment.end() == self.list[at].stream.next;
+        if segment.flags.any(Flags::SYN) || (reaches_front && !self.tally(at).is_in_run()) {
+            return;
+        }
+        let count = context.mss.segments_in(segment.len);
+        self.edit_extras(|extras| extras.tally(at).add(segment, count, reaches_front, context.was_resent));
     }
 
     pub fn has_crossed_link(&self) -> bool {
@@ -159,7 +159,8 @@ impl Vantages {
 
     /// Keeps the losses so far, before the route changes. The vantages' repeats then count anew.
     pub(super) fn settle_losses(&mut self, ack: Option<SeqNumber>) {
-        let hops = self.hops(None);
+        // What is kept here would outlast a series that only a chance match has made.
+        let hops = if self.series_score.is_firm() { self.hops(None) } else { SmallVec::new() };
         let losses = self.losses(&hops, ack);
         let crossed: SmallVec<[_; 4]> = hops.into_iter().map(|hop| hop.link()).collect();
         self.edit_extras(|extras| {
@@ -177,18 +178,32 @@ impl Vantages {
         self.list.iter_mut().for_each(|vantage| vantage.missed_repeats = 0);
         let repeats: SmallVec<[_; 4]> = self.list.iter().map(Vantage::repeats).collect();
         self.edit_extras(|extras| {
-            extras.left_out.clear();
+            extras.repeats.clear();
             repeats.iter().enumerate().for_each(|(at, &own)| extras.leave_out(at, own));
         });
+    }
+
+    /// Gives the direction's state to the vantage that has been alone, since another joins.
+    pub(super) fn give_stream_to_sole_vantage(&mut self, sender: &HalfConnection) {
+        let Some(at) = self.list.iter().position(|vantage| vantage.active) else { return };
+        self.list[at].inherit(sender);
+        let counters = sender.stream.counters();
+        if counters != SequenceCounters::default() {
+            self.disordered.insert(at);
+        }
+        let has_selective = sender.traits.repeats_selectively();
+        if has_selective || counters.late_fills() > 0 {
+            self.edit_extras(|extras| extras.tally(at).start_with(&counters, has_selective));
+        }
     }
 
     /// Lets a vantage that has just joined go on from where its [twin](Self::twin_of) stands.
     pub(super) fn count_like(&mut self, at: usize, twin: usize) {
         self.list[at].stream = self.list[twin].stream.clone();
-        self.edit_extras(|extras| {
-            extras.left_out.get_mut(at).into_iter().for_each(|own| *own = 0);
-            extras.leave_out(at, extras.left_out.get(twin).copied().unwrap_or(0));
-        });
+        let tally = self.tally(twin);
+        if tally != self.tally(at) {
+            self.edit_extras(|extras| *extras.tally(at) = tally);
+        }
     }
 
     /// Call it once a sighting has been counted that has made its vantage a part of the series.
@@ -224,7 +239,7 @@ impl Vantages {
         context: &SegmentContext,
     ) {
         let tap = self.list[at].tap;
-        if self.join().is_some_and(|join| join.front.is_after(segment.seq())) {
+        if self.precedes_join(segment) {
             return self.edit_extras(|extras| {
                 extras.leave_out(at, repeats);
                 let holds_it = |entry: &&mut LinkLoss| entry.holds_flight && entry.link.0 == tap;
@@ -243,7 +258,7 @@ impl Vantages {
     /// What a link has lost since the route last changed.
     fn lost_on(&self, &Hop { up, down, at, .. }: &Hop, ack: Option<SeqNumber>) -> u32 {
         let counted =
-            |vantage: &Vantage, at: usize| i64::from(vantage.repeats()) - i64::from(self.left_out(at));
+            |vantage: &Vantage, at: usize| i64::from(vantage.repeats()) - i64::from(self.tally(at).left_out);
         let unrepeated = (counted(up, at[0]) - counted(down, at[1])).clamp(0, u32::MAX.into()) as u32;
         // With an early clock, the downstream tap only seems to miss the packets that it has shown already.
         let is_level = (up.fingerprint, up.stream.next) == (down.fingerprint, down.stream.next)
@@ -331,8 +346,5 @@ pub(super) fn skipped(stream: &Stream, ack: Option<SeqNumber>) -> CaptureLoss {
 
 /// The holes that opened between two taps, and that the second saw filled.
 pub(super) fn filled_behind(up: &Vantage, down: &Vantage) -> u32 {
-    let fills = |counters: SequenceCounters| {
-        counters.retransmissions_into_holes().saturating_add(counters.unclassified)
-    };
-    fills(down.stream.counters()).saturating_sub(fills(up.stream.counters()))
+    down.stream.counters().late_fills().saturating_sub(up.stream.counters().late_fills())
 }

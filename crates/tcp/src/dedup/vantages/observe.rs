@@ -90,11 +90,7 @@ impl HalfConnection {
                 }
                 return (self.observe_alone(segment, context), true);
             }
-            vantages
-                .list
-                .iter_mut()
-                .filter(|vantage| vantage.active)
-                .for_each(|vantage| vantage.inherit(self));
+            vantages.give_stream_to_sole_vantage(self);
         }
         let sighting = self.place(vantages, at, segment, fingerprint, context);
         self.seen |= SeenFlags::AMBIGUOUS.only_if(self.contradicts_clocks(vantages, &sighting, context));
@@ -105,8 +101,11 @@ impl HalfConnection {
             }
             vantages.join_layers(at);
         }
-        let (was_in_series, repeats_before) =
-            (vantages.in_series() && !sighting.joins, vantages.list[at].repeats());
+        if !vantages.in_series() {
+            vantages.note_order(&sighting, &self.stream);
+        }
+        let (was_in_series, own_before) =
+            (vantages.in_series() && !sighting.joins, vantages.list[at].stream.counters());
         let overlaps = vantages.update_series_score(&sighting, self, context);
         let counted_before = self.stream.counters();
         let joins_in_front = sighting.joins && sighting.is_newest() && sighting.coverage.repeated == 0;
@@ -120,15 +119,23 @@ impl HalfConnection {
         {
             overlap.add(segment, counted_before, self.stream.counters());
         }
+        if self.stream.counters().has_more_resent_than(&counted_before) {
+            vantages.note_possible_sample(&sighting, overlaps, &counted_before, self, context);
+        }
         vantages.list[at].active = true;
         vantages.list[at].note_latest(segment, fingerprint);
         if let Some(twin) = twin {
             vantages.count_like(at, twin);
         } else if vantages.in_series() && !was_in_series {
             vantages.begin_series(segment, self, context);
-        } else if let repeats @ 1.. = vantages.list[at].repeats().saturating_sub(repeats_before) {
-            vantages.note_repeats(at, segment, repeats, counted, context);
-            self.note_repeat(segment, vantages.list[at].stream.next, context);
+        } else if vantages.list[at].stream.counters().has_more_resent_than(&own_before) {
+            let repeats = vantages.list[at].repeats().saturating_sub(own_before.repeats);
+            if repeats > 0 {
+                vantages.note_repeats(at, segment, repeats, counted, context);
+            }
+            if was_in_series && !vantages.precedes_join(segment) {
+                vantages.tally_retransmission(at, segment, context);
+            }
         }
         if vantages.in_series()
             && segment.flags.any(Flags::ACK)
@@ -359,16 +366,7 @@ impl HalfConnection {
             };
             vantage.stream.count(segment, &own, false, &SegmentContext { ack_is_timely, ..context });
             let repeated_before = self.stream.counters().repeated_bytes;
-            // A sampled mirror is found to be in series late, and the counts that a vantage takes over then may include
-            // this retransmission.
-            self.stream.edit_counters(|counters| {
-                let before = counters.retransmissions;
-                counters.raise_to(&vantage.stream.counters());
-                if context.was_resent {
-                    counters.maybe_twice =
-                        counters.maybe_twice.saturating_add(counters.retransmissions - before);
-                }
-            });
+            self.stream.edit_counters(|counters| counters.raise_to(&vantage.stream.counters()));
             new_bytes =
                 new_bytes.saturating_add((self.stream.counters().repeated_bytes - repeated_before) as u32);
         }

@@ -53,6 +53,11 @@ impl Vantages {
         self.extras.as_ref()?.join
     }
 
+    /// Whether a segment's bytes may first have been sent on another route.
+    pub(super) fn precedes_join(&self, segment: &Segment) -> bool {
+        self.join().is_some_and(|join| join.front.is_after(segment.seq()))
+    }
+
     /// The active vantages, with their indexes, but for those that a route change may have left.
     pub(super) fn on_route(&self) -> impl Iterator<Item = (usize, &Vantage)> + Clone {
         let join = self.join();

@@ -5,6 +5,7 @@ use crosstap_packet::{Flags, Marks, TapId};
 use super::Vantages;
 use super::ack_evidence::AckEvidence;
 use super::series_score::{MATCH, MISSED_SYN, PROOF, SeriesScore};
+use super::set::VantageSet;
 use super::sighting::PlacedSighting;
 use super::vantage::Vantage;
 use crate::connection::{HalfConnection, SeenFlags};
@@ -47,7 +48,7 @@ impl Vantages {
             Some(true) if same_tap::lacks_id_and_timestamp(segment) => MATCH / 2,
             Some(true) => MATCH,
             Some(false) if !joins && segment.seq_len() == 0 => -MATCH,
-            _ => self.match_score(sighting, sender),
+            _ => self.match_score(sighting, sender, context.lag_us),
         };
         // Under spraying, a vantage gets two segments in a row by chance.
         let carries_on = (!joins && !sender.has(SeenFlags::SPRAYED))
@@ -69,6 +70,8 @@ impl Vantages {
             }
             _ => score.saturating_add(match_score).max(LEAST),
         });
+        let begins_series = self.in_series() && before <= 0;
+        let counts_itself = begins_series && self.has_missed_no_event(sighting.at, sender);
         let overlaps = self.note_overlap(sighting, carries_on, match_score == MATCH, sender);
         if joins && (sighting.is_newest() || segment.marks.any(Marks::SACK)) {
             self.joining_packet = Some(sighting.fingerprint);
@@ -89,10 +92,14 @@ impl Vantages {
         if self.extras.is_some() || acks != AckEvidence::default() {
             self.edit_extras(|extras| extras.acks = acks);
         }
-        if self.in_series() && before <= 0 {
+        if begins_series {
             // In parallel the vantages kept neither holes nor counts, so they start from the direction's. A
             // vantage that is only now seeing the SYN will see every event itself, and starts from zero.
             let repeats_own_syn = is_syn && !joins && self.list[sighting.at].stream.start == segment.seq();
+            // So will one that has shown everything in order since. Nothing can then count twice.
+            if counts_itself {
+                self.skippers = VantageSet::default();
+            }
             for (at, vantage) in self.list.iter_mut().enumerate().filter(|(_, vantage)| vantage.active) {
                 let leads = at != sighting.at && vantage.missed == 0;
                 vantage.pending_copies *= u32::from(!leads);
@@ -102,7 +109,7 @@ impl Vantages {
                     vantage.stream.edit_counters(|counters| {
                         counters.repeats = counters.repeats.saturating_sub(repeats_own_syn.into())
                     });
-                } else if !is_syn {
+                } else if !(is_syn || (counts_itself && at == sighting.at)) {
                     vantage.stream.edit_counters(|counters| *counters = sender.stream.counters());
                 }
             }
@@ -132,10 +139,11 @@ impl Vantages {
             other.fingerprint == sighting.fingerprint
                 && (is_distinct || segment.short_time() - other.latest <= LONG_HOLD_US)
         };
+        // Bare duplicate ACKs are all alike.
         let is_joining_packet = self.joining_packet == Some(sighting.fingerprint)
             && sighting.was_behind
             && own.fingerprint != sighting.fingerprint
-            && (is_distinct || segment.marks.any(Marks::SACK) || own.missed > 1);
+            && (is_distinct || segment.marks.any(Marks::SACK) || (own.missed > 1 && segment.seq_len() > 0));
         is_joining_packet || (match_score == MATCH && carries_on && self.active().any(has_just_shown))
     }
 
@@ -151,14 +159,16 @@ impl Vantages {
     }
 
     /// How much a sighting looks like the copy of one at another vantage, from 0 to [`MATCH`].
-    fn match_score(&self, sighting: &PlacedSighting, sender: &HalfConnection) -> i8 {
+    fn match_score(&self, sighting: &PlacedSighting, sender: &HalfConnection, lag_us: u32) -> i8 {
         let PlacedSighting { segment, at, fingerprint, coverage, in_order_on_vantage, joins, .. } = *sighting;
-        if sighting.has_newer_numbers || !sighting.timely {
-            return 0;
-        }
         let own = &self.list[at];
         let others =
             || self.list.iter().enumerate().filter(|(other, vantage)| *other != at && vantage.active);
+        // Its own vantage's packets do not make it timely.
+        let is_timely = others().any(|(_, other)| segment.short_time() - other.latest <= lag_us);
+        if sighting.has_newer_numbers || !(sighting.timely && is_timely) {
+            return 0;
+        }
         let repeats_fingerprint = others().any(|(_, vantage)| vantage.fingerprint == fingerprint);
         if segment.seq_len() > 0 {
             let retransmitted_later = segment.len > 0

@@ -8,6 +8,7 @@ use crosstap_packet::Segment;
 use crosstap_record::Taps;
 
 use super::Vantages;
+use super::delay::Probe;
 use super::series_score::SeriesScore;
 use super::sighting::PlacedSighting;
 use super::vantage::{SilenceBits, Vantage};
@@ -54,6 +55,13 @@ impl Vantage {
         };
         self.active && is_left_out && self.is_overdue(now, progress.lag_us)
     }
+
+    /// Whether it may have yet to show the end of a stall, given by how much the last tap trails. The first new packet
+    /// after a long one is the probe.
+    fn may_trail(&self, now: ShortTime, probe: Probe, trails_us: u32, lag_us: u32) -> bool {
+        self.missed < u8::MAX
+            && (now - probe.time < trails_us || !self.is_overdue(now, lag_us.saturating_add(trails_us)))
+    }
 }
 
 impl Vantages {
@@ -77,10 +85,15 @@ impl Vantages {
         packets: u32,
         now: ShortTime,
         progress: &DirectionProgress,
-        sender: &HalfConnection,
+        sender: &mut HalfConnection,
     ) {
-        let series_score = self.series_score;
-        let is_gone = |vantage: &Vantage| vantage.is_gone(series_score, now, progress);
+        let (series_score, probe) = (self.series_score, self.probe);
+        let trails_us = self.active().map(|vantage| vantage.timing.trails_us()).max().unwrap_or(0);
+        let may_have_moved = self.join().is_some();
+        let is_gone = |vantage: &Vantage| {
+            vantage.is_gone(series_score, now, progress)
+                && (may_have_moved || !vantage.may_trail(now, probe, trails_us, progress.lag_us))
+        };
         for (_, vantage) in
             self.list.iter_mut().enumerate().filter(|(other, vantage)| *other != at && vantage.active)
         {
@@ -90,6 +103,7 @@ impl Vantages {
             return;
         }
         self.settle_losses(progress.ack);
+        self.settle_samples(sender);
         self.edit_extras(|extras| (extras.acks, extras.overlap) = Default::default());
         for vantage in self.list.iter_mut().filter(|vantage| is_gone(vantage)) {
             *vantage = Vantage {
@@ -108,7 +122,7 @@ impl Vantages {
         } else {
             self.list[at].stream = Stream::default();
         }
-        self.edit_extras(|extras| extras.left_out.clear());
+        self.edit_extras(|extras| extras.repeats.clear());
     }
 }
 

@@ -7,6 +7,7 @@ use super::Vantages;
 use super::delay::{Probe, Timing};
 use super::extras::{Extras, LinkLoss};
 use super::series_score::SeriesScore;
+use super::set::VantageSet;
 use super::vantage::{SilenceBits, Vantage};
 use crate::connection::HalfConnection;
 use crate::dedup::same_tap::Fingerprint;
@@ -29,7 +30,7 @@ impl Stored for Extras {
                 0 => self.links.put(out),
                 1 => self.acks.put(out),
                 2 => self.parallel_rtt.put(out),
-                3 => self.left_out.put(out),
+                3 => self.repeats.put(out),
                 4 => self.join.put(out),
                 5 => self.lost_syns.put(out),
                 6 => self.former_ttls.to_vec().put(out),
@@ -54,7 +55,7 @@ impl Stored for Extras {
             links: part(present, input)?,
             acks: part(present, input)?,
             parallel_rtt: part(present, input)?,
-            left_out: part(present, input)?,
+            repeats: part(present, input)?,
             join: part(present, input)?,
             lost_syns: part(present, input)?,
             former_ttls: part::<Vec<_>>(present, input)?.into(),
@@ -88,12 +89,25 @@ impl Vantages {
             | (u8::from(self.extras.is_some()) * HAS_EXTRAS)
             | (u8::from(self.joining_packet.is_some()) * HAS_JOINING_PACKET)
             | (u8::from(is_large) * HAS_HIGH_HALVES);
-        let shape =
-            u32::from_le_bytes([self.list.len() as u8, self.series_score.0.cast_unsigned(), parts, 0]);
+        let shape = u32::from_le_bytes([
+            self.list.len() as u8,
+            self.series_score.0.cast_unsigned(),
+            parts,
+            self.skippers.0,
+        ]);
         is_large.then(|| (copies_high, bytes_high).put(rare));
         self.duplicates.iter().for_each(|duplicates| duplicates.put(rare));
         self.extras.iter().for_each(|extras| extras.put(rare));
-        [copies, bytes, self.segments, 0, mark, age, shape, self.joining_packet.map_or(0, Fingerprint::bits)]
+        [
+            copies,
+            bytes,
+            self.segments,
+            self.disordered.0.into(),
+            mark,
+            age,
+            shape,
+            self.joining_packet.map_or(0, Fingerprint::bits),
+        ]
     }
 
     /// Reads the vantages, and adds their copies to the `sender`'s counts, whose own lanes have left them out since version 4.
@@ -103,7 +117,7 @@ impl Vantages {
         input: &mut FlatReader,
     ) -> Option<Vantages> {
         let [copies, bytes, third, fourth, mark, age, shape, joining] = group;
-        let [count, score, parts, _] = shape.to_le_bytes();
+        let [count, score, parts, skippers] = shape.to_le_bytes();
         let (copies, copied_bytes, segments) = if input.rare.version <= 3 {
             (join(copies, third), join(bytes, fourth), 0)
         } else {
@@ -121,6 +135,8 @@ impl Vantages {
         };
         Some(Vantages {
             segments,
+            skippers: VantageSet(skippers),
+            disordered: VantageSet(if input.rare.version <= 3 { u8::MAX } else { fourth as u8 }),
             copies,
             copied_bytes,
             duplicates: input.rare_if(parts & HAS_DUPLICATES != 0)?,
@@ -150,6 +166,8 @@ impl Vantages {
             joining_packet,
             probe,
             segments: 0,
+            skippers: VantageSet::default(),
+            disordered: VantageSet(u8::MAX),
         })
     }
 }

@@ -4,28 +4,11 @@ use super::Overlap;
 use crate::connection::HalfConnection;
 use crate::dedup::vantages::Vantages;
 use crate::dedup::vantages::sighting::PlacedSighting;
-use crate::dedup::vantages::vantage::Vantage;
 use crate::sequence::SequenceCounters;
 
 impl Vantages {
     pub(in crate::dedup::vantages) fn overlap_at(&self, at: usize) -> Option<Overlap> {
         self.extras.as_ref()?.overlap.as_deref().copied().filter(|overlap| usize::from(overlap.vantage) == at)
-    }
-
-    /// The overlap's repeats, unless the route may have moved. It has not if the vantages are in series, or if the
-    /// overlap's began before another and has gone on beyond it.
-    pub(in crate::dedup::vantages) fn overlap_without_move(&self) -> u32 {
-        let Some(overlap) = self.extras.as_ref().and_then(|extras| extras.overlap.as_deref()) else {
-            return 0;
-        };
-        let at = usize::from(overlap.vantage);
-        let Some(Vantage { stream: own, .. }) = self.list.get(at) else { return 0 };
-        let is_within = |(index, other): (usize, &Vantage)| {
-            other.active
-                && (index > at || other.stream.start.is_after(own.start))
-                && own.next.is_after(other.stream.next)
-        };
-        if self.in_series() || self.list.iter().enumerate().any(is_within) { overlap.repeats } else { 0 }
     }
 
     /// Takes in a sighting that has just been scored, and returns whether it belongs to the overlap. Once the vantages
@@ -69,6 +52,7 @@ impl Vantages {
         let lower = |counters: &mut SequenceCounters| {
             counters.retransmissions = counters.retransmissions.saturating_sub(overlap.retransmissions);
             counters.repeats = counters.repeats.saturating_sub(overlap.repeats);
+            counters.maybe_twice = counters.maybe_twice.saturating_sub(overlap.repeats);
             counters.spurious = counters.spurious.saturating_sub(overlap.spurious);
             counters.retransmitted_bytes =
                 counters.retransmitted_bytes.saturating_sub(overlap.retransmitted_bytes);
