@@ -1,11 +1,11 @@
 //! Limits the age of 32-bit times, so that one from long ago cannot wrap round and look recent.
 
-use crosstap_timing::{CaptureTime, Micros};
+use crosstap_timing::{CaptureTime, Micros, ShortMicros};
 
 use crate::seq::ShortTime;
 
 /// Longer than any sender goes on retransmitting, so that a stall keeps its true start.
-pub const OLDEST_US: u32 = 1_500_000_000;
+pub const OLDEST_AGE: ShortMicros = ShortMicros::from_secs(1_500);
 
 /// The step from a connection's latest packet to its next.
 #[derive(Clone, Copy)]
@@ -17,16 +17,16 @@ pub struct Ageing {
 impl Ageing {
     /// The age now of a time that is no later than the latest packet.
     pub fn age(self, time: ShortTime) -> Micros {
-        let then = Micros::from_narrow(ShortTime::of(self.last) - time);
+        let then = (ShortTime::of(self.last) - time).widen();
         self.now.saturating_add(then).abs_diff(self.last)
     }
 
     pub fn is_old(self, time: ShortTime) -> bool {
-        self.age(time) > Micros::from_narrow(OLDEST_US)
+        self.age(time) > OLDEST_AGE.widen()
     }
 
     pub fn oldest(self) -> ShortTime {
-        ShortTime::of(self.now) - OLDEST_US
+        ShortTime::of(self.now) - OLDEST_AGE
     }
 
     pub fn limit(self, time: &mut ShortTime) {

@@ -6,7 +6,7 @@
 use std::ops::{Add, Sub};
 
 use crosstap_packet::{Flags, Segment};
-use crosstap_timing::CaptureTime;
+use crosstap_timing::{CaptureTime, ShortMicros, SignedShortMicros};
 
 /// The farthest that one segment is believed to move a sequence or acknowledgement number on its own.
 pub const MAX_JUMP: u32 = 1 << 24;
@@ -107,10 +107,10 @@ serial_number! {
     Timestamp
 }
 
-serial_number! {
-    /// The low half of a capture time in microseconds, which is enough for differences of up to 71 minutes.
-    ShortTime
-}
+/// The low half of a capture time in microseconds, which is enough for differences of up to 71 minutes.
+/// It wraps and compares as [`SeqNumber`] does, but its differences are durations.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ShortTime(pub u32);
 
 impl SeqNumber {
     /// Whether `low < self <= high`, as in the test of an acceptable ACK (RFC 9293, section 3.4).
@@ -129,7 +129,57 @@ impl ShortTime {
     /// Stands for the time of something that has not happened yet. Zero would lie in the near future now and then.
     #[inline(always)]
     pub fn long_before(self) -> ShortTime {
-        self - (1 << 31)
+        self - ShortMicros::from_micros(1 << 31)
+    }
+
+    /// How long after `other` it is; negative if it comes first.
+    #[inline(always)]
+    pub fn offset_from(self, other: ShortTime) -> SignedShortMicros {
+        (self - other).cast_signed()
+    }
+
+    /// The inverse of [`Self::offset_from`].
+    #[inline(always)]
+    pub fn offset_by(self, offset: SignedShortMicros) -> ShortTime {
+        self + offset.cast_unsigned()
+    }
+
+    #[inline(always)]
+    pub fn is_after(self, other: ShortTime) -> bool {
+        self.offset_from(other) > SignedShortMicros::ZERO
+    }
+
+    #[inline(always)]
+    pub fn earlier(self, other: ShortTime) -> ShortTime {
+        if self.is_after(other) { other } else { self }
+    }
+}
+
+impl Add<ShortMicros> for ShortTime {
+    type Output = ShortTime;
+
+    #[inline(always)]
+    fn add(self, duration: ShortMicros) -> ShortTime {
+        ShortTime(self.0.wrapping_add(duration.as_micros()))
+    }
+}
+
+impl Sub<ShortMicros> for ShortTime {
+    type Output = ShortTime;
+
+    #[inline(always)]
+    fn sub(self, duration: ShortMicros) -> ShortTime {
+        ShortTime(self.0.wrapping_sub(duration.as_micros()))
+    }
+}
+
+/// The time since `earlier`. It is huge if `earlier` is in fact later.
+impl Sub for ShortTime {
+    type Output = ShortMicros;
+
+    #[inline(always)]
+    fn sub(self, earlier: ShortTime) -> ShortMicros {
+        ShortMicros::from_micros(self.0.wrapping_sub(earlier.0))
     }
 }
 

@@ -13,6 +13,6 @@ pub mod spans;
 
 pub use constants::*;
 pub use instants::{CaptureTime, SteadyTime, WallTime};
-pub use micros::{Micros, SignedMicros};
+pub use micros::{Micros, ShortMicros, SignedMicros, SignedShortMicros};
 pub use now::{ClockId, Now};
 pub use parse::{DurationError, parse_duration};

@@ -16,6 +16,14 @@ pub struct Micros(u64);
 #[serde(transparent)]
 pub struct SignedMicros(i64);
 
+/// A [`Micros`] in 32 bits, which hold up to 71 minutes. It is for state that is kept for each connection.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct ShortMicros(u32);
+
+/// A [`SignedMicros`] in 32 bits, which hold up to 35 minutes either way.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct SignedShortMicros(i32);
+
 macro_rules! length_of_time {
     ($name:ident, $number:ty) => {
         impl $name {
@@ -103,8 +111,13 @@ macro_rules! length_of_time {
             }
 
             #[inline]
+            pub const fn saturating_mul(self, factor: $number) -> Self {
+                Self(self.0.saturating_mul(factor))
+            }
+
+            #[inline]
             pub const fn abs_diff(self, other: Self) -> Micros {
-                Micros(self.0.abs_diff(other.0))
+                Micros(self.0.abs_diff(other.0) as u64)
             }
         }
 
@@ -124,9 +137,12 @@ macro_rules! length_of_time {
 
 length_of_time!(Micros, u64);
 length_of_time!(SignedMicros, i64);
+length_of_time!(ShortMicros, u32);
+length_of_time!(SignedShortMicros, i32);
 
 operator!(Mul::mul(u64, Micros) -> Micros, |a, b| b.times(a));
 operator!(Div::div(Micros, Micros) -> u64, |a, b| a.0 / b.0);
+operator!(Div::div(ShortMicros, ShortMicros) -> u32, |a, b| a.0 / b.0);
 operator!(Rem::rem(Micros, Micros) -> Micros, |a, b| Micros(a.0 % b.0));
 
 impl Micros {
@@ -142,9 +158,10 @@ impl Micros {
         self.0 as u32
     }
 
+    /// For a duration that is known to fit in 32 bits.
     #[inline]
-    pub const fn saturating_mul(self, factor: u64) -> Micros {
-        Micros(self.0.saturating_mul(factor))
+    pub const fn shorten(self) -> ShortMicros {
+        ShortMicros(self.as_narrow())
     }
 
     /// Drops the part that is finer than a microsecond.
@@ -212,5 +229,66 @@ impl Neg for SignedMicros {
     #[inline]
     fn neg(self) -> SignedMicros {
         SignedMicros(-self.0)
+    }
+}
+
+impl ShortMicros {
+    #[inline]
+    pub const fn widen(self) -> Micros {
+        Micros(self.0 as u64)
+    }
+
+    /// The same duration, with room for sums and differences.
+    #[inline]
+    pub const fn signed(self) -> SignedMicros {
+        SignedMicros(self.0 as i64)
+    }
+
+    #[inline]
+    pub const fn wrapping_sub(self, other: ShortMicros) -> ShortMicros {
+        ShortMicros(self.0.wrapping_sub(other.0))
+    }
+
+    /// The same bits, so that more than 35 minutes become negative.
+    #[inline]
+    pub const fn cast_signed(self) -> SignedShortMicros {
+        SignedShortMicros(self.0.cast_signed())
+    }
+}
+
+impl TryFrom<SignedMicros> for ShortMicros {
+    type Error = std::num::TryFromIntError;
+
+    #[inline]
+    fn try_from(duration: SignedMicros) -> Result<ShortMicros, Self::Error> {
+        duration.0.try_into().map(ShortMicros)
+    }
+}
+
+impl SignedShortMicros {
+    /// The same difference, with room for sums.
+    #[inline]
+    pub const fn signed(self) -> SignedMicros {
+        SignedMicros(self.0 as i64)
+    }
+
+    #[inline]
+    pub const fn unsigned_abs(self) -> ShortMicros {
+        ShortMicros(self.0.unsigned_abs())
+    }
+
+    /// The same bits, which have the same effect in wrapping arithmetic.
+    #[inline]
+    pub const fn cast_unsigned(self) -> ShortMicros {
+        ShortMicros(self.0.cast_unsigned())
+    }
+}
+
+impl Neg for SignedShortMicros {
+    type Output = SignedShortMicros;
+
+    #[inline]
+    fn neg(self) -> SignedShortMicros {
+        SignedShortMicros(-self.0)
     }
 }

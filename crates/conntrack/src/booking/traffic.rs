@@ -76,7 +76,9 @@ fn rtt_since(conn: &impl Tracked, baseline: &Baseline) -> RttTerms {
     let ((sum_us, samples), (old_sum_us, old_samples)) = (conn.rtt_samples(), baseline.rtt_samples);
     let mean_us = sum_us.saturating_sub(old_sum_us).checked_div(samples.saturating_sub(old_samples).into());
     let Some(mean_us) = mean_us.map(|mean_us| mean_us as u32) else { return RttTerms::default() };
-    let (min_us, max_us) = conn.connection().map_or((mean_us, mean_us), |own| own.period_rtt_us());
+    let extremes = conn.connection().map(|own| own.period_rtt());
+    let (min_us, max_us) =
+        extremes.map_or((mean_us, mean_us), |(min, max)| (min.as_micros(), max.as_micros()));
     RttTerms {
         count: 1,
         sum_us: mean_us.into(),

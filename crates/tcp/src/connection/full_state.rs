@@ -1,18 +1,18 @@
 //! The full state of a connection: both directions, and the timing between them.
 
 use crosstap_packet::{Flags, Marks, Segment, Side, TapId};
-use crosstap_timing::CaptureTime;
+use crosstap_timing::{CaptureTime, ShortMicros, SignedShortMicros};
 
 use super::{HalfConnection, SeenFlags};
 use crate::Rules;
 use crate::dormant::Resumed;
-use crate::rtt::{BACK_TO_BACK_US, PriorState, Rtt};
+use crate::rtt::{BACK_TO_BACK, PriorState, Rtt};
 use crate::segment_kinds::is_ordinary;
 use crate::seq::{MAX_JUMP, MAX_LEAD, SegmentExt, SeqNumber, ShortTime};
 use crate::sequence::{Data, HoleOpener, SegmentContext, StreamFront};
 
 /// Across two taps, a side this long shows that acknowledgements are not stamped before their data.
-const TIMELY_SIDE_US: i32 = 1_000;
+const TIMELY_SIDE: SignedShortMicros = SignedShortMicros::from_millis(1);
 
 /// A connection that needs more than a [`crate::HalfOpen`] can hold.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -90,12 +90,12 @@ impl FullState {
         let segment = &segment;
         let ack_jumps = segment.flags.any(Flags::ACK)
             && pair.sender.highest_ack().is_some_and(|ack| segment.ack().distance_to(ack) > MAX_JUMP);
-        let handshake_us = pair.handshake_rtt_us(segment, first);
+        let handshake = pair.handshake_rtt(segment, first);
         let peer_next = pair.peer.has(SeenFlags::POSITION).then_some(pair.peer.stream.next);
         let (counted_before, next_before) = (pair.sender.stream.counters(), pair.sender.stream.next);
         let (before, had_refused) =
             (PriorState::of(pair.sender, pair.peer), pair.sender.has(SeenFlags::REFUSAL));
-        let timed_silence_us = segment.short_time() - pair.sender.last_timed();
+        let timed_silence = segment.short_time() - pair.sender.last_timed();
         let copied_bytes =
             |sender: &HalfConnection| sender.vantages.as_ref().map_or(0, |own| own.copied_bytes);
         let (copies_before, copied_bytes_before) = (pair.sender.copies(), copied_bytes(pair.sender));
@@ -145,10 +145,10 @@ impl FullState {
             pair.rtt.forget(pair.side);
             observed.data = Data::OutOfOrder;
         }
-        if let Some(handshake_us) = handshake_us.filter(|_| observed.timed) {
-            pair.rtt.note_handshake(handshake_us, pair.sender.has(SeenFlags::SYN));
+        if let Some(handshake) = handshake.filter(|_| observed.timed) {
+            pair.rtt.note_handshake(handshake, pair.sender.has(SeenFlags::SYN));
         }
-        pair.time(segment, observed, timed_silence_us, rules);
+        pair.time(segment, observed, timed_silence, rules);
         if pair.sender.has(SeenFlags::TIMING_PARALLEL) || pair.sender.needs_parallel_timing() {
             self.time_parallel(tap, segment, observed, before, rules);
         }
@@ -182,23 +182,25 @@ impl PairMut<'_> {
     fn context(&self, tap: TapId, segment: &Segment, first: ShortTime, rules: &Rules) -> SegmentContext {
         let (sender, peer) = (&*self.sender, &*self.peer);
         let ts_val = sender.has(SeenFlags::TIMESTAMPS).then_some(sender.ts_val);
-        let silence_us = segment.short_time() - sender.last;
+        let silence = segment.short_time() - sender.last;
         // On any clock, the answer to a SYN is nearer to it than to the SYN before or after.
-        let is_timely = |side_us: i32| match segment.flags.any(Flags::SYN) {
-            true => 2 * i64::from(side_us) <= silence_us.into(),
-            false => side_us > TIMELY_SIDE_US,
+        let is_timely = |side_rtt: SignedShortMicros| match segment.flags.any(Flags::SYN) {
+            true => side_rtt.signed() * 2 <= silence.signed(),
+            false => side_rtt > TIMELY_SIDE,
         };
         SegmentContext {
-            lag_us: rules.lag_us(),
+            lag: rules.short_lag(),
             rtt: self.rtt.estimate(),
             mss: sender.mss_towards(peer),
             ack: peer.highest_ack(),
             // A peer without sightings can only have acknowledged before a silence.
             ack_is_timely: sender.tap == peer.tap
                 || peer.sightings == 0
-                || self.rtt.side_us(self.side).is_some_and(is_timely),
+                || self.rtt.side_rtt(self.side).is_some_and(is_timely),
             clocks_agree: sender.tap == peer.tap
-                || [Side::Low, Side::High].iter().all(|&side| self.rtt.side_us(side) > Some(0)),
+                || [Side::Low, Side::High]
+                    .iter()
+                    .all(|&side| self.rtt.side_rtt(side) > Some(SignedShortMicros::ZERO)),
             ack_has_one_clock: !peer.vantages.as_ref().is_some_and(|own| own.in_parallel()),
             peer_lacks_sack: peer.lacks_sack(),
             peer_repeats_ack: peer.has(SeenFlags::DUPLICATE_ACK),
@@ -212,7 +214,7 @@ impl PairMut<'_> {
             }),
             peer_is_established: peer.seen.contains(SeenFlags::SYN_ACK | SeenFlags::PLAIN_ACK),
             start_is_comparable: sender.start_is_comparable(),
-            silence_us,
+            silence,
             origin: HoleOpener { time: first, ts_val, ..HoleOpener::default() },
             newest: Some(StreamFront { next: sender.stream.next, ts_val, ip_id: sender.fingerprint.ip_id }),
         }
@@ -223,7 +225,7 @@ impl PairMut<'_> {
     fn was_answered_long_ago(&self, tap: TapId, segment: &Segment, first: ShortTime, rules: &Rules) -> bool {
         let peer = &*self.peer;
         let covers = |ack: SeqNumber, since: ShortTime| {
-            ack.is_after(segment.seq()) && segment.short_time() - since > rules.lag_us()
+            ack.is_after(segment.seq()) && segment.short_time() - since > rules.short_lag()
         };
         // A keep-alive repeats one byte. A client's first packet acknowledges nothing.
         (tap != peer.tap && peer.sightings > 0 && peer.has(SeenFlags::PLAIN_ACK))
@@ -260,27 +262,27 @@ impl PairMut<'_> {
     /// The time since the sender's SYN, if this segment shows that the answer to it has arrived: the client's
     /// pure ACK, or whatever the server sends next.
     #[inline]
-    pub fn handshake_rtt_us(&self, segment: &Segment, first: ShortTime) -> Option<u32> {
+    pub fn handshake_rtt(&self, segment: &Segment, first: ShortTime) -> Option<ShortMicros> {
         let sender = &*self.sender;
         let answered = match sender.seen & (SeenFlags::ANY_SYN | SeenFlags::PLAIN_ACK | SeenFlags::RESET) {
             SeenFlags::SYN => segment.len == 0 && segment.seq() == sender.stream.next,
             SeenFlags::SYN_ACK => true,
             _ => false,
         };
-        let direct_us = (answered && is_ordinary(segment)).then_some(segment.short_time() - sender.last);
-        direct_us.or_else(|| self.request_rtt_us(segment, first))
+        let direct = (answered && is_ordinary(segment)).then_some(segment.short_time() - sender.last);
+        direct.or_else(|| self.request_rtt(segment, first))
     }
 
     /// The time since the client's SYN, if this is a request that was sent together with the pure
     /// ACK, and that one crossed another tap than the SYN.
     #[inline]
-    fn request_rtt_us(&self, segment: &Segment, first: ShortTime) -> Option<u32> {
+    fn request_rtt(&self, segment: &Segment, first: ShortTime) -> Option<ShortMicros> {
         let (sender, now) = (&*self.sender, segment.short_time());
         let follows_at_once = sender.sightings == 2
             && sender.vantages.is_some()
             && sender.seen.contains(SeenFlags::SYN | SeenFlags::SENT_FIRST | SeenFlags::FOLLOWS_SYN)
             && (segment.seq(), segment.ack()) == (sender.stream.start + 1, sender.first_ack)
-            && now - sender.last <= BACK_TO_BACK_US;
+            && now - sender.last <= BACK_TO_BACK;
         (follows_at_once && is_ordinary(segment)).then_some(now - first)
     }
 }

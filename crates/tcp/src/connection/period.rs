@@ -2,9 +2,10 @@
 
 use crosstap_packet::Side;
 use crosstap_record::Taps;
+use crosstap_timing::ShortMicros;
 
 use super::{Connection, SeenFlags};
-use crate::rtt::NO_SAMPLES_US;
+use crate::rtt::NO_SAMPLES;
 
 /// What fits into an Ethernet frame, and into a jumbo frame.
 const USUAL_SEGMENT_BYTES: u16 = 1_500;
@@ -14,7 +15,7 @@ impl Connection {
     #[inline]
     pub fn begin_period(&mut self) {
         if let Some(full) = self.full_mut() {
-            full.rtt.period_us = NO_SAMPLES_US;
+            full.rtt.period = NO_SAMPLES;
             full.halves.iter_mut().flat_map(|sender| &mut sender.vantages).for_each(|all| all.begin_period());
         }
     }
@@ -30,8 +31,8 @@ impl Connection {
 
     /// The lowest and the highest RTT sample in this period. With none, the first is the higher.
     #[inline]
-    pub fn period_rtt_us(&self) -> (u32, u32) {
-        self.full().map_or(NO_SAMPLES_US, |full| full.rtt.period_us)
+    pub fn period_rtt(&self) -> (ShortMicros, ShortMicros) {
+        self.full().map_or(NO_SAMPLES, |full| full.rtt.period)
     }
 
     /// A frame with more payload than this was merged from several segments, or may have been if no handshake says

@@ -2,6 +2,7 @@
 
 use crosstap_packet::{FlowKey, Side};
 use crosstap_record::{Direction, Ending, Handshake, PartialReason, PartialReasons, Path, Record, Taps};
+use crosstap_timing::{ShortMicros, SignedShortMicros};
 
 use crate::connection::handshake::handshake;
 use crate::connection::{FullState, HalfConnection, SeenFlags};
@@ -36,17 +37,17 @@ impl FullState {
         let (c2s_taps, s2c_taps) = (taps(client), taps(server));
 
         let answered_once = !server.has(SeenFlags::SYN_ACK) || client.first_ack == server.stream.start + 1;
-        let handshake_rtt_us = self.rtt.handshake_us().filter(|_| {
+        let handshake_rtt = self.rtt.handshake().filter(|_| {
             established && answered_once && !(client.seen | server.seen).contains(SeenFlags::SYN_UNTIMED)
         });
         let mut stats = self.rtt.stats;
-        if let Some(rtt_us) = handshake_rtt_us.or(self.rtt.sum_of_sides_us().filter(|_| stats.count == 0)) {
-            stats.add(rtt_us);
+        if let Some(round_trip) = handshake_rtt.or(self.rtt.sum_of_sides().filter(|_| stats.count == 0)) {
+            stats.add(round_trip);
         }
-        self.parallel_rtt_us().into_iter().for_each(|rtt_us| stats.lower_to(rtt_us));
-        let RttStats { sum_us, count, min_us, max_us } = stats;
-        let (server_rtt_us, client_rtt_us) = (self.rtt.side_us(side), self.rtt.side_us(side.other()));
-        let rtt_taps = server_rtt_us.or(client_rtt_us).map(|_| (client.tap, server.tap));
+        self.least_parallel_rtt().into_iter().for_each(|round_trip| stats.lower_to(round_trip));
+        let RttStats { sum, count, min, max } = stats;
+        let (server_rtt, client_rtt) = (self.rtt.side_rtt(side), self.rtt.side_rtt(side.other()));
+        let rtt_taps = server_rtt.or(client_rtt).map(|_| (client.tap, server.tap));
 
         let mut partial_reasons = PartialReasons::default();
         if has_overflowed(client) || has_overflowed(server) || count == u32::MAX {
@@ -70,13 +71,13 @@ impl FullState {
             path: Path::of(&c2s_taps, &s2c_taps, client.has(SeenFlags::ACK) || server.has(SeenFlags::ACK)),
             partial_reasons,
             missing_taps: Taps::new(),
-            handshake_rtt_us,
-            rtt_min_us: (count > 0).then_some(min_us),
-            rtt_mean_us: sum_us.checked_div(count.into()).map(|mean_us| mean_us as u32),
-            rtt_max_us: (count > 0).then_some(max_us),
+            handshake_rtt_us: handshake_rtt.map(ShortMicros::as_micros),
+            rtt_min_us: (count > 0).then_some(min.as_micros()),
+            rtt_mean_us: sum.as_micros().checked_div(count.into()).map(|mean_us| mean_us as u32),
+            rtt_max_us: (count > 0).then_some(max.as_micros()),
             rtt_samples: count,
-            client_rtt_us,
-            server_rtt_us,
+            client_rtt_us: client_rtt.map(SignedShortMicros::as_micros),
+            server_rtt_us: server_rtt.map(SignedShortMicros::as_micros),
             rtt_mixes_clocks: rtt_taps.map(|(c2s, s2c)| c2s != s2c),
             rtt_taps,
             resumed_from: None,
@@ -122,9 +123,10 @@ impl FullState {
         // up midway on two clocks, a connection may have nothing to show that.
         let may_be_early =
             sender.tap != peer.tap && !(sender.seen | peer.seen).intersects(SeenFlags::ANY_SYN);
-        let is_outrun = self.rtt.side_us(side).map_or(may_be_early, |side_us| side_us < 0)
-            && peer.ack.is_after(sender.stream.next)
-            && self.ending() == Ending::Idle;
+        let is_outrun =
+            self.rtt.side_rtt(side).map_or(may_be_early, |side_rtt| side_rtt < SignedShortMicros::ZERO)
+                && peer.ack.is_after(sender.stream.next)
+                && self.ending() == Ending::Idle;
         starts_in_recovery || is_outrun
     }
 

@@ -130,7 +130,7 @@ impl FullState {
 
 impl HalfConnection {
     fn put_dormant(&self, now: ShortTime, own: Standing, peer: Standing, out: &mut Vec<u8>) {
-        ((now - self.last) >> SILENCE_BITS, (self.tap, self.traits.mss().0)).put(out);
+        ((now - self.last).as_micros() >> SILENCE_BITS, (self.tap, self.traits.mss().0)).put(out);
         if self.has(SeenFlags::ACK) {
             (self.first_ack.offset_from(peer.start), self.ack.offset_from(peer.next)).put(out);
         }
@@ -156,7 +156,7 @@ impl HalfConnection {
         let (own_silence, (tap, mss)): (u32, (TapId, _)) = Stored::get(input)?;
         let silence = silence.saturating_add(Micros::from_micros(u64::from(own_silence) << SILENCE_BITS));
         (self.last, self.tap, self.traits) =
-            (now - silence.min(LONGEST_SILENCE).as_narrow(), tap, Traits::of(Mss(mss)));
+            (now - silence.min(LONGEST_SILENCE).shorten(), tap, Traits::of(Mss(mss)));
         if self.has(SeenFlags::ACK) {
             let (first_ack, ack) = Stored::get(input)?;
             (self.first_ack, self.ack) = (peer.start.offset_by(first_ack), peer.next.offset_by(ack));

@@ -14,7 +14,7 @@ mod record;
 
 use crosstap_packet::{FlowKey, Segment, Side, TapId};
 use crosstap_record::{PartialReasons, PartialScope, Record};
-use crosstap_timing::CaptureTime;
+use crosstap_timing::{CaptureTime, ShortMicros};
 
 use self::half::Detail;
 use self::origin::Origin;
@@ -77,9 +77,9 @@ impl DormantState<'_> {
         let input = &mut Reader { bytes: self.bytes, version: self.version };
         let origin = Origin::get_before(self.last_seen, input)?;
         let mut full = FullState::starting_at(now);
-        if let Some(rtt_us) = u32::get(input)?.checked_sub(1) {
+        if let Some(round_trip) = u32::get(input)?.checked_sub(1).map(ShortMicros::from_micros) {
             // The route may have changed, so it is not a sample.
-            full.rtt.note_handshake(rtt_us, false);
+            full.rtt.note_handshake(round_trip, false);
         }
         let silence = now.saturating_since(self.last_seen);
         full.get_dormant_halves(silence, detail, input)?;
@@ -104,7 +104,9 @@ impl Connection {
         self.read(rules, |full| {
             Origin::of(key, record).put_before(full.last, out);
             match full.rtt.estimate() {
-                RttEstimate::About(rtt_us) | RttEstimate::AtMost(rtt_us) => rtt_us.saturating_add(1).put(out),
+                RttEstimate::About(round_trip) | RttEstimate::AtMost(round_trip) => {
+                    round_trip.as_micros().saturating_add(1).put(out)
+                }
                 RttEstimate::Unknown => 0u32.put(out),
             }
             full.put_dormant_halves(out);

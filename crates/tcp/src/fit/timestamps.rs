@@ -1,14 +1,14 @@
 //! What a segment's TCP timestamps (RFC 7323) say about who sent it.
 
 use crosstap_packet::{Flags, Marks, Segment};
-use crosstap_timing::Micros;
+use crosstap_timing::ShortMicros;
 
 use crate::connection::{FullState, HalfConnection, SeenFlags};
 use crate::seq::{SAME_CLOCK, SegmentExt, Timestamp};
 
 /// Timestamps are only compared within this time, in which the fastest clocks, with a tick of a microsecond,
 /// advance by less than [`SAME_CLOCK`].
-const COMPARABLE_US: u32 = 60_000_000;
+const COMPARABLE_WITHIN: ShortMicros = ShortMicros::from_secs(60);
 /// Timestamps agree if such a clock can have got from one to the other, give or take this many ticks.
 const SLACK: u64 = 1 << 20;
 
@@ -46,7 +46,7 @@ impl FullState {
             let is_comparable = is_stamped
                 && value != Timestamp(0)
                 && side.ts_val != Timestamp(0)
-                && age <= Micros::from_narrow(COMPARABLE_US);
+                && age <= COMPARABLE_WITHIN.widen();
             (is_comparable && (is_same || distance > SAME_CLOCK)).then_some(is_same)
         };
         let uses =

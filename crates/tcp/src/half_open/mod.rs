@@ -19,7 +19,7 @@ use self::packing::{
     HeaderHash, MAX_PACKETS, MAX_SIGHTINGS, MAX_TAPS, PackedHalf, PackedHead, REPLY_BITS, SPAN_BITS,
     TAP_BITS, TIME_BITS, TTL_BITS,
 };
-use crate::dedup::same_tap::{COPY_US, LATE_COPY_US, lacks_id_and_timestamp};
+use crate::dedup::same_tap::{COPY_DELAY, LATE_COPY_DELAY, lacks_id_and_timestamp};
 use crate::segment_kinds::{is_linux_syn, is_ordinary, is_refusal};
 use crate::seq::{SegmentExt, SeqNumber};
 use crate::sequence::Mss;
@@ -270,16 +270,16 @@ impl HalfOpen {
         let same_ttl = u64::from(segment.ttl) % (1 << TTL_BITS) == half.ttl() || may_be_mirror;
         let is_known = ![HeaderHash::UNKNOWN, HeaderHash::QUICK_RETRY].contains(&half.header_hash());
         let differs = is_known && half.header_hash() != HeaderHash::of(segment);
-        if at == CLIENT && same_ttl && differs && repeat <= Micros::from_narrow(LATE_COPY_US) {
+        if at == CLIENT && same_ttl && differs && repeat <= LATE_COPY_DELAY.widen() {
             return Repeat::Queued;
         }
-        if repeat <= Micros::from_narrow(if same_ttl { COPY_US } else { LATE_COPY_US }) {
+        if repeat <= (if same_ttl { COPY_DELAY } else { LATE_COPY_DELAY }).widen() {
             return Repeat::Copy { same_ttl };
         }
-        if repeat <= Micros::from_narrow(LATE_COPY_US) && half.has_retried_since_quick_retry() {
+        if repeat <= LATE_COPY_DELAY.widen() && half.has_retried_since_quick_retry() {
             return Repeat::SecondQuickRetry;
         }
-        if repeat > Micros::from_narrow(LATE_COPY_US) || half.header_hash() != HeaderHash::of(segment) {
+        if repeat > LATE_COPY_DELAY.widen() || half.header_hash() != HeaderHash::of(segment) {
             return Repeat::Retry;
         }
         // Without IP ID or timestamp, a retry looks like a copy. One comes this soon only from a client that

@@ -4,7 +4,7 @@ use std::hint::select_unpredictable as select;
 
 use crosstap_packet::{FlowKey, TapId};
 use crosstap_record::{Bare, BareShape, BareSide, Ending, Handshake, PartialReasons, Path, Record, Taps};
-use crosstap_timing::Micros;
+use crosstap_timing::{Micros, SignedShortMicros};
 
 use super::packing::PackedHalf;
 use super::{HalfOpen, UNTIMED};
@@ -24,7 +24,7 @@ impl HalfOpen {
         let (answered, refused) = (server.packets() > 0, head.refused() == 1);
         let c2s_retransmissions = client.packets().saturating_sub(1 + head.client_reset());
         let s2c_retransmissions = if refused { 0 } else { server.packets().saturating_sub(1) };
-        let server_rtt_us = self.server_rtt_us(rules);
+        let server_rtt = self.server_rtt(rules);
         let taps = [sorted_taps(client), if server.tap_count() == 0 { [0; 3] } else { sorted_taps(server) }];
         let has_same_taps = (client.tap_count() == server.tap_count()) & (taps[0] == taps[1]);
         let shape = BareShape {
@@ -35,7 +35,7 @@ impl HalfOpen {
             },
             ending: if self.is_closed() { Ending::Reset } else { Ending::Idle },
             path: Path::seen(client.tap_count() > 0 && server.tap_count() > 0, has_same_taps, answered),
-            rtt_mixes_clocks: server_rtt_us.map(|_| client.tap(0) != server.tap(0)),
+            rtt_mixes_clocks: server_rtt.map(|_| client.tap(0) != server.tap(0)),
             partial_reasons: PartialReasons::default(),
             is_only_booking: false,
             is_booked: false,
@@ -49,23 +49,23 @@ impl HalfOpen {
             isns: isns.map(|isn| isn.0),
             first_seen: self.first_seen(),
             span_us: (self.last_seen() - self.first_seen()).as_narrow(),
-            server_rtt_us: server_rtt_us.unwrap_or(0),
+            server_rtt_us: server_rtt.map_or(0, SignedShortMicros::as_micros),
             rtt_taps: [client.tap(0), server.tap(0)],
             taps,
         }
     }
 
     #[inline]
-    fn server_rtt_us(&self, rules: &Rules) -> Option<i32> {
+    fn server_rtt(&self, rules: &Rules) -> Option<SignedShortMicros> {
         let (head, [client, server], reply) = (self.head, self.halves, self.reply());
         if client.packets() != 1 + head.client_reset() || server.packets() == 0 || reply == UNTIMED {
             return None;
         }
         if head.server_first() == 0 {
-            return Some(reply.as_narrow().cast_signed());
+            return Some(reply.shorten().cast_signed());
         }
         let credible = (client.tap(0) != server.tap(0) || reply == Micros::ZERO) && reply <= rules.lag();
-        credible.then_some(-reply.as_narrow().cast_signed())
+        credible.then_some(-reply.shorten().cast_signed())
     }
 }
 

@@ -1,6 +1,7 @@
 //! Resets that ended nothing: forged or stale ones, which their receiver ignored (RFC 5961, section 3.2).
 
 use crosstap_packet::{Flags, Segment, Side};
+use crosstap_timing::ShortMicros;
 
 use crate::Rules;
 use crate::connection::{FullState, HalfConnection, SeenFlags};
@@ -63,13 +64,13 @@ impl DisputedReset {
         let is_in_order = resetter.vantages.as_ref().is_none_or(|vantages| vantages.has_crossed_link());
         let is_one_clock =
             resetter.vantages.is_none() && receiver.vantages.is_none() && resetter.tap == receiver.tap;
-        let max_wait_us = match full.rtt.estimate() {
-            RttEstimate::About(rtt_us) | RttEstimate::AtMost(rtt_us) => {
-                rtt_us.saturating_mul(2).saturating_add(if is_one_clock { 0 } else { rules.lag_us() })
-            }
-            RttEstimate::Unknown => rules.lag_us(),
+        let max_wait = match full.rtt.estimate() {
+            RttEstimate::About(round_trip) | RttEstimate::AtMost(round_trip) => round_trip
+                .saturating_mul(2)
+                .saturating_add(if is_one_clock { ShortMicros::ZERO } else { rules.short_lag() }),
+            RttEstimate::Unknown => rules.short_lag(),
         };
         (is_in_order && segment.flags.any(Flags::ACK) && segment.ack().is_after(self.next))
-            || segment.short_time() - self.since > max_wait_us
+            || segment.short_time() - self.since > max_wait
     }
 }

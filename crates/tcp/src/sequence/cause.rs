@@ -5,6 +5,7 @@
 //! is compared with the round-trip time.
 
 use crosstap_packet::{Flags, Marks, Segment};
+use crosstap_timing::ShortMicros;
 
 use super::holes::HoleOpener;
 use crate::dedup::same_tap::MAX_IDS_APART;
@@ -12,16 +13,16 @@ use crate::rtt::RttEstimate;
 use crate::seq::{SegmentExt, SeqNumber, Timestamp};
 
 /// With no round-trip time to go by, a hole filled sooner than this was reordering...
-const SURELY_REORDERED_US: u32 = 3_000;
+const REORDERED_WITHIN: ShortMicros = ShortMicros::from_millis(3);
 /// ...and one filled later than this, Linux's shortest timeout, was loss.
-pub const SURELY_RETRANSMITTED_US: u32 = 200_000;
+pub const RETRANSMITTED_AFTER: ShortMicros = ShortMicros::from_millis(200);
 /// It takes firm evidence to believe that a segment was held up for longer than this.
-pub const LONG_HOLD_US: u32 = 9_000;
+pub const LONG_HOLD: ShortMicros = ShortMicros::from_millis(9);
 /// A longer silence is not put down to a retransmission timer.
-pub const LONGEST_TIMER_US: u32 = 2_000_000;
+pub const LONGEST_TIMER: ShortMicros = ShortMicros::from_secs(2);
 
 /// The tick of TCP timestamps in today's stacks.
-pub const TICK_US: u32 = 1_000;
+pub const TICK: ShortMicros = ShortMicros::from_millis(1);
 /// IP IDs further apart than this may as well be random.
 const NEAR_IDS: u32 = 64;
 
@@ -92,21 +93,20 @@ impl Cause {
     /// path is short and is known to reorder (`reorders`), a segment can be held up for as long, and the
     /// cause is unknown.
     pub(super) fn by_age(segment: &Segment, opener: &HoleOpener, rtt: RttEstimate, reorders: bool) -> Cause {
-        let age_us = segment.short_time() - opener.time;
-        let (reordered_us, retransmitted_us) = match rtt {
-            RttEstimate::About(rtt_us) => (rtt_us / 4 * 3, rtt_us / 4 * 3),
-            RttEstimate::AtMost(bound_us) => (
-                (bound_us / 4).clamp(SURELY_REORDERED_US, LONG_HOLD_US),
-                (bound_us / 4 * 3).min(SURELY_RETRANSMITTED_US),
-            ),
-            RttEstimate::Unknown => (SURELY_REORDERED_US, SURELY_RETRANSMITTED_US),
+        let age = segment.short_time() - opener.time;
+        let (reordered_within, retransmitted_after) = match rtt {
+            RttEstimate::About(round_trip) => (round_trip / 4 * 3, round_trip / 4 * 3),
+            RttEstimate::AtMost(bound) => {
+                ((bound / 4).clamp(REORDERED_WITHIN, LONG_HOLD), (bound / 4 * 3).min(RETRANSMITTED_AFTER))
+            }
+            RttEstimate::Unknown => (REORDERED_WITHIN, RETRANSMITTED_AFTER),
         };
         let same_tick = segment.marks.any(Marks::TIMESTAMPS) && opener.ts_val == Some(segment.ts_val());
         // The sender's clock may tick slowly. But a retransmission would echo whatever asked for it.
         let same_echo = opener.answers.is_some_and(|(_, echo)| echo == segment.ts_ecr());
-        if age_us < reordered_us || (same_tick && age_us >= TICK_US && (same_echo || age_us < LONG_HOLD_US)) {
+        if age < reordered_within || (same_tick && age >= TICK && (same_echo || age < LONG_HOLD)) {
             Cause::Reordered
-        } else if age_us >= retransmitted_us && (age_us >= LONG_HOLD_US || !reorders) {
+        } else if age >= retransmitted_after && (age >= LONG_HOLD || !reorders) {
             Cause::Retransmitted
         } else {
             Cause::Unknown
@@ -123,16 +123,16 @@ impl Overtaken {
         rtt: RttEstimate,
         may_be_original: bool,
     ) -> Option<Overtaken> {
-        let rtt_us = match rtt {
-            RttEstimate::About(rtt_us) | RttEstimate::AtMost(rtt_us) => rtt_us,
-            RttEstimate::Unknown => u32::MAX,
+        let round_trip = match rtt {
+            RttEstimate::About(round_trip) | RttEstimate::AtMost(round_trip) => round_trip,
+            RttEstimate::Unknown => ShortMicros::MAX,
         };
         if let Some(ts_val) = newest.ts_val
             && segment.marks.any(Marks::TIMESTAMPS)
             && segment.ts_val() != ts_val
         {
             let ticks = u32::try_from(ts_val.offset_from(segment.ts_val())).ok()?;
-            return Some(if ticks >= rtt_us / TICK_US {
+            return Some(if ticks >= round_trip / TICK {
                 Overtaken::ByARoundTrip
             } else {
                 Overtaken::Briefly
@@ -148,7 +148,7 @@ impl Overtaken {
         let segments_behind = (newest.next - segment.end()).checked_div(segment.len)?;
         match ids_behind.checked_sub(segments_behind) {
             None => (ids_behind <= NEAR_IDS).then_some(Overtaken::Briefly),
-            Some(more) => (more <= NEAR_IDS && (may_be_original || rtt_us < LONG_HOLD_US))
+            Some(more) => (more <= NEAR_IDS && (may_be_original || round_trip < LONG_HOLD))
                 .then_some(Overtaken::ByARoundTrip),
         }
     }
@@ -156,10 +156,12 @@ impl Overtaken {
 
 /// Whether a retransmission timer may have ended a silence: it is longer than a wait for acknowledgements,
 /// and shorter than the interval between keep-alives.
-pub fn fits_timer(silence_us: u32, rtt: RttEstimate) -> bool {
-    let least_us = match rtt {
-        RttEstimate::About(rtt_us) | RttEstimate::AtMost(rtt_us) => rtt_us.saturating_add(rtt_us / 2),
-        RttEstimate::Unknown => SURELY_RETRANSMITTED_US,
+pub fn fits_timer(silence: ShortMicros, rtt: RttEstimate) -> bool {
+    let least = match rtt {
+        RttEstimate::About(round_trip) | RttEstimate::AtMost(round_trip) => {
+            round_trip.saturating_add(round_trip / 2)
+        }
+        RttEstimate::Unknown => RETRANSMITTED_AFTER,
     };
-    (least_us..LONGEST_TIMER_US).contains(&silence_us)
+    (least..LONGEST_TIMER).contains(&silence)
 }

@@ -1,5 +1,7 @@
 //! What sequence analysis is told about the rest of the connection, which it cannot see itself.
 
+use crosstap_timing::ShortMicros;
+
 use super::cause::StreamFront;
 use super::counters::Mss;
 use super::holes::HoleOpener;
@@ -9,7 +11,7 @@ use crate::seq::SeqNumber;
 /// What the rest of the connection knows at the moment a segment arrives.
 #[derive(Clone, Copy, Debug)]
 pub struct SegmentContext {
-    pub lag_us: u32,
+    pub lag: ShortMicros,
     pub rtt: RttEstimate,
     pub mss: Mss,
     /// The receiver's highest acknowledgement.
@@ -40,7 +42,7 @@ pub struct SegmentContext {
     pub peer_is_established: bool,
     /// The stream has not come near wrapping, so its start can still be compared with.
     pub start_is_comparable: bool,
-    pub silence_us: u32,
+    pub silence: ShortMicros,
     /// Stands in for the [`HoleOpener`] of everything before the stream's start, which no segment opened.
     pub origin: HoleOpener,
     /// `None` if another tap may have shown the newest packets, so that their order proves nothing.

@@ -5,7 +5,7 @@ use crosstap_packet::{Flags, Segment};
 use super::cause::{Cause, Overtaken};
 use super::context::SegmentContext;
 use super::coverage::SeqCoverage;
-use crate::dedup::same_tap::LATE_COPY_US;
+use crate::dedup::same_tap::LATE_COPY_DELAY;
 use crate::seq::{SegmentExt, SeqNumber};
 use crate::stored::{Stored, stored_struct};
 
@@ -118,7 +118,7 @@ impl SequenceCounters {
                 // No timer is this short, so such a SYN was sent before the one ahead of it reached the tap. A
                 // TTL of zero marks a round that the compact state plays back.
                 let is_queued =
-                    segment.flags.any(Flags::SYN) && segment.ttl != 0 && context.silence_us <= LATE_COPY_US;
+                    segment.flags.any(Flags::SYN) && segment.ttl != 0 && context.silence <= LATE_COPY_DELAY;
                 let is_spurious = is_queued || is_original || is_acked;
                 if is_spurious {
                     add(&mut self.spurious, segments);

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use crosstap_packet::{Flags, Marks, Segment};
+use crosstap_timing::ShortMicros;
 
 use crate::ageing::Ageing;
 use crate::seq::{MAX_WINDOW, SegmentExt, SeqNumber, ShortTime, Timestamp};
@@ -13,7 +14,7 @@ use crate::stored::{Stored, stored_struct};
 const MAX_HOLES: usize = 4096;
 
 /// Unacknowledged holes are given up after this long, when no sender is still trying.
-const MAX_AGE_US: u32 = 120_000_000;
+const MAX_AGE: ShortMicros = ShortMicros::from_secs(120);
 
 /// The holes that a new list has room for.
 const FIRST_ROOM: usize = 4;
@@ -183,14 +184,14 @@ impl Holes {
         (filled, opener)
     }
 
-    /// Turns the holes that nothing can fill any more into capture loss. An acknowledged hole waits `lag_us`,
+    /// Turns the holes that nothing can fill any more into capture loss. An acknowledged hole waits `lag`,
     /// since the acknowledgement may have been stamped before its data.
     pub(super) fn sweep(
         &mut self,
         next: SeqNumber,
         ack: Option<SeqNumber>,
         now: ShortTime,
-        lag_us: u32,
+        lag: ShortMicros,
         capture_loss: &mut CaptureLoss,
     ) {
         let is_stale = |seq: SeqNumber| next - seq > MAX_WINDOW + MAX_WINDOW / 2;
@@ -202,8 +203,8 @@ impl Holes {
         }
         while let Some(hole) = self.list.front() {
             let settled = match hole.acked {
-                Some(acked_at) => now - acked_at > lag_us,
-                None => now - hole.opener.time > MAX_AGE_US,
+                Some(acked_at) => now - acked_at > lag,
+                None => now - hole.opener.time > MAX_AGE,
             };
             if !settled && !is_stale(hole.end) {
                 break;

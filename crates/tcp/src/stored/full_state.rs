@@ -8,7 +8,7 @@ use std::hint::select_unpredictable as select;
 use crosstap_timing::{CaptureTime, Micros};
 
 use super::flat::{COMMON_GROUPS, FlatReader, FlatState, LaneGroup, join, split};
-use super::{unzigzag, zigzag};
+use super::{unzigzag, unzigzag_micros, zigzag, zigzag_micros};
 use crate::connection::{FullState, HalfConnection, SeenFlags, Traits};
 use crate::dedup::same_tap::Fingerprint;
 use crate::dedup::vantages::Vantages;
@@ -53,8 +53,8 @@ impl FullState {
     #[inline]
     pub fn flatten(&self, kind: u32, flat: &mut FlatState) {
         let ([low, high], now) = (&self.halves, ShortTime::of(self.last));
-        let (first_us, first_high) = split(self.first.as_micros());
-        let (span_us, span_high) = split(self.last.wrapping_since(self.first).as_micros());
+        let (first_low, first_high) = split(self.first.as_micros());
+        let (span_low, span_high) = split(self.last.wrapping_since(self.first).as_micros());
         let ([sum, count, highest, lowest, min, max], [sum_high, handshake, low_side, high_side]) =
             self.rtt.lanes();
         let kind = kind | if self.resumed.is_some() { IS_RESUMED } else { 0 };
@@ -62,8 +62,8 @@ impl FullState {
         flat.groups.resize(COMMON_GROUPS, LaneGroup::default());
         let [timing, low_packets, low_loss, high_packets, high_loss, start, low_fixed, high_fixed] =
             flat.groups.first_chunk_mut().expect("it was just resized");
-        *timing = [span_us, sum, count, highest, lowest, min, max, 0];
-        *start = [span_high, sum_high, first_us, first_high, handshake, low_side, high_side, kind];
+        *timing = [span_low, sum, count, highest, lowest, min, max, 0];
+        *start = [span_high, sum_high, first_low, first_high, handshake, low_side, high_side, kind];
         low.put_groups([low_packets, low_loss, low_fixed], now, &high.stream, &mut flat.rare);
         high.put_groups([high_packets, high_loss, high_fixed], now, &low.stream, &mut flat.rare);
         if low.vantages.is_some() | high.vantages.is_some() {
@@ -75,10 +75,10 @@ impl FullState {
     pub fn unflatten(input: &mut FlatReader) -> Option<FullState> {
         let [busy, low_packets, low_loss, high_packets, high_loss, fixed, low_fixed, high_fixed] =
             std::array::from_fn(|_| input.group());
-        let [span_us, sum, count, highest, lowest, min, max, _] = busy;
-        let [span_high, sum_high, first_us, first_high, handshake, low_side, high_side, kind] = fixed;
-        let first = CaptureTime::from_micros(join(first_us, first_high));
-        let last = first.wrapping_add(Micros::from_micros(join(span_us, span_high)));
+        let [span_low, sum, count, highest, lowest, min, max, _] = busy;
+        let [span_high, sum_high, first_low, first_high, handshake, low_side, high_side, kind] = fixed;
+        let first = CaptureTime::from_micros(join(first_low, first_high));
+        let last = first.wrapping_add(Micros::from_micros(join(span_low, span_high)));
         let rtt = Rtt::from_lanes(
             [sum, count, highest, lowest, min, max],
             [sum_high, handshake, low_side, high_side],
@@ -128,7 +128,8 @@ impl HalfConnection {
         let [ip_id, hash] = self.fingerprint.lanes();
         let ip_id = select(ip_id != 0, ip_id.wrapping_sub(packets) | HAS_IP_ID, 0) % (2 * HAS_IP_ID);
         let ts_val = self.ts_val.0.wrapping_sub(ticks(self.seen, self.last));
-        let (silence, ack) = (zigzag(now.offset_from(self.last)), zigzag(self.ack.offset_from(peer_next)));
+        let (silence, ack) =
+            (zigzag_micros(now.offset_from(self.last)), zigzag(self.ack.offset_from(peer_next)));
         *busy = [packets, bytes, ts_val, ip_id, hash, silence, ack, self.seen.bits()];
     }
 
@@ -144,7 +145,7 @@ impl HalfConnection {
         let [.., awaits, awaited, age] = loss;
         let [_, habits, packets_high, bytes_high, tap, ttl, mss, first_ack] = fixed;
         let (now, peer_start, peer_next) = bases(packets, now, peer);
-        let (seen, last) = (SeenFlags::from_bits(seen)?, now - unzigzag(silence).cast_unsigned());
+        let (seen, last) = (SeenFlags::from_bits(seen)?, now - unzigzag_micros(silence).cast_unsigned());
         let ts_val = Timestamp(ts_val.wrapping_add(ticks(seen, last)));
         let ip_id = select(ip_id != 0, ip_id.wrapping_add(packets), 0);
         let mut sender = HalfConnection {

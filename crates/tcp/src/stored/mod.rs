@@ -16,7 +16,7 @@ mod widths;
 use std::collections::VecDeque;
 
 use crosstap_packet::Side;
-use crosstap_timing::{CaptureTime, Micros};
+use crosstap_timing::{CaptureTime, Micros, ShortMicros, SignedShortMicros};
 
 use crate::seq::{SeqNumber, ShortTime, Timestamp};
 
@@ -103,6 +103,16 @@ pub fn zigzag(number: i32) -> u32 {
 #[inline(always)]
 pub fn unzigzag(number: u32) -> i32 {
     (number >> 1).cast_signed() ^ -(number & 1).cast_signed()
+}
+
+#[inline(always)]
+pub fn zigzag_micros(offset: SignedShortMicros) -> u32 {
+    zigzag(offset.as_micros())
+}
+
+#[inline(always)]
+pub fn unzigzag_micros(number: u32) -> SignedShortMicros {
+    SignedShortMicros::from_micros(unzigzag(number))
 }
 
 impl Stored for u64 {
@@ -199,12 +209,12 @@ macro_rules! stored_as_micros {
 
             #[inline]
             fn get(input: &mut Reader) -> Option<$name> {
-                u64::get(input).map($name::from_micros)
+                Stored::get(input).map($name::from_micros)
             }
         }
     )*};
 }
-stored_as_micros!(CaptureTime, Micros);
+stored_as_micros!(CaptureTime, Micros, ShortMicros, SignedShortMicros);
 
 impl Stored for bool {
     #[inline]

@@ -1,6 +1,6 @@
 //! Reads a connection's full state as versions 1 and 2 stored it: its fields in order.
 
-use crosstap_timing::{CaptureTime, Micros};
+use crosstap_timing::{CaptureTime, Micros, SignedShortMicros};
 
 use super::{Reader, Stored, get_array};
 use crate::connection::{FullState, HalfConnection, SeenFlags, Traits};
@@ -34,7 +34,7 @@ impl HalfConnection {
         input: &mut Reader,
     ) -> Option<HalfConnection> {
         let (sightings, sighted_bytes) = Stored::get(input)?;
-        let (seen, silence_us): (u32, i32) = Stored::get(input)?;
+        let (seen, silence): (u32, SignedShortMicros) = Stored::get(input)?;
         let (first_ack, ack) = Stored::get(input)?;
         let ts_val = Timestamp(u32::from_le_bytes(get_array(input)?));
         let fingerprint = Stored::get(input)?;
@@ -44,7 +44,7 @@ impl HalfConnection {
             sighted_bytes,
             stream,
             seen: SeenFlags::from_bits(seen)?,
-            last: now - silence_us as u32,
+            last: now - silence.cast_unsigned(),
             first_ack: peer.0.offset_by(first_ack),
             ack: peer.1.offset_by(ack),
             ts_val,
@@ -52,7 +52,7 @@ impl HalfConnection {
             tap,
             ttl,
             traits: Traits::of(Mss(mss)),
-            sample: RttSample::get_near(now - silence_us as u32, input)?,
+            sample: RttSample::get_near(now - silence.cast_unsigned(), input)?,
             vantages: None,
         };
         if input.version == 1 {

@@ -157,7 +157,7 @@ impl<S: Simd> Train<'_, S> {
         self.columns.set(Column::Ack, start - 1, ack);
         self.columns.set(Column::TsVal, start - 1, ts_val);
         self.columns.set(Column::Misc, start - 1, misc);
-        self.columns.set(Column::Time, start - 1, before.time - ShortTime::of(self.base));
+        self.columns.set(Column::Time, start - 1, (before.time - ShortTime::of(self.base)).as_micros());
     }
 
     /// Extends `part` up to the train's end, or to its first packet that has one of `stops`, and ends the train there.

@@ -18,7 +18,7 @@ use std::hint::select_unpredictable as select;
 
 use crosstap_packet::batch::{Column, Columns, KeyLanes, Lane, NEVER, WIDTH, shape};
 use crosstap_packet::{Segment, Side, TapId};
-use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros, ShortMicros};
 use fearless_simd::prelude::*;
 use fearless_simd::{dispatch, u32x16};
 
@@ -208,7 +208,7 @@ impl FullState {
                 }
             }
             if let Some(vantages) = sender.vantages.as_deref_mut().filter(|_| way.count() > 1) {
-                vantages.take_train(train, way, rules.lag_us());
+                vantages.take_train(train, way, rules.short_lag());
             }
         }
         self.last = self.last.max(train.base.wrapping_add(Micros::from_narrow(last_us)));
@@ -233,7 +233,7 @@ impl HalfConnection {
         rules: &Rules,
     ) -> DirectionPackets<PARTS> {
         let has_vantages = PARTS > 1 && self.vantages.is_some();
-        if has_vantages && let Some(way) = self.plan_series(train, side, rules.lag_us()) {
+        if has_vantages && let Some(way) = self.plan_series(train, side, rules.short_lag()) {
             return way;
         }
         if let Some(vantage) = if has_vantages { self.sole_vantage() } else { Some(0) }
@@ -319,7 +319,7 @@ impl<S: Simd> Train<'_, S> {
 
     #[inline(always)]
     pub fn time(&self, slot: usize) -> ShortTime {
-        ShortTime::of(self.base) + self.get(Column::Time, slot)
+        ShortTime::of(self.base) + ShortMicros::from_micros(self.get(Column::Time, slot))
     }
 
     /// The segment in a slot, for rules that do not ask who sent it.
@@ -364,12 +364,14 @@ impl<S: Simd> Train<'_, S> {
         }
     }
 
-    /// The first slot from `slot` up to `end` that is stamped more than `wait_us` after `since`, or else `end`.
+    /// The first slot from `slot` up to `end` that is stamped more than `wait` after `since`, or else `end`.
     #[inline(always)]
-    pub fn seek_late(&self, mut slot: usize, end: usize, since: ShortTime, wait_us: u32) -> usize {
-        let since_us = since - ShortTime::of(self.base);
+    pub fn seek_late(&self, mut slot: usize, end: usize, since: ShortTime, wait: ShortMicros) -> usize {
+        let since_offset = since - ShortTime::of(self.base);
         while slot < end {
-            let found = (self.load(Column::Time, slot) - since_us).simd_gt(wait_us).to_bitmask();
+            let found = (self.load(Column::Time, slot) - since_offset.as_micros())
+                .simd_gt(wait.as_micros())
+                .to_bitmask();
             if found != 0 {
                 return end.min(slot + found.trailing_zeros() as usize);
             }

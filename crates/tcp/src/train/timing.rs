@@ -217,8 +217,8 @@ impl PairMut<'_> {
             flags: Flags::ACK,
             ..Segment::default()
         };
-        let silence_us = train.time(slot) - train.time(slot - 1);
-        self.time_ordinary(&segment, train.get(Column::Notes, slot) & class::ACK_PAST, silence_us, rules);
+        let silence = train.time(slot) - train.time(slot - 1);
+        self.time_ordinary(&segment, train.get(Column::Notes, slot) & class::ACK_PAST, silence, rules);
     }
 }
 

@@ -1,14 +1,16 @@
 //! Finds a direction's first copy at one tap, without a list of recent packets.
 
 use crosstap_packet::{Flags, Marks, Segment};
+use crosstap_timing::ShortMicros;
 
 use super::{
-    BURST_COPY_US, COPY_US, Fingerprint, LATE_COPY_US, MAX_IDS_APART, is_distinctive, lacks_id_and_timestamp,
+    BURST_COPY_DELAY, COPY_DELAY, Fingerprint, LATE_COPY_DELAY, MAX_IDS_APART, is_distinctive,
+    lacks_id_and_timestamp,
 };
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::segment_kinds::is_ordinary;
 use crate::seq::{SAME_CLOCK, SegmentExt, SeqNumber, ShortTime, Timestamp};
-use crate::sequence::{Ack, LONG_HOLD_US, SegmentContext, Stream};
+use crate::sequence::{Ack, LONG_HOLD, SegmentContext, Stream};
 
 /// So many repeats show whether they are the rule.
 const TELLING_REPEATS: u32 = 32;
@@ -50,24 +52,24 @@ impl LatestPacket<'_> {
         if segment.seq_len() > 0 && self.seen_len(segment) == 0 {
             return None;
         }
-        let silence_us = self.silence_us(segment);
+        let silence = self.silence(segment);
         if fingerprint == self.fingerprint {
-            let max_wait_us = if segment.ip_id == 0 { COPY_US } else { LATE_COPY_US };
-            if silence_us <= max_wait_us
+            let max_wait = if segment.ip_id == 0 { COPY_DELAY } else { LATE_COPY_DELAY };
+            if silence <= max_wait
                 && (is_distinctive(segment) || (self.is_first && !self.sender.has(SeenFlags::ANY_SYN)))
                 && !self.may_be_late_original(segment)
             {
                 return Some(CopyPattern::Adjacent);
             }
         }
-        let interleaves = silence_us <= LATE_COPY_US
+        let interleaves = silence <= LATE_COPY_DELAY
             && ((segment.len > 0 && self.repeats_timed_segment(segment))
                 || (self.may_be_at_first_packet(segment) && self.repeats_first_packet(segment))
                 || self.confirms_late_syn(segment, fingerprint))
             && !self.is_older_than(segment);
         match () {
             _ if interleaves => Some(CopyPattern::Interleaved),
-            _ if silence_us <= LATE_COPY_US && self.repeats_as_a_rule(segment) => {
+            _ if silence <= LATE_COPY_DELAY && self.repeats_as_a_rule(segment) => {
                 Some(CopyPattern::Overlooked)
             }
             _ => None,
@@ -100,7 +102,7 @@ impl LatestPacket<'_> {
     pub fn is_followed_by_old_ack(&self, segment: &Segment) -> bool {
         !self.sender.has(SeenFlags::ANY_SYN)
             && self.has_passed_ack(segment)
-            && self.silence_us(segment) <= LATE_COPY_US
+            && self.silence(segment) <= LATE_COPY_DELAY
     }
 
     pub(super) fn has_passed_ack(&self, segment: &Segment) -> bool {
@@ -128,7 +130,7 @@ impl LatestPacket<'_> {
             .filter(|&ids| segment.ip_id != 0 && ids <= most)
     }
 
-    pub fn silence_us(&self, segment: &Segment) -> u32 {
+    pub fn silence(&self, segment: &Segment) -> ShortMicros {
         segment.short_time() - self.time
     }
 
@@ -155,10 +157,10 @@ impl LatestPacket<'_> {
     /// The segment being timed, usually the first of its burst, comes again: at once, or with its old
     /// timestamp.
     fn repeats_timed_segment(&self, segment: &Segment) -> bool {
-        self.sender.sample.age_of(segment).filter(|_| self.is_timed).is_some_and(|age_us| {
-            age_us <= BURST_COPY_US
-                || (outlasts_tick(segment, age_us)
-                    && age_us <= LATE_COPY_US
+        self.sender.sample.age_of(segment).filter(|_| self.is_timed).is_some_and(|age| {
+            age <= BURST_COPY_DELAY
+                || (outlasts_tick(segment, age)
+                    && age <= LATE_COPY_DELAY
                     && !self.may_be_late_original(segment))
         })
     }
@@ -168,7 +170,7 @@ impl LatestPacket<'_> {
     fn may_be_at_first_packet(&self, segment: &Segment) -> bool {
         segment.seq() == self.stream.start
             || (!self.sender.has(SeenFlags::ANY_SYN)
-                && segment.short_time() - self.context.origin.time <= LATE_COPY_US
+                && segment.short_time() - self.context.origin.time <= LATE_COPY_DELAY
                 && self.leads_past(segment))
     }
 
@@ -177,7 +179,7 @@ impl LatestPacket<'_> {
     fn leads_past(&self, segment: &Segment) -> bool {
         let is_of_old_tick = segment.marks.any(Marks::TIMESTAMPS)
             && segment.ts_val() == self.sender.ts_val
-            && self.silence_us(segment) >= LONG_HOLD_US;
+            && self.silence(segment) >= LONG_HOLD;
         self.is_timed
             && self.fingerprint == self.sender.fingerprint
             && (is_of_old_tick || self.has_newer_headers_than(segment))
@@ -205,7 +207,7 @@ impl LatestPacket<'_> {
             // In a recovery, duplicate ACKs can differ in nothing that a fingerprint covers but their timestamps.
             let may_be_another = segment.marks.any(Marks::SACK)
                 && !segment.marks.any(Marks::DSACK)
-                && !outlasts_tick(segment, self.silence_us(segment));
+                && !outlasts_tick(segment, self.silence(segment));
             return self.has_passed(segment)
                 || self.leads_past(segment)
                 || (self.is_first && !may_be_another && Fingerprint::of(segment) == self.fingerprint);
@@ -251,7 +253,7 @@ impl LatestPacket<'_> {
             && self.context.handshake_retried
             && self.context.peer_is_established
             && self.seen_len(segment) > 0
-            && self.silence_us(segment) <= LATE_COPY_US
+            && self.silence(segment) <= LATE_COPY_DELAY
     }
 
     /// After a SYN or SYN-ACK that may have been a late copy, the sender's next packet comes twice too.
@@ -284,7 +286,7 @@ impl LatestPacket<'_> {
     }
 }
 
-/// Whether a packet that was sent `after_us` later than another would have a newer timestamp.
-pub(super) fn outlasts_tick(segment: &Segment, after_us: u32) -> bool {
-    segment.marks.any(Marks::TIMESTAMPS) && after_us > COPY_US
+/// Whether a packet that was sent `after` later than another would have a newer timestamp.
+pub(super) fn outlasts_tick(segment: &Segment, after: ShortMicros) -> bool {
+    segment.marks.any(Marks::TIMESTAMPS) && after > COPY_DELAY
 }

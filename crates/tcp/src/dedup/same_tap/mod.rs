@@ -14,6 +14,7 @@ mod recent;
 mod transmission;
 
 use crosstap_packet::{Marks, Segment};
+use crosstap_timing::ShortMicros;
 
 pub use self::discovery::{CopyPattern, LatestPacket};
 pub use self::filter::{Copied, DuplicateFilter};
@@ -21,13 +22,13 @@ use crate::seq::SegmentExt;
 use crate::stored::{Stored, stored_struct};
 
 /// Identical headers this close together are one packet.
-pub const COPY_US: u32 = 1_000;
+pub const COPY_DELAY: ShortMicros = ShortMicros::from_millis(1);
 /// With further evidence, such as an IP ID, a timestamp or earlier late copies, a copy may trail by this
 /// much.
-pub const LATE_COPY_US: u32 = 50_000;
+pub const LATE_COPY_DELAY: ShortMicros = ShortMicros::from_millis(50);
 
 /// A repeat that comes this soon is a copy even without matching headers: no sender reacts so fast.
-const BURST_COPY_US: u32 = 200;
+const BURST_COPY_DELAY: ShortMicros = ShortMicros::from_micros(200);
 
 /// IP IDs that are further apart than this may as well be random.
 pub const MAX_IDS_APART: u16 = 2_048;

@@ -5,24 +5,25 @@
 //! and has a cause: the receiver asked for it, or a timer ran out.
 
 use crosstap_packet::{Marks, Segment};
+use crosstap_timing::ShortMicros;
 
-use super::{COPY_US, Fingerprint, LATE_COPY_US, LatestPacket, lacks_id_and_timestamp};
+use super::{COPY_DELAY, Fingerprint, LATE_COPY_DELAY, LatestPacket, lacks_id_and_timestamp};
 use crate::rtt::RttEstimate;
 use crate::seq::{SegmentExt, Timestamp};
-use crate::sequence::{LONG_HOLD_US, LONGEST_TIMER_US, SURELY_RETRANSMITTED_US, TICK_US};
+use crate::sequence::{LONG_HOLD, LONGEST_TIMER, RETRANSMITTED_AFTER, TICK};
 
 /// So many packets show whether their IP IDs count.
 const TELLING_IDS: u64 = 4;
 /// The newest segments of a stream, however short its flight.
 const FRONT_SEGMENTS: u32 = 8;
 /// A timeout seems shorter at a tap if the packet before it was held up.
-const LEAST_TIMEOUT_US: u32 = SURELY_RETRANSMITTED_US / 4 * 3;
+const LEAST_TIMEOUT: ShortMicros = RETRANSMITTED_AFTER.divided_by(4).times(3);
 
 impl LatestPacket<'_> {
     #[inline]
     pub fn is_followed_by_old_packet(&self, segment: &Segment) -> bool {
         self.is_repeat_without_newer_headers(segment)
-            && self.silence_us(segment) < SURELY_RETRANSMITTED_US
+            && self.silence(segment) < RETRANSMITTED_AFTER
             && (self.has_old_headers(segment)
                 || self.precedes_any_answer(segment)
                 || self.lacks_cause(segment))
@@ -51,20 +52,23 @@ impl LatestPacket<'_> {
 
     #[cold]
     fn has_headers_of_copy(&self, segment: &Segment) -> bool {
-        let silence_us = self.silence_us(segment);
+        let silence = self.silence(segment);
         // A timer's retransmission may have the old IP ID, and the timestamp of a slow clock.
-        let may_end_timeout = silence_us >= LEAST_TIMEOUT_US;
+        let may_end_timeout = silence >= LEAST_TIMEOUT;
         // Sooner than this, the latest packet over again shows a mirror.
         let is_latest_again =
-            silence_us > LATE_COPY_US && segment.ip_id != 0 && Fingerprint::of(segment) == self.fingerprint;
+            silence > LATE_COPY_DELAY && segment.ip_id != 0 && Fingerprint::of(segment) == self.fingerprint;
         let has_old_id = is_latest_again || self.has_id_of_original(segment);
         let Some(newest) = self.ts_val.filter(|_| segment.marks.any(Marks::TIMESTAMPS)) else {
             return has_old_id && !may_end_timeout;
         };
         let is_of_latest_tick = newest == segment.ts_val();
-        let queued_us =
-            if !has_old_id && self.may_have_queued(segment, is_of_latest_tick) { 0 } else { silence_us };
-        is_held_long(newest, segment, queued_us)
+        let queued = if !has_old_id && self.may_have_queued(segment, is_of_latest_tick) {
+            ShortMicros::ZERO
+        } else {
+            silence
+        };
+        is_held_long(newest, segment, queued)
             && (has_old_id || self.ids_behind(segment).is_none())
             && !(is_of_latest_tick && may_end_timeout)
     }
@@ -120,8 +124,12 @@ impl LatestPacket<'_> {
         // One that was asked for may have queued behind the latest packet. So may the next of a run of retransmissions.
         let may_go_on = (newest == segment.ts_val() && segment.end() != self.stream.next)
             && self.may_continue_recovery(segment);
-        let queued_us = if self.context.peer_repeats_ack || may_go_on { 0 } else { self.silence_us(segment) };
-        is_held_long(newest, segment, queued_us) && self.stream.counters().reordered == 0
+        let queued = if self.context.peer_repeats_ack || may_go_on {
+            ShortMicros::ZERO
+        } else {
+            self.silence(segment)
+        };
+        is_held_long(newest, segment, queued) && self.stream.counters().reordered == 0
     }
 
     /// Whether its IP ID is as far behind the latest as its first transmission's is, on a path that keeps packets in order.
@@ -130,7 +138,7 @@ impl LatestPacket<'_> {
         let is_believed = segment.marks.any(Marks::TIMESTAMPS) || !self.context.peer_repeats_ack;
         is_believed
             && self.stream.counters().reordered == 0
-            && self.silence_us(segment) <= LATE_COPY_US
+            && self.silence(segment) <= LATE_COPY_DELAY
             && self.sender.sightings >= TELLING_IDS
             && self.has_id_of_original(segment)
     }
@@ -143,13 +151,9 @@ impl LatestPacket<'_> {
     /// Whether its original came under half a round trip ago. A retransmission can queue behind its original, but
     /// then has a newer timestamp.
     fn precedes_any_answer(&self, segment: &Segment) -> bool {
-        let RttEstimate::About(rtt_us) = self.context.rtt else { return false };
+        let RttEstimate::About(round_trip) = self.context.rtt else { return false };
         segment.marks.any(Marks::TIMESTAMPS)
-            && self
-                .sender
-                .sample
-                .age_of_earlier(segment)
-                .is_some_and(|age_us| age_us.max(TICK_US) < rtt_us / 2)
+            && self.sender.sample.age_of_earlier(segment).is_some_and(|age| age.max(TICK) < round_trip / 2)
     }
 
     /// Whether nothing has asked for it, and no timer would begin with it. The taps may have missed the request, so it
@@ -175,13 +179,13 @@ impl LatestPacket<'_> {
         };
         is_outside_recovery
             && self.is_repeated_without_cause(segment)
-            && self.silence_us(segment) <= if is_bare { COPY_US } else { LATE_COPY_US }
+            && self.silence(segment) <= if is_bare { COPY_DELAY } else { LATE_COPY_DELAY }
     }
 }
 
 /// Whether a segment took much longer to reach the tap than the packet with the `newest` timestamp, which came
-/// `queued_us` before it.
-fn is_held_long(newest: Timestamp, segment: &Segment, queued_us: u32) -> bool {
-    let held_us = (newest - segment.ts_val()).saturating_mul(TICK_US).saturating_add(queued_us);
-    (LONG_HOLD_US..LONGEST_TIMER_US).contains(&held_us)
+/// `queued` before it.
+fn is_held_long(newest: Timestamp, segment: &Segment, queued: ShortMicros) -> bool {
+    let held = TICK.saturating_mul(newest - segment.ts_val()).saturating_add(queued);
+    (LONG_HOLD..LONGEST_TIMER).contains(&held)
 }

@@ -7,6 +7,7 @@
 use std::cmp::Reverse;
 
 use crosstap_packet::{Flags, Segment};
+use crosstap_timing::ShortMicros;
 use smallvec::SmallVec;
 
 use super::Vantages;
@@ -27,7 +28,7 @@ pub struct LossBetweenTaps {
 }
 
 /// A packet that equals a tap's latest after a longer time is a retransmission without IP ID or timestamp.
-const LONGEST_LEAD_US: u32 = 1_000_000;
+const LONGEST_LEAD: ShortMicros = ShortMicros::from_secs(1);
 
 /// A vantage that lacks more than one byte in this many is taken to see only a share of the packets, as
 /// behind a load balancer. A lossy mirror port lacks fewer.
@@ -262,7 +263,7 @@ impl Vantages {
         let unrepeated = (counted(up, at[0]) - counted(down, at[1])).clamp(0, u32::MAX.into()) as u32;
         // With an early clock, the downstream tap only seems to miss the packets that it has shown already.
         let is_level = (up.fingerprint, up.stream.next) == (down.fingerprint, down.stream.next)
-            && !down.is_overdue(up.since, LONGEST_LEAD_US);
+            && !down.is_overdue(up.since, LONGEST_LEAD);
         if unrepeated == 0 || is_level || down.is_cut_off() {
             return unrepeated;
         }

@@ -2,6 +2,7 @@
 //! it.
 
 use crosstap_packet::{Flags, Marks, Segment, TapId};
+use crosstap_timing::ShortMicros;
 
 use super::Vantages;
 use super::sighting::PlacedSighting;
@@ -15,7 +16,7 @@ use crate::sequence::{
 };
 
 /// The unit of a vantage's `lag`.
-const LAG_UNIT_US: u32 = 4_000;
+const LAG_UNIT: ShortMicros = ShortMicros::from_millis(4);
 
 impl HalfConnection {
     /// Whether a tap and TTL has lately shown an acknowledgement of this side's.
@@ -86,7 +87,7 @@ impl HalfConnection {
             if vantages.list[at].active {
                 vantages.list[at].note_latest(segment, fingerprint);
                 if vantages.list.len() == 1 {
-                    self.check_ip_id(segment, context.silence_us, context.rtt);
+                    self.check_ip_id(segment, context.silence, context.rtt);
                 }
                 return (self.observe_alone(segment, context), true);
             }
@@ -143,7 +144,7 @@ impl HalfConnection {
         {
             // A retransmission may come from a proxy between the taps, so it starts no probe.
             let is_first = counted && sighting.coverage.repeated == 0;
-            vantages.probe.time(&mut vantages.list, at, segment, fingerprint, is_first, context.lag_us);
+            vantages.probe.time(&mut vantages.list, at, segment, fingerprint, is_first, context.lag);
         }
         if counted {
             let progress = DirectionProgress::of(&sighting, self, context);
@@ -177,7 +178,7 @@ impl HalfConnection {
                 || (context.peer_repeats_ack && context.ack.is_some_and(|ack| segment.end().is_after(ack))));
         let showed_long_ago = |other: &Vantage| {
             (other.tap != own.tap && other.fingerprint == fingerprint)
-                && segment.short_time() - other.latest > context.lag_us
+                && segment.short_time() - other.latest > context.lag
         };
         // A tap that trails shows the last packet before a pause well into that pause.
         let ends_backlog = (joins || own.pending_copies > 0)
@@ -224,12 +225,12 @@ impl HalfConnection {
             was_behind,
             in_order_on_vantage: joins || !is_past(own),
             in_order_here,
-            timely: context.silence_us <= context.lag_us,
+            timely: context.silence <= context.lag,
             // A device between taps in series may shift the timestamps.
             has_newer_numbers: Ack::of(segment, self.highest_ack()) == Ack::Advances
                 || (!vantages.series_score.is_proof() && self.has_older_timestamp_than(segment)),
             awaited: context.ack.filter(|&ack| context.clocks_agree && segment.end().is_after(ack)),
-            ends_timeout: fits_timer(context.silence_us, context.rtt),
+            ends_timeout: fits_timer(context.silence, context.rtt),
             coverage: self.mark_seen(segment, lagging, context),
         }
     }
@@ -246,12 +247,12 @@ impl HalfConnection {
         // that it fills in order, and take that off the age of the others.
         match &mut coverage.opener {
             Some(opener) if in_order_here => {
-                let lag_us = (segment.short_time() - opener.time).min(context.lag_us);
-                vantage.lag = u8::try_from(lag_us / LAG_UNIT_US).unwrap_or(u8::MAX);
+                let lag = (segment.short_time() - opener.time).min(context.lag);
+                vantage.lag = u8::try_from(lag / LAG_UNIT).unwrap_or(u8::MAX);
             }
             Some(opener) => {
                 self.seen |= SeenFlags::OVERFLOW.only_if(vantage.lag == u8::MAX);
-                let without_lag = opener.time + u32::from(vantage.lag) * LAG_UNIT_US;
+                let without_lag = opener.time + LAG_UNIT * u32::from(vantage.lag);
                 opener.time = without_lag.earlier(segment.short_time());
             }
             None if sighting.is_newest() => vantage.lag = 0,
@@ -318,7 +319,7 @@ impl HalfConnection {
             // A vantage that joins at the start will see every event itself, so it counts from zero. A later
             // one has missed an unknown part, so it starts from the direction's counts.
             let from_start =
-                segment.flags.any(Flags::SYN) || segment.short_time() - context.origin.time <= context.lag_us;
+                segment.flags.any(Flags::SYN) || segment.short_time() - context.origin.time <= context.lag;
             vantage.stream.edit_counters(|counters| {
                 *counters = if from_start { SequenceCounters::default() } else { self.stream.counters() }
             });
@@ -338,12 +339,12 @@ impl HalfConnection {
         let timed = (vantage.tap, vantage.ttl) == (self.tap, self.ttl);
         // Keep-alives are recognised by the silence before them. The leading vantage's sighting has ended
         // that silence, so for its copy assume a long one.
-        let silence_us = if vantage.missed > 0 { u32::MAX } else { context.silence_us };
+        let silence = if vantage.missed > 0 { ShortMicros::MAX } else { context.silence };
         let acks_are_timely = context.ack_is_timely;
         let context = SegmentContext {
             ack_is_timely: acks_are_timely && timed,
             peer_lacks_sack: context.peer_lacks_sack && timed,
-            silence_us,
+            silence,
             newest: knows_order.then(|| StreamFront {
                 next: vantage.stream.next,
                 ts_val: (vantage.ts_val.0 != 0).then_some(vantage.ts_val),

@@ -2,7 +2,7 @@
 
 use crosstap_packet::{Flags, Segment, Side};
 use crosstap_record::{Fate, Passage, Passages};
-use crosstap_timing::{CaptureTime, Micros};
+use crosstap_timing::{CaptureTime, ShortMicros, SignedShortMicros};
 
 use super::Vantages;
 use super::extras::Link;
@@ -35,7 +35,7 @@ impl Connection {
         let (sender, peer) = full.pair(direction.sender);
         sender.vantages.as_deref().map_or_else(Passages::new, |vantages| {
             let moment =
-                BookingMoment { sender, ack: peer.highest_ack(), last: full.last, lag_us: rules.lag_us() };
+                BookingMoment { sender, ack: peer.highest_ack(), last: full.last, lag: rules.short_lag() };
             vantages.passages(&vantages.hops(peer.vantages.as_deref()), &moment, direction)
         })
     }
@@ -70,18 +70,18 @@ struct BookingMoment<'a> {
     ack: Option<SeqNumber>,
     /// The connection's latest packet.
     last: CaptureTime,
-    lag_us: u32,
+    lag: ShortMicros,
 }
 
 impl BookingMoment<'_> {
     fn full_time(&self, time: ShortTime) -> CaptureTime {
-        let age_us = ShortTime::of(self.last).offset_from(time).max(0);
-        self.last.saturating_sub(Micros::from_narrow(age_us.cast_unsigned()))
+        let age = ShortTime::of(self.last).offset_from(time).max(SignedShortMicros::ZERO);
+        self.last.saturating_sub(age.cast_unsigned().widen())
     }
 
     fn fate(&self, hop @ Hop { up, down, .. }: &Hop, packets: u64) -> Fate {
         let since = self.full_time(down.since);
-        let is_silent = down.missed > up.missed && down.is_overdue(self.sender.last, self.lag_us);
+        let is_silent = down.missed > up.missed && down.is_overdue(self.sender.last, self.lag);
         let has_arrived = self.ack.is_some_and(|ack| {
             self.sender.stream.next.is_after(down.stream.next) && ack.is_after(down.stream.next)
         });
@@ -112,7 +112,7 @@ impl Vantages {
     fn passages(&self, hops: &[Hop], moment: &BookingMoment, direction: BookedDirection) -> Passages {
         let passage = |hop: &Hop| Passage {
             is_guessed: hop.is_guessed,
-            delay_us: hop.down.timing.freshly_after(hop.up.timing),
+            delay_us: hop.down.timing.freshly_after(hop.up.timing).map(SignedShortMicros::as_micros),
             fate: moment.fate(hop, direction.packets),
             ..Passage::between(hop.up.tap, hop.down.tap)
         };
@@ -155,8 +155,7 @@ impl Vantages {
         if self.link_losses().is_empty() && self.active().all(|vantage| vantage.repeats() == 0) {
             return;
         }
-        let is_flowing =
-            direction.open_after.saturating_since(moment.last) <= Micros::from_narrow(moment.lag_us);
+        let is_flowing = direction.open_after.saturating_since(moment.last) <= moment.lag.widen();
         let mut losses = self.losses(hops, moment.ack);
         for entry in self.link_losses() {
             if losses.iter().all(|&(link, _)| link != entry.link) {

@@ -6,6 +6,7 @@
 use std::cmp::Reverse;
 
 use crosstap_packet::{Flags, Segment};
+use crosstap_timing::SignedMicros;
 use smallvec::SmallVec;
 
 use super::Vantages;
@@ -16,12 +17,12 @@ use super::loss_between::filled_behind;
 use super::sighting::PlacedSighting;
 use super::vantage::Vantage;
 use crate::connection::{HalfConnection, SeenFlags};
-use crate::dedup::same_tap::COPY_US;
+use crate::dedup::same_tap::COPY_DELAY;
 use crate::seq::{SegmentExt, SeqNumber};
 use crate::sequence::SegmentContext;
 
 /// A shorter round trip between two taps may be the jitter of their stamps.
-const LEAST_ROUND_TRIP_US: i64 = 200;
+const LEAST_ROUND_TRIP: SignedMicros = SignedMicros::from_micros(200);
 /// With the acknowledgements unseen, bytes this far behind the newest are taken to have arrived.
 pub(super) const UNSEEN_FLIGHT: u32 = 1 << 20;
 
@@ -109,7 +110,7 @@ impl Vantages {
         let is_twin = |other: &Vantage| {
             other.active
                 && (other.tap, other.fingerprint) == (tap, sighting.fingerprint)
-                && now - other.latest <= COPY_US
+                && now - other.latest <= COPY_DELAY
         };
         self.list.iter().position(is_twin).filter(|_| self.in_series())
     }
@@ -159,7 +160,7 @@ impl Vantages {
         segment: &Segment,
         context: &SegmentContext,
     ) -> bool {
-        let is_old = segment.short_time() - context.origin.time > context.lag_us;
+        let is_old = segment.short_time() - context.origin.time > context.lag;
         let is_resumed = self.list.iter().any(|vantage| vantage.silence.is_since_earlier_piece());
         match segment.flags.any(Flags::SYN) {
             true => is_old && sender.has(SeenFlags::SYN_UNTIMED),
@@ -210,10 +211,12 @@ impl Vantages {
 /// 1 if the round trip between two taps shows that `own` is upstream, -1 if `other` is, and 0 if it is unknown or too short.
 pub(super) fn order_by_round_trip(own: &Vantage, other: &Vantage, peer: Option<&Vantages>) -> i32 {
     // The offset between two clocks is in both directions' delays, and so not in their difference.
-    let round_trip_us = peer.and_then(|peer| {
+    let round_trip = peer.and_then(|peer| {
         let timing = |tap| peer.active().find(|vantage| vantage.tap == tap).map(|vantage| vantage.timing);
-        let back_us = timing(own.tap)?.after(timing(other.tap)?)?;
-        Some(i64::from(other.timing.after(own.timing)?) + i64::from(back_us))
+        let back = timing(own.tap)?.after(timing(other.tap)?)?;
+        Some(other.timing.after(own.timing)?.signed() + back.signed())
     });
-    round_trip_us.filter(|us| us.abs() >= LEAST_ROUND_TRIP_US).map_or(0, i64::signum) as i32
+    round_trip
+        .filter(|duration| duration.abs() >= LEAST_ROUND_TRIP)
+        .map_or(0, |duration| duration.as_micros().signum()) as i32
 }

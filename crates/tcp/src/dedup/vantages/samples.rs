@@ -91,7 +91,7 @@ impl Vantages {
         let PlacedSighting { segment, fingerprint, .. } = *sighting;
         let may_have_shown = |(at, other): (usize, &Vantage)| {
             (at != sighting.at && other.active)
-                && segment.short_time() - other.latest <= context.lag_us
+                && segment.short_time() - other.latest <= context.lag
                 && !(segment.marks.any(Marks::TIMESTAMPS) && segment.ts_val().is_after(other.ts_val))
                 && (sender.traits.ids_may_be_random() || !fingerprint.is_numbered_after(other.fingerprint))
         };

@@ -1,6 +1,7 @@
 //! The rules by which each sighting raises or lowers its direction's [`SeriesScore`].
 
 use crosstap_packet::{Flags, Marks, TapId};
+use crosstap_timing::ShortMicros;
 
 use super::Vantages;
 use super::ack_evidence::AckEvidence;
@@ -11,7 +12,7 @@ use super::vantage::Vantage;
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::dedup::same_tap;
 use crate::seq::SegmentExt;
-use crate::sequence::{Ack, LONG_HOLD_US, SegmentContext};
+use crate::sequence::{Ack, LONG_HOLD, SegmentContext};
 
 /// The score's floor, so that a few matches can still overturn a long run in parallel.
 const LEAST: i8 = -16;
@@ -48,7 +49,7 @@ impl Vantages {
             Some(true) if same_tap::lacks_id_and_timestamp(segment) => MATCH / 2,
             Some(true) => MATCH,
             Some(false) if !joins && segment.seq_len() == 0 => -MATCH,
-            _ => self.match_score(sighting, sender, context.lag_us),
+            _ => self.match_score(sighting, sender, context.lag),
         };
         // Under spraying, a vantage gets two segments in a row by chance.
         let carries_on = (!joins && !sender.has(SeenFlags::SPRAYED))
@@ -120,7 +121,7 @@ impl Vantages {
     /// Whether a SYN comes late enough to be a retry, has the other vantages' TTL, and is not their latest packet. A fast clock
     /// may have shown what followed it, so the silence before it says nothing. A TTL of zero is unknown.
     fn may_be_retried_syn(&self, sighting: &PlacedSighting, context: &SegmentContext) -> bool {
-        sighting.segment.short_time() - context.origin.time > context.lag_us
+        sighting.segment.short_time() - context.origin.time > context.lag
             && self.active().all(|other| {
                 [0, sighting.segment.ttl].contains(&other.ttl) && other.fingerprint != sighting.fingerprint
             })
@@ -137,7 +138,7 @@ impl Vantages {
         let is_distinct = !same_tap::lacks_id_and_timestamp(segment);
         let has_just_shown = |other: &Vantage| {
             other.fingerprint == sighting.fingerprint
-                && (is_distinct || segment.short_time() - other.latest <= LONG_HOLD_US)
+                && (is_distinct || segment.short_time() - other.latest <= LONG_HOLD)
         };
         // Bare duplicate ACKs are all alike.
         let is_joining_packet = self.joining_packet == Some(sighting.fingerprint)
@@ -159,13 +160,13 @@ impl Vantages {
     }
 
     /// How much a sighting looks like the copy of one at another vantage, from 0 to [`MATCH`].
-    fn match_score(&self, sighting: &PlacedSighting, sender: &HalfConnection, lag_us: u32) -> i8 {
+    fn match_score(&self, sighting: &PlacedSighting, sender: &HalfConnection, lag: ShortMicros) -> i8 {
         let PlacedSighting { segment, at, fingerprint, coverage, in_order_on_vantage, joins, .. } = *sighting;
         let own = &self.list[at];
         let others =
             || self.list.iter().enumerate().filter(|(other, vantage)| *other != at && vantage.active);
         // Its own vantage's packets do not make it timely.
-        let is_timely = others().any(|(_, other)| segment.short_time() - other.latest <= lag_us);
+        let is_timely = others().any(|(_, other)| segment.short_time() - other.latest <= lag);
         if sighting.has_newer_numbers || !(sighting.timely && is_timely) {
             return 0;
         }

@@ -6,6 +6,7 @@
 
 use crosstap_packet::Segment;
 use crosstap_record::Taps;
+use crosstap_timing::ShortMicros;
 
 use super::Vantages;
 use super::delay::Probe;
@@ -22,7 +23,7 @@ const MISSES_TO_RETIRE: u8 = 8;
 /// What a counted packet, and the receiver's acknowledgement at its time, say of the direction's progress.
 pub(super) struct DirectionProgress {
     pub(super) ack: Option<SeqNumber>,
-    pub(super) lag_us: u32,
+    pub(super) lag: ShortMicros,
     next: SeqNumber,
     /// The packet has new bytes or a new acknowledgement, so its sender is not just repeating itself.
     advances: bool,
@@ -35,7 +36,7 @@ impl DirectionProgress {
         context: &SegmentContext,
     ) -> DirectionProgress {
         let advances = sighting.coverage.ahead > 0 || sighting.segment.ack().is_after(sender.ack);
-        DirectionProgress { ack: context.ack, lag_us: context.lag_us, next: sender.stream.next, advances }
+        DirectionProgress { ack: context.ack, lag: context.lag, next: sender.stream.next, advances }
     }
 
     /// Whether the direction gets through without a vantage that has missed its latest packets.
@@ -53,14 +54,14 @@ impl Vantage {
             true => self.missed >= MISSES_TO_RETIRE && progress.passes(self),
             false => true,
         };
-        self.active && is_left_out && self.is_overdue(now, progress.lag_us)
+        self.active && is_left_out && self.is_overdue(now, progress.lag)
     }
 
     /// Whether it may have yet to show the end of a stall, given by how much the last tap trails. The first new packet
     /// after a long one is the probe.
-    fn may_trail(&self, now: ShortTime, probe: Probe, trails_us: u32, lag_us: u32) -> bool {
+    fn may_trail(&self, now: ShortTime, probe: Probe, trails_by: ShortMicros, lag: ShortMicros) -> bool {
         self.missed < u8::MAX
-            && (now - probe.time < trails_us || !self.is_overdue(now, lag_us.saturating_add(trails_us)))
+            && (now - probe.time < trails_by || !self.is_overdue(now, lag.saturating_add(trails_by)))
     }
 }
 
@@ -88,11 +89,11 @@ impl Vantages {
         sender: &mut HalfConnection,
     ) {
         let (series_score, probe) = (self.series_score, self.probe);
-        let trails_us = self.active().map(|vantage| vantage.timing.trails_us()).max().unwrap_or(0);
+        let trails_by = self.active().map(|vantage| vantage.timing.trails_by()).max().unwrap_or_default();
         let may_have_moved = self.join().is_some();
         let is_gone = |vantage: &Vantage| {
             vantage.is_gone(series_score, now, progress)
-                && (may_have_moved || !vantage.may_trail(now, probe, trails_us, progress.lag_us))
+                && (may_have_moved || !vantage.may_trail(now, probe, trails_by, progress.lag))
         };
         for (_, vantage) in
             self.list.iter_mut().enumerate().filter(|(other, vantage)| *other != at && vantage.active)

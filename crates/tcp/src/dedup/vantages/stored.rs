@@ -13,7 +13,7 @@ use crate::connection::HalfConnection;
 use crate::dedup::same_tap::Fingerprint;
 use crate::sequence::{LossLanes, Stream};
 use crate::stored::flat::{COMMON_GROUPS, FlatReader, FlatState, LaneGroup, join, split};
-use crate::stored::{Reader, Stored, unzigzag, zigzag};
+use crate::stored::{Reader, Stored, unzigzag, unzigzag_micros, zigzag};
 
 /// The parts that not all vantages have.
 const HAS_DUPLICATES: u8 = 1;
@@ -182,11 +182,11 @@ impl Vantage {
             self.stream.next.offset_from(sender.stream.next),
             self.ack.offset_from(sender.ack),
             self.ts_val.offset_from(sender.ts_val),
-            self.since.offset_from(sender.last),
-            self.latest.offset_from(self.since),
+            self.since.offset_from(sender.last).as_micros(),
+            self.latest.offset_from(self.since).as_micros(),
         ]
         .map(zigzag);
-        let [after_us, timing_flags] = self.timing.lanes();
+        let [after, timing_flags] = self.timing.lanes();
         let states = u8::from(self.active)
             | u8::from(self.has_position) << 1
             | u8::from(self.has_ack) << 2
@@ -195,7 +195,7 @@ impl Vantage {
         let (missed, fingerprint) =
             (u32::from(self.missed) << 2 | timing_flags, self.fingerprint.bits() ^ sender.fingerprint.bits());
         [
-            [counts, rare_counts, refilled, repeated, since, after_us, missed, self.pending_copies],
+            [counts, rare_counts, refilled, repeated, since, after, missed, self.pending_copies],
             [
                 u32::from(self.tap) << 8 | u32::from(self.ttl),
                 start,
@@ -210,8 +210,7 @@ impl Vantage {
     }
 
     fn unflatten(sender: &HalfConnection, input: &mut FlatReader) -> Option<Vantage> {
-        let [counts, rare_counts, refilled, repeated, since, after_us, missed, pending_copies] =
-            input.group();
+        let [counts, rare_counts, refilled, repeated, since, after, missed, pending_copies] = input.group();
         let [first @ .., latest, next, ack, fingerprint, states] = input.group();
         let [tap, ttl, start, ts_val] = match (input.rare.version, first) {
             (..=3, [tap, ttl, start]) => [tap, ttl, start, 0],
@@ -222,14 +221,14 @@ impl Vantage {
         let (start, next) =
             (sender.stream.start.offset_by(unzigzag(start)), sender.stream.next.offset_by(unzigzag(next)));
         let loss = unseen(sender, LossLanes([counts, refilled, repeated, rare_counts]));
-        let since_time = sender.last.offset_by(unzigzag(since));
+        let since_time = sender.last.offset_by(unzigzag_micros(since));
         Some(Vantage {
             stream: Stream::from_lanes(start, next, loss, input)?,
             ack: sender.ack.offset_by(unzigzag(ack)),
             ts_val: sender.ts_val.offset_by(unzigzag(ts_val)),
             fingerprint: Fingerprint::from_lanes([fingerprint >> 16, fingerprint]),
             since: since_time,
-            latest: since_time.offset_by(unzigzag(latest)),
+            latest: since_time.offset_by(unzigzag_micros(latest)),
             pending_copies,
             tap: tap.try_into().ok()?,
             ttl: ttl.try_into().ok()?,
@@ -240,7 +239,7 @@ impl Vantage {
             has_ack: states & 4 != 0,
             silence: SilenceBits(states >> 3 & 15),
             missed_repeats,
-            timing: Timing::from_lanes([after_us, missed]),
+            timing: Timing::from_lanes([after, missed]),
         })
     }
 }
@@ -271,7 +270,7 @@ fn unseen(sender: &HalfConnection, LossLanes(own): LossLanes) -> LossLanes {
 
 fn get_old_vantage(sender: &HalfConnection, input: &mut Reader) -> Option<Vantage> {
     let stream = Stream::get_old_near(sender.stream.start, sender.stream.next, input)?;
-    let (ack, since_us) = Stored::get(input)?;
+    let (ack, since_offset) = Stored::get(input)?;
     let (fingerprint, pending_copies) = Stored::get(input)?;
     let (tap, ((ttl, missed), (lag, states))): (_, (_, (_, u8))) = Stored::get(input)?;
     Some(Vantage {
@@ -279,8 +278,8 @@ fn get_old_vantage(sender: &HalfConnection, input: &mut Reader) -> Option<Vantag
         ack: sender.ack.offset_by(ack),
         ts_val: sender.ts_val,
         fingerprint,
-        since: sender.last.offset_by(since_us),
-        latest: sender.last.offset_by(since_us),
+        since: sender.last.offset_by(since_offset),
+        latest: sender.last.offset_by(since_offset),
         pending_copies,
         tap,
         ttl,

@@ -4,6 +4,7 @@ use std::hint::select_unpredictable as select;
 
 use crosstap_packet::Side;
 use crosstap_packet::batch::{Column, WIDTH};
+use crosstap_timing::ShortMicros;
 use fearless_simd::prelude::*;
 
 use super::Vantages;
@@ -20,7 +21,7 @@ impl HalfConnection {
         &self,
         train: &mut Train<S>,
         side: Side,
-        lag_us: u32,
+        lag: ShortMicros,
     ) -> Option<DirectionPackets<PARTS>> {
         let vantages = self.vantages.as_deref().filter(|vantages| vantages.is_plain_series())?;
         let list = Some(&vantages.list[..]).filter(|list| (2..=PARTS).contains(&list.len()))?;
@@ -56,7 +57,7 @@ impl HalfConnection {
                 | select(vantage.stream.needs_sweeps(), class::SWEEPS, 0);
             train.extend(&mut parts[number], &before, stops);
             if number > 0 {
-                self.follow(train, vantage, parts[number], parts[0], lag_us);
+                self.follow(train, vantage, parts[number], parts[0], lag);
             }
         }
         Some(DirectionPackets::in_series(parts, list.len(), timed))
@@ -88,14 +89,14 @@ impl HalfConnection {
         vantage: &Vantage,
         part: LanePackets,
         lead: LanePackets,
-        lag_us: u32,
+        lag: ShortMicros,
     ) {
         // First come the copies of what was counted before the train. They must not reach into a hole.
         let hole = self.stream.first_hole_in(vantage.stream.next, self.stream.next + REACH);
         let held =
             hole.map_or(self.stream.next, |start| start.later(vantage.stream.next).earlier(self.stream.next));
         let pending = part.end.min(part.start + vantage.pending_copies as usize);
-        let (timely, mut copy) = (train.seek_late(part.start, pending, self.last, lag_us), part.start);
+        let (timely, mut copy) = (train.seek_late(part.start, pending, self.last, lag), part.start);
         while copy < timely {
             // Both differences are negative unless a number is new.
             let old = (train.load(Column::End, copy) - (held + 1).0)
@@ -115,7 +116,8 @@ impl HalfConnection {
                 | (train.load(Column::Ack, copy) ^ train.load(Column::Ack, original));
             let found = differs.simd_ne(0)
                 | order.simd_le(train.load(Column::Order, original))
-                | (train.load(Column::Time, copy) - train.load(Column::Time, original)).simd_gt(lag_us)
+                | (train.load(Column::Time, copy) - train.load(Column::Time, original))
+                    .simd_gt(lag.as_micros())
                 | order.simd_ge(train.limit);
             let count = before_first(found.to_bitmask());
             (copy, original) = (copy + count, original + count);
@@ -125,10 +127,10 @@ impl HalfConnection {
         }
         train.end_before(copy);
 
-        train.end_before(train.seek_late(original, lead.end, train.time(original), lag_us));
+        train.end_before(train.seek_late(original, lead.end, train.time(original), lag));
         if vantage.missed > 0 {
             let silent = train.seek(lead.start, train.order(part.start).min(train.limit));
-            let overdue = train.seek_late(lead.start, silent, vantage.since, lag_us);
+            let overdue = train.seek_late(lead.start, silent, vantage.since, lag);
             train.end_before(select(overdue < silent, overdue, lead.end));
         }
     }
@@ -171,10 +173,10 @@ impl Vantages {
         &mut self,
         train: &Train<S>,
         way: &DirectionPackets<PARTS>,
-        lag_us: u32,
+        lag: ShortMicros,
     ) {
         let lead = way.lead();
-        self.probe_train(train, way, lag_us);
+        self.probe_train(train, way, lag);
         for part in way.parts().iter().filter(|part| part.len() > 0) {
             let (vantage, last) = (&mut self.list[part.vantage], train.segment(part.end - 1));
             vantage.stream.next.0 = train.get(Column::End, part.end - 1);
@@ -202,17 +204,17 @@ impl Vantages {
         &mut self,
         train: &Train<S>,
         way: &DirectionPackets<PARTS>,
-        lag_us: u32,
+        lag: ShortMicros,
     ) {
         let (list, lead, mut shown) = (&mut self.list[..], way.lead(), [0; PARTS]);
         way.parts().iter().zip(&mut shown).for_each(|(part, slot)| *slot = part.start);
         loop {
-            let starter = train.seek_late(shown[0], lead.end, self.probe.time, lag_us);
+            let starter = train.seek_late(shown[0], lead.end, self.probe.time, lag);
             let order = train.order(starter).min(train.limit);
             for (part, slot) in way.parts().iter().zip(&mut shown) {
                 while list[part.vantage].timing.awaits_probe() & (train.order(*slot) < order) {
                     let segment = train.segment(*slot);
-                    self.probe.time(list, part.vantage, &segment, Fingerprint::of(&segment), false, lag_us);
+                    self.probe.time(list, part.vantage, &segment, Fingerprint::of(&segment), false, lag);
                     *slot += 1;
                 }
             }
@@ -220,7 +222,7 @@ impl Vantages {
                 return;
             }
             let segment = train.segment(starter);
-            self.probe.time(list, lead.vantage, &segment, Fingerprint::of(&segment), true, lag_us);
+            self.probe.time(list, lead.vantage, &segment, Fingerprint::of(&segment), true, lag);
             shown[0] = starter + 1;
             for slot in &mut shown[1..way.parts().len()] {
                 *slot = train.seek(*slot, order);

@@ -9,7 +9,7 @@ use crosstap_packet::{Flags, Segment, TapId};
 use super::Vantages;
 use super::vantage::Vantage;
 use crate::connection::{HalfConnection, SeenFlags};
-use crate::dedup::same_tap::{Fingerprint, LATE_COPY_US};
+use crate::dedup::same_tap::{Fingerprint, LATE_COPY_DELAY};
 use crate::seq::SegmentExt;
 use crate::sequence::{SegmentContext, fits_timer};
 
@@ -69,9 +69,9 @@ impl Vantages {
         context: &SegmentContext,
     ) -> bool {
         let latest = own.latest(self.active().count() == 1, self.copies, sender, context);
-        let silence_us = segment.short_time() - own.latest;
+        let silence = segment.short_time() - own.latest;
         if segment.flags.any(Flags::SYN)
-            || (Fingerprint::of(segment) == own.fingerprint && silence_us <= LATE_COPY_US)
+            || (Fingerprint::of(segment) == own.fingerprint && silence <= LATE_COPY_DELAY)
         {
             return false;
         }
@@ -85,7 +85,7 @@ impl Vantages {
                 segment.flags.any(Flags::RST) || (is_level && sender.has(SeenFlags::ANY_SYN))
             }
             _ => {
-                let is_asked_for = context.peer_repeats_ack || fits_timer(silence_us, context.rtt);
+                let is_asked_for = context.peer_repeats_ack || fits_timer(silence, context.rtt);
                 (is_asked_for && context.ack == Some(segment.seq())) || self.owes_repeat(own, sender)
             }
         };
@@ -100,5 +100,5 @@ impl Vantages {
 
 /// Whether a mirror that shows two TTLs has had time to show both.
 fn is_settled(segment: &Segment, context: &SegmentContext) -> bool {
-    segment.short_time() - context.origin.time > LATE_COPY_US
+    segment.short_time() - context.origin.time > LATE_COPY_DELAY
 }

@@ -1,6 +1,7 @@
 //! One view of a direction: what a tap, or one TTL at a tap, has shown of it and has missed.
 
 use crosstap_packet::{Marks, Segment, TapId};
+use crosstap_timing::ShortMicros;
 
 use super::delay::Timing;
 use crate::dedup::same_tap::Fingerprint;
@@ -74,8 +75,8 @@ impl Vantage {
 
     /// Whether it should by now have shown a packet that another vantage did.
     #[inline(always)]
-    pub(super) fn is_overdue(&self, now: ShortTime, lag_us: u32) -> bool {
-        self.missed > 0 && now - self.since > lag_us
+    pub(super) fn is_overdue(&self, now: ShortTime, lag: ShortMicros) -> bool {
+        self.missed > 0 && now - self.since > lag
     }
 
     /// Notes that another vantage has counted packets.

@@ -9,8 +9,9 @@ mod observe;
 use std::collections::VecDeque;
 
 use crosstap_packet::{Flags, Marks, Segment, Side, TapId};
+use crosstap_timing::{ShortMicros, SignedMicros, SignedShortMicros};
 
-use super::TIMEOUT_US;
+use super::INITIAL_TIMEOUT;
 use super::sample::{Awaits, RttSample};
 use crate::ageing::Ageing;
 use crate::seq::{SegmentExt, SeqNumber, ShortTime};
@@ -18,7 +19,7 @@ use crate::sequence::{Ack, Data, Observation};
 use crate::stored::{Stored, stored_struct};
 
 /// Two packets that were sent together cross parallel taps at most this far apart.
-pub const BACK_TO_BACK_US: u32 = 3_000;
+pub const BACK_TO_BACK: ShortMicros = ShortMicros::from_millis(3);
 /// After this many measurements the minimum has settled, and the connection goes back to the fast path.
 const ENOUGH_TIMES: u8 = 48;
 const MAX_PAIRS: usize = 16;
@@ -55,12 +56,12 @@ struct Pair {
     from_high: bool,
     data_tap: TapId,
     ack_tap: TapId,
-    least_us: i32,
+    least: SignedShortMicros,
 }
 
 stored_struct!(ParallelRtt { samples, pairs, times, latest_taps, clocks_agree, clocks_disagree });
 stored_struct!(TapSample { from_high, tap, sample });
-stored_struct!(Pair { from_high, data_tap, ack_tap, least_us });
+stored_struct!(Pair { from_high, data_tap, ack_tap, least });
 
 /// Where a sender stood before a packet.
 #[derive(Clone, Copy)]
@@ -92,7 +93,7 @@ impl ParallelRtt {
         segment: &Segment,
         observed: Observation,
         before: PriorState,
-        lag_us: u32,
+        lag: ShortMicros,
     ) {
         let from_high = segment.sender == Side::High;
         let usable = !segment.flags.any(Flags::RST) && !segment.marks.any(Marks::RESTAMPED);
@@ -101,20 +102,20 @@ impl ParallelRtt {
         *pick(&mut self.clocks_agree, from_high) |= is_next
             && changes_tap
             && observed.data == Data::InOrder
-            && segment.short_time() - before.last <= BACK_TO_BACK_US;
+            && segment.short_time() - before.last <= BACK_TO_BACK;
 
         self.clocks_disagree |=
             observed.data == Data::InOrder && before.peer_ack.is_some_and(|ack| !segment.end().is_after(ack));
 
-        let max_age_us = TIMEOUT_US + lag_us;
-        self.samples.retain(|own| own.sample.age_us(segment) <= max_age_us);
+        let max_age = INITIAL_TIMEOUT + lag;
+        self.samples.retain(|own| own.sample.age_at(segment) <= max_age);
         // A reply that carries data may have waited for its application.
         let is_answer = usable
             && observed.ack == Ack::Advances
             && (segment.seq_len() == 0 || segment.flags.any(Flags::SYN))
             && !segment.marks.any(Marks::SACK);
         if is_answer {
-            self.pair_or_keep(!from_high, tap, RttSample::of_early_ack(segment), segment, lag_us);
+            self.pair_or_keep(!from_high, tap, RttSample::of_early_ack(segment), segment, lag);
         }
         match observed.data {
             Data::OutOfOrder => {
@@ -126,7 +127,7 @@ impl ParallelRtt {
                 }
             }
             Data::InOrder if usable => {
-                self.pair_or_keep(from_high, tap, RttSample::of_data(segment), segment, lag_us)
+                self.pair_or_keep(from_high, tap, RttSample::of_data(segment), segment, lag)
             }
             _ => {}
         }
@@ -140,7 +141,7 @@ impl ParallelRtt {
         tap: TapId,
         sample: RttSample,
         segment: &Segment,
-        lag_us: u32,
+        lag: ShortMicros,
     ) {
         let is_counterpart = |own: &TapSample| {
             (own.from_high, own.sample.awaited_ack()) == (from_high, sample.awaited_ack())
@@ -151,9 +152,11 @@ impl ParallelRtt {
         {
             let is_data = sample.awaits == Awaits::Ack;
             let (data_tap, ack_tap) = if is_data { (tap, other.tap) } else { (other.tap, tap) };
-            let earliest_us = if tap == other.tap { 0 } else { -i64::from(lag_us) };
-            if let Some(least_us) = other.sample.side_us(segment).filter(|&us| i64::from(us) >= earliest_us) {
-                self.add(Pair { from_high, data_tap, ack_tap, least_us });
+            let earliest = if tap == other.tap { SignedMicros::ZERO } else { -lag.signed() };
+            if let Some(least) =
+                other.sample.side_rtt(segment).filter(|&duration| duration.signed() >= earliest)
+            {
+                self.add(Pair { from_high, data_tap, ack_tap, least });
             }
             return;
         }
@@ -167,9 +170,9 @@ impl ParallelRtt {
 
     fn add(&mut self, pair: Pair) {
         self.times = self.times.saturating_add(1);
-        let is_same = |known: &Pair| Pair { least_us: pair.least_us, ..*known } == pair;
+        let is_same = |known: &Pair| Pair { least: pair.least, ..*known } == pair;
         if let Some(known) = self.pairs.iter_mut().find(|known| is_same(known)) {
-            known.least_us = known.least_us.min(pair.least_us);
+            known.least = known.least.min(pair.least);
         } else if self.pairs.len() < MAX_PAIRS {
             self.pairs.push_back(pair);
         }
@@ -183,27 +186,26 @@ impl ParallelRtt {
 
     /// The least mean of two round trips whose taps form a cycle, so that all clock offsets cancel. The two
     /// may be the same round trip.
-    fn chained_us(&self) -> Option<u32> {
+    fn chained_rtt(&self) -> Option<ShortMicros> {
         let joined = || self.round_trips().filter(|(low, high)| low.ack_tap == high.data_tap);
         let chains = joined().flat_map(|first| joined().map(move |second| (first, second)));
         chains
             .filter(|((a, b), (c, d))| b.ack_tap == c.data_tap && d.ack_tap == a.data_tap)
-            .filter_map(|((a, b), (c, d))| u32::try_from((sum_us(a, b) + sum_us(c, d)) / 2).ok())
+            .filter_map(|((a, b), (c, d))| ShortMicros::try_from((sum(a, b) + sum(c, d)) / 2).ok())
             .min()
     }
 
     /// The shortest round trip. Without a cycle, taps whose clocks were seen to agree are treated as one.
-    fn least_us(&self) -> Option<u32> {
+    fn least(&self) -> Option<ShortMicros> {
         let (low_agree, high_agree) = if self.clocks_disagree { (false, false) } else { self.clocks_agree };
         let closes = |(low, high): &(&Pair, &Pair)| {
             (low_agree || low.data_tap == high.ack_tap) && (high_agree || high.data_tap == low.ack_tap)
         };
-        let sums =
-            self.round_trips().filter(closes).filter_map(|(low, high)| sum_us(low, high).try_into().ok());
-        self.chained_us().or_else(|| sums.min())
+        let sums = self.round_trips().filter(closes).filter_map(|(low, high)| sum(low, high).try_into().ok());
+        self.chained_rtt().or_else(|| sums.min())
     }
 }
 
-fn sum_us(low: &Pair, high: &Pair) -> i64 {
-    i64::from(low.least_us) + i64::from(high.least_us)
+fn sum(low: &Pair, high: &Pair) -> SignedMicros {
+    low.least.signed() + high.least.signed()
 }

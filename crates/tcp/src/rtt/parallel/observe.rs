@@ -1,6 +1,7 @@
 //! Starts a connection's [`ParallelRtt`], gives it packets, and ends it once enough has been measured.
 
 use crosstap_packet::{Segment, Side, TapId};
+use crosstap_timing::ShortMicros;
 
 use super::{ENOUGH_TIMES, Pair, ParallelRtt, PriorState, TapSample, pick};
 use crate::Rules;
@@ -38,12 +39,12 @@ impl FullState {
         let mut parallel_rtt = self
             .take_parallel_rtt()
             .unwrap_or_else(|| Box::new(self.start_parallel_rtt(segment.sender, before)));
-        parallel_rtt.observe(tap, segment, observed, before, rules.lag_us());
+        parallel_rtt.observe(tap, segment, observed, before, rules.short_lag());
         let is_parallel = self.halves.iter().any(HalfConnection::has_parallel_taps);
         let is_series =
             self.halves.iter().any(|sender| sender.vantages.as_ref().is_some_and(|l| l.in_series()));
         let enough = parallel_rtt.times == u8::MAX
-            || (parallel_rtt.times >= ENOUGH_TIMES && (!is_parallel || parallel_rtt.chained_us().is_some()));
+            || (parallel_rtt.times >= ENOUGH_TIMES && (!is_parallel || parallel_rtt.chained_rtt().is_some()));
         let host = self.halves.iter_mut().find_map(|sender| sender.vantages.as_mut());
         let goes_on = match host.filter(|_| !enough && (is_parallel || !is_series)) {
             Some(vantages) => {
@@ -51,7 +52,7 @@ impl FullState {
                 true
             }
             None => {
-                parallel_rtt.least_us().into_iter().for_each(|rtt_us| self.rtt.stats.lower_to(rtt_us));
+                parallel_rtt.least().into_iter().for_each(|round_trip| self.rtt.stats.lower_to(round_trip));
                 false
             }
         };
@@ -61,8 +62,8 @@ impl FullState {
         }
     }
 
-    pub fn parallel_rtt_us(&self) -> Option<u32> {
-        self.halves.iter().find_map(|sender| sender.vantages.as_ref()?.parallel_rtt())?.least_us()
+    pub fn least_parallel_rtt(&self) -> Option<ShortMicros> {
+        self.halves.iter().find_map(|sender| sender.vantages.as_ref()?.parallel_rtt())?.least()
     }
 
     /// What is known of the round trip. To judge an old segment, a time across parallel taps is better than none.
@@ -73,7 +74,7 @@ impl FullState {
             vague @ (RttEstimate::Unknown | RttEstimate::AtMost(_))
                 if sender.has(SeenFlags::TIMING_PARALLEL) && sender.stream.next.is_after(segment.seq()) =>
             {
-                self.parallel_rtt_us().map_or(vague, RttEstimate::About)
+                self.least_parallel_rtt().map_or(vague, RttEstimate::About)
             }
             estimate => estimate,
         }
@@ -94,8 +95,8 @@ impl FullState {
                 let tap = if sample.awaits == Awaits::Ack { tap } else { ack_tap };
                 parallel_rtt.samples.push_back(TapSample { from_high, tap, sample });
             }
-            if let Some(least_us) = self.rtt.side_us(side) {
-                parallel_rtt.add(Pair { from_high, data_tap: tap, ack_tap, least_us });
+            if let Some(least) = self.rtt.side_rtt(side) {
+                parallel_rtt.add(Pair { from_high, data_tap: tap, ack_tap, least });
             }
         }
         parallel_rtt

@@ -9,6 +9,7 @@ mod observe;
 mod packed;
 
 use crosstap_packet::Segment;
+use crosstap_timing::ShortMicros;
 use smallvec::SmallVec;
 
 use crate::seq::{MAX_WINDOW, SegmentExt, SeqNumber, ShortTime};
@@ -18,7 +19,7 @@ pub use self::packed::{PackedRuns, Unmatched};
 /// No search covers more runs than this.
 const MAX_RUNS: usize = 256;
 /// A retransmission can wait in a queue for this long after its original was acknowledged.
-const MAX_REPORT_DELAY_US: u32 = 3_000_000;
+const MAX_REPORT_DELAY: ShortMicros = ShortMicros::from_secs(3);
 /// [`Unmatched`] runs in the form in which they can be changed, oldest first.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct ResentRuns {
@@ -136,14 +137,20 @@ impl ResentRuns {
     }
 
     /// Drops the runs that nothing will match any more. Where no acknowledgements are seen, that is all of them.
-    pub(super) fn sweep(&mut self, next: SeqNumber, ack: Option<SeqNumber>, now: ShortTime, lag_us: u32) {
+    pub(super) fn sweep(
+        &mut self,
+        next: SeqNumber,
+        ack: Option<SeqNumber>,
+        now: ShortTime,
+        lag: ShortMicros,
+    ) {
         self.runs.retain_mut(|run| {
             if ack.is_none_or(|ack| !run.end.is_after(ack)) {
                 run.acked.get_or_insert(now);
             }
             // A report can trail the stream by two windows, and a fast clock can put it one ahead.
             (next + MAX_WINDOW) - run.end <= 3 * MAX_WINDOW + MAX_WINDOW / 2
-                && run.acked.is_none_or(|acked| now - acked <= lag_us + MAX_REPORT_DELAY_US)
+                && run.acked.is_none_or(|acked| now - acked <= lag + MAX_REPORT_DELAY)
         });
         self.forgotten = self.forgotten.filter(|&end| next - end <= MAX_WINDOW);
     }

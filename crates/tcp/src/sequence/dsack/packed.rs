@@ -5,7 +5,9 @@ use smallvec::SmallVec;
 
 use super::{ResentRun, ResentRuns, RunKind};
 use crate::seq::{MAX_WINDOW, SegmentExt, SeqNumber, ShortTime};
-use crate::stored::{Reader, Stored, number_bytes, number_in, unzigzag, zigzag};
+use crate::stored::{
+    Reader, Stored, number_bytes, number_in, unzigzag, unzigzag_micros, zigzag, zigzag_micros,
+};
 
 /// Some changes unpack and pack all the runs, so a longer list stays unpacked.
 const MAX_PACKED_RUNS: usize = 48;
@@ -257,7 +259,7 @@ impl Packing {
         );
         put(zigzag(self.start.offset_from(run.end)).into(), true);
         put(run.len(), true);
-        put(zigzag(time.offset_from(self.time)).into(), is_acked);
+        put(zigzag_micros(time.offset_from(self.time)).into(), is_acked);
         *self = Packing { start: run.start, time };
         len
     }
@@ -278,7 +280,7 @@ impl Packing {
         self.start = end - next()?;
         let is_acked = head & Self::IS_ACKED != 0;
         if is_acked {
-            self.time = self.time.offset_by(unzigzag(next()?));
+            self.time = self.time.offset_by(unzigzag_micros(next()?));
         }
         let count = u32::try_from(head >> Self::COUNT_SHIFT).ok().filter(|&count| count > 0)?;
         Some(ResentRun { start: self.start, end, count, kind, acked: is_acked.then_some(self.time) })
@@ -330,8 +332,9 @@ mod tests {
                     list.add(run)
                 );
                 if rng.random_ratio(1, 40) {
-                    let sweep =
-                        |list: &mut ResentRuns| list.sweep(front, Some(front), ShortTime(turn * 100_000), 0);
+                    let sweep = |list: &mut ResentRuns| {
+                        list.sweep(front, Some(front), ShortTime(turn * 100_000), Default::default())
+                    };
                     own.edit(sweep);
                     sweep(&mut list);
                 }
