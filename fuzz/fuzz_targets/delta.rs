@@ -3,7 +3,7 @@
 
 #![no_main]
 
-use crosstap_conntrack::{Scratch, Tracker};
+use crosstap_conntrack::{TrackerScratch, Tracker};
 use crosstap_fuzz::{RULES, START, Script};
 use crosstap_packet::{Packet, TapId};
 use crosstap_slice::Encoder;
@@ -29,7 +29,7 @@ fn analyse(tracker: &mut Tracker, packets: &[(TapId, Packet)], records: &mut Vec
     }
     let slices: Vec<(TapId, &[u8])> = slices.iter().map(|(tap, bytes)| (*tap, &bytes[..])).collect();
     let out = &mut |record: &_| records.push(format!("{record:?}"));
-    tracker.analyse(&mut Scratch::default(), start..start + STEP, &slices, out);
+    tracker.analyse(&mut TrackerScratch::default(), start..start + STEP, &slices, out);
     tracker.advance(start + STEP, out);
 }
 

@@ -6,7 +6,7 @@
 
 use std::io::Cursor;
 
-use crosstap_conntrack::{Rules, Scratch, Tracker};
+use crosstap_conntrack::{Rules, TrackerScratch, Tracker};
 use crosstap_fuzz::{START, Script};
 use crosstap_packet::Packet;
 use crosstap_record::Record;
@@ -34,7 +34,7 @@ fn decode(bytes: &[u8]) -> Option<Vec<Packet>> {
     };
     let (mut tracker, mut sightings) = (Tracker::new(rules, [0; 16]), 0);
     let mut count = |record: &Record| sightings += record.c2s.sightings + record.s2c.sightings;
-    tracker.analyse(&mut Scratch::default(), START..END, &[(0, bytes), (1, bytes)], &mut count);
+    tracker.analyse(&mut TrackerScratch::default(), START..END, &[(0, bytes), (1, bytes)], &mut count);
     tracker.finish(END, &mut count);
     assert_eq!(sightings, 2 * u64::from(counted));
     Some(items)

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use crosstap_agent::Crew;
 use crosstap_packet::Frame;
-use crosstap_protocol::clock::{ClockGuard, Estimate, Reading};
+use crosstap_protocol::clock::{ClockGuard, ClockReading, Estimate};
 use crosstap_slice::Sharding;
 use crosstap_timing::{CaptureTime, Micros, SECOND, SignedMicros, SteadyTime};
 use crosstap_traffic::{Block, Profile, Traffic};
@@ -29,9 +29,14 @@ fn cpu_ns() -> [i64; 2] {
         .map(|time| time.tv_sec * 1_000_000_000 + time.tv_nsec)
 }
 
-fn true_clocks(now: CaptureTime) -> Reading {
+fn true_clocks(now: CaptureTime) -> ClockReading {
     let cluster = Estimate { offset: SignedMicros::ZERO, transit: Micros::ZERO };
-    Reading { steady: SteadyTime::ZERO + now.since_zero(), wall: now.as_wall(), has_stepped: false, cluster }
+    ClockReading {
+        steady: SteadyTime::ZERO + now.since_zero(),
+        wall: now.as_wall(),
+        has_stepped: false,
+        cluster,
+    }
 }
 
 fn main() -> anyhow::Result<()> {

@@ -17,10 +17,10 @@ use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
 use crate::busy_mark::BusyMark;
-use crate::history::{Event, History};
+use crate::history::{History, HistoryEvent};
 use crate::hold_note::{HoldFile, HoldNote};
-use crate::link::NodeSession;
-use crate::shared::{PendingWrites, Shared, State};
+use crate::link::NodeLink;
+use crate::shared::{PendingWrites, SharedTap, SharedTapState};
 use crate::source::{Slicing, Source};
 use crate::spool::{self, Spool, SpoolKind, SpoolPlace};
 
@@ -59,7 +59,7 @@ pub struct TapResult {
 }
 
 pub(crate) struct Agent {
-    pub shared: Arc<Shared>,
+    pub shared: Arc<SharedTap>,
     source: Source,
     slicing: Slicing,
     client: Client,
@@ -106,7 +106,7 @@ impl Agent {
             .then(|| HoldFile::create(&options.spool_dir, HoldNote::of(name, hello.feed, &buffer)))
             .transpose()?;
         let history = options.history.as_ref().map(|path| History::open(path, name, hello)).transpose()?;
-        let shared = Arc::new(Shared::new(name, hello, buffer, history, slicing.max_skew));
+        let shared = Arc::new(SharedTap::new(name, hello, buffer, history, slicing.max_skew));
         Ok(Agent {
             shared,
             source,
@@ -133,7 +133,7 @@ impl Agent {
         let mut links = JoinSet::new();
         let result = supervisor.supervise(stop, warns, |nodes| {
             for node in links.len()..nodes {
-                let session = NodeSession::new(Arc::clone(&shared), node, warns);
+                let session = NodeLink::new(Arc::clone(&shared), node, warns);
                 links.spawn_on(client.clone().run(session), runtime);
             }
         });
@@ -151,7 +151,7 @@ impl Agent {
 
 /// Writes a tap's spools and history while it runs, and makes its [`TapResult`].
 struct Supervisor<'a> {
-    shared: &'a Shared,
+    shared: &'a SharedTap,
     spool: Spool,
     /// Only a live tap with a spool has one.
     busy_mark: Option<BusyMark>,
@@ -164,7 +164,7 @@ struct Supervisor<'a> {
 
 impl<'a> Supervisor<'a> {
     fn new(
-        shared: &'a Shared,
+        shared: &'a SharedTap,
         options: &Options,
         is_resumable: bool,
         hold_file: Option<HoldFile>,
@@ -277,7 +277,7 @@ impl<'a> Supervisor<'a> {
         let counters = state.buffer.counters().clone();
         let mut result = result.and(state.source_end.take().unwrap_or(Ok(())));
         if let Some(history) = &shared.history {
-            history.append([Event::End { counters: counters.clone(), wall: wall_time() }]);
+            history.append([HistoryEvent::End { counters: counters.clone(), wall: wall_time() }]);
             result = result.and(history.check());
         }
         if counters.refused > 0 && fails_by_refusals(shared.hello, counters.counted) {
@@ -315,8 +315,8 @@ struct EndDetector {
 }
 
 impl EndDetector {
-    fn check(&mut self, state: &State) -> Option<anyhow::Result<()>> {
-        let State { buffer, .. } = state;
+    fn check(&mut self, state: &SharedTapState) -> Option<anyhow::Result<()>> {
+        let SharedTapState { buffer, .. } = state;
         if buffer.replaced_from().is_some() {
             return Some(Ok(()));
         }

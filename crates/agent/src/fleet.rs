@@ -12,7 +12,7 @@ use crosstap_timing::CaptureTime;
 use tokio::runtime::Runtime;
 
 use crate::agent::{Agent, Options, TapResult};
-use crate::shared::Shared;
+use crate::shared::SharedTap;
 use crate::source::Source;
 
 /// One thread encrypts a good deal more than one full tap sends.
@@ -20,7 +20,7 @@ const TAPS_PER_NETWORK_THREAD: usize = 4;
 
 /// Running taps. Dropping it stops them.
 pub struct Fleet {
-    taps_shared: Vec<Arc<Shared>>,
+    taps_shared: Vec<Arc<SharedTap>>,
     threads: Vec<JoinHandle<TapResult>>,
     stop: Arc<AtomicBool>,
     /// Each tap's thread holds a sender while it runs.

@@ -16,15 +16,15 @@ use serde::{Deserialize, Serialize};
 const VERSION: u32 = 1;
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Line {
+pub struct HistoryLine {
     pub tap: String,
     #[serde(flatten)]
-    pub event: Event,
+    pub event: HistoryEvent,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 #[serde(tag = "event", rename_all = "snake_case")]
-pub enum Event {
+pub enum HistoryEvent {
     /// An agent began. The tap's lines up to its next `Start` are that agent's.
     Start {
         version: u32,
@@ -73,18 +73,18 @@ enum AckStatusName {
     Overlap,
 }
 
-impl Event {
-    pub(crate) fn pushed(batch: &Batch) -> Event {
+impl HistoryEvent {
+    pub(crate) fn pushed(batch: &Batch) -> HistoryEvent {
         let slices = batch.slices.iter().map(|slice| (slice.shard, slice.packets)).collect();
-        Event::Pushed { from: batch.from, to: batch.to, lossy: batch.lossy, slices, wall: wall_time() }
+        HistoryEvent::Pushed { from: batch.from, to: batch.to, lossy: batch.lossy, slices, wall: wall_time() }
     }
 }
 
 /// Every whole line of a history file.
-pub fn read(path: &Path) -> anyhow::Result<Vec<Line>> {
+pub fn read(path: &Path) -> anyhow::Result<Vec<HistoryLine>> {
     let parse = |text: &str| {
-        let line: Line = serde_json::from_str(text)?;
-        if let Event::Start { version, .. } = line.event {
+        let line: HistoryLine = serde_json::from_str(text)?;
+        if let HistoryEvent::Start { version, .. } = line.event {
             anyhow::ensure!(version == VERSION, "format version {version} is not version {VERSION}");
         }
         Ok(line)
@@ -110,7 +110,7 @@ impl History {
         let file = OpenOptions::new().create(true).append(true).open(path);
         let file = file.with_context(|| format!("history {}", path.display()))?;
         let history = History { tap: tap.into(), path: path.into(), file, failure: Mutex::new(None) };
-        history.append([Event::Start {
+        history.append([HistoryEvent::Start {
             version: VERSION,
             feed: hello.feed,
             live: hello.live,
@@ -120,10 +120,10 @@ impl History {
     }
 
     /// Appends with one write, so that lines never mix. A failure does not stop the tap: see [`Self::check`].
-    pub fn append(&self, events: impl IntoIterator<Item = Event>) {
+    pub fn append(&self, events: impl IntoIterator<Item = HistoryEvent>) {
         let mut text = Vec::new();
         for event in events {
-            serde_json::to_writer(&mut text, &Line { tap: self.tap.clone(), event })
+            serde_json::to_writer(&mut text, &HistoryLine { tap: self.tap.clone(), event })
                 .expect("lines are plain data");
             text.push(b'\n');
         }

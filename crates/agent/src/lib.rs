@@ -23,4 +23,4 @@ pub use agent::{Options, TapResult};
 pub use crosstap_host::clock::wall_time;
 pub use fleet::Fleet;
 pub use hold_note::HoldNote;
-pub use source::{Crew, Faults, FrameSink, FrameSource, Pace, Recording, Source};
+pub use source::{Crew, Faults, FrameSink, FrameSource, PlaybackPace, Recording, Source};

@@ -4,14 +4,14 @@ use std::io::{self, ErrorKind};
 use std::sync::Arc;
 use std::time::Duration;
 
-use crosstap_net::{Link, Reader, Retry, Session, Target, Writer};
+use crosstap_net::{LinkReader, LinkWriter, Retry, Session, TargetNode, TlsLink};
 use crosstap_protocol::messages::{self, ToTap};
 use crosstap_timing::{MICROSECOND, Micros};
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
 use crate::link_log::{LinkLog, Trouble};
-use crate::shared::Shared;
+use crate::shared::SharedTap;
 
 /// A node sends more than a message a second, so a link that is silent for this long is dead.
 pub const LINK_TIMEOUT: Duration = crosstap_timing::LINK_TIMEOUT.to_duration();
@@ -25,8 +25,8 @@ const MAX_FRAME_BYTES: usize = 64 << 20;
 const MAX_TRANSIT: Micros = Micros::from_millis(200);
 
 /// Carries messages between the tap's buffer and one node, for as long as its task runs.
-pub struct NodeSession {
-    shared: Arc<Shared>,
+pub struct NodeLink {
+    shared: Arc<SharedTap>,
     /// An index into the buffer's nodes.
     node: usize,
     /// Whether trouble is logged as a warning. One tap of a process does so, since all would say the same.
@@ -34,9 +34,9 @@ pub struct NodeSession {
     log: LinkLog,
 }
 
-impl NodeSession {
-    pub fn new(shared: Arc<Shared>, node: usize, warns: bool) -> NodeSession {
-        NodeSession { shared, node, warns, log: LinkLog::default() }
+impl NodeLink {
+    pub fn new(shared: Arc<SharedTap>, node: usize, warns: bool) -> NodeLink {
+        NodeLink { shared, node, warns, log: LinkLog::default() }
     }
 
     fn log(&mut self, trouble: Trouble, text: &str) {
@@ -51,21 +51,21 @@ impl NodeSession {
     }
 }
 
-impl Session for NodeSession {
+impl Session for NodeLink {
     const RETRY: Retry = Retry::Persistent;
 
-    fn target(&self) -> Target {
+    fn target(&self) -> TargetNode {
         let state = self.shared.state.lock();
         let node = &state.buffer.nodes()[self.node];
         let other = state.other_addresses.get(&node.name).unwrap_or(&node.address);
-        Target::new(&node.name, &node.address).or_at(other)
+        TargetNode::new(&node.name, &node.address).or_at(other)
     }
 
     async fn wait_for_demand(&mut self) -> bool {
         !self.shared.state.lock().buffer.is_leaving()
     }
 
-    async fn use_link(&mut self, link: Link, handshake: Duration) {
+    async fn use_link(&mut self, link: TlsLink, handshake: Duration) {
         let (shared, node) = (&*self.shared, self.node);
         // An upper bound on the time that a message spends on the link.
         let transit =
@@ -124,9 +124,9 @@ impl Session for NodeSession {
 }
 
 async fn receive(
-    shared: &Shared,
+    shared: &SharedTap,
     node: usize,
-    mut reader: Reader,
+    mut reader: LinkReader,
     transit: Micros,
     mut handle_heard: impl FnMut(bool),
 ) -> io::Result<()> {
@@ -142,7 +142,7 @@ async fn receive(
 }
 
 /// Asks for a message only when the last one has left, so that a slow node's backlog stays in the buffer.
-async fn transmit(shared: &Shared, node: usize, mut writer: Writer, heard: &Notify) -> io::Result<()> {
+async fn transmit(shared: &SharedTap, node: usize, mut writer: LinkWriter, heard: &Notify) -> io::Result<()> {
     let mut pushed = shared.pushed.subscribe();
     loop {
         let (mut frames, mut bytes) = (Vec::new(), 0);
@@ -169,7 +169,7 @@ async fn transmit(shared: &Shared, node: usize, mut writer: Writer, heard: &Noti
     }
 }
 
-fn until_heartbeat(shared: &Shared, node: usize) -> Duration {
+fn until_heartbeat(shared: &SharedTap, node: usize) -> Duration {
     let (due, now) = (shared.state.lock().buffer.next_heartbeat(node), crosstap_host::clock::steady());
     let wall = crosstap_host::clock::wall_time();
     ((wall + due.saturating_since(now) + MICROSECOND).ceil(WAKE_GRID) - wall).to_duration()

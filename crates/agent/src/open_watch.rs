@@ -16,9 +16,9 @@ const LOCAL_FILE_SYSTEMS: [u32; 8] =
     [0xef53, 0x5846_5342, 0x9123_683e, 0x2fc1_2fc1, 0xf2f5_2010, 0xca45_1a4e, 0x0102_1994, 0x794c_7630];
 
 /// A user gets few inotify queues, so all of a process's taps share one.
-static QUEUE: Mutex<Option<Queue>> = Mutex::new(None);
+static QUEUE: Mutex<Option<WatchQueue>> = Mutex::new(None);
 
-struct Queue {
+struct WatchQueue {
     fd: OwnedFd,
     unopened: BTreeSet<i32>,
 }
@@ -35,14 +35,14 @@ impl OpenWatch {
             Some(queue) => queue.watch(path),
             empty => {
                 let fd = inotify::init(CreateFlags::CLOEXEC | CreateFlags::NONBLOCK)?;
-                empty.insert(Queue { fd, unopened: BTreeSet::new() }).watch(path)
+                empty.insert(WatchQueue { fd, unopened: BTreeSet::new() }).watch(path)
             }
         }
     }
 
     /// Whether nobody has opened the file. False in any doubt.
     pub fn is_unopened(&self) -> bool {
-        let Some(Queue { fd, unopened }) = &mut *QUEUE.lock() else { return false };
+        let Some(WatchQueue { fd, unopened }) = &mut *QUEUE.lock() else { return false };
         let mut buffer = [MaybeUninit::uninit(); 1024];
         let mut events = inotify::Reader::new(fd, &mut buffer);
         loop {
@@ -60,7 +60,7 @@ impl OpenWatch {
     }
 }
 
-impl Queue {
+impl WatchQueue {
     fn watch(&mut self, path: &Path) -> io::Result<OpenWatch> {
         // This host's own NFS server reports its reads, but not always an open.
         let id = inotify::add_watch(&self.fd, path, WatchFlags::OPEN | WatchFlags::ACCESS)?;
@@ -71,7 +71,7 @@ impl Queue {
 
 impl Drop for OpenWatch {
     fn drop(&mut self) {
-        if let Some(Queue { fd, unopened }) = &mut *QUEUE.lock() {
+        if let Some(WatchQueue { fd, unopened }) = &mut *QUEUE.lock() {
             unopened.remove(&self.0);
             _ = inotify::remove_watch(fd, self.0);
         }

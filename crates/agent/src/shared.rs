@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use crosstap_host::clock::{steady, wall_time};
-use crosstap_protocol::clock::{ClusterClock, Guess, Reading};
+use crosstap_protocol::clock::{ClockReading, ClusterClock, Guess};
 use crosstap_protocol::messages::{Hello, ToNode, ToTap};
 use crosstap_protocol::tap_buffer::{Ack, AckStatus, TapBuffer};
 use crosstap_slice::{Batch, Slice};
@@ -12,25 +12,25 @@ use crosstap_timing::{CaptureTime, Micros};
 use parking_lot::{Condvar, Mutex};
 use tokio::sync::watch;
 
-use crate::history::{Event, History};
+use crate::history::{History, HistoryEvent};
 use crate::link::LINK_TIMEOUT;
 use crate::spool::{SpoolKind, SpoolPlace};
 use crate::spool_queue::SpoolQueue;
 use crate::unnamed_tunnels::UnnamedTunnels;
 
-pub struct Shared {
+pub struct SharedTap {
     pub name: String,
     pub hello: Hello,
     max_skew: Micros,
     pub history: Option<History>,
-    pub state: Mutex<State>,
+    pub state: Mutex<SharedTapState>,
     /// Signalled when the source or the supervisor should look at the state again.
     pub changed: Condvar,
     /// Signalled when the links may have something to send.
     pub pushed: watch::Sender<()>,
 }
 
-pub struct State {
+pub struct SharedTapState {
     pub buffer: TapBuffer,
     pub clock: ClusterClock,
     /// Set while a capture goes by the host's clock, because the cluster's is not known yet.
@@ -58,7 +58,7 @@ pub struct State {
     unnamed_tunnels: UnnamedTunnels,
     pub generator_cpu: Duration,
     /// For the history, which the supervisor writes.
-    acks: Vec<Event>,
+    acks: Vec<HistoryEvent>,
     pub spool_queue: SpoolQueue,
     /// Packets that have been read and are in no batch yet. The counters show them as pending.
     staged: u64,
@@ -66,7 +66,7 @@ pub struct State {
     delivered_packets: u64,
 }
 
-impl State {
+impl SharedTapState {
     /// From when on another agent delivers the tap's packets if this one ends now: its successor, or the predecessor
     /// that it has not replaced yet. A successor that has met no node cannot know that it has one.
     pub fn other_agent_from(&self) -> Option<CaptureTime> {
@@ -88,7 +88,7 @@ impl State {
 /// What the supervisor writes in one round.
 pub struct PendingWrites {
     pub is_busy: Option<bool>,
-    pub acks: Vec<Event>,
+    pub acks: Vec<HistoryEvent>,
     /// Refused and dropped slices.
     pub lost: Vec<(SpoolPlace, Slice)>,
     /// The packets of those that found no room in the queue.
@@ -120,17 +120,17 @@ pub enum InputEnd {
 }
 
 /// The agent is stopping, and the source must return.
-pub struct Closed;
+pub struct Stopping;
 
-impl Shared {
+impl SharedTap {
     pub fn new(
         name: &str,
         hello: Hello,
         buffer: TapBuffer,
         history: Option<History>,
         max_skew: Micros,
-    ) -> Shared {
-        let state = State {
+    ) -> SharedTap {
+        let state = SharedTapState {
             buffer,
             clock: ClusterClock::new(crosstap_host::clock::id(), max_skew, crosstap_host::clock::now()),
             guess: None,
@@ -152,25 +152,25 @@ impl Shared {
             delivered_packets: 0,
         };
         let (state, changed, pushed) = (Mutex::new(state), Condvar::new(), watch::Sender::new(()));
-        Shared { name: name.into(), hello, max_skew, history, state, changed, pushed }
+        SharedTap { name: name.into(), hello, max_skew, history, state, changed, pushed }
     }
 
     /// Blocks the source until `ready` holds.
-    pub fn wait_until(&self, ready: impl Fn(&State) -> bool) -> Result<(), Closed> {
+    pub fn wait_until(&self, ready: impl Fn(&SharedTapState) -> bool) -> Result<(), Stopping> {
         let mut state = self.state.lock();
         self.changed.wait_while(&mut state, |state| !state.closing && !ready(state));
-        if state.closing { Err(Closed) } else { Ok(()) }
+        if state.closing { Err(Stopping) } else { Ok(()) }
     }
 
     /// Blocks the source until the cluster's clock is known.
-    pub fn wait_for_clocks(&self) -> Result<Reading, Closed> {
+    pub fn wait_for_clocks(&self) -> Result<ClockReading, Stopping> {
         self.wait_until(|state| state.clock.is_known())?;
         Ok(self.state.lock().clock.read_or_guess(crosstap_host::clock::now()))
     }
 
     /// Reads the clocks for a capture that cannot wait for the cluster's. Its batches stay in the buffer until that
     /// is known, since a watermark that a wrong clock has set could never be taken back.
-    pub fn start_guessing(&self) -> Reading {
+    pub fn start_guessing(&self) -> ClockReading {
         let state = &mut *self.state.lock();
         let clocks = state.clock.read_or_guess(crosstap_host::clock::now());
         state.buffer.is_provisional = !state.clock.is_known();
@@ -179,12 +179,12 @@ impl Shared {
     }
 
     /// Reads the clocks, and says whether the capture must start over because it has used a wrong one.
-    pub fn read_clocks(&self) -> (Reading, bool) {
+    pub fn read_clocks(&self) -> (ClockReading, bool) {
         let state = &mut *self.state.lock();
         (self.review_guess(state), std::mem::take(&mut state.has_guessed_wrong))
     }
 
-    fn review_guess(&self, state: &mut State) -> Reading {
+    fn review_guess(&self, state: &mut SharedTapState) -> ClockReading {
         let clocks = state.clock.read_or_guess(crosstap_host::clock::now());
         let Some(guess) = &mut state.guess else { return clocks };
         if !guess.holds(&clocks) {
@@ -200,10 +200,10 @@ impl Shared {
     }
 
     /// Blocks the source for `span`.
-    pub fn sleep(&self, span: Duration) -> Result<(), Closed> {
+    pub fn sleep(&self, span: Duration) -> Result<(), Stopping> {
         let mut state = self.state.lock();
         self.changed.wait_while_for(&mut state, |state| !state.closing, span);
-        if state.closing { Err(Closed) } else { Ok(()) }
+        if state.closing { Err(Stopping) } else { Ok(()) }
     }
 
     /// Sends the last counters, and waits until every node in reach has read them.
@@ -216,7 +216,7 @@ impl Shared {
 
     pub fn deliver(&self, mut delivery: Delivery) {
         if let Some(history) = &self.history {
-            history.append(delivery.batches.iter().map(Event::pushed));
+            history.append(delivery.batches.iter().map(HistoryEvent::pushed));
         }
         let state = &mut *self.state.lock();
         if state.has_guessed_wrong {
@@ -295,12 +295,12 @@ impl Shared {
         }
     }
 
-    pub fn collect_acks(&self, state: &mut State) {
+    pub fn collect_acks(&self, state: &mut SharedTapState) {
         let wall = wall_time();
         while let Some(Ack { step_start, slice, status, is_doubtful }) = state.buffer.poll_ack() {
             if self.history.is_some() {
                 let Slice { shard, packets, .. } = slice;
-                state.acks.push(Event::Ack { shard, step: step_start, packets, status, wall });
+                state.acks.push(HistoryEvent::Ack { shard, step: step_start, packets, status, wall });
             }
             if matches!(status, AckStatus::Refused | AckStatus::Dropped) {
                 let kind = if is_doubtful { SpoolKind::Doubtful } else { SpoolKind::Lost };

@@ -1,6 +1,6 @@
 //! One tap's packets of a stretch of time, grouped by shard and by key, so that a worker finds its shard's side by side.
 
-use crosstap_packet::batch::Run;
+use crosstap_packet::batch::RunSource;
 use crosstap_packet::{FlowKey, KeyWords, Packet};
 use crosstap_slice::{OpenStep, RowRun, RowStore, Sharding};
 

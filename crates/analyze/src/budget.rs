@@ -5,7 +5,7 @@ use bytesize::ByteSize;
 use crosstap_packet::batch::SegmentBatch;
 
 use crate::round::MIN_TAP_BYTES;
-use crate::{Settings, Tap};
+use crate::{AnalysisSettings, TapInput};
 
 const MIB: usize = 1 << 20;
 /// The program's own pages, and the allocator's partly filled ones.
@@ -21,7 +21,7 @@ const MAX_OUTPUT_BYTES: usize = 1024 * MIB;
 /// The allocator keeps a heap for each thread, so a small budget has room for only a few.
 const BYTES_PER_THREAD: usize = 64 * MIB;
 
-impl Settings {
+impl AnalysisSettings {
     /// The number of threads to run: `threads`, or fewer if the memory has no room for so many.
     pub fn usable_threads(&self) -> usize {
         self.threads.min(self.memory_bytes / BYTES_PER_THREAD).max(1)
@@ -37,7 +37,7 @@ pub struct Budget {
 }
 
 impl Budget {
-    pub fn divide(settings: Settings, taps: &[Tap]) -> anyhow::Result<Budget> {
+    pub fn divide(settings: AnalysisSettings, taps: &[TapInput]) -> anyhow::Result<Budget> {
         let memory_bytes = settings.memory_bytes;
         let reader_bytes: usize =
             taps.iter().map(|tap| tap.buffer_bytes + SORTER_BYTES + MIN_TAP_BYTES * HELD_COPIES).sum();

@@ -6,7 +6,7 @@ use std::sync::Mutex;
 use std::sync::atomic::Ordering;
 
 use anyhow::Context;
-use crosstap_conntrack::Output;
+use crosstap_conntrack::TrackerOutput;
 use crosstap_packet::TapId;
 use crosstap_record::{PartialReason, RecordBatch};
 use crosstap_slice::ParseCounters;
@@ -18,13 +18,13 @@ use crate::queue::ReadQuota;
 use crate::round::{Round, RoundSizer};
 use crate::shard::{ShardTracker, ThreadScratch};
 use crate::steps::Steps;
-use crate::{Analysis, AnalysisProgress, AnalysisResult, Tap};
+use crate::{Analysis, AnalysisProgress, AnalysisResult, TapInput};
 
 /// Called on a writer after each round. It also reports an error that the writer has met.
 pub type EndRound<W> = fn(&mut W) -> anyhow::Result<()>;
 
 enum RoundTask<'a, W> {
-    Read(&'a mut Tap, ReadQuota),
+    Read(&'a mut TapInput, ReadQuota),
     Analyse(&'a mut [ShardTracker], &'a mut W),
 }
 
@@ -36,7 +36,7 @@ struct Written {
     error: Option<anyhow::Error>,
 }
 
-impl Output for Written {
+impl TrackerOutput for Written {
     fn write(&mut self, batch: &RecordBatch) {
         self.records += batch.len() as u64;
         self.unwatched +=
@@ -47,7 +47,7 @@ impl Output for Written {
 
 /// Each of the `writers` takes the records of some consecutive shards, so their number must divide [`SHARDS`]. Within a
 /// round they are started in order, so one may wait for an earlier one without deadlock.
-pub fn run<W: Output + Send>(
+pub fn run<W: TrackerOutput + Send>(
     analysis: Analysis,
     budget: &Budget,
     writers: &mut [W],
@@ -126,7 +126,7 @@ pub fn run<W: Output + Send>(
         });
         if stop.load(Ordering::Relaxed) {
             stopped = true;
-            taps.iter_mut().for_each(Tap::abandon);
+            taps.iter_mut().for_each(TapInput::abandon);
         }
         round = Round::cut(&mut taps, &steps);
         if round.is_last {
@@ -140,7 +140,7 @@ pub fn run<W: Output + Send>(
 fn mark_loss_after_last_packet(
     last: &mut Round,
     earlier: &[(TapId, Range<CaptureTime>)],
-    taps: &[Tap],
+    taps: &[TapInput],
     idle: Micros,
 ) {
     let is_loss = |(id, gap): &&(TapId, Range<CaptureTime>)| {
@@ -152,7 +152,7 @@ fn mark_loss_after_last_packet(
         .extend(lossy.into_iter().map(|id| (id, last.horizon.saturating_sub(MICROSECOND)..CaptureTime::MAX)));
 }
 
-impl<W: Output> RoundTask<'_, W> {
+impl<W: TrackerOutput> RoundTask<'_, W> {
     fn run(
         self,
         round: &Round,

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use crosstap_export::{Exporter, Labels};
-use crosstap_record::{Booking, LinkBooking, Output, RecordBatch};
+use crosstap_record::{Booking, LinkBooking, RecordBatch, TrackerOutput};
 
 use crate::block::SHARDS;
 use crate::budget::Budget;
@@ -99,7 +99,7 @@ impl SinkWriter<'_> {
     }
 }
 
-impl Output for SinkWriter<'_> {
+impl TrackerOutput for SinkWriter<'_> {
     fn write(&mut self, batch: &RecordBatch) {
         self.records += batch.len() as u64;
         if self.records <= HELD_RECORDS {

@@ -1,18 +1,18 @@
 //! From the user's files to taps.
 
 use crosstap_inputs::{CaptureEvent, CapturedTap, Grouped, Inputs, PrescanReader, Prescanned, TapReader};
-use crosstap_slice::Feed;
+use crosstap_slice::FeedBuilder;
 use crosstap_timing::CaptureTime;
 
 use crate::queue::{ReadQuota, TapQueue};
 use crate::steps::Steps;
-use crate::{Inlet, Rules, Tap, spools};
+use crate::{Inlet, Rules, TapInput, spools};
 
 /// What an open capture holds: its buffers, and the few frames that wait to be judged.
 const READER_BYTES: usize = 120 << 10;
 
 /// An [`Analysis`](crate::Analysis) of these taps must keep to `rules`, since small ones have been read by them.
-pub fn open_taps(grouped: Grouped, rules: Rules) -> anyhow::Result<Vec<Tap>> {
+pub fn open_taps(grouped: Grouped, rules: Rules) -> anyhow::Result<Vec<TapInput>> {
     let (Inputs { captured, spooled }, prescanned) =
         grouped.align_reading(&IntoBlocks(Steps::new(rules.into())));
     let spooled = spooled.into_iter().map(|(name, paths)| spools::open(name, paths.into_iter()));
@@ -30,23 +30,23 @@ impl PrescanReader for IntoBlocks {
     type Cutter = TapQueue;
     type Output = Inlet;
 
-    fn start(&self, tap: &CapturedTap) -> Option<Feed<TapQueue>> {
+    fn start(&self, tap: &CapturedTap) -> Option<FeedBuilder<TapQueue>> {
         let mut queue = TapQueue::new();
         queue.steps = Some(self.0.clone());
         queue.set_quota(ReadQuota::ALL);
-        let mut feed = Feed::with(queue);
+        let mut feed = FeedBuilder::with(queue);
         feed.set_tunnel_depth(tap.tunnel_depth);
         Some(feed)
     }
 
-    fn finish(&self, tap: &CapturedTap, mut feed: Feed<TapQueue>) -> Option<Inlet> {
+    fn finish(&self, tap: &CapturedTap, mut feed: FeedBuilder<TapQueue>) -> Option<Inlet> {
         feed.flush();
         feed.batcher.finish();
         (feed.batcher.held_bytes() <= tap.plain_bytes() as usize + READER_BYTES).then(|| Inlet::with(feed))
     }
 }
 
-fn open_captured(captured: CapturedTap, prescanned: Prescanned<Inlet>) -> Tap {
+fn open_captured(captured: CapturedTap, prescanned: Prescanned<Inlet>) -> TapInput {
     let (clock_correction, span, depth) = (captured.clock_offset, captured.span(), captured.tunnel_depth);
     let (mut inlet, end) = prescanned.unzip();
     let block_bytes = inlet.as_mut().map_or(0, |inlet| inlet.queue().held_bytes());
@@ -55,7 +55,7 @@ fn open_captured(captured: CapturedTap, prescanned: Prescanned<Inlet>) -> Tap {
         Some(end) => TapReader::new(captured).after(end),
         None => TapReader::new(captured),
     };
-    let mut tap = Tap::new(name, move |inlet| {
+    let mut tap = TapInput::new(name, move |inlet| {
         reader.read(
             #[inline(always)]
             |event| {

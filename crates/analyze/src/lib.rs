@@ -33,10 +33,10 @@ pub use destination::RunSink;
 
 use crate::budget::Budget;
 pub use crate::inputs::open_taps;
-pub use crate::tap::{Inlet, Tap};
+pub use crate::tap::{Inlet, TapInput};
 
 #[derive(Clone, Copy)]
-pub struct Settings {
+pub struct AnalysisSettings {
     pub rules: Rules,
     /// How many threads to use: at least one.
     pub threads: usize,
@@ -75,8 +75,8 @@ pub struct AnalysisResult {
 
 /// A run that is ready to start. It ends where the longest feed ends.
 pub struct Analysis {
-    taps: Vec<Tap>,
-    settings: Settings,
+    taps: Vec<TapInput>,
+    settings: AnalysisSettings,
     schedule: Schedule,
     progress: Box<dyn FnMut(AnalysisProgress) + Send>,
     stop: Arc<AtomicBool>,
@@ -84,7 +84,7 @@ pub struct Analysis {
 
 impl Analysis {
     /// Numbers the taps in name order.
-    pub fn new(mut taps: Vec<Tap>, settings: Settings) -> anyhow::Result<Analysis> {
+    pub fn new(mut taps: Vec<TapInput>, settings: AnalysisSettings) -> anyhow::Result<Analysis> {
         ensure!(taps.len() < TapId::MAX.into(), "{} taps are too many", taps.len());
         taps.sort_by(|a, b| a.name.cmp(&b.name));
         if let Some(pair) = taps.windows(2).find(|pair| pair[0].name == pair[1].name) {

@@ -2,7 +2,7 @@
 
 use std::sync::{Condvar, Mutex, MutexGuard};
 
-use crosstap_record::{Output, Record, RecordBatch};
+use crosstap_record::{Record, RecordBatch, TrackerOutput};
 
 use crate::block::SHARDS;
 use crate::budget::Budget;
@@ -82,7 +82,7 @@ impl<'a, 'b> OrderedWriter<'a, 'b> {
     }
 }
 
-impl Output for OrderedWriter<'_, '_> {
+impl TrackerOutput for OrderedWriter<'_, '_> {
     fn write(&mut self, batch: &RecordBatch) {
         for record in batch.records() {
             self.records.push(record);

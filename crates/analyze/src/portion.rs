@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crosstap_conntrack::PlainRun;
-use crosstap_packet::batch::Run;
+use crosstap_packet::batch::RunSource;
 use crosstap_packet::{FlowKey, TapId};
 use crosstap_slice::{ClosedStep, RowRun, SortedRuns};
 use crosstap_timing::CaptureTime;

@@ -7,7 +7,7 @@ use crosstap_packet::TapId;
 use crosstap_slice::WINDOW;
 use crosstap_timing::{CaptureTime, MICROSECOND};
 
-use crate::Tap;
+use crate::TapInput;
 use crate::portion::Portion;
 use crate::queue::{ReadQuota, WINDOWS};
 use crate::steps::Steps;
@@ -43,7 +43,7 @@ pub struct RoundStep {
 
 impl Round {
     /// Takes from the taps every item that no unread one can precede.
-    pub fn cut(taps: &mut [Tap], steps: &Steps) -> Round {
+    pub fn cut(taps: &mut [TapInput], steps: &Steps) -> Round {
         let slowest = (0..).zip(&*taps).filter_map(|(id, tap)| Some((tap.watermark()?, id))).min();
         let end = taps
             .iter()
@@ -51,7 +51,7 @@ impl Round {
             .max()
             .unwrap_or(CaptureTime::ZERO);
         let (horizon, last_id) = slowest.unwrap_or((end, TapId::MAX));
-        let spans = (0..).zip(taps.iter().map(Tap::span)).collect();
+        let spans = (0..).zip(taps.iter().map(TapInput::span)).collect();
         let mut round = Round { horizon, is_last: slowest.is_none(), spans, ..Round::default() };
         let mut portions = Vec::new();
         for (id, tap) in (0..).zip(taps) {
@@ -93,7 +93,7 @@ impl RoundSizer {
 
     /// What each tap is to read for the round after this one. Half of the memory is shared equally, and the rest
     /// goes to the taps in proportion to their part of this round.
-    pub fn quotas(&mut self, round: &Round, connections: u64, taps: &mut [Tap]) -> Vec<ReadQuota> {
+    pub fn quotas(&mut self, round: &Round, connections: u64, taps: &mut [TapInput]) -> Vec<ReadQuota> {
         let mut used = vec![0; taps.len()];
         for (id, portion) in round.steps.iter().flat_map(|step| &step.portions) {
             used[usize::from(*id)] += portion.bytes;

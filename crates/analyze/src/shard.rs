@@ -1,6 +1,6 @@
 //! One shard's work in a round.
 
-use crosstap_conntrack::{Keys, Output, RunScratch, Schedule, Stats, Tracker};
+use crosstap_conntrack::{KeyUniqueness, RunScratch, Schedule, Stats, Tracker, TrackerOutput};
 
 use crate::portion::SortRoom;
 use crate::round::Round;
@@ -28,7 +28,7 @@ impl ShardTracker {
         self.tracker.stats()
     }
 
-    pub fn run(&mut self, round: &Round, scratch: &mut ThreadScratch, out: &mut impl Output) {
+    pub fn run(&mut self, round: &Round, scratch: &mut ThreadScratch, out: &mut impl TrackerOutput) {
         self.tracker.set_spans(&round.spans);
         for (tap, gap) in &round.gaps {
             self.tracker.declare_gap(*tap, gap.clone());
@@ -44,7 +44,8 @@ impl ShardTracker {
                 .iter()
                 .for_each(|(tap, portion)| portion.add_runs(*tap, self.index, &mut rooms, &mut runs));
             if !runs.is_empty() {
-                let keys = if step.portions.len() == 1 { Keys::Distinct } else { Keys::Repeated };
+                let keys =
+                    if step.portions.len() == 1 { KeyUniqueness::Distinct } else { KeyUniqueness::Repeated };
                 self.tracker.analyse_runs(&mut scratch.runs, step.span.clone(), &runs, keys, out);
             }
             scratch.rooms.iter_mut().for_each(|room| room.runs.end_step());

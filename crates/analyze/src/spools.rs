@@ -12,9 +12,9 @@ use crosstap_packet::Packet;
 use crosstap_slice::{SpoolEntry, SpoolError, SpoolReader, runs};
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
-use crate::{Inlet, Tap};
+use crate::{Inlet, TapInput};
 
-pub fn open(name: String, paths: impl Iterator<Item = PathBuf>) -> anyhow::Result<Tap> {
+pub fn open(name: String, paths: impl Iterator<Item = PathBuf>) -> anyhow::Result<TapInput> {
     let (mut files, mut entries, mut faults) = (Vec::new(), Vec::new(), Vec::new());
     for path in paths {
         let named = |error: SpoolError| anyhow::Error::new(error).context(path.display().to_string());
@@ -51,7 +51,7 @@ pub fn open(name: String, paths: impl Iterator<Item = PathBuf>) -> anyhow::Resul
         step_length: step,
         step: Vec::new().into_iter(),
     };
-    let mut tap = Tap::new(name, move |inlet| spools.read(inlet));
+    let mut tap = TapInput::new(name, move |inlet| spools.read(inlet));
     (*tap.inlet.gaps(), tap.inlet.faults) = (gaps, faults);
     Ok(tap)
 }

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crosstap_packet::{Frame, Marks, Packet};
-use crosstap_slice::{CaptureSpan, Feed, ParseCounters};
+use crosstap_slice::{CaptureSpan, FeedBuilder, ParseCounters};
 use crosstap_timing::{CaptureTime, MICROSECOND, SignedMicros};
 
 use crate::queue::{ReadQuota, TapQueue};
@@ -11,7 +11,7 @@ use crate::queue::{ReadQuota, TapQueue};
 type TapSource = Box<dyn FnMut(&mut Inlet) -> bool + Send>;
 
 /// One capture point.
-pub struct Tap {
+pub struct TapInput {
     pub(crate) name: String,
     /// What the source holds while it is open.
     pub(crate) buffer_bytes: usize,
@@ -22,17 +22,17 @@ pub struct Tap {
     pub(crate) inlet: Inlet,
 }
 
-impl Tap {
+impl TapInput {
     /// Each call of `source` gives the inlet some more frames or some more items, in time order, and returns false
     /// when there are no more. To keep memory bounded, it should stop soon after [`Inlet::is_full`].
-    pub fn new(name: impl Into<String>, source: impl FnMut(&mut Inlet) -> bool + Send + 'static) -> Tap {
-        Tap {
+    pub fn new(name: impl Into<String>, source: impl FnMut(&mut Inlet) -> bool + Send + 'static) -> TapInput {
+        TapInput {
             name: name.into(),
             buffer_bytes: 0,
             clock_correction: SignedMicros::ZERO,
             span: CaptureSpan::complete(CaptureTime::ZERO),
             source: Some(Box::new(source)),
-            inlet: Inlet::with(Feed::with(TapQueue::new())),
+            inlet: Inlet::with(FeedBuilder::with(TapQueue::new())),
         }
     }
 
@@ -95,7 +95,7 @@ impl Tap {
 
 /// Where a source puts what it reads.
 pub struct Inlet {
-    pub(crate) feed: Feed<TapQueue>,
+    pub(crate) feed: FeedBuilder<TapQueue>,
     /// The packet count at which the inlet next checks its memory.
     check_at_packets: u64,
     last_item: CaptureTime,
@@ -106,7 +106,7 @@ pub struct Inlet {
 }
 
 impl Inlet {
-    pub(crate) fn with(feed: Feed<TapQueue>) -> Inlet {
+    pub(crate) fn with(feed: FeedBuilder<TapQueue>) -> Inlet {
         Inlet {
             feed,
             check_at_packets: 0,

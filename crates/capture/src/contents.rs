@@ -10,7 +10,7 @@ use crate::bookmarks::Bookmarks;
 use crate::order::{OrderFinder, StampOrder};
 use crate::records::{PacketRecord, Records, Stated, When};
 use crate::timeline::JUMP;
-use crate::{Fault, Interfaces};
+use crate::{CaptureFault, Interfaces};
 
 /// Statistics that reach this far beyond the frames that they are about are on another clock, or in another unit.
 const ABSURD: Micros = JUMP.times(86_400);
@@ -49,7 +49,7 @@ const WHOLE_FILE: Range<CaptureTime> = CaptureTime::ZERO..CaptureTime::MAX;
 
 /// One interface's frames so far.
 #[derive(Clone, Default)]
-struct Seen {
+struct SeenFrames {
     order: OrderFinder,
     depth: DepthFinder,
     last: CaptureTime,
@@ -64,7 +64,7 @@ struct Seen {
     long_fractions: u64,
 }
 
-impl Seen {
+impl SeenFrames {
     /// Takes the `first` record, and the buffered ones after it until one is of another interface.
     #[inline(never)]
     fn add_own(&mut self, first: &PacketRecord, records: &mut Records, parser: &mut Parser) {
@@ -143,7 +143,7 @@ impl Seen {
 /// Takes the `first` record and the buffered ones after it, each for its own interface and for `all`.
 #[inline(never)]
 fn add_mixed(
-    seen: &mut [Seen],
+    seen: &mut [SeenFrames],
     all: &mut OrderFinder,
     first: &PacketRecord,
     records: &mut Records,
@@ -162,14 +162,14 @@ fn add_mixed(
 
 impl Contents {
     /// Reads all of a capture. A fault after the header only ends the search.
-    pub fn read(reader: Box<dyn Read + Send>) -> Result<Contents, Fault> {
+    pub fn read(reader: Box<dyn Read + Send>) -> Result<Contents, CaptureFault> {
         let (mut records, mut contents) = (Records::new(reader)?, Contents::default());
-        let (mut seen, mut parser) = (Vec::<Seen>::new(), Parser::to_depth(0));
+        let (mut seen, mut parser) = (Vec::<SeenFrames>::new(), Parser::to_depth(0));
         // The order of all frames is that of the first interface's, until another has one.
         let (mut first_interface, mut all) = (None, None::<OrderFinder>);
         loop {
             let found = records.seek();
-            seen.resize(records.interfaces().count(), Seen::default());
+            seen.resize(records.interfaces().count(), SeenFrames::default());
             for drops in Vec::from_iter(records.drain_drops()) {
                 let When::Between { from, to } = drops.when else { continue };
                 let span = seen[drops.interface as usize].span_of_statistics(from, to);
@@ -185,7 +185,8 @@ impl Contents {
             }
             let Ok(Some(record)) = found else {
                 contents.ends_cleanly = found.is_ok();
-                contents.is_corrupt = matches!(found, Err(Fault::Damaged { .. })) && records.ends_corrupt();
+                contents.is_corrupt =
+                    matches!(found, Err(CaptureFault::Damaged { .. })) && records.ends_corrupt();
                 break;
             };
             // With one interface, the reading itself comes upon the gap in time.
@@ -217,7 +218,7 @@ impl Contents {
         let labels = (0..).map(|number| records.interfaces().label(number));
         contents.interfaces =
             seen.into_iter().zip(labels).map(|(seen, label)| (label, seen.order.order)).collect();
-        if 2 * long_fractions > contents.order.frames { Err(Fault::WrongUnit) } else { Ok(contents) }
+        if 2 * long_fractions > contents.order.frames { Err(CaptureFault::WrongUnit) } else { Ok(contents) }
     }
 
     /// Bytes of the decompressed stream that can be left out without changing any frame from `time` on, or its time.

@@ -7,11 +7,11 @@ use std::io;
 #[error("{name}: {fault}")]
 pub struct CaptureError {
     pub name: String,
-    pub fault: Fault,
+    pub fault: CaptureFault,
 }
 
 #[derive(Debug, thiserror::Error)]
-pub enum Fault {
+pub enum CaptureFault {
     #[error("{0}")]
     Io(io::Error),
     #[error("is empty")]
@@ -43,8 +43,8 @@ pub enum Fault {
     RingSize,
 }
 
-impl From<io::Error> for Fault {
-    fn from(error: io::Error) -> Fault {
-        Fault::Io(error)
+impl From<io::Error> for CaptureFault {
+    fn from(error: io::Error) -> CaptureFault {
+        CaptureFault::Io(error)
     }
 }

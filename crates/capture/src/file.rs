@@ -7,11 +7,11 @@ use std::path::Path;
 use crosstap_packet::Frame;
 use crosstap_timing::{CaptureTime, Micros};
 
-use crate::overlap::Overlap;
+use crate::overlap::FileOverlap;
 use crate::records::{PacketRecord, Records};
-use crate::sorter::{Seam, Sorting};
-use crate::timeline::{Patience, Repair, StampTimeline};
-use crate::{Burst, CaptureError, Fault, Listener};
+use crate::sorter::{FrameSeam, Sorting};
+use crate::timeline::{Repair, SortLimits, StampTimeline};
+use crate::{Burst, CaptureError, CaptureFault, Listener};
 
 /// The file name that means standard input.
 pub const STDIN: &str = "-";
@@ -22,33 +22,33 @@ pub struct CaptureFile {
     name: String,
     records: Records,
     timeline: StampTimeline,
-    overlap: Overlap,
+    overlap: FileOverlap,
     input_ended: bool,
     /// Why the input ended, kept until the frames before it are out.
-    fault: Option<Fault>,
+    fault: Option<CaptureFault>,
     /// Another file follows, so the frames that are held wait for it.
     continues: bool,
     /// What lies before the next record.
-    seam: Seam,
+    seam: FrameSeam,
     after_gap: bool,
     interfaces: Interfaces,
     /// By interface number, as far as is known: whether its frames are given out.
     wanted: Vec<bool>,
-    last_held: Origin,
+    last_held: FrameOrigin,
 }
 
 /// Which interface captured a frame, and its timestamp before any repair.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Origin {
+pub struct FrameOrigin {
     /// Counts the [`Notice::Interface`](crate::Notice::Interface)s from zero.
     pub interface: u32,
     pub stamp: Option<CaptureTime>,
 }
 
-impl Origin {
+impl FrameOrigin {
     #[inline(always)]
-    fn of(record: &PacketRecord) -> Origin {
-        Origin { interface: record.interface, stamp: record.time }
+    fn of(record: &PacketRecord) -> FrameOrigin {
+        FrameOrigin { interface: record.interface, stamp: record.time }
     }
 }
 
@@ -79,7 +79,7 @@ impl CaptureFile {
         }
         let name = path.display().to_string();
         match File::open(path).and_then(|file| Ok((file.metadata()?.is_file(), file))) {
-            Ok((true, file)) => CaptureFile::new(name, Box::new(file), Patience::FILE),
+            Ok((true, file)) => CaptureFile::new(name, Box::new(file), SortLimits::FILE),
             Ok((false, pipe)) => CaptureFile::from_reader(name, Box::new(pipe)),
             Err(error) => Err(CaptureError { name, fault: error.into() }),
         }
@@ -91,7 +91,7 @@ impl CaptureFile {
         name: impl Into<String>,
         reader: Box<dyn Read + Send>,
     ) -> Result<CaptureFile, CaptureError> {
-        CaptureFile::new(name.into(), reader, Patience::PIPE)
+        CaptureFile::new(name.into(), reader, SortLimits::PIPE)
     }
 
     /// Reads any stream as a file, so a frame may wait a second of capture time for later ones.
@@ -100,7 +100,7 @@ impl CaptureFile {
         reader: Box<dyn Read + Send>,
         interfaces: Interfaces,
     ) -> Result<CaptureFile, CaptureError> {
-        Ok(CaptureFile { interfaces, ..CaptureFile::new(name.into(), reader, Patience::FILE)? })
+        Ok(CaptureFile { interfaces, ..CaptureFile::new(name.into(), reader, SortLimits::FILE)? })
     }
 
     /// Says what disorder to be ready for. Call it before the file's first frame.
@@ -111,22 +111,22 @@ impl CaptureFile {
     fn new(
         name: String,
         reader: Box<dyn Read + Send>,
-        patience: Patience,
+        patience: SortLimits,
     ) -> Result<CaptureFile, CaptureError> {
         match Records::new(reader) {
             Ok(records) => Ok(CaptureFile {
                 name,
                 records,
                 timeline: StampTimeline::new(patience),
-                overlap: Overlap::default(),
+                overlap: FileOverlap::default(),
                 input_ended: false,
                 fault: None,
                 continues: false,
-                seam: Seam::NextFile,
+                seam: FrameSeam::NextFile,
                 after_gap: false,
                 interfaces: Interfaces::All,
                 wanted: Vec::new(),
-                last_held: Origin::default(),
+                last_held: FrameOrigin::default(),
             }),
             Err(fault) => Err(CaptureError { name, fault }),
         }
@@ -169,7 +169,7 @@ impl CaptureFile {
     /// Goes on with an unread file once this one has ended, on the same clock. Frames that both hold are given
     /// out once.
     pub fn go_on_with(&mut self, next: CaptureFile, after_gap: bool) {
-        (self.name, self.records, self.seam) = (next.name, next.records, Seam::NextFile);
+        (self.name, self.records, self.seam) = (next.name, next.records, FrameSeam::NextFile);
         (self.input_ended, self.wanted) = (false, Vec::new());
         self.timeline.sorting = next.timeline.sorting;
         self.after_gap |= after_gap;
@@ -191,17 +191,17 @@ impl CaptureFile {
     /// Also gives the origin of the frame that was read last. On a pipe that is this frame, unless its timestamp was
     /// so wrong that it waited for the next.
     #[inline(always)]
-    pub fn next_with_origin(&mut self) -> Result<Option<(Frame<'_>, Repair, Origin)>, CaptureError> {
+    pub fn next_with_origin(&mut self) -> Result<Option<(Frame<'_>, Repair, FrameOrigin)>, CaptureError> {
         if !matches!(self.interfaces, Interfaces::All) {
             self.skip_unwanted();
         }
         if let Some(record) = self.records.buffered()
-            && self.seam == Seam::None
+            && self.seam == FrameSeam::None
             && let Some(time) = self.timeline.pass(record.time)
         {
             let PacketRecord { link_type, wire_len, .. } = record;
             let frame = Frame { time, link_type, wire_len, data: self.records.take(&record) };
-            return Ok(Some((frame, self.timeline.repair(), Origin::of(&record))));
+            return Ok(Some((frame, self.timeline.repair(), FrameOrigin::of(&record))));
         }
         // The frame is built here, in line, so that on both paths it stays in registers.
         Ok(if self.release()? {
@@ -214,7 +214,7 @@ impl CaptureFile {
     /// The next frames, if they can be had faster than one by one. It may hold none even so.
     #[inline(always)]
     pub fn burst(&mut self) -> Option<Burst<'_>> {
-        let is_plain = self.seam == Seam::None && matches!(self.interfaces, Interfaces::All);
+        let is_plain = self.seam == FrameSeam::None && matches!(self.interfaces, Interfaces::All);
         let passage = self.timeline.passage().filter(|_| is_plain)?;
         Some(Burst::new(self.records.all_buffered(), passage))
     }
@@ -278,13 +278,13 @@ impl CaptureFile {
         let headers = self.records.headers();
         let found = self.records.seek();
         if self.records.headers() > headers {
-            self.seam = self.seam.max(Seam::Header);
+            self.seam = self.seam.max(FrameSeam::Header);
         }
         // A file's statistics are known from its first reading, and a pipe's go to the listener.
         self.records.drain_drops().for_each(drop);
         match found {
             Ok(Some(record)) if self.is_wanted(record.interface) => {
-                self.last_held = Origin::of(&record);
+                self.last_held = FrameOrigin::of(&record);
                 let bytes = self.records.take(&record);
                 if !self.overlap.repeats(&record, bytes) {
                     let after_gap = std::mem::take(&mut self.after_gap) || record.dropped > 0;

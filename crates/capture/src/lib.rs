@@ -19,11 +19,11 @@ mod timeline;
 
 pub use burst::Burst;
 pub use contents::{Contents, Dropped};
-pub use error::{CaptureError, Fault};
-pub use file::{CaptureFile, Interfaces, Origin, STDIN};
+pub use error::{CaptureError, CaptureFault};
+pub use file::{CaptureFile, FrameOrigin, Interfaces, STDIN};
 pub use input::{Compression, decompressed};
 #[cfg(target_os = "linux")]
-pub use live::{ArrivalStamps, Interface, InterfaceOptions, PollJob, Round};
+pub use live::{ArrivalStamps, Interface, InterfaceOptions, PollJob, PollRound};
 pub use order::StampOrder;
 pub use overlap::MAX_OVERLAP;
 pub use records::{Listener, Notice};

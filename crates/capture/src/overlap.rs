@@ -12,18 +12,18 @@ use crate::records::PacketRecord;
 pub const MAX_OVERLAP: Micros = SECOND;
 
 /// Frames by the hash of their timestamp and bytes, each with how often it came.
-type Frames = HashMap<u64, u32>;
+type FrameCounts = HashMap<u64, u32>;
 
 #[derive(Default)]
-pub(crate) struct Overlap {
+pub(crate) struct FileOverlap {
     /// The previous file's frames from the time of this one's first, less those that have been repeated.
-    previous: Frames,
+    previous: FrameCounts,
     /// This file's frames from the time of the next one's first.
-    current: Frames,
+    current: FrameCounts,
     next_file: Option<CaptureTime>,
 }
 
-impl Overlap {
+impl FileOverlap {
     pub fn expect_file(&mut self, first: Option<CaptureTime>) {
         self.next_file = first;
     }

@@ -43,19 +43,19 @@ impl Sorting {
 }
 
 pub(crate) fn held_bytes(len: usize) -> usize {
-    size_of::<Held>() + len
+    size_of::<HeldFrame>() + len
 }
 
 /// A copy of a frame, ordered by time and then by position in the file.
 #[derive(Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) struct Held {
+pub(crate) struct HeldFrame {
     pub time: CaptureTime,
     pub position: u64,
     /// `time` is not the frame's own.
     pub restamped: bool,
     /// Frames may be missing before it, or the clock stepped there.
     pub after_gap: bool,
-    pub seam: Seam,
+    pub seam: FrameSeam,
     pub link_type: u16,
     pub wire_len: u32,
     pub data: Vec<u8>,
@@ -63,7 +63,7 @@ pub(crate) struct Held {
 
 /// What stands between a frame and the one before it in the stream.
 #[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Seam {
+pub(crate) enum FrameSeam {
     #[default]
     None,
     /// The header of a file that was joined on, as with `cat`.
@@ -72,7 +72,7 @@ pub(crate) enum Seam {
     NextFile,
 }
 
-impl Held {
+impl HeldFrame {
     pub fn frame(&self) -> Frame<'_> {
         Frame { time: self.time, link_type: self.link_type, wire_len: self.wire_len, data: &self.data }
     }
@@ -85,13 +85,13 @@ impl Held {
 /// Most frames come in order and only pass through a queue. The late ones pay for a heap.
 #[derive(Default)]
 pub(crate) struct FrameSorter {
-    in_order: VecDeque<Held>,
-    late: BinaryHeap<Reverse<Held>>,
+    in_order: VecDeque<HeldFrame>,
+    late: BinaryHeap<Reverse<HeldFrame>>,
     bytes: usize,
 }
 
 impl FrameSorter {
-    pub fn push(&mut self, frame: Held) {
+    pub fn push(&mut self, frame: HeldFrame) {
         self.bytes += frame.bytes();
         if self.in_order.back().is_some_and(|last| last.time > frame.time) {
             self.late.push(Reverse(frame));
@@ -110,11 +110,11 @@ impl FrameSorter {
     }
 
     /// The frames that came in order, newest first.
-    pub fn newest(&self) -> impl Iterator<Item = &Held> {
+    pub fn newest(&self) -> impl Iterator<Item = &HeldFrame> {
         self.in_order.iter().rev()
     }
 
-    pub fn pop(&mut self) -> Option<Held> {
+    pub fn pop(&mut self) -> Option<HeldFrame> {
         // A late frame is earlier than the queue's last, so the heap empties first.
         let first = match (self.in_order.front()?, self.late.peek()) {
             (queued, Some(Reverse(late))) if late < queued => self.late.pop()?.0,

@@ -4,7 +4,7 @@ use std::io::{self, Read};
 
 use crosstap_timing::CaptureTime;
 
-use crate::Fault;
+use crate::CaptureFault;
 use crate::records::{PacketRecord, Records, pcapng};
 
 /// Gives `each` an interface's number, as in [`Contents`](crate::Contents), and the next bytes of its stream. A stream
@@ -13,7 +13,7 @@ use crate::records::{PacketRecord, Records, pcapng};
 pub fn split(
     reader: Box<dyn Read + Send>,
     mut each: impl FnMut(usize, &[u8]) -> io::Result<()>,
-) -> io::Result<Option<Fault>> {
+) -> io::Result<Option<CaptureFault>> {
     let mut records = Records::new(reader).map_err(io::Error::other)?;
     // By interface: the capture's section and the link type that its stream is in.
     let (mut sections, mut bytes) = (Vec::new(), Vec::new());

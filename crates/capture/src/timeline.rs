@@ -12,7 +12,7 @@ use crosstap_timing::{CaptureTime, HOUR, Micros, SECOND};
 use crate::clock_step::is_in_true_order;
 use crate::records::{MAX_TIME, PacketRecord};
 use crate::silences::Silences;
-use crate::sorter::{FrameSorter, Held, Seam, Sorting};
+use crate::sorter::{FrameSeam, FrameSorter, HeldFrame, Sorting};
 
 /// Frames up to this far out of order are sorted. A longer step, either way, is a jump.
 pub(crate) const JUMP: Micros = SECOND;
@@ -32,7 +32,7 @@ const CALM_AFTER_DISORDER: u32 = 65_536;
 
 /// How long a frame may wait for later ones.
 #[derive(Clone, Copy)]
-pub(crate) struct Patience {
+pub(crate) struct SortLimits {
     sort_window: Micros,
     /// A frame this far ahead of the one before is held until `witnesses` later frames show whether the clock
     /// really moved or its timestamp is wrong.
@@ -40,12 +40,12 @@ pub(crate) struct Patience {
     witnesses: usize,
 }
 
-impl Patience {
-    pub const FILE: Patience = Patience { sort_window: JUMP, doubted_jump: JUMP, witnesses: 64 };
+impl SortLimits {
+    pub const FILE: SortLimits = SortLimits { sort_window: JUMP, doubted_jump: JUMP, witnesses: 64 };
     /// On a pipe the next frame may be long in coming, so only a frame with a wildly wrong timestamp waits
     /// for it.
-    pub const PIPE: Patience =
-        Patience { sort_window: Micros::ZERO, doubted_jump: JUMP.times(3600), witnesses: 1 };
+    pub const PIPE: SortLimits =
+        SortLimits { sort_window: Micros::ZERO, doubted_jump: JUMP.times(3600), witnesses: 1 };
 
     fn sorts(&self) -> bool {
         self.sort_window > Micros::ZERO
@@ -64,7 +64,7 @@ pub struct Repair {
 }
 
 pub(crate) struct StampTimeline {
-    patience: Patience,
+    patience: SortLimits,
     pub sorting: Sorting,
     first_stamp: Option<CaptureTime>,
     /// The frames that are held at the start, as far as they have come, needed no holding.
@@ -97,9 +97,9 @@ pub(crate) struct StampTimeline {
     passing: bool,
     calm_needed: u32,
     position: u64,
-    unjudged: VecDeque<Held>,
+    unjudged: VecDeque<HeldFrame>,
     sorter: FrameSorter,
-    released: Held,
+    released: HeldFrame,
 }
 
 /// Passes frames for a [`StampTimeline`], and tells it the last one's time when it is dropped.
@@ -131,7 +131,7 @@ impl Drop for FastPass<'_> {
 }
 
 impl StampTimeline {
-    pub fn new(patience: Patience) -> StampTimeline {
+    pub fn new(patience: SortLimits) -> StampTimeline {
         StampTimeline {
             patience,
             sorting: Sorting::UNPREPARED,
@@ -156,7 +156,7 @@ impl StampTimeline {
             position: 0,
             unjudged: VecDeque::new(),
             sorter: FrameSorter::default(),
-            released: Held::default(),
+            released: HeldFrame::default(),
         }
     }
 
@@ -215,7 +215,7 @@ impl StampTimeline {
         self.silences.usual(self.given)
     }
 
-    pub fn hold(&mut self, record: &PacketRecord, bytes: &[u8], seam: Seam, after_gap: bool) {
+    pub fn hold(&mut self, record: &PacketRecord, bytes: &[u8], seam: FrameSeam, after_gap: bool) {
         let PacketRecord { link_type, wire_len, .. } = *record;
         // Writers that have no clock leave zeros.
         let stamp = record.time.filter(|&stamp| stamp > CaptureTime::ZERO || self.position == 0);
@@ -232,7 +232,7 @@ impl StampTimeline {
             self.calm_needed.saturating_sub(1)
         };
         if self.position <= CALM_AFTER_JUMP.into() || self.trusts_start {
-            let follows = seam == Seam::None && now.wrapping_since(self.taken) <= JUMP;
+            let follows = seam == FrameSeam::None && now.wrapping_since(self.taken) <= JUMP;
             self.starts_calmly &=
                 stamp > Some(CaptureTime::ZERO) && !after_gap && (self.position == 0 || follows);
             if self.trusts_start && self.position == 0 {
@@ -249,7 +249,7 @@ impl StampTimeline {
         let mut data = spare.filter(fits).unwrap_or_default();
         bytes.clone_into(&mut data);
         let (position, restamped) = (self.position, stamp.is_none());
-        let frame = Held { time: now, position, restamped, after_gap, seam, link_type, wire_len, data };
+        let frame = HeldFrame { time: now, position, restamped, after_gap, seam, link_type, wire_len, data };
         self.unjudged.push_back(frame);
     }
 
@@ -275,7 +275,7 @@ impl StampTimeline {
         true
     }
 
-    fn finds_gap_before(&mut self, frame: &Held) -> bool {
+    fn finds_gap_before(&mut self, frame: &HeldFrame) -> bool {
         let is_unsortable = frame.time + SMALL_STEP < self.given;
         self.unsortable = if is_unsortable { self.unsortable.saturating_add(1) } else { 0 };
         let silence = if self.given == CaptureTime::ZERO {
@@ -283,7 +283,7 @@ impl StampTimeline {
         } else {
             frame.time.saturating_since(self.given)
         };
-        let is_seam_gap = frame.seam == Seam::Header
+        let is_seam_gap = frame.seam == FrameSeam::Header
             && frame.position > FRAMES_BEFORE_SEAM_GAP
             && silence > SMALL_STEP.max(SEAM_GAP_FACTOR * self.usual_silence());
         // One late frame is a stray. Several mean that the clock stepped, or that their order is lost.
@@ -339,9 +339,9 @@ impl StampTimeline {
         true
     }
 
-    fn may_have_stepped(&self, frame: &Held) -> bool {
+    fn may_have_stepped(&self, frame: &HeldFrame) -> bool {
         self.patience.sorts()
-            && frame.seam == Seam::None
+            && frame.seam == FrameSeam::None
             && frame.position >= self.next_step_check
             && self.clock.is_some_and(|clock| frame.time + SMALL_STEP < clock && clock > self.floor)
             && self.sorter.newest().next().is_some_and(|newest| newest.position + 1 == frame.position)
@@ -352,7 +352,7 @@ impl StampTimeline {
         self.next_step_check = self.position;
         let after = self.unjudged.iter().take(self.patience.witnesses).filter(|frame| !frame.restamped);
         let after = after.map(|held| Frame { time: held.time + self.shift, ..held.frame() });
-        is_in_true_order(self.sorter.newest().take(COMPARED_FRAMES).map(Held::frame), after)
+        is_in_true_order(self.sorter.newest().take(COMPARED_FRAMES).map(HeldFrame::frame), after)
     }
 
     fn witnesses(&self) -> impl Iterator<Item = CaptureTime> {
@@ -377,7 +377,7 @@ impl StampTimeline {
     }
 
     /// Moves the clock to a believed timestamp.
-    fn follow_clock(&mut self, frame: &mut Held) {
+    fn follow_clock(&mut self, frame: &mut HeldFrame) {
         let stamp = frame.time;
         let first_stamp = *self.first_stamp.get_or_insert(stamp);
         let (clock, now, shift) = (self.clock.unwrap_or(stamp), self.now(), self.shift);
@@ -386,7 +386,7 @@ impl StampTimeline {
             // Time goes on from where it was, so the intervals after the step stay true.
             (self.earlier_shift, self.shift) = (shift, now.min(MAX_TIME).max(stamp) - stamp);
             (self.clock, self.floor, frame.after_gap) = (Some(stamp), CaptureTime::ZERO, true);
-            self.has_restarted |= frame.seam == Seam::Header || stamp.abs_diff(first_stamp) < JUMP;
+            self.has_restarted |= frame.seam == FrameSeam::Header || stamp.abs_diff(first_stamp) < JUMP;
         } else if stamp > clock + JUMP {
             // If the clock has caught up again, the shift is no longer needed.
             let fits = |&shift: &Micros| stamp + shift + JUMP >= now;

@@ -30,7 +30,7 @@ pub trait Inspector {
 
 /// How far a scan has got. The default is its start.
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Cursor {
+pub struct ScanCursor {
     /// The brief, compact and full table of IPv4, and then those of IPv6.
     table: u8,
     /// The places from this one on have been read. `None` if none has.
@@ -39,7 +39,7 @@ pub struct Cursor {
 
 impl Tracker {
     /// Shows `inspector` the next part of the open connections. Returns true once it has been shown all.
-    pub fn inspect(&mut self, cursor: &mut Cursor, inspector: &mut impl Inspector) -> bool {
+    pub fn inspect(&mut self, cursor: &mut ScanCursor, inspector: &mut impl Inspector) -> bool {
         let mut part = ScanPortion { state: &mut self.state, inspector, budget: KEYS_PER_PART };
         while cursor.table < 6 && part.budget > 0 {
             match cursor.table {
@@ -59,7 +59,7 @@ struct ScanPortion<'a, I> {
 
 impl<I: Inspector> ScanPortion<'_, I> {
     /// Reads down the cursor's table until that or the budget ends.
-    fn read<const N: usize>(&mut self, store: &ConnectionStore<N>, cursor: &mut Cursor) {
+    fn read<const N: usize>(&mut self, store: &ConnectionStore<N>, cursor: &mut ScanCursor) {
         let (tables, kind) = (&store.tables, usize::from(cursor.table % 3));
         let places = [store.brief.places(), tables.compact.len(), tables.full.len()][kind];
         let mut place = cursor.read_from.map_or(places, |from| from.min(places));
@@ -81,8 +81,8 @@ impl<I: Inspector> ScanPortion<'_, I> {
             }
         }
         *cursor = match place {
-            0 => Cursor { table: cursor.table + 1, read_from: None },
-            _ => Cursor { read_from: Some(place), ..*cursor },
+            0 => ScanCursor { table: cursor.table + 1, read_from: None },
+            _ => ScanCursor { read_from: Some(place), ..*cursor },
         };
     }
 

@@ -16,7 +16,7 @@ use crate::local::Local;
 use crate::machine::Raft;
 use crate::membership::{hand_over, has_answered};
 use crate::resign::{await_successor, resign};
-use crate::slow_disks::SlowDisks;
+use crate::slow_disks::SlowDiskReports;
 use crate::types::Types;
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
@@ -38,7 +38,7 @@ pub async fn watch<M: Machine>(local: &Local<M>, raft: &Raft<M>) -> Infallible {
         tokio::time::sleep(CHECK_INTERVAL).await;
         let metrics = raft.metrics().borrow_watched().clone();
         let own = metrics.replication.as_ref().and_then(|held| held.get(&metrics.id));
-        let log = own.map(|own| Log {
+        let log = own.map(|own| LogIndexes {
             last: metrics.last_log_index,
             on_disk: own.as_ref().map(|entry| entry.index),
             applied: metrics.last_applied.as_ref().map(|entry| entry.index),
@@ -56,7 +56,7 @@ pub async fn watch<M: Machine>(local: &Local<M>, raft: &Raft<M>) -> Infallible {
 }
 
 /// A voter that is far behind counts, since it can vote, and the leader's link may be why it is behind.
-pub fn others_could_lead(metrics: &RaftMetrics<Types>, slow_disks: &SlowDisks) -> bool {
+pub fn others_could_lead(metrics: &RaftMetrics<Types>, slow_disks: &SlowDiskReports) -> bool {
     is_quorum(metrics.membership_config.membership(), |name| {
         *name != metrics.id && has_answered(metrics, name, ANSWER_MEMORY) && !slow_disks.contains(name)
     })
@@ -64,7 +64,7 @@ pub fn others_could_lead(metrics: &RaftMetrics<Types>, slow_disks: &SlowDisks) -
 
 /// A leader's entries, by index.
 #[derive(Clone, Copy)]
-struct Log {
+struct LogIndexes {
     last: Option<u64>,
     on_disk: Option<u64>,
     applied: Option<u64>,
@@ -74,7 +74,7 @@ struct Log {
 #[derive(Default)]
 struct PendingEntries {
     /// The last entry at each check that found a new one, until it is applied.
-    awaited: VecDeque<Entry>,
+    awaited: VecDeque<BacklogEntry>,
     /// An entry has been applied since this node took office.
     is_settled: bool,
     steps_down: u32,
@@ -82,7 +82,7 @@ struct PendingEntries {
 }
 
 #[derive(Clone, Copy, Default)]
-struct Entry {
+struct BacklogEntry {
     index: Option<u64>,
     age: Duration,
     for_own_disk: Duration,
@@ -90,7 +90,7 @@ struct Entry {
 
 impl PendingEntries {
     /// Call this every [`CHECK_INTERVAL`], with the log while this node leads. Says whether an entry is overdue.
-    fn check(&mut self, log: Option<Log>) -> bool {
+    fn check(&mut self, log: Option<LogIndexes>) -> bool {
         self.since_slow += CHECK_INTERVAL;
         if self.since_slow > MEMORY {
             self.steps_down = 0;
@@ -101,14 +101,14 @@ impl PendingEntries {
             return false;
         };
         if self.awaited.back().is_none_or(|entry| entry.index < log.last) {
-            self.awaited.push_back(Entry { index: log.last, ..Entry::default() });
+            self.awaited.push_back(BacklogEntry { index: log.last, ..BacklogEntry::default() });
         }
         if !self.is_settled && self.awaited.front().is_some_and(|first| log.applied >= first.index) {
             // Those behind it have waited for the same.
             self.is_settled = true;
             self.awaited
                 .iter_mut()
-                .for_each(|entry| *entry = Entry { index: entry.index, ..Entry::default() });
+                .for_each(|entry| *entry = BacklogEntry { index: entry.index, ..BacklogEntry::default() });
         }
         self.awaited.retain(|entry| log.applied < entry.index);
         for entry in &mut self.awaited {
@@ -136,14 +136,14 @@ mod tests {
     use openraft::type_config::TypeConfigExt;
 
     use super::*;
-    use crate::types::{Membership, Name};
+    use crate::types::{Name, RaftMembership};
 
     /// A settled leader appends an entry at each check for a minute. Its disk and the commit each trail by so many checks.
     /// Gives the check at which it is first overdue.
     fn overdue_at(backlog: &mut PendingEntries, disk: u64, commit: u64) -> Option<u64> {
-        backlog.check(Some(Log { last: Some(0), on_disk: Some(0), applied: Some(0) }));
+        backlog.check(Some(LogIndexes { last: Some(0), on_disk: Some(0), applied: Some(0) }));
         (1..600u64).find(|&now| {
-            backlog.check(Some(Log {
+            backlog.check(Some(LogIndexes {
                 last: Some(now),
                 on_disk: now.checked_sub(disk),
                 applied: now.checked_sub(commit),
@@ -166,7 +166,7 @@ mod tests {
             backlog.check(None);
             let overdue_at = (1..600u64).find(|&now| {
                 let applied = now.checked_sub(linked_at).map(|since| if since < 5 { 1 } else { now - 5 });
-                backlog.check(Some(Log { last: Some(now), on_disk: Some(now), applied }))
+                backlog.check(Some(LogIndexes { last: Some(now), on_disk: Some(now), applied }))
             });
             assert_eq!(overdue_at, expected);
         }
@@ -192,7 +192,7 @@ mod tests {
     /// The metrics of n0, which leads five voters. All answer, and the others hold none of its entries.
     fn far_ahead() -> (RaftMetrics<Types>, [Name; 5]) {
         let names = ["n0", "n1", "n2", "n3", "n4"].map(Name::from);
-        let group = Membership::new_with_defaults(vec![names.iter().cloned().collect()], []);
+        let group = RaftMembership::new_with_defaults(vec![names.iter().cloned().collect()], []);
         let mut metrics = RaftMetrics::<Types>::new_initial(names[0].clone());
         metrics.membership_config = openraft::StoredMembership::new(None, group).into();
         let just_now = Types::now() + Duration::from_secs(3600);
@@ -207,13 +207,13 @@ mod tests {
         let (mut metrics, names) = far_ahead();
         for (silent, expected) in [(1, true), (2, false)] {
             metrics.heartbeat.as_mut().unwrap().remove(&names[silent]);
-            assert_eq!(others_could_lead(&metrics, &SlowDisks::default()), expected);
+            assert_eq!(others_could_lead(&metrics, &SlowDiskReports::default()), expected);
         }
     }
 
     #[test]
     fn it_stays_if_a_majority_without_it_would_need_a_slow_disk() {
-        let ((metrics, names), slow_disks) = (far_ahead(), SlowDisks::default());
+        let ((metrics, names), slow_disks) = (far_ahead(), SlowDiskReports::default());
         for (slow, expected) in [(1, true), (2, false)] {
             slow_disks.note(&names[slow]);
             assert_eq!(others_could_lead(&metrics, &slow_disks), expected);

@@ -4,7 +4,7 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crosstap_timing::{ELECTION_MAX, ELECTION_MIN, QUIET_LEADER, RAFT_HEARTBEAT};
+use crosstap_timing::{ELECTION_MAX, ELECTION_MIN, Micros, QUIET_LEADER, RAFT_HEARTBEAT};
 use openraft::async_runtime::WatchReceiver;
 use openraft::{Instant as _, SnapshotPolicy};
 use tokio::sync::watch;
@@ -18,29 +18,29 @@ use crate::membership;
 use crate::rpc::Network;
 use crate::types::Name;
 
-const HEARTBEAT_MS: u64 = RAFT_HEARTBEAT.as_millis();
-const ELECTION_MIN_MS: u64 = ELECTION_MIN.as_millis();
-const ELECTION_MAX_MS: u64 = ELECTION_MAX.as_millis();
 /// After this much silence, every follower has begun to look for another leader.
-const LEADER_SILENCE: Duration = Duration::from_millis(2 * ELECTION_MAX_MS);
+const LEADER_SILENCE: Duration = ELECTION_MAX.times(2).to_duration();
 const HAND_OVER_TIMEOUT: Duration = Duration::from_millis(500);
 /// Together they are shorter than an election timeout.
-const FOUNDER_CAMPAIGN_PAUSES_MS: [u64; 5] = [30, 30, 60, 60, 120];
+const FOUNDER_CAMPAIGN_PAUSES: [Duration; 5] = {
+    let ms = Duration::from_millis;
+    [ms(30), ms(30), ms(60), ms(60), ms(120)]
+};
 /// A leader that has crashed stays out of elections for this long, which covers its lease and a split vote. If it
 /// took office again at each start, a node that crashes over and over would lead for ever.
-const SUCCESSION: Duration = Duration::from_millis(4 * ELECTION_MAX_MS);
+const SUCCESSION: Duration = ELECTION_MAX.times(4).to_duration();
 /// The network gives a snapshot three quarters of this to arrive and be synced.
-const SNAPSHOT_MS: u64 = 14_000;
+const SNAPSHOT_TIMEOUT: Micros = Micros::from_secs(14);
 const POLL_AGAIN_AFTER: Duration = Duration::from_secs(1);
 const POLLS_BEFORE_WARNING: u64 = 10;
 
-pub struct Driver<M: Machine> {
+pub struct ReplicaDriver<M: Machine> {
     pub local: Arc<Local<M>>,
     pub machine: StateMachine<M>,
     pub force_vote: bool,
 }
 
-impl<M: Machine> Driver<M> {
+impl<M: Machine> ReplicaDriver<M> {
     /// Returns why the replica ended, once its directory is free.
     pub async fn run(self, stop: watch::Receiver<()>) -> Error {
         let local = self.local.clone();
@@ -131,11 +131,11 @@ impl<M: Machine> Driver<M> {
 
 fn raft_config(may_campaign: bool) -> Result<Arc<openraft::Config>, Error> {
     let config = openraft::Config {
-        heartbeat_interval: HEARTBEAT_MS,
-        heartbeat_min_interval: Some(HEARTBEAT_MS),
-        election_timeout_min: ELECTION_MIN_MS,
-        election_timeout_max: ELECTION_MAX_MS,
-        install_snapshot_timeout: SNAPSHOT_MS,
+        heartbeat_interval: RAFT_HEARTBEAT.as_millis(),
+        heartbeat_min_interval: Some(RAFT_HEARTBEAT.as_millis()),
+        election_timeout_min: ELECTION_MIN.as_millis(),
+        election_timeout_max: ELECTION_MAX.as_millis(),
+        install_snapshot_timeout: SNAPSHOT_TIMEOUT.as_millis(),
         enable_pre_vote: Some(true),
         enable_elect: may_campaign,
         enable_leader_restore: Some(may_campaign),
@@ -169,7 +169,7 @@ async fn reach_floor<M: Machine>(local: &Local<M>, raft: &Raft<M>, mut boot: Boo
     let reach = async {
         let mut progress = raft.data_metrics();
         while !local.gate.try_open(local.store.image().last_held().as_ref()) {
-            timeout(Duration::from_millis(HEARTBEAT_MS), progress.changed()).await.ok();
+            timeout(RAFT_HEARTBEAT.to_duration(), progress.changed()).await.ok();
         }
     };
     tokio::select! {
@@ -181,7 +181,7 @@ async fn reach_floor<M: Machine>(local: &Local<M>, raft: &Raft<M>, mut boot: Boo
 /// A new cluster has no leader whose silence must be waited out. So its founder asks for pre-votes while the other voters
 /// start, until an election has begun. If none does, the usual timeouts take over.
 async fn campaign_as_founder<M: Machine>(raft: &Raft<M>) {
-    for pause in FOUNDER_CAMPAIGN_PAUSES_MS.map(Duration::from_millis) {
+    for pause in FOUNDER_CAMPAIGN_PAUSES {
         raft.trigger().elect(true).await.ok();
         if raft.wait(Some(pause)).metrics(|now| now.current_term > 0, "first election").await.is_ok() {
             return;
@@ -193,8 +193,7 @@ async fn campaign_as_founder<M: Machine>(raft: &Raft<M>) {
 async fn follow_leader<M: Machine>(local: &Local<M>, raft: &Raft<M>) -> Error {
     let (mut changes, metrics) = (raft.server_metrics(), raft.metrics());
     loop {
-        let stopped =
-            matches!(timeout(Duration::from_millis(HEARTBEAT_MS), changes.changed()).await, Ok(Err(_)));
+        let stopped = matches!(timeout(RAFT_HEARTBEAT.to_duration(), changes.changed()).await, Ok(Err(_)));
         let metrics = metrics.borrow_watched();
         match &metrics.running_state {
             Err(fatal) => return Error::failed(fatal),

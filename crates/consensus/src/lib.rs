@@ -22,12 +22,12 @@ mod vote_gate;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use crosstap_net::{Link, Tls};
+use crosstap_net::{Tls, TlsLink};
 pub use crosstap_protocol::boot::LoggedSink;
 use tokio::sync::watch;
 
 pub use crate::boot::{Founding, SinkMarks};
-use crate::driver::Driver;
+use crate::driver::ReplicaDriver;
 pub use crate::interface::{Error, Machine, Peer, Readiness};
 use crate::local::Local;
 use crate::machine::StateMachine;
@@ -76,7 +76,7 @@ impl<M: Machine> Consensus<M> {
         let local = Arc::new(Local::new(name, store, state, tls, seeds, founding, marks));
         let (stop, stopped) = watch::channel(());
         let (ended, end) = watch::channel(None);
-        let driver = Driver { local: local.clone(), machine, force_vote };
+        let driver = ReplicaDriver { local: local.clone(), machine, force_vote };
         tokio::spawn(async move { ended.send_replace(Some(driver.run(stopped).await)) });
         Ok(Self { local, stop, end })
     }
@@ -107,7 +107,7 @@ impl<M: Machine> Consensus<M> {
     }
 
     /// Answers a peer's requests until the link closes or the replica stops.
-    pub async fn serve(&self, peer_name: impl AsRef<str>, link: Link) {
+    pub async fn serve(&self, peer_name: impl AsRef<str>, link: TlsLink) {
         tokio::select! {
             biased;
             _ = self.ended() => {}

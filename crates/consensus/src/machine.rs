@@ -12,7 +12,7 @@ use tokio::sync::watch;
 
 use crate::interface::Machine;
 use crate::store::{self, Image, LogRecord, LogStore};
-use crate::types::{Entry, LogId, Snapshot, SnapshotData, SnapshotMeta, Types, decode, encode};
+use crate::types::{LogEntry, LogId, Snapshot, SnapshotData, SnapshotMeta, Types, decode, encode};
 
 #[derive(Clone)]
 pub struct StateMachine<M> {
@@ -31,7 +31,7 @@ impl<M: Machine> StateMachine<M> {
         if let Some((meta, data)) = &image.snapshot {
             machine.publish(meta, decode(&data.state).map_err(unreadable)?);
         }
-        let unapplied = |entry: &&Entry| Some(&entry.log_id) > image.snapshot_log_id().as_ref();
+        let unapplied = |entry: &&LogEntry| Some(&entry.log_id) > image.snapshot_log_id().as_ref();
         for entry in image.entries.values().filter(unapplied) {
             if Some(&entry.log_id) <= image.committed.as_ref() {
                 machine.apply_entry(entry.clone())?;
@@ -55,7 +55,7 @@ impl<M: Machine> StateMachine<M> {
         self.applied = meta.clone();
     }
 
-    fn apply_entry(&mut self, entry: Entry) -> io::Result<()> {
+    fn apply_entry(&mut self, entry: LogEntry) -> io::Result<()> {
         match entry.payload {
             EntryPayload::Blank => {}
             EntryPayload::Normal(command) => {

@@ -13,7 +13,7 @@ use crate::boot::{Boot, is_majority, is_quorum};
 use crate::interface::{Machine, Peer};
 use crate::local::Local;
 use crate::machine::Raft;
-use crate::types::{Address, Membership, Name, Types};
+use crate::types::{Address, Name, RaftMembership, Types};
 
 const CHECK_INTERVAL: Duration = Duration::from_millis(100);
 /// Time for a retired node to learn of it, and for a new voter to catch up before the old one leaves.
@@ -117,7 +117,7 @@ pub async fn hand_over<M: Machine>(raft: &Raft<M>, preferred: Option<&str>) -> b
 }
 
 /// None without a quorum: the heir would be left a candidate, and the boot rule wants a leader while a voter is silent.
-fn heirs(group: &Membership, leader: &Name, caught_up: &BTreeSet<Name>) -> Vec<Name> {
+fn heirs(group: &RaftMembership, leader: &Name, caught_up: &BTreeSet<Name>) -> Vec<Name> {
     let can_elect = is_quorum(group, |name| caught_up.contains(name));
     group.voter_ids().filter(|name| can_elect && name != leader && caught_up.contains(name)).collect()
 }
@@ -139,7 +139,7 @@ fn caught_up(metrics: &RaftMetrics<Types>) -> BTreeSet<Name> {
 
 /// One step towards `peers`. No step waits for a learner, and none leaves the voters without a live majority.
 fn next_change(
-    group: &Membership,
+    group: &RaftMembership,
     peers: &[Peer],
     caught_up: &BTreeSet<Name>,
     grace_over: bool,
@@ -175,7 +175,7 @@ mod tests {
     #[test]
     fn a_leader_has_heirs_only_while_one_could_be_elected() {
         let names = ["n0", "n1", "n2", "n3", "n4"].map(Name::from);
-        let group = Membership::new_with_defaults(vec![names.iter().cloned().collect()], []);
+        let group = RaftMembership::new_with_defaults(vec![names.iter().cloned().collect()], []);
         let heirs_of = |running: usize| heirs(&group, &names[0], &names[..running].iter().cloned().collect());
         assert_eq!((heirs_of(2), heirs_of(3)), (Vec::new(), names[1..3].to_vec()));
     }

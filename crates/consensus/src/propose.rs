@@ -8,14 +8,14 @@ use tokio::time::{sleep, timeout};
 
 use crate::interface::{Error, Machine};
 use crate::local::Local;
-use crate::rpc::{Patience, Request};
-use crate::types::{self, Command};
+use crate::rpc::{CallTimeouts, RaftRequest};
+use crate::types::{self, EncodedCommand};
 
 const MAX_COMMAND_BYTES: usize = 16 << 20;
 const TIMEOUT: Duration = crosstap_timing::PROPOSAL.to_duration();
 const RETRY_PAUSE: Duration = Duration::from_millis(25);
 
-pub fn encode(command: &impl Serialize) -> Result<Command, Error> {
+pub fn encode(command: &impl Serialize) -> Result<EncodedCommand, Error> {
     let bytes = types::encode(command).map_err(|error| Error::BadCommand(error.to_string()))?;
     if bytes.len() > MAX_COMMAND_BYTES {
         return Err(Error::BadCommand(format!(
@@ -23,10 +23,10 @@ pub fn encode(command: &impl Serialize) -> Result<Command, Error> {
             bytes.len()
         )));
     }
-    Ok(Command(bytes))
+    Ok(EncodedCommand(bytes))
 }
 
-pub async fn propose<M: Machine>(local: &Local<M>, command: Command) -> Result<(), Error> {
+pub async fn propose<M: Machine>(local: &Local<M>, command: EncodedCommand) -> Result<(), Error> {
     let mut leader = local.leader.subscribe();
     let mut obstacle = String::new();
     let attempts = async {
@@ -51,7 +51,7 @@ pub async fn propose<M: Machine>(local: &Local<M>, command: Command) -> Result<(
     timeout(TIMEOUT, attempts).await.map_err(|_| Error::Unconfirmed(obstacle))
 }
 
-async fn submit<M: Machine>(local: &Local<M>, leader: &str, command: Command) -> Result<(), String> {
+async fn submit<M: Machine>(local: &Local<M>, leader: &str, command: EncodedCommand) -> Result<(), String> {
     let raft = local.raft.get().ok_or("this node is still starting")?;
     let leader = leader.into();
     if leader == local.name {
@@ -61,7 +61,7 @@ async fn submit<M: Machine>(local: &Local<M>, leader: &str, command: Command) ->
     let address = membership.get_node(&leader).ok_or("the leader's address is not known yet")?;
     local
         .dialer
-        .call(&leader, address, &Request::Propose(command), Patience::PROPOSAL)
+        .call(&leader, address, &RaftRequest::Propose(command), CallTimeouts::PROPOSAL)
         .await
         .map(drop)
         .map_err(|error| error.to_string())

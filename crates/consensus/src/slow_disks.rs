@@ -11,9 +11,9 @@ pub const SLOW_DISK_MEMORY: Duration = Duration::from_secs(10);
 
 /// When each peer last said that its disk is slow. An entry that waits for such a disk is not the leader's fault.
 #[derive(Default)]
-pub struct SlowDisks(Mutex<BTreeMap<Name, Instant>>);
+pub struct SlowDiskReports(Mutex<BTreeMap<Name, Instant>>);
 
-impl SlowDisks {
+impl SlowDiskReports {
     pub fn note(&self, peer: &Name) {
         self.0.lock().expect("no panic happens under this lock").insert(peer.clone(), Instant::now());
     }

@@ -8,12 +8,12 @@ use bytes::Bytes;
 use openraft::type_config::alias;
 use serde::{Deserialize, Serialize};
 
-openraft::declare_raft_types!(pub Types: D = Command, R = (), NodeId = Name, Node = Address);
+openraft::declare_raft_types!(pub Types: D = EncodedCommand, R = (), NodeId = Name, Node = Address);
 
-pub type Entry = alias::EntryOf<Types>;
+pub type LogEntry = alias::EntryOf<Types>;
 pub type LogId = alias::LogIdOf<Types>;
 pub type Vote = alias::VoteOf<Types>;
-pub type Membership = openraft::Membership<Name, Address>;
+pub type RaftMembership = openraft::Membership<Name, Address>;
 pub type SnapshotMeta = alias::SnapshotMetaOf<Types>;
 pub type Snapshot = alias::SnapshotOf<Types, SnapshotData>;
 
@@ -46,9 +46,9 @@ impl fmt::Display for Name {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Command(pub Bytes);
+pub struct EncodedCommand(pub Bytes);
 
-impl fmt::Display for Command {
+impl fmt::Display for EncodedCommand {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{} bytes", self.0.len())
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crosstap_packet::TapId;
-use crosstap_record::{Bare, Booking, LinkBooking, Output, Record, RecordBatch, Taps};
+use crosstap_record::{Bare, Booking, LinkBooking, Record, RecordBatch, Taps, TrackerOutput};
 use crosstap_timing::CaptureTime;
 
 use crate::batches::{BareBatches, Taker};
@@ -121,7 +121,7 @@ impl Exporter {
 }
 
 /// Every tap that a record or a booking names must be in the labels.
-impl Output for Exporter {
+impl TrackerOutput for Exporter {
     fn write(&mut self, batch: &RecordBatch) {
         // Narrow rows may wait for the cut, where a panic would end the process and not just stop a shard.
         for (rows, missing_taps) in batch.narrow_runs() {

@@ -14,7 +14,7 @@ use crate::names::{self, Numbered};
 use crate::tap::CapturedTap;
 use crate::{clocks, overlaps};
 
-pub type Files = Vec<Arc<InputFile>>;
+pub type InputFiles = Vec<Arc<InputFile>>;
 
 /// With more interfaces than this, a file is copied apart, instead of being read by each.
 const MAX_READERS: usize = 16;
@@ -22,8 +22,8 @@ const MAX_READERS: usize = 16;
 /// The taps, in name order.
 pub fn group(lists: Vec<List<Arc<InputFile>>>, tolerance: SignedMicros) -> anyhow::Result<Vec<CapturedTap>> {
     let grouper = Grouper { tolerance };
-    let (mut named, mut listed) = (BTreeMap::<String, Files>::new(), Vec::new());
-    let mut found = BTreeMap::<String, Vec<Files>>::new();
+    let (mut named, mut listed) = (BTreeMap::<String, InputFiles>::new(), Vec::new());
+    let mut found = BTreeMap::<String, Vec<InputFiles>>::new();
     let is_alone = lists.len() == 1;
     for List { name, folder, files } in lists.into_iter().filter(|list| !list.files.is_empty()) {
         // Folders for each day hold the same taps again.
@@ -68,7 +68,7 @@ fn clash(one: &InputFile, other: &InputFile, name: &str) -> anyhow::Error {
 }
 
 /// Sorts files by their first frames, since a shell puts `cap10` before `cap2`. Files without a frame come last.
-pub fn in_order(mut files: Files) -> Files {
+pub fn in_order(mut files: InputFiles) -> InputFiles {
     files.sort_by_cached_key(|file| (file.head.first.unwrap_or(CaptureTime::MAX), names::rank(&file.path)));
     files
 }
@@ -79,7 +79,11 @@ struct Grouper {
 
 impl Grouper {
     /// Files are one tap's if their names differ only in numbers and dates, and each follows the one before.
-    fn add_rotations(&self, files: Files, found: &mut BTreeMap<String, Vec<Files>>) -> anyhow::Result<()> {
+    fn add_rotations(
+        &self,
+        files: InputFiles,
+        found: &mut BTreeMap<String, Vec<InputFiles>>,
+    ) -> anyhow::Result<()> {
         let alike = split_by(files, |file| {
             (file.is_pipe().then(|| file.path.clone()), Numbered::of(&file.path).texts)
         });
@@ -113,7 +117,7 @@ impl Grouper {
     }
 
     /// Where names have both a tap's number and a counter, the tap's is the one that leaves fewest groups.
-    fn sequences(&self, files: Files) -> Vec<Files> {
+    fn sequences(&self, files: InputFiles) -> Vec<InputFiles> {
         /// Each further one multiplies the work.
         const MAX_NUMBERS_TRIED: usize = 3;
         if self.is_sequence(&files) {
@@ -186,27 +190,27 @@ pub fn follows_in_time(earlier: &InputFile, later: &InputFile) -> bool {
 }
 
 /// Keeps the files' order within each group.
-pub fn split_by<Key: Ord>(files: Files, key: impl Fn(&InputFile) -> Key) -> Vec<Files> {
-    let mut groups = BTreeMap::<Key, Files>::new();
+pub fn split_by<Key: Ord>(files: InputFiles, key: impl Fn(&InputFile) -> Key) -> Vec<InputFiles> {
+    let mut groups = BTreeMap::<Key, InputFiles>::new();
     files.into_iter().for_each(|file| groups.entry(key(&file)).or_default().push(file));
     groups.into_values().collect()
 }
 
 /// Equal files with different names may be two taps in series.
-fn without_namesake_copies(files: Files) -> anyhow::Result<Files> {
+fn without_namesake_copies(files: InputFiles) -> anyhow::Result<InputFiles> {
     let namesakes = split_by(files, |file| names::default_name(&file.path));
     Ok(in_order(namesakes.into_iter().map(without_copies).collect::<Result<Vec<_>, _>>()?.concat()))
 }
 
 /// Puts one tap's files in order, without those whose frames are all the start of another's.
-fn without_copies(files: Files) -> anyhow::Result<Files> {
+fn without_copies(files: InputFiles) -> anyhow::Result<InputFiles> {
     let mut paths = BTreeSet::new();
     for file in files.iter().filter(|file| !file.is_pipe()) {
         if !paths.insert(file.path.canonicalize()?) {
             bail!("{} is given twice", file.name());
         }
     }
-    let mut kept = Files::new();
+    let mut kept = InputFiles::new();
     for mut file in in_order(files) {
         let same_start = kept.iter_mut().rev().take_while(|other| other.head.first == file.head.first);
         let mut original = None;
@@ -241,7 +245,7 @@ fn is_start_of(part: &InputFile, whole: &InputFile) -> bool {
 }
 
 /// A tap for each interface that has frames. The first also takes the drops of those that have none.
-fn by_interface(name: String, files: Files) -> Vec<CapturedTap> {
+fn by_interface(name: String, files: InputFiles) -> Vec<CapturedTap> {
     let is_split = files.iter().any(|file| in_use(file).count() > 1);
     let labels = Vec::from_iter(BTreeSet::from_iter(files.iter().flat_map(|file| in_use(file)).cloned()));
     if !is_split {

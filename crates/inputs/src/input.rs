@@ -9,7 +9,7 @@ use std::sync::{Arc, OnceLock};
 
 use anyhow::{Context, ensure};
 use crosstap_capture::{
-    CaptureError, CaptureFile, Compression, Contents, Fault, Interfaces, Repair, Sorting,
+    CaptureError, CaptureFault, CaptureFile, Compression, Contents, Interfaces, Repair, Sorting,
 };
 use crosstap_packet::{Frame, TcpSearch};
 use crosstap_timing::{CaptureTime, SECOND};
@@ -101,7 +101,7 @@ fn without_foreign(
     let (mut files, mut empty) = (Vec::new(), Vec::new());
     for file in list.files {
         match file {
-            Err(error @ CaptureError { fault: Fault::Foreign, .. }) if list.folder.is_some() => {
+            Err(error @ CaptureError { fault: CaptureFault::Foreign, .. }) if list.folder.is_some() => {
                 tracing::warn!("{error}, and is left out");
             }
             Ok(file) if file.size_bytes == 0 && list.folder.is_some() => {
@@ -139,12 +139,12 @@ impl InputFile {
         };
         match input.look() {
             // A file that is merely cut short must not stop the others from being read: it is reported in its turn.
-            Ok(()) | Err(Fault::Empty | Fault::Truncated { .. }) => Ok(input),
+            Ok(()) | Err(CaptureFault::Empty | CaptureFault::Truncated { .. }) => Ok(input),
             Err(fault) => Err(CaptureError { name: input.name(), fault }),
         }
     }
 
-    fn look(&mut self) -> Result<(), Fault> {
+    fn look(&mut self) -> Result<(), CaptureFault> {
         self.size_bytes = match &self.copy {
             Some(copy) => copy.bytes(),
             None => self.path.metadata()?.len(),

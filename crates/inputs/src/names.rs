@@ -85,19 +85,22 @@ impl Numbered {
 }
 
 /// The numbers that would change from file to file, if names with the same texts were those of rotations.
-pub struct Serial {
+pub struct RotationNumbers {
     places: Vec<usize>,
     /// They are a date or a time. Otherwise it is the last number that varies, which may be a tap's.
     pub is_date: bool,
 }
 
-impl Serial {
-    pub fn of<'a>(paths: impl Iterator<Item = &'a Path>) -> Serial {
+impl RotationNumbers {
+    pub fn of<'a>(paths: impl Iterator<Item = &'a Path>) -> RotationNumbers {
         let names = Vec::from_iter(paths.map(Numbered::of));
         let varying = varying(&names);
         let dates = Vec::from_iter(varying.iter().copied().filter(|&at| names[0].is_in_date(at)));
         let is_date = !dates.is_empty();
-        Serial { places: if is_date { dates } else { Vec::from_iter(varying.last().copied()) }, is_date }
+        RotationNumbers {
+            places: if is_date { dates } else { Vec::from_iter(varying.last().copied()) },
+            is_date,
+        }
     }
 
     /// What the files of one rotation have in common: the folder, unless it is a day's, and the other numbers.
@@ -257,7 +260,7 @@ mod tests {
             ("vlan2001-20260101.pcap vlan2002-20260101.pcap", false, true),
         ] {
             let paths = paths(files);
-            let serial = Serial::of(paths.iter().copied());
+            let serial = RotationNumbers::of(paths.iter().copied());
             assert_eq!(
                 (serial.is_date, serial.rest(paths[0]) == serial.rest(paths[1])),
                 (is_date, is_one),

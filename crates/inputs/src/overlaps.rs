@@ -12,9 +12,9 @@ use crosstap_capture::MAX_OVERLAP;
 use crosstap_timing::{CaptureTime, Micros, SignedMicros};
 
 use crate::clocks;
-use crate::grouping::{Files, follows_in_time, in_order, split_by};
+use crate::grouping::{InputFiles, follows_in_time, in_order, split_by};
 use crate::input::InputFile;
-use crate::names::Serial;
+use crate::names::RotationNumbers;
 use crate::tap::CapturedTap;
 use crate::text::seconds;
 
@@ -45,15 +45,16 @@ pub fn refuse_within_tap(tap: &CapturedTap) -> anyhow::Result<()> {
 
 /// Takes like-named files, in groups that are to be a tap each. Where their names could be one rotation's, some groups
 /// must run together, and each of the others must have its middle in the time of one of those.
-pub fn refuse_split_rotation(groups: &[Files], tolerance: SignedMicros) -> anyhow::Result<()> {
-    let timed =
-        |files: &Files| Files::from_iter(files.iter().filter(|file| file.head.first.is_some()).cloned());
+pub fn refuse_split_rotation(groups: &[InputFiles], tolerance: SignedMicros) -> anyhow::Result<()> {
+    let timed = |files: &InputFiles| {
+        InputFiles::from_iter(files.iter().filter(|file| file.head.first.is_some()).cloned())
+    };
     let groups = Vec::from_iter(groups.iter().map(timed).filter(|files| !files.is_empty()));
     let group_of = BTreeMap::from_iter(
         groups.iter().enumerate().flat_map(|(at, files)| files.iter().map(move |file| (&file.path, at))),
     );
     let runs = Vec::from_iter(groups.iter().map(|files| FileSeries::of(files, tolerance.unsigned_abs())));
-    let serial = Serial::of(group_of.keys().map(|path| path.as_path()));
+    let serial = RotationNumbers::of(group_of.keys().map(|path| path.as_path()));
     for files in split_by(in_order(groups.concat()), |file| serial.rest(&file.path)) {
         let members = BTreeSet::from_iter(files.iter().map(|file| group_of[&file.path]));
         let others = |at: usize| members.iter().filter(move |&&other| other != at).map(|&other| &runs[other]);
@@ -88,7 +89,7 @@ struct FileSeries {
 }
 
 impl FileSeries {
-    fn of(files: &Files, tolerance: Micros) -> FileSeries {
+    fn of(files: &InputFiles, tolerance: Micros) -> FileSeries {
         let orders = || files.iter().map(|file| file.contents.order);
         let frames: u128 = orders().map(|order| u128::from(order.frames)).sum();
         let sum_us: u128 =

@@ -8,12 +8,12 @@ use fearless_simd::{Level, dispatch};
 const GROUP_PACKETS: usize = 32;
 
 #[derive(Default)]
-pub struct Packets {
+pub struct GroupParser {
     parser: Parser,
     group: Box<([Parsed; GROUP_PACKETS], [CaptureTime; GROUP_PACKETS])>,
 }
 
-impl Packets {
+impl GroupParser {
     /// Gives `each` the frames' packets with their times, and returns how many frames there were.
     #[inline(always)]
     pub fn parse<'f>(
@@ -21,7 +21,7 @@ impl Packets {
         frames: impl Iterator<Item = Frame<'f>>,
         mut each: impl FnMut(&Parsed, CaptureTime),
     ) -> u64 {
-        let (Packets { parser, group }, mut all) = (self, 0);
+        let (GroupParser { parser, group }, mut all) = (self, 0);
         let (packets, times) = &mut **group;
         dispatch!(Level::new(), simd => {
             let (mut frames, mut has_ended) = (frames, false);

@@ -11,7 +11,7 @@ use std::sync::mpsc::{Receiver, RecvTimeoutError, SyncSender, sync_channel};
 use std::time::Duration;
 
 use anyhow::Context;
-use crosstap_capture::{CaptureError, CaptureFile, Fault, STDIN};
+use crosstap_capture::{CaptureError, CaptureFault, CaptureFile, STDIN};
 use crosstap_timing::CaptureTime;
 
 use crate::temp_copy::TempCopy;
@@ -67,9 +67,11 @@ impl Pipe {
             match first {
                 Ok(Some(first)) => return Ok(Some(first)),
                 _ if self.received.get_ref().len() < START_BYTES && self.receive() => {}
-                Err(error @ CaptureError { fault: Fault::Foreign | Fault::OtherFormat(_), .. })
-                    if self.error.is_none() =>
-                {
+                Err(
+                    error @ CaptureError {
+                        fault: CaptureFault::Foreign | CaptureFault::OtherFormat(_), ..
+                    },
+                ) if self.error.is_none() => {
                     return Err(error);
                 }
                 _ => return Ok(None),

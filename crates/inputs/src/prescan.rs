@@ -5,11 +5,11 @@
 
 use crosstap_capture::{CaptureFile, Repair};
 use crosstap_packet::{Frame, Parsed};
-use crosstap_slice::{Batcher, Cutter, Feed};
+use crosstap_slice::{Batcher, Cutter, FeedBuilder};
 use crosstap_timing::CaptureTime;
 
 use crate::input::SMALL_BYTES;
-use crate::packets::Packets;
+use crate::packets::GroupParser;
 use crate::tap::CapturedTap;
 
 /// Captures are prescanned only up to this size in all, since their batches wait in memory.
@@ -20,10 +20,10 @@ pub trait PrescanReader: Sync {
     type Cutter: Cutter;
     type Output: Send;
 
-    fn start(&self, tap: &CapturedTap) -> Option<Feed<Self::Cutter>>;
+    fn start(&self, tap: &CapturedTap) -> Option<FeedBuilder<Self::Cutter>>;
 
     /// `feed` has had all of the tap's frames.
-    fn finish(&self, tap: &CapturedTap, feed: Feed<Self::Cutter>) -> Option<Self::Output>;
+    fn finish(&self, tap: &CapturedTap, feed: FeedBuilder<Self::Cutter>) -> Option<Self::Output>;
 }
 
 /// Prescans nothing.
@@ -31,11 +31,11 @@ impl PrescanReader for () {
     type Cutter = Batcher;
     type Output = ();
 
-    fn start(&self, _: &CapturedTap) -> Option<Feed> {
+    fn start(&self, _: &CapturedTap) -> Option<FeedBuilder> {
         None
     }
 
-    fn finish(&self, _: &CapturedTap, _: Feed) -> Option<()> {
+    fn finish(&self, _: &CapturedTap, _: FeedBuilder) -> Option<()> {
         None
     }
 }
@@ -58,14 +58,14 @@ pub fn has_room(taps: &[CapturedTap], memory_bytes: u64) -> bool {
 
 /// Parses a sample's frames, through a feed as long as that may be kept.
 pub struct Prescan<C = Batcher> {
-    feed: Option<Feed<C>>,
+    feed: Option<FeedBuilder<C>>,
     end: Option<PrescanEnd>,
-    packets: Packets,
+    packets: GroupParser,
 }
 
 impl<C: Cutter> Prescan<C> {
     pub fn without_feed() -> Prescan<C> {
-        Prescan { feed: None, end: None, packets: Packets::default() }
+        Prescan { feed: None, end: None, packets: GroupParser::default() }
     }
 
     pub fn start(reader: &impl PrescanReader<Cutter = C>, tap: &CapturedTap) -> Prescan<C> {
@@ -75,7 +75,7 @@ impl<C: Cutter> Prescan<C> {
         Prescan { feed: is_plain.then(|| reader.start(tap)).flatten(), ..Prescan::without_feed() }
     }
 
-    /// See [`Packets::parse`].
+    /// See [`GroupParser::parse`].
     #[inline(always)]
     pub fn parse<'f>(
         &mut self,

@@ -75,7 +75,7 @@ impl Sieve {
     #[inline(always)]
     pub fn add(&mut self, packet: Sighted) {
         self.chosen[self.chosen_len % CHOSEN_PACKETS] = packet;
-        let lowest = u64::from(Numbers::of(&packet.segment).lowest_rank(packet.name)) << 32;
+        let lowest = u64::from(MatchNumbers::of(&packet.segment).lowest_rank(packet.name)) << 32;
         self.chosen_len += usize::from(lowest <= self.highest_hash);
         if self.chosen_len == CHOSEN_PACKETS {
             self.note_chosen();
@@ -100,7 +100,7 @@ impl Sieve {
     }
 
     fn note_numbers(&mut self, Sighted { ref segment, time, name, is_known, is_stale }: Sighted) {
-        let (own, other, numbers) = (name.sender as u8, name.sender.other() as u8, Numbers::of(segment));
+        let (own, other, numbers) = (name.sender as u8, name.sender.other() as u8, MatchNumbers::of(segment));
         let (flags, has_timestamps) = (segment.flags(), segment.marks().any(Marks::TIMESTAMPS));
         let is_distinct = segment.ip_id() != 0 || has_timestamps;
         // The kind tells numbers apart that are equal by chance.
@@ -179,7 +179,7 @@ pub struct Sighted {
 }
 
 /// What a packet may be matched by.
-struct Numbers {
+struct MatchNumbers {
     itself: u32,
     end: u32,
     ack: u32,
@@ -187,12 +187,12 @@ struct Numbers {
     ts_ecr: u32,
 }
 
-impl Numbers {
+impl MatchNumbers {
     #[inline(always)]
-    fn of(segment: &SegmentIdentity) -> Numbers {
+    fn of(segment: &SegmentIdentity) -> MatchNumbers {
         let &SegmentIdentity { end, ack, ts_val, ts_ecr, .. } = segment;
         let end = end.wrapping_add(segment.flags().any(Flags::SYN | Flags::FIN).into());
-        Numbers { itself: end.wrapping_add(ack), end, ack, ts_val, ts_ecr }
+        MatchNumbers { itself: end.wrapping_add(ack), end, ack, ts_val, ts_ecr }
     }
 
     #[inline(always)]

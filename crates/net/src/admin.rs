@@ -12,7 +12,7 @@ use futures::stream::{FuturesUnordered, StreamExt};
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout, timeout_at};
 
-use crate::{Client, Identity, Service, Target, Tls};
+use crate::{Client, Identity, Service, TargetNode, Tls};
 
 pub const MAX_ADMIN_FRAME_BYTES: usize = 64 << 20;
 pub(crate) const STATUS_TIMEOUT: Duration = crosstap_timing::STATUS_TIMEOUT.to_duration();
@@ -220,7 +220,8 @@ impl AdminClient {
         let silence = || NotYet(format!("{node}: no answer"));
         // The cluster learns that its leader has moved only by a command to that leader.
         let listed = self.nodes.iter().filter(|entry| entry.name == name);
-        let target = listed.fold(Target::new(name, address), |target, entry| target.or_at(&entry.address));
+        let target =
+            listed.fold(TargetNode::new(name, address), |target, entry| target.or_at(&entry.address));
         let client = Client::new(self.tls.clone(), Service::Admin);
         let others_word = async {
             if self.nodes.iter().any(|other| other.name != name) {

@@ -7,7 +7,7 @@ use futures::future::select_ok;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
-use crate::{Link, Service, Tls};
+use crate::{Service, Tls, TlsLink};
 
 const ON_DEMAND_TIMEOUT: Duration = crosstap_timing::NEW_LINK.to_duration();
 const RETRY_AFTER_FAILURE: Duration = Duration::from_millis(200);
@@ -17,18 +17,18 @@ const MAX_ATTEMPTS: usize = 2;
 
 /// A node to connect to.
 #[derive(Clone, Debug)]
-pub struct Target {
+pub struct TargetNode {
     pub(crate) name: String,
     addresses: Vec<String>,
 }
 
-impl Target {
-    pub fn new(name: &str, address: &str) -> Target {
-        Target { name: name.into(), addresses: vec![address.into()] }
+impl TargetNode {
+    pub fn new(name: &str, address: &str) -> TargetNode {
+        TargetNode { name: name.into(), addresses: vec![address.into()] }
     }
 
     /// Adds an address at which the node may be instead. All addresses are tried at once.
-    pub fn or_at(mut self, address: &str) -> Target {
+    pub fn or_at(mut self, address: &str) -> TargetNode {
         if !self.addresses.iter().any(|known| known == address) {
             self.addresses.push(address.into());
         }
@@ -51,13 +51,13 @@ pub trait Session: Send {
     const RETRY: Retry;
 
     /// Asked before each attempt, because a node can move.
-    fn target(&self) -> Target;
+    fn target(&self) -> TargetNode;
 
     /// Waits until there is a use for a link. False ends the session.
     fn wait_for_demand(&mut self) -> impl Future<Output = bool> + Send;
 
     /// Uses a link until it fails or is no longer needed. `handshake` is how long it took to connect.
-    fn use_link(&mut self, link: Link, handshake: Duration) -> impl Future<Output = ()> + Send;
+    fn use_link(&mut self, link: TlsLink, handshake: Duration) -> impl Future<Output = ()> + Send;
 
     fn handle_connect_error(&mut self, error: io::Error);
 }
@@ -75,7 +75,7 @@ impl Client {
     }
 
     /// One attempt.
-    pub async fn connect(&self, target: &Target) -> io::Result<Link> {
+    pub async fn connect(&self, target: &TargetNode) -> io::Result<TlsLink> {
         let attempts: Vec<_> = target
             .addresses
             .iter()
@@ -104,7 +104,7 @@ impl Client {
         }
     }
 
-    async fn connect_persistently(&self, session: &mut impl Session) -> (Link, Duration) {
+    async fn connect_persistently(&self, session: &mut impl Session) -> (TlsLink, Duration) {
         let (mut attempts, mut next_attempt) = (JoinSet::new(), Instant::now());
         loop {
             tokio::select! {
@@ -123,7 +123,10 @@ impl Client {
         }
     }
 
-    fn timed_connect(&self, target: Target) -> impl Future<Output = io::Result<(Link, Duration)>> + use<> {
+    fn timed_connect(
+        &self,
+        target: TargetNode,
+    ) -> impl Future<Output = io::Result<(TlsLink, Duration)>> + use<> {
         let client = self.clone();
         async move {
             let began = Instant::now();

@@ -24,21 +24,21 @@ const CLOCK_INTERVAL: Duration = Duration::from_secs(10);
 
 /// A connection to an authenticated peer. It closes when both halves are dropped. Both fail once the peer's
 /// certificate is revoked.
-pub struct Link {
+pub struct TlsLink {
     stream: Box<TlsStream>,
     herald: Herald,
     peer: Arc<FarEnd>,
 }
 
-impl std::fmt::Debug for Link {
+impl std::fmt::Debug for TlsLink {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.debug_tuple("Link").field(self.stream.get_ref().0).finish()
     }
 }
 
-impl Link {
-    pub(crate) fn new(stream: TlsStream, herald: Herald, peer: Arc<FarEnd>) -> Link {
-        Link { stream: Box::new(stream), herald, peer }
+impl TlsLink {
+    pub(crate) fn new(stream: TlsStream, herald: Herald, peer: Arc<FarEnd>) -> TlsLink {
+        TlsLink { stream: Box::new(stream), herald, peer }
     }
 
     /// For an accepted link: whether its TCP connection ends at the peer's own host, and not at a proxy.
@@ -54,13 +54,13 @@ impl Link {
     }
 
     /// Splits the link into its reading and writing halves. It must be called within a tokio runtime.
-    pub fn split(self) -> (Reader, Writer) {
+    pub fn split(self) -> (LinkReader, LinkWriter) {
         let (read, write) = tokio::io::split(self.stream);
         let outlet =
             Arc::new(Mutex::new(SendingHalf { stream: write, is_between_frames: true, is_in_use: false }));
         let mut notices = JoinSet::new();
         notices.spawn(send_notices(self.herald, Arc::downgrade(&outlet)));
-        let reader = Reader {
+        let reader = LinkReader {
             stream: read,
             peer: self.peer.clone(),
             is_in_notice: false,
@@ -69,11 +69,11 @@ impl Link {
             body: Vec::new(),
             is_finished: false,
         };
-        (reader, Writer { outlet, peer: self.peer, _notices: notices })
+        (reader, LinkWriter { outlet, peer: self.peer, _notices: notices })
     }
 }
 
-pub struct Reader {
+pub struct LinkReader {
     stream: ReadHalf<Box<TlsStream>>,
     peer: Arc<FarEnd>,
     is_in_notice: bool,
@@ -83,13 +83,13 @@ pub struct Reader {
     is_finished: bool,
 }
 
-impl Reader {
+impl LinkReader {
     /// That of the certificate which the peer has proved to be its own.
     pub(crate) fn peers_generation(&self) -> u64 {
         self.peer.certificate().generation
     }
 
-    /// Whether the peer has called [`Writer::finish`]. Nothing on the way can feign that.
+    /// Whether the peer has called [`LinkWriter::finish`]. Nothing on the way can feign that.
     pub fn is_finished(&self) -> bool {
         self.is_finished
     }
@@ -166,13 +166,13 @@ impl Reader {
     }
 }
 
-pub struct Writer {
+pub struct LinkWriter {
     outlet: Arc<Mutex<SendingHalf>>,
     peer: Arc<FarEnd>,
     _notices: JoinSet<()>,
 }
 
-impl Writer {
+impl LinkWriter {
     /// Sends the parts as one frame, and returns once the kernel has all of it.
     ///
     /// This is not cancel safe: after a cancelled call, drop the link.

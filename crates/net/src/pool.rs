@@ -11,11 +11,11 @@ use futures::FutureExt;
 use futures::future::{Either, select};
 use tokio::time::timeout;
 
-use crate::{Client, Reader, Target, Writer};
+use crate::{Client, LinkReader, LinkWriter, TargetNode};
 
 const IDLE_LINKS_PER_NODE: usize = 4;
 
-type Halves = (Reader, Writer);
+type Halves = (LinkReader, LinkWriter);
 
 pub struct Pool {
     client: Client,
@@ -37,7 +37,7 @@ impl Pool {
     /// Cancelling the call resets the links in use.
     pub async fn call<T, F: Future<Output = io::Result<(T, Halves)>>>(
         &self,
-        target: &Target,
+        target: &TargetNode,
         old_link_wait: Duration,
         exchange: impl Fn(Halves) -> F,
     ) -> io::Result<T> {
@@ -82,7 +82,7 @@ impl Pool {
 
     /// The link ends with a reset. After a close, the kernel would go on sending a request that was given up. On a
     /// narrow link those crowd out new ones, and a leader's keep its followers from electing another.
-    async fn connect(&self, target: &Target) -> io::Result<Halves> {
+    async fn connect(&self, target: &TargetNode) -> io::Result<Halves> {
         let link = self.client.connect(target).await?;
         link.resetter().and_then(|reset| reset())?;
         Ok(link.split())

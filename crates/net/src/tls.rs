@@ -25,7 +25,7 @@ use crate::stream::{LIST_BYTES, SMALL_BYTES, TlsStream};
 use crate::trust::{
     End, FarEnd, Herald, Refusal, RevocationScope, Revocations, Trust, TrustFiles, clock_s, denied,
 };
-use crate::{Link, Service, direct, handshake, outdated};
+use crate::{Service, TlsLink, direct, handshake, outdated};
 
 const HANDSHAKE_TIMEOUT: Duration = crosstap_timing::LINK_TIMEOUT.to_duration();
 /// A link ends when the peer's kernel has acknowledged nothing, or has kept its window shut, for this long.
@@ -116,7 +116,7 @@ impl Tls {
     }
 
     /// Opens a link to the node called `node_name`, which listens at `address`.
-    pub async fn connect(&self, address: &str, node_name: &str, service: Service) -> io::Result<Link> {
+    pub async fn connect(&self, address: &str, node_name: &str, service: Service) -> io::Result<TlsLink> {
         let handshake = async {
             let socket = tune(dial(&self.names, address).await?)?;
             let server_name = ServerName::try_from(NODE_SERVER_NAME).map_err(io::Error::other)?;
@@ -130,7 +130,7 @@ impl Tls {
             }
             let shared = self.greet(&mut stream, &keys.certificate.party, &node).await?;
             let peer = FarEnd::new(self.trust.clone(), End::Listener, node, link_secret);
-            Ok(Link::new(stream, Herald::new(&peer, keys, shared), peer))
+            Ok(TlsLink::new(stream, Herald::new(&peer, keys, shared), peer))
         };
         in_time(handshake)
             .await
@@ -159,7 +159,7 @@ impl Tls {
     }
 
     /// Authenticates an incoming connection, and admits it if its certificate allows the service it asks for.
-    pub async fn accept(&self, socket: TcpStream) -> io::Result<(Identity, Service, Link)> {
+    pub async fn accept(&self, socket: TcpStream) -> io::Result<(Identity, Service, TlsLink)> {
         in_time(async {
             let keys = self.trust.keys();
             let stream = TlsAcceptor::from(keys.server.clone()).accept(tune(socket)?).await?;
@@ -175,7 +175,7 @@ impl Tls {
             let service = service.ok_or_else(|| denied(format!("{identity} named no service")))?;
             let shared = self.admit(&mut stream, &caller, service).await?;
             let peer = FarEnd::new(self.trust.clone(), End::Caller, caller, link_secret);
-            Ok((identity, service, Link::new(stream, Herald::new(&peer, keys, shared), peer)))
+            Ok((identity, service, TlsLink::new(stream, Herald::new(&peer, keys, shared), peer)))
         })
         .await
     }

@@ -5,7 +5,7 @@ use std::time::Duration;
 use crosstap_cluster::node::Node;
 use crosstap_cluster::state::{Command, StoredCommand};
 use crosstap_consensus::Readiness;
-use crosstap_net::{Identity, Link, MAX_ADMIN_FRAME_BYTES};
+use crosstap_net::{Identity, MAX_ADMIN_FRAME_BYTES, TlsLink};
 use crosstap_protocol::admin::{Admin, AdminCommand, AdminOutcome, AdminReply, AdminRequest};
 use crosstap_protocol::messages;
 use tokio::sync::watch;
@@ -18,7 +18,7 @@ use crate::{certificates, settings};
 const MARK_WAIT: Duration = Duration::from_secs(3);
 const RELEASE_WAIT: Duration = crosstap_timing::PROPOSAL.to_duration();
 
-pub async fn serve(caller: &Identity, link: Link, services: &Services) -> anyhow::Result<()> {
+pub async fn serve(caller: &Identity, link: TlsLink, services: &Services) -> anyhow::Result<()> {
     let (mut reader, mut writer) = link.split();
     while let Some(frame) = reader.recv(MAX_ADMIN_FRAME_BYTES).await? {
         let reply = match messages::decode::<AdminRequest>(&frame)? {
@@ -166,7 +166,7 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
-    use crate::handle::Event;
+    use crate::handle::DriverEvent;
 
     /// A node whose logic answers questions by this state.
     fn node_with(cluster: &ClusterState) -> Handle {
@@ -183,7 +183,7 @@ mod tests {
             Node::new(NodeId(0), Arc::new(cluster.clone()), tuning, Default::default(), 1, SteadyTime::ZERO);
         let (handle, mut events) = Handle::new();
         tokio::spawn(async move {
-            while let Some(Event::Ask(question)) = events.recv().await {
+            while let Some(DriverEvent::Ask(question)) = events.recv().await {
                 question(&node);
             }
         });

@@ -9,7 +9,7 @@ use anyhow::Context;
 use crosstap_cluster::worker::{Inspection, Inspector, Scan, Scanned};
 use crosstap_connections::{ANSWER_TIME, MAX_ROWS_PER_NODE, NodeAnswer, Question, ShardAnswer};
 use crosstap_export::Labels;
-use crosstap_net::Link;
+use crosstap_net::TlsLink;
 use crosstap_packet::{FlowKey, Side};
 use crosstap_protocol::messages;
 use crosstap_record::Record;
@@ -23,7 +23,7 @@ const MAX_QUESTION_BYTES: usize = 64 << 10;
 /// Further questions wait for their turn, within their time.
 static TURNS: Semaphore = Semaphore::const_new(2);
 
-pub async fn serve(link: Link, services: &Services) -> anyhow::Result<()> {
+pub async fn serve(link: TlsLink, services: &Services) -> anyhow::Result<()> {
     let (mut reader, mut writer) = link.split();
     let deadline = Instant::now() + ANSWER_TIME;
     let Some(frame) = timeout_at(deadline, reader.recv(MAX_QUESTION_BYTES)).await?? else { return Ok(()) };
@@ -40,8 +40,8 @@ pub async fn serve(link: Link, services: &Services) -> anyhow::Result<()> {
 }
 
 async fn answer(question: Question, services: &Services, deadline: Instant) -> NodeAnswer {
-    let [matches, to_join] = [question.rows.min(MAX_ROWS_PER_NODE), MAX_ROWS_PER_NODE].map(Room::new);
-    let query = Arc::new(Query { question, matches, to_join });
+    let [matches, to_join] = [question.rows.min(MAX_ROWS_PER_NODE), MAX_ROWS_PER_NODE].map(RowLimit::new);
+    let query = Arc::new(SharedQuestion { question, matches, to_join });
     let (sender, mut finished) = mpsc::unbounded_channel();
     if let Some(workers) = services.workers.get() {
         workers.search(|scan| Search {
@@ -96,22 +96,22 @@ async fn await_earlier_pieces(
 }
 
 /// What all searches share of one question.
-struct Query {
+struct SharedQuestion {
     question: Question,
-    matches: Room,
+    matches: RowLimit,
     /// For later pieces that do not match, but might once they are joined. They must not crowd the matches out.
-    to_join: Room,
+    to_join: RowLimit,
 }
 
 /// Counts rows against a limit.
-struct Room {
+struct RowLimit {
     rows: usize,
     wanted: AtomicUsize,
 }
 
-impl Room {
-    fn new(rows: usize) -> Room {
-        Room { rows, wanted: AtomicUsize::new(0) }
+impl RowLimit {
+    fn new(rows: usize) -> RowLimit {
+        RowLimit { rows, wanted: AtomicUsize::new(0) }
     }
 
     fn take(&self) -> bool {
@@ -125,7 +125,7 @@ impl Room {
 
 /// One question, for some of the shards.
 pub struct Search {
-    query: Arc<Query>,
+    query: Arc<SharedQuestion>,
     pub scan: Scan,
     /// In the shard that is being scanned. A connection that is shown again replaces itself.
     found: BTreeMap<(FlowKey, u8), Record>,
@@ -154,7 +154,7 @@ impl Search {
 }
 
 struct Collector<'a> {
-    query: &'a Query,
+    query: &'a SharedQuestion,
     labels: &'a Labels,
     found: &'a mut BTreeMap<(FlowKey, u8), Record>,
 }
@@ -167,7 +167,7 @@ impl Inspector for Collector<'_> {
     }
 
     fn take(&mut self, name: (FlowKey, u8), record: Record) {
-        let Query { question, matches, to_join } = self.query;
+        let SharedQuestion { question, matches, to_join } = self.query;
         let is_kept = match question.filter.passes(&record, self.labels) {
             _ if self.found.contains_key(&name) => true,
             true => matches.take(),

@@ -1,6 +1,6 @@
 //! The `Copies` service: nodes store objects on each other's disks and read them back.
 //!
-//! A request is a frame with a [`Request`], and for a store a second frame with a stripe of the pack file. Requests are
+//! A request is a frame with a [`CopyRequest`], and for a store a second frame with a stripe of the pack file. Requests are
 //! pipelined and answered in order, each by one frame: a pack file for yes, and an empty frame for no. Of a
 //! pack file's stripes only the last to arrive can get a yes. While a stripe comes in slowly, [`ARRIVING`] frames go ahead
 //! of its answer.
@@ -13,8 +13,8 @@ use std::time::Duration;
 use anyhow::Context;
 use bytes::Bytes;
 use crosstap_cluster::object::Object;
-use crosstap_cluster::publish::Answer;
-use crosstap_net::{Client, Link, Reader, Retry, Service, Session, Target, Tls};
+use crosstap_cluster::publish::MarkAnswer;
+use crosstap_net::{Client, LinkReader, Retry, Service, Session, TargetNode, Tls, TlsLink};
 use crosstap_protocol::admin::NodeSpec;
 use crosstap_protocol::ids::ObjectKey;
 use crosstap_protocol::messages;
@@ -52,17 +52,17 @@ const ARRIVING: &[u8] = b"arriving";
 const MOST_EXCUSED: Duration = Duration::from_secs(90);
 
 #[derive(Serialize, Deserialize)]
-pub enum Request {
+pub enum CopyRequest {
     Store(Stripe),
     Fetch(ObjectKey),
-    /// The reply is an [`Answer`], and no pack file.
+    /// The reply is a [`MarkAnswer`], and no pack file.
     CheckMark(u64),
 }
 
 /// `note_arriving` is called at intervals while a pack file comes in slowly.
 pub async fn serve(
     peer: &str,
-    link: Link,
+    link: TlsLink,
     disk: Disk,
     sink: NodeSink,
     joiner: &Mutex<Joiner>,
@@ -80,7 +80,7 @@ pub async fn serve(
             }
             let (disk, sink, peer) = (disk.clone(), sink.clone(), peer.to_owned());
             let reply = match messages::decode(&frame)? {
-                Request::Store(stripe) => {
+                CopyRequest::Store(stripe) => {
                     let turn = stores.clone().acquire_owned().await?;
                     let tell_both_ends = |duration| {
                         note_arriving(duration);
@@ -97,10 +97,10 @@ pub async fn serve(
                         keep(whole?, &disk, &peer).await.then(|| pack::encode(&[]))
                     })
                 }
-                Request::Fetch(key) => {
+                CopyRequest::Fetch(key) => {
                     tokio::spawn(async move { Some(pack::encode(&[disk.read(key).await?])) })
                 }
-                Request::CheckMark(mark) => {
+                CopyRequest::CheckMark(mark) => {
                     tokio::spawn(
                         async move { Some(vec![messages::encode(&sink.answer(&peer, mark).await?)]) },
                     )
@@ -119,7 +119,7 @@ pub async fn serve(
     tokio::try_join!(read, write).map(drop)
 }
 
-async fn receive_pack(reader: &mut Reader, note_arriving: impl Fn(Micros)) -> anyhow::Result<Bytes> {
+async fn receive_pack(reader: &mut LinkReader, note_arriving: impl Fn(Micros)) -> anyhow::Result<Bytes> {
     let began = crosstap_host::clock::steady();
     loop {
         let before_bytes = reader.partial_bytes();
@@ -160,17 +160,17 @@ struct QueueKey {
 
 struct Call {
     frames: Vec<Vec<Bytes>>,
-    patience: Patience,
+    patience: SilenceLimit,
     reply: oneshot::Sender<Bytes>,
 }
 
-struct Patience {
+struct SilenceLimit {
     /// How long the peer may be silent once the earlier calls are answered.
     limit: Duration,
     excused_until: Instant,
 }
 
-impl Patience {
+impl SilenceLimit {
     /// Waits for the first frame that is not [`ARRIVING`].
     async fn answer(self, frames: impl Stream<Item = io::Result<Bytes>>) -> anyhow::Result<Bytes> {
         let mut frames = std::pin::pin!(frames);
@@ -191,7 +191,9 @@ impl Peers {
 
     pub fn store(&mut self, node: &NodeSpec, objects: &[Object]) -> impl Future<Output = bool> + use<> {
         let len = objects.iter().map(|object| object.bytes.len() as u64).sum();
-        let call = |(stripe, body)| self.call(node, Request::Store(stripe), Some(body), time_limit(10, len));
+        let call = |(stripe, body)| {
+            self.call(node, CopyRequest::Store(stripe), Some(body), time_limit(Duration::from_secs(10), len))
+        };
         let replies = try_join_all(stripes::cut(rand::random(), pack::encode(objects)).into_iter().map(call));
         async { replies.await.is_ok_and(|frames| frames.iter().any(|frame| !frame.is_empty())) }
     }
@@ -208,7 +210,7 @@ impl Peers {
         key: ObjectKey,
         len: u64,
     ) -> impl Future<Output = Option<Object>> + use<> {
-        let reply = self.call(node, Request::Fetch(key), None, time_limit(2, len));
+        let reply = self.call(node, CopyRequest::Fetch(key), None, time_limit(Duration::from_secs(2), len));
         async { pack::decode(reply.await.ok()?).ok()?.pop() }
     }
 
@@ -218,15 +220,15 @@ impl Peers {
         node: &NodeSpec,
         mark: u64,
         limit: Duration,
-    ) -> impl Future<Output = Option<Answer>> + use<> {
-        let reply = self.call(node, Request::CheckMark(mark), None, limit);
+    ) -> impl Future<Output = Option<MarkAnswer>> + use<> {
+        let reply = self.call(node, CopyRequest::CheckMark(mark), None, limit);
         async { messages::decode(&reply.await.ok()?).ok() }
     }
 
     fn call(
         &mut self,
         node: &NodeSpec,
-        request: Request,
+        request: CopyRequest,
         body: Option<Vec<Bytes>>,
         limit: Duration,
     ) -> oneshot::Receiver<Bytes> {
@@ -235,12 +237,12 @@ impl Peers {
             .entry(QueueKey {
                 name: node.name.clone(),
                 address: node.address.clone(),
-                stripe: if let Request::Store(stripe) = request { Some(stripe.index) } else { None },
+                stripe: if let CopyRequest::Store(stripe) = request { Some(stripe.index) } else { None },
             })
             .or_insert_with(|| {
                 let (queue, calls) = mpsc::unbounded_channel();
                 let idle_limit =
-                    if matches!(request, Request::Store(_)) { STORES_IDLE_LIMIT } else { IDLE_LIMIT };
+                    if matches!(request, CopyRequest::Store(_)) { STORES_IDLE_LIMIT } else { IDLE_LIMIT };
                 let session = CallSession { node: node.clone(), calls, first: None, idle_limit };
                 CallQueue {
                     calls: queue,
@@ -250,7 +252,7 @@ impl Peers {
         let (reply, answer) = oneshot::channel();
         let _ = queue.calls.send(Call {
             frames: [vec![messages::encode(&request)]].into_iter().chain(body).collect(),
-            patience: Patience { limit, excused_until: Instant::now() + MOST_EXCUSED },
+            patience: SilenceLimit { limit, excused_until: Instant::now() + MOST_EXCUSED },
             reply,
         });
         answer
@@ -258,8 +260,8 @@ impl Peers {
 }
 
 /// Some seconds, and time to move `len` bytes at 10 MB/s.
-fn time_limit(seconds: u64, len: u64) -> Duration {
-    Duration::from_secs(seconds) + Duration::from_micros(len / 10)
+fn time_limit(base: Duration, len: u64) -> Duration {
+    base + Duration::from_micros(len / 10)
 }
 
 /// Connects when there is a call. When the link fails, so does every call that waits for it.
@@ -274,8 +276,8 @@ struct CallSession {
 impl Session for CallSession {
     const RETRY: Retry = Retry::OnDemand;
 
-    fn target(&self) -> Target {
-        Target::new(&self.node.name, &self.node.address)
+    fn target(&self) -> TargetNode {
+        TargetNode::new(&self.node.name, &self.node.address)
     }
 
     async fn wait_for_demand(&mut self) -> bool {
@@ -283,7 +285,7 @@ impl Session for CallSession {
         self.first.is_some()
     }
 
-    async fn use_link(&mut self, link: Link, _: Duration) {
+    async fn use_link(&mut self, link: TlsLink, _: Duration) {
         if let Err(error) = send_calls(link, self.first.take(), &mut self.calls, self.idle_limit).await {
             self.fail_calls(error);
         }
@@ -304,7 +306,7 @@ impl CallSession {
 }
 
 async fn send_calls(
-    link: Link,
+    link: TlsLink,
     first: Option<Call>,
     calls: &mut mpsc::UnboundedReceiver<Call>,
     idle_limit: Duration,
@@ -358,7 +360,7 @@ mod tests {
             tokio::time::sleep_until(start + 2 * limit * count / (notices + 1)).await;
             Ok(Bytes::from_static(if count <= notices { ARRIVING } else { b"yes" }))
         });
-        let answer = Patience { limit, excused_until: start + excused_for }.answer(frames).await;
+        let answer = SilenceLimit { limit, excused_until: start + excused_for }.answer(frames).await;
         answer.is_ok_and(|frame| frame == "yes")
     }
 

@@ -26,7 +26,7 @@ use tokio::time::MissedTickBehavior;
 use self::dark_taps::DarkTapsFile;
 use self::proposals::Proposals;
 use crate::copies::Peers;
-use crate::handle::Event;
+use crate::handle::DriverEvent;
 use crate::listener::Services;
 use crate::pack::Pack;
 use crate::reports::Reporter;
@@ -59,7 +59,7 @@ impl Driver {
     pub async fn run(
         mut self,
         held: Vec<Input>,
-        mut events: mpsc::UnboundedReceiver<Event>,
+        mut events: mpsc::UnboundedReceiver<DriverEvent>,
     ) -> anyhow::Result<()> {
         let mut dark_taps = DarkTapsFile::open(&self.data_dir);
         self.node.recall_dark_taps(dark_taps.kept.clone());
@@ -111,24 +111,24 @@ impl Driver {
         Ok(())
     }
 
-    fn handle_event(&mut self, event: Event) {
+    fn handle_event(&mut self, event: DriverEvent) {
         match event {
-            Event::Input(input) => {
+            DriverEvent::Input(input) => {
                 if let Input::TapClosed { link, .. } = input {
                     self.taps.remove(&link);
                 }
                 self.handle(input);
             }
-            Event::TapOpened { link, name, outbound } => {
+            DriverEvent::TapOpened { link, name, outbound } => {
                 self.taps.insert(link, outbound);
                 self.handle(Input::TapOpened { link, name });
             }
-            Event::Report { from, report } => {
+            DriverEvent::Report { from, report } => {
                 if let Some(from) = self.node.cluster().node_named(&from) {
                     self.handle(Input::Report { from, report });
                 }
             }
-            Event::Ask(question) => question(&self.node),
+            DriverEvent::Ask(question) => question(&self.node),
         }
     }
 

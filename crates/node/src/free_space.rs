@@ -25,13 +25,13 @@ pub async fn watch(data_dir: PathBuf, node: Handle) {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::handle::Event;
+    use crate::handle::DriverEvent;
 
     #[tokio::test]
     async fn the_node_is_told_of_its_disks_room() {
         let (dir, (node, mut events)) = (tempfile::tempdir().unwrap(), Handle::new());
         tokio::spawn(watch(dir.path().into(), node));
         let event = tokio::time::timeout(12 * INTERVAL, events.recv()).await;
-        assert!(matches!(event, Ok(Some(Event::Input(Input::OutboxRoom(1..))))));
+        assert!(matches!(event, Ok(Some(DriverEvent::Input(Input::OutboxRoom(1..))))));
     }
 }

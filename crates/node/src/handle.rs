@@ -8,7 +8,7 @@ use tokio::sync::{mpsc, oneshot};
 
 const REPORT_WAIT: Micros = HEARTBEAT.times(4);
 
-pub enum Event {
+pub enum DriverEvent {
     Input(Input),
     /// Dropping `outbound` closes the link.
     TapOpened {
@@ -24,22 +24,22 @@ pub enum Event {
 }
 
 #[derive(Clone)]
-pub struct Handle(mpsc::UnboundedSender<Event>);
+pub struct Handle(mpsc::UnboundedSender<DriverEvent>);
 
 impl Handle {
     /// Turns bound what taps can put into the queue, and everything else answers a request.
-    pub fn new() -> (Handle, mpsc::UnboundedReceiver<Event>) {
+    pub fn new() -> (Handle, mpsc::UnboundedReceiver<DriverEvent>) {
         let (sender, events) = mpsc::unbounded_channel();
         (Handle(sender), events)
     }
 
-    pub fn send(&self, event: Event) {
+    pub fn send(&self, event: DriverEvent) {
         // It fails only while the process is stopping.
         let _ = self.0.send(event);
     }
 
     pub fn input(&self, input: Input) {
-        self.send(Event::Input(input));
+        self.send(DriverEvent::Input(input));
     }
 
     /// `None` if the node has not joined the cluster yet, or is stopping.
@@ -68,7 +68,7 @@ impl Handle {
         question: impl FnOnce(&Node) -> T + Send + 'static,
     ) -> Option<T> {
         let (reply, answer) = oneshot::channel();
-        self.send(Event::Ask(Box::new(move |node| drop(reply.send(question(node))))));
+        self.send(DriverEvent::Ask(Box::new(move |node| drop(reply.send(question(node))))));
         answer.await.ok()
     }
 }

@@ -7,7 +7,7 @@ use crosstap_consensus::Readiness;
 use futures::FutureExt;
 use tokio::sync::{mpsc, watch};
 
-use crate::handle::Event;
+use crate::handle::DriverEvent;
 use crate::replica::Replica;
 
 /// Waits until the cluster state is no older than this process and names this node, if only as retired. Returns the
@@ -16,7 +16,7 @@ pub async fn await_log(
     name: &str,
     mut readiness: watch::Receiver<Readiness>,
     mut state: watch::Receiver<Arc<Replica>>,
-    events: &mut mpsc::UnboundedReceiver<Event>,
+    events: &mut mpsc::UnboundedReceiver<DriverEvent>,
 ) -> Vec<Input> {
     let is_named = |state: &Arc<Replica>| state.0.current().members.iter().any(|node| node.spec.name == name);
     let known = async {
@@ -34,7 +34,7 @@ pub async fn await_log(
             Some(event) = events.recv() => event,
             Ok(()) = &mut known => return held,
         };
-        if let Event::Input(input @ (Input::Holding { .. } | Input::Damaged { .. })) = event {
+        if let DriverEvent::Input(input @ (Input::Holding { .. } | Input::Damaged { .. })) = event {
             held.push(input);
         }
     }

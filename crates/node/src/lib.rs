@@ -61,7 +61,7 @@ pub use founding::mark_existing_sink;
 use founding::{Founder, NewSink};
 use futures::FutureExt;
 use futures::future::OptionFuture;
-use handle::{Event, Handle};
+use handle::{DriverEvent, Handle};
 use listener::Services;
 use replica::Replica;
 use reports::Reporter;
@@ -180,7 +180,7 @@ async fn join_and_serve(
     hash_key: [u8; 16],
     services: Services,
     sink: NodeSink,
-    mut events: mpsc::UnboundedReceiver<Event>,
+    mut events: mpsc::UnboundedReceiver<DriverEvent>,
 ) -> anyhow::Result<()> {
     let (name, tls) = (&options.name, services.tls.clone());
     let consensus = services.consensus.clone();

@@ -34,10 +34,13 @@ const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset
 const STATUS_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// An address as it is written, and what it stands for.
-pub struct Addresses<'a>(&'a str, Vec<SocketAddr>);
+pub struct ResolvedAddress<'a>(&'a str, Vec<SocketAddr>);
 
-pub async fn look_up(address: &str) -> anyhow::Result<Addresses<'_>> {
-    Ok(Addresses(address, lookup_host(address).await.with_context(|| cannot_listen(address))?.collect()))
+pub async fn look_up(address: &str) -> anyhow::Result<ResolvedAddress<'_>> {
+    Ok(ResolvedAddress(
+        address,
+        lookup_host(address).await.with_context(|| cannot_listen(address))?.collect(),
+    ))
 }
 
 fn cannot_listen(address: &str) -> String {
@@ -46,7 +49,7 @@ fn cannot_listen(address: &str) -> String {
 
 /// Serves for as long as the runtime lives.
 pub async fn start(
-    Addresses(address, found): Addresses<'_>,
+    ResolvedAddress(address, found): ResolvedAddress<'_>,
     node: Handle,
     readiness: watch::Receiver<Readiness>,
     sink: NodeSink,
@@ -59,20 +62,20 @@ pub async fn start(
         .route("/health/data", get(data_health));
     tokio::spawn(crosstap_host::http::serve(
         listener,
-        router.with_state(Source { node, readiness, sink, tls }),
+        router.with_state(MetricsSource { node, readiness, sink, tls }),
     ));
     Ok(())
 }
 
 #[derive(Clone)]
-struct Source {
+struct MetricsSource {
     node: Handle,
     readiness: watch::Receiver<Readiness>,
     sink: NodeSink,
     tls: Tls,
 }
 
-impl Source {
+impl MetricsSource {
     /// The node's view, or why it has none.
     async fn status(&self) -> Result<Status, String> {
         let readiness = self.readiness.borrow().clone();
@@ -88,11 +91,11 @@ impl Source {
 }
 
 /// Warnings do not fail it, or one tap could take every node out of a load balancer or halt a rolling upgrade.
-async fn health(State(source): State<Source>) -> impl IntoResponse {
+async fn health(State(source): State<MetricsSource>) -> impl IntoResponse {
     report_health(source.status().await, StatusCode::OK)
 }
 
-async fn data_health(State(source): State<Source>) -> impl IntoResponse {
+async fn data_health(State(source): State<MetricsSource>) -> impl IntoResponse {
     report_health(source.status().await, StatusCode::SERVICE_UNAVAILABLE)
 }
 
@@ -121,9 +124,9 @@ fn check(status: &Status) -> Result<(), &'static str> {
     }
 }
 
-async fn metrics(State(source): State<Source>) -> impl IntoResponse {
+async fn metrics(State(source): State<MetricsSource>) -> impl IntoResponse {
     let status = source.status().await.ok();
-    let mut page = Page(Registry::with_prefix("crosstap"));
+    let mut page = MetricsPage(Registry::with_prefix("crosstap"));
     let version = vec![("version", env!("CARGO_PKG_VERSION").into())];
     page.gauges("build_info", "The running release", [(version, 1.0)]);
     let ready = status.as_ref().is_some_and(|status| check(status).is_ok());
@@ -145,12 +148,12 @@ async fn metrics(State(source): State<Source>) -> impl IntoResponse {
 }
 
 /// Values are names, which hold nothing that would need escaping.
-type Labels = Vec<(&'static str, String)>;
+type SeriesLabels = Vec<(&'static str, String)>;
 
 /// One scrape's metrics. Counters get `_total` appended to their names.
-struct Page(Registry);
+struct MetricsPage(Registry);
 
-impl Page {
+impl MetricsPage {
     fn add_node(&mut self, status: &Status) {
         let Some(me) = status.nodes.iter().find(|node| node.name == status.node) else { return };
         self.gauge("node_shards", "Shards that this node owns", me.shards as f64);
@@ -291,21 +294,21 @@ impl Page {
     }
 
     fn gauge(&mut self, name: &str, help: &str, value: f64) {
-        self.gauges(name, help, [(Labels::new(), value)]);
+        self.gauges(name, help, [(SeriesLabels::new(), value)]);
     }
 
     fn counter(&mut self, name: &str, help: &str, value: u64) {
-        self.counters(name, help, [(Labels::new(), value as f64)]);
+        self.counters(name, help, [(SeriesLabels::new(), value as f64)]);
     }
 
-    fn gauges(&mut self, name: &str, help: &str, values: impl IntoIterator<Item = (Labels, f64)>) {
-        let family = Family::<Labels, Gauge<f64, AtomicU64>>::default();
+    fn gauges(&mut self, name: &str, help: &str, values: impl IntoIterator<Item = (SeriesLabels, f64)>) {
+        let family = Family::<SeriesLabels, Gauge<f64, AtomicU64>>::default();
         values.into_iter().for_each(|(labels, value)| _ = family.get_or_create(&labels).set(value));
         self.0.register(name, help, family);
     }
 
-    fn counters(&mut self, name: &str, help: &str, values: impl IntoIterator<Item = (Labels, f64)>) {
-        let family = Family::<Labels, Counter<f64, AtomicU64>>::default();
+    fn counters(&mut self, name: &str, help: &str, values: impl IntoIterator<Item = (SeriesLabels, f64)>) {
+        let family = Family::<SeriesLabels, Counter<f64, AtomicU64>>::default();
         values.into_iter().for_each(|(labels, value)| _ = family.get_or_create(&labels).inc_by(value));
         self.0.register(name, help, family);
     }

@@ -16,15 +16,15 @@ const FORMAT: u32 = 1;
 pub const HEADER_BYTES: usize = 20;
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
-pub struct Entry {
+pub struct PackEntry {
     pub id: ObjectId,
     pub len: u64,
     pub checksum: u32,
 }
 
-impl Entry {
-    pub fn of(object: &Object) -> Entry {
-        Entry { id: object.id, len: object.bytes.len() as u64, checksum: object.checksum }
+impl PackEntry {
+    pub fn of(object: &Object) -> PackEntry {
+        PackEntry { id: object.id, len: object.bytes.len() as u64, checksum: object.checksum }
     }
 
     pub fn key(&self) -> ObjectKey {
@@ -32,17 +32,17 @@ impl Entry {
     }
 }
 
-pub struct Header {
+pub struct PackHeader {
     format: u32,
     pub index_bytes: usize,
     index_checksum: u32,
 }
 
-impl Header {
-    pub fn parse(mut bytes: &[u8]) -> anyhow::Result<Header> {
+impl PackHeader {
+    pub fn parse(mut bytes: &[u8]) -> anyhow::Result<PackHeader> {
         ensure!(bytes.len() >= HEADER_BYTES && bytes.starts_with(MAGIC), "not a pack file");
         bytes.advance(MAGIC.len());
-        Ok(Header {
+        Ok(PackHeader {
             format: bytes.get_u32_le(),
             index_bytes: bytes.get_u32_le() as usize,
             index_checksum: bytes.get_u32_le(),
@@ -54,7 +54,7 @@ impl Header {
         index_checksum(self.format, index) == self.index_checksum
     }
 
-    pub fn entries(&self, index: &[u8]) -> anyhow::Result<Vec<Entry>> {
+    pub fn entries(&self, index: &[u8]) -> anyhow::Result<Vec<PackEntry>> {
         ensure!(self.matches(index), "its index is damaged");
         ensure!(
             self.format == FORMAT,
@@ -73,7 +73,7 @@ fn index_checksum(format: u32, index: &[u8]) -> u32 {
 
 /// The header with the index, and then each object.
 pub fn encode(objects: &[Object]) -> Vec<Bytes> {
-    let index = messages::encode(&objects.iter().map(Entry::of).collect::<Vec<_>>());
+    let index = messages::encode(&objects.iter().map(PackEntry::of).collect::<Vec<_>>());
     let mut head = MAGIC.to_vec();
     head.put_u32_le(FORMAT);
     head.put_u32_le(index.len() as u32);
@@ -87,13 +87,13 @@ pub struct Pack {
     pub parts: Vec<Bytes>,
     /// Of the header and the index.
     pub head_bytes: usize,
-    pub entries: Vec<Entry>,
+    pub entries: Vec<PackEntry>,
 }
 
 impl Pack {
     pub fn of(objects: &[Object]) -> Pack {
         let parts = encode(objects);
-        Pack { head_bytes: parts[0].len(), parts, entries: objects.iter().map(Entry::of).collect() }
+        Pack { head_bytes: parts[0].len(), parts, entries: objects.iter().map(PackEntry::of).collect() }
     }
 
     /// Checks every object against its checksum, so that a node never vouches for damaged bytes. None is copied.
@@ -103,7 +103,7 @@ impl Pack {
         let mut take = |len: usize| {
             (len <= bytes.remaining()).then(|| bytes.copy_to_bytes(len)).context("it is cut short")
         };
-        let header = Header::parse(&take(HEADER_BYTES)?)?;
+        let header = PackHeader::parse(&take(HEADER_BYTES)?)?;
         let entries = header.entries(&take(header.index_bytes)?)?;
         for entry in &entries {
             ensure!(entry.len <= bytes.remaining() as u64, "it is cut short");
@@ -122,7 +122,8 @@ impl Pack {
 pub fn decode(mut file: Bytes) -> anyhow::Result<Vec<Object>> {
     let Pack { head_bytes, entries, .. } = Pack::check(vec![file.clone()])?;
     file.advance(head_bytes);
-    let object = |Entry { id, len, checksum }| Object { id, checksum, bytes: file.split_to(len as usize) };
+    let object =
+        |PackEntry { id, len, checksum }| Object { id, checksum, bytes: file.split_to(len as usize) };
     Ok(entries.into_iter().map(object).collect())
 }
 

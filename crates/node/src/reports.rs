@@ -7,21 +7,21 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use crosstap_cluster::state::ClusterState;
-use crosstap_net::{Client, Link, Retry, Service, Session, Target, Tls};
+use crosstap_net::{Client, Retry, Service, Session, TargetNode, Tls, TlsLink};
 use crosstap_protocol::admin::NodeSpec;
 use crosstap_protocol::ids::NodeId;
 use crosstap_protocol::messages;
 use crosstap_protocol::messages::Report;
 use tokio::sync::watch;
 
-use crate::handle::{Event, Handle};
+use crate::handle::{DriverEvent, Handle};
 
 const MAX_REPORT_BYTES: usize = 16 << 20;
 
-pub async fn serve(from: &str, link: Link, node: &Handle) -> anyhow::Result<()> {
+pub async fn serve(from: &str, link: TlsLink, node: &Handle) -> anyhow::Result<()> {
     let (mut reader, _writer) = link.split();
     while let Some(frame) = reader.recv(MAX_REPORT_BYTES).await? {
-        node.send(Event::Report { from: from.into(), report: messages::decode(&frame)? });
+        node.send(DriverEvent::Report { from: from.into(), report: messages::decode(&frame)? });
     }
     Ok(())
 }
@@ -57,7 +57,7 @@ impl Reporter {
         for (node, member) in voters.filter(|&(node, _)| node != me) {
             let voter = former.remove(&node).filter(|(spec, _)| *spec == member.spec).unwrap_or_else(|| {
                 let (sender, latest) = watch::channel(Bytes::new());
-                let voter = Target::new(&member.spec.name, &member.spec.address);
+                let voter = TargetNode::new(&member.spec.name, &member.spec.address);
                 tokio::spawn(self.client.clone().run(ReportSession { voter, latest }));
                 (member.spec.clone(), sender)
             });
@@ -69,14 +69,14 @@ impl Reporter {
 
 /// Sends each new report to one voter. It ends when the [`Reporter`] drops the sender.
 struct ReportSession {
-    voter: Target,
+    voter: TargetNode,
     latest: watch::Receiver<Bytes>,
 }
 
 impl Session for ReportSession {
     const RETRY: Retry = Retry::OnDemand;
 
-    fn target(&self) -> Target {
+    fn target(&self) -> TargetNode {
         self.voter.clone()
     }
 
@@ -84,7 +84,7 @@ impl Session for ReportSession {
         self.latest.changed().await.is_ok()
     }
 
-    async fn use_link(&mut self, link: Link, _: Duration) {
+    async fn use_link(&mut self, link: TlsLink, _: Duration) {
         let (mut reader, mut writer) = link.split();
         loop {
             let frame = self.latest.borrow_and_update().clone();

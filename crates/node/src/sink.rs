@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Error, anyhow};
 use bytes::Bytes;
 use crosstap_cluster::node::Input;
-use crosstap_cluster::publish::{Answer, LONGEST_ANSWER, MarkOutcome, SinkEvent, SinkUse};
+use crosstap_cluster::publish::{LONGEST_ANSWER, MarkAnswer, MarkOutcome, SinkEvent, SinkUse};
 use crosstap_cluster::sink_identity::marks;
 use crosstap_export::layout::{minute_of, summary_minute};
 use crosstap_sink::{DirectoryId, SETTLING_MINUTES, Sink, withdraw_digests};
@@ -24,7 +24,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use self::hangs::Hangs;
-use self::serial::Serial;
+use self::serial::SerialWriter;
 use crate::founding::NewSink;
 use crate::handle::Handle;
 use crate::mark_reads::MarkReads;
@@ -41,9 +41,9 @@ const DOWN_AFTER_FAILURE: Duration = Duration::from_secs(10);
 const MOVE_TIMEOUT: Duration = crosstap_timing::CHANGE_TIMEOUT.divided_by(2).to_duration();
 
 #[derive(Clone)]
-pub struct NodeSink(Arc<Shared>);
+pub struct NodeSink(Arc<SharedSink>);
 
-struct Shared {
+struct SharedSink {
     node: String,
     hash_key: [u8; 16],
     data_dir: PathBuf,
@@ -70,7 +70,7 @@ struct OpenSink {
     files: Sink,
     marker: Marker,
     mark_reads: MarkReads,
-    serial: Serial,
+    serial: SerialWriter,
 }
 
 impl OpenSink {
@@ -78,7 +78,7 @@ impl OpenSink {
     fn open(address: &str, node: &str, hash_key: [u8; 16], data_dir: &Path) -> anyhow::Result<Arc<OpenSink>> {
         let marker = Marker::new(address, hash_key, data_dir)?;
         let files = Sink::open_marked(address, Some(marker.name.clone()))?;
-        let serial = Serial::new(files.clone(), node, data_dir);
+        let serial = SerialWriter::new(files.clone(), node, data_dir);
         Ok(Arc::new(OpenSink { files, marker, mark_reads: MarkReads::default(), serial }))
     }
 }
@@ -110,7 +110,7 @@ impl NodeSink {
             is_down: false,
             failed_to_publish: None,
         };
-        Ok(NodeSink(Arc::new(Shared {
+        Ok(NodeSink(Arc::new(SharedSink {
             node: node.into(),
             hash_key,
             data_dir: data_dir.into(),
@@ -256,7 +256,7 @@ impl NodeSink {
     }
 
     /// What the sink shows of another node's mark, or `None` if it cannot be read or is an older copy.
-    pub async fn answer(&self, node: &str, mark: u64) -> Option<Answer> {
+    pub async fn answer(&self, node: &str, mark: u64) -> Option<MarkAnswer> {
         let (place, using) = {
             let state = self.state();
             (state.place.clone(), state.using.clone().filter(|_| !state.is_older_copy)?)
@@ -264,12 +264,12 @@ impl NodeSink {
         let (files, writer) = (place.files.clone(), node.to_owned());
         let read = async move { marks::is_there(&Requests::once(&files), &writer, mark).await.ok() };
         let sees_mark = place.mark_reads.sees(node, mark, LONGEST_ANSWER.to_duration(), read).await?;
-        Some(Answer { sink: using.id, sees_mark, is_sure: using.is_shared })
+        Some(MarkAnswer { sink: using.id, sees_mark, is_sure: using.is_shared })
     }
 
     /// Makes `address` fit to be moved to, with the marks of these `voters`, or says why this node cannot write there.
     pub async fn prepare_move(&self, address: &str, voters: &[String]) -> anyhow::Result<()> {
-        let Shared { node, hash_key, data_dir, mark, .. } = &*self.0;
+        let SharedSink { node, hash_key, data_dir, mark, .. } = &*self.0;
         let place = OpenSink::open(address, node, *hash_key, data_dir)?;
         let new = NewSink {
             address: address.into(),

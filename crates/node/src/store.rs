@@ -16,7 +16,7 @@ use crosstap_cluster::object::Object;
 use crosstap_protocol::ids::{CommitId, Content, ObjectId, ObjectKey, ShardId};
 
 use crate::direct_io;
-use crate::pack::{Entry, HEADER_BYTES, Header, Pack};
+use crate::pack::{HEADER_BYTES, Pack, PackEntry, PackHeader};
 
 const SCRUB_RETRY: Duration = Duration::from_secs(2);
 
@@ -185,16 +185,16 @@ impl PackStore {
         self.places.lock().expect("no panic under the lock")
     }
 
-    fn register(&self, pack: PackId, head_bytes: usize, entries: Vec<Entry>) {
+    fn register(&self, pack: PackId, head_bytes: usize, entries: Vec<PackEntry>) {
         let (mut added, mut offset) = (Locations::new(), head_bytes as u64);
-        for &Entry { id: ObjectId { commit, content }, len, checksum } in &entries {
+        for &PackEntry { id: ObjectId { commit, content }, len, checksum } in &entries {
             added.entry((commit, pack)).or_default().push(Location { content, checksum, offset, len });
             offset += len;
         }
         added.values_mut().for_each(Vec::shrink_to_fit);
         let mut places = self.places();
         places.extend(added);
-        (self.notify)(Input::Holding { pack, keys: entries.iter().map(Entry::key).collect() });
+        (self.notify)(Input::Holding { pack, keys: entries.iter().map(PackEntry::key).collect() });
     }
 
     /// Returns whether the object was still known to be in the pack file.
@@ -205,11 +205,11 @@ impl PackStore {
     }
 }
 
-fn read_index(path: &Path) -> io::Result<(Header, Vec<u8>)> {
+fn read_index(path: &Path) -> io::Result<(PackHeader, Vec<u8>)> {
     let mut file = File::open(path)?;
     let mut header = [0; HEADER_BYTES];
     file.read_exact(&mut header)?;
-    let header = Header::parse(&header).map_err(|_| ErrorKind::InvalidData)?;
+    let header = PackHeader::parse(&header).map_err(|_| ErrorKind::InvalidData)?;
     let mut index = Vec::new();
     file.take(header.index_bytes as u64).read_to_end(&mut index)?;
     if header.matches(&index) { Ok((header, index)) } else { Err(ErrorKind::InvalidData.into()) }

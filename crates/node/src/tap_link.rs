@@ -8,12 +8,12 @@ use std::time::Duration;
 
 use anyhow::Context;
 use crosstap_cluster::node::{Input, LinkId};
-use crosstap_net::{Link, Reader, Writer};
+use crosstap_net::{LinkReader, LinkWriter, TlsLink};
 use crosstap_protocol::messages::{self, MAX_FEED_FRAME_BYTES, ToNode, ToTap};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
-use crate::handle::{Event, Handle};
+use crate::handle::{DriverEvent, Handle};
 use crate::quota::{Limits, Quota};
 
 /// A tap that leaves this many messages unread is cut off. It catches up when it reconnects.
@@ -32,13 +32,13 @@ const STRANGER_TIMEOUT: Duration = crosstap_timing::LINK_TIMEOUT.times(2).to_dur
 const STRANGERS: Limits = Limits { each: 16, all: 16_384 };
 
 #[derive(Clone, Copy, PartialEq)]
-enum Standing {
+enum LinkStanding {
     Unknown,
     Welcome,
     Rejected,
 }
 
-pub async fn serve(name: &str, id: LinkId, link: Link, node: &Handle) -> anyhow::Result<()> {
+pub async fn serve(name: &str, id: LinkId, link: TlsLink, node: &Handle) -> anyhow::Result<()> {
     static WAITING: Quota<String> = Quota::new(STRANGERS);
     let Some(ticket) = WAITING.take(name.into()) else {
         tracing::debug!(tap = name, "turned a link away: too many wait for a welcome");
@@ -47,13 +47,13 @@ pub async fn serve(name: &str, id: LinkId, link: Link, node: &Handle) -> anyhow:
     let is_direct = link.is_direct();
     let (mut reader, writer) = link.split();
     let (outbound, messages) = mpsc::channel(TAP_BACKLOG);
-    node.send(Event::TapOpened { link: id, name: name.into(), outbound });
-    let standing = watch::Sender::new(Standing::Unknown);
+    node.send(DriverEvent::TapOpened { link: id, name: name.into(), outbound });
+    let standing = watch::Sender::new(LinkStanding::Unknown);
     let expire = async {
         let mut standing = standing.subscribe();
-        if timeout(STRANGER_TIMEOUT, standing.wait_for(|&now| now == Standing::Welcome)).await.is_ok() {
+        if timeout(STRANGER_TIMEOUT, standing.wait_for(|&now| now == LinkStanding::Welcome)).await.is_ok() {
             drop(ticket);
-            _ = standing.wait_for(|&now| now == Standing::Rejected).await;
+            _ = standing.wait_for(|&now| now == LinkStanding::Rejected).await;
             // Closing at once could reset the link before the agent has read the reason.
             sleep(STRANGER_TIMEOUT).await;
         }
@@ -86,12 +86,12 @@ fn error_kind(result: &anyhow::Result<()>) -> Option<ErrorKind> {
 async fn read(
     name: &str,
     id: LinkId,
-    reader: &mut Reader,
-    mut standing: watch::Receiver<Standing>,
+    reader: &mut LinkReader,
+    mut standing: watch::Receiver<LinkStanding>,
     node: &Handle,
 ) -> anyhow::Result<()> {
     let mut frames = 0;
-    while *standing.borrow_and_update() == Standing::Unknown {
+    while *standing.borrow_and_update() == LinkStanding::Unknown {
         // Data follows the welcome at once, so the welcome has to be noticed first.
         let frame = tokio::select! {
             biased;
@@ -107,13 +107,13 @@ async fn read(
     }
     tokio::select! {
         biased;
-        true = async { standing.wait_for(|&now| now == Standing::Rejected).await.is_ok() } => {}
+        true = async { standing.wait_for(|&now| now == LinkStanding::Rejected).await.is_ok() } => {}
         result = read_welcome(name, id, reader, node) => return result,
     }
     Ok(reader.discard().await?)
 }
 
-async fn read_welcome(name: &str, id: LinkId, reader: &mut Reader, node: &Handle) -> anyhow::Result<()> {
+async fn read_welcome(name: &str, id: LinkId, reader: &mut LinkReader, node: &Handle) -> anyhow::Result<()> {
     let mut silent = Duration::ZERO;
     loop {
         let before_bytes = reader.partial_bytes();
@@ -135,16 +135,16 @@ async fn read_welcome(name: &str, id: LinkId, reader: &mut Reader, node: &Handle
 }
 
 async fn write(
-    mut writer: Writer,
+    mut writer: LinkWriter,
     mut messages: mpsc::Receiver<ToTap>,
-    standing: &watch::Sender<Standing>,
+    standing: &watch::Sender<LinkStanding>,
 ) -> anyhow::Result<()> {
     let mut waiting = Vec::new();
     while messages.recv_many(&mut waiting, TAP_BACKLOG).await > 0 {
         for message in &waiting {
             match message {
-                ToTap::Welcome { .. } => _ = standing.send_replace(Standing::Welcome),
-                ToTap::Rejected(_) => _ = standing.send_replace(Standing::Rejected),
+                ToTap::Welcome { .. } => _ = standing.send_replace(LinkStanding::Welcome),
+                ToTap::Rejected(_) => _ = standing.send_replace(LinkStanding::Rejected),
                 _ => {}
             }
         }

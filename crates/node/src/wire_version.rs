@@ -48,7 +48,7 @@ fn the_version_ends_in_a_digest_of_every_message() {
         layout::<(AdminRequest, AdminReply)>(),
         layout::<(Question, NodeAnswer)>(),
         layout::<(RaftMessages, StoredCommand, StoredState)>(),
-        layout::<(copies::Request, pack::Entry)>(),
+        layout::<(copies::CopyRequest, pack::PackEntry)>(),
     ];
     let mut digest = crc32fast::Hasher::new();
     layouts.iter().flatten().for_each(|line| digest.update(line.as_bytes()));

@@ -6,7 +6,7 @@ use std::sync::{Arc, Condvar, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
 use crosstap_cluster::node::Input;
-use crosstap_cluster::worker::{Inspection, Job, NextPart, Scan, Scratch, Task, WorkerEvent, Workers};
+use crosstap_cluster::worker::{Inspection, Job, NextPart, Scan, Task, TrackerScratch, WorkerEvent, Workers};
 use crosstap_timing::Micros;
 
 use crate::connections::Search;
@@ -117,7 +117,7 @@ impl WorkerPool {
     }
 
     fn run(&self, index: usize) {
-        let mut scratch = Scratch::default();
+        let mut scratch = TrackerScratch::default();
         let mut state = self.lock();
         while !state.is_stopping {
             self.tell_node(&mut state);
@@ -142,7 +142,7 @@ impl WorkerPool {
         }
     }
 
-    fn run_task(&self, worker: usize, task: Task, scratch: &mut Scratch) -> MutexGuard<'_, PoolState> {
+    fn run_task(&self, worker: usize, task: Task, scratch: &mut TrackerScratch) -> MutexGuard<'_, PoolState> {
         let (step, began) = (task.large_step(), Instant::now());
         let is_large = step.is_some();
         if is_large {

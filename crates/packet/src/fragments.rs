@@ -15,13 +15,13 @@ const GENERATION: Micros = SECOND;
 /// A generation also ends at this size, which keeps the table under 25 MB.
 const GENERATION_DATAGRAMS: usize = 14_000;
 
-type Key = (Addresses, u8, u32);
+type DatagramKey = (Addresses, u8, u32);
 
 /// Datagrams that wait for fragments. What it forgets never depends on the hasher's seed.
 #[derive(Debug, Default)]
 pub(crate) struct Fragments {
-    young: HashMap<Key, Partial>,
-    old: HashMap<Key, Partial>,
+    young: HashMap<DatagramKey, Partial>,
+    old: HashMap<DatagramKey, Partial>,
     young_since: CaptureTime,
 }
 
@@ -46,7 +46,7 @@ impl Fragments {
     }
 }
 
-fn key(datagram: &Datagram<'_>, fragment: Fragment) -> Key {
+fn key(datagram: &Datagram<'_>, fragment: Fragment) -> DatagramKey {
     (datagram.addresses, datagram.protocol, fragment.id)
 }
 

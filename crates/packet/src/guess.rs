@@ -6,15 +6,15 @@
 
 use crate::Skip;
 use crate::ip::protocol;
-use crate::layer::{Layer, Next, Rest, be16, out_of_line};
+use crate::layer::{Layer, NextLayer, Rest, be16, out_of_line};
 use crate::tag::{self, ether_type};
 
 /// A layer, and how far into the payload it would start.
-type Reading = (Layer, usize);
+type PayloadGuess = (Layer, usize);
 
 const CONTROL_WORD_LEN: usize = 4;
 /// RFC 4448 and RFC 4618. Those after the third have a control word.
-const UNDER_LABELS: [Reading; 6] = [
+const UNDER_LABELS: [PayloadGuess; 6] = [
     (Layer::Ip, 0),
     (Layer::Ethernet, 0),
     (Layer::Serial, 0),
@@ -36,7 +36,7 @@ const MIN_BITS: i32 = 8;
 const SURE_BITS: i32 = 18;
 
 #[inline(always)]
-pub(crate) fn under_labels(rest: Rest<'_>) -> Next<'_> {
+pub(crate) fn under_labels(rest: Rest<'_>) -> NextLayer<'_> {
     if let Some(start) = rest.data.first_chunk::<18>() {
         let (kind, kind_after_word) = (be16(start, 12), be16(start, 16));
         match start[0] >> 4 {
@@ -54,14 +54,14 @@ pub(crate) fn under_labels(rest: Rest<'_>) -> Next<'_> {
     out_of_line(likeliest(label_readings(rest), rest))
 }
 
-fn label_readings(rest: Rest<'_>) -> impl Iterator<Item = Reading> + use<> {
+fn label_readings(rest: Rest<'_>) -> impl Iterator<Item = PayloadGuess> + use<> {
     let may_have_word = rest.data.first().is_some_and(|byte| byte >> 4 == 0);
     UNDER_LABELS.into_iter().filter(move |&(_, at)| at == 0 || may_have_word)
 }
 
 /// A 5G session may carry Ethernet (3GPP TS 23.501, 5.6.10.2).
 #[inline(always)]
-pub(crate) fn in_gtp(rest: Rest<'_>) -> Next<'_> {
+pub(crate) fn in_gtp(rest: Rest<'_>) -> NextLayer<'_> {
     match rest.data.first_chunk() {
         Some(start) if is_plainly_ip(start, rest) => Ok((Layer::Ip, rest)),
         _ => out_of_line(likeliest([(Layer::Ip, 0), (Layer::Ethernet, 0)], rest).or(Ok((Layer::Ip, rest)))),
@@ -69,13 +69,13 @@ pub(crate) fn in_gtp(rest: Rest<'_>) -> Next<'_> {
 }
 
 /// After the session ID come a cookie of 0, 4 or 8 bytes and a sublayer of 0 or 4 (RFC 3931, 4.1 and 4.6).
-pub(crate) fn in_l2tp_v3(rest: Rest<'_>) -> Next<'_> {
+pub(crate) fn in_l2tp_v3(rest: Rest<'_>) -> NextLayer<'_> {
     let layers = [Layer::Ethernet, Layer::Serial, Layer::Ip];
     likeliest(layers.into_iter().flat_map(|layer| [0, 4, 8, 12].map(|at| (layer, at))), rest)
 }
 
 /// Passes a reading on if IP follows, for a tunnel whose own header is too plain to be recognised.
-pub(crate) fn confirmed((layer, rest): (Layer, Rest<'_>)) -> Next<'_> {
+pub(crate) fn confirmed((layer, rest): (Layer, Rest<'_>)) -> NextLayer<'_> {
     if bits(layer, rest, true) >= Some(SURE_BITS) { Ok((layer, rest)) } else { Err(Skip::NotTcp) }
 }
 
@@ -131,7 +131,7 @@ fn length_fits<const N: usize>(start: &[u8; N], rest: Rest<'_>) -> bool {
 }
 
 #[inline(never)]
-fn likeliest(readings: impl IntoIterator<Item = Reading>, rest: Rest<'_>) -> Next<'_> {
+fn likeliest(readings: impl IntoIterator<Item = PayloadGuess>, rest: Rest<'_>) -> NextLayer<'_> {
     const SHORTEST_WITH_TCP: usize = 36;
     let none =
         if rest.data.len() < SHORTEST_WITH_TCP && rest.is_cut() { Skip::Truncated } else { Skip::NotIp };

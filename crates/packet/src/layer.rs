@@ -30,7 +30,7 @@ impl Layer {
 
     /// Steps over this layer, which is not IP.
     #[inline(always)]
-    pub fn enter(self, rest: Rest<'_>) -> Next<'_> {
+    pub fn enter(self, rest: Rest<'_>) -> NextLayer<'_> {
         match self {
             Layer::Ethernet => typed::<14>(rest, 12),
             Layer::Typed(kind) => tag::enter(kind, rest),
@@ -42,16 +42,16 @@ impl Layer {
 
 /// Steps over a header of `N` bytes that has an EtherType at `type_at`.
 #[inline(always)]
-pub(crate) fn typed<const N: usize>(rest: Rest<'_>, type_at: usize) -> Next<'_> {
+pub(crate) fn typed<const N: usize>(rest: Rest<'_>, type_at: usize) -> NextLayer<'_> {
     Ok((Layer::Typed(be16(rest.peek::<N>()?, type_at)), rest.skip(N)))
 }
 
-pub(crate) type Next<'a> = Result<(Layer, Rest<'a>), Skip>;
+pub(crate) type NextLayer<'a> = Result<(Layer, Rest<'a>), Skip>;
 
 /// Copies the result of a call that is not inlined, field by field. Otherwise the compiler passes the results
 /// of the inlined paths beside it through memory too, which stalls a load for every header.
 #[inline(always)]
-pub(crate) fn out_of_line(next: Next<'_>) -> Next<'_> {
+pub(crate) fn out_of_line(next: NextLayer<'_>) -> NextLayer<'_> {
     let (layer, rest) = next?;
     Ok((layer, rest.skip(0)))
 }

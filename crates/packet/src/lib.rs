@@ -58,3 +58,7 @@ pub struct Frame<'a> {
     pub wire_len: u32,
     pub data: &'a [u8],
 }
+
+/// A frame of a live feed, and whether its time is a stand-in. One that offload has merged comes with the length to
+/// [`split`](Packet::split) it by.
+pub type LiveFrame<'a> = (Frame<'a>, bool, Option<std::num::NonZeroU16>);

@@ -1,7 +1,7 @@
 //! The header that a capture's frames start with, by link type, and the framing of serial links.
 
 use crate::Skip;
-use crate::layer::{Layer, Next, Rest, be16, out_of_line, typed};
+use crate::layer::{Layer, NextLayer, Rest, be16, out_of_line, typed};
 use crate::tag::ether_type;
 
 /// The pcap `LINKTYPE_` numbers that the parser knows.
@@ -42,7 +42,7 @@ pub mod link_type {
 
 /// Steps over the header that a capture of this link type starts with.
 #[inline(always)]
-pub(crate) fn first(link: u16, rest: Rest<'_>) -> Next<'_> {
+pub(crate) fn first(link: u16, rest: Rest<'_>) -> NextLayer<'_> {
     if link == link_type::ETHERNET {
         Ok((Layer::Ethernet, rest))
     } else {
@@ -51,7 +51,7 @@ pub(crate) fn first(link: u16, rest: Rest<'_>) -> Next<'_> {
 }
 
 #[inline(never)]
-fn other_than_ethernet(link: u16, rest: Rest<'_>) -> Next<'_> {
+fn other_than_ethernet(link: u16, rest: Rest<'_>) -> NextLayer<'_> {
     use link_type::*;
     Ok(match link {
         RAW | OLD_RAW | OPENBSD_RAW | IPV4 | IPV6 => (Layer::Ip, rest),
@@ -86,7 +86,7 @@ fn other_than_ethernet(link: u16, rest: Rest<'_>) -> Next<'_> {
 }
 
 /// The frame after a header that names its link type.
-fn wrapped(link: u32, rest: Rest<'_>) -> Next<'_> {
+fn wrapped(link: u32, rest: Rest<'_>) -> NextLayer<'_> {
     match link.try_into() {
         Ok(link_type::PPI | link_type::PKTAP) | Err(_) => Err(Skip::UnknownLink),
         Ok(link) => first(link, rest),
@@ -94,7 +94,7 @@ fn wrapped(link: u32, rest: Rest<'_>) -> Next<'_> {
 }
 
 /// IEEE 802.3, clause 99. Any other delimiter starts a frame that may be sent in pieces.
-fn after_preamble(rest: Rest<'_>) -> Next<'_> {
+fn after_preamble(rest: Rest<'_>) -> NextLayer<'_> {
     const PREAMBLE: u8 = 0x55;
     const WHOLE_FRAME: u8 = 0xd5;
     let rest = rest.skip(rest.data.iter().take_while(|&&byte| byte == PREAMBLE).count());
@@ -102,7 +102,7 @@ fn after_preamble(rest: Rest<'_>) -> Next<'_> {
 }
 
 /// Netlink attributes, in the byte order of the machine that logged them.
-fn nflog(rest: Rest<'_>) -> Next<'_> {
+fn nflog(rest: Rest<'_>) -> NextLayer<'_> {
     const PAYLOAD: u16 = 9;
     let mut rest = rest.skip(4);
     // The first attribute's type is below 256.
@@ -119,7 +119,7 @@ fn nflog(rest: Rest<'_>) -> Next<'_> {
 }
 
 /// What Junos writes. A packet for the routing engine has lost its link header, and a number says what is left.
-fn juniper(rest: Rest<'_>, link: Layer) -> Next<'_> {
+fn juniper(rest: Rest<'_>, link: Layer) -> NextLayer<'_> {
     const EXTENSIONS: u8 = 0x80;
     const NO_LINK_HEADER: u8 = 0x02;
     let header = rest.peek::<6>()?;
@@ -136,7 +136,7 @@ fn juniper(rest: Rest<'_>, link: Layer) -> Next<'_> {
 }
 
 /// RFC 2427, or Cisco's EtherType after the two bytes of address.
-fn frame_relay(rest: Rest<'_>) -> Next<'_> {
+fn frame_relay(rest: Rest<'_>) -> NextLayer<'_> {
     match *rest.peek()? {
         [_, _, 0x03, 0xcc | 0x8e] => Ok((Layer::Ip, rest.skip(4))),
         [_, _, 0x03, 0x00] if rest.skip(4).peek()? == &[0x80, 0, 0, 0] => typed::<10>(rest, 8),
@@ -158,7 +158,7 @@ pub(crate) fn is_cisco_hdlc(rest: Rest<'_>) -> bool {
 }
 
 /// PPP or Cisco HDLC. Captures of either are labelled as the other, and the first byte tells them apart.
-pub(crate) fn serial(rest: Rest<'_>) -> Next<'_> {
+pub(crate) fn serial(rest: Rest<'_>) -> NextLayer<'_> {
     const FIRST_FRAGMENT: u8 = 0x80;
     const ETHERNET: u8 = 1;
     if is_cisco_hdlc(rest) {

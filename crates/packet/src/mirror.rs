@@ -1,7 +1,7 @@
 //! The headers with which switches and routers send mirrored frames across a network.
 
 use crate::ip::{Addresses, Datagram, protocol};
-use crate::layer::{Layer, Next, Rest, be16, be32};
+use crate::layer::{Layer, NextLayer, Rest, be16, be32};
 use crate::tunnel::{ERSPAN_I_OR_II, ERSPAN_III, gre_flag, optional};
 use crate::{Skip, guess};
 
@@ -57,7 +57,7 @@ impl Erspan {
 
 /// ERSPAN I, II or III. Some switches send II or III under the wrong GRE type, or without the sequence number
 /// that should set them apart from I, so the ERSPAN header's own version overrules GRE.
-pub(crate) fn erspan(announced: u8, rest: Rest<'_>) -> Next<'_> {
+pub(crate) fn erspan(announced: u8, rest: Rest<'_>) -> NextLayer<'_> {
     const PLATFORM_HEADER: u8 = 0x01;
     let kind = match rest.peek::<1>()?[0] >> 4 {
         version @ (1 | 2) => version + 1,
@@ -84,7 +84,7 @@ pub(crate) fn erspan(announced: u8, rest: Rest<'_>) -> Next<'_> {
 }
 
 /// The TaZmen Sniffer Protocol, in which MikroTik routers stream: a received or sent frame after tagged fields.
-pub(crate) fn tzsp(rest: Rest<'_>) -> Next<'_> {
+pub(crate) fn tzsp(rest: Rest<'_>) -> NextLayer<'_> {
     const PADDING: u8 = 0;
     const END: u8 = 1;
     let layer = match *rest.peek()? {
@@ -104,7 +104,7 @@ pub(crate) fn tzsp(rest: Rest<'_>) -> Next<'_> {
 }
 
 /// Juniper's packet mirror: a mirror and a session identifier, then IP or PPP.
-pub(crate) fn juniper(rest: Rest<'_>) -> Next<'_> {
+pub(crate) fn juniper(rest: Rest<'_>) -> NextLayer<'_> {
     let rest = rest.skip(8);
     Ok((if rest.peek()? == &[0xff, 0x03] { Layer::Serial } else { Layer::Ip }, rest))
 }

@@ -5,7 +5,7 @@ use fearless_simd::{Level, Simd, dispatch};
 
 use crate::fragments::{Fragments, HEAD_LEN};
 use crate::ip::{Datagram, Fragment, protocol};
-use crate::layer::{Layer, Next, Rest};
+use crate::layer::{Layer, NextLayer, Rest};
 use crate::{Erspan, Frame, Packet, Parsed, Skip, Way, Wrapping, link, plain, tcp, tunnel};
 
 /// The most headers that one frame may have. It bounds the work and the recursion.
@@ -130,7 +130,7 @@ impl Walk<'_> {
     }
 
     #[inline(always)]
-    fn tunnel<'d>(&mut self, datagram: &Datagram<'d>) -> Next<'d> {
+    fn tunnel<'d>(&mut self, datagram: &Datagram<'d>) -> NextLayer<'d> {
         self.is_read = self.believes(datagram);
         let (layer, rest) = tunnel::enter(datagram).map_err(|skip| datagram.payload.blame(skip))?;
         if self.is_read && self.way.depth() == 0 {

@@ -1,6 +1,6 @@
 //! The tags, labels and other headers that an EtherType announces.
 
-use crate::layer::{Layer, Next, Rest, be16, out_of_line, typed};
+use crate::layer::{Layer, NextLayer, Rest, be16, out_of_line, typed};
 use crate::{Skip, guess};
 
 pub(crate) mod ether_type {
@@ -53,7 +53,7 @@ pub(crate) fn is_vlan(kind: u16) -> bool {
 
 /// Steps over the header that `kind` announces, which is not IP.
 #[inline(always)]
-pub(crate) fn enter(kind: u16, rest: Rest<'_>) -> Next<'_> {
+pub(crate) fn enter(kind: u16, rest: Rest<'_>) -> NextLayer<'_> {
     match kind {
         ether_type::MPLS | ether_type::MPLS_MULTICAST => guess::under_labels(after_labels(rest)?),
         _ if is_vlan(kind) => typed::<4>(rest, 2),
@@ -62,7 +62,7 @@ pub(crate) fn enter(kind: u16, rest: Rest<'_>) -> Next<'_> {
 }
 
 #[inline(never)]
-fn less_common(kind: u16, rest: Rest<'_>) -> Next<'_> {
+fn less_common(kind: u16, rest: Rest<'_>) -> NextLayer<'_> {
     use ether_type::*;
     match kind {
         CONGESTION_TAG => typed::<4>(rest, 2),
@@ -124,7 +124,7 @@ pub(crate) fn after_labels(mut rest: Rest<'_>) -> Result<Rest<'_>, Skip> {
 }
 
 /// The version's second-lowest digit says whether the timestamp has 64 bits or 48.
-fn arista_timestamp(rest: Rest<'_>) -> Next<'_> {
+fn arista_timestamp(rest: Rest<'_>) -> NextLayer<'_> {
     match *rest.peek()? {
         [0, 1, _, 0x10..=0x1f] => typed::<14>(rest, 12),
         [0, 1, _, 0x20..=0x2f] => typed::<12>(rest, 10),
@@ -133,7 +133,7 @@ fn arista_timestamp(rest: Rest<'_>) -> Next<'_> {
 }
 
 /// IEEE 802.1AE, where it protects integrity only.
-fn macsec(rest: Rest<'_>) -> Next<'_> {
+fn macsec(rest: Rest<'_>) -> NextLayer<'_> {
     const CHANNEL_IDENTIFIER: u8 = 0x20;
     const ENCRYPTED: u8 = 0x08;
     match rest.peek::<1>()?[0] & (CHANNEL_IDENTIFIER | ENCRYPTED) {

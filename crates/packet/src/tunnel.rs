@@ -1,7 +1,7 @@
 //! Tunnels over IP. Their addresses and identifiers stay out of the key.
 
 use crate::ip::{Datagram, protocol};
-use crate::layer::{Layer, Next, Rest, be16, out_of_line};
+use crate::layer::{Layer, NextLayer, Rest, be16, out_of_line};
 use crate::tag::{self, ether_type};
 use crate::{Skip, UdpTunnel, guess, mirror};
 
@@ -31,7 +31,7 @@ pub(crate) fn is_for_mirrors(datagram: &Datagram<'_>) -> bool {
 
 /// Steps over the tunnel header that a datagram's payload starts with, whoever sent it.
 #[inline(always)]
-pub(crate) fn enter<'a>(datagram: &Datagram<'a>) -> Next<'a> {
+pub(crate) fn enter<'a>(datagram: &Datagram<'a>) -> NextLayer<'a> {
     match datagram.protocol {
         protocol::UDP => udp(datagram.payload),
         ip_protocol => out_of_line(other_than_udp(ip_protocol, datagram.payload)),
@@ -39,7 +39,7 @@ pub(crate) fn enter<'a>(datagram: &Datagram<'a>) -> Next<'a> {
 }
 
 #[inline(never)]
-fn other_than_udp(ip_protocol: u8, rest: Rest<'_>) -> Next<'_> {
+fn other_than_udp(ip_protocol: u8, rest: Rest<'_>) -> NextLayer<'_> {
     match ip_protocol {
         protocol::IPV4 | protocol::IPV6 => Ok((Layer::Ip, rest)),
         protocol::GRE => gre(rest),
@@ -54,7 +54,7 @@ fn other_than_udp(ip_protocol: u8, rest: Rest<'_>) -> Next<'_> {
 }
 
 #[inline(always)]
-fn udp(rest: Rest<'_>) -> Next<'_> {
+fn udp(rest: Rest<'_>) -> NextLayer<'_> {
     let ports = rest.peek::<4>()?;
     let rest = rest.skip(8);
     match UdpTunnel::on(be16(ports, 0), be16(ports, 2)).ok_or(Skip::NotTcp)? {
@@ -67,7 +67,7 @@ fn udp(rest: Rest<'_>) -> Next<'_> {
 }
 
 #[inline(never)]
-fn rarer_over_udp(kind: UdpTunnel, rest: Rest<'_>) -> Next<'_> {
+fn rarer_over_udp(kind: UdpTunnel, rest: Rest<'_>) -> NextLayer<'_> {
     // A client may have picked a tunnel's port for DNS or QUIC, and most of these headers are too plain to tell.
     guess::confirmed(match kind {
         UdpTunnel::Gre => return gre(rest),
@@ -89,7 +89,7 @@ pub(crate) fn optional(flags: u8, mask: u8, each: usize) -> usize {
 }
 
 /// RFC 2890, and version 1 from RFC 2637.
-fn gre(rest: Rest<'_>) -> Next<'_> {
+fn gre(rest: Rest<'_>) -> NextLayer<'_> {
     use gre_flag::{CHECKSUM, KEY, SEQUENCE};
     const ROUTED: u8 = 0x40;
     const ACKNOWLEDGMENT: u8 = 0x80;
@@ -120,7 +120,7 @@ fn gre(rest: Rest<'_>) -> Next<'_> {
 
 /// RFC 7348, with the generic protocol extension.
 #[inline(always)]
-pub(crate) fn vxlan(rest: Rest<'_>) -> Next<'_> {
+pub(crate) fn vxlan(rest: Rest<'_>) -> NextLayer<'_> {
     const VALID: u8 = 0x08;
     const NEXT_PROTOCOL: u8 = 0x04;
     let header = rest.peek::<8>()?;
@@ -134,7 +134,7 @@ pub(crate) fn vxlan(rest: Rest<'_>) -> Next<'_> {
 
 /// RFC 8926.
 #[inline(always)]
-fn geneve(rest: Rest<'_>) -> Next<'_> {
+fn geneve(rest: Rest<'_>) -> NextLayer<'_> {
     let header = rest.peek::<8>()?;
     if header[0] >> 6 != 0 {
         return Err(Skip::NotTcp);
@@ -172,7 +172,7 @@ pub(crate) fn after_gtp_u(rest: Rest<'_>) -> Result<Rest<'_>, Skip> {
 }
 
 /// Data messages of version 2 (RFC 2661) and version 3 (RFC 3931, 4.1.2).
-fn l2tp(rest: Rest<'_>) -> Next<'_> {
+fn l2tp(rest: Rest<'_>) -> NextLayer<'_> {
     const CONTROL: u8 = 0x80;
     const LENGTH: u8 = 0x40;
     const SEQUENCE: u8 = 0x08;
@@ -189,12 +189,12 @@ fn l2tp(rest: Rest<'_>) -> Next<'_> {
     Ok((Layer::Serial, rest.skip(padding)))
 }
 
-fn l2tp_v3(after_session: Rest<'_>) -> Next<'_> {
+fn l2tp_v3(after_session: Rest<'_>) -> NextLayer<'_> {
     guess::in_l2tp_v3(after_session).map_err(|skip| if skip == Skip::NotIp { Skip::NotTcp } else { skip })
 }
 
 /// RFC 5415, 4.3: unencrypted data with an Ethernet frame, or with the first fragment of one.
-fn capwap(rest: Rest<'_>) -> Next<'_> {
+fn capwap(rest: Rest<'_>) -> NextLayer<'_> {
     const NATIVE_FRAME: u8 = 0x01;
     const KEEP_ALIVE: u8 = 0x08;
     let header = rest.peek::<8>()?;
@@ -206,7 +206,7 @@ fn capwap(rest: Rest<'_>) -> Next<'_> {
 }
 
 /// Generic UDP Encapsulation. Variant 0 names an IP protocol, and variant 1 is bare IP.
-fn gue(rest: Rest<'_>) -> Next<'_> {
+fn gue(rest: Rest<'_>) -> NextLayer<'_> {
     match *rest.peek()? {
         [words @ 0..0x20, ip_protocol] => other_than_udp(ip_protocol, rest.skip(4 + 4 * usize::from(words))),
         [0x40..0x80, _] => Ok((Layer::Ip, rest)),
@@ -215,7 +215,7 @@ fn gue(rest: Rest<'_>) -> Next<'_> {
 }
 
 /// RFC 4380, 5.1.1. Authentication comes only with router solicitations and their answers.
-fn teredo(rest: Rest<'_>) -> Next<'_> {
+fn teredo(rest: Rest<'_>) -> NextLayer<'_> {
     let has_origin = rest.peek()? == &[0, 0];
     Ok((Layer::Ip, rest.skip(if has_origin { 8 } else { 0 })))
 }

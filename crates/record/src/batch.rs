@@ -1,4 +1,4 @@
-//! The batch in which records and bookings leave a tracker, and the [`Output`] that takes it.
+//! The batch in which records and bookings leave a tracker, and the [`TrackerOutput`] that takes it.
 
 use crosstap_packet::TapId;
 use crosstap_timing::CaptureTime;
@@ -143,25 +143,25 @@ impl FromIterator<Record> for RecordBatch {
 /// Takes what a tracker produces. A closure takes the records alone, and a pair gives everything to both.
 ///
 /// Over a finished run, the bookings add up to the records, if those of the batches' narrow rows are included.
-pub trait Output {
+pub trait TrackerOutput {
     fn write(&mut self, batch: &RecordBatch);
     fn book(&mut self, _: &Booking) {}
     fn book_links(&mut self, _: &LinkBooking) {}
 }
 
-impl<F: FnMut(&Record)> Output for F {
+impl<F: FnMut(&Record)> TrackerOutput for F {
     fn write(&mut self, batch: &RecordBatch) {
         batch.records().for_each(|record| self(&record));
     }
 }
 
-impl Output for Vec<Record> {
+impl TrackerOutput for Vec<Record> {
     fn write(&mut self, batch: &RecordBatch) {
         self.extend(batch.records());
     }
 }
 
-impl<A: Output, B: Output> Output for (&mut A, &mut B) {
+impl<A: TrackerOutput, B: TrackerOutput> TrackerOutput for (&mut A, &mut B) {
     fn write(&mut self, batch: &RecordBatch) {
         self.0.write(batch);
         self.1.write(batch);

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 
 pub use bare::{Bare, BareShape, BareSide};
-pub use batch::{Closing, Output, RecordBatch};
+pub use batch::{Closing, RecordBatch, TrackerOutput};
 pub use booking::{Booking, Opening, RttTerms, Sides, Traffic};
 pub use outcome::HandshakeOutcome;
 pub use passage::{Fate, LinkBooking, Passage, Passages};

@@ -14,7 +14,7 @@ use clap::ValueEnum;
 use crosstap_export::layout::{DAY_MINUTES, RECORDS, SUMMARIES, minute_folder, minute_of, minute_start};
 use crosstap_export::summary::{Summary, Wanted, commit_file};
 use crosstap_export::{ExportFile, Exporter, Labels, PrefixGroups, TapHealth, health_file, seal};
-use crosstap_record::{Fate, LinkBooking, Output, Passage, Record};
+use crosstap_record::{Fate, LinkBooking, Passage, Record, TrackerOutput};
 use crosstap_report::{By, Query, ReportKind, TimeRange, report};
 use crosstap_sink::{Sink, digest_all, roll_up};
 use crosstap_testkit::{PushWhole, RecordMaker, S3Server, cpu_seconds};

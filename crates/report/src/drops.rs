@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use crosstap_export::summary::{Drops, Summary};
+use crosstap_export::summary::{MinuteDrops, Summary};
 
 /// The sums of drops, by tap and feed. Minutes must be added in order.
 #[derive(Default)]
-pub struct DropSums(BTreeMap<String, BTreeMap<u64, Drops>>);
+pub struct DropSums(BTreeMap<String, BTreeMap<u64, MinuteDrops>>);
 
 impl DropSums {
     pub fn add(&mut self, summary: &Summary) {
@@ -23,7 +23,7 @@ impl DropSums {
     /// The packets refused, and those dropped. `None` if no agent of the tap was heard.
     pub fn of(&self, tap: &str) -> Option<[Option<u64>; 2]> {
         let feeds = self.0.get(tap)?.values();
-        let sum = |count: fn(&Drops) -> u64| feeds.clone().map(count).fold(0, u64::saturating_add);
+        let sum = |count: fn(&MinuteDrops) -> u64| feeds.clone().map(count).fold(0, u64::saturating_add);
         let is_told = feeds.clone().all(|drops| drops.is_told);
         Some([Some(sum(|drops| drops.refused)), is_told.then(|| sum(|drops| drops.dropped))])
     }

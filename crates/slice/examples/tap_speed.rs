@@ -13,7 +13,7 @@ use std::time::Duration;
 
 use anyhow::{bail, ensure};
 use crosstap_packet::Frame;
-use crosstap_slice::{Feed, Sharding};
+use crosstap_slice::{FeedBuilder, Sharding};
 use crosstap_testkit::thread_cpu_time;
 use crosstap_timing::{CaptureTime, Micros};
 use crosstap_traffic::{Block, Traffic};
@@ -81,7 +81,7 @@ fn second_step(profile: &str, wrapping: &str) -> anyhow::Result<Vec<Wrapped>> {
 fn measure(name: &str, bursts: &[Wrapped], shards: u16) -> anyhow::Result<()> {
     let packets: usize = bursts.iter().map(|burst| burst.frames.len()).sum();
     ensure!(packets > 0, "the first tap sees no traffic");
-    let mut feed = Feed::new(Sharding::new(rand::random(), shards), STEP);
+    let mut feed = FeedBuilder::new(Sharding::new(rand::random(), shards), STEP);
     feed.set_tunnel_depth(1);
     let (mut near, mut steps, mut bytes) = (Wrapped::default(), Vec::new(), 0);
     for step in 0..2 + (PACKETS / packets).clamp(3, 100) as u64 {
@@ -115,7 +115,7 @@ fn measure(name: &str, bursts: &[Wrapped], shards: u16) -> anyhow::Result<()> {
 }
 
 #[inline(never)]
-fn push(feed: &mut Feed, wrapped: &Wrapped) {
+fn push(feed: &mut FeedBuilder, wrapped: &Wrapped) {
     feed.push_all(wrapped.frames());
 }
 

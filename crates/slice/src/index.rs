@@ -13,17 +13,17 @@ const KEPT_BUCKETS: usize = 256;
 /// An open-addressed table, kept small because the cache must hold it. A slot has a run's number in as many low
 /// bits as the table's size needs, and the hash's other bits above them. An empty slot is zero.
 pub struct RunIndex {
-    buckets: Vec<Bucket>,
+    buckets: Vec<RunBucket>,
 }
 
 /// Half a cache line, which fills from the front.
 #[derive(Clone, Copy, Default)]
 #[repr(C, align(32))]
-struct Bucket([u32; SLOTS]);
+struct RunBucket([u32; SLOTS]);
 
 impl Default for RunIndex {
     fn default() -> RunIndex {
-        RunIndex { buckets: vec![Bucket::default(); MIN_BUCKETS] }
+        RunIndex { buckets: vec![RunBucket::default(); MIN_BUCKETS] }
     }
 }
 
@@ -40,7 +40,7 @@ impl RunIndex {
         assert!(buckets * SLOTS < 1 << 31, "a step has too many connections");
         self.buckets.clear();
         self.buckets.shrink_to(KEPT_BUCKETS.max(4 * buckets));
-        self.buckets.resize(buckets, Bucket::default());
+        self.buckets.resize(buckets, RunBucket::default());
     }
 
     /// The bits of a slot that hold a number.
@@ -76,7 +76,7 @@ impl RunIndex {
         let mut at = hash as usize;
         loop {
             at &= self.buckets.len() - 1;
-            let Bucket(slots) = &self.buckets[at];
+            let RunBucket(slots) = &self.buckets[at];
             let (tag, mut candidates) = (self.tag(hash), self.candidates(simd, slots, hash));
             while candidates != 0 {
                 let number = slots[candidates.trailing_zeros() as usize % SLOTS] ^ tag;

@@ -10,14 +10,14 @@ use crate::sealer::Sealer;
 
 /// The work on one step. Its threads end when no shard is left.
 pub struct SealingThreads {
-    queue: Queue,
+    queue: SealQueue,
     sealed: Receiver<(Slice, RowLog)>,
     /// How many slices have yet to be collected.
     missing: usize,
 }
 
 /// The sealing of one shard.
-pub struct Task {
+pub struct SealTask {
     pub shard: u16,
     pub log: RowLog,
     /// Slices of the step's earlier parts, which the new one is joined to.
@@ -29,8 +29,8 @@ pub struct Task {
 pub struct Sealers(Vec<Arc<Mutex<Sealer>>>);
 
 #[derive(Clone)]
-struct Queue {
-    tasks: Arc<Mutex<Vec<Task>>>,
+struct SealQueue {
+    tasks: Arc<Mutex<Vec<SealTask>>>,
     sealed: Sender<(Slice, RowLog)>,
 }
 
@@ -43,11 +43,11 @@ impl Sealers {
 
 impl SealingThreads {
     /// Starts a thread for each of the sealers.
-    pub fn start(mut tasks: Vec<Task>, sealers: &Sealers) -> SealingThreads {
+    pub fn start(mut tasks: Vec<SealTask>, sealers: &Sealers) -> SealingThreads {
         // The largest goes first, so that the others are sealed beside an elephant's shard, and not before it.
         tasks.sort_by_key(|task| task.log.rows.chunks().len());
         let ((sender, sealed), missing) = (mpsc::channel(), tasks.len());
-        let queue = Queue { tasks: Arc::new(Mutex::new(tasks)), sealed: sender };
+        let queue = SealQueue { tasks: Arc::new(Mutex::new(tasks)), sealed: sender };
         for sealer in &sealers.0 {
             let (queue, sealer) = (queue.clone(), Arc::clone(sealer));
             let work = move || {
@@ -78,10 +78,10 @@ impl SealingThreads {
     }
 }
 
-impl Queue {
+impl SealQueue {
     fn work(&self, sealer: &mut Sealer) {
         let next = || self.tasks.lock().expect("nothing panics under the lock").pop();
-        while let Some(Task { shard, log, earlier: mut slices }) = next() {
+        while let Some(SealTask { shard, log, earlier: mut slices }) = next() {
             slices.push(sealer.seal(shard, &log));
             // Nobody listens if the batcher has been dropped.
             _ = self.sealed.send((join_shard(slices), log));

@@ -3,7 +3,7 @@
 use std::path::Path;
 
 use anyhow::Result;
-use crosstap_analyze::Tap;
+use crosstap_analyze::TapInput;
 use crosstap_capture::CaptureFile;
 use crosstap_packet::{Packet, Parser};
 
@@ -23,8 +23,8 @@ impl Feed {
         Ok(Feed { name: name.into(), packets })
     }
 
-    pub fn into_tap(self) -> Tap {
+    pub fn into_tap(self) -> TapInput {
         let mut packets = self.packets.into_iter();
-        Tap::new(self.name, move |inlet| packets.next().map(|packet| inlet.packet(packet)).is_some())
+        TapInput::new(self.name, move |inlet| packets.next().map(|packet| inlet.packet(packet)).is_some())
     }
 }

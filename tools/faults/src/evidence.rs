@@ -6,7 +6,7 @@ use std::io::Write;
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
-use crosstap_agent::history::{self, Event};
+use crosstap_agent::history::{self, HistoryEvent};
 use crosstap_config::{Config, Identity};
 use crosstap_conntrack::{Period, Rules, Schedule};
 use crosstap_export::layout::RecordPath;
@@ -155,7 +155,7 @@ pub struct Sample {
 #[derive(Clone, Debug)]
 pub struct Agent {
     pub tap: TapId,
-    pub events: Vec<Event>,
+    pub events: Vec<HistoryEvent>,
 }
 
 /// A slice that an agent has kept because it was refused or dropped.
@@ -205,7 +205,7 @@ impl Evidence {
             for line in history::read(&file?.path())? {
                 let tap =
                     labels.tap_id(&line.tap).with_context(|| format!("{profile} has no {}", line.tap))?;
-                if matches!(line.event, Event::Start { .. }) {
+                if matches!(line.event, HistoryEvent::Start { .. }) {
                     current.insert(tap, agents.len());
                     agents.push(Agent { tap, events: Vec::new() });
                 }

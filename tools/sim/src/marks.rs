@@ -1,7 +1,7 @@
 //! Where each node's sink really is, and the marks, serial numbers and notes by which nodes find that out.
 
 use crosstap_cluster::node::Input;
-use crosstap_cluster::publish::{Answer, MarkOutcome, SinkEvent, SinkJob, SinkUse};
+use crosstap_cluster::publish::{MarkAnswer, MarkOutcome, SinkEvent, SinkJob, SinkUse};
 use crosstap_cluster::sink_identity::{founding, marks, moves, serial};
 use crosstap_timing::{Micros, SECOND};
 
@@ -64,11 +64,11 @@ impl World<'_> {
         Some(if is_older { MarkOutcome::InOlderCopy } else { MarkOutcome::Written })
     }
 
-    fn read_mark(&self, reader: usize, writer: usize, mark: u64) -> Option<Answer> {
+    fn read_mark(&self, reader: usize, writer: usize, mark: u64) -> Option<MarkAnswer> {
         self.hosts[reader].process.as_ref().filter(|process| !process.is_in_older_copy)?;
         let (using, sink) = self.sink_in_use(reader)?;
         let sees_mark = at_once(marks::is_there(&sink, &writer.to_string(), mark)).ok()?;
-        Some(Answer { sink: using.id, sees_mark, is_sure: using.is_shared })
+        Some(MarkAnswer { sink: using.id, sees_mark, is_sure: using.is_shared })
     }
 
     pub fn raise_serial(&mut self, node: usize) {

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use crosstap_cluster::settings::Tuning;
 use crosstap_cluster::state::ClusterState;
-use crosstap_cluster::worker::{Done, Finished, Job, Scratch, Workers};
+use crosstap_cluster::worker::{Done, Finished, Job, TrackerScratch, Workers};
 use crosstap_protocol::ids::ShardId;
 use crosstap_timing::{CaptureTime, Micros, SteadyTime};
 
@@ -26,7 +26,7 @@ pub struct Threads {
     pub jobs: VecDeque<Job>,
     /// By thread.
     running: Vec<Option<Running>>,
-    scratch: Scratch,
+    scratch: TrackerScratch,
     ends: WorkersEnds,
     step: Micros,
 }
@@ -43,7 +43,7 @@ impl Threads {
             workers: Workers::new(cluster, HASH_KEY, tuning),
             jobs: VecDeque::new(),
             running: (0..tuning.workers).map(|_| None).collect(),
-            scratch: Scratch::default(),
+            scratch: TrackerScratch::default(),
             ends: WorkersEnds::default(),
             step: cluster.layout.step,
         }

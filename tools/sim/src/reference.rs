@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crosstap_conntrack::{Schedule, Scratch, Tracker};
+use crosstap_conntrack::{Schedule, Tracker, TrackerScratch};
 use crosstap_export::{Exporter, seal};
 use crosstap_packet::{FlowKey, TapId};
 use crosstap_protocol::ids::ShardId;
@@ -73,7 +73,8 @@ impl Reference {
         };
         steps.retain(|_, slices| !slices.is_empty());
         let track = |ends: &BTreeSet<End>| {
-            let (mut tracker, mut scratch) = (Tracker::new(schedule.clone(), HASH_KEY), Scratch::default());
+            let (mut tracker, mut scratch) =
+                (Tracker::new(schedule.clone(), HASH_KEY), TrackerScratch::default());
             let (mut records, mut exporter) = (Vec::new(), Exporter::new(world.workload.labels().into()));
             let mut kept = (&mut records, &mut exporter);
             let mut ends = ends.iter().peekable();

@@ -1,7 +1,9 @@
 //! Summaries for made-up records, which no tracker has booked.
 
 use crosstap_export::Exporter;
-use crosstap_record::{Booking, Direction, LinkBooking, Output, Passage, Record, RecordBatch, RttTerms};
+use crosstap_record::{
+    Booking, Direction, LinkBooking, Passage, Record, RecordBatch, RttTerms, TrackerOutput,
+};
 
 pub trait PushWhole {
     /// Writes a record, and books all of it in its last minute.

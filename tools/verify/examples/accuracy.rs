@@ -5,7 +5,7 @@
 use std::time::Instant;
 
 use anyhow::{Context, ensure};
-use crosstap_analyze::{Analysis, Rules, Settings};
+use crosstap_analyze::{Analysis, AnalysisSettings, Rules};
 use crosstap_sink::Sink;
 use crosstap_timing::{MILLISECOND, Micros, SECOND};
 use crosstap_traffic::Traffic;
@@ -24,7 +24,7 @@ fn main() -> anyhow::Result<()> {
         resume_window: 600 * SECOND,
         max_skew: 250 * MILLISECOND,
     };
-    let settings = Settings { rules, threads: rayon::current_num_threads(), memory_bytes };
+    let settings = AnalysisSettings { rules, threads: rayon::current_num_threads(), memory_bytes };
     Analysis::new(taps(&traffic), settings)?.export(address, labels(&traffic))?;
 
     let began = Instant::now();

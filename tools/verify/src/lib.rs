@@ -17,9 +17,9 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 pub use compare::{Difference, Unmatched, compare_sinks};
-use crosstap_analyze::Tap;
+use crosstap_analyze::TapInput;
 use crosstap_export::{Exporter, Footer, Labels, PrefixGroups, seal};
-use crosstap_record::{Output, Record, RecordBatch};
+use crosstap_record::{Record, RecordBatch, TrackerOutput};
 use crosstap_sink::{Sink, SinkError};
 use crosstap_timing::{DEFAULT_IDLE_TIMEOUT, DEFAULT_RESUME_WINDOW};
 use crosstap_traffic::{Block, Sample, Traffic, key_hash};
@@ -62,10 +62,10 @@ pub fn labels(traffic: &Traffic) -> Labels {
 }
 
 /// The traffic as input for an [`Analysis`](crosstap_analyze::Analysis), with no capture files in between.
-pub fn taps(traffic: &Traffic) -> Vec<Tap> {
+pub fn taps(traffic: &Traffic) -> Vec<TapInput> {
     let taps = traffic.tap_names().into_iter().enumerate().map(|(index, name)| {
         let (mut tap, mut block) = (traffic.tap(index), Block::default());
-        Tap::new(name, move |inlet| {
+        TapInput::new(name, move |inlet| {
             let more = tap.fill(&mut block);
             inlet.frames(block.frames());
             more

@@ -6,11 +6,10 @@
 #[cfg(test)]
 mod tests;
 
-use std::num::NonZeroU16;
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use crosstap_packet::Frame;
+use crosstap_packet::LiveFrame;
 use crosstap_protocol::clock::ClockGuard;
 use crosstap_slice::ParsedAhead;
 use parking_lot::Mutex;
@@ -23,9 +22,6 @@ const PIECE_FRAMES: usize = 2048;
 const PIECES: usize = 64;
 /// More would only wait for the feed's thread.
 const MOST_THREADS: usize = 5;
-
-/// What [`ClockGuard::push_all`] takes.
-type Captured<'f> = (Frame<'f>, bool, Option<NonZeroU16>);
 
 /// A pool of parsing threads, which sleep while it is not used.
 pub struct Crew {
@@ -82,7 +78,7 @@ impl Crew {
     }
 
     /// Does what `guard.push_all(frames(0..count))` does.
-    pub fn push<'f, I: ExactSizeIterator<Item = Captured<'f>>>(
+    pub fn push<'f, I: ExactSizeIterator<Item = LiveFrame<'f>>>(
         &self,
         guard: &mut ClockGuard,
         count: usize,
@@ -93,7 +89,7 @@ impl Crew {
         }
     }
 
-    fn push_pieces<'f, I: ExactSizeIterator<Item = Captured<'f>>>(
+    fn push_pieces<'f, I: ExactSizeIterator<Item = LiveFrame<'f>>>(
         &self,
         guard: &mut ClockGuard,
         places: Range<usize>,
@@ -111,7 +107,7 @@ impl Crew {
             if let Some(mut piece) = pieces.get(index).and_then(|piece| piece.try_lock())
                 && piece.state == State::Untouched
             {
-                let plain = |(frame, restamped, segment_len): Captured<'f>| {
+                let plain = |(frame, restamped, segment_len): LiveFrame<'f>| {
                     (!restamped && segment_len.is_none()).then_some(frame)
                 };
                 piece.parsed.parse(frames(start(index)..start(index + 1)).map(plain));

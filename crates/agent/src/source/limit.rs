@@ -5,13 +5,13 @@ use std::time::SystemTime;
 use anyhow::bail;
 use crosstap_timing::{CaptureTime, Micros, SECOND};
 
-use crate::shared::{Closed, Shared};
+use crate::shared::{SharedTap, Stopping};
 
 /// Traffic that is no further ahead than this, as from a host whose clock is a little fast, waits for its time.
 const WAIT: Micros = Micros::from_secs(60);
 
 pub(super) struct TimeLimit<'a> {
-    shared: &'a Shared,
+    shared: &'a SharedTap,
     max_skew: Micros,
     /// The latest that the cluster's clock could be when it was last read. Traffic from the past needs no new reading.
     latest: CaptureTime,
@@ -20,28 +20,28 @@ pub(super) struct TimeLimit<'a> {
 }
 
 impl<'a> TimeLimit<'a> {
-    pub fn new(shared: &'a Shared, max_skew: Micros) -> TimeLimit<'a> {
+    pub fn new(shared: &'a SharedTap, max_skew: Micros) -> TimeLimit<'a> {
         TimeLimit { shared, max_skew, latest: CaptureTime::ZERO, refused: None }
     }
 
     /// Fails if the input has to end before `time`, or the agent is stopping.
-    pub fn admit(&mut self, time: CaptureTime) -> Result<(), Closed> {
+    pub fn admit(&mut self, time: CaptureTime) -> Result<(), Stopping> {
         if time > self.latest && time > self.read_clock()? + WAIT {
             self.refused = Some(time);
-            return Err(Closed);
+            return Err(Stopping);
         }
         Ok(())
     }
 
     /// Returns once a watermark may be at `time`.
-    pub fn wait_for(&mut self, time: CaptureTime) -> Result<(), Closed> {
+    pub fn wait_for(&mut self, time: CaptureTime) -> Result<(), Stopping> {
         while time > self.latest && time > self.read_clock()? {
             self.shared.sleep(SECOND.min(time - self.latest).to_duration())?;
         }
         Ok(())
     }
 
-    fn read_clock(&mut self) -> Result<CaptureTime, Closed> {
+    fn read_clock(&mut self) -> Result<CaptureTime, Stopping> {
         self.latest = self.shared.wait_for_clocks()?.latest(self.max_skew);
         Ok(self.latest)
     }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use crosstap_capture::{Interface, InterfaceOptions, Round};
+use crosstap_capture::{Interface, InterfaceOptions, PollRound};
 use crosstap_host::clock::wall_time;
 use crosstap_packet::{Frame, TcpSearch};
 use crosstap_protocol::clock::{ClockGuard, Guarded, describe_time_ahead};
@@ -12,7 +12,7 @@ use crosstap_timing::{CaptureTime, Micros, SignedMicros};
 use super::Slicing;
 use super::crew::Crew;
 use super::holdback::Holdback;
-use crate::shared::{Delivery, Shared};
+use crate::shared::{Delivery, SharedTap};
 
 /// A new agent of a tap that was busy logs that it is dark after this long without a frame.
 const FIRST_FRAME_WAIT: Duration = Duration::from_secs(3);
@@ -23,7 +23,7 @@ const CREW_FRAMES: usize = 16_384;
 /// A [`ClockGuard`] with real clocks, which delivers to the tap's buffer.
 pub(super) struct LiveFeed {
     pub guard: ClockGuard,
-    pub shared: Arc<Shared>,
+    pub shared: Arc<SharedTap>,
     pub holdback: Holdback,
     /// `None` if the source does not tell.
     pub capture_drops: Option<u64>,
@@ -37,7 +37,7 @@ pub(super) struct LiveFeed {
 }
 
 impl LiveFeed {
-    pub fn start(shared: &Arc<Shared>, slicing: &Slicing, began: CaptureTime) -> LiveFeed {
+    pub fn start(shared: &Arc<SharedTap>, slicing: &Slicing, began: CaptureTime) -> LiveFeed {
         shared.state.lock().buffer.first_frame = CaptureTime::MAX;
         let clocks = shared.start_guessing();
         let mut guard =
@@ -72,7 +72,7 @@ impl LiveFeed {
         self.guard.push(frame, restamped);
     }
 
-    fn handle_round(&mut self, round: &Round, crew: Option<&Crew>) {
+    fn handle_round(&mut self, round: &PollRound, crew: Option<&Crew>) {
         self.check_clocks();
         if let Some(until) = round.gap_until {
             self.handle_loss(until);
@@ -213,7 +213,7 @@ pub fn capture(
     name: &str,
     options: InterfaceOptions,
     mut interface: Interface,
-    shared: &Arc<Shared>,
+    shared: &Arc<SharedTap>,
     slicing: &Slicing,
 ) -> anyhow::Result<()> {
     let crew = Crew::for_this_host()?;

@@ -6,7 +6,7 @@ mod tests;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crosstap_capture::{Notice, Origin, Repair};
+use crosstap_capture::{FrameOrigin, Notice, Repair};
 use crosstap_host::clock::wall_time;
 use crosstap_packet::Frame;
 use crosstap_timing::{CaptureTime, MICROSECOND};
@@ -15,14 +15,14 @@ use parking_lot::Mutex;
 use super::Slicing;
 use super::holdback::Holdback;
 use super::live::LiveFeed;
-use super::pipe_pace::{Doubt, PIPE_DELAY, PipePace, PipeProgress};
+use super::pipe_pace::{PIPE_DELAY, PipeDoubt, PipePace, PipeProgress};
 use super::recording::Capture;
-use crate::shared::Shared;
+use crate::shared::SharedTap;
 
 const ROUND: Duration = Duration::from_millis(20);
 
 /// When the pipe ends, the link's traffic goes on unseen. So the tap counts as missing, not as finished.
-pub fn read(mut pipe: Capture, shared: &Arc<Shared>, slicing: &Slicing) -> anyhow::Result<()> {
+pub fn read(mut pipe: Capture, shared: &Arc<SharedTap>, slicing: &Slicing) -> anyhow::Result<()> {
     let mut feed = LiveFeed::start(shared, slicing, pipe.first().unwrap_or_else(|| wall_time().as_capture()));
     tracing::warn!(
         tap = shared.name,
@@ -80,7 +80,7 @@ struct LivePipe {
     /// The interfaces' labels, by number.
     labels: Vec<String>,
     /// What the operator was last told.
-    doubt: Option<Doubt>,
+    doubt: Option<PipeDoubt>,
 }
 
 impl LivePipe {
@@ -90,7 +90,7 @@ impl LivePipe {
     }
 
     #[inline]
-    fn handle_frame(&mut self, frame: &Frame, repair: Repair, origin: Origin) {
+    fn handle_frame(&mut self, frame: &Frame, repair: Repair, origin: FrameOrigin) {
         let feed = &mut self.feed;
         // Undoes the reader's repair of clock steps, because the guard has to see them.
         let frame = Frame { time: frame.time.saturating_sub(repair.shift), ..*frame };
@@ -124,7 +124,11 @@ impl LivePipe {
         self.feed.guard.push_all(timely.fuse());
         stamps.into_iter().flatten().for_each(|stamp| self.pace.handle_frame(0, stamp));
         if let Some(frame) = ahead {
-            self.handle_frame(&frame, Repair::default(), Origin { interface: 0, stamp: Some(frame.time) });
+            self.handle_frame(
+                &frame,
+                Repair::default(),
+                FrameOrigin { interface: 0, stamp: Some(frame.time) },
+            );
         }
     }
 
@@ -168,13 +172,14 @@ impl LivePipe {
         if doubt.is_some() {
             feed.handle_loss(now);
         }
-        feed.is_stuck = matches!(doubt, Some((Doubt::Overdue, _))) && feed.guard.last_frame() >= pace.fresh();
+        feed.is_stuck =
+            matches!(doubt, Some((PipeDoubt::Overdue, _))) && feed.guard.last_frame() >= pace.fresh();
         feed.holdback.handle_time(now, vouched);
         feed.advance(reached);
         self.report(doubt);
     }
 
-    fn report(&mut self, doubt: Option<(Doubt, usize)>) {
+    fn report(&mut self, doubt: Option<(PipeDoubt, usize)>) {
         let (tap, kind) = (&self.feed.shared.name, doubt.map(|(kind, _)| kind));
         if std::mem::replace(&mut self.doubt, kind) == kind {
             return;
@@ -184,13 +189,13 @@ impl LivePipe {
             labels => format!("interface {} of its pipe", labels[number]),
         };
         match doubt {
-            Some((Doubt::OldFrames, number)) => tracing::warn!(
+            Some((PipeDoubt::OldFrames, number)) => tracing::warn!(
                 tap,
                 "{} gives frames that are older than max-skew allows, which is a gap; is their clock behind, or does \
                  the tool hold them back (use tcpdump -U --immediate-mode)?",
                 source(number)
             ),
-            Some((Doubt::Overdue, number)) => tracing::warn!(
+            Some((PipeDoubt::Overdue, number)) => tracing::warn!(
                 tap,
                 "{} has given no fresh frame for nearly max-lag, which is a gap; is its capture stuck? If its link is \
                  quiet, let control frames through the capture filter, or use --interface",

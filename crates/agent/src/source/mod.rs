@@ -19,12 +19,12 @@ use crosstap_capture::{Interface, InterfaceOptions};
 use crosstap_host::clock::wall_time;
 use crosstap_inputs::{Pipe, is_pipe, open_pipe};
 use crosstap_protocol::ids::{new_feed, with_steps};
-use crosstap_slice::{Feed, Grid, Sharding, StepRoom};
+use crosstap_slice::{FeedBuilder, Grid, Sharding, StepRoom};
 use crosstap_timing::{CaptureTime, Micros, SignedMicros};
-pub use playback::{Faults, FrameSink, Pace};
+pub use playback::{Faults, FrameSink, PlaybackPace};
 pub use recording::{FrameSource, Recording};
 
-use crate::shared::Shared;
+use crate::shared::SharedTap;
 use playback::Playback;
 use recording::Capture;
 
@@ -56,8 +56,8 @@ pub(crate) struct Slicing {
 }
 
 impl Slicing {
-    fn feed(&self) -> Feed {
-        let mut feed = Feed::new(self.sharding.clone(), self.step);
+    fn feed(&self) -> FeedBuilder {
+        let mut feed = FeedBuilder::new(self.sharding.clone(), self.step);
         feed.batcher.set_room(self.room);
         feed
     }
@@ -69,7 +69,7 @@ impl Slicing {
 
 impl Source {
     /// Plays a recording for a cluster that waits for it: flat out, or no faster than `pace`.
-    pub fn recorded(recording: Recording, pace: Option<Pace>, faults: Faults) -> Source {
+    pub fn recorded(recording: Recording, pace: Option<PlaybackPace>, faults: Faults) -> Source {
         let tunnel_ends =
             crosstap_packet::tunnel_ends().map_or_else(String::new, |ends| format!(" {ends:?}"));
         let ports = crosstap_packet::tunnel_ports().map_or_else(String::new, |ports| format!(" {ports:?}"));
@@ -83,7 +83,7 @@ impl Source {
     }
 
     /// Plays a recording as a live tap, which the cluster may give up on.
-    pub fn as_if_live(recording: Recording, pace: Pace, faults: Faults) -> Source {
+    pub fn as_if_live(recording: Recording, pace: PlaybackPace, faults: Faults) -> Source {
         Source::new(None, SourceKind::Played(recording, Playback { pace: Some(pace), live: true, faults }))
     }
 
@@ -151,7 +151,7 @@ impl Source {
     }
 
     /// Delivers batches until the input ends or the agent stops.
-    pub(crate) fn run(self, shared: &Arc<Shared>, slicing: &Slicing) -> anyhow::Result<()> {
+    pub(crate) fn run(self, shared: &Arc<SharedTap>, slicing: &Slicing) -> anyhow::Result<()> {
         match self.kind {
             SourceKind::Played(recording, playback) => playback.play(recording, shared, slicing),
             SourceKind::LivePipe(pipe) => live_pipe::read(*pipe, shared, slicing),

@@ -19,11 +19,11 @@ pub(super) struct PipeProgress {
     /// No frame from before this time is waited for.
     pub reached: CaptureTime,
     /// An interface that makes a gap of all that has not left, up to the present.
-    pub doubt: Option<(Doubt, usize)>,
+    pub doubt: Option<(PipeDoubt, usize)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) enum Doubt {
+pub(super) enum PipeDoubt {
     /// No fresh frame has followed an old one within [`PIPE_DELAY`]. Either their clock is behind, or the tool was held
     /// up, and its own buffer may have overflowed.
     OldFrames,
@@ -117,7 +117,7 @@ impl PipePace {
 }
 
 impl PipeInterface {
-    fn review(&mut self, now: CaptureTime, max_skew: Micros, patience: Micros) -> Option<Doubt> {
+    fn review(&mut self, now: CaptureTime, max_skew: Micros, patience: Micros) -> Option<PipeDoubt> {
         let due = now.saturating_sub(max_skew);
         let has_old_frames = self.stamps.is_some_and(|(oldest, _)| oldest + PIPE_DELAY < due);
         if let Some((_, stamp)) = self.stamps.take_if(|(_, newest)| due <= *newest + TRANSIT) {
@@ -125,7 +125,7 @@ impl PipeInterface {
         }
         // The host's clock can be set back.
         let is_overdue = self.fresh.abs_diff(now) > patience;
-        is_overdue.then_some(Doubt::Overdue).or(has_old_frames.then_some(Doubt::OldFrames))
+        is_overdue.then_some(PipeDoubt::Overdue).or(has_old_frames.then_some(PipeDoubt::OldFrames))
     }
 
     /// Statistics that do not come in time make no gap. The pipe is then like one that never tells its drops.

@@ -4,11 +4,11 @@ use std::hash::{Hash, Hasher};
 use std::ops::Range;
 use std::time::Duration;
 
-use crosstap_capture::{Burst, CaptureError, CaptureFile, Listener, Origin, Repair};
+use crosstap_capture::{Burst, CaptureError, CaptureFile, FrameOrigin, Listener, Repair};
 use crosstap_config::{Config, Identity};
 use crosstap_inputs::{CapturedTap, Grouped, Pipe, PrescanReader, Prescanned};
 use crosstap_packet::Frame;
-use crosstap_slice::{Batch, Batcher, Feed, ParseCounters, Sharding};
+use crosstap_slice::{Batch, Batcher, FeedBuilder, ParseCounters, Sharding};
 use crosstap_timing::{CaptureTime, Micros};
 use rayon::prelude::*;
 use siphasher::sip::SipHasher13;
@@ -29,10 +29,10 @@ pub struct Recording {
     pub(super) id: Option<u64>,
     /// A hash of the steps of its clock that are corrected, if it has any.
     pub(super) steps: Option<u64>,
-    pub(super) frames: Frames,
+    pub(super) frames: RecordedFrames,
 }
 
-pub(super) enum Frames {
+pub(super) enum RecordedFrames {
     Captured(Box<CapturedTap>, Box<Prescanned<PrescannedBatches>>),
     Supplied(Box<dyn FrameSource>),
 }
@@ -49,15 +49,16 @@ impl PrescanReader for IntoBatches<'_> {
     type Cutter = Batcher;
     type Output = PrescannedBatches;
 
-    fn start(&self, tap: &CapturedTap) -> Option<Feed> {
+    fn start(&self, tap: &CapturedTap) -> Option<FeedBuilder> {
         let IntoBatches(config) = self;
         let key = config.credentials(&Identity::Tap(tap.name.clone())).ok()?.hash_key();
-        let mut feed = Feed::new(Sharding::new(key, config.shards), Micros::from_duration(config.batch));
+        let mut feed =
+            FeedBuilder::new(Sharding::new(key, config.shards), Micros::from_duration(config.batch));
         feed.set_tunnel_depth(tap.tunnel_depth);
         Some(feed)
     }
 
-    fn finish(&self, _: &CapturedTap, mut feed: Feed) -> Option<PrescannedBatches> {
+    fn finish(&self, _: &CapturedTap, mut feed: FeedBuilder) -> Option<PrescannedBatches> {
         feed.flush();
         feed.batcher.finish();
         let batches = std::iter::from_fn(|| feed.batcher.poll_batch()).collect();
@@ -97,7 +98,7 @@ impl Recording {
         }
         let id = is_recognised.then(|| hasher.finish());
         let steps = (is_recognised && tap.identify_steps(&mut hasher)).then(|| hasher.finish());
-        Ok(Recording { id, steps, frames: Frames::Captured(Box::new(tap), Box::new(prescanned)) })
+        Ok(Recording { id, steps, frames: RecordedFrames::Captured(Box::new(tap), Box::new(prescanned)) })
     }
 
     /// `identity` must be equal for two sources only if their frames are. An agent that is started again
@@ -106,15 +107,15 @@ impl Recording {
         Recording {
             id: Some(hash(identity.as_bytes())),
             steps: None,
-            frames: Frames::Supplied(Box::new(source)),
+            frames: RecordedFrames::Supplied(Box::new(source)),
         }
     }
 
     /// When the traffic begins, unless there is none.
     pub fn first(&self) -> Option<CaptureTime> {
         match &self.frames {
-            Frames::Captured(capture, _) => capture.first(),
-            Frames::Supplied(source) => Some(source.span().start),
+            RecordedFrames::Captured(capture, _) => capture.first(),
+            RecordedFrames::Supplied(source) => Some(source.span().start),
         }
     }
 }
@@ -151,7 +152,7 @@ impl Capture {
     #[inline]
     pub fn read(
         mut self,
-        mut each: impl FnMut(&Frame, Repair, Origin) -> bool,
+        mut each: impl FnMut(&Frame, Repair, FrameOrigin) -> bool,
         mut rest: impl FnMut(Burst),
     ) -> Result<(), CaptureError> {
         while let Some((frame, repair, origin)) = self.file.next_with_origin()?

@@ -1,7 +1,7 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
-use crosstap_analyze::{Analysis, Settings, Tap};
+use crosstap_analyze::{Analysis, AnalysisSettings, TapInput};
 use crosstap_packet::{Flags, FlowKey, Packet, Segment};
 use crosstap_record::PartialReason;
 use crosstap_timing::CaptureTime;
@@ -14,12 +14,12 @@ fn data(connection: u8, n: u64, time: CaptureTime) -> Packet {
     Packet { key: FlowKey::V4([10, 0, 0, 1, 200, connection, 10, 0, 0, 2, 0, 80]), segment }
 }
 
-fn tap(name: &str, mut packets: impl Iterator<Item = Packet> + Send + 'static) -> Tap {
-    Tap::new(name, move |inlet| packets.next().map(|packet| inlet.packet(packet)).is_some())
+fn tap(name: &str, mut packets: impl Iterator<Item = Packet> + Send + 'static) -> TapInput {
+    TapInput::new(name, move |inlet| packets.next().map(|packet| inlet.packet(packet)).is_some())
 }
 
-fn settings(memory_bytes: usize) -> Settings {
-    Settings { rules: RULES, threads: 2, memory_bytes }
+fn settings(memory_bytes: usize) -> AnalysisSettings {
+    AnalysisSettings { rules: RULES, threads: 2, memory_bytes }
 }
 
 /// The most frames that a round has read.
@@ -72,7 +72,7 @@ fn taps_that_are_empty_or_decades_apart_cost_nothing() {
 #[test]
 fn a_fault_makes_partial_only_the_records_that_it_could_have_touched() {
     let mut seconds = [0, 10, 20, 30, 40].into_iter();
-    let faulty = Tap::new("a", move |inlet| {
+    let faulty = TapInput::new("a", move |inlet| {
         let Some(second) = seconds.next() else { return false };
         if second == 20 {
             inlet.fault(anyhow::anyhow!("torn"));

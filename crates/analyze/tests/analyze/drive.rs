@@ -2,11 +2,11 @@
 
 use std::collections::BTreeMap;
 
-use crosstap_analyze::{Analysis, AnalysisResult, Rules, Settings, Tap};
-use crosstap_conntrack::{Scratch, Tracker};
+use crosstap_analyze::{Analysis, AnalysisResult, AnalysisSettings, Rules, TapInput};
+use crosstap_conntrack::{Tracker, TrackerScratch};
 use crosstap_packet::TapId;
 use crosstap_record::Record;
-use crosstap_slice::{Batch, Feed, Sharding};
+use crosstap_slice::{Batch, FeedBuilder, Sharding};
 use crosstap_timing::{CaptureTime, Micros};
 use crosstap_traffic::{Block, Traffic};
 
@@ -22,10 +22,10 @@ pub fn traffic(profile: &str) -> Traffic {
     Traffic::new(&profile.parse().unwrap())
 }
 
-pub fn taps(traffic: &Traffic) -> Vec<Tap> {
+pub fn taps(traffic: &Traffic) -> Vec<TapInput> {
     let tap = |(index, name): (usize, String)| {
         let (mut tap, mut block) = (traffic.tap(index), Block::default());
-        Tap::new(name, move |inlet| {
+        TapInput::new(name, move |inlet| {
             let more = tap.fill(&mut block);
             inlet.frames(block.frames());
             more
@@ -35,9 +35,9 @@ pub fn taps(traffic: &Traffic) -> Vec<Tap> {
 }
 
 /// The records in the order in which they came.
-pub fn analyse(taps: Vec<Tap>, threads: usize, memory_bytes: usize) -> (Vec<Record>, AnalysisResult) {
+pub fn analyse(taps: Vec<TapInput>, threads: usize, memory_bytes: usize) -> (Vec<Record>, AnalysisResult) {
     let mut records = Vec::new();
-    let analysis = Analysis::new(taps, Settings { rules: RULES, threads, memory_bytes }).unwrap();
+    let analysis = Analysis::new(taps, AnalysisSettings { rules: RULES, threads, memory_bytes }).unwrap();
     let outcome = analysis.for_each(|record| {
         records.push(record.clone());
         Ok(())
@@ -52,7 +52,7 @@ pub fn analyse(taps: Vec<Tap>, threads: usize, memory_bytes: usize) -> (Vec<Reco
 }
 
 pub fn batches(traffic: &Traffic, tap: usize, shards: u16, step: Micros) -> Vec<Batch> {
-    let mut feed = Feed::new(Sharding::new([7; 16], shards), step);
+    let mut feed = FeedBuilder::new(Sharding::new([7; 16], shards), step);
     let (mut tap, mut block, mut more) = (traffic.tap(tap), Block::default(), true);
     while more {
         more = tap.fill(&mut block);
@@ -72,7 +72,7 @@ pub fn through_slices(traffic: &Traffic, shards: u16, step: Micros) -> Vec<Recor
         }
     }
     let end = feeds.iter().flatten().map(|batch| batch.to).max().unwrap();
-    let (mut records, mut scratch) = (Vec::new(), Scratch::default());
+    let (mut records, mut scratch) = (Vec::new(), TrackerScratch::default());
     let out = &mut |record: &Record| records.push(record.clone());
     for shard in 0..shards {
         let mut tracker = Tracker::new(RULES, [9; 16]);

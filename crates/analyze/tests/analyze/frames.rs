@@ -1,6 +1,6 @@
 //! Frames that trip analyzers, from their bytes to the record.
 
-use crosstap_analyze::Tap;
+use crosstap_analyze::TapInput;
 use crosstap_packet::{Flags, Frame, Skip, link_type};
 use crosstap_record::{Handshake, Path, Record};
 use crosstap_timing::CaptureTime;
@@ -48,9 +48,9 @@ fn ethernet(sent: &Sent) -> Vec<u8> {
 }
 
 /// A tap that sees a frame every 10 ms and keeps its first 96 bytes, of those that `sees` lets through.
-fn tap(name: &str, sent: &[Sent], sees: fn(&Sent) -> bool) -> Tap {
+fn tap(name: &str, sent: &[Sent], sees: fn(&Sent) -> bool) -> TapInput {
     let mut frames = (1..).zip(sent.to_vec()).filter(move |(_, sent)| sees(sent));
-    Tap::new(name, move |inlet| {
+    TapInput::new(name, move |inlet| {
         let Some((count, sent)) = frames.next() else { return false };
         let bytes = ethernet(&sent);
         let (data, wire_len) = (&bytes[..bytes.len().min(96)], bytes.len() as u32);

@@ -6,7 +6,7 @@ use std::fs::File;
 use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use crosstap_analyze::{Analysis, Rules, Settings, open_taps};
+use crosstap_analyze::{Analysis, AnalysisSettings, Rules, open_taps};
 use crosstap_inputs::Options;
 use crosstap_record::{PartialReason, PartialScope, Record};
 use crosstap_timing::Micros;
@@ -262,7 +262,7 @@ impl Folder {
         )?;
         let taps = open_taps(inputs.with_complete(paths.is_some()), RULES)?;
         let offsets_us = taps.iter().map(|tap| tap.clock_correction().as_micros()).collect();
-        let settings = Settings { rules: RULES, threads: 2, memory_bytes: 1 << 30 };
+        let settings = AnalysisSettings { rules: RULES, threads: 2, memory_bytes: 1 << 30 };
         let mut records = Vec::new();
         let outcome = Analysis::new(taps, settings)?.for_each(|record| {
             records.push(record.clone());

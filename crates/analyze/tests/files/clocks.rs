@@ -1,6 +1,6 @@
 //! Clocks that are off, step or stand still.
 
-use crosstap_analyze::{Analysis, Settings, open_taps};
+use crosstap_analyze::{Analysis, AnalysisSettings, open_taps};
 use crosstap_inputs::Options;
 use crosstap_record::{PartialReason, PartialScope, Record};
 use crosstap_timing::Micros;
@@ -257,7 +257,7 @@ fn what_sorting_needs_comes_out_of_the_budget() {
         let folder = Folder::of(&[("a", pcap(frames))]);
         let options = Options { max_skew: RULES.max_skew, threads: 1, memory_bytes: 0 };
         let taps = open_taps(crosstap_inputs::open(&[folder.path("a")], options).unwrap(), RULES).unwrap();
-        let settings = Settings { rules: RULES, threads: 1, memory_bytes: 6 << 20 };
+        let settings = AnalysisSettings { rules: RULES, threads: 1, memory_bytes: 6 << 20 };
         Analysis::new(taps, settings).unwrap().for_each(|_| Ok(())).is_ok()
     };
     frames.swap(5, 9);

@@ -5,7 +5,7 @@ use std::io::Write;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 
-use crosstap_analyze::{Analysis, Settings, open_taps};
+use crosstap_analyze::{Analysis, AnalysisSettings, open_taps};
 use crosstap_inputs::Options;
 use crosstap_record::{PartialScope, Path};
 use crosstap_timing::Micros;
@@ -119,7 +119,7 @@ fn a_stop_ends_a_quiet_pipe_after_all_that_was_read() {
     });
     let options = Options { max_skew: RULES.max_skew, threads: 1, memory_bytes: 0 };
     let taps = open_taps(crosstap_inputs::open_until(&[path], options, stop).unwrap(), RULES).unwrap();
-    let analysis = Analysis::new(taps, Settings { rules: RULES, threads: 1, memory_bytes: 1 << 30 });
+    let analysis = Analysis::new(taps, AnalysisSettings { rules: RULES, threads: 1, memory_bytes: 1 << 30 });
     let mut partial = Vec::new();
     let outcome = analysis.unwrap().for_each(|record| {
         partial.push(record.partial_scope().is_some());

@@ -10,7 +10,7 @@ const BUFFER_BYTES: usize = 32 << 10;
 /// Twice what `xz -9` needs, and the limit that zstd sets itself.
 const MAX_XZ_MEMORY_BYTES: u64 = 128 << 20;
 
-type Reader = Box<dyn Read + Send>;
+type BoxedReader = Box<dyn Read + Send>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Compression {
@@ -47,7 +47,7 @@ impl Compression {
 }
 
 /// The stream's content. A stream that is cut short ends in [`io::ErrorKind::UnexpectedEof`].
-pub fn decompressed(mut reader: Reader) -> io::Result<Reader> {
+pub fn decompressed(mut reader: BoxedReader) -> io::Result<BoxedReader> {
     let (magic, compression) = loop {
         let mut magic = Vec::new();
         reader.by_ref().take(MAGIC_LEN).read_to_end(&mut magic)?;

@@ -4,43 +4,43 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use super::job::{PollJob, RunAll, run_with};
-use super::round::Waiting;
+use super::round::WaitingFrame;
 
 /// A frame is moved past this many others as it is added. If that is not enough, all its ring's frames are sorted.
 const MOST_PASSED: usize = 64;
 
-/// A [`Section`] has about so many frames of the busiest ring, so that it is merged in the processor's cache.
+/// A [`MergeSection`] has about so many frames of the busiest ring, so that it is merged in the processor's cache.
 const SECTION_FRAMES: usize = 1024;
 
-pub(super) struct Merge {
-    queues: Vec<Queue>,
+pub(super) struct RingMerge {
+    queues: Vec<RingQueue>,
 }
 
 /// One ring's frames. They come nearly in order: several CPUs share a ring, and stamp a frame before they copy it.
 /// Different threads may fill the queues, so those share no cache line.
 #[derive(Clone, Default)]
 #[repr(align(64))]
-pub(super) struct Queue {
-    frames: VecDeque<Waiting>,
+pub(super) struct RingQueue {
+    frames: VecDeque<WaitingFrame>,
     latest_ns: u64,
     is_unsorted: bool,
 }
 
 /// The job of merging the frames from a span of time.
-struct Section<'a> {
-    queues: &'a [Queue],
+struct MergeSection<'a> {
+    queues: &'a [RingQueue],
     /// Where those frames lie in each queue.
     places: Vec<Range<usize>>,
-    merged: &'a mut [Waiting],
+    merged: &'a mut [WaitingFrame],
 }
 
-impl Merge {
-    pub fn new(rings: usize) -> Merge {
-        Merge { queues: vec![Queue::default(); rings] }
+impl RingMerge {
+    pub fn new(rings: usize) -> RingMerge {
+        RingMerge { queues: vec![RingQueue::default(); rings] }
     }
 
     /// One for each ring, in the rings' order.
-    pub fn queues(&mut self) -> &mut [Queue] {
+    pub fn queues(&mut self) -> &mut [RingQueue] {
         &mut self.queues
     }
 
@@ -50,15 +50,15 @@ impl Merge {
     }
 
     /// Replaces the list `due` with the frames from before this time, in time order.
-    pub fn take_before(&mut self, time_ns: u64, due: &mut Vec<Waiting>, run_all: &RunAll) {
-        for Queue { frames, is_unsorted, .. } in &mut self.queues {
+    pub fn take_before(&mut self, time_ns: u64, due: &mut Vec<WaitingFrame>, run_all: &RunAll) {
+        for RingQueue { frames, is_unsorted, .. } in &mut self.queues {
             if std::mem::take(is_unsorted) {
                 frames.make_contiguous().sort_by_key(|frame| frame.time_ns);
             }
         }
         let queues = &self.queues[..];
         let counts = Vec::from_iter(queues.iter().map(|queue| queue.count_before(time_ns)));
-        due.resize(counts.iter().sum(), Waiting::default());
+        due.resize(counts.iter().sum(), WaitingFrame::default());
         let (busiest, &count) =
             queues.iter().zip(&counts).max_by_key(|(_, count)| **count).expect("there is a ring");
         let ends_ns =
@@ -70,14 +70,14 @@ impl Merge {
             }
             let len: usize = places.iter().map(Range::len).sum();
             let merged = rest.split_off_mut(..len).expect("there is room for all that are due");
-            sections.push(Section { queues, places: places.clone(), merged });
+            sections.push(MergeSection { queues, places: places.clone(), merged });
         }
         run_with(run_all, &mut sections);
         self.queues.iter_mut().zip(counts).for_each(|(queue, count)| drop(queue.frames.drain(..count)));
     }
 }
 
-impl PollJob for Section<'_> {
+impl PollJob for MergeSection<'_> {
     fn run(&mut self) {
         let mut free = &mut *self.merged;
         for (queue, &Range { start, end }) in self.queues.iter().zip(&self.places) {
@@ -95,13 +95,13 @@ impl PollJob for Section<'_> {
     }
 }
 
-impl Queue {
+impl RingQueue {
     fn count_before(&self, time_ns: u64) -> usize {
         self.frames.partition_point(|frame| frame.time_ns < time_ns)
     }
 
     #[inline]
-    pub fn add(&mut self, frame: Waiting) {
+    pub fn add(&mut self, frame: WaitingFrame) {
         self.frames.push_back(frame);
         if frame.time_ns >= self.latest_ns {
             self.latest_ns = frame.time_ns;
@@ -133,13 +133,13 @@ mod tests {
     #[test]
     fn sections_of_uneven_rings_give_the_order_of_one_sort() {
         for equals in [1, 7, 3000] {
-            let mut frames = Vec::from_iter((0..40_000).map(|offset| Waiting {
+            let mut frames = Vec::from_iter((0..40_000).map(|offset| WaitingFrame {
                 time_ns: u64::from(offset / equals),
                 ring: [2, 0, 2, 3, 2][offset as usize % 5],
                 offset,
-                ..Waiting::default()
+                ..WaitingFrame::default()
             }));
-            let (mut merge, mut due, mut taken) = (Merge::new(4), Vec::new(), Vec::new());
+            let (mut merge, mut due, mut taken) = (RingMerge::new(4), Vec::new(), Vec::new());
             for (some, end) in frames.chunks(8000).zip([7000, 8000, 23_000, 30_000, 50_000]) {
                 some.iter().for_each(|&frame| merge.queues()[usize::from(frame.ring)].add(frame));
                 merge.take_before(u64::from(end / equals), &mut due, &run_backwards);
@@ -153,7 +153,7 @@ mod tests {
     #[test]
     fn late_frames_go_among_those_that_wait_and_behind_their_rings_equals() {
         for late_ns in [0, 5, 1000] {
-            let frames = Vec::from_iter((0..3000).map(|offset| Waiting {
+            let frames = Vec::from_iter((0..3000).map(|offset| WaitingFrame {
                 time_ns: u64::from(1000 + offset / 4) - if offset % 7 == 0 { late_ns } else { 0 },
                 ring: (offset % 3) as u8,
                 offset,
@@ -162,7 +162,7 @@ mod tests {
                 segment_len: None,
                 restamped: false,
             }));
-            let (mut merge, mut taken) = (Merge::new(3), Vec::new());
+            let (mut merge, mut taken) = (RingMerge::new(3), Vec::new());
             for (some, due_ns) in frames.chunks(1000).zip([1200 - late_ns, 1400 - late_ns, u64::MAX]) {
                 some.iter().for_each(|&frame| merge.queues()[usize::from(frame.ring)].add(frame));
                 merge.take_before(due_ns, taken.push_mut(Vec::new()), &run_backwards);

@@ -26,14 +26,14 @@ pub use self::job::PollJob;
 use self::job::{RunAll, run_with};
 use self::link::{Counters, Links};
 use self::losses::Losses;
-use self::merge::Merge;
+use self::merge::RingMerge;
 use self::ring::Ring;
-pub use self::round::Round;
-use self::round::{Frames, Waiting};
-use self::scan::{Findings, RingScan};
+pub use self::round::PollRound;
+use self::round::{RingFrames, WaitingFrame};
+use self::scan::{RingScan, ScanFindings};
 pub use self::socket::ArrivalStamps;
 use self::socket::Socket;
-use crate::{CaptureError, Fault};
+use crate::{CaptureError, CaptureFault};
 
 /// Rings are read on a schedule. poll(2) cannot do it: a ring stays readable while the reader holds a block.
 const ROUND: Duration = Duration::from_millis(5);
@@ -86,9 +86,9 @@ pub struct Interface {
     handlers: Handlers,
     losses: Losses,
     /// The frames in held blocks that have yet to be given out.
-    waiting: Merge,
+    waiting: RingMerge,
     /// Those of the rounds that may still be in use, each with its watermark.
-    given: VecDeque<(Arc<Frames>, u64)>,
+    given: VecDeque<(Arc<RingFrames>, u64)>,
     started: CaptureTime,
     /// Every frame before this time has been given out.
     watermark_ns: u64,
@@ -103,23 +103,23 @@ impl Interface {
         Interface::start(name, options).map_err(|fault| CaptureError { name: name.to_owned(), fault })
     }
 
-    fn start(name: &str, options: InterfaceOptions) -> Result<Interface, Fault> {
+    fn start(name: &str, options: InterfaceOptions) -> Result<Interface, CaptureFault> {
         let ring_bytes = options.buffer_bytes.checked_div(options.rings).unwrap_or(0);
         if options.rings > 64 || !(1 << 20..=2 << 30).contains(&ring_bytes) {
-            return Err(Fault::RingSize);
+            return Err(CaptureFault::RingSize);
         }
-        let index = socket::interface_index(name).ok_or(Fault::NoSuchInterface)?;
+        let index = socket::interface_index(name).ok_or(CaptureFault::NoSuchInterface)?;
         Socket::new(true).map_err(|error| match error.kind() {
-            io::ErrorKind::PermissionDenied => Fault::NotPermitted,
-            _ => Fault::Io(error),
+            io::ErrorKind::PermissionDenied => CaptureFault::NotPermitted,
+            _ => CaptureFault::Io(error),
         })?;
         let mut links = Links::new()?;
-        let link = links.get(index)?.ok_or(Fault::NoSuchInterface)?;
+        let link = links.get(index)?.ok_or(CaptureFault::NoSuchInterface)?;
         if !link.is_enabled {
-            return Err(Fault::InterfaceDown);
+            return Err(CaptureFault::InterfaceDown);
         }
         if (libc::ARPHRD_IEEE80211..=libc::ARPHRD_IEEE80211_RADIOTAP).contains(&link.hardware) {
-            return Err(Fault::Wireless);
+            return Err(CaptureFault::Wireless);
         }
         let is_ethernet = matches!(link.hardware, libc::ARPHRD_ETHER | libc::ARPHRD_LOOPBACK);
         // Only a socket with link headers is told of merged frames, and a tun device has no headers to keep.
@@ -142,7 +142,7 @@ impl Interface {
         let opening_ns = wall_clock_ns();
         rings.iter().try_for_each(|ring| ring.socket.set_filter(program))?;
         // Until now, the kernel counted as dropped every frame of a protocol that the host does not speak.
-        let link = links.get(index)?.ok_or(Fault::NoSuchInterface)?;
+        let link = links.get(index)?.ok_or(CaptureFault::NoSuchInterface)?;
         Ok(Interface {
             name: name.to_owned(),
             index,
@@ -153,7 +153,7 @@ impl Interface {
             is_card: link.is_card,
             handlers: Handlers::default(),
             losses: Losses::default(),
-            waiting: Merge::new(options.rings),
+            waiting: RingMerge::new(options.rings),
             given: VecDeque::new(),
             started: CaptureTime::from_micros(wall_clock_ns() / 1000 + 1),
             watermark_ns: opening_ns,
@@ -175,14 +175,17 @@ impl Interface {
     }
 
     /// Waits at most 5 ms and returns the next round, whose watermark moves on a quiet interface too.
-    /// A removed interface gives its remaining frames, then [`Fault::InterfaceRemoved`].
+    /// A removed interface gives its remaining frames, then [`CaptureFault::InterfaceRemoved`].
     /// Earlier rounds may still be in use, but the rings have that much less room until they are dropped.
-    pub fn poll(&mut self) -> Result<Round, CaptureError> {
+    pub fn poll(&mut self) -> Result<PollRound, CaptureError> {
         self.poll_with(|jobs| jobs.iter_mut().for_each(|job| job.run()))
     }
 
     /// The same, but `run_all` must run each job once. It may do so in any order, and on any threads.
-    pub fn poll_with(&mut self, run_all: impl Fn(&mut [&mut dyn PollJob])) -> Result<Round, CaptureError> {
+    pub fn poll_with(
+        &mut self,
+        run_all: impl Fn(&mut [&mut dyn PollJob]),
+    ) -> Result<PollRound, CaptureError> {
         let mut list = self.release();
         if !self.rings.iter().any(|ring| ring.has_backlog) {
             std::thread::sleep(ROUND.saturating_sub(self.last_round.elapsed()));
@@ -202,13 +205,13 @@ impl Interface {
         let gap_until = is_gap.then(|| CaptureTime::from_micros(wall_clock_ns() / 1000 + 1));
         self.was_up = is_up;
         let rings = self.rings.iter().map(|ring| Arc::clone(&ring.memory)).collect();
-        let frames = Arc::new(Frames { list, rings, link_type: self.link_type });
+        let frames = Arc::new(RingFrames { list, rings, link_type: self.link_type });
         self.given.push_back((Arc::clone(&frames), self.watermark_ns));
-        Ok(Round { gap_until, dropped, is_up, has_lro, frames, watermark })
+        Ok(PollRound { gap_until, dropped, is_up, has_lro, frames, watermark })
     }
 
     /// Gives the kernel the blocks of the rounds that have been dropped. Returns one's list, for its memory.
-    fn release(&mut self) -> Vec<Waiting> {
+    fn release(&mut self) -> Vec<WaitingFrame> {
         let (mut list, mut unused_ns) = (Vec::new(), 0);
         while let Some((frames, watermark_ns)) = self.given.front_mut()
             && let Some(frames) = Arc::get_mut(frames)
@@ -224,9 +227,9 @@ impl Interface {
     }
 
     /// The frames known to be lost since the last round, and whether the interface stayed up.
-    fn check_link(&mut self, now_ns: u64) -> Result<(u64, bool), Fault> {
+    fn check_link(&mut self, now_ns: u64) -> Result<(u64, bool), CaptureFault> {
         if self.removed_ns.is_some_and(|removed_ns| removed_ns <= self.watermark_ns) {
-            return Err(Fault::InterfaceRemoved);
+            return Err(CaptureFault::InterfaceRemoved);
         }
         let dropped: u64 =
             self.rings.iter().map(|ring| ring.socket.take_drops().map(u64::from)).sum::<io::Result<_>>()?;
@@ -272,7 +275,7 @@ impl Interface {
                 now_ns,
                 credible_ns: stand_in_ns..future_ns,
                 most_blocks,
-                findings: Findings::default(),
+                findings: ScanFindings::default(),
             });
         }
         run_with(run_all, &mut scans);

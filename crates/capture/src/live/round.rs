@@ -4,7 +4,7 @@ use std::num::NonZeroU16;
 use std::ops::Range;
 use std::sync::Arc;
 
-use crosstap_packet::Frame;
+use crosstap_packet::{Frame, LiveFrame};
 use crosstap_timing::CaptureTime;
 
 use super::filter::PLAIN_TCP_BYTES;
@@ -15,7 +15,7 @@ const PREFETCH_FRAMES: usize = 24;
 const USUAL_HEADER_BYTES: u16 = 14 + 40 + 32;
 
 /// What an interface has to tell since the last round. Take its gap first, then its frames, then its watermark.
-pub struct Round {
+pub struct PollRound {
     /// Frames may be missing between the last round's watermark, less the interface's `counter_delay_us`, and this time.
     pub gap_until: Option<CaptureTime>,
     /// Frames that the card, its driver or the rings lost.
@@ -26,19 +26,19 @@ pub struct Round {
     pub has_lro: bool,
     /// No later round has an earlier frame.
     pub watermark: CaptureTime,
-    pub(super) frames: Arc<Frames>,
+    pub(super) frames: Arc<RingFrames>,
 }
 
 /// Frames in time order. The interface keeps their blocks from the kernel for as long as a round shares this value.
-pub(super) struct Frames {
-    pub list: Vec<Waiting>,
+pub(super) struct RingFrames {
+    pub list: Vec<WaitingFrame>,
     pub rings: Vec<Arc<Mapping>>,
     pub link_type: u16,
 }
 
 /// A frame in a ring. All but its bytes is here, so a thread that leaves the parsing to others need not touch the ring.
 #[derive(Clone, Copy, Default)]
-pub(super) struct Waiting {
+pub(super) struct WaitingFrame {
     pub time_ns: u64,
     pub offset: u32,
     pub wire_len: u32,
@@ -48,24 +48,20 @@ pub(super) struct Waiting {
     pub restamped: bool,
 }
 
-/// A frame, and whether its time is a stand-in. One that offload has merged comes with the length to
-/// [`split`](crosstap_packet::Packet::split) it by.
-type Captured<'a> = (Frame<'a>, bool, Option<NonZeroU16>);
-
-impl Round {
+impl PollRound {
     pub fn frame_count(&self) -> usize {
         self.frames.list.len()
     }
 
     /// The frames in time order.
     #[inline]
-    pub fn frames(&self) -> impl ExactSizeIterator<Item = Captured<'_>> {
+    pub fn frames(&self) -> impl ExactSizeIterator<Item = LiveFrame<'_>> {
         self.some_frames(0..self.frame_count())
     }
 
     /// The frames at these places. Their bytes are fetched from memory ahead of their turn.
     #[inline]
-    pub fn some_frames(&self, places: Range<usize>) -> impl ExactSizeIterator<Item = Captured<'_>> {
+    pub fn some_frames(&self, places: Range<usize>) -> impl ExactSizeIterator<Item = LiveFrame<'_>> {
         let (list, rings, link_type) =
             (&self.frames.list[places], &self.frames.rings[..], self.frames.link_type);
         let mut later = list.get(PREFETCH_FRAMES..).unwrap_or_default().iter();

@@ -7,15 +7,15 @@ use crosstap_timing::CaptureTime;
 
 use super::handlers::Handlers;
 use super::job::PollJob;
-use super::merge::Queue;
+use super::merge::RingQueue;
 use super::ring::{Merged, Ring};
-use super::round::Waiting;
+use super::round::WaitingFrame;
 
 /// The job of finding one ring's new frames.
 #[repr(align(64))]
 pub(super) struct RingScan<'a> {
     pub(super) ring: &'a mut Ring,
-    pub(super) queue: &'a mut Queue,
+    pub(super) queue: &'a mut RingQueue,
     pub(super) handlers: &'a Handlers,
     pub(super) index: u8,
     pub(super) link_type: u16,
@@ -23,12 +23,12 @@ pub(super) struct RingScan<'a> {
     /// A frame that is stamped outside this time is moved to its start.
     pub(super) credible_ns: Range<u64>,
     pub(super) most_blocks: usize,
-    pub(super) findings: Findings,
+    pub(super) findings: ScanFindings,
 }
 
 /// What a scan has learnt, besides the frames in its queue.
 #[derive(Default)]
-pub(super) struct Findings {
+pub(super) struct ScanFindings {
     /// No further frame entered the ring before this time.
     pub covered_ns: u64,
     pub lost: u64,
@@ -63,7 +63,7 @@ impl PollJob for RingScan<'_> {
             // The host's own LLDP, DHCP or router solicitations would make a dark mirror seem alive.
             if found.received_as.is_some() || !matches!(skip(), Some(Skip::NotIp | Skip::NotTcp)) {
                 let (len, ring) = (data.len() as u16, self.index);
-                self.queue.add(Waiting { time_ns, offset, wire_len, len, ring, restamped, segment_len });
+                self.queue.add(WaitingFrame { time_ns, offset, wire_len, len, ring, restamped, segment_len });
             }
             time_ns
         });

@@ -2,14 +2,14 @@
 
 use crosstap_packet::prefetch_bytes;
 
-use super::format::Format;
+use super::format::CaptureFormat;
 use super::record::PacketRecord;
 
 /// Only a record tells where the next begins, so each would wait for the cache in turn.
 const PREFETCH_AHEAD_BYTES: usize = 1024;
 
 pub(crate) struct Buffered<'a> {
-    format: &'a Format,
+    format: &'a CaptureFormat,
     unread: &'a [u8],
     frames_left: u64,
     /// The reader's own. Meanwhile they count what is left as taken.
@@ -20,7 +20,7 @@ pub(crate) struct Buffered<'a> {
 impl<'a> Buffered<'a> {
     #[inline(always)]
     pub(super) fn new(
-        format: &'a Format,
+        format: &'a CaptureFormat,
         unread: &'a [u8],
         position: &'a mut usize,
         frames: &'a mut u64,

@@ -32,11 +32,11 @@ mod kind {
     pub const PAD: u8 = 48;
 }
 
-struct Header<'a>(&'a [u8; HEADER_LEN]);
+struct ErfHeader<'a>(&'a [u8; HEADER_LEN]);
 
-impl<'a> Header<'a> {
-    fn new(bytes: &'a [u8]) -> Option<Header<'a>> {
-        bytes.first_chunk().map(Header)
+impl<'a> ErfHeader<'a> {
+    fn new(bytes: &'a [u8]) -> Option<ErfHeader<'a>> {
+        bytes.first_chunk().map(ErfHeader)
     }
 
     fn kind(&self) -> u8 {
@@ -77,7 +77,7 @@ pub(super) fn is_start(start: &[u8], ended: bool) -> Option<bool> {
     const MAX_PADDING_BYTES: usize = 1 << 20;
     let (mut at, mut first) = (0, None);
     while at < MAX_PADDING_BYTES {
-        let Some(header) = start.get(at..).and_then(Header::new) else {
+        let Some(header) = start.get(at..).and_then(ErfHeader::new) else {
             return ended.then_some(at > 0 && at == start.len());
         };
         if !header.is_valid() || header.is_text() {
@@ -96,7 +96,7 @@ pub(super) fn is_start(start: &[u8], ended: bool) -> Option<bool> {
 /// The record that an ERF file goes on with, still to be [`unwrap`]ped.
 #[inline(never)]
 pub(super) fn record(unread: &[u8]) -> Result<PacketRecord, Other> {
-    let header = Header::new(unread).ok_or(Other::Incomplete)?;
+    let header = ErfHeader::new(unread).ok_or(Other::Incomplete)?;
     if !header.is_valid() {
         return Err(if is_header(unread) {
             Other::Header
@@ -115,7 +115,7 @@ pub(super) fn record(unread: &[u8]) -> Result<PacketRecord, Other> {
 pub(super) fn unwrap(outer: PacketRecord, unread: &[u8]) -> Result<(PacketRecord, usize), Other> {
     use kind::*;
     let bytes = &unread[outer.data_at..][..outer.data_len];
-    let header = Header::new(bytes).ok_or(Other::Damaged("a record is shorter than its ERF header"))?;
+    let header = ErfHeader::new(bytes).ok_or(Other::Damaged("a record is shorter than its ERF header"))?;
     let (link_type, subheader_len) = match header.kind() {
         ETH | COLOR_ETH | DSM_COLOR_ETH | COLOR_HASH_ETH => (link_type::ETHERNET, 2),
         HDLC_POS | COLOR_HDLC_POS | DSM_COLOR_HDLC_POS | COLOR_HASH_POS => (link_type::PPP_HDLC, 0),

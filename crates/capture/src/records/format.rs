@@ -6,7 +6,7 @@ use super::pcapng::{self, Section};
 use super::record::PacketRecord;
 use super::snoop::{self, Snoop};
 
-pub(super) enum Format {
+pub(super) enum CaptureFormat {
     Pcap(Pcap),
     PcapNg(Section),
     PcapDialect(Pcap, Dialect),
@@ -16,13 +16,13 @@ pub(super) enum Format {
     Unknown,
 }
 
-impl Format {
+impl CaptureFormat {
     /// The record that `unread` starts with, if it is plain pcap or pcapng and reports no drops.
     #[inline(always)]
     pub fn usual_record(&self, unread: &[u8]) -> Option<PacketRecord> {
         match self {
-            Format::Pcap(pcap) => pcap.record(unread).ok(),
-            Format::PcapNg(section) => section
+            CaptureFormat::Pcap(pcap) => pcap.record(unread).ok(),
+            CaptureFormat::PcapNg(section) => section
                 .record(unread)
                 .ok()
                 .filter(|record| record.link_type != erf::LINK_TYPE && record.dropped == 0),

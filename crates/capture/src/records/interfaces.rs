@@ -23,7 +23,7 @@ pub type Listener = Box<dyn FnMut(Notice) + Send>;
 
 /// Frames that a capture says it lacks. Statistics may say that there are none.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) struct Drops {
+pub(crate) struct InterfaceDrops {
     pub interface: u32,
     pub frames: u64,
     pub when: When,
@@ -52,7 +52,7 @@ pub(crate) struct Stated {
 pub(crate) struct InterfaceTable {
     all: Vec<KnownInterface>,
     numbers: HashMap<(Option<String>, u32), u32>,
-    drops: Vec<Drops>,
+    drops: Vec<InterfaceDrops>,
     pub(super) listener: Option<Listener>,
 }
 
@@ -118,7 +118,7 @@ impl InterfaceTable {
     pub(super) fn dropped_before_record(&mut self, interface: u32, frames: u32) {
         self.all[interface as usize].dropped_before_records += u64::from(frames);
         self.notify(Notice::DropsBeforeFrame(frames.into()));
-        self.drops.push(Drops { interface, frames: frames.into(), when: When::BeforeRecord });
+        self.drops.push(InterfaceDrops { interface, frames: frames.into(), when: When::BeforeRecord });
     }
 
     /// Statistics count again what records have already reported at its exact place.
@@ -128,7 +128,7 @@ impl InterfaceTable {
         *reported -= repeated;
         let frames = frames - repeated;
         self.notify(Notice::Statistics { interface, frames });
-        self.drops.push(Drops { interface, frames, when });
+        self.drops.push(InterfaceDrops { interface, frames, when });
     }
 
     fn notify(&mut self, notice: Notice) {
@@ -137,7 +137,7 @@ impl InterfaceTable {
         }
     }
 
-    pub(super) fn drain_drops(&mut self) -> impl Iterator<Item = Drops> {
+    pub(super) fn drain_drops(&mut self) -> impl Iterator<Item = InterfaceDrops> {
         self.drops.drain(..)
     }
 }

@@ -14,20 +14,20 @@ mod tests;
 use std::io::{self, Read};
 
 pub(crate) use self::buffered::Buffered;
-use self::format::{Format, is_header};
-pub(crate) use self::interfaces::{Drops, InterfaceTable, Stated, When};
+use self::format::{CaptureFormat, is_header};
+pub(crate) use self::interfaces::{InterfaceDrops, InterfaceTable, Stated, When};
 pub use self::interfaces::{Listener, Notice};
 use self::pcap::Pcap;
 use self::pcapng::Section;
 use self::record::Other;
 pub(crate) use self::record::{MAX_TIME, PacketRecord};
 use self::snoop::Snoop;
-use crate::Fault;
+use crate::CaptureFault;
 use crate::input::StreamBuffer;
 
 pub(crate) struct Records {
     input: StreamBuffer,
-    format: Format,
+    format: CaptureFormat,
     frames: u64,
     headers: u64,
     blocks: u64,
@@ -49,13 +49,13 @@ fn foreign_format(start: &[u8]) -> Option<&'static str> {
 }
 
 impl Records {
-    pub fn new(reader: Box<dyn Read + Send>) -> Result<Records, Fault> {
+    pub fn new(reader: Box<dyn Read + Send>) -> Result<Records, CaptureFault> {
         let mut records = Records {
             input: StreamBuffer::new(reader).map_err(|error| match error.kind() {
-                io::ErrorKind::UnexpectedEof => Fault::Truncated { frames: 0 },
-                _ => Fault::Io(error),
+                io::ErrorKind::UnexpectedEof => CaptureFault::Truncated { frames: 0 },
+                _ => CaptureFault::Io(error),
             })?,
-            format: Format::Unknown,
+            format: CaptureFormat::Unknown,
             frames: 0,
             headers: 0,
             blocks: 0,
@@ -65,19 +65,19 @@ impl Records {
         };
         while records.input.unread().len() < 4 && records.fill()? {}
         match records.input.unread() {
-            [] => Err(Fault::Empty),
+            [] => Err(CaptureFault::Empty),
             start if is_header(start) => Ok(records),
-            start if let Some(format) = foreign_format(start) => Err(Fault::OtherFormat(format)),
+            start if let Some(format) = foreign_format(start) => Err(CaptureFault::OtherFormat(format)),
             _ => records.into_erf(),
         }
     }
 
-    fn into_erf(mut self) -> Result<Records, Fault> {
+    fn into_erf(mut self) -> Result<Records, CaptureFault> {
         let mut ended = false;
         loop {
             match erf::is_start(self.input.unread(), ended) {
-                Some(true) => return Ok(Records { format: Format::Erf, ..self }),
-                Some(false) => return Err(Fault::Foreign),
+                Some(true) => return Ok(Records { format: CaptureFormat::Erf, ..self }),
+                Some(false) => return Err(CaptureFault::Foreign),
                 None => ended = !self.fill()?,
             }
         }
@@ -122,7 +122,7 @@ impl Records {
     }
 
     /// The drops reported since the last call. Only [`Records::seek`] finds any, or a record that has any.
-    pub fn drain_drops(&mut self) -> impl Iterator<Item = Drops> {
+    pub fn drain_drops(&mut self) -> impl Iterator<Item = InterfaceDrops> {
         self.interfaces.drain_drops()
     }
 
@@ -136,7 +136,7 @@ impl Records {
     /// The next record, if it is already at the front of the buffer and reports no drops.
     #[inline(always)]
     pub fn buffered(&self) -> Option<PacketRecord> {
-        if let Format::Pcap(_) | Format::PcapNg(_) = self.format {
+        if let CaptureFormat::Pcap(_) | CaptureFormat::PcapNg(_) = self.format {
             return self.format.usual_record(self.input.unread());
         }
         // Rebuilt field by field: a copy of the whole would force the record above out of registers too.
@@ -157,7 +157,7 @@ impl Records {
     #[cold]
     fn note_drops(&mut self, interface: u32, frames: u32) {
         self.interfaces.dropped_before_record(interface, frames);
-        if let Format::Snoop(snoop) = &mut self.format {
+        if let CaptureFormat::Snoop(snoop) = &mut self.format {
             snoop.dropped += frames;
         }
     }
@@ -166,25 +166,25 @@ impl Records {
     fn front(&self) -> Result<PacketRecord, Other> {
         let unread = self.input.unread();
         let record = match &self.format {
-            Format::Pcap(pcap) => pcap.record(unread),
-            Format::PcapNg(section) => section.record(unread),
-            Format::PcapDialect(pcap, dialect) => pcap.record_in(*dialect, unread),
-            Format::Erf => erf::record(unread),
-            Format::Snoop(snoop) => snoop.record(unread),
-            Format::Unknown => Err(Other::Header),
+            CaptureFormat::Pcap(pcap) => pcap.record(unread),
+            CaptureFormat::PcapNg(section) => section.record(unread),
+            CaptureFormat::PcapDialect(pcap, dialect) => pcap.record_in(*dialect, unread),
+            CaptureFormat::Erf => erf::record(unread),
+            CaptureFormat::Snoop(snoop) => snoop.record(unread),
+            CaptureFormat::Unknown => Err(Other::Header),
         }?;
         if record.link_type != erf::LINK_TYPE {
             return Ok(record);
         }
         let (record, port) = erf::unwrap(record, unread)?;
         match self.format {
-            Format::PcapNg(_) => Ok(record),
+            CaptureFormat::PcapNg(_) => Ok(record),
             _ => Ok(PacketRecord { interface: self.erf_ports[port].ok_or(Other::NewPort(port))?, ..record }),
         }
     }
 
     /// Reads on until a record is at the front of the buffer. `None` at the end of the stream.
-    pub fn seek(&mut self) -> Result<Option<PacketRecord>, Fault> {
+    pub fn seek(&mut self) -> Result<Option<PacketRecord>, CaptureFault> {
         loop {
             let passed = match self.front() {
                 Ok(record) => return Ok(Some(record)),
@@ -205,7 +205,7 @@ impl Records {
                 Err(Other::Damaged(detail)) => return Err(self.damaged(detail)),
                 Err(_) if self.fill()? => {}
                 Err(_) if self.input.unread().is_empty() => return Ok(None),
-                Err(_) => return Err(Fault::Truncated { frames: self.frames }),
+                Err(_) => return Err(CaptureFault::Truncated { frames: self.frames }),
             }
         }
     }
@@ -216,20 +216,20 @@ impl Records {
         let len;
         (self.format, len) = if pcap::is_header(unread) {
             match Pcap::new(unread, &mut self.interfaces)? {
-                (pcap, len, None) => (Format::Pcap(pcap), len),
-                (pcap, len, Some(dialect)) => (Format::PcapDialect(pcap, dialect), len),
+                (pcap, len, None) => (CaptureFormat::Pcap(pcap), len),
+                (pcap, len, Some(dialect)) => (CaptureFormat::PcapDialect(pcap, dialect), len),
             }
         } else if snoop::is_header(unread) {
-            (Format::Snoop(Snoop::new(unread, &mut self.interfaces)?), snoop::FILE_HEADER_LEN)
+            (CaptureFormat::Snoop(Snoop::new(unread, &mut self.interfaces)?), snoop::FILE_HEADER_LEN)
         } else {
-            Section::new(unread).map(|(section, len)| (Format::PcapNg(section), len))?
+            Section::new(unread).map(|(section, len)| (CaptureFormat::PcapNg(section), len))?
         };
         self.headers += 1;
         Ok(len)
     }
 
     fn read_block(&mut self, len: usize) -> Result<usize, Other> {
-        if let Format::PcapNg(section) = &mut self.format {
+        if let CaptureFormat::PcapNg(section) = &mut self.format {
             section.learn(&self.input.unread()[..len], &mut self.interfaces)?;
         }
         Ok(len)
@@ -240,19 +240,19 @@ impl Records {
         Ok(())
     }
 
-    fn fill(&mut self) -> Result<bool, Fault> {
+    fn fill(&mut self) -> Result<bool, CaptureFault> {
         self.input.fill().map_err(|error| match error.kind() {
-            io::ErrorKind::UnexpectedEof => Fault::Truncated { frames: self.frames },
+            io::ErrorKind::UnexpectedEof => CaptureFault::Truncated { frames: self.frames },
             // The decompressors' complaints. The system's own errors have other kinds.
             io::ErrorKind::InvalidInput | io::ErrorKind::InvalidData | io::ErrorKind::Other => {
                 self.is_corrupt = true;
                 self.damaged(&error.to_string())
             }
-            _ => Fault::Io(error),
+            _ => CaptureFault::Io(error),
         })
     }
 
-    fn damaged(&self, detail: &str) -> Fault {
-        Fault::Damaged { frames: self.frames, detail: detail.to_owned() }
+    fn damaged(&self, detail: &str) -> CaptureFault {
+        CaptureFault::Damaged { frames: self.frames, detail: detail.to_owned() }
     }
 }

@@ -4,8 +4,8 @@ use std::io::Cursor;
 
 use crosstap_timing::CaptureTime;
 
-use super::{Drops, Records, When};
-use crate::Fault;
+use super::{InterfaceDrops, Records, When};
+use crate::CaptureFault;
 
 fn block(kind: u32, words: &[u32], options: &[(u16, &[u8])]) -> Vec<u8> {
     let mut body: Vec<u8> = words.iter().flat_map(|word| word.to_le_bytes()).collect();
@@ -40,8 +40,8 @@ struct Read {
     interfaces: Vec<u32>,
     names: Vec<String>,
     /// Each with the number of records taken by then.
-    drops: Vec<(usize, Drops)>,
-    fault: Option<Fault>,
+    drops: Vec<(usize, InterfaceDrops)>,
+    fault: Option<CaptureFault>,
 }
 
 fn read(parts: &[Vec<u8>]) -> Read {
@@ -70,8 +70,8 @@ fn read(parts: &[Vec<u8>]) -> Read {
     }
 }
 
-fn before_record(interface: u32, frames: u64) -> Drops {
-    Drops { interface, frames, when: When::BeforeRecord }
+fn before_record(interface: u32, frames: u64) -> InterfaceDrops {
+    InterfaceDrops { interface, frames, when: When::BeforeRecord }
 }
 
 #[test]
@@ -108,7 +108,8 @@ fn statistics_report_what_is_new_since_the_last() {
         statistics(1, 40, 4, 6),
         statistics(9, 50, 1, 1),
     ]);
-    let between = |frames, from, to| Drops { interface: 1, frames, when: When::Between { from, to } };
+    let between =
+        |frames, from, to| InterfaceDrops { interface: 1, frames, when: When::Between { from, to } };
     let expected = [
         (1, between(3, None, Some(CaptureTime::from_micros(10)))),
         (1, before_record(1, 2)),

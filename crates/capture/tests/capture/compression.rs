@@ -2,7 +2,7 @@
 
 use std::io::Write;
 
-use crosstap_capture::Fault;
+use crosstap_capture::CaptureFault;
 use crosstap_timing::MICROSECOND;
 use lz4_flex::frame::{BlockSize, FrameEncoder, FrameInfo};
 
@@ -90,6 +90,9 @@ fn a_wrong_checksum_is_damage() {
         let in_trailer = bytes.len() - 3;
         bytes[in_trailer] ^= 1;
         let (frames, error) = read_pipe(&bytes);
-        assert!(frames.len() > 30_000 && matches!(error.unwrap().fault, Fault::Damaged { .. }), "{name}");
+        assert!(
+            frames.len() > 30_000 && matches!(error.unwrap().fault, CaptureFault::Damaged { .. }),
+            "{name}"
+        );
     }
 }

@@ -3,7 +3,7 @@
 use std::io::{self, Read};
 use std::path::Path;
 
-use crosstap_capture::{CaptureFile, Fault};
+use crosstap_capture::{CaptureFault, CaptureFile};
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SECOND};
 
 use crate::build::*;
@@ -117,7 +117,10 @@ fn erf_alone_and_inside_pcap_and_pcapng() {
         [BIG.section(), BIG.interface(197, 6, 0), in_pcapng.collect()].concat(),
     ] {
         assert_eq!(whole(read_file(&bytes)), expected.map(|(us, link_type)| seen(us, link_type, b"abcdef")));
-        assert!(matches!(read_pipe(&bytes[..bytes.len() - 1]).1.unwrap().fault, Fault::Truncated { .. }));
+        assert!(matches!(
+            read_pipe(&bytes[..bytes.len() - 1]).1.unwrap().fault,
+            CaptureFault::Truncated { .. }
+        ));
     }
 }
 
@@ -164,7 +167,7 @@ fn a_cut_anywhere_gives_the_whole_frames_and_then_says_so() {
             let body = cut.checked_sub(header.len());
             assert_eq!(frames.len(), body.unwrap_or(0) / record.len());
             match error.map(|error| error.fault) {
-                Some(Fault::Truncated { frames: count }) => assert_eq!(count, frames.len() as u64),
+                Some(CaptureFault::Truncated { frames: count }) => assert_eq!(count, frames.len() as u64),
                 other => assert!(other.is_none() && body.unwrap() % record.len() == 0),
             }
         }
@@ -181,7 +184,7 @@ fn a_cut_or_damaged_gzip_stream_gives_what_it_can() {
     let checksum_at = bytes.len() - 8;
     bytes[checksum_at] ^= 1;
     let (frames, error) = read_pipe(&bytes);
-    assert!(frames.len() == 20_000 && matches!(error.unwrap().fault, Fault::Damaged { .. }));
+    assert!(frames.len() == 20_000 && matches!(error.unwrap().fault, CaptureFault::Damaged { .. }));
 }
 
 #[test]
@@ -239,7 +242,7 @@ fn a_bogus_length_is_refused_without_reading_on() {
     for parts in [pcap, block(1 << 30), block(0), block(12)] {
         let mut pipe = trickle(parts.concat());
         assert!(pipe.next_frame().unwrap().is_some());
-        assert!(matches!(pipe.next_frame().unwrap_err().fault, Fault::Damaged { frames: 1, .. }));
+        assert!(matches!(pipe.next_frame().unwrap_err().fault, CaptureFault::Damaged { frames: 1, .. }));
         assert!(pipe.next_frame().unwrap().is_none());
     }
 }

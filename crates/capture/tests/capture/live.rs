@@ -10,7 +10,7 @@ use std::process::Command;
 use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
-use crosstap_capture::{CaptureError, Fault, Interface, InterfaceOptions};
+use crosstap_capture::{CaptureError, CaptureFault, Interface, InterfaceOptions};
 use crosstap_packet::{Flags, Marks, Packet, Parser};
 use crosstap_testkit::{enter_namespace, ip};
 use crosstap_timing::{CaptureTime, Micros};
@@ -252,7 +252,7 @@ fn an_outage_is_a_gap_and_capture_resumes() {
     let down = now();
     let seen = catch_up(&mut interface).unwrap();
     assert!(!seen.is_up && seen.gap_until >= down);
-    assert!(matches!(Interface::open("lo", SMALL).err().unwrap().fault, Fault::InterfaceDown));
+    assert!(matches!(Interface::open("lo", SMALL).err().unwrap().fault, CaptureFault::InterfaceDown));
 
     ip("link set lo up");
     send_on_loopback(10);

@@ -10,7 +10,9 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
-use crosstap_analyze::{Analysis, AnalysisProgress, AnalysisResult, Rules, RunSink, Settings, open_taps};
+use crosstap_analyze::{
+    Analysis, AnalysisProgress, AnalysisResult, AnalysisSettings, Rules, RunSink, open_taps,
+};
 use crosstap_config::{Config, IDLE_TIMEOUTS, MAX_SKEW, RESUME_WINDOWS};
 use crosstap_report::text::{RecordPrinter, TextFormat};
 use crosstap_slice::ParseCounters;
@@ -117,7 +119,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 }
 
 impl Args {
-    fn settings(&self) -> anyhow::Result<Settings> {
+    fn settings(&self) -> anyhow::Result<AnalysisSettings> {
         let Config { idle_timeout, resume_window, max_skew, .. } = self.timeouts.config();
         let max_skew = self.max_skew.unwrap_or(max_skew);
         let [idle_text, skew_text] = [idle_timeout, max_skew].map(format_duration);
@@ -137,7 +139,7 @@ impl Args {
         );
         let memory_bytes =
             self.memory.map_or_else(crosstap_host::memory::default_budget_bytes, |size| Ok(size.0))?;
-        Ok(Settings {
+        Ok(AnalysisSettings {
             rules: Rules {
                 idle_timeout: Micros::from_duration(idle_timeout),
                 resume_window: Micros::from_duration(resume_window),

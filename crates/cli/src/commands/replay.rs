@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
-use crosstap_agent::{Faults, Pace, Recording, Source};
+use crosstap_agent::{Faults, PlaybackPace, Recording, Source};
 use crosstap_config::TapEntry;
 use crosstap_timing::Micros;
 use crosstap_traffic::Profile;
@@ -85,7 +85,7 @@ impl Args {
         }
         let origin =
             recordings.iter().filter_map(|(_, recording)| recording.first()).min().unwrap_or_default();
-        let pace = Pace::starting_at(origin);
+        let pace = PlaybackPace::starting_at(origin);
         let source = |(tap, recording): (TapEntry, Recording)| {
             let windows = |all: &[(String, Range<Micros>)]| {
                 let own = all.iter().filter(|(name, _)| *name == tap.name);

@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail, ensure};
 use bytesize::ByteSize;
-use crosstap_agent::{Faults, Fleet, Pace, Recording, Source, wall_time};
+use crosstap_agent::{Faults, Fleet, PlaybackPace, Recording, Source, wall_time};
 use crosstap_capture::{ArrivalStamps, InterfaceOptions};
 use crosstap_config::{Config, Identity, NodeEntry};
 use crosstap_timing::{Micros, SignedMicros};
@@ -190,7 +190,7 @@ impl Args {
             !self.live || profile.end() > wall_time().as_capture(),
             "the traffic of `{profile}` is already over"
         );
-        let (traffic, pace) = (Traffic::new(&profile), Pace::wall_clock());
+        let (traffic, pace) = (Traffic::new(&profile), PlaybackPace::wall_clock());
         let source = |index: usize| {
             let recording = crate::generator::recording(&profile, &traffic, index);
             let faults = Faults { lag: self.lag.unwrap_or_default(), ..Faults::default() };

@@ -7,7 +7,7 @@ use std::path::PathBuf;
 use std::process::Stdio;
 use std::time::Duration;
 
-use crosstap_agent::history::{self, Event};
+use crosstap_agent::history::{self, HistoryEvent};
 use crosstap_config::{Config, Identity};
 use crosstap_export::Labels;
 use crosstap_protocol::status::{Status, TapState};
@@ -63,10 +63,10 @@ fn a_killed_file_tap_resumes_and_a_repeated_one_counts_nothing_twice() {
     let (mut pushed, mut counted) = (0, 0);
     for line in history::read(&rig.dir.path().join("history")).unwrap() {
         match line.event {
-            Event::Pushed { slices, .. } => {
+            HistoryEvent::Pushed { slices, .. } => {
                 pushed += slices.iter().map(|&(_, packets)| u64::from(packets)).sum::<u64>()
             }
-            Event::Ack { packets, status: AckStatus::Counted, .. } => counted += u64::from(packets),
+            HistoryEvent::Ack { packets, status: AckStatus::Counted, .. } => counted += u64::from(packets),
             _ => {}
         }
     }

@@ -6,7 +6,7 @@ use std::path::Path;
 use std::process::{Child, ChildStdin, Command, Stdio};
 use std::time::{Duration, Instant};
 
-use crosstap_agent::history::Event;
+use crosstap_agent::history::HistoryEvent;
 use crosstap_export::Labels;
 use crosstap_protocol::status::Status;
 use crosstap_protocol::tap_buffer::AckStatus;
@@ -36,8 +36,8 @@ fn feed(rig: &Rig, stdin: ChildStdin) -> LivePipe {
     let mut pipe = LivePipe::new(stdin);
     wait_until("the agent's start", || path.exists());
     (0..3).for_each(|port| pipe.write_all(&pcap_syn(capture_now(), port)).unwrap());
-    let packets = |line: crosstap_agent::history::Line| match line.event {
-        Event::Pushed { slices, .. } => slices.iter().map(|slice| slice.1).sum(),
+    let packets = |line: crosstap_agent::history::HistoryLine| match line.event {
+        HistoryEvent::Pushed { slices, .. } => slices.iter().map(|slice| slice.1).sum(),
         _ => 0,
     };
     let batched = || crosstap_agent::history::read(&path).unwrap().into_iter().map(packets).sum::<u32>();
@@ -73,8 +73,9 @@ fn the_time_in_which_a_full_buffer_drops_one_shards_packets_counts_in_full_as_th
     let path = rig.dir.path().join("history");
     let dropped_steps = || {
         let lines = crosstap_agent::history::read(&path).unwrap().into_iter();
-        lines.filter(|line| matches!(line.event, Event::Ack { status: AckStatus::Dropped, .. })).count()
-            as u64
+        lines
+            .filter(|line| matches!(line.event, HistoryEvent::Ack { status: AckStatus::Dropped, .. }))
+            .count() as u64
     };
     wait_until("the overflow", || {
         pipe.write_all(&pcap_syn(capture_now(), 1)).is_ok() && dropped_steps() >= 20
@@ -87,8 +88,8 @@ fn the_time_in_which_a_full_buffer_drops_one_shards_packets_counts_in_full_as_th
     let missing = || {
         let steps = crosstap_agent::history::read(&path).unwrap().into_iter().flat_map(|line| {
             let span = match line.event {
-                Event::Pushed { from, to, lossy: true, .. } if from > CaptureTime::ZERO => from..to,
-                Event::Ack { step: step_time, status: AckStatus::Dropped, .. } => {
+                HistoryEvent::Pushed { from, to, lossy: true, .. } if from > CaptureTime::ZERO => from..to,
+                HistoryEvent::Ack { step: step_time, status: AckStatus::Dropped, .. } => {
                     step_time..step_time + BATCH
                 }
                 _ => CaptureTime::ZERO..CaptureTime::ZERO,

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crosstap_config::Identity;
-use crosstap_net::{Client, Reader, Service, Target, Tls, Writer};
+use crosstap_net::{Client, LinkReader, LinkWriter, Service, TargetNode, Tls};
 use crosstap_protocol::clock::{ClockId, ClockSample};
 use crosstap_protocol::ids::{CommitId, Content, NodeId, ObjectId, ObjectKey, ShardId};
 use crosstap_protocol::messages::{self, Data, Heartbeat, Hello, Part, ToNode, ToTap};
@@ -18,20 +18,20 @@ fn rig() -> Rig {
     rig
 }
 
-async fn connect(rig: &Rig, tap: &str) -> (Reader, Writer) {
+async fn connect(rig: &Rig, tap: &str) -> (LinkReader, LinkWriter) {
     let config = &rig.cluster.config;
     let tls = Tls::new(&config.credentials(&Identity::Tap(tap.into())).unwrap()).unwrap();
-    let target = Target::new(&config.nodes[0].name, &config.nodes[0].address);
+    let target = TargetNode::new(&config.nodes[0].name, &config.nodes[0].address);
     Client::new(tls, Service::Feed).connect(&target).await.unwrap().split()
 }
 
 /// `None` once the link has ended.
-async fn next(reader: &mut Reader) -> Option<ToTap> {
+async fn next(reader: &mut LinkReader) -> Option<ToTap> {
     let frame = timeout(LIMIT, reader.recv(1 << 20)).await.unwrap().ok()??;
     Some(messages::decode(&frame).unwrap())
 }
 
-async fn ends(mut reader: Reader) {
+async fn ends(mut reader: LinkReader) {
     timeout(LIMIT, async { while next(&mut reader).await.is_some() {} }).await.expect("the link stays open");
 }
 
@@ -115,8 +115,9 @@ fn a_nodes_key_fetches_nothing_once_it_is_retired_even_on_an_open_link() {
     rig.cluster.nodes[1].kill().unwrap();
     let config = &rig.cluster.config;
     let tls = Tls::new(&config.credentials(&Identity::Node("n2".into())).unwrap()).unwrap();
-    let (client, target) = (Client::new(tls, Service::Copies), Target::new("n1", &config.nodes[0].address));
-    let is_answered = async |(reader, writer): &mut (Reader, Writer)| {
+    let (client, target) =
+        (Client::new(tls, Service::Copies), TargetNode::new("n1", &config.nodes[0].address));
+    let is_answered = async |(reader, writer): &mut (LinkReader, LinkWriter)| {
         let commit = CommitId { node: NodeId(0), epoch: 0, sequence: 1 };
         let key = ObjectKey { id: ObjectId { commit, content: Content::File(0) }, checksum: 0 };
         // A fetch is the second kind of request.

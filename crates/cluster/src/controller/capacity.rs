@@ -24,10 +24,10 @@ const HARMLESS_PERCENT: u64 = 35;
 #[derive(Default)]
 pub struct Capacities {
     /// The nodes whose measurements disagree with their rating.
-    doubts: BTreeMap<NodeId, Doubt>,
+    doubts: BTreeMap<NodeId, RatingDoubt>,
 }
 
-struct Doubt {
+struct RatingDoubt {
     since: SteadyTime,
     /// The measurement since then that is nearest to the rating.
     nearest: u8,
@@ -63,7 +63,7 @@ impl Capacities {
             let doubt = earlier
                 .remove(&node)
                 .filter(|doubt| doubt.rating == rating && (doubt.nearest < rating) == is_lower);
-            let mut doubt = doubt.unwrap_or(Doubt { since: now, nearest: measured, rating });
+            let mut doubt = doubt.unwrap_or(RatingDoubt { since: now, nearest: measured, rating });
             doubt.nearest = std::cmp::min_by_key(doubt.nearest, measured, |value| value.abs_diff(rating));
             if now >= doubt.since + if is_lower { lower_after } else { RAISE_CAPACITY } {
                 changes.push((node, doubt.nearest));

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crosstap_export::summary::{Drops, FeedDrops, Merge};
+use crosstap_export::summary::{FeedDrops, Merge, MinuteDrops};
 use crosstap_packet::TapId;
 use crosstap_protocol::messages::{Heartbeat, MinuteLosses};
 use crosstap_timing::{HOUR, Micros, SteadyTime};
@@ -28,7 +28,7 @@ struct TapLosses {
     /// The feed that was heard last, and whether it told its capture's drops.
     latest: (u64, bool),
     /// By minute and feed, each with when it was heard, less the outages until then.
-    counts: BTreeMap<(u64, u64), (Drops, SteadyTime)>,
+    counts: BTreeMap<(u64, u64), (MinuteDrops, SteadyTime)>,
 }
 
 impl LossHistory {
@@ -48,8 +48,8 @@ impl LossHistory {
         let (own, is_told) = (self.taps.entry(tap).or_default(), beat.counters.capture_drops.is_some());
         own.latest = (feed, is_told);
         for &MinuteLosses { minute, refused, dropped } in &beat.losses {
-            let (drops, heard) = own.counts.entry((minute, feed)).or_insert((Drops::default(), now));
-            drops.merge(&Drops { refused, dropped, is_told });
+            let (drops, heard) = own.counts.entry((minute, feed)).or_insert((MinuteDrops::default(), now));
+            drops.merge(&MinuteDrops { refused, dropped, is_told });
             *heard = now;
             if own.counts.len() > MinuteLosses::MOST_KEPT {
                 own.counts.pop_first();
@@ -62,7 +62,7 @@ impl LossHistory {
     pub fn drops(&self, present: u64) -> DropsByMinute {
         let mut all = DropsByMinute::new();
         for (&tap, TapLosses { latest: (feed, is_told), counts }) in &self.taps {
-            let none = ((present, *feed), Drops { is_told: *is_told, ..Drops::default() });
+            let none = ((present, *feed), MinuteDrops { is_told: *is_told, ..MinuteDrops::default() });
             for ((minute, feed), drops) in counts.iter().map(|(&key, &(drops, _))| (key, drops)).chain([none])
             {
                 all.entry((minute, tap)).or_default().entry(feed).or_default().merge(&drops);

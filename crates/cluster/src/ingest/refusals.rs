@@ -13,9 +13,9 @@ const LASTING: Micros = Micros::from_secs(5);
 const FORGET: Micros = Micros::from_secs(30);
 
 #[derive(Default)]
-pub(super) struct Refusals(BTreeMap<TapId, Seen>);
+pub(super) struct Refusals(BTreeMap<TapId, SeenCounters>);
 
-struct Seen {
+struct SeenCounters {
     counted: u64,
     lost: u64,
     /// When `lost` first and last rose since `counted` changed.
@@ -32,7 +32,7 @@ impl Refusals {
             }
             _ => None,
         };
-        self.0.insert(tap, Seen { counted, lost, rose });
+        self.0.insert(tap, SeenCounters { counted, lost, rose });
     }
 
     pub fn are_total(&self, tap: TapId, now: SteadyTime) -> bool {

@@ -38,7 +38,7 @@ struct TapSession {
     /// Where its input ends, until the cluster state has that.
     end: Option<FeedEnd>,
     covers_until: Option<CaptureTime>,
-    waiting: Option<Waiting>,
+    waiting: Option<CommitWait>,
     /// See [`Successor::is_queued`].
     is_queued: bool,
     told_until: Option<CaptureTime>,
@@ -54,7 +54,7 @@ pub(crate) struct RegisteredFeed {
 
 /// A session's wait for its feed's start or end to be committed.
 #[derive(Clone, Copy)]
-struct Waiting {
+struct CommitWait {
     since: SteadyTime,
     next_proposal: SteadyTime,
 }
@@ -237,7 +237,7 @@ impl TapSession {
     fn review(&mut self, cx: &mut Context, id: LinkId, review: &mut Review) -> bool {
         let Some(hello) = self.hello else { return true };
         let cluster = cx.cluster.clone();
-        let waiting = self.waiting.unwrap_or(Waiting { since: cx.now, next_proposal: SteadyTime::ZERO });
+        let waiting = self.waiting.unwrap_or(CommitWait { since: cx.now, next_proposal: SteadyTime::ZERO });
         let has_waited = cx.now - waiting.since > LEADER_FIRST;
         let tap_id = self.tap_id(&cluster);
         let tap = tap_id.map(|tap| &cluster.taps[usize::from(tap)]);
@@ -281,7 +281,7 @@ impl TapSession {
             && cx.now >= waiting.next_proposal
             && (review.leads || has_waited)
         {
-            self.waiting = Some(Waiting { next_proposal: cx.now + RETRY, ..waiting });
+            self.waiting = Some(CommitWait { next_proposal: cx.now + RETRY, ..waiting });
             let cover = |span| TapChange::Cover { feed: hello.feed, span };
             let changes = if is_current {
                 let until = self.covers_until.unwrap_or(CaptureTime::MAX);

@@ -11,7 +11,7 @@ use crosstap_timing::{
 
 use super::LagTracker;
 use crate::state::ClusterState;
-use crate::worker::{Progress, Wait, WaitReport};
+use crate::worker::{Wait, WaitReport, WorkerProgress};
 
 #[derive(Default)]
 pub(crate) struct Waits {
@@ -81,7 +81,7 @@ impl Waits {
     }
 
     /// Returns what to tell the workers, if anything.
-    pub fn review(&mut self, moment: Moment, progress: &Progress) -> Option<WaitReport> {
+    pub fn review(&mut self, moment: Moment, progress: &WorkerProgress) -> Option<WaitReport> {
         let (now, analysed) =
             (moment.now, progress.awaited.analysed(moment.cluster.layout.step).unwrap_or(CaptureTime::ZERO));
         if !moment.lags.knows_present(now) || (now < self.next_review && !self.has_more_due(moment)) {

@@ -6,7 +6,7 @@ use crosstap_slice::{Batch, SpoolWriter};
 
 use super::io::{Context, Output};
 use crate::state::{ClusterState, Command, ShardFailure};
-use crate::worker::Failure;
+use crate::worker::ShardPanic;
 use crosstap_timing::{HEARTBEAT, RETRY, SteadyTime};
 
 /// The cluster state keeps this much of a panic's message. The log has all of it.
@@ -28,7 +28,7 @@ impl Failures {
     pub fn add(
         &mut self,
         cx: &mut Context,
-        Failure { shard, reason, step_start, slices }: Failure,
+        ShardPanic { shard, reason, step_start, slices }: ShardPanic,
         assigned_version: u64,
     ) {
         tracing::error!("shard {shard} is being stopped, because its analysis panicked: {reason}");

@@ -6,4 +6,4 @@ mod uploads;
 
 pub(crate) use outbox::Outbox;
 pub(crate) use sink_check::SinkCheck;
-pub use sink_check::{Answer, LONGEST_ANSWER, MarkOutcome, SinkEvent, SinkJob, SinkUse};
+pub use sink_check::{LONGEST_ANSWER, MarkAnswer, MarkOutcome, SinkEvent, SinkJob, SinkUse};

@@ -27,7 +27,7 @@ pub(crate) struct Outbox {
     /// No further file is read while more than half of this many bytes are being read or uploaded.
     budget_bytes: u64,
     /// The unpublished files that this node holds. Each upload goes through them all, so that must take no look-ups.
-    files: BTreeMap<ObjectId, File>,
+    files: BTreeMap<ObjectId, PendingFile>,
     uploads: Uploads,
     /// Where the uploads in `files` have gone.
     sink: SinkId,
@@ -35,7 +35,7 @@ pub(crate) struct Outbox {
     is_cleared: bool,
 }
 
-struct File {
+struct PendingFile {
     /// Whether this node is its first running holder.
     is_own: bool,
     /// An upload has failed, though perhaps only its answer was lost.
@@ -114,7 +114,7 @@ impl Outbox {
             let (state, has_failed, seen_at) =
                 old.map_or(new, |(_, file)| (file.state, file.has_failed, file.seen_at));
             let first = object.holders.iter().find(|&&node| cx.cluster.member(node).up);
-            (object.id, File { is_own: first == Some(&cx.me), has_failed, seen_at, state })
+            (object.id, PendingFile { is_own: first == Some(&cx.me), has_failed, seen_at, state })
         });
         self.files = files.collect();
     }
@@ -124,7 +124,7 @@ impl Outbox {
     pub fn poll(&mut self, cx: &mut Context, fetcher: &mut Fetcher, wall: impl Fn() -> Option<WallTime>) {
         self.start_uploads(cx, fetcher);
         let mut is_any_due = false;
-        for (&id, File { state, seen_at, .. }) in &mut self.files {
+        for (&id, PendingFile { state, seen_at, .. }) in &mut self.files {
             if let UploadState::Uploaded { at, held } = *state
                 && let file = outbox_file(cx, id)
                 && let Some(wall) = wall().or(file.deadlines.is_empty().then_some(WallTime::ZERO))
@@ -166,7 +166,7 @@ impl Outbox {
 
     fn start_uploads(&mut self, cx: &mut Context, fetcher: &mut Fetcher) {
         let stuck: Vec<_> = fetcher.unreadable().collect();
-        let is_busy = |(id, File { state, .. }): &(&ObjectId, &File)| {
+        let is_busy = |(id, PendingFile { state, .. }): &(&ObjectId, &PendingFile)| {
             matches!(state, UploadState::Fetching | UploadState::Uploading { .. }) && !stuck.contains(id)
         };
         let mut busy: Vec<_> =
@@ -187,7 +187,7 @@ impl Outbox {
     /// working through a backlog from the oldest.
     fn next_file(&self, cx: &Context) -> Option<ObjectId> {
         let head_start = self.uploads.head_start(cx.now);
-        let priority = |(&id, file): (&ObjectId, &File)| {
+        let priority = |(&id, file): (&ObjectId, &PendingFile)| {
             let UploadState::Waiting { since } = file.state else { return None };
             if file.is_own {
                 Some((Priority::Own(since), id))
@@ -199,7 +199,7 @@ impl Outbox {
     }
 
     pub fn handle_fetched(&mut self, cx: &mut Context, object: Object) {
-        if let Some(File { state: state @ UploadState::Fetching, has_failed, .. }) =
+        if let Some(PendingFile { state: state @ UploadState::Fetching, has_failed, .. }) =
             self.files.get_mut(&object.id)
         {
             if !self.is_cleared {
@@ -217,7 +217,7 @@ impl Outbox {
     }
 
     pub fn handle_published(&mut self, cx: &Context, answered: RequestId, durable: bool, held: Micros) {
-        for (&id, File { state, has_failed, .. }) in &mut self.files {
+        for (&id, PendingFile { state, has_failed, .. }) in &mut self.files {
             if let UploadState::Uploading { request, began_at } = *state
                 && request == answered
             {

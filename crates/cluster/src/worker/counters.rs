@@ -5,7 +5,7 @@ use std::ops::Range;
 
 use crosstap_conntrack::Schedule;
 use crosstap_packet::TapId;
-use crosstap_record::{Ending, Output, RecordBatch};
+use crosstap_record::{Ending, RecordBatch, TrackerOutput};
 use crosstap_slice::Grid;
 use crosstap_timing::{CaptureTime, Micros};
 
@@ -91,7 +91,7 @@ impl WorkCounters {
     }
 }
 
-impl Output for WorkCounters {
+impl TrackerOutput for WorkCounters {
     fn write(&mut self, batch: &RecordBatch) {
         self.totals.records += batch.len() as u64;
         batch.closings().for_each(|row| {

@@ -10,7 +10,7 @@ use crosstap_timing::CaptureTime;
 const DELTA_FORMAT: u8 = 4;
 
 #[derive(Default)]
-pub struct DeltaHeader {
+pub struct EnvelopeHeader {
     pub ack_states: Vec<AckState>,
     pub wait: Wait,
     pub dates: Dates,
@@ -18,7 +18,7 @@ pub struct DeltaHeader {
     pub paused_until: CaptureTime,
 }
 
-impl DeltaHeader {
+impl EnvelopeHeader {
     /// The start of a delta. The tracker's changes follow it.
     pub fn encode(&self) -> Vec<u8> {
         let head = (&self.ack_states, &self.wait, &self.dates.least_lag, &self.dates.held, self.paused_until);
@@ -26,8 +26,8 @@ impl DeltaHeader {
     }
 
     /// Gives the envelope of the last of `deltas`, and the tracker's changes in each.
-    pub fn open(deltas: &[Bytes]) -> Result<(DeltaHeader, Vec<&[u8]>), String> {
-        let (mut last, mut changes) = (DeltaHeader::default(), Vec::new());
+    pub fn open(deltas: &[Bytes]) -> Result<(EnvelopeHeader, Vec<&[u8]>), String> {
+        let (mut last, mut changes) = (EnvelopeHeader::default(), Vec::new());
         for delta in deltas {
             let Some((format @ 1..=DELTA_FORMAT, body)) = delta.split_first() else {
                 return Err("its state is in a format that this release does not know".into());
@@ -61,8 +61,8 @@ mod tests {
 
     #[test]
     fn every_envelope_gives_its_dates() {
-        let open = |delta: &[u8]| DeltaHeader::open(&[Bytes::copy_from_slice(delta)]).unwrap().0;
-        let dates = |DeltaHeader { dates, .. }| {
+        let open = |delta: &[u8]| EnvelopeHeader::open(&[Bytes::copy_from_slice(delta)]).unwrap().0;
+        let dates = |EnvelopeHeader { dates, .. }| {
             let held = dates.held.iter().map(|(batch, start)| (batch.as_micros(), start.as_micros()));
             (dates.least_lag.map(Micros::as_micros), Vec::from_iter(held))
         };

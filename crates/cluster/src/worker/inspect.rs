@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 pub use crosstap_conntrack::Inspector;
-use crosstap_conntrack::{Cursor, Schedule};
+use crosstap_conntrack::{ScanCursor, Schedule};
 use crosstap_export::Labels;
 use crosstap_protocol::ids::ShardId;
 use crosstap_timing::CaptureTime;
@@ -18,7 +18,7 @@ pub struct Scan {
     boot_nonce: u64,
     /// The last is being scanned.
     left: Vec<ShardId>,
-    cursor: Cursor,
+    cursor: ScanCursor,
 }
 
 pub enum NextPart {
@@ -55,8 +55,11 @@ impl Workers {
     /// Shares the shards out among one scan for each thread.
     pub fn scans(&self) -> Vec<Scan> {
         let ids: Vec<_> = self.shards.keys().rev().copied().collect();
-        let scan =
-            |ids: &[_]| Scan { boot_nonce: self.boot_nonce, left: ids.to_vec(), cursor: Cursor::default() };
+        let scan = |ids: &[_]| Scan {
+            boot_nonce: self.boot_nonce,
+            left: ids.to_vec(),
+            cursor: ScanCursor::default(),
+        };
         ids.chunks(ids.len().div_ceil(self.threads).max(1)).map(scan).collect()
     }
 
@@ -93,7 +96,7 @@ impl Workers {
 impl Scan {
     fn leave_shard(&mut self) {
         self.left.pop();
-        self.cursor = Cursor::default();
+        self.cursor = ScanCursor::default();
     }
 }
 

@@ -77,11 +77,11 @@ pub enum WorkerEvent {
         wait: Wait,
         dates: Dates,
     },
-    Progress(Progress),
+    Progress(WorkerProgress),
     /// A new tap or timeout starts in time that a shard has passed, so what is not committed must be done again.
     Overtaken,
     /// The workers make no further cut until they are reset.
-    Failed(Failure),
+    Failed(ShardPanic),
     Cut(Box<Cut>),
     /// Each file with its path in the sink. The record file comes first.
     Sealed(Vec<(String, Object)>),
@@ -96,7 +96,7 @@ pub struct LargeStep {
 }
 
 /// A panic in one shard's work.
-pub struct Failure {
+pub struct ShardPanic {
     pub shard: ShardId,
     pub reason: String,
     pub step_start: CaptureTime,
@@ -105,7 +105,7 @@ pub struct Failure {
 }
 
 #[derive(Clone, Copy, Debug, Default)]
-pub struct Progress {
+pub struct WorkerProgress {
     pub awaited: Awaited,
     pub changed: bool,
     /// Whether to commit at once: the output budget is used up, records were due or are very many, or all feeds have ended.

@@ -30,7 +30,7 @@ use std::sync::Arc;
 pub use awaited::Awaited;
 pub use counters::WorkCounters;
 pub use coverage::AckState;
-pub use crosstap_conntrack::Scratch;
+pub use crosstap_conntrack::TrackerScratch;
 use crosstap_conntrack::{CaptureSpans, Schedule};
 use crosstap_export::Labels;
 use crosstap_protocol::ids::{CommitId, ShardId};
@@ -39,7 +39,9 @@ use crosstap_protocol::tier::Tiers;
 use crosstap_timing::CaptureTime;
 use cut::{Cutting, Gathered};
 pub use inspect::{Inspection, Inspector, NextPart, Scan, Scanned};
-pub use io::{Cut, Done, Effort, Failure, Job, LargeStep, Progress, ShardCut, ShardState, WorkerEvent};
+pub use io::{
+    Cut, Done, Effort, Job, LargeStep, ShardCut, ShardPanic, ShardState, WorkerEvent, WorkerProgress,
+};
 pub use ownership::is_sharded_under;
 use shard::LoadedShard;
 use table_budget::TableBudget;
@@ -101,7 +103,7 @@ pub struct Workers {
     /// The sum of the shards' estimates.
     delta_bytes: usize,
     /// As last reported.
-    progress: Progress,
+    progress: WorkerProgress,
     packets: u64,
     effort: Effort,
     /// Whether a panic has spoilt the work since the last cut.
@@ -137,7 +139,7 @@ impl Workers {
             gathered: Gathered::default(),
             cutting: None,
             delta_bytes: 0,
-            progress: Progress::default(),
+            progress: WorkerProgress::default(),
             packets: 0,
             effort: Effort::default(),
             has_failed: false,
@@ -292,12 +294,12 @@ impl Workers {
         self.done.push_back(Done { boot_nonce: self.boot_nonce, event });
     }
 
-    fn progress_without_shards(&self) -> Progress {
-        Progress {
+    fn progress_without_shards(&self) -> WorkerProgress {
+        WorkerProgress {
             load: Load { packets: self.packets, ..Load::default() },
             effort: self.effort,
             awaited: Awaited::new(self.tiers),
-            ..Progress::default()
+            ..WorkerProgress::default()
         }
     }
 

@@ -79,7 +79,7 @@ impl ThreadOutput {
     }
 }
 
-impl crosstap_conntrack::Output for ThreadOutput {
+impl crosstap_conntrack::TrackerOutput for ThreadOutput {
     fn write(&mut self, batch: &RecordBatch) {
         self.counters.write(batch);
         let mut rows = batch.narrow_runs().flat_map(|(rows, _)| rows);

@@ -7,15 +7,15 @@ use crosstap_protocol::turn::Place;
 use crosstap_timing::{CaptureTime, Micros};
 
 use super::cut::{Cutting, Gathered};
-use super::envelope::DeltaHeader;
+use super::envelope::EnvelopeHeader;
 use super::output::ThreadOutput;
 use super::shard::LoadedShard;
 use super::tables::{Change, Loan, ShardTables};
-use super::task::{Product, Tracked, Work};
-use super::{Failure, Finished, ShardState, Task, WorkerEvent, Workers};
+use super::task::{Product, TrackingResult, Work};
+use super::{Finished, ShardPanic, ShardState, Task, WorkerEvent, Workers};
 
 /// What is to be done next, from the most urgent to the least.
-enum Next {
+enum NextTask {
     Chore,
     /// The shard acts on the latest wait report.
     Review(ShardId),
@@ -35,22 +35,22 @@ impl Workers {
     pub fn next_task(&mut self) -> Option<Task> {
         loop {
             let work = match self.choose()? {
-                Next::Chore => self.chores.pop_front(),
-                Next::Review(id) => self.review(id),
-                Next::Delta(id) => self.delta(id),
-                Next::Encode => {
+                NextTask::Chore => self.chores.pop_front(),
+                NextTask::Review(id) => self.review(id),
+                NextTask::Delta(id) => self.delta(id),
+                NextTask::Encode => {
                     self.cutting().encoding += 1;
                     self.cutting().gathered.outputs.pop().map(Work::Encode)
                 }
-                Next::Load => {
+                NextTask::Load => {
                     self.loads.pop_front().map(|state| Work::Load { state, hash_key: self.hash_key })
                 }
-                Next::Shrink(id) => {
+                NextTask::Shrink(id) => {
                     let position = self.shards[&id].position;
                     let budget_bytes = self.tables.allow(id);
                     Some(self.track(id, Change::Shrink { position, budget_bytes }))
                 }
-                Next::Step(position, id) => Some(self.step(position, id)),
+                NextTask::Step(position, id) => Some(self.step(position, id)),
             };
             if let Some(work) = work {
                 return Some(Task { boot_nonce: self.boot_nonce, schedule: self.schedule.clone(), work });
@@ -63,40 +63,40 @@ impl Workers {
         self.choose_for_commit().is_some()
     }
 
-    fn choose_for_commit(&self) -> Option<Next> {
+    fn choose_for_commit(&self) -> Option<NextTask> {
         if !self.chores.is_empty() {
-            return Some(Next::Chore);
+            return Some(NextTask::Chore);
         }
         let cutting = self.cutting.as_ref()?;
         match cutting.uncut.iter().find(|id| self.is_free(id)) {
             // The next commit could be too late for what is due.
-            Some(id) if self.unreviewed.contains(id) && !self.is_full() => Some(Next::Review(*id)),
-            Some(id) => Some(Next::Delta(*id)),
-            None => cutting.gathered.outputs.last().map(|_| Next::Encode),
+            Some(id) if self.unreviewed.contains(id) && !self.is_full() => Some(NextTask::Review(*id)),
+            Some(id) => Some(NextTask::Delta(*id)),
+            None => cutting.gathered.outputs.last().map(|_| NextTask::Encode),
         }
     }
 
-    fn choose(&self) -> Option<Next> {
+    fn choose(&self) -> Option<NextTask> {
         if let Some(next) = self.choose_for_commit() {
             return Some(next);
         }
         let oversized = self.tables.oversized();
         if oversized.is_none() && !self.loads.is_empty() {
-            return Some(Next::Load);
+            return Some(NextTask::Load);
         }
         if self.is_full() {
             return None;
         }
         if let Some(id) = oversized {
-            return self.is_free(&id).then_some(Next::Shrink(id));
+            return self.is_free(&id).then_some(NextTask::Shrink(id));
         }
         if let Some(id) = self.unreviewed.iter().rfind(|id| self.is_free(id)) {
-            return Some(Next::Review(*id));
+            return Some(NextTask::Review(*id));
         }
         let first_in = |precedence| {
             self.ready.iter().find(|(_, id)| self.tiers.precedence(*id) == precedence && self.is_free(id))
         };
-        Precedence::BOTH.into_iter().find_map(first_in).map(|&(position, id)| Next::Step(position, id))
+        Precedence::BOTH.into_iter().find_map(first_in).map(|&(position, id)| NextTask::Step(position, id))
     }
 
     fn is_free(&self, id: &ShardId) -> bool {
@@ -233,7 +233,11 @@ impl Workers {
         id
     }
 
-    fn handle_loaded(&mut self, state: ShardState, result: Result<(Box<ShardTables>, DeltaHeader), String>) {
+    fn handle_loaded(
+        &mut self,
+        state: ShardState,
+        result: Result<(Box<ShardTables>, EnvelopeHeader), String>,
+    ) {
         let ShardState { shard: id, position, mode, .. } = state;
         let (wait, dates) = result
             .as_ref()
@@ -256,7 +260,7 @@ impl Workers {
         self.emit(WorkerEvent::Loaded { shard: id, ack_states, wait, dates });
     }
 
-    fn handle_tracked(&mut self, tracked: Tracked, took: Micros) {
+    fn handle_tracked(&mut self, tracked: TrackingResult, took: Micros) {
         let delta_bytes = tracked.loan.tables.tracker.delta_bytes_estimate();
         let id = self.take_back(tracked.loan);
         self.delta_bytes += delta_bytes;
@@ -298,7 +302,7 @@ impl Workers {
         }
     }
 
-    fn handle_panic(&mut self, failure: Failure) {
+    fn handle_panic(&mut self, failure: ShardPanic) {
         self.has_failed = true;
         self.remove(failure.shard);
         if self.is_uncut(failure.shard) {

@@ -24,7 +24,7 @@ pub fn of_present_run(taps: &[Tap]) -> CaptureSpans {
 
 #[cfg(test)]
 mod tests {
-    use crosstap_conntrack::{Rules, Scratch, Tracker};
+    use crosstap_conntrack::{Rules, Tracker, TrackerScratch};
     use crosstap_packet::{Flags, Packet, Segment};
     use crosstap_record::{PartialReason, Record};
     use crosstap_slice::Encoder;
@@ -51,7 +51,7 @@ mod tests {
         let segment = Segment { time: sent, flags: Flags::SYN, ..Segment::default() };
         let slice = Encoder::default().encode(&[Packet { segment, ..Packet::default() }], sent).to_vec();
         let out = &mut |record: &Record| records.push(record.clone());
-        tracker.analyse(&mut Scratch::default(), sent..sent + SECOND, &[(1, &slice)], out);
+        tracker.analyse(&mut TrackerScratch::default(), sent..sent + SECOND, &[(1, &slice)], out);
         tracker.finish(sent + MINUTE, out);
         assert!(!records[0].partial_reasons.contains(PartialReason::AfterGap), "a needless after_gap");
     }

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crosstap_conntrack::{CaptureSpans, Due, Schedule, Scratch, Stats, Tracker};
+use crosstap_conntrack::{CaptureSpans, Due, Schedule, Stats, Tracker, TrackerScratch};
 use crosstap_export::summary::PausedShard;
 use crosstap_packet::TapId;
 use crosstap_protocol::ids::ShardId;
@@ -12,7 +12,7 @@ use crosstap_slice::Slice;
 use crosstap_timing::{BOOKING_PERIOD, CaptureTime, DEFAULT_IDLE_TIMEOUT, Micros};
 
 use super::ShardState;
-use super::envelope::DeltaHeader;
+use super::envelope::EnvelopeHeader;
 use super::output::ThreadOutput;
 use crate::state::ShardMode;
 
@@ -32,12 +32,12 @@ pub struct ShardTables {
 }
 
 #[derive(Clone, Copy)]
-pub struct Sizes {
+pub struct TableSizes {
     pub stats: Stats,
     pub table_bytes: usize,
 }
 
-impl Sizes {
+impl TableSizes {
     pub fn open_connections(&self) -> u64 {
         self.stats.half_open + self.stats.established
     }
@@ -106,8 +106,8 @@ impl ShardTables {
         state: &ShardState,
         schedule: Arc<Schedule>,
         hash_key: [u8; 16],
-    ) -> Result<(Box<ShardTables>, DeltaHeader), String> {
-        let (envelope, mut changes) = DeltaHeader::open(&state.deltas)?;
+    ) -> Result<(Box<ShardTables>, EnvelopeHeader), String> {
+        let (envelope, mut changes) = EnvelopeHeader::open(&state.deltas)?;
         // With no delta its state was abandoned, and with an empty one it has been frozen.
         let has_missed_time = changes.last().is_none_or(|change| change.is_empty());
         changes.retain(|change| !change.is_empty() && state.mode != ShardMode::Frozen);
@@ -124,12 +124,12 @@ impl ShardTables {
         ))
     }
 
-    pub fn sizes(&self) -> Sizes {
-        Sizes { stats: self.tracker.stats(), table_bytes: self.tracker.memory_bytes() }
+    pub fn sizes(&self) -> TableSizes {
+        TableSizes { stats: self.tracker.stats(), table_bytes: self.tracker.memory_bytes() }
     }
 
     /// Returns whether there is anything new to commit.
-    pub fn change(&mut self, change: &Change, scratch: &mut Scratch, out: &mut ThreadOutput) -> bool {
+    pub fn change(&mut self, change: &Change, scratch: &mut TrackerScratch, out: &mut ThreadOutput) -> bool {
         let evicted_dormant = self.tracker.stats().evicted_dormant;
         if let Change::Step { step, .. } = change {
             self.is_near_pause = step.paused_until > CaptureTime::ZERO
@@ -174,7 +174,7 @@ impl ShardTables {
         }
     }
 
-    fn step(&mut self, step: &Step, scratch: &mut Scratch, out: &mut ThreadOutput) -> bool {
+    fn step(&mut self, step: &Step, scratch: &mut TrackerScratch, out: &mut ThreadOutput) -> bool {
         let &Step { from, start, to, .. } = step;
         for (tap, gap) in &step.gaps {
             out.note_gap(*tap, gap.clone());
@@ -201,7 +201,7 @@ impl ShardTables {
     }
 
     /// Gives the delta, and whether it needs no earlier one.
-    pub fn take_delta(&mut self, envelope: &DeltaHeader, extent: Extent) -> (Bytes, bool) {
+    pub fn take_delta(&mut self, envelope: &EnvelopeHeader, extent: Extent) -> (Bytes, bool) {
         let extent = if std::mem::take(&mut self.needs_whole_delta) { Extent::Whole } else { extent };
         let mut delta = envelope.encode();
         match extent {

@@ -2,16 +2,16 @@
 
 use std::sync::Arc;
 
-use crosstap_conntrack::{Schedule, Scratch};
+use crosstap_conntrack::{Schedule, TrackerScratch};
 use crosstap_export::{ExportChunk, Labels};
 use crosstap_protocol::ids::{CommitId, Content, ObjectId, ShardId};
 use crosstap_timing::CaptureTime;
 
-use super::envelope::DeltaHeader;
+use super::envelope::EnvelopeHeader;
 use super::output::ThreadOutput;
 use super::shard::LoadedShard;
 use super::tables::{Change, Extent, Loan, ShardTables, Step};
-use super::{Failure, LargeStep, ShardCut, ShardState, WorkCounters};
+use super::{LargeStep, ShardCut, ShardPanic, ShardState, WorkCounters};
 use crate::object::Object;
 
 /// Fewer packets than this take well under a second, whatever they are.
@@ -42,7 +42,7 @@ pub(super) enum Work {
         loan: Loan,
         commit: CommitId,
         position: CaptureTime,
-        envelope: DeltaHeader,
+        envelope: EnvelopeHeader,
         extent: Extent,
     },
     Encode(Box<ThreadOutput>),
@@ -59,16 +59,16 @@ pub(super) enum Work {
 #[must_use = "its shard or its commit waits for it"]
 pub struct Finished {
     pub(super) boot_nonce: u64,
-    pub(super) result: Result<Product, Failure>,
+    pub(super) result: Result<Product, ShardPanic>,
 }
 
 pub(super) enum Product {
     /// The state has no deltas any more.
     Loaded {
         state: ShardState,
-        result: Result<(Box<ShardTables>, DeltaHeader), String>,
+        result: Result<(Box<ShardTables>, EnvelopeHeader), String>,
     },
-    Tracked(Tracked),
+    Tracked(TrackingResult),
     Delta {
         loan: Loan,
         cut: ShardCut,
@@ -78,7 +78,7 @@ pub(super) enum Product {
     Freed,
 }
 
-pub(super) struct Tracked {
+pub(super) struct TrackingResult {
     pub loan: Loan,
     /// A step has no slices any more.
     pub change: Change,
@@ -106,14 +106,18 @@ impl Task {
     }
 
     /// `scratch` is the thread's own.
-    pub fn run(self, scratch: &mut Scratch) -> Finished {
+    pub fn run(self, scratch: &mut TrackerScratch) -> Finished {
         self.run_observed(scratch, |_, _| {})
     }
 
     /// As [`run`](Self::run), and tells `observe` the shard and the step whenever a tracker has taken in slices.
     ///
     /// A panic in one shard's work is contained, and all that it may have left half done is dropped.
-    pub fn run_observed(self, scratch: &mut Scratch, observe: impl FnOnce(ShardId, CaptureTime)) -> Finished {
+    pub fn run_observed(
+        self,
+        scratch: &mut TrackerScratch,
+        observe: impl FnOnce(ShardId, CaptureTime),
+    ) -> Finished {
         let Task { boot_nonce, schedule, work } = self;
         let result = match work {
             Work::Load { mut state, hash_key } => {
@@ -143,7 +147,7 @@ impl Task {
                 match result {
                     Ok(has_changed) => {
                         let output_bytes = output.bytes() as isize - before_bytes as isize;
-                        Ok(Product::Tracked(Tracked {
+                        Ok(Product::Tracked(TrackingResult {
                             loan,
                             change,
                             has_changed,
@@ -154,8 +158,8 @@ impl Task {
                         }))
                     }
                     Err(reason) => {
-                        *scratch = Scratch::default();
-                        Err(Failure { shard: loan.shard, reason, step_start, slices })
+                        *scratch = TrackerScratch::default();
+                        Err(ShardPanic { shard: loan.shard, reason, step_start, slices })
                     }
                 }
             }
@@ -201,8 +205,8 @@ impl Finished {
     }
 }
 
-fn contain<T>(shard: ShardId, step_start: CaptureTime, work: impl FnOnce() -> T) -> Result<T, Failure> {
-    crosstap_host::panic::contain(work).map_err(|reason| Failure {
+fn contain<T>(shard: ShardId, step_start: CaptureTime, work: impl FnOnce() -> T) -> Result<T, ShardPanic> {
+    crosstap_host::panic::contain(work).map_err(|reason| ShardPanic {
         shard,
         reason,
         step_start,

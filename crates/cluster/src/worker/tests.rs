@@ -24,7 +24,7 @@ impl Workers {
     }
 
     fn complete(&mut self, task: Task) {
-        self.finish(task.run(&mut Scratch::default()), Micros::ZERO);
+        self.finish(task.run(&mut TrackerScratch::default()), Micros::ZERO);
     }
 
     fn cut(&mut self, commit: CommitId) {
@@ -106,7 +106,7 @@ fn making_a_commit_counts_as_being_busy() {
     while worker.work() {}
     worker.begin_cut(COMMIT, Vec::new(), Vec::new(), Dates::default());
     while let Some(task) = worker.next_task() {
-        worker.finish(task.run(&mut Scratch::default()), Micros::from_micros(10));
+        worker.finish(task.run(&mut TrackerScratch::default()), Micros::from_micros(10));
     }
     assert_eq!(worker.effort.busy, Micros::from_micros(20), "for the delta, and for encoding the output");
 }

@@ -1,6 +1,6 @@
 //! Resident memory per connection, after a timeout and a half of steady arrivals and expiry.
 
-use crosstap_conntrack::{Scratch, Tracker};
+use crosstap_conntrack::{Tracker, TrackerScratch};
 use crosstap_packet::{Flags, FlowKey, Packet, Segment, Side};
 use crosstap_slice::Encoder;
 use crosstap_timing::{CaptureTime, Micros};
@@ -45,7 +45,7 @@ pub fn run(args: &Args) {
     let steps_per_timeout = RULES.idle_timeout / STEP;
     let per_slice = args.connections.div_ceil(steps_per_timeout * args.shards);
     let (mut scratch, mut encoder, mut rng) =
-        (Scratch::default(), Encoder::default(), StdRng::seed_from_u64(1));
+        (TrackerScratch::default(), Encoder::default(), StdRng::seed_from_u64(1));
     let (mut packets, mut delta, mut cost) = (Vec::new(), Vec::new(), Cost::default());
     let before_bytes = resident_bytes();
     let mut trackers: Vec<_> = (0..args.shards).map(|_| Tracker::new(RULES, HASH_KEY)).collect();

@@ -6,11 +6,11 @@ use std::sync::mpsc::{Receiver, sync_channel};
 use std::time::Duration;
 
 use bytesize::ByteSize;
-use crosstap_conntrack::{Output, Rules, Scratch, Tracker};
+use crosstap_conntrack::{Rules, Tracker, TrackerOutput, TrackerScratch};
 use crosstap_export::{Exporter, Labels};
 use crosstap_packet::TapId;
 use crosstap_record::{Booking, Ending, Handshake, LinkBooking, PartialReason, Record, RecordBatch};
-use crosstap_slice::{Feed, Sharding, Slice};
+use crosstap_slice::{FeedBuilder, Sharding, Slice};
 use crosstap_timing::{CaptureTime, Micros};
 use crosstap_traffic::{Block, Profile, Traffic};
 
@@ -56,7 +56,7 @@ pub fn run(args: &Args) {
     let starts: Vec<CaptureTime> = first.steps_until(args.profile.end(), step).collect();
     let feeds: Vec<_> = (0..args.threads).map(|thread| generate(args, thread, starts.clone())).collect();
     let mut nodes: Vec<_> = args.commit.iter().map(|&interval| Node::new(args, interval)).collect();
-    let mut scratch = Scratch::default();
+    let mut scratch = TrackerScratch::default();
     let (mut packets, mut warm_packets) = (0, 0);
     for &start in &starts {
         if start - first == Micros::from_duration(args.warm_up) {
@@ -114,7 +114,12 @@ fn generate(args: &Args, thread: usize, starts: Vec<CaptureTime>) -> Receiver<St
         let mut taps: Vec<_> = (thread..profile.taps())
             .step_by(threads)
             .map(|tap| {
-                (tap as TapId, traffic.tap(tap), Feed::new(sharding.clone(), step_length), CaptureTime::ZERO)
+                (
+                    tap as TapId,
+                    traffic.tap(tap),
+                    FeedBuilder::new(sharding.clone(), step_length),
+                    CaptureTime::ZERO,
+                )
             })
             .collect();
         let mut block = Block::default();
@@ -159,7 +164,7 @@ struct Export<'a> {
     exporter: &'a mut Option<Exporter>,
 }
 
-impl Output for Export<'_> {
+impl TrackerOutput for Export<'_> {
     fn write(&mut self, batch: &RecordBatch) {
         let sides = batch.narrow().iter().flat_map(|row| row.shape.sides);
         *self.sightings += sides.map(|side| u64::from(side.sightings)).sum::<u64>();
@@ -246,7 +251,12 @@ impl Node {
         }
     }
 
-    fn step(&mut self, scratch: &mut Scratch, step: std::ops::Range<CaptureTime>, slices: &StepSlices) {
+    fn step(
+        &mut self,
+        scratch: &mut TrackerScratch,
+        step: std::ops::Range<CaptureTime>,
+        slices: &StepSlices,
+    ) {
         let totals = &mut self.totals;
         let [mut analyse, mut advance] = [&mut totals.analyse, &mut totals.advance].map(std::mem::take);
         let (mut delta, earlier_bytes) = (Vec::new(), totals.delta_bytes);

@@ -7,7 +7,8 @@
 //! A wait for a tap can force a count before the second direction has shown. That count is replaced in the same way.
 
 use crosstap_record::{
-    Booking, Direction, Ending, Handshake, HandshakeOutcome, Opening, Output, PartialScope, Path, Record,
+    Booking, Direction, Ending, Handshake, HandshakeOutcome, Opening, PartialScope, Path, Record,
+    TrackerOutput,
 };
 use crosstap_tcp::Connection;
 use crosstap_timing::{CaptureTime, MINUTE, Micros};
@@ -34,7 +35,7 @@ pub(super) fn first(
     record: &Record,
     (scope, is_early): (Option<PartialScope>, bool),
     traffic: Option<&mut Booking>,
-    out: &mut dyn Output,
+    out: &mut dyn TrackerOutput,
 ) -> Counted {
     let counted = Counted::of(is_followed(record.handshake, record.path, is_early), scope);
     let mut opening = Opening::of(record);
@@ -74,7 +75,7 @@ pub(super) fn follow(
     record: &Record,
     (counted, baseline): (Counted, Option<&Baseline>),
     (whole, is_early): (Option<PartialScope>, bool),
-    out: &mut dyn Output,
+    out: &mut dyn TrackerOutput,
 ) -> Counted {
     let earlier = conn.connection().and_then(Connection::attempt);
     let (old, old_scope) = match (counted, earlier) {
@@ -106,7 +107,7 @@ pub(super) fn withdraw(
     record: &Record,
     baseline: &Baseline,
     scope: Option<PartialScope>,
-    out: &mut dyn Output,
+    out: &mut dyn TrackerOutput,
 ) {
     let counted = baseline.attempt.clone().unwrap_or_else(|| HandshakeOutcome::of(record));
     take_back(record, &counted, (first_time(record), scope, baseline.is_turned(record)), out);
@@ -130,7 +131,7 @@ fn take_back(
     record: &Record,
     old: &HandshakeOutcome,
     (time, scope, is_turned): (CaptureTime, Option<PartialScope>, bool),
-    out: &mut dyn Output,
+    out: &mut dyn TrackerOutput,
 ) {
     let (client, server) =
         if is_turned { (record.server, record.client) } else { (record.client, record.server) };

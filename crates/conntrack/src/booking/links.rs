@@ -2,7 +2,8 @@
 
 use crosstap_packet::Side;
 use crosstap_record::{
-    Booking, Direction, LinkBooking, Output, PartialScope, Passage, Passages, Record, RttTerms, Traffic,
+    Booking, Direction, LinkBooking, PartialScope, Passage, Passages, Record, RttTerms, TrackerOutput,
+    Traffic,
 };
 use crosstap_tcp::{BookedDirection, Connection, Rules};
 use crosstap_timing::CaptureTime;
@@ -26,7 +27,7 @@ impl BookedLinks {
         period: &mut Booking,
         line: CaptureTime,
         rules: &Rules,
-        out: &mut dyn Output,
+        out: &mut dyn TrackerOutput,
     ) {
         let client = if record.client < record.server { Side::Low } else { Side::High };
         // Loss that waited would be booked with the next period, which may not be left out.
@@ -71,7 +72,7 @@ impl BookedLinks {
 }
 
 /// Books the loss of stalls in the totals as the links have it: in the minute of the fault, and whatever the gaps.
-fn book_stalls(passages: &[Passages; 2], period: &mut Booking, out: &mut dyn Output) {
+fn book_stalls(passages: &[Passages; 2], period: &mut Booking, out: &mut dyn TrackerOutput) {
     for (at, passages) in passages.iter().enumerate() {
         for passage in passages.iter().filter(|passage| passage.is_of_stall() && passage.lost != 0) {
             let mut traffic = [Traffic::default(); 2];

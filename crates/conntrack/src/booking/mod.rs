@@ -16,7 +16,7 @@ pub(crate) mod lines;
 mod links;
 mod traffic;
 
-use crosstap_record::{Booking, Output, PartialScope, Record};
+use crosstap_record::{Booking, PartialScope, Record, TrackerOutput};
 use crosstap_tcp::{Connection, Rules};
 use crosstap_timing::{CaptureTime, MICROSECOND, MINUTE, Micros, SECOND};
 
@@ -79,7 +79,7 @@ pub(crate) struct Bookkeeper<'a> {
     baselines: &'a mut Arena,
     marks: &'a mut FeedMarks,
     time: &'a Timeline,
-    out: &'a mut dyn Output,
+    out: &'a mut dyn TrackerOutput,
 }
 
 impl<'a> Bookkeeper<'a> {
@@ -88,7 +88,7 @@ impl<'a> Bookkeeper<'a> {
         baselines: &'a mut Arena,
         marks: &'a mut FeedMarks,
         time: &'a Timeline,
-        out: &'a mut dyn Output,
+        out: &'a mut dyn TrackerOutput,
     ) -> Self {
         Bookkeeper { baselines, marks, time, out }
     }

@@ -17,7 +17,7 @@ const HAS_REASONS: u8 = 0x40;
 const HAS_EXPOSURE: u8 = 0x80;
 const _: () = assert!(MAX_SIBLINGS == HAS_REASONS as usize);
 
-pub(super) trait Coded: InTable {
+pub(super) trait EntryCoding: InTable {
     const TYPICAL_BYTES: usize;
     /// Whether its entries have serials.
     const IS_NUMBERED: bool;
@@ -47,7 +47,7 @@ pub(super) struct EntrySource<'a> {
     pub baseline: &'a mut Vec<u8>,
 }
 
-impl Coded for Compact {
+impl EntryCoding for Compact {
     const TYPICAL_BYTES: usize = 26;
     const IS_NUMBERED: bool = false;
 
@@ -68,7 +68,7 @@ impl Coded for Compact {
     }
 }
 
-impl Coded for Full {
+impl EntryCoding for Full {
     /// With a margin: a delta that outgrows its estimate is copied into twice the room.
     const TYPICAL_BYTES: usize = 128;
     const IS_NUMBERED: bool = true;
@@ -122,7 +122,7 @@ impl Coded for Full {
 
 /// Writes sibling id and flags, key, length, and then the body, which ends with the baseline if there is one.
 #[inline]
-pub(super) fn put_entry<const N: usize, S: Coded>(
+pub(super) fn put_entry<const N: usize, S: EntryCoding>(
     entry: &mut Entry<N, S>,
     patches: &mut Patches,
     baselines: &Arena,
@@ -167,7 +167,7 @@ impl<'a, const N: usize> CodedEntry<'a, N> {
     }
 
     /// Leaves the entry's coded baseline in `source`. That is empty if it has none.
-    pub fn decode<S: Coded>(&self, source: &mut EntrySource) -> Option<Entry<N, S>> {
+    pub fn decode<S: EntryCoding>(&self, source: &mut EntrySource) -> Option<Entry<N, S>> {
         let body = &mut { self.body };
         let mut reasons =
             EntryReasons(if self.head & HAS_REASONS != 0 { *body.split_off_first()? } else { 0 });

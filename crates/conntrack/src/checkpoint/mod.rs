@@ -22,7 +22,7 @@ mod restore;
 use crosstap_tcp::STATE_VERSION;
 use crosstap_timing::CaptureTime;
 
-use self::coding::{Coded, put_entry};
+use self::coding::{EntryCoding, put_entry};
 pub use self::restore::RestoreError;
 use crate::bytes::{put, put_times};
 use crate::changes::patches::Patches;
@@ -50,7 +50,7 @@ impl Tracker {
 
     /// Roughly what [`Tracker::take_delta`] would append now.
     pub fn delta_bytes_estimate(&self) -> usize {
-        fn entries<const N: usize, S: Coded>(table: &Table<N, S>) -> usize {
+        fn entries<const N: usize, S: EntryCoding>(table: &Table<N, S>) -> usize {
             table.changed() * (2 + N + S::TYPICAL_BYTES)
         }
         let TrackerState { time, marks, filter, removals, patches, .. } = &self.state;
@@ -131,7 +131,7 @@ fn put_store<const N: usize>(
     out.extend_from_slice(removed);
 }
 
-fn put_table<const N: usize, S: Coded>(
+fn put_table<const N: usize, S: EntryCoding>(
     table: &mut Table<N, S>,
     patches: &mut Patches,
     baselines: &Arena,

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use crosstap_tcp::{HalfOpen, STATE_VERSION};
 use crosstap_timing::CaptureTime;
 
-use super::coding::{Coded, CodedEntry, EntrySource, take_key};
+use super::coding::{CodedEntry, EntryCoding, EntrySource, take_key};
 use super::{VERSION, outlives_delta};
 use crate::booking::lines::{closes_unswept, next_line};
 use crate::bytes::{take, take_times};
@@ -192,7 +192,7 @@ impl<const N: usize> ConnectionStore<N> {
         Some(())
     }
 
-    fn load_entries<S: Coded>(
+    fn load_entries<S: EntryCoding>(
         &mut self,
         input: &mut &[u8],
         entries: &mut DeltaEntries,

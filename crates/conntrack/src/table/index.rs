@@ -35,7 +35,7 @@ pub(crate) struct Index {
 
 impl Index {
     pub fn memory_bytes(&self) -> usize {
-        self.buckets * size_of::<Bucket>() + self.parts.capacity() * size_of::<Subindex>()
+        self.buckets * size_of::<SlotBucket>() + self.parts.capacity() * size_of::<Subindex>()
     }
 
     /// Starts loading the two buckets in which nearly every search for `hash` ends.
@@ -139,7 +139,7 @@ impl Index {
     fn rebuild(&mut self, at: usize, entries: &[(u64, u32)], spare: usize) {
         let part = &mut self.parts[at];
         self.buckets -= std::mem::take(part).buckets.len();
-        part.buckets = vec![Bucket::default(); buckets_for(entries.len() + spare)].into();
+        part.buckets = vec![SlotBucket::default(); buckets_for(entries.len() + spare)].into();
         self.buckets += part.buckets.len();
         // A separate count avoids reading back tags that were just written, which stalls the processor.
         let mut filled = vec![0u8; part.buckets.len()];
@@ -156,13 +156,18 @@ impl Index {
 #[derive(Default)]
 struct Subindex {
     /// A prime number of them, so that every stride visits all.
-    buckets: Box<[Bucket]>,
+    buckets: Box<[SlotBucket]>,
     len: usize,
 }
 
 impl Subindex {
     #[inline]
-    fn insert(&mut self, hash: u64, slot: u32, mut free_way: impl FnMut(usize, &Bucket) -> Option<usize>) {
+    fn insert(
+        &mut self,
+        hash: u64,
+        slot: u32,
+        mut free_way: impl FnMut(usize, &SlotBucket) -> Option<usize>,
+    ) {
         self.len += 1;
         for at in probe(hash, self.buckets.len()) {
             let bucket = &mut self.buckets[at];
@@ -218,7 +223,7 @@ const FREE: u8 = 0;
 /// One cache line.
 #[derive(Clone, Default)]
 #[repr(C, align(64))]
-struct Bucket {
+struct SlotBucket {
     tags: [u8; WAYS],
     /// How many entries found this bucket full and went on. A search stops where its counter is zero,
     /// so removal leaves no tombstones.
@@ -226,7 +231,7 @@ struct Bucket {
     slots: [u32; WAYS],
 }
 
-impl Bucket {
+impl SlotBucket {
     #[inline]
     fn ways_tagged(&self, tag: u8) -> impl Iterator<Item = usize> + use<> {
         let mut head = [0; 16];

@@ -12,7 +12,7 @@ use crate::cpu::{prefetch, set_bits};
 use crate::table::entry::{Entry, EvictionRank, Tracked, allocated_bytes};
 
 pub(crate) struct Table<const N: usize, S> {
-    pages: Vec<Page<N, S>>,
+    pages: Vec<TablePage<N, S>>,
     len: usize,
     changed: usize,
     heap_bytes: usize,
@@ -22,7 +22,7 @@ pub(crate) struct Table<const N: usize, S> {
     earliest: CaptureTime,
 }
 
-struct Page<const N: usize, S> {
+struct TablePage<const N: usize, S> {
     entries: Vec<Entry<N, S>>,
     /// No entry of each rank was last seen before this.
     earliest: [CaptureTime; EvictionRank::COUNT],
@@ -104,7 +104,7 @@ impl<const N: usize, S: Tracked> Table<N, S> {
     #[inline]
     pub fn memory_bytes(&self) -> usize {
         self.pages.len() * allocated_bytes(Self::PAGE_BYTES)
-            + self.pages.capacity() * size_of::<Page<N, S>>()
+            + self.pages.capacity() * size_of::<TablePage<N, S>>()
             + self.heap_bytes
     }
 
@@ -324,7 +324,7 @@ impl<const N: usize, S: Tracked> Table<N, S> {
         if self.pages.len() == self.pages.capacity() {
             self.pages.reserve_exact(self.pages.len() / 8 + 1);
         }
-        self.pages.push(Page {
+        self.pages.push(TablePage {
             entries: Vec::with_capacity(Self::PAGE),
             earliest: [CaptureTime::MAX; EvictionRank::COUNT],
             changed: 0,
@@ -351,7 +351,7 @@ impl<const N: usize, S: Tracked> Table<N, S> {
     }
 }
 
-impl<const N: usize, S: Tracked> Page<N, S> {
+impl<const N: usize, S: Tracked> TablePage<N, S> {
     #[inline]
     fn earliest(&self) -> CaptureTime {
         self.earliest.into_iter().fold(CaptureTime::MAX, CaptureTime::min)
@@ -396,7 +396,7 @@ fn replace_bit(bits: &mut u64, at: usize, value: bool) -> bool {
 /// Pages are small, so that four nearly empty ones fit the smallest budget. Of the sizes that
 /// size-class allocators round to, this picks the one that wastes least.
 const fn page_bytes(entry_bytes: usize) -> usize {
-    const OVERHEAD: usize = allocated_bytes(size_of::<Page<0, ()>>());
+    const OVERHEAD: usize = allocated_bytes(size_of::<TablePage<0, ()>>());
     let (mut best, mut size) = (1024, 1536);
     while size <= 3584 && size / entry_bytes <= u64::BITS as usize {
         if size / entry_bytes * (best + OVERHEAD) > best / entry_bytes * (size + OVERHEAD) {

@@ -1,6 +1,6 @@
 //! Works through a batch's keys, and fetches each one's memory while the keys before it are analysed.
 
-use crosstap_packet::batch::{BatchKey, Run, SegmentBatch};
+use crosstap_packet::batch::{BatchKey, RunSource, SegmentBatch};
 use crosstap_packet::{Flags, FlowKey};
 use crosstap_slice::{PlainRun, RunReader, StepReader};
 
@@ -17,7 +17,7 @@ const BUCKETS_AHEAD: usize = 16;
 const BUDGET_CHECK_KEYS: usize = 8;
 
 /// Working memory for [`Tracker::analyse`]. It carries nothing from call to call; keep one per thread.
-pub type Scratch = BatchScratch<StepReader>;
+pub type TrackerScratch = BatchScratch<StepReader>;
 /// The same for [`Tracker::analyse_runs`].
 pub type RunScratch = BatchScratch<RunReader>;
 
@@ -28,7 +28,7 @@ pub struct BatchScratch<Reader> {
     pub(crate) queue: KeyQueue,
 }
 
-impl Scratch {
+impl TrackerScratch {
     /// The size of this working memory, which grows to suit the largest step so far.
     pub fn memory_bytes(&self) -> usize {
         self.reader.memory_bytes()

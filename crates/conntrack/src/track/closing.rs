@@ -167,7 +167,7 @@ impl TrackerState {
 #[cfg(test)]
 mod tests {
     use crosstap_packet::{Flags, Segment, Side};
-    use crosstap_record::{Booking, Output, Record, RecordBatch};
+    use crosstap_record::{Booking, Record, RecordBatch, TrackerOutput};
     use crosstap_tcp::Rules;
     use crosstap_timing::{MICROSECOND, MILLISECOND, SECOND};
     use rand::prelude::*;
@@ -177,7 +177,7 @@ mod tests {
     use crate::schedule::timeline::Timeline;
     use crate::table::hash::KeyHasher;
     use crate::table::paged::Table;
-    use crate::track::outlet::Outlet;
+    use crate::track::outlet::RecordOutlet;
 
     const START: CaptureTime = CaptureTime::from_secs(6_000);
 
@@ -187,7 +187,7 @@ mod tests {
         bookings: Vec<String>,
     }
 
-    impl Output for Seen {
+    impl TrackerOutput for Seen {
         fn write(&mut self, batch: &RecordBatch) {
             self.records.extend(batch.records());
             batch.book_narrow(|booking| self.book(booking));
@@ -249,7 +249,7 @@ mod tests {
             *[CloseCause::Idle, CloseCause::EndOfFeed, CloseCause::Evicted].choose(rng).unwrap(),
             Seen::default(),
         );
-        let is_closed = Outlet::with(&mut seen, |out| {
+        let is_closed = RecordOutlet::with(&mut seen, |out| {
             let due @ [exports, _] = [(); 2].map(|()| rng.random_ratio(1, 3));
             state.early.begin_export(&[rng.random_range(0..8)], &state.time);
             if is_short_cut {

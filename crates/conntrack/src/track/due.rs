@@ -1,10 +1,10 @@
 //! Exports and books the connections that can wait no longer for a tap. See [`crate::marks::early`].
 
 use crosstap_packet::TapId;
-use crosstap_record::{BareShape, Output, PartialReason, PartialReasons, PartialScope};
+use crosstap_record::{BareShape, PartialReason, PartialReasons, PartialScope, TrackerOutput};
 use crosstap_timing::CaptureTime;
 
-use super::outlet::{Emit, Outlet};
+use super::outlet::{Emit, RecordOutlet};
 use super::state::TrackerState;
 use super::tracker::Tracker;
 use crate::cpu::prefetch;
@@ -28,7 +28,7 @@ pub struct Due {
 impl Tracker {
     /// Exports the records that are `due` with the reason `tap_behind`, naming `taps`, and makes the bookings that
     /// are. Call it right after `advance`. Returns whether there is anything new for a delta.
-    pub fn export_due(&mut self, due: Due, taps: &[TapId], out: &mut impl Output) -> bool {
+    pub fn export_due(&mut self, due: Due, taps: &[TapId], out: &mut impl TrackerOutput) -> bool {
         let state = &mut self.state;
         let due = Due { records_before: due.records_before.min(state.time.horizon()), ..due };
         state.early.begin_export(taps, &state.time);
@@ -41,7 +41,7 @@ impl Tracker {
             self.v6.move_brief(counted_before, state);
         }
         let usual = Counted::AsAttempt(is_partial.then_some(PartialScope::OtherTaps));
-        let has_news = Outlet::with(out, |out| {
+        let has_news = RecordOutlet::with(out, |out| {
             self.v4.export_due(due, usual, state, out) | self.v6.export_due(due, usual, state, out)
         });
         state.early.count_brief(counts_before, is_partial);

@@ -1,9 +1,9 @@
 //! Closes the connections that have been silent for the idle timeout.
 
-use crosstap_record::Output;
+use crosstap_record::TrackerOutput;
 use crosstap_timing::CaptureTime;
 
-use super::outlet::{Emit, Outlet};
+use super::outlet::{Emit, RecordOutlet};
 use super::state::TrackerState;
 use super::tracker::Tracker;
 use crate::booking::lines::next_line;
@@ -14,8 +14,8 @@ use crate::table::{ConnectionStore, InTable};
 impl Tracker {
     /// Says that everything before `horizon` has been analysed, and closes every record that has been
     /// silent for the idle timeout by then.
-    pub fn advance(&mut self, horizon: CaptureTime, out: &mut impl Output) {
-        Outlet::with(out, |out| self.advance_to(horizon, out));
+    pub fn advance(&mut self, horizon: CaptureTime, out: &mut impl TrackerOutput) {
+        RecordOutlet::with(out, |out| self.advance_to(horizon, out));
     }
 
     pub(super) fn advance_to(&mut self, horizon: CaptureTime, out: Emit) {
@@ -26,8 +26,8 @@ impl Tracker {
     }
 
     /// Advances to `end` and closes all the rest. The tracker can be used again afterwards.
-    pub fn finish(&mut self, end: CaptureTime, out: &mut impl Output) {
-        Outlet::with(out, |out| self.close_everything(end, out));
+    pub fn finish(&mut self, end: CaptureTime, out: &mut impl TrackerOutput) {
+        RecordOutlet::with(out, |out| self.close_everything(end, out));
     }
 
     fn close_everything(&mut self, end: CaptureTime, out: Emit) {

@@ -1,20 +1,20 @@
 //! Gathers the records that close during one call into batches.
 
 use crosstap_packet::TapId;
-use crosstap_record::{Bare, Output, Record, RecordBatch};
+use crosstap_record::{Bare, Record, RecordBatch, TrackerOutput};
 
-pub(crate) type Emit<'a, 'b> = &'a mut Outlet<'b>;
+pub(crate) type Emit<'a, 'b> = &'a mut RecordOutlet<'b>;
 
-pub(crate) struct Outlet<'a> {
+pub(crate) struct RecordOutlet<'a> {
     batch: RecordBatch,
-    output: &'a mut dyn Output,
+    output: &'a mut dyn TrackerOutput,
 }
 
-impl Outlet<'_> {
+impl RecordOutlet<'_> {
     /// Runs `work`, and returns once `output` has all its records.
     #[inline]
-    pub fn with<T>(output: &mut dyn Output, work: impl FnOnce(Emit) -> T) -> T {
-        let mut outlet = Outlet { batch: RecordBatch::default(), output };
+    pub fn with<T>(output: &mut dyn TrackerOutput, work: impl FnOnce(Emit) -> T) -> T {
+        let mut outlet = RecordOutlet { batch: RecordBatch::default(), output };
         let result = work(&mut outlet);
         if !outlet.batch.is_empty() {
             outlet.flush();
@@ -40,7 +40,7 @@ impl Outlet<'_> {
 
     /// The output itself, for bookings, which need not wait for a batch.
     #[inline]
-    pub fn output(&mut self) -> &mut dyn Output {
+    pub fn output(&mut self) -> &mut dyn TrackerOutput {
         self.output
     }
 

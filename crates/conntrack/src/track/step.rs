@@ -3,12 +3,12 @@
 use std::ops::Range;
 
 use crosstap_packet::TapId;
-use crosstap_record::Output;
-use crosstap_slice::{Keys, PlainRun};
+use crosstap_record::TrackerOutput;
+use crosstap_slice::{KeyUniqueness, PlainRun};
 use crosstap_timing::CaptureTime;
 
-use super::batch::{RunScratch, Scratch};
-use super::outlet::{Emit, Outlet};
+use super::batch::{RunScratch, TrackerScratch};
+use super::outlet::{Emit, RecordOutlet};
 use super::tracker::Tracker;
 
 impl Tracker {
@@ -16,14 +16,14 @@ impl Tracker {
     /// and each slice has passed [`crosstap_slice::check`]. It advances to the step's start first.
     pub fn analyse(
         &mut self,
-        scratch: &mut Scratch,
+        scratch: &mut TrackerScratch,
         step: Range<CaptureTime>,
         slices: &[(TapId, &[u8])],
-        out: &mut impl Output,
+        out: &mut impl TrackerOutput,
     ) {
-        Outlet::with(out, |out| {
+        RecordOutlet::with(out, |out| {
             self.begin_step(&step, out);
-            let Scratch { reader, batch, queue } = scratch;
+            let TrackerScratch { reader, batch, queue } = scratch;
             reader.read(step, slices, batch, |batch| self.absorb_batch(batch, queue, out));
         });
     }
@@ -34,10 +34,10 @@ impl Tracker {
         RunScratch { reader, batch, queue }: &mut RunScratch,
         step: Range<CaptureTime>,
         runs: &[PlainRun],
-        keys: Keys,
-        out: &mut impl Output,
+        keys: KeyUniqueness,
+        out: &mut impl TrackerOutput,
     ) {
-        Outlet::with(out, |out| {
+        RecordOutlet::with(out, |out| {
             self.begin_step(&step, out);
             self.expect_single_syns(runs);
             reader.read(step.start, runs, keys, batch, |batch| self.absorb_batch(batch, queue, out));

@@ -1,6 +1,6 @@
 //! Connections without data give the same records and bookings through their short cuts as by the general rules.
 
-use crosstap_conntrack::{Keys, PlainRun, Rules, RunScratch, Tracker};
+use crosstap_conntrack::{KeyUniqueness, PlainRun, Rules, RunScratch, Tracker};
 use crosstap_packet::{Flags, Side};
 use crosstap_record::{Ending, PartialReason, Record};
 use crosstap_slice::RowStore;
@@ -114,21 +114,22 @@ fn a_flood_fits_in_less_room_than_entries_take_and_loses_its_oldest_first() {
 #[test]
 fn the_order_of_records_does_not_depend_on_the_hash_key() {
     let sightings = in_order(scan(&mut StdRng::seed_from_u64(1), 20_000));
-    let [first, second] =
-        [1, 2].map(|byte| {
-            let (mut tracker, mut records) = (Tracker::new(DEFAULTS, [byte; 16]), Vec::new());
-            let mut keep = |record: &Record| records.push(record.clone());
-            for (step, sightings) in steps(&sightings, 2 * SECOND) {
-                let store = RowStore::of_segments(sightings.iter().map(|(_, packet)| &packet.segment));
-                let mut runs = Vec::from_iter(sightings.iter().zip(0..).map(|((tap, packet), at)| {
-                    PlainRun { tap: *tap, key: &packet.key, items: store.run(at..at + 1) }
-                }));
-                runs.sort_by_key(|run| run.tap);
-                tracker.analyse_runs(&mut RunScratch::default(), step, &runs, Keys::Repeated, &mut keep);
-            }
-            tracker.finish(end_of(&sightings), &mut keep);
-            records
-        });
+    let [first, second] = [1, 2].map(|byte| {
+        let (mut tracker, mut records) = (Tracker::new(DEFAULTS, [byte; 16]), Vec::new());
+        let mut keep = |record: &Record| records.push(record.clone());
+        for (step, sightings) in steps(&sightings, 2 * SECOND) {
+            let store = RowStore::of_segments(sightings.iter().map(|(_, packet)| &packet.segment));
+            let mut runs = Vec::from_iter(sightings.iter().zip(0..).map(|((tap, packet), at)| PlainRun {
+                tap: *tap,
+                key: &packet.key,
+                items: store.run(at..at + 1),
+            }));
+            runs.sort_by_key(|run| run.tap);
+            tracker.analyse_runs(&mut RunScratch::default(), step, &runs, KeyUniqueness::Repeated, &mut keep);
+        }
+        tracker.finish(end_of(&sightings), &mut keep);
+        records
+    });
     assert_same(&first, &second, "by key");
     let by_slices = Plan { rules: DEFAULTS, ..Plan::random(&mut StdRng::seed_from_u64(1)) };
     assert_same(&sorted(first), &sorted(by_slices.run(&sightings, &[], end_of(&sightings))), "by slices");

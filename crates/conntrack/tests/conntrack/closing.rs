@@ -1,6 +1,6 @@
 //! The closing rule, and connections side by side on one key.
 
-use crosstap_conntrack::{Scratch, Tracker};
+use crosstap_conntrack::{Tracker, TrackerScratch};
 use crosstap_record::{Ending, Handshake, PartialReason, Record};
 use crosstap_slice::Encoder;
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SECOND};
@@ -61,7 +61,7 @@ fn two_runs_of_one_key_in_one_slice_are_merged_like_any_others() {
     let [even, odd] = [0, 1].map(|at| encoder.encode(&[packets[at], packets[at + 2]], START).to_vec());
     let (mut tracker, mut records) = (Tracker::new(RULES, HASH_KEY), Vec::new());
     let out = &mut |record: &crosstap_record::Record| records.push(record.clone());
-    tracker.analyse(&mut Scratch::default(), START..START + SECOND, &[(0, &odd), (0, &even)], out);
+    tracker.analyse(&mut TrackerScratch::default(), START..START + SECOND, &[(0, &odd), (0, &even)], out);
     tracker.finish(START + SECOND, out);
     assert_eq!(records, crate::model::records(&at_one_tap(packets), START + SECOND));
 }

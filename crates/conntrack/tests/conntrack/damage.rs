@@ -1,6 +1,6 @@
 //! The books rest on the count that a node makes of a slice, whatever a tap has sent.
 
-use crosstap_conntrack::{Scratch, Tracker};
+use crosstap_conntrack::{Tracker, TrackerScratch};
 use crosstap_packet::{Parsed, Parser};
 use crosstap_record::Record;
 use crosstap_slice::{Encoder, Grid, check};
@@ -33,7 +33,12 @@ fn every_packet_of_a_damaged_slice_that_passes_the_check_is_in_a_record() {
         let Ok(counted) = check(&bytes) else { continue };
         let (mut tracker, mut sightings) = (Tracker::new(DEFAULTS, HASH_KEY), 0);
         let mut count = |record: &Record| sightings += record.c2s.sightings + record.s2c.sightings;
-        tracker.analyse(&mut Scratch::default(), step.clone(), &[(0, &bytes), (1, &whole)], &mut count);
+        tracker.analyse(
+            &mut TrackerScratch::default(),
+            step.clone(),
+            &[(0, &bytes), (1, &whole)],
+            &mut count,
+        );
         tracker.finish(step.end, &mut count);
         assert_eq!(sightings, u64::from(counted + check(&whole).unwrap()), "seed {seed}");
         passed += 1;

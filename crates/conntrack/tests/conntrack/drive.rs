@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use crosstap_conntrack::{Due, Output, Period, Rules, Schedule, Scratch, Tracker};
+use crosstap_conntrack::{Due, Period, Rules, Schedule, Tracker, TrackerOutput, TrackerScratch};
 use crosstap_packet::{Packet, TapId};
 use crosstap_record::{Booking, LinkBooking, Record, RecordBatch};
 use crosstap_slice::{Encoder, Grid, Sharding};
@@ -24,12 +24,12 @@ pub struct Shard {
     pub batched: usize,
     schedule: Schedule,
     budget_bytes: usize,
-    scratch: Scratch,
+    scratch: TrackerScratch,
 }
 
 struct Collect<'a>(&'a mut Vec<Record>, &'a mut Sums, &'a mut usize);
 
-impl Output for Collect<'_> {
+impl TrackerOutput for Collect<'_> {
     fn write(&mut self, batch: &RecordBatch) {
         self.0.write(batch);
         batch.book_narrow(|booking| self.1.book(booking));
@@ -62,7 +62,7 @@ impl Shard {
             sums: Sums::default(),
             batched: 0,
             budget_bytes: usize::MAX,
-            scratch: Scratch::default(),
+            scratch: TrackerScratch::default(),
         }
     }
 

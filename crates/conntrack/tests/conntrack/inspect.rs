@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use crosstap_conntrack::{Cursor, Due, Inspector};
+use crosstap_conntrack::{Due, Inspector, ScanCursor};
 use crosstap_packet::{Flags, FlowKey, Side};
 use crosstap_record::{Ending, PartialReason, Record};
 use crosstap_timing::{CaptureTime, MICROSECOND, SECOND};
@@ -29,7 +29,7 @@ impl Inspector for Seen {
 }
 
 fn open(shard: &mut Shard, only: Option<FlowKey>) -> Vec<Record> {
-    let (mut cursor, mut seen) = (Cursor::default(), Seen { only, ..Seen::default() });
+    let (mut cursor, mut seen) = (ScanCursor::default(), Seen { only, ..Seen::default() });
     while !shard.tracker.inspect(&mut cursor, &mut seen) {}
     seen.records.into_values().collect()
 }
@@ -81,7 +81,7 @@ fn a_scan_in_parts_misses_no_connection_that_is_moved_meanwhile() {
         }
     }
     shard.feed(&at_one_tap(packets));
-    let (mut cursor, mut seen) = (Cursor::default(), Seen::default());
+    let (mut cursor, mut seen) = (ScanCursor::default(), Seen::default());
     let (mut now, mut parts) = (START + IDLE + 500 * MS, 0);
     let mut waiting = ends.iter_mut().skip(3).step_by(4);
     while !shard.tracker.inspect(&mut cursor, &mut seen) {

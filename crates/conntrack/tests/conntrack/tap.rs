@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use crosstap_conntrack::Scratch;
+use crosstap_conntrack::TrackerScratch;
 use crosstap_packet::{FlowKey, Frame, Packet, Parsed, Parser, TapId};
 use crosstap_record::Record;
-use crosstap_slice::{Feed, Sharding, Slice, StepRoom, check};
+use crosstap_slice::{FeedBuilder, Sharding, Slice, StepRoom, check};
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SECOND};
 use crosstap_traffic::{Block, Traffic};
 use rand::prelude::*;
@@ -29,7 +29,7 @@ fn every_sighting_and_byte_that_a_tap_parses_is_in_exactly_one_record() {
         let step = *[7 * MS, 250 * MS, 333_333 * MICROSECOND, 2 * SECOND].choose(rng).unwrap();
         let (mut sent, mut steps) = (Totals::new(), BTreeMap::<_, Vec<(TapId, Slice)>>::new());
         for tap in 0..TAPS {
-            let mut feed = Feed::new(Sharding::new(HASH_KEY, SHARDS), step);
+            let mut feed = FeedBuilder::new(Sharding::new(HASH_KEY, SHARDS), step);
             if rng.random() {
                 feed.batcher.set_room(StepRoom { enough_bytes: 5_000, most_bytes: 20_000 });
             }
@@ -99,7 +99,7 @@ fn records_of(
     rng: &mut StdRng,
 ) -> Vec<Record> {
     let (mut shard, mut scratch, mut records, mut end) =
-        (Shard::new(), Scratch::default(), Vec::new(), CaptureTime::ZERO);
+        (Shard::new(), TrackerScratch::default(), Vec::new(), CaptureTime::ZERO);
     for (&(_, start), slices) in steps.range((number, CaptureTime::ZERO)..(number + 1, CaptureTime::ZERO)) {
         let slices = Vec::from_iter(slices.iter().map(|(tap, slice)| (*tap, &slice.bytes[..])));
         end = start + step;

@@ -10,7 +10,7 @@ use openraft::StoredMembership;
 
 use super::rule::Poll;
 use crate::interface::{Machine, Peer};
-use crate::types::{LogId, Membership, Name, SnapshotData, SnapshotMeta, Vote, encode};
+use crate::types::{LogId, Name, RaftMembership, SnapshotData, SnapshotMeta, Vote, encode};
 
 /// What lies outside the log, and may forbid a new cluster.
 pub struct Founding {
@@ -45,7 +45,7 @@ pub fn first_snapshot<M: Machine>(
     let voters = seeds.iter().filter(|seed| seed.voter).map(|seed| seed.name.as_str().into()).collect();
     let nodes: BTreeMap<Name, _> =
         seeds.iter().map(|seed| (seed.name.as_str().into(), seed.address.clone())).collect();
-    let membership = Membership::new(vec![voters], nodes).map_err(io::Error::other)?;
+    let membership = RaftMembership::new(vec![voters], nodes).map_err(io::Error::other)?;
     let vote = Vote::new(0, me.clone());
     let log_id = Some(LogId::new(vote.leader_id.clone(), 0));
     let meta = SnapshotMeta {

@@ -23,7 +23,7 @@ use self::rule::{Obstacle, Poll, QUARANTINE};
 use crate::interface::{Machine, Readiness};
 use crate::local::Local;
 use crate::machine::StateMachine;
-use crate::rpc::{Patience, Request, Response};
+use crate::rpc::{CallTimeouts, RaftRequest, RaftResponse};
 use crate::store::LogRecord;
 use crate::types::{Address, Name, Vote, list};
 
@@ -292,7 +292,13 @@ impl<'a, M: Machine> Boot<'a, M> {
             for (name, address) in self.whom_to_ask(&poll) {
                 if name != local.name && asked.insert((name.clone(), address.clone())) {
                     answers.push(async move {
-                        (local.dialer.call(&name, &address, &Request::Report, Patience::REPORT).await, name)
+                        (
+                            local
+                                .dialer
+                                .call(&name, &address, &RaftRequest::Report, CallTimeouts::REPORT)
+                                .await,
+                            name,
+                        )
                     });
                 }
             }
@@ -305,7 +311,7 @@ impl<'a, M: Machine> Boot<'a, M> {
                 None => {}
             }
             match answer {
-                Some((Ok(Response::Report(report)), name)) => {
+                Some((Ok(RaftResponse::Report(report)), name)) => {
                     if own_cluster.zip(report.cluster).is_some_and(|(own, theirs)| own != theirs) {
                         poll.met_another_cluster = true;
                         continue;

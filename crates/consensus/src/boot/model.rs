@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use stateright::{Checker, HasDiscoveries, Model, Property};
 
 use super::rule::{BootReport, Poll};
-use crate::types::{LogId, Membership, Name, Vote};
+use crate::types::{LogId, Name, RaftMembership, Vote};
 
 const SAFE: &str = "every later leader has every committed entry";
 const RECOVERS: &str = "a voter that lost something helps to commit again";
@@ -124,7 +124,7 @@ enum Step {
 struct Group {
     variant: Variant,
     names: Vec<Name>,
-    membership: Membership,
+    membership: RaftMembership,
     campaigns: u8,
     boots: u8,
     /// Whether the answers of one round can be from different moments. This costs most of the states.
@@ -135,7 +135,7 @@ impl Group {
     fn new(variant: Variant, voters: usize, campaigns: u8, boots: u8) -> Self {
         let names: Vec<Name> = (0..voters as u64).map(Name::from).collect();
         let membership =
-            Membership::new_with_defaults(vec![names.iter().cloned().collect::<BTreeSet<_>>()], []);
+            RaftMembership::new_with_defaults(vec![names.iter().cloned().collect::<BTreeSet<_>>()], []);
         Self { variant, names, membership, campaigns, boots, staggered: false }
     }
 

@@ -11,7 +11,7 @@ use std::time::Duration;
 use serde::{Deserialize, Serialize};
 
 use crate::rpc::Tenure;
-use crate::types::{Address, ClusterId, LogId, Membership, Name, Vote};
+use crate::types::{Address, ClusterId, LogId, Name, RaftMembership, Vote};
 
 pub const CAMPAIGN_LIMIT: Duration = crosstap_timing::CAMPAIGN_LIMIT.to_duration();
 pub const QUARANTINE: Duration = crosstap_timing::QUARANTINE.to_duration();
@@ -25,7 +25,7 @@ pub struct BootReport {
     pub last_log: Option<LogId>,
     pub committed: Option<LogId>,
     /// The latest membership in its log, and whether that is known to be committed.
-    pub membership: Option<(Membership, bool)>,
+    pub membership: Option<(RaftMembership, bool)>,
     /// It found its log damaged, and has no floor yet.
     pub damaged: bool,
     /// It has caught up with its floor.
@@ -114,7 +114,7 @@ impl Poll {
     }
 
     /// Whether the voter starts at an address that the group has left. Its disk then lacks what a successor has taken.
-    fn is_old_host(&self, name: &Name, membership: &Membership) -> bool {
+    fn is_old_host(&self, name: &Name, membership: &RaftMembership) -> bool {
         let home =
             self.reports.get(name).filter(|report| !report.trusted).and_then(|report| report.home.as_ref());
         home.is_some_and(|home| membership.get_node(name) != Some(home))
@@ -129,7 +129,7 @@ impl Poll {
     }
 
     /// The membership in the freshest log, since this node's own may be long out of date.
-    pub fn membership(&self) -> Result<(&Membership, bool), Obstacle> {
+    pub fn membership(&self) -> Result<(&RaftMembership, bool), Obstacle> {
         let clusters: BTreeSet<_> = self.reports.values().filter_map(|report| report.cluster).collect();
         if clusters.len() > 1 {
             return Err(Obstacle::TwoClusters);
@@ -159,14 +159,14 @@ impl Poll {
 
     /// Whether a committed membership gives this node no vote, and no booting voter would wait for it as the leader.
     pub fn is_released(&self) -> bool {
-        let is_out = |group: &Membership| !group.voter_ids().any(|name| name == self.me);
+        let is_out = |group: &RaftMembership| !group.voter_ids().any(|name| name == self.me);
         self.membership().is_ok_and(|(group, committed)| committed && is_out(group))
             && self.latest_leader().is_none_or(|vote| vote.leader_id.node_id != self.me)
     }
 
     /// Whether the others' highest vote is a leader's own, and a quorum of them knows of none higher. This node's
     /// vote is left out, as it would be if its disk had lost it.
-    fn has_confirmed_leader(&self, membership: &Membership) -> bool {
+    fn has_confirmed_leader(&self, membership: &RaftMembership) -> bool {
         let others = self.reports.iter().filter(|(name, _)| **name != self.me).map(|(_, report)| report);
         highest_vote(others)
             .is_some_and(|vote| vote.committed && self.is_running_peer(&vote.leader_id.node_id))
@@ -209,7 +209,7 @@ fn highest_vote<'a>(reports: impl Iterator<Item = &'a BootReport>) -> Option<&'a
     reports.filter_map(|report| report.vote.as_ref()).max_by_key(|vote| (&vote.leader_id, vote.committed))
 }
 
-pub fn is_quorum(membership: &Membership, counts: impl Fn(&Name) -> bool) -> bool {
+pub fn is_quorum(membership: &RaftMembership, counts: impl Fn(&Name) -> bool) -> bool {
     membership.get_joint_config().iter().all(|voters| is_majority(voters, &counts))
 }
 
@@ -224,7 +224,7 @@ mod tests {
     /// n2 asks, and n4 is silent. Each of the others has its vote's term and node, whether that won, and its trust.
     fn poll(answers: [(u64, &str, bool, bool); 4]) -> Poll {
         let names = ["n0", "n1", "n2", "n3", "n4"].map(Name::from);
-        let membership = Membership::new_with_defaults(vec![names.iter().cloned().collect()], []);
+        let membership = RaftMembership::new_with_defaults(vec![names.iter().cloned().collect()], []);
         let report = |(term, node, committed, trusted): (u64, &str, bool, bool)| BootReport {
             vote: Some(Vote { committed, ..Vote::new(term, node.into()) }),
             last_log: Some(LogId::new(Vote::new(1, "n0".into()).leader_id, 7)),
@@ -250,7 +250,7 @@ mod tests {
         let is_released = |successor| {
             let led = (1, "n2", true, true);
             let mut poll = poll([successor, led, led, led]);
-            let group = Membership::new_with_defaults(vec![["n0".into()].into()], []);
+            let group = RaftMembership::new_with_defaults(vec![["n0".into()].into()], []);
             poll.reports.values_mut().for_each(|report| report.membership = Some((group.clone(), true)));
             poll.is_released()
         };

@@ -5,14 +5,14 @@ use std::io::{self, ErrorKind};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
-use crosstap_net::{Client, Pool, Reader, Service, Target, Tls, Writer};
+use crosstap_net::{Client, LinkReader, LinkWriter, Pool, Service, TargetNode, Tls};
 use crosstap_timing::{Micros, NEW_LINK, OLD_LINK, PROPOSAL};
 use tokio::sync::watch;
 use tokio::time::timeout;
 
-use super::{Answer, Envelope, KnownTenures, MAX_FRAME_BYTES, Request, Response, Seats};
+use super::{Envelope, KnownTenures, MAX_FRAME_BYTES, RaftRequest, RaftResponse, RaftResult, Seats};
 use crate::interface::Peer;
-use crate::slow_disks::SlowDisks;
+use crate::slow_disks::SlowDiskReports;
 use crate::store::LogStore;
 use crate::types::{Address, Name, decode, encode};
 
@@ -23,7 +23,7 @@ pub struct Dialer {
     pub seeds: Vec<Peer>,
     pub own_address: Option<Address>,
     pub seats: Seats,
-    pub slow_disks: SlowDisks,
+    pub slow_disks: SlowDiskReports,
     /// While it is set, no entry or heartbeat is sent, and those on their way are given up.
     pub is_mute: watch::Sender<bool>,
     /// Where else than in the group peers may be: by the configuration, or as they have said themselves.
@@ -32,12 +32,12 @@ pub struct Dialer {
 
 /// How long a call waits on an old link before it also tries a new one, and how long it waits in all.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Patience {
+pub struct CallTimeouts {
     pub old_link: Duration,
     pub in_all: Duration,
 }
 
-impl Patience {
+impl CallTimeouts {
     pub const REPORT: Self = Self::new(OLD_LINK, NEW_LINK);
     pub const PROPOSAL: Self = Self::new(OLD_LINK.times(2), PROPOSAL);
 
@@ -60,7 +60,7 @@ impl Dialer {
             seeds,
             own_address,
             seats,
-            slow_disks: SlowDisks::default(),
+            slow_disks: SlowDiskReports::default(),
             is_mute: watch::Sender::new(false),
             others,
         }
@@ -89,10 +89,10 @@ impl Dialer {
         &self,
         peer: &Name,
         address: &str,
-        request: &Request,
-        patience: Patience,
-    ) -> io::Result<Response> {
-        let Patience { old_link, in_all } = patience;
+        request: &RaftRequest,
+        patience: CallTimeouts,
+    ) -> io::Result<RaftResponse> {
+        let CallTimeouts { old_link, in_all } = patience;
         let target = self.target(peer, address);
         let call = self.pool.call(&target, old_link, |link| self.exchange(link, peer, request));
         let silent =
@@ -104,39 +104,39 @@ impl Dialer {
     /// Whether a process that has the seat of `name` answers at this very address.
     pub async fn is_seated_at(&self, name: &Name, address: &str) -> bool {
         let ask = async {
-            let link = self.client.connect(&Target::new(name.as_str(), address)).await?;
-            self.exchange(link.split(), name, &Request::Report).await
+            let link = self.client.connect(&TargetNode::new(name.as_str(), address)).await?;
+            self.exchange(link.split(), name, &RaftRequest::Report).await
         };
         // Every start waits this long where a host cannot call its own address. Elsewhere an incumbent is likelier.
         let links = if self.own_address.as_deref() == Some(address) { 1 } else { 2 };
         let answer = timeout(NEW_LINK.times(links).to_duration(), ask).await;
-        matches!(answer, Ok(Ok((Ok(Response::Report(report)), _))) if report.tenure.is_some())
+        matches!(answer, Ok(Ok((Ok(RaftResponse::Report(report)), _))) if report.tenure.is_some())
     }
 
     /// Tries the configured address beside the group's, so that a cluster can start after it has moved.
-    fn target(&self, peer: &Name, address: &str) -> Target {
+    fn target(&self, peer: &Name, address: &str) -> TargetNode {
         let others = self.others();
         others
             .get(peer)
             .into_iter()
             .flatten()
-            .fold(Target::new(peer.as_str(), address), |target, at| target.or_at(at))
+            .fold(TargetNode::new(peer.as_str(), address), |target, at| target.or_at(at))
     }
 
     async fn exchange(
         &self,
-        (mut reader, mut writer): (Reader, Writer),
+        (mut reader, mut writer): (LinkReader, LinkWriter),
         peer: &Name,
-        request: &Request,
-    ) -> io::Result<(Answer, (Reader, Writer))> {
+        request: &RaftRequest,
+    ) -> io::Result<(RaftResult, (LinkReader, LinkWriter))> {
         let (cluster, seats) =
             (self.store.image().cluster(), self.seats.tell(peer, request.tells_of_all_seats()));
         let address = self.own_address.clone().filter(|_| seats.own.is_some());
         writer.send(&[encode(&Envelope { cluster, address, seats, request })?]).await?;
         let frame = reader.recv(MAX_FRAME_BYTES).await?.ok_or(ErrorKind::UnexpectedEof)?;
-        let (word, answer): (KnownTenures, Answer) = decode(&frame)?;
+        let (word, answer): (KnownTenures, RaftResult) = decode(&frame)?;
         self.seats.hear(&word);
-        if matches!(answer, Ok(Response::Aside)) || self.seats.has_lost(peer, word.own) {
+        if matches!(answer, Ok(RaftResponse::Aside)) || self.seats.has_lost(peer, word.own) {
             // Or it might win every race against the process that has the seat.
             self.others().remove(peer);
             return Err(io::Error::other(format!(

@@ -11,13 +11,13 @@ use openraft::raft::{
 };
 use serde::{Deserialize, Serialize};
 
-pub use self::dialer::{Dialer, Patience};
+pub use self::dialer::{CallTimeouts, Dialer};
 pub use self::network::Network;
 use self::seat::KnownTenures;
 pub use self::seat::{Seats, Tenure, Tenures};
 pub use self::server::serve;
 use crate::boot::BootReport;
-use crate::types::{Address, ClusterId, Command, SnapshotData, SnapshotMeta, Types, Vote};
+use crate::types::{Address, ClusterId, EncodedCommand, SnapshotData, SnapshotMeta, Types, Vote};
 
 /// Bounds a snapshot, and so the size of the state.
 const MAX_FRAME_BYTES: usize = 256 << 20;
@@ -32,17 +32,17 @@ pub struct Envelope<R> {
 }
 
 #[derive(Serialize, Deserialize)]
-pub enum Request {
+pub enum RaftRequest {
     Report,
     Append(AppendEntriesRequest<Types>),
     PreVote(VoteRequest<Types>),
     Vote(VoteRequest<Types>),
     Snapshot(Vote, SnapshotMeta, SnapshotData),
     TransferLeader(TransferLeaderRequest<Types>),
-    Propose(Command),
+    Propose(EncodedCommand),
 }
 
-impl Request {
+impl RaftRequest {
     /// A voter that missed a change of seat must hear of it before it can win an election.
     fn tells_of_all_seats(&self) -> bool {
         !matches!(self, Self::Append(_) | Self::Propose(_))
@@ -50,7 +50,7 @@ impl Request {
 }
 
 #[derive(Serialize, Deserialize)]
-pub enum Response {
+pub enum RaftResponse {
     Report(Box<BootReport>),
     Append {
         result: StreamAppendResult<Types>,
@@ -65,7 +65,7 @@ pub enum Response {
 }
 
 /// A response, or why there is none.
-type Answer = Result<Response, String>;
+type RaftResult = Result<RaftResponse, String>;
 
 /// All that replicas send each other, apart from the commands and states inside.
-pub type RaftMessages = (Envelope<Request>, (KnownTenures, Answer));
+pub type RaftMessages = (Envelope<RaftRequest>, (KnownTenures, RaftResult));

@@ -15,7 +15,7 @@ use openraft::raft::{
 use openraft::{RaftNetworkFactory, RaftNetworkV2};
 use tokio::sync::watch;
 
-use super::{Dialer, Patience, Request, Response};
+use super::{CallTimeouts, Dialer, RaftRequest, RaftResponse};
 use crate::boot::CAMPAIGN_LIMIT;
 use crate::types::{Address, Name, Snapshot, SnapshotData, Types, Vote};
 
@@ -45,21 +45,25 @@ impl Network {
 }
 
 impl RaftNetworkFactory<Types> for Network {
-    type Network = Client;
+    type Network = RaftClient;
 
-    async fn new_client(&mut self, peer: Name, address: &Address) -> Client {
-        Client { network: self.clone(), peer, address: address.clone() }
+    async fn new_client(&mut self, peer: Name, address: &Address) -> RaftClient {
+        RaftClient { network: self.clone(), peer, address: address.clone() }
     }
 }
 
-pub struct Client {
+pub struct RaftClient {
     network: Network,
     peer: Name,
     address: Address,
 }
 
-impl Client {
-    async fn call(&self, request: Request, option: &RPCOption) -> Result<Response, Unreachable<Types>> {
+impl RaftClient {
+    async fn call(
+        &self,
+        request: RaftRequest,
+        option: &RPCOption,
+    ) -> Result<RaftResponse, Unreachable<Types>> {
         let Network { dialer, voters, learner_calls, .. } = &self.network;
         let call = dialer.call(&self.peer, &self.address, &request, patience(&request, option));
         let is_voter = voters.borrow().iter().any(|voter| voter == self.peer.as_str());
@@ -69,11 +73,11 @@ impl Client {
 
     async fn ask_vote(
         &self,
-        request: Request,
+        request: RaftRequest,
         option: &RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         match self.call(request, option).await? {
-            Response::Vote(response) => Ok(response),
+            RaftResponse::Vote(response) => Ok(response),
             _ => Err(mismatched().into()),
         }
     }
@@ -84,20 +88,20 @@ impl Client {
 /// A snapshot's limit is a setting of its own, and ends the call. The others follow from the heartbeat and the election
 /// timeout, and are too short for a distant peer or a new link. So once such a limit and a round trip have passed, a new
 /// link is tried too. openraft still counts an answer that comes late.
-fn patience(request: &Request, option: &RPCOption) -> Patience {
+fn patience(request: &RaftRequest, option: &RPCOption) -> CallTimeouts {
     let limit = option.soft_ttl();
-    if matches!(request, Request::Snapshot(..)) {
-        return Patience { in_all: limit, ..Patience::PROPOSAL };
+    if matches!(request, RaftRequest::Snapshot(..)) {
+        return CallTimeouts { in_all: limit, ..CallTimeouts::PROPOSAL };
     }
     let old_link = limit + ROUND_TRIP.to_duration();
-    Patience { old_link, in_all: old_link + NEW_LINK.times(2).to_duration() }
+    CallTimeouts { old_link, in_all: old_link + NEW_LINK.times(2).to_duration() }
 }
 
 fn mismatched() -> Unreachable<Types> {
     Unreachable::new(&io::Error::other("the response does not match the request"))
 }
 
-impl RaftNetworkV2<Types> for Client {
+impl RaftNetworkV2<Types> for RaftClient {
     type SnapshotData = SnapshotData;
 
     async fn append_entries(
@@ -110,10 +114,10 @@ impl RaftNetworkV2<Types> for Client {
         let response = tokio::select! {
             biased;
             () = muted => Err(Unreachable::new(&io::Error::other("this leader has stepped down"))),
-            response = self.call(Request::Append(request), &option) => response,
+            response = self.call(RaftRequest::Append(request), &option) => response,
         };
         match response? {
-            Response::Append { result, has_slow_disk } => {
+            RaftResponse::Append { result, has_slow_disk } => {
                 if has_slow_disk {
                     self.network.dialer.slow_disks.note(&self.peer);
                 }
@@ -128,7 +132,7 @@ impl RaftNetworkV2<Types> for Client {
         request: VoteRequest<Types>,
         option: RPCOption,
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
-        self.ask_vote(Request::PreVote(request), &option).await
+        self.ask_vote(RaftRequest::PreVote(request), &option).await
     }
 
     async fn vote(
@@ -138,7 +142,7 @@ impl RaftNetworkV2<Types> for Client {
     ) -> Result<VoteResponse<Types>, RPCError<Types>> {
         let vote = request.vote.clone();
         if self.network.campaign_is_open(&vote) {
-            let response = self.ask_vote(Request::Vote(request), &option).await?;
+            let response = self.ask_vote(RaftRequest::Vote(request), &option).await?;
             if self.network.campaign_is_open(&vote) {
                 return Ok(response);
             }
@@ -155,8 +159,8 @@ impl RaftNetworkV2<Types> for Client {
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
         tokio::select! {
             closed = cancel => Err(closed.into()),
-            response = self.call(Request::Snapshot(vote, snapshot.meta, snapshot.snapshot), &option) => match response? {
-                Response::Snapshot(response) => Ok(response),
+            response = self.call(RaftRequest::Snapshot(vote, snapshot.meta, snapshot.snapshot), &option) => match response? {
+                RaftResponse::Snapshot(response) => Ok(response),
                 _ => Err(mismatched().into()),
             }
         }
@@ -167,8 +171,8 @@ impl RaftNetworkV2<Types> for Client {
         request: TransferLeaderRequest<Types>,
         option: RPCOption,
     ) -> Result<TransferLeaderResponse<Types>, RPCError<Types>> {
-        match self.call(Request::TransferLeader(request), &option).await? {
-            Response::TransferLeader(response) => Ok(response),
+        match self.call(RaftRequest::TransferLeader(request), &option).await? {
+            RaftResponse::TransferLeader(response) => Ok(response),
             _ => Err(mismatched().into()),
         }
     }
@@ -184,11 +188,11 @@ mod tests {
     fn openrafts_limit_ends_a_snapshot_and_gets_other_requests_a_new_link() {
         let (vote, state) = (Vote::new(1, "n1".into()), Default::default());
         let snapshot =
-            Request::Snapshot(vote.clone(), Default::default(), SnapshotData { cluster: 1, state });
-        let ballot = Request::Vote(VoteRequest::new(vote, None));
+            RaftRequest::Snapshot(vote.clone(), Default::default(), SnapshotData { cluster: 1, state });
+        let ballot = RaftRequest::Vote(VoteRequest::new(vote, None));
         for option in [100, 60_000].map(Duration::from_millis).map(RPCOption::new) {
             assert_eq!(patience(&snapshot, &option).in_all, option.soft_ttl());
-            let Patience { old_link, in_all } = patience(&ballot, &option);
+            let CallTimeouts { old_link, in_all } = patience(&ballot, &option);
             assert_eq!(old_link - option.soft_ttl(), ROUND_TRIP.to_duration());
             assert!(in_all - old_link > NEW_LINK.to_duration());
         }

@@ -2,15 +2,15 @@
 
 use std::io;
 
-use crosstap_net::Link;
+use crosstap_net::TlsLink;
 
-use super::{Answer, Envelope, KnownTenures, MAX_FRAME_BYTES, Request, Response};
+use super::{Envelope, KnownTenures, MAX_FRAME_BYTES, RaftRequest, RaftResponse, RaftResult};
 use crate::boot;
 use crate::interface::{Error, Machine, Readiness};
 use crate::local::Local;
 use crate::types::{LogId, Name, Snapshot, decode, encode};
 
-pub async fn serve<M: Machine>(local: &Local<M>, caller: &str, link: Link) -> io::Result<()> {
+pub async fn serve<M: Machine>(local: &Local<M>, caller: &str, link: TlsLink) -> io::Result<()> {
     let (mut reader, mut writer) = link.split();
     while let Some(frame) = reader.recv(MAX_FRAME_BYTES).await? {
         let answer = tokio::select! {
@@ -28,13 +28,13 @@ pub async fn serve<M: Machine>(local: &Local<M>, caller: &str, link: Link) -> io
 async fn answer_if_seated<M: Machine>(
     local: &Local<M>,
     caller: Name,
-    envelope: Envelope<Request>,
-) -> (KnownTenures, Answer) {
+    envelope: Envelope<RaftRequest>,
+) -> (KnownTenures, RaftResult) {
     let Envelope { cluster, address, seats: word, request } = envelope;
     let (own_cluster, seats) = (local.store.image().cluster(), &local.dialer.seats);
     if cluster.zip(own_cluster).is_some_and(|(theirs, own)| theirs != own) {
         let answer = match request {
-            Request::Report => answer(local, request).await,
+            RaftRequest::Report => answer(local, request).await,
             _ => Err("belongs to another cluster that was founded with the same credentials".into()),
         };
         return (KnownTenures::default(), answer);
@@ -42,7 +42,7 @@ async fn answer_if_seated<M: Machine>(
     if is_shut_out(local, &caller, &request) {
         // It may still ask for a report, which is how it finds that out.
         let answer = match request {
-            Request::Report => answer(local, request).await,
+            RaftRequest::Report => answer(local, request).await,
             _ => Err("knows that this node is retired".into()),
         };
         return (seats.tell(&caller, false), answer);
@@ -50,7 +50,7 @@ async fn answer_if_seated<M: Machine>(
     seats.hear(&word);
     let refusal = || {
         if seats.is_ousted() || matches!(*local.readiness.borrow(), Readiness::Aside(_)) {
-            return Some(Ok(Response::Aside));
+            return Some(Ok(RaftResponse::Aside));
         }
         seats.has_lost(&caller, word.own).then(|| Err("knows a later process of this node's name".into()))
     };
@@ -71,53 +71,53 @@ async fn answer_if_seated<M: Machine>(
 }
 
 /// A retired node's commands are refused at once. The change of the group may need its vote, so that counts until it has left.
-fn is_shut_out<M: Machine>(local: &Local<M>, caller: &Name, request: &Request) -> bool {
+fn is_shut_out<M: Machine>(local: &Local<M>, caller: &Name, request: &RaftRequest) -> bool {
     let has_left =
         || local.store.image().membership().is_some_and(|(group, _)| group.get_node(caller).is_none());
     let has_retired = local.state.borrow().has_retired(caller.as_str());
-    has_retired && (matches!(request, Request::Propose(_)) || has_left())
+    has_retired && (matches!(request, RaftRequest::Propose(_)) || has_left())
 }
 
-async fn answer<M: Machine>(local: &Local<M>, request: Request) -> Answer {
+async fn answer<M: Machine>(local: &Local<M>, request: RaftRequest) -> RaftResult {
     let raft = local.raft.get().ok_or("is still starting");
     Ok(match request {
-        Request::Report => {
+        RaftRequest::Report => {
             // The caller's floor takes it that this node will never count the process before, even after a restart.
             local.await_stored_tenures().await;
-            Response::Report(Box::new(boot::report(local)))
+            RaftResponse::Report(Box::new(boot::report(local)))
         }
-        Request::Append(request) => {
+        RaftRequest::Append(request) => {
             let raft = raft?;
             check_history(
                 local,
                 request.prev_log_id.iter().chain(request.entries.iter().map(|entry| &entry.log_id)),
             )?;
             let result = raft.append_entries(request).await.map_err(failed)?.map_err(Into::into);
-            Response::Append { result, has_slow_disk: local.store.is_slow() }
+            RaftResponse::Append { result, has_slow_disk: local.store.is_slow() }
         }
-        Request::PreVote(request) | Request::Vote(request)
+        RaftRequest::PreVote(request) | RaftRequest::Vote(request)
             if !local.gate.admits(request.last_log_id.as_ref()) =>
         {
             return Err("may have held entries that the candidate lacks".into());
         }
         // openraft grants pre-votes during an election, and each new one would undo the last.
-        Request::PreVote(_) if local.store.is_in_election() => return Err("is in an election".into()),
-        Request::PreVote(request) => Response::Vote(raft?.pre_vote(request).await.map_err(failed)?),
-        Request::Vote(request) => Response::Vote(raft?.vote(request).await.map_err(failed)?),
-        Request::Snapshot(vote, meta, snapshot) => {
+        RaftRequest::PreVote(_) if local.store.is_in_election() => return Err("is in an election".into()),
+        RaftRequest::PreVote(request) => RaftResponse::Vote(raft?.pre_vote(request).await.map_err(failed)?),
+        RaftRequest::Vote(request) => RaftResponse::Vote(raft?.vote(request).await.map_err(failed)?),
+        RaftRequest::Snapshot(vote, meta, snapshot) => {
             let raft = raft?;
             check_history(local, meta.last_log_id.iter())?;
-            Response::Snapshot(
+            RaftResponse::Snapshot(
                 raft.install_full_snapshot(vote, Snapshot { meta, snapshot }).await.map_err(failed)?,
             )
         }
-        Request::TransferLeader(_) if !local.gate.is_open() => return Err("is still catching up".into()),
-        Request::TransferLeader(request) => {
-            Response::TransferLeader(raft?.handle_transfer_leader(request).await.map_err(failed)?)
+        RaftRequest::TransferLeader(_) if !local.gate.is_open() => return Err("is still catching up".into()),
+        RaftRequest::TransferLeader(request) => {
+            RaftResponse::TransferLeader(raft?.handle_transfer_leader(request).await.map_err(failed)?)
         }
-        Request::Propose(command) => {
+        RaftRequest::Propose(command) => {
             raft?.client_write(command).await.map_err(failed)?;
-            Response::Committed
+            RaftResponse::Committed
         }
     })
 }

@@ -6,13 +6,13 @@ use openraft::EntryPayload;
 use serde::{Deserialize, Serialize};
 
 use crate::rpc::Tenures;
-use crate::types::{ClusterId, Entry, LogId, Membership, SnapshotData, SnapshotMeta, Vote};
+use crate::types::{ClusterId, LogEntry, LogId, RaftMembership, SnapshotData, SnapshotMeta, Vote};
 
 #[derive(Clone, Serialize, Deserialize)]
 pub enum LogRecord {
     Vote(Vote),
     Committed(Option<LogId>),
-    Append(Vec<Entry>),
+    Append(Vec<LogEntry>),
     TruncateAfter(Option<LogId>),
     Purge(LogId),
     Snapshot(SnapshotMeta, SnapshotData),
@@ -25,7 +25,7 @@ pub struct Image {
     pub vote: Option<Vote>,
     pub committed: Option<LogId>,
     pub purged: Option<LogId>,
-    pub entries: BTreeMap<u64, Entry>,
+    pub entries: BTreeMap<u64, LogEntry>,
     pub snapshot: Option<(SnapshotMeta, SnapshotData)>,
     /// Without these, voters that restart together would count a replaced process again while its successor is silent.
     pub tenures: Tenures,
@@ -94,7 +94,7 @@ impl Image {
     }
 
     /// The committed memberships that the log still has.
-    pub fn committed_groups(&self) -> impl Iterator<Item = &Membership> {
+    pub fn committed_groups(&self) -> impl Iterator<Item = &RaftMembership> {
         let committed = self.entries.values().filter(|entry| Some(&entry.log_id) <= self.committed.as_ref());
         let in_entries = committed.filter_map(|entry| match &entry.payload {
             EntryPayload::Membership(membership) => Some(membership),
@@ -104,7 +104,7 @@ impl Image {
     }
 
     /// The latest membership, and whether it is known to be committed.
-    pub fn membership(&self) -> Option<(Membership, bool)> {
+    pub fn membership(&self) -> Option<(RaftMembership, bool)> {
         let (meta, _) = self.snapshot.as_ref()?;
         let after_snapshot =
             self.entries.values().rev().take_while(|entry| Some(&entry.log_id) > meta.last_log_id.as_ref());

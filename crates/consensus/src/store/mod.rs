@@ -24,7 +24,7 @@ use tokio::sync::{oneshot, watch};
 
 use self::disk::{DiskJob, LONGEST_WRITE, LogFile};
 pub use self::image::{Image, LogRecord};
-use crate::types::{Entry, LogId, Types, Vote};
+use crate::types::{LogEntry, LogId, Types, Vote};
 
 pub use disk::is_damage;
 
@@ -132,14 +132,14 @@ impl RaftLogReader<Types> for LogStore {
     async fn try_get_log_entries<R: RangeBounds<u64> + Clone + Debug + Send>(
         &mut self,
         range: R,
-    ) -> io::Result<Vec<Entry>> {
+    ) -> io::Result<Vec<LogEntry>> {
         let from = (range.start_bound().cloned(), std::ops::Bound::Unbounded);
         let image = self.image();
         let within = image.entries.range(from).take_while(|(index, _)| range.contains(index));
         Ok(within.map(|(_, entry)| entry.clone()).collect())
     }
 
-    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<Entry>> {
+    async fn limited_get_log_entries(&mut self, start: u64, end: u64) -> io::Result<Vec<LogEntry>> {
         let mut entries = self.try_get_log_entries(start..end).await?;
         let mut bytes = 0;
         entries.retain(|entry| {
@@ -185,7 +185,7 @@ impl RaftLogStorage<Types> for LogStore {
         Ok(self.image().committed.clone())
     }
 
-    async fn append<I: IntoIterator<Item = Entry> + Send>(
+    async fn append<I: IntoIterator<Item = LogEntry> + Send>(
         &mut self,
         entries: I,
         flushed: IOFlushed<Types>,

@@ -7,7 +7,7 @@ use super::*;
 use crate::interface::{Machine, Peer};
 use crate::machine::StateMachine;
 use crate::rpc::{Seats, Tenures};
-use crate::types::{Command, Name, SnapshotData, encode};
+use crate::types::{EncodedCommand, Name, SnapshotData, encode};
 
 #[derive(Clone, Serialize, Deserialize)]
 struct Nothing;
@@ -48,8 +48,10 @@ fn log_id(index: u64) -> LogId {
 }
 
 fn append(indexes: std::ops::Range<u64>) -> LogRecord {
-    let entry =
-        |index| Entry { log_id: log_id(index), payload: EntryPayload::Normal(Command(vec![7; 20].into())) };
+    let entry = |index| LogEntry {
+        log_id: log_id(index),
+        payload: EntryPayload::Normal(EncodedCommand(vec![7; 20].into())),
+    };
     LogRecord::Append(indexes.map(entry).collect())
 }
 
@@ -112,7 +114,7 @@ async fn a_version_1_log_is_upgraded_once_wherever_the_node_stops() {
         let image = store.image().clone();
         assert!(!store.damaged && image.committed == Some(log_id(0)));
         assert_eq!(image.snapshot.unwrap().1.state[..], [0, 8, 8, 8, 8, 8]);
-        let is_marked = |entry: &&Entry| matches!(&entry.payload, EntryPayload::Normal(command) if command.0 == [&[0], &[7; 20][..]].concat());
+        let is_marked = |entry: &&LogEntry| matches!(&entry.payload, EntryPayload::Normal(command) if command.0 == [&[0], &[7; 20][..]].concat());
         assert_eq!(image.entries.values().filter(is_marked).count(), 3);
         if writes {
             store.write_durably(LogRecord::Vote(Vote::new(2, "n1".into()))).await.unwrap();
@@ -133,8 +135,7 @@ async fn a_version_2_log_is_kept_whole_under_a_name_that_its_release_refuses() {
 
     assert!(std::fs::read(&path).unwrap().starts_with(&first_frame(4)));
     let image = LogStore::open(dir.path()).unwrap().image().clone();
-    let is_same =
-        |entry: &&Entry| matches!(&entry.payload, EntryPayload::Normal(command) if command.0[..] == [7; 20]);
+    let is_same = |entry: &&LogEntry| matches!(&entry.payload, EntryPayload::Normal(command) if command.0[..] == [7; 20]);
     assert_eq!(image.entries.values().filter(is_same).count(), 3);
 }
 

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use crosstap_export::{Exporter, Labels, PrefixGroups, TapHealth, health_file};
-use crosstap_record::{Fate, LinkBooking, Output, Passage, Record};
+use crosstap_record::{Fate, LinkBooking, Passage, Record, TrackerOutput};
 use crosstap_sink::Sink;
 use crosstap_testkit::{PushWhole, RecordMaker};
 use crosstap_timing::{MICROSECOND, MINUTE, SECOND};

@@ -11,7 +11,7 @@ use super::Merge;
 
 /// What one feed lost in one minute.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Drops {
+pub struct MinuteDrops {
     /// Packets that reached the cluster too late.
     pub refused: u64,
     /// Packets lost at the tap, in its capture or its buffer.
@@ -20,9 +20,9 @@ pub struct Drops {
     pub is_told: bool,
 }
 
-impl Drops {
+impl MinuteDrops {
     /// Adds what the feed lost in a later minute.
-    pub fn add_later(&mut self, later: &Drops) {
+    pub fn add_later(&mut self, later: &MinuteDrops) {
         self.refused = self.refused.saturating_add(later.refused);
         self.dropped = self.dropped.saturating_add(later.dropped);
         // A pipe that tells its drops late tells all since its start.
@@ -30,8 +30,8 @@ impl Drops {
     }
 }
 
-impl Merge for Drops {
-    fn merge(&mut self, other: &Drops) {
+impl Merge for MinuteDrops {
+    fn merge(&mut self, other: &MinuteDrops) {
         self.refused = self.refused.max(other.refused);
         self.dropped = self.dropped.max(other.dropped);
         self.is_told |= other.is_told;
@@ -39,7 +39,7 @@ impl Merge for Drops {
 }
 
 /// A tap's drops, by the id of the feed.
-pub type FeedDrops = BTreeMap<u64, Drops>;
+pub type FeedDrops = BTreeMap<u64, MinuteDrops>;
 
 impl Merge for FeedDrops {
     fn merge(&mut self, other: &FeedDrops) {

@@ -33,7 +33,7 @@ use crosstap_timing::SignedMicros;
 
 pub use absence::Absence;
 pub use digest::{Digest, DigestBuilder};
-pub use drops::{Drops, FeedDrops};
+pub use drops::{FeedDrops, MinuteDrops};
 pub use established::Established;
 pub use file::{commit_file, covers, summary_path};
 pub(crate) use gaps::GapMinutes;

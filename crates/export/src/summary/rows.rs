@@ -336,7 +336,7 @@ impl Merge for TrafficSums {
 pub struct HealthSample {
     pub time: CaptureTime,
     pub gap: Micros,
-    /// This and `dropped` are the agent's running totals. Since version 4 they are `None`, and [`super::Drops`] are
+    /// This and `dropped` are the agent's running totals. Since version 4 they are `None`, and [`super::MinuteDrops`] are
     /// stored.
     pub refused: Option<u64>,
     pub dropped: Option<u64>,

@@ -8,8 +8,8 @@ use crosstap_export::summary::{Aggregate, Measure, Scope, Servers, Summary, Want
 use crosstap_export::{Exporter, Labels, PrefixGroups, decode_records, seal};
 use crosstap_packet::FlowKey;
 use crosstap_record::{
-    Bare, BareShape, BareSide, Ending, Handshake, Output, PartialReason, PartialReasons, PartialScope, Path,
-    Record, RecordBatch,
+    Bare, BareShape, BareSide, Ending, Handshake, PartialReason, PartialReasons, PartialScope, Path, Record,
+    RecordBatch, TrackerOutput,
 };
 use crosstap_timing::CaptureTime;
 use rand::prelude::*;

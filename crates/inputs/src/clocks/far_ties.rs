@@ -9,7 +9,7 @@ use std::ops::Range;
 use crosstap_timing::SignedMicros;
 
 use super::matching::for_each_match;
-use super::pair::{self, Comparison, Delays, QUICK};
+use super::pair::{self, Comparison, PairDelays, QUICK};
 use crate::sample::Sample;
 use crate::sieve::HashRole;
 
@@ -27,7 +27,7 @@ pub fn find(
     let mut answers = BTreeMap::<_, Vec<_>>::new();
     for_each_match(wholes, |(from, first), (to, second)| {
         if second.role == HashRole::Answer {
-            answers.entry((from.min(to), from.max(to))).or_default().push(Answer {
+            answers.entry((from.min(to), from.max(to))).or_default().push(TimedAnswer {
                 time: if from < to { first.time } else { second.time }.since_zero().signed(),
                 way: usize::from(from > to),
                 delay: second.time.signed_since(first.time),
@@ -52,7 +52,7 @@ pub fn find(
     comparisons
 }
 
-struct Answer {
+struct TimedAnswer {
     /// At the tap with the lower number.
     time: SignedMicros,
     /// 0 if that tap saw the question.
@@ -63,7 +63,7 @@ struct Answer {
 
 fn holds_throughout(
     expected: SignedMicros,
-    answers: &[Answer],
+    answers: &[TimedAnswer],
     common: Range<SignedMicros>,
     tolerance: SignedMicros,
 ) -> bool {
@@ -71,7 +71,7 @@ fn holds_throughout(
     if part_length < MIN_PART {
         return false;
     }
-    let mut parts: [[Delays; 2]; PARTS] = Default::default();
+    let mut parts: [[PairDelays; 2]; PARTS] = Default::default();
     for answer in answers.iter().filter(|answer| common.contains(&answer.time)) {
         let part = ((answer.time - common.start).unsigned_abs() / part_length.unsigned_abs()) as usize;
         let delays = &mut parts[part.min(PARTS - 1)][answer.way];

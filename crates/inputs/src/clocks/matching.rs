@@ -4,13 +4,13 @@ use std::collections::BTreeMap;
 
 use crosstap_timing::SignedMicros;
 
-use super::pair::{self, Comparison, Delays};
+use super::pair::{self, Comparison, PairDelays};
 use crate::sample::Sample;
 use crate::sieve::{HashRole, HashSighting};
 
 /// Compares the clocks of each pair of taps that share traffic. A pair has the lower tap's number first.
 pub fn compare(samples: &[Sample], tolerance: SignedMicros) -> BTreeMap<(usize, usize), Comparison> {
-    let mut pairs = BTreeMap::<_, [Delays; 2]>::new();
+    let mut pairs = BTreeMap::<_, [PairDelays; 2]>::new();
     for_each_match(samples, |(from, first), (to, second)| {
         let delays = &mut pairs.entry((from.min(to), from.max(to))).or_default()[usize::from(from > to)];
         delays.all.push(second.time.signed_since(first.time));

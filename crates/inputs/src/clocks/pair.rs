@@ -21,7 +21,7 @@ pub enum Comparison {
 
 /// The times from packets at one tap to their answers or copies at another.
 #[derive(Default)]
-pub struct Delays {
+pub struct PairDelays {
     pub all: Vec<SignedMicros>,
     /// How many of them are prompt replies, whose delay cannot include an idle period.
     pub prompt: usize,
@@ -38,7 +38,10 @@ struct OneWayDelays {
 }
 
 impl OneWayDelays {
-    fn new(Delays { all: mut delays, prompt }: Delays, tolerance: SignedMicros) -> Option<OneWayDelays> {
+    fn new(
+        PairDelays { all: mut delays, prompt }: PairDelays,
+        tolerance: SignedMicros,
+    ) -> Option<OneWayDelays> {
         delays.sort_unstable();
         let (samples, ignored) = (delays.len(), delays.len() / 10);
         let impossible = delays.partition_point(|&delay| delay < -tolerance);
@@ -49,7 +52,7 @@ impl OneWayDelays {
 }
 
 /// Takes the delays from the first tap to the second, and back. `None` if they are too few to tell.
-pub fn compare(delays: [Delays; 2], tolerance: SignedMicros) -> Option<Comparison> {
+pub fn compare(delays: [PairDelays; 2], tolerance: SignedMicros) -> Option<Comparison> {
     let (way, sign) = match delays.map(|delays| OneWayDelays::new(delays, tolerance)) {
         [Some(forth), Some(back)] => return both_ways(forth, back, tolerance),
         [Some(forth), None] => (forth, 1),

@@ -6,7 +6,7 @@ use std::sync::atomic::{AtomicUsize, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
-use crosstap_net::{Client, Link, Pool, Retry, Service, Session, Target};
+use crosstap_net::{Client, Pool, Retry, Service, Session, TargetNode, TlsLink};
 use tokio::net::TcpListener;
 
 use crate::{Cluster, node, tap};
@@ -22,9 +22,9 @@ enum Treatment {
 }
 
 /// A node n1 that treats its connections as listed, and the number of connections that it has had.
-async fn serve(treatments: &'static [Treatment]) -> (Client, Target, Arc<AtomicUsize>) {
+async fn serve(treatments: &'static [Treatment]) -> (Client, TargetNode, Arc<AtomicUsize>) {
     let (cluster, listener) = (Cluster::new(), TcpListener::bind("127.0.0.1:0").await.unwrap());
-    let target = Target::new("n1", &listener.local_addr().unwrap().to_string());
+    let target = TargetNode::new("n1", &listener.local_addr().unwrap().to_string());
     let (tls, accepted) = (cluster.tls(&node("n1")), Arc::new(AtomicUsize::new(0)));
     let count = accepted.clone();
     tokio::spawn(async move {
@@ -52,7 +52,7 @@ async fn serve(treatments: &'static [Treatment]) -> (Client, Target, Arc<AtomicU
 
 /// Asks for a link `demands` times, and notes what it gets.
 struct Recorder<'a, const PERSISTENT: bool> {
-    target: Target,
+    target: TargetNode,
     demands: usize,
     events: &'a mut Vec<&'static str>,
 }
@@ -60,7 +60,7 @@ struct Recorder<'a, const PERSISTENT: bool> {
 impl<const PERSISTENT: bool> Session for Recorder<'_, PERSISTENT> {
     const RETRY: Retry = if PERSISTENT { Retry::Persistent } else { Retry::OnDemand };
 
-    fn target(&self) -> Target {
+    fn target(&self) -> TargetNode {
         self.target.clone()
     }
 
@@ -68,7 +68,7 @@ impl<const PERSISTENT: bool> Session for Recorder<'_, PERSISTENT> {
         self.demands.checked_sub(1).map(|left| self.demands = left).is_some()
     }
 
-    async fn use_link(&mut self, _: Link, _: Duration) {
+    async fn use_link(&mut self, _: TlsLink, _: Duration) {
         self.events.push("link");
     }
 
@@ -125,7 +125,7 @@ async fn a_pool_closes_its_link_to_a_node_that_has_left() {
     let pool = Pool::new(Client::new(cluster.tls(&tap("tap-A")), Service::Feed));
     let address = listener.local_addr().unwrap().to_string();
     let call = async |name| {
-        let (target, keep) = (Target::new(name, &address), |link| async { Ok(((), link)) });
+        let (target, keep) = (TargetNode::new(name, &address), |link| async { Ok(((), link)) });
         pool.call(&target, Duration::from_secs(60), keep).await.unwrap();
     };
     let accept = async |name| {

@@ -9,7 +9,7 @@ use std::io::{self, ErrorKind};
 
 use bytes::Bytes;
 use crosstap_config::{Config, Credentials, NodeEntry, TapEntry};
-use crosstap_net::{Identity, Link, Service, Tls};
+use crosstap_net::{Identity, Service, Tls, TlsLink};
 use futures::FutureExt;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
@@ -44,7 +44,7 @@ impl Cluster {
         Tls::new(&self.credentials(identity)).unwrap()
     }
 
-    async fn link(&self) -> (Link, Link) {
+    async fn link(&self) -> (TlsLink, TlsLink) {
         let (near, far) = meet(&self.tls(&tap("tap-A")), &self.tls(&node("n1")), Service::Feed).await;
         (near.unwrap(), far.unwrap().2)
     }
@@ -63,7 +63,7 @@ async fn meet(
     client: &Tls,
     server: &Tls,
     service: Service,
-) -> (io::Result<Link>, io::Result<(Identity, Service, Link)>) {
+) -> (io::Result<TlsLink>, io::Result<(Identity, Service, TlsLink)>) {
     let listener = TcpListener::bind("127.0.0.1:0").await.unwrap();
     let address = listener.local_addr().unwrap().to_string();
     tokio::join!(client.connect(&address, "n1", service), async {

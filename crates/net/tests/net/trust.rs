@@ -1,11 +1,11 @@
 //! What renewals and revocations do to links.
 
 use crosstap_config::{DEFAULT_VALIDITY, renew};
-use crosstap_net::{Reader, Writer};
+use crosstap_net::{LinkReader, LinkWriter};
 
 use super::*;
 
-type Halves = (Reader, Writer);
+type Halves = (LinkReader, LinkWriter);
 
 impl Cluster {
     fn renew(&self, party: &Identity) -> Credentials {

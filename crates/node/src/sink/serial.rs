@@ -14,7 +14,7 @@ use crate::sink_files::Requests;
 
 const NOTE_FILE: &str = "sink-serial";
 
-pub(super) struct Serial {
+pub(super) struct SerialWriter {
     files: Sink,
     node: String,
     note: PathBuf,
@@ -24,10 +24,10 @@ pub(super) struct Serial {
     is_queued: AtomicBool,
 }
 
-impl Serial {
-    pub fn new(files: Sink, node: &str, data_dir: &Path) -> Serial {
+impl SerialWriter {
+    pub fn new(files: Sink, node: &str, data_dir: &Path) -> SerialWriter {
         let (node, note) = (node.into(), data_dir.join(NOTE_FILE));
-        Serial { files, node, note, turn: Default::default(), is_queued: false.into() }
+        SerialWriter { files, node, note, turn: Default::default(), is_queued: false.into() }
     }
 
     pub async fn is_older_copy(&self, sink: SinkId) -> anyhow::Result<bool> {
@@ -79,7 +79,7 @@ mod tests {
     async fn an_older_copy_is_known_after_a_restart_until_the_operator_moves_the_cluster_there() {
         let (dir, data) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
         let (files, id) = (Sink::open(dir.path().to_str().unwrap()).unwrap(), SinkId::FIRST);
-        let start = || Serial::new(files.clone(), "n1", data.path());
+        let start = || SerialWriter::new(files.clone(), "n1", data.path());
         let path = "nodes/n1.serial";
         assert!(start().raise(id, None).await.unwrap());
         let copy = files.get(path).await.unwrap();

@@ -7,14 +7,14 @@ use tempfile::TempDir;
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::*;
-use crate::handle::Event;
+use crate::handle::DriverEvent;
 use crate::seat_marks::SeatMarks;
 
 /// Only a test that has failed waits this long.
 const LIMIT: Duration = Duration::from_secs(60);
 
 /// A node that publishes to `records`, and what it tells its logic.
-async fn start(dir: &TempDir) -> (NodeSink, UnboundedReceiver<Event>) {
+async fn start(dir: &TempDir) -> (NodeSink, UnboundedReceiver<DriverEvent>) {
     let (path, (logic, events)) = (dir.path().join("records"), Handle::new());
     fs::create_dir_all(path.join("lost+found")).unwrap();
     let address = path.display().to_string();
@@ -48,7 +48,7 @@ async fn a_sink_that_is_rolled_back_in_place_is_checked_anew_and_vouches_for_no_
     fs::write(&serial, "0 5\n").unwrap();
     publishes(&sink).await;
     let event = timeout(LIMIT, events.recv()).await.unwrap();
-    assert!(matches!(event, Some(Event::Input(Input::Sink(SinkEvent::Swapped)))));
+    assert!(matches!(event, Some(DriverEvent::Input(Input::Sink(SinkEvent::Swapped)))));
     assert_eq!(sink.leave_mark(8).await, MarkOutcome::InOlderCopy);
     assert!(sink.answer("n1", 8).await.is_none());
 }
@@ -95,7 +95,7 @@ async fn a_mount_that_is_swapped_for_a_copy_in_a_moment_gets_no_records_until_it
     let begun_before_the_check =
         sink.publish("file".into(), Bytes::new(), Duration::ZERO, false, CaptureTime::ZERO);
     assert!(!publishes(&sink).await, "it publishes to a copy that no other node has");
-    assert!(matches!(events.try_recv(), Ok(Event::Input(Input::Sink(SinkEvent::Swapped)))));
+    assert!(matches!(events.try_recv(), Ok(DriverEvent::Input(Input::Sink(SinkEvent::Swapped)))));
 
     assert_eq!(sink.leave_mark(8).await, MarkOutcome::Written);
     assert!(begun_before_the_check.await.is_none());

@@ -20,7 +20,7 @@ use crosstap_sink::{
 use crosstap_timing::{CaptureTime, SignedMicros};
 use drops::UnwrittenDrops;
 use rota::Rota;
-use samples::HealthSample;
+use samples::SampledTaps;
 
 use crate::handle::Handle;
 use crate::replica::Replica;
@@ -76,7 +76,7 @@ async fn keep_up(shared: NodeSink, node: Handle) {
                 drops.note_losses(known);
             }
             if !drops.is_empty() && shared.is_up() {
-                let sample = HealthSample::before(status.committed, health(&status));
+                let sample = SampledTaps::before(status.committed, health(&status));
                 counting.note(record_drops(sink, &status.node, &sample, &mut drops).await);
             }
             if Rota::of(&status).has_duty() && shared.may_publish() {
@@ -85,7 +85,7 @@ async fn keep_up(shared: NodeSink, node: Handle) {
             }
             continue;
         }
-        let sample = HealthSample::before(status.committed, health(&status));
+        let sample = SampledTaps::before(status.committed, health(&status));
         let minute = layout::minute_of(sample.time);
         let Some(known) = node.ask(move |node| node.losses().drops(minute)).await else { continue };
         drops.note(known);
@@ -126,8 +126,8 @@ fn first_unpublished_minute(node: &Node) -> u64 {
 async fn record(
     sink: &Sink,
     node: &str,
-    sample: &HealthSample,
-    last: Option<&HealthSample>,
+    sample: &SampledTaps,
+    last: Option<&SampledTaps>,
     is_beginning: bool,
 ) -> Result<(), SinkError> {
     let mut samples = sample.news(last);
@@ -135,7 +135,7 @@ async fn record(
         let first_minute = first_unkept_minute(sink, layout::minute_of(sample.time)).await?;
         samples.insert(0, sample.beginning(first_minute));
     }
-    for HealthSample { time, taps } in samples {
+    for SampledTaps { time, taps } in samples {
         let file = health_file(&file_name(node, time), time, &taps);
         sink.put(&file.path, file.bytes).await?;
     }
@@ -145,7 +145,7 @@ async fn record(
 async fn record_drops(
     sink: &Sink,
     node: &str,
-    sample: &HealthSample,
+    sample: &SampledTaps,
     drops: &mut UnwrittenDrops,
 ) -> Result<(), SinkError> {
     let (name, present) = (file_name(node, sample.time), layout::minute_of(sample.time));
@@ -209,7 +209,7 @@ mod tests {
     /// A cluster's first sample, which lies `second`s into `minute`.
     async fn begin(sink: &Sink, minute: u64, second: u64, gap: Micros) {
         let tap = TapHealth { tap: "t".into(), gap, ..TapHealth::default() };
-        let sample = HealthSample::before(minute_start(minute) + second * SECOND, vec![tap]);
+        let sample = SampledTaps::before(minute_start(minute) + second * SECOND, vec![tap]);
         record(sink, "n", &sample, None, true).await.unwrap();
     }
 

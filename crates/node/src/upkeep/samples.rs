@@ -6,23 +6,23 @@ use crosstap_timing::{CaptureTime, MICROSECOND, MINUTE, Micros};
 
 /// The taps' health at one capture time.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct HealthSample {
+pub struct SampledTaps {
     pub time: CaptureTime,
     pub taps: Vec<TapHealth>,
 }
 
-impl HealthSample {
+impl SampledTaps {
     /// A minute's very start is kept for openings, and the microsecond after it for a [`beginning`](Self::beginning).
-    pub fn before(committed: CaptureTime, taps: Vec<TapHealth>) -> HealthSample {
+    pub fn before(committed: CaptureTime, taps: Vec<TapHealth>) -> SampledTaps {
         let start = (committed - MICROSECOND).floor(MINUTE);
-        HealthSample {
+        SampledTaps {
             time: (committed - MICROSECOND).clamp(start + 2 * MICROSECOND, start + MINUTE - MICROSECOND),
             taps,
         }
     }
 
     /// What to write of this sample, given the one written last.
-    pub fn news(&self, last: Option<&HealthSample>) -> Vec<HealthSample> {
+    pub fn news(&self, last: Option<&SampledTaps>) -> Vec<SampledTaps> {
         let Some(last) = last else { return vec![self.clone()] };
         if last.time == self.time {
             // A tap that is waited for holds the time still, while its lag grows.
@@ -38,16 +38,16 @@ impl HealthSample {
 
     /// Says that a new cluster's totals began at zero: as `first_minute` opened or, if it has no minute to itself, just
     /// before this sample.
-    pub fn beginning(&self, first_minute: Option<u64>) -> HealthSample {
+    pub fn beginning(&self, first_minute: Option<u64>) -> SampledTaps {
         self.edited(first_minute.map_or(self.time - MICROSECOND, minute_start), |tap| {
             (tap.lag, tap.gap, tap.retired) = (None, Micros::ZERO, false);
         })
     }
 
-    fn edited(&self, time: CaptureTime, edit: impl Fn(&mut TapHealth)) -> HealthSample {
+    fn edited(&self, time: CaptureTime, edit: impl Fn(&mut TapHealth)) -> SampledTaps {
         let mut taps = self.taps.clone();
         taps.iter_mut().for_each(edit);
-        HealthSample { time, taps }
+        SampledTaps { time, taps }
     }
 }
 
@@ -59,12 +59,12 @@ mod tests {
 
     const GAP: Micros = Micros::from_micros(4);
 
-    fn sample(second: u64, lag: Micros, gap: Micros) -> HealthSample {
+    fn sample(second: u64, lag: Micros, gap: Micros) -> SampledTaps {
         let tap = TapHealth { lag: Some(lag), gap, ..TapHealth::default() };
-        HealthSample::before(CaptureTime::from_secs(second), vec![tap])
+        SampledTaps::before(CaptureTime::from_secs(second), vec![tap])
     }
 
-    fn news(last: &HealthSample, now: &HealthSample) -> Vec<(CaptureTime, Option<Micros>, Micros)> {
+    fn news(last: &SampledTaps, now: &SampledTaps) -> Vec<(CaptureTime, Option<Micros>, Micros)> {
         let news = now.news(Some(last)).into_iter();
         news.map(|sample| (sample.time, sample.taps[0].lag, sample.taps[0].gap)).collect()
     }

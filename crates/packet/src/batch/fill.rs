@@ -4,7 +4,7 @@ use std::hint::select_unpredictable as select;
 
 use crosstap_timing::{CaptureTime, Micros};
 
-use super::{Column, FIRST_SLOT, Lane, Run, SLOTS, SegmentBatch};
+use super::{Column, FIRST_SLOT, Lane, RunSource, SLOTS, SegmentBatch};
 use crate::{FlowKey, Segment, Side, TapId};
 
 /// Two senders, each with odd and even TTLs.
@@ -18,7 +18,7 @@ impl SegmentBatch {
     /// False means that the batch is full. `runs` then hold what it has not taken, for a call on the emptied batch.
     /// It chooses slots by itself, so a reader that stores lanes of its own must not call it on the same batch.
     #[inline(always)]
-    pub fn push_runs(&mut self, key: &FlowKey, runs: &mut [(TapId, impl Run)]) -> bool {
+    pub fn push_runs(&mut self, key: &FlowKey, runs: &mut [(TapId, impl RunSource)]) -> bool {
         let packets: usize = runs.iter().map(|(_, run)| run.items().len()).sum();
         if packets >= Self::FEWEST_IN_LANES {
             return self.push_runs_as_lanes(key, runs);
@@ -35,7 +35,7 @@ impl SegmentBatch {
 
     /// As [`push_runs`](Self::push_runs), however few the packets are.
     #[inline(never)]
-    pub fn push_runs_as_lanes(&mut self, key: &FlowKey, runs: &mut [(TapId, impl Run)]) -> bool {
+    pub fn push_runs_as_lanes(&mut self, key: &FlowKey, runs: &mut [(TapId, impl RunSource)]) -> bool {
         let packets: usize = runs.iter().map(|(_, run)| run.items().len()).sum();
         if !self.keys.is_empty() && self.used_slots + packets > Self::ENOUGH_SLOTS {
             return false;
@@ -52,7 +52,7 @@ impl SegmentBatch {
     }
 
     #[inline(always)]
-    fn lay_out(&mut self, key: &FlowKey, runs: &[(TapId, impl Run)]) {
+    fn lay_out(&mut self, key: &FlowKey, runs: &[(TapId, impl RunSource)]) {
         let (first, mut order, base) = (self.lanes.len(), 0, self.base);
         let (columns, [sort_keys, spare]) = (&mut *self.columns, &mut self.sort_keys);
         // A word holds one number for each of a tap's lanes, so that they stay in a register.
@@ -100,7 +100,7 @@ impl SegmentBatch {
 
 /// Joins the runs that carry on at the same tap, so that the batch does not depend on how a capture was divided.
 #[inline(always)]
-fn by_tap<R: Run>(runs: &[(TapId, R)]) -> impl Iterator<Item = &[(TapId, R)]> {
+fn by_tap<R: RunSource>(runs: &[(TapId, R)]) -> impl Iterator<Item = &[(TapId, R)]> {
     runs.chunk_by(|(tap, run), (next_tap, next)| {
         tap == next_tap
             && run.segments().next_back().zip(next.segments().next()).is_some_and(|(a, b)| a.time <= b.time)
@@ -126,7 +126,7 @@ fn merge_tail(keys: &mut [u64], mut sorted: usize, tail: &mut Vec<u64>) {
 
 /// Takes the first `count` packets in (time, tap, position) order out of `runs`, which have more.
 #[cold]
-fn split_off_earliest<R: Run>(runs: &mut [(TapId, R)], count: usize) -> Vec<(TapId, R)> {
+fn split_off_earliest<R: RunSource>(runs: &mut [(TapId, R)], count: usize) -> Vec<(TapId, R)> {
     let all_before = |time| runs.iter().map(|(_, run)| run.count_before(time)).sum::<usize>();
     // The latest time that has no more than `count` packets before it, found bit by bit.
     let cut = (0..u64::BITS).rev().fold(CaptureTime::ZERO, |cut, bit| {

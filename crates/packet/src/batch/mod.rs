@@ -17,7 +17,7 @@ use crosstap_timing::CaptureTime;
 
 pub use self::columns::{Column, Columns, FIRST_SLOT, NEVER, SLOTS, WIDTH, misc, shape};
 pub use self::lanes::{KeyLanes, Lane};
-pub use self::run::Run;
+pub use self::run::RunSource;
 use crate::{FlowKey, Segment, TapId};
 
 /// A segment, and the tap that saw it.

@@ -5,7 +5,7 @@ use crosstap_timing::CaptureTime;
 use crate::Segment;
 
 /// Consecutive packets of one key at one tap, in time order.
-pub trait Run: Copy {
+pub trait RunSource: Copy {
     /// How a packet is stored.
     type Item;
 
@@ -31,7 +31,7 @@ pub trait Run: Copy {
     }
 }
 
-impl Run for &[Segment] {
+impl RunSource for &[Segment] {
     type Item = Segment;
 
     #[inline(always)]

@@ -8,7 +8,7 @@ use crate::{Row, tcp};
 /// What a frame's IP version and the length of its TCP header say about it.
 #[derive(Clone, Copy)]
 #[repr(C, align(256))]
-pub struct Layout {
+pub struct FrameLayout {
     /// The bits that count, of the 32 bytes before TCP.
     pub addresses: [u32; 8],
     /// Picks a row's fields from two halves. The first has TCP's bytes 4 to 11, and its last eight. The second has twelve
@@ -27,8 +27,8 @@ pub struct Layout {
     pub options_len: u8,
 }
 
-impl Layout {
-    const fn new(is_v6: bool, words: u32) -> Layout {
+impl FrameLayout {
+    const fn new(is_v6: bool, words: u32) -> FrameLayout {
         let (v6, stamped) = (if is_v6 { !0 } else { 0 }, if words == 8 { !0 } else { 0 });
         let (mut picks, mut at) = ([ZERO; 32], 0);
         while at < 4 * if words == 8 { Row::SIZES } else { Row::TS_VAL } {
@@ -39,7 +39,7 @@ impl Layout {
             if is_v6 { [7, 6, ZERO, ZERO, 9] } else { [5, 4, 7, 6, 10] };
         [picks[20], picks[21], picks[22]] = [15, 14, 13];
         let overhead = if words < 5 { u32::MAX } else { 4 * words + (20 & !v6) };
-        Layout {
+        FrameLayout {
             addresses: [v6, v6, v6, v6, v6, v6, !0, !0],
             picks: Picks::new(picks),
             added: [0, 0, 0, 0, overhead.wrapping_neg(), 0, 0, 0],
@@ -54,10 +54,10 @@ impl Layout {
 }
 
 /// By TCP's data offset, and IP version.
-pub const LAYOUTS: [[Layout; 2]; 16] = {
-    let (mut layouts, mut words) = ([[Layout::new(false, 0); 2]; 16], 0);
+pub const LAYOUTS: [[FrameLayout; 2]; 16] = {
+    let (mut layouts, mut words) = ([[FrameLayout::new(false, 0); 2]; 16], 0);
     while words < 16 {
-        layouts[words as usize] = [Layout::new(false, words), Layout::new(true, words)];
+        layouts[words as usize] = [FrameLayout::new(false, words), FrameLayout::new(true, words)];
         words += 1;
     }
     layouts

@@ -28,7 +28,7 @@ pub struct Estimate {
 
 /// The host's clocks and the cluster's at one instant.
 #[derive(Clone, Copy, Debug)]
-pub struct Reading {
+pub struct ClockReading {
     pub steady: SteadyTime,
     pub wall: WallTime,
     /// Whether the wall clock has stepped since the agent started.
@@ -36,7 +36,7 @@ pub struct Reading {
     pub cluster: Estimate,
 }
 
-impl Reading {
+impl ClockReading {
     /// The earliest that the cluster's clock can be.
     pub fn cluster(&self) -> CaptureTime {
         self.steady.to_wall(self.cluster.offset).as_capture()
@@ -123,15 +123,15 @@ impl ClusterClock {
     }
 
     /// While no node is heard, the last result runs on with the steady clock.
-    pub fn read(&mut self, now: Now) -> Option<Reading> {
+    pub fn read(&mut self, now: Now) -> Option<ClockReading> {
         Some(self.read_or_guess(now)).filter(|_| self.is_known())
     }
 
     /// Until the cluster's clock is known, the host's stands for it.
-    pub fn read_or_guess(&mut self, now: Now) -> Reading {
+    pub fn read_or_guess(&mut self, now: Now) -> ClockReading {
         self.own.sample(now);
         let own = Estimate { offset: now.steady.offset_to(now.wall), transit: Micros::ZERO };
-        Reading {
+        ClockReading {
             steady: now.steady,
             wall: now.wall,
             has_stepped: self.own.has_stepped(),
@@ -140,7 +140,7 @@ impl ClusterClock {
     }
 
     /// How far the cluster has committed into the future, if it has.
-    pub fn position_ahead(&self, reading: &Reading) -> Option<Micros> {
+    pub fn position_ahead(&self, reading: &ClockReading) -> Option<Micros> {
         position_ahead(self.position, reading.cluster(), self.max_skew)
     }
 

@@ -3,12 +3,12 @@
 use std::num::NonZeroU16;
 use std::ops::Range;
 
-use crosstap_packet::Frame;
-use crosstap_slice::{Batch, Feed, Grid, ParseCounters, ParsedAhead, Sharding, StepRoom};
+use crosstap_packet::{Frame, LiveFrame};
+use crosstap_slice::{Batch, FeedBuilder, Grid, ParseCounters, ParsedAhead, Sharding, StepRoom};
 
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SignedMicros, SteadyTime};
 
-use super::{CLOCK_JUMP, Reading};
+use super::{CLOCK_JUMP, ClockReading};
 
 /// So many items are written in 10 to 20 ms. A full tap's rings hold 200 ms, and its batch has fifteen times as many.
 const ROUND_ITEMS: usize = 250_000;
@@ -30,13 +30,13 @@ pub struct ClockGuard {
     room: StepRoom,
     sealing_threads: usize,
     max_skew: Micros,
-    feed: Feed,
+    feed: FeedBuilder,
     /// Takes the frames whose times cannot be trusted. It is replaced at every delivery.
-    strays: Feed,
+    strays: FeedBuilder,
     /// Those of the feeds that have been replaced.
     earlier_counters: ParseCounters,
     delivered_at: SteadyTime,
-    clocks: Reading,
+    clocks: ClockReading,
     /// How far the host's clock is from the cluster's, while that is too far.
     skew: Option<SignedMicros>,
     /// No frame from before this time is expected any more.
@@ -53,12 +53,12 @@ impl ClockGuard {
         sharding: Sharding,
         step: Micros,
         max_skew: Micros,
-        clocks: Reading,
+        clocks: ClockReading,
         began: CaptureTime,
     ) -> ClockGuard {
         let mut guard = ClockGuard {
-            feed: Feed::new(sharding.clone(), step),
-            strays: Feed::new(sharding.clone(), step),
+            feed: FeedBuilder::new(sharding.clone(), step),
+            strays: FeedBuilder::new(sharding.clone(), step),
             sharding,
             step,
             room: StepRoom::DEFAULT,
@@ -110,27 +110,27 @@ impl ClockGuard {
         self.is_dark
     }
 
-    /// See [`Feed::set_was_busy`].
+    /// See [`FeedBuilder::set_was_busy`].
     pub fn set_was_busy(&mut self, was_busy: bool) {
         self.feed.set_was_busy(was_busy);
     }
 
-    /// See [`Feed::is_busy`].
+    /// See [`FeedBuilder::is_busy`].
     pub fn is_busy(&mut self) -> bool {
         self.feed.is_busy()
     }
 
-    /// See [`Feed::first_frame`].
+    /// See [`FeedBuilder::first_frame`].
     pub fn first_frame(&self) -> Option<CaptureTime> {
         self.feed.first_frame()
     }
 
-    /// See [`Feed::last_frame`].
+    /// See [`FeedBuilder::last_frame`].
     pub fn last_frame(&self) -> CaptureTime {
         self.feed.last_frame()
     }
 
-    pub fn handle_clocks(&mut self, clocks: Reading) {
+    pub fn handle_clocks(&mut self, clocks: ClockReading) {
         let expected = self.clocks.wall + (clocks.steady - self.clocks.steady);
         let (stepped, was_skewed) = (clocks.wall.abs_diff(expected) > CLOCK_JUMP, self.skew.is_some());
         self.clocks = clocks;
@@ -167,7 +167,7 @@ impl ClockGuard {
 
     /// Takes frames, each with whether it is restamped, and the length of its segments if it is merged.
     #[inline]
-    pub fn push_all<'f>(&mut self, mut frames: impl Iterator<Item = (Frame<'f>, bool, Option<NonZeroU16>)>) {
+    pub fn push_all<'f>(&mut self, mut frames: impl Iterator<Item = LiveFrame<'f>>) {
         loop {
             let (trusted, mut newest, mut other) = (self.trusted(), self.newest, None);
             self.feed.push_all(frames.by_ref().map_while(|(frame, restamped, segment_len)| {
@@ -188,7 +188,7 @@ impl ClockGuard {
     }
 
     /// Like `push_all(frames(0..count))`, for frames that have been `parsed`, apart from restamped and merged ones.
-    pub fn push_parsed<'f, I: Iterator<Item = (Frame<'f>, bool, Option<NonZeroU16>)>>(
+    pub fn push_parsed<'f, I: Iterator<Item = LiveFrame<'f>>>(
         &mut self,
         parsed: &ParsedAhead,
         count: usize,
@@ -218,7 +218,7 @@ impl ClockGuard {
 
     /// Where a frame with this timestamp goes, once any gap that it shows has been declared.
     #[inline]
-    fn feed_for(&mut self, time: CaptureTime) -> &mut Feed {
+    fn feed_for(&mut self, time: CaptureTime) -> &mut FeedBuilder {
         if self.skew.is_some() || self.is_ahead(time) {
             self.declare_gap(self.clocks.cluster());
             return &mut self.strays;
@@ -276,7 +276,7 @@ impl ClockGuard {
     }
 
     /// Begins anew from time zero, because the clock that it went by was wrong. All that it held are strays.
-    pub fn start_over(&mut self, clocks: Reading) -> Guarded {
+    pub fn start_over(&mut self, clocks: ClockReading) -> Guarded {
         let Guarded { batches, mut strays, counters } = self.close();
         strays.extend(batches);
         let (room, may_have_hosts_frames) = (self.room, self.feed.may_have_hosts_frames);
@@ -302,7 +302,7 @@ impl ClockGuard {
         self.strays.flush();
         self.strays.batcher.finish();
         let strays = std::iter::from_fn(|| self.strays.batcher.poll_batch()).collect();
-        let mut fresh = Feed::new(self.sharding.clone(), self.step);
+        let mut fresh = FeedBuilder::new(self.sharding.clone(), self.step);
         fresh.batcher.set_room(self.room);
         self.delivered_at = self.clocks.steady;
         self.earlier_counters.merge(std::mem::replace(&mut self.strays, fresh).counters());
@@ -350,7 +350,7 @@ mod tests {
         (0..seconds * SECOND / ROUND).map(|round| round * ROUND)
     }
 
-    fn guard(clocks: Reading) -> ClockGuard {
+    fn guard(clocks: ClockReading) -> ClockGuard {
         ClockGuard::new(
             Sharding::new([0; 16], 4),
             250 * MILLISECOND,
@@ -367,7 +367,7 @@ mod tests {
             (EPOCH + steady).saturating_add_signed(SignedMicros::from_millis(error_ms))
         };
         let cluster = Estimate { offset: EPOCH.since_zero().signed(), transit: MILLISECOND };
-        let clocks = |steady: Micros| Reading {
+        let clocks = |steady: Micros| ClockReading {
             steady: SteadyTime::ZERO + steady,
             wall: off(steady, host_ms(steady / SECOND)).as_wall(),
             has_stepped: false,
@@ -408,7 +408,7 @@ mod tests {
     #[test]
     fn lldp_shows_that_a_mirror_works_only_if_it_cannot_be_the_hosts_own() {
         let cluster = Estimate { offset: EPOCH.since_zero().signed(), transit: MILLISECOND };
-        let clocks = |duration: Micros| Reading {
+        let clocks = |duration: Micros| ClockReading {
             steady: SteadyTime::ZERO + duration,
             wall: EPOCH.as_wall() + duration,
             has_stepped: false,
@@ -473,7 +473,7 @@ mod tests {
 
     #[test]
     fn frames_do_not_pile_up_behind_the_watermark_when_every_clock_is_set_back() {
-        let at = |wall: WallTime| Reading {
+        let at = |wall: WallTime| ClockReading {
             steady: SteadyTime::ZERO,
             wall,
             has_stepped: false,
@@ -489,11 +489,11 @@ mod tests {
         assert_eq!([batches, strays].map(|all| all.iter().map(Batch::packets).sum::<u64>()), [0, 1]);
     }
 
-    fn agreeing(steady_for: Micros, time: CaptureTime) -> Reading {
+    fn agreeing(steady_for: Micros, time: CaptureTime) -> ClockReading {
         let wall = time.as_wall();
         let steady = SteadyTime::ZERO + steady_for;
         let cluster = Estimate { offset: steady.offset_to(wall), transit: Micros::ZERO };
-        Reading { steady, wall, has_stepped: false, cluster }
+        ClockReading { steady, wall, has_stepped: false, cluster }
     }
 
     #[test]

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use crosstap_timing::{Micros, SignedMicros};
 
-use super::Reading;
+use super::ClockReading;
 
 /// What the host's clock has read since the guess began, as offsets from the steady clock.
 pub struct Guess {
@@ -14,13 +14,13 @@ pub struct Guess {
 }
 
 impl Guess {
-    pub fn new(clocks: &Reading, max_skew: Micros) -> Guess {
+    pub fn new(clocks: &ClockReading, max_skew: Micros) -> Guess {
         let offset = clocks.steady.offset_to(clocks.wall);
         Guess { offsets: offset..=offset, max_skew }
     }
 
     /// Whether all times that were taken from the host's clock so far can be trusted, going by `clocks`.
-    pub fn holds(&mut self, clocks: &Reading) -> bool {
+    pub fn holds(&mut self, clocks: &ClockReading) -> bool {
         let offset = clocks.steady.offset_to(clocks.wall);
         let ends = [offset.min(*self.offsets.start()), offset.max(*self.offsets.end())];
         self.offsets = ends[0]..=ends[1];
@@ -38,7 +38,7 @@ mod tests {
 
     /// Each reading is the host's clock and the cluster's. The allowed skew is 10.
     fn holds(readings: &[(u64, i64)]) -> bool {
-        let reading = |&(wall_us, offset_us): &(u64, i64)| Reading {
+        let reading = |&(wall_us, offset_us): &(u64, i64)| ClockReading {
             steady: SteadyTime::ZERO,
             wall: WallTime::from_micros(wall_us),
             has_stepped: false,

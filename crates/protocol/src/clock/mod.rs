@@ -14,7 +14,7 @@ mod remote;
 mod tests;
 mod vote;
 
-pub use cluster::{ClusterClock, Estimate, Reading};
+pub use cluster::{ClockReading, ClusterClock, Estimate};
 pub use guard::{ClockGuard, Guarded};
 pub use guess::Guess;
 pub use host::{ClockId, ClockSample, HostClock, Now};

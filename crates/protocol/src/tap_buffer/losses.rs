@@ -13,7 +13,7 @@ const RETOLD: Micros = MINUTE.times(15);
 
 #[derive(Default)]
 pub(super) struct LossLog {
-    minutes: BTreeMap<u64, Entry>,
+    minutes: BTreeMap<u64, LossEntry>,
     /// The sums over all minutes, forgotten ones too.
     refused: u64,
     dropped: u64,
@@ -24,7 +24,7 @@ pub(super) struct LossLog {
 }
 
 #[derive(Default)]
-struct Entry {
+struct LossEntry {
     losses: MinuteLosses,
     change: u64,
 }
@@ -38,7 +38,7 @@ impl LossLog {
         (self.refused, self.dropped) = (self.refused + refused, self.dropped.saturating_add(dropped));
         self.latest_change += 1;
         let minute = time.since_zero() / MINUTE;
-        let Entry { losses, change } = self.minutes.entry(minute).or_default();
+        let LossEntry { losses, change } = self.minutes.entry(minute).or_default();
         *losses = MinuteLosses {
             minute,
             refused: losses.refused + refused,
@@ -69,7 +69,7 @@ impl LossLog {
             None => (self.latest_told, committed().saturating_sub(RETOLD).since_zero() / MINUTE),
         };
         self.latest_told = self.latest_change;
-        let is_news = |entry: &&Entry| entry.change > known || entry.losses.minute >= first_retold;
+        let is_news = |entry: &&LossEntry| entry.change > known || entry.losses.minute >= first_retold;
         self.minutes.values().filter(is_news).map(|entry| entry.losses).collect()
     }
 }

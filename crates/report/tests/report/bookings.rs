@@ -1,7 +1,7 @@
 //! Reports of bookings that are more than whole records.
 
 use crosstap_export::{Exporter, seal};
-use crosstap_record::{Booking, Handshake, Opening, Output, Path, Record};
+use crosstap_record::{Booking, Handshake, Opening, Path, Record, TrackerOutput};
 use crosstap_report::ReportKind;
 use serde_json::Value;
 

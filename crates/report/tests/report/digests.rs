@@ -2,9 +2,9 @@
 
 use clap::ValueEnum;
 use crosstap_export::layout::{abandoned_path, minute_of, summary_minute};
-use crosstap_export::summary::{Drops, PausedShard, drops_file};
+use crosstap_export::summary::{MinuteDrops, PausedShard, drops_file};
 use crosstap_export::{Exporter, TapHealth, health_file, seal};
-use crosstap_record::{Fate, LinkBooking, Output, Passage, Record};
+use crosstap_record::{Fate, LinkBooking, Passage, Record, TrackerOutput};
 use crosstap_report::{ReportKind, ReportTable, report};
 use crosstap_sink::{Digester, digest_all, withdraw_digests};
 use crosstap_testkit::PushWhole;
@@ -46,7 +46,7 @@ async fn morning() -> Fixture {
             gap: (minute.clamp(7, 12) - 7) * MINUTE,
             ..TapHealth::default()
         }];
-        let drops = [(1, Drops { refused: minute, dropped: 2, is_told: true })].into();
+        let drops = [(1, MinuteDrops { refused: minute, dropped: 2, is_told: true })].into();
         let mut files = seal(&format!("n1-0-1-{minute}"), vec![exporter.cut()]);
         files.push(health_file("sample", time + MINUTE - MICROSECOND, &tap));
         files.push(drops_file("drops", minute_of(time), [(&tap[0], &drops)]));

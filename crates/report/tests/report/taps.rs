@@ -1,5 +1,5 @@
 use crosstap_export::layout::minute_of;
-use crosstap_export::summary::{Drops, HealthSample, NO_NAME, Summary, drops_file};
+use crosstap_export::summary::{HealthSample, MinuteDrops, NO_NAME, Summary, drops_file};
 use crosstap_export::{Exporter, Labels, TapHealth, health_file, seal};
 use crosstap_report::{Query, ReportKind, parse_time, report};
 use crosstap_sink::roll_up;
@@ -41,7 +41,8 @@ fn totals(time: &str, total: u64, lag: Option<Micros>) -> HealthSample {
 /// What a leader knows of tap `a`'s feed in a minute: its refusals, and its drops if it tells them.
 async fn publish_drops(fixture: &Fixture, time: &str, feed: u64, refused: u64, dropped: Option<u64>) {
     let tap = TapHealth { tap: "a".into(), ..TapHealth::default() };
-    let drops = [(feed, Drops { refused, dropped: dropped.unwrap_or(0), is_told: dropped.is_some() })].into();
+    let drops =
+        [(feed, MinuteDrops { refused, dropped: dropped.unwrap_or(0), is_told: dropped.is_some() })].into();
     fixture
         .publish(&[drops_file(&format!("n-{}", at(time).as_micros()), minute_of(at(time)), [(&tap, &drops)])])
         .await;

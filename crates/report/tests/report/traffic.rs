@@ -5,7 +5,7 @@ use std::sync::Arc;
 use crosstap_export::layout::{abandoned_path, minute_of};
 use crosstap_export::{Exporter, Labels, PrefixGroups, TapHealth, health_file, seal};
 use crosstap_record::{
-    Booking, Direction, Fate, Handshake, LinkBooking, Opening, Output, Passage, Path, Record,
+    Booking, Direction, Fate, Handshake, LinkBooking, Opening, Passage, Path, Record, TrackerOutput,
 };
 use crosstap_report::{LatestTraffic, ReportKind, TrafficRow, latest_traffic, parse_time, report};
 use crosstap_testkit::{PushWhole, RecordMaker};

@@ -6,7 +6,7 @@ use std::time::{Duration, SystemTime};
 
 use crosstap_export::Problem;
 use crosstap_export::layout::minute_of;
-use crosstap_record::{Fate, LinkBooking, Output, Passage, Record, RecordBatch};
+use crosstap_record::{Fate, LinkBooking, Passage, Record, RecordBatch, TrackerOutput};
 use crosstap_report::text::Value;
 use crosstap_report::{ReportKind, find_records, report};
 use crosstap_sink::{WalkOrder, roll_up};

@@ -20,7 +20,7 @@ pub const FIRST_SLOT: usize = WIDEST;
 /// Vectors reach past the last packet. An odd number of them puts the columns into different cache sets.
 pub const SLOTS: usize = FIRST_SLOT + ENOUGH_PACKETS + PIECE_PACKETS + 4 * WIDEST;
 
-pub type Column = [u32; SLOTS];
+pub type BlockColumn = [u32; SLOTS];
 
 #[derive(Zeroable)]
 #[repr(C, align(64))]
@@ -28,22 +28,22 @@ pub struct Block {
     pub shapes: PartColumns<8>,
     pub clocks: PartColumns<4>,
     /// The unit of each packet's lane.
-    pub units: Column,
+    pub units: BlockColumn,
     /// Zero for a lane's first packet, and all ones for a later one.
-    pub is_later: Column,
+    pub is_later: BlockColumn,
 }
 
 #[derive(Zeroable)]
 #[repr(C)]
 pub struct PartColumns<const N: usize> {
-    pub values: [Column; N],
+    pub values: [BlockColumn; N],
     /// See [`mod@symbol`]. A head's is zero.
-    pub symbols: Column,
+    pub symbols: BlockColumn,
     /// The raw bits of all fields, unless the symbol is wide.
-    pub raws: Column,
+    pub raws: BlockColumn,
     /// What to look up in a table next, and what has been found there: see `write_tables.rs`.
-    pub keys: Column,
-    pub found: Column,
+    pub keys: BlockColumn,
+    pub found: BlockColumn,
 }
 
 /// A symbol lies below the width of its raw bits.
@@ -60,12 +60,12 @@ pub fn vectors<S: Simd>(end: usize) -> impl Iterator<Item = usize> {
 }
 
 #[inline(always)]
-pub fn load<S: Simd>(simd: S, column: &Column, slot: usize) -> S::u32s {
+pub fn load<S: Simd>(simd: S, column: &BlockColumn, slot: usize) -> S::u32s {
     S::u32s::from_slice(simd, &column[slot..slot + S::u32s::LEN])
 }
 
 #[inline(always)]
-pub fn store<S: Simd>(column: &mut Column, slot: usize, values: S::u32s) {
+pub fn store<S: Simd>(column: &mut BlockColumn, slot: usize, values: S::u32s) {
     values.store_slice(&mut column[slot..slot + S::u32s::LEN]);
 }
 

@@ -16,10 +16,10 @@ const USUAL_MSS: u32 = 1460;
 /// Stands for a number that a class must not take. Only a class of 32 bits holds it.
 const UNFIT: u32 = 1 << 31;
 
-/// Chooses the class of a `$field` among the `FIELDS` in scope. See [`Coded::choose`].
+/// Chooses the class of a `$field` among the `FIELDS` in scope. See [`CodedFields::choose`].
 macro_rules! choose {
     ($tests:expr, $field:ident, $numbers:expr) => {
-        Coded::<S>::choose::<{ FIELDS[$field].len() }>(FIELDS[$field], &$tests[$field], $numbers)
+        CodedFields::<S>::choose::<{ FIELDS[$field].len() }>(FIELDS[$field], &$tests[$field], $numbers)
     };
 }
 
@@ -82,7 +82,7 @@ impl Block {
     }
 
     #[inline(always)]
-    fn shapes_at<S: Simd>(&self, simd: S, tests: &[Tests; 8], slot: usize) -> Coded<S> {
+    fn shapes_at<S: Simd>(&self, simd: S, tests: &[Tests; 8], slot: usize) -> CodedFields<S> {
         use shape::*;
         let (part, unit) = (&self.shapes, Unit::<S>::new(simd, load(simd, &self.units, slot)));
         macro_rules! code {
@@ -122,11 +122,11 @@ impl Block {
     }
 
     #[inline(always)]
-    fn clocks_at<S: Simd>(&self, simd: S, tests: &[Tests; 4], slot: usize) -> Coded<S> {
+    fn clocks_at<S: Simd>(&self, simd: S, tests: &[Tests; 4], slot: usize) -> CodedFields<S> {
         use clocks::*;
         let (part, unfit) = (&self.clocks, S::u32s::splat(simd, UNFIT));
         let pause = part.change(simd, TIME, slot);
-        let (mut coded, is_later) = (Coded::first_classes(simd), load(simd, &self.is_later, slot));
+        let (mut coded, is_later) = (CodedFields::first_classes(simd), load(simd, &self.is_later, slot));
         let tie = load(simd, &part.values[TIE], slot);
         if tie.simd_eq(0).any_false() {
             let is_tied = pause.simd_eq(0);
@@ -151,7 +151,7 @@ impl Block {
         let class = halves.min((halves >> 1) + HALVED_OCTAVES);
         let width = (halves >> 1) + ((S::u32s::splat(simd, 2 * HALVED_OCTAVES - 1) - halves) >> 31);
         // A float rounds the very longest pause, but within its class.
-        Coded { symbols: class | width << symbol::WIDTH_SHIFT, raws: low_bits::<S>(number, width) }
+        CodedFields { symbols: class | width << symbol::WIDTH_SHIFT, raws: low_bits::<S>(number, width) }
             .then(coded)
     }
 }
@@ -187,24 +187,28 @@ impl<S: Simd> Unit<S> {
 }
 
 /// Consecutive fields of a vector of packets.
-struct Coded<S: Simd> {
+struct CodedFields<S: Simd> {
     /// See [`mod@symbol`].
     symbols: S::u32s,
     /// Shifts by 32 or more differ between instruction sets. Such a symbol is wide, so these go unused.
     raws: S::u32s,
 }
 
-impl<S: Simd> Coded<S> {
+impl<S: Simd> CodedFields<S> {
     /// Any fields, if they all have their first classes.
     #[inline(always)]
-    fn first_classes(simd: S) -> Coded<S> {
-        Coded { symbols: S::u32s::splat(simd, 0), raws: S::u32s::splat(simd, 0) }
+    fn first_classes(simd: S) -> CodedFields<S> {
+        CodedFields { symbols: S::u32s::splat(simd, 0), raws: S::u32s::splat(simd, 0) }
     }
 
     /// One `field` with so many `CLASSES`. `numbers` has what a class must hold, by whether it is scaled and whether it
     /// is one of changes.
     #[inline(always)]
-    fn choose<const CLASSES: usize>(field: Field, tests: &Tests, numbers: [[S::u32s; 2]; 2]) -> Coded<S> {
+    fn choose<const CLASSES: usize>(
+        field: Field,
+        tests: &Tests,
+        numbers: [[S::u32s; 2]; 2],
+    ) -> CodedFields<S> {
         let (simd, [mut symbols, mut raws]) = (numbers[0][0].token(), numbers[0]);
         unrolled!(for earlier in 0..CLASSES {
             let (class, test) = (field[CLASSES - 1 - earlier], &tests[CLASSES - 1 - earlier]);
@@ -222,14 +226,14 @@ impl<S: Simd> Coded<S> {
                 raws = if follows_wide { held - base } else { is_beyond.select(raws, held - base) };
             }
         });
-        Coded { symbols, raws: low_bits::<S>(raws, symbols >> symbol::WIDTH_SHIFT) }
+        CodedFields { symbols, raws: low_bits::<S>(raws, symbols >> symbol::WIDTH_SHIFT) }
     }
 
     /// These fields, followed by some `later` ones.
     #[inline(always)]
-    fn then(self, later: Coded<S>) -> Coded<S> {
+    fn then(self, later: CodedFields<S>) -> CodedFields<S> {
         let raws = self.raws | later.raws << (self.symbols >> symbol::WIDTH_SHIFT);
-        Coded { symbols: self.symbols + later.symbols, raws }
+        CodedFields { symbols: self.symbols + later.symbols, raws }
     }
 
     /// Returns the symbols without their widths.

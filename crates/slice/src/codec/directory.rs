@@ -23,7 +23,7 @@ const SIZES_ROOM: usize = 8;
 
 /// Some of one key's packets, which decode without any others.
 #[derive(Clone, Copy, Default)]
-pub struct Piece {
+pub struct RunPiece {
     /// Where its bytes begin.
     pub start: u32,
     pub bytes: u16,
@@ -33,7 +33,7 @@ pub struct Piece {
     pub time: u32,
 }
 
-impl Piece {
+impl RunPiece {
     #[inline(always)]
     pub fn end(&self) -> usize {
         self.start as usize + usize::from(self.bytes)
@@ -59,7 +59,7 @@ pub fn check(bytes: &[u8]) -> Result<u32, SliceError> {
 
 /// Shows `take` each piece and its key, up to any that is malformed.
 #[inline(always)]
-pub fn read_entries(bytes: &[u8], take: impl FnMut(FlowKey, Piece)) -> Result<(), SliceError> {
+pub fn read_entries(bytes: &[u8], take: impl FnMut(FlowKey, RunPiece)) -> Result<(), SliceError> {
     walk::<true>(bytes, take)
 }
 
@@ -67,12 +67,15 @@ pub fn read_entries(bytes: &[u8], take: impl FnMut(FlowKey, Piece)) -> Result<()
 #[inline(always)]
 fn walk<const READS_KEYS: bool>(
     bytes: &[u8],
-    mut take: impl FnMut(FlowKey, Piece),
+    mut take: impl FnMut(FlowKey, RunPiece),
 ) -> Result<(), SliceError> {
     let SliceParts { v4_pieces, v6_pieces, pieces_start, sizes_start, keys_start } = SliceParts::of(bytes)?;
     let mut key_start = keys_start;
-    let mut sizes =
-        Sizes { bits: BitReader::new(bytes, sizes_start), unclaimed: pieces_start..sizes_start, time: 0 };
+    let mut sizes = PieceSizes {
+        bits: BitReader::new(bytes, sizes_start),
+        unclaimed: pieces_start..sizes_start,
+        time: 0,
+    };
     let (mut v4_keys, mut v6_keys) = (KeyCoder::default(), KeyCoder::default());
     for _ in 0..v4_pieces {
         let piece = sizes.next()?;
@@ -127,7 +130,7 @@ impl SliceParts {
     }
 }
 
-struct Sizes<'a> {
+struct PieceSizes<'a> {
     bits: BitReader<'a>,
     /// The bytes that no piece has claimed yet.
     unclaimed: std::ops::Range<usize>,
@@ -135,14 +138,14 @@ struct Sizes<'a> {
     time: u32,
 }
 
-impl Sizes<'_> {
+impl PieceSizes<'_> {
     #[inline(always)]
-    fn next(&mut self) -> Result<Piece, SliceError> {
+    fn next(&mut self) -> Result<RunPiece, SliceError> {
         let [packets, bytes, pause] = SIZES.read(&mut self.bits, [0; _]);
         self.time = (self.time + pause) & Row::TIME;
         let bytes = bytes.wrapping_add(USUAL_PACKET_BYTES * packets) as u16;
         let piece =
-            Piece { start: self.unclaimed.start as u32, bytes, packets: packets as u16, time: self.time };
+            RunPiece { start: self.unclaimed.start as u32, bytes, packets: packets as u16, time: self.time };
         self.unclaimed.start += usize::from(bytes);
         let is_sound = self.unclaimed.start <= self.unclaimed.end && piece.can_hold_its_packets();
         if is_sound { Ok(piece) } else { Err(SliceError::Malformed) }
@@ -161,7 +164,7 @@ pub struct Assembler {
 #[derive(Default)]
 struct Family {
     /// Each with its key's number.
-    pieces: Vec<(u32, Piece)>,
+    pieces: Vec<(u32, RunPiece)>,
     /// The first `len` hold the pieces.
     bytes: Vec<u8>,
     len: usize,
@@ -181,7 +184,7 @@ impl Assembler {
 
     /// Adds the piece that has been written to [`room`](Self::room).
     #[inline(always)]
-    pub fn add(&mut self, keys: &[KeyWords], key: u32, piece: Piece) {
+    pub fn add(&mut self, keys: &[KeyWords], key: u32, piece: RunPiece) {
         let family = &mut self.families[usize::from(keys[key as usize].v6().is_some())];
         family.pieces.push((key, piece));
         family.len += usize::from(piece.bytes);

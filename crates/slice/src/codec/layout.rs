@@ -11,7 +11,7 @@ use super::symbols::shape::{END, LASTING, LEN};
 
 #[derive(Clone, Copy, Zeroable)]
 #[repr(C)]
-pub struct Layout<const N: usize> {
+pub struct SymbolLayout<const N: usize> {
     /// Where each field begins in the 32 bits that end with the symbol. None is zero.
     shifts: [u32; N],
     /// The field's bits from there on, and [`IS_SCALED`](Self::IS_SCALED).
@@ -22,14 +22,14 @@ pub struct Layout<const N: usize> {
     kept: [u32; N],
 }
 
-impl<const N: usize> Layout<N> {
+impl<const N: usize> SymbolLayout<N> {
     /// The shift has cleared this bit, so a mask can use it as a flag.
     const IS_SCALED: u32 = 1 << 31;
 
     /// The `classes` have under 32 raw bits together.
     #[inline(always)]
-    pub fn of(classes: &[Class; N]) -> Layout<N> {
-        let (mut layout, mut shift) = (Layout::zeroed(), u32::BITS);
+    pub fn of(classes: &[Class; N]) -> SymbolLayout<N> {
+        let (mut layout, mut shift) = (SymbolLayout::zeroed(), u32::BITS);
         for (at, class) in classes.iter().enumerate().rev() {
             shift -= u32::from(class.width);
             layout.shifts[at] = shift.min(u32::BITS - 1);
@@ -42,11 +42,11 @@ impl<const N: usize> Layout<N> {
     }
 }
 
-impl Layout<8> {
+impl SymbolLayout<8> {
     #[inline(always)]
-    pub fn of_shape(classes: &[Class; 8]) -> Layout<8> {
-        let mut layout = Layout::of(classes);
-        let Layout { shifts, masks, bases, kept } = &mut layout;
+    pub fn of_shape(classes: &[Class; 8]) -> SymbolLayout<8> {
+        let mut layout = SymbolLayout::of(classes);
+        let SymbolLayout { shifts, masks, bases, kept } = &mut layout;
         kept.iter_mut().zip(LASTING).for_each(|(kept, lasting)| *kept |= lasting);
         if !classes[END].is_change {
             // It takes the length out of the raw bits once more.
@@ -68,7 +68,7 @@ impl Layout<8> {
     }
 }
 
-impl Layout<4> {
+impl SymbolLayout<4> {
     /// The same for clocks.
     #[inline(always)]
     pub fn clocks<S: Simd>(&self, previous: u32x4<S>, bits: u32x4<S>) -> u32x4<S> {

@@ -9,7 +9,7 @@ use crosstap_packet::{Flags, Marks, Segment, Side};
 use crosstap_timing::Micros;
 
 use super::bits::{BitReader, BitWriter, window};
-use super::directory::Piece;
+use super::directory::RunPiece;
 use super::fields::{FieldGroup, ZERO, near, value};
 use super::segments::StepTimes;
 
@@ -59,7 +59,7 @@ pub fn write(out: &mut [u8], segment: &Segment) -> usize {
 }
 
 #[inline(always)]
-pub fn read(slice: &[u8], piece: &Piece, step: StepTimes, out: &mut Segment) {
+pub fn read(slice: &[u8], piece: &RunPiece, step: StepTimes, out: &mut Segment) {
     let spare = &mut None;
     let room: &[u8; ROOM] = window(slice, piece.start as usize, spare);
     let (bits, mut bytes) = (usize::from(room[0]), FIXED_BYTES);

@@ -12,7 +12,7 @@ use super::codes::{
     FIRST_SUMMARY, Model, NUMBER_BITS, NUMBERS, UNLISTED, WIDE_BITS, Word, longest_word, raw_bits,
 };
 use super::fields::{Class, Field};
-use super::layout::Layout;
+use super::layout::SymbolLayout;
 use super::symbols::{classes, clocks, shape};
 
 #[derive(Zeroable)]
@@ -23,15 +23,15 @@ pub struct ReadTables {
 
 impl ReadTables {
     #[inline(always)]
-    pub fn layouts(&self, [shape, clocks]: [Symbol; 2]) -> (&Layout<8>, &Layout<4>) {
+    pub fn layouts(&self, [shape, clocks]: [Symbol; 2]) -> (&SymbolLayout<8>, &SymbolLayout<4>) {
         (self.shapes.layout(shape), self.clocks.layout(clocks))
     }
 }
 
 pub static READ_TABLES: LazyLock<Box<ReadTables>> = LazyLock::new(|| {
     let (mut tables, [shapes, clocks]) = (zeroed_box::<ReadTables>(), Model::both());
-    tables.shapes.fill(&shapes, &shape::FIELDS, Layout::of_shape);
-    tables.clocks.fill(&clocks, &clocks::FIELDS, Layout::of);
+    tables.shapes.fill(&shapes, &shape::FIELDS, SymbolLayout::of_shape);
+    tables.clocks.fill(&clocks, &clocks::FIELDS, SymbolLayout::of);
     tables
 });
 
@@ -41,7 +41,7 @@ pub static READ_TABLES: LazyLock<Box<ReadTables>> = LazyLock::new(|| {
 #[repr(C, align(64))]
 pub struct ReadTable<const N: usize> {
     /// By number. Only narrow symbols have one.
-    layouts: [Layout<N>; NUMBERS],
+    layouts: [SymbolLayout<N>; NUMBERS],
     /// By a kind of shape and a symbol's number: where the next packet's context begins in `entries`.
     contexts: [[u16; NUMBERS]; shape::KINDS],
     /// By a shape's number.
@@ -144,7 +144,7 @@ impl<const N: usize> ReadTable<N> {
     }
 
     #[inline(always)]
-    fn layout(&self, symbol: Symbol) -> &Layout<N> {
+    fn layout(&self, symbol: Symbol) -> &SymbolLayout<N> {
         &self.layouts[symbol.number()]
     }
 
@@ -153,7 +153,7 @@ impl<const N: usize> ReadTable<N> {
         self.kinds[symbol.number()].into()
     }
 
-    fn fill(&mut self, model: &Model, fields: &[Field; N], layout: fn(&[Class; N]) -> Layout<N>) {
+    fn fill(&mut self, model: &Model, fields: &[Field; N], layout: fn(&[Class; N]) -> SymbolLayout<N>) {
         self.listed.copy_from_slice(&model.symbols);
         self.raw_bits.fill(UNUSUAL_BITS as u8);
         for (number, &symbol) in model.symbols.iter().enumerate() {

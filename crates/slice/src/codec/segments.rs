@@ -8,7 +8,7 @@ use crosstap_timing::{CaptureTime, MICROSECOND};
 use fearless_simd::{Level, Simd, dispatch};
 
 use super::decode::{DecodedPackets, Decoder, PacketSink};
-use super::directory::{Piece, read_entries};
+use super::directory::{RunPiece, read_entries};
 use super::symbols::{PacketFields, clocks};
 use super::{MAX_STEP, PIECE_PACKETS};
 
@@ -32,7 +32,7 @@ pub struct Run<'a> {
     pub key: FlowKey,
     /// At least one.
     pub packets: u32,
-    pieces: Vec<Piece>,
+    pieces: Vec<RunPiece>,
     bytes: &'a [u8],
     step: StepTimes,
 }
@@ -95,7 +95,7 @@ impl SegmentSink {
         level: Level,
         decoder: &mut Decoder,
         slice: &[u8],
-        piece: &Piece,
+        piece: &RunPiece,
         step: StepTimes,
     ) -> impl Iterator<Item = Segment> + use<'_> {
         self.packets.clear();

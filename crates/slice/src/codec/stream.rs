@@ -11,7 +11,7 @@ use fearless_simd::prelude::*;
 use fearless_simd::{u8x64, u64x8};
 
 use super::bits::{BitWriter, WORD_BITS, low_bits};
-use super::block::{Block, Column, PartColumns, SLOTS, load, store, symbol, vectors};
+use super::block::{Block, BlockColumn, PartColumns, SLOTS, load, store, symbol, vectors};
 use super::codes::WIDE_BITS;
 use super::fields::{Class, Field, numbers_bits};
 use super::symbols::{clocks, number, shape};
@@ -27,9 +27,9 @@ const _: () = {
 
 #[derive(Zeroable)]
 #[repr(C, align(64))]
-pub struct Stream {
+pub struct BitStream {
     /// The bit at which each slot's packet begins. A head has no bits here.
-    starts: Column,
+    starts: BlockColumn,
     /// Sixteen bits address any of them, so a store needs no check.
     bytes: [u8; (1 << u16::BITS) + 2 * COPIED_BYTES],
 }
@@ -37,20 +37,20 @@ pub struct Stream {
 /// Working memory for writing a stream.
 #[derive(Zeroable)]
 #[repr(C, align(64))]
-pub struct Packer {
+pub struct StreamPacker {
     /// The two halves of each packet's bits, shifted to their place in its first byte.
     halves: [[u32; 2]; SLOTS],
     /// That byte, and how many bits further on the next packet's is.
-    first_bytes: Column,
-    advances: Column,
+    first_bytes: BlockColumn,
+    advances: BlockColumn,
     /// A bit for each slot whose symbol is wide or not listed. At first only its word is written, with a gap after it.
     gaps: [u64; SLOTS.div_ceil(64)],
 }
 
-impl Packer {
+impl StreamPacker {
     /// Writes the slots before `end`, which have been looked up. So has that slot itself.
     #[inline(always)]
-    pub fn pack_shapes<S: Simd>(&mut self, simd: S, block: &Block, end: usize, out: &mut Stream) {
+    pub fn pack_shapes<S: Simd>(&mut self, simd: S, block: &Block, end: usize, out: &mut BitStream) {
         self.pack(
             simd,
             &block.shapes,
@@ -63,7 +63,7 @@ impl Packer {
     }
 
     #[inline(always)]
-    pub fn pack_clocks<S: Simd>(&mut self, simd: S, block: &Block, end: usize, out: &mut Stream) {
+    pub fn pack_clocks<S: Simd>(&mut self, simd: S, block: &Block, end: usize, out: &mut BitStream) {
         self.pack(
             simd,
             &block.clocks,
@@ -82,7 +82,7 @@ impl Packer {
         part: &PartColumns<N>,
         fields: &[Field; N],
         end: usize,
-        out: &mut Stream,
+        out: &mut BitStream,
         held: impl Fn(usize, usize, Class) -> u32,
     ) {
         self.place(simd, part, end + 1, &mut out.starts);
@@ -108,7 +108,7 @@ impl Packer {
         simd: S,
         part: &PartColumns<N>,
         end: usize,
-        starts: &mut Column,
+        starts: &mut BlockColumn,
     ) {
         let (zero, mut written) = (S::u32s::splat(simd, 0), S::u32s::splat(simd, 8 * COPIED_BYTES as u32));
         self.gaps = [0; _];
@@ -136,7 +136,7 @@ impl Packer {
     }
 
     #[inline(always)]
-    fn store<S: Simd>(&self, end: usize, out: &mut Stream) {
+    fn store<S: Simd>(&self, end: usize, out: &mut BitStream) {
         let mut word = 0;
         for slot in vectors::<S>(end) {
             for slot in (0..S::u32s::LEN).map(|at| slot + at) {
@@ -159,7 +159,7 @@ fn running_sums<S: Simd>(mut sums: S::u32s) -> S::u32s {
     sums + sums.shift_elements_right::<8>(0)
 }
 
-impl Stream {
+impl BitStream {
     /// Appends the bits of these `slots`.
     #[inline(always)]
     pub fn copy<S: Simd>(&self, simd: S, slots: Range<usize>, out: &mut BitWriter) {

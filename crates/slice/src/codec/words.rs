@@ -2,8 +2,8 @@
 
 use fearless_simd::prelude::*;
 
-use super::block::{Block, Column, FIRST_SLOT, PartColumns, WIDEST, load, store, vectors};
-use super::write_tables::{Table, WriteTables, listing};
+use super::block::{Block, BlockColumn, FIRST_SLOT, PartColumns, WIDEST, load, store, vectors};
+use super::write_tables::{CodeTable, WriteTables, listing};
 
 impl Block {
     /// Leaves the words of the slots before `end` in each part's `found`.
@@ -37,7 +37,7 @@ fn shape_listings<S: Simd>(simd: S, shapes: &PartColumns<8>, slot: usize, unlist
 
 /// It is compiled without wide vectors, since their instructions for gathering are slower than plain loads.
 #[inline(never)]
-fn gather(found: &mut Column, table: &Table, keys: &Column, end: usize) {
+fn gather(found: &mut BlockColumn, table: &CodeTable, keys: &BlockColumn, end: usize) {
     let slots = FIRST_SLOT..end.next_multiple_of(WIDEST);
     for (found, keys) in found[slots.clone()].chunks_exact_mut(WIDEST).zip(keys[slots].chunks_exact(WIDEST)) {
         unrolled!(for at in 0..WIDEST {

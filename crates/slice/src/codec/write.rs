@@ -10,9 +10,9 @@ use fearless_simd::{Level, Simd, dispatch};
 
 use super::bits::BitWriter;
 use super::block::{Block, ENOUGH_PACKETS, FIRST_SLOT, symbol};
-use super::directory::{Assembler, Piece};
+use super::directory::{Assembler, RunPiece};
 use super::head::Head;
-use super::stream::{Packer, Stream};
+use super::stream::{BitStream, StreamPacker};
 use super::symbols::clocks;
 use super::write_tables::WRITE_TABLES;
 use super::{MAX_STEP, PIECE_PACKETS, lone};
@@ -44,9 +44,9 @@ pub struct SliceWriter {
     planned: Vec<Planned>,
     /// The slots of those lanes in the block that have more than a head.
     long_lanes: Vec<Range<usize>>,
-    packer: Box<Packer>,
-    shapes: Box<Stream>,
-    clocks: Box<Stream>,
+    packer: Box<StreamPacker>,
+    shapes: Box<BitStream>,
+    clocks: Box<BitStream>,
     assembler: Assembler,
 }
 
@@ -261,7 +261,7 @@ impl SliceWriter {
             self.assembler.add(
                 sorted.keys,
                 piece.key,
-                Piece { start: 0, bytes: (front + back) as u16, packets, time },
+                RunPiece { start: 0, bytes: (front + back) as u16, packets, time },
             );
         }
     }
@@ -274,7 +274,7 @@ fn write_lone(assembler: &mut Assembler, sorted: &Sorted, key: u32, segment: &Se
     assembler.add(
         sorted.keys,
         key,
-        Piece { start: 0, bytes, packets: 1, time: segment.time.since_zero().as_narrow() },
+        RunPiece { start: 0, bytes, packets: 1, time: segment.time.since_zero().as_narrow() },
     );
 }
 

@@ -23,13 +23,13 @@ pub struct WriteTables {
 #[derive(Zeroable)]
 pub struct WriteTable {
     /// By key.
-    pub listings: Table,
+    pub listings: CodeTable,
     /// By the symbol's number, and then by context. The commonest symbols have the lowest numbers, so they share a few pages.
-    pub words: Table,
+    pub words: CodeTable,
 }
 
 /// Any 16 bits are a place in it, so a look-up needs no check.
-pub type Table = [u32; 1 << u16::BITS];
+pub type CodeTable = [u32; 1 << u16::BITS];
 
 /// A head's key is this plus its [`Head::summary`]. Its symbol counts as zero, and its words are empty.
 pub const FIRST_HEAD_KEY: u32 = (1 << u16::BITS) - Head::SUMMARIES as u32;

@@ -9,20 +9,20 @@ use crosstap_packet::{Frame, Parsed, Parser, Row, Skip, Stations};
 use crosstap_timing::{CaptureTime, Micros};
 use fearless_simd::{Level, Simd, dispatch};
 
-use super::Feed;
+use super::FeedBuilder;
 use crate::darkness::Darkness;
-use crate::step::{GROUP_PACKETS, Packer, Parcel};
+use crate::step::{GROUP_PACKETS, Parcel, ParcelPacker};
 use crate::{Cutter, WINDOW};
 
-/// Consecutive frames, parsed for a [`Feed`] whose tunnel depth has not been set. Reuse it.
+/// Consecutive frames, parsed for a [`FeedBuilder`] whose tunnel depth has not been set. Reuse it.
 #[derive(Default)]
 pub struct ParsedAhead {
-    stretches: Vec<Stretch>,
+    stretches: Vec<PlainStretch>,
     parcel: Parcel,
 }
 
 /// Frames in time order that [`Parser::parse_plain`] knows. Either all came in tunnels, or none.
-pub struct Stretch {
+pub struct PlainStretch {
     /// Their places among all that were parsed.
     pub frames: Range<usize>,
     /// From the first frame to the last. The packets count their times from its start.
@@ -49,7 +49,7 @@ impl ParsedAhead {
         let (parser, mut packer, mut group) =
             (Parser::to_depth(0), self.parcel.clear(), [Parsed::default(); GROUP_PACKETS]);
         // It stays out of the list until it ends, so that it can be in registers.
-        let mut stretch = Stretch::empty(0, 0, CaptureTime::ZERO, false);
+        let mut stretch = PlainStretch::empty(0, 0, CaptureTime::ZERO, false);
         for (place, frame) in frames.enumerate() {
             let Some(frame @ Frame { time, .. }) = frame else { continue };
             let packet = &mut group[stretch.packets.end % GROUP_PACKETS];
@@ -61,7 +61,7 @@ impl ParsedAhead {
             };
             if !stretch.goes_on_with(place, time, is_tunnelled) {
                 std::hint::cold_path();
-                let next = Stretch::empty(place, stretch.packets.end, time, is_tunnelled);
+                let next = PlainStretch::empty(place, stretch.packets.end, time, is_tunnelled);
                 self.stretches.push(std::mem::replace(&mut stretch, next));
                 packet.row.set_time(0);
             }
@@ -80,20 +80,20 @@ impl ParsedAhead {
         self.stretches.retain(|stretch| !stretch.frames.is_empty());
     }
 
-    pub fn stretches(&self) -> &[Stretch] {
+    pub fn stretches(&self) -> &[PlainStretch] {
         &self.stretches
     }
 }
 
 #[inline(never)]
-fn pack(packer: &mut Packer, group: &[Parsed; GROUP_PACKETS], count: usize) {
+fn pack(packer: &mut ParcelPacker, group: &[Parsed; GROUP_PACKETS], count: usize) {
     dispatch!(Level::new(), simd => packer.add(simd, group, count));
 }
 
-impl Stretch {
+impl PlainStretch {
     #[inline(always)]
-    fn empty(frame: usize, packet: usize, time: CaptureTime, is_tunnelled: bool) -> Stretch {
-        Stretch {
+    fn empty(frame: usize, packet: usize, time: CaptureTime, is_tunnelled: bool) -> PlainStretch {
+        PlainStretch {
             frames: frame..frame,
             span: time..=time,
             longest_pause: Micros::ZERO,
@@ -119,10 +119,10 @@ impl Stretch {
     }
 }
 
-impl<C: Cutter> Feed<C> {
+impl<C: Cutter> FeedBuilder<C> {
     /// Takes one of the stretches of `parsed`, as [`push_all`](Self::push_all) would its frames. If it returns false, it
     /// has taken nothing, and needs the frames.
-    pub fn push_stretch(&mut self, parsed: &ParsedAhead, stretch: &Stretch) -> bool {
+    pub fn push_stretch(&mut self, parsed: &ParsedAhead, stretch: &PlainStretch) -> bool {
         let (packets, (first, last)) = (stretch.packets.clone(), stretch.span.clone().into_inner());
         let skipped = stretch.frames.len() - packets.len();
         let open = self.batcher.open_step().free_places().0;

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, VecDeque};
 use crosstap_packet::{Erspan, MirrorSession, Parsed};
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
-use super::switch_clock::{Reading, SwitchClock};
+use super::switch_clock::{FrameTimes, SwitchClock};
 
 /// How long a frame waits at least. One that was delayed by more cannot be put back.
 const HOLD: Micros = Micros::from_millis(500);
@@ -25,7 +25,7 @@ const MAX_SESSIONS: usize = 1024;
 
 /// A frame that waits.
 #[derive(Clone, Copy)]
-pub(super) struct Held {
+pub(super) struct HeldPacket {
     /// A frame without TCP still has its number.
     pub packet: Option<Parsed>,
     pub time: CaptureTime,
@@ -67,7 +67,7 @@ impl MirrorOrder {
         if self.held == MAX_HELD / 2 {
             self.half_full = time;
         }
-        let mut frame = Held {
+        let mut frame = HeldPacket {
             packet,
             time,
             lost_since: is_lost.then_some(time),
@@ -99,7 +99,7 @@ impl MirrorOrder {
 
     /// The frames that have waited long enough at `now`, in time order.
     #[inline(always)]
-    pub fn poll(&mut self, now: CaptureTime) -> Vec<Held> {
+    pub fn poll(&mut self, now: CaptureTime) -> Vec<HeldPacket> {
         match self.released {
             None => Vec::new(),
             Some(_) if now.saturating_since(self.last_mirrored) >= HOLD => self.flush(),
@@ -110,14 +110,14 @@ impl MirrorOrder {
     }
 
     /// All the frames.
-    pub fn flush(&mut self) -> Vec<Held> {
+    pub fn flush(&mut self) -> Vec<HeldPacket> {
         let frames = self.release(CaptureTime::MAX, CaptureTime::ZERO);
         self.released = None;
         frames
     }
 
     #[inline(never)]
-    fn release(&mut self, before: CaptureTime, now: CaptureTime) -> Vec<Held> {
+    fn release(&mut self, before: CaptureTime, now: CaptureTime) -> Vec<HeldPacket> {
         let mut frames = Vec::new();
         for counter in self.sessions.values_mut().flatten().chain([&mut self.others]) {
             counter.set_times();
@@ -137,14 +137,14 @@ impl MirrorOrder {
 #[derive(Default)]
 struct Counter {
     /// In the order of their numbers.
-    held: VecDeque<Held>,
-    numbers: Option<Numbers>,
+    held: VecDeque<HeldPacket>,
+    numbers: Option<MirrorNumbers>,
     clock: Option<SwitchClock>,
     last: CaptureTime,
 }
 
 #[derive(Clone, Copy)]
-struct Numbers {
+struct MirrorNumbers {
     highest: i64,
     /// Switches that do not count leave the field constant.
     has_moved: bool,
@@ -152,7 +152,7 @@ struct Numbers {
     released: Option<(i64, CaptureTime)>,
 }
 
-impl Numbers {
+impl MirrorNumbers {
     fn unwrapped(&self, number: u32) -> i64 {
         self.highest + i64::from(number.wrapping_sub(self.highest as u32) as i32)
     }
@@ -161,19 +161,19 @@ impl Numbers {
 impl Counter {
     fn new(number: Option<u32>) -> Counter {
         let numbers =
-            number.map(|number| Numbers { highest: number.into(), has_moved: false, released: None });
+            number.map(|number| MirrorNumbers { highest: number.into(), has_moved: false, released: None });
         Counter { numbers, ..Counter::default() }
     }
 
     /// How far a frame's number is from the highest. `None` if this counter cannot have given it.
-    fn distance(&self, number: Option<u32>, frame: &Held) -> Option<u64> {
+    fn distance(&self, number: Option<u32>, frame: &HeldPacket) -> Option<u64> {
         let Some((numbers, number)) = self.numbers.zip(number) else {
             return (self.numbers.is_none() && number.is_none()).then_some(0);
         };
         let number = numbers.unwrapped(number);
         let distance = number.abs_diff(numbers.highest);
         // The network may deliver a frame twice.
-        let content = |frame: &Held| {
+        let content = |frame: &HeldPacket| {
             frame.packet.map(|packet| (packet.flow, packet.identity().seq(), packet.identity().ack))
         };
         let is_free = || match self.held.binary_search_by_key(&number, |held| held.number) {
@@ -184,10 +184,10 @@ impl Counter {
         (fits && distance < MAX_LEAP).then_some(distance)
     }
 
-    fn insert(&mut self, erspan: Erspan, mut frame: Held) {
+    fn insert(&mut self, erspan: Erspan, mut frame: HeldPacket) {
         self.last = frame.arrival;
         if let Some((ticks, granularity)) = erspan.stamp {
-            let reading = Reading { arrival: frame.arrival, ticks };
+            let reading = FrameTimes { arrival: frame.arrival, ticks };
             self.clock.take_if(|clock| clock.granularity != granularity);
             self.clock.get_or_insert_with(|| SwitchClock::new(granularity, reading)).compare(reading);
         }
@@ -206,7 +206,7 @@ impl Counter {
 
     /// Gives each frame its time by all that has arrived so far, and leaves them in time order.
     fn set_times(&mut self) {
-        let reading = |frame: &Held| Some(Reading { arrival: frame.arrival, ticks: frame.ticks? });
+        let reading = |frame: &HeldPacket| Some(FrameTimes { arrival: frame.arrival, ticks: frame.ticks? });
         let readings = self.held.iter().filter_map(reading);
         let delays = self.clock.as_mut().and_then(|clock| clock.calibrate(readings, HOLD));
         let precision = delays.as_ref().map_or(Micros::ZERO, |delays| delays.precision());
@@ -231,7 +231,7 @@ impl Counter {
         }
     }
 
-    fn release(&mut self, before: CaptureTime, out: &mut Vec<Held>) {
+    fn release(&mut self, before: CaptureTime, out: &mut Vec<HeldPacket>) {
         while let Some(mut frame) =
             self.held.pop_front_if(|frame| frame.time < before || before == CaptureTime::MAX)
         {

@@ -15,8 +15,8 @@ use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 use fearless_simd::{Simd, dispatch};
 use serde::{Deserialize, Serialize};
 
-pub use self::ahead::{ParsedAhead, Stretch};
-use self::mirror_order::{Held, MirrorOrder};
+pub use self::ahead::{ParsedAhead, PlainStretch};
+use self::mirror_order::{HeldPacket, MirrorOrder};
 use self::tunnel_watch::TunnelWatch;
 use crate::darkness::Darkness;
 use crate::open_step::Fill;
@@ -49,7 +49,7 @@ impl ParseCounters {
 
 /// Turns one tap's frames into batches, and watches for darkness. Push frames and advance here. At the end,
 /// [`flush`](Self::flush) it. Finish and poll on `batcher`.
-pub struct Feed<C = Batcher> {
+pub struct FeedBuilder<C = Batcher> {
     parser: Parser,
     counters: ParseCounters,
     /// Those of the last packet.
@@ -63,9 +63,9 @@ pub struct Feed<C = Batcher> {
     pub batcher: C,
 }
 
-impl Feed {
-    pub fn new(sharding: Sharding, step: Micros) -> Feed {
-        Feed::with(Batcher::new(sharding, step))
+impl FeedBuilder {
+    pub fn new(sharding: Sharding, step: Micros) -> FeedBuilder {
+        FeedBuilder::with(Batcher::new(sharding, step))
     }
 
     /// Says that every frame before `now` has been pushed. The batches stop short of a silence that may
@@ -106,9 +106,9 @@ impl Feed {
     }
 }
 
-impl<C: Cutter> Feed<C> {
-    pub fn with(batcher: C) -> Feed<C> {
-        Feed {
+impl<C: Cutter> FeedBuilder<C> {
+    pub fn with(batcher: C) -> FeedBuilder<C> {
+        FeedBuilder {
             parser: Parser::to_depth(0),
             counters: ParseCounters::default(),
             stations: Stations::default(),
@@ -373,8 +373,8 @@ impl<C: Cutter> Feed<C> {
     }
 
     #[inline(never)]
-    fn release(&mut self, frames: Vec<Held>) {
-        for Held { packet, time, lost_since, .. } in frames {
+    fn release(&mut self, frames: Vec<HeldPacket>) {
+        for HeldPacket { packet, time, lost_since, .. } in frames {
             self.add_gap(lost_since.map(|since| since..time.saturating_add(MICROSECOND)));
             packet.iter().for_each(|packet| self.batcher.push_parsed(packet, time));
         }

@@ -19,7 +19,7 @@ const SECOND_NS: i64 = 1_000_000_000;
 
 /// One frame by both clocks.
 #[derive(Clone, Copy)]
-pub(super) struct Reading {
+pub(super) struct FrameTimes {
     pub arrival: CaptureTime,
     pub ticks: u32,
 }
@@ -30,18 +30,18 @@ pub(super) struct SwitchClock {
     tick_ns: Option<i64>,
     /// It wraps after so many ticks.
     period: i64,
-    compared: Reading,
+    compared: FrameTimes,
     /// Switches that have no clock leave the field constant.
     has_moved: bool,
     /// Negative if it does not keep pace with the tap's.
     score: i8,
-    fastest: Option<Reading>,
+    fastest: Option<FrameTimes>,
     /// Until a frame is late by a whole tick, the tap's clock is as good, and may be finer.
     has_shown_delay: bool,
 }
 
 impl SwitchClock {
-    pub fn new(granularity: Granularity, first: Reading) -> SwitchClock {
+    pub fn new(granularity: Granularity, first: FrameTimes) -> SwitchClock {
         let (tick_ns, period) = match granularity {
             Granularity::HundredMicroseconds => (Some(100_000), 1 << 32),
             Granularity::HundredNanoseconds => (Some(100), 1 << 32),
@@ -61,7 +61,7 @@ impl SwitchClock {
     }
 
     /// Takes every frame as it arrives.
-    pub fn compare(&mut self, reading: Reading) {
+    pub fn compare(&mut self, reading: FrameTimes) {
         // Some switches count nanoseconds through the whole field.
         if i64::from(reading.ticks) >= self.period {
             self.period = 1 << 32;
@@ -84,12 +84,12 @@ impl SwitchClock {
     /// believed, or has shown no delay. If all seem delayed by over `most`, it has been set.
     pub fn calibrate(
         &mut self,
-        readings: impl Iterator<Item = Reading> + Clone,
+        readings: impl Iterator<Item = FrameTimes> + Clone,
         most: Micros,
-    ) -> Option<Delays<'_>> {
+    ) -> Option<CalibratedClock<'_>> {
         let tick_ns = self.tick_ns.filter(|_| self.has_moved && self.score >= 0)?;
         let first = readings.clone().next()?;
-        let is_near = |fastest: &Reading| {
+        let is_near = |fastest: &FrameTimes| {
             readings
                 .clone()
                 .any(|reading| self.delay_ns(tick_ns, *fastest, reading) <= 1000 * most.signed().as_micros())
@@ -100,10 +100,10 @@ impl SwitchClock {
         self.fastest = Some(fastest);
         let is_late = |reading| self.delay_ns(tick_ns, fastest, reading) >= tick_ns.max(ROUNDING_NS);
         self.has_shown_delay = self.has_shown_delay || readings.clone().any(is_late);
-        self.has_shown_delay.then_some(Delays { clock: self, tick_ns, fastest })
+        self.has_shown_delay.then_some(CalibratedClock { clock: self, tick_ns, fastest })
     }
 
-    fn delay_ns(&self, tick_ns: i64, fastest: Reading, reading: Reading) -> i64 {
+    fn delay_ns(&self, tick_ns: i64, fastest: FrameTimes, reading: FrameTimes) -> i64 {
         let (span_ns, ticks) = self.between(fastest, reading);
         let period_ns = self.period * tick_ns;
         let delay_ns = (span_ns - ticks * tick_ns + period_ns / 2).rem_euclid(period_ns) - period_ns / 2;
@@ -111,7 +111,7 @@ impl SwitchClock {
     }
 
     /// The time from one frame to another by the tap's clock, and the ticks.
-    fn between(&self, from: Reading, to: Reading) -> (i64, i64) {
+    fn between(&self, from: FrameTimes, to: FrameTimes) -> (i64, i64) {
         const LONGEST_US: i64 = i64::MAX / 8000;
         let span_us = to.arrival.signed_since(from.arrival).as_micros().clamp(-LONGEST_US, LONGEST_US);
         let ticks = i64::from(to.ticks) - i64::from(from.ticks);
@@ -120,19 +120,19 @@ impl SwitchClock {
 }
 
 /// A calibrated clock.
-pub(super) struct Delays<'a> {
+pub(super) struct CalibratedClock<'a> {
     clock: &'a SwitchClock,
     tick_ns: i64,
-    fastest: Reading,
+    fastest: FrameTimes,
 }
 
-impl Delays<'_> {
+impl CalibratedClock<'_> {
     /// A shorter delay may be rounding.
     pub fn precision(&self) -> Micros {
         Micros::from_micros(self.tick_ns.max(ROUNDING_NS) as u64 / 1000)
     }
 
-    pub fn of(&self, reading: Reading) -> Micros {
+    pub fn of(&self, reading: FrameTimes) -> Micros {
         Micros::from_micros(
             (self.clock.delay_ns(self.tick_ns, self.fastest, reading).max(0) as u64 + 500) / 1000,
         )

@@ -8,7 +8,7 @@ use std::ops::Range;
 use crosstap_packet::{Frame, Parsed, Wrapping};
 use crosstap_timing::{CaptureTime, Micros};
 
-use super::Stretch;
+use super::PlainStretch;
 use crate::activity::Activity;
 use crate::darkness::Darkness;
 
@@ -49,7 +49,7 @@ impl TunnelWatch {
     }
 
     /// Takes a stretch that came in tunnels, with its packets, unless a silence in it is worth judging.
-    pub fn pass_stretch(&mut self, stretch: &Stretch, packets: impl Iterator<Item = Parsed>) -> bool {
+    pub fn pass_stretch(&mut self, stretch: &PlainStretch, packets: impl Iterator<Item = Parsed>) -> bool {
         let is_routine = stretch.is_routine(&self.darkness);
         if is_routine {
             self.was_busy = None;

@@ -14,7 +14,7 @@ const NONE: u32 = u32::MAX;
 
 /// Whether several of a step's runs may have the same key.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub enum Keys {
+pub enum KeyUniqueness {
     Distinct,
     Repeated,
 }
@@ -50,9 +50,9 @@ impl GroupKey for FlowKey {
 /// mispredicted loop exits, which this order makes predictable. It does not depend on the hashes.
 #[derive(Default)]
 pub(super) struct Groups {
-    groups: Vec<Group>,
+    groups: Vec<RunGroup>,
     /// Room for sorting them.
-    spare: Vec<Group>,
+    spare: Vec<RunGroup>,
     /// For each run, its key's next one.
     next: Vec<u32>,
     /// Of each run's key, if keys may repeat.
@@ -62,7 +62,7 @@ pub(super) struct Groups {
 }
 
 #[derive(Clone, Copy, Default)]
-struct Group {
+struct RunGroup {
     first: u32,
     last: u32,
     /// These three saturate.
@@ -72,7 +72,7 @@ struct Group {
     lengths: u8,
 }
 
-impl Group {
+impl RunGroup {
     #[inline(always)]
     fn add(&mut self, run: u32, packets: usize) {
         const DIGITS: u8 = 5;
@@ -97,7 +97,7 @@ impl Groups {
         &mut self,
         simd: S,
         runs: usize,
-        keys: Keys,
+        keys: KeyUniqueness,
         key: impl Fn(usize) -> &'a K,
         packets: impl Fn(usize) -> usize,
     ) {
@@ -105,9 +105,9 @@ impl Groups {
         groups.clear();
         next.clear();
         next.resize(runs, NONE);
-        index.reset(if keys == Keys::Distinct { 0 } else { runs });
+        index.reset(if keys == KeyUniqueness::Distinct { 0 } else { runs });
         hashes.clear();
-        if keys == Keys::Repeated {
+        if keys == KeyUniqueness::Repeated {
             // In a loop of their own, the multiplications overlap.
             hashes.extend((0..runs).map(|run| RunIndex::usable(key(run).hash_with(hasher) as u32)));
         }
@@ -121,7 +121,7 @@ impl Groups {
                 next[group.last as usize] = run as u32;
                 group.add(run as u32, packets(run));
             } else {
-                let mut group = Group { first: run as u32, ..Group::default() };
+                let mut group = RunGroup { first: run as u32, ..RunGroup::default() };
                 group.add(run as u32, packets(run));
                 groups.push(group);
             }
@@ -137,7 +137,7 @@ impl Groups {
         let mut places = [0u32; 1 << u8::BITS];
         self.groups.iter().for_each(|group| places[group.shape()] += 1);
         places.iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
-        self.spare.resize(self.groups.len(), Group::default());
+        self.spare.resize(self.groups.len(), RunGroup::default());
         for group in &self.groups {
             let place = &mut places[group.shape()];
             self.spare[*place as usize] = *group;
@@ -166,6 +166,6 @@ impl Groups {
     pub fn memory_bytes(&self) -> usize {
         // The index has up to four slots for each run.
         6 * self.next.capacity() * size_of::<u32>()
-            + (self.groups.capacity() + self.spare.capacity()) * size_of::<Group>()
+            + (self.groups.capacity() + self.spare.capacity()) * size_of::<RunGroup>()
     }
 }

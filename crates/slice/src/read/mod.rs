@@ -6,6 +6,6 @@ mod groups;
 mod plain;
 mod slices;
 
-pub use self::groups::Keys;
+pub use self::groups::KeyUniqueness;
 pub use self::plain::{PlainRun, RunReader};
 pub use self::slices::StepReader;

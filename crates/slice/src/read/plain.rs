@@ -1,11 +1,11 @@
 //! Takes runs as they were sorted. Within one process that is much cheaper than coding slices.
 
-use crosstap_packet::batch::{Run, SegmentBatch};
+use crosstap_packet::batch::{RunSource, SegmentBatch};
 use crosstap_packet::{FlowKey, Row, TapId, prefetch, prefetch_bytes};
 use crosstap_timing::CaptureTime;
 use fearless_simd::{Level, dispatch};
 
-use super::groups::{Groups, Keys};
+use super::groups::{Groups, KeyUniqueness};
 use crate::RowRun;
 
 /// Covers a short run. The processor's own prefetcher takes over in a long one.
@@ -33,7 +33,7 @@ impl RunReader {
         &mut self,
         start: CaptureTime,
         runs: &[PlainRun],
-        keys: Keys,
+        keys: KeyUniqueness,
         batch: &mut SegmentBatch,
         mut take: impl FnMut(&mut SegmentBatch),
     ) {

@@ -10,10 +10,11 @@ use crosstap_packet::{FlowKey, Segment, TapId, prefetch, prefetch_bytes};
 use crosstap_timing::{CaptureTime, Micros};
 use fearless_simd::{Level, Simd, dispatch};
 
-use super::groups::{GroupKey, Groups, Keys};
+use super::groups::{GroupKey, Groups, KeyUniqueness};
 use crate::Sorted;
 use crate::codec::{
-    Decoder, LaneSink, Order, Piece, SegmentSink, StepTimes, prefetch_directory, read_entries, read_lone,
+    Decoder, LaneSink, OrderBits, RunPiece, SegmentSink, StepTimes, prefetch_directory, read_entries,
+    read_lone,
 };
 
 /// How many pieces ahead their bytes are fetched.
@@ -47,7 +48,7 @@ struct Memory {
 
 #[derive(Clone, Copy, Default)]
 struct Listed {
-    piece: Piece,
+    piece: RunPiece,
     /// The number of its slice.
     slice: u32,
 }
@@ -142,7 +143,7 @@ impl StepReader {
 
 fn group<K: GroupKey>(level: Level, groups: &mut Groups, list: &[(K, Listed)]) {
     let packets = |piece: usize| list[piece].1.piece.packets.into();
-    dispatch!(level, simd => groups.find(simd, list.len(), Keys::Repeated, |piece| &list[piece].0, packets));
+    dispatch!(level, simd => groups.find(simd, list.len(), KeyUniqueness::Repeated, |piece| &list[piece].0, packets));
 }
 
 type Take<'a> = &'a mut dyn FnMut(&mut SegmentBatch);
@@ -225,7 +226,7 @@ impl Filler<'_> {
     }
 
     #[inline(never)]
-    fn add_short_piece(&mut self, tap: TapId, bytes: &[u8], piece: &Piece) {
+    fn add_short_piece(&mut self, tap: TapId, bytes: &[u8], piece: &RunPiece) {
         let Memory { decoder, sink, .. } = self.memory;
         for segment in sink.decode(self.level, decoder, bytes, piece, self.step) {
             *self.batch.push_segment(tap) = segment;
@@ -285,10 +286,10 @@ impl Filler<'_> {
         // The count of times is one more than any needs, which keeps every order below `NEVER`.
         let time_shift = (times.end - times.start).max(1).leading_zeros();
         let piece_shift = time_shift.checked_sub(pieces.len().next_power_of_two().ilog2())?;
-        let tie_bits = piece_shift.checked_sub(Order::TIE_SHIFT)?;
+        let tie_bits = piece_shift.checked_sub(OrderBits::TIE_SHIFT)?;
         lanes.clear();
         unfinished.clear();
-        let order = Order { from: times.start, time_shift, piece: 0 };
+        let order = OrderBits { from: times.start, time_shift, piece: 0 };
         let mut sink =
             LaneSink { columns: &mut self.batch.columns, lanes, tap: 0, order, slots: self.slot..self.slot };
         for (at, listed) in pieces.iter().enumerate() {

@@ -7,14 +7,14 @@ pub struct RowLog {
     /// The rows in time order. The [`Row::NUMBER`] of each is its opening's.
     pub rows: Chunks<Row>,
     /// In the order of their first rows. A direction may have any number of them.
-    pub openings: Chunks<Opening>,
+    pub openings: Chunks<DirectionOpening>,
     /// In the order of their rows.
     pub extras: Chunks<Extra>,
 }
 
 /// Names the direction of some rows.
 #[derive(Clone, Copy)]
-pub struct Opening {
+pub struct DirectionOpening {
     pub key: KeyWords,
     /// Nobody who sends packets may be able to make it collide.
     pub key_hash: u32,

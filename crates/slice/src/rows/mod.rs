@@ -7,7 +7,7 @@ mod sort;
 mod sorted;
 mod store;
 
-pub use log::{Chunks, Opening, RowLog};
+pub use log::{Chunks, DirectionOpening, RowLog};
 pub use runs::SortedRuns;
 pub use sort::Sorter;
 pub use sorted::Sorted;

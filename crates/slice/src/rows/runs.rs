@@ -4,7 +4,7 @@ use crosstap_packet::{KeyWords, Row, Side, prefetch};
 use crosstap_timing::CaptureTime;
 use fearless_simd::{Level, dispatch};
 
-use super::join::Joined;
+use super::join::JoinedRuns;
 use super::store::number;
 use super::{RowLog, RowRun, RowStore, Sorted};
 use crate::ClosedStep;
@@ -12,7 +12,7 @@ use crate::ClosedStep;
 /// One shard's runs of a step, in the order of their first packets.
 #[derive(Default)]
 pub struct SortedRuns {
-    joined: Joined,
+    joined: JoinedRuns,
     /// Where each run's items start, and then where the last one's end.
     starts: Vec<u32>,
     /// It has as many rows as any shard needed, so that it needs no clearing.

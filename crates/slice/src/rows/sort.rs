@@ -8,8 +8,8 @@ use fearless_simd::{Level, dispatch};
 use foldhash::fast::RandomState;
 
 use super::Sorted;
-use super::join::Joined;
-use super::log::{Opening, RowLog};
+use super::join::JoinedRuns;
+use super::log::{DirectionOpening, RowLog};
 
 const AHEAD_ROWS: usize = 256;
 /// A log is dense if its rows are at most so many microseconds apart on average, as an elephant's are.
@@ -18,11 +18,11 @@ const DENSE_US: usize = 8;
 /// Working memory for sorting one shard after another.
 #[derive(Default)]
 pub struct Sorter {
-    joined: Joined,
+    joined: JoinedRuns,
     /// For each lane: how many rows it has, then where its next one goes, and so at last where it ends.
     places: Vec<[u32; Sorted::LANES]>,
     /// For each run: its latest row that shares a microsecond with the next in the log.
-    latest: Vec<Seen>,
+    latest: Vec<SeenRow>,
     /// Each logged row's lane. This and `rows` are as long as any shard has needed, so that they need no clearing.
     lanes: Vec<u32>,
     rows: Vec<Row>,
@@ -30,15 +30,15 @@ pub struct Sorter {
 }
 
 #[derive(Clone, Copy)]
-struct Seen {
+struct SeenRow {
     time: u32,
     /// Counted over all runs.
     lane: u32,
     tie: u32,
 }
 
-impl Seen {
-    const NEVER: Seen = Seen { time: u32::MAX, lane: 0, tie: 0 };
+impl SeenRow {
+    const NEVER: SeenRow = SeenRow { time: u32::MAX, lane: 0, tie: 0 };
 
     #[inline(always)]
     fn run(self) -> usize {
@@ -47,7 +47,7 @@ impl Seen {
 
     /// Sets the tie, given the run's previous row if that has the same time.
     #[inline(always)]
-    fn follow(&mut self, before: Seen) {
+    fn follow(&mut self, before: SeenRow) {
         let tie = before.tie + u32::from(self.lane <= before.lane);
         self.tie = std::hint::select_unpredictable(before.time == self.time, tie, 0);
     }
@@ -66,7 +66,7 @@ impl Sorter {
             row.0[Row::NUMBER] = opening;
             rows.push(row);
             extras.extend(row.has(Row::EXTRA).then_some(extra));
-            openings.push(Opening {
+            openings.push(DirectionOpening {
                 key: words,
                 key_hash: hasher.hash_one(key) as u32,
                 sender: segment.sender,
@@ -125,18 +125,18 @@ impl Sorter {
     #[inline(always)]
     fn scatter<const IS_DENSE: bool>(&mut self, log: &RowLog) {
         self.latest.clear();
-        self.latest.resize(self.places.len(), Seen::NEVER);
+        self.latest.resize(self.places.len(), SeenRow::NEVER);
         self.extras.clear();
         for (chunk, next) in log.extras.with_next() {
             prefetch_bytes(next.cast(), size_of_val(chunk));
             self.extras.extend(chunk.iter().map(|&extra| (extra, 0)));
         }
         let (places, mut lanes, rows) = (self.places.as_flattened_mut(), &self.lanes[..], &mut self.rows[..]);
-        let (mut extras, mut last) = (0, Seen::NEVER);
+        let (mut extras, mut last) = (0, SeenRow::NEVER);
         for chunk in log.rows.chunks() {
             let lanes = lanes.split_off(..chunk.len()).expect("there is one for each row");
             for (row, &lane) in chunk.iter().zip(lanes) {
-                let (mut seen, has_extra) = (Seen { time: row.time(), lane, tie: 0 }, row.has(Row::EXTRA));
+                let (mut seen, has_extra) = (SeenRow { time: row.time(), lane, tie: 0 }, row.has(Row::EXTRA));
                 if IS_DENSE && seen.run() == last.run() {
                     seen.follow(last);
                 } else if seen.time == last.time {

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crosstap_packet::batch::Run;
+use crosstap_packet::batch::RunSource;
 use crosstap_packet::{Extra, Row, Segment, Side};
 use crosstap_timing::{CaptureTime, Micros};
 
@@ -66,7 +66,7 @@ impl RowStore {
     }
 }
 
-impl Run for RowRun<'_> {
+impl RunSource for RowRun<'_> {
     type Item = Row;
 
     #[inline(always)]

@@ -6,13 +6,13 @@ use super::group::places;
 
 /// The part of packets that goes to their shards' logs.
 #[derive(Default)]
-pub struct Contents {
+pub struct RowContents {
     /// The [`Row::NUMBER`] of each says how many extras come before its own.
     pub rows: Vec<Row>,
     pub extras: Vec<Extra>,
 }
 
-impl Contents {
+impl RowContents {
     pub fn clear(&mut self) {
         self.rows.clear();
         self.extras.clear();

@@ -7,9 +7,9 @@ use crosstap_packet::{Flags, Flow, Parsed, prefetch_far};
 use fearless_simd::prelude::*;
 use fearless_simd::{u8x64, u32x8};
 
-use super::group::{GROUP_PACKETS, Group, Route, places};
+use super::group::{GROUP_PACKETS, PacketGroup, Route, places};
 use super::logs::Logs;
-use super::packets::{Form, Packets};
+use super::packets::{GroupPackets, GroupSource};
 use crate::Sharding;
 use crate::activity::Activity;
 use crate::unrolled::for_each_place;
@@ -22,14 +22,14 @@ const MAX_LINES: usize = 1 << 18;
 pub struct Directions {
     sharding: Sharding,
     /// A power of two of them.
-    lines: Vec<Line>,
+    lines: Vec<DirectionLine>,
     /// In this step, not counting those of a SYN or RST.
     misses: usize,
 }
 
 #[derive(Clone, Copy)]
 #[repr(C, align(64))]
-struct Line {
+struct DirectionLine {
     flow: Flow,
     route: Route,
     hash: u32,
@@ -37,9 +37,9 @@ struct Line {
     first: u8,
 }
 
-impl Line {
+impl DirectionLine {
     /// No flow has these ports.
-    const EMPTY: Line = Line {
+    const EMPTY: DirectionLine = DirectionLine {
         flow: Flow { addresses: [0; _], ports: u64::MAX },
         route: Route { opening: 0, shard: 0, connection: 0 },
         hash: 0,
@@ -76,7 +76,7 @@ pub fn hash(Parsed { row, flow, .. }: &Parsed) -> u32 {
 
 /// The packets whose hash is not zero.
 #[inline(always)]
-fn with_hashes<S: Simd>(simd: S, group: &Group) -> u64 {
+fn with_hashes<S: Simd>(simd: S, group: &PacketGroup) -> u64 {
     let mut packets = 0;
     for hashes in group.hashes.as_chunks().0.iter().rev() {
         packets = packets << 8 | u32x8::load_array_ref(simd, hashes).simd_ne(0).to_bitmask();
@@ -85,17 +85,17 @@ fn with_hashes<S: Simd>(simd: S, group: &Group) -> u64 {
 }
 
 impl Directions {
-    pub const MOST_BYTES: usize = MAX_LINES * size_of::<Line>();
-    pub const BYTES_EACH: usize = size_of::<Line>();
+    pub const MOST_BYTES: usize = MAX_LINES * size_of::<DirectionLine>();
+    pub const BYTES_EACH: usize = size_of::<DirectionLine>();
 
     pub fn new(sharding: Sharding) -> Directions {
-        Directions { sharding, lines: vec![Line::EMPTY; MIN_LINES], misses: 0 }
+        Directions { sharding, lines: vec![DirectionLine::EMPTY; MIN_LINES], misses: 0 }
     }
 
     /// The memory that this step's directions need.
     #[inline(always)]
     pub fn bytes(&self) -> usize {
-        self.needed_lines() * size_of::<Line>()
+        self.needed_lines() * size_of::<DirectionLine>()
     }
 
     #[inline(always)]
@@ -106,28 +106,28 @@ impl Directions {
     /// Forgets the step. It gives memory back if an earlier step needed far more.
     pub fn restart(&mut self) {
         if self.lines.len() > MIN_LINES.max(4 * self.needed_lines()) {
-            self.lines = vec![Line::EMPTY; self.lines.len() / 2];
+            self.lines = vec![DirectionLine::EMPTY; self.lines.len() / 2];
         }
-        self.lines.fill(Line::EMPTY);
+        self.lines.fill(DirectionLine::EMPTY);
         self.misses = 0;
     }
 
     /// Between steps, frees the cache.
     pub fn shrink(&mut self) {
-        self.lines = vec![Line::EMPTY; MIN_LINES];
+        self.lines = vec![DirectionLine::EMPTY; MIN_LINES];
     }
 
     /// Sets the group's hashes, and starts fetching their lines.
     #[inline(always)]
-    pub fn hash(&self, parsed: &impl Packets, group: &mut Group) {
+    pub fn hash(&self, parsed: &impl GroupPackets, group: &mut PacketGroup) {
         let (lines, last) = (self.lines.as_ptr(), self.lines.len() - 1);
         for_each_place(
             group.len,
             #[inline(always)]
             |at| {
                 group.hashes[at] = match parsed.form() {
-                    Form::Parsed(packets) => hash(&packets[at]),
-                    Form::Lent(lent) => lent.hashes[at],
+                    GroupSource::Parsed(packets) => hash(&packets[at]),
+                    GroupSource::Lent(lent) => lent.hashes[at],
                 };
                 prefetch_far(lines.wrapping_add(group.hashes[at] as usize & last));
             },
@@ -139,8 +139,8 @@ impl Directions {
     pub fn find<S: Simd>(
         &mut self,
         simd: S,
-        parsed: &impl Packets,
-        group: &mut Group,
+        parsed: &impl GroupPackets,
+        group: &mut PacketGroup,
         v6: u64,
         logs: &mut Logs,
     ) {
@@ -170,7 +170,7 @@ impl Directions {
 
     /// Returns the packets that it has not found. It has no branch, so its loads overlap.
     #[inline(always)]
-    fn look_up<S: Simd>(&self, simd: S, parsed: &impl Packets, group: &mut Group) -> u64 {
+    fn look_up<S: Simd>(&self, simd: S, parsed: &impl GroupPackets, group: &mut PacketGroup) -> u64 {
         let (last, mut likenesses) = (self.lines.len() - 1, [u8::MAX; GROUP_PACKETS]);
         let lines = &self.lines[..=last];
         for_each_place(
@@ -188,7 +188,13 @@ impl Directions {
     /// Gives lines to the `missed` packets. Returns those that are the first of their direction. The
     /// others get that packet's place for their opening.
     #[inline(always)]
-    fn enter<S: Simd>(&mut self, simd: S, parsed: &impl Packets, group: &mut Group, missed: u64) -> u64 {
+    fn enter<S: Simd>(
+        &mut self,
+        simd: S,
+        parsed: &impl GroupPackets,
+        group: &mut PacketGroup,
+        missed: u64,
+    ) -> u64 {
         let (last, mut new) = (self.lines.len() - 1, 0);
         let lines = &mut self.lines[..=last];
         for at in places(missed) {
@@ -206,7 +212,7 @@ impl Directions {
 
     /// Numbers the openings of these `packets`, and lets their lines have their routes.
     #[inline(always)]
-    fn open(&mut self, group: &mut Group, packets: u64, logs: &mut Logs) {
+    fn open(&mut self, group: &mut PacketGroup, packets: u64, logs: &mut Logs) {
         let last = self.lines.len() - 1;
         let lines = &mut self.lines[..=last];
         for at in places(packets) {
@@ -224,8 +230,8 @@ impl Directions {
     fn assign_shards<S: Simd>(
         &mut self,
         simd: S,
-        parsed: &impl Packets,
-        group: &mut Group,
+        parsed: &impl GroupPackets,
+        group: &mut PacketGroup,
         mut packets: u64,
         is_v6: bool,
     ) {
@@ -252,7 +258,7 @@ impl Directions {
     #[cold]
     fn grow(&mut self) {
         let len = self.needed_lines().next_power_of_two();
-        for line in std::mem::replace(&mut self.lines, vec![Line::EMPTY; len]) {
+        for line in std::mem::replace(&mut self.lines, vec![DirectionLine::EMPTY; len]) {
             self.lines[line.hash as usize % len] = line;
         }
     }

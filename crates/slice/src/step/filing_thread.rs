@@ -7,9 +7,9 @@ use std::thread::JoinHandle;
 
 use fearless_simd::{Level, dispatch};
 
-use super::group::Group;
+use super::group::PacketGroup;
 use super::lists::StepLists;
-use super::packets::Form;
+use super::packets::GroupSource;
 use super::tray::Tray;
 
 /// A tray is handed over once it has so many packets. Each time that the thread wakes, it must fetch the ends of all lists
@@ -46,7 +46,7 @@ impl FilingThread {
 
     /// Takes a group that has its routes. It waits if the thread has all the trays.
     #[inline(always)]
-    pub fn add(&mut self, packets: Form, group: &Group, with_extras: u64) {
+    pub fn add(&mut self, packets: GroupSource, group: &PacketGroup, with_extras: u64) {
         self.tray.add(packets, group, with_extras);
         if self.tray.packets() >= TRAY_PACKETS {
             self.change_trays();

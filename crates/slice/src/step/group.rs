@@ -2,7 +2,7 @@
 
 use crosstap_packet::{FlowKey, Parsed, Side, set_bits};
 
-use crate::rows::Opening;
+use crate::rows::DirectionOpening;
 
 /// How many packets a group holds. A set of them then fits the bits of one word.
 pub const GROUP_PACKETS: usize = u64::BITS as usize;
@@ -17,12 +17,12 @@ pub fn places(packets: u64) -> impl Iterator<Item = usize> {
 
 /// What is known of packets that pass through the sorter's loops together. Only the first `len` count.
 #[repr(C, align(64))]
-pub struct Group {
+pub struct PacketGroup {
     /// Of their flows.
     pub hashes: Each<u32>,
     pub routes: Each<Route>,
     /// Only of the packets `with_openings`.
-    pub openings: Each<Opening>,
+    pub openings: Each<DirectionOpening>,
     pub with_openings: u64,
     pub len: usize,
 }
@@ -31,7 +31,7 @@ pub struct Group {
 #[repr(C)]
 pub struct Slot {
     pub packets: Each<Parsed>,
-    pub group: Group,
+    pub group: PacketGroup,
 }
 
 /// Where a direction's packets go.
@@ -47,14 +47,14 @@ pub struct Route {
 
 impl Default for Slot {
     fn default() -> Slot {
-        Slot { packets: [Parsed::default(); _], group: Group::default() }
+        Slot { packets: [Parsed::default(); _], group: PacketGroup::default() }
     }
 }
 
-impl Default for Group {
-    fn default() -> Group {
-        let opening = Opening { key: FlowKey::default().words(), key_hash: 0, sender: Side::Low };
-        Group {
+impl Default for PacketGroup {
+    fn default() -> PacketGroup {
+        let opening = DirectionOpening { key: FlowKey::default().words(), key_hash: 0, sender: Side::Low };
+        PacketGroup {
             hashes: [0; _],
             routes: [Route::default(); _],
             openings: [opening; _],

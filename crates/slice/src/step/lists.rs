@@ -7,7 +7,7 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use crosstap_packet::{CACHE_LINE_BYTES, Extra, Row, prefetch_far};
 
-use crate::rows::{Chunks, Opening};
+use crate::rows::{Chunks, DirectionOpening};
 
 /// While the pool is empty, a shard's chunks grow by this factor, and take three steps to their full length. A quiet
 /// tap has many shards too.
@@ -20,7 +20,7 @@ pub struct StepLists {
     /// The allocator gives a larger chunk a page of its own, of which up to a third is wasted.
     pub rows: Lists<Row, 512>,
     /// About a tenth of the packets bring an opening, and as many an extra.
-    pub openings: Lists<Opening, 256>,
+    pub openings: Lists<DirectionOpening, 256>,
     pub extras: Lists<Extra, 512>,
 }
 

@@ -4,9 +4,9 @@ use crosstap_packet::Row;
 
 use super::StepSize;
 use super::filing_thread::FilingThread;
-use super::group::{Group, places};
+use super::group::{PacketGroup, places};
 use super::lists::StepLists;
-use super::packets::{Form, Packets};
+use super::packets::{GroupPackets, GroupSource};
 use crate::rows::RowLog;
 use crate::unrolled::for_each_place;
 
@@ -52,7 +52,7 @@ impl Logs {
     /// Starts fetching the memory for a group that has its routes. In a loop of their own, the fetches also overlap their
     /// walks of the page tables.
     #[inline(always)]
-    pub fn expect(&mut self, group: &Group, with_extras: u64) {
+    pub fn expect(&mut self, group: &PacketGroup, with_extras: u64) {
         if self.filing.is_some() {
             return;
         }
@@ -71,7 +71,7 @@ impl Logs {
 
     /// Logs a group that has its routes. Returns a set of its packets that holds those of 64 KiB or more.
     #[inline(always)]
-    pub fn add(&mut self, packets: &impl Packets, group: &Group, with_extras: u64) -> u64 {
+    pub fn add(&mut self, packets: &impl GroupPackets, group: &PacketGroup, with_extras: u64) -> u64 {
         self.size.items += group.len;
         self.size.extras += with_extras.count_ones() as usize;
         if let Some(filing) = &mut self.filing {
@@ -82,7 +82,7 @@ impl Logs {
         for (row, route) in packets.rows().zip(&group.routes[..group.len]) {
             let logged = rows.append(route.shard, row);
             logged.0[Row::NUMBER] = route.opening;
-            if let Form::Lent(lent) = packets.form() {
+            if let GroupSource::Lent(lent) = packets.form() {
                 logged.0[Row::CLOCK] = row.0[Row::CLOCK] + lent.delay;
             }
         }

@@ -4,20 +4,20 @@ use std::sync::Arc;
 
 use crosstap_packet::{Extra, Flow, Parsed, Row};
 
-use super::columns::Contents;
+use super::columns::RowContents;
 use super::group::Each;
 
-/// A group's packets, in either [`Form`].
-pub trait Packets {
+/// A group's packets, in either [`GroupSource`].
+pub trait GroupPackets {
     fn flow(&self, at: usize) -> &Flow;
     /// There may be more than the group has.
     fn rows(&self) -> impl Iterator<Item = &Row>;
     fn extra(&self, at: usize) -> &Extra;
-    fn form(&self) -> Form<'_>;
+    fn form(&self) -> GroupSource<'_>;
 }
 
 #[derive(Clone, Copy)]
-pub enum Form<'a> {
+pub enum GroupSource<'a> {
     /// By the sorter's own thread.
     Parsed(&'a Each<Parsed>),
     Lent(&'a LentGroup<'a>),
@@ -29,14 +29,14 @@ pub struct LentGroup<'a> {
     pub flows: &'a Each<Flow>,
     pub hashes: &'a Each<u32>,
     pub summaries: &'a Each<u32>,
-    pub contents: &'a Arc<Contents>,
+    pub contents: &'a Arc<RowContents>,
     /// The place of its first packet in the contents.
     pub first: usize,
     /// Its times count from so many microseconds after the step's start.
     pub delay: u32,
 }
 
-impl Packets for Each<Parsed> {
+impl GroupPackets for Each<Parsed> {
     #[inline(always)]
     fn flow(&self, at: usize) -> &Flow {
         &self[at].flow
@@ -53,12 +53,12 @@ impl Packets for Each<Parsed> {
     }
 
     #[inline(always)]
-    fn form(&self) -> Form<'_> {
-        Form::Parsed(self)
+    fn form(&self) -> GroupSource<'_> {
+        GroupSource::Parsed(self)
     }
 }
 
-impl Packets for LentGroup<'_> {
+impl GroupPackets for LentGroup<'_> {
     #[inline(always)]
     fn flow(&self, at: usize) -> &Flow {
         &self.flows[at]
@@ -75,7 +75,7 @@ impl Packets for LentGroup<'_> {
     }
 
     #[inline(always)]
-    fn form(&self) -> Form<'_> {
-        Form::Lent(self)
+    fn form(&self) -> GroupSource<'_> {
+        GroupSource::Lent(self)
     }
 }

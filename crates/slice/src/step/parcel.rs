@@ -5,7 +5,7 @@ use std::sync::Arc;
 use crosstap_packet::{Flow, Parsed, prefetch_far};
 use fearless_simd::Simd;
 
-use super::columns::{Contents, extend, lines};
+use super::columns::{RowContents, extend, lines};
 use super::group::{Each, GROUP_PACKETS};
 use super::packets::LentGroup;
 use super::{directions, survey};
@@ -17,21 +17,21 @@ pub struct Parcel {
     flows: Vec<Flow>,
     hashes: Vec<u32>,
     summaries: Vec<u32>,
-    contents: Arc<Contents>,
+    contents: Arc<RowContents>,
     /// Earlier ones, which had yet to be filed when the parcel was cleared.
-    lent: Vec<Arc<Contents>>,
+    lent: Vec<Arc<RowContents>>,
 }
 
 /// Fills a parcel.
-pub struct Packer<'a> {
+pub struct ParcelPacker<'a> {
     flows: &'a mut Vec<Flow>,
     hashes: &'a mut Vec<u32>,
     summaries: &'a mut Vec<u32>,
-    contents: &'a mut Contents,
+    contents: &'a mut RowContents,
 }
 
 impl Parcel {
-    pub fn clear(&mut self) -> Packer<'_> {
+    pub fn clear(&mut self) -> ParcelPacker<'_> {
         if Arc::strong_count(&self.contents) > 1 {
             let free = self.lent.iter().position(|contents| Arc::strong_count(contents) == 1);
             let next = free.map(|at| self.lent.swap_remove(at)).unwrap_or_default();
@@ -43,7 +43,7 @@ impl Parcel {
         hashes.clear();
         summaries.clear();
         contents.clear();
-        Packer { flows, hashes, summaries, contents }
+        ParcelPacker { flows, hashes, summaries, contents }
     }
 
     #[inline(always)]
@@ -80,7 +80,7 @@ impl Parcel {
     }
 }
 
-impl Packer<'_> {
+impl ParcelPacker<'_> {
     /// Adds the first so many packets.
     #[inline(always)]
     pub fn add<S: Simd>(&mut self, simd: S, packets: &Each<Parsed>, count: usize) {

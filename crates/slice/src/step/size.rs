@@ -3,7 +3,7 @@
 use crosstap_packet::{Extra, Row};
 
 use super::directions::Directions;
-use crate::rows::Opening;
+use crate::rows::DirectionOpening;
 
 /// How much memory a step may take before it is coded.
 #[derive(Clone, Copy, Debug)]
@@ -43,7 +43,7 @@ impl StepSize {
     pub const fn bytes(self) -> usize {
         self.cache_bytes
             + self.extras * size_of::<Extra>()
-            + self.openings * size_of::<Opening>()
+            + self.openings * size_of::<DirectionOpening>()
             + self.items * size_of::<Row>()
     }
 }

@@ -5,8 +5,8 @@ use crosstap_timing::CaptureTime;
 use fearless_simd::prelude::*;
 use fearless_simd::u32x8;
 
-use super::group::{Each, GROUP_PACKETS, Group, places};
-use super::packets::Form;
+use super::group::{Each, GROUP_PACKETS, PacketGroup, places};
+use super::packets::GroupSource;
 use crate::activity::Activity;
 use crate::codec::vectors::{WIDTH, four_columns};
 use crate::unrolled::for_each_place;
@@ -33,12 +33,12 @@ impl Default for GroupSurvey {
 impl GroupSurvey {
     /// Looks at a group, whose times count from `origin`.
     #[inline(always)]
-    pub fn take<S: Simd>(&mut self, simd: S, packets: Form, group: &Group, origin: CaptureTime) {
+    pub fn take<S: Simd>(&mut self, simd: S, packets: GroupSource, group: &PacketGroup, origin: CaptureTime) {
         let (mut with_extras, mut v6) = ([0; 8], [0; 8]);
         for vector in 0..GROUP_PACKETS / WIDTH {
             let [clock, kinds, closes] = match packets {
-                Form::Parsed(packets) => examine(simd, packets, vector),
-                Form::Lent(lent) => {
+                GroupSource::Parsed(packets) => examine(simd, packets, vector),
+                GroupSource::Lent(lent) => {
                     let summaries = u32x8::from_slice(simd, &lent.summaries[WIDTH * vector..][..WIDTH]);
                     [summaries, summaries >> KIND_SHIFT & 3, summaries >> CLOSES_SHIFT & 1]
                 }
@@ -56,8 +56,8 @@ impl GroupSurvey {
     /// Notes the group's packets, which have their routes now. The rows of the `huge` ones had only part of their lengths.
     /// No parcel has such a packet.
     #[inline(always)]
-    pub fn note(&mut self, packets: Form, group: &Group, huge: u64, activity: &mut Activity) {
-        if let Form::Parsed(packets) = packets {
+    pub fn note(&mut self, packets: GroupSource, group: &PacketGroup, huge: u64, activity: &mut Activity) {
+        if let GroupSource::Parsed(packets) = packets {
             for at in places(huge) {
                 self.kinds[at] = Activity::kind(&packets[at])[0].into();
             }

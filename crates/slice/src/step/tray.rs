@@ -5,11 +5,11 @@ use std::sync::Arc;
 
 use crosstap_packet::{Row, prefetch_far, prefetch_to_write};
 
-use super::columns::{Contents, extend, lines};
-use super::group::{GROUP_PACKETS, Group, Route, places};
+use super::columns::{RowContents, extend, lines};
+use super::group::{GROUP_PACKETS, PacketGroup, Route, places};
 use super::lists::{Lists, StepLists};
-use super::packets::Form;
-use crate::rows::Opening;
+use super::packets::GroupSource;
+use crate::rows::DirectionOpening;
 
 /// Openings and extras, and the places for them, are fetched this far ahead.
 const PREFETCH_ITEMS: usize = 32;
@@ -20,14 +20,14 @@ pub struct Tray {
     /// One for each packet of the excerpts.
     routes: Vec<Route>,
     /// Each with its shard.
-    openings: Vec<(Opening, u16)>,
+    openings: Vec<(DirectionOpening, u16)>,
     /// The packets that came in no parcel.
-    own: Contents,
+    own: RowContents,
 }
 
 struct Excerpt {
     /// `None` for the tray's own.
-    contents: Option<Arc<Contents>>,
+    contents: Option<Arc<RowContents>>,
     places: Range<usize>,
     /// What is added to their times.
     delay: u32,
@@ -40,10 +40,10 @@ impl Tray {
     }
 
     #[inline(always)]
-    pub fn add(&mut self, packets: Form, group: &Group, with_extras: u64) {
+    pub fn add(&mut self, packets: GroupSource, group: &PacketGroup, with_extras: u64) {
         let (contents, first, delay) = match packets {
-            Form::Lent(lent) => (Some(lent.contents), lent.first, lent.delay),
-            Form::Parsed(packets) => {
+            GroupSource::Lent(lent) => (Some(lent.contents), lent.first, lent.delay),
+            GroupSource::Parsed(packets) => {
                 self.own.add(&packets[..group.len], with_extras);
                 (None, self.own.rows.len() - group.len, 0)
             }

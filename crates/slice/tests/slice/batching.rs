@@ -1,7 +1,7 @@
 use std::num::NonZeroU16;
 
 use crosstap_packet::{FlowKey, Frame, Marks, Packet, Parsed, Parser, Segment, link_type};
-use crosstap_slice::{Batch, Batcher, Cutter, Feed, Sharding, StepRoom, StepSize, check};
+use crosstap_slice::{Batch, Batcher, Cutter, FeedBuilder, Sharding, StepRoom, StepSize, check};
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SECOND};
 use crosstap_traffic::{Block, Traffic};
 use rand::prelude::*;
@@ -91,7 +91,7 @@ fn sealing_threads_give_the_same_batches_also_of_a_step_in_parts() {
     let traffic = Traffic::new(&"carrier,taps=1,pps=1M,duration=800ms".parse().unwrap());
     let cut = |threads| {
         let room = StepRoom { enough_bytes: 1, ..StepRoom::DEFAULT };
-        let mut feed = Feed::with(batcher_with(Sharding::new([0; 16], 300), SECOND / 2, room));
+        let mut feed = FeedBuilder::with(batcher_with(Sharding::new([0; 16], 300), SECOND / 2, room));
         feed.batcher.set_sealing_threads(threads);
         let (mut tap, mut block, mut batches) = (traffic.tap(0), Block::default(), Vec::new());
         while tap.fill(&mut block) {
@@ -130,7 +130,7 @@ fn a_step_that_is_coded_in_parts_has_the_same_runs() {
     let traffic = Traffic::new(&"carrier,taps=1,pps=10k,packets=30,duration=2500ms".parse().unwrap());
     let cut = |enough_bytes, items| {
         let room = StepRoom { enough_bytes, ..StepRoom::DEFAULT };
-        let mut feed = Feed::with(batcher_with(Sharding::new([0; 16], 300), SECOND, room));
+        let mut feed = FeedBuilder::with(batcher_with(Sharding::new([0; 16], 300), SECOND, room));
         let (mut tap, mut block, mut batches) = (traffic.tap(0), Block::default(), Vec::new());
         while tap.fill(&mut block) {
             feed.push_all(block.frames());
@@ -208,7 +208,7 @@ fn blocks_of_frames_give_the_batches_of_their_packets() {
     let (mut tap, mut block, rng) = (traffic.tap(0), Block::default(), &mut StdRng::seed_from_u64(1));
     let sharding = Sharding::new([0; 16], 4);
     let (mut feed, mut batcher) = (
-        Feed::new(sharding.clone(), Micros::from_millis(500)),
+        FeedBuilder::new(sharding.clone(), Micros::from_millis(500)),
         Batcher::new(sharding, Micros::from_millis(500)),
     );
     let (mut parser, mut parsed, mut others) = (Parser::default(), Parsed::default(), 0);
@@ -309,7 +309,7 @@ fn a_gap_after_the_last_packet_is_reported() {
 
 #[test]
 fn a_feed_is_lossy_where_it_was_dark_and_where_a_frame_was_truncated() {
-    let mut feed = Feed::new(Sharding::new([0; 16], 4), SECOND);
+    let mut feed = FeedBuilder::new(Sharding::new([0; 16], 4), SECOND);
     for tick in (1000..1500).chain(2250..2600u64) {
         let ip = [0x45, 0, 0, 40, 0, 0, 0, 0, 64, 6, 0, 0, 10, 0, 0, 1, 10, 0, 0, 2];
         let tcp = [4, tick as u8, 0, 80, 0, 0, 0, 1, 0, 0, 0, 0, 0x50, 2, 1, 0, 0, 0, 0, 0];
@@ -337,7 +337,7 @@ fn a_feed_is_lossy_where_it_was_dark_and_where_a_frame_was_truncated() {
 #[test]
 #[should_panic(expected = "the tap is still dark")]
 fn a_busy_tunnel_that_ends_for_good_does_not_keep_its_tap_dark() {
-    let mut feed = Feed::new(Sharding::new([0; 16], 4), SECOND);
+    let mut feed = FeedBuilder::new(Sharding::new([0; 16], 4), SECOND);
     feed.set_tunnel_depth(1);
     let (tunnelled_ms, plain_ms) = (10_000..15_000u64, 15_000..3_600_000);
     for ms in tunnelled_ms.clone().step_by(10).chain(plain_ms.clone().step_by(1000)) {

@@ -1,6 +1,6 @@
 //! A tap's items against its packets, with every set of vector instructions.
 
-use crosstap_packet::batch::Run;
+use crosstap_packet::batch::RunSource;
 use crosstap_packet::{Flags, Marks, Packet, Parser, Segment, Side, vector_levels};
 use crosstap_slice::{Sharding, Sorter, StepSorter, WINDOW};
 use crosstap_timing::{CaptureTime, Micros};

@@ -6,7 +6,7 @@ use crosstap_record::{Direction, Path, Record, Taps};
 use crosstap_timing::{CaptureTime, Micros};
 
 use super::{Connection, Form, FullState, SeenFlags};
-use crate::stored::{Reader, Stored};
+use crate::stored::{StateReader, Stored};
 use crate::{Bound, Packets, Rules};
 
 /// A flood is over after a pause of this length.
@@ -89,7 +89,7 @@ impl Flooded {
         self.taps.iter().for_each(|taps| taps.put(out));
     }
 
-    pub fn get_beside(full: FullState, input: &mut Reader) -> Option<Flooded> {
+    pub fn get_beside(full: FullState, input: &mut StateReader) -> Option<Flooded> {
         Some(Flooded { full, taps: [Stored::get(input)?, Stored::get(input)?] })
     }
 }

@@ -9,7 +9,7 @@ use crate::dormant::Resumed;
 use crate::rtt::{BACK_TO_BACK, PriorState, Rtt};
 use crate::segment_kinds::is_ordinary;
 use crate::seq::{MAX_JUMP, MAX_LEAD, SegmentExt, SeqNumber, ShortTime};
-use crate::sequence::{Data, HoleOpener, SegmentContext, StreamFront};
+use crate::sequence::{DataOrder, HoleOpener, SegmentContext, StreamFront};
 
 /// Across two taps, a side this long shows that acknowledgements are not stamped before their data.
 const TIMELY_SIDE: SignedShortMicros = SignedShortMicros::from_millis(1);
@@ -143,7 +143,7 @@ impl FullState {
         if segment.flags.any(Flags::SYN) && (is_retransmission || segment.marks.any(Marks::RESTAMPED)) {
             pair.sender.seen.insert(SeenFlags::SYN_UNTIMED);
             pair.rtt.forget(pair.side);
-            observed.data = Data::OutOfOrder;
+            observed.data = DataOrder::OutOfOrder;
         }
         if let Some(handshake) = handshake.filter(|_| observed.timed) {
             pair.rtt.note_handshake(handshake, pair.sender.has(SeenFlags::SYN));

@@ -3,7 +3,7 @@
 use crosstap_packet::TapId;
 use crosstap_record::{Handshake, HandshakeOutcome, PartialScope, Path, Record, Taps};
 
-use crate::stored::{Reader, Stored};
+use crate::stored::{StateReader, Stored};
 
 /// The count that a later piece replaces if the handshake gets further.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,7 +37,7 @@ impl Stored for Attempt {
         self.outcome.put(out);
     }
 
-    fn get(input: &mut Reader) -> Option<Attempt> {
+    fn get(input: &mut StateReader) -> Option<Attempt> {
         let (scope, earlier) = Stored::get(input)?;
         // Version 2 kept what the open piece had changed apart.
         let changed: Option<HandshakeOutcome> = if input.version == 2 { Stored::get(input)? } else { None };
@@ -51,7 +51,7 @@ impl Stored for HandshakeOutcome {
         self.taps.iter().for_each(|taps| taps.to_vec().put(out));
     }
 
-    fn get(input: &mut Reader) -> Option<HandshakeOutcome> {
+    fn get(input: &mut StateReader) -> Option<HandshakeOutcome> {
         let kinds = usize::from(u8::get(input)?);
         let (c2s, s2c): (Vec<TapId>, Vec<TapId>) = Stored::get(input)?;
         Some(HandshakeOutcome {
@@ -67,7 +67,7 @@ impl Stored for PartialScope {
         out.push(*self as u8);
     }
 
-    fn get(input: &mut Reader) -> Option<PartialScope> {
+    fn get(input: &mut StateReader) -> Option<PartialScope> {
         PartialScope::ALL.get(usize::from(u8::get(input)?)).copied()
     }
 }

@@ -7,7 +7,7 @@ use crate::connection::{FullState, HalfConnection, SeenFlags, Traits};
 use crate::dedup::vantages::Vantages;
 use crate::seq::{MAX_WINDOW, SeqNumber, ShortTime, Timestamp};
 use crate::sequence::{Mss, Stream};
-use crate::stored::{Reader, Stored, get_array};
+use crate::stored::{StateReader, Stored, get_array};
 
 /// What stays true of an endpoint. The other flags concern its latest packets, or the counts that are dropped.
 const LASTING: SeenFlags = SeenFlags::POSITION
@@ -46,7 +46,7 @@ pub(super) enum Detail {
 
 /// Where a stream stands when its connection falls dormant.
 #[derive(Clone, Copy)]
-pub struct Standing {
+pub struct StreamStanding {
     start: SeqNumber,
     /// Bytes that were acknowledged and not seen have been counted as a gap, so they lie before this.
     pub next: SeqNumber,
@@ -89,7 +89,7 @@ impl FullState {
         &mut self,
         silence: Micros,
         detail: Detail,
-        input: &mut Reader,
+        input: &mut StateReader,
     ) -> Option<()> {
         for sender in &mut self.halves {
             sender.seen = SeenFlags::from_bits(u32::get(input)?)? & LASTING;
@@ -108,12 +108,12 @@ impl FullState {
         Some(())
     }
 
-    fn standing(&self, side: Side) -> Standing {
+    fn standing(&self, side: Side) -> StreamStanding {
         let (sender, peer) = self.pair(side);
         let Stream { mut start, mut next, .. } = sender.stream;
         let ack = peer.highest_ack().filter(|_| !peer.has(SeenFlags::ASSUMED_SHIFT));
         if !sender.has(SeenFlags::POSITION) {
-            return Standing { start: SeqNumber(0), next: SeqNumber(0), ack };
+            return StreamStanding { start: SeqNumber(0), next: SeqNumber(0), ack };
         }
         if !sender.has(SeenFlags::FIN) {
             next = ack.map_or(next, |ack| next.later(ack));
@@ -124,12 +124,12 @@ impl FullState {
             // The bytes between the handshake and its first segment have been counted as a gap.
             start = start.earlier(peer.first_ack);
         }
-        Standing { start, next, ack }
+        StreamStanding { start, next, ack }
     }
 }
 
 impl HalfConnection {
-    fn put_dormant(&self, now: ShortTime, own: Standing, peer: Standing, out: &mut Vec<u8>) {
+    fn put_dormant(&self, now: ShortTime, own: StreamStanding, peer: StreamStanding, out: &mut Vec<u8>) {
         ((now - self.last).as_micros() >> SILENCE_BITS, (self.tap, self.traits.mss().0)).put(out);
         if self.has(SeenFlags::ACK) {
             (self.first_ack.offset_from(peer.start), self.ack.offset_from(peer.next)).put(out);
@@ -151,7 +151,7 @@ impl HalfConnection {
         silence: Micros,
         peer: &Stream,
         detail: Detail,
-        input: &mut Reader,
+        input: &mut StateReader,
     ) -> Option<()> {
         let (own_silence, (tap, mss)): (u32, (TapId, _)) = Stored::get(input)?;
         let silence = silence.saturating_add(Micros::from_micros(u64::from(own_silence) << SILENCE_BITS));

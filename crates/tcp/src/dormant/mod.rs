@@ -17,14 +17,14 @@ use crosstap_record::{PartialReasons, PartialScope, Record};
 use crosstap_timing::{CaptureTime, ShortMicros};
 
 use self::half::Detail;
-use self::origin::Origin;
+use self::origin::ConnectionOrigin;
 use crate::connection::FullState;
 use crate::rtt::RttEstimate;
-use crate::stored::{Reader, Stored};
+use crate::stored::{StateReader, Stored};
 use crate::{Connection, Rules};
 
 pub use self::attempt::Attempt;
-pub use self::half::{Revival, Standing};
+pub use self::half::{Revival, StreamStanding};
 pub use self::origin::Resumed;
 pub use self::outlook::{MAX_BACK_OFF, MAX_HANDSHAKE, MAX_RETRY_SILENCE, is_retry_due, may_retry_late};
 pub use self::pieces::Pieces;
@@ -62,8 +62,10 @@ impl DormantState<'_> {
 
     /// Why its last piece was partial, apart from outages.
     pub fn reasons(self) -> PartialReasons {
-        let origin =
-            Origin::get_before(self.last_seen, &mut Reader { bytes: self.bytes, version: self.version });
+        let origin = ConnectionOrigin::get_before(
+            self.last_seen,
+            &mut StateReader { bytes: self.bytes, version: self.version },
+        );
         origin.map_or_else(PartialReasons::default, |origin| origin.reasons)
     }
 
@@ -74,8 +76,8 @@ impl DormantState<'_> {
 
     /// The state of its next piece, before that one's first segment at `now`.
     fn wake(self, now: CaptureTime, detail: Detail) -> Option<Connection> {
-        let input = &mut Reader { bytes: self.bytes, version: self.version };
-        let origin = Origin::get_before(self.last_seen, input)?;
+        let input = &mut StateReader { bytes: self.bytes, version: self.version };
+        let origin = ConnectionOrigin::get_before(self.last_seen, input)?;
         let mut full = FullState::starting_at(now);
         if let Some(round_trip) = u32::get(input)?.checked_sub(1).map(ShortMicros::from_micros) {
             // The route may have changed, so it is not a sample.
@@ -102,7 +104,7 @@ impl Connection {
         out: &mut Vec<u8>,
     ) {
         self.read(rules, |full| {
-            Origin::of(key, record).put_before(full.last, out);
+            ConnectionOrigin::of(key, record).put_before(full.last, out);
             match full.rtt.estimate() {
                 RttEstimate::About(round_trip) | RttEstimate::AtMost(round_trip) => {
                     round_trip.as_micros().saturating_add(1).put(out)

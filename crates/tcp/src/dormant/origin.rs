@@ -6,10 +6,10 @@ use crosstap_timing::{CaptureTime, Micros};
 
 use super::Attempt;
 use crate::seq::SeqNumber;
-use crate::stored::{Reader, Stored};
+use crate::stored::{StateReader, Stored};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Origin {
+pub struct ConnectionOrigin {
     /// When the first piece began.
     pub(super) first: CaptureTime,
     pub client: Side,
@@ -22,7 +22,7 @@ pub struct Origin {
 /// What a later piece knows of those before it.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Resumed {
-    pub origin: Origin,
+    pub origin: ConnectionOrigin,
     pub(super) silence: Micros,
     /// By side: where its stream stood when this piece began.
     pub(super) positions: [Option<SeqNumber>; 2],
@@ -30,9 +30,9 @@ pub struct Resumed {
     pub(super) attempt: Option<Box<Attempt>>,
 }
 
-impl Origin {
-    pub(super) fn of(key: &FlowKey, record: &Record) -> Origin {
-        Origin {
+impl ConnectionOrigin {
+    pub(super) fn of(key: &FlowKey, record: &Record) -> ConnectionOrigin {
+        ConnectionOrigin {
             first: record.resumed_from.unwrap_or(record.first_seen),
             client: if record.client == key.endpoint(Side::Low) { Side::Low } else { Side::High },
             client_isn: record.client_isn,
@@ -49,11 +49,11 @@ impl Origin {
         (self.client_isn, u32::from(self.reasons.0)).put(out);
     }
 
-    pub(super) fn get_before(now: CaptureTime, input: &mut Reader) -> Option<Origin> {
+    pub(super) fn get_before(now: CaptureTime, input: &mut StateReader) -> Option<ConnectionOrigin> {
         let (age, client) = Stored::get(input)?;
         let (client_isn, reasons): (_, u32) = Stored::get(input)?;
         let reasons = PartialReasons(reasons.try_into().ok()?);
-        Some(Origin { first: now.wrapping_sub(age), client, client_isn, reasons })
+        Some(ConnectionOrigin { first: now.wrapping_sub(age), client, client_isn, reasons })
     }
 }
 
@@ -72,8 +72,8 @@ impl Resumed {
         self.attempt.put(out);
     }
 
-    pub fn get_before(now: CaptureTime, input: &mut Reader) -> Option<Resumed> {
-        let origin = Origin::get_before(now, input)?;
+    pub fn get_before(now: CaptureTime, input: &mut StateReader) -> Option<Resumed> {
+        let origin = ConnectionOrigin::get_before(now, input)?;
         let silence = Stored::get(input)?;
         let positions = [Stored::get(input)?, Stored::get(input)?];
         let (earlier_taps, attempt) = Stored::get(input)?;

@@ -23,7 +23,7 @@ use crate::dedup::same_tap::{COPY_DELAY, LATE_COPY_DELAY, lacks_id_and_timestamp
 use crate::segment_kinds::{is_linux_syn, is_ordinary, is_refusal};
 use crate::seq::{SegmentExt, SeqNumber};
 use crate::sequence::Mss;
-use crate::stored::{Reader, Stored, get_array};
+use crate::stored::{StateReader, Stored, get_array};
 use crate::{Connection, Fit, Rules};
 
 pub use self::single::SingleSyn;
@@ -204,12 +204,12 @@ impl HalfOpen {
         let first = *input.first()?;
         let len = Some(first & !HAS_HIGH_TAPS).filter(|len| [21, 25, 37].contains(len))?;
         let (stored, rest) = input.split_at_checked(len.into())?;
-        let rest = &mut Reader { bytes: rest, version };
+        let rest = &mut StateReader { bytes: rest, version };
         let (client_high, server_high) = if first & HAS_HIGH_TAPS == 0 { (0, 0) } else { Stored::get(rest)? };
         *input = rest.bytes;
         let mut bytes = [0; 37];
         bytes[..stored.len()].copy_from_slice(stored);
-        let input = &mut Reader { bytes: &bytes[1..], version };
+        let input = &mut StateReader { bytes: &bytes[1..], version };
         let (head, client) = (u64::from_le_bytes(get_array(input)?), u64::from_le_bytes(get_array(input)?));
         let (client_isn, span) =
             (u32::from_le_bytes(get_array(input)?), u32::from_le_bytes(get_array(input)?));

@@ -12,7 +12,7 @@ use crosstap_record::Record;
 use self::reset::DisputedReset;
 use self::shifts::Shifts;
 use crate::connection::FullState;
-use crate::stored::{Reader, Stored};
+use crate::stored::{StateReader, Stored};
 use crate::{Fit, Rules};
 
 /// The full state, and what is known of the middlebox.
@@ -51,7 +51,7 @@ impl Intercepted {
         self.reset.put(out);
     }
 
-    pub fn get_beside(full: FullState, input: &mut Reader) -> Option<Intercepted> {
+    pub fn get_beside(full: FullState, input: &mut StateReader) -> Option<Intercepted> {
         let (shifts, reset) = Stored::get(input)?;
         Some(Intercepted { full, shifts, reset })
     }

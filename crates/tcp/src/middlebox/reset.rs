@@ -7,7 +7,7 @@ use crate::Rules;
 use crate::connection::{FullState, HalfConnection, SeenFlags};
 use crate::rtt::RttEstimate;
 use crate::seq::{SegmentExt, SeqNumber, ShortTime};
-use crate::sequence::Ack;
+use crate::sequence::AckEffect;
 use crate::stored::{Stored, stored_struct};
 
 /// A reset whose supposed sender has carried on. It still ends the connection if its receiver believed it.
@@ -31,7 +31,7 @@ fn makes_progress(sender: &HalfConnection, segment: &Segment) -> bool {
     !segment.flags.any(Flags::SYN | Flags::RST)
         && (!sender.has(SeenFlags::POSITION)
             || segment.end().is_after(sender.stream.next)
-            || Ack::of(segment, sender.highest_ack()) == Ack::Advances)
+            || AckEffect::of(segment, sender.highest_ack()) == AckEffect::Advances)
 }
 
 impl DisputedReset {

@@ -3,7 +3,7 @@
 use super::{Hole, HoleOpener, Stream};
 use crate::dormant::Revival;
 use crate::seq::SeqNumber;
-use crate::stored::{Reader, Stored};
+use crate::stored::{StateReader, Stored};
 
 impl Stream {
     /// Stores them as distances back from `next`, without what `ack` covers.
@@ -21,7 +21,7 @@ impl Stream {
 
     /// A stream that ends at `next`, with the stored holes and no counts. Whatever fills one of them after a
     /// silence is a retransmission, which its age shows.
-    pub fn get_open_holes(next: SeqNumber, revival: Revival, input: &mut Reader) -> Option<Stream> {
+    pub fn get_open_holes(next: SeqNumber, revival: Revival, input: &mut StateReader) -> Option<Stream> {
         let mut stream = Stream { start: revival.start, ..Stream::at(next) };
         let opener = HoleOpener { time: revival.last, ..HoleOpener::default() };
         for _ in 0..u32::get(input)? {

@@ -11,7 +11,7 @@ use super::dsack::{PackedRuns, ResentRun, ResentRuns, Unmatched};
 use super::holes::{CaptureLoss, Holes};
 use crate::spare::Spares;
 use crate::stored::flat::FlatReader;
-use crate::stored::{Reader, Stored, stored_struct};
+use crate::stored::{StateReader, Stored, stored_struct};
 
 /// A stream's counters and holes, in 16 bytes.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -330,7 +330,7 @@ impl LossState {
     }
 
     /// Reads the form that versions 1 and 2 stored.
-    pub(super) fn get_old(input: &mut Reader) -> Option<LossState> {
+    pub(super) fn get_old(input: &mut StateReader) -> Option<LossState> {
         match u8::get(input)? {
             0 => Some(NONE),
             1 => {

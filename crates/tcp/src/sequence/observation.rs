@@ -10,15 +10,15 @@ use crate::seq::{SegmentExt, SeqNumber};
 pub struct Observation {
     /// It was stamped by the tap that times this direction, so it may start or end an RTT sample.
     pub timed: bool,
-    pub data: Data,
-    pub ack: Ack,
+    pub data: DataOrder,
+    pub ack: AckEffect,
     /// Another tap times the direction from now on.
     pub moved: bool,
 }
 
 /// Where a segment's data lies. `OutOfOrder` covers retransmissions too.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Data {
+pub enum DataOrder {
     #[default]
     None,
     InOrder,
@@ -26,7 +26,7 @@ pub enum Data {
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub enum Ack {
+pub enum AckEffect {
     #[default]
     None,
     Advances,
@@ -35,25 +35,25 @@ pub enum Ack {
     Duplicate,
 }
 
-impl Data {
+impl DataOrder {
     #[inline]
-    pub fn of(coverage: &SeqCoverage) -> Data {
+    pub fn of(coverage: &SeqCoverage) -> DataOrder {
         match (coverage.is_old(), coverage.ahead > 0) {
-            (true, _) => Data::OutOfOrder,
-            (false, true) => Data::InOrder,
-            (false, false) => Data::None,
+            (true, _) => DataOrder::OutOfOrder,
+            (false, true) => DataOrder::InOrder,
+            (false, false) => DataOrder::None,
         }
     }
 }
 
-impl Ack {
+impl AckEffect {
     #[inline]
-    pub fn of(segment: &Segment, highest: Option<SeqNumber>) -> Ack {
+    pub fn of(segment: &Segment, highest: Option<SeqNumber>) -> AckEffect {
         match highest {
-            _ if !segment.flags.any(Flags::ACK) => Ack::None,
-            Some(highest) if segment.ack() == highest && segment.seq_len() == 0 => Ack::Duplicate,
-            Some(highest) if !segment.ack().is_after(highest) => Ack::None,
-            _ => Ack::Advances,
+            _ if !segment.flags.any(Flags::ACK) => AckEffect::None,
+            Some(highest) if segment.ack() == highest && segment.seq_len() == 0 => AckEffect::Duplicate,
+            Some(highest) if !segment.ack().is_after(highest) => AckEffect::None,
+            _ => AckEffect::Advances,
         }
     }
 }

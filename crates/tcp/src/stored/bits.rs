@@ -4,7 +4,7 @@
 const ROOM_BYTES: usize = 320;
 
 /// Writes bits into [room](with_room) at the end of a list of bytes.
-pub(super) struct BitWriter<'a> {
+pub(super) struct StateBitWriter<'a> {
     room: &'a mut [u8; ROOM_BYTES],
     /// The whole bytes in it.
     len: usize,
@@ -17,18 +17,18 @@ pub(super) struct Pending(u64, u32);
 
 /// Appends to `out` the whole bytes of the `pending` bits and of those that `write` puts.
 #[inline(always)]
-pub(super) fn with_room(out: &mut Vec<u8>, pending: &mut Pending, write: impl FnOnce(&mut BitWriter)) {
+pub(super) fn with_room(out: &mut Vec<u8>, pending: &mut Pending, write: impl FnOnce(&mut StateBitWriter)) {
     let start = out.len();
     out.extend_from_slice(&[0; ROOM_BYTES]);
     let mut bits =
-        BitWriter { room: out.last_chunk_mut().expect("it was just added"), len: 0, pending: *pending };
+        StateBitWriter { room: out.last_chunk_mut().expect("it was just added"), len: 0, pending: *pending };
     write(&mut bits);
     let end = start + bits.len;
     *pending = bits.pending;
     out.truncate(end);
 }
 
-impl BitWriter<'_> {
+impl StateBitWriter<'_> {
     /// Appends a `value` that fits `width` bits, at most 56. It always stores eight bytes, and so needs no branch.
     #[inline(always)]
     pub fn put(&mut self, value: u64, width: u32) {
@@ -48,15 +48,15 @@ impl Pending {
     }
 }
 
-/// Reads zeros beyond the end of its bytes. [`BitReader::rest`] tells whether it has.
-pub(super) struct BitReader<'a> {
+/// Reads zeros beyond the end of its bytes. [`StateBitReader::rest`] tells whether it has.
+pub(super) struct StateBitReader<'a> {
     bytes: &'a [u8],
     read_bits: usize,
 }
 
-impl<'a> BitReader<'a> {
+impl<'a> StateBitReader<'a> {
     pub fn new(bytes: &'a [u8]) -> Self {
-        BitReader { bytes, read_bits: 0 }
+        StateBitReader { bytes, read_bits: 0 }
     }
 
     /// At least the next 56 bits.

@@ -18,10 +18,10 @@ use crosstap_packet::set_bits;
 use fearless_simd::prelude::*;
 use fearless_simd::{Level, dispatch, u32x8};
 
-use super::bits::{BitReader, BitWriter, Pending, with_room};
+use super::bits::{Pending, StateBitReader, StateBitWriter, with_room};
 use super::code::Code;
 use super::flat::{FlatState, LANES, LaneGroup};
-use super::{Reader, Stored, unzigzag};
+use super::{StateReader, Stored, unzigzag};
 
 pub(super) const CHUNK: usize = 8;
 /// This lane of the first group stands for the rare parts, and its number is that of their new bytes.
@@ -109,7 +109,7 @@ impl FlatState {
         if version <= 3 {
             return self.apply_version_3(input);
         }
-        let (mut bits, mut rare_bytes) = (BitReader::new(input), None);
+        let (mut bits, mut rare_bytes) = (StateBitReader::new(input), None);
         for chunk in 0..MAX_GROUPS / CHUNK {
             if self.groups.len() < (chunk + 1) * CHUNK {
                 self.groups.resize((chunk + 1) * CHUNK, LaneGroup::default());
@@ -125,7 +125,7 @@ impl FlatState {
                 }
             }
             if bits.take(1) == 0 {
-                let reader = &mut Reader { bytes: bits.rest()?, version };
+                let reader = &mut StateReader { bytes: bits.rest()?, version };
                 rare_bytes.map_or(Some(()), |len| self.apply_rare(len, reader))?;
                 *input = reader.bytes;
                 return Some(());
@@ -134,7 +134,7 @@ impl FlatState {
         None
     }
 
-    fn apply_rare(&mut self, new_bytes: usize, input: &mut Reader) -> Option<()> {
+    fn apply_rare(&mut self, new_bytes: usize, input: &mut StateReader) -> Option<()> {
         let (head, tail): (u32, u32) = if self.rare.is_empty() { (0, 0) } else { Stored::get(input)? };
         let end = self.rare.len().checked_sub(tail as usize).filter(|&end| end >= head as usize)?;
         self.rare.splice(head as usize..end, input.bytes.split_off(..new_bytes)?.iter().copied());
@@ -144,7 +144,7 @@ impl FlatState {
 
 /// One loop over all the chunk's lanes, since each loop's end is a mispredicted branch.
 #[inline(always)]
-fn put_chunk(chunk: usize, lanes: u64, numbers: &[LaneGroup; CHUNK], code: &Code, bits: &mut BitWriter) {
+fn put_chunk(chunk: usize, lanes: u64, numbers: &[LaneGroup; CHUNK], code: &Code, bits: &mut StateBitWriter) {
     let (mut groups, mut masks, mut mask_bits) = (0, 0u64, 0);
     for (at, mask) in lanes.to_le_bytes().into_iter().enumerate() {
         groups |= u64::from(mask != 0) << at;

@@ -3,7 +3,7 @@
 //! Each lane has four usual widths, commonest first. A number in the nth of them follows n - 1 zeros and a one. Any
 //! other follows four zeros and a one, and has all its 32 bits.
 
-use super::bits::{BitReader, BitWriter};
+use super::bits::{StateBitReader, StateBitWriter};
 use super::change::CHUNK;
 use super::flat::LANES;
 use super::widths;
@@ -52,13 +52,13 @@ impl Code {
 #[derive(Clone, Copy)]
 pub(super) struct LaneCode {
     /// The shortest form, by a number's significant bits.
-    forms: [Form; u32::BITS as usize + 1],
+    forms: [NumberForm; u32::BITS as usize + 1],
     /// By how many zeros precede the number.
     widths: [u8; USUAL_WIDTHS + 1],
 }
 
 #[derive(Clone, Copy)]
-struct Form {
+struct NumberForm {
     zeros: u8,
     total_bits: u8,
 }
@@ -66,12 +66,12 @@ struct Form {
 impl LaneCode {
     const fn new([a, b, c, d]: [u8; USUAL_WIDTHS]) -> LaneCode {
         let widths = [a, b, c, d, u32::BITS as u8];
-        let (mut forms, mut zeros) = ([Form { zeros: 0, total_bits: u8::MAX }; _], 0);
+        let (mut forms, mut zeros) = ([NumberForm { zeros: 0, total_bits: u8::MAX }; _], 0);
         while zeros <= USUAL_WIDTHS as u8 {
             let (width, mut significant) = (widths[zeros as usize], 0);
             while significant <= width as usize {
                 if zeros + 1 + width < forms[significant].total_bits {
-                    forms[significant] = Form { zeros, total_bits: zeros + 1 + width };
+                    forms[significant] = NumberForm { zeros, total_bits: zeros + 1 + width };
                 }
                 significant += 1;
             }
@@ -81,14 +81,14 @@ impl LaneCode {
     }
 
     #[inline(always)]
-    pub fn put(&self, number: u32, bits: &mut BitWriter) {
+    pub fn put(&self, number: u32, bits: &mut StateBitWriter) {
         let after_a_one = u64::from(number) << 1 | 1;
-        let Form { zeros, total_bits } = self.forms[after_a_one.ilog2() as usize];
+        let NumberForm { zeros, total_bits } = self.forms[after_a_one.ilog2() as usize];
         bits.put(after_a_one << zeros, total_bits.into());
     }
 
     #[inline]
-    pub fn take(&self, bits: &mut BitReader) -> u32 {
+    pub fn take(&self, bits: &mut StateBitReader) -> u32 {
         let zeros = bits.peek().trailing_zeros().min(USUAL_WIDTHS as u32);
         (bits.take(zeros + 1 + u32::from(self.widths[zeros as usize])) >> (zeros + 1)) as u32
     }

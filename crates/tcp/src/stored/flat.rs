@@ -1,6 +1,6 @@
 //! A connection's state as a list of numbers. `change` writes the difference between two such lists.
 
-use super::{Reader, Stored};
+use super::{StateReader, Stored};
 
 /// Numbers that tend to change together. The first two *lanes* are for those that rise, and the next two for those that drift.
 pub type LaneGroup = [u32; LANES];
@@ -30,14 +30,14 @@ impl FlatState {
     }
 
     pub(crate) fn reader(&self, version: u8) -> FlatReader<'_> {
-        FlatReader { groups: self.groups.iter(), rare: Reader { bytes: &self.rare, version } }
+        FlatReader { groups: self.groups.iter(), rare: StateReader { bytes: &self.rare, version } }
     }
 }
 
 /// Reads the groups and the rare parts in the order in which they were added.
 pub struct FlatReader<'a> {
     groups: std::slice::Iter<'a, LaneGroup>,
-    pub rare: Reader<'a>,
+    pub rare: StateReader<'a>,
 }
 
 impl FlatReader<'_> {

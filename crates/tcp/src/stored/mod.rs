@@ -21,12 +21,12 @@ use crosstap_timing::{CaptureTime, Micros, ShortMicros, SignedShortMicros};
 use crate::seq::{SeqNumber, ShortTime, Timestamp};
 
 /// Stored bytes, and the [`crate::STATE_VERSION`] of the release that wrote them.
-pub struct Reader<'a> {
+pub struct StateReader<'a> {
     pub bytes: &'a [u8],
     pub version: u8,
 }
 
-impl Reader<'_> {
+impl StateReader<'_> {
     /// Reads a field that has been stored since `version`. Older state gets the default.
     pub fn since<T: Stored + Default>(&mut self, version: u8) -> Option<T> {
         if self.version >= version { T::get(self) } else { Some(T::default()) }
@@ -36,7 +36,7 @@ impl Reader<'_> {
 /// A value that is part of the stored state. `get` returns `None` if the bytes are cut short or invalid.
 pub trait Stored: Sized {
     fn put(&self, out: &mut Vec<u8>);
-    fn get(input: &mut Reader) -> Option<Self>;
+    fn get(input: &mut StateReader) -> Option<Self>;
 }
 
 /// Implements [`Stored`] for a struct. `a - b` stores the sequence number `a` as its distance from the
@@ -49,7 +49,7 @@ macro_rules! stored_struct {
                 $($crate::stored::stored_struct!(@put $name self out $field $($base)?);)*
             }
 
-            fn get(input: &mut $crate::stored::Reader) -> Option<$name> {
+            fn get(input: &mut $crate::stored::StateReader) -> Option<$name> {
                 $(let $field = $crate::stored::stored_struct!(@get input $($base)? $(@ $since)?);)*
                 Some($name { $($field),* })
             }
@@ -65,7 +65,7 @@ macro_rules! stored_struct {
 }
 pub(crate) use stored_struct;
 
-pub fn get_array<const N: usize>(input: &mut Reader) -> Option<[u8; N]> {
+pub fn get_array<const N: usize>(input: &mut StateReader) -> Option<[u8; N]> {
     let (bytes, rest) = input.bytes.split_first_chunk()?;
     input.bytes = rest;
     Some(*bytes)
@@ -131,7 +131,7 @@ impl Stored for u64 {
     }
 
     #[inline]
-    fn get(input: &mut Reader) -> Option<u64> {
+    fn get(input: &mut StateReader) -> Option<u64> {
         let len = input.bytes.first()?.trailing_zeros() as usize + 1;
         let word = input.bytes.first_chunk().copied().map(u64::from_le_bytes);
         let bytes = input.bytes.split_off(..len)?;
@@ -151,7 +151,7 @@ impl Stored for u32 {
     }
 
     #[inline]
-    fn get(input: &mut Reader) -> Option<u32> {
+    fn get(input: &mut StateReader) -> Option<u32> {
         u64::get(input)?.try_into().ok()
     }
 }
@@ -162,7 +162,7 @@ impl Stored for i32 {
         zigzag(*self).put(out);
     }
 
-    fn get(input: &mut Reader) -> Option<i32> {
+    fn get(input: &mut StateReader) -> Option<i32> {
         u32::get(input).map(unzigzag)
     }
 }
@@ -175,7 +175,7 @@ macro_rules! stored_fixed {
                 out.extend_from_slice(&self.to_le_bytes());
             }
 
-            fn get(input: &mut Reader) -> Option<$integer> {
+            fn get(input: &mut StateReader) -> Option<$integer> {
                 get_array(input).map(<$integer>::from_le_bytes)
             }
         }
@@ -191,7 +191,7 @@ macro_rules! stored_as_u32 {
                 self.0.put(out);
             }
 
-            fn get(input: &mut Reader) -> Option<$name> {
+            fn get(input: &mut StateReader) -> Option<$name> {
                 u32::get(input).map($name)
             }
         }
@@ -208,7 +208,7 @@ macro_rules! stored_as_micros {
             }
 
             #[inline]
-            fn get(input: &mut Reader) -> Option<$name> {
+            fn get(input: &mut StateReader) -> Option<$name> {
                 Stored::get(input).map($name::from_micros)
             }
         }
@@ -222,7 +222,7 @@ impl Stored for bool {
         out.push(u8::from(*self));
     }
 
-    fn get(input: &mut Reader) -> Option<bool> {
+    fn get(input: &mut StateReader) -> Option<bool> {
         u8::get(input).filter(|&byte| byte <= 1).map(|byte| byte == 1)
     }
 }
@@ -232,7 +232,7 @@ impl Stored for Side {
         (*self == Side::High).put(out);
     }
 
-    fn get(input: &mut Reader) -> Option<Side> {
+    fn get(input: &mut StateReader) -> Option<Side> {
         bool::get(input).map(|is_high| if is_high { Side::High } else { Side::Low })
     }
 }
@@ -246,7 +246,7 @@ impl<T: Stored> Stored for Option<T> {
         }
     }
 
-    fn get(input: &mut Reader) -> Option<Option<T>> {
+    fn get(input: &mut StateReader) -> Option<Option<T>> {
         if bool::get(input)? { T::get(input).map(Some) } else { Some(None) }
     }
 }
@@ -256,7 +256,7 @@ impl<T: Stored> Stored for Box<T> {
         T::put(self, out);
     }
 
-    fn get(input: &mut Reader) -> Option<Box<T>> {
+    fn get(input: &mut StateReader) -> Option<Box<T>> {
         T::get(input).map(Box::new)
     }
 }
@@ -268,7 +268,7 @@ impl<A: Stored, B: Stored> Stored for (A, B) {
         self.1.put(out);
     }
 
-    fn get(input: &mut Reader) -> Option<(A, B)> {
+    fn get(input: &mut StateReader) -> Option<(A, B)> {
         Some((A::get(input)?, B::get(input)?))
     }
 }
@@ -280,7 +280,7 @@ impl<T: Stored> Stored for VecDeque<T> {
     }
 
     // Room is taken item by item, so a false length cannot reserve memory.
-    fn get(input: &mut Reader) -> Option<VecDeque<T>> {
+    fn get(input: &mut StateReader) -> Option<VecDeque<T>> {
         (0..u32::get(input)?).map(|_| T::get(input)).collect()
     }
 }
@@ -291,7 +291,7 @@ impl<T: Stored> Stored for Vec<T> {
         self.iter().for_each(|item| item.put(out));
     }
 
-    fn get(input: &mut Reader) -> Option<Vec<T>> {
+    fn get(input: &mut StateReader) -> Option<Vec<T>> {
         <VecDeque<T> as Stored>::get(input).map(Vec::from)
     }
 }
@@ -305,7 +305,7 @@ mod tests {
         for value in (0..64).flat_map(|bits| [(1u64 << bits) - 1, 1 << bits, u64::MAX >> bits]) {
             let mut bytes = Vec::new();
             (value, value as i32).put(&mut bytes);
-            let mut input = Reader { bytes: &bytes, version: 1 };
+            let mut input = StateReader { bytes: &bytes, version: 1 };
             assert_eq!(Stored::get(&mut input), Some((value, value as i32)));
             assert!(input.bytes.is_empty());
         }
@@ -319,7 +319,7 @@ mod tests {
             old: u8,
         }
         stored_struct!(Grown { added @ 2, old });
-        let read = |version| Grown::get(&mut Reader { bytes: &[7, 9], version });
+        let read = |version| Grown::get(&mut StateReader { bytes: &[7, 9], version });
         assert_eq!(read(1), Some(Grown { added: 0, old: 7 }));
         assert_eq!(read(2), Some(Grown { added: 7, old: 9 }));
     }

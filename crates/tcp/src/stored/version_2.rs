@@ -2,7 +2,7 @@
 
 use crosstap_timing::{CaptureTime, Micros, SignedShortMicros};
 
-use super::{Reader, Stored, get_array};
+use super::{StateReader, Stored, get_array};
 use crate::connection::{FullState, HalfConnection, SeenFlags, Traits};
 use crate::dedup::vantages::Vantages;
 use crate::dormant::Resumed;
@@ -11,7 +11,7 @@ use crate::seq::{SeqNumber, ShortTime, Timestamp};
 use crate::sequence::{Mss, Stream};
 
 impl FullState {
-    pub fn get_old(input: &mut Reader) -> Option<FullState> {
+    pub fn get_old(input: &mut StateReader) -> Option<FullState> {
         let (first, span): (CaptureTime, Micros) = Stored::get(input)?;
         let last = first.wrapping_add(span);
         let rtt = Rtt::get_old(input)?;
@@ -31,7 +31,7 @@ impl HalfConnection {
         now: ShortTime,
         stream: Stream,
         peer: (SeqNumber, SeqNumber),
-        input: &mut Reader,
+        input: &mut StateReader,
     ) -> Option<HalfConnection> {
         let (sightings, sighted_bytes) = Stored::get(input)?;
         let (seen, silence): (u32, SignedShortMicros) = Stored::get(input)?;

@@ -4,7 +4,7 @@ use crosstap_packet::set_bits;
 
 use super::change::{MAX_GROUPS, RARE_LANE, changed};
 use super::flat::{FlatState, LaneGroup};
-use super::{Reader, Stored};
+use super::{StateReader, Stored};
 
 const CHUNK: usize = 7;
 /// Beside a chunk's bit for each group, says that another chunk follows.
@@ -12,7 +12,7 @@ const MORE: u8 = 1 << CHUNK;
 
 impl FlatState {
     pub(super) fn apply_version_3(&mut self, input: &mut &[u8]) -> Option<()> {
-        let (reader, mut rare_bytes) = (&mut Reader { bytes: input, version: 3 }, None);
+        let (reader, mut rare_bytes) = (&mut StateReader { bytes: input, version: 3 }, None);
         for first in (0..MAX_GROUPS).step_by(CHUNK) {
             let head = u8::get(reader)?;
             let masks = reader.bytes.split_off(..(head & !MORE).count_ones() as usize)?;

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use crosstap_agent::history::Event;
+use crosstap_agent::history::HistoryEvent;
 use crosstap_packet::TapId;
 use crosstap_protocol::messages::TapCounters;
 use crosstap_protocol::tap_buffer::AckStatus;
@@ -90,7 +90,7 @@ fn recall_forgotten_answers(evidence: &Evidence, excuses: &Excuses, slices: &mut
     };
     for agent in &evidence.agents {
         for event in &agent.events {
-            if let Event::Ack { shard, step, status: AckStatus::Refused, wall, .. } = *event
+            if let HistoryEvent::Ack { shard, step, status: AckStatus::Refused, wall, .. } = *event
                 && excuses.unreadable_shards.contains(&shard)
                 && spans_a_loss(step, wall.as_capture())
                 && let id = (SliceId { tap: agent.tap, shard, step })
@@ -106,8 +106,8 @@ fn check_agent(evidence: &Evidence, agent: &Agent, verdict: &mut Verdict) -> Has
     let (mut slices, mut watermark, tap) = (HashMap::new(), CaptureTime::ZERO, agent.tap);
     for event in &agent.events {
         match *event {
-            Event::Start { .. } => {}
-            Event::Pushed { from, to, lossy, slices: ref parts, .. } => {
+            HistoryEvent::Start { .. } => {}
+            HistoryEvent::Pushed { from, to, lossy, slices: ref parts, .. } => {
                 verdict.require(from == watermark, Check::Books, || {
                     format!("the batches of tap {tap} do not meet at {}", into_run(evidence, from))
                 });
@@ -117,7 +117,7 @@ fn check_agent(evidence: &Evidence, agent: &Agent, verdict: &mut Verdict) -> Has
                     slices.insert(SliceId { tap, shard, step }, Sent { packets, lossy, ack: None });
                 }
             }
-            Event::Ack { shard, step, packets, status: ack, .. } => {
+            HistoryEvent::Ack { shard, step, packets, status: ack, .. } => {
                 let id = SliceId { tap, shard, step };
                 let sent = slices.get_mut(&id).filter(|sent| sent.packets == packets);
                 let was_awaited = sent.is_some_and(|sent| sent.ack.replace(ack).is_none());
@@ -125,7 +125,7 @@ fn check_agent(evidence: &Evidence, agent: &Agent, verdict: &mut Verdict) -> Has
                     format!("{} was answered twice, or not as it was sent", name(evidence, id))
                 });
             }
-            Event::End { ref counters, .. } => {
+            HistoryEvent::End { ref counters, .. } => {
                 let claims = [
                     (Some(AckStatus::Counted), counters.counted),
                     (Some(AckStatus::Refused), counters.refused),

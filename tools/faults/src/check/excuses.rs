@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 
 use anyhow::{Context, ensure};
-use crosstap_agent::history::Event;
+use crosstap_agent::history::HistoryEvent;
 use crosstap_packet::TapId;
 use crosstap_slice::Grid;
 use crosstap_timing::spans::Spans;
@@ -168,7 +168,7 @@ fn pauses(evidence: &Evidence, from: CaptureTime) -> BTreeMap<u16, Spans> {
 fn counted_from(evidence: &Evidence, tap: TapId, added: CaptureTime) -> CaptureTime {
     let events = evidence.agents.iter().filter(|agent| agent.tap == tap).flat_map(|agent| &agent.events);
     let whole_batches = events.filter_map(|event| match *event {
-        Event::Pushed { from, lossy: false, .. } => Some(from),
+        HistoryEvent::Pushed { from, lossy: false, .. } => Some(from),
         _ => None,
     });
     let promised = Grid::new(evidence.step()).floor(added + ADDED);

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
 
-use crosstap_analyze::{Analysis, Settings, Tap};
+use crosstap_analyze::{Analysis, AnalysisSettings, TapInput};
 use crosstap_conntrack::Schedule;
 use crosstap_export::decode_records;
 use crosstap_packet::{FlowKey, Packet, Parser, Segment, TapId};
@@ -146,10 +146,10 @@ impl Expected {
 /// The records and summaries that `analyze` writes.
 fn analyse(
     evidence: &Evidence,
-    taps: Vec<Tap>,
+    taps: Vec<TapInput>,
     schedule: Schedule,
 ) -> anyhow::Result<(Vec<Record>, Summaries)> {
-    let settings = Settings {
+    let settings = AnalysisSettings {
         rules: schedule.rules_at(CaptureTime::ZERO),
         threads: 1,
         memory_bytes: REFERENCE_MEMORY_BYTES,
@@ -228,9 +228,14 @@ fn for_each_slice(evidence: &Evidence, tap: TapId, mut each: impl FnMut(SliceId,
     flush(&mut shards, step);
 }
 
-fn reference_tap(evidence: &Evidence, tap: TapId, name: String, declared_times: Range<CaptureTime>) -> Tap {
+fn reference_tap(
+    evidence: &Evidence,
+    tap: TapId,
+    name: String,
+    declared_times: Range<CaptureTime>,
+) -> TapInput {
     let (mut frames, mut block) = (evidence.traffic.tap(tap.into()), Block::default());
-    Tap::new(name, move |inlet| {
+    TapInput::new(name, move |inlet| {
         let more = frames.fill(&mut block);
         let declared = block.frames().filter(|frame| declared_times.contains(&frame.time));
         inlet.frames(declared);

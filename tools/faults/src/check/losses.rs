@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use crosstap_agent::history::Event;
+use crosstap_agent::history::HistoryEvent;
 use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_timing::{CaptureTime, Micros, SECOND};
 
@@ -46,11 +46,11 @@ pub fn check_spools(evidence: &Evidence, verdict: &mut Verdict) {
     verdict.spooled_packets = evidence.spooled.iter().map(|spooled| u64::from(spooled.slice.packets)).sum();
     for agent in &evidence.agents {
         let killed = match agent.events.last() {
-            Some(&(Event::Ack { wall, .. } | Event::Pushed { wall, .. })) => wall.as_capture(),
+            Some(&(HistoryEvent::Ack { wall, .. } | HistoryEvent::Pushed { wall, .. })) => wall.as_capture(),
             _ => CaptureTime::MAX,
         };
         for event in &agent.events {
-            if let Event::Ack { shard, step, packets, status, wall } = *event
+            if let HistoryEvent::Ack { shard, step, packets, status, wall } = *event
                 && matches!(status, AckStatus::Refused | AckStatus::Dropped)
             {
                 let id = SliceId { tap: agent.tap, shard, step };

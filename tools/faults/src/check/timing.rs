@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use crosstap_agent::history::Event;
+use crosstap_agent::history::HistoryEvent;
 use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_timing::{CaptureTime, Micros};
 
@@ -66,7 +66,7 @@ impl ClockStarts {
         let mut pushes = Vec::new();
         for agent in &evidence.agents {
             pushes.extend(agent.events.iter().filter_map(|event| match *event {
-                Event::Pushed { from, to, wall, .. } => Some((wall.as_capture(), agent.tap, from, to)),
+                HistoryEvent::Pushed { from, to, wall, .. } => Some((wall.as_capture(), agent.tap, from, to)),
                 _ => None,
             }));
         }
@@ -107,7 +107,7 @@ impl ClockStarts {
 pub fn check_failover(evidence: &Evidence, verdict: &mut Verdict) {
     let mut answers = vec![BTreeSet::new(); evidence.config.shards.into()];
     for event in evidence.agents.iter().flat_map(|agent| &agent.events) {
-        if let Event::Ack { shard, wall, status: AckStatus::Counted, .. } = *event {
+        if let HistoryEvent::Ack { shard, wall, status: AckStatus::Counted, .. } = *event {
             answers[usize::from(shard)].insert(wall.as_capture());
         }
     }

@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use crosstap_agent::history::Event;
+use crosstap_agent::history::HistoryEvent;
 use crosstap_export::layout::minute_of;
 use crosstap_export::summary::commit_file;
 use crosstap_export::{Exporter, seal};
@@ -10,7 +10,7 @@ use crosstap_faults::check::{Check, check};
 use crosstap_faults::evidence::{Agent, Evidence, Note, Spooled};
 use crosstap_protocol::ids::ShardId;
 use crosstap_protocol::tap_buffer::AckStatus;
-use crosstap_record::{Booking, Ending, Handshake, Opening, Output, PartialReason, Path, Record};
+use crosstap_record::{Booking, Ending, Handshake, Opening, PartialReason, Path, Record, TrackerOutput};
 use crosstap_slice::{Grid, Slice};
 use crosstap_timing::{CaptureTime, Micros, SECOND};
 use crosstap_verify::is_behind;
@@ -26,35 +26,35 @@ pub const OF_RECORDS: &[Tampering] = &[
     }),
     ("a refused slice is in records", Check::CountedOnce, |evidence| {
         let mut answers = events(evidence).filter_map(|event| match event {
-            Event::Ack { status, .. } => Some(status),
+            HistoryEvent::Ack { status, .. } => Some(status),
             _ => None,
         });
         *answers.next().unwrap() = AckStatus::Refused;
     }),
     ("the counters do not balance", Check::Books, |evidence| {
         for event in events(evidence) {
-            if let Event::End { counters, .. } = event {
+            if let HistoryEvent::End { counters, .. } = event {
                 counters.read += 1;
             }
         }
     }),
     ("the counters claim an overlap that the history lacks", Check::Books, |evidence| {
         for event in events(evidence) {
-            if let Event::End { counters, .. } = event {
+            if let HistoryEvent::End { counters, .. } = event {
                 counters.overlap += 1;
             }
         }
     }),
     ("a slice is left to an agent that never had it", Check::Spool, |evidence| {
-        if let Some(Event::Ack { status, .. }) =
-            events(evidence).find(|event| matches!(event, Event::Ack { .. }))
+        if let Some(HistoryEvent::Ack { status, .. }) =
+            events(evidence).find(|event| matches!(event, HistoryEvent::Ack { .. }))
         {
             *status = AckStatus::Overlap;
         }
     }),
     ("a slice is answered twice", Check::Books, |evidence| {
         let events = &mut evidence.agents[0].events;
-        events.push(events.iter().find(|event| matches!(event, Event::Ack { .. })).unwrap().clone());
+        events.push(events.iter().find(|event| matches!(event, HistoryEvent::Ack { .. })).unwrap().clone());
     }),
     ("a record is exported twice", Check::OneRecord, |evidence| {
         evidence.records.push(evidence.records[0].clone())
@@ -96,7 +96,7 @@ pub const OF_RECORDS: &[Tampering] = &[
         // The 30 s begin when the batch with the record's last packet is sent, which may be 2 s after that packet.
         let seen = evidence.records[0].0.last_seen;
         let sent = events(evidence).filter_map(|event| match *event {
-            Event::Pushed { from, wall, .. } if from <= seen => Some(wall.as_capture()),
+            HistoryEvent::Pushed { from, wall, .. } if from <= seen => Some(wall.as_capture()),
             _ => None,
         });
         let from = sent.max().unwrap() + 10 * SECOND;
@@ -124,14 +124,14 @@ pub const OF_RECORDS: &[Tampering] = &[
     ("a record is late, and a tap is taken over afterwards", Check::Deadline, |evidence| {
         evidence.records[0].1 += 30 * SECOND;
         let (from, to) = (CaptureTime::ZERO, evidence.profile.end());
-        let first = Event::Pushed { from, to, lossy: true, slices: Vec::new(), wall: to.as_wall() };
+        let first = HistoryEvent::Pushed { from, to, lossy: true, slices: Vec::new(), wall: to.as_wall() };
         evidence.agents.push(Agent { tap: 0, events: vec![first] });
     }),
     ("a failover is slow", Check::Failover, |evidence| {
         let from = evidence.profile.start() + 10 * SECOND;
         evidence.notes.push(Note::Fault { what: "a crash".into(), wall: from, failover: true });
         for event in events(evidence) {
-            if let Event::Ack { shard: 7, wall, .. } = event
+            if let HistoryEvent::Ack { shard: 7, wall, .. } = event
                 && wall.as_capture() > from
             {
                 *wall += 4 * SECOND;
@@ -260,7 +260,7 @@ pub const OF_WHOLE_RUNS: &[Tampering] = &[
         for event in
             evidence.agents.iter_mut().filter(|agent| agent.tap == 0).flat_map(|agent| &mut agent.events)
         {
-            if let Event::Ack { step, status, .. } = event
+            if let HistoryEvent::Ack { step, status, .. } = event
                 && *step < counted
             {
                 *status = AckStatus::Refused;
@@ -287,8 +287,8 @@ pub const OF_WHOLE_RUNS: &[Tampering] = &[
 /// Turns an answer into a refusal that comes `delay` later. Returns the slice as a doubtful one, and the time of the refusal.
 fn refuse_a_slice(evidence: &mut Evidence, delay: Micros) -> (Spooled, CaptureTime) {
     let (after, agent) = (evidence.profile.start() + 10 * SECOND, &mut evidence.agents[0]);
-    let refuse = |event: &mut Event| match event {
-        &mut Event::Ack { shard, step, packets, ref mut status, ref mut wall } if step > after => {
+    let refuse = |event: &mut HistoryEvent| match event {
+        &mut HistoryEvent::Ack { shard, step, packets, ref mut status, ref mut wall } if step > after => {
             (*status, *wall) = (AckStatus::Refused, *wall + delay);
             let slice = Slice { shard, packets, bytes: Default::default() };
             Some((Spooled { tap: agent.tap, step, slice, is_doubtful: true }, wall.as_capture()))
@@ -352,6 +352,6 @@ fn records(evidence: &mut Evidence, partial: bool) -> impl Iterator<Item = &mut 
     records.filter(move |record| record.missing_taps.is_empty() != partial)
 }
 
-fn events(evidence: &mut Evidence) -> impl Iterator<Item = &mut Event> {
+fn events(evidence: &mut Evidence) -> impl Iterator<Item = &mut HistoryEvent> {
     evidence.agents.iter_mut().flat_map(|agent| &mut agent.events)
 }

@@ -3,7 +3,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use crosstap_export::{Exporter, Labels, PrefixGroups, seal};
-use crosstap_record::{Output, PartialReason, Record, RecordBatch};
+use crosstap_record::{PartialReason, Record, RecordBatch, TrackerOutput};
 use crosstap_sink::Sink;
 use crosstap_traffic::Sample;
 use crosstap_verify::{Options, check_sink, compare_sinks, extract, labels};

@@ -1,6 +1,6 @@
 //! The real tracker on generated traffic.
 
-use crosstap_analyze::{Analysis, Rules, Settings};
+use crosstap_analyze::{Analysis, AnalysisSettings, Rules};
 use crosstap_record::Record;
 use crosstap_timing::{MILLISECOND, SECOND};
 use crosstap_traffic::Traffic;
@@ -14,7 +14,7 @@ fn analyse(profile: &str) -> Report {
 fn records_of(traffic: &Traffic) -> Vec<Record> {
     let rules = Rules { idle_timeout: 18 * SECOND, resume_window: 600 * SECOND, max_skew: 250 * MILLISECOND };
     let analysis =
-        Analysis::new(taps(traffic), Settings { rules, threads: 2, memory_bytes: 1 << 30 }).unwrap();
+        Analysis::new(taps(traffic), AnalysisSettings { rules, threads: 2, memory_bytes: 1 << 30 }).unwrap();
     let mut records = Vec::new();
     let keep = |record: &Record| {
         records.push(record.clone());

@@ -1,8 +1,10 @@
 //! A feed that has help makes the same batches as one that has none.
 
+use std::num::NonZeroU16;
 use std::sync::Once;
 
-use crosstap_protocol::clock::{Estimate, Reading};
+use crosstap_packet::Frame;
+use crosstap_protocol::clock::{ClockReading, Estimate};
 use crosstap_slice::{Batch, Sharding, StepRoom};
 use crosstap_timing::{CaptureTime, MINUTE, Micros, SECOND, SignedMicros, SteadyTime};
 use crosstap_traffic::{Block, Profile, Traffic};
@@ -18,7 +20,7 @@ struct Owned {
 }
 
 impl Owned {
-    fn captured(&self) -> Captured<'_> {
+    fn captured(&self) -> LiveFrame<'_> {
         let frame = Frame { time: self.time, link_type: 1, wire_len: self.wire_len, data: &self.data };
         (frame, self.restamped, self.segment_len)
     }
@@ -62,7 +64,7 @@ struct Made {
 fn feed(frames: &[Owned], round_frames: usize, room: StepRoom, threads: usize) -> Made {
     let clocks = |now: CaptureTime| {
         let cluster = Estimate { offset: SignedMicros::ZERO, transit: Micros::ZERO };
-        Reading {
+        ClockReading {
             steady: SteadyTime::ZERO + now.since_zero(),
             wall: now.as_wall(),
             has_stepped: false,

@@ -1,7 +1,7 @@
 //! A live pipe on a given clock, judged by what it delivers and by its heartbeats.
 
 use crosstap_packet::link_type;
-use crosstap_protocol::clock::{ClockGuard, Estimate, Reading};
+use crosstap_protocol::clock::{ClockGuard, ClockReading, Estimate};
 use crosstap_protocol::messages::{Heartbeat, Hello, NodeAddress, ToNode};
 use crosstap_protocol::tap_buffer::{Capacity, TapBuffer};
 use crosstap_slice::{Sharding, StepRoom};
@@ -9,12 +9,12 @@ use crosstap_timing::{CaptureTime, MILLISECOND, Micros, SECOND, SteadyTime};
 use tempfile::NamedTempFile;
 
 use super::*;
-use crate::history::{self, Event, History};
+use crate::history::{self, History, HistoryEvent};
 
 const EPOCH: CaptureTime = CaptureTime::from_secs(1_800_000_000);
 
-fn clocks(ms: u64) -> Reading {
-    Reading {
+fn clocks(ms: u64) -> ClockReading {
+    ClockReading {
         steady: SteadyTime::from_millis(ms),
         wall: EPOCH.as_wall() + ms * MILLISECOND,
         has_stepped: false,
@@ -47,7 +47,7 @@ impl Tap {
         let buffer = TapBuffer::new(hello, vec![node], Capacity::fixed(1 << 30));
         let history = NamedTempFile::new().unwrap();
         let writer = History::open(history.path(), "a", hello).unwrap();
-        let shared = Arc::new(Shared::new("a", hello, buffer, Some(writer), max_skew));
+        let shared = Arc::new(SharedTap::new("a", hello, buffer, Some(writer), max_skew));
         let mut feed = LiveFeed::start(&shared, &slicing, EPOCH);
         feed.guard = ClockGuard::new(slicing.sharding.clone(), step, max_skew, clocks(0), EPOCH);
         let mut tap = Tap { pipe: LivePipe::new(feed, &slicing, EPOCH), history, now_ms: 0 };
@@ -64,7 +64,7 @@ impl Tap {
         let data = syn(stamp_ms);
         let frame = stamped(stamp_ms, &data);
         self.pipe.feed.guard.handle_clocks(clocks(self.now_ms));
-        self.pipe.handle_frame(&frame, Repair::default(), Origin { interface, stamp: Some(frame.time) });
+        self.pipe.handle_frame(&frame, Repair::default(), FrameOrigin { interface, stamp: Some(frame.time) });
     }
 
     /// Runs rounds. Before each, `arrive` gets its time.
@@ -106,8 +106,8 @@ impl Tap {
     /// The span in milliseconds, whether it is lossy, and the packets of each batch that has left since the start.
     fn batches(&self) -> Vec<(u64, u64, bool, u32)> {
         let ms = |time: CaptureTime| time.saturating_since(EPOCH) / MILLISECOND;
-        let batch = |line: history::Line| match line.event {
-            Event::Pushed { from, to, lossy, slices, .. } if to > EPOCH => {
+        let batch = |line: history::HistoryLine| match line.event {
+            HistoryEvent::Pushed { from, to, lossy, slices, .. } if to > EPOCH => {
                 Some((ms(from), ms(to), lossy, slices.iter().map(|slice| slice.1).sum()))
             }
             _ => None,
@@ -318,7 +318,7 @@ fn the_time_before_a_pipes_start_leaves_in_one_batch() {
     tap.flow(5000, 20, 0);
     let lines = history::read(tap.history.path()).unwrap();
     let is_before_start =
-        |line: &&history::Line| matches!(line.event, Event::Pushed { to, .. } if to <= EPOCH);
+        |line: &&history::HistoryLine| matches!(line.event, HistoryEvent::Pushed { to, .. } if to <= EPOCH);
     assert!(
         lines.iter().filter(is_before_start).count() <= 1,
         "the time before the start is in several batches"

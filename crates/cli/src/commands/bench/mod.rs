@@ -11,7 +11,7 @@ use std::sync::atomic::Ordering;
 
 use anstream::println;
 use anyhow::{Context, ensure};
-use crosstap_agent::{Faults, Pace, Source};
+use crosstap_agent::{Faults, PlaybackPace, Source};
 use crosstap_config::Config;
 use crosstap_local::{Launch, LocalCluster};
 use crosstap_protocol::status::Totals;
@@ -78,7 +78,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     );
 
     let (mut meter, stop) = (Meter::start(&cluster)?, process::stop_flag()?);
-    let pace = (!args.flat_out).then(|| Pace::starting_at(profile.start()));
+    let pace = (!args.flat_out).then(|| PlaybackPace::starting_at(profile.start()));
     let taps = recordings
         .into_iter()
         .map(|(tap, recording)| (tap.name, Source::recorded(recording, pace, Faults::default())));

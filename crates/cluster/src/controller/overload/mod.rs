@@ -13,7 +13,7 @@ mod tests;
 use crosstap_protocol::messages::Report;
 use crosstap_timing::{CaptureTime, Micros, SteadyTime};
 pub(crate) use feeds::Feeds;
-use pace::{Advance, Pace};
+use pace::{Advance, CommitPace};
 use positions::Positions;
 
 use super::capacity::busy_percent;
@@ -84,7 +84,7 @@ pub struct Overload {
     position: CaptureTime,
     epochs: u64,
     /// Since the last change of `paused`, and the last time that something other than load held the shards up.
-    pace: Pace,
+    pace: CommitPace,
     need: Option<Need>,
     /// How many were paused before the returns that have followed one another since.
     paused_before_returns: u16,

@@ -8,7 +8,7 @@ use super::LASTING;
 
 /// The moments at which the position moved. It moves a batch at a time, so readings in between would only add noise.
 #[derive(Default)]
-pub struct Pace(VecDeque<Advance>);
+pub struct CommitPace(VecDeque<Advance>);
 
 #[derive(Clone, Copy)]
 pub struct Advance {
@@ -35,7 +35,7 @@ impl Advance {
     }
 }
 
-impl Pace {
+impl CommitPace {
     pub fn add(&mut self, advance: Advance) {
         self.0.push_back(advance);
         while self.0.get(1).is_some_and(|second| advance.at - second.at >= LASTING) {

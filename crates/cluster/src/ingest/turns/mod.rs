@@ -20,7 +20,7 @@ use crosstap_protocol::turn::{Ask, Place, Turn};
 use crosstap_timing::{CaptureTime, HEARTBEAT, Micros, ROUND_TRIP, SteadyTime};
 use inflow::Inflow;
 pub(crate) use room::SpareMemory;
-use room::{HeldSlices, Room};
+use room::{HeldSlices, SliceRoom};
 
 use crate::node::LinkId;
 use crate::settings::Tuning;
@@ -34,10 +34,10 @@ const MAX_STEP_BYTES: u64 = 1 << 40;
 pub(super) struct Turns {
     me: NodeId,
     size: ClusterSize,
-    links: BTreeMap<LinkId, Link>,
+    links: BTreeMap<LinkId, LinkTurns>,
     /// The links that have asked, in the order in which they are served.
     queue: BTreeSet<(Precedence, Place, Rank, LinkId)>,
-    room: Room,
+    room: SliceRoom,
     inflow: Inflow,
     copies: CopiesFirst,
 }
@@ -60,7 +60,7 @@ impl ClusterSize {
 /// same few taps at once, whose own links would then be the bottleneck.
 type Rank = u64;
 
-struct Link {
+struct LinkTurns {
     rank: Rank,
     /// The least time in which a turn has been answered.
     round_trip: Micros,
@@ -91,7 +91,7 @@ impl Turns {
             size,
             links: BTreeMap::new(),
             queue: BTreeSet::new(),
-            room: Room::new(tuning, size.taps, size.step),
+            room: SliceRoom::new(tuning, size.taps, size.step),
             inflow: Inflow::default(),
             copies: CopiesFirst::default(),
         }
@@ -123,7 +123,7 @@ impl Turns {
         let state = TurnState::Sending { turn, since: now };
         self.links.insert(
             id,
-            Link {
+            LinkTurns {
                 rank,
                 round_trip: ROUND_TRIP,
                 step: None,

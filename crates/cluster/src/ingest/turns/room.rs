@@ -30,7 +30,7 @@ pub(crate) struct SpareMemory {
     pub is_stocking_up: bool,
 }
 
-pub(super) struct Room {
+pub(super) struct SliceRoom {
     /// For all standing turns. The two limits below leave it out.
     standing_bytes: u64,
     /// The most that may be taken for the sake of later steps than the awaited one.
@@ -63,11 +63,11 @@ struct HeldQueue {
     bytes: u64,
 }
 
-impl Room {
-    pub fn new(tuning: &Tuning, taps: u64, step: Micros) -> Room {
+impl SliceRoom {
+    pub fn new(tuning: &Tuning, taps: u64, step: Micros) -> SliceRoom {
         let standing_bytes = tuning.queue_bytes() / STANDING_ONE_IN;
         let queue_bytes = tuning.queue_bytes() - standing_bytes;
-        Room {
+        SliceRoom {
             standing_bytes,
             queue_bytes,
             window_bytes: tuning.window_bytes() - standing_bytes - queue_bytes / 2,

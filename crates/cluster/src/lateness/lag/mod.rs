@@ -45,7 +45,7 @@ pub(crate) struct LagTracker {
     /// own fault.
     out_of_touch_at: SteadyTime,
     /// The present in capture time. It runs on by itself while no tap is heard.
-    present: Option<Observation>,
+    present: Option<HeardTime>,
     /// Whether `present` has been set by a watermark that came since the node woke.
     is_present_fresh: bool,
     /// The progress of the slowest live tap, in ascending order.
@@ -62,12 +62,12 @@ pub(crate) struct LagTracker {
 
 /// A capture time, and when this node learnt of it.
 #[derive(Clone, Copy)]
-struct Observation {
+struct HeardTime {
     capture: CaptureTime,
     at: SteadyTime,
 }
 
-impl Observation {
+impl HeardTime {
     /// Where capture time is now if it has run on like the wall clock.
     fn advanced_to(self, now: SteadyTime) -> CaptureTime {
         self.capture + (now - self.at)
@@ -76,7 +76,7 @@ impl Observation {
 
 /// Every live tap had passed a capture time, or had been given up on.
 struct Pass {
-    observation: Observation,
+    observation: HeardTime,
     /// Whether the node was listening before this pass, and had no sign that others heard more. If not, earlier
     /// capture time may have been passed sooner than this.
     witnessed: bool,
@@ -90,7 +90,7 @@ pub(crate) struct TapLag {
     /// When part of a long message last arrived. On a full link, heartbeats wait behind it for seconds.
     sending_at: SteadyTime,
     /// A live feed's watermark, and when it last moved.
-    watermark: Option<Observation>,
+    watermark: Option<HeardTime>,
     holds: Holds,
     /// Whether the cluster was going on without it at the last review.
     is_given_up: bool,
@@ -237,7 +237,7 @@ impl LagTracker {
         let capture = beat.watermark;
         let transit = beat.clock.map_or(Micros::ZERO, |sample| lag.transit.handle_sample(sample, now));
         if capture > CaptureTime::ZERO && lag.watermark.is_none_or(|known| known.capture != capture) {
-            lag.watermark = is_live.then_some(Observation { capture, at: now });
+            lag.watermark = is_live.then_some(HeardTime { capture, at: now });
         }
         lag.holds.handle_heartbeat(cluster, &cluster.taps[usize::from(tap)], &mut beat, transit, now);
         lag.paused = if now < self.awake_since + SILENT { transit } else { Micros::ZERO };
@@ -275,7 +275,7 @@ impl LagTracker {
         let from = &mut self.taps[usize::from(tap)].awaited_from;
         *from = Some(waited.start).filter(|&start| start > CaptureTime::ZERO).max(*from);
         if self.present(now) < Some(waited.end) {
-            self.present = Some(Observation { capture: waited.end, at: now });
+            self.present = Some(HeardTime { capture: waited.end, at: now });
         }
     }
 
@@ -498,7 +498,7 @@ impl LagTracker {
         open: &[usize],
         position: CaptureTime,
         now: SteadyTime,
-    ) -> Option<Observation> {
+    ) -> Option<HeardTime> {
         let was_live = |tap: &Tap| tap.feed.map_or(tap.given_up > CaptureTime::ZERO, |feed| feed.live);
         if !open.iter().any(|&id| was_live(&cluster.taps[id])) {
             return None;
@@ -506,7 +506,7 @@ impl LagTracker {
         let watermarks = open.iter().filter_map(|&id| self.taps[id].watermark);
         // A tap that the shards have left behind says nothing of the present, however many there are like it. Only if
         // there is no other does the cluster wait for them, since it would otherwise refuse all packets for good.
-        let is_current = |own: &Observation| own.advanced_to(now) + self.step + RECONNECT >= position;
+        let is_current = |own: &HeardTime| own.advanced_to(now) + self.step + RECONNECT >= position;
         // When the last current tap falls silent, the present runs on until its records are out.
         let run_on = self.max_lag + DEFAULT_IDLE_TIMEOUT + EXPORT_ALLOWANCE;
         // So it does if no such tap has been heard. A shard that is stuck gains nothing by that.
@@ -518,7 +518,7 @@ impl LagTracker {
         let runs_on =
             has_open_records || watermarks.clone().any(|own| is_current(&own) && now - own.at <= run_on);
         let recent = watermarks.filter(|own| now - own.at <= self.max_lag && (is_current(own) || !runs_on));
-        let observation = |capture| Observation { capture, at: now };
+        let observation = |capture| HeardTime { capture, at: now };
         let heard = median(recent.map(|watermark| watermark.advanced_to(now))).map(observation);
         heard.or(self.present).or((position > CaptureTime::ZERO).then(|| observation(position)))
     }
@@ -536,7 +536,7 @@ impl LagTracker {
         let capture = slowest.unwrap_or(present.advanced_to(now));
         let was_outrun = std::mem::replace(&mut self.is_outrun, capture < position);
         if capture > self.passes.back().map_or(CaptureTime::ZERO, |pass| pass.observation.capture) {
-            let observation = Observation { capture, at: now };
+            let observation = HeardTime { capture, at: now };
             let witnessed = self.is_settled(now) && !was_outrun;
             // Heartbeats that waited for this node showed the taps further behind than they were.
             let is_stale = |pass: &mut Pass| {

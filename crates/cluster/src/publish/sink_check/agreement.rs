@@ -6,7 +6,7 @@ use crate::state::SinkId;
 
 /// What a peer that can read its sink says of the asking node's mark.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Answer {
+pub struct MarkAnswer {
     /// The sink that the peer has looked in.
     pub sink: SinkId,
     pub sees_mark: bool,
@@ -23,7 +23,7 @@ pub enum Verdict {
 
 /// Judges whether this node shares the peers' sink. Peers that already publish decide.
 /// While none does, as after a restart of all, most of the nodes that are up must agree.
-pub fn judge(answers: &[Answer], others_up: usize) -> Verdict {
+pub fn judge(answers: &[MarkAnswer], others_up: usize) -> Verdict {
     let seeing = answers.iter().filter(|answer| answer.sees_mark).count();
     match answers.iter().filter(|answer| answer.is_sure).map(|answer| answer.sees_mark).max() {
         Some(true) => Verdict::Shared,
@@ -41,8 +41,8 @@ mod tests {
     #[test]
     fn silence_proves_nothing_and_a_few_wrong_nodes_do_not_convince_each_other() {
         let [sees, lacks] =
-            [true, false].map(|sees_mark| Answer { sink: SinkId::FIRST, sees_mark, is_sure: false });
-        let sure = |answer| Answer { is_sure: true, ..answer };
+            [true, false].map(|sees_mark| MarkAnswer { sink: SinkId::FIRST, sees_mark, is_sure: false });
+        let sure = |answer| MarkAnswer { is_sure: true, ..answer };
         for (answers, others_up, verdict) in [
             (&[][..], 0, Verdict::Unknown),
             (&[sees], 4, Verdict::Unknown),

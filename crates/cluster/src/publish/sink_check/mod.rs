@@ -11,7 +11,7 @@ mod tests;
 
 use std::collections::VecDeque;
 
-pub use agreement::Answer;
+pub use agreement::MarkAnswer;
 use agreement::{Verdict, judge};
 use crosstap_protocol::ids::NodeId;
 use crosstap_timing::{Micros, RETRY, SteadyTime};
@@ -40,7 +40,7 @@ pub enum SinkEvent {
     Answered {
         mark: u64,
         node: NodeId,
-        answer: Option<Answer>,
+        answer: Option<MarkAnswer>,
     },
     /// The directory at the sink's address is no longer the one that took the mark.
     Swapped,
@@ -103,18 +103,18 @@ enum CheckStage {
     Marking {
         since: SteadyTime,
     },
-    Asking(Round),
+    Asking(CheckRound),
     /// The others see the mark. The node publishes once the cluster state has its address.
     Stating {
         due: SteadyTime,
     },
 }
 
-struct Round {
+struct CheckRound {
     since: SteadyTime,
     is_marked: bool,
     awaited: usize,
-    answers: Vec<(NodeId, Answer)>,
+    answers: Vec<(NodeId, MarkAnswer)>,
 }
 
 impl SinkCheck {
@@ -257,7 +257,7 @@ impl SinkCheck {
         let (mark, limit) = (self.mark, (2 * self.slowest).clamp(SHORTEST_ANSWER, LONGEST_ANSWER));
         let awaited = self.others(cluster).count();
         self.jobs.extend(self.others(cluster).map(|node| SinkJob::Ask { mark, node, limit }));
-        self.stage = CheckStage::Asking(Round { since: now, is_marked, awaited, answers: Vec::new() });
+        self.stage = CheckStage::Asking(CheckRound { since: now, is_marked, awaited, answers: Vec::new() });
         if awaited == 0 {
             self.end_round(cluster, now);
         }
@@ -272,7 +272,7 @@ impl SinkCheck {
     }
 
     fn end_round(&mut self, cluster: &ClusterState, now: SteadyTime) {
-        let CheckStage::Asking(Round { since, is_marked, answers, .. }) =
+        let CheckStage::Asking(CheckRound { since, is_marked, answers, .. }) =
             std::mem::replace(&mut self.stage, CheckStage::Idle)
         else {
             return;

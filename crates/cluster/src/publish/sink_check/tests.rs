@@ -53,7 +53,7 @@ impl Rig {
     }
 
     /// Carries out one attempt, in which both others answer alike. Returns the jobs that take no answer.
-    fn attempt(&mut self, answer: Option<Answer>) -> Vec<SinkJob> {
+    fn attempt(&mut self, answer: Option<MarkAnswer>) -> Vec<SinkJob> {
         self.now += SECOND;
         let mut rest = Vec::new();
         self.check.tick(self.now).into_iter().for_each(|command| self.apply(command));
@@ -69,8 +69,8 @@ impl Rig {
         rest
     }
 
-    fn answer(&self, sees_mark: bool, is_sure: bool) -> Option<Answer> {
-        Some(Answer { sink: self.cluster.sink.id(), sees_mark, is_sure })
+    fn answer(&self, sees_mark: bool, is_sure: bool) -> Option<MarkAnswer> {
+        Some(MarkAnswer { sink: self.cluster.sink.id(), sees_mark, is_sure })
     }
 }
 

@@ -9,24 +9,28 @@ impl ClusterState {
     pub fn apply(&mut self, Command(command): &Command) {
         self.version += 1;
         match command {
-            Kind::Boot { node, nonce } => self.boot(*node, *nonce),
-            Kind::Commit(commit) => self.commit(commit),
-            &Kind::Published { file, delay_us, late_records } => {
+            CommandKind::Boot { node, nonce } => self.boot(*node, *nonce),
+            CommandKind::Commit(commit) => self.commit(commit),
+            &CommandKind::Published { file, delay_us, late_records } => {
                 if self.members[file.commit.node.index()].outbox.remove(&file).is_some() {
                     self.totals.add(&Totals { worst_delay_us: delay_us, late_records, ..Totals::default() });
                 }
             }
-            Kind::Copied { holder, object_ids } => {
+            CommandKind::Copied { holder, object_ids } => {
                 object_ids.iter().for_each(|&id| self.add_holder(id, *holder))
             }
-            Kind::Place { placed_version, fence, shards } if *placed_version == self.placed_version => {
+            CommandKind::Place { placed_version, fence, shards }
+                if *placed_version == self.placed_version =>
+            {
                 fence.iter().for_each(|&node| self.fence(node));
                 shards.iter().for_each(|placement| self.place(placement));
                 self.placed_version = self.version;
             }
-            Kind::Taps(changes) => changes.iter().for_each(|&(tap, change)| self.change_tap(tap, change)),
-            Kind::Admin(admin) if self.allows(admin) => self.administer(admin),
-            Kind::Place { .. } | Kind::Admin(_) => {}
+            CommandKind::Taps(changes) => {
+                changes.iter().for_each(|&(tap, change)| self.change_tap(tap, change))
+            }
+            CommandKind::Admin(admin) if self.allows(admin) => self.administer(admin),
+            CommandKind::Place { .. } | CommandKind::Admin(_) => {}
         }
     }
 

@@ -98,10 +98,10 @@ struct Totals {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub struct Command(Kind);
+pub struct Command(CommandKind);
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-enum Kind {
+enum CommandKind {
     Boot { node: NodeId, nonce: u64 },
     Commit(Commit),
     Published { file: ObjectId, delay_us: u64, late_records: u64 },

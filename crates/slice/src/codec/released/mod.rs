@@ -26,12 +26,12 @@ pub fn upgrade(slice: Bytes, step: Micros) -> Result<Bytes, SliceError> {
 }
 
 /// Past the end it finds zeros.
-struct Cursor<'a> {
+struct ByteReader<'a> {
     bytes: &'a [u8],
     at: usize,
 }
 
-impl Cursor<'_> {
+impl ByteReader<'_> {
     /// A number of up to four `bytes`.
     fn number(&mut self, bytes: usize) -> u32 {
         self.at += bytes;
@@ -51,13 +51,13 @@ impl Cursor<'_> {
 
 /// A directory's keys, which are alike in both versions.
 #[derive(Default)]
-struct Keys {
+struct DirectoryKeys {
     /// The first word of each address in the previous IPv6 key.
     prefixes: [u32; 2],
 }
 
-impl Keys {
-    fn read(&mut self, directory: &mut Cursor, is_v6: bool) -> FlowKey {
+impl DirectoryKeys {
+    fn read(&mut self, directory: &mut ByteReader, is_v6: bool) -> FlowKey {
         if !is_v6 {
             return FlowKey::V4([(); _].map(|()| directory.number(1) as u8));
         }

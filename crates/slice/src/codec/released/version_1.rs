@@ -7,18 +7,18 @@
 use crosstap_packet::{Flags, Marks, Packet, Segment, Side};
 use crosstap_timing::CaptureTime;
 
-use super::{Cursor, Keys, SliceError, unzigzag};
+use super::{ByteReader, DirectoryKeys, SliceError, unzigzag};
 
 pub fn packets(slice: &[u8], last_us: u64) -> Result<Vec<Packet>, SliceError> {
-    let directory_at = Cursor { bytes: slice, at: 1 }.number(4) as usize;
-    let (mut packets, mut keys) = (Vec::new(), Keys::default());
-    let (mut run_at, mut directory) = (5, Cursor { bytes: slice, at: directory_at });
+    let directory_at = ByteReader { bytes: slice, at: 1 }.number(4) as usize;
+    let (mut packets, mut keys) = (Vec::new(), DirectoryKeys::default());
+    let (mut run_at, mut directory) = (5, ByteReader { bytes: slice, at: directory_at });
     while directory.at < slice.len() {
         let [head, bytes] = [(); 2].map(|()| directory.varint() as usize);
         let key = keys.read(&mut directory, head % 2 == 1);
         let coded = slice[..directory_at].get(run_at..).and_then(|rest| rest.get(..bytes));
         let coded = coded.filter(|_| (1..=bytes / 2).contains(&(head / 2))).ok_or(SliceError::Malformed)?;
-        let mut run = Run::open(Cursor { bytes: coded, at: 0 });
+        let mut run = RunDecoder::open(ByteReader { bytes: coded, at: 0 });
         packets.extend((0..head / 2).map(|_| Packet { key, segment: run.next(last_us) }));
         run_at += bytes;
     }
@@ -29,8 +29,8 @@ pub fn packets(slice: &[u8], last_us: u64) -> Result<Vec<Packet>, SliceError> {
     }
 }
 
-struct Run<'a> {
-    coded: Cursor<'a>,
+struct RunDecoder<'a> {
+    coded: ByteReader<'a>,
     time_us: u64,
     sides: [Expected; 2],
 }
@@ -43,9 +43,9 @@ struct Expected {
     ip_id_step: u16,
 }
 
-impl<'a> Run<'a> {
+impl<'a> RunDecoder<'a> {
     /// The opening has the first sender's numbers. The other endpoint is expected to mirror them.
-    fn open(mut coded: Cursor<'a>) -> Run<'a> {
+    fn open(mut coded: ByteReader<'a>) -> RunDecoder<'a> {
         let (control, ttl, seq) = (coded.number(1), coded.number(1) as u8, coded.number(4));
         let [ack, ts_val, ts_ecr] = [0x02, 0x04, 0x04].map(|bit| coded.optional(control & bit, 4));
         let marks = if ts_val | ts_ecr == 0 { Marks::default() } else { Marks::TIMESTAMPS };
@@ -55,7 +55,7 @@ impl<'a> Run<'a> {
                 Expected { segment: Segment { seq, ack, ts_val, ts_ecr, ..both }, ack_step: 0, ip_id_step: 0 }
             });
         sides.rotate_left(control as usize & 1);
-        Run { coded, time_us: u64::from(control >> 3) << 16, sides }
+        RunDecoder { coded, time_us: u64::from(control >> 3) << 16, sides }
     }
 
     fn next(&mut self, last_us: u64) -> Segment {

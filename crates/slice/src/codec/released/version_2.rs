@@ -79,24 +79,24 @@
 use crosstap_packet::{Flags, Marks, Packet, Segment, Side};
 use crosstap_timing::CaptureTime;
 
-use super::{Cursor, Keys, SliceError, unzigzag};
+use super::{ByteReader, DirectoryKeys, SliceError, unzigzag};
 use crate::codec::bits::BitReader;
 
 const LEAST_ITEM_BYTES: u32 = 4;
 
 pub fn packets(slice: &[u8], last_us: u64) -> Result<Vec<Packet>, SliceError> {
-    let mut items = Cursor { bytes: slice, at: 1 };
+    let mut items = ByteReader { bytes: slice, at: 1 };
     let [v4_runs, v6_runs, bytes] = [(); 3].map(|()| items.varint() as usize);
     let directory_at = items.at + bytes;
     let (mut packets, mut keys, mut directory) =
-        (Vec::new(), Keys::default(), Cursor { bytes: slice, at: directory_at });
+        (Vec::new(), DirectoryKeys::default(), ByteReader { bytes: slice, at: directory_at });
     for number in 0..v4_runs + v6_runs {
         let (later_items, bytes) = run_size(&mut directory);
         let (key, end) = (keys.read(&mut directory, number >= v4_runs), items.at + bytes as usize);
         if directory.at > slice.len() || end > directory_at || later_items >= bytes / LEAST_ITEM_BYTES {
             return Err(SliceError::Malformed);
         }
-        let mut run = Run::open(first_item(&mut items, last_us));
+        let mut run = RunDecoder::open(first_item(&mut items, last_us));
         packets.push(Packet { key, segment: run.last });
         packets.extend((0..later_items).map(|_| Packet { key, segment: run.next(&mut items, last_us) }));
         if items.at != end {
@@ -111,7 +111,7 @@ pub fn packets(slice: &[u8], last_us: u64) -> Result<Vec<Packet>, SliceError> {
 }
 
 /// A run's items less one, and their bytes.
-fn run_size(directory: &mut Cursor) -> (u32, u32) {
+fn run_size(directory: &mut ByteReader) -> (u32, u32) {
     let first = directory.number(1);
     let Some(items_bits) = [0, 5, 13].get(first as usize % 4) else {
         return (directory.number(4), directory.number(4));
@@ -124,7 +124,7 @@ fn sender(control: u32) -> Side {
     if control & 1 == 0 { Side::Low } else { Side::High }
 }
 
-fn first_item(items: &mut Cursor, last_us: u64) -> Segment {
+fn first_item(items: &mut ByteReader, last_us: u64) -> Segment {
     let [control, time_and_more, ttl, seq, window] = [1, 3, 1, 4, 2].map(|bytes| items.number(bytes));
     let [ack, ts_val, ts_ecr, ip_id, mut len, flags, mss] =
         [(1, 4), (2, 4), (3, 4), (4, 2), (5, 2), (6, 1), (7, 2)]
@@ -155,7 +155,7 @@ fn first_item(items: &mut Cursor, last_us: u64) -> Segment {
     item
 }
 
-fn read_more(items: &mut Cursor, item: &mut Segment) {
+fn read_more(items: &mut ByteReader, item: &mut Segment) {
     let listed = items.number(1);
     if let bytes @ 1.. = [0, 2, 3, 4][listed as usize % 4] {
         item.sack_start = item.ack.wrapping_add(unzigzag(items.number(bytes)));
@@ -168,7 +168,7 @@ fn read_more(items: &mut Cursor, item: &mut Segment) {
     item.mss ^= items.optional(listed & 0x20, 2) as u16;
 }
 
-struct Run {
+struct RunDecoder {
     last: Segment,
     sides: [Expected; 2],
 }
@@ -181,8 +181,8 @@ struct Expected {
     repeats: [u32; 2],
 }
 
-impl Run {
-    fn open(first: Segment) -> Run {
+impl RunDecoder {
+    fn open(first: Segment) -> RunDecoder {
         let seq = first.seq.wrapping_add(first.flags.any(Flags::SYN).into()).wrapping_add(first.len);
         let mirrored = Segment {
             seq: first.ack,
@@ -195,10 +195,10 @@ impl Run {
         let mut sides = [Segment { seq, ..first }, mirrored]
             .map(|last| Expected { last, repeats: [1, first.len.max(1)] });
         sides.rotate_left(first.sender as usize);
-        Run { last: first, sides }
+        RunDecoder { last: first, sides }
     }
 
-    fn next(&mut self, items: &mut Cursor, last_us: u64) -> Segment {
+    fn next(&mut self, items: &mut ByteReader, last_us: u64) -> Segment {
         let control = items.number(1);
         let [pause_us, ip_id, seq, ack, ts_val, ts_ecr, len, window] = read_lanes(items);
         let (sender, time_us) =
@@ -239,7 +239,7 @@ fn swap_repeat(stored: u32, repeat: &mut u32) -> u32 {
     value
 }
 
-fn read_lanes(items: &mut Cursor) -> [u32; 8] {
+fn read_lanes(items: &mut ByteReader) -> [u32; 8] {
     let Some(layout) = LAYOUTS.get(items.number(1) as usize) else {
         let mut choices = 0;
         return std::array::from_fn(|lane| {

@@ -10,7 +10,7 @@ use super::{
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::segment_kinds::is_ordinary;
 use crate::seq::{SAME_CLOCK, SegmentExt, SeqNumber, ShortTime, Timestamp};
-use crate::sequence::{Ack, LONG_HOLD, SegmentContext, Stream};
+use crate::sequence::{AckEffect, LONG_HOLD, SegmentContext, Stream};
 
 /// So many repeats show whether they are the rule.
 const TELLING_REPEATS: u32 = 32;
@@ -149,7 +149,7 @@ impl LatestPacket<'_> {
     /// packet.
     pub fn is_older_than(&self, segment: &Segment) -> bool {
         Fingerprint::of(segment).counts_up_from(self.fingerprint)
-            || Ack::of(segment, self.ack) == Ack::Advances
+            || AckEffect::of(segment, self.ack) == AckEffect::Advances
             || (segment.marks.any(Marks::TIMESTAMPS)
                 && self.ts_val.is_some_and(|ts_val| (1..=SAME_CLOCK).contains(&(segment.ts_val() - ts_val))))
     }

@@ -4,15 +4,15 @@ use std::collections::vec_deque::{Iter, IterMut};
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use crate::stored::{Reader, Stored};
+use crate::stored::{StateReader, Stored};
 
 /// No search covers more packets than this. A longer list has an index.
 const MAX_SEARCHED: usize = 256;
 /// B-tree nodes can be half empty.
-const INDEX_ENTRY_BYTES: usize = 2 * size_of::<(Key, usize)>();
+const INDEX_ENTRY_BYTES: usize = 2 * size_of::<(RecentKey, usize)>();
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(super) struct Key {
+pub(super) struct RecentKey {
     pub vantage: u8,
     pub seq: u32,
     pub hash: u32,
@@ -20,7 +20,7 @@ pub(super) struct Key {
 
 /// A packet that can be listed.
 pub(super) trait Keyed {
-    fn key(&self) -> Key;
+    fn key(&self) -> RecentKey;
 }
 
 #[derive(Clone, Debug)]
@@ -33,7 +33,7 @@ pub(super) struct RecentPackets<P> {
 #[derive(Clone, Debug)]
 struct KeyIndex {
     /// The number of each key's newest packet. They count up from the oldest one's, which is `first`.
-    numbers: BTreeMap<Key, usize>,
+    numbers: BTreeMap<RecentKey, usize>,
     first: usize,
 }
 
@@ -85,14 +85,14 @@ impl<P: Keyed> RecentPackets<P> {
     }
 
     /// The packets among which to look for a key: all of a short list, and else the newest that has it.
-    pub fn like(&mut self, key: Key) -> IterMut<'_, P> {
+    pub fn like(&mut self, key: RecentKey) -> IterMut<'_, P> {
         self.search(|index| index.numbers.get(&key).map(|number| number - index.first).map(|at| at..at + 1))
     }
 
     /// The packets among which to look for the bytes from a key's `seq` on: all of a short list, and else the
     /// neighbours of the one that begins last before them.
-    pub fn around(&mut self, key: Key) -> IterMut<'_, P> {
-        let up_to = |seq| Key { seq: 0, hash: 0, ..key }..=Key { seq, hash: u32::MAX, ..key };
+    pub fn around(&mut self, key: RecentKey) -> IterMut<'_, P> {
+        let up_to = |seq| RecentKey { seq: 0, hash: 0, ..key }..=RecentKey { seq, hash: u32::MAX, ..key };
         self.search(|index| {
             let last_up_to = |seq| index.numbers.range(up_to(seq)).next_back();
             // Sequence numbers wrap.
@@ -130,7 +130,7 @@ impl<P: Stored> Stored for RecentPackets<P> {
         self.list.put(out);
     }
 
-    fn get(input: &mut Reader) -> Option<Self> {
+    fn get(input: &mut StateReader) -> Option<Self> {
         Some(RecentPackets { list: Stored::get(input)?, index: None })
     }
 }

@@ -8,7 +8,7 @@ use super::sighting::PlacedSighting;
 use super::vantage::Vantage;
 use crate::dedup::same_tap::Fingerprint;
 use crate::seq::{SegmentExt, SeqNumber};
-use crate::sequence::Ack;
+use crate::sequence::AckEffect;
 use crate::stored::{Stored, stored_struct};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
@@ -35,7 +35,7 @@ impl AckEvidence {
     ) -> Option<bool> {
         let segment = sighting.segment;
         let (is_pure_ack, advances) =
-            (segment.seq_len() == 0, Ack::of(segment, vantage.highest_ack()) == Ack::Advances);
+            (segment.seq_len() == 0, AckEffect::of(segment, vantage.highest_ack()) == AckEffect::Advances);
         let reached = self.awaited.take_if(|&mut (_, ack)| {
             advances
                 && !ack.is_after(segment.ack())

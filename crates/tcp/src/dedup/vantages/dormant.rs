@@ -7,12 +7,12 @@ use super::series_score::SeriesScore;
 use super::vantage::{SilenceBits, Vantage};
 use crate::connection::HalfConnection;
 use crate::dedup::same_tap::DuplicateFilter;
-use crate::dormant::{Revival, Standing};
+use crate::dormant::{Revival, StreamStanding};
 use crate::sequence::Stream;
-use crate::stored::{Reader, Stored};
+use crate::stored::{StateReader, Stored};
 
 impl Vantages {
-    pub fn put_dormant(sender: &HalfConnection, standing: Standing, out: &mut Vec<u8>) {
+    pub fn put_dormant(sender: &HalfConnection, standing: StreamStanding, out: &mut Vec<u8>) {
         let is_needed = |vantages: &&Vantages| {
             vantages.has_duplicates() || (vantages.in_series() && vantages.on_route().count() > 1)
         };
@@ -41,7 +41,7 @@ impl Vantages {
         }
     }
 
-    pub fn get_dormant(sender: &mut HalfConnection, revival: Revival, input: &mut Reader) -> Option<()> {
+    pub fn get_dormant(sender: &mut HalfConnection, revival: Revival, input: &mut StateReader) -> Option<()> {
         let count = u8::get(input)?;
         if count == 0 {
             return Some(());

@@ -4,11 +4,11 @@ use crosstap_packet::TapId;
 
 use super::ack_evidence::AckEvidence;
 use super::join::Join;
-use super::overlap::Overlap;
+use super::overlap::VantageOverlap;
 use super::repeat_tally::RepeatTally;
 use crate::rtt::ParallelRtt;
 use crate::seq::ShortTime;
-use crate::stored::{Reader, Stored, stored_struct};
+use crate::stored::{StateReader, Stored, stored_struct};
 
 /// What vantages need only after loss between them, or if they have not been in series from the start.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
@@ -24,7 +24,7 @@ pub(super) struct Extras {
     pub(super) parallel_rtt: Option<Box<ParallelRtt>>,
     /// The TTLs that a tap's vantage had before its route changed. Packets on the old route may still come.
     pub(super) former_ttls: Box<[(TapId, u8)]>,
-    pub(super) overlap: Option<Box<Overlap>>,
+    pub(super) overlap: Option<Box<VantageOverlap>>,
 }
 
 // One established connection in seven has them, and the allocator rounds anything larger up by a quarter.
@@ -106,7 +106,7 @@ stored_struct!(LinkLoss {
 
 impl LinkLoss {
     /// Version 1 kept one sum for all links, with the worst link and its share.
-    pub(super) fn get_v1(input: &mut Reader) -> Option<LinkLoss> {
+    pub(super) fn get_v1(input: &mut StateReader) -> Option<LinkLoss> {
         let ((settled, link), _share): (_, u32) = Stored::get(input)?;
         Some(LinkLoss { link, settled, ..LinkLoss::default() })
     }

@@ -12,7 +12,7 @@ use crate::connection::{HalfConnection, SeenFlags};
 use crate::dedup::same_tap::{Copied, Fingerprint, lacks_id_and_timestamp};
 use crate::seq::{MAX_WINDOW, SegmentExt};
 use crate::sequence::{
-    Ack, Data, Observation, SegmentContext, SequenceCounters, Stream, StreamFront, fits_timer,
+    AckEffect, DataOrder, Observation, SegmentContext, SequenceCounters, Stream, StreamFront, fits_timer,
 };
 
 /// The unit of a vantage's `lag`.
@@ -227,7 +227,7 @@ impl HalfConnection {
             in_order_here,
             timely: context.silence <= context.lag,
             // A device between taps in series may shift the timestamps.
-            has_newer_numbers: Ack::of(segment, self.highest_ack()) == Ack::Advances
+            has_newer_numbers: AckEffect::of(segment, self.highest_ack()) == AckEffect::Advances
                 || (!vantages.series_score.is_proof() && self.has_older_timestamp_than(segment)),
             awaited: context.ack.filter(|&ack| context.clocks_agree && segment.end().is_after(ack)),
             ends_timeout: fits_timer(context.silence, context.rtt),
@@ -278,7 +278,7 @@ impl HalfConnection {
         {
             self.seen.insert(SeenFlags::SPRAYED);
         }
-        let ack = Ack::of(segment, vantage.highest_ack());
+        let ack = AckEffect::of(segment, vantage.highest_ack());
         if joins && sighting.is_newest() {
             vantage.inherit(self);
         } else if !segment.flags.any(Flags::RST) {
@@ -292,7 +292,7 @@ impl HalfConnection {
         } else if joins {
             vantage.pending_copies = u32::MAX;
         }
-        let data = if fills_in_order { Data::InOrder } else { Data::of(&coverage) };
+        let data = if fills_in_order { DataOrder::InOrder } else { DataOrder::of(&coverage) };
         // A first packet with another TTL may have been injected on the way.
         Observation {
             timed: vantage.tap == self.tap && (vantage.ttl == self.ttl || !joins),
@@ -378,8 +378,8 @@ impl HalfConnection {
         }
         let observed = Observation {
             timed,
-            data: Data::of(&own),
-            ack: Ack::of(segment, vantage.highest_ack()),
+            data: DataOrder::of(&own),
+            ack: AckEffect::of(segment, vantage.highest_ack()),
             ..Observation::default()
         };
         vantages.count_copies(copies, segment.len.saturating_sub(new_bytes));

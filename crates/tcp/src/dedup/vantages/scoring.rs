@@ -12,7 +12,7 @@ use super::vantage::Vantage;
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::dedup::same_tap;
 use crate::seq::SegmentExt;
-use crate::sequence::{Ack, LONG_HOLD, SegmentContext};
+use crate::sequence::{AckEffect, LONG_HOLD, SegmentContext};
 
 /// The score's floor, so that a few matches can still overturn a long run in parallel.
 const LEAST: i8 = -16;
@@ -44,7 +44,7 @@ impl Vantages {
             score = score.saturating_sub(MISSED_SYN);
         }
         let mut acks = self.extras.as_ref().map_or_else(AckEvidence::default, |extras| extras.acks);
-        let raises_highest = Ack::of(sighting.segment, sender.highest_ack()) == Ack::Advances;
+        let raises_highest = AckEffect::of(sighting.segment, sender.highest_ack()) == AckEffect::Advances;
         let match_score = match acks.check(sighting, &self.list[sighting.at], sender.ack, raises_highest) {
             Some(true) if same_tap::lacks_id_and_timestamp(segment) => MATCH / 2,
             Some(true) => MATCH,
@@ -213,7 +213,7 @@ impl Vantages {
                 false => 0,
             };
         }
-        let advances = Ack::of(segment, own.highest_ack()) == Ack::Advances;
+        let advances = AckEffect::of(segment, own.highest_ack()) == AckEffect::Advances;
         // Picked up midway, a stream of pure ACKs has no SYN to match, so its first packet is used.
         let repeats_first = advances && !sender.has(SeenFlags::ANY_SYN) && segment.ack() == sender.first_ack;
         match () {

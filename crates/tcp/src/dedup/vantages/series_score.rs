@@ -5,7 +5,7 @@
 //! is behind brings something that no other has seen. One match is not proof, since a retransmission that
 //! takes another route repeats bytes too.
 
-use crate::stored::{Reader, Stored};
+use crate::stored::{StateReader, Stored};
 
 /// What the score gains when a packet looks like the copy of one that another vantage has seen.
 pub(super) const MATCH: i8 = 4;
@@ -49,7 +49,7 @@ impl Stored for SeriesScore {
         self.0.put(out);
     }
 
-    fn get(input: &mut Reader) -> Option<SeriesScore> {
+    fn get(input: &mut StateReader) -> Option<SeriesScore> {
         i8::get(input).map(SeriesScore)
     }
 }

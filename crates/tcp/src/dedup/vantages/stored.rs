@@ -13,7 +13,7 @@ use crate::connection::HalfConnection;
 use crate::dedup::same_tap::Fingerprint;
 use crate::sequence::{LossLanes, Stream};
 use crate::stored::flat::{COMMON_GROUPS, FlatReader, FlatState, LaneGroup, join, split};
-use crate::stored::{Reader, Stored, unzigzag, unzigzag_micros, zigzag};
+use crate::stored::{StateReader, Stored, unzigzag, unzigzag_micros, zigzag};
 
 /// The parts that not all vantages have.
 const HAS_DUPLICATES: u8 = 1;
@@ -39,8 +39,8 @@ impl Stored for Extras {
         }
     }
 
-    fn get(input: &mut Reader) -> Option<Extras> {
-        fn part<T: Stored + Default>(present: &mut u8, input: &mut Reader) -> Option<T> {
+    fn get(input: &mut StateReader) -> Option<Extras> {
+        fn part<T: Stored + Default>(present: &mut u8, input: &mut StateReader) -> Option<T> {
             let is_present = std::mem::replace(present, *present >> 1) & 1 != 0;
             if is_present { T::get(input) } else { Some(T::default()) }
         }
@@ -150,7 +150,7 @@ impl Vantages {
     }
 
     /// Reads the form that versions 1 and 2 stored.
-    pub fn get_old(sender: &HalfConnection, input: &mut Reader) -> Option<Vantages> {
+    pub fn get_old(sender: &HalfConnection, input: &mut StateReader) -> Option<Vantages> {
         let (copies, copied_bytes) = Stored::get(input)?;
         let (duplicates, extras) = Stored::get(input)?;
         let (series_score, joining_packet) = Stored::get(input)?;
@@ -268,7 +268,7 @@ fn unseen(sender: &HalfConnection, LossLanes(own): LossLanes) -> LossLanes {
     LossLanes(std::array::from_fn(|lane| all[lane].wrapping_sub(own[lane])))
 }
 
-fn get_old_vantage(sender: &HalfConnection, input: &mut Reader) -> Option<Vantage> {
+fn get_old_vantage(sender: &HalfConnection, input: &mut StateReader) -> Option<Vantage> {
     let stream = Stream::get_old_near(sender.stream.start, sender.stream.next, input)?;
     let (ack, since_offset) = Stored::get(input)?;
     let (fingerprint, pending_copies) = Stored::get(input)?;

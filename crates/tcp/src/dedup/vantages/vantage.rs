@@ -6,7 +6,7 @@ use crosstap_timing::ShortMicros;
 use super::delay::Timing;
 use crate::dedup::same_tap::Fingerprint;
 use crate::seq::{SegmentExt, SeqNumber, ShortTime, Timestamp};
-use crate::sequence::{Ack, Stream};
+use crate::sequence::{AckEffect, Stream};
 
 /// So many retransmissions in a row are not lost by chance on a link that still works.
 const VAIN_RETRIES: u8 = 3;
@@ -54,7 +54,7 @@ impl Vantage {
         {
             self.ts_val = segment.ts_val();
         }
-        if Ack::of(segment, self.highest_ack()) == Ack::Advances {
+        if AckEffect::of(segment, self.highest_ack()) == AckEffect::Advances {
             (self.ack, self.has_ack) = (segment.ack(), true);
         }
     }

@@ -15,7 +15,7 @@ use super::INITIAL_TIMEOUT;
 use super::sample::{Awaits, RttSample};
 use crate::ageing::Ageing;
 use crate::seq::{SegmentExt, SeqNumber, ShortTime};
-use crate::sequence::{Ack, Data, Observation};
+use crate::sequence::{AckEffect, DataOrder, Observation};
 use crate::stored::{Stored, stored_struct};
 
 /// Two packets that were sent together cross parallel taps at most this far apart.
@@ -101,24 +101,24 @@ impl ParallelRtt {
         let changes_tap = std::mem::replace(pick(&mut self.latest_taps, from_high), tap) != tap;
         *pick(&mut self.clocks_agree, from_high) |= is_next
             && changes_tap
-            && observed.data == Data::InOrder
+            && observed.data == DataOrder::InOrder
             && segment.short_time() - before.last <= BACK_TO_BACK;
 
-        self.clocks_disagree |=
-            observed.data == Data::InOrder && before.peer_ack.is_some_and(|ack| !segment.end().is_after(ack));
+        self.clocks_disagree |= observed.data == DataOrder::InOrder
+            && before.peer_ack.is_some_and(|ack| !segment.end().is_after(ack));
 
         let max_age = INITIAL_TIMEOUT + lag;
         self.samples.retain(|own| own.sample.age_at(segment) <= max_age);
         // A reply that carries data may have waited for its application.
         let is_answer = usable
-            && observed.ack == Ack::Advances
+            && observed.ack == AckEffect::Advances
             && (segment.seq_len() == 0 || segment.flags.any(Flags::SYN))
             && !segment.marks.any(Marks::SACK);
         if is_answer {
             self.pair_or_keep(!from_high, tap, RttSample::of_early_ack(segment), segment, lag);
         }
         match observed.data {
-            Data::OutOfOrder => {
+            DataOrder::OutOfOrder => {
                 let is_before = |own: &TapSample| !own.sample.awaited_ack().is_after(segment.seq());
                 self.samples.retain(|own| own.from_high != from_high || is_before(own));
                 // An early clock may have shown the answer to this SYN before it.
@@ -126,7 +126,7 @@ impl ParallelRtt {
                     self.pairs.retain(|pair| pair.from_high != from_high);
                 }
             }
-            Data::InOrder if usable => {
+            DataOrder::InOrder if usable => {
                 self.pair_or_keep(from_high, tap, RttSample::of_data(segment), segment, lag)
             }
             _ => {}

@@ -6,7 +6,7 @@ use smallvec::SmallVec;
 use super::{ResentRun, ResentRuns, RunKind};
 use crate::seq::{MAX_WINDOW, SegmentExt, SeqNumber, ShortTime};
 use crate::stored::{
-    Reader, Stored, number_bytes, number_in, unzigzag, unzigzag_micros, zigzag, zigzag_micros,
+    StateReader, Stored, number_bytes, number_in, unzigzag, unzigzag_micros, zigzag, zigzag_micros,
 };
 
 /// Some changes unpack and pack all the runs, so a longer list stays unpacked.
@@ -108,7 +108,7 @@ impl Stored for Unmatched {
         }
     }
 
-    fn get(input: &mut Reader) -> Option<Unmatched> {
+    fn get(input: &mut StateReader) -> Option<Unmatched> {
         let (mut list, mut unmatched) = (ResentRuns::get(input)?, Unmatched::default());
         list.forgotten = Stored::get(input)?;
         unmatched.settle(&mut list);
@@ -198,7 +198,7 @@ impl Stored for PackedRuns {
         out.extend_from_slice(self.0.get(1..).unwrap_or_default());
     }
 
-    fn get(input: &mut Reader) -> Option<PackedRuns> {
+    fn get(input: &mut StateReader) -> Option<PackedRuns> {
         let (list, mut packed) = (ResentRuns::get(input)?, PackedRuns::default());
         (list.runs.len() <= MAX_PACKED_RUNS).then(|| packed.set(&list.runs))?;
         Some(packed)
@@ -207,7 +207,7 @@ impl Stored for PackedRuns {
 
 impl ResentRuns {
     /// Reads the number of runs, and then them.
-    fn get(input: &mut Reader) -> Option<ResentRuns> {
+    fn get(input: &mut StateReader) -> Option<ResentRuns> {
         let (mut list, mut packing) = (ResentRuns::default(), Packing::default());
         for _ in 0..u32::get(input)? {
             list.runs.push(packing.take(u64::get(input)?, || u32::get(input))?);
@@ -344,7 +344,7 @@ mod tests {
                 assert_eq!(own, expected, "seed {seed}");
                 own.put(&mut bytes);
                 assert_eq!(
-                    Unmatched::get(&mut Reader { bytes: &bytes, version: crate::STATE_VERSION }),
+                    Unmatched::get(&mut StateReader { bytes: &bytes, version: crate::STATE_VERSION }),
                     Some(expected)
                 );
                 appended += usize::from(is_appended);

@@ -4,12 +4,12 @@ use crosstap_protocol::ids::ShardId;
 
 use super::*;
 use crate::lateness::{Moment, Waits};
-use crate::worker::{Progress, WaitReport};
+use crate::worker::{WaitReport, WorkerProgress};
 
 impl Listener {
     fn review(&self, waits: &mut Waits, analysed: CaptureTime, workers_percent: u64) -> WaitReport {
         let (cluster, lags, wall) = (&self.cluster, &self.lags, Some(self.present().as_wall()));
-        let mut progress = Progress { is_waiting: true, ..Progress::default() };
+        let mut progress = WorkerProgress { is_waiting: true, ..WorkerProgress::default() };
         progress.awaited.add((analysed, ShardId(0)));
         waits.review(Moment { cluster, lags, now: self.now, wall, workers_percent }, &progress).unwrap()
     }

@@ -12,7 +12,7 @@ use crate::stored::{Stored, stored_struct};
 
 /// What one vantage has repeated of the others' bytes.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct Overlap {
+pub(super) struct VantageOverlap {
     vantage: u8,
     /// One of the packets is that with which another vantage joined, and this one has skipped nothing since.
     pub(super) has_joining_packet: bool,
@@ -24,7 +24,7 @@ pub(super) struct Overlap {
     retransmitted_bytes: u64,
 }
 
-stored_struct!(Overlap {
+stored_struct!(VantageOverlap {
     vantage,
     has_joining_packet,
     packets,
@@ -35,7 +35,7 @@ stored_struct!(Overlap {
     retransmitted_bytes
 });
 
-impl Overlap {
+impl VantageOverlap {
     /// Adds a segment that has raised the direction's counts from `before` to `after`.
     pub(super) fn add(&mut self, segment: &Segment, before: SequenceCounters, after: SequenceCounters) {
         self.packets = self.packets.saturating_add(1);

@@ -1,13 +1,13 @@
-//! Keeps a direction's [`Overlap`] up to date, and recounts it as copies once the vantages prove to be in series.
+//! Keeps a direction's [`VantageOverlap`] up to date, and recounts it as copies once the vantages prove to be in series.
 
-use super::Overlap;
+use super::VantageOverlap;
 use crate::connection::HalfConnection;
 use crate::dedup::vantages::Vantages;
 use crate::dedup::vantages::sighting::PlacedSighting;
 use crate::sequence::SequenceCounters;
 
 impl Vantages {
-    pub(in crate::dedup::vantages) fn overlap_at(&self, at: usize) -> Option<Overlap> {
+    pub(in crate::dedup::vantages) fn overlap_at(&self, at: usize) -> Option<VantageOverlap> {
         self.extras.as_ref()?.overlap.as_deref().copied().filter(|overlap| usize::from(overlap.vantage) == at)
     }
 
@@ -37,8 +37,8 @@ impl Vantages {
             self.joining_packet == Some(sighting.fingerprint) && sighting.in_order_on_vantage;
         let overlaps = (sighting.segment.len > 0 && !sighting.is_new())
             && (is_joining_packet || (is_match && (carries_on || own.is_some())));
-        if let Some(mut own) =
-            own.or(overlaps.then(|| Overlap { vantage: sighting.at as u8, ..Overlap::default() }))
+        if let Some(mut own) = own
+            .or(overlaps.then(|| VantageOverlap { vantage: sighting.at as u8, ..VantageOverlap::default() }))
         {
             let has_skipped = sighting.segment.len > 0 && !carries_on;
             own.has_joining_packet =
@@ -48,7 +48,7 @@ impl Vantages {
         overlaps
     }
 
-    fn take_back(&mut self, overlap: Overlap, sender: &mut HalfConnection) {
+    fn take_back(&mut self, overlap: VantageOverlap, sender: &mut HalfConnection) {
         let lower = |counters: &mut SequenceCounters| {
             counters.retransmissions = counters.retransmissions.saturating_sub(overlap.retransmissions);
             counters.repeats = counters.repeats.saturating_sub(overlap.repeats);
