@@ -47,6 +47,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [The tap, a second time](tap-speed.md) | One stream of bits, smaller chunks, and the designs that gained nothing. |
 | [Takeovers](takeovers.md) | Restarts and upgrades with no gap, and the frames that the kernel stamps twice. |
 | [Several cores](live-cores.md) | One thread keeps the packets in order, while others parse and code. The kernel's fanout lost. |
+| [Routing alone](routing-alone.md) | A live tap's thread only routes packets, and another files them by shard. Dividing the connections among threads lost. |
 | [Reading files](reading-files.md) | Bookmarks and a cheaper first reading; the fixed costs of `demo`. |
 
 ### One connection

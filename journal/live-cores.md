@@ -2,7 +2,7 @@
 
 ## Problem
 One thread did nine tenths of a live agent's work. By its CPU time it managed 6.5 M packets/s, or 4.4 M SYNs/s, and a 40 Gb/s mirror has 6.25 M before any burst.
-The aim was 2.5 times as much on four cores as on one, with the same records. **On a busy machine we measured about twice as much.** An idle one has not been tried.
+The aim was 2.5 times as much on four cores as on one, with the same records. **On a busy machine we measured about twice as much.** [A later change](routing-alone.md) took more off the feed's thread.
 
 ## Options
 
@@ -95,7 +95,7 @@ So two serial stages were about equally slow. Each change was timed alternately 
 
 On the veth pair one core took 8.6 and 7.9 before both changes, and 7.8, 9.0 and 9.7 between them.
 With both, four pairs gave 1.9, 2.8, 2.8 and 2.4 times, so the aim is met in half of them. Behind the interface three pairs gave 2.0, 1.3 and 2.7, which misses it.
-There the feed's thread never rests, and needs 23 ns at best of the 48 or more that one core takes. Going further means dividing the directions and logs among threads, which we did not build.
+There the feed's thread never rests, and needs 23 ns at best of the 48 or more that one core takes. Going further means dividing the directions and logs among threads, which [we tried later](routing-alone.md).
 
 ## Frames lost in rings that have room
 

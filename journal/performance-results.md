@@ -165,7 +165,17 @@ The host held the processors back for 3.9 s in 80ce08a3's second run, and for at
 | a full-size tap: its agent's ns a packet | 137, 140, 138 | 69, 62, 65 | **1.99, 2.26, 2.12** | 2.5 |
 
 With the default, a packet took 3.92 B on the wire for 6.90, and 1.42 B in commits for 1.51. A connection was 423 to 451 B resident, for 476 to 491.
-One record of 1.9 M was partial in each run, where 80ce08a3 had none. It is `ambiguous`: four keep-alives at two taps, of which one tap saw only three, and the first came 5 ms into the capture. VLAN, MPLS and GTP-U were last timed in [the pass over the tap](tap-speed.md).
+One record of 1.9 M was partial in each run, where 80ce08a3 had none. It is `ambiguous`: four keep-alives at two taps, of which one tap saw only three, and the first came 5 ms into the capture.
+
+`bench` cannot wrap frames, so `tap_speed` timed VLAN, MPLS and GTP-U at 2a0d6416, with seed 39157 on a busy Zen 5 with AVX-512, and under 1% steal. 80ce08a3 ran e642142f's copy of the example, without its `set_tunnel_depth`.
+Its full-size tap has no TLS and no generator beside it, so it does not replace the row above.
+
+| ns a packet | 80ce08a3 | 2a0d6416 | ratios of those, at once on one core | ratios of alternating runs | aim |
+|---|---|---|---|---|--:|
+| VLAN | 57, 58, 67, 76, 68 | 40, 47, 48, 51, 48 | 1.43, 1.24, 1.40, 1.48, 1.42 | 2.00, 1.08, 1.90, 1.61, 1.10 | 1 |
+| MPLS | 92, 116, 79, 88, 101 | 57, 74, 58, 59, 61 | 1.62, 1.56, 1.37, 1.50, 1.67 | 2.07, 1.44, 1.92, 1.96, 1.47 | 1 |
+| GTP-U | 90, 99, 88, 103, 99 | 64, 65, 67, 72, 72 | 1.40, 1.51, 1.32, 1.43, 1.38 | 1.17, 1.72, 1.69, 1.50, 1.29 | 1 |
+| a full-size tap | 146, 135, 114, 142, 128 | 50, 46, 51, 52, 53 | 2.90, 2.92, **2.22**, 2.72, **2.42** | 3.56, 2.75, 3.06, 2.51, 2.64 | 2.5 |
 
 Two earlier series ran four kinds at once, which crowds the machine more. d617a5f5 has all of [the last pass](short-connections-again.md) but the sums by route, and they gain under 2%.
 **So `packets=10` and lone SYNs are level with 80ce08a3 rather than surely ahead.**
