@@ -3,6 +3,8 @@
 ## Problem
 With the default `resume-window` and 1.5 times too little processor, [only 33% of the connections](overload-on-real-nodes.md) had whole, punctual records in the ninth minute. The aim is half.
 
+[Serving the low shards first](low-shards-first.md) was built later, and meets the aim.
+
 ## What limits the share
 A bare majority of 74 in 144 shards should go at a speed of 1.3 under that load. On real nodes it went at 1.03 to 1.25, so the backlog often shrinks far more slowly than the rule expected.
 
