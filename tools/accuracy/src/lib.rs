@@ -7,7 +7,7 @@ mod feeds;
 pub mod gate;
 mod generated;
 pub mod lab;
-mod pcap;
+pub mod pcap;
 mod peaks;
 pub mod peers;
 pub mod public;

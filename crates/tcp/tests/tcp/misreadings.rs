@@ -124,6 +124,18 @@ fn a_sampled_mirror_that_times_a_direction_hides_no_retransmission() {
 }
 
 #[test]
+#[should_panic(expected = "seed 240738")]
+fn the_rarest_handovers_are_right_or_null() {
+    assert_right_or_null(&[240_738, 298_952], through_handover);
+}
+
+#[test]
+#[should_panic(expected = "seed 236149")]
+fn the_rarest_uploads_past_a_sampled_mirror_are_right_or_null() {
+    assert_right_or_null(&[236_149, 244_956, 255_976], beside_sampled_mirror);
+}
+
+#[test]
 fn no_proxy_puts_loss_on_a_sound_link_and_none_is_suspected_on_a_lossy_one() {
     for seed in 0..UPLOADS {
         let rng = &mut StdRng::seed_from_u64(seed);

@@ -1,5 +1,6 @@
 //! The accuracy that `docs/accuracy.md` promises, on records that went through Parquet.
-//! The tests skip when the captures are absent.
+//! Tests that need the captures skip when those are absent.
 
+mod findings;
 mod lab;
 mod public;
