@@ -79,6 +79,8 @@ Null would be true for these too. But most loss in short exchanges is of last se
 
 ## What is left
 
+These were [taken up later](samples-proxies-and-the-gate.md).
+
 | Situation | Why |
 |---|---|
 | A proxy, if a repeat by the sender passes both taps | The counts are those of loss behind both taps, with lost last segments on the link. Two rules for it failed, as above |
