@@ -82,7 +82,8 @@ Most were measured together, so the last column names the connection or cell tha
 | Agents | 64, 63, 55, 61, 58, 51 | 66, 67, 68, 66, 63, 58 |
 
 The new build was slower in every pair, by 4 to 11%. It also has that day's changes to overload, and its agents, which run no tracker, slowed as much as its nodes.
-But in one profile of each build, `tcp` had 16% more samples, and the other large parts 3 to 5% more. The cause was not isolated.
+But in one profile of each build, `tcp` had 16% more samples, and the other large parts 3 to 5% more. That is about 2% of the CPU of agents and nodes.
+Some of it is in the general path for several taps, which now compares counters after every sighting, and in `note_missed_by_others`. The rest was not isolated.
 
 ## What is left
 
