@@ -82,6 +82,7 @@ Most were measured together, so the last column names the connection or cell tha
 | Agents | 64, 63, 55, 61, 58, 51 | 66, 67, 68, 66, 63, 58 |
 
 The new build was slower in every pair, by 4 to 11%. It also has that day's changes to overload, and its agents, which run no tracker, slowed as much as its nodes.
+**An idle machine showed no such loss.** In four alternating pairs of the default `bench` with `seed=51877`, 22be0903 gave 4.46, 4.72, 4.67 and 4.70 M packets per CPU-second, and 7f8dd913 gave 4.73, 4.71, 4.69 and 4.70 M. The host held the processors back for 1.6 to 5.3 s a run. Commits took 1.43 B a packet for 1.41.
 But in one profile of each build, `tcp` had 16% more samples, and the other large parts 3 to 5% more. That is about 2% of the CPU of agents and nodes.
 Some of it is in the general path for several taps, which now compares counters after every sighting, and in `note_missed_by_others`. The rest was not isolated.
 
