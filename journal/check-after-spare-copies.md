@@ -1,5 +1,7 @@
 # The check of 0.7.0 at 2a164900
 
+[A later check](check-after-low-shards.md) followed more changes.
+
 A model that wrote none of the product ran these after the last change to it. Each ran once, on an Intel Xeon of 32 cores with 0.6% of steal time. [Trials](#trials) and their failures come last.
 
 | Check | Result |

@@ -4,6 +4,8 @@
 
 ## 0.7.0
 
+At 21383582, **all 104 scenarios passed** in [one run](check-after-low-shards.md).
+
 At 2a164900, **all 104 scenarios passed** in [one run](check-after-spare-copies.md), the first to check [deadlines before a takeover](bugs/deadlines-before-a-takeover.md).
 
 At cf5fbd9d, **all 104 scenarios passed** in one run. [That check](last-check-of-0.7.0.md) has that run, and two of an earlier build that had failures on overloaded cores.

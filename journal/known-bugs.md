@@ -10,6 +10,7 @@ No test shows these.
 |---|---|
 | A hang that catches only a request of the upkeep may restart no upkeep. Reasoned, not seen | [dead mounts](bugs/writes-to-a-dead-mount.md) |
 | Other nodes' questions may use up the threads of a node whose mount is dead, in about two hours. Reasoned, not seen | [dead mounts](bugs/writes-to-a-dead-mount.md) |
+| `status` counted too few late records in three of four runs that killed an agent on overloaded links | [check](check-after-low-shards.md#faults-while-shards-are-deferred) |
 | In one overloaded run, reports were 4 packets short of the records. Not traced | [promises](promise-check-of-0.7.0.md) |
 | A node on a lossy link made 27 records 1 s late in one run of 13. Some runs with many random faults had late records. Neither was traced | [testers](testers.md) |
 | One `bench --packets 10` on an overloaded machine gave no result. Its log was lost, and four more passed | [profile](flat-profile.md) |

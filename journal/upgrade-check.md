@@ -39,6 +39,12 @@ The two oldest programs were built without LTO. "Acknowledged" is what the live 
 | | ea96e91 | live | 1,802,754 | 4,525,106 | 4,525,106 | 18,551 | 14,232 | 1,761,556 |
 | | 0209a84 | live | 1,822,555 | 4,523,761 | 4,523,761 | 18,546 | 14,162 | 0 |
 | | 80ce08a3 | live | 1,837,043 | 4,968,010 | 4,968,010 | 18,991 | 14,560 | 0 |
+| 21383582, 68954 | ea96e91 | files | 1,971,958 | 6,087,776 | | 19,365 | 0 | 0 |
+| | 0209a84 | files | 1,991,898 | 6,087,776 | | 19,365 | 0 | 0 |
+| | 80ce08a3 | files | 2,053,212 | 6,087,776 | | 19,365 | 0 | 0 |
+| | ea96e91 | live | 1,842,627 | 5,364,939 | 5,364,939 | 18,818 | 15,381 | 13,872 |
+| | 0209a84 | live | 1,845,543 | 5,360,865 | 5,360,865 | 18,799 | 15,352 | 0 |
+| | 80ce08a3 | live | 1,817,085 | 5,848,594 | 5,848,594 | 19,027 | 15,658 | 0 |
 
 No acknowledged packet was lost or doubled, and reports have every minute. Most live records are partial, since the taps' start and the full stop are gaps.
 
