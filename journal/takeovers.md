@@ -50,6 +50,9 @@ committed, and the simulator's successors start as real ones do.
 | for 1.3 s, after holding for 150 s | 04498a35 | 2,755,694 | 100,727 | 0 | 18.9 |
 | for 9.9 s, after holding for 260 s in buffers of 150 to 200 s | c25e3166 | 4,278,708 | 158,861 | 0 | 27.8 |
 | for 32.4 s | c25e3166 | 1,123,735 | 41,918 | 11,805 | 49.3 |
+| release build: all agents, then all certificates | 21383582 | 1,095,180 | 43,552 | 0 | 18.1 |
+| the same, with the leader killed in each takeover | 21383582 | 1,594,571 | 63,102 | 0 | 18.6 |
+| release build: upgrade from 80ce08a3, nodes away for 1.4 s | 21383582 | 940,650 | 37,668 | 0 | 18.1 |
 
 An old agent exited 3.5 to 5.5 s after its successor's start. The fault test's four `takeover` scenarios passed twice at 150,000 packets a second, with no partial record and a worst delay of 24.0 s.
 A takeover at a full tap's rate was not measured.
