@@ -7,7 +7,8 @@ use crosstap_protocol::admin::{Admin, TapSpec};
 use crosstap_protocol::ids::differ_in_steps;
 use crosstap_protocol::status::{TapState, TapStatus};
 
-/// Declares, at one instant, the taps that are unknown or that finished with other traffic.
+/// Declares, at one instant, the taps that are unknown or that finished with other traffic, and leaves the other
+/// finished ones out.
 /// Without the administrator's credentials it does nothing, and the cluster judges each tap as it is.
 pub fn declare_replayed(config: &Config, taps: &[(TapEntry, Source)]) -> anyhow::Result<()> {
     if !config.credentials_path(&Identity::Admin).exists() {
@@ -52,8 +53,9 @@ pub fn declare_replayed(config: &Config, taps: &[(TapEntry, Source)]) -> anyhow:
             crosstap_config::some_of(&absent)
         );
     }
-    if !specs.is_empty() {
-        runtime.block_on(admin.change(Admin::AddTaps(specs)))?;
+    if !specs.is_empty() || known.iter().any(|tap| tap.state == TapState::Finished) {
+        let feeds = taps.iter().map(|(tap, source)| (tap.name.clone(), source.feed())).collect();
+        runtime.block_on(admin.change(Admin::Replay { declared: specs, feeds }))?;
     }
     Ok(())
 }

@@ -68,8 +68,12 @@ fn the_version_ends_in_a_digest_of_every_message() {
 /// Old snapshots are read with some of today's types, which postcard reads by position.
 #[test]
 fn the_states_of_earlier_releases_keep_their_layout() {
-    let is_old = |line: &String| line.starts_with("variant 0 V1") || line.starts_with("variant 1 V2");
-    let lines = Vec::from_iter(layout::<StoredState>().into_iter().filter(is_old));
-    let digest = crc32fast::hash(lines.concat().as_bytes());
-    assert_eq!(digest, 369036991, "copy the changed type's old definition to cluster/src/state/v2");
+    for (variants, expected) in
+        [(&["variant 0 V1", "variant 1 V2"][..], 369036991), (&["variant 2 V3"], 4152899610)]
+    {
+        let is_old = |line: &String| variants.iter().any(|variant| line.starts_with(variant));
+        let lines = Vec::from_iter(layout::<StoredState>().into_iter().filter(is_old));
+        let digest = crc32fast::hash(lines.concat().as_bytes());
+        assert_eq!(digest, expected, "copy the changed type's old definition to the module of {variants:?}");
+    }
 }

@@ -97,6 +97,11 @@ pub enum Admin {
         names: Vec<String>,
         at: CaptureTime,
     },
+    /// As `AddTaps`, and names the taps' next feeds. Those do not wait for the taps that finished an earlier run.
+    Replay {
+        declared: Vec<TapSpec>,
+        feeds: Vec<(String, u64)>,
+    },
 }
 
 impl Admin {

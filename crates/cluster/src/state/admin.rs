@@ -55,7 +55,7 @@ impl ClusterState {
                 (self.member(node).up && !self.is_drained_if(node, |_, _| true))
                     .then(|| format!("node {name} still holds shards or copies; drain it first"))
             }
-            Admin::AddTaps(specs) => {
+            Admin::AddTaps(specs) | Admin::Replay { declared: specs, .. } => {
                 let lowest = self.lowest_position();
                 let mut leaving = self.taps.iter().filter(|tap| tap.retired && !tap.is_over(lowest));
                 if let Some(tap) = leaving.find(|tap| specs.iter().any(|spec| spec.name == tap.spec.name)) {
@@ -127,6 +127,10 @@ impl ClusterState {
                 }
             }
             Admin::AddTaps(specs) => self.add_taps(specs.clone()),
+            Admin::Replay { declared, feeds } => {
+                self.add_taps(declared.clone());
+                self.announce_replay(feeds)
+            }
             Admin::RetireTap(name) => self.retire_tap(name),
             Admin::RetireTapAt { name, at } => self.retire_tap_at(name, *at),
             Admin::RetireTaps(names) => names.iter().for_each(|name| self.retire_tap(name)),
@@ -233,6 +237,8 @@ impl ClusterState {
                     incarnation: 0,
                     fenced: Vec::new(),
                     span: None,
+                    rests: false,
+                    replayed: None,
                 }),
             }
         }
@@ -252,7 +258,7 @@ impl ClusterState {
         for id in 0..self.taps.len() as TapId {
             let tap = self.changed_tap_mut(id);
             tap.reopen(CaptureTime::ZERO, version);
-            tap.until = Some(CaptureTime::ZERO);
+            (tap.until, tap.replayed) = (Some(CaptureTime::ZERO), None);
         }
         self.add_taps(specs.to_vec());
     }

@@ -215,6 +215,7 @@ impl ClusterState {
         match change {
             TapChange::Register { feed, live } => self.register(id, feed, live),
             TapChange::Admit { feed, live } => self.admit(id, feed, live),
+            TapChange::JoinV4 { feed, live, is_vacant } => self.join_v4(id, feed, live, is_vacant),
             TapChange::Join { feed, live, is_vacant } => self.join(id, feed, live, is_vacant),
             TapChange::Finish { feed, end } => {
                 if tap.until.is_none() && tap.feed.is_some_and(|current| current.id == feed) {
@@ -258,34 +259,7 @@ impl ClusterState {
         self.taps.iter().any(Tap::is_live)
     }
 
-    fn join(&mut self, id: TapId, feed: u64, live: bool, is_vacant: bool) {
-        let (lowest, version) = (self.lowest_position(), self.version);
-        let tap = &self.taps[usize::from(id)];
-        let is_new = tap.feed.is_some_and(|present| present.id != feed) && !tap.fenced.contains(&feed);
-        if is_vacant && is_new && !(live || self.has_live_tap() || tap.retired || tap.is_over(lowest)) {
-            // It takes over as if that end had never been announced.
-            let tap = self.changed_tap_mut(id);
-            (tap.until, tap.broken, tap.missing_from) = (None, false, None);
-        }
-        // Taps that `replay` has begun a run without stay out of it.
-        let was_over = self.taps.iter().all(|tap| tap.is_over(lowest) || tap.is_expected());
-        self.admit(id, feed, live);
-        let Tap { from, until, .. } = self.taps[usize::from(id)];
-        let from = from.max(self.highest_position());
-        for other in (0..self.taps.len() as TapId).filter(|_| was_over && until.is_none()) {
-            let tap = &self.taps[usize::from(other)];
-            // One that broke off stays missing, and may be resumed.
-            let (has_finished, was_skipped) =
-                (tap.feed.is_some() && !tap.broken, tap.feed.is_none() && tap.broken);
-            if other != id && (has_finished || was_skipped) && !tap.retired {
-                let tap = self.changed_tap_mut(other);
-                tap.reopen(from, version);
-                tap.missing_from = Some(from);
-            }
-        }
-    }
-
-    fn admit(&mut self, id: TapId, feed: u64, live: bool) {
+    pub(super) fn admit(&mut self, id: TapId, feed: u64, live: bool) {
         if live {
             self.admit_live(id, feed);
         } else if !self.has_live_tap() {

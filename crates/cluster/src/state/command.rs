@@ -138,13 +138,15 @@ pub enum TapChange {
     Admit { feed: u64, live: bool },
     /// A recording that broke off is fed again, and now goes further.
     Resume { feed: u64 },
-    /// As `Admit`, which only logs of 0.4.0 and before hold. If the tap had finished, so that its feed begins a new
-    /// run, the other taps that had finished are waited for again too. `is_vacant` says that the tap's present feed
-    /// has no agent any more, so that the rest of a recording that has announced its end will not come.
-    Join { feed: u64, live: bool, is_vacant: bool },
+    /// As `Join`, but a run begins only once every tap is over or expected. Only logs up to version 4 hold it.
+    JoinV4 { feed: u64, live: bool, is_vacant: bool },
     /// A run goes on without a tap that it [expects](super::Tap::is_expected), which is missing until it is fed.
     Skip,
     /// A feed that has not ended is a capture of this span. It goes in one command with the feed's `Join`, after it, and
     /// with its `Finish`, before it. So no shard has a capture's packets without its start, or passes its end unawares.
     Cover { feed: u64, span: CaptureSpan },
+    /// As `Admit`, which only logs of 0.4.0 and before hold. The taps of earlier [runs](super::runs) are waited for
+    /// again too. `is_vacant` says that the tap's present feed has no agent any more, so that the rest of a recording
+    /// that has announced its end will not come.
+    Join { feed: u64, live: bool, is_vacant: bool },
 }

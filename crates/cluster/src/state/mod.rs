@@ -12,6 +12,7 @@ mod command;
 mod gaps;
 mod objects;
 mod pause;
+mod runs;
 mod settings;
 mod sink;
 mod stop;
@@ -21,6 +22,7 @@ mod tap;
 pub(crate) mod tests;
 mod v1;
 mod v2;
+mod v3;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;

@@ -7,57 +7,63 @@ use std::sync::Arc;
 
 use serde::{Deserialize, Serialize};
 
-use super::{ClusterState, Command, v1, v2};
+use super::{ClusterState, Command, v1, v2, v3};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StoredCommand {
     V1(v1::Command),
     V2(v2::Command),
     V3(Command),
+    V4(Command),
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum StoredState {
     V1(Box<v1::ClusterState>),
     V2(Box<v2::ClusterState>),
-    V3(Arc<ClusterState>),
+    V3(Box<v3::ClusterState>),
+    V4(Arc<ClusterState>),
 }
 
 impl From<Command> for StoredCommand {
     fn from(command: Command) -> StoredCommand {
-        StoredCommand::V3(command)
+        StoredCommand::V4(command)
     }
 }
 
 impl From<ClusterState> for StoredState {
     fn from(cluster: ClusterState) -> StoredState {
-        StoredState::V3(Arc::new(cluster))
+        StoredState::V4(Arc::new(cluster))
     }
 }
 
 impl StoredState {
     pub fn current(&self) -> Arc<ClusterState> {
         match self {
-            StoredState::V1(old) => Arc::new(old.upgrade().upgrade()),
-            StoredState::V2(old) => Arc::new(old.upgrade()),
-            StoredState::V3(cluster) => cluster.clone(),
+            StoredState::V4(cluster) => cluster.clone(),
+            old => old.next_version().current(),
         }
     }
 
     pub fn apply(&mut self, command: &StoredCommand) {
         match (&mut *self, command) {
-            (StoredState::V3(cluster), StoredCommand::V3(command)) => Arc::make_mut(cluster).apply(command),
+            (StoredState::V4(cluster), StoredCommand::V4(command)) => Arc::make_mut(cluster).apply(command),
+            (StoredState::V3(old), StoredCommand::V3(command)) => old.apply(command),
             (StoredState::V2(old), StoredCommand::V2(command)) => old.apply(command),
             (StoredState::V1(old), StoredCommand::V1(command)) => old.apply(command),
-            (StoredState::V1(old), _) => {
-                *self = StoredState::V2(Box::new(old.upgrade()));
+            _ => {
+                *self = self.next_version();
                 self.apply(command);
             }
-            (StoredState::V2(_), StoredCommand::V3(_)) => {
-                *self = StoredState::V3(self.current());
-                self.apply(command);
-            }
-            (StoredState::V2(_) | StoredState::V3(_), _) => {
+        }
+    }
+
+    fn next_version(&self) -> StoredState {
+        match self {
+            StoredState::V1(old) => StoredState::V2(Box::new(old.upgrade())),
+            StoredState::V2(old) => StoredState::V3(Box::new((&old.upgrade()).into())),
+            StoredState::V3(old) => old.upgrade().into(),
+            StoredState::V4(_) => {
                 unreachable!("an earlier release can neither read nor be sent a later one's entry")
             }
         }
@@ -105,7 +111,10 @@ mod tests {
 
     #[test]
     fn replicas_agree_wherever_their_snapshots_were_taken() {
-        for (mut leader, mut log, last) in runs() {
+        for (mut leader, mut log, mut last) in runs() {
+            let marked = StoredCommand::V3(Command::Marked { minutes: [1].into() });
+            last.apply(&marked);
+            log.push(marked);
             let mut expected = Arc::unwrap_or_clone(last.current());
             let boot = Command::Boot { node: NodeId(0), epoch: expected.member(NodeId(0)).epoch, nonce: 7 };
             expected.apply(&boot);
@@ -114,7 +123,7 @@ mod tests {
                 leader.apply(command);
                 let mut replica: StoredState = decode(&encode(&leader)).unwrap();
                 log[index + 1..].iter().for_each(|command| replica.apply(command));
-                assert!(matches!(replica, StoredState::V3(_)));
+                assert!(matches!(replica, StoredState::V4(_)));
                 assert_eq!(*replica.current(), expected, "from a snapshot after entry {index}");
             }
         }

@@ -39,6 +39,10 @@ pub struct Tap {
     pub fenced: Vec<u64>,
     /// The time that its feed covers, if that is a capture.
     pub span: Option<CaptureSpan>,
+    /// Whether the [run](super::runs) in which it ended is over, and it has no part in a later one yet.
+    pub rests: bool,
+    /// The feed that `replay` has announced for it. That feed leaves the resting taps out.
+    pub replayed: Option<u64>,
 }
 
 /// One stream of batches. Agents that send the very same batches, as from one file, share a feed.
@@ -56,8 +60,14 @@ impl Tap {
     pub(super) fn reopen(&mut self, from: CaptureTime, version: u64) {
         (self.from, self.until, self.declared_version) = (from, None, version);
         (self.given_up, self.broken, self.missing_from) = (CaptureTime::ZERO, false, None);
-        self.recovered_from = CaptureTime::ZERO;
+        (self.recovered_from, self.rests) = (CaptureTime::ZERO, false);
         self.fence_feed();
+    }
+
+    /// Declares it anew because another tap has a new feed.
+    pub(super) fn expect(&mut self, from: CaptureTime, version: u64) {
+        self.reopen(from, version);
+        (self.missing_from, self.changed_version) = (Some(from), version);
     }
 
     pub(super) fn fence_feed(&mut self) {

@@ -156,6 +156,8 @@ impl Tap {
             incarnation: self.incarnation,
             fenced: self.fenced.clone(),
             span: None,
+            rests: false,
+            replayed: None,
         }
     }
 }
