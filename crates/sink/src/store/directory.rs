@@ -9,7 +9,7 @@ use std::hash::{BuildHasher, RandomState};
 use std::io::{self, Read, Write};
 use std::os::fd::OwnedFd;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Weak;
 use std::time::SystemTime;
 
@@ -18,6 +18,7 @@ use crosstap_export::ExportFile;
 use rustix::fs::{AtFlags, CWD, Dir, FileType, Mode, OFlags, Timespec, Timestamps};
 use rustix::io::Errno;
 
+use super::pin::{Pin, numbers};
 use super::{FolderEntries, is_hidden};
 
 /// A write that hangs keeps no more than this of a file that was only lent to it.
@@ -62,11 +63,30 @@ pub struct Directory {
     pub root: PathBuf,
     /// The name of a file without which the directory at `root` is not this sink.
     pub marker: Option<String>,
+    pub pin: Option<Pin>,
 }
 
 impl Directory {
     /// Never fails with `NotFound`, which would pass for a missing file in a sink that is there.
     pub fn open(&self) -> io::Result<File> {
+        let root = self.open_unpinned()?;
+        self.pin.iter().try_for_each(|pin| pin.check(&root))?;
+        Ok(root)
+    }
+
+    /// The directory that is at this path now.
+    pub fn pinned(&self) -> io::Result<Directory> {
+        let root = self.open_unpinned()?;
+        let pin = Some(Pin::of(&root, names(&root)?)?);
+        Ok(Directory { root: self.root.clone(), marker: self.marker.clone(), pin })
+    }
+
+    /// What lies directly in it, hidden or not.
+    pub fn names(&self) -> io::Result<Vec<String>> {
+        names(&self.open()?)
+    }
+
+    fn open_unpinned(&self) -> io::Result<File> {
         let root = open_folder(CWD, &self.root)
             .map_err(|error| io::Error::other(format!("the sink's directory cannot be opened: {error}")))?;
         if let Some(marker) = &self.marker {
@@ -137,8 +157,7 @@ impl Directory {
 
     /// What is written to a lazily unmounted file system may vanish with its last handle.
     fn check_unchanged(&self, root: &File) -> io::Result<()> {
-        let identity = |folder: &File| folder.metadata().map(|metadata| (metadata.dev(), metadata.ino()));
-        if identity(root)? != identity(&self.open()?)? {
+        if numbers(root)? != numbers(&self.open()?)? {
             return Err(io::Error::other("the sink's directory was replaced during the write"));
         }
         Ok(())
@@ -152,15 +171,16 @@ impl Directory {
 
     /// Opens it for reading.
     pub fn file(&self, path: &str) -> io::Result<File> {
-        open_file(self.open()?, path)
+        let root = self.open()?;
+        open_file(&root, path).map_err(|error| blame_broken_link(&root, path, error))
     }
 
     pub fn set_modified(&self, path: &str, time: SystemTime) -> io::Result<()> {
-        open_file(self.open()?, path)?.set_modified(time)
+        self.file(path)?.set_modified(time)
     }
 
     pub fn modified(&self, path: &str) -> io::Result<SystemTime> {
-        open_file(self.open()?, path)?.metadata()?.modified()
+        self.file(path)?.metadata()?.modified()
     }
 
     pub fn delete(&self, path: &str) -> io::Result<()> {
@@ -208,7 +228,8 @@ impl Directory {
 /// A folder that does not exist is empty, as in S3.
 fn entries(root: &File, folder: &str) -> io::Result<FolderEntries> {
     let mut entries = FolderEntries::default();
-    let handle = match open_folder(root, if folder.is_empty() { "." } else { folder }) {
+    let opened = open_folder(root, if folder.is_empty() { "." } else { folder });
+    let handle = match opened.map_err(|error| blame_broken_link(root, folder, error)) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(entries),
         handle => handle.map_err(|error| naming(folder, error))?,
     };
@@ -225,7 +246,9 @@ fn entries(root: &File, folder: &str) -> io::Result<FolderEntries> {
                     Ok(stat) => FileType::from_raw_mode(stat.st_mode),
                     // Deleted since it was listed, as a replaced roll-up is.
                     Err(Errno::NOENT) if listed == FileType::Unknown => continue,
-                    Err(error) => return Err(naming(&path, error.into())),
+                    // It fails whoever opens it, and nobody else. Only files have a dot in their names.
+                    Err(_) if path[folder.len()..].contains('.') => FileType::RegularFile,
+                    Err(_) => FileType::Directory,
                 }
             }
             listed => listed,
@@ -233,6 +256,25 @@ fn entries(root: &File, folder: &str) -> io::Result<FolderEntries> {
         if kind == FileType::Directory { &mut entries.folders } else { &mut entries.files }.push(path);
     }
     Ok(entries)
+}
+
+fn names(folder: &File) -> io::Result<Vec<String>> {
+    Dir::read_from(folder)?.map(|entry| Ok(entry?.file_name().to_string_lossy().into_owned())).collect()
+}
+
+/// What lies behind a link that leads nowhere is away, and must not pass for deleted.
+fn blame_broken_link(root: &File, path: &str, error: io::Error) -> io::Error {
+    if error.kind() != io::ErrorKind::NotFound {
+        return error;
+    }
+    let is_broken = |part: &&Path| {
+        rustix::fs::readlinkat(root, *part, []).is_ok()
+            && rustix::fs::statat(root, *part, AtFlags::empty()).is_err()
+    };
+    match Path::new(path).ancestors().find(is_broken) {
+        Some(link) => io::Error::other(format!("the link {} leads nowhere", link.display())),
+        None => error,
+    }
 }
 
 fn write_file(root: &File, path: &str, bytes: impl FileContent) -> io::Result<()> {
@@ -311,7 +353,7 @@ mod tests {
     #[cfg(target_os = "linux")]
     fn many_files_are_all_stored_or_leave_nothing_staged() {
         let dir = tempfile::tempdir().unwrap();
-        let sink = Directory { root: dir.path().into(), marker: None };
+        let sink = Directory { root: dir.path().into(), marker: None, pin: None };
         let files = |paths: &[&'static str]| {
             Vec::from_iter(paths.iter().map(|&path| ExportFile { path: path.into(), bytes: path.into() }))
         };
@@ -325,7 +367,7 @@ mod tests {
     #[test]
     fn a_write_during_which_the_sink_is_swapped_fails_and_leaves_the_other_directory_empty() {
         let dir = tempfile::tempdir().unwrap();
-        let sink = Directory { root: dir.path().join("sink"), marker: None };
+        let sink = Directory { root: dir.path().join("sink"), marker: None, pin: None };
         std::fs::create_dir(&sink.root).unwrap();
         let root = sink.open().unwrap();
         std::fs::rename(&sink.root, dir.path().join("moved")).unwrap();

@@ -2,6 +2,7 @@
 
 mod directory;
 mod parts;
+mod pin;
 mod s3;
 
 use std::io;
@@ -22,7 +23,7 @@ use crosstap_export::layout::{MARKER_PREFIX, NODES, NOTHING_FOUND, RECORDS, SUMM
 use crosstap_export::{ExportFile, FormatError, Problem};
 
 const PUTS_AT_ONCE: usize = 8;
-const DELETES_AT_ONCE: usize = 32;
+pub(crate) const DELETES_AT_ONCE: usize = 32;
 /// How long an upload to S3 waits to learn the age of an earlier one.
 const LOOK_TIMEOUT: Duration = Duration::from_secs(1);
 /// Syncing a file system also waits for other programs' writes, so it pays only for so many files.
@@ -99,14 +100,46 @@ impl Sink {
             return Sink::open_s3(address, settings);
         }
         let root = std::path::absolute(address).map_err(|error| open_error(address, error))?;
-        Ok(Sink { address: address.into(), store: Backend::Directory(Arc::new(Directory { root, marker })) })
+        Ok(Sink {
+            address: address.into(),
+            store: Backend::Directory(Arc::new(Directory { root, marker, pin: None })),
+        })
     }
 
-    /// Like [`Sink::open_existing`], but refuses what [`Sink::top`] does.
+    /// Like [`Sink::open_existing`], but [pinned](Sink::pinned).
     pub async fn open_for_reading(address: &str) -> Result<Sink, SinkError> {
-        let sink = Sink::open_existing(address)?;
+        Sink::open_existing(address)?.pinned().await
+    }
+
+    /// The sink that is at this address now, unless [`Sink::top`] refuses it. Each of its requests fails while another
+    /// directory is there, and none with [`SinkError::is_not_found`]. A remount may count as another, so a program that
+    /// runs on pins anew for each answer or round.
+    pub async fn pinned(&self) -> Result<Sink, SinkError> {
+        let mut sink = self.clone();
+        if let Backend::Directory(dir) = &mut sink.store {
+            *dir = Arc::new(self.describe("list", "", on_disk(dir, "", |dir, _| dir.pinned()).await)?);
+        }
         sink.top().await?;
         Ok(sink)
+    }
+
+    /// Whether this is [pinned](Sink::pinned) to the same place as an `earlier` one, so that what was read there holds.
+    pub fn continues(&self, earlier: &Sink) -> bool {
+        match (&self.store, &earlier.store) {
+            (Backend::Directory(own), Backend::Directory(other)) => {
+                own.pin.as_ref().zip(other.pin.as_ref()).is_some_and(|(own, other)| own.continues(other))
+            }
+            _ => self.address == earlier.address,
+        }
+    }
+
+    /// The names at the sink's top that listings leave out, such as markers.
+    pub async fn hidden_names(&self) -> Result<Vec<String>, SinkError> {
+        let outcome = match &self.store {
+            Backend::Directory(dir) => on_disk(dir, "", |dir, _| dir.names()).await,
+            Backend::S3(bucket) => bucket.entries("").await.map(|top| top.files),
+        };
+        Ok(self.describe("list", "", outcome)?.into_iter().filter(|name| is_hidden(name)).collect())
     }
 
     /// What lies directly in the sink. Fails if crosstap wrote none of it. That is most often an empty mount point

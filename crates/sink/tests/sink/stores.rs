@@ -142,9 +142,66 @@ async fn a_listing_leaves_out_hidden_files_but_fails_on_one_that_cannot_be_exami
     }
     assert_eq!(sink.list("a").await.unwrap(), ["a/b"]);
     std::os::unix::fs::symlink(dir.path().join("gone"), dir.path().join("a/linked")).unwrap();
-    for error in [sink.list("").await.unwrap_err(), sink.folders("a").await.unwrap_err()] {
+    assert_eq!(sink.folders("a").await.unwrap(), ["a/linked"]);
+    for error in [sink.list("").await.unwrap_err(), sink.folders("a/linked").await.unwrap_err()] {
         assert!(error.to_string().contains("a/linked"), "{error}");
     }
+}
+
+#[tokio::test]
+async fn a_link_that_leads_nowhere_fails_only_those_who_follow_it_and_never_passes_for_deleted() {
+    let dir = tempfile::tempdir().unwrap();
+    let sink = Sink::open(dir.path().to_str().unwrap()).unwrap();
+    sink.put("a/sound.parquet", Bytes::new()).await.unwrap();
+    for link in ["a/linked.parquet", "b"] {
+        std::os::unix::fs::symlink(dir.path().join("away"), dir.path().join(link)).unwrap();
+    }
+    assert_eq!(sink.list("a").await.unwrap(), ["a/linked.parquet", "a/sound.parquet"]);
+    for error in [
+        sink.get("a/linked.parquet").await.unwrap_err(),
+        sink.get("b/c/d").await.unwrap_err(),
+        sink.list("b/c").await.unwrap_err(),
+    ] {
+        assert!(!error.is_not_found() && error.to_string().contains("leads nowhere"), "{error}");
+    }
+    assert!(sink.get("a/deleted.parquet").await.unwrap_err().is_not_found());
+}
+
+#[tokio::test]
+async fn every_request_of_a_reader_fails_while_its_sink_is_away_or_swapped() {
+    const FILE: &str = "connections/day/file";
+    let dir = tempfile::tempdir().unwrap();
+    let [root, away] = ["sink", "away"].map(|name| dir.path().join(name));
+    let address = root.to_str().unwrap();
+    Sink::open(address).unwrap().put(FILE, Bytes::new()).await.unwrap();
+    let sink = Sink::open_for_reading(address).await.unwrap();
+    let assert_away = async || {
+        for error in [
+            sink.get(FILE).await.unwrap_err(),
+            sink.footer(FILE).await.err().unwrap(),
+            sink.modified(FILE).await.unwrap_err(),
+            sink.list("connections/day").await.unwrap_err(),
+            sink.folders("connections").await.unwrap_err(),
+            sink.put("shippers/a", Bytes::new()).await.unwrap_err(),
+            sink.delete(FILE).await.unwrap_err(),
+        ] {
+            assert!(!error.is_not_found() && error.to_string().contains("unmounted"), "{error}");
+        }
+    };
+    std::fs::rename(&root, &away).unwrap();
+    std::fs::create_dir(&root).unwrap();
+    assert_away().await;
+    assert!(sink.pinned().await.is_err());
+    std::fs::create_dir(root.join("connections")).unwrap();
+    assert_away().await;
+    assert!(!sink.pinned().await.unwrap().continues(&sink));
+
+    std::fs::remove_dir_all(&root).unwrap();
+    std::fs::rename(&away, &root).unwrap();
+    assert_eq!(sink.list("").await.unwrap(), [FILE]);
+    assert!(sink.pinned().await.unwrap().continues(&sink));
+    std::fs::rename(root.join("connections"), &away).unwrap();
+    assert_away().await;
 }
 
 #[test]
