@@ -16,9 +16,12 @@ use anyhow::{Context, Error, anyhow};
 use bytes::Bytes;
 use crosstap_cluster::node::Input;
 use crosstap_cluster::publish::{LONGEST_ANSWER, MarkAnswer, MarkOutcome, SinkEvent, SinkUse};
-use crosstap_cluster::sink_identity::marks;
+use crosstap_cluster::sink_identity::{marks, owner};
 use crosstap_export::layout::{minute_of, summary_minute};
-use crosstap_sink::{DirectoryId, SETTLING_MINUTES, Sink, withdraw_digests};
+use crosstap_host::clock::wall_time;
+use crosstap_sink::{
+    DirectoryId, SETTLING_MINUTES, ShipperList, Sink, hold_copied_records, withdraw_digests,
+};
 use crosstap_timing::CaptureTime;
 use tokio::sync::watch;
 use tokio::time::timeout;
@@ -39,6 +42,7 @@ const HUNG_AFTER: Duration = Duration::from_secs(10);
 const DOWN_AFTER_FAILURE: Duration = Duration::from_secs(10);
 /// The operator's command must get its answer before it gives up.
 const MOVE_TIMEOUT: Duration = crosstap_timing::CHANGE_TIMEOUT.divided_by(2).to_duration();
+const OLD_SINK_TIMEOUT: Duration = crosstap_timing::CHANGE_TIMEOUT.divided_by(4).to_duration();
 
 #[derive(Clone)]
 pub struct NodeSink(Arc<SharedSink>);
@@ -63,6 +67,8 @@ struct SinkState {
     is_older_copy: bool,
     is_down: bool,
     failed_to_publish: Option<Instant>,
+    /// The cluster's time when this node last had a file to publish.
+    present: Option<CaptureTime>,
 }
 
 /// The sink at one address. A request stays with the place at which it began, also if the sink is moved meanwhile.
@@ -109,6 +115,7 @@ impl NodeSink {
             is_older_copy: false,
             is_down: false,
             failed_to_publish: None,
+            present: None,
         };
         Ok(NodeSink(Arc::new(SharedSink {
             node: node.into(),
@@ -176,6 +183,7 @@ impl NodeSink {
         present: CaptureTime,
     ) -> impl Future<Output = Option<Duration>> + use<> {
         let (sink, place) = (self.clone(), self.place());
+        self.state().present = Some(present);
         let marked = self.state().marked;
         let id = self.state().using.as_ref().map(|using| using.id);
         async move {
@@ -267,7 +275,7 @@ impl NodeSink {
         Some(MarkAnswer { sink: using.id, sees_mark, is_sure: using.is_shared })
     }
 
-    /// Makes `address` fit to be moved to, with the marks of these `voters`, or says why this node cannot write there.
+    /// Makes `address` fit to be moved to, with the marks of these `voters`, or says why it is not.
     pub async fn prepare_move(&self, address: &str, voters: &[String]) -> anyhow::Result<()> {
         let SharedSink { node, hash_key, data_dir, mark, .. } = &*self.0;
         let place = OpenSink::open(address, node, *hash_key, data_dir)?;
@@ -276,8 +284,18 @@ impl NodeSink {
             marker: place.marker.name.clone(),
             data_dir: data_dir.clone(),
         };
+        let present = self.state().present.unwrap_or_else(|| wall_time().as_capture());
         let prepare = async {
-            new.mark(&new.open().await?).await?;
+            let files = new.open().await?;
+            let (requests, hidden) = (Requests::once(&files), files.hidden_names().await?);
+            owner::check_move(&requests, &hidden, &new.marker).await.map_err(Error::msg)?;
+            // Once it has the marker, a directory that took the old sink's path would pass for that.
+            match timeout(OLD_SINK_TIMEOUT, ShipperList::read(&self.files())).await {
+                Ok(Ok(shippers)) if self.may_publish() => shippers.carry_to(&files).await?,
+                _ => hold_copied_records(&files, minute_of(present)).await?,
+            }
+            owner::claim(&requests, &new.marker).await.map_err(Error::msg)?;
+            new.mark(&files).await?;
             marks::prepare_move(&Requests::once(&place.files), voters, node, mark.load(Relaxed))
                 .await
                 .map_err(Error::msg)

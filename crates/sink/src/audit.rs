@@ -60,7 +60,7 @@ pub async fn audit(sink: &Sink, minutes: Range<u64>, source: FileKind) -> Result
 pub async fn inspect(sink: &Sink, minutes: Range<u64>, source: FileKind) -> Result<AuditFindings, SinkError> {
     let mut expired = Expired::read(sink).await?;
     loop {
-        let found = inspect_kept(sink, minutes.clone(), source, expired).await?;
+        let found = inspect_kept(sink, minutes.clone(), source, &expired).await?;
         // What seems to be missing may have expired meanwhile.
         if found.problems.is_empty() || std::mem::replace(&mut expired, Expired::read(sink).await?) == expired
         {
@@ -73,7 +73,7 @@ async fn inspect_kept(
     sink: &Sink,
     minutes: Range<u64>,
     source: FileKind,
-    expired: Expired,
+    expired: &Expired,
 ) -> Result<AuditFindings, SinkError> {
     let walk = |root| MinuteWalk::new(sink, root, 0..u64::MAX, WalkOrder::OldestFirst);
     let first = |root| async move { walk(root).next().await };
@@ -90,6 +90,7 @@ async fn inspect_kept(
         sink,
         source,
         began: SystemTime::now(),
+        expired,
         minutes: minutes.start.max(records_from.unwrap_or(u64::MAX))..minutes.end,
         records_expired_before: expired.before(FileKind::Records),
         first_usual_minute: usual.unwrap_or(0),
@@ -115,6 +116,7 @@ struct Audit<'a> {
     sink: &'a Sink,
     source: FileKind,
     began: SystemTime,
+    expired: &'a Expired,
     minutes: Range<u64>,
     /// Retention's mark. With it, the next two fields are not needed to guess what has expired.
     records_expired_before: Option<u64>,
@@ -229,7 +231,9 @@ impl Audit<'_> {
         let lacks_some = |open: &OpenFile| self.lacking(open, open.file.minutes.clone()).next().is_some();
         let mut unpaired: Vec<_> = closed.into_iter().filter(lacks_some).map(Unpaired::Records).collect();
         for (summary, path) in self.listed.extract_if(..(minute, String::new()), |_, _| true) {
-            if !self.summaries_only.contains(&summary) {
+            if !self.summaries_only.contains(&summary)
+                && !self.expired.is_gone(FileKind::Summaries, summary.0)
+            {
                 unpaired.push(Unpaired::Listing { path, name: summary.1, minute: summary.0 });
             }
         }
@@ -240,7 +244,9 @@ impl Audit<'_> {
     /// Those of `minutes` that are checked and have no summary of the file.
     fn lacking(&self, open: &OpenFile, minutes: Range<u64>) -> impl Iterator<Item = u64> {
         let start = minutes.start.max(self.minutes.start).max(self.summaries_from);
-        (start..minutes.end.min(self.minutes.end)).filter(|minute| !open.summarised.contains(minute))
+        (start..minutes.end.min(self.minutes.end)).filter(|&minute| {
+            !open.summarised.contains(&minute) && !self.expired.is_gone(FileKind::Summaries, minute)
+        })
     }
 
     async fn judge_all(&mut self, unpaired: Vec<Unpaired>) -> Result<(), SinkError> {
@@ -282,7 +288,10 @@ impl Audit<'_> {
             return Ok(None);
         }
         if let Some(first_kept) = self.records_expired_before {
-            if minute < first_kept || self.is_being_published(holder, name).await? {
+            if minute < first_kept
+                || self.expired.is_gone(FileKind::Records, minute)
+                || self.is_being_published(holder, name).await?
+            {
                 return Ok(None);
             }
         } else if layout::is_nodes_commit(name) {

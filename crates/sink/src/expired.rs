@@ -1,7 +1,12 @@
-//! The marks by which readers tell files that have expired from files that are missing.
+//! The empty files in `expired/`, by which readers tell files that have expired from files that are missing.
 //!
-//! A mark is an empty file such as `expired/connections-before-2027-01-05_09_40`, and is written before anything is
-//! deleted. The latest of its kind counts, so two writers at once cannot move it back.
+//! | Name | Says |
+//! |---|---|
+//! | `connections-before-MINUTE` | The *mark*: earlier records are given up. It is written before anything is deleted. The latest counts, so two writers at once cannot move it back. |
+//! | `connections-gone-MINUTE.MINUTE` | The cluster's time has gone back behind a mark. Records of these minutes had been given up by then. |
+//! | `connections-held-MINUTE.MINUTE.MINUTE` | The records between the first two minutes stay until the third has expired. |
+//!
+//! Summaries have the same three. A minute is written as `2027-01-05_09_40`.
 
 use std::ops::Range;
 
@@ -9,25 +14,23 @@ use crosstap_export::layout::{EXPIRED, folder_minutes, minute_folder, minutes_te
 
 use crate::{FileKind, Sink, SinkError};
 
-/// The minutes before which retention has given up records and summaries, if it has given up any.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+const BEFORE: &str = "before";
+const GONE: &str = "gone";
+const HELD: &str = "held";
+
+/// What retention has given up of records and summaries.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Expired {
-    records: Option<u64>,
-    summaries: Option<u64>,
+    paths: Vec<String>,
 }
 
 impl Expired {
     pub async fn read(sink: &Sink) -> Result<Expired, SinkError> {
-        let paths = sink.list(EXPIRED).await?;
-        let latest = |source| paths.iter().filter_map(|path| marked_minute(source, path)).max();
-        Ok(Expired { records: latest(FileKind::Records), summaries: latest(FileKind::Summaries) })
+        Ok(Expired { paths: sink.list(EXPIRED).await? })
     }
 
     pub fn before(&self, source: FileKind) -> Option<u64> {
-        match source {
-            FileKind::Records => self.records,
-            FileKind::Summaries => self.summaries,
-        }
+        self.notes(source, BEFORE).map(|(_, [minute])| minute).max()
     }
 
     /// The part of `minutes` that has not expired.
@@ -37,34 +40,97 @@ impl Expired {
 
     /// What to tell a user who has asked about `minutes`, if any of them have expired.
     pub fn note(&self, source: FileKind, minutes: &Range<u64>) -> Option<String> {
-        let minute = self.before(source).filter(|&minute| minute > minutes.start)?;
         let what = if source == FileKind::Records { "Records" } else { "Summaries" };
-        Some(format!("{what} from before {} have expired.", minutes_text(minute..minute + 1)))
+        let before = (self.before(source).filter(|&minute| minute > minutes.start))
+            .map(|minute| format!("{what} from before {} have expired.", minutes_text(minute..minute + 1)));
+        let gone = self.gone(source).filter(|gone| gone.start < minutes.end && minutes.start < gone.end);
+        let gone = gone.map(|gone| {
+            format!("{what} of {} had expired before the cluster's time went back.", minutes_text(gone))
+        });
+        before.into_iter().chain(gone).reduce(|all, next| format!("{all} {next}"))
+    }
+
+    /// Whether the minute had expired before the cluster's time went back. It may have new files.
+    pub(crate) fn is_gone(&self, source: FileKind, minute: u64) -> bool {
+        self.gone(source).any(|gone| gone.contains(&minute))
+    }
+
+    fn gone(&self, source: FileKind) -> impl Iterator<Item = Range<u64>> {
+        self.notes(source, GONE).map(|(_, [start, end])| start..end)
+    }
+
+    /// Whether the files of `minute` must stay, although it is before `first_kept`.
+    pub(crate) fn is_held(&self, source: FileKind, minute: u64, first_kept: u64) -> bool {
+        self.notes(source, HELD)
+            .any(|(_, [start, end, until])| (start..end).contains(&minute) && first_kept <= until)
+    }
+
+    /// Lets the files of `minutes` count as no older than the minute `until`.
+    pub(crate) async fn hold(
+        sink: &Sink,
+        source: FileKind,
+        minutes: Range<u64>,
+        until: u64,
+    ) -> Result<(), SinkError> {
+        put_note(sink, source, HELD, [minutes.start, minutes.end, until]).await
+    }
+
+    pub(crate) async fn note_gone(
+        sink: &Sink,
+        source: FileKind,
+        minutes: Range<u64>,
+    ) -> Result<(), SinkError> {
+        put_note(sink, source, GONE, [minutes.start, minutes.end]).await
     }
 
     /// Marks everything before `minute` as expired, unless more is already.
-    pub(crate) async fn mark(sink: &Sink, source: FileKind, minute: u64) -> Result<(), SinkError> {
-        let mut marks = sink.list(EXPIRED).await?;
-        marks.retain(|path| marked_minute(source, path).is_some());
-        let new = mark_path(source, minute);
-        // The latest stays for now. A listing that runs meanwhile might otherwise miss both it and the new one.
-        if marks.pop().is_none_or(|latest| latest < new) {
-            sink.put(&new, Default::default()).await?;
-            sink.delete_all(EXPIRED, marks).await?;
+    pub(crate) async fn mark(&self, sink: &Sink, source: FileKind, minute: u64) -> Result<(), SinkError> {
+        let latest = self.before(source);
+        if latest >= Some(minute) {
+            return Ok(());
         }
-        Ok(())
+        put_note(sink, source, BEFORE, [minute]).await?;
+        // The latest stays for now. A listing that runs meanwhile might otherwise miss both it and the new one.
+        let ends = (self.notes(source, BEFORE).map(|(path, [end])| (path, end)))
+            .chain(self.notes(source, GONE).map(|(path, [_, end])| (path, end)))
+            .chain(self.notes(source, HELD).map(|(path, [_, _, until])| (path, until)));
+        let spent = ends.filter(|&(_, end)| Some(end) < latest).map(|(path, _)| path.clone()).collect();
+        sink.delete_all(EXPIRED, spent).await
+    }
+
+    /// Moves the mark back to `minute`.
+    pub(crate) async fn lower(&self, sink: &Sink, source: FileKind, minute: u64) -> Result<(), SinkError> {
+        put_note(sink, source, BEFORE, [minute]).await?;
+        let later = self
+            .notes(source, BEFORE)
+            .filter(|&(_, [own])| own > minute)
+            .map(|(path, _)| path.clone())
+            .collect();
+        sink.delete_all(EXPIRED, later).await
+    }
+
+    /// The paths of the notes of one sort, each with its minutes.
+    fn notes<const N: usize>(&self, source: FileKind, sort: &str) -> std::vec::IntoIter<(&String, [u64; N])> {
+        let prefix = prefix(source, sort);
+        let minute = |text: &str| Some(folder_minutes(&text.replace('_', "/"))?.start);
+        let notes = self.paths.iter().filter_map(|path| {
+            let minutes: Option<Vec<_>> = path.strip_prefix(&prefix)?.split('.').map(minute).collect();
+            Some((path, minutes?.try_into().ok()?))
+        });
+        Vec::from_iter(notes).into_iter()
     }
 }
 
-fn mark_prefix(source: FileKind) -> String {
-    format!("{EXPIRED}/{}-before-", source.roots()[0])
+async fn put_note<const N: usize>(
+    sink: &Sink,
+    source: FileKind,
+    sort: &str,
+    minutes: [u64; N],
+) -> Result<(), SinkError> {
+    let minutes = minutes.map(|minute| minute_folder("", minute)[1..].replace('/', "_"));
+    sink.put(&(prefix(source, sort) + &minutes.join(".")), Default::default()).await
 }
 
-/// The path of a mark. Such paths sort as their minutes do.
-fn mark_path(source: FileKind, minute: u64) -> String {
-    mark_prefix(source) + &minute_folder("", minute)[1..].replace('/', "_")
-}
-
-fn marked_minute(source: FileKind, path: &str) -> Option<u64> {
-    Some(folder_minutes(&path.strip_prefix(&mark_prefix(source))?.replace('_', "/"))?.start)
+fn prefix(source: FileKind, sort: &str) -> String {
+    format!("{EXPIRED}/{}-{sort}-", source.roots()[0])
 }

@@ -100,7 +100,8 @@ fn the_leader_deletes_records_that_have_outlived_their_period() {
     let settings = Config { keep_records: Some(Duration::from_secs(3600)), ..Config::default() };
     let mut rig = Rig::with_settings(1, &["a"], settings);
     let sink = rig.sink();
-    let [old, young] = [7, 8].map(|minute| sink.join(minute_folder(RECORDS, minute)).join("n.1m.parquet"));
+    let [old, young] =
+        [7, 8].map(|minute| sink.join(minute_folder(RECORDS, minute)).join("analyze.1m.parquet"));
     // The first sweep must see all of this.
     rig.cluster.nodes[0].kill().unwrap();
     (0..130).for_each(|minute| fs::create_dir_all(sink.join(minute_folder(RECORDS, minute))).unwrap());

@@ -7,6 +7,7 @@ use crosstap_export::layout::{MARKER_PREFIX, NODES};
 
 use super::SinkFiles;
 
+pub(super) const NOTE_PREFIX: &str = ".founded-";
 const ADVICE: &str = "If this is a new cluster, run `crosstap admin found`";
 
 /// The file that `init` leaves beside the configuration, as the operator's word for one founding.
@@ -69,5 +70,5 @@ pub async fn leave_marker(sink: &impl SinkFiles, marker: &str) -> Result<(), Str
 
 /// The note is empty. It lies outside `nodes/`, so that it outlasts that folder's removal.
 fn note_path(marker: &str) -> String {
-    format!(".founded-{}", marker.trim_start_matches(MARKER_PREFIX))
+    format!("{NOTE_PREFIX}{}", marker.trim_start_matches(MARKER_PREFIX))
 }

@@ -5,6 +5,7 @@
 //! | [`founding`] | whether a cluster may be founded in this sink |
 //! | [`marks`] | which nodes an only voter must hear before it trusts its disk |
 //! | [`moves`] | whether the cluster has left this sink |
+//! | [`owner`] | whether this sink is another cluster's |
 //! | [`serial`] | whether this sink is an older copy of the one that the node has published to |
 //!
 //! The order of their requests matters as much as the verdicts, so they are `async` functions over [`SinkFiles`]. They
@@ -18,6 +19,7 @@
 pub mod founding;
 pub mod marks;
 pub mod moves;
+pub mod owner;
 pub mod serial;
 
 use bytes::Bytes;

@@ -102,6 +102,36 @@ async fn a_mount_that_is_swapped_for_a_copy_in_a_moment_gets_no_records_until_it
     assert!(publishes(&sink).await && events.is_empty());
 }
 
+#[tokio::test]
+async fn no_cluster_moves_into_anothers_sink() {
+    let dir = TempDir::new().unwrap();
+    let (sink, _events) = start(&dir).await;
+    let (files, address) = (sink.files(), sink.files().address().to_owned());
+    let all = async || (files.list("").await.unwrap(), files.hidden_names().await.unwrap());
+    let (before, other) =
+        (all().await, NodeSink::open("other", "n1", [2; 16], dir.path(), Handle::new().0).unwrap());
+    let refusal = other.prepare_move(&address, &["n1".into()]).await.unwrap_err().to_string();
+    assert!(refusal.contains("another cluster has used"), "{refusal}");
+    assert_eq!(all().await, before);
+    sink.prepare_move(&address, &[]).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_move_takes_the_shippers_along_or_else_holds_what_is_copied() {
+    let dir = TempDir::new().unwrap();
+    let (sink, _events) = start(&dir).await;
+    sink.files().put("shippers/kafka/registered", "text".into()).await.unwrap();
+    let move_to = async |name: &str| {
+        let address = dir.path().join(name).display().to_string();
+        sink.prepare_move(&address, &[]).await.unwrap();
+        let new = Sink::open_existing(&address).unwrap();
+        [new.list("shippers").await.unwrap().len(), new.list("expired").await.unwrap().len()]
+    };
+    assert_eq!(move_to("second").await, [1, 0]);
+    fs::rename(dir.path().join("records"), dir.path().join("away")).unwrap();
+    assert_eq!(move_to("third").await, [0, 1]);
+}
+
 #[test]
 fn slashes_make_no_other_sink() {
     let addresses = ["/srv//a/./b/", "s3://bucket/prefix/"].map(plain_address);

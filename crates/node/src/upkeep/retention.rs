@@ -1,61 +1,139 @@
 //! The leader deletes the files that have outlived `keep-records` and `keep-summaries`.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
+use crosstap_cluster::sink_identity::owner;
 use crosstap_export::layout::minute_of;
 use crosstap_protocol::status::{Membership, Status};
-use crosstap_sink::{Expirer, Retention, Sink, SinkError, Swept};
+use crosstap_sink::{Expirer, Retention, Sink, SinkError, Swept, reopen_expired_minutes};
+use crosstap_timing::CaptureTime;
 
 use super::{RepeatedTask, UPKEEP_INTERVAL};
 use crate::handle::Handle;
-use crate::sink::NodeSink;
+use crate::sink::{NodeSink, RENEWAL_INTERVAL};
+use crate::sink_files::Requests;
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(10 * 60);
+/// Less than it takes a cluster whose time was reset to publish a file.
+const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Every node announces its `own` periods, and the leader applies the longest.
 pub async fn delete_expired(shared: NodeSink, node: Handle, own: Retention) {
-    let (sink, mut expirer) = (shared.files(), Expirer::new(own));
-    let mut announcing = RepeatedTask::new("note in the sink how long files are kept");
-    while announcing.note(own.announce(&sink, &next_status(&shared, &node).await.node).await).is_none() {}
-    if own == Retention::default() {
-        return;
-    }
-    let mut deleting = RepeatedTask::new("delete expired files");
+    tokio::join!(announce(shared.clone(), own), lead(shared, node, own));
+}
+
+/// It does so again and again, since a rule by age may remove the note.
+async fn announce(shared: NodeSink, own: Retention) {
+    let (sink, mut announcing) =
+        (shared.files(), RepeatedTask::new("note in the sink how long files are kept"));
     loop {
-        if let Some(status) =
-            node.status().await.filter(|status| shared.may_publish() && status.is_leaders_view())
-            && deleting.note(sweep(&sink, &mut expirer, own, status).await).is_some()
-        {
-            tokio::time::sleep(SWEEP_INTERVAL).await;
-        } else {
+        let is_done = shared.is_up() && announcing.note(own.announce(&sink, shared.node()).await).is_some();
+        if is_done && own == Retention::default() {
+            return;
+        }
+        tokio::time::sleep(if is_done { RENEWAL_INTERVAL } else { UPKEEP_INTERVAL / 2 }).await;
+    }
+}
+
+/// The leader claims the sink, keeps its marks of expiry behind the cluster's time, and sweeps.
+async fn lead(shared: NodeSink, node: Handle, own: Retention) {
+    let (sink, mut expirer, mut next_sweep) = (shared.files(), Expirer::new(own), Instant::now());
+    let mut deleting = RepeatedTask::new(if own == Retention::default() {
+        "claim the sink"
+    } else {
+        "delete expired files"
+    });
+    let mut reopening = RepeatedTask::new("check the sink's marks of expiry");
+    loop {
+        let Some(present) = Present::ask(&node).await else {
             tokio::time::sleep(UPKEEP_INTERVAL).await;
+            continue;
+        };
+        let turn = async {
+            let leading = async || {
+                node.status().await.filter(|status| shared.may_publish() && status.is_leaders_view())
+            };
+            if leading().await.is_some() {
+                reopening.note(reopen_expired_minutes(&sink, present.cluster, present.clock).await);
+            }
+            tokio::time::sleep(UPKEEP_INTERVAL).await;
+            if let Some(status) = leading().await.filter(|_| Instant::now() >= next_sweep)
+                && deleting.note(sweep(&shared, &sink, &mut expirer, own, status, present).await).is_some()
+            {
+                next_sweep = Instant::now() + SWEEP_INTERVAL;
+            }
+        };
+        tokio::select! {
+            biased;
+            () = present.goes_back(&node) => {}
+            () = turn => {}
         }
     }
 }
 
-/// Waits until this node may write to the sink.
-async fn next_status(shared: &NodeSink, node: &Handle) -> Status {
-    loop {
-        tokio::time::sleep(UPKEEP_INTERVAL).await;
-        if let Some(status) = node.status().await.filter(|_| shared.may_publish()) {
-            return status;
+/// The present minute.
+#[derive(Clone, Copy)]
+struct Present {
+    /// That of the shard which is furthest on. Until there is traffic, the clock stands in.
+    cluster: u64,
+    clock: u64,
+}
+
+impl Present {
+    async fn ask(node: &Handle) -> Option<Present> {
+        let (time, clock) = (node.ask(|node| node.cluster().highest_position()).await?, minute_on_clock());
+        Some(Present { cluster: if time == CaptureTime::ZERO { clock } else { minute_of(time) }, clock })
+    }
+
+    /// Waits until either time is earlier than this. What was old then may be new now.
+    async fn goes_back(self, node: &Handle) {
+        while minute_on_clock() >= self.clock
+            && Present::ask(node).await.is_none_or(|now| now.cluster >= self.cluster)
+        {
+            tokio::time::sleep(LOOK_INTERVAL).await;
         }
     }
 }
 
-async fn sweep(sink: &Sink, expirer: &mut Expirer, own: Retention, status: Status) -> Result<(), SinkError> {
-    let members = status.nodes.into_iter().filter(|node| node.standing != Membership::Retired);
+fn minute_on_clock() -> u64 {
+    minute_of(crosstap_host::clock::wall_time().as_capture())
+}
+
+async fn sweep(
+    shared: &NodeSink,
+    sink: &Sink,
+    expirer: &mut Expirer,
+    own: Retention,
+    status: Status,
+    present: Present,
+) -> Result<(), SinkError> {
+    owner::claim(&Requests::retried(sink), &shared.marker_name())
+        .await
+        .map_err(|problem| SinkError::Open { address: sink.address().into(), problem })?;
+    if own == Retention::default() {
+        return Ok(());
+    }
+    let members = status
+        .nodes
+        .into_iter()
+        .filter(|node| node.standing != Membership::Retired && node.name != status.node);
     expirer.retention = own.longest_of(sink, &Vec::from_iter(members.map(|node| node.name))).await?;
     if expirer.retention != own {
         tracing::warn!(
             "not every node runs with this one's keep-records and keep-summaries yet, so the longest count"
         );
     }
-    // The clock can only hold deletion back: it keeps traffic that is dated in the future from ageing the rest.
-    expirer.sweep(sink, minute_of(crosstap_host::clock::wall_time().as_capture())).await.map(log)
+    // Either time can only hold deletion back: what is dated later than it ages nothing.
+    expirer.sweep(sink, present.cluster.min(present.clock)).await.map(log)
 }
 
-fn log(Swept { deleted_files, spared_files, awaiting_shippers }: Swept) {
+fn log(Swept { deleted_files, spared_files, awaiting_shippers, held_folders }: Swept) {
+    if held_folders > 0 {
+        tracing::warn!(
+            "{held_folders} folders of expired records are kept for a whole period, since they were replayed, or may await \
+             an earlier sink's shippers. To let them go now, delete the sink's expired/*-held-*"
+        );
+    }
     if deleted_files > 0 {
         tracing::info!("deleted {deleted_files} expired files from the sink");
     }

@@ -9,7 +9,8 @@ use crosstap_export::{ExportFile, Exporter, Labels, PrefixGroups, seal};
 use crosstap_record::Record;
 use crosstap_report::{RecordFilter, ReportKind, find_records, report};
 use crosstap_sink::{
-    Expirer, MinuteWalk, Registration, Retention, ShipperCursor, Sink, Swept, WalkOrder, digest_all,
+    Expirer, MinuteWalk, Registration, Retention, ShipperCursor, ShipperList, Sink, Swept, WalkOrder,
+    digest_all, hold_copied_records, reopen_expired_minutes,
 };
 use crosstap_testkit::{PushWhole, RecordMaker, S3Fault, S3Mock};
 use futures::TryStreamExt;
@@ -200,4 +201,126 @@ async fn the_longest_period_of_any_node_counts() {
         hours(others).announce(&sink, "n2").await.unwrap();
         assert_eq!(leaders.longest_of(&sink, &nodes).await.unwrap(), hours(longest));
     }
+}
+
+/// The rows of a report by minute, its notes of expiry, and the number of its problems.
+async fn by_minute(sink: &Sink, range: &str) -> (usize, Vec<String>, usize) {
+    let mut table =
+        report(sink, ReportKind::Asymmetry, &options(&format!("--by minute {range}"))).await.unwrap();
+    table.notes.retain(|note| note.contains("expired"));
+    (table.rows.len(), table.notes, table.problems.len())
+}
+
+#[tokio::test]
+async fn traffic_after_a_reset_of_the_time_is_kept_and_reported() {
+    for (records, summaries) in [(1, 1), (1, 0), (0, 1), (1, 2)] {
+        let ((dir, sink), mut expirer) = (directory(commits(540..740)), keeping(records, summaries));
+        expirer.sweep(&sink, START + 740).await.unwrap();
+        let (ahead, _) = look_up(&sink).await;
+        sink.put_all(commits(200..203)).await.unwrap();
+        assert_eq!(expirer.sweep(&sink, START + 203).await.unwrap(), Swept::default());
+        reopen_expired_minutes(&sink, START + 202, START + 202).await.unwrap();
+        assert_eq!(look_up(&sink).await, (ahead + 3, 0));
+        assert_eq!(
+            by_minute(&sink, "--from 2027-01-15T03:20 --to 2027-01-15T04:00").await,
+            (3, Vec::new(), 0)
+        );
+        assert_eq!(by_minute(&sink, "").await.2, 0);
+        std::fs::remove_dir_all(dir.path().join(minute_folder(RECORDS, START + 201))).unwrap();
+        assert_eq!(look_up(&sink).await, (ahead + 2, 1), "a missing file passes for expired");
+    }
+}
+
+#[tokio::test]
+async fn a_replay_into_expired_minutes_is_reported_and_kept_for_a_whole_period() {
+    let ((_dir, sink), mut expirer) = (directory(commits(300..500)), keeping(1, 1));
+    expirer.sweep(&sink, START + 500).await.unwrap();
+    let marks = sink.list("expired").await.unwrap();
+    reopen_expired_minutes(&sink, START + 500, START + 500).await.unwrap();
+    assert_eq!(sink.list("expired").await.unwrap(), marks);
+
+    sink.put_all(commits(10..15)).await.unwrap();
+    reopen_expired_minutes(&sink, START + 14, START + 500).await.unwrap();
+    let (rows, notes, problems) = by_minute(&sink, "--from 2027-01-15T00:10 --to 2027-01-15T06:00").await;
+    assert_eq!((rows, problems), (5, 0));
+    assert!(notes[0].contains("to 2027-01-15 06:17 had expired"), "{notes:?}");
+    for (minutes, first_kept) in [(500..622, 10), (622..623, 501)] {
+        sink.put_all(commits(minutes.clone())).await.unwrap();
+        expirer.sweep(&sink, START + minutes.end).await.unwrap();
+        assert_eq!(oldest(&sink).await, [first_kept; 2]);
+    }
+}
+
+#[tokio::test]
+async fn no_number_of_jumps_of_the_clocks_deletes_young_files() {
+    let day = |number| number * DAY_MINUTES;
+    let jumps = (1..=5).flat_map(|to| commit(day(to)..day(to) + 1, day(to - 1) + 50..day(to)));
+    let (_dir, sink) = directory(commits(0..50).into_iter().chain(jumps).collect());
+    assert_eq!(keeping(1, 1).sweep(&sink, START + day(6)).await.unwrap(), Swept::default());
+}
+
+#[tokio::test]
+async fn files_that_are_copied_in_after_a_sweep_expire_in_their_time() {
+    let ((_dir, sink), mut expirer) = (directory(commits(128..130)), keeping(1, 1));
+    expirer.sweep(&sink, START + 130).await.unwrap();
+    sink.put_all(commits(0..128)).await.unwrap();
+    expirer.sweep(&sink, START + 130).await.unwrap();
+    assert_eq!(oldest(&sink).await, [8, 8]);
+}
+
+#[tokio::test]
+async fn an_operators_files_are_spared_whatever_their_names_end_in() {
+    let (_dir, sink) = directory(commits(0..130));
+    let strays = [
+        (RECORDS, "billing.1m.parquet"),
+        (SUMMARIES, "billing.rollup"),
+        (SUMMARIES, "incident-2027-01-15.summary"),
+    ]
+    .map(|(root, name)| format!("{}/{name}", minute_folder(root, START)));
+    for path in &strays {
+        sink.put(path, "mine".into()).await.unwrap();
+    }
+    assert_eq!(keeping(1, 1).sweep(&sink, START + 130).await.unwrap().deleted_files, 16);
+    for path in &strays {
+        sink.get(path).await.unwrap();
+    }
+}
+
+async fn register(sink: &Sink) {
+    let registration = Registration { from_minute: 0, addresses: "real".into() };
+    ShipperCursor::new(sink, "kafka").register(&registration).await.unwrap();
+}
+
+#[tokio::test]
+async fn records_that_reach_a_new_sink_before_their_shippers_receipts_are_kept() {
+    for (has_shipper, is_old_sink_away, first_kept) in [(true, false, 0), (true, true, 0), (false, false, 8)]
+    {
+        let [(_old_dir, old), (_new_dir, new)] = [Vec::new(), commits(0..130)].map(directory);
+        if has_shipper {
+            register(&old).await;
+        }
+        match is_old_sink_away {
+            true => hold_copied_records(&new, START + 130).await.unwrap(),
+            false => ShipperList::read(&old).await.unwrap().carry_to(&new).await.unwrap(),
+        }
+        keeping(1, 0).sweep(&new, START + 130).await.unwrap();
+        assert_eq!(oldest(&new).await[0], first_kept);
+    }
+}
+
+#[tokio::test]
+async fn a_shipper_that_registers_during_a_sweep_loses_only_what_is_being_deleted() {
+    let ((dir, sink), mut expirer) = (directory(commits(0..300)), keeping(1, 0));
+    let mut sweep = std::pin::pin!(expirer.sweep(&sink, START + 300));
+    // The sweep stands still from the first time that it waits after a deletion.
+    let first = dir.path().join(minute_folder(RECORDS, START));
+    while first.exists() {
+        assert!(futures::poll!(&mut sweep).is_pending());
+        tokio::task::yield_now().await;
+    }
+    register(&sink).await;
+    let left =
+        (0..300).filter(|minute| dir.path().join(minute_folder(RECORDS, START + minute)).exists()).count();
+    sweep.await.unwrap();
+    assert!(sink.list(RECORDS).await.unwrap().len() + 1 >= left);
 }

@@ -1,0 +1,136 @@
+//! Deletes records and summaries that have outlived their periods.
+//!
+//! That takes evidence that a file is crosstap's, that it is [old](age), and that every shipper has delivered it.
+
+mod age;
+mod periods;
+mod reopening;
+
+use std::collections::BTreeSet;
+
+use crosstap_export::layout::{RecordPath, SUMMARIES, abandoned_path, folder_minutes, minute_folder};
+
+use self::age::PassedMinutes;
+pub use self::periods::Retention;
+pub use self::reopening::reopen_expired_minutes;
+use crate::digests::list_day;
+use crate::own_names::{SummaryFile, is_commit};
+use crate::store::DELETES_AT_ONCE;
+use crate::{Expired, FileKind, MinuteWalk, Shippers, Sink, SinkError, WalkOrder};
+
+/// Applies a [`Retention`] to one sink, again and again.
+pub struct Expirer {
+    pub retention: Retention,
+    passed: PassedMinutes,
+}
+
+/// What one [`Expirer::sweep`] did.
+#[derive(Debug, Default, PartialEq, Eq)]
+pub struct Swept {
+    pub deleted_files: usize,
+    /// Record files that have expired, but that a shipper has yet to deliver.
+    pub spared_files: usize,
+    /// The names of such shippers.
+    pub awaiting_shippers: BTreeSet<String>,
+    /// Folders of expired records that a note in `expired/` holds.
+    pub held_folders: usize,
+}
+
+impl Expirer {
+    pub fn new(retention: Retention) -> Expirer {
+        Expirer { retention, passed: PassedMinutes::default() }
+    }
+
+    /// Deletes what has expired. Minutes from `present` on age nothing. It may be dropped at any point, or run on
+    /// several nodes at once.
+    pub async fn sweep(&mut self, sink: &Sink, present: u64) -> Result<Swept, SinkError> {
+        let mut swept = Swept::default();
+        // If one kind fails, the other must still make room.
+        let records = self.delete_records(sink, present, &mut swept).await;
+        records.and(self.delete_summaries(sink, present, &mut swept).await).map(|()| swept)
+    }
+
+    async fn delete_records(
+        &mut self,
+        sink: &Sink,
+        present: u64,
+        swept: &mut Swept,
+    ) -> Result<(), SinkError> {
+        let Some(first_kept) = self.passed.first_kept(sink, present, self.retention.records).await? else {
+            return Ok(());
+        };
+        let expired = Expired::read(sink).await?;
+        expired.mark(sink, FileKind::Records, first_kept).await?;
+        for root in FileKind::Records.roots() {
+            let mut walk = MinuteWalk::new(sink, root, 0..first_kept, WalkOrder::OldestFirst);
+            while let Some(minute) = walk.next().await? {
+                if expired.is_held(FileKind::Records, minute, first_kept) {
+                    swept.held_folders += 1;
+                    continue;
+                }
+                let folder = minute_folder(root, minute);
+                let paths = sink.entries(&folder).await?.files;
+                let mut files = Vec::from_iter(paths.iter().filter_map(|path| RecordPath::parse(path)));
+                files.retain(|file| file.minutes.end <= first_kept && is_commit(&file.name));
+                delete_delivered(sink, &folder, files, swept).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn delete_summaries(
+        &mut self,
+        sink: &Sink,
+        present: u64,
+        swept: &mut Swept,
+    ) -> Result<(), SinkError> {
+        let Some(first_kept) = self.passed.first_kept(sink, present, self.retention.summaries).await? else {
+            return Ok(());
+        };
+        let expired = Expired::read(sink).await?;
+        expired.mark(sink, FileKind::Summaries, first_kept).await?;
+        for folder in sink.folders(SUMMARIES).await? {
+            let day = folder_minutes(&folder[SUMMARIES.len() + 1..]);
+            let Some(day) = day.filter(|day| day.start < first_kept) else { continue };
+            // A digest goes with its first minute, since it holds that minute's addresses too.
+            let digests = list_day(sink, day.start).await?.into_iter();
+            let expired = digests.filter(|(span, _)| span.minutes().start < first_kept);
+            let paths = Vec::from_iter(expired.flat_map(|(_, paths)| paths));
+            swept.deleted_files += paths.len();
+            sink.delete_all(&folder, paths).await?;
+        }
+        let mut walk = MinuteWalk::new(sink, SUMMARIES, 0..first_kept, WalkOrder::OldestFirst);
+        while let Some(minute) = walk.next().await? {
+            if expired.is_held(FileKind::Summaries, minute, first_kept) {
+                continue;
+            }
+            let (folder, abandoned) = (minute_folder(SUMMARIES, minute), abandoned_path(minute));
+            let mut paths = sink.entries(&folder).await?.files;
+            paths.retain(|path| SummaryFile::of(path, minute).is_some() || *path == abandoned);
+            swept.deleted_files += paths.len();
+            sink.delete_all(&folder, paths).await?;
+        }
+        Ok(())
+    }
+}
+
+/// Deletes those of a folder's `files` that no shipper awaits. One may register at any time, so it looks before each few.
+async fn delete_delivered(
+    sink: &Sink,
+    folder: &str,
+    mut files: Vec<RecordPath>,
+    swept: &mut Swept,
+) -> Result<(), SinkError> {
+    loop {
+        let awaited = Shippers::registered(sink).await?.awaited(&files).await?;
+        files.retain(|file| !awaited.contains_key(&file.path));
+        swept.spared_files += awaited.len();
+        swept.awaiting_shippers.extend(awaited.into_values());
+        let paths = Vec::from_iter(files.drain(..files.len().min(DELETES_AT_ONCE)).map(|file| file.path));
+        swept.deleted_files += paths.len();
+        sink.delete_all(folder, paths).await?;
+        if files.is_empty() {
+            return Ok(());
+        }
+    }
+}
