@@ -9,3 +9,5 @@ pub mod memory;
 #[cfg(feature = "io")]
 pub mod names;
 pub mod panic;
+#[cfg(feature = "io")]
+pub mod state_file;
