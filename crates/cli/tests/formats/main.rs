@@ -1,5 +1,6 @@
 //! What an earlier release stored must open whole. `make-samples` and `make-ahead-sample` made
-//! `v1/` with commit ea96e91. `make-samples` made `v2/` with commit 0209a84 and `v3/` with 80ce08a3, both with `silent=1,silence=90s`.
+//! `v1/` with commit ea96e91. `make-samples` made `v2/` with commit 0209a84, `v3/` with 80ce08a3 and `v4/` with
+//! de92340c, all with `silent=1,silence=90s`.
 //!
 //! The samples are never changed. Later releases may add columns and infer differently, so stored values are compared
 //! in the columns that the sample has, and connections that are analysed anew in those that state plain facts.
@@ -19,7 +20,7 @@ use harness::{Job, LIMIT, crosstap, fail_with, printed_counter, succeed};
 use tempfile::TempDir;
 
 const SAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats");
-const RELEASED: [&str; 3] = ["v1", "v2", "v3"];
+const RELEASED: [&str; 4] = ["v1", "v2", "v3", "v4"];
 const FACTS: &str = "client_ip,client_port,server_ip,server_port,first_seen,last_seen,\
                      c2s_sightings,s2c_sightings,c2s_bytes,s2c_bytes,c2s_taps,s2c_taps";
 
@@ -203,7 +204,13 @@ fn released_certificates_are_valid_until_they_are_renewed_and_revoked() {
 fn the_configuration_and_credentials_pass_the_check() {
     for samples in RELEASED.map(Samples::copy) {
         let text = succeed(&mut samples.command("check cluster"));
-        assert!(text.contains("20s") && text.contains("2 groups") && text.contains("8 of 8"), "{text}");
+        let parties = 8 + u8::from(samples.0.path().join("cluster/credentials/console.pem").exists());
+        assert!(
+            text.contains("20s")
+                && text.contains("2 groups")
+                && text.contains(&format!("{parties} of {parties}")),
+            "{text}"
+        );
     }
 }
 
@@ -304,6 +311,11 @@ fn a_killed_cluster_of_version_2_knows_its_dormant_connections_and_books_nothing
 #[test]
 fn a_killed_cluster_of_version_3_knows_its_dormant_connections_and_books_nothing_twice() {
     assert_dormant_connections_carry_on(Samples::copy("v3"), 24 * SECOND);
+}
+
+#[test]
+fn a_killed_cluster_of_version_4_knows_its_dormant_connections_and_books_nothing_twice() {
+    assert_dormant_connections_carry_on(Samples::copy("v4"), 24 * SECOND);
 }
 
 fn assert_dormant_connections_carry_on(samples: Samples, max_lag: Micros) {
