@@ -1,15 +1,17 @@
 //! Who may use the console, and what a browser may do with its pages.
 
-use std::net::IpAddr;
+use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use aws_lc_rs::constant_time::verify_slices_are_equal;
-use axum::extract::{Request, State};
+use axum::extract::{ConnectInfo, Request, State};
 use axum::http::header::{self, HeaderMap, HeaderValue};
 use axum::http::{StatusCode, uri::Authority};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
+
+use crate::guesses::Guesses;
 
 /// What a request must show.
 pub enum Secret {
@@ -32,12 +34,19 @@ impl Secret {
     }
 }
 
-pub async fn guard(State(secret): State<Arc<Secret>>, request: Request, next: Next) -> Response {
-    let headers = request.headers();
+pub async fn guard(
+    State(access): State<Arc<(Secret, Guesses)>>,
+    ConnectInfo(peer): ConnectInfo<SocketAddr>,
+    request: Request,
+    next: Next,
+) -> Response {
+    let ((secret, guesses), headers) = (&*access, request.headers());
+    // A browser first asks without a password, which is no guess.
+    let has_guess = headers.contains_key(header::AUTHORIZATION);
     let from_elsewhere =
         headers.get("sec-fetch-site").is_some_and(|site| site == "cross-site" || site == "same-site");
     let (path, root) = (request.uri().path(), secret.root());
-    let mut response = match &*secret {
+    let mut response = match secret {
         // Another site's page can reach loopback under that site's own name, by changing its DNS record.
         Secret::Token(_) if !names_loopback(headers) => {
             (StatusCode::FORBIDDEN, "Without a password, the console answers only as localhost.")
@@ -47,7 +56,9 @@ pub async fn guard(State(secret): State<Arc<Secret>>, request: Request, next: Ne
             (StatusCode::FORBIDDEN, "Open the whole address that the console printed when it started.")
                 .into_response()
         }
-        Secret::Password(password) if !carries(headers, password) => {
+        Secret::Password(password)
+            if !(has_guess && guesses.judge(peer.ip(), carries(headers, password)).await) =>
+        {
             let challenge = [(header::WWW_AUTHENTICATE, r#"Basic realm="crosstap", charset="UTF-8""#)];
             (StatusCode::UNAUTHORIZED, challenge, "The console needs its password.").into_response()
         }

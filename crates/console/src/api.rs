@@ -31,6 +31,7 @@ use tokio::sync::Semaphore;
 use tokio::time::timeout;
 
 use crate::period::{PageRange, ShownMinutes, silent_for};
+use crate::users::{Asker, log_look_up};
 use crate::{OpenSource, StatusSource};
 
 const RECORDS_SHOWN: usize = 200;
@@ -103,13 +104,15 @@ async fn cluster_status(State(api): State<Arc<Api>>) -> Result<Json<serde_json::
 async fn report(
     State(api): State<Arc<Api>>,
     Path(kind): Path<String>,
+    asker: Asker,
     parameters: Parameters,
 ) -> Result<Json<ReportTable>, ErrorResponse> {
     let kind = ReportKind::from_str(&kind, false)
         .map_err(|problem| ErrorResponse(StatusCode::NOT_FOUND, problem))?;
     let query: crosstap_report::Query = options(parameters)?;
+    let ranked = query.ranked_connections().inspect(|_| log_look_up(asker));
     let _turn = api.turns.acquire().await;
-    let open = match api.open.as_ref().zip(query.ranked_connections()) {
+    let open = match api.open.as_ref().zip(ranked) {
         Some((ask, filter)) => Some(Survey::for_ranking(ask(filter, Survey::RANKED).await)),
         None => None,
     };
@@ -128,8 +131,10 @@ struct SearchOptions {
 
 async fn records(
     State(api): State<Arc<Api>>,
+    asker: Asker,
     parameters: Parameters,
 ) -> Result<Json<serde_json::Value>, ErrorResponse> {
+    log_look_up(asker);
     let SearchOptions { filter, joined } = options(with_endpoints(parameters))?;
     let _turn = api.turns.acquire().await;
     let mut found = Latest::default();
@@ -166,8 +171,10 @@ async fn records(
 /// The open connections that match the request, or null if the console was given no cluster.
 async fn open_connections(
     State(api): State<Arc<Api>>,
+    asker: Asker,
     parameters: Parameters,
 ) -> Result<Json<serde_json::Value>, ErrorResponse> {
+    log_look_up(asker);
     let filter: RecordFilter = options(with_endpoints(parameters))?;
     let Some(ask) = &api.open else { return Ok(Json(serde_json::Value::Null)) };
     let _turn = api.turns.acquire().await;

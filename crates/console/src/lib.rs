@@ -3,6 +3,7 @@
 mod access;
 mod api;
 mod assets;
+mod guesses;
 mod metrics;
 mod period;
 mod users;
@@ -22,6 +23,7 @@ use futures::future::BoxFuture;
 use tokio::net::TcpListener;
 
 use crate::access::Secret;
+use crate::guesses::Guesses;
 
 /// Fetches the cluster's status, as `crosstap status --json` prints it, or says why it cannot.
 pub type StatusSource = Box<dyn Fn() -> BoxFuture<'static, Result<serde_json::Value, String>> + Send + Sync>;
@@ -58,7 +60,7 @@ pub enum ConsoleError {
     Listen(SocketAddr, io::Error),
 }
 
-/// Guesses are not rate-limited, so a password must be long.
+/// Guesses are only slowed, so a password must be long.
 const MIN_PASSWORD_CHARS: usize = 12;
 
 pub struct Console {
@@ -85,13 +87,14 @@ impl Console {
         let root = secret.root();
         let mut pages = api::routes(sink.clone(), search, status, open).merge(assets::routes());
         if let Some(header) = user_header {
-            pages = pages.layer(axum::middleware::from_fn_with_state(header, users::log_look_ups));
+            pages = pages.layer(axum::middleware::from_fn_with_state(header, users::name_user));
         }
         let mut router = metrics::routes(sink).merge(pages);
         if root != "/" {
             router = Router::new().nest(&root, router);
         }
-        let guard = axum::middleware::from_fn_with_state(Arc::new(secret), access::guard);
+        let guard =
+            axum::middleware::from_fn_with_state(Arc::new((secret, Guesses::default())), access::guard);
         Ok(Console { listener, url: format!("http://{address}{root}"), router: router.layer(guard) })
     }
 

@@ -2,15 +2,34 @@
 //!
 //! Anybody can write a header. So this runs only behind the console's password, which the proxy adds to each request.
 
+use axum::Extension;
 use axum::extract::{Query, Request, State};
 use axum::http::{HeaderMap, HeaderName, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 
-pub async fn log_look_ups(
+/// Who has asked what.
+#[derive(Clone)]
+pub struct NamedRequest {
+    user: String,
+    path: String,
+    filters: String,
+}
+
+/// `None` if there is no login proxy.
+pub type Asker = Option<Extension<NamedRequest>>;
+
+/// Whatever answers with subscribers' addresses calls this first.
+pub fn log_look_up(asker: Asker) {
+    if let Some(Extension(NamedRequest { user, path, filters })) = asker {
+        tracing::info!(user, path, filters, "look-up");
+    }
+}
+
+pub async fn name_user(
     State(header): State<HeaderName>,
     Query(parameters): Query<Vec<(String, String)>>,
-    request: Request,
+    mut request: Request,
     next: Next,
 ) -> Response {
     let Some(user) = user(request.headers(), &header) else {
@@ -20,12 +39,9 @@ pub async fn log_look_ups(
         )
             .into_response();
     };
-    let path = request.uri().path();
-    if shows_addresses(path, &parameters) {
-        let filters =
-            Vec::from_iter(parameters.iter().map(|(name, value)| format!("{name}={value}"))).join(" ");
-        tracing::info!(user, path, filters, "look-up");
-    }
+    let filters = Vec::from_iter(parameters.iter().map(|(name, value)| format!("{name}={value}"))).join(" ");
+    let named = NamedRequest { user: user.to_owned(), path: request.uri().path().to_owned(), filters };
+    request.extensions_mut().insert(named);
     next.run(request).await
 }
 
@@ -33,11 +49,4 @@ pub async fn log_look_ups(
 fn user<'a>(headers: &'a HeaderMap, header: &HeaderName) -> Option<&'a str> {
     let [only] = Vec::from_iter(headers.get_all(header))[..] else { return None };
     str::from_utf8(only.as_bytes()).ok().filter(|name| !name.is_empty())
-}
-
-fn shows_addresses(path: &str, parameters: &[(String, String)]) -> bool {
-    let ranks_them =
-        |(name, by): &(String, String)| name == "by" && ["client", "server", "prefix"].contains(&by.as_str());
-    let is_of_link = parameters.iter().any(|(name, _)| name == "link");
-    ["/api/records", "/api/connections"].contains(&path) || (is_of_link && parameters.iter().any(ranks_them))
 }

@@ -5,8 +5,11 @@ use std::convert::Infallible;
 use std::time::Duration;
 
 use axum::Router;
+use axum::extract::{ConnectInfo, Request};
 use axum::serve::Listener;
+use hyper::body::Incoming;
 use hyper::server::conn::http1;
+use hyper::service::{Service, service_fn};
 use hyper_util::rt::{TokioIo, TokioTimer};
 use hyper_util::service::TowerToHyperService;
 use tokio::net::TcpListener;
@@ -19,7 +22,7 @@ const HEAD_BYTES: usize = 64 << 10;
 /// How long a request's head may take to arrive, which is also how long a connection may be idle.
 const HEAD_TIME: Duration = Duration::from_secs(10);
 
-/// Serves until the future is dropped.
+/// Serves until the future is dropped. Each request has its peer's address as a [`ConnectInfo`].
 pub async fn serve(listener: TcpListener, router: Router) -> Infallible {
     serve_with(listener, router, HEAD_TIME).await
 }
@@ -29,9 +32,13 @@ async fn serve_with(mut listener: TcpListener, router: Router, head_time: Durati
     http.timer(TokioTimer::new()).header_read_timeout(head_time).max_buf_size(HEAD_BYTES);
     let (mut tasks, mut oldest_first) = (JoinSet::new(), VecDeque::<AbortHandle>::new());
     loop {
-        let (stream, _) = Listener::accept(&mut listener).await;
-        let connection =
-            http.serve_connection(TokioIo::new(stream), TowerToHyperService::new(router.clone()));
+        let (stream, peer) = Listener::accept(&mut listener).await;
+        let routes = TowerToHyperService::new(router.clone());
+        let answer = service_fn(move |mut request: Request<Incoming>| {
+            request.extensions_mut().insert(ConnectInfo(peer));
+            routes.call(request)
+        });
+        let connection = http.serve_connection(TokioIo::new(stream), answer);
         oldest_first.push_back(tasks.spawn(connection));
         while tasks.try_join_next().is_some() {}
         oldest_first.retain(|task| !task.is_finished());

@@ -50,6 +50,13 @@ impl AdminClient {
         Self::open(config, &config.reader(preferred))
     }
 
+    /// The console's client. It serves a network, so it never holds a key that can change the cluster.
+    pub fn console(config: &Config) -> anyhow::Result<AdminClient> {
+        Self::open(config, &Identity::Console).context(
+            "the console needs its own credentials, which `crosstap init DIR --renew console` issues",
+        )
+    }
+
     fn open(config: &Config, party: &Identity) -> anyhow::Result<AdminClient> {
         Ok(AdminClient {
             tls: Tls::open(config, party)?,

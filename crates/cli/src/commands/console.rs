@@ -26,7 +26,7 @@ pub struct Args {
     #[arg(long, value_name = "IP:PORT", default_value = "127.0.0.1:8470")]
     listen: SocketAddr,
     // Lets the console listen beyond loopback, with links that outlive the process. Off, since it speaks
-    // plain HTTP and does not limit guesses. Give it behind a TLS proxy, to share the console. The gain was
+    // plain HTTP. Give it behind a TLS proxy, to share the console. The gain was
     // not measured. See journal/private-by-default.md.
     /// A file whose first line is the password, for any user name
     #[arg(long, value_name = "FILE")]
@@ -59,7 +59,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             std::fs::read_to_string(&path).with_context(|| format!("password file {}", path.display()))?;
         anyhow::Ok(text.lines().next().unwrap_or_default().to_owned())
     };
-    let client = config.as_ref().map(|config| AdminClient::reader(config, Identity::Console)).transpose()?;
+    let client = config.as_ref().map(AdminClient::console).transpose()?;
     let console = Console::bind(Options {
         password: args.password_file.map(read_password).transpose()?,
         user_header: args.user_header,

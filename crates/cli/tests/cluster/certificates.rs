@@ -168,8 +168,8 @@ fn the_consoles_credentials_only_read() {
             );
         }
     });
-    let earlier_setup = Config::load(&copy_of(&rig, "earlier", &["admin"])).unwrap();
-    assert_eq!(earlier_setup.reader(Identity::Console), Identity::Admin);
+    let administrators = copy_of(&rig, "earlier", &["admin"]);
+    fail_with(&mut command_in(&administrators, "console --config . --listen 127.0.0.1:0"), "--renew console");
 }
 
 #[test]

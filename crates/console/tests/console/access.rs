@@ -84,3 +84,13 @@ async fn a_bad_parameter_is_named() {
         assert!(status == 400 && answer.contains(cause), "{answer}");
     }
 }
+
+#[tokio::test]
+async fn wrong_passwords_are_answered_slowly_and_lock_nobody_out() {
+    let server = Server::start(Some("correct horse battery"), None).await;
+    let with = |password| format!("Authorization: Basic {}", BASE64_STANDARD.encode(format!(":{password}")));
+    let (wrong, began) = (with("guess"), std::time::Instant::now());
+    let answers = futures::future::join_all((0..11).map(|_| server.get("/", &wrong))).await;
+    assert!(answers.iter().all(|answer| answer.0 == 401) && began.elapsed().as_secs() >= 1);
+    assert_eq!(server.get("/", &with("correct horse battery")).await.0, 200);
+}

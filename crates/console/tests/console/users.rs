@@ -39,11 +39,16 @@ async fn only_the_proxy_can_name_a_user_and_each_look_up_is_logged() {
         ("/metrics", proxy.clone(), 200),
         ("/api/report/loss", format!("{proxy}\r\nX-User: bo"), 200),
         (search, format!("{proxy}\r\nX-User: ada"), 200),
+        ("/api/report/links?link%3Da%3Eb&by%3Dclient", format!("{proxy}\r\nX-User: eve"), 200),
+        ("/api/report/links?link=a%3Eb&by=minute", format!("{proxy}\r\nX-User: bo"), 200),
+        (search, "Authorization: Basic Og==\r\nX-User: bo".to_owned(), 401),
         ("/api/records?address=two%0Alines", format!("{proxy}\r\nX-User: ada"), 400),
     ] {
         assert_eq!(server.get(path, &headers).await.0, expected, "{path} {headers}");
     }
     let log = std::fs::read_to_string(log.path()).unwrap();
     assert!(log.contains(r#"user="ada" path="/api/records" filters="address=192.0.2.7:443""#), "{log}");
-    assert_eq!(log.lines().count(), 2, "{log}");
+    assert!(log.contains(r#"user="eve" path="/api/report/links""#), "{log}");
+    assert!(log.contains("wrong password source=127.0.0.1"), "{log}");
+    assert_eq!(log.lines().count(), 4, "{log}");
 }
