@@ -13,6 +13,10 @@ const MAX_DIRECTIONS: usize = 2048;
 /// Traffic is steady if it shows this many connections. A silence long enough for as many more is taken for a
 /// stopped capture.
 const STEADY_CONNECTIONS: u64 = 20;
+/// A direction that is silent for this long may have stalled, or have taken another path.
+const STALL: Micros = Micros::from_millis(400);
+/// A sender whose path has moved resends what the old one lost within this time.
+const RESENT_WITHIN: Micros = Micros::from_secs(3);
 
 #[derive(Default)]
 pub struct Flows {
@@ -43,6 +47,8 @@ impl FlowName {
 pub struct Known {
     pub name: FlowName,
     pub is_stale: bool,
+    /// It is no retransmission, not even of a packet that took another path.
+    pub is_original: bool,
 }
 
 pub struct FlowTrace {
@@ -57,6 +63,11 @@ pub struct FlowTrace {
     /// Its first and highest acknowledgement, and the most by which one advanced.
     pub acks: Option<(u32, u32)>,
     pub longest_ack_step: u32,
+    last: CaptureTime,
+    /// Before this time it may resend what this tap has not seen.
+    settled: CaptureTime,
+    /// It has resent data after a silence.
+    has_stalled: bool,
 }
 
 /// How far `a` is beyond `b`, modulo 2^32.
@@ -66,6 +77,25 @@ pub fn ahead(a: u32, b: u32) -> u32 {
 }
 
 impl FlowTrace {
+    /// Adds a packet that is not the first.
+    #[inline(always)]
+    fn follow(&mut self, segment: &SegmentIdentity, time: CaptureTime) -> Known {
+        let has_data = segment.end.wrapping_sub(segment.seq()) > 1;
+        if time > std::mem::replace(&mut self.last, time) + STALL {
+            self.has_stalled |= has_data && ahead(self.next_seq, segment.seq()) > 0;
+            if ahead(segment.seq(), self.next_seq) > 0 && !segment.flags().any(Flags::SYN) {
+                self.settled = time + RESENT_WITHIN;
+            }
+        }
+        let before = (self.next_seq, self.acks);
+        self.add(segment);
+        let is_stale = before == (self.next_seq, self.acks);
+        let is_bare_ack = segment.end == segment.seq() && !segment.flags().any(Flags::SYN | Flags::FIN);
+        let is_original =
+            if is_bare_ack { !is_stale } else { self.next_seq != before.0 && time >= self.settled };
+        Known { name: self.name, is_stale, is_original }
+    }
+
     #[inline(always)]
     fn add(&mut self, segment: &SegmentIdentity) {
         let flags = segment.flags();
@@ -109,19 +139,16 @@ impl Flows {
             self.openings[usize::from(identity.flags().any(Flags::ACK))] += 1;
         }
         if let Some(direction) = self.directions.get_mut(flow) {
-            let before = (direction.next_seq, direction.acks);
-            direction.add(identity);
-            let is_stale = before == (direction.next_seq, direction.acks);
-            return Some(Known { name: direction.name, is_stale });
+            return Some(direction.follow(identity, time));
         }
         if takes_new {
-            self.open(flow, identity);
+            self.open(flow, identity, time);
         }
         None
     }
 
     #[inline(never)]
-    fn open(&mut self, flow: &Flow, first: &SegmentIdentity) {
+    fn open(&mut self, flow: &Flow, first: &SegmentIdentity, time: CaptureTime) {
         let mut direction = FlowTrace {
             name: FlowName::of(flow),
             opened: false,
@@ -131,9 +158,17 @@ impl Flows {
             longest_skip: 0,
             acks: None,
             longest_ack_step: 0,
+            last: time,
+            settled: if first.flags().any(Flags::SYN) { time } else { time + RESENT_WITHIN },
+            has_stalled: false,
         };
         direction.add(first);
         self.directions.insert(*flow, direction);
+    }
+
+    /// The directions whose data may have waited long for its acknowledgement.
+    pub fn stalled(&self) -> impl Iterator<Item = FlowName> {
+        self.directions.values().filter(|direction| direction.has_stalled).map(|direction| direction.name)
     }
 
     /// Some directions may have been left out.

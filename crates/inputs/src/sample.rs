@@ -114,10 +114,10 @@ impl Sample {
             |packet, time| {
                 let known = self.flows.add(packet, time);
                 if let Some(sieve) = &mut sieve {
-                    let Known { name, is_stale } = if let Some(known) = known {
+                    let Known { name, is_stale, is_original } = if let Some(known) = known {
                         known
                     } else {
-                        Known { name: FlowName::of(&packet.flow), is_stale: false }
+                        Known { name: FlowName::of(&packet.flow), is_stale: false, is_original: false }
                     };
                     sieve.add(Sighted {
                         segment: packet.identity(),
@@ -125,6 +125,7 @@ impl Sample {
                         name,
                         is_known: known.is_some(),
                         is_stale,
+                        is_original,
                     });
                 }
             },

@@ -38,6 +38,10 @@ pub struct HashSighting {
     pub is_repeated: bool,
     /// Its packet has an IP ID or a timestamp, so a retransmission would not look the same.
     pub is_distinct: bool,
+    /// That timestamp, or else that IP ID.
+    pub sending: u32,
+    /// Its own tap shows that what the hash stands for was not sent before.
+    pub is_original: bool,
     /// It follows at once on what it answers or copies. An echo, or a direction's first packet at this
     /// tap, may come after any length of silence.
     pub is_prompt: bool,
@@ -99,15 +103,18 @@ impl Sieve {
         }
     }
 
-    fn note_numbers(&mut self, Sighted { ref segment, time, name, is_known, is_stale }: Sighted) {
+    fn note_numbers(
+        &mut self,
+        Sighted { ref segment, time, name, is_known, is_stale, is_original }: Sighted,
+    ) {
         let (own, other, numbers) = (name.sender as u8, name.sender.other() as u8, MatchNumbers::of(segment));
         let (flags, has_timestamps) = (segment.flags(), segment.marks().any(Marks::TIMESTAMPS));
         let is_distinct = segment.ip_id() != 0 || has_timestamps;
         // The kind tells numbers apart that are equal by chance.
-        let mut note = |role, kind: u64, number, is_prompt| {
+        let mut note = |role, kind: u64, number, is_prompt, is_original| {
             let rank = u64::from(rank(name, number)) << 32;
             if rank <= self.highest_hash {
-                let hash = rank | FixedState::default().hash_one((name.key_hash, kind)) >> 32;
+                let hash = rank | u64::from(series(name, kind));
                 self.note(HashSighting {
                     hash,
                     role,
@@ -116,6 +123,8 @@ impl Sieve {
                     // Nothing tells it from an earlier packet that the sample may lack, as with keep-alives.
                     is_repeated: role == HashRole::Itself && is_stale && !is_distinct,
                     is_distinct,
+                    sending: if has_timestamps { segment.ts_val } else { segment.ip_id().into() },
+                    is_original,
                     is_prompt,
                 });
             }
@@ -125,11 +134,17 @@ impl Sieve {
         if is_known || is_distinct {
             let fields =
                 (own, segment.seq(), segment.ack, segment.end, flags.0, segment.ip_id(), segment.ts_val);
-            note(HashRole::Itself, FixedState::default().hash_one(fields), numbers.itself, true);
+            note(
+                HashRole::Itself,
+                FixedState::default().hash_one(fields),
+                numbers.itself,
+                true,
+                is_distinct || is_original,
+            );
         }
         // A single byte may be a keep-alive, which was acknowledged long ago.
         if flags.any(Flags::SYN | Flags::FIN) || segment.end.wrapping_sub(segment.seq()) > 1 {
-            note(HashRole::Question, own.into(), numbers.end, false);
+            note(HashRole::Question, own.into(), numbers.end, false, is_original);
         }
         if flags.any(Flags::ACK) {
             let is_refusal = flags.any(Flags::RST) && segment.seq() == 0;
@@ -138,12 +153,13 @@ impl Sieve {
                 other.into(),
                 numbers.ack,
                 is_known || is_refusal || flags.any(Flags::SYN),
+                is_original,
             );
         }
         // These outlast a firewall that shifts sequence numbers, and time a side that sends only ACKs.
         if has_timestamps {
-            note(HashRole::Question, (!own).into(), numbers.ts_val, false);
-            note(HashRole::Answer, (!other).into(), numbers.ts_ecr, false);
+            note(HashRole::Question, (!own).into(), numbers.ts_val, false, true);
+            note(HashRole::Answer, (!other).into(), numbers.ts_ecr, false, true);
         }
     }
 
@@ -176,6 +192,8 @@ pub struct Sighted {
     pub is_known: bool,
     /// It sends and acknowledges no more than those.
     pub is_stale: bool,
+    /// Those show it to be no retransmission.
+    pub is_original: bool,
 }
 
 /// What a packet may be matched by.
@@ -206,4 +224,11 @@ impl MatchNumbers {
 #[inline(always)]
 fn rank(name: FlowName, number: u32) -> u32 {
     (number ^ name.key_hash as u32).wrapping_mul(0x9e37_79b9)
+}
+
+/// The lower half of the hash, which one kind of numbers of one connection shares. The kind of sequence numbers is their
+/// sender's side.
+#[inline(always)]
+pub fn series(name: FlowName, kind: u64) -> u32 {
+    (FixedState::default().hash_one((name.key_hash, kind)) >> 32) as u32
 }

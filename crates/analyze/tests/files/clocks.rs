@@ -516,6 +516,52 @@ fn what_a_failover_resends_past_another_tap_is_no_offset() {
     assert_spares_bystanders(&run_sorted(&[&a, &acks], &[&b, &shifted(&segments, 3 * SECOND)]), is_of_burst);
 }
 
+/// 60 downloads move from tap `a` to tap `b`. The path behind `a` loses a flight of three segments or, if
+/// `loses_acks`, their ACKs, and the flight is resent some seconds later.
+fn failover(loses_acks: bool) -> [Vec<Frame>; 2] {
+    let [mut a, mut b] = [Vec::new(), Vec::new()];
+    for at in 0..60 {
+        let frames = download(30_000 + at, i64::from(at) * 100_000, 20, 30_000);
+        let (before, after) = frames.split_at(3 + 2 * 10);
+        a.extend(
+            before.iter().chain(after[..6].iter().filter(|frame| loses_acks || !frame.is_clients)).cloned(),
+        );
+        // A receiver that has the whole flight acknowledges it after the first resend.
+        let after = if loses_acks { &[&after[..1], &after[5..]].concat() } else { after };
+        b.extend(shifted(after, 6 * SECOND + i64::from(at) * 10_000));
+    }
+    // A packet that is sent again has another IP ID.
+    b.iter_mut().for_each(|frame| frame.data[18] += 1);
+    [a, b]
+}
+
+fn without_ids(mut frames: Vec<Frame>) -> Vec<Frame> {
+    frames.iter_mut().for_each(|frame| frame.data[18..20].fill(0));
+    frames
+}
+
+#[test]
+fn a_failover_is_no_offset_although_its_resends_are_all_that_the_taps_share() {
+    for taps in [false, true].map(failover) {
+        for [a, b] in [taps.clone(), taps.map(without_ids)] {
+            assert_eq!(run_sorted(&[&a], &[&b]).offsets_us, [0, 0]);
+        }
+    }
+}
+
+#[test]
+fn a_clock_is_corrected_by_packets_without_identifiers_also_in_midstream() {
+    let frames = without_ids(download(40_000, 0, 60, 100_000));
+    let in_series = |frames: &[Frame]| (frames.to_vec(), shifted(frames, 1000));
+    let one_way = split(&frames).1;
+    let whole_and_midstream = [&frames[..], &one_way[..], &frames[9..], &one_way[4..]];
+    for (a, b) in whole_and_midstream.map(in_series).into_iter().chain([split(&frames)]) {
+        for offset_us in OFFSETS_US {
+            assert_offsets(&run_sorted(&[&a], &[&shifted(&b, offset_us)]), &[0, offset_us]);
+        }
+    }
+}
+
 #[test]
 fn probes_that_are_repeated_past_another_tap_are_no_offset() {
     let (a, b) = unrelated();

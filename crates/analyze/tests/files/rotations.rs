@@ -169,16 +169,18 @@ fn assert_refused(files: &[(String, Vec<u8>)], seam: [usize; 2]) {
 }
 
 #[test]
-fn short_files_that_repeat_each_others_handshakes_are_refused_unless_named() {
+fn short_files_that_repeat_each_others_handshakes_are_one_rotation() {
     let handshakes =
         (0..9).flat_map(|at| download(100 + at, i64::from(at) * 200_000, 0, 0).into_iter().take(2));
     let first = Vec::from_iter(handshakes);
     let mut retried = shifted(&first, 2 * SECOND);
     retried.iter_mut().for_each(|frame| frame.data[19] += 1);
     let files = short_files(&[first, retried].concat());
-    assert_refused(&files, [0, 1]);
-    let run = folder(&files).run("east=east");
-    assert_eq!((run.taps, run.offsets_us), (vec!["east".to_owned()], vec![0]));
+    let [unnamed, named] = ["east", "east=east"].map(|words| folder(&files).run(words));
+    assert_eq!(unnamed.records, named.records);
+    for run in [unnamed, named] {
+        assert_eq!((run.taps, run.offsets_us), (vec!["east".to_owned()], vec![0]));
+    }
 }
 
 /// The third file's first frame is stamped 30 s early.

@@ -8,7 +8,6 @@ use crosstap_timing::{CaptureTime, Micros};
 const KEY: FlowKey = FlowKey::V4([10, 0, 0, 1, 0x9c, 0x40, 10, 0, 0, 2, 1, 0xbb]);
 
 #[test]
-#[should_panic(expected = "the record is partial")]
 fn an_ack_that_waits_13_s_for_a_retransmission_shows_no_clock_step() {
     // The time in ms, the flags, the sequence number, the acknowledgement and the length.
     let clients = [
