@@ -29,7 +29,7 @@ pub struct NodeAnswer {
     pub has_more: bool,
     /// Whether later pieces were left out that do not match by themselves, but might once they are joined.
     pub has_more_to_join: bool,
-    /// Whether a piece that came before one of these may not be in the sink yet.
+    /// Whether records that have left these shards may not be in the sink yet.
     pub is_sink_behind: bool,
 }
 

@@ -66,7 +66,8 @@ impl Survey {
                     .into()
             }),
             all.is_sink_behind.then(|| {
-                "the sink has yet to get the latest records, so connections that resumed may lack pieces".into()
+                "the sink has yet to get the latest records, so connections that have ended may be neither here nor \
+                 there, and those that resumed may lack pieces".into()
             }),
         ];
         let taps = all.taps.into_iter().map(|name| (name, String::new())).collect();

@@ -1,6 +1,6 @@
 //! The `Connections` service: searches the workers' shards. Its client is [`crosstap_connections::Surveyor`].
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
@@ -9,28 +9,33 @@ use anyhow::Context;
 use crosstap_cluster::worker::{Inspection, Inspector, Scan, Scanned};
 use crosstap_connections::{ANSWER_TIME, MAX_ROWS_PER_NODE, NodeAnswer, Question, ShardAnswer};
 use crosstap_export::Labels;
+use crosstap_export::layout::RECORDS;
 use crosstap_net::TlsLink;
 use crosstap_packet::{FlowKey, Side};
 use crosstap_protocol::messages;
 use crosstap_record::Record;
-use tokio::sync::{Semaphore, mpsc, watch};
+use tokio::sync::{Semaphore, SemaphorePermit, mpsc, watch};
 use tokio::time::{Instant, timeout, timeout_at};
 
 use crate::listener::Services;
 use crate::replica::Replica;
+use crate::unpublished::Unpublished;
 
 const MAX_QUESTION_BYTES: usize = 64 << 10;
 /// Further questions wait for their turn, within their time.
 static TURNS: Semaphore = Semaphore::const_new(2);
+/// An answer this small waits for the sink without holding up other questions.
+const FEW_ROWS: usize = 1000;
 
 pub async fn serve(link: TlsLink, services: &Services) -> anyhow::Result<()> {
     let (mut reader, mut writer) = link.split();
     let deadline = Instant::now() + ANSWER_TIME;
     let Some(frame) = timeout_at(deadline, reader.recv(MAX_QUESTION_BYTES)).await?? else { return Ok(()) };
     let question = messages::decode(&frame)?;
-    let _turn = timeout_at(deadline, TURNS.acquire()).await.context("too many searches are under way")?;
+    let mut turn =
+        timeout_at(deadline, TURNS.acquire()).await.context("too many searches are under way")?.ok();
     let answer = tokio::select! {
-        answer = answer(question, services, deadline) => answer,
+        answer = answer(question, services, deadline, &mut turn) => answer,
         // The caller has left.
         _ = reader.recv(0) => return Ok(()),
     };
@@ -39,7 +44,12 @@ pub async fn serve(link: TlsLink, services: &Services) -> anyhow::Result<()> {
     Ok(timeout(ANSWER_TIME, writer.send(&[bytes])).await??)
 }
 
-async fn answer(question: Question, services: &Services, deadline: Instant) -> NodeAnswer {
+async fn answer(
+    question: Question,
+    services: &Services,
+    deadline: Instant,
+    turn: &mut Option<SemaphorePermit<'_>>,
+) -> NodeAnswer {
     let [matches, to_join] = [question.rows.min(MAX_ROWS_PER_NODE), MAX_ROWS_PER_NODE].map(RowLimit::new);
     let query = Arc::new(SharedQuestion { question, matches, to_join });
     let (sender, mut finished) = mpsc::unbounded_channel();
@@ -57,9 +67,9 @@ async fn answer(question: Question, services: &Services, deadline: Instant) -> N
         shards.push(shard);
     }
     drop(finished);
+    drop(turn.take_if(|_| shards.iter().map(|shard| shard.records.len()).sum::<usize>() <= FEW_ROWS));
     let state = services.consensus.state();
-    let is_sink_behind =
-        timeout_at(deadline, await_earlier_pieces(&shards, state.clone())).await != Ok(Some(()));
+    let is_sink_behind = timeout_at(deadline, await_closed(&shards, state.clone())).await != Ok(Some(()));
     let taps = state.borrow().0.current().taps.iter().map(|tap| tap.spec.name.clone()).collect();
     NodeAnswer {
         taps,
@@ -70,29 +80,15 @@ async fn answer(question: Question, services: &Services, deadline: Instant) -> N
     }
 }
 
-/// Waits until the sink has the pieces that came before those in `shards`. A piece closes before the next begins, so
-/// the commit that passes that beginning has put it in the outbox, or an earlier one has.
-async fn await_earlier_pieces(
-    shards: &[ShardAnswer],
-    mut state: watch::Receiver<Arc<Replica>>,
-) -> Option<()> {
-    let latest_resumption = |answer: &ShardAnswer| {
-        let later = answer.records.iter().filter(|record| record.resumed_from.is_some());
-        Some((answer.shard, later.map(|record| record.first_seen).max()?))
-    };
-    let resumed: Vec<_> = shards.iter().filter_map(latest_resumption).collect();
-    if resumed.is_empty() {
-        return Some(());
-    }
+/// Waits until the sink has every record that left `shards` before they were scanned. The commit that reaches a shard's
+/// position has put those in the outbox, or an earlier one has.
+async fn await_closed(shards: &[ShardAnswer], mut state: watch::Receiver<Arc<Replica>>) -> Option<()> {
     let is_committed = |replica: &Arc<Replica>| {
         let cluster = replica.0.current();
-        resumed.iter().all(|&(shard, time)| cluster.shard(shard).position > time)
+        shards.iter().all(|answer| cluster.shard(answer.shard).position >= answer.position)
     };
     let cluster = state.wait_for(is_committed).await.ok()?.0.current();
-    let files: BTreeSet<_> = cluster.outbox().map(|file| file.object.id).collect();
-    let is_published =
-        |replica: &Arc<Replica>| !replica.0.current().outbox().any(|file| files.contains(&file.object.id));
-    state.wait_for(is_published).await.ok().map(drop)
+    Unpublished::of(&cluster, |path| path.starts_with(RECORDS)).await_publication(state).await
 }
 
 /// What all searches share of one question.

@@ -30,6 +30,7 @@ mod sink_files;
 mod store;
 mod stripes;
 mod tap_link;
+mod unpublished;
 mod upkeep;
 #[cfg(test)]
 mod wire_version;

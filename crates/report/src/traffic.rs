@@ -3,6 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
 
+use crosstap_export::TapHealth;
 use crosstap_export::layout::{minute_of, minute_start};
 use crosstap_export::summary::{Aggregate, LinkStats, RowKey, SampledShare, Scope, Summary, Wanted};
 use crosstap_sink::{FileKind, Sink, SinkError, inspect, read_minute};
@@ -139,7 +140,7 @@ pub async fn latest_traffic(sink: &Sink, now: CaptureTime) -> Result<Option<Late
 async fn finished_minute(sink: &Sink, now: CaptureTime) -> Result<Option<(u64, bool)>, SinkError> {
     let Some(latest) = load::latest_minute(sink).await?.map(minute_of) else { return Ok(None) };
     let (mut reached, mut with_traffic) = (None, None);
-    for minute in (latest.saturating_sub(2)..=latest).rev() {
+    for minute in (latest.saturating_sub(TapHealth::VOUCHED_MINUTES)..=latest).rev() {
         let summary = read_minute(sink, minute, SMALLEST).await?;
         reached = reached.or(sampled(&summary));
         with_traffic = with_traffic.or(has_traffic(&summary).then_some(minute));

@@ -165,3 +165,22 @@ fn a_resumed_connection_is_one_row_with_all_its_pieces_or_says_that_it_lacks_the
     let mut command = crosstap("connections --address 10.0.0.0 --config");
     fail_with(command.arg(elsewhere), "without their earlier pieces");
 }
+
+#[test]
+fn an_answer_is_not_whole_while_a_closed_connection_waits_in_the_outbox() {
+    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    // A plain file in the place of their folder keeps records out of the sink.
+    let obstacle = rig.sink().join("connections");
+    std::fs::write(&obstacle, "").unwrap();
+    let (_tap, clients) = Clients::start(&rig, 2);
+    clients.lock().unwrap().states[0].1 = false;
+    rig.cluster.wait_for("close a connection", LIMIT, |status| status.totals.records > 0).unwrap();
+    fail_with(
+        &mut rig.command("connections --address 10.0.0.0"),
+        "the sink has yet to get the latest records",
+    );
+
+    std::fs::remove_file(obstacle).unwrap();
+    assert!(wait_for_rows(&rig, "--address 10.0.0.0", |_| true).is_empty());
+    assert!(succeed(crosstap("records --format csv").arg(rig.sink())).contains("10.0.0.0"));
+}

@@ -25,6 +25,7 @@ mod names;
 mod privacy;
 mod refeeds;
 mod retired_key;
+mod samples;
 mod settings;
 mod shipping;
 mod silences;

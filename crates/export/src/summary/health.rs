@@ -26,6 +26,8 @@ impl TapHealth {
     pub const INTERVAL: Micros = Micros::from_secs(10);
     /// A sample this close before a minute stands for the totals that the minute began with.
     pub const REACH: Micros = TapHealth::INTERVAL.times(2);
+    /// A sample reaches the sink after every earlier commit's summaries of its own minute, and of so many before it.
+    pub const VOUCHED_MINUTES: u64 = 2;
 }
 
 impl HealthSample {

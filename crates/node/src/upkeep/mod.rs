@@ -3,6 +3,7 @@
 
 mod abandoned;
 mod drops;
+mod held;
 mod retention;
 mod rota;
 mod samples;
@@ -19,6 +20,7 @@ use crosstap_sink::{
 };
 use crosstap_timing::{CaptureTime, SignedMicros};
 use drops::UnwrittenDrops;
+use held::HeldSamples;
 use rota::Rota;
 use samples::SampledTaps;
 
@@ -42,9 +44,9 @@ pub fn spawn(
         tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).enable_all().build()?;
     let (running, stopped) = tokio::sync::oneshot::channel::<()>();
     std::thread::Builder::new().name("upkeep".into()).spawn(move || {
-        runtime.spawn(abandoned::mark_minutes(sink.clone(), node.clone(), consensus));
+        runtime.spawn(abandoned::mark_minutes(sink.clone(), node.clone(), consensus.clone()));
         runtime.spawn(retention::delete_expired(sink.clone(), node.clone(), retention));
-        runtime.spawn(keep_up(sink, node));
+        runtime.spawn(keep_up(sink, node, consensus));
         _ = runtime.block_on(stopped);
         runtime.shutdown_background();
     })?;
@@ -52,8 +54,8 @@ pub fn spawn(
 }
 
 /// Rolls up this node's share of the summaries. While it leads, it also records the taps' health and writes digests.
-async fn keep_up(shared: NodeSink, node: Handle) {
-    let sink = &shared.files();
+async fn keep_up(shared: NodeSink, node: Handle, consensus: Consensus<Replica>) {
+    let (sink, mut held) = (&shared.files(), HeldSamples::default());
     // Only a node that has led since the cluster's first commit knows that the sink has the totals' beginning.
     let (mut is_beginning, mut recorded) =
         (node.status().await.is_some_and(|status| status.committed == CaptureTime::ZERO), None);
@@ -68,7 +70,7 @@ async fn keep_up(shared: NodeSink, node: Handle) {
             continue;
         };
         if !status.is_leaders_view() {
-            (is_beginning, recorded) = (false, None);
+            (is_beginning, recorded, held) = (false, None, HeldSamples::default());
             let Some(outages) = node.ask(|node| node.losses().outages()).await else { continue };
             if drops.is_followers_turn(outages) {
                 let minute = layout::minute_of(status.committed);
@@ -92,12 +94,14 @@ async fn keep_up(shared: NodeSink, node: Handle) {
         if !shared.may_publish() {
             continue;
         }
-        if recording
-            .note(record(sink, &status.node, &sample, recorded.as_ref(), is_beginning).await)
-            .is_some()
-        {
-            counting.note(record_drops(sink, &status.node, &sample, &mut drops).await);
-            (is_beginning, recorded) = (false, Some(sample));
+        for sample in held.exchange(sample, consensus.state()).await {
+            if recording
+                .note(record(sink, &status.node, &sample, recorded.as_ref(), is_beginning).await)
+                .is_some()
+            {
+                counting.note(record_drops(sink, &status.node, &sample, &mut drops).await);
+                (is_beginning, recorded) = (false, Some(sample));
+            }
         }
         rolling_up.note(roll_up(sink, &status).await);
         let Some(unpublished) = node.ask(first_unpublished_minute).await else { continue };
