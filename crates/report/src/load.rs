@@ -61,6 +61,8 @@ pub fn each_part(
             Some(path) => read_digest(sink, path, summed).await?,
             None => None,
         };
+        // A digest has room for only as many servers as one minute, so its minutes may hold some that it lacks.
+        let digest = digest.filter(|digest| !summed.servers || digest.sums.tables.has_every_server());
         Ok::<_, SinkError>(match digest {
             Some(Digest { sums, events }) => stream::iter([Ok(LoadedMinutes {
                 minutes,

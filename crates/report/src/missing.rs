@@ -62,6 +62,23 @@ impl MissingTaps {
         missing
     }
 
+    /// The spells, cut down to `times` and to the range.
+    pub fn part(&self, times: Range<CaptureTime>) -> MissingTaps {
+        let range = times.start.max(self.range.start)..times.end.min(self.range.end);
+        let cut = |(&cause, spells): (&AbsenceKind, &Vec<Range<CaptureTime>>)| {
+            let later = &spells[spells.partition_point(|spell| spell.end <= range.start)..];
+            let inside = later.iter().take_while(|spell| spell.start < range.end);
+            let parts =
+                Vec::from_iter(inside.map(|spell| spell.start.max(range.start)..spell.end.min(range.end)));
+            (!parts.is_empty()).then_some((cause, parts))
+        };
+        let taps = self.taps.iter().map(|(name, tap)| {
+            let spells = tap.spells.iter().filter_map(cut).collect();
+            (name.clone(), MissingTap { site: tap.site.clone(), spells, is_traced: false })
+        });
+        MissingTaps { taps: taps.collect(), range, ..MissingTaps::default() }
+    }
+
     /// Minutes come in order.
     pub fn add(&mut self, minute: u64, summary: &Summary) {
         self.add_earlier_minutes(minute, summary);

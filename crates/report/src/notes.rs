@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crosstap_export::layout::minutes_text;
-use crosstap_export::summary::{Scope, Summary, Undetermined};
+use crosstap_export::summary::{Measure, Scope, Summary, Undetermined};
 
 use crate::view::View;
 use crate::{By, ReportKind};
@@ -54,7 +54,7 @@ impl Doubts {
             return abandoned.collect();
         }
         let mut notes = missing.notes(kind == ReportKind::Asymmetry);
-        notes.extend(abandoned);
+        notes.extend(abandoned.chain(unlisted_note(view)));
         let mut note = |holds: bool, text: &str| notes.extend(holds.then(|| text.to_owned()));
         let open = match kind {
             _ if is_of_links => {
@@ -106,4 +106,21 @@ impl Doubts {
         note(self.has_version_1, version_1);
         notes
     }
+}
+
+/// Says what a ranking of servers or prefixes can lack, if summaries had no room for some that it would show.
+fn unlisted_note(view: View) -> Option<String> {
+    let tables = &view.summary.tables;
+    let of_servers = |measure, unit| ("servers", tables.servers.most_unlisted(measure), unit);
+    let (rows, most, unit) = match (view.by, view.kind) {
+        (By::Server, ReportKind::Loss) => of_servers(Measure::Retransmissions, "retransmissions"),
+        (By::Server, ReportKind::Rtt) => of_servers(Measure::RttSum, "us of summed RTT"),
+        _ if view.query.established => return None,
+        (By::Server, _) => of_servers(Measure::FailedHandshakes, "failed handshakes"),
+        (By::Prefix, _) => ("prefixes", tables.victims.most_unlisted(), "failed handshakes"),
+        _ => return None,
+    };
+    (most > 0).then(|| {
+        format!("Summaries keep only the leading {rows}. One that they lack can have up to {most} {unit}.")
+    })
 }

@@ -11,6 +11,7 @@ use crosstap_sink::{
     AuditFindings, Expired, FileKind, MinuteStretch, Sink, SinkError, inspect, read_minute, stretches,
 };
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
+use ipnet::IpNet;
 
 use crate::compare::Earlier;
 use crate::dead_links::{DeadLinkFinder, LOOK_BACK_MINUTES};
@@ -22,6 +23,7 @@ use crate::moves::SiteMoves;
 use crate::notes::Doubts;
 use crate::time::now;
 use crate::time_rows::TimeRows;
+use crate::victims::prefixes_of;
 use crate::view::{NO_KEY, View};
 use crate::worst_minutes::WorstMinutes;
 use crate::{By, Query, ReportError, ReportKind, ReportTable, StillOpen, affected, load, pauses};
@@ -54,18 +56,18 @@ pub async fn report_with_open(
             table.notes.extend(paused);
             table
         }
-        None => tabulate(sink, blank).await?,
+        None => tabulate(sink, blank, &[]).await?,
     };
     if let Some(earlier) = &earlier {
-        let answer = tabulate(sink, View { query: &earlier.query, ..blank }).await?;
+        let answer = tabulate(sink, View { query: &earlier.query, ..blank }, &prefixes_of(&table)).await?;
         earlier.join(&mut table, answer, query.limit, Expired::read(sink).await?);
     }
     Problem::keep_first_of_each_file(&mut table.problems);
     Ok(table)
 }
 
-/// `blank` is the question's view of an empty summary.
-async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<ReportTable, ReportError> {
+/// `blank` is the question's view of an empty summary. Rows by prefix keep to the `prefixes` that they are compared with.
+async fn tabulate(sink: &Sink, blank: View<'_>, prefixes: &[IpNet]) -> Result<ReportTable, ReportError> {
     let View { kind, by, scope, query, .. } = blank;
     let is_of_links = by == By::Link || query.link.is_some();
     let names_dead_links = is_of_links || matches!(kind, ReportKind::Loss | ReportKind::Handshakes);
@@ -172,7 +174,7 @@ async fn tabulate(sink: &Sink, blank: View<'_>) -> Result<ReportTable, ReportErr
         (.., Some(time_rows)) => time_rows.finish(view),
         _ if is_of_links => (blank.link_row([None; 2], None), view.link_rows()),
         (_, By::Server, _) => (blank.server_row(String::new(), &nothing, 0.0), view.server_rows()),
-        (_, By::Prefix, _) => view.victim_rows(),
+        (_, By::Prefix, _) => view.victim_rows(prefixes),
         _ => (blank.place_row(NO_KEY, &nothing, &[]), view.aggregate_rows()),
     };
     rows.truncate(query.limit.unwrap_or(usize::MAX));

@@ -60,11 +60,11 @@ struct OpenRow {
     missing: MissingTaps,
 }
 
-/// A row's cells, but for the dead links, which only later minutes may show.
+/// A row's cells, but for the dead links and the missing taps, which only later minutes may show.
 struct TimeRow {
     minutes: Range<u64>,
     measures: Cells,
-    /// The cells that follow the dead links.
+    /// The cells that follow those.
     last: Cells,
     /// The row has traffic that passes the filters, or what is missing leaves that open.
     is_shown: bool,
@@ -90,7 +90,7 @@ impl<'a> TimeRows<'a> {
         }
     }
 
-    /// A blank row, and the rows that are shown. `view` has the whole range's dead links.
+    /// A blank row, and the rows that are shown. `view` has the whole range's dead links and missing taps.
     pub fn finish(self, view: View) -> (Cells, Vec<Cells>) {
         let TimeRows { unit, blank, open, rows } = self;
         let rows =
@@ -104,7 +104,7 @@ impl OpenRow {
     fn close(self, blank: View) -> TimeRow {
         let OpenRow { minutes, sums, sample, missing } = self;
         let view = View { summary: &sums, missing: &missing, ..blank };
-        let mut last = missing.cells();
+        let mut last = Cells::new();
         let (has_traffic, mut measures) = if view.query.link.is_some() {
             let link = view.links().next();
             last.extend(view.last_link_cells(link));
@@ -119,7 +119,7 @@ impl OpenRow {
             [&mut measures, &mut last].into_iter().for_each(forget_rates);
         }
         last.push(sampled_cell(sample));
-        let is_shown = has_traffic || missing.has_missing() || sums.is_abandoned || !sample.is_whole();
+        let is_shown = has_traffic || sums.is_abandoned || !sample.is_whole();
         TimeRow { minutes, measures, last, is_shown }
     }
 }
@@ -131,7 +131,12 @@ impl TimeRow {
         let dead_links =
             &Vec::from_iter(view.dead_links.iter().filter(|dead| dead.overlaps(start, end)).cloned());
         let dead = View { dead_links, ..view }.dead_link_cells(None);
-        let is_shown = self.is_shown || !(dead.is_empty() || dead_links.is_empty());
-        ([vec![(unit.column, Value::Time(start))], self.measures, dead, self.last].concat(), is_shown)
+        let missing = view.missing.part(start..end);
+        let is_shown = self.is_shown || missing.has_missing() || !(dead.is_empty() || dead_links.is_empty());
+        (
+            [vec![(unit.column, Value::Time(start))], self.measures, dead, missing.cells(), self.last]
+                .concat(),
+            is_shown,
+        )
     }
 }

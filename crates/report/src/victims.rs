@@ -1,9 +1,12 @@
 //! The servers' prefixes with the most failed handshakes. Neighbours that are hit alike are shown as one.
 
 use std::cmp::Reverse;
+use std::collections::BTreeMap;
 
 use crosstap_export::summary::Victim;
+use ipnet::IpNet;
 
+use crate::ReportTable;
 use crate::measures::{Cells, count, failed_handshakes, percent};
 use crate::text::Value;
 use crate::view::View;
@@ -12,11 +15,21 @@ use crate::view::View;
 const ALIKE: u64 = 3;
 
 impl View<'_> {
-    /// A blank row, and the rows with the worst first.
-    pub fn victim_rows(self) -> (Cells, Vec<Cells>) {
+    /// A blank row, and the rows with the worst first. Each of the prefixes `given`, which are in order, is one row.
+    pub fn victim_rows(self, given: &[IpNet]) -> (Cells, Vec<Cells>) {
         let all = self.aggregates().map(|(_, total)| failed_handshakes(total)).sum();
-        let mut victims =
-            widen(self.summary.tables.victims.rows().filter(|_| !self.query.established).collect());
+        let (mut within, mut others) = (BTreeMap::new(), Vec::new());
+        for victim in self.summary.tables.victims.rows().filter(|_| !self.query.established) {
+            let begun = &given[..given.partition_point(|prefix| prefix.network() <= victim.prefix.network())];
+            match begun.last().filter(|prefix| prefix.contains(&victim.prefix)) {
+                Some(&prefix) => {
+                    let row = within.entry(prefix).or_insert(Victim { prefix, failed: 0, error: 0 });
+                    *row = join(prefix, *row, victim);
+                }
+                None => others.push(victim),
+            }
+        }
+        let mut victims = Vec::from_iter(widen(others).into_iter().chain(within.into_values()));
         victims.sort_by_key(|victim| Reverse(victim.failed));
         let row = |Victim { prefix, failed, error }| {
             let own = vec![
@@ -45,13 +58,25 @@ fn widen(mut victims: Vec<Victim>) -> Vec<Victim> {
                     && low.failed.max(high.failed) <= low.failed.min(high.failed).saturating_mul(ALIKE)
             })
         {
-            high = Victim {
-                prefix,
-                failed: low.failed.saturating_add(high.failed),
-                error: low.error.saturating_add(high.error),
-            };
+            high = join(prefix, low, high);
         }
         widened.push(high);
     }
     widened
+}
+
+fn join(prefix: IpNet, one: Victim, other: Victim) -> Victim {
+    Victim {
+        prefix,
+        failed: one.failed.saturating_add(other.failed),
+        error: one.error.saturating_add(other.error),
+    }
+}
+
+/// The prefixes that a table's rows stand for, in order.
+pub fn prefixes_of(table: &ReportTable) -> Vec<IpNet> {
+    let mut prefixes =
+        Vec::from_iter(table.rows.iter().filter_map(|row| row.first()?.for_table().parse().ok()));
+    prefixes.sort_unstable();
+    prefixes
 }

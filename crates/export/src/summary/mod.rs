@@ -133,6 +133,11 @@ impl SummaryTables {
         self.round_trips.get(scope as usize)?.get(key)
     }
 
+    /// Whether no server and no prefix was dropped for lack of room.
+    pub fn has_every_server(&self) -> bool {
+        self.servers.is_whole() && self.victims.most_unlisted() == 0
+    }
+
     #[inline]
     fn row(&mut self, scope: Scope, key: RowKey) -> &mut Aggregate {
         self.aggregates[scope as usize].row(key)

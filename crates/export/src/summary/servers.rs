@@ -1,7 +1,7 @@
 //! The sums of the servers that matter most, in bounded room.
 //!
-//! When the table is full, the servers that lead by no [`Measure`] are dropped. The most that any of them had is
-//! remembered, which bounds what a server's row can lack.
+//! When the table is full, the servers that lead neither by a [`Measure`] nor by their mean RTT are dropped. The most
+//! that any of them had is remembered, which bounds what a server's row can lack.
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::sync::LazyLock;
@@ -87,6 +87,15 @@ impl Server {
 impl Servers {
     pub fn rows(&self) -> &[Server] {
         &self.rows
+    }
+
+    /// The most that a server without a row can have.
+    pub fn most_unlisted(&self, measure: Measure) -> u64 {
+        self.dropped[measure as usize]
+    }
+
+    pub(super) fn is_whole(&self) -> bool {
+        self.dropped == Amounts::default()
     }
 
     /// The most by which the server's amount can differ from the truth.
@@ -181,8 +190,8 @@ impl Servers {
         index
     }
 
-    /// If there are over `max_rows`, keeps up to an eighth as many by each measure. Equals are kept or dropped
-    /// together, so the order of the rows does not matter.
+    /// If there are over `max_rows`, keeps up to an eighth as many by each measure, and by the mean RTT, which reports
+    /// rank by. Equals are kept or dropped together, so the order of the rows does not matter.
     fn limit(&mut self, max_rows: usize) {
         if self.rows.len() <= max_rows {
             return;
@@ -191,10 +200,13 @@ impl Servers {
         let bars: Amounts = std::array::from_fn(|measure| {
             bar(all.iter().map(|amounts| amounts[measure]).collect(), max_rows)
         });
+        let mean_rtt = |server: &Server| server.aggregate.rtt_mean_us.get().unwrap_or(0);
+        let rtt_bar = bar(self.rows.iter().map(mean_rtt).collect(), max_rows);
         let (mut all, mut dropped) = (all.iter(), Amounts::default());
-        self.rows.retain(|_| {
+        self.rows.retain(|server| {
             let amounts = all.next().expect("one for each row");
-            let leads = amounts.iter().zip(&bars).any(|(amount, bar)| amount > bar);
+            let leads =
+                amounts.iter().zip(&bars).any(|(amount, bar)| amount > bar) || mean_rtt(server) > rtt_bar;
             if !leads {
                 dropped.iter_mut().zip(amounts).for_each(|(most, &amount)| *most = amount.max(*most));
             }

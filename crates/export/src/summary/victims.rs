@@ -58,6 +58,11 @@ impl Victims {
         })
     }
 
+    /// The most failures that a prefix without a row can have.
+    pub fn most_unlisted(&self) -> u64 {
+        self.dropped
+    }
+
     /// Adds the booking once for each of `servers`.
     #[inline]
     pub(super) fn add(&mut self, booking: &Booking, servers: impl IntoIterator<Item = IpAddr>) {

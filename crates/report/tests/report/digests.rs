@@ -1,10 +1,13 @@
 //! Long reports give the same answers from digests as from the minutes' own files.
 
+use std::net::Ipv4Addr;
+
 use clap::ValueEnum;
 use crosstap_export::layout::{abandoned_path, minute_of, summary_minute};
 use crosstap_export::summary::{MinuteDrops, PausedShard, drops_file};
 use crosstap_export::{Exporter, TapHealth, health_file, seal};
 use crosstap_record::{Fate, LinkBooking, Passage, Record, TrackerOutput};
+use crosstap_report::text::Value;
 use crosstap_report::{ReportKind, ReportTable, report};
 use crosstap_sink::{Digester, digest_all, withdraw_digests};
 use crosstap_testkit::PushWhole;
@@ -163,4 +166,63 @@ async fn a_long_report_counts_a_summary_that_was_copied_into_the_sink() {
         fixture.publish(&fixture.commits()[0]).await;
     }
     assert_eq!(total(&digested).await, total(&plain).await, "a digest hides the copied summary");
+}
+
+/// Ten minutes with 4,200 connections that fail and as many that are timed, to `servers` a minute that are each in a /24
+/// of their own. The first timed one of 08:05 is the slowest, and its server has no other.
+async fn many_servers(servers: u32) -> Fixture {
+    let fixture = Fixture::empty();
+    let find = |is_wanted: fn(&Record) -> bool| {
+        fixture.records.iter().find(|record| record.partial_scope().is_none() && is_wanted(record)).unwrap()
+    };
+    let [failed, timed] = [find(|own| own.handshake.is_attempt()), find(|own| own.rtt_mean_us.is_some())];
+    for minute in 0..10 {
+        let (time, mut exporter) =
+            (START + u64::from(minute) * MINUTE, Exporter::new(fixture.labels.clone()));
+        for turn in 0..4200 {
+            let (address, mean) = match (minute, turn) {
+                (5, 0) => (SLOWEST.parse().unwrap(), 80_000),
+                _ => (
+                    Ipv4Addr::from_bits((1 << 30) + ((minute * servers + turn % servers) << 8)),
+                    50_000 + turn,
+                ),
+            };
+            let [failed, mut timed] = [failed, timed].map(|record| Record {
+                server: (address, 443).into(),
+                first_seen: time,
+                last_seen: time,
+                ..record.clone()
+            });
+            timed.rtt_mean_us = Some(mean);
+            [failed, timed].iter().for_each(|record| exporter.push_whole(record));
+        }
+        fixture.publish(&seal(&format!("n1-0-1-{minute}"), vec![exporter.cut()])).await;
+    }
+    fixture.publish(&[health_file("end", START + 300 * MINUTE, &[])]).await;
+    fixture
+}
+
+const SLOWEST: &str = "192.0.2.1";
+
+#[tokio::test]
+async fn the_slowest_server_leads_among_any_number_and_digests_change_no_ranking() {
+    // They fit a digest, only a minute, and not even that.
+    for servers in [50, 600, 2100] {
+        let fixture = many_servers(servers).await;
+        let rankings = async || {
+            let questions = [
+                (ReportKind::Rtt, "server"),
+                (ReportKind::Handshakes, "server"),
+                (ReportKind::Handshakes, "prefix"),
+            ];
+            let ask = async |(kind, by)| report(&fixture.sink, kind, &options(&format!("--by {by}"))).await;
+            futures::future::try_join_all(questions.map(ask)).await.unwrap()
+        };
+        let expected = rankings().await;
+        assert_eq!(expected[0].rows[0][0], Value::Text(SLOWEST.into()), "{servers}");
+        let says_so = expected[0].notes.concat().contains("only the leading servers");
+        assert_eq!(says_so, expected[0].rows.len() <= 10 * servers as usize, "{servers}");
+        digest_all(&fixture.sink, u64::MAX).await.unwrap();
+        assert!(!digests(&fixture).await.is_empty() && rankings().await == expected, "{servers}");
+    }
 }

@@ -3,10 +3,11 @@
 use std::net::{Ipv4Addr, SocketAddr};
 use std::sync::Arc;
 
-use crosstap_export::{AutonomousSystems, Labels, PrefixGroups};
+use crosstap_export::{AutonomousSystems, Exporter, Labels, PrefixGroups, seal};
 use crosstap_record::{PartialScope, Record};
 use crosstap_report::{ReportKind, report};
-use crosstap_testkit::RecordMaker;
+use crosstap_testkit::{PushWhole, RecordMaker};
+use crosstap_timing::MINUTE;
 use serde_json::json;
 
 use crate::fixture::{Fixture, TAPS, options};
@@ -85,6 +86,63 @@ async fn a_flood_that_is_spread_over_a_prefix_is_one_row_beside_a_scan() {
         json!([row["prefix"], row["failed"], row["error_pct"]]),
         json!(["198.18.16.0/20", 20_000, 0.0])
     );
+}
+
+#[tokio::test]
+async fn a_flood_that_has_changed_its_shape_is_compared_prefix_by_prefix() {
+    let (mut fixture, mut maker) = (Fixture::empty(), RecordMaker::new(4, TAPS));
+    maker.unanswered = 1.0;
+    let model = maker.next().unwrap();
+    let start = model.first_seen.floor(MINUTE);
+    let failures = [[10, 10, 10, 10], [10, 10, 10, 90], [20, 20, 20, 20]];
+    fixture.records.clear();
+    for (counts, minute) in failures.into_iter().zip(0u64..) {
+        for (count, third) in counts.into_iter().zip(16..) {
+            let (server, time) = (([192, 0, third, 1], 80).into(), start + minute * MINUTE);
+            let client = ([100, 64, 0, 1], 4000).into();
+            fixture.records.extend(vec![
+                Record {
+                    client,
+                    server,
+                    first_seen: time,
+                    last_seen: time,
+                    ..model.clone()
+                };
+                count
+            ]);
+        }
+    }
+    fixture.publish(&fixture.commits().concat()).await;
+    let compared = async |minute: u8| {
+        let line = format!(
+            "--by prefix --from 2027-01-15T08:0{minute} --to 2027-01-15T08:0{} --compare 1m",
+            minute + 1
+        );
+        let rows = fixture.report(ReportKind::Handshakes, &options(&line)).await;
+        json!(Vec::from_iter(rows.iter().map(|row| [&row["prefix"], &row["failed"], &row["earlier_failed"]])))
+    };
+    assert_eq!(
+        compared(1).await,
+        json!([["192.0.19.0/24", 90, 10], ["192.0.16.0/23", 20, 20], ["192.0.18.0/24", 10, 10]])
+    );
+    assert_eq!(compared(2).await, json!([["192.0.16.0/22", 80, 120]]));
+}
+
+#[tokio::test]
+async fn rows_by_hour_have_their_own_part_of_a_gap_of_hours_without_traffic() {
+    let fixture = Fixture::empty();
+    let start = fixture.records[0].first_seen.floor(60 * MINUTE);
+    let (mut exporter, gap) =
+        (Exporter::new(fixture.labels.clone()), start + 21 * MINUTE..start + 340 * MINUTE);
+    for time in [gap.start, gap.end] {
+        exporter.push_whole(&Record { first_seen: time, last_seen: time, ..fixture.records[0].clone() });
+    }
+    exporter.note_gap(2, gap);
+    fixture.publish(&seal("n1-0-1", vec![exporter.cut()])).await;
+    let rows = fixture.report(ReportKind::Loss, &options("--by hour")).await;
+    let clock = |time: &serde_json::Value| time.as_str().unwrap()[11..16].to_owned();
+    let parts = Vec::from_iter(rows.iter().map(|row| [&row["missing_from"], &row["missing_to"]].map(clock)));
+    assert_eq!(parts, [["08:21", "09:00"], ["12:00", "13:00"], ["13:00", "13:40"]]);
 }
 
 #[tokio::test]
