@@ -49,6 +49,8 @@ pub struct Passage {
     /// One packet's time from tap to tap, each by its own clock.
     pub delay_us: Option<i32>,
     pub fate: Fate,
+    /// When a packet entered that the downstream tap has not shown, and that has arrived all the same.
+    pub unseen: Option<CaptureTime>,
     /// Bytes that arrived and that another tap showed, but the upstream tap did not, and the same for the downstream
     /// one. A tap between two links has them on the first.
     pub missed_bytes: [u64; 2],

@@ -177,7 +177,7 @@ struct LinkSilence {
     /// Counted from then on.
     stopped_seconds: u32,
     stopped_directions: u64,
-    /// Up to the last booking period that is over.
+    /// Those that are known only by their booking period count once it is over.
     bypassed_directions: u64,
     /// The first second in which packets were stopped while no receivers were known to have stopped together, and the
     /// number of such seconds.
@@ -216,6 +216,10 @@ impl Watch {
             silence.stopped_since.get_or_insert(self.recent[0].0.max(silence.start));
         }
 
+        // What a lossy mirror missed before the last crossing says nothing of the time since.
+        if let Some(&directions) = link.unseen.get(&(second as u8)).filter(|_| !has_crossed) {
+            silence.bypassed_directions += u64::from(directions);
+        }
         let bypassed_now = u64::from(link.bypassed[(now.since_zero() % MINUTE / BOOKING_PERIOD) as usize]);
         let bypassed = silence.bypassed_directions + bypassed_now;
         if now + SECOND == now.floor(BOOKING_PERIOD) + BOOKING_PERIOD {

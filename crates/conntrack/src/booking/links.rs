@@ -25,7 +25,7 @@ impl BookedLinks {
         connection: &Connection,
         record: &Record,
         period: &mut Booking,
-        line: CaptureTime,
+        [line, now]: [CaptureTime; 2],
         rules: &Rules,
         out: &mut dyn TrackerOutput,
     ) {
@@ -35,7 +35,7 @@ impl BookedLinks {
         let open_after = if is_left_out { CaptureTime::MAX } else { line };
         let direction = |sender, own: &Direction, traffic: &Traffic| {
             let packets = if record.is_attempt() { 0 } else { traffic.packets().max(0).cast_unsigned() };
-            BookedDirection { sender, packets, counts_loss: own.lost_between_taps.is_some(), open_after }
+            BookedDirection { sender, packets, counts_loss: own.lost_between_taps.is_some(), open_after, now }
         };
         let booking = LinkBooking {
             record,

@@ -200,7 +200,7 @@ impl<'a> Bookkeeper<'a> {
                     connection,
                     record,
                     &mut period,
-                    CaptureTime::MAX,
+                    [CaptureTime::MAX, closed_at],
                     self.time.rules(),
                     self.out,
                 );
@@ -255,7 +255,7 @@ impl<'a> Bookkeeper<'a> {
             ),
         };
         if let Some(connection) = conn.connection().filter(|connection| connection.has_links()) {
-            links.book(connection, record, &mut booking, line, self.time.rules(), self.out);
+            links.book(connection, record, &mut booking, [line, now], self.time.rules(), self.out);
         }
         let time = count::first_time(record);
         if time.floor(MINUTE) != booking.time.floor(MINUTE) && traffic::has_attempts_packets(&booking) {

@@ -100,7 +100,7 @@ impl DigestBuilder {
         self.has_moved_tap |= summary.sites.iter().any(has_moved);
         let tables = &mut summary.tables;
         (tables.health, tables.drops) = Default::default();
-        tables.links.rows.iter_mut().for_each(|(_, link)| link.stops.clear());
+        tables.links.rows.iter_mut().for_each(|(_, link)| (link.stops, link.unseen) = Default::default());
         self.sums.merge(&summary);
     }
 
@@ -181,10 +181,10 @@ impl Fates {
             self.first_with_stops.get_or_insert(minute);
         }
         let &LinkStats { crossed_seconds, stopped_seconds, bypassed, .. } = link;
-        let stops = link.stops.clone();
+        let (stops, unseen) = (link.stops.clone(), link.unseen.clone());
         self.kept.push((
             minute,
-            LinkStats { crossed_seconds, stopped_seconds, bypassed, stops, ..LinkStats::default() },
+            LinkStats { crossed_seconds, stopped_seconds, bypassed, stops, unseen, ..LinkStats::default() },
         ));
     }
 }

@@ -15,7 +15,7 @@ use super::{
 use crate::{ExportFile, FormatError, Labels, layout};
 
 const MAGIC: &[u8] = b"crosstap summary";
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 
 /// Each table is a series of postcard (key, row) pairs, so a reader skips the ones it does not want.
 /// Keys are positions in `names` plus one, or zero for no name.
@@ -53,7 +53,7 @@ struct LaterTables<'a> {
     pauses: Option<Box<Pauses>>,
 }
 
-/// A row that version 4 stores as version 3 did, with more after it.
+/// A row that later versions store as version 3 did, with more after it.
 pub(super) trait Extended: Merge + Serialize + DeserializeOwned {
     type More: Serialize + DeserializeOwned;
 
@@ -77,16 +77,17 @@ impl Extended for Aggregate {
 }
 
 impl Extended for LinkStats {
-    type More = Segments;
+    type More = (Segments, BTreeMap<u8, u32>);
 
-    fn more(&self) -> Segments {
-        self.segments
+    fn more(&self) -> Self::More {
+        (self.segments, self.unseen.clone())
     }
 
-    fn with(self, more: Option<Segments>) -> LinkStats {
+    fn with(self, more: Option<Self::More>) -> LinkStats {
         let packets =
             Segments { all: self.packets, guessed: self.guessed_packets, has_acks: self.packets.0 > 0 };
-        LinkStats { segments: more.unwrap_or(packets), ..self }
+        let (segments, unseen) = more.unwrap_or((packets, BTreeMap::new()));
+        LinkStats { segments, unseen, ..self }
     }
 }
 
@@ -173,6 +174,7 @@ impl Summary {
             match contents.version {
                 1 => add_rows_as(table, rows, &ids, <LinkStatsV1>::into)?,
                 2 => add_rows_as(table, rows, &ids, |old: LinkStatsV2| LinkStats::from(old).with(None))?,
+                4 => add_rows_as(table, rows, &ids, |(row, segments)| LinkStats { segments, ..row })?,
                 version => add_extended_rows(table, rows, &ids, version)?,
             }
         }
@@ -350,9 +352,9 @@ fn encode_rows<V: Serialize, M: Serialize>(
 
 fn decode(file: &[u8]) -> Result<FileBody<'_>, FormatError> {
     match unframe(MAGIC, file)? {
-        (VERSION, contents) => {
+        (version @ 4.., contents) => {
             let (body, later) = postcard::from_bytes(contents).map_err(FormatError::damaged)?;
-            Ok(FileBody { later, version: VERSION, ..body })
+            Ok(FileBody { later, version, ..body })
         }
         (version @ (2 | 3), contents) => {
             Ok(FileBody { version, ..postcard::from_bytes(contents).map_err(FormatError::damaged)? })

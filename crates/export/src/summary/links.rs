@@ -46,9 +46,12 @@ pub struct LinkStats {
     pub stops: BTreeMap<u8, Stops>,
     /// How many directions went on without the downstream tap in each booking period.
     pub bypassed: [u32; (MINUTE.as_secs() / BOOKING_PERIOD.as_secs()) as usize],
-    /// The segments are stored [after the row](super::file::Extended).
+    /// The fields from here on are stored [after the row](super::file::Extended).
     #[serde(skip)]
     pub segments: Segments,
+    /// The directions with a packet that arrived without the downstream tap's showing it, by the second in which it entered.
+    #[serde(skip)]
+    pub unseen: BTreeMap<u8, u32>,
 }
 
 /// Counts the packets that entered a link and whose loss would show: those with data or a FIN.
@@ -79,6 +82,7 @@ impl Merge for LinkStats {
         self.rtt_us.merge(&other.rtt_us);
         widen(&mut self.rtt_extremes_us, other.rtt_extremes_us);
         self.crossed_seconds |= other.crossed_seconds;
+        other.unseen.iter().for_each(|(&second, &directions)| self.add_unseen(second, directions));
         self.stopped_seconds |= other.stopped_seconds;
         other.stops.iter().for_each(|(&second, stops)| self.stops.entry(second).or_default().merge(stops));
         self.bypassed.iter_mut().zip(other.bypassed).for_each(|(sum, more)| *sum = sum.saturating_add(more));
@@ -130,6 +134,7 @@ pub(super) fn book(
             let counts = booking.scope != Some(PartialScope::OwnTaps) || passage.is_of_stall();
             edit(last, up, down, &|link| {
                 link.add_fate(passage.fate, first, last);
+                passage.unseen.into_iter().for_each(|time| link.add_unseen(second_of(time), 1));
                 match counts {
                     true => link.add_traffic(passage, booking),
                     false => link.left_out_packets.add(passage.packets.cast_signed()),
@@ -170,6 +175,11 @@ impl LinkStats {
             Fate::Bypassed => self.bypassed[(last.since_zero() % MINUTE / BOOKING_PERIOD) as usize] += 1,
             Fate::Unknown => {}
         }
+    }
+
+    fn add_unseen(&mut self, second: u8, directions: u32) {
+        let sum = self.unseen.entry(second).or_default();
+        *sum = sum.saturating_add(directions);
     }
 
     fn add_traffic(&mut self, passage: &Passage, booking: &LinkBooking) {

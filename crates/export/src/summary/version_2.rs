@@ -36,6 +36,7 @@ impl From<LinkStatsV2> for LinkStats {
         LinkStats {
             packets: old.packets,
             segments: Segments::default(),
+            unseen: Default::default(),
             guessed_packets: Count(0),
             left_out_packets: Count(0),
             lost: old.lost,

@@ -69,13 +69,14 @@ impl FullState {
         self.advance_to(segment.time);
         let first = self.short_first(segment.time);
         let (rtt, outruns) = (self.rtt_estimate_for(segment), self.outruns_peer(segment));
+        let is_resumed = self.resumed.as_ref().is_some_and(|resumed| resumed.continues(segment.sender));
         let mut pair = self.pair_mut(segment.sender);
         if pair.sender.sightings == 0 && !pair.sender.has(SeenFlags::POSITION) {
             pair.sender.last = segment.short_time().long_before();
             let is_late = pair.was_answered_long_ago(tap, segment, first, rules);
             pair.sender.seen |= SeenFlags::AMBIGUOUS.only_if(is_late && !misfits);
         }
-        let context = SegmentContext { rtt, ..pair.context(tap, segment, first, rules) };
+        let context = SegmentContext { rtt, is_resumed, ..pair.context(tap, segment, first, rules) };
         if misfits {
             return pair.count_only(tap, segment, &context);
         }
@@ -214,6 +215,7 @@ impl PairMut<'_> {
             }),
             peer_is_established: peer.seen.contains(SeenFlags::SYN_ACK | SeenFlags::PLAIN_ACK),
             start_is_comparable: sender.start_is_comparable(),
+            is_resumed: false,
             silence,
             origin: HoleOpener { time: first, ts_val, ..HoleOpener::default() },
             newest: Some(StreamFront { next: sender.stream.next, ts_val, ip_id: sender.fingerprint.ip_id }),

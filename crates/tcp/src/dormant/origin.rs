@@ -58,6 +58,11 @@ impl ConnectionOrigin {
 }
 
 impl Resumed {
+    /// Whether a side's stream began before this piece.
+    pub fn continues(&self, side: Side) -> bool {
+        self.positions[side as usize].is_some()
+    }
+
     pub fn heap_bytes(&self) -> usize {
         size_of::<Resumed>()
             + self.earlier_taps.capacity() * size_of::<TapId>()

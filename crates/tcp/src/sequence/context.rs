@@ -42,6 +42,8 @@ pub struct SegmentContext {
     pub peer_is_established: bool,
     /// The stream has not come near wrapping, so its start can still be compared with.
     pub start_is_comparable: bool,
+    /// An earlier piece has shown the direction, so no tap sees it from its start.
+    pub is_resumed: bool,
     pub silence: ShortMicros,
     /// Stands in for the [`HoleOpener`] of everything before the stream's start, which no segment opened.
     pub origin: HoleOpener,

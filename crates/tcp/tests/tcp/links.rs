@@ -58,8 +58,10 @@ fn book(sender: Side, periods: &[Vec<Sighting>]) -> (Vec<Passages>, Record) {
         let packets = direction.packets - std::mem::replace(&mut booked_packets, direction.packets);
         let open_after = if number == periods.len() { CaptureTime::MAX } else { connections[0].last_seen() };
         let counts_loss = direction.lost_between_taps.is_some();
-        let passages =
-            connections[0].passages(BookedDirection { sender, packets, counts_loss, open_after }, &RULES);
+        let passages = connections[0].passages(
+            BookedDirection { sender, packets, counts_loss, open_after, now: CaptureTime::MAX },
+            &RULES,
+        );
         connections[0].mark_booked(sender, &passages);
         passages
     };

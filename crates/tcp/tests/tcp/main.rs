@@ -1,3 +1,4 @@
+mod blame;
 mod bounds;
 mod bursts;
 mod clocks;
@@ -11,6 +12,7 @@ mod lookalikes;
 mod loss;
 mod middleboxes;
 mod misreadings;
+mod network;
 mod queues;
 mod random;
 mod released;

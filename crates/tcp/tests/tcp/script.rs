@@ -127,6 +127,27 @@ pub fn dressed(mut sightings: Vec<Sighting>, headers: Headers) -> Vec<Sighting> 
     sightings.into_iter().map(dress).collect()
 }
 
+/// What a host puts into its headers. One without IP IDs speaks IPv6.
+#[derive(Clone, Copy, Debug)]
+pub struct Stack {
+    pub has_ids: bool,
+    pub has_timestamps: bool,
+}
+
+impl Stack {
+    pub const ALL: [Stack; 4] = [
+        Stack { has_ids: true, has_timestamps: true },
+        Stack { has_ids: true, has_timestamps: false },
+        Stack { has_ids: false, has_timestamps: true },
+        Stack { has_ids: false, has_timestamps: false },
+    ];
+
+    pub fn dress(self, sighting: Sighting, ip_id: u16, [ts_val, ts_ecr]: [u32; 2]) -> Sighting {
+        let sighting = sighting.id(if self.has_ids { ip_id } else { 0 });
+        if self.has_timestamps { sighting.stamped(ts_val, ts_ecr) } else { sighting }
+    }
+}
+
 /// Moves one tap's clock.
 pub fn shifted(sightings: &[Sighting], tap: TapId, ms: f64) -> Vec<Sighting> {
     sightings
@@ -141,13 +162,17 @@ pub fn records(sightings: &[Sighting]) -> Vec<Record> {
 }
 
 pub fn records_of(key: &FlowKey, sightings: &[Sighting]) -> Vec<Record> {
+    pieces_of(key, sightings).records(&RULES).collect()
+}
+
+pub fn pieces_of(key: &FlowKey, sightings: &[Sighting]) -> Pieces {
     let mut sightings = sightings.to_vec();
     sightings.sort_by_key(|sighting| (sighting.segment.time, sighting.tap));
     let mut pieces = Pieces::new(*key);
     for Sighting { tap, segment } in &sightings {
         pieces.place(*tap, segment, &RULES);
     }
-    pieces.records(&RULES).collect()
+    pieces
 }
 
 #[track_caller]

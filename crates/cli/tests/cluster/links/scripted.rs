@@ -380,6 +380,33 @@ fn stalls_that_are_few_or_apart_or_of_one_receiver_are_loss_and_no_death() {
     }
 }
 
+/// Three transfers stall after the last packet that tap b shows. Forty quiet connections then get a message each, or
+/// got one just before that b's mirror dropped.
+#[test]
+fn single_messages_that_arrive_past_a_dark_tap_show_that_its_link_lives() {
+    for (c2s, first_s, dead) in [
+        (BACK.c2s, 96, &NONE[..]),
+        (&[], 96, &NONE),
+        (BACK.c2s, 91, &["a>b 01:35-"]),
+        (&[], 91, &["a>b 01:35-"]),
+    ] {
+        let (mut captures, routes) = (Captures::new(), Routes { c2s, ..BACK });
+        captures.transfers(routes, |flow| _ = flow.stall(95..END_S, &["a"], 64));
+        for number in 0..40 {
+            captures
+                .transfer(60..64, routes)
+                .at(first_s + number % 2)
+                .segment(Routes { c2s, s2c: &["a"] }, 4);
+        }
+        captures
+            .packets
+            .get_mut("b")
+            .unwrap()
+            .retain(|(time, _)| !(95..155).contains(&time.since_zero().as_secs()));
+        assert_eq!(captures.dead_links(), dead, "{c2s:?} {first_s}");
+    }
+}
+
 #[test]
 fn a_link_that_dies_just_before_a_booking_line_is_dead_since_then() {
     let mut captures = Captures::new();

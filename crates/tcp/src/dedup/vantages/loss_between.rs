@@ -15,7 +15,7 @@ use super::extras::{Link, LinkLoss};
 use super::repeat_tally::RepeatTally;
 use super::route::{Hop, UNSEEN_FLIGHT, order_by_round_trip};
 use super::vantage::Vantage;
-use crate::connection::{HalfConnection, SeenFlags};
+use crate::connection::HalfConnection;
 use crate::seq::{SegmentExt, SeqNumber};
 use crate::sequence::{CaptureLoss, SegmentContext, SequenceCounters, Stream};
 
@@ -86,8 +86,9 @@ impl Vantages {
             && hop.may_be_reversed(peer)
     }
 
-    /// A link's loss leaves a hole behind it, unless all later segments were lost too. The receiver's SACKs rule that
-    /// out, and so does a [selective](super::repeat_tally) repeat that only the first tap shows.
+    /// A link's loss leaves a hole behind it, unless all later segments were lost too. A
+    /// [selective](super::repeat_tally) repeat that only the first tap shows rules that out. A SACK does not, since it
+    /// may be of other bytes.
     fn lacks_hole(
         &self,
         hop @ Hop { up, down, at, .. }: &Hop,
@@ -100,9 +101,7 @@ impl Vantages {
         let is_selective = self.tally(at[0]).may_be_more_selective_than(&self.tally(at[1]))
             && up.lacks(&sender.stream) == 0
             && !up.stream.next.is_after(down.stream.next);
-        ((peer.has(SeenFlags::SACK) && down.repeats() == 0 && down.holes_ever() == [0; 2])
-            || (is_selective && !down.has_more_holes_than(up)))
-            && self.lost_on(hop, peer.highest_ack()) > 0
+        is_selective && !down.has_more_holes_than(up) && self.lost_on(hop, peer.highest_ack()) > 0
     }
 
     /// Whether both a proxy and its sender seem to have retransmitted. Each tap then shows only one's repeats, so the
@@ -239,11 +238,22 @@ impl Vantages {
         is_first: bool,
         context: &SegmentContext,
     ) {
-        let tap = self.list[at].tap;
+        let (tap, next) = (self.list[at].tap, self.list[at].stream.next);
         if self.precedes_join(segment) {
+            let had_arrived =
+                context.ack_is_timely && context.ack.is_some_and(|ack| !segment.end().is_after(ack));
             return self.edit_extras(|extras| {
                 extras.leave_out(at, repeats);
-                let holds_it = |entry: &&mut LinkLoss| entry.holds_flight && entry.link.0 == tap;
+                // An early clock has shown this retransmission as the joining packet, so its whole flight is older.
+                if let Some(join) = extras
+                    .join
+                    .as_mut()
+                    .filter(|join| join.end == segment.end() && usize::from(join.vantage) != at)
+                {
+                    join.front = join.front.later(next);
+                }
+                let holds_it =
+                    |entry: &&mut LinkLoss| entry.holds_flight && entry.link.0 == tap && !had_arrived;
                 if let Some(entry) = extras.links.iter_mut().find(holds_it) {
                     entry.settled = entry.settled.saturating_add(repeats);
                 }

@@ -2,13 +2,14 @@
 
 use crosstap_packet::{Flags, Segment, Side};
 use crosstap_record::{Fate, Passage, Passages};
-use crosstap_timing::{CaptureTime, ShortMicros, SignedShortMicros};
+use crosstap_timing::{BOOKING_PERIOD, CaptureTime, ShortMicros, SignedShortMicros};
 
 use super::Vantages;
 use super::extras::Link;
 use super::route::Hop;
 use crate::connection::HalfConnection;
 use crate::seq::{SegmentExt, SeqNumber, ShortTime};
+use crate::sequence::LONGEST_TIMER;
 use crate::{Connection, Rules};
 
 /// A mirror port drops fewer packets in a row than this while it still works.
@@ -24,6 +25,8 @@ pub struct BookedDirection {
     pub counts_loss: bool,
     /// Packets after this time may follow. `CaptureTime::MAX` if none will.
     pub open_after: CaptureTime,
+    /// All of its packets before this time have been shown.
+    pub now: CaptureTime,
 }
 
 impl Connection {
@@ -34,8 +37,13 @@ impl Connection {
         let Ok(full) = self.full() else { return Passages::new() };
         let (sender, peer) = full.pair(direction.sender);
         sender.vantages.as_deref().map_or_else(Passages::new, |vantages| {
-            let moment =
-                BookingMoment { sender, ack: peer.highest_ack(), last: full.last, lag: rules.short_lag() };
+            let moment = BookingMoment {
+                sender,
+                ack: peer.highest_ack(),
+                sees_peer: peer.sightings > 0,
+                last: full.last,
+                lag: rules.short_lag(),
+            };
             vantages.passages(&vantages.hops(peer.vantages.as_deref()), &moment, direction)
         })
     }
@@ -68,6 +76,7 @@ impl Connection {
 struct BookingMoment<'a> {
     sender: &'a HalfConnection,
     ack: Option<SeqNumber>,
+    sees_peer: bool,
     /// The connection's latest packet.
     last: CaptureTime,
     lag: ShortMicros,
@@ -93,6 +102,20 @@ impl BookingMoment<'_> {
             _ => Fate::Unknown,
         }
     }
+
+    /// When the first packet that a link's downstream tap has missed was sent, if that was in this period and it has
+    /// arrived: it was acknowledged, or no timer has had it sent again.
+    fn unseen(&self, Hop { up, down, .. }: &Hop, now: CaptureTime) -> Option<CaptureTime> {
+        let (since, start) = (self.full_time(down.since), self.last.floor(BOOKING_PERIOD));
+        let is_timer_over =
+            now.min(start.saturating_add(BOOKING_PERIOD)).saturating_since(since) > LONGEST_TIMER.widen();
+        let is_unrepeated = is_timer_over && down.missed_repeats == 0 && !down.has_missed_retry();
+        let has_arrived = match up.stream.next.is_after(down.stream.next) {
+            true => is_unrepeated || self.ack.is_some_and(|ack| ack.is_after(down.stream.next)),
+            false => is_unrepeated && self.sees_peer && up.ack.is_after(down.ack),
+        };
+        (down.missed > up.missed && since >= start && has_arrived).then_some(since)
+    }
 }
 
 impl Vantages {
@@ -114,6 +137,7 @@ impl Vantages {
             is_guessed: hop.is_guessed,
             delay_us: hop.down.timing.freshly_after(hop.up.timing).map(SignedShortMicros::as_micros),
             fate: moment.fate(hop, direction.packets),
+            unseen: moment.unseen(hop, direction.now).filter(|_| direction.packets > 0),
             ..Passage::between(hop.up.tap, hop.down.tap)
         };
         let mut passages: Passages = hops.iter().map(passage).collect();

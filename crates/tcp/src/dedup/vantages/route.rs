@@ -125,7 +125,7 @@ impl Vantages {
         let segment = sighting.segment;
         // After a retransmission, the rest of its flight may follow.
         let may_be_retry = !segment.flags.any(Flags::SYN)
-            && (sighting.is_newest() || sender.stream.counters().retransmissions > 0);
+            && (sighting.is_newest() || !sighting.timely || sender.stream.counters().retransmissions > 0);
         let join = Join {
             vantage: sighting.at as u8,
             end: segment.end(),
@@ -160,11 +160,10 @@ impl Vantages {
         segment: &Segment,
         context: &SegmentContext,
     ) -> bool {
-        let is_old = segment.short_time() - context.origin.time > context.lag;
-        let is_resumed = self.list.iter().any(|vantage| vantage.silence.is_since_earlier_piece());
+        let is_old = context.is_resumed || segment.short_time() - context.origin.time > context.lag;
         match segment.flags.any(Flags::SYN) {
             true => is_old && sender.has(SeenFlags::SYN_UNTIMED),
-            false => is_old || is_resumed || sender.has(SeenFlags::ANY_SYN),
+            false => is_old || sender.has(SeenFlags::ANY_SYN),
         }
     }
 

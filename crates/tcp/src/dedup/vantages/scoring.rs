@@ -106,10 +106,10 @@ impl Vantages {
                 vantage.pending_copies *= u32::from(!leads);
                 if leads && vantage.stream.next == sender.stream.next {
                     vantage.stream = sender.stream.clone();
-                    // The leader joined with this retransmission, and never saw the first SYN.
-                    vantage.stream.edit_counters(|counters| {
-                        counters.repeats = counters.repeats.saturating_sub(repeats_own_syn.into())
-                    });
+                    // The leader joined with this retransmission, and never saw the earlier SYNs.
+                    if repeats_own_syn {
+                        vantage.stream.edit_counters(|counters| counters.repeats = 0);
+                    }
                 } else if !(is_syn || (counts_itself && at == sighting.at)) {
                     vantage.stream.edit_counters(|counters| *counters = sender.stream.counters());
                 }

@@ -94,6 +94,10 @@ impl Vantage {
         self.silence.vain_retries() == VAIN_RETRIES
     }
 
+    pub(super) fn has_missed_retry(&self) -> bool {
+        self.silence.vain_retries() > 0
+    }
+
     pub(super) fn count_vain_retry(&mut self, is_vain: bool) {
         self.silence.0 += u8::from(is_vain && !self.is_cut_off());
     }

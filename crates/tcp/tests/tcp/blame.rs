@@ -1,0 +1,130 @@
+//! Loss is booked on the link that lost it and on no other, through pauses, dead links and new routes.
+
+use std::ops::Range;
+
+use crosstap_packet::{Side, TapId};
+use crosstap_record::{Direction, Record};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::network::{Link, Network, Talk, link_losses};
+use crate::script::*;
+
+const D: TapId = 3;
+const E: TapId = 4;
+const OFFSETS_MS: [f64; 5] = [0.0, -3.0, 3.0, -200.0, 200.0];
+
+/// The client's route and the server's.
+type Routes = [&'static [TapId]; 2];
+
+/// The link between taps A and C is the faulty one.
+const FIRST_ROUTES: [Routes; 4] = [[&[A, C], &[C, A]], [&[A, C], &[B]], [&[B], &[C, A]], [&[A, C], &[]]];
+
+#[derive(Debug)]
+struct Incident {
+    routes: Routes,
+    dead_ms: Range<f64>,
+    /// The taps that stand in for A and C from the end of the fault on.
+    spares: [TapId; 2],
+    /// The share of the data that the link drops while it lives.
+    loss: f64,
+    rng: StdRng,
+}
+
+impl Incident {
+    fn on(routes: Routes) -> Incident {
+        Incident { routes, dead_ms: 0.0..0.0, spares: [A, C], loss: 0.0, rng: StdRng::seed_from_u64(0) }
+    }
+}
+
+impl Network for Incident {
+    fn route(&self, sender: Side, ms: f64) -> Vec<TapId> {
+        let stand_in = |&tap| match [A, C].iter().position(|&own| own == tap) {
+            Some(at) if ms >= self.dead_ms.end => self.spares[at],
+            _ => tap,
+        };
+        self.routes[sender as usize].iter().map(stand_in).collect()
+    }
+
+    fn drops(&mut self, link: Link, sighting: &Sighting) -> bool {
+        [(A, C), (C, A)].contains(&link)
+            && (self.dead_ms.contains(&sighting.ms())
+                || (sighting.segment.len > 0 && self.rng.random_bool(self.loss)))
+    }
+}
+
+fn sum(records: &[Record], count: fn(&Direction) -> Option<u32>) -> u32 {
+    records.iter().flat_map(|record| [&record.c2s, &record.s2c]).filter_map(count).sum()
+}
+
+#[test]
+fn syns_that_a_dead_link_dropped_are_on_no_link_however_long_the_back_off() {
+    for (stack, offset_ms) in Stack::ALL.into_iter().flat_map(|stack| OFFSETS_MS.map(|ms| (stack, ms))) {
+        for (dead_s, spare) in [12.0, 58.0, 120.0].into_iter().flat_map(|dead_s| [(dead_s, C), (dead_s, D)]) {
+            let incident =
+                Incident { dead_ms: 0.0..dead_s * 1e3, spares: [A, spare], ..Incident::on(FIRST_ROUTES[0]) };
+            let mut talk = Talk::new(incident, stack);
+            talk.open();
+            talk.burst(Side::Low, 4);
+            let (records, losses) = link_losses(&shifted(&talk.sightings, spare, offset_ms));
+            let last = &records.last().unwrap().c2s;
+            assert!(losses.is_empty() && last.lost_between.is_none(), "{stack:?} {offset_ms} {dead_s}");
+            assert!(last.lost_between_taps > Some(0), "{stack:?} {offset_ms} {dead_s}");
+            assert_eq!(last.lost_after_tap, Some(0), "{stack:?} {offset_ms} {dead_s}");
+        }
+    }
+}
+
+#[test]
+fn a_link_keeps_the_loss_of_a_connection_that_pauses() {
+    for (stack, offset_ms) in Stack::ALL.into_iter().flat_map(|stack| OFFSETS_MS.map(|ms| (stack, ms))) {
+        for (routes, pause_s) in FIRST_ROUTES.into_iter().flat_map(|routes| [(routes, 10.0), (routes, 30.0)])
+        {
+            let sender = if routes[0].len() > 1 { Side::Low } else { Side::High };
+            let mut talk = Talk::new(Incident { loss: 0.1, ..Incident::on(routes) }, stack);
+            talk.open();
+            talk.burst(sender, 40);
+            for _ in 0..40 {
+                talk.ms += pause_s * 1e3;
+                talk.burst(sender, 1);
+            }
+            let (records, losses) = link_losses(&shifted(&talk.sightings, C, offset_ms));
+            let found = (losses, sum(&records, |own| own.lost_after_tap));
+            assert_eq!(found, (talk.lost, 0), "{stack:?} {offset_ms} {routes:?} {pause_s}");
+        }
+    }
+}
+
+/// A connection with pauses meets a link that loses data, dies for up to two minutes, and is repaired or replaced.
+fn random_incident(seed: u64) -> (Talk<Incident>, Vec<Sighting>) {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let died_ms = rng.random_range(-5e3..60e3);
+    let incident = Incident {
+        routes: *FIRST_ROUTES.choose(rng).unwrap(),
+        dead_ms: died_ms..died_ms + rng.random_range(0.3..1.0) * [1e3, 20e3, 120e3].choose(rng).unwrap(),
+        spares: *[[A, C], [A, D], [E, C], [E, D]].choose(rng).unwrap(),
+        loss: *[0.0, 0.05].choose(rng).unwrap(),
+        rng: StdRng::seed_from_u64(seed),
+    };
+    let mut talk = Talk::new(incident, *Stack::ALL.choose(rng).unwrap());
+    talk.open();
+    let handshake = talk.sightings.len();
+    for _ in 0..12 {
+        talk.burst(*[Side::Low, Side::High].choose(rng).unwrap(), *[1, 1, 3, 10].choose(rng).unwrap());
+        talk.ms += *[1.0, 500.0, 5e3, 30e3].choose(rng).unwrap();
+    }
+    let shown = &talk.sightings[if rng.random_ratio(1, 4) { handshake } else { 0 }..];
+    let shown =
+        [C, D].iter().fold(shown.to_vec(), |all, &tap| shifted(&all, tap, *OFFSETS_MS.choose(rng).unwrap()));
+    (talk, shown)
+}
+
+#[test]
+fn no_sound_link_is_blamed() {
+    for seed in (0..3_000).chain([10_519, 11_141, 16_271, 18_501]) {
+        let (talk, shown) = random_incident(seed);
+        let (_, losses) = link_losses(&shown);
+        assert!(losses.keys().all(|link| talk.lost.get(link) > Some(&0)), "seed {seed}: {losses:?}");
+    }
+}
