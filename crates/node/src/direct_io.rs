@@ -66,6 +66,24 @@ pub fn read(path: &Path, offset: u64, len: usize) -> io::Result<Bytes> {
     Ok(Bytes::from(buffer).slice(start + lead_bytes..start + lead_bytes + len))
 }
 
+/// Whether the disk returns `parts` for a file that has just been written.
+pub fn begins_with(path: &Path, parts: &[Bytes]) -> io::Result<bool> {
+    forget_cached(path);
+    let (mut written, mut returned) = (crc32fast::Hasher::new(), crc32fast::Hasher::new());
+    parts.iter().for_each(|part| written.update(part));
+    let total_bytes: usize = parts.iter().map(Bytes::len).sum();
+    for offset in (0..total_bytes).step_by(WRITE_BYTES) {
+        returned.update(&read(path, offset as u64, WRITE_BYTES.min(total_bytes - offset))?);
+    }
+    Ok(written.finalize() == returned.finalize())
+}
+
+/// Makes the next small reads of a file come from the disk. If it cannot be opened, they will say so.
+pub fn forget_cached(_path: &Path) {
+    #[cfg(target_os = "linux")]
+    let _ = File::open(_path).map(|file| rustix::fs::fadvise(file, 0, None, rustix::fs::Advice::DontNeed));
+}
+
 /// A file system that refuses this takes the same transfers through its cache.
 fn bypass_cache(_file: &File) {
     #[cfg(target_os = "linux")]
@@ -89,6 +107,7 @@ mod tests {
             let part = |&len: &usize| (0..len).map(|index| (index % 251) as u8 + 1).collect::<Bytes>();
             let parts: Vec<_> = lengths.iter().map(part).collect();
             write(&path, &parts).unwrap();
+            assert!(begins_with(&path, &parts).unwrap());
             let mut expected = parts.concat();
             expected.resize(expected.len().next_multiple_of(BLOCK_BYTES), 0);
             assert!(std::fs::read(&path).unwrap() == expected, "{lengths:?}");

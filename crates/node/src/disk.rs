@@ -6,7 +6,7 @@
 use std::io;
 use std::sync::{Arc, Mutex, mpsc};
 
-use crosstap_cluster::node::PackId;
+use crosstap_cluster::node::{DISK_TEST, PackId};
 use crosstap_cluster::object::Object;
 use crosstap_protocol::ids::{ObjectId, ObjectKey};
 use crosstap_timing::{Micros, SteadyTime};
@@ -68,6 +68,14 @@ impl Disk {
     pub fn write(&self, pack: Pack) -> impl Future<Output = io::Result<()>> + use<> {
         let written = self.run_unless_hung(&self.writes, move |store| store.write(pack));
         async { written.await.unwrap_or_else(|| Err(io::Error::other("the disk does not answer"))) }
+    }
+
+    /// The store tells of each result. A test that hangs ends the evidence for the disk.
+    pub async fn keep_testing(self) {
+        loop {
+            self.run(&self.writes, PackStore::test).await;
+            tokio::time::sleep(DISK_TEST.to_duration()).await;
+        }
     }
 
     pub fn scrub<F>(&self, is_chosen: F) -> impl Future<Output = ()> + use<F>

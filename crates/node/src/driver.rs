@@ -64,6 +64,8 @@ impl Driver {
         let mut dark_taps = DarkTapsFile::open(&self.data_dir);
         self.node.recall_dark_taps(dark_taps.kept.clone());
         held.into_iter().for_each(|input| self.handle(input));
+        let (tests, _while_testing) = self.services.disk.clone().keep_testing().remote_handle();
+        tokio::spawn(tests);
         let (mut states, mut leaders) = (self.services.consensus.state(), self.services.consensus.leader());
         let mut voters = self.services.consensus.voters();
         voters.mark_changed();

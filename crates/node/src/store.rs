@@ -5,13 +5,13 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
 use std::path::{Path, PathBuf};
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard};
 use std::time::Duration;
 
 use anyhow::Context;
 use bytes::Bytes;
-use crosstap_cluster::node::{Input, PackId};
+use crosstap_cluster::node::{DiskEvent, Input, PackId};
 use crosstap_cluster::object::Object;
 use crosstap_protocol::ids::{CommitId, Content, ObjectId, ObjectKey, ShardId};
 
@@ -19,6 +19,7 @@ use crate::direct_io;
 use crate::pack::{HEADER_BYTES, Pack, PackEntry, PackHeader};
 
 const SCRUB_RETRY: Duration = Duration::from_secs(2);
+const TEST_FILE: &str = "test";
 
 pub struct PackStore {
     dir: PathBuf,
@@ -26,6 +27,8 @@ pub struct PackStore {
     /// The size of the pack files that are being written.
     writing_bytes: AtomicU64,
     next_pack: AtomicU64,
+    /// Set once the disk has damaged anything. From then on a write counts only when it has been read back.
+    has_damaged: AtomicBool,
     places: Mutex<Locations>,
     notify: Box<dyn Fn(Input) + Send + Sync>,
 }
@@ -40,6 +43,8 @@ struct Location {
     checksum: u32,
     offset: u64,
     len: u64,
+    /// A read has failed. It is still tried when the object is asked for, since it may be the last copy.
+    is_damaged: bool,
 }
 
 impl PackStore {
@@ -56,6 +61,7 @@ impl PackStore {
             reserve_bytes,
             writing_bytes: 0.into(),
             next_pack: 0.into(),
+            has_damaged: false.into(),
             places: Mutex::default(),
             notify: Box::new(notify),
         };
@@ -66,7 +72,13 @@ impl PackStore {
             };
             store.next_pack.fetch_max(pack + 1, Ordering::Relaxed);
             let cannot_use = || format!("cannot use {}", path.display());
-            let index = unless_damaged(read_index(&path)).with_context(cannot_use)?;
+            let index = read_index(&path);
+            if index.as_ref().is_err_and(crosstap_consensus::is_damage) && path == store.path(pack) {
+                tracing::warn!("the disk cannot read {}; it is kept for the next start", path.display());
+                store.has_damaged.store(true, Ordering::Relaxed);
+                continue;
+            }
+            let index = unless_damaged(index).with_context(cannot_use)?;
             match index.filter(|_| path == store.path(pack)) {
                 Some((header, index)) => {
                     let entries = header.entries(&index).with_context(cannot_use)?;
@@ -89,35 +101,61 @@ impl PackStore {
         let len = parts.iter().map(|part| part.len() as u64).sum();
         let needed_bytes = self.writing_bytes.fetch_add(len, Ordering::Relaxed) + len;
         let written = (|| {
-            let disk = rustix::fs::statvfs(&self.dir)?;
-            if (disk.f_bavail * disk.f_frsize).saturating_sub(needed_bytes) < self.reserve_bytes {
-                return Err(io::Error::new(
-                    ErrorKind::StorageFull,
-                    "the disk is full but for the Raft log's room",
-                ));
-            }
+            self.room_after(needed_bytes)?;
             direct_io::write(&unfinished, &parts)?;
+            if self.has_damaged.load(Ordering::Relaxed) {
+                self.read_back(&unfinished, &parts)?;
+            }
             fs::rename(&unfinished, &path)?;
             File::open(&self.dir)?.sync_all()
         })();
         self.writing_bytes.fetch_sub(len, Ordering::Relaxed);
         if written.is_err() {
             let _ = fs::remove_file(&unfinished).or_else(|_| fs::remove_file(&path));
+            (self.notify)(Input::Disk(DiskEvent::Refused));
         }
         written?;
         self.register(pack, head_bytes, entries);
         Ok(())
     }
 
+    /// Writes a few bytes, reads them back, and tells what came of it.
+    pub fn test(&self) {
+        let (path, parts) = (self.dir.join(TEST_FILE), [Bytes::from_iter(rand::random::<[u8; 16]>())]);
+        let tested = self.room_after(self.writing_bytes.load(Ordering::Relaxed)).and_then(|room_bytes| {
+            direct_io::write(&path, &parts)?;
+            self.read_back(&path, &parts).map(|()| DiskEvent::Passed { room_bytes })
+        });
+        (self.notify)(Input::Disk(tested.unwrap_or(DiskEvent::Refused)));
+    }
+
+    /// The room for copies that would be left after so many more bytes.
+    fn room_after(&self, bytes: u64) -> io::Result<u64> {
+        let disk = rustix::fs::statvfs(&self.dir)?;
+        let room = (disk.f_bavail * disk.f_frsize).saturating_sub(bytes).checked_sub(self.reserve_bytes);
+        room.ok_or_else(|| {
+            io::Error::new(ErrorKind::StorageFull, "the disk is full but for the Raft log's room")
+        })
+    }
+
+    fn read_back(&self, path: &Path, parts: &[Bytes]) -> io::Result<()> {
+        if unless_damaged(direct_io::begins_with(path, parts))? == Some(true) {
+            return Ok(());
+        }
+        self.has_damaged.store(true, Ordering::Relaxed);
+        (self.notify)(Input::Disk(DiskEvent::Damaged));
+        Err(io::Error::new(ErrorKind::InvalidData, "the disk does not return what was written to it"))
+    }
+
     pub fn read(&self, ObjectKey { id: object_id, checksum }: ObjectKey) -> Option<Object> {
-        let places: Vec<_> = (self.places().range((object_id.commit, 0)..=(object_id.commit, PackId::MAX)))
-            .filter_map(|(&key, places)| {
-                Some((
-                    key,
-                    *places.iter().find(|p| (p.content, p.checksum) == (object_id.content, checksum))?,
-                ))
-            })
-            .collect();
+        let mut places: Vec<_> = (self
+            .places()
+            .range((object_id.commit, 0)..=(object_id.commit, PackId::MAX)))
+        .filter_map(|(&key, places)| {
+            Some((key, *places.iter().find(|p| (p.content, p.checksum) == (object_id.content, checksum))?))
+        })
+        .collect();
+        places.sort_by_key(|(_, place)| place.is_damaged);
         places.into_iter().find_map(|(key, place)| self.read_place(key, place).ok()?)
     }
 
@@ -146,6 +184,9 @@ impl PackStore {
         for key @ (commit, pack) in keys {
             let mut places = self.places().get(&key).cloned().unwrap_or_default();
             places.retain(|place| is_chosen((pack, ObjectId { commit, content: place.content })));
+            if !places.is_empty() {
+                direct_io::forget_cached(&self.path(pack));
+            }
             for place in places {
                 while self.read_place(key, place).is_err() {
                     std::thread::sleep(SCRUB_RETRY);
@@ -161,7 +202,8 @@ impl PackStore {
         let read = unless_damaged(read).inspect_err(warn)?;
         let object = read.map(|bytes| Object::new(object_id, bytes)).filter(|b| b.checksum == place.checksum);
         // An object that is already forgotten was deleted meanwhile, which is no damage.
-        if object.is_none() && self.forget(pack, object_id) {
+        if object.is_none() && self.mark_damaged(pack, object_id) {
+            self.has_damaged.store(true, Ordering::Relaxed);
             tracing::warn!("an object in {} cannot be read back; it will be fetched afresh", path.display());
             (self.notify)(Input::Damaged { pack, object_id });
         }
@@ -188,7 +230,13 @@ impl PackStore {
     fn register(&self, pack: PackId, head_bytes: usize, entries: Vec<PackEntry>) {
         let (mut added, mut offset) = (Locations::new(), head_bytes as u64);
         for &PackEntry { id: ObjectId { commit, content }, len, checksum } in &entries {
-            added.entry((commit, pack)).or_default().push(Location { content, checksum, offset, len });
+            added.entry((commit, pack)).or_default().push(Location {
+                content,
+                checksum,
+                offset,
+                len,
+                is_damaged: false,
+            });
             offset += len;
         }
         added.values_mut().for_each(Vec::shrink_to_fit);
@@ -197,10 +245,12 @@ impl PackStore {
         (self.notify)(Input::Holding { pack, keys: entries.iter().map(PackEntry::key).collect() });
     }
 
-    /// Returns whether the object was still known to be in the pack file.
-    fn forget(&self, pack: PackId, object_id: ObjectId) -> bool {
-        (self.places().get_mut(&(object_id.commit, pack))).is_some_and(|places| {
-            places.extract_if(.., |place| place.content == object_id.content).count() > 0
+    /// Returns whether the object was still known to be intact in the pack file.
+    fn mark_damaged(&self, pack: PackId, object_id: ObjectId) -> bool {
+        let mut places = self.places();
+        let mut places = places.get_mut(&(object_id.commit, pack)).into_iter().flatten();
+        places.any(|place| {
+            place.content == object_id.content && !std::mem::replace(&mut place.is_damaged, true)
         })
     }
 }
@@ -263,6 +313,24 @@ mod tests {
         );
         assert!(!dir.path().join("1.part").exists());
         assert!(Pack::check(vec![bytes.into()]).is_err());
+    }
+
+    #[test]
+    fn a_disk_that_has_damaged_an_object_is_asked_for_it_again_and_must_return_each_new_one() {
+        let (dir, (sender, inputs)) = (tempfile::tempdir().unwrap(), mpsc::channel());
+        let store = PackStore::open(dir.path(), 0, move |input| sender.send(input).unwrap()).unwrap();
+        store.write(Pack::of(&[object(1)])).unwrap();
+        let sound = fs::read(store.path(0)).unwrap();
+        fs::write(store.path(0), "").unwrap();
+        assert!(store.read(object(1).key()).is_none() && store.has_damaged.load(Ordering::Relaxed));
+        fs::write(store.path(0), sound).unwrap();
+        assert_eq!(store.read(object(1).key()).unwrap().bytes, object(1).bytes);
+
+        store.write(Pack::of(&[object(2)])).unwrap();
+        store.test();
+        assert!(matches!(inputs.try_iter().last(), Some(Input::Disk(DiskEvent::Passed { room_bytes: 1.. }))));
+        assert!(store.read_back(&store.path(1), &Pack::of(&[object(3)]).parts).is_err());
+        assert!(matches!(inputs.try_iter().last(), Some(Input::Disk(DiskEvent::Damaged))));
     }
 
     #[test]

@@ -49,7 +49,7 @@ pub struct Status {
     pub taps: Vec<TapStatus>,
     /// How many shards their owners cannot load, although a running node may have their state.
     pub unfetched_shards: usize,
-    /// Whether any one node may be restarted now, also on an empty disk, without losing data or the quorum.
+    /// Whether any one node may be restarted now, also on an empty disk, with no record lost or late.
     pub may_restart: bool,
     /// Why not.
     pub restart_obstacle: Option<String>,
@@ -126,6 +126,10 @@ impl Status {
         let expiring = self.certificates.iter().filter(|used| used.needs_renewal()).count() as u64;
         let risks = nonzero([
             (self.count_taps(TapStatus::has_full_spool), "taps with a full spool"),
+            (
+                self.nodes.iter().filter(|node| node.disk_fault.is_some()).count() as u64,
+                "nodes whose disk is full or failing",
+            ),
             (expiring, "certificates that need renewal"),
         ]);
         [self.harms(), risks].concat()
@@ -213,6 +217,8 @@ pub struct NodeStatus {
     pub admitted: bool,
     /// Until then, those that it does not hear. Known like `load`.
     pub awaited_taps: Vec<String>,
+    /// What is wrong with its disk. Known like `load`.
+    pub disk_fault: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

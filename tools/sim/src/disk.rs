@@ -1,12 +1,14 @@
 //! A host's disk, and the calls by which nodes store objects on it and read them back.
 
-use crosstap_cluster::node::Input;
+use crosstap_cluster::node::{DISK_TEST, DiskEvent, Input};
 use crosstap_cluster::object::Object;
 use crosstap_protocol::ids::ObjectKey;
 use crosstap_timing::{Micros, SECOND};
+use rand::Rng;
 
 use crate::network::Party;
 use crate::parts::event::{Call, Event};
+use crate::parts::host::Host;
 use crate::parts::inbound::Stream;
 use crate::world::World;
 
@@ -16,6 +18,22 @@ const STORE_TIMEOUT: Micros = Micros::from_secs(5);
 const RESEND: Micros = Micros::from_millis(250);
 
 impl World<'_> {
+    /// A disk that damages objects still passes its test, which is the worst case.
+    pub fn step_disk(&mut self, node: usize) {
+        let Host { process: Some(process), disk, .. } = &mut self.hosts[node] else { return };
+        if self.now < process.next_disk_test {
+            return;
+        }
+        process.next_disk_test = self.now + disk.delay + DISK_TEST;
+        let event = if disk.full { DiskEvent::Refused } else { DiskEvent::Passed { room_bytes: 1 << 40 } };
+        process.post(self.now + disk.delay, Input::Disk(event));
+        for object in disk.packs.values_mut().flatten().take_while(|_| disk.damages_one_in > 0) {
+            if self.rng.random_ratio(1, disk.damages_one_in) {
+                object.bytes.clear();
+            }
+        }
+    }
+
     pub fn sync(&mut self, call: Call, objects: Vec<Object>) {
         if !self.network.calls(call.from.node, call.to.node) {
             return self.resend(call, |call| Event::Sync(call, objects));

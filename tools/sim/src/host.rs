@@ -48,6 +48,7 @@ impl World<'_> {
         if self.hosts[node].process.is_none() && self.leader_for(node).is_some() {
             self.boot(node);
         }
+        self.step_disk(node);
         let now = self.read_clocks(Party::Node(node));
         let Some(process) = &mut self.hosts[node].process else { return };
         if current_time >= process.next_tick {
@@ -109,6 +110,7 @@ impl World<'_> {
             inbox: BTreeMap::new(),
             posted: 0,
             next_tick: SteadyTime::ZERO,
+            next_disk_test: SteadyTime::ZERO,
             next_pack: host.disk.packs.last_key_value().map_or(0, |(pack, _)| pack + 1),
             state_due: now,
             leader: None,

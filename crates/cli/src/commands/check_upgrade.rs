@@ -36,7 +36,7 @@ pub struct Args {
 
 #[derive(Clone, Copy, clap::ValueEnum)]
 enum UpgradeStep {
-    /// Safe once every live tap's new agent holds all that the shards have yet to commit, and has room for the downtime
+    /// Safe once the nodes may be restarted, and every live tap's new agent holds all that the shards have yet to commit, and has room for the downtime
     StopNodes,
     /// Safe once every new agent feeds the new nodes
     StopOldAgents,
@@ -49,6 +49,33 @@ struct PrintedStatus {
     #[serde(rename = "committed_us")]
     committed: CaptureTime,
     taps: Vec<PrintedTap>,
+    nodes: Vec<PrintedNode>,
+    restart_obstacle: Option<String>,
+}
+
+#[derive(Deserialize)]
+struct PrintedNode {
+    name: String,
+    voter: bool,
+    up: bool,
+}
+
+impl PrintedStatus {
+    /// Why the cluster might not come back whole if all its nodes were restarted together.
+    fn obstacles_to_stopping(&self) -> Vec<String> {
+        // An only voter asks all other nodes whether its disk is current.
+        let has_one_voter = self.nodes.iter().filter(|node| node.voter).count() == 1;
+        let awaited = self.nodes.iter().filter(|node| !node.up && (node.voter || has_one_voter));
+        let awaited = Vec::from_iter(awaited.map(|node| {
+            format!(
+                "node {} is down, and the restarted nodes would wait for it; start or retire it",
+                node.name
+            )
+        }));
+        // That the cluster stops meanwhile is part of this step. Every release names it only if nothing else is wrong.
+        let other = self.restart_obstacle.clone().filter(|why| !why.contains("fewer than three voters"));
+        if awaited.is_empty() { other.into_iter().collect() } else { awaited }
+    }
 }
 
 #[derive(Deserialize)]
@@ -121,7 +148,11 @@ impl Upgrade {
             };
             Some(format!("tap {} {}", tap.name, reason?))
         };
-        self.status.taps.iter().filter_map(obstacle).collect()
+        let mut obstacles = Vec::from_iter(self.status.taps.iter().filter_map(obstacle));
+        if let UpgradeStep::StopNodes = step {
+            obstacles.extend(self.status.obstacles_to_stopping());
+        }
+        obstacles
     }
 
     fn why_not_held(&self, note: &HoldNote) -> Option<String> {
@@ -155,8 +186,15 @@ mod tests {
     fn obstacle(step: UpgradeStep, change: fn(&mut Upgrade)) -> String {
         let taps = vec![PrintedTap { name: "a".into(), state: TapState::Live, feed: Some(1) }];
         let (from, lasts) = (Some(CaptureTime::from_secs(98)), Some(34 * SECOND));
+        let node = |number| PrintedNode { name: format!("n{number}"), voter: number < 4, up: true };
         let mut upgrade = Upgrade {
-            status: PrintedStatus { ready: true, committed: CaptureTime::from_secs(100), taps },
+            status: PrintedStatus {
+                ready: true,
+                committed: CaptureTime::from_secs(100),
+                taps,
+                nodes: (1..=4).map(node).collect(),
+                restart_obstacle: None,
+            },
             notes: vec![HoldNote {
                 tap: "a".into(),
                 feed: 2,
@@ -186,6 +224,26 @@ mod tests {
         assert!(obstacle(|it| it.status.ready = false).contains("not ready"));
         assert!(obstacle(|it| it.now += 60 * SECOND).contains("status is old"));
         assert_eq!(obstacle(|it| (it.status.taps[0].state, it.notes) = (TapState::Missing, Vec::new())), "");
+    }
+
+    #[test]
+    fn nodes_may_stop_only_if_the_cluster_would_come_back() {
+        let obstacle = |change| obstacle(UpgradeStep::StopNodes, change);
+        assert!(obstacle(|it| it.status.nodes[2].up = false).contains("node n3 is down"));
+        assert_eq!(obstacle(|it| it.status.nodes[3].up = false), "");
+        let beside_the_only_voter = |it: &mut Upgrade| {
+            it.status.nodes.drain(..2);
+            it.status.nodes[1].up = false;
+        };
+        assert!(obstacle(beside_the_only_voter).contains("node n4 is down"));
+        assert_eq!(
+            obstacle(|it| it.status.restart_obstacle = Some("a change of voters".into())),
+            "a change of voters"
+        );
+        assert_eq!(
+            obstacle(|it| it.status.restart_obstacle = Some("with fewer than three voters, it stops".into())),
+            ""
+        );
     }
 
     #[test]

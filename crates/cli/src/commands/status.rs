@@ -126,6 +126,11 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
             status.pieces_short_of_copies
         )?;
     }
+    for node in &status.nodes {
+        if let Some(fault) = &node.disk_fault {
+            writeln!(out, "DISK       that of {} {fault}", node.name)?;
+        }
+    }
     let staying = status.nodes.iter().filter(|node| node.standing != Membership::Retired);
     if let Some(risk) = crosstap_config::lopsided_votes(staying.map(|node| (&*node.site, node.voter))) {
         writeln!(out, "VOTES      {risk}")?;

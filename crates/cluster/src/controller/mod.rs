@@ -6,6 +6,7 @@ mod capacity;
 mod hung_shards;
 mod leadership;
 mod moves;
+mod newcomers;
 mod node_monitor;
 mod overload;
 mod placement;
@@ -161,7 +162,8 @@ impl Controller {
         let report_of = |node| Some((node, self.nodes.get(&node)?.fresh_report(now, timeout)?));
         let reports: Vec<_> = cluster.nodes().filter_map(|(node, _)| report_of(node)).collect();
         let findings = self.tap_monitor.review(cluster, &reports, timeout, now);
-        let TapFindings { give_ups, cut_off, excuses } = findings;
+        let TapFindings { give_ups, mut cut_off, excuses } = findings;
+        cut_off.extend(newcomers::cut_off(cluster, &reports, timeout));
         let ratings = self.capacities.review(cluster, &reports, now);
         let mut commands = Vec::new();
         if let Some(stop) = stop.filter(|_| now >= self.next_stop) {

@@ -57,7 +57,7 @@ impl Standstills {
             let earlier = self.trailing.get(&node).filter(|earlier| earlier.position == position);
             let standstill = earlier.copied().unwrap_or(Standstill { position, since: now, typical });
             let are_lost = || {
-                let census = Census::new(cluster, &report_of);
+                let census = Census::new(cluster, &[], &report_of);
                 shards_of(node).all(|(id, shard)| {
                     shard.position > position || is_deferred(id) || census.is_beyond_loading(id)
                 })

@@ -4,6 +4,7 @@
 //! replaces those that are lost. The [`Fetcher`] reads them, and the [`census`] counts them for the operator.
 
 pub(crate) mod census;
+mod disk_health;
 mod fetch;
 mod repair;
 mod replicate;
@@ -11,6 +12,7 @@ pub(crate) mod rule;
 mod scrub;
 mod standby;
 
+pub use disk_health::{DISK_TEST, DiskEvent};
 pub(crate) use fetch::Fetcher;
 pub(crate) use repair::Copies;
 pub(crate) use replicate::{Replication, SlowDisks};

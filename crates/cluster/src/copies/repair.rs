@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use smallvec::SmallVec;
 
+use super::disk_health::{DiskEvent, DiskHealth};
 use super::fetch::Fetcher;
 use super::scrub::Scrubber;
 use super::standby;
@@ -13,7 +14,7 @@ use crate::node::{Context, Output, PackId, RequestId};
 use crate::object::Object;
 use crate::state::{Command, ObjectRef};
 use crosstap_protocol::ids::{CommitId, CommitRange, Content, NodeId, ObjectId, ObjectKey};
-use crosstap_protocol::messages::Inventory;
+use crosstap_protocol::messages::{DiskState, Inventory};
 use crosstap_protocol::status::Membership;
 use crosstap_timing::{Micros, SECOND, SteadyTime};
 
@@ -25,11 +26,17 @@ const ABSENCE: Micros = Micros::from_secs(10);
 /// If no lacking copy is made for this long, one more node tries each. The first may have a full disk.
 const STALL: Micros = Micros::from_secs(10);
 
+/// A write to this node's disk counts as refused after this long. Links to other nodes have their own time limits.
+const HUNG_WRITE: Micros = Micros::from_secs(10);
+
 const REPAIRS_AT_ONCE: usize = 1024;
 
 #[derive(Default)]
 pub(crate) struct Copies {
     packs: BTreeMap<PackId, Vec<ObjectKey>>,
+    /// What could not be read from each. It stays on the disk until it is stored anew, since a later read may succeed.
+    damaged: BTreeMap<PackId, Vec<ObjectKey>>,
+    disk: DiskHealth,
     down_since: BTreeMap<NodeId, SteadyTime>,
     next_survey: SteadyTime,
     /// The objects that lack a copy and are not this node's, each with the number of stalls that it has been through.
@@ -38,8 +45,9 @@ pub(crate) struct Copies {
     stall_from: SteadyTime,
     fetching: BTreeSet<ObjectId>,
     fetched: Vec<Object>,
-    /// The writes under way, each with its disk.
-    storing: BTreeMap<RequestId, (NodeId, Vec<Object>)>,
+    storing: BTreeMap<RequestId, Write>,
+    /// Writes to this node's disk that are no longer waited for, and have not returned.
+    hung: BTreeSet<RequestId>,
     /// For objects that this disk is to get, the nodes that have supplied them, or have synced them for this one.
     confirmed: BTreeMap<ObjectId, BTreeSet<NodeId>>,
     /// How often this node's disk has refused its copies. So other disks are tried in turn.
@@ -50,6 +58,12 @@ pub(crate) struct Copies {
     /// What the disk lacked at the last look, and when the next is due.
     lacking: Vec<ObjectId>,
     next_look: SteadyTime,
+}
+
+struct Write {
+    node: NodeId,
+    objects: Vec<Object>,
+    since: SteadyTime,
 }
 
 /// A survey goes through every delta of every shard. With very many, it must leave the node time to answer.
@@ -87,13 +101,24 @@ impl Copies {
             self.lacking.sort_unstable();
         }
         let (lacking, doubtful) = (self.lacking.clone(), self.doubtful.clone());
-        Inventory { is_checked: self.scrubber.is_checked(cx.now), lacking, doubtful }
+        let disk = self.disk.state(cx.now);
+        let is_checked = self.scrubber.is_checked(cx.now) && disk != DiskState::Damaging;
+        Inventory { is_checked, disk, lacking, doubtful }
     }
 
-    pub fn handle_damaged(&mut self, pack: PackId, damaged: ObjectId) {
-        self.packs.entry(pack).and_modify(|keys| keys.retain(|key| key.id != damaged));
+    pub fn handle_damaged(&mut self, pack: PackId, damaged: ObjectId, now: SteadyTime) {
+        if let Some(keys) = self.packs.get_mut(&pack) {
+            self.damaged.entry(pack).or_default().extend(keys.extract_if(.., |key| key.id == damaged));
+        }
         self.next_look = SteadyTime::ZERO;
-        self.scrubber.handle_damaged();
+        self.handle_disk(DiskEvent::Damaged, now);
+    }
+
+    pub fn handle_disk(&mut self, event: DiskEvent, now: SteadyTime) {
+        self.disk.handle(event, now);
+        if event == DiskEvent::Damaged {
+            self.scrubber.handle_damaged();
+        }
     }
 
     pub fn handle_scrubbed(&mut self, now: SteadyTime) {
@@ -108,9 +133,10 @@ impl Copies {
     }
 
     pub fn handle_stored(&mut self, cx: &mut Context, request: RequestId, synced: bool) {
+        self.hung.remove(&request);
         match self.storing.remove(&request) {
-            Some((node, objects)) if node == cx.me && !synced => self.pass_on(cx, objects),
-            Some((holder, objects)) if holder != cx.me && synced => {
+            Some(Write { node, objects, .. }) if node == cx.me && !synced => self.pass_on(cx, objects),
+            Some(Write { node: holder, objects, .. }) if holder != cx.me && synced => {
                 let object_ids: Vec<_> = objects.iter().map(|object| object.id).collect();
                 object_ids.iter().for_each(|&id| _ = self.confirmed.entry(id).or_default().insert(holder));
                 cx.emit(Output::Propose(Command::Copied { holder, object_ids }));
@@ -121,7 +147,7 @@ impl Copies {
 
     fn store(&mut self, cx: &mut Context, node: NodeId, objects: Vec<Object>) {
         let request = cx.request(|request| Output::Store { request, node, objects: objects.clone() });
-        self.storing.insert(request, (node, objects));
+        self.storing.insert(request, Write { node, objects, since: cx.now });
     }
 
     /// Sends objects that this node's disk has refused to other disks. No other node would repair them, since the cluster
@@ -152,12 +178,22 @@ impl Copies {
     /// Checks the disk, and starts or continues repairs. An outdated cluster state does no harm.
     pub fn tick(&mut self, cx: &mut Context, fetcher: &mut Fetcher, budget_bytes: u64) {
         self.scrubber.tick(cx, &self.packs);
+        let hangs = |(_, write): &(_, &Write)| write.node == cx.me && cx.now >= write.since + HUNG_WRITE;
+        if let Some((&request, _)) = self.storing.iter().find(hangs) {
+            self.handle_stored(cx, request, false);
+            self.hung.insert(request);
+        }
         if !self.storing.is_empty() {
             return;
         }
         if !self.fetched.is_empty() {
             let objects = std::mem::take(&mut self.fetched);
-            self.store(cx, cx.me, objects);
+            // Each write that hangs keeps its objects in memory.
+            if self.hung.is_empty() || matches!(self.disk.state(cx.now), DiskState::Sound { .. }) {
+                self.store(cx, cx.me, objects);
+            } else {
+                self.pass_on(cx, objects);
+            }
         } else if cx.now >= self.next_survey {
             self.next_survey = cx.now + survey_interval(cx);
             self.repair(cx, fetcher, budget_bytes);
@@ -165,8 +201,10 @@ impl Copies {
     }
 
     pub fn collect_garbage(&mut self, cx: &mut Context) {
+        self.damaged.retain(|_, keys| !keys.iter().all(|&key| cx.cluster.is_garbage(key)));
         self.packs.retain(|&pack, keys| {
-            let needed = !keys.iter().all(|&key| cx.cluster.is_garbage(key));
+            let needed =
+                self.damaged.contains_key(&pack) || !keys.iter().all(|&key| cx.cluster.is_garbage(key));
             if !needed {
                 cx.emit(Output::Delete { pack });
             }
@@ -184,6 +222,7 @@ impl Copies {
         let stuck: BTreeSet<_> = fetcher.unreadable().collect();
         self.fetching.retain(|id| stuck.contains(id));
         let on_disk: BTreeSet<_> = self.packs.values().flatten().collect();
+        self.damaged.values_mut().for_each(|keys| keys.retain(|key| !on_disk.contains(key)));
         self.confirmed
             .retain(|&id, _| cluster.object(id).is_some_and(|object| !on_disk.contains(&object.key())));
         let rule = CopyRule::of(&cluster);
@@ -335,7 +374,7 @@ mod tests {
         copies.repair(&mut cx, fetcher, 100);
         assert!(cx.outputs.is_empty());
 
-        copies.handle_damaged(7, object.id);
+        copies.handle_damaged(7, object.id, cx.now);
         copies.repair(&mut cx, fetcher, 100);
         assert!(matches!(cx.outputs.pop_back(), Some(Output::Fetch { key, .. }) if key == object.key()));
         copies.handle_fetched(&object, Some(NodeId(0)));
@@ -344,6 +383,39 @@ mod tests {
             panic!("nothing is stored")
         };
         assert_eq!((node, &objects[0].bytes), (NodeId(1), &object.bytes));
+    }
+
+    #[test]
+    fn a_copy_that_could_not_be_read_is_deleted_only_once_it_is_stored_anew() {
+        let ((mut cx, object), mut copies) = (holder_of_a_delta(), Copies::default());
+        copies.handle_holding(7, vec![object.key()]);
+        copies.handle_damaged(7, object.id, cx.now);
+        for is_deleted in [false, true] {
+            copies.repair(&mut cx, &mut Fetcher::default(), 0);
+            copies.collect_garbage(&mut cx);
+            assert_eq!(matches!(cx.outputs.pop_back(), Some(Output::Delete { pack: 7 })), is_deleted);
+            copies.handle_holding(8, vec![object.key()]);
+        }
+    }
+
+    #[test]
+    fn a_copy_whose_write_never_returns_is_passed_on() {
+        let ((mut cx, object), mut copies) = (holder_of_a_delta(), Copies::default());
+        cx.cluster = ClusterState { shards: cx.cluster.shards.clone(), ..cluster("abb") }.into();
+        let mut tried = Vec::new();
+        for _ in 0..60 {
+            cx.now += SURVEY;
+            copies.tick(&mut cx, &mut Fetcher::default(), 100);
+            copies.handle_fetched(&object, Some(NodeId(0)));
+            while let Some(output) = cx.outputs.pop_front() {
+                let Output::Store { request, node, .. } = output else { continue };
+                tried.push(node.0);
+                if node != cx.me {
+                    copies.handle_stored(&mut cx, request, true);
+                }
+            }
+        }
+        assert_eq!(tried, [1, 2]);
     }
 
     #[test]

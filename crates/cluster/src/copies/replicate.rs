@@ -27,7 +27,7 @@ const CROWD: usize = 3;
 const LARGE_FILE_BYTES: usize = 4 << 20;
 
 /// How long a disk that was slow or failed is the last choice.
-const SLOW_DISK: Micros = Micros::from_secs(20);
+pub(super) const SLOW_DISK: Micros = Micros::from_secs(20);
 
 /// The nodes whose disks were lately slow or failed, each with the time until which it is the last choice.
 pub(crate) type SlowDisks = BTreeMap<NodeId, SteadyTime>;

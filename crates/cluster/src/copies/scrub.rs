@@ -1,25 +1,33 @@
 //! Reads stored objects back, so that damage is found while the other copy is still there.
 //!
-//! Under load there is time to read only a sample, which is spread over all pack files. A disk that has damaged
-//! one object has probably damaged more, so then everything is read at once. Everything is also read when the node starts.
+//! Each second's sample is spread over all pack files, and the samples of one [`PASS`] cover every delta. A disk that
+//! has damaged one object has probably damaged more, so then everything is read, until that finds no more damage.
+//! Everything is also read when the node starts.
 
 use std::collections::BTreeMap;
 
 use crate::node::{Context, Output, PackId};
-use crosstap_protocol::ids::ObjectKey;
-use crosstap_timing::{MICROSECOND, Micros, SECOND, SteadyTime};
+use crosstap_protocol::ids::{Content, ObjectId, ObjectKey};
+use crosstap_timing::{Micros, SECOND, SteadyTime};
 
-/// Each second, one object in this many is read, but no more than `BYTES_PER_US` allows.
+/// How long a damaged delta can pass for a copy. That is well within its life, and as long as a dead node's copies lack.
+pub(super) const PASS: Micros = Micros::from_secs(10);
+
+/// While that takes no more than `LEAST_BYTES`, one object in this many is read each second.
 const ONE_IN: usize = 4;
-const BYTES_PER_US: u64 = 8;
+const LEAST_BYTES: u64 = 8_000_000;
 
 /// A disk that has not returned a sample after this long cannot be counted on.
 const HUNG: Micros = Micros::from_secs(10);
 
+/// A place in a pack file, and the pack file. The first objects of all files are read before the second ones.
+type Turn = (usize, PackId);
+
 #[derive(Default)]
 pub(crate) struct Scrubber {
-    /// A place in a pack file, and the pack file. The first objects of all files are read before the second ones.
-    next: (usize, PackId),
+    next_delta: Turn,
+    /// Files have their own turns, so that an outbox which fills the disk takes none from the deltas.
+    next_file: Turn,
     due: SteadyTime,
     /// When the reads under way began.
     started_at: Option<SteadyTime>,
@@ -34,33 +42,41 @@ enum Mode {
     ReadingAll,
 }
 
+struct Held {
+    turn: Turn,
+    id: ObjectId,
+    len: u64,
+}
+
 impl Scrubber {
-    pub fn tick(&mut self, cx: &mut Context, held: &BTreeMap<PackId, Vec<ObjectKey>>) {
-        if held.is_empty() && self.started_at.is_none() {
+    pub fn tick(&mut self, cx: &mut Context, packs: &BTreeMap<PackId, Vec<ObjectKey>>) {
+        if packs.is_empty() && self.started_at.is_none() {
             self.mode = Mode::Sampling;
         }
-        if self.started_at.is_some() || (cx.now < self.due && self.mode == Mode::Sampling) || held.is_empty()
-        {
+        if self.started_at.is_some() || cx.now < self.due || packs.is_empty() {
             return;
         }
-        let mut all: Vec<_> = (held.iter())
-            .flat_map(|(&pack, ids)| ids.iter().enumerate().map(move |(place, key)| ((place, pack), key.id)))
-            .collect();
-        all.sort_unstable_by_key(|&(turn, _)| (turn < self.next, turn));
-        let mut bytes = 0;
+        let len = |id| cx.cluster.object(id).map_or(0, |object| object.len);
+        let held = packs.iter().flat_map(|(&pack, keys)| {
+            keys.iter().enumerate().map(move |(place, key)| Held {
+                turn: (place, pack),
+                id: key.id,
+                len: len(key.id),
+            })
+        });
+        let (mut deltas, mut files): (Vec<_>, Vec<_>) =
+            held.partition(|object| matches!(object.id.content, Content::Delta(_)));
         if self.mode == Mode::Alarmed {
             self.mode = Mode::ReadingAll;
         } else {
-            all.truncate(all.len().div_ceil(ONE_IN));
-            all.retain(|&(_, id)| {
-                let has_room = bytes < BYTES_PER_US * SECOND.as_micros();
-                bytes += cx.cluster.object(id).filter(|_| has_room).map_or(0, |object| object.len);
-                has_room
-            });
-            self.next = all.last().map_or(self.next, |&((place, pack), _)| (place, pack + 1));
+            let delta_bytes: u64 = deltas.iter().map(|delta| delta.len).sum();
+            let bytes = LEAST_BYTES.max(delta_bytes.div_ceil(PASS / SECOND));
+            keep_sample(&mut deltas, &mut self.next_delta, bytes);
+            keep_sample(&mut files, &mut self.next_file, bytes);
         }
-        (self.started_at, self.due) = (Some(cx.now), cx.now + SECOND.max(bytes / BYTES_PER_US * MICROSECOND));
-        cx.emit(Output::Scrub { objects: all.into_iter().map(|((_, pack), id)| (pack, id)).collect() });
+        (self.started_at, self.due) = (Some(cx.now), cx.now + SECOND);
+        let objects = deltas.into_iter().chain(files).map(|object| (object.turn.1, object.id)).collect();
+        cx.emit(Output::Scrub { objects });
     }
 
     /// Whether, for all that is known, every object that is held can be read.
@@ -69,19 +85,31 @@ impl Scrubber {
     }
 
     pub fn handle_damaged(&mut self) {
-        if self.mode == Mode::Sampling {
-            self.mode = Mode::Alarmed;
+        if std::mem::replace(&mut self.mode, Mode::Alarmed) == Mode::Sampling {
+            self.due = SteadyTime::ZERO;
         }
     }
 
-    /// A slow disk is left alone for nine tenths of the time.
+    /// A slow disk is left alone for half of the time.
     pub fn handle_scrubbed(&mut self, now: SteadyTime) {
         let took = self.started_at.take().map_or(Micros::ZERO, |started_at| now - started_at);
-        self.due = self.due.max(now + 9 * took);
+        self.due = self.due.max(now + took);
         if self.mode == Mode::ReadingAll {
             self.mode = Mode::Sampling;
         }
     }
+}
+
+/// Keeps the objects whose turn has come, up to the first that passes `bytes`.
+fn keep_sample(objects: &mut Vec<Held>, next: &mut Turn, mut bytes: u64) {
+    objects.sort_unstable_by_key(|object| (object.turn < *next, object.turn));
+    objects.truncate(objects.len().div_ceil(ONE_IN));
+    objects.retain(|object| {
+        let has_room = bytes > 0;
+        bytes = bytes.saturating_sub(object.len);
+        has_room
+    });
+    *next = objects.last().map_or(*next, |&Held { turn: (place, pack), .. }| (place, pack + 1));
 }
 
 #[cfg(test)]
@@ -90,7 +118,7 @@ mod tests {
     use crate::copies::rule::tests::cluster;
     use crate::state::{Delta, ObjectRef};
     use crosstap_protocol::ids::{CommitId, Content, NodeId, ObjectId, ShardId};
-    use crosstap_timing::CaptureTime;
+    use crosstap_timing::{CaptureTime, MICROSECOND};
 
     /// Ten pack files, each of ten deltas of 4 MB.
     fn loaded_disk() -> (Context, BTreeMap<PackId, Vec<ObjectKey>>) {
@@ -130,14 +158,14 @@ mod tests {
         assert_eq!(read_at(scrubber, disk, Micros::ZERO).len(), 100);
         assert!(!scrubber.is_checked(disk.0.now));
         scrubber.handle_scrubbed(disk.0.now);
-        assert_eq!(read_at(scrubber, disk, SECOND).len(), 2);
+        assert_eq!(read_at(scrubber, disk, SECOND).len(), 10);
         assert!(scrubber.is_checked(disk.0.now) && !scrubber.is_checked(disk.0.now + HUNG));
     }
 
     #[test]
-    fn under_load_every_pack_file_is_sampled_soon_and_every_object_read_in_the_end() {
+    fn under_load_every_pack_file_is_sampled_soon_and_every_delta_read_within_10_s() {
         let (scrubber, disk, mut read) = (&mut sampling(), &mut loaded_disk(), Vec::new());
-        for second in 0..50 {
+        for second in 0..10 {
             read.extend(read_at(scrubber, disk, second * SECOND));
             scrubber.handle_scrubbed(disk.0.now);
         }
@@ -147,16 +175,21 @@ mod tests {
     }
 
     #[test]
-    fn after_any_damage_everything_is_read_at_once_and_only_once() {
+    fn after_any_damage_everything_is_read_until_no_more_is_found() {
         let (scrubber, disk) = (&mut sampling(), &mut loaded_disk());
-        for (now, objects) in [(Micros::ZERO, 2), (MICROSECOND, 100)] {
+        let reads = [
+            (Micros::ZERO, 10, true),
+            (MICROSECOND, 100, true),
+            (2 * SECOND, 100, false),
+            (3 * SECOND, 10, false),
+        ];
+        for (now, objects, finds_damage) in reads {
             assert_eq!(read_at(scrubber, disk, now).len(), objects);
-            scrubber.handle_damaged();
+            if finds_damage {
+                scrubber.handle_damaged();
+            }
             scrubber.handle_scrubbed(disk.0.now);
+            assert_eq!(scrubber.is_checked(disk.0.now), !finds_damage);
         }
-        assert_eq!(
-            [2 * MICROSECOND, SECOND + MICROSECOND].map(|now| read_at(scrubber, disk, now).len()),
-            [0, 2]
-        );
     }
 }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 
+use crate::copies::DiskEvent;
 use crate::object::Object;
 use crate::publish::{SinkEvent, SinkJob};
 use crate::state::{ClusterState, Command};
@@ -83,6 +84,8 @@ pub enum Input {
         object_id: ObjectId,
     },
     Scrubbed,
+    /// The result of a test, which is due every [`DISK_TEST`](super::DISK_TEST), or of any write that has failed.
+    Disk(DiskEvent),
     /// What [`Tuning::outbox_bytes`](crate::settings::Tuning) would be if the node started now. Due now and then.
     OutboxRoom(u64),
     Stored {

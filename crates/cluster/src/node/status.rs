@@ -6,6 +6,7 @@ use crate::lateness::deadlines::Lateness;
 use crate::state::{ShardMode, Tap};
 use crosstap_conntrack::Period;
 use crosstap_protocol::admin::{Admin, MaxLag};
+use crosstap_protocol::messages::DiskState;
 use crosstap_protocol::status::{
     NodeStatus, SettingsStatus, Status, StoppedShard, TapState, TapStatus, Totals,
 };
@@ -27,19 +28,18 @@ impl Node {
 
     /// Why `admin` must not be proposed, by which nodes have been heard since then and what they said of their copies.
     pub fn risk_of(&self, admin: &Admin, since: SteadyTime) -> Option<String> {
-        let census = self.census(since);
-        let reason = census.quorum_at_risk(admin).or_else(|| census.refusal_reason(admin));
-        let reason = reason.or_else(|| self.backlog_at_risk(admin))?;
+        let reason = self.census(since).refusal_reason(admin).or_else(|| self.backlog_at_risk(admin))?;
         self.cx.cluster.refusal_reason(admin).or(Some(reason))
     }
 
     /// Whether any [risk](Self::risk_of) of `admin` will pass by itself, so that the order should be repeated and not refused.
     pub fn is_risk_passing(&self, admin: &Admin, since: SteadyTime) -> bool {
-        self.census(since).needs_only_confirmation(admin)
+        self.cx.cluster.refusal_reason(admin).is_none()
+            && self.census(since).obstacle_to(admin).is_some_and(|obstacle| obstacle.is_passing)
     }
 
     fn census(&self, since: SteadyTime) -> Census<'_> {
-        Census::new(&self.cx.cluster, |node| {
+        Census::new(&self.cx.cluster, &self.controller.voters, |node| {
             self.controller
                 .fresh_report(node, self.cx.now)
                 .filter(|_| self.arrivals.is_heard_since(node, since))
@@ -76,6 +76,10 @@ impl Node {
                 .and_then(|report| report.long_step.as_deref().cloned()),
             admitted: member.admitted,
             awaited_taps: self.taps_awaited_by(node),
+            // A node that has just started, or is not heard, has shown no fault.
+            disk_fault: Some(census.disk(node))
+                .filter(|&disk| disk != DiskState::Silent)
+                .and_then(|disk| Some(disk.fault()?.into())),
         });
         let (front, highest) =
             (self.lags.front(cluster, self.clocks.latest(cluster, now)), cluster.highest_position());
@@ -139,9 +143,9 @@ impl Node {
         let restart_obstacle = match self.leader {
             None => Some("there is no leader".into()),
             Some(leader) if leader != self.cx.me => Some("the leader has not answered".into()),
-            Some(_) => census
-                .restart_obstacle(&self.controller.voters)
-                .or_else(|| (!ready).then(|| "the cluster is not ready".into())),
+            Some(_) => {
+                census.restart_obstacle().or_else(|| (!ready).then(|| "the cluster is not ready".into()))
+            }
         };
         Status {
             node: cluster.member(self.cx.me).spec.name.clone(),

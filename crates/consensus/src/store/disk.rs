@@ -158,7 +158,12 @@ impl LogFile {
 
 /// Whether this is how a disk, or a file system with checksums, reports that stored bytes are gone.
 pub fn is_damage(error: &io::Error) -> bool {
-    matches!(Errno::from_io_error(error), Some(Errno::IO | Errno::BADMSG))
+    match Errno::from_io_error(error) {
+        // ext4, XFS and Btrfs say this of their own damaged structures.
+        #[cfg(target_os = "linux")]
+        Some(Errno::UCLEAN) => true,
+        errno => matches!(errno, Some(Errno::IO | Errno::BADMSG)),
+    }
 }
 
 fn naming(path: &Path) -> impl Fn(io::Error) -> io::Error {

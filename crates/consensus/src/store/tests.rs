@@ -259,3 +259,10 @@ async fn tenures_leave_a_damaged_log_as_it_is_until_another_record_replaces_it()
 fn an_election_lasts_a_round_trip_however_quick_the_disk_is() {
     assert!(rest_of_election(Duration::ZERO) >= Duration::from_millis(300));
 }
+
+#[test]
+#[cfg(target_os = "linux")]
+fn a_file_systems_damaged_structure_is_damage_and_a_lack_of_descriptors_is_not() {
+    use rustix::io::Errno;
+    assert_eq!([Errno::UCLEAN, Errno::MFILE].map(|errno| crate::is_damage(&errno.into())), [true, false]);
+}

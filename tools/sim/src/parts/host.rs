@@ -45,6 +45,7 @@ pub struct Process {
     pub inbox: BTreeMap<(SteadyTime, u64), Input>,
     pub posted: u64,
     pub next_tick: SteadyTime,
+    pub next_disk_test: SteadyTime,
     pub next_pack: PackId,
     pub state_version: u64,
     pub state_due: SteadyTime,
@@ -98,4 +99,6 @@ pub struct Disk {
     pub kept: BTreeMap<String, Bytes>,
     pub delay: Micros,
     pub full: bool,
+    /// It damages one object in this many, each second. Zero for none.
+    pub damages_one_in: u32,
 }

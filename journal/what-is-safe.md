@@ -1,0 +1,18 @@
+# One predicate for what is safe
+
+**Problem.** `status`, `retire-node`, `drain-node` and `check-upgrade` each had a list of obstacles, and a step was safe unless one of them objected.
+An outside check by a model found [six faults that no list had](bugs/safe-steps-that-were-not.md), and [one that lost data](bugs/restart-safe-with-an-unreadable-disk.md).
+
+**Decision.** `copies/census/safety.rs` asks what the nodes that stay would need: votes, copies, disks, an heir and the sink. Each rests on a node's own report,
+made after the question, and a disk's evidence expires after 5 s. `restart safe` is that question for every running node, and `retire-node` asks it for one. `check-upgrade`
+reads the answer from the status, since it has to judge a cluster of another release.
+
+**Options that were not taken.** None was built.
+- Reading every write back, on every disk, puts a read into each commit's delay. It is done only on a disk that has damaged something.
+- Giving such a disk no copies until it has been clean for a while would stop a cluster of one or two after a single flipped bit.
+- A full read at each `status` would close the window of 10 s, but let any console load all disks.
+- Refusing `drain-node` would break adding a node and draining another at once. A drain loses nothing, so only `drained` asks for the others' disks.
+- The others' processors and links are not judged. That is the deployment guide's sizing.
+
+**Oracle.** `wipe_a_node_on_the_go_ahead` in the simulator begins one lasting fault, and wipes each node in turn for 30 s if `status` allows it. Nothing may be lost or late.
+It also names the sizes of cluster in which the go-ahead must come, so withholding it does not pass.
