@@ -101,6 +101,8 @@ mod tests {
         world.run().unwrap();
         world.orders.push(Admin::AddTaps(vec![world.tap_spec(5)]));
         world.step_operator();
+        let feeds = vec![(world.tap_spec(5).name, world.feeds[5])];
+        world.orders.push(Admin::Replay { declared: Vec::new(), feeds });
         world.run().unwrap();
         check::promises(&mut world).unwrap();
         world.ends = Ends::default();
