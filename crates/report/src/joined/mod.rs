@@ -65,7 +65,9 @@ pub async fn find_connections(
         read: last_seen,
         problems: Vec::new(),
     };
-    let mut output = JoinedOutput::new(&filter, each);
+    // The store has applied the addresses, and its rows may hold pseudonyms in their place.
+    let mut output =
+        JoinedOutput::new(&RecordFilter { addresses: Vec::new(), endpoints: Vec::new(), ..filter }, each);
     let mut next_digest = Some(0);
     while let Some(first_digest) = next_digest {
         let mut held = HeldPieces::new(first_digest..=u64::MAX);
