@@ -1,5 +1,6 @@
 //! The sink of one run, which no other run may write to meanwhile.
 
+use std::hash::Hasher;
 use std::ops::Range;
 
 use anyhow::{Context, ensure};
@@ -7,6 +8,7 @@ use crosstap_export::{ExportChunk, Exporter, layout, seal};
 use crosstap_packet::TapId;
 use crosstap_sink::{Claim, MinuteWalk, Sink, WalkOrder, digest_all, roll_up};
 use crosstap_timing::CaptureTime;
+use siphasher::sip::SipHasher13;
 use tokio::runtime::Runtime;
 
 const UNFINISHED_TEXT: &str = "crosstap analyze is writing here, or was cut short. Records are missing.\n";
@@ -80,10 +82,18 @@ impl RunSink {
                 exporter.note_gap(*tap, std::mem::replace(&mut from, to)..to);
             }
         }
-        self.write("analyze", vec![exporter.cut()])
+        self.put("analyze", vec![exporter.cut()])
     }
 
-    pub(crate) fn write(&self, name: &str, chunks: Vec<ExportChunk>) -> anyhow::Result<()> {
+    /// Writes the run's commit with this `number`. Shippers know a file by its name, and another run may follow in this
+    /// sink. So the name has a digest of the records.
+    pub(crate) fn write(&self, number: u64, chunks: Vec<ExportChunk>) -> anyhow::Result<()> {
+        let mut digest = SipHasher13::new();
+        chunks.iter().flat_map(ExportChunk::encoded_records).for_each(|bytes| digest.write(bytes));
+        self.put(&format!("analyze-{number}-{}", digest.finish()), chunks)
+    }
+
+    fn put(&self, name: &str, chunks: Vec<ExportChunk>) -> anyhow::Result<()> {
         Ok(self.runtime.block_on(self.sink.put_all(seal(name, chunks)))?)
     }
 }

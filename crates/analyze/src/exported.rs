@@ -52,7 +52,7 @@ pub fn run(
     let mut exporter = Exporter::new(labels.clone());
     writers.iter().for_each(|writer| exporter.write(&writer.held));
     let chunks = writers.iter_mut().map(|writer| writer.exporter.cut()).chain([exporter.cut()]);
-    destination.write("analyze", chunks.collect())?;
+    destination.write(0, chunks.collect())?;
     if !outcome.gaps.is_empty() {
         destination.write_gaps(&outcome.gaps, Exporter::new(labels))?;
     }
@@ -93,7 +93,7 @@ impl SinkWriter<'_> {
             self.files += 1;
             if self.outcome.is_ok() {
                 self.outcome =
-                    self.destination.write(&format!("analyze-{}-{}", self.index, self.files), vec![chunk]);
+                    self.destination.write(self.files * SHARDS as u64 + self.index as u64, vec![chunk]);
             }
         }
     }

@@ -201,6 +201,11 @@ pub struct ExportChunk {
 }
 
 impl ExportChunk {
+    /// Its records, as they will lie in their files.
+    pub fn encoded_records(&self) -> impl Iterator<Item = &[u8]> {
+        self.row_groups.iter().map(|(_, row_group)| &row_group.bytes[..])
+    }
+
     pub fn records(&self) -> u64 {
         self.row_groups.iter().map(|(_, row_group)| row_group.rows as u64).sum()
     }
