@@ -2,6 +2,7 @@
 
 use std::io::Write;
 
+use anyhow::Context;
 use bytes::Bytes;
 use crosstap_export::Labels;
 use crosstap_record::Record;
@@ -22,7 +23,7 @@ impl Target for StandardOutput {
             out.write_all(&lines).and_then(|()| out.flush())
         });
         // Part of a line may have been written, so a second try would garble it.
-        written.await.map_err(|error| DeliveryFailure::Lasting(error.into()))
+        written.await.context("cannot deliver to standard output").map_err(DeliveryFailure::Lasting)
     }
 }
 

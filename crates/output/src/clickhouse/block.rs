@@ -23,12 +23,14 @@ pub struct NativeBlock {
     /// Every row has it in the column [`BATCH`].
     pub id: u64,
     pub witness: Witness,
+    /// The earliest `last_seen` of its rows.
+    pub earliest: CaptureTime,
     /// Compressed with zstd.
     pub bytes: Bytes,
 }
 
-/// The sorting key of a block's latest row. A block is stored whole or not at all and this row expires last, so a
-/// look-up of this one row tells whether the table has the block.
+/// The sorting key of a block's latest row. A block is stored whole or not at all, so until this row can
+/// have expired, a look-up of it tells whether the table has the block.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Witness {
     pub last_seen: CaptureTime,
@@ -39,12 +41,13 @@ pub struct BlockPacker {
     columns: Box<[ColumnData; COLUMN_COUNT]>,
     ip_versions: Vec<u8>,
     witness: Option<Witness>,
+    earliest: CaptureTime,
 }
 
 impl Default for BlockPacker {
     fn default() -> BlockPacker {
         let columns = Box::new(std::array::from_fn(|_| ColumnData::default()));
-        BlockPacker { columns, ip_versions: Vec::new(), witness: None }
+        BlockPacker { columns, ip_versions: Vec::new(), witness: None, earliest: CaptureTime::MAX }
     }
 }
 
@@ -57,6 +60,7 @@ impl Packer for BlockPacker {
     fn push(&mut self, record: &Record, labels: &Labels) {
         columns::visit(record, &mut RowWriter { columns: self.columns.iter_mut(), labels });
         self.ip_versions.push(if record.client.is_ipv4() { 4 } else { 6 });
+        self.earliest = self.earliest.min(record.last_seen);
         self.witness =
             self.witness.max(Some(Witness { last_seen: record.last_seen, client: record.client.ip() }));
     }
@@ -65,7 +69,12 @@ impl Packer for BlockPacker {
         let rows = self.ip_versions.len();
         let id = SipHasher::new().hash(format!("{origin} {rows}").as_bytes());
         let bytes = self.compress(id).expect("a vector takes every write").into();
-        NativeBlock { id, witness: self.witness.expect("a batch has a record"), bytes }
+        NativeBlock {
+            id,
+            witness: self.witness.expect("a batch has a record"),
+            earliest: self.earliest,
+            bytes,
+        }
     }
 }
 

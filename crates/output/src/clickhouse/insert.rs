@@ -11,7 +11,8 @@ use clickhouse::Client;
 use clickhouse::error::Error;
 
 use super::block::{BlockPacker, NativeBlock};
-use super::{TableAddress, explain, query, schema};
+use super::prepare::{TableNeeds, own_definition, prepare};
+use super::{TableAddress, explain, query};
 use crate::target::{DeliveryFailure, Target};
 
 const REQUEST_TIME: Duration = Duration::from_secs(120);
@@ -33,30 +34,44 @@ const REFUSALS: [&str; 8] = [
 pub struct Inserter {
     client: Client,
     table: TableAddress,
-    retention: Option<Duration>,
+    addresses: String,
     expiry_warning: Once,
 }
 
+/// What a table shows of a block.
+enum BlockState {
+    Stored,
+    Absent,
+    /// The table would delete all of it at once.
+    Expired,
+    /// It is absent, and the table may delete its rows as they come.
+    MaybeExpired,
+}
+
 impl Inserter {
-    /// Creates the table or brings it up to date. Without `keep`, its retention stays as it is.
-    pub async fn connect(table: &TableAddress, keep: Option<Duration>) -> Result<Inserter, DeliveryFailure> {
+    /// Creates the table or brings it up to date.
+    pub async fn connect(table: &TableAddress, needs: &TableNeeds) -> Result<Inserter, DeliveryFailure> {
         let client = table.client().map_err(DeliveryFailure::Lasting)?;
-        let retention = ask(table, prepare(&client, table, keep)).await?;
-        Ok(Inserter { client, table: table.clone(), retention, expiry_warning: Once::new() })
+        ask(table, prepare(&client, table, needs)).await?;
+        Ok(Inserter {
+            client,
+            table: table.clone(),
+            addresses: needs.addresses.clone(),
+            expiry_warning: Once::new(),
+        })
     }
 
-    /// Whether the table has the block, or would drop it at once.
-    async fn is_settled(&self, block: &NativeBlock) -> Result<bool, DeliveryFailure> {
-        let sql = query::block_state(&self.table.in_sql(), block);
-        let (rows, age_seconds): (u64, i64) =
-            ask(&self.table, self.client.query_raw(&sql).fetch_one()).await?;
-        let is_expired = self.retention.is_some_and(|keep| age_seconds >= keep.as_secs() as i64);
-        if is_expired {
-            let warn =
-                || tracing::warn!("records that are older than the retention of {} are left out", self.table);
-            self.expiry_warning.call_once(warn);
-        }
-        Ok(rows > 0 || is_expired)
+    /// Reads the table's definition each time, since another share or an operator may have changed it.
+    async fn state_of(&self, block: &NativeBlock) -> Result<BlockState, Error> {
+        let (client, table) = (&self.client, self.table.in_sql());
+        let definition = own_definition(client, &self.table, &self.addresses).await?;
+        let any_row = || client.query_raw(&query::any_row_of(&table, block)).fetch_optional::<bool>();
+        Ok(match client.query_raw(&query::block_state(&table, &definition, block)).fetch_one().await? {
+            (true, _, _) => BlockState::Stored,
+            (false, true, _) => BlockState::Expired,
+            (false, false, false) => BlockState::Absent,
+            (false, false, true) => any_row().await?.map_or(BlockState::MaybeExpired, |_| BlockState::Stored),
+        })
     }
 
     async fn insert(&self, block: &NativeBlock, token: u32) -> Result<(), Error> {
@@ -78,58 +93,26 @@ impl Target for Inserter {
 
     async fn send(&self, block: &NativeBlock) -> Result<(), DeliveryFailure> {
         let mut tokens = 0..TOKENS;
-        while !self.is_settled(block).await? {
-            let token = tokens.next().ok_or_else(|| {
-                DeliveryFailure::Lasting(anyhow!(
-                    "{} takes rows and then does not show them. The address must lead to one server, no row policy \
-                     may hide them, and only --keep may set the table's TTL",
-                    self.table
-                ))
-            })?;
-            ask(&self.table, self.insert(block, token)).await?;
+        loop {
+            match (ask(&self.table, self.state_of(block)).await?, tokens.next()) {
+                (BlockState::Stored, _) => return Ok(()),
+                (BlockState::Expired, _) | (BlockState::MaybeExpired, None) => {
+                    let warn =
+                        || tracing::warn!("records that the TTL of {} deletes are left out", self.table);
+                    self.expiry_warning.call_once(warn);
+                    return Ok(());
+                }
+                (_, Some(token)) => ask(&self.table, self.insert(block, token)).await?,
+                (BlockState::Absent, None) => {
+                    return Err(DeliveryFailure::Lasting(anyhow!(
+                        "{} takes rows and then does not show them. The address must lead to one server, and no row \
+                         policy may hide them",
+                        self.table
+                    )));
+                }
+            }
         }
-        Ok(())
     }
-}
-
-/// Changes only what differs, so that a user who may only read and insert can ship to a table that is ready. Returns the
-/// table's retention.
-async fn prepare(
-    client: &Client,
-    table: &TableAddress,
-    keep: Option<Duration>,
-) -> Result<Option<Duration>, Error> {
-    let about_table = |sql| client.query(sql).bind(&table.database).bind(&table.name);
-    let columns: Vec<String> =
-        about_table("SELECT name FROM system.columns WHERE database = ? AND table = ?").fetch_all().await?;
-    if columns.is_empty() {
-        let database =
-            client.query("SELECT count() FROM system.databases WHERE name = ?").bind(&table.database);
-        if database.fetch_one::<u64>().await? == 0 {
-            client
-                .query_raw(&format!("CREATE DATABASE IF NOT EXISTS `{}`", table.database))
-                .execute()
-                .await?;
-        }
-        client.query_raw(&schema::create_table(&table.in_sql())).execute().await?;
-    } else if ![schema::BATCH, schema::IP_VERSION]
-        .iter()
-        .all(|(name, _)| columns.iter().any(|own| own == name))
-    {
-        return Err(Error::SchemaMismatch(
-            "this table is not one of crosstap's records; name another".into(),
-        ));
-    } else if let Some(sql) = schema::add_columns(&table.in_sql(), &columns) {
-        client.query_raw(&sql).execute().await?;
-    }
-    let engine: String = about_table("SELECT engine_full FROM system.tables WHERE database = ? AND name = ?")
-        .fetch_one()
-        .await?;
-    let present = schema::retention(&engine);
-    if let Some(keep) = keep.filter(|&keep| Some(keep) != present) {
-        client.query_raw(&schema::set_retention(&table.in_sql(), keep)).execute().await?;
-    }
-    Ok(keep.or(present))
 }
 
 async fn ask<T>(

@@ -1,11 +1,14 @@
 //! ClickHouse, through its HTTP interface: a table of records that is shipped to and searched.
 
 mod block;
+mod definition;
 mod insert;
+mod prepare;
 mod query;
 mod rows;
 mod schema;
 mod search;
+mod ttl;
 
 use std::fmt;
 use std::time::Duration;
@@ -13,6 +16,7 @@ use std::time::Duration;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 pub use insert::Inserter;
+pub use prepare::TableNeeds;
 pub use search::TableSearch;
 
 /// Less than the time for which a server keeps an idle connection.
@@ -69,7 +73,9 @@ impl fmt::Display for TableAddress {
 /// The server's own words, or the deepest cause of a failure to reach it.
 fn explain(error: clickhouse::error::Error) -> String {
     match error {
-        clickhouse::error::Error::BadResponse(answer) => answer,
+        clickhouse::error::Error::BadResponse(answer) | clickhouse::error::Error::SchemaMismatch(answer) => {
+            answer
+        }
         other => anyhow::Error::new(other).root_cause().to_string(),
     }
 }

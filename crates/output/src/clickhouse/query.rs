@@ -11,19 +11,36 @@ use crosstap_timing::CaptureTime;
 use ipnet::IpNet;
 
 use super::block::NativeBlock;
+use super::definition::Definition;
 use super::schema::{BATCH, IP_VERSION};
 use crate::as_ipv6;
 
 /// A row's place in the whole table.
 const ROW_NUMBER: &str = "_part_starting_offset + _part_offset";
 
-/// Gives the number of the block's rows at its witness, and that one's age in seconds by the server's clock.
-pub fn block_state(table: &str, NativeBlock { id, witness, .. }: &NativeBlock) -> String {
+/// Gives whether the table has the block's witness, whether its rules delete that, and whether they may.
+pub fn block_state(
+    table: &str,
+    definition: &Definition,
+    NativeBlock { id, witness, .. }: &NativeBlock,
+) -> String {
     let (client, last_seen) = (address(witness.client), time(witness.last_seen));
+    let others =
+        Vec::from_iter(definition.columns.iter().map(String::as_str).filter(|&name| name != "last_seen"));
     format!(
-        "SELECT count(), toInt64(now()) - toInt64({}) FROM {table} \
-         WHERE client_ip = {client} AND last_seen = {last_seen} AND {} = {id}",
-        witness.last_seen.since_zero().as_secs(),
+        "SELECT toBool(found > 0), toBool({}), toBool({}) FROM (SELECT found, {last_seen} AS last_seen FROM \
+         (SELECT count() AS found FROM {table} WHERE client_ip = {client} AND last_seen = {last_seen} AND {} = {id}))",
+        definition.ttl.surely_expired(&others),
+        definition.ttl.maybe_expired(&others),
+        BATCH.0
+    )
+}
+
+/// Gives a row if the table has any of the block's. It reads much more than [`block_state`].
+pub fn any_row_of(table: &str, NativeBlock { id, witness, earliest, .. }: &NativeBlock) -> String {
+    let (earliest, latest) = (time(*earliest), time(witness.last_seen));
+    format!(
+        "SELECT true FROM {table} WHERE last_seen BETWEEN {earliest} AND {latest} AND {} = {id} LIMIT 1",
         BATCH.0
     )
 }

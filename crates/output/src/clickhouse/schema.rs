@@ -1,13 +1,14 @@
 //! The table's definition, derived from the record's columns. `journal/shipping.md` compares other layouts.
 
-use std::time::Duration;
-
 use crosstap_export::columns::{COLUMNS, ColumnKind, RecordColumn};
 
 /// 4 or 6. Addresses are stored as IPv6, so only this tells IPv4 from a mapped address in an IPv6 packet.
 pub const IP_VERSION: (&str, &str) = ("ip_version", "UInt8");
 /// Identifies the insert that brought the row.
 pub const BATCH: (&str, &str) = ("batch", "UInt64");
+/// Says whether the table holds real addresses, or which pseudonyms. It is a constant, and takes no room. Unlike a
+/// comment, a column can be added on the condition that nobody else has.
+pub const ADDRESSES: &str = "addresses";
 
 /// The column's type as it travels. A list cannot be null, so a null pair of taps is an empty list.
 pub fn sent_type(column: &RecordColumn) -> String {
@@ -31,10 +32,11 @@ fn stored_type(column: &RecordColumn) -> String {
 }
 
 /// Each column's name and definition.
-fn definitions() -> impl Iterator<Item = (&'static str, String)> {
+fn definitions(addresses: &str) -> impl Iterator<Item = (&'static str, String)> {
     let of_record = COLUMNS.iter().map(|column| (column.name.as_str(), stored_type(column)));
     let all = of_record.chain([IP_VERSION, BATCH].map(|(name, kind)| (name, kind.to_owned())));
     all.map(|(name, kind)| (name, format!("{name} {kind} CODEC(ZSTD(1))")))
+        .chain([(ADDRESSES, format!("{ADDRESSES} String ALIAS '{addresses}'"))])
 }
 
 /// Rows are sorted by client, and a projection lists where each server's rows are. Those are scattered, so that each
@@ -44,8 +46,9 @@ fn definitions() -> impl Iterator<Item = (&'static str, String)> {
 /// compact, in one file, until merges have made them few. Wide ones are smaller, and faster to scan.
 ///
 /// The server syncs an insert before it answers, because the cursor then moves on for good.
-pub fn create_table(table: &str) -> String {
-    let columns: String = definitions().map(|(_, definition)| format!("    {definition},\n")).collect();
+pub fn create_table(table: &str, addresses: &str) -> String {
+    let columns: String =
+        definitions(addresses).map(|(_, definition)| format!("    {definition},\n")).collect();
     format!(
         "CREATE TABLE IF NOT EXISTS {table} (
 {columns}    PROJECTION by_server (SELECT _part_offset ORDER BY server_ip)
@@ -57,21 +60,9 @@ SETTINGS index_granularity = 1024, min_compress_block_size = 16384, min_rows_for
 }
 
 /// Brings a table of an earlier release up to date. `None` if it lacks nothing.
-pub fn add_columns(table: &str, present: &[String]) -> Option<String> {
-    let lacked = definitions().filter(|(name, _)| !present.iter().any(|own| own == name));
+pub fn add_columns(table: &str, present: &[String], addresses: &str) -> Option<String> {
+    let lacked = definitions(addresses).filter(|(name, _)| !present.iter().any(|own| own == name));
     let additions: Vec<_> =
         lacked.map(|(_, definition)| format!("ADD COLUMN IF NOT EXISTS {definition}")).collect();
     (!additions.is_empty()).then(|| format!("ALTER TABLE {table} {}", additions.join(", ")))
-}
-
-/// The table's TTL clause as the server prints it, up to the number.
-const TTL_START: &str = "TTL last_seen + toIntervalSecond(";
-
-pub fn set_retention(table: &str, keep: Duration) -> String {
-    format!("ALTER TABLE {table} MODIFY {TTL_START}{})", keep.as_secs())
-}
-
-/// What [`set_retention`] has set, from the table's `engine_full`.
-pub fn retention(engine: &str) -> Option<Duration> {
-    engine.split_once(TTL_START)?.1.split_once(')')?.0.parse().ok().map(Duration::from_secs)
 }

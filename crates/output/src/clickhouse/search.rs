@@ -12,9 +12,10 @@ use futures::future::{self, BoxFuture};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt};
 
+use super::definition::Definition;
 use super::rows::RowReader;
 use super::{TableAddress, explain, query};
-use crate::Pseudonyms;
+use crate::{Pseudonyms, pseudonyms};
 
 /// A server with more rows has some in most granules, so that a list of them would only take memory.
 const MOST_LISTED_ROWS: u64 = 1_000_000;
@@ -81,6 +82,12 @@ impl TableSearch {
         order: Option<WalkOrder>,
         limit: Option<usize>,
     ) -> clickhouse::error::Result<BytesCursor> {
+        if self.pseudonyms.is_some()
+            && let Some(definition) = Definition::read(&self.client, &self.table).await?
+        {
+            let addresses = pseudonyms::word_for(self.pseudonyms.as_ref());
+            definition.check_addresses(&addresses, "Give the same as its shipper")?;
+        }
         let table = self.table.in_sql();
         let mut server_rows = query::server_rows(&table, filter);
         if let Some(rows) = &server_rows {

@@ -7,17 +7,26 @@ mod cipher;
 
 use std::net::{IpAddr, SocketAddr};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use aws_lc_rs::hmac;
 use cipher::{Cipher, CipherKey};
 use crosstap_record::Record;
 use crosstap_report::RecordFilter;
 use ipnet::{IpNet, Ipv4Net, Ipv6Net};
 
+/// With so many, one key in 32,768 leaves all addresses of a prefix as they are. With one fewer, one in 128 does.
+const FEWEST_HIDDEN_BITS: u8 = 4;
+
+/// The word by which cursors and targets tell these pseudonyms from others, and from real addresses.
+pub(crate) fn word_for(pseudonyms: Option<&Pseudonyms>) -> String {
+    pseudonyms.map_or("real".into(), |pseudonyms| format!("pseudonyms-{}", pseudonyms.fingerprint))
+}
+
 pub struct Pseudonyms {
     cipher: Cipher,
     /// The prefixes whose addresses get pseudonyms. They are sorted, and none lies within another.
     subscribers: Vec<IpNet>,
+    /// Tells this key and these prefixes from others, and reveals neither.
     fingerprint: String,
 }
 
@@ -41,9 +50,18 @@ impl Pseudonyms {
         Ok(Pseudonyms { cipher, subscribers, fingerprint: hex::encode(&tag.as_ref()[..8]) })
     }
 
-    /// Tells this key and these prefixes from others, and reveals neither.
-    pub(crate) fn fingerprint(&self) -> &str {
-        &self.fingerprint
+    /// Refuses a prefix that would itself give its addresses away, since their pseudonyms keep it.
+    pub(crate) fn check_hiding(&self) -> anyhow::Result<()> {
+        for prefix in &self.subscribers {
+            let longest = prefix.max_prefix_len() - FEWEST_HIDDEN_BITS;
+            ensure!(
+                prefix.prefix_len() <= longest,
+                "--subscribers has {prefix}, which is too narrow to hide an address, since a pseudonym keeps its \
+                 prefix. Give {} or a wider one",
+                IpNet::new_assert(prefix.addr(), longest).trunc()
+            );
+        }
+        Ok(())
     }
 
     /// Targets see a record only after this, so all that they derive from its addresses comes from the pseudonyms.

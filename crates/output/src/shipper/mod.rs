@@ -6,6 +6,7 @@
 mod batches;
 mod finder;
 mod metrics;
+mod registering;
 mod share;
 mod unreadable;
 
@@ -17,7 +18,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use crosstap_export::layout::{is_name, minute_of};
-use crosstap_sink::{Registration, ShipperCursor, Sink, SinkError, off_thread};
+use crosstap_sink::{Registration, ShipperCursor, Sink, SinkError, Standing, off_thread};
 use crosstap_timing::CaptureTime;
 use finder::Finder;
 use futures::{StreamExt, stream};
@@ -26,7 +27,7 @@ pub use share::Share;
 use tokio::time::{Instant, sleep, sleep_until};
 use unreadable::Unreadable;
 
-use crate::clickhouse::Inserter;
+use crate::clickhouse::{Inserter, TableNeeds};
 use crate::kafka::Kafka;
 use crate::lines::StandardOutput;
 use crate::target::{DeliveryFailure, Target};
@@ -68,6 +69,7 @@ impl Shipper {
             is_name(&options.name) && options.name.starts_with(|first: char| first.is_ascii_alphanumeric()),
             "a shipper's name begins with a letter or digit, and may also have -, _ and ."
         );
+        options.pseudonyms.iter().try_for_each(|pseudonyms| pseudonyms.check_hiding())?;
         let cursor = ShipperCursor::new(&sink, &options.name);
         Ok(Shipper {
             sink,
@@ -90,10 +92,17 @@ impl Shipper {
     /// Delivers the sink's files to `destination`. The shipper registers only once the target has answered, so that a
     /// mistyped address holds up no retention.
     pub async fn run(&self, destination: &Destination) -> anyhow::Result<()> {
-        let registration = self.registration().await?;
+        let standing =
+            self.insist(async || self.cursor.standing().await.map_err(DeliveryFailure::passing)).await?;
+        let registration = self.registration(&standing, destination)?;
         match destination {
             Destination::ClickHouse(table) => {
-                let target = self.insist(async || Inserter::connect(table, self.options.keep).await).await?;
+                let needs = TableNeeds {
+                    addresses: registration.addresses.clone(),
+                    is_registered: matches!(standing, Standing::Registered(_)),
+                    keep: self.options.keep,
+                };
+                let target = self.insist(async || Inserter::connect(table, &needs).await).await?;
                 self.ship(&target, registration).await
             }
             Destination::Kafka(topic) => {
@@ -103,30 +112,19 @@ impl Shipper {
         }
     }
 
-    /// Refuses to go on with other pseudonyms, or none: a forgotten option would give away addresses.
-    async fn registration(&self) -> anyhow::Result<Registration> {
-        let addresses = match &self.options.pseudonyms {
-            Some(pseudonyms) => format!("pseudonyms-{}", pseudonyms.fingerprint()),
-            None => "real".to_owned(),
-        };
-        let earlier = self.cursor.registration().await?;
-        ensure!(
-            earlier.as_ref().is_none_or(|earlier| earlier.addresses == addresses),
-            "this shipper began with another --pseudonym-key or other --subscribers. Give the same as then, or delete \
-             {} to ship everything anew",
-            self.cursor.location()
-        );
-        let starts =
-            earlier.map(|earlier| earlier.from_minute).into_iter().chain(self.options.from.map(minute_of));
-        Ok(Registration { from_minute: starts.min().unwrap_or(0), addresses })
-    }
-
     async fn ship(&self, target: &impl Target, registration: Registration) -> anyhow::Result<()> {
-        self.cursor.register(&registration).await?;
+        let registration = self.register(&registration).await?;
         tracing::info!(
             "shipping. Retention spares what is not yet delivered, until you delete {}",
             self.cursor.location()
         );
+        tokio::select! {
+            outcome = self.follow(target, registration.clone()) => outcome,
+            Err(error) = self.stay_registered(registration) => Err(error),
+        }
+    }
+
+    async fn follow(&self, target: &impl Target, registration: Registration) -> anyhow::Result<()> {
         let mut finder = Finder::new(&self.sink, &self.cursor, registration, self.options.share);
         let mut unreadable = Unreadable::default();
         let (mut next_round, mut next_tidying) = (Instant::now() + ROUND, Instant::now());
@@ -186,7 +184,7 @@ impl Shipper {
                         unreadable.forget(&path);
                         delivered.push(path);
                     }
-                    Err(error) if error.is_not_found() => {
+                    Err(error) if error.is_not_found() && self.options.follows => {
                         tracing::warn!("{error}. It was removed before it was delivered");
                         unreadable.forget(&path);
                     }

@@ -78,6 +78,7 @@ async fn hold_earlier(
     let Some(to) = later.iter().map(|record| record.first_seen).max() else {
         return Ok(Some(Vec::new()));
     };
+    let sink = &sink.pinned().await?;
     let time = TimeRange { from: later.iter().filter_map(|record| record.resumed_from).min(), to: Some(to) };
     let resumed_at: HashMap<_, _> =
         later.iter().map(|record| ((endpoints(record), record.resumed_from), record.first_seen)).collect();

@@ -45,9 +45,10 @@ impl Expirer {
     /// several nodes at once.
     pub async fn sweep(&mut self, sink: &Sink, present: u64) -> Result<Swept, SinkError> {
         let mut swept = Swept::default();
+        let renewal = async { Shippers::registered(sink).await?.renew().await }.await;
         // If one kind fails, the other must still make room.
         let records = self.delete_records(sink, present, &mut swept).await;
-        records.and(self.delete_summaries(sink, present, &mut swept).await).map(|()| swept)
+        records.and(self.delete_summaries(sink, present, &mut swept).await).and(renewal).map(|()| swept)
     }
 
     async fn delete_records(

@@ -1,36 +1,49 @@
 //! What `crosstap ship` keeps in a sink: which shippers there are, and which record files each has delivered.
 //!
 //! ```text
-//! shippers/NAME/registered                                      the shipper exists
+//! shippers/NAME/                                                the shipper exists
+//! shippers/NAME/registered                                      from when it ships, and which addresses
+//! shippers/NAME/from-0.real.registered                          empty: the same once more
 //! shippers/NAME/connections/2027-01-05/09/41/2-of-4.delivered   a receipt: names of that folder's files, one a line
 //! ```
 //!
 //! A file can appear in any minute's folder at any time, so no position in time could say what has been delivered.
 //! Each share of a shipper writes its own receipts and reads everyone's, so the number of shares may change.
 
+mod registration;
+
 use std::collections::{BTreeMap, BTreeSet};
 
-use crosstap_export::FormatError;
 use crosstap_export::layout::{LONG_RECORDS, RECORDS, RecordPath, folder_minutes};
+use crosstap_host::state_file::{seal, unseal};
+pub use registration::{Registration, Standing};
 
 use crate::{MinuteWalk, Sink, SinkError, WalkOrder};
 
-const SHIPPERS: &str = "shippers";
-const REGISTERED: &str = "registered";
+pub(crate) const SHIPPERS: &str = "shippers";
 
-/// The shippers that are registered in a sink.
-pub struct Shippers(Vec<(ShipperCursor, Registration)>);
+/// The shippers that have a folder in a sink. One whose registration is not known awaits every file.
+pub struct Shippers(Vec<(ShipperCursor, Option<Registration>)>);
 
 impl Shippers {
     pub async fn registered(sink: &Sink) -> Result<Shippers, SinkError> {
         let mut shippers = Vec::new();
         for folder in sink.folders(SHIPPERS).await? {
             let cursor = ShipperCursor::new(sink, last_part(&folder));
-            if let Some(registration) = cursor.registration().await? {
-                shippers.push((cursor, registration));
-            }
+            let registration = match cursor.standing().await? {
+                Standing::Registered(registration) => Some(registration),
+                Standing::New | Standing::Unknown => None,
+            };
+            shippers.push((cursor, registration));
         }
         Ok(Shippers(shippers))
+    }
+
+    /// Writes each registration's mark anew, so that a rule by age does not retire a shipper that is stopped.
+    pub async fn renew(&self) -> Result<(), SinkError> {
+        let marks =
+            self.0.iter().filter_map(|(cursor, registration)| Some(cursor.mark(registration.as_ref()?)));
+        futures::future::join_all(marks).await.into_iter().collect()
     }
 
     /// The paths of those `files` that a shipper has yet to deliver, each with the name of one such shipper.
@@ -39,39 +52,12 @@ impl Shippers {
         for (cursor, registration) in &self.0 {
             for files in files.chunk_by(|one, next| folder_of(&one.path) == folder_of(&next.path)) {
                 let delivered = cursor.delivered(folder_of(&files[0].path)).await?;
-                let lacked =
-                    files.iter().filter(|file| registration.covers(file) && !delivered.contains(&file.path));
+                let covered = files.iter().filter(|file| registration.iter().all(|known| known.covers(file)));
+                let lacked = covered.filter(|file| !delivered.contains(&file.path));
                 awaited.extend(lacked.map(|file| (file.path.clone(), cursor.name.clone())));
             }
         }
         Ok(awaited)
-    }
-}
-
-/// What all shares and all runs of a shipper must agree on.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Registration {
-    /// Files whose records all ended before this minute are not shipped.
-    pub from_minute: u64,
-    /// One word that tells how addresses are shipped.
-    pub addresses: String,
-}
-
-impl Registration {
-    pub fn covers(&self, file: &RecordPath) -> bool {
-        file.minutes.end > self.from_minute
-    }
-
-    fn to_text(&self) -> String {
-        format!("from-minute {}\naddresses {}\n", self.from_minute, self.addresses)
-    }
-
-    fn parse(text: &str) -> Option<Registration> {
-        let value = |name: &str| text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' '));
-        Some(Registration {
-            from_minute: value("from-minute")?.parse().ok()?,
-            addresses: value("addresses")?.to_owned(),
-        })
     }
 }
 
@@ -91,21 +77,11 @@ impl ShipperCursor {
         self.sink.location(&self.path(""))
     }
 
-    pub async fn registration(&self) -> Result<Option<Registration>, SinkError> {
-        let path = self.path(REGISTERED);
-        let damaged = || self.sink.unreadable(&path, FormatError::damaged("it is no shipper's registration"));
-        self.read(&path).await?.map(|text| Registration::parse(&text).ok_or_else(damaged)).transpose()
-    }
-
-    pub async fn register(&self, registration: &Registration) -> Result<(), SinkError> {
-        self.sink.put(&self.path(REGISTERED), registration.to_text().into()).await
-    }
-
-    /// The paths of the files in a minute's folder that any share has delivered.
+    /// The paths of the files in a minute's folder that any share has delivered. A damaged receipt counts for none.
     pub async fn delivered(&self, folder: &str) -> Result<BTreeSet<String>, SinkError> {
         let mut paths = BTreeSet::new();
         for receipt in self.sink.list(&self.path(folder)).await? {
-            let names = self.read(&receipt).await?.unwrap_or_default();
+            let names = self.sound_lines(&receipt).await?.unwrap_or_default();
             paths.extend(names.lines().map(|name| format!("{folder}/{name}")));
         }
         Ok(paths)
@@ -120,8 +96,8 @@ impl ShipperCursor {
         }
         for (folder, names) in added {
             let receipt = self.path(&format!("{folder}/{share}.delivered"));
-            let earlier = self.read(&receipt).await?.unwrap_or_default();
-            self.sink.put(&receipt, (earlier + &names).into()).await?;
+            let earlier = self.sound_lines(&receipt).await?.unwrap_or_default();
+            self.sink.put(&receipt, seal((earlier + &names).as_bytes()).into()).await?;
         }
         Ok(())
     }
@@ -143,14 +119,19 @@ impl ShipperCursor {
         Ok(())
     }
 
-    fn path(&self, rest: &str) -> String {
-        format!("{SHIPPERS}/{}/{rest}", self.name)
+    fn folder(&self) -> String {
+        format!("{SHIPPERS}/{}", self.name)
     }
 
-    async fn read(&self, path: &str) -> Result<Option<String>, SinkError> {
+    fn path(&self, rest: &str) -> String {
+        format!("{}/{rest}", self.folder())
+    }
+
+    /// `None` if the file is absent or damaged.
+    async fn sound_lines(&self, path: &str) -> Result<Option<String>, SinkError> {
         match self.sink.get(path).await {
             Err(error) if error.is_not_found() => Ok(None),
-            bytes => Ok(Some(String::from_utf8_lossy(&bytes?).into_owned())),
+            bytes => Ok(unseal(&bytes?).map(|lines| String::from_utf8_lossy(lines).into_owned())),
         }
     }
 }
@@ -198,8 +179,72 @@ mod tests {
         other.note_delivered("1-of-1", &FILES.map(String::from)[1..]).await.unwrap();
         assert_eq!(awaited(&sink).await, [(0, "other".into())]);
 
-        sink.put("shippers/other/registered", "?".into()).await.unwrap();
-        assert!(Shippers::registered(&sink).await.is_err());
+        std::fs::remove_dir_all(dir.path().join("shippers/other")).unwrap();
+        assert_eq!(awaited(&sink).await, []);
+    }
+
+    /// A sink whose shipper leaves out the first of the files, has delivered the second, and awaits the others.
+    async fn half_shipped() -> (tempfile::TempDir, Sink) {
+        let dir = tempfile::tempdir().unwrap();
+        let sink = Sink::open(dir.path().to_str().unwrap()).unwrap();
+        let (cursor, from_minute) =
+            (ShipperCursor::new(&sink, "one"), folder_minutes("2027-01-05").unwrap().start);
+        cursor.register(&Registration { from_minute, addresses: "real".into() }).await.unwrap();
+        cursor.note_delivered("1-of-1", &[FILES[1].into()]).await.unwrap();
+        (dir, sink)
+    }
+
+    async fn awaited_numbers(sink: &Sink) -> Vec<usize> {
+        awaited(sink).await.into_iter().map(|(number, _)| number).collect()
+    }
+
+    #[tokio::test]
+    async fn no_flipped_bit_cut_or_deletion_in_a_cursor_gives_up_an_undelivered_file() {
+        let (_dir, sink) = half_shipped().await;
+        for path in sink.list(SHIPPERS).await.unwrap() {
+            let (place, whole) = (sink.location(&path), sink.get(&path).await.unwrap().to_vec());
+            let flipped = (0..8 * whole.len()).map(|bit| {
+                let mut bytes = whole.clone();
+                bytes[bit / 8] ^= 1 << (bit % 8);
+                bytes
+            });
+            let cut = (0..whole.len()).map(|length| whole[..length].to_vec());
+            for bytes in flipped.chain(cut).map(Some).chain([None]) {
+                match &bytes {
+                    Some(bytes) => std::fs::write(&place, bytes).unwrap(),
+                    None => std::fs::remove_file(&place).unwrap(),
+                }
+                let awaited = awaited_numbers(&sink).await;
+                let has_lost_receipt = path.ends_with(".delivered") && awaited == [1, 2, 3];
+                assert!(awaited == [2, 3] || has_lost_receipt, "{path} as {bytes:?} leaves {awaited:?}");
+            }
+            std::fs::write(&place, whole).unwrap();
+        }
+    }
+
+    #[tokio::test]
+    async fn a_shipper_whose_registration_has_vanished_awaits_every_file_without_a_receipt() {
+        let (_dir, sink) = half_shipped().await;
+        sink.delete_all("", sink.entries("shippers/one").await.unwrap().files).await.unwrap();
+        assert_eq!(awaited_numbers(&sink).await, [0, 2, 3]);
+    }
+
+    #[tokio::test]
+    async fn retention_keeps_a_stopped_shippers_registration_young() {
+        let (dir, sink) = half_shipped().await;
+        let long_ago = std::time::UNIX_EPOCH;
+        for path in sink.list(SHIPPERS).await.unwrap() {
+            std::fs::File::open(dir.path().join(path)).unwrap().set_modified(long_ago).unwrap();
+        }
+        let retention =
+            crate::Retention { records: Some(std::time::Duration::from_hours(1)), summaries: None };
+        crate::Expirer::new(retention).sweep(&sink, 0).await.unwrap();
+        for path in sink.list(SHIPPERS).await.unwrap() {
+            if sink.modified(&path).await.unwrap() == long_ago {
+                sink.delete_all(folder_of(&path), vec![path.clone()]).await.unwrap();
+            }
+        }
+        assert_eq!(awaited_numbers(&sink).await, [1, 2, 3]);
     }
 
     #[tokio::test]

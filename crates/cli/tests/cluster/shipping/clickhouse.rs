@@ -1,6 +1,5 @@
 //! Shipping to ClickHouse, and searching it.
 
-use std::path::Path;
 use std::process::Command;
 
 use crosstap_timing::{DAY, MILLISECOND};
@@ -14,8 +13,7 @@ use crate::harness::{Job, capture_now, crosstap, fail_with, succeed};
 /// Records of two days with the extremes of every type, and a released cluster's, which have pieces.
 fn varied_source() -> Source {
     let mut source = Source::new();
-    let released = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/formats/v3/cluster/records/.");
-    succeed(Command::new("cp").arg("-r").arg(released).arg(source.sink()));
+    source.copy_sample("formats/v3/cluster/records");
     source.maker.spacing = 100 * MILLISECOND;
     source.add("two-days", 600);
     let mut awkward = crosstap_testkit::awkward_records(20);

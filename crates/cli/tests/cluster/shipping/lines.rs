@@ -9,7 +9,7 @@ use serde_json::Value;
 
 use super::source::{START, Source, look_up};
 use super::{KEY, assert_same_lines, fetch, json_lines, wait_for};
-use crate::harness::{Job, fail_with, succeed};
+use crate::harness::{Job, crosstap, fail_with, succeed};
 
 #[test]
 fn a_follower_prints_each_file_once_though_it_comes_late_or_twice_and_the_next_run_goes_on() {
@@ -53,13 +53,44 @@ fn a_damaged_file_holds_up_no_other_and_is_delivered_once_it_is_mended() {
 }
 
 #[test]
-fn a_file_that_its_reader_did_not_take_gets_no_receipt() {
+fn a_file_that_its_reader_did_not_take_gets_no_receipt_and_fails_the_run() {
     let mut source = Source::new();
     source.add("a", 2000);
-    let mut shipper = source.ship("--to -").stdout(Stdio::piped()).spawn().unwrap();
-    drop(shipper.stdout.take());
-    shipper.wait().unwrap();
-    assert_eq!(source.receipts(), 0);
+    for options in ["--to -", "--to - --once"] {
+        let mut shipper = source.ship(options).stdout(Stdio::piped()).spawn().unwrap();
+        drop(shipper.stdout.take());
+        assert_eq!(shipper.wait().unwrap().code(), Some(1));
+        assert_eq!(source.receipts(), 0);
+    }
+}
+
+#[test]
+fn a_single_pass_fails_if_a_file_vanishes_before_its_turn() {
+    let mut source = Source::new();
+    source.add("a", 2000);
+    let second = source.add("b", 1);
+    let mut command = source.ship("--to - --once --workers 1");
+    let mut shipper = command.stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    shipper.stdout.as_mut().unwrap().read_exact(&mut [0]).unwrap();
+    std::fs::remove_file(second).unwrap();
+    let output = shipper.wait_with_output().unwrap();
+    assert_eq!(output.status.code(), Some(1));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("b.1m.parquet"));
+}
+
+#[test]
+fn a_second_analysis_in_the_same_sink_is_shipped_unless_it_gives_the_same_files() {
+    let source = Source::new();
+    for (run, seed, is_new) in [(1, 1, true), (2, 2, true), (3, 2, false)] {
+        let captures = source.sink().with_file_name(format!("captures-{run}"));
+        succeed(crosstap(&format!("gen demo,taps=1,pps=500,duration=2s,seed={seed} --out")).arg(&captures));
+        for folder in ["connections", "summaries"] {
+            _ = std::fs::remove_dir_all(source.sink().join(folder));
+        }
+        succeed(crosstap("analyze --threads 1 --out").arg(source.sink()).arg(captures.join("dc1-tap1.pcap")));
+        let expected = if is_new { source.lines() } else { Vec::new() };
+        assert_same_lines(&json_lines(&succeed(&mut source.ship("--to - --once"))), &expected, "a run");
+    }
 }
 
 #[test]

@@ -3,8 +3,11 @@
 mod clickhouse;
 mod crashes;
 mod lines;
+mod pseudonyms;
+mod released;
 mod servers;
 mod source;
+mod ttl;
 
 use std::time::{Duration, Instant};
 

@@ -39,6 +39,18 @@ impl Source {
         self.dir.path().join("sink")
     }
 
+    /// Adds the files of a sink under `tests/`.
+    pub fn copy_sample(&self, path: &str) {
+        let sample = Path::new(env!("CARGO_MANIFEST_DIR")).join("tests").join(path).join(".");
+        succeed(Command::new("cp").arg("-r").arg(sample).arg(self.sink()));
+    }
+
+    /// Removes a shipper's registration and leaves its receipts, as a rule by age would.
+    pub fn lose_registration(&self, name: &str) {
+        let files = block_on(open(&self.sink()).entries(&format!("shippers/{name}"))).unwrap().files;
+        files.iter().for_each(|path| std::fs::remove_file(self.sink().join(path)).unwrap());
+    }
+
     /// Writes a file beside the sink, and returns its path.
     pub fn write(&self, name: &str, text: &str) -> String {
         let path = self.dir.path().join(name);
@@ -79,7 +91,9 @@ impl Source {
             .unwrap()
             .into_iter()
             .filter(|path| path.ends_with(".delivered"));
-        receipts.map(|path| std::fs::read_to_string(self.sink().join(path)).unwrap().lines().count()).sum()
+        receipts
+            .map(|path| std::fs::read_to_string(self.sink().join(path)).unwrap().matches(".parquet").count())
+            .sum()
     }
 }
 

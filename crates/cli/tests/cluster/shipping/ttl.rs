@@ -1,0 +1,69 @@
+//! Shipping to a table that has TTL rules.
+
+use crosstap_timing::DAY;
+
+use super::servers::ClickHouse;
+use super::source::Source;
+use super::wait_for;
+use crate::harness::{Job, capture_now, succeed};
+
+fn add_aged(source: &mut Source, age_days: u64, count: usize) {
+    source.maker.time = capture_now() - age_days * DAY;
+    source.add(&format!("age-{age_days}"), count);
+}
+
+#[test]
+fn a_table_gets_once_each_row_that_its_rules_keep() {
+    let Some(server) = ClickHouse::start() else { return };
+    let mut source = Source::new();
+    for (age_days, ports) in [(40, [1, 1]), (10, [1, 1]), (9, [2, 1]), (3, [1, 1])] {
+        source.maker.time = capture_now() - age_days * DAY;
+        let mut records = ports.map(|_| source.maker.next().unwrap());
+        records.sort_by_key(|record| record.last_seen);
+        records.iter_mut().zip(ports).for_each(|(record, port)| record.server.set_port(port));
+        source.publish(&format!("age-{age_days}"), &records);
+    }
+    for (name, rules, rows) in [
+        (
+            "packed",
+            "last_seen + toIntervalSecond(86400) RECOMPRESS CODEC(ZSTD(9)), last_seen + INTERVAL 30 DAY",
+            "6",
+        ),
+        ("days", "last_seen + INTERVAL 7 DAY", "2"),
+        ("dates", "toDate(last_seen) + 7", "2"),
+        ("begun", "first_seen + INTERVAL 7 DAY", "2"),
+        ("some", "last_seen + toIntervalSecond(604800) WHERE server_port = 1", "3"),
+    ] {
+        let ship = |options: &str| {
+            succeed(&mut source.ship(&format!("--to {} --once {options}", server.table(name))))
+        };
+        ship(&format!("--from 1h --name create-{name}"));
+        server.sql(&format!("ALTER TABLE flows.{name} MODIFY TTL {rules}"));
+        server.sql(&format!("ALTER TABLE flows.{name} MODIFY SETTING ttl_only_drop_parts = 0"));
+        for cursor in ["first", "second"] {
+            ship(&format!("--name {cursor}-{name}"));
+            server.sql(&format!("OPTIMIZE TABLE flows.{name} FINAL"));
+            assert_eq!(server.sql(&format!("SELECT count() FROM flows.{name}")), rows, "{rules}");
+        }
+    }
+}
+
+#[test]
+fn a_running_shipper_follows_a_longer_keep_which_spares_the_other_rules() {
+    let Some(server) = ClickHouse::start() else { return };
+    let (mut source, table) = (Source::new(), server.table("records"));
+    add_aged(&mut source, 1, 1);
+    let _follower = Job::start(&mut source.ship(&format!("--to {table} --keep 2d")));
+    wait_for("the first file", || (source.receipts() == 1).then_some(()));
+    let other = "last_seen + toIntervalDay(1) RECOMPRESS CODEC(ZSTD(9))";
+    server.sql(&format!("ALTER TABLE flows.records MODIFY TTL {other}, last_seen + INTERVAL 2 DAY"));
+    succeed(&mut Source::new().ship(&format!("--to {table} --keep 30d --once")));
+    add_aged(&mut source, 3, 2);
+    wait_for("the second file", || (source.receipts() == 2).then_some(()));
+    assert_eq!(server.sql("SELECT count() FROM flows.records"), "3");
+    let engine = server.sql("SELECT engine_full FROM system.tables WHERE name = 'records'");
+    assert!(
+        engine.contains(&format!("TTL {other}, last_seen + toIntervalSecond(2592000) SETTINGS")),
+        "{engine}"
+    );
+}

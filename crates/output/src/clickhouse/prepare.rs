@@ -1,0 +1,78 @@
+//! Makes a table ready for a shipper. It changes only what differs, so that a user who may only read and insert can ship
+//! to one that is ready.
+
+use std::time::Duration;
+
+use clickhouse::Client;
+use clickhouse::error::Error;
+
+use super::definition::Definition;
+use super::{TableAddress, schema};
+
+const CURE: &str = "Give the same as then, or ship to a new table";
+
+/// What a shipper needs of its table.
+pub struct TableNeeds {
+    /// The word for how it ships addresses.
+    pub addresses: String,
+    /// Whether its cursor shows that it has always shipped them so.
+    pub is_registered: bool,
+    /// Without it, the table's retention stays as it is.
+    pub keep: Option<Duration>,
+}
+
+pub async fn prepare(client: &Client, table: &TableAddress, needs: &TableNeeds) -> Result<(), Error> {
+    let (name, run) = (table.in_sql(), async |sql: &str| client.query_raw(sql).execute().await);
+    match Definition::read(client, table).await? {
+        Some(found) => update(client, &name, &found, needs).await?,
+        None => {
+            let database =
+                client.query("SELECT count() FROM system.databases WHERE name = ?").bind(&table.database);
+            if database.fetch_one::<u64>().await? == 0 {
+                run(&format!("CREATE DATABASE IF NOT EXISTS `{}`", table.database)).await?;
+            }
+            run(&schema::create_table(&name, &needs.addresses)).await?;
+        }
+    }
+    // Another shipper may have been first to create or update it.
+    let present = own_definition(client, table, &needs.addresses).await?.ttl;
+    match needs.keep.map(|keep| present.keeping(keep)).filter(|wanted| *wanted != present) {
+        Some(wanted) => run(&format!("ALTER TABLE {name} MODIFY TTL {}", wanted.in_sql())).await,
+        None => Ok(()),
+    }
+}
+
+/// Fails unless the table says that it holds these `addresses`.
+pub async fn own_definition(
+    client: &Client,
+    table: &TableAddress,
+    addresses: &str,
+) -> Result<Definition, Error> {
+    let found = Definition::read(client, table).await?.filter(|found| found.addresses.is_some());
+    let found =
+        found.ok_or_else(|| Error::SchemaMismatch("the table has been dropped or replaced".into()))?;
+    found.check_addresses(addresses, CURE).map(|()| found)
+}
+
+/// Adds the columns that a table of an earlier release lacks.
+async fn update(client: &Client, table: &str, found: &Definition, needs: &TableNeeds) -> Result<(), Error> {
+    if ![schema::BATCH, schema::IP_VERSION]
+        .iter()
+        .all(|(name, _)| found.columns.iter().any(|own| own == name))
+    {
+        return Err(Error::SchemaMismatch(
+            "this table is not one of crosstap's records; name another".into(),
+        ));
+    }
+    found.check_addresses(&needs.addresses, CURE)?;
+    let Some(sql) = schema::add_columns(table, &found.columns, &needs.addresses) else { return Ok(()) };
+    let any_row = client.query_raw(&format!("SELECT true FROM {table} LIMIT 1"));
+    if found.addresses.is_none() && !needs.is_registered && any_row.fetch_optional::<bool>().await?.is_some()
+    {
+        return Err(Error::SchemaMismatch(format!(
+            "neither the table nor this shipper's cursor says whether its rows have pseudonyms. If they were shipped \
+             with the same --pseudonym-key and --subscribers as now, or like now without, run: {sql}"
+        )));
+    }
+    client.query_raw(&sql).execute().await
+}

@@ -1,0 +1,78 @@
+//! Decides what a shipper registers, and keeps that in the sink for as long as it runs.
+
+use std::convert::Infallible;
+use std::time::Duration;
+
+use anyhow::{Context, bail, ensure};
+use crosstap_export::layout::minute_of;
+use crosstap_sink::{Registration, Standing};
+use tokio::time::{Instant, sleep};
+
+use super::Shipper;
+use crate::target::DeliveryFailure;
+use crate::{Destination, pseudonyms};
+
+/// How soon a registration that has vanished or is damaged is written again.
+const CHECK_INTERVAL: Duration = Duration::from_secs(5);
+/// A sound one too is written again, so that no rule by age removes it.
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(3600);
+
+impl Shipper {
+    /// Refuses to go on with other pseudonyms, or none: a forgotten option would give away addresses.
+    pub(super) fn registration(
+        &self,
+        standing: &Standing,
+        destination: &Destination,
+    ) -> anyhow::Result<Registration> {
+        let addresses = pseudonyms::word_for(self.options.pseudonyms.as_deref());
+        let from = self.options.from.map(minute_of);
+        let everything = Registration { from_minute: 0, addresses };
+        let from_minute = match (standing, destination) {
+            (Standing::New, _) => from.unwrap_or(0),
+            (Standing::Registered(earlier), _) => {
+                ensure!(
+                    earlier.addresses == everything.addresses,
+                    "the shipper {} began with another --pseudonym-key or other --subscribers. Give the same as then, \
+                     or ship to a new table, topic or file under a new name",
+                    self.cursor.location()
+                );
+                from.unwrap_or(u64::MAX).min(earlier.from_minute)
+            }
+            // A table shows which addresses it holds.
+            (Standing::Unknown, Destination::ClickHouse(_)) => 0,
+            (Standing::Unknown, _) => bail!(
+                "the registration in {} has vanished or is damaged, so nothing shows which pseudonyms were shipped. If \
+                 --pseudonym-key and --subscribers are as they were, create the empty file {}",
+                self.cursor.location(),
+                self.cursor.mark_location(&everything)
+            ),
+        };
+        Ok(Registration { from_minute, ..everything })
+    }
+
+    /// Returns what is registered then, which may have an earlier start.
+    pub(super) async fn register(&self, wanted: &Registration) -> anyhow::Result<Registration> {
+        let agreed =
+            self.insist(async || self.cursor.register(wanted).await.map_err(DeliveryFailure::passing));
+        agreed.await?.with_context(|| {
+            format!(
+                "another share began with another --pseudonym-key or other --subscribers. Give all the same. If none \
+                 has shipped anything, delete {} first",
+                self.cursor.location()
+            )
+        })
+    }
+
+    pub(super) async fn stay_registered(&self, mut registration: Registration) -> anyhow::Result<Infallible> {
+        loop {
+            let renewal = Instant::now() + RENEWAL_INTERVAL;
+            let is_sound =
+                async || self.cursor.is_registered_as(&registration).await.map_err(DeliveryFailure::passing);
+            sleep(CHECK_INTERVAL).await;
+            while Instant::now() < renewal && self.insist(&is_sound).await? {
+                sleep(CHECK_INTERVAL).await;
+            }
+            registration = self.register(&registration).await?;
+        }
+    }
+}
