@@ -51,13 +51,6 @@ struct Api {
     turns: Semaphore,
 }
 
-impl Api {
-    /// Where exported records are searched.
-    fn store(&self) -> &dyn RecordStore {
-        self.table.as_ref().map_or(&self.sink, |table| table)
-    }
-}
-
 type Parameters = Query<Vec<(String, String)>>;
 
 pub fn routes(
@@ -80,8 +73,9 @@ async fn describe_sink(
     parameters: Parameters,
 ) -> Result<Json<serde_json::Value>, ErrorResponse> {
     let asked: PageRange = options(parameters)?;
-    let latest = latest_minute(&api.sink).await?;
-    let reached = OptionFuture::from(latest.map(|minute| reached(&api.sink, minute))).await.transpose()?;
+    let sink = api.sink.pinned().await?;
+    let latest = latest_minute(&sink).await?;
+    let reached = OptionFuture::from(latest.map(|minute| reached(&sink, minute))).await.transpose()?;
     let now = crosstap_host::clock::wall_time().as_capture();
     let ShownMinutes { minutes, finished } = asked.resolve(latest, now)?;
     let text = Value::Time;
@@ -116,7 +110,7 @@ async fn report(
         Some((ask, filter)) => Some(Survey::for_ranking(ask(filter, Survey::RANKED).await)),
         None => None,
     };
-    Ok(Json(report_with_open(&api.sink, kind, &query, open).await?))
+    Ok(Json(report_with_open(&api.sink.pinned().await?, kind, &query, open).await?))
 }
 
 #[derive(clap::Args)]
@@ -137,22 +131,24 @@ async fn records(
     log_look_up(asker);
     let SearchOptions { filter, joined } = options(with_endpoints(parameters))?;
     let _turn = api.turns.acquire().await;
+    let sink = if api.table.is_none() { api.sink.pinned().await? } else { api.sink.clone() };
+    let store = api.table.as_ref().map_or(&sink as &dyn RecordStore, |table| table);
     let mut found = Latest::default();
     let search = async {
         match joined {
-            true => timeout(JOIN_TIME, found.add_connections(api.store(), filter.clone())).await,
-            false => timeout(SEARCH_TIME, found.add_records(&api, filter.clone())).await,
+            true => timeout(JOIN_TIME, found.add_connections(store, filter.clone())).await,
+            false => timeout(SEARCH_TIME, found.add_records(&api, &sink, filter.clone())).await,
         }
     };
-    let (in_time, notes) = tokio::join!(search, pause_notes(&api.sink, filter.time, None));
+    let (in_time, notes) = tokio::join!(search, pause_notes(&sink, filter.time, None));
     let stopped_by = match in_time {
         Ok(outcome) => outcome.map(|()| (found.count > RECORDS_SHOWN).then_some("count"))?,
         Err(_) => Some("time"),
     };
     if found.count == 0 && stopped_by.is_none() && api.table.is_none() {
-        filter.check_names(&api.sink).await?;
+        filter.check_names(&sink).await?;
     }
-    let expired = if api.table.is_none() { filter.expiry_note(&api.sink).await? } else { None };
+    let expired = if api.table.is_none() { filter.expiry_note(&sink).await? } else { None };
     let columns = columns(joined);
     let (rows, words): (Vec<_>, Vec<_>) = found.rows.into_values().rev().unzip();
     Problem::keep_first_of_each_file(&mut found.problems);
@@ -228,7 +224,7 @@ impl Latest {
     }
 
     /// Stops once it has enough.
-    async fn add_records(&mut self, api: &Api, filter: RecordFilter) -> Result<(), ReportError> {
+    async fn add_records(&mut self, api: &Api, sink: &Sink, filter: RecordFilter) -> Result<(), ReportError> {
         // What was open in a past range may end at any later time, but mostly soon.
         let order = if filter.active && filter.time.to.is_some() {
             WalkOrder::OldestFirst
@@ -237,7 +233,7 @@ impl Latest {
         };
         let mut search = match &api.table {
             Some(table) => filter.check().map(|()| table.find(filter, order, Some(RECORDS_SHOWN + 1)))?,
-            None => Box::pin(find_records(&api.sink, filter, order)?),
+            None => Box::pin(find_records(sink, filter, order)?),
         };
         while self.count <= RECORDS_SHOWN
             && let Some(found) = search.try_next().await?

@@ -69,7 +69,8 @@ async fn scrape(State(metrics): State<Arc<Metrics>>) -> impl IntoResponse {
     let (made, answer) = match kept.take().filter(|(made, _)| made.elapsed() < KEPT_FOR) {
         Some(kept) => kept,
         None => {
-            let traffic = latest_traffic(&metrics.sink, crosstap_host::clock::wall_time().as_capture()).await;
+            let now = crosstap_host::clock::wall_time().as_capture();
+            let traffic = async { latest_traffic(&metrics.sink.pinned().await?, now).await }.await;
             (Instant::now(), traffic.map(page).map_err(|error| error.to_string()))
         }
     };

@@ -50,10 +50,10 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let config = args.config.map(|path| Config::load(&path)).transpose()?;
     let address = args.sink.as_ref().or(config.as_ref().map(|config| &config.sink)).context("name a sink")?;
     // A cluster's sink may be new or away, and its health is wanted most then. Each view checks the sink itself.
-    let sink = match args.sink {
-        Some(_) => Sink::open_for_reading(address).await?,
-        None => Sink::open_marked(address, None)?,
-    };
+    if args.sink.is_some() {
+        Sink::open_for_reading(address).await?;
+    }
+    let sink = Sink::open_marked(address, None)?;
     let read_password = |path: PathBuf| {
         let text =
             std::fs::read_to_string(&path).with_context(|| format!("password file {}", path.display()))?;
