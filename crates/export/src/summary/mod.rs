@@ -11,6 +11,7 @@ mod file;
 mod gaps;
 mod health;
 mod lasting;
+mod leaders;
 mod links;
 mod names;
 mod paused_minutes;

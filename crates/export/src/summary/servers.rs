@@ -9,6 +9,7 @@ use std::sync::LazyLock;
 use crosstap_record::{Handshake, Traffic};
 use serde::{Deserialize, Serialize};
 
+use super::leaders::{bar, rank};
 use super::{Aggregate, Established, Merge};
 
 /// The most rows that a worker holds for a minute, and that a file has.
@@ -120,9 +121,9 @@ impl Servers {
         self.rows.len() + rows <= WRITTEN_ROWS
     }
 
-    /// What a worker's row must exceed to lead among `amounts`.
-    pub(super) fn bar(amounts: Vec<u64>) -> u64 {
-        bar(amounts, WRITTEN_ROWS - 1)
+    /// What a worker's row must exceed to lead among `ranks`.
+    pub(super) fn bar(ranks: Vec<u64>) -> u64 {
+        bar(ranks, WRITTEN_ROWS / 8)
     }
 
     /// Notes that servers other than those with a row have lost up to `most`.
@@ -191,22 +192,22 @@ impl Servers {
     }
 
     /// If there are over `max_rows`, keeps up to an eighth as many by each measure, and by the mean RTT, which reports
-    /// rank by. Equals are kept or dropped together, so the order of the rows does not matter.
+    /// rank by.
     fn limit(&mut self, max_rows: usize) {
         if self.rows.len() <= max_rows {
             return;
         }
-        let all: Vec<Amounts> = self.rows.iter().map(|server| amounts(&server.aggregate)).collect();
-        let bars: Amounts = std::array::from_fn(|measure| {
-            bar(all.iter().map(|amounts| amounts[measure]).collect(), max_rows)
-        });
-        let mean_rtt = |server: &Server| server.aggregate.rtt_mean_us.get().unwrap_or(0);
-        let rtt_bar = bar(self.rows.iter().map(mean_rtt).collect(), max_rows);
+        let all = Vec::from_iter(self.rows.iter().map(|server| {
+            let own @ [a, b, c, d, e] = amounts(&server.aggregate);
+            let mean_rtt = server.aggregate.rtt_mean_us.get().unwrap_or(0);
+            (own, [a, b, c, d, e, mean_rtt].map(|amount| rank(amount, key(server.address))))
+        }));
+        let bars: [u64; 6] =
+            std::array::from_fn(|at| bar(all.iter().map(|(_, ranks)| ranks[at]).collect(), max_rows / 8));
         let (mut all, mut dropped) = (all.iter(), Amounts::default());
-        self.rows.retain(|server| {
-            let amounts = all.next().expect("one for each row");
-            let leads =
-                amounts.iter().zip(&bars).any(|(amount, bar)| amount > bar) || mean_rtt(server) > rtt_bar;
+        self.rows.retain(|_| {
+            let (amounts, ranks) = all.next().expect("one for each row");
+            let leads = ranks.iter().zip(&bars).any(|(rank, bar)| rank > bar);
             if !leads {
                 dropped.iter_mut().zip(amounts).for_each(|(most, &amount)| *most = amount.max(*most));
             }
@@ -217,21 +218,6 @@ impl Servers {
         for (server, index) in self.rows.iter().zip(0..) {
             self.indexes.insert(key(server.address), index);
         }
-    }
-}
-
-/// The least of `amounts` that no more than an eighth of `max_rows` exceed.
-fn bar(mut amounts: Vec<u64>, max_rows: usize) -> u64 {
-    // Most rows of a scan have the same amounts, and need no sorting.
-    let least = amounts.iter().copied().min().unwrap_or(0);
-    let mut above = 0;
-    for at in 0..amounts.len() {
-        amounts[above] = amounts[at];
-        above += usize::from(amounts[at] > least);
-    }
-    match above > max_rows / 8 {
-        true => *amounts[..above].select_nth_unstable_by(max_rows / 8, |a, b| b.cmp(a)).1,
-        false => least,
     }
 }
 

@@ -9,6 +9,7 @@ use std::net::IpAddr;
 use crosstap_packet::prefetch_bytes;
 use crosstap_record::Booking;
 
+use super::leaders::rank;
 use super::servers::{Amounts, ServerKey, Servers, address, amounts, key};
 use super::{Aggregate, Measure};
 
@@ -117,12 +118,13 @@ impl Tallies {
         tallies.retain(|tally| tally.connections > 0);
         let bars = match rows.has_room_for(tallies.len()) {
             true => [0; 2],
-            false => [0, 1].map(|at| Servers::bar(tallies.iter().map(|tally| tally.amounts()[at]).collect())),
+            false => [0, 1].map(|at| Servers::bar(tallies.iter().map(|tally| tally.ranks()[at]).collect())),
         };
         let mut most = [0; 2];
         for tally in &mut *tallies {
             let own = tally.amounts();
-            if own[0] > bars[0] || own[1] > bars[1] {
+            let ranks = tally.ranks();
+            if ranks[0] > bars[0] || ranks[1] > bars[1] {
                 tally.move_to(rows.row(address(tally.key)), kinds);
             } else {
                 most = [most[0].max(own[0]), most[1].max(own[1])];
@@ -149,6 +151,10 @@ impl Tallies {
 impl ServerTally {
     fn amounts(&self) -> [u64; 2] {
         [self.connections.into(), self.packets.into()]
+    }
+
+    fn ranks(&self) -> [u64; 2] {
+        self.amounts().map(|amount| rank(amount, self.key))
     }
 
     fn move_to(&mut self, row: &mut Aggregate, kinds: &[Aggregate]) {

@@ -9,6 +9,8 @@ use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use crosstap_record::{Booking, Opening, PartialScope};
 use ipnet::IpNet;
 
+use super::leaders::{bar, rank};
+
 /// The longest prefixes that networks route to each other, for IPv4 and for IPv6.
 pub const PREFIX_BITS: [u8; 2] = [24, 48];
 /// The most rows that a worker holds for a minute, and that a file has. So many fill a hash table of 4,096 slots.
@@ -118,21 +120,22 @@ impl Victims {
         self.limit(MERGED_ROWS);
     }
 
-    /// Keeps only the leaders if there are `max_rows` or more. Equals are kept or dropped together, so the order of the
-    /// rows does not matter.
+    /// Keeps only the leaders if there are `max_rows` or more.
     #[inline(never)]
     fn limit(&mut self, max_rows: usize) {
         if self.rows.len() < max_rows {
             return;
         }
-        let mut sizes = Vec::from_iter(self.rows.values().map(|row| row.failed.unsigned_abs()));
-        let bar = *sizes.select_nth_unstable_by(max_rows / KEPT_SHARE, |a, b| b.cmp(a)).1;
-        let leaders = Vec::from_iter(self.rows.drain().filter(|(_, row)| row.failed.unsigned_abs() > bar));
+        let rank = |key: u64, row: &VictimRow| rank(row.failed.unsigned_abs(), key);
+        let bar = bar(self.rows.iter().map(|(&key, row)| rank(key, row)).collect(), max_rows / KEPT_SHARE);
+        let (leaders, others): (Vec<_>, Vec<_>) =
+            self.rows.drain().partition(|(key, row)| rank(*key, row) > bar);
+        let most = others.iter().map(|(_, row)| row.failed.unsigned_abs()).max().unwrap_or(0);
         let survive = |(key, row): (u64, VictimRow)| {
-            (key, VictimRow { survived: row.survived.saturating_add(bar), ..row })
+            (key, VictimRow { survived: row.survived.saturating_add(most), ..row })
         };
         self.rows.extend(leaders.into_iter().map(survive));
-        self.dropped = self.dropped.saturating_add(bar);
+        self.dropped = self.dropped.saturating_add(most);
     }
 }
 

@@ -89,6 +89,21 @@ async fn a_flood_that_is_spread_over_a_prefix_is_one_row_beside_a_scan() {
 }
 
 #[tokio::test]
+async fn servers_and_prefixes_that_all_fare_alike_still_have_rows() {
+    let (fixture, mut maker) = (Fixture::empty(), RecordMaker::new(4, TAPS));
+    maker.unanswered = 1.0;
+    let (model, mut exporter) = (maker.next().unwrap(), Exporter::new(fixture.labels.clone()));
+    for number in 0..3584 {
+        let server = (Ipv4Addr::from_bits((1 << 30) + (number << 8)), 80).into();
+        exporter.push_whole(&Record { client: ([100, 64, 0, 1], 4000).into(), server, ..model.clone() });
+    }
+    fixture.publish(&seal("n1-0-1", vec![exporter.cut()])).await;
+    for (by, least) in [("--by server", 128), ("--by prefix", 500)] {
+        assert!(fixture.report(ReportKind::Handshakes, &options(by)).await.len() >= least, "{by}");
+    }
+}
+
+#[tokio::test]
 async fn a_flood_that_has_changed_its_shape_is_compared_prefix_by_prefix() {
     let (mut fixture, mut maker) = (Fixture::empty(), RecordMaker::new(4, TAPS));
     maker.unanswered = 1.0;
