@@ -55,6 +55,11 @@ fn mask_length(address: IpAddr, mask: IpAddr) -> Option<u8> {
     }
 }
 
+/// The text without a byte order mark, and with a line feed for every kind of line end.
+pub(super) fn plain_lines(text: &str) -> String {
+    text.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n")
+}
+
 fn is_separator(c: char) -> bool {
     c.is_whitespace() || matches!(c, ',' | ';')
 }

@@ -44,7 +44,7 @@ impl PrefixGroups {
         let (mut names, mut columns) = (Vec::new(), None::<ListColumns>);
         // macOS writes an accent as a character of its own, and the name would be another group's.
         let text = ComposingNormalizerBorrowed::new_nfc().normalize(text);
-        let text = text.trim_start_matches('\u{feff}').replace("\r\n", "\n").replace('\r', "\n");
+        let text = line::plain_lines(&text);
         let (mut rest, mut next_line) = (&text[..], 1);
         while let Some(first_line) = rest.lines().next() {
             let content = line::content(first_line);

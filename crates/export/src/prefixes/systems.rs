@@ -8,7 +8,7 @@ use maxminddb::{MaxMindDbError, Reader};
 use serde::Deserialize;
 
 use super::PrefixError;
-use super::line::{AddressRange, next_field, parse_prefix};
+use super::line::{AddressRange, next_field, parse_prefix, plain_lines};
 use super::ranges::{AddressBlock, AddressMap};
 
 /// Tables give this number to addresses that nobody announces.
@@ -62,7 +62,8 @@ impl AutonomousSystems {
 }
 
 fn text_entries(text: &str) -> Result<Vec<AddressBlock>, PrefixError> {
-    let lines = text.trim_start_matches('\u{feff}').lines().map(str::trim).zip(1..);
+    let text = plain_lines(text);
+    let lines = text.lines().map(str::trim).zip(1..);
     let is_titles = |text: &str, line| line == 1 && !next_field(text).0.contains(['.', ':']);
     lines
         .filter(|&(text, line)| !(text.is_empty() || text.starts_with(['#', ';']) || is_titles(text, line)))
@@ -77,13 +78,22 @@ fn text_entries(text: &str) -> Result<Vec<AddressBlock>, PrefixError> {
 fn parse_line(text: &str) -> Result<(AddressRange, u32), String> {
     let (first, after_first) = next_field(text);
     let (second, after_second) = next_field(after_first);
-    let (block, origins) = match (first.parse::<IpAddr>(), second.parse::<IpAddr>()) {
+    let (block, rest) = match (first.parse::<IpAddr>(), second.parse::<IpAddr>()) {
         (Ok(first), Ok(last)) if first <= last && first.is_ipv4() == last.is_ipv4() => {
-            (AddressRange { first, last }, next_field(after_second).0)
+            (AddressRange { first, last }, after_second)
         }
-        (Ok(_), _) => (parse_prefix(&format!("{first}/{second}"))?.into(), next_field(after_second).0),
-        (Err(_), _) => (parse_prefix(first)?.into(), second),
+        (Ok(_), _) => (parse_prefix(&format!("{first}/{second}"))?.into(), after_second),
+        (Err(_), _) => (parse_prefix(first)?.into(), after_first),
     };
+    let (origins, after) = next_field(rest);
+    let is_quoted = rest[..rest.len() - after.len() - origins.len()].ends_with('"');
+    let is_thousands = |digits: &str| digits.len() == 3 && digits.bytes().all(|byte| byte.is_ascii_digit());
+    let is_set_off = after.starts_with(['\u{a0}', '\u{202f}']) || is_quoted && after.starts_with([',', ' ']);
+    if origins.len() <= 3 && is_set_off && is_thousands(next_field(after).0) {
+        return Err(format!(
+            "the number that begins with {origins} seems to have separators of thousands; leave them out"
+        ));
+    }
     // Several origins are written `64500_64501` or `{64500,64501}`.
     let origin = origins.trim_start_matches('{').split(['_', '}']).next().unwrap_or_default();
     Ok((block, AutonomousSystems::parse_number(origin)?))
@@ -92,8 +102,17 @@ fn parse_line(text: &str) -> Result<(AddressRange, u32), String> {
 /// The two ways in which MMDB files give the number.
 #[derive(Deserialize)]
 struct MmdbRecord<'a> {
-    autonomous_system_number: Option<u32>,
-    asn: Option<&'a str>,
+    #[serde(borrow)]
+    autonomous_system_number: Option<MmdbNumber<'a>>,
+    #[serde(borrow)]
+    asn: Option<MmdbNumber<'a>>,
+}
+
+#[derive(Deserialize)]
+#[serde(untagged)]
+enum MmdbNumber<'a> {
+    Integer(u32),
+    Text(&'a str),
 }
 
 fn mmdb_entries(file: &[u8]) -> Result<Vec<AddressBlock>, MaxMindDbError> {
@@ -101,8 +120,10 @@ fn mmdb_entries(file: &[u8]) -> Result<Vec<AddressBlock>, MaxMindDbError> {
     for found in reader.networks(Default::default())? {
         let found = found?;
         let Some(record) = found.decode::<MmdbRecord>()? else { continue };
-        let number =
-            record.autonomous_system_number.or_else(|| AutonomousSystems::parse_number(record.asn?).ok());
+        let number = record.autonomous_system_number.or(record.asn).and_then(|number| match number {
+            MmdbNumber::Integer(number) => Some(number),
+            MmdbNumber::Text(text) => AutonomousSystems::parse_number(text).ok(),
+        });
         let network = found.network()?;
         let block = IpNet::new_assert(network.ip(), network.prefix()).into();
         entries.extend(number.map(|value| AddressBlock { block, value, line: 0 }));
