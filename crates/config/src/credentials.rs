@@ -108,6 +108,10 @@ impl Authority {
         &self.certificate
     }
 
+    pub fn hash_key(&self) -> [u8; 16] {
+        self.hash_key
+    }
+
     pub fn to_pem(&self) -> String {
         let key = self.issuer.key().serialize_der();
         encode(&[(CERTIFICATE, &self.certificate), (PRIVATE_KEY, &key), (HASH_KEY, &self.hash_key)])

@@ -1,6 +1,6 @@
 //! A cluster's directory: the configuration file, the authority, and one credentials file per party.
 
-use std::fs::{DirBuilder, OpenOptions};
+use std::fs::{DirBuilder, File, OpenOptions};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
@@ -41,7 +41,7 @@ pub fn create_valid_for(dir: &Path, config: &Config, valid_for: Duration) -> Res
     }
     let path = authority_path(dir);
     let authority = Authority::generate().map_err(|error| ConfigError::file(&path, error))?;
-    write_new(&path, &authority.to_pem(), SECRET_MODE)?.sync_all().map_err(ConfigError::io(&path))?;
+    write_new(&path, &authority.to_pem(), SECRET_MODE)?;
     for identity in config.identities() {
         let path = credentials_path(dir, &identity);
         let text = authority.issue(&identity, terms).map_err(|error| ConfigError::file(&path, error))?;
@@ -49,7 +49,11 @@ pub fn create_valid_for(dir: &Path, config: &Config, valid_for: Duration) -> Res
     }
     let ticket = dir.join(TICKET_FILE);
     std::fs::write(&ticket, TICKET_TEXT).map_err(ConfigError::io(&ticket))?;
-    write_new(&dir.join(FILE_NAME), &render::render(config), 0o644).map(drop)
+    write_new(&dir.join(FILE_NAME), &render::render(config), 0o644)?;
+    for folder in [AUTHORITY_DIR, CREDENTIALS_DIR, "."].map(|name| dir.join(name)) {
+        File::open(&folder).and_then(|folder| folder.sync_all()).map_err(ConfigError::io(&folder))?;
+    }
+    Ok(())
 }
 
 pub fn has_ticket(dir: &Path) -> bool {
@@ -59,7 +63,7 @@ pub fn has_ticket(dir: &Path) -> bool {
 /// Once this has succeeded, no crash brings the ticket back. It fails if there is none.
 pub fn remove_ticket(dir: &Path) -> std::io::Result<()> {
     std::fs::remove_file(dir.join(TICKET_FILE))?;
-    std::fs::File::open(dir)?.sync_all()
+    File::open(dir)?.sync_all()
 }
 
 pub(crate) fn authority_path(dir: &Path) -> PathBuf {
@@ -70,13 +74,12 @@ pub(crate) fn credentials_path(dir: &Path, identity: &Identity) -> PathBuf {
     dir.join(CREDENTIALS_DIR).join(format!("{}.pem", identity.label()))
 }
 
-fn write_new(path: &Path, text: &str, mode: u32) -> Result<std::fs::File, ConfigError> {
+fn write_new(path: &Path, text: &str, mode: u32) -> Result<(), ConfigError> {
     let mut file = match OpenOptions::new().write(true).create_new(true).mode(mode).open(path) {
         Err(error) if error.kind() == ErrorKind::AlreadyExists => {
             return Err(ConfigError::file(path, "already exists, and is never overwritten"));
         }
         opened => opened.map_err(ConfigError::io(path))?,
     };
-    file.write_all(text.as_bytes()).map_err(ConfigError::io(path))?;
-    Ok(file)
+    file.write_all(text.as_bytes()).and_then(|()| file.sync_all()).map_err(ConfigError::io(path))
 }

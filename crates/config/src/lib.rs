@@ -42,6 +42,8 @@ pub const MIN_MEMORY: ByteSize = ByteSize::mib(32);
 pub struct Config {
     /// The directory that holds the file. Set by [`Config::load`]; [`create`] ignores it.
     pub dir: PathBuf,
+    /// The path by which `dir` was reached, if that is another. Files that are watched follow a link in it that is switched.
+    pub linked_dir: Option<PathBuf>,
     pub shards: u16,
     pub batch: Duration,
     pub idle_timeout: Duration,
@@ -119,6 +121,7 @@ impl Default for Config {
             resume_window: crosstap_timing::DEFAULT_RESUME_WINDOW.to_duration(),
             max_skew: Duration::from_millis(250),
             max_lag: crosstap_timing::DEFAULT_MAX_LAG.to_duration(),
+            linked_dir: None,
             commit_interval: crosstap_timing::DEFAULT_COMMIT_INTERVAL.to_duration(),
             failure_timeout: crosstap_timing::DEFAULT_FAILURE_TIMEOUT.to_duration(),
             sink: "records".into(),
@@ -144,8 +147,9 @@ impl Config {
         let mut dir = std::path::absolute(&path).map_err(ConfigError::io(&path))?;
         dir.pop();
         // The cluster state holds the sink's path, which must not depend on how the file was reached.
-        let dir = dir.canonicalize().map_err(ConfigError::io(&path))?;
-        parse::parse(&text, dir).map_err(|fault| match fault.offset {
+        let real_dir = dir.canonicalize().map_err(ConfigError::io(&path))?;
+        let linked_dir = Some(dir).filter(|dir| *dir != real_dir);
+        parse::parse(&text, real_dir, linked_dir).map_err(|fault| match fault.offset {
             Some(offset) => {
                 let line = parse::line_number(&text, offset);
                 ConfigError::Line { path, line, message: fault.message }
@@ -156,7 +160,7 @@ impl Config {
 
     /// Holds settings that are in no file to the ranges and relations of those that are.
     pub fn check(&self) -> Result<(), ConfigError> {
-        let parsed = parse::parse(&render::render(self), self.dir.clone());
+        let parsed = parse::parse(&render::render(self), self.dir.clone(), None);
         parsed.map(drop).map_err(|fault| ConfigError::Setting(fault.message))
     }
 
@@ -167,7 +171,7 @@ impl Config {
     }
 
     pub fn credentials_path(&self, identity: &Identity) -> PathBuf {
-        directory::credentials_path(&self.dir, identity)
+        directory::credentials_path(self.linked_dir.as_ref().unwrap_or(&self.dir), identity)
     }
 
     /// Who a program that only reads runs as: `preferred`, unless only the other such party's file can be read here.

@@ -98,7 +98,8 @@ struct RawTap {
 }
 
 /// Parses a file that lies in `dir`.
-pub(crate) fn parse(text: &str, dir: PathBuf) -> Result<Config, ConfigFault> {
+pub(crate) fn parse(text: &str, dir: PathBuf, linked_dir: Option<PathBuf>) -> Result<Config, ConfigFault> {
+    let watched = |path| linked_dir.as_ref().unwrap_or(&dir).join(path);
     let syntax = |error: toml::de::Error| {
         let offset = error.span().map(|span| span.start);
         let line = offset.and_then(|offset| text.lines().nth(line_number(text, offset) - 1));
@@ -145,12 +146,13 @@ pub(crate) fn parse(text: &str, dir: PathBuf) -> Result<Config, ConfigFault> {
         },
         keep_records: retention_period("keep-records", &file.keep_records)?,
         keep_summaries: retention_period("keep-summaries", &file.keep_summaries)?,
-        prefix_groups: file.prefix_groups.as_ref().map(|path| dir.join(path)),
-        autonomous_systems: file.autonomous_systems.as_ref().map(|path| dir.join(path)),
+        prefix_groups: file.prefix_groups.as_ref().map(watched),
+        autonomous_systems: file.autonomous_systems.as_ref().map(watched),
         memory: file.memory.as_ref().map(memory).transpose()?,
         nodes: nodes(&file.node)?,
         taps: taps(&file.tap)?,
         dir,
+        linked_dir,
     };
 
     one_spelling(

@@ -36,6 +36,7 @@ pub fn renew(dir: &Path, party: &Identity, valid_for: Duration) -> Result<PathBu
     if former.as_ref().is_some_and(|former| former.authority != authority.certificate()) {
         return Err(ConfigError::file(&path, "belongs to another cluster than ca/, so it was left as it is"));
     }
+    check_hash_key(dir, &authority)?;
     let former = former.and_then(|former| Certificate::parse(&former.certificate));
     let known = read_revocations(&revocations_path(dir))?.into_iter().chain(former);
     let latest = known.filter(|known| known.party == *party).map(|known| known.generation).max();
@@ -47,14 +48,29 @@ pub fn renew(dir: &Path, party: &Identity, valid_for: Duration) -> Result<PathBu
     Ok(path)
 }
 
+/// Nothing in the authority's file shows that its hash key is sound, but the credentials that it has issued do.
+fn check_hash_key(dir: &Path, authority: &Authority) -> Result<(), ConfigError> {
+    let all = issued(dir).filter_map(|party| Credentials::load(&credentials_path(dir, &party), &party).ok());
+    let keys =
+        Vec::from_iter(all.filter(|own| own.authority == authority.certificate()).map(|own| own.hash_key()));
+    if keys.is_empty() || keys.contains(&authority.hash_key()) {
+        return Ok(());
+    }
+    let message = "its hash key is that of no file in credentials/, so it or they are damaged; restore it, or remove them";
+    Err(ConfigError::file(&authority_path(dir), message))
+}
+
+/// The parties that have credentials in `dir`.
+fn issued(dir: &Path) -> impl Iterator<Item = Identity> {
+    let files = fs::read_dir(dir.join(CREDENTIALS_DIR)).into_iter().flatten().flatten();
+    files.filter_map(|file| Identity::from_label(file.file_name().to_str()?.strip_suffix(".pem")?))
+}
+
 /// The parties that `labels` name, as their files are named. [`ALL_PARTIES`] gives those that the configuration in
 /// `dir` lists, and those that have credentials there.
 pub fn parties_named(dir: &Path, labels: &[String]) -> Result<BTreeSet<Identity>, ConfigError> {
     let config = dir.join(FILE_NAME).exists().then(|| Config::load(dir)).transpose()?;
-    let files = fs::read_dir(dir.join(CREDENTIALS_DIR)).into_iter().flatten().flatten();
-    let issued =
-        files.filter_map(|file| Identity::from_label(file.file_name().to_str()?.strip_suffix(".pem")?));
-    let known: BTreeSet<_> = config.iter().flat_map(Config::identities).chain(issued).collect();
+    let known: BTreeSet<_> = config.iter().flat_map(Config::identities).chain(issued(dir)).collect();
     let mut parties = BTreeSet::new();
     for label in labels {
         match Identity::from_label(label) {

@@ -18,6 +18,8 @@ pub type LinkMessages = (Greeting, Result<Acceptance, Refusal>, TrustNotice);
 pub struct Greeting {
     pub clock_s: u64,
     pub revocations_digest: u64,
+    /// No signature covers the hash key, and a party with another one would put connections in other shards.
+    pub hash_key_digest: u64,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -15,6 +15,7 @@ use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use rustls::pki_types::ServerName;
 use rustls::{AlertDescription, ConnectionCommon};
+use siphasher::sip::SipHasher;
 use socket2::{SockRef, TcpKeepalive};
 use tokio::net::TcpStream;
 use tokio::time::{sleep, timeout};
@@ -137,6 +138,15 @@ impl Tls {
             .map_err(|e| io::Error::new(e.kind(), format!("node {node_name} at {address}: {e}")))
     }
 
+    fn greeting(&self, revocations_digest: u64) -> Greeting {
+        let hasher = SipHasher::new_with_key(&self.trust.keys().credentials.hash_key());
+        Greeting {
+            clock_s: clock_s(),
+            revocations_digest,
+            hash_key_digest: hasher.hash(b"a link's greeting"),
+        }
+    }
+
     /// The caller's part after TLS. Returns revocations that the node is known to have.
     async fn greet(
         &self,
@@ -148,8 +158,7 @@ impl Tls {
         if known.covers(node) {
             return Err(Refusal::Revoked.of(&node.party));
         }
-        handshake::send(stream, &Greeting { clock_s: clock_s(), revocations_digest: known.digest(scope) })
-            .await?;
+        handshake::send(stream, &self.greeting(known.digest(scope))).await?;
         let verdict: Result<Acceptance, Refusal> = handshake::receive(stream, LIST_BYTES).await?;
         let Acceptance { greeting, successors } = verdict.map_err(|refusal| refusal.of(me))?;
         self.trust.learn(&successors)?;
@@ -189,9 +198,15 @@ impl Tls {
     ) -> io::Result<Revocations> {
         let theirs: Greeting = handshake::receive(stream, SMALL_BYTES).await?;
         let (scope, known) = (RevocationScope::of(&caller.party), self.trust.revocations());
-        let allowed = if service.admits(&caller.party) { Ok(()) } else { Err(Refusal::WrongService) };
+        let greeting = self.greeting(known.digest(scope));
+        let allowed = if !service.admits(&caller.party) {
+            Err(Refusal::WrongService)
+        } else if theirs.hash_key_digest != greeting.hash_key_digest {
+            Err(Refusal::OtherHashKey)
+        } else {
+            Ok(())
+        };
         let verdict = allowed.and_then(|()| self.trust.judge(caller, theirs.clock_s)).map(|()| {
-            let greeting = Greeting { clock_s: clock_s(), revocations_digest: known.digest(scope) };
             let agree = greeting.revocations_digest == theirs.revocations_digest;
             let successors = if agree { Vec::new() } else { known.since(&Revocations::default(), scope) };
             Acceptance { greeting, successors }

@@ -1,7 +1,8 @@
 //! Reads the operator's prefix groups and table of autonomous systems, and reads them again when they change.
 
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
-use std::time::{Duration, SystemTime};
+use std::time::Duration;
 
 use anyhow::Context;
 use crosstap_config::Config;
@@ -10,8 +11,8 @@ use crosstap_sink::off_thread;
 
 const WATCH_INTERVAL: Duration = Duration::from_secs(5);
 
-/// Each file's time and length, if it can be read.
-type Stamps = [Option<(SystemTime, u64)>; 2];
+/// Each file's inode, length and time of change, if it is there. Unlike the time of modification, no copy keeps that.
+type Stamps = [Option<(u64, u64, i64, i64)>; 2];
 
 /// The two files, and how they were when they were last read and last looked at.
 #[derive(Clone)]
@@ -60,13 +61,21 @@ impl AddressLists {
     /// Reads changed files once they are as they were at the last call, since half a list can look like a whole one.
     fn reload(&mut self) -> Option<anyhow::Result<PrefixGroups>> {
         let now = self.stamps();
-        (std::mem::replace(&mut self.seen, now) == now && now != self.read).then(|| self.load())
+        let outcome =
+            (std::mem::replace(&mut self.seen, now) == now && now != self.read).then(|| self.load());
+        // A failure to read may pass while the file stays as it is.
+        let may_pass =
+            |error: &anyhow::Error| error.downcast_ref().and_then(std::io::Error::raw_os_error).is_some();
+        if matches!(&outcome, Some(Err(error)) if may_pass(error)) {
+            self.read = Stamps::default();
+        }
+        outcome
     }
 
     fn stamps(&self) -> Stamps {
         [&self.prefix_groups, &self.autonomous_systems].map(|path| {
             let file = std::fs::metadata(path.as_ref()?).ok()?;
-            Some((file.modified().ok()?, file.len()))
+            Some((file.ino(), file.len(), file.ctime(), file.ctime_nsec()))
         })
     }
 }
@@ -109,5 +118,37 @@ mod tests {
         assert!(lists.reload().is_none());
         assert!(format!("{:#}", lists.reload().unwrap().unwrap_err()).contains("line 1"));
         assert!(lists.reload().is_none());
+    }
+
+    #[test]
+    fn a_list_that_cannot_be_read_is_tried_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut lists = AddressLists::new(Some(folder.path().into()), None);
+        assert!(lists.reload().is_none());
+        assert!(lists.reload().unwrap().is_err() && lists.reload().is_some());
+    }
+
+    #[test]
+    fn lists_and_credentials_follow_a_link_that_is_switched_and_the_sink_stays() {
+        let root = tempfile::tempdir().unwrap();
+        let link = root.path().join("current");
+        let deploy = |name: &str| {
+            let dir = root.path().join(name);
+            std::fs::create_dir(&dir).unwrap();
+            let settings =
+                "prefix-groups = 'groups'\n[[node]]\nname = 'n1'\naddress = '127.0.0.1:1'\nvoter = true\n";
+            std::fs::write(dir.join("crosstap.toml"), settings).unwrap();
+            std::fs::write(dir.join("groups"), format!("10.0.0.0/8 {name}")).unwrap();
+            _ = std::fs::remove_file(&link);
+            std::os::unix::fs::symlink(dir, &link).unwrap();
+        };
+        deploy("old");
+        let config = Config::load(&link).unwrap();
+        assert!(config.sink.contains("/old/"));
+        let mut lists = AddressLists::of(&config);
+        lists.load().unwrap();
+        deploy("new");
+        assert_eq!(lists.reload().or_else(|| lists.reload()).unwrap().unwrap().names(), ["new"]);
+        assert!(config.credentials_path(&crosstap_config::Identity::Admin).starts_with(&link));
     }
 }

@@ -138,3 +138,25 @@ fn bench_checks_its_answers_and_ends_with_its_figure() {
     let figure = text.lines().last().unwrap().strip_suffix(" packets per CPU-second").unwrap();
     assert!(figure.parse::<u64>().unwrap() > 0);
 }
+
+#[test]
+fn init_syncs_every_file_and_folder_that_a_start_needs() {
+    let strace = || std::process::Command::new("strace");
+    if strace().arg("-V").output().is_err() {
+        return crosstap_testkit::skip("strace is not installed");
+    }
+    let dir = tempfile::tempdir().unwrap();
+    let init = crosstap("init c --node n1=127.0.0.1:1 --tap a");
+    let trace = succeed(
+        strace()
+            .args(["-y", "-e", "trace=fsync"])
+            .arg(init.get_program())
+            .args(init.get_args())
+            .current_dir(&dir),
+    );
+    for path in
+        ["c", "c/crosstap.toml", "c/ca", "c/ca/authority.pem", "c/credentials", "c/credentials/tap-a.pem"]
+    {
+        assert!(trace.contains(&format!("/{path}>)")), "{path} is not synced: {trace}");
+    }
+}

@@ -40,6 +40,7 @@ pub enum Refusal {
     Revoked,
     Expired,
     WrongService,
+    OtherHashKey,
 }
 
 impl Refusal {
@@ -51,6 +52,9 @@ impl Refusal {
                 party.label()
             ),
             Refusal::WrongService => format!("{party} may not use this service"),
+            Refusal::OtherHashKey => format!(
+                "the credentials of {party} and of the node that it called differ in their hash key, so one file is damaged; install it again"
+            ),
         })
     }
 }

@@ -110,6 +110,27 @@ async fn another_clusters_peer_is_turned_away() {
 }
 
 #[tokio::test]
+async fn a_damaged_hash_key_opens_no_link_and_is_not_passed_on_by_a_renewal() {
+    let damage = |path: std::path::PathBuf| {
+        let mut text = std::fs::read_to_string(&path).unwrap();
+        let at = text.rfind("\n-----END").unwrap() - 10;
+        text.replace_range(at..=at, if &text[at..=at] == "A" { "B" } else { "A" });
+        std::fs::write(path, text).unwrap();
+    };
+    let (cluster, party) = (Cluster::new(), tap("tap-A"));
+    let renew = || crosstap_config::renew(&cluster.config.dir, &party, crosstap_config::DEFAULT_VALIDITY);
+    damage(cluster.config.credentials_path(&party));
+    let (near, far) = meet(&cluster.tls(&party), &cluster.tls(&node("n1")), Service::Feed).await;
+    assert!(far.is_err() && near.unwrap_err().to_string().contains("differ in their hash key"));
+    renew().unwrap();
+    cluster.link().await;
+
+    damage(cluster.config.dir.join("ca/authority.pem"));
+    assert!(renew().unwrap_err().to_string().contains("hash key"));
+    cluster.link().await;
+}
+
+#[tokio::test]
 async fn credentials_issued_later_are_accepted() {
     let cluster = Cluster::new();
     crosstap_config::issue(&cluster.config.dir, &tap("late"), crosstap_config::DEFAULT_VALIDITY).unwrap();
