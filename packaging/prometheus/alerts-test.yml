@@ -396,3 +396,19 @@ tests:
         exp_alerts:
           - exp_labels: {job: crosstap-ship, instance: a, severity: warning}
             exp_annotations: {summary: "The shipper at a is down or cannot deliver some files, which retention therefore spares."}
+
+  - name: an alert lasts while no leader is scraped, and ends with its cause
+    interval: 15s
+    input_series:
+      - series: 'crosstap_cluster_member_up{job="crosstap", instance="a", node="c"}'
+        values: 0x11 stale
+      - series: 'crosstap_cluster_member_up{job="crosstap", instance="b", node="c"}'
+        values: _x14 0x5 1x10
+    alert_rule_test:
+      - alertname: CrosstapNodeDown
+        eval_time: 3m15s
+        exp_alerts: &node_down
+          - exp_labels: {job: crosstap, node: c, severity: warning}
+            exp_annotations: {summary: The cluster is going on without node c.}
+      - {alertname: CrosstapNodeDown, eval_time: 4m, exp_alerts: *node_down}
+      - {alertname: CrosstapNodeDown, eval_time: 5m15s}

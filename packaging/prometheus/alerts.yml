@@ -6,6 +6,13 @@
 groups:
   - name: crosstap
     rules:
+      # The leader's series are absent until its successor is scraped. For up to a minute, alerts then stay as they were.
+      - record: crosstap:held_alerts
+        expr: >
+          max by (job, alertname, node, tap) (ALERTS)
+          and on (job) last_over_time(crosstap_cluster_member_up[1m])
+          unless on (job) crosstap_cluster_member_up
+
       - alert: CrosstapNoLeader
         expr: max by (job) (up{job=~"crosstap.*", job!~".*(console|ship).*"}) unless max by (job) (crosstap_node_leader) == 1
         for: 20s
@@ -28,7 +35,9 @@ groups:
           summary: "{{ $labels.instance }} is not ready while others are. Its /health says why."
 
       - alert: CrosstapNodeDown
-        expr: max by (job, node) (crosstap_cluster_member_up) == 0
+        expr: >
+          max by (job, node) (crosstap_cluster_member_up) == 0
+          or max by (job, node) (crosstap:held_alerts{alertname="CrosstapNodeDown"})
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -38,46 +47,59 @@ groups:
         expr: >
           changes(max by (job) (crosstap_cluster_committed_seconds)[1m:10s]) == 0
           and on (job) count by (job) (crosstap_tap_state{state="live"})
+          or max by (job) (crosstap:held_alerts{alertname="CrosstapCommitsStalled"})
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: Taps are live, but some shard has committed nothing for a minute.
 
       - alert: CrosstapDataUnreadable
-        expr: max by (job) (crosstap_cluster_unreadable_shards + crosstap_cluster_unreadable_files) > 0
+        expr: >
+          max by (job) (crosstap_cluster_unreadable_shards + crosstap_cluster_unreadable_files) > 0
+          or max by (job) (crosstap:held_alerts{alertname="CrosstapDataUnreadable"})
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: Both copies of a shard's state or of an unpublished file are out of reach.
 
       - alert: CrosstapShardStopped
-        expr: max by (job) (crosstap_cluster_stopped_shards) > 0
+        expr: >
+          max by (job) (crosstap_cluster_stopped_shards) > 0
+          or max by (job) (crosstap:held_alerts{alertname="CrosstapShardStopped"})
         labels: {severity: critical}
         annotations:
           summary: A panic or a hang has stopped a shard, which refuses its packets. See crosstap status.
 
       - alert: CrosstapShardsPaused
-        expr: max by (job) (crosstap_cluster_paused_shards) > 0
+        expr: >
+          max by (job) (crosstap_cluster_paused_shards) > 0
+          or max by (job) (crosstap:held_alerts{alertname="CrosstapShardsPaused"})
         labels: {severity: critical}
         annotations:
           summary: The nodes cannot carry all the traffic, so some shards are paused. Add nodes, or widen their links.
 
       - alert: CrosstapTimeAhead
-        expr: max by (job) (crosstap_cluster_time_ahead_seconds) > 0
+        expr: >
+          max by (job) (crosstap_cluster_time_ahead_seconds) > 0
+          or max by (job) (crosstap:held_alerts{alertname="CrosstapTimeAhead"})
         for: 30s
         labels: {severity: critical}
         annotations:
           summary: The cluster's time is in the future, so it refuses live packets. See crosstap status.
 
       - alert: CrosstapNodeClockWrong
-        expr: max by (job, node) (crosstap_cluster_member_clock_error_seconds) != 0
+        expr: >
+          max by (job, node) (crosstap_cluster_member_clock_error_seconds) != 0
+          or max by (job, node) (crosstap:held_alerts{alertname="CrosstapNodeClockWrong"})
         for: 2m
         labels: {severity: warning}
         annotations:
           summary: The clock of node {{ $labels.node }} is outvoted. A second wrong clock may not be.
 
       - alert: CrosstapCopiesMissing
-        expr: max by (job) (crosstap_cluster_pieces_short_of_copies) > 0
+        expr: >
+          max by (job) (crosstap_cluster_pieces_short_of_copies) > 0
+          or max by (job) (crosstap:held_alerts{alertname="CrosstapCopiesMissing"})
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -95,13 +117,16 @@ groups:
         expr: >
           max by (job) (crosstap_cluster_outbox_files)
           > 10 * count by (job) (max by (job, node) (crosstap_cluster_member_up))
+          or max by (job) (crosstap:held_alerts{alertname="CrosstapSinkBehind"})
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: Records are piling up in the outbox. Check the sink.
 
       - alert: CrosstapRecordsOverdue
-        expr: max by (job) (crosstap_cluster_overdue_records) > 0
+        expr: >
+          max by (job) (crosstap_cluster_overdue_records) > 0
+          or max by (job) (crosstap:held_alerts{alertname="CrosstapRecordsOverdue"})
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -120,14 +145,18 @@ groups:
           summary: Nodes are short of memory, and are evicting connections.
 
       - alert: CrosstapTapMissing
-        expr: max by (job, tap) (crosstap_tap_state{state=~"missing|awaited|silent"})
+        expr: >
+          max by (job, tap) (crosstap_tap_state{state=~"missing|awaited|silent"})
+          or max by (job, tap) (crosstap:held_alerts{alertname="CrosstapTapMissing"})
         for: 1m
         labels: {severity: critical}
         annotations:
           summary: Tap {{ $labels.tap }} is not feeding. Reports go on with the other taps once it is given up on. Retire it only if it is gone for good.
 
       - alert: CrosstapTapRefused
-        expr: max by (job, tap) (crosstap_tap_all_refused) == 1
+        expr: >
+          max by (job, tap) (crosstap_tap_all_refused) == 1
+          or max by (job, tap) (crosstap:held_alerts{alertname="CrosstapTapRefused"})
         for: 30s
         labels: {severity: critical}
         annotations:
@@ -137,6 +166,7 @@ groups:
         expr: >
           max by (job, tap) (crosstap_tap_spool_full) == 1
           or increase(max by (job, tap) (crosstap_tap_unspooled_packets_total)[10m:15s]) > 0
+          or max by (job, tap) (crosstap:held_alerts{alertname="CrosstapSpoolFull"})
         labels: {severity: critical}
         annotations:
           summary: The spool of tap {{ $labels.tap }} cannot keep the packets that are not counted.
@@ -157,6 +187,7 @@ groups:
         expr: >
           max by (job, tap) (crosstap_tap_lag_seconds) > 5
           and on (job, tap) crosstap_tap_state{state="live"}
+          or max by (job, tap) (crosstap:held_alerts{alertname="CrosstapTapLagging"})
         for: 2m
         labels: {severity: warning}
         annotations:
@@ -256,6 +287,14 @@ groups:
           summary: Link {{ $labels.link }} has dropped everything.
           console: '{{ or $labels.console (print "http://" $labels.instance) }}/?view=links&link={{ urlquery $labels.link }}&range=15m'
 
+      # The share that succeeds. A flood's evictions make it unknown, but they take mostly failed attempts, so the share among
+      # the rest is then too high if anything. What a tap's gap leaves can err either way.
+      - record: crosstap:traffic_established_ratio:at_most
+        expr: >
+          crosstap_traffic_established_ratio
+          or (1 - crosstap_traffic_failed_attempts / crosstap_traffic_attempts)
+            and on () increase(max by (job) (crosstap_cluster_evicted_records_total)[3m:15s]) > 0
+
       # More customers raise the attempts too, but do not lower the share that succeeds.
       # The second case needs no usual figure, so it holds from the first minute and through a long flood.
       - record: crosstap:traffic_failed_attempts:flooded
@@ -263,7 +302,7 @@ groups:
           crosstap_traffic_failed_attempts >= 3000 and crosstap:traffic_watched
           and (
             crosstap:traffic_attempts:estimated > 1.5 * crosstap:traffic_attempts:usual
-              unless crosstap_traffic_established_ratio >= 0.7 * crosstap:traffic_established_ratio:usual
+              and crosstap:traffic_established_ratio:at_most < 0.7 * crosstap:traffic_established_ratio:usual
             or crosstap_traffic_established_ratio{by="total"} < 0.02
           )
 

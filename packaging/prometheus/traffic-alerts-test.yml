@@ -216,3 +216,29 @@ tests:
             exp_annotations:
               summary: The console at c:8470 has no recent traffic figures, so no traffic alert can fire.
               console: https://tcp.example/?view=health&range=15m
+
+  - name: more attempts with an unknown share are no flood, unless they cause evictions and most of the rest fail
+    interval: 1m
+    input_series:
+      - series: 'crosstap_traffic_minute_end_seconds{job="crosstap-console", instance="c:8470"}'
+        values: -40+60x20
+      - series: 'crosstap_traffic_whole{job="crosstap-console", instance="c:8470", by="total"}'
+        values: 1x5 0 0 0
+      - series: 'crosstap_traffic_attempts{job="crosstap-console", instance="c:8470", by="total"}'
+        values: 100000x5 300000x2
+      - series: 'crosstap_traffic_failed_attempts{job="crosstap-console", instance="c:8470", by="total"}'
+        values: 50000x5 150000 150000 280000
+      - series: 'crosstap_traffic_established_ratio{job="crosstap-console", instance="c:8470", by="total"}'
+        values: 0.5x5 stale
+      - series: 'crosstap_cluster_evicted_records_total{job="crosstap", instance="a"}'
+        values: 0x6 100000 200000
+    alert_rule_test:
+      - {alertname: CrosstapSynFlood, eval_time: 6m45s}
+      - {alertname: CrosstapSynFlood, eval_time: 7m45s}
+      - alertname: CrosstapSynFlood
+        eval_time: 8m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: crosstap-console, instance: "c:8470", by: total}
+            exp_annotations:
+              summary: 280k attempts to connect failed in a minute at all taps, as in a SYN flood.
+              console: http://c:8470/?view=overview&range=15m
