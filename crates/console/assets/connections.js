@@ -143,7 +143,7 @@ function recordTable(records, empty) {
     ["Handshake, path", (r) => lines([beginning(r), concluded(r, "path")])],
     ["Out at", (r) => lines(r.words.routes[0])],
     ["Back at", (r) => lines(r.words.routes[1])],
-    ["#Payload", (r) => atLeast(r, bytes(r.c2s_bytes + r.s2c_bytes - (r.c2s_retransmitted_bytes ?? 0) - (r.s2c_retransmitted_bytes ?? 0)))],
+    ["#Payload", (r) => atLeast(r, bytes(r.words.payload_bytes))],
     ["#Resent", resent],
     ["#Lowest RTT", (r) => millis(r.rtt_min_us)],
     ["Partial", (r) => (r.partial_scope === "other_taps" && !r.partial_reasons.some((reason) => ["unwatched", "skipped_tunnel"].includes(reason)) ? "other taps only"

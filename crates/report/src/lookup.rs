@@ -138,6 +138,7 @@ impl RecordFilter {
                 .time
                 .overlaps(if self.active { record.first_seen } else { record.last_seen }..=record.last_seen)
             && self.passes_handshake(record.handshake)
+            && !(self.established && record.is_attempt())
             && self.path.is_none_or(|path| path == record.path)
             && (!self.retransmitted || record.c2s.retransmissions.max(record.s2c.retransmissions) > Some(0))
             && (!self.partial || !record.partial_reasons.is_empty())

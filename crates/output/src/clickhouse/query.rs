@@ -154,6 +154,13 @@ fn other_conditions(filter: &RecordFilter) -> Vec<String> {
         to.map(|to| format!("{} < {}", if *active { "first_seen" } else { "last_seen" }, time(to))),
         handshake.map(|handshake| format!("handshake = '{}'", handshake.as_str())),
         established.then(|| all(failed.map(|kind| format!("handshake != '{}'", kind.as_str())).collect())),
+        // The later pieces of a failed handshake are `midstream`. See `Record::is_attempt`.
+        established.then(|| {
+            let has_only_retries = either(&|side| {
+                format!("({side}_retransmissions IS NOT NULL AND {side}_lost_before_tap IS NULL)")
+            });
+            format!("NOT (handshake = 'midstream' AND {has_only_retries})")
+        }),
         path.map(|path| format!("path = '{}'", path.as_str())),
         link.as_ref().map(|link| either(&|side| lost_on(side, link))),
         retransmitted.then(|| either(&|side| format!("{side}_retransmissions > 0"))),

@@ -1,7 +1,7 @@
 //! What a record shows of the packets to one of its endpoints.
 
 use crosstap_export::Labels;
-use crosstap_record::{Direction, Record};
+use crosstap_record::{Direction, Ending, Handshake, Record};
 use crosstap_timing::Micros;
 
 use super::tap_names;
@@ -81,9 +81,18 @@ impl DirectionView<'_> {
     }
 
     /// The payload without retransmissions, with what only the taps missed.
-    fn data_bytes(&self) -> u64 {
-        let new_bytes = self.own.bytes.saturating_sub(self.own.retransmitted_bytes.unwrap_or(0));
-        new_bytes.saturating_add(self.own.gap_bytes.unwrap_or(0))
+    pub fn data_bytes(&self) -> u64 {
+        let Direction { bytes, retransmitted_bytes, gap_bytes, first_seq, last_seq, .. } = *self.own;
+        let most = bytes.saturating_add(gap_bytes.unwrap_or(0));
+        let estimate = most - retransmitted_bytes.unwrap_or(0).min(bytes);
+        // A retransmission whose original no tap saw is in `bytes` only once. The sequence numbers tell how much that is.
+        let ends = first_seq.zip(last_seq).filter(|_| self.own.lost_before_tap != Some(0));
+        let Some((first, last)) = ends else { return estimate };
+        let syn_and_fin = u32::from(self.record.handshake != Handshake::Midstream)
+            + u32::from(self.record.ending == Ending::Fin);
+        let more = last.wrapping_sub(first).wrapping_sub(syn_and_fin).wrapping_sub(estimate as u32);
+        let least = if retransmitted_bytes.is_some() { estimate } else { 0 };
+        estimate.saturating_add_signed(more.cast_signed().into()).clamp(least, most)
     }
 
     fn lasted(&self) -> Micros {

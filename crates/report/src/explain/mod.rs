@@ -26,6 +26,8 @@ pub struct Explanation {
     pub topics: Vec<(&'static str, Vec<String>)>,
     /// The taps on the way to the server and on the way back, as lines for a table.
     pub routes: [Vec<String>; 2],
+    /// What both directions carried, each byte once.
+    pub payload_bytes: u64,
 }
 
 impl Explanation {
@@ -45,6 +47,7 @@ impl Explanation {
             title: format!("{} → {}", record.client, record.server),
             topics,
             routes: [out.route(), back.route()],
+            payload_bytes: out.data_bytes().saturating_add(back.data_bytes()),
         }
     }
 }

@@ -126,3 +126,28 @@ fn an_endpoints_port_must_be_at_its_own_address() {
     assert!(!passes("--endpoint [2001:db8::7]:443"));
     assert!(!passes("--endpoint [2001:db8::7]:50000 --address 2001:db8::7"));
 }
+
+#[test]
+fn the_payload_includes_what_was_lost_before_the_taps_and_sent_again() {
+    for (payload, told) in [(1_000_000u64, "1 MB in"), (5_000_000_000, "5 GB in")] {
+        let mut record = Record { ending: Ending::Fin, ..download() };
+        let first = u32::MAX - 5;
+        (record.s2c.first_seq, record.s2c.last_seq) =
+            (Some(first), Some(first.wrapping_add(payload as u32 + 2)));
+        // A tenth was sent again, and the taps had seen a fifth of that before.
+        (record.s2c.bytes, record.s2c.retransmitted_bytes) = (payload + payload / 50, Some(payload / 10));
+        record.s2c.lost_before_tap = Some(80);
+        let text = words(&record, false);
+        assert!(text.contains(told), "{text}");
+    }
+}
+
+#[test]
+fn a_later_piece_with_nothing_but_retries_is_not_established() {
+    let labels = Labels::new(Vec::new(), PrefixGroups::default());
+    let passes = |record| options::<RecordFilter>("--established").passes(record, &labels);
+    let piece = Record { handshake: Handshake::Midstream, ..download() };
+    let c2s = Direction { packets: 1, retransmissions: Some(1), ..Direction::default() };
+    let retry = Record { c2s, s2c: Direction::default(), ..piece.clone() };
+    assert_eq!([passes(&piece), passes(&retry)], [true, false]);
+}
