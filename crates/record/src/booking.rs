@@ -150,6 +150,8 @@ pub struct Traffic {
     pub known: u16,
     /// At least so many segments are not among the packets, because their frames were merged (GRO, TSO).
     pub merged_segments: i64,
+    /// The packets of established directions whose retransmissions are null.
+    pub unjudged_packets: i64,
 }
 
 impl Traffic {
@@ -207,7 +209,9 @@ impl Traffic {
         ];
         let known = columns.iter().rev().fold(0, |known, count| known << 1 | u16::from(count.is_some()));
         let counts = std::array::from_fn(|index| columns[index].unwrap_or(0).cast_signed());
-        Traffic { counts, known, merged_segments: 0 }
+        let is_judged = is_attempt || direction.retransmissions.is_some();
+        let unjudged_packets = if is_judged { 0 } else { direction.packets.cast_signed() };
+        Traffic { counts, known, merged_segments: 0, unjudged_packets }
     }
 
     #[inline]
@@ -227,6 +231,7 @@ impl Traffic {
     #[inline(always)]
     pub fn add(&mut self, terms: &Traffic) {
         self.known |= terms.known;
+        self.unjudged_packets = self.unjudged_packets.wrapping_add(terms.unjudged_packets);
         self.counts.iter_mut().zip(&terms.counts).for_each(|(sum, term)| *sum = sum.wrapping_add(*term));
     }
 
@@ -234,7 +239,8 @@ impl Traffic {
     #[inline]
     pub fn since(&self, earlier: &Traffic) -> Traffic {
         let counts = std::array::from_fn(|index| self.counts[index].wrapping_sub(earlier.counts[index]));
-        Traffic { counts, ..*self }
+        let unjudged_packets = self.unjudged_packets.wrapping_sub(earlier.unjudged_packets);
+        Traffic { counts, unjudged_packets, ..*self }
     }
 }
 

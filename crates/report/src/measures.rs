@@ -255,18 +255,20 @@ fn asymmetry(aggregate: &Aggregate, has_retired: bool) -> Cells {
 }
 
 fn loss(aggregate: &Aggregate) -> Cells {
-    let packets = aggregate.traffic.sum("packets").unwrap_or(0);
-    let comparable =
-        aggregate.traffic.sum("retransmissions").filter(|_| !aggregate.traffic.has_merged_frames());
+    let (traffic, unjudged) = (&aggregate.traffic, aggregate.traffic.unjudged_packets);
+    let judged = traffic.sum("packets").unwrap_or(0).saturating_add_signed(unjudged.0.saturating_neg());
+    let of_judged = |column| traffic.sum(column).filter(|_| !is_much(unjudged.get(), judged));
+    let judged_sum = |column| of_judged(column).map_or(Value::Null, count);
+    let comparable = of_judged("retransmissions").filter(|_| !traffic.has_merged_frames());
     vec![
         ("packets", sum(aggregate, "packets")),
-        ("retransmissions", sum(aggregate, "retransmissions")),
-        ("retransmitted_pct", percent(comparable, packets)),
-        ("spurious", sum(aggregate, "spurious_retransmissions")),
+        ("retransmissions", judged_sum("retransmissions")),
+        ("retransmitted_pct", percent(comparable, judged)),
+        ("spurious", judged_sum("spurious_retransmissions")),
         ("reordered", sum(aggregate, "reordered")),
-        ("lost_before_tap", sum(aggregate, "lost_before_tap")),
-        ("lost_between_taps", sum(aggregate, "lost_between_taps")),
-        ("lost_after_tap", sum(aggregate, "lost_after_tap")),
+        ("lost_before_tap", judged_sum("lost_before_tap")),
+        ("lost_between_taps", judged_sum("lost_between_taps")),
+        ("lost_after_tap", judged_sum("lost_after_tap")),
         ("capture_gaps", sum(aggregate, "gaps")),
         ("capture_gap_bytes", sum(aggregate, "gap_bytes")),
     ]

@@ -12,6 +12,7 @@ use crate::{By, ReportKind};
 #[derive(Default)]
 pub struct Doubts {
     has_left_out: bool,
+    has_unjudged: bool,
     has_version_1: bool,
     precedes_version_4: bool,
     /// Some connection lacks a direction that a tap may have missed, or may yet see.
@@ -40,6 +41,7 @@ impl Doubts {
             self.has_open_path |= one_way.get() + no_reply.get() + aggregate.may_be_two_way.get() > 0;
             self.has_open_handshake |= unanswered.get() + half_open.get() > 0;
             self.precedes_version_4 |= aggregate.established.is_unknown;
+            self.has_unjudged |= aggregate.traffic.unjudged_packets.get() > 0;
             self.has_version_1 |= aggregate.has_version_1;
         }
     }
@@ -86,6 +88,11 @@ impl Doubts {
             self.has_left_out && kind != ReportKind::Taps,
             "Traffic is left out where one of its own taps had a gap, or it is partial for another reason. Where that is \
              over a tenth, the rest gives no rate or mean.",
+        );
+        note(
+            self.has_unjudged && kind.has_loss() && !is_of_links,
+            "Some records cannot tell their retransmissions from copies, so the loss is that of the others. Where they have \
+             over a tenth of the packets, it is null.",
         );
         note(
             self.has_acks && is_of_links && kind.has_loss(),

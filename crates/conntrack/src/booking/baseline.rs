@@ -51,6 +51,11 @@ impl Baseline {
     pub fn encode<T>(&self, take: impl FnOnce(&[u8]) -> T) -> T {
         let mut numbers = [0; NUMBERS];
         numbers[..3].copy_from_slice(&[self.rtt_samples.0, self.rtt_samples.1.into(), self.has_rtt.into()]);
+        let unjudged = self.traffic.each_ref().map(|traffic| traffic.unjudged_packets.cast_unsigned());
+        if unjudged != [0, 0] {
+            numbers[2] |= HAS_UNJUDGED;
+            numbers[UNJUDGED..][..2].copy_from_slice(&unjudged);
+        }
         for (column, pair) in numbers[RTTS..].as_chunks_mut().0.iter_mut().enumerate() {
             *pair = [0, 1].map(|direction| self.traffic[direction].counts[column].cast_unsigned());
         }
@@ -96,6 +101,11 @@ impl Baseline {
             HandshakeOutcome { handshake, path: *Path::ALL.get(usize::from(flags >> 2 & 3))?, taps };
         let traffic = |direction: usize| Traffic {
             counts: std::array::from_fn(|column| numbers[RTTS + 2 * column + direction].cast_signed()),
+            unjudged_packets: if numbers[2] & HAS_UNJUDGED != 0 {
+                numbers[UNJUDGED + direction].cast_signed()
+            } else {
+                0
+            },
             ..Traffic::default()
         };
         rest.is_empty().then(|| Baseline {
@@ -106,13 +116,16 @@ impl Baseline {
                 .then_some(outcome),
             traffic: [traffic(0), traffic(1)],
             rtt_samples: (numbers[0], numbers[1] as u32),
-            has_rtt: numbers[2] != 0,
+            has_rtt: numbers[2] & 1 != 0,
         })
     }
 }
 
 /// The numbers about RTT, which come before the two directions' counts. Only version 2 used the last four.
 const RTTS: usize = 7;
+/// Two of those four hold the directions' unjudged packets, if [`HAS_UNJUDGED`] is set beside `has_rtt`.
+const UNJUDGED: usize = 3;
+const HAS_UNJUDGED: u64 = 2;
 const NUMBERS: usize = RTTS + 2 * Traffic::COLUMNS.len();
 const _: () = assert!(NUMBERS <= u32::BITS as usize && Path::ALL.len() <= 4);
 

@@ -104,6 +104,9 @@ fn client_side(client_is_lower: bool) -> Side {
 #[inline(always)]
 pub(super) fn is_news(booking: &Booking) -> bool {
     booking.counted.is_some()
-        || booking.traffic.iter().any(|traffic| traffic.counts != Traffic::default().counts)
+        || booking
+            .traffic
+            .iter()
+            .any(|traffic| traffic.counts != Traffic::default().counts || traffic.unjudged_packets != 0)
         || booking.rtt != RttTerms::default()
 }

@@ -4,6 +4,7 @@ use crosstap_packet::prefetch_bytes;
 use crosstap_record::{Booking, Handshake, Opening, PartialScope, Path, RttTerms, Traffic};
 use crosstap_timing::{CaptureTime, Micros};
 use serde::de::{SeqAccess, Visitor};
+use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
 use super::Established;
@@ -178,7 +179,7 @@ impl Aggregate {
             .zip(&[of_bare.unanswered, of_bare.half_open, of_bare.one_way, of_bare.no_reply, bare.partial])
             .for_each(add);
         let TrafficSums { sums, known, .. } = bare.traffic;
-        self.traffic.add(&Traffic { counts: sums.map(|sum| sum * times), known, merged_segments: 0 });
+        self.traffic.add(&Traffic { counts: sums.map(|sum| sum * times), known, ..Traffic::default() });
     }
 
     #[inline(always)]
@@ -251,24 +252,31 @@ pub struct TrafficSums {
     pub(super) lacking: u16,
     /// See [`Traffic::merged_segments`]. Stored since version 3.
     pub merged_segments: Count,
+    /// See [`Traffic::unjudged_packets`]. Stored since version 5.
+    pub unjudged_packets: Count,
 }
 
 /// Set in the stored `known` if `merged_segments` follows, which is rare. So version 2 reads the same way.
 const HAS_MERGED: u16 = 1 << 15;
-const _: () = assert!(Traffic::COLUMNS.len() <= HAS_MERGED.ilog2() as usize);
+/// The same for `unjudged_packets`, which come after them.
+const HAS_UNJUDGED: u16 = 1 << 14;
+const _: () = assert!(Traffic::COLUMNS.len() <= HAS_UNJUDGED.ilog2() as usize);
 
 impl Serialize for TrafficSums {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        match self.merged_segments {
-            Count(0) => (&self.sums, self.known, self.lacking).serialize(serializer),
-            merged => ((&self.sums, self.known | HAS_MERGED, self.lacking), merged).serialize(serializer),
-        }
+        let rare = [(HAS_MERGED, self.merged_segments), (HAS_UNJUDGED, self.unjudged_packets)];
+        let mut rare = rare.into_iter().filter(|&(_, count)| count != Count(0));
+        let known = rare.clone().fold(self.known, |known, (bit, _)| known | bit);
+        let mut parts = serializer.serialize_tuple(1 + rare.clone().count())?;
+        parts.serialize_element(&(&self.sums, known, self.lacking))?;
+        rare.try_for_each(|(_, count)| parts.serialize_element(&count))?;
+        parts.end()
     }
 }
 
 impl<'de> Deserialize<'de> for TrafficSums {
     fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<TrafficSums, D::Error> {
-        deserializer.deserialize_tuple(2, TrafficSums::default())
+        deserializer.deserialize_tuple(3, TrafficSums::default())
     }
 }
 
@@ -282,11 +290,13 @@ impl<'de> Visitor<'de> for TrafficSums {
     fn visit_seq<A: SeqAccess<'de>>(self, mut parts: A) -> Result<TrafficSums, A::Error> {
         let (sums, known, lacking): (_, u16, _) = parts.next_element()?.unwrap_or_default();
         let merged = if known & HAS_MERGED != 0 { parts.next_element()? } else { None };
+        let unjudged = if known & HAS_UNJUDGED != 0 { parts.next_element()? } else { None };
         Ok(TrafficSums {
             sums,
-            known: known & !HAS_MERGED,
+            known: known & !(HAS_MERGED | HAS_UNJUDGED),
             lacking,
             merged_segments: merged.unwrap_or_default(),
+            unjudged_packets: unjudged.unwrap_or_default(),
         })
     }
 }
@@ -296,6 +306,7 @@ impl TrafficSums {
     pub(super) fn add(&mut self, terms: &Traffic) {
         self.known |= terms.known;
         self.merged_segments.add(terms.merged_segments);
+        self.unjudged_packets.add(terms.unjudged_packets);
         self.sums.iter_mut().zip(&terms.counts).for_each(|(sum, term)| *sum = sum.saturating_add(*term));
     }
 
@@ -326,6 +337,7 @@ impl Merge for TrafficSums {
             counts: other.sums,
             known: other.known,
             merged_segments: other.merged_segments.0,
+            unjudged_packets: other.unjudged_packets.0,
         });
         self.lacking |= other.lacking;
     }
@@ -364,7 +376,7 @@ mod tests {
         let mut day = Aggregate::default();
         let mut counts = [1; Traffic::COLUMNS.len()];
         counts[Traffic::BYTES] = BYTES_A_DAY;
-        day.traffic.add(&Traffic { counts, known: u16::MAX, merged_segments: 0 });
+        day.traffic.add(&Traffic { counts, known: u16::MAX, ..Traffic::default() });
         day.rtt_mean_us = Mean { terms: Count(BYTES_A_DAY / 200_000), sum: Count(BYTES_A_DAY) };
         let mut correction = Aggregate::default();
         (correction.traffic.sums[Traffic::BYTES], correction.rtt_mean_us.sum) = (-1, Count(-1));

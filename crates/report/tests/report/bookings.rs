@@ -51,3 +51,28 @@ async fn the_rate_of_retransmissions_is_null_once_merged_frames_hide_over_a_tent
         }
     }
 }
+
+#[tokio::test]
+async fn packets_whose_retransmissions_are_null_do_not_pass_for_sound_ones() {
+    let known = [Value::from(5), Value::from(5.0)];
+    for (unjudged, expected) in [(0, &known), (11, &known), (12, &[Value::Null, Value::Null])] {
+        let fixture = Fixture::empty();
+        let is_plain = |record: &&Record| {
+            record.path == Path::Symmetric && !record.is_attempt() && record.partial_reasons.is_empty()
+        };
+        let mut record = fixture.records.iter().find(is_plain).unwrap().clone();
+        (record.c2s.packets, record.c2s.retransmissions) = (100, Some(5));
+        (record.s2c.packets, record.s2c.retransmissions) = (unjudged, None);
+        let mut exporter = Exporter::new(fixture.labels.clone());
+        exporter.book(&Booking::of(&record));
+        fixture.publish(&seal("n1-0-1", vec![exporter.cut()])).await;
+        for by in ["--by total", "--by total --established", "--by minute", "--by server"] {
+            let rows = fixture.report(ReportKind::Loss, &options(by)).await;
+            assert_eq!(
+                [&rows[0]["retransmissions"], &rows[0]["retransmitted_pct"]],
+                expected.each_ref(),
+                "{by}"
+            );
+        }
+    }
+}
