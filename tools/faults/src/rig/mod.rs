@@ -238,9 +238,13 @@ impl Rig {
 
     /// Waits until `crosstap status` says that the next node may be restarted.
     pub fn await_go_ahead(&self) -> anyhow::Result<()> {
+        self.await_go_ahead_for(TIMEOUT)
+    }
+
+    pub fn await_go_ahead_for(&self, limit: Duration) -> anyhow::Result<()> {
         let began = Instant::now();
         while !self.runtime.block_on(self.admin.fresh_status()).is_ok_and(|status| status.may_restart) {
-            ensure!(began.elapsed() < TIMEOUT, "the cluster gave no go-ahead within {TIMEOUT:?}");
+            ensure!(began.elapsed() < limit, "the cluster gave no go-ahead within {limit:?}");
             std::thread::sleep(Duration::from_millis(20));
         }
         Ok(())

@@ -1,4 +1,4 @@
-//! Disks that are slow, empty, old, damaged, full or gone, and sinks that are down or wrong.
+//! Disks that are slow, empty, old, damaged, unreadable, full or gone, and sinks that are down or wrong.
 
 use std::fs::{self, File};
 use std::io;
@@ -30,22 +30,47 @@ pub fn slow(rig: &mut Rig, role: Role, delay: &str) -> anyhow::Result<()> {
 
 /// Delays each of a node's system `calls` until that second. They must include `fdatasync`.
 pub fn hold_up(rig: &mut Rig, node: &str, calls: &str, delay: &str, until: u64) -> anyhow::Result<()> {
-    let mut strace = Command::new("strace");
-    strace.args([
-        "-f",
-        "-y",
-        "-e",
-        &format!("trace={calls}"),
-        "-e",
-        &format!("inject={calls}:delay_enter={delay}"),
-    ]);
-    strace.arg(format!("--attach={}", rig.process(node).pid().context("the node is not running")?));
-    let log = rig.dir.join("strace.log");
-    let mut strace = Process::spawn("process", "strace", strace, log.clone())?;
+    let mut strace = tamper(rig, node, calls, &format!("delay_enter={delay}"))?;
     rig.at(until);
     strace.crash()?;
-    ensure!(fs::read_to_string(log)?.contains("fdatasync("), "no sync was held up");
+    ensure!(strace.output().contains("fdatasync("), "no sync was held up");
     Ok(())
+}
+
+/// Does this to a node's system `calls`, in the words of `strace -e inject`, until the returned process ends.
+fn tamper(rig: &mut Rig, node: &str, calls: &str, how: &str) -> anyhow::Result<Process> {
+    let mut strace = Command::new("strace");
+    strace.args(["-f", "-y", "-e", &format!("trace={calls}"), "-e", &format!("inject={calls}:{how}")]);
+    strace.arg(format!("--attach={}", rig.process(node).pid().context("the node is not running")?));
+    Process::spawn("process", "strace", strace, rig.dir.join("strace.log"))
+}
+
+/// One disk keeps spoiling reads. The operator wants to replace another, and goes only by `status`.
+pub fn bad_reads(rig: &mut Rig, how: &str) -> anyhow::Result<()> {
+    rig.at(FAULT_AT);
+    let (bad, other) = (pick(rig, Role::Follower)?, pick(rig, Role::Leader)?);
+    rig.fault(&format!("the reads of {bad} (Follower) get {how}"))?;
+    let _strace = tamper(rig, &bad, "pread64", how)?;
+    rig.at(FAULT_AT + 10);
+    if rig.await_go_ahead_for(Duration::from_secs(20)).is_err() {
+        let may_go = |why: &String| {
+            why.contains(&format!("the disk of node {bad}")) && why.contains("only that node may")
+        };
+        rig.wait_for("let the bad disk go", |status| status.restart_obstacle.as_ref().is_some_and(may_go))?;
+        replace(rig, &bad)?;
+        rig.await_go_ahead()?;
+    }
+    replace(rig, &other)?;
+    await_return(rig, &other)?;
+    ensure!(now() < rig.profile.end(), "the traffic ended before the disks were replaced");
+    Ok(())
+}
+
+fn replace(rig: &mut Rig, node: &str) -> anyhow::Result<()> {
+    rig.fault(&format!("kill {node}, and start it on an empty disk"))?;
+    rig.process(node).crash()?;
+    fs::remove_dir_all(rig.data_dir(node))?;
+    rig.process(node).start()
 }
 
 pub fn empty(rig: &mut Rig) -> anyhow::Result<()> {
@@ -60,10 +85,7 @@ pub fn replaced_in_turn(rig: &mut Rig) -> anyhow::Result<()> {
     rig.at(FAULT_AT);
     for node in [rig.nodes(), rig.nodes()].concat() {
         rig.await_go_ahead()?;
-        rig.fault(&format!("kill {node}, and start it on an empty disk"))?;
-        rig.process(&node).crash()?;
-        fs::remove_dir_all(rig.data_dir(&node))?;
-        rig.process(&node).start()?;
+        replace(rig, &node)?;
     }
     rig.await_go_ahead()?;
     ensure!(now() < rig.profile.end(), "the traffic ended before all disks were replaced");

@@ -38,6 +38,7 @@ const USUAL: Setup = Setup {
     failure_timeout: DEFAULT_FAILURE_TIMEOUT.to_duration(),
 };
 const LONG: Setup = Setup { seconds: 105, ..USUAL };
+const THREE: Setup = Setup { nodes: 3, ..LONG };
 const ISOLATED: Setup = Setup { isolated: true, ..USUAL };
 /// A node that has stalled gets shards back 30 s after it is well again.
 const HALF: Setup = Setup { isolated: true, ..LONG };
@@ -160,7 +161,10 @@ pub const ALL: &[Scenario] = &[
     scenario("stuck-disk-leader", ISOLATED, |rig| disks::slow(rig, Leader, "20s")),
     scenario("empty-disk", USUAL, disks::empty),
     scenario("disks-in-turn", LONG, disks::replaced_in_turn),
-    scenario("disks-in-turn-of-three", Setup { nodes: 3, ..LONG }, disks::replaced_in_turn),
+    scenario("disks-in-turn-of-three", THREE, disks::replaced_in_turn),
+    scenario("reads-fail", THREE, |rig| disks::bad_reads(rig, "error=EIO")),
+    scenario("reads-fail-at-times", THREE, |rig| disks::bad_reads(rig, "error=EUCLEAN:when=1+50")),
+    scenario("reads-corrupted", THREE, |rig| disks::bad_reads(rig, "poke_exit=@arg2=5a5a5a5a")),
     scenario("rolled-back-disk", USUAL, disks::rolled_back),
     scenario("kill-all-and-roll-back", USUAL, disks::rolled_back_in_power_cut),
     scenario("damaged-pieces", USUAL, |rig| disks::damaged(rig, "pieces")),
