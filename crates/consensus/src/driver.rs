@@ -92,7 +92,9 @@ impl<M: Machine> ReplicaDriver<M> {
         let config = raft_config(local.gate.try_open(own_log.as_ref()) && !stands_back)?;
 
         let network = Network::new(local.dialer.clone(), local.voters.subscribe());
-        let raft = Raft::new(local.name.clone(), config, network, local.store.clone(), self.machine).await;
+        let raft =
+            Raft::new(local.name.clone(), config, network, local.store.owned_by(&local.name), self.machine)
+                .await;
         let raft = raft.map_err(Error::failed)?;
         let raft = local.raft.get_or_init(|| raft);
 

@@ -89,7 +89,7 @@ impl World<'_> {
         self.schedule(fault.duration, Event::End(fault));
     }
 
-    /// The only voter keeps its log, since losing that is an open bug. `boot.rs` has tests that take it.
+    /// The only voter keeps its log, since only the operator can give it another. `boot.rs` has tests that take it.
     fn replace_disk(&mut self, node: usize, other: Disk) {
         self.kill(node);
         let disk = &mut self.hosts[node].disk;

@@ -24,7 +24,7 @@ use tokio::sync::{oneshot, watch};
 
 use self::disk::{DiskJob, LONGEST_WRITE, LogFile};
 pub use self::image::{Image, LogRecord};
-use crate::types::{LogEntry, LogId, Types, Vote};
+use crate::types::{LogEntry, LogId, Name, Types, Vote};
 
 pub use disk::is_damage;
 
@@ -48,6 +48,8 @@ pub struct LogStore {
     jobs: mpsc::Sender<DiskJob>,
     election_until: watch::Sender<Instant>,
     overdue_at: watch::Receiver<Option<Instant>>,
+    /// Whose log it is. Only the handle that openraft has knows that.
+    owner: Option<Name>,
     /// Whether the file was found damaged when it was opened.
     pub damaged: bool,
     /// The disk's error, if that is why.
@@ -67,9 +69,20 @@ impl LogStore {
             jobs,
             election_until: watch::Sender::new(Instant::now()),
             overdue_at,
+            owner: None,
             damaged: loaded.damaged,
             read_error,
         })
+    }
+
+    pub fn owned_by(&self, name: &Name) -> Self {
+        Self { owner: Some(name.clone()), ..self.clone() }
+    }
+
+    /// Whether another node is the only voter. This log then stands in for that one's, as far as it is known to be committed.
+    fn is_witness(&self) -> bool {
+        let voters = self.image().membership().map(|(group, _)| Vec::from_iter(group.voter_ids()));
+        matches!((voters.as_deref(), &self.owner), (Some([voter]), Some(owner)) if voter != owner)
     }
 
     /// What has been written so far, whether or not it has reached the disk.
@@ -178,7 +191,8 @@ impl RaftLogStorage<Types> for LogStore {
     }
 
     async fn save_committed(&mut self, committed: Option<LogId>) -> io::Result<()> {
-        self.write(LogRecord::Committed(committed), None)
+        let record = LogRecord::Committed(committed);
+        if self.is_witness() { self.write_durably(record).await } else { self.write(record, None) }
     }
 
     async fn read_committed(&mut self) -> io::Result<Option<LogId>> {

@@ -166,22 +166,26 @@ fn wait_until_all_vote(cluster: &Cluster) {
     wait_until("all vote", || (0..3).all(|node| cluster.node(node).voters().borrow().len() == 3));
 }
 
-/// An open bug: see journal/seats-in-the-log.md.
+/// The voter's node acknowledges a commit only once the other has seen it.
 #[test]
-#[should_panic(expected = "a confirmed commit is lost")]
-fn the_only_voters_old_disk_loses_no_commit_that_the_other_node_had_yet_to_note() {
+fn the_only_voters_old_disk_loses_no_commit_that_the_other_node_has_seen() {
     let mut cluster = Cluster::running(1, 1);
-    cluster.add(0);
-    cluster.converge(0..2);
-    cluster.kill([1]);
     let old = std::fs::read(cluster.log_file(0)).unwrap();
     cluster.add(0);
-    cluster.converge([0]);
-    let confirmed = cluster.state(0);
-    cluster.kill([0]);
+    cluster.converge(0..2);
+    // A power cut leaves only what the node had written by then.
+    let synced = std::fs::read(cluster.log_file(1)).unwrap();
+    cluster.kill(0..2);
     std::fs::write(cluster.log_file(0), old).unwrap();
+    std::fs::write(cluster.log_file(1), &synced).unwrap();
 
     cluster.start(0..2);
-    cluster.add(0);
-    assert!(cluster.state(0).numbers.is_superset(&confirmed.numbers), "a confirmed commit is lost");
+    let waits =
+        || cluster.readiness(0).obstacle().is_some_and(|why| why.contains("n1 has a fresher Raft log"));
+    wait_until("it has decided", || waits() || cluster.readiness(0) == Readiness::Ready);
+    assert!(waits(), "it goes on without a commit that was seen");
+    cluster.kill([0]);
+    std::fs::write(cluster.log_file(0), synced).unwrap();
+    cluster.start([0]);
+    cluster.converge(0..2);
 }

@@ -225,3 +225,37 @@ fn only_one_of_two_copies_of_the_only_voter_commits() {
     cluster.start([twin]);
     cluster.converge([twin]);
 }
+
+/// A copy of the only voter's machine, with its address. Calls to that address reach neither.
+fn start_clone_of_the_only_voter(cluster: &mut Cluster) -> usize {
+    let clone = cluster.add_twin(0);
+    cluster.cut([(0, 0)]);
+    fs::create_dir(cluster.dir(clone)).unwrap();
+    fs::copy(cluster.log_file(0), cluster.log_file(clone)).unwrap();
+    cluster.start([clone]);
+    clone
+}
+
+#[test]
+fn a_second_node_ends_one_of_two_clones_at_one_address() {
+    let mut cluster = Cluster::running(1, 1);
+    let clone = start_clone_of_the_only_voter(&mut cluster);
+    let original = cluster.node(0);
+    let end = cluster.join(cluster.spawn(0, async move { original.failed().await }));
+    assert!(end.to_string().contains("has taken this one's place"), "{end}");
+    cluster.add(clone);
+    cluster.converge([clone, 1]);
+}
+
+/// An open bug: see journal/bugs/only-voters-last-commits.md.
+#[test]
+#[should_panic(expected = "both clones commit")]
+fn only_one_of_two_clones_of_a_single_node_commits() {
+    let mut cluster = Cluster::running(1, 0);
+    let clone = start_clone_of_the_only_voter(&mut cluster);
+    let is_held_back = || matches!(cluster.readiness(clone), Readiness::Aside(_));
+    wait_until("it has decided", || is_held_back() || cluster.leader_seen_by(clone).is_some());
+    let commits =
+        |node| cluster.join(cluster.propose(node, Command::Add(u64::MAX, Default::default()))).is_ok();
+    assert!(!(commits(clone) && commits(0)), "both clones commit");
+}

@@ -6,7 +6,7 @@ use crate::marks::tests::{move_sink, play};
 use crate::parts::host::Disk;
 use crate::parts::sink::FIRST_SINK;
 use crate::scenario::Kind;
-use crate::time::at;
+use crate::time::{QUANTUM, at};
 
 fn power_off(world: &mut World) {
     (0..world.hosts.len()).for_each(|node| world.kill(node));
@@ -173,5 +173,34 @@ fn the_only_voter_does_not_wait_for_a_node_that_has_retired() {
         world.run_until(at(40)).unwrap();
         assert!(world.raft.cluster.has_retired("1"));
         while_off(world, |world| start(world, &[]).unwrap());
+    });
+}
+
+#[test]
+fn the_only_voter_acknowledges_and_publishes_no_commit_that_the_other_node_lacks() {
+    play(2, 1, &[], |world| {
+        world.run_until(at(30)).unwrap();
+        let last_commit = |world: &World| world.raft.cluster.members[0].last_commit;
+        let before = last_commit(world);
+        while last_commit(world) == before {
+            world.run_until(world.now + QUANTUM).unwrap();
+        }
+        world.kill(1);
+        let witnessed = world.hosts[1].disk.log.clone().unwrap();
+        let unwitnessed =
+            world.raft.cluster.outbox().filter(|file| !witnessed.is_decided(file.object.id.commit));
+        let paths = Vec::from_iter(unwitnessed.map(|file| file.path.clone()));
+        world.run_until(at(38)).unwrap();
+        for ack in world.agents.iter().flat_map(|agent| &agent.acks) {
+            assert!(
+                ack.step_start < witnessed.shards[usize::from(ack.slice.shard)].position,
+                "a tap was told"
+            );
+        }
+        assert!(!paths.is_empty() && paths.iter().all(|path| !world.sink.contains_key(path)));
+        for object in witnessed.objects() {
+            assert!(world.hosts[0].disk.packs.values().flatten().any(|kept| kept.matches(object)));
+        }
+        world.hosts[1].powered = true;
     });
 }

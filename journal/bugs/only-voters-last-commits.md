@@ -1,0 +1,25 @@
+# The only voter's old disk lost acknowledged commits
+
+**Found by** earlier tests, and listed as beyond cure. An outside check by a model that wrote none of the code showed that [the proof](../last-rows.md#no-observer-can-tell) did not stand. The fix is a model's too.
+
+**How it showed.** In a cluster of two, the voter acknowledged a commit that only its own log had. On an older disk it then went on without it.
+
+**Cause.** Raft commits on the only voter's disk. The proof showed that the loss cannot be noticed afterwards, not that it cannot be prevented.
+
+**Fix.** The other nodes sync an entry's commitment before they see its state, and report a new commit at their next tick. Until one has, the voter holds back its answers to taps,
+its uploads and its deletions (`node/witness.rs`). The boot rule then finds the fresher log, as it did before.
+
+**Options.** A vote for both nodes would heal a lost log without the operator. But a node that is gone for good could then never be retired.
+Holding back the whole state from the voter's logic has the same fault, since it would never see that node fenced. Neither was built.
+
+**Clones at one address.** With a second node, the earlier process exits once it hears of the later, and neither acknowledges without that node. Two clones of a *single* node still both commit:
+`only_one_of_two_clones_of_a_single_node_commits` is expected to fail. Only the sink could tell them apart. A note there that ends the earlier process would let a stale clone
+replace the sound one. A heartbeat there would add seconds to every start. Neither was built.
+
+**What remains.** An admin command is confirmed from the voter's log alone, since one must work while the other node is down.
+
+**Tests.** `the_only_voter_acknowledges_and_publishes_no_commit_that_the_other_node_lacks` in the simulator, and `the_only_voters_old_disk_loses_no_commit_that_the_other_node_has_seen`.
+They replace an expected failure which demanded this of Raft's own confirmation. `a_second_node_ends_one_of_two_clones_at_one_address` shows what already held.
+
+**Cost.** With one voter and several nodes, each entry takes one more sync on the others, and the voter's answers wait for that, a tick of 50 ms and a round trip.
+If the other node dies just after a commit, the voter publishes nothing until that node is back or retired.
