@@ -8,7 +8,7 @@ mod shards;
 mod survey;
 mod surveyor;
 
-pub use messages::{ANSWER_TIME, MAX_ROWS_PER_NODE, NodeAnswer, Question, ShardAnswer};
+pub use messages::{ANSWER_TIME, MAX_ROWS_PER_NODE, NodeAnswer, NodeReply, Question, ShardAnswer};
 pub use shards::ShardFinder;
 pub use survey::Survey;
 pub use surveyor::Surveyor;

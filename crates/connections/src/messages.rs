@@ -33,6 +33,9 @@ pub struct NodeAnswer {
     pub is_sink_behind: bool,
 }
 
+/// An answer, or why the node gives none.
+pub type NodeReply = Result<NodeAnswer, String>;
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ShardAnswer {
     pub shard: ShardId,

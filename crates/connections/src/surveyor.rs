@@ -11,7 +11,7 @@ use futures::future::join_all;
 use tokio::time::timeout;
 
 use crate::shards::{ShardFinder, describe_pause};
-use crate::{ANSWER_TIME, NodeAnswer, Question, Survey};
+use crate::{ANSWER_TIME, NodeAnswer, NodeReply, Question, Survey};
 
 /// All nodes together are asked for at most this many matches.
 const MAX_ROWS: usize = 200_000;
@@ -69,9 +69,8 @@ impl Surveyor {
         let (mut reader, mut writer) = link.split();
         let exchange = async {
             writer.send(&[messages::encode(question)]).await?;
-            anyhow::Ok(messages::decode(
-                &reader.recv(MAX_ADMIN_FRAME_BYTES).await?.context("it closed the link")?,
-            )?)
+            let reply = reader.recv(MAX_ADMIN_FRAME_BYTES).await?.context("it closed the link")?;
+            messages::decode::<NodeReply>(&reply)?.map_err(anyhow::Error::msg)
         };
         timeout(ANSWER_TIME + TRANSIT_TIME, exchange).await.ok().with_context(silence)?.context(name)
     }

@@ -13,6 +13,7 @@ mod machine;
 mod membership;
 mod propose;
 mod resign;
+mod roll_call;
 mod rpc;
 mod slow_disks;
 mod store;

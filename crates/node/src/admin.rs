@@ -15,13 +15,15 @@ use crate::handle::Handle;
 use crate::listener::Services;
 use crate::{certificates, settings};
 
+/// A node that is cut off cannot know whether the caller's key has been revoked.
+const WITHHELD: &str = "(withheld while too few voters can be reached)";
 const MARK_WAIT: Duration = Duration::from_secs(3);
 const RELEASE_WAIT: Duration = crosstap_timing::PROPOSAL.to_duration();
 
 pub async fn serve(caller: &Identity, link: TlsLink, services: &Services) -> anyhow::Result<()> {
     let (mut reader, mut writer) = link.split();
     while let Some(frame) = reader.recv(MAX_ADMIN_FRAME_BYTES).await? {
-        let reply = match messages::decode::<AdminRequest>(&frame)? {
+        let mut reply = match messages::decode::<AdminRequest>(&frame)? {
             request if *caller != Identity::Admin && !request.only_reads() => {
                 AdminReply::Decided(AdminOutcome::Refused(format!("{caller} may only read")))
             }
@@ -29,6 +31,12 @@ pub async fn serve(caller: &Identity, link: TlsLink, services: &Services) -> any
             AdminRequest::Revoke(successors) => certificates::revoke(successors, services.tls.clone()).await,
             request => answer_as_member(request, services).await,
         };
+        if let AdminReply::Status(status) = &mut reply
+            && status.texts_with_addresses().next().is_some()
+            && !services.consensus.reaches_most_voters().await
+        {
+            status.texts_with_addresses().for_each(|text| *text = WITHHELD.into());
+        }
         writer.send(&[messages::encode(&reply)]).await?;
     }
     Ok(())

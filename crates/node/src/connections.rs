@@ -7,7 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::Context;
 use crosstap_cluster::worker::{Inspection, Inspector, Scan, Scanned};
-use crosstap_connections::{ANSWER_TIME, MAX_ROWS_PER_NODE, NodeAnswer, Question, ShardAnswer};
+use crosstap_connections::{ANSWER_TIME, MAX_ROWS_PER_NODE, NodeAnswer, NodeReply, Question, ShardAnswer};
 use crosstap_export::Labels;
 use crosstap_export::layout::RECORDS;
 use crosstap_net::TlsLink;
@@ -32,6 +32,11 @@ pub async fn serve(link: TlsLink, services: &Services) -> anyhow::Result<()> {
     let deadline = Instant::now() + ANSWER_TIME;
     let Some(frame) = timeout_at(deadline, reader.recv(MAX_QUESTION_BYTES)).await?? else { return Ok(()) };
     let question = messages::decode(&frame)?;
+    // The caller's key may have been revoked on the other side of a cut. If that is learnt here, the link ends.
+    if !services.consensus.reaches_most_voters().await {
+        let refusal: NodeReply = Err("it reaches too few voters to know which keys are revoked".into());
+        return Ok(timeout(ANSWER_TIME, writer.send(&[messages::encode(&refusal)])).await??);
+    }
     let mut turn =
         timeout_at(deadline, TURNS.acquire()).await.context("too many searches are under way")?.ok();
     let answer = tokio::select! {
@@ -40,7 +45,7 @@ pub async fn serve(link: TlsLink, services: &Services) -> anyhow::Result<()> {
         _ = reader.recv(0) => return Ok(()),
     };
     // This may take tens of milliseconds, and the runtime's threads also serve commits.
-    let bytes = tokio::task::spawn_blocking(move || messages::encode(&answer)).await?;
+    let bytes = tokio::task::spawn_blocking(move || messages::encode(&NodeReply::Ok(answer))).await?;
     Ok(timeout(ANSWER_TIME, writer.send(&[bytes])).await??)
 }
 

@@ -14,6 +14,7 @@ use anyhow::Context;
 use bytes::Bytes;
 use crosstap_cluster::object::Object;
 use crosstap_cluster::publish::MarkAnswer;
+use crosstap_consensus::Consensus;
 use crosstap_net::{Client, LinkReader, Retry, Service, Session, TargetNode, Tls, TlsLink};
 use crosstap_protocol::admin::NodeSpec;
 use crosstap_protocol::ids::ObjectKey;
@@ -28,6 +29,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::disk::Disk;
 use crate::pack::{self, Pack};
+use crate::replica::Replica;
 use crate::sink::NodeSink;
 use crate::stripes::{self, Joiner, Stripe};
 
@@ -63,8 +65,7 @@ pub enum CopyRequest {
 pub async fn serve(
     peer: &str,
     link: TlsLink,
-    disk: Disk,
-    sink: NodeSink,
+    (disk, sink, consensus): (Disk, NodeSink, Consensus<Replica>),
     joiner: &Mutex<Joiner>,
     is_member: impl Fn() -> bool,
     note_arriving: impl Fn(Micros),
@@ -98,7 +99,13 @@ pub async fn serve(
                     })
                 }
                 CopyRequest::Fetch(key) => {
-                    tokio::spawn(async move { Some(pack::encode(&[disk.read(key).await?])) })
+                    let consensus = consensus.clone();
+                    tokio::spawn(async move {
+                        // Objects hold addresses, and the peer's key may have been revoked. A leader passes that on.
+                        let has_leader = consensus.leader().borrow().is_some();
+                        (has_leader || consensus.reaches_most_voters().await).then_some(())?;
+                        Some(pack::encode(&[disk.read(key).await?]))
+                    })
                 }
                 CopyRequest::CheckMark(mark) => {
                     tokio::spawn(

@@ -85,7 +85,8 @@ async fn serve(socket: TcpStream, id: LinkId, services: Services) {
             let note_arriving = |duration| {
                 member().into_iter().for_each(|from| node.input(Input::CopyArriving { from, duration }))
             };
-            copies::serve(name, link, disk, sink, &joiner, || member().is_some(), note_arriving).await
+            copies::serve(name, link, (disk, sink, consensus), &joiner, || member().is_some(), note_arriving)
+                .await
         }
         (Identity::Admin | Identity::Console, Service::Admin) => {
             admin::serve(&identity, link, &services).await

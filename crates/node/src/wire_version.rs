@@ -1,7 +1,7 @@
 //! Fails a test when a message's layout changes while the wire's version does not.
 
 use crosstap_cluster::state::{StoredCommand, StoredState};
-use crosstap_connections::{NodeAnswer, Question};
+use crosstap_connections::{NodeReply, Question};
 use crosstap_consensus::RaftMessages;
 use crosstap_net::{LinkMessages, WIRE_VERSION};
 use crosstap_packet::{Flags, Marks, Packet, Segment, Side};
@@ -46,7 +46,7 @@ fn the_version_ends_in_a_digest_of_every_message() {
         layout::<LinkMessages>(),
         layout::<Report>(),
         layout::<(AdminRequest, AdminReply)>(),
-        layout::<(Question, NodeAnswer)>(),
+        layout::<(Question, NodeReply)>(),
         layout::<(RaftMessages, StoredCommand, StoredState)>(),
         layout::<(copies::CopyRequest, pack::PackEntry)>(),
     ];

@@ -154,6 +154,12 @@ impl Status {
         self.taps.iter().filter(|tap| tap.state != TapState::Retired && is_chosen(tap)).count() as u64
     }
 
+    /// All that can hold a subscriber's address.
+    pub fn texts_with_addresses(&mut self) -> impl Iterator<Item = &mut String> {
+        let keys = self.nodes.iter_mut().filter_map(|node| Some(&mut node.long_step.as_mut()?.key));
+        keys.chain(self.stopped_shards.iter_mut().map(|shard| &mut shard.reason))
+    }
+
     pub fn leading_node(&self) -> Option<&NodeStatus> {
         self.nodes.iter().find(|node| self.leader.as_ref() == Some(&node.name))
     }

@@ -219,3 +219,18 @@ fn an_expiry_closes_no_open_link() {
         assert!(reader.recv(MAX_ADMIN_FRAME_BYTES).await.unwrap().is_some());
     });
 }
+
+#[test]
+fn a_node_whose_list_of_revocations_is_damaged_learns_it_again_from_the_others() {
+    let mut rig = Rig::start(3, &["a"], IDLE_TIMEOUT);
+    renew(&rig, "console");
+    succeed(&mut rig.command("admin revoke console"));
+    fs::remove_file(crosstap_config::revocations_path(&rig.cluster.config.dir)).unwrap();
+    let list = rig.cluster.config.dir.join("data/n2").join(crosstap_config::REVOKED_FILE);
+    let is_whole = || crosstap_config::read_revocations(&list).is_ok_and(|listed| listed.len() == 1);
+    wait(&mut rig, "store the list", |_| is_whole());
+    rig.cluster.nodes[1].kill().unwrap();
+    fs::write(&list, "damage").unwrap();
+    rig.cluster.nodes[1].start().unwrap();
+    wait(&mut rig, "take n2 back", |status| status.may_restart && is_whole());
+}

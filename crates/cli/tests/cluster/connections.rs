@@ -132,6 +132,9 @@ fn open_connections_are_found_by_the_filters_of_records_and_shards_that_are_down
     rig.cluster.nodes[1].kill().unwrap();
     let text = fail_with(&mut rig.command("connections --port 81"), "of 24 shards did not answer");
     assert!(text.contains("node n2") && !text.contains("no open connection"), "{text}");
+    // The others might have revoked this key.
+    let text = fail_with(&mut rig.command("connections"), "24 of 24 shards did not answer");
+    assert!(text.contains("which keys are revoked") && !text.contains("10.0.1.1"), "{text}");
 }
 
 #[test]

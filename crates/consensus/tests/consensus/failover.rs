@@ -155,3 +155,15 @@ fn an_oversized_command_is_refused() {
     let refusal = cluster.join(cluster.propose(0, Command::Add(0, vec![0; 16 << 20].into())));
     assert!(matches!(refusal, Err(Error::BadCommand(_))));
 }
+
+#[test]
+fn a_node_reaches_most_voters_only_from_their_side_of_a_cut() {
+    let cluster = Cluster::running(3, 1);
+    cluster.isolate(&[2, 3]);
+    let reaches = |node| {
+        let consensus = cluster.node(node);
+        cluster.join(cluster.spawn(node, async move { consensus.reaches_most_voters().await }))
+    };
+    assert!(!reaches(2) && !reaches(3));
+    wait_until("the others reach each other", || reaches(0) && reaches(1));
+}

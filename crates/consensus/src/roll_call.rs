@@ -1,0 +1,32 @@
+//! Finds out whether most voters can be reached now. It needs no leader.
+
+use std::collections::BTreeSet;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+
+use crate::Consensus;
+use crate::boot::is_quorum;
+use crate::interface::Machine;
+use crate::rpc::{CallTimeouts, RaftRequest};
+
+impl<M: Machine> Consensus<M> {
+    /// Whether most voters answer a call that is made now. Their links have then brought the revocations that they know.
+    pub async fn reaches_most_voters(&self) -> bool {
+        let local = &*self.local;
+        let Some((group, _)) = local.store.image().membership() else { return false };
+        let call = async |name| {
+            let address = group.get_node(&name)?;
+            local.dialer.call(&name, address, &RaftRequest::Report, CallTimeouts::REPORT).await.ok()?;
+            Some(name)
+        };
+        let mut answers =
+            FuturesUnordered::from_iter(group.voter_ids().filter(|name| *name != local.name).map(call));
+        let mut heard = BTreeSet::from([local.name.clone()]);
+        while !is_quorum(&group, |name| heard.contains(name)) {
+            let Some(answer) = answers.next().await else { return false };
+            heard.extend(answer);
+        }
+        true
+    }
+}
