@@ -77,6 +77,7 @@ impl LiveFeed {
         if let Some(until) = round.gap_until {
             self.handle_loss(until);
         }
+        self.guard.handle_moved_frame(round.moved);
         *self.capture_drops.get_or_insert(0) += round.dropped;
         for (frame, ..) in round.frames() {
             if self.search.is_done() {

@@ -11,6 +11,7 @@ mod merge;
 mod ring;
 mod round;
 mod scan;
+mod slot;
 mod socket;
 
 use std::collections::VecDeque;
@@ -196,7 +197,8 @@ impl Interface {
         let now_ns = wall_clock_ns();
         let (dropped, is_up) =
             self.check_link(now_ns).map_err(|fault| CaptureError { name: self.name.clone(), fault })?;
-        let dropped = dropped + self.collect(now_ns, &run_all);
+        let (lost, moved) = self.collect(now_ns, &run_all);
+        let dropped = dropped + lost;
         self.waiting.take_before(self.watermark_ns, &mut list, &run_all);
         let watermark = CaptureTime::from_micros(self.watermark_ns.saturating_sub(1) / 1000);
         let has_lro = self.rings[0].socket.has_lro(self.index);
@@ -207,7 +209,7 @@ impl Interface {
         let rings = self.rings.iter().map(|ring| Arc::clone(&ring.memory)).collect();
         let frames = Arc::new(RingFrames { list, rings, link_type: self.link_type });
         self.given.push_back((Arc::clone(&frames), self.watermark_ns));
-        Ok(PollRound { gap_until, dropped, is_up, has_lro, frames, watermark })
+        Ok(PollRound { gap_until, dropped, is_up, has_lro, moved, frames, watermark })
     }
 
     /// Gives the kernel the blocks of the rounds that have been dropped. Returns one's list, for its memory.
@@ -234,7 +236,9 @@ impl Interface {
         let dropped: u64 =
             self.rings.iter().map(|ring| ring.socket.take_drops().map(u64::from)).sum::<io::Result<_>>()?;
         let had_outage = self.rings[0].socket.take_outage()?;
-        let Some(link) = self.links.get(self.index)? else {
+        // A removal unbinds the sockets, even if an interface has the same index again by now.
+        let is_bound = self.rings[0].socket.bound_index()? == self.index;
+        let Some(link) = self.links.get(self.index)?.filter(|_| is_bound) else {
             self.removed_ns.get_or_insert(now_ns);
             return Ok((dropped, false));
         };
@@ -251,11 +255,10 @@ impl Interface {
     }
 
     /// Merges the rings' new frames into `waiting`, and moves the watermark over those that are due.
-    /// Returns how many frames turned out to be lost.
-    fn collect(&mut self, now_ns: u64, run_all: &RunAll) -> u64 {
+    /// Returns how many frames turned out to be lost, and the furthest that one was moved in time.
+    fn collect(&mut self, now_ns: u64, run_all: &RunAll) -> (u64, Micros) {
         // A frame that comes after its time has passed, or from the future, is due at once.
         let stand_in_ns = self.watermark_ns.saturating_sub(1);
-        let future_ns = now_ns + 1_000_000_000;
         let has_stepped_back = now_ns < self.last_round_ns;
         let backlogs = self.rings.iter().filter(|ring| ring.has_backlog);
         let far_ns = backlogs.map(|ring| ring.covered_ns + FAR_AHEAD_NS).min().unwrap_or(u64::MAX);
@@ -273,16 +276,17 @@ impl Interface {
                 index,
                 link_type: self.link_type,
                 now_ns,
-                credible_ns: stand_in_ns..future_ns,
+                stand_in_ns,
                 most_blocks,
                 findings: ScanFindings::default(),
             });
         }
         run_with(run_all, &mut scans);
-        let (mut covered_ns, mut lost) = (now_ns, 0);
+        let (mut covered_ns, mut lost, mut moved_ns) = (now_ns, 0, 0);
         for findings in Vec::from_iter(scans.into_iter().map(|scan| scan.findings)) {
             covered_ns = covered_ns.min(findings.covered_ns);
             lost += findings.lost;
+            moved_ns = moved_ns.max(findings.moved_ns);
             for (protocol, stamp_ns) in findings.unhandled {
                 self.handlers.add(protocol);
                 self.losses.handle_unhandled(stamp_ns);
@@ -296,7 +300,7 @@ impl Interface {
         };
         self.last_round_ns = now_ns;
         self.watermark_ns = self.watermark_ns.max(due_ns);
-        lost
+        (lost, Micros::from_micros(moved_ns / 1000))
     }
 }
 

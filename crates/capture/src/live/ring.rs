@@ -3,13 +3,13 @@
 use std::collections::VecDeque;
 use std::io;
 use std::mem::offset_of;
-use std::num::NonZeroU16;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
 use crosstap_packet::{CACHE_LINE_BYTES, prefetch};
-use libc::{sockaddr_ll, tpacket_block_desc, tpacket_hdr_v1, tpacket3_hdr};
+use libc::{tpacket_block_desc, tpacket_hdr_v1};
 
+use super::slot::{Found, after_slot};
 use super::socket::Socket;
 
 /// The largest page size, of which a block must be a multiple.
@@ -24,27 +24,6 @@ const BLOCK_HEADER: usize = offset_of!(tpacket_block_desc, hdr);
 const STATUS: usize = BLOCK_HEADER + offset_of!(tpacket_hdr_v1, block_status);
 const FRAME_COUNT: usize = BLOCK_HEADER + offset_of!(tpacket_hdr_v1, num_pkts);
 const FIRST_FRAME: usize = BLOCK_HEADER + offset_of!(tpacket_hdr_v1, offset_to_first_pkt);
-
-/// What offload has merged into a frame.
-#[derive(Clone, Copy)]
-pub(super) enum Merged {
-    Nothing,
-    /// TCP segments with this much payload each, the last aside.
-    Segments(NonZeroU16),
-    UdpDatagrams,
-}
-
-/// A frame that [`Ring::collect`] has found.
-pub(super) struct Found<'a> {
-    pub stamp_ns: u64,
-    /// Where `data` begins in the ring's [`Mapping`].
-    pub offset: u32,
-    pub data: &'a [u8],
-    pub wire_len: u32,
-    pub merged: Merged,
-    /// The protocol for which the kernel looks for a handler. `None` if the host has sent the frame.
-    pub received_as: Option<u16>,
-}
 
 pub(super) struct Ring {
     pub socket: Socket,
@@ -73,7 +52,7 @@ unsafe impl Sync for Mapping {}
 
 impl Mapping {
     /// # Safety
-    /// They are those of a frame that [`Ring::collect`] has found, and its block is not released while they are in use.
+    /// They lie after the header of a block that the reader owns, and that is not released while they are in use.
     #[inline]
     pub unsafe fn bytes(&self, offset: u32, len: usize) -> &[u8] {
         // SAFETY: the kernel writes nothing to a block that it has handed over.
@@ -164,20 +143,23 @@ impl Ring {
                 self.has_backlog = true;
                 return self.covered_ns.min(now_ns);
             }
-            let mut offset =
-                (block * BLOCK_BYTES) as u32 + self.block_field(block, FIRST_FRAME).load(Ordering::Relaxed);
-            let (mut latest_ns, mut fetched) = (0, offset as usize);
+            let start = block * BLOCK_BYTES;
+            let first = self.block_field(block, FIRST_FRAME).load(Ordering::Relaxed) as usize;
+            assert!((size_of::<tpacket_block_desc>()..BLOCK_BYTES).contains(&first));
+            // SAFETY: the status says that the block is ours, and these are its bytes after the header.
+            let mut rest = unsafe { self.memory.bytes((start + first) as u32, BLOCK_BYTES - first) };
+            let (mut latest_ns, mut fetched) = (0, start + first);
             for _ in 0..frames {
+                let offset = start + BLOCK_BYTES - rest.len();
                 // Another CPU wrote the frames, and each header must be read to find the next.
-                while fetched < offset as usize + PREFETCH_BYTES {
+                while fetched < offset + PREFETCH_BYTES {
                     prefetch(self.memory.start.wrapping_add(fetched));
                     fetched += 64;
                 }
-                // SAFETY: the status says that the block is ours, and the kernel chained its frames.
-                let header = unsafe { self.header(offset) };
-                // SAFETY: likewise.
-                latest_ns = latest_ns.max(found(unsafe { self.describe(offset) }));
-                offset += header.tp_next_offset;
+                if let Some(frame) = Found::in_slot(rest, offset as u32, self.socket.has_link_headers) {
+                    latest_ns = latest_ns.max(found(frame));
+                }
+                rest = after_slot(rest);
             }
             self.held.push_back(latest_ns);
             self.covered_ns = self.covered_ns.max(latest_ns);
@@ -199,52 +181,6 @@ impl Ring {
         if self.held.len() < held {
             self.socket.announce_room();
         }
-    }
-
-    /// # Safety
-    /// `offset` is that of a frame in a block that the reader owns.
-    #[inline]
-    unsafe fn header(&self, offset: u32) -> &tpacket3_hdr {
-        // SAFETY: the kernel aligns frames, and writes nothing to a block that it has handed over.
-        unsafe { &*self.memory.start.add(offset as usize).cast() }
-    }
-
-    /// # Safety
-    /// As for [`Ring::header`].
-    #[inline]
-    unsafe fn describe(&self, offset: u32) -> Found<'_> {
-        // `struct virtio_net_hdr`, and its `gso_type` without the ECN bit.
-        const OFFLOAD_HEADER_LEN: usize = 10;
-        const TCP_V4: u8 = 1;
-        const TCP_V6: u8 = 4;
-        const UDP: u8 = 5;
-
-        // SAFETY: the block is ours. The kernel puts the address after the header, and the offload
-        // header, which a socket with link headers has asked for, just before the frame.
-        let (header, address, offload) = unsafe {
-            let (header, start) = (self.header(offset), self.memory.start.add(offset as usize));
-            let address = start.add(size_of::<tpacket3_hdr>().next_multiple_of(libc::TPACKET_ALIGNMENT));
-            let offload = self.socket.has_link_headers.then(|| {
-                start
-                    .add(usize::from(header.tp_mac) - OFFLOAD_HEADER_LEN)
-                    .cast::<[u8; OFFLOAD_HEADER_LEN]>()
-                    .read()
-            });
-            (header, &*address.cast::<sockaddr_ll>(), offload.unwrap_or_default())
-        };
-        let merged = match (offload[1] & 0x7f, NonZeroU16::new(u16::from_ne_bytes([offload[4], offload[5]])))
-        {
-            (TCP_V4 | TCP_V6, Some(len)) => Merged::Segments(len),
-            (UDP, _) => Merged::UdpDatagrams,
-            _ => Merged::Nothing,
-        };
-        let received_as =
-            (address.sll_pkttype != libc::PACKET_OUTGOING).then_some(u16::from_be(address.sll_protocol));
-        let stamp_ns = u64::from(header.tp_sec) * 1_000_000_000 + u64::from(header.tp_nsec);
-        let offset = offset + u32::from(header.tp_mac);
-        // SAFETY: the block is ours, and the header says where in it the kernel put the bytes.
-        let data = unsafe { self.memory.bytes(offset, header.tp_snaplen as usize) };
-        Found { stamp_ns, offset, data, wire_len: header.tp_len, merged, received_as }
     }
 }
 

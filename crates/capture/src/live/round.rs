@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crosstap_packet::{Frame, LiveFrame};
-use crosstap_timing::CaptureTime;
+use crosstap_timing::{CaptureTime, Micros};
 
 use super::filter::PLAIN_TCP_BYTES;
 use super::ring::Mapping;
@@ -24,6 +24,8 @@ pub struct PollRound {
     pub is_up: bool,
     /// The card merges segments in a way that cannot be undone (LRO). A round with merged frames is then a gap too.
     pub has_lro: bool,
+    /// The furthest that a frame which this poll has found was moved from its timestamp.
+    pub moved: Micros,
     /// No later round has an earlier frame.
     pub watermark: CaptureTime,
     pub(super) frames: Arc<RingFrames>,

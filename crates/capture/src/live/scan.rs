@@ -1,15 +1,18 @@
 //! The part of a poll that concerns only one ring, so that threads can read the rings side by side.
 
-use std::ops::Range;
-
-use crosstap_packet::{Frame, Parser, Skip};
+use crosstap_packet::{Frame, Parsed, Parser, Skip, Wrapping};
 use crosstap_timing::CaptureTime;
 
 use super::handlers::Handlers;
 use super::job::PollJob;
 use super::merge::RingQueue;
-use super::ring::{Merged, Ring};
+use super::ring::Ring;
 use super::round::WaitingFrame;
+use super::slot::Merged;
+use super::wall_clock_ns;
+
+/// A frame that is stamped this far ahead of the clock was stamped before the clock was set back.
+const FUTURE_NS: u64 = 1_000_000_000;
 
 /// The job of finding one ring's new frames.
 #[repr(align(64))]
@@ -20,8 +23,8 @@ pub(super) struct RingScan<'a> {
     pub(super) index: u8,
     pub(super) link_type: u16,
     pub(super) now_ns: u64,
-    /// A frame that is stamped outside this time is moved to its start.
-    pub(super) credible_ns: Range<u64>,
+    /// A frame that is stamped before this time, or in the future, is moved to it.
+    pub(super) stand_in_ns: u64,
     pub(super) most_blocks: usize,
     pub(super) findings: ScanFindings,
 }
@@ -32,6 +35,8 @@ pub(super) struct ScanFindings {
     /// No further frame entered the ring before this time.
     pub covered_ns: u64,
     pub lost: u64,
+    /// The furthest that a frame was moved.
+    pub moved_ns: u64,
     /// The protocol and timestamp of each received frame for which the kernel may have found no handler.
     pub unhandled: Vec<(u16, u64)>,
 }
@@ -46,20 +51,22 @@ impl PollJob for RingScan<'_> {
                 self.findings.unhandled.push((protocol, stamp_ns));
             }
             let (link_type, wire_len, data) = (self.link_type, found.wire_len, found.data);
-            let skip = || {
-                Parser::to_depth(0).parse(&Frame { time: CaptureTime::ZERO, link_type, wire_len, data }).err()
-            };
+            let frame = Frame { time: CaptureTime::ZERO, link_type, wire_len, data };
+            let skip = || Parser::to_depth(0).parse(&frame).err();
             let segment_len = match found.merged {
                 Merged::Nothing => None,
                 Merged::Segments(len) => Some(len),
                 Merged::UdpDatagrams => {
                     // If they are a tunnel's, only the first one's inner headers were copied.
-                    self.findings.lost += u64::from(skip().is_none());
+                    self.findings.lost += u64::from(is_in_named_tunnel(&frame));
                     None
                 }
             };
-            let restamped = !self.credible_ns.contains(&stamp_ns);
-            let time_ns = if restamped { self.credible_ns.start } else { stamp_ns };
+            // The reader may have been held up since it read the clock.
+            let is_future = stamp_ns >= self.now_ns + FUTURE_NS && stamp_ns >= wall_clock_ns() + FUTURE_NS;
+            let restamped = stamp_ns < self.stand_in_ns || is_future;
+            let time_ns = if restamped { self.stand_in_ns } else { stamp_ns };
+            self.findings.moved_ns = self.findings.moved_ns.max(time_ns.abs_diff(stamp_ns));
             // The host's own LLDP, DHCP or router solicitations would make a dark mirror seem alive.
             if found.received_as.is_some() || !matches!(skip(), Some(Skip::NotIp | Skip::NotTcp)) {
                 let (len, ring) = (data.len() as u16, self.index);
@@ -68,4 +75,10 @@ impl PollJob for RingScan<'_> {
             time_ns
         });
     }
+}
+
+fn is_in_named_tunnel(frame: &Frame) -> bool {
+    let mut parser = Parser::to_depth(0);
+    _ = parser.walk_into(frame, &mut Parsed::default());
+    parser.way().wrapping != Wrapping::None
 }

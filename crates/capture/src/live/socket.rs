@@ -92,6 +92,17 @@ impl Socket {
         check(unsafe { libc::bind(self.fd(), (&raw const address).cast(), len) }).map(drop)
     }
 
+    /// The index of its interface, or -1 once that has been removed.
+    pub fn bound_index(&self) -> io::Result<c_int> {
+        // SAFETY: an all-zero address is valid, and the kernel writes at most `len` bytes to it.
+        unsafe {
+            let mut address: libc::sockaddr_ll = std::mem::zeroed();
+            let mut len = size_of_val(&address) as socklen_t;
+            check(libc::getsockname(self.fd(), (&raw mut address).cast(), &mut len))?;
+            Ok(address.sll_ifindex)
+        }
+    }
+
     /// The kernel undoes this when the socket closes.
     pub fn set_promiscuous(&self, index: c_int) -> io::Result<()> {
         let mr_type = libc::PACKET_MR_PROMISC as u16;

@@ -416,6 +416,82 @@ fn merged_frames_are_split_into_segments_of_the_size_on_the_wire() {
     assert!(seen.packets.iter().all(|packet| packet.segment.len <= 1448));
 }
 
+/// Makes the port `vm` of a virtual machine. What is written to the file arrives there, and begins with an offload header.
+fn guest() -> File {
+    let guest = File::options().read(true).write(true).open("/dev/net/tun").unwrap();
+    // SAFETY: an all-zero request is valid, and it outlives the call.
+    unsafe {
+        let mut request: libc::ifreq = std::mem::zeroed();
+        (request.ifr_name[0], request.ifr_name[1]) = (b'v' as _, b'm' as _);
+        request.ifr_ifru.ifru_flags = (libc::IFF_TAP | libc::IFF_NO_PI | libc::IFF_VNET_HDR) as _;
+        assert_eq!(libc::ioctl(guest.as_raw_fd(), libc::TUNSETIFF, &raw mut request), 0);
+    }
+    ip("link set dev vm addrgenmode none; link set dev vm up");
+    guest
+}
+
+#[test]
+fn a_slot_that_the_kernel_leaves_unwritten_gives_no_frame() {
+    if !enter_namespace() {
+        return;
+    }
+    if !std::path::Path::new("/dev/net/tun").exists() {
+        return crosstap_testkit::skip("this host has no tun device");
+    }
+    let mut guest = guest();
+    let mut interface = Interface::open("vm", InterfaceOptions { rings: 1, buffer_bytes: 1 << 20 }).unwrap();
+    let datagram = |offload: [u16; 5], len: u16| {
+        let ([a, b], [c, d]) = ((28 + len).to_be_bytes(), (8 + len).to_be_bytes());
+        let headers =
+            [8, 0, 0x45, 0, a, b, 0, 0, 0, 0, 64, 17, 0, 0, 10, 0, 0, 1, 10, 0, 0, 2, 0, 9, 0, 9, c, d, 0, 0];
+        [offload.map(u16::to_le_bytes).concat(), frame(&headers, len.into())].concat()
+    };
+    // These leave a frame in every block.
+    for _ in 0..20 {
+        guest.write_all(&datagram([0; 5], 100)).unwrap();
+        assert_eq!(catch_up(&mut interface).unwrap().frames, 1);
+    }
+    // The guest leaves the fragmentation to its host, for which a ring has no description.
+    guest.write_all(&datagram([0x0301, 42, 1472, 34, 6], 4000)).unwrap();
+    guest.write_all(&datagram([0; 5], 100)).unwrap();
+    let seen = catch_up(&mut interface).unwrap();
+    assert!(seen.frames > 0);
+    assert_eq!(seen.frames + seen.dropped, 2);
+}
+
+#[test]
+fn frames_keep_their_times_if_the_reader_is_held_up_within_a_poll() {
+    if !enter_namespace() {
+        return;
+    }
+    let (mut interface, pause) = (Interface::open("lo", SMALL).unwrap(), std::sync::Once::new());
+    let round = interface.poll_with(|jobs| {
+        pause.call_once(|| {
+            thread::sleep(Duration::from_millis(1100));
+            // They fill several blocks.
+            send_on_loopback(1000);
+        });
+        jobs.iter_mut().for_each(|job| job.run());
+    });
+    assert_eq!(round.unwrap().frame_count(), 0, "frames were moved to before the pause");
+    let seen = catch_up(&mut interface).unwrap();
+    assert_eq!((seen.frames, seen.gap_until), (1000, CaptureTime::ZERO));
+}
+
+#[test]
+fn an_interface_that_returns_under_its_index_between_two_rounds_was_removed() {
+    if !enter_namespace() {
+        return;
+    }
+    let add = || ip("link add name a index 77 type veth peer name b; link set dev a up; link set dev b up");
+    add();
+    let mut interface = Interface::open("a", SMALL).unwrap();
+    ip("link delete dev a");
+    add();
+    let error = (0..3).find_map(|_| catch_up(&mut interface).err());
+    assert_eq!(error.expect("it is deaf, and goes on").to_string(), "a: the interface was removed");
+}
+
 #[test]
 fn bad_settings_are_named() {
     let error = |options| Interface::open("no-such-if0", options).err().unwrap().to_string();

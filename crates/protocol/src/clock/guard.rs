@@ -223,13 +223,17 @@ impl ClockGuard {
             self.declare_gap(self.clocks.cluster());
             return &mut self.strays;
         }
-        if time + self.max_skew < self.watermark {
-            // The frame is counted, but the watermark has already passed its time, so the open step is marked
-            // as a gap.
-            self.feed.batcher.declare_gap(CaptureTime::ZERO);
-        }
+        self.handle_moved_frame(self.watermark.saturating_since(time));
         self.newest = self.newest.max(time);
         &mut self.feed
+    }
+
+    /// A frame counts at the watermark, which is so far from its timestamp. Beyond `max-skew` the open step is a gap.
+    #[inline]
+    pub fn handle_moved_frame(&mut self, moved: Micros) {
+        if moved > self.max_skew {
+            self.feed.batcher.declare_gap(self.reached.saturating_add(MICROSECOND));
+        }
     }
 
     /// Frames may be missing from the watermark up to `until`, or to the present if that is earlier.

@@ -1,0 +1,85 @@
+//! Reads one slot of a ring's block. Each function takes the block's bytes from the slot's start on.
+
+#![deny(unsafe_code)]
+
+use std::mem::offset_of;
+use std::num::NonZeroU16;
+
+use libc::{sockaddr_ll, tpacket3_hdr};
+
+/// The kernel puts the frame's address after the slot's header.
+const ADDRESS: usize = size_of::<tpacket3_hdr>().next_multiple_of(libc::TPACKET_ALIGNMENT);
+const HEADERS_LEN: usize = ADDRESS + size_of::<sockaddr_ll>();
+
+/// A frame in a ring.
+pub(super) struct Found<'a> {
+    pub stamp_ns: u64,
+    /// Where `data` begins in the ring's memory.
+    pub offset: u32,
+    pub data: &'a [u8],
+    pub wire_len: u32,
+    pub merged: Merged,
+    /// The protocol for which the kernel looks for a handler. `None` if the host has sent the frame.
+    pub received_as: Option<u16>,
+}
+
+/// What offload has merged into a frame.
+#[derive(Clone, Copy)]
+pub(super) enum Merged {
+    Nothing,
+    /// TCP segments with this much payload each, the last aside.
+    Segments(NonZeroU16),
+    UdpDatagrams,
+}
+
+impl Found<'_> {
+    /// `None` if the kernel took the slot and then dropped the frame, as it does if it cannot describe its offload. It
+    /// has then written only the slot's status and the way to the next, and the rest is from the ring's last turn.
+    #[inline]
+    pub fn in_slot(slot: &[u8], slot_offset: u32, has_offload_header: bool) -> Option<Found<'_>> {
+        let headers = &slot[..HEADERS_LEN];
+        let word = |at| u32::from_ne_bytes(field(headers, at));
+        if word(offset_of!(tpacket3_hdr, tp_status)) & libc::TP_STATUS_USER == 0 {
+            return None;
+        }
+        let start = u16::from_ne_bytes(field(headers, offset_of!(tpacket3_hdr, tp_mac)));
+        let (before, data) = slot.split_at(start.into());
+        let direction = headers[ADDRESS + offset_of!(sockaddr_ll, sll_pkttype)];
+        let protocol = u16::from_be_bytes(field(headers, ADDRESS + offset_of!(sockaddr_ll, sll_protocol)));
+        Some(Found {
+            stamp_ns: u64::from(word(offset_of!(tpacket3_hdr, tp_sec))) * 1_000_000_000
+                + u64::from(word(offset_of!(tpacket3_hdr, tp_nsec))),
+            offset: slot_offset + u32::from(start),
+            data: &data[..word(offset_of!(tpacket3_hdr, tp_snaplen)) as usize],
+            wire_len: word(offset_of!(tpacket3_hdr, tp_len)),
+            merged: before.last_chunk().filter(|_| has_offload_header).map_or(Merged::Nothing, Merged::of),
+            received_as: (direction != libc::PACKET_OUTGOING).then_some(protocol),
+        })
+    }
+}
+
+impl Merged {
+    /// Takes a `struct virtio_net_hdr`.
+    #[inline]
+    fn of(offload: &[u8; 10]) -> Merged {
+        // Its `gso_type`, without the ECN bit.
+        const TCP_V4: u8 = 1;
+        const TCP_V6: u8 = 4;
+        const UDP: u8 = 5;
+        match (offload[1] & 0x7f, NonZeroU16::new(u16::from_ne_bytes(field(offload, 4)))) {
+            (TCP_V4 | TCP_V6, Some(len)) => Merged::Segments(len),
+            (UDP, _) => Merged::UdpDatagrams,
+            _ => Merged::Nothing,
+        }
+    }
+}
+
+#[inline]
+pub(super) fn after_slot(slot: &[u8]) -> &[u8] {
+    &slot[u32::from_ne_bytes(field(slot, offset_of!(tpacket3_hdr, tp_next_offset))) as usize..]
+}
+
+#[inline]
+fn field<const N: usize>(bytes: &[u8], at: usize) -> [u8; N] {
+    *bytes[at..].first_chunk().expect("a slot lies within its block")
+}
