@@ -63,7 +63,7 @@ fn main() -> anyhow::Result<()> {
                     if let Some(later) = round.get(at + 12) {
                         crosstap_packet::prefetch_bytes(later.data.as_ptr(), 65);
                     }
-                    (Frame { time: round[at].time + shift, ..round[at] }, false, None)
+                    (Frame { time: round[at].time + shift, ..round[at] }, Default::default())
                 })
             };
             let end = round[round.len() - 1].time + shift;

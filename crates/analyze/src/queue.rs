@@ -52,12 +52,17 @@ pub struct TapQueue {
     /// The time of the open block's first packet, if it has one.
     first: Option<CaptureTime>,
     /// Nothing before this time is still to be sealed.
-    pub watermark: CaptureTime,
+    watermark: CaptureTime,
+    /// See [`Cutter::settle`].
+    settled: CaptureTime,
+    /// Rounds may go this far, whatever has come into doubt since.
+    released: CaptureTime,
     step: Range<CaptureTime>,
     /// How capture time is cut into steps. It is set before the first packet.
     pub steps: Option<Steps>,
     quota: ReadQuota,
-    pub is_full: bool,
+    /// Once the quota is used up, the time that the tap still reads on to have settled.
+    full_at: Option<CaptureTime>,
     pub has_shown_gap: bool,
     pub gaps: Vec<Range<CaptureTime>>,
     pub skipped_tunnels: SkippedTunnels,
@@ -75,10 +80,12 @@ impl TapQueue {
             items_end: CaptureTime::ZERO,
             first: None,
             watermark: CaptureTime::ZERO,
+            settled: CaptureTime::MAX,
+            released: CaptureTime::ZERO,
             step: CaptureTime::ZERO..CaptureTime::ZERO,
             steps: None,
             quota: ReadQuota::default(),
-            is_full: true,
+            full_at: Some(CaptureTime::ZERO),
             has_shown_gap: false,
             gaps: Vec::new(),
             skipped_tunnels: SkippedTunnels::default(),
@@ -89,7 +96,19 @@ impl TapQueue {
         let free = self.lent.extract_if(.., |step| Arc::strong_count(step) == 1).filter_map(Arc::into_inner);
         free.max_by_key(ClosedStep::items).into_iter().for_each(|step| self.open.reuse(step));
         self.quota = quota;
-        self.is_full = self.watermark >= quota.until || self.block_bytes >= quota.enough_bytes;
+        let is_full = self.watermark >= quota.until || self.block_bytes >= quota.enough_bytes;
+        self.full_at = is_full.then_some(self.watermark.min(quota.until));
+    }
+
+    #[inline]
+    pub fn is_full(&self) -> bool {
+        self.full_at.is_some_and(|time| time <= self.settled)
+    }
+
+    /// Every item before this time is in a block, and every gap is known.
+    #[inline]
+    pub fn watermark(&self) -> CaptureTime {
+        self.watermark.min(self.settled).max(self.released)
     }
 
     /// Seals the open block if the quota leaves it no room. Returns how many packets may come before the next call.
@@ -99,7 +118,8 @@ impl TapQueue {
         let packets = room_bytes.saturating_sub(self.held_bytes()) / StepSize::MOST_PACKET_BYTES;
         if packets < MIN_CHECK_PACKETS {
             self.seal();
-            self.is_full = true;
+            // There is no room to wait for a silent source, so its gap marks only the records that are still open.
+            (self.full_at, self.released) = (Some(CaptureTime::ZERO), self.watermark);
         }
         packets.max(MIN_CHECK_PACKETS)
     }
@@ -173,15 +193,17 @@ impl Cutter for TapQueue {
     }
 
     fn enter_window(&mut self, time: CaptureTime) -> Range<CaptureTime> {
-        self.is_full |= time >= self.quota.until
+        let is_full = self.full_at.is_some()
+            || time >= self.quota.until
             || (self.first.is_some() && self.held_bytes() >= self.quota.enough_bytes);
-        if self.is_full || time >= self.step.end {
+        if is_full || time >= self.step.end {
             self.seal();
             self.step = self.steps.as_ref().expect("the run has begun").at(time);
         }
         if self.first.is_none() {
             (self.first, self.watermark) = (Some(time), self.watermark.max(WINDOWS.floor(time)));
         }
+        self.full_at = self.full_at.or(is_full.then_some(self.watermark));
         self.step.clone()
     }
 
@@ -189,12 +211,17 @@ impl Cutter for TapQueue {
     fn add_gap(&mut self, gap: Range<CaptureTime>) {
         self.has_shown_gap = true;
         let is_near = |last: &&mut Range<CaptureTime>| {
-            (last.start..last.end.saturating_add(SECOND)).contains(&gap.start)
+            gap.start < last.end.saturating_add(SECOND) && last.start <= gap.end
         };
         match self.gaps.last_mut().filter(is_near) {
-            Some(last) => last.end = last.end.max(gap.end),
+            Some(last) => *last = last.start.min(gap.start)..last.end.max(gap.end),
             None => self.gaps.push(gap),
         }
+    }
+
+    #[inline(always)]
+    fn settle(&mut self, until: CaptureTime) {
+        (self.released, self.settled) = (self.watermark(), until);
     }
 
     fn add_skipped_tunnel(&mut self, time: CaptureTime) {

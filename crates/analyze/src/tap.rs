@@ -49,7 +49,7 @@ impl TapInput {
 
     /// Every item before this time is in a block. `None` once the source has ended.
     pub(crate) fn watermark(&self) -> Option<CaptureTime> {
-        self.source.as_ref().map(|_| self.inlet.feed.batcher.watermark)
+        self.source.as_ref().map(|_| self.inlet.feed.batcher.watermark())
     }
 
     pub(crate) fn read(&mut self, quota: ReadQuota) {
@@ -119,7 +119,7 @@ impl Inlet {
 
     #[inline]
     pub fn is_full(&self) -> bool {
-        self.feed.batcher.is_full
+        self.feed.batcher.is_full()
     }
 
     /// `restamped` says that the frame's time is a stand-in.

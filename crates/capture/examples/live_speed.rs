@@ -17,7 +17,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     loop {
         let round = interface.poll()?;
         dropped += round.dropped;
-        for (frame, restamped, _) in round.frames() {
+        for (frame, crosstap_packet::FrameNotes { restamped, .. }) in round.frames() {
             frames += 1;
             packets += u64::from(parser.parse_into(&frame, std::hint::black_box(&mut packet)).is_ok());
             stand_ins += u64::from(restamped);

@@ -4,6 +4,10 @@ use crate::layer::{Layer, Rest};
 use crate::tag::{ether_type, is_vlan};
 use crate::{Frame, link, link_type};
 
+/// Two of Linux's packet types.
+const TO_HOST: u8 = 0;
+const OUTGOING: u8 = 4;
+
 /// The Ethernet addresses of a frame that held TCP.
 #[derive(Clone, Copy, Default)]
 pub struct Stations([[u8; 6]; 2]);
@@ -37,12 +41,22 @@ impl Frame<'_> {
         self.is_outgoing() || self.is_usual(true)
     }
 
+    /// Whether its link header says that the host sent it, or that it is addressed to the host.
+    #[inline]
+    pub fn is_marked_as_hosts(&self) -> bool {
+        matches!(self.direction(), Some(TO_HOST | OUTGOING))
+    }
+
     fn is_outgoing(&self) -> bool {
-        const OUTGOING: u8 = 4;
+        self.direction() == Some(OUTGOING)
+    }
+
+    #[inline]
+    fn direction(&self) -> Option<u8> {
         match self.link_type {
-            link_type::LINUX_SLL => self.data.get(1) == Some(&OUTGOING),
-            link_type::LINUX_SLL2 => self.data.get(10) == Some(&OUTGOING),
-            _ => false,
+            link_type::LINUX_SLL => self.data.get(1).copied(),
+            link_type::LINUX_SLL2 => self.data.get(10).copied(),
+            _ => None,
         }
     }
 

@@ -45,7 +45,7 @@ pub use skip::{Skip, SkipCounts};
 pub use tunnel_ends::{BusiestTunnels, TunnelCount, name_tunnel_ends, tunnel_ends};
 pub use tunnel_ports::{UdpTunnel, name_tunnel_ports, tunnel_ports};
 pub use unread::{ParserStop, TcpSearch};
-pub use way::{Way, Wrapping};
+pub use way::{TrafficSource, Way, Wrapping};
 
 /// One captured frame, borrowed from the file buffer or ring that holds it.
 #[derive(Clone, Copy, Debug)]
@@ -59,6 +59,16 @@ pub struct Frame<'a> {
     pub data: &'a [u8],
 }
 
-/// A frame of a live feed, and whether its time is a stand-in. One that offload has merged comes with the length to
-/// [`split`](Packet::split) it by.
-pub type LiveFrame<'a> = (Frame<'a>, bool, Option<std::num::NonZeroU16>);
+/// A frame of a live feed.
+pub type LiveFrame<'a> = (Frame<'a>, FrameNotes);
+
+/// What a capture knows of a frame besides its bytes. Nearly all frames have the default.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct FrameNotes {
+    /// Its time is a stand-in.
+    pub restamped: bool,
+    /// The capturing host sent it, or it is addressed to that host.
+    pub is_hosts: bool,
+    /// If offload has merged it, the length to [`split`](Packet::split) it by.
+    pub segment_len: Option<std::num::NonZeroU16>,
+}

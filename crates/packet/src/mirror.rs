@@ -17,7 +17,7 @@ pub struct Erspan {
 
 /// A mirror's outer addresses and session ID.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct MirrorSession(Addresses, u16);
+pub struct MirrorSession(Addresses, pub(crate) u16);
 
 /// The unit of a switch's timestamps.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

@@ -1,6 +1,9 @@
 //! The tunnels that the parser has met in one frame.
 
+use std::fmt;
 use std::net::IpAddr;
+
+use serde::{Deserialize, Serialize};
 
 use crate::ip::Addresses;
 use crate::mirror::Erspan;
@@ -14,6 +17,31 @@ pub enum Wrapping {
     Tunnel,
     /// A tunnel that is made for mirrors.
     Mirror,
+}
+
+/// One of the ways in which traffic reaches a tap. Each can fail while the others go on. Clusters store this.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum TrafficSource {
+    /// What the tap's port receives, but for its host's own traffic.
+    Port,
+    /// What the tap's host sends and is sent, outside tunnels.
+    Host,
+    /// All the tunnels that the tap reads, together.
+    Tunnels,
+    /// One tunnel that is made for mirrors. Where it ends is left out, since the tap may move to another host.
+    Mirror { sender: IpAddr, session: u16 },
+}
+
+impl fmt::Display for TrafficSource {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            TrafficSource::Port => f.write_str("its port"),
+            TrafficSource::Host => f.write_str("its host"),
+            TrafficSource::Tunnels => f.write_str("its tunnels"),
+            TrafficSource::Mirror { sender, session } => write!(f, "mirror {session} of {sender}"),
+        }
+    }
 }
 
 /// The parser's way through the last frame that it [walked](crate::Parser::walk_into).
@@ -38,6 +66,19 @@ impl Way {
     #[inline(always)]
     pub(crate) fn depth(&self) -> u8 {
         self.tunnels.len() as u8
+    }
+
+    /// Where the frame came from, if that is a tunnel that is read.
+    #[inline]
+    pub fn source(&self) -> Option<TrafficSource> {
+        match self.wrapping {
+            Wrapping::None => None,
+            Wrapping::Tunnel => Some(TrafficSource::Tunnels),
+            Wrapping::Mirror => Some(self.tunnels.first().map_or(TrafficSource::Tunnels, |outer| {
+                let session = self.erspan.map_or(0, |erspan| erspan.session.1);
+                TrafficSource::Mirror { sender: outer.ends()[0], session }
+            })),
+        }
     }
 
     /// The ends that the operator would have to name for the frame to be read.

@@ -15,11 +15,13 @@ const CONNECTIONS: usize = 256;
 
 impl Default for Activity {
     fn default() -> Activity {
-        Activity([0; _])
+        Activity::NONE
     }
 }
 
 impl Activity {
+    pub const NONE: Activity = Activity([0; _]);
+
     #[inline(always)]
     pub fn handle_packet(&mut self, packet: &Parsed, time: CaptureTime) {
         let [kind, closes] = Activity::kind(packet);

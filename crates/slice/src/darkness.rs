@@ -1,4 +1,4 @@
-//! Tells a mirror that has gone dark from a link that has fallen quiet, by the frames of that one tap.
+//! Tells a mirror that has gone dark from a link that has fallen quiet, by the frames of that one source.
 //!
 //! Many connections do not all fall silent at once, in mid-flight. A link that is drained goes on carrying
 //! control frames, and on one that is merely quiet the traffic has pauses, or its connections end.
@@ -10,7 +10,7 @@ use crosstap_timing::{CaptureTime, Micros, SECOND};
 use crate::activity::Activity;
 
 /// Traffic is steady once it has gone on for `STEADY` with no pause longer than `PAUSE`.
-const PAUSE: Micros = Micros::from_millis(300);
+pub(crate) const PAUSE: Micros = Micros::from_millis(300);
 const STEADY: Micros = Micros::from_secs(3);
 /// After darkness or a flap this much will do, since a mirror may fail again at once. A flap is an unusual silence that is
 /// too short to be darkness. If steady TCP goes on after either, it keeps that name for `STEADY` in any case.
@@ -33,7 +33,7 @@ const _: () = {
     assert!(SHORTEST_DARK.exceeds(PAUSE.times(3)), "connections that all wait for one timeout are not dark");
 };
 
-/// Takes every frame of a tap in time order, and names the times in which it was dark.
+/// Takes every frame of a source in time order, and names the times in which it was dark.
 pub(crate) struct Darkness {
     pub first_frame: Option<CaptureTime>,
     pub last_frame: CaptureTime,
@@ -93,19 +93,18 @@ impl Darkness {
         passes
     }
 
-    /// Returns the darkness that this frame proves. No packet lies between its start and this frame.
-    /// `activity` holds the packets before it.
+    /// Returns the darkness that this frame proves. `is_busy` is [`Self::is_busy`], by the packets before it.
     #[inline(always)]
     pub fn handle_frame(
         &mut self,
         time: CaptureTime,
         is_packet: bool,
-        activity: &Activity,
+        is_busy: impl FnOnce(&Darkness) -> bool,
     ) -> Option<Range<CaptureTime>> {
         if self.pass_frame(time) {
             return None;
         }
-        let dark = self.judge_silence(time, is_packet, activity);
+        let dark = self.judge_silence(time, is_packet, is_busy);
         self.last_frame = self.last_frame.max(time);
         dark
     }
@@ -129,18 +128,12 @@ impl Darkness {
         }
     }
 
-    /// False if [`at`](Self::at) would surely find no darkness.
-    #[inline(always)]
-    pub fn may_be_dark(&self, now: CaptureTime) -> bool {
-        now.saturating_since(self.last_frame) >= DARK
-    }
-
     #[cold]
     fn judge_silence(
         &mut self,
         time: CaptureTime,
         is_packet: bool,
-        activity: &Activity,
+        is_busy: impl FnOnce(&Darkness) -> bool,
     ) -> Option<Range<CaptureTime>> {
         self.first_frame.get_or_insert(time);
         let silence = time.saturating_since(self.last_frame);
@@ -148,7 +141,7 @@ impl Darkness {
             self.longest_pause = self.longest_pause.max(silence);
         } else {
             let is_unusual = silence >= UNUSUAL * self.longest_pause;
-            self.suspect = (is_unusual && self.is_busy(activity)).then(|| Suspect {
+            self.suspect = (is_unusual && is_busy(self)).then(|| Suspect {
                 span: self.last_frame..time,
                 was_steady: self.has_gone_on(self.steady_from),
                 lasting_from: self.lasting_from,
@@ -223,7 +216,8 @@ mod tests {
 
         fn frame(&mut self, time_ms: u64, tcp: Option<(u16, Flags)>) {
             let time = START + time_ms * MILLISECOND;
-            let dark = self.darkness.handle_frame(time, tcp.is_some(), &self.activity);
+            let dark =
+                self.darkness.handle_frame(time, tcp.is_some(), |darkness| darkness.is_busy(&self.activity));
             if let Some((port, flags)) = tcp {
                 let key = FlowKey::of(([10, 0, 0, 1], port).into(), ([10, 0, 0, 2], 80).into()).unwrap().0;
                 let packet = Packet { key, segment: Segment { flags, ..Segment::default() } };

@@ -25,8 +25,11 @@ pub trait Cutter {
     /// [`MAX_STEP`](crate::MAX_STEP) long.
     fn enter_window(&mut self, time: CaptureTime) -> Range<CaptureTime>;
 
-    /// Packets may be missing in this time, which begins no earlier than the last packet.
+    /// Packets may be missing in this time. It may begin before the last packet.
     fn add_gap(&mut self, gap: Range<CaptureTime>);
+
+    /// What lies from this time on may yet turn out to be a gap, so it must not be passed on until a later call allows it.
+    fn settle(&mut self, until: CaptureTime);
 
     /// TCP has been skipped at this time, in a tunnel that may be real.
     fn add_skipped_tunnel(&mut self, time: CaptureTime);

@@ -9,7 +9,7 @@ mod tests;
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
-use crosstap_packet::LiveFrame;
+use crosstap_packet::{FrameNotes, LiveFrame};
 use crosstap_protocol::clock::ClockGuard;
 use crosstap_slice::ParsedAhead;
 use parking_lot::Mutex;
@@ -107,9 +107,7 @@ impl Crew {
             if let Some(mut piece) = pieces.get(index).and_then(|piece| piece.try_lock())
                 && piece.state == State::Untouched
             {
-                let plain = |(frame, restamped, segment_len): LiveFrame<'f>| {
-                    (!restamped && segment_len.is_none()).then_some(frame)
-                };
+                let plain = |(frame, notes): LiveFrame<'f>| (notes == FrameNotes::default()).then_some(frame);
                 piece.parsed.parse(frames(start(index)..start(index + 1)).map(plain));
                 piece.state = State::Parsed;
             }

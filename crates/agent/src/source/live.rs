@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 
 use crosstap_capture::{Interface, InterfaceOptions, PollRound};
 use crosstap_host::clock::wall_time;
-use crosstap_packet::{Frame, TcpSearch};
+use crosstap_packet::{Frame, TcpSearch, TrafficSource};
 use crosstap_protocol::clock::{ClockGuard, Guarded, describe_time_ahead};
 use crosstap_timing::{CaptureTime, Micros, SignedMicros};
 
@@ -158,10 +158,13 @@ impl LiveFeed {
     }
 
     fn report_darkness(&mut self) {
-        let (is_busy, tap) = (self.guard.is_busy(), &self.shared.name);
+        let (is_busy, tap) = (!self.guard.busy_sources().is_empty(), &self.shared.name);
         let mut state = self.shared.state.lock();
-        self.guard.set_was_busy(state.buffer.was_busy);
-        state.buffer.first_frame = self.guard.first_frame().unwrap_or(CaptureTime::MAX);
+        let were_busy =
+            [TrafficSource::Port, TrafficSource::Host].into_iter().filter(|_| state.buffer.was_busy);
+        self.guard.set_were_busy(&were_busy.collect());
+        state.buffer.first_frame =
+            self.guard.first_frames().map(|(_, time)| time).min().unwrap_or(CaptureTime::MAX);
         let awaits_frame = state.buffer.awaits_first_frame();
         state.is_busy = Some(is_busy || awaits_frame);
         let is_dark = self.guard.is_dark()

@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crosstap_capture::{FrameOrigin, Notice, Repair};
 use crosstap_host::clock::wall_time;
-use crosstap_packet::Frame;
+use crosstap_packet::{Frame, FrameNotes};
 use crosstap_timing::{CaptureTime, MICROSECOND};
 use parking_lot::Mutex;
 
@@ -119,7 +119,7 @@ impl LivePipe {
                 return None;
             }
             stamps.get_or_insert([frame.time; 2])[1] = frame.time;
-            Some((frame, false, None))
+            Some((frame, FrameNotes::default()))
         });
         self.feed.guard.push_all(timely.fuse());
         stamps.into_iter().flatten().for_each(|stamp| self.pace.handle_frame(0, stamp));
@@ -168,7 +168,8 @@ impl LivePipe {
     fn handle_round(&mut self, now: CaptureTime) {
         let LivePipe { feed, pace, .. } = self;
         pace.max_lag = feed.shared.state.lock().max_lag.unwrap_or(pace.max_lag);
-        let PipeProgress { vouched, reached, doubt } = pace.handle_round(now, feed.guard.is_busy());
+        let PipeProgress { vouched, reached, doubt } =
+            pace.handle_round(now, !feed.guard.busy_sources().is_empty());
         if doubt.is_some() {
             feed.handle_loss(now);
         }

@@ -157,10 +157,7 @@ mod tests {
                 time_ns: u64::from(1000 + offset / 4) - if offset % 7 == 0 { late_ns } else { 0 },
                 ring: (offset % 3) as u8,
                 offset,
-                wire_len: 0,
-                len: 0,
-                segment_len: None,
-                restamped: false,
+                ..WaitingFrame::default()
             }));
             let (mut merge, mut taken) = (RingMerge::new(3), Vec::new());
             for (some, due_ns) in frames.chunks(1000).zip([1200 - late_ns, 1400 - late_ns, u64::MAX]) {

@@ -70,7 +70,7 @@ impl Default for InterfaceOptions {
 /// loop {
 ///     let round = interface.poll()?;
 ///     if let Some(until_us) = round.gap_until { /* first declare the gap */ }
-///     for (frame, restamped, segment_len) in round.frames() { /* then parse */ }
+///     for (frame, notes) in round.frames() { /* then parse */ }
 ///     /* then advance to round.watermark */
 /// }
 /// # Ok::<(), crosstap_capture::CaptureError>(())
@@ -202,7 +202,7 @@ impl Interface {
         self.waiting.take_before(self.watermark_ns, &mut list, &run_all);
         let watermark = CaptureTime::from_micros(self.watermark_ns.saturating_sub(1) / 1000);
         let has_lro = self.rings[0].socket.has_lro(self.index);
-        let is_inexact = has_lro && list.iter().any(|frame| frame.segment_len.is_some());
+        let is_inexact = has_lro && list.iter().any(|frame| frame.notes.segment_len.is_some());
         let is_gap = dropped > 0 || !is_up || !self.was_up || is_inexact;
         let gap_until = is_gap.then(|| CaptureTime::from_micros(wall_clock_ns() / 1000 + 1));
         self.was_up = is_up;

@@ -1,10 +1,9 @@
 //! What one poll of an interface gives.
 
-use std::num::NonZeroU16;
 use std::ops::Range;
 use std::sync::Arc;
 
-use crosstap_packet::{Frame, LiveFrame};
+use crosstap_packet::{Frame, FrameNotes, LiveFrame};
 use crosstap_timing::{CaptureTime, Micros};
 
 use super::filter::PLAIN_TCP_BYTES;
@@ -45,9 +44,8 @@ pub(super) struct WaitingFrame {
     pub offset: u32,
     pub wire_len: u32,
     pub len: u16,
-    pub segment_len: Option<NonZeroU16>,
     pub ring: u8,
-    pub restamped: bool,
+    pub notes: FrameNotes,
 }
 
 impl PollRound {
@@ -81,7 +79,7 @@ impl PollRound {
                 wire_len: waiting.wire_len,
                 data,
             };
-            (frame, waiting.restamped, waiting.segment_len)
+            (frame, waiting.notes)
         })
     }
 }

@@ -1,6 +1,6 @@
 //! The part of a poll that concerns only one ring, so that threads can read the rings side by side.
 
-use crosstap_packet::{Frame, Parsed, Parser, Skip, Wrapping};
+use crosstap_packet::{Frame, FrameNotes, Parsed, Parser, Skip, Wrapping};
 use crosstap_timing::CaptureTime;
 
 use super::handlers::Handlers;
@@ -70,7 +70,8 @@ impl PollJob for RingScan<'_> {
             // The host's own LLDP, DHCP or router solicitations would make a dark mirror seem alive.
             if found.received_as.is_some() || !matches!(skip(), Some(Skip::NotIp | Skip::NotTcp)) {
                 let (len, ring) = (data.len() as u16, self.index);
-                self.queue.add(WaitingFrame { time_ns, offset, wire_len, len, ring, restamped, segment_len });
+                let notes = FrameNotes { restamped, is_hosts: found.is_hosts, segment_len };
+                self.queue.add(WaitingFrame { time_ns, offset, wire_len, len, ring, notes });
             }
             time_ns
         });

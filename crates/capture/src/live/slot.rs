@@ -21,6 +21,8 @@ pub(super) struct Found<'a> {
     pub merged: Merged,
     /// The protocol for which the kernel looks for a handler. `None` if the host has sent the frame.
     pub received_as: Option<u16>,
+    /// The host has sent it, or it is addressed to the host.
+    pub is_hosts: bool,
 }
 
 /// What offload has merged into a frame.
@@ -54,6 +56,7 @@ impl Found<'_> {
             wire_len: word(offset_of!(tpacket3_hdr, tp_len)),
             merged: before.last_chunk().filter(|_| has_offload_header).map_or(Merged::Nothing, Merged::of),
             received_as: (direction != libc::PACKET_OUTGOING).then_some(protocol),
+            is_hosts: matches!(direction, libc::PACKET_OUTGOING | libc::PACKET_HOST),
         })
     }
 }

@@ -11,7 +11,7 @@ use std::thread;
 use std::time::{Duration, Instant, SystemTime};
 
 use crosstap_capture::{CaptureError, CaptureFault, Interface, InterfaceOptions};
-use crosstap_packet::{Flags, Marks, Packet, Parser};
+use crosstap_packet::{Flags, FrameNotes, Marks, Packet, Parser};
 use crosstap_testkit::{enter_namespace, ip};
 use crosstap_timing::{CaptureTime, Micros};
 
@@ -74,7 +74,7 @@ fn catch_up(interface: &mut Interface) -> Result<Seen, CaptureError> {
         seen.dropped += round.dropped;
         seen.gap_until = round.gap_until.unwrap_or(seen.gap_until);
         seen.is_up = round.is_up;
-        for (frame, _, segment_len) in round.frames() {
+        for (frame, FrameNotes { segment_len, .. }) in round.frames() {
             assert!(frame.time >= time);
             time = frame.time;
             seen.frames += 1;

@@ -1,9 +1,9 @@
 //! Keeps a live feed's watermark on the cluster's time when the clock that stamps its frames is wrong.
 
-use std::num::NonZeroU16;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
-use crosstap_packet::{Frame, LiveFrame};
+use crosstap_packet::{Frame, FrameNotes, LiveFrame, TrafficSource};
 use crosstap_slice::{Batch, FeedBuilder, Grid, ParseCounters, ParsedAhead, Sharding, StepRoom};
 
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SignedMicros, SteadyTime};
@@ -45,6 +45,7 @@ pub struct ClockGuard {
     reached: CaptureTime,
     newest: CaptureTime,
     is_dark: bool,
+    trusts_all_frames: bool,
 }
 
 impl ClockGuard {
@@ -72,6 +73,7 @@ impl ClockGuard {
             reached: CaptureTime::ZERO,
             newest: CaptureTime::ZERO,
             is_dark: false,
+            trusts_all_frames: false,
         };
         // Frames that were captured before the guard started may have been stamped before the clock stepped.
         guard.declare_gap(if clocks.has_stepped { CaptureTime::MAX } else { began });
@@ -79,9 +81,10 @@ impl ClockGuard {
         guard
     }
 
-    /// Says that the capture leaves out what its own host sends, so that any frame shows the mirror to work.
+    /// See [`FeedBuilder::trust_all_frames`].
     pub fn trust_all_frames(&mut self) {
-        self.feed.may_have_hosts_frames = false;
+        self.trusts_all_frames = true;
+        self.feed.trust_all_frames();
     }
 
     pub fn set_room(&mut self, room: StepRoom) {
@@ -110,19 +113,19 @@ impl ClockGuard {
         self.is_dark
     }
 
-    /// See [`FeedBuilder::set_was_busy`].
-    pub fn set_was_busy(&mut self, was_busy: bool) {
-        self.feed.set_was_busy(was_busy);
+    /// See [`FeedBuilder::set_were_busy`].
+    pub fn set_were_busy(&mut self, sources: &BTreeSet<TrafficSource>) {
+        self.feed.set_were_busy(sources);
     }
 
-    /// See [`FeedBuilder::is_busy`].
-    pub fn is_busy(&mut self) -> bool {
-        self.feed.is_busy()
+    /// See [`FeedBuilder::busy_sources`].
+    pub fn busy_sources(&mut self) -> BTreeSet<TrafficSource> {
+        self.feed.busy_sources()
     }
 
-    /// See [`FeedBuilder::first_frame`].
-    pub fn first_frame(&self) -> Option<CaptureTime> {
-        self.feed.first_frame()
+    /// See [`FeedBuilder::first_frames`].
+    pub fn first_frames(&self) -> impl Iterator<Item = (TrafficSource, CaptureTime)> {
+        self.feed.first_frames()
     }
 
     /// See [`FeedBuilder::last_frame`].
@@ -161,18 +164,13 @@ impl ClockGuard {
         self.feed_for(frame.time).push(frame, restamped);
     }
 
-    fn push_merged(&mut self, frame: &Frame, restamped: bool, segment_len: NonZeroU16) {
-        self.feed_for(frame.time).push_merged(frame, restamped, segment_len);
-    }
-
-    /// Takes frames, each with whether it is restamped, and the length of its segments if it is merged.
     #[inline]
     pub fn push_all<'f>(&mut self, mut frames: impl Iterator<Item = LiveFrame<'f>>) {
         loop {
             let (trusted, mut newest, mut other) = (self.trusted(), self.newest, None);
-            self.feed.push_all(frames.by_ref().map_while(|(frame, restamped, segment_len)| {
-                if restamped || segment_len.is_some() || !trusted.contains(&frame.time) {
-                    other = Some((frame, restamped, segment_len));
+            self.feed.push_all(frames.by_ref().map_while(|(frame, notes)| {
+                if notes != FrameNotes::default() || !trusted.contains(&frame.time) {
+                    other = Some((frame, notes));
                     return None;
                 }
                 newest = newest.max(frame.time);
@@ -180,8 +178,7 @@ impl ClockGuard {
             }));
             self.newest = newest;
             match other {
-                Some((frame, restamped, Some(len))) => self.push_merged(&frame, restamped, len),
-                Some((frame, restamped, None)) => self.push(&frame, restamped),
+                Some((frame, notes)) => self.feed_for(frame.time).push_noted(&frame, notes),
                 None => return,
             }
         }
@@ -283,12 +280,14 @@ impl ClockGuard {
     pub fn start_over(&mut self, clocks: ClockReading) -> Guarded {
         let Guarded { batches, mut strays, counters } = self.close();
         strays.extend(batches);
-        let (room, may_have_hosts_frames) = (self.room, self.feed.may_have_hosts_frames);
+        let (room, trusts_all_frames) = (self.room, self.trusts_all_frames);
         let sealing_threads = self.sealing_threads;
         *self = ClockGuard::new(self.sharding.clone(), self.step, self.max_skew, clocks, CaptureTime::MAX);
         self.set_room(room);
         self.set_sealing_threads(sealing_threads);
-        self.feed.may_have_hosts_frames = may_have_hosts_frames;
+        if trusts_all_frames {
+            self.trust_all_frames();
+        }
         self.earlier_counters = counters.clone();
         Guarded { batches: Vec::new(), strays, counters }
     }
@@ -382,7 +381,7 @@ mod tests {
             guard.handle_clocks(clocks(steady));
             let time = off(steady, stamp_ms(steady / SECOND));
             let frame = Frame { time, link_type: link_type::RAW, wire_len: 40, data: &SYN };
-            guard.push_all([(frame, false, None)].into_iter());
+            guard.push_all([(frame, FrameNotes::default())].into_iter());
             guard.advance(clocks(steady).wall.as_capture());
             deliveries.extend(guard.poll_delivery());
             let watermark =
@@ -488,7 +487,7 @@ mod tests {
         let time = EPOCH - 3600 * SECOND;
         guard.handle_clocks(at(time.as_wall()));
         let frame = Frame { time, link_type: link_type::RAW, wire_len: 40, data: &SYN };
-        guard.push_all([(frame, false, None)].into_iter());
+        guard.push_all([(frame, FrameNotes::default())].into_iter());
         let Guarded { batches, strays, .. } = guard.close();
         assert_eq!([batches, strays].map(|all| all.iter().map(Batch::packets).sum::<u64>()), [0, 1]);
     }

@@ -10,7 +10,6 @@ use crosstap_timing::{CaptureTime, Micros};
 use fearless_simd::{Level, Simd, dispatch};
 
 use super::FeedBuilder;
-use crate::darkness::Darkness;
 use crate::step::{GROUP_PACKETS, Parcel, ParcelPacker};
 use crate::{Cutter, WINDOW};
 
@@ -28,12 +27,12 @@ pub struct PlainStretch {
     /// From the first frame to the last. The packets count their times from its start.
     pub span: RangeInclusive<CaptureTime>,
     longest_pause: Micros,
-    is_tunnelled: bool,
+    pub(super) is_tunnelled: bool,
     /// The other frames hold no TCP.
     packets: Range<usize>,
     /// Those of the last packet.
     stations: Stations,
-    last_packet: CaptureTime,
+    pub(super) last_packet: CaptureTime,
 }
 
 impl ParsedAhead {
@@ -111,9 +110,9 @@ impl PlainStretch {
             && time - *self.span.start() < WINDOW
     }
 
-    /// Whether it follows the last frame that `darkness` knows, and neither ends nor holds a silence worth judging.
-    pub(super) fn is_routine(&self, darkness: &Darkness) -> bool {
-        darkness.routine().is_some_and(|(last, pause)| {
+    /// Whether it follows a source's last frame, and neither ends nor holds a silence worth judging.
+    pub(super) fn is_routine(&self, routine: Option<(CaptureTime, Micros)>) -> bool {
+        routine.is_some_and(|(last, pause)| {
             self.span.start().wrapping_since(last).max(self.longest_pause) <= pause
         })
     }
@@ -128,20 +127,12 @@ impl<C: Cutter> FeedBuilder<C> {
         let open = self.batcher.open_step().free_places().0;
         let is_taken = (open.contains(&first) && open.contains(&last))
             && self.mirror_order.released().is_none()
-            && stretch.is_routine(&self.darkness)
-            && match &mut self.tunnels {
-                Some(tunnels) if stretch.is_tunnelled => {
-                    tunnels.pass_stretch(stretch, packets.clone().map(|at| parsed.parcel.packet(at)))
-                }
-                Some(_) => skipped == 0,
-                None => !stretch.is_tunnelled,
-            };
+            && self.sources.pass_stretch(stretch, packets.clone().map(|at| parsed.parcel.packet(at)));
         if is_taken {
-            self.darkness.pass_frames(last);
             self.counters.skipped.add_many(Skip::NotTcp, skipped as u64);
             self.counters.packets += packets.len() as u64;
             if !packets.is_empty() {
-                self.stations = stretch.stations;
+                self.sources.stations = stretch.stations;
                 self.batcher.open_step().accept_all(&parsed.parcel, packets, first..=stretch.last_packet);
             }
         }

@@ -2,14 +2,14 @@
 
 mod ahead;
 mod mirror_order;
+mod sources;
 mod switch_clock;
-mod tunnel_watch;
 
-use std::num::NonZeroU16;
+use std::collections::BTreeSet;
 use std::ops::Range;
 
 use crosstap_packet::{
-    BusiestTunnels, Erspan, Frame, Parsed, Parser, Skip, SkipCounts, Stations, Wrapping, tunnel_ends,
+    BusiestTunnels, Erspan, Frame, FrameNotes, Parsed, Parser, Skip, SkipCounts, TrafficSource, tunnel_ends,
 };
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 use fearless_simd::{Simd, dispatch};
@@ -17,8 +17,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::ahead::{ParsedAhead, PlainStretch};
 use self::mirror_order::{HeldPacket, MirrorOrder};
-use self::tunnel_watch::TunnelWatch;
-use crate::darkness::Darkness;
+use self::sources::Sources;
 use crate::open_step::Fill;
 use crate::{Batcher, Cutter, Sharding};
 
@@ -52,14 +51,10 @@ impl ParseCounters {
 pub struct FeedBuilder<C = Batcher> {
     parser: Parser,
     counters: ParseCounters,
-    /// Those of the last packet.
-    stations: Stations,
-    darkness: Darkness,
-    /// From the first packet that came in a tunnel.
-    tunnels: Option<Box<TunnelWatch>>,
+    sources: Sources,
     mirror_order: MirrorOrder,
-    /// False if the capture leaves out the frames that its own host sends.
-    pub may_have_hosts_frames: bool,
+    /// The time of the frames with an unknown link type that are no gap yet, because the tap has shown no TCP.
+    unknown_link: Option<Range<CaptureTime>>,
     pub batcher: C,
 }
 
@@ -72,37 +67,31 @@ impl FeedBuilder {
     /// yet turn out to be darkness, and of frames that wait to be put in order. Returns whether the tap is dark.
     pub fn advance(&mut self, now: CaptureTime) -> bool {
         self.release_due(now);
-        let activity = self.batcher.open_step().sorter.activity();
-        let link = self.darkness.at(now, || self.darkness.is_busy(activity));
-        let tunnels = self.tunnels.as_mut().map(|tunnels| tunnels.at(now));
-        let (mut watermark, mut is_dark) = (self.mirror_order.released().unwrap_or(now), false);
-        for (until, dark) in tunnels.into_iter().chain([link]) {
-            (watermark, is_dark) = (watermark.min(until), is_dark || dark.is_some());
-            self.add_gap(dark);
-        }
-        self.batcher.advance(watermark);
-        is_dark
+        let verdict = self.sources.at(now, self.batcher.open_step().sorter.activity());
+        self.declare_darkness();
+        self.batcher.settle(verdict.settled);
+        self.batcher.advance(verdict.settled.min(self.mirror_order.released().unwrap_or(now)));
+        verdict.is_dark
     }
 
-    /// Says whether the tap was busy before this feed began. Its first traffic then need not last to be busy.
-    pub fn set_was_busy(&mut self, was_busy: bool) {
-        self.darkness.was_busy = was_busy;
+    /// Says which sources were busy before this feed began. Their first traffic then need not last to be busy.
+    pub fn set_were_busy(&mut self, sources: &BTreeSet<TrafficSource>) {
+        self.sources.set_were_busy(sources);
     }
 
-    /// Whether a silence after the last frame is darkness.
-    pub fn is_busy(&mut self) -> bool {
-        self.darkness.is_busy(self.batcher.open_step().sorter.activity())
-            || self.tunnels.as_ref().is_some_and(|tunnels| tunnels.is_busy())
+    /// The sources whose silence after their last frame is darkness.
+    pub fn busy_sources(&mut self) -> BTreeSet<TrafficSource> {
+        self.sources.busy(self.batcher.open_step().sorter.activity())
     }
 
-    /// The time of the first frame that showed the mirror to work.
-    pub fn first_frame(&self) -> Option<CaptureTime> {
-        self.darkness.first_frame
+    /// For each source, the time of the first frame that showed it to work.
+    pub fn first_frames(&self) -> impl Iterator<Item = (TrafficSource, CaptureTime)> {
+        self.sources.spans().map(|(source, span)| (source, span.start))
     }
 
-    /// The time of the last such frame, or zero.
+    /// The time of the last such frame of any source, or zero.
     pub fn last_frame(&self) -> CaptureTime {
-        self.darkness.last_frame
+        self.sources.spans().fold(CaptureTime::ZERO, |last, (_, span)| last.max(span.end))
     }
 }
 
@@ -111,11 +100,9 @@ impl<C: Cutter> FeedBuilder<C> {
         FeedBuilder {
             parser: Parser::to_depth(0),
             counters: ParseCounters::default(),
-            stations: Stations::default(),
-            darkness: Darkness::new(),
-            tunnels: None,
+            sources: Sources::new(),
             mirror_order: MirrorOrder::default(),
-            may_have_hosts_frames: true,
+            unknown_link: None,
             batcher,
         }
     }
@@ -125,11 +112,16 @@ impl<C: Cutter> FeedBuilder<C> {
         self.parser.depth = depth;
     }
 
+    /// Says that the capture tells which frames are its own host's, so that any other shows the mirror to work.
+    pub fn trust_all_frames(&mut self) {
+        self.sources.may_have_hosts_frames = false;
+    }
+
     /// `restamped` says that the frame's time is a stand-in.
     #[inline(always)]
     pub fn push(&mut self, frame: &Frame, restamped: bool) {
         if restamped {
-            self.push_other(*frame, true, &mut |_, _| ())
+            self.push_noted(frame, FrameNotes { restamped, ..FrameNotes::default() })
         } else {
             self.push_all(std::iter::once(*frame))
         }
@@ -164,79 +156,59 @@ impl<C: Cutter> FeedBuilder<C> {
             let (open, origin, places) = self.batcher.open_step().free_places();
             let is_plain = self.mirror_order.released().is_none();
             let routine =
-                self.darkness.routine().filter(|&(last_time, _)| is_plain && last_time >= open.start);
+                self.sources.routine().filter(|&(last_time, _)| is_plain && last_time >= open.start);
             let (mut last_time, pause, end) =
                 routine.map_or(Default::default(), |(last_time, pause)| (last_time, pause, open.end));
             let (first, mut free, mut last_packet) = (last_time, &mut *places, None::<&[u8; 12]>);
-            let mut dark = None;
             let interruption = loop {
                 let Some(out) = free.first_mut() else { break None };
                 let Some(frame) = frames.next() else { break Some(None) };
                 let is_routine = frame.time.wrapping_since(last_time) <= pause && frame.time < end;
                 let time = frame.time.wrapping_since(origin).as_narrow();
                 let parsed = if is_routine { self.parser.parse_plain(simd, &frame, time, out) } else { None };
-                match (parsed, &mut self.tunnels) {
-                    (Some((Ok(()), false)), _) => {
-                        (free, last_packet) = (&mut free[1..], frame.data.first_chunk())
-                    }
-                    (Some((Err(skip), false)), None) => self.counters.skipped.add(skip),
-                    (Some((outcome, is_tunnelled)), Some(tunnels)) => {
+                let vouches = match parsed {
+                    Some((Ok(()), false)) => true,
+                    Some((outcome, is_tunnelled)) => {
                         std::hint::cold_path();
-                        dark = match is_tunnelled {
-                            true => tunnels.handle_tunnelled(
-                                frame.time,
-                                Wrapping::Tunnel,
-                                outcome.ok().map(|()| &*out),
-                            ),
-                            false => tunnels.handle_other(&Frame { ..frame }, self.may_have_hosts_frames),
-                        };
-                        match outcome {
-                            Ok(()) => (free, last_packet) = (&mut free[1..], frame.data.first_chunk()),
-                            Err(skip) => self.counters.skipped.add(skip),
-                        }
-                        if dark.is_some() {
-                            last_time = frame.time;
-                            break None;
-                        }
+                        let source = if is_tunnelled { TrafficSource::Tunnels } else { TrafficSource::Port };
+                        self.sources.stations.note(last_packet.map_or(&[], |addresses| addresses));
+                        self.sources.handle_frame(Frame { ..frame }, source, outcome.map(|()| &*out))
                     }
-                    _ => {
+                    None => {
                         std::hint::cold_path();
                         break Some(Some(frame));
                     }
+                };
+                match parsed {
+                    Some((Err(skip), _)) => self.counters.skipped.add(skip),
+                    _ => (free, last_packet) = (&mut free[1..], frame.data.first_chunk()),
                 }
-                last_time = frame.time;
+                if vouches {
+                    last_time = frame.time;
+                }
             };
-            self.stations.note(last_packet.map_or(&[], |addresses| addresses));
+            self.sources.stations.note(last_packet.map_or(&[], |addresses| addresses));
             let left = free.len();
             let taken = places.len() - left;
-            if last_time > first {
-                self.darkness.pass_frames(last_time);
+            let time_of = |packet: &Parsed| origin.wrapping_add(Micros::from_narrow(packet.row.time()));
+            places[..taken].iter().for_each(|packet| each(packet, time_of(packet)));
+            let last_packet = places[..taken].last().map(time_of);
+            if last_time > first || last_packet.is_some() {
+                self.sources.pass_port_frames(last_time, last_packet);
             }
-            for packet in &places[..taken] {
-                each(packet, origin.wrapping_add(Micros::from_narrow(packet.row.time())));
-            }
-            if let Some(last) = places[..taken].last() {
-                let last_time = origin.wrapping_add(Micros::from_narrow(last.row.time()));
+            if let Some(last_packet) = last_packet {
                 self.counters.packets += taken as u64;
-                self.batcher.open_step().accept_many(taken, last_time);
+                self.batcher.open_step().accept_many(taken, last_packet);
             }
-            self.add_gap(dark);
+            self.declare_darkness();
             match interruption {
-                Some(Some(frame)) => self.push_other(frame, false, &mut each),
+                Some(Some(Frame { time, link_type, wire_len, data })) => {
+                    self.push_fields(time, link_type, wire_len, data, &mut each)
+                }
                 Some(None) => return,
                 None => {}
             }
         }
-    }
-
-    #[inline(always)]
-    fn push_other(
-        &mut self,
-        Frame { time, link_type, wire_len, data }: Frame,
-        restamped: bool,
-        each: &mut impl FnMut(&Parsed, CaptureTime),
-    ) {
-        self.push_fields(time, link_type, wire_len, data, restamped, each);
     }
 
     /// Passing the fields one by one lets the caller keep the frame in registers.
@@ -247,25 +219,25 @@ impl<C: Cutter> FeedBuilder<C> {
         link_type: u16,
         wire_len: u32,
         data: &[u8],
-        restamped: bool,
         each: &mut impl FnMut(&Parsed, CaptureTime),
     ) {
-        let outcome = self.take(&Frame { time, link_type, wire_len, data }, restamped);
+        let outcome = self.take(&Frame { time, link_type, wire_len, data }, FrameNotes::default());
         if outcome.is_ok() {
             each(self.batcher.next_place(), time);
         }
         self.pass_on(time, outcome);
     }
 
-    /// Takes a frame that offload has merged, and counts each of its segments as a frame of its own.
-    pub fn push_merged(&mut self, frame: &Frame, restamped: bool, segment_len: NonZeroU16) {
-        if let skipped @ Err(_) = self.take(frame, restamped) {
-            return self.pass_on(frame.time, skipped);
-        }
+    /// Takes any frame. If offload has merged it, each of its segments counts as a frame of its own.
+    pub fn push_noted(&mut self, frame: &Frame, notes: FrameNotes) {
+        let outcome = self.take(frame, notes);
+        let (Ok(()), Some(segment_len)) = (outcome, notes.segment_len) else {
+            return self.pass_on(frame.time, outcome);
+        };
         let parsed = *self.batcher.next_place();
         for (packet, index) in parsed.packet(frame.time).split(segment_len).zip(0..) {
             self.counters.packets += u64::from(index > 0);
-            self.counters.restamped += u64::from(index > 0 && restamped);
+            self.counters.restamped += u64::from(index > 0 && notes.restamped);
             let place = self.batcher.next_place();
             place.flow = parsed.flow;
             place.set_segment(&packet.segment);
@@ -277,65 +249,57 @@ impl<C: Cutter> FeedBuilder<C> {
     /// Parses and counts a frame, and declares the darkness that it shows. Its packet is left in the batcher's next
     /// place, since copying a packet that has just been parsed stalls the CPU for as long as the parsing took.
     #[inline(always)]
-    fn take(&mut self, frame: &Frame, restamped: bool) -> Result<(), Skip> {
+    fn take(&mut self, frame: &Frame, notes: FrameNotes) -> Result<(), Skip> {
         let time = frame.time;
         self.release_due(time);
         let packet = self.batcher.next_place();
         let outcome = self.parser.walk_into(frame, packet);
-        let wrapping = self.parser.way().wrapping;
-        if outcome.is_ok() && wrapping != Wrapping::None {
-            self.tunnels.get_or_insert_with(|| Box::new(TunnelWatch::new()));
-        }
-        let tunnels_dark = self.tunnels.as_mut().and_then(|tunnels| match (wrapping, outcome) {
-            (Wrapping::None, Ok(())) => tunnels.dark(time),
-            (Wrapping::None, Err(_)) => {
-                tunnels.handle_other(frame, self.may_have_hosts_frames).or_else(|| tunnels.dark(time))
-            }
-            _ => tunnels.handle_tunnelled(time, wrapping, outcome.ok().map(|()| &*packet)),
-        });
+        let is_hosts = notes.is_hosts || frame.is_marked_as_hosts();
+        let plain = if is_hosts { TrafficSource::Host } else { TrafficSource::Port };
+        let source = self.parser.way().source().unwrap_or(plain);
+        let vouches = self.sources.handle_frame(*frame, source, outcome.map(|()| &*packet));
         match outcome {
             Ok(()) => {
                 self.counters.packets += 1;
-                self.stations.note(frame.data);
-                if restamped {
+                self.sources.stations.note(frame.data);
+                if notes.restamped {
                     self.counters.restamped += 1;
                     packet.row.mark_restamped();
                 }
             }
             Err(skip) => self.count_skip(skip, time),
         }
-        if !self.darkness.pass_frame(time) || tunnels_dark.is_some() {
-            self.judge_silence(frame, outcome.is_ok(), tunnels_dark);
-        }
+        self.judge_time(time, vouches, outcome.is_ok());
         outcome
+    }
+
+    #[inline(always)]
+    fn judge_time(&mut self, time: CaptureTime, vouches: bool, is_packet: bool) {
+        // A look at the activity, and a gap, may both move the next place.
+        let packet = *self.batcher.next_place();
+        if vouches {
+            self.sources.handle_port_frame(time, is_packet, || self.batcher.open_step().sorter.activity());
+        }
+        let verdict = self.sources.at_frame(time, || self.batcher.open_step().sorter.activity());
+        let unknown = self.unknown_link.take_if(|_| self.counters.packets > 0);
+        self.sources.gaps.extend(unknown);
+        self.declare_darkness();
+        self.batcher.settle(verdict.settled);
+        *self.batcher.next_place() = packet;
     }
 
     #[inline(always)]
     fn count_skip(&mut self, skip: Skip, time: CaptureTime) {
         self.counters.skipped.add(skip);
-        if skip == Skip::Tunnel {
+        if skip == Skip::UnknownLink {
+            self.unknown_link.get_or_insert(time..time).end = time.saturating_add(MICROSECOND);
+        } else if skip == Skip::Tunnel {
             self.parser.way().unnamed_ends().for_each(|ends| self.counters.unnamed.add(ends, 1));
             // An operator who gives a list says that all other tunnels are strangers'.
             if tunnel_ends().is_none() {
                 self.batcher.add_skipped_tunnel(time);
             }
         }
-    }
-
-    #[inline(never)]
-    fn judge_silence(&mut self, frame: &Frame, is_packet: bool, tunnels_dark: Option<Range<CaptureTime>>) {
-        let packet = *self.batcher.next_place();
-        let activity = self.batcher.open_step().sorter.activity();
-        let is_mirrors = is_packet || self.parser.way().wrapping != Wrapping::None;
-        let dark = if !is_mirrors && self.may_have_hosts_frames && frame.may_be_hosts_own(&self.stations) {
-            // It shows that time has passed, but not that the mirror works.
-            self.darkness.at(frame.time, || self.darkness.is_busy(activity)).1
-        } else {
-            self.darkness.handle_frame(frame.time, is_packet, activity)
-        };
-        self.add_gap(tunnels_dark);
-        self.add_gap(dark);
-        *self.batcher.next_place() = packet;
     }
 
     #[inline(always)]
@@ -353,7 +317,7 @@ impl<C: Cutter> FeedBuilder<C> {
         } else if outcome.is_ok() {
             self.batcher.accept(time);
         } else if is_lost {
-            self.add_gap(Some(time..time.saturating_add(MICROSECOND)));
+            self.batcher.add_gap(time..time.saturating_add(MICROSECOND));
         }
     }
 
@@ -362,6 +326,7 @@ impl<C: Cutter> FeedBuilder<C> {
     pub fn flush(&mut self) {
         let frames = self.mirror_order.flush();
         self.release(frames);
+        self.batcher.settle(CaptureTime::MAX);
     }
 
     #[inline(always)]
@@ -375,17 +340,18 @@ impl<C: Cutter> FeedBuilder<C> {
     #[inline(never)]
     fn release(&mut self, frames: Vec<HeldPacket>) {
         for HeldPacket { packet, time, lost_since, .. } in frames {
-            self.add_gap(lost_since.map(|since| since..time.saturating_add(MICROSECOND)));
+            if let Some(since) = lost_since {
+                self.batcher.add_gap(since.min(time)..time.saturating_add(MICROSECOND));
+            }
             packet.iter().for_each(|packet| self.batcher.push_parsed(packet, time));
         }
     }
 
-    /// A gap cannot begin before the last packet, which may have gone on while the gap was in doubt.
     #[inline(always)]
-    fn add_gap(&mut self, gap: Option<Range<CaptureTime>>) {
-        if let Some(gap) = gap {
-            let start = gap.start.max(self.batcher.open_step().end().saturating_sub(MICROSECOND));
-            self.batcher.add_gap(start..gap.end.max(start.saturating_add(MICROSECOND)));
+    fn declare_darkness(&mut self) {
+        if !self.sources.gaps.is_empty() {
+            self.sources.gaps.sort_by_key(|gap| gap.start);
+            self.sources.gaps.drain(..).for_each(|gap| self.batcher.add_gap(gap));
         }
     }
 

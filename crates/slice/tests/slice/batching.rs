@@ -1,6 +1,6 @@
 use std::num::NonZeroU16;
 
-use crosstap_packet::{FlowKey, Frame, Marks, Packet, Parsed, Parser, Segment, link_type};
+use crosstap_packet::{FlowKey, Frame, FrameNotes, Marks, Packet, Parsed, Parser, Segment, link_type};
 use crosstap_slice::{Batch, Batcher, Cutter, FeedBuilder, Sharding, StepRoom, StepSize, check};
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SECOND};
 use crosstap_traffic::{Block, Traffic};
@@ -238,7 +238,7 @@ fn blocks_of_frames_give_the_batches_of_their_packets() {
             frames.clone().next_back().filter(|frame| parser.walk_into(frame, &mut parsed).is_ok())
         {
             let segment_len = NonZeroU16::new(100).unwrap();
-            feed.push_merged(&frame, false, segment_len);
+            feed.push_noted(&frame, FrameNotes { segment_len: Some(segment_len), ..FrameNotes::default() });
             parsed.packet(frame.time).split(segment_len).for_each(|packet| batcher.push(&packet));
         }
     }

@@ -22,7 +22,7 @@ struct Owned {
 impl Owned {
     fn captured(&self) -> LiveFrame<'_> {
         let frame = Frame { time: self.time, link_type: 1, wire_len: self.wire_len, data: &self.data };
-        (frame, self.restamped, self.segment_len)
+        (frame, FrameNotes { restamped: self.restamped, is_hosts: false, segment_len: self.segment_len })
     }
 
     /// Puts it behind Ethernet, IPv4 from 192.0.2.1 to 192.0.2.`to`, and a tunnel's header.
@@ -189,6 +189,5 @@ fn a_tunnel_that_goes_dark_while_plain_traffic_goes_on() {
     let tunnelled =
         frames.iter_mut().filter(|frame| !(5..7).contains(&(frame.time.since_zero().as_secs() % 60)));
     tunnelled.for_each(|frame| frame.wrap_in_vxlan(2));
-    // The plain packets have ended the earlier batches by the time that the darkness is known.
-    assert_eq!(gaps(&assert_same_with_help(&frames, 9000)), [7, 8]);
+    assert_eq!(gaps(&assert_same_with_help(&frames, 9000)), [5, 6, 7, 8]);
 }

@@ -1,0 +1,238 @@
+//! A tap vouches for no time in which it lacks a busy source's packets, and for all other time.
+//!
+//! It begins at frames, and tries every kind of source, fault and background on every path through the feed.
+
+mod frames;
+
+use std::ops::Range;
+use std::sync::Once;
+
+use crosstap_packet::{Frame, FrameNotes, link_type, name_tunnel_ends};
+use crosstap_slice::{Batch, FeedBuilder, ParsedAhead, Sharding};
+use crosstap_timing::{CaptureTime, MILLISECOND, Micros};
+use frames::*;
+
+const STEP: Micros = Micros::from_millis(250);
+const END_MS: u64 = 24_000;
+/// The Ethernet addresses of a router on the mirrored link, and of the tap's host.
+const ROUTER: u8 = 1;
+const HOST: u8 = 7;
+
+/// How the traffic comes, and from how many senders. The last sender is the one that fails.
+const MIRRORS: [(&str, Wrap, u8); 9] = [
+    ("port", PLAIN, 1),
+    ("GRE", PLAIN_GRE, 1),
+    ("VXLAN", VXLAN, 1),
+    ("GTP-U", GTP_U, 1),
+    ("ERSPAN II", ERSPAN_II, 1),
+    ("two ERSPAN I", ERSPAN_I, 2),
+    ("two ERSPAN II", ERSPAN_II, 2),
+    ("two sessions", ERSPAN_SESSIONS, 2),
+    ("two TZSP", TZSP, 2),
+];
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Fault {
+    Absent,
+    Malformed,
+    UnknownLink,
+    /// No fault: the link carries only its routers' control frames.
+    Drained,
+}
+
+/// What else the port shows, all the time.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Background {
+    Nothing,
+    HostsTcp,
+    HostsUdp,
+    Arp,
+    /// One malformed packet in each second.
+    Stranger,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Input {
+    File,
+    Pipe,
+    Interface,
+    /// An interface whose frames other threads have parsed.
+    Stretches,
+}
+
+struct Captured {
+    ms: u64,
+    link_type: u16,
+    data: Vec<u8>,
+    is_hosts: bool,
+}
+
+impl Captured {
+    fn frame(&self) -> Frame<'_> {
+        Frame {
+            time: at(self.ms),
+            link_type: self.link_type,
+            wire_len: self.data.len() as u32,
+            data: &self.data,
+        }
+    }
+}
+
+fn at(ms: u64) -> CaptureTime {
+    CaptureTime::from_secs(1_800_000_000) + ms * MILLISECOND
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Case {
+    mirror: (&'static str, Wrap, u8),
+    background: Background,
+    input: Input,
+}
+
+impl Case {
+    fn all() -> impl Iterator<Item = Case> {
+        use Background::*;
+        let inputs = [Input::File, Input::Pipe, Input::Interface, Input::Stretches];
+        let cases = MIRRORS.map(|mirror| {
+            [Nothing, HostsTcp, HostsUdp, Arp, Stranger]
+                .map(|background| inputs.map(|input| Case { mirror, background, input }))
+        });
+        cases.into_iter().flatten().flatten().filter(|case| match case.background {
+            // An interface leaves it out.
+            HostsUdp => !case.knows_direction(),
+            // An interface knows that it was received, so it is the mirrored link's.
+            Arp => !case.knows_direction() || case.mirror.0 != "port",
+            HostsTcp => case.knows_direction() || case.mirror.0 != "port",
+            Nothing | Stranger => true,
+        })
+    }
+
+    fn knows_direction(self) -> bool {
+        matches!(self.input, Input::Interface | Input::Stretches)
+    }
+
+    /// Each sender has a frame every 20 ms, of which every tenth is UDP.
+    fn capture(self, fault: Fault, faulty_ms: &Range<u64>) -> Vec<Captured> {
+        let ((_, wrap, senders), mut frames) = (self.mirror, Vec::new());
+        for (ms, number) in (0..END_MS).step_by(20).zip(0..) {
+            for sender in 1..=senders {
+                let fault = (sender == senders && faulty_ms.contains(&ms)).then_some(fault);
+                let mut data = segment(ROUTER, (number % 23) as u8);
+                if fault == Some(Fault::Malformed) {
+                    data[46] = 0;
+                }
+                if number % 10 == 9 || fault == Some(Fault::Drained) {
+                    data = datagram(ROUTER, 3784);
+                }
+                let link_type = if fault == Some(Fault::UnknownLink) { 65 } else { link_type::ETHERNET };
+                if fault != Some(Fault::Absent) {
+                    frames.push(Captured {
+                        ms,
+                        link_type,
+                        data: wrap(sender, number, &data),
+                        is_hosts: false,
+                    });
+                }
+            }
+            let data = match self.background {
+                Background::HostsTcp => segment(HOST, (number % 11) as u8),
+                Background::HostsUdp => datagram(HOST, 514),
+                Background::Arp => arp(),
+                Background::Stranger if number % 50 == 7 => [&segment(ROUTER, 99)[..46], &[0; 8]].concat(),
+                _ => continue,
+            };
+            let is_hosts = self.background == Background::HostsTcp && self.knows_direction();
+            frames.push(Captured { ms: ms + 5, link_type: link_type::ETHERNET, data, is_hosts });
+        }
+        frames
+    }
+
+    fn feed(self) -> FeedBuilder {
+        static NAMED: Once = Once::new();
+        NAMED.call_once(|| name_tunnel_ends(vec!["192.0.2.0/24".parse().unwrap()]));
+        let mut feed = FeedBuilder::new(Sharding::new([0; 16], 1), STEP);
+        if self.knows_direction() {
+            feed.trust_all_frames();
+        }
+        feed
+    }
+
+    /// Feeds this time in rounds, and takes each batch as soon as the feed lets it go.
+    fn play(self, feed: &mut FeedBuilder, frames: &[Captured], span_ms: Range<u64>) -> Vec<Batch> {
+        let mut batches = Vec::new();
+        for from_ms in span_ms.step_by(100) {
+            let [first, end] =
+                [from_ms, from_ms + 100].map(|ms| frames.partition_point(|frame| frame.ms < ms));
+            for run in frames[first..end].chunk_by(|one, next| !one.is_hosts && !next.is_hosts) {
+                match self.input {
+                    _ if run[0].is_hosts => feed
+                        .push_noted(&run[0].frame(), FrameNotes { is_hosts: true, ..FrameNotes::default() }),
+                    Input::Pipe => {
+                        run.iter().for_each(|frame| feed.push_noted(&frame.frame(), FrameNotes::default()))
+                    }
+                    Input::File | Input::Interface => feed.push_all(run.iter().map(Captured::frame)),
+                    Input::Stretches => push_stretches(feed, run),
+                }
+            }
+            if self.input != Input::File {
+                feed.advance(at(from_ms + 100));
+            }
+            batches.extend(std::iter::from_fn(|| feed.batcher.poll_batch()));
+        }
+        batches
+    }
+
+    fn gaps(self, fault: Fault, faulty_ms: &Range<u64>) -> Vec<Range<CaptureTime>> {
+        let mut feed = self.feed();
+        let mut batches = self.play(&mut feed, &self.capture(fault, faulty_ms), 0..END_MS);
+        feed.flush();
+        let end = feed.batcher.finish();
+        batches.extend(std::iter::from_fn(|| feed.batcher.poll_batch()));
+        assert_eq!(batches.iter().map(Batch::packets).sum::<u64>(), feed.counters().packets);
+        let lossy = batches.iter().filter(|batch| batch.lossy).map(|batch| batch.from..batch.to);
+        lossy.chain(std::iter::once(end..CaptureTime::MAX)).collect()
+    }
+
+    /// The gaps hold the faulty time, and little else.
+    fn assert_gaps(self, gaps: &[Range<CaptureTime>], faulty_ms: &Range<u64>, what: impl std::fmt::Debug) {
+        for ms in (0..END_MS - 1000).step_by(20) {
+            let is_gap = gaps.iter().any(|gap| gap.contains(&at(ms)));
+            let is_near = !faulty_ms.is_empty() && (faulty_ms.start - 600..faulty_ms.end + 600).contains(&ms);
+            assert!(
+                is_gap || !faulty_ms.contains(&ms),
+                "it vouches for {ms} ms: {self:?}, {what:?} in {faulty_ms:?}"
+            );
+            assert!(is_near || !is_gap, "{ms} ms is a needless gap: {self:?}, {what:?} in {faulty_ms:?}");
+        }
+    }
+}
+
+fn push_stretches(feed: &mut FeedBuilder, frames: &[Captured]) {
+    let (mut parsed, mut next) = (ParsedAhead::default(), 0);
+    parsed.parse(frames.iter().map(|frame| Some(frame.frame())));
+    for stretch in parsed.stretches() {
+        feed.push_all(frames[next..stretch.frames.start].iter().map(Captured::frame));
+        next = if feed.push_stretch(&parsed, stretch) { stretch.frames.end } else { stretch.frames.start };
+    }
+    feed.push_all(frames[next..].iter().map(Captured::frame));
+}
+
+#[test]
+fn the_time_that_a_busy_source_lacks_is_a_gap_from_its_start_to_its_end() {
+    for case in Case::all() {
+        for fault in [Fault::Absent, Fault::Malformed, Fault::UnknownLink] {
+            for faulty_ms in [6100..9200, 5240..17_000, 8000..END_MS] {
+                case.assert_gaps(&case.gaps(fault, &faulty_ms), &faulty_ms, fault);
+            }
+        }
+    }
+}
+
+#[test]
+fn a_sound_or_drained_source_has_no_gap() {
+    for case in Case::all() {
+        for drained_ms in [0..0, 6100..16_000] {
+            case.assert_gaps(&case.gaps(Fault::Drained, &drained_ms), &(0..0), drained_ms);
+        }
+    }
+}
