@@ -33,7 +33,7 @@ pub use bits::set_bits;
 pub use depths::{DepthFinder, TcpDepths};
 pub use host::Stations;
 pub use key::{FlowKey, KeyWords, Side};
-pub use link::link_type;
+pub use link::{link_type, nflog_time};
 pub use mirror::{Erspan, Granularity, MirrorSession};
 pub use parsed::{Flow, Parsed, SegmentIdentity};
 pub use parser::Parser;

@@ -1,5 +1,7 @@
 //! The header that a capture's frames start with, by link type, and the framing of serial links.
 
+use crosstap_timing::{CaptureTime, Micros};
+
 use crate::Skip;
 use crate::layer::{Layer, NextLayer, Rest, be16, out_of_line, typed};
 use crate::tag::ether_type;
@@ -70,7 +72,7 @@ fn other_than_ethernet(link: u16, rest: Rest<'_>) -> NextLayer<'_> {
         FRAME_RELAY => frame_relay(rest)?,
         LINUX_SLL => typed::<16>(rest, 14)?,
         LINUX_SLL2 => typed::<20>(rest, 0)?,
-        NFLOG => nflog(rest)?,
+        NFLOG => (Layer::Ip, nflog_attribute(rest, NFULA_PAYLOAD)?),
         JUNIPER_ETHER | JUNIPER_PPPOE => juniper(rest, Layer::Ethernet)?,
         JUNIPER_PPP | JUNIPER_CISCO_HDLC => juniper(rest, Layer::Serial)?,
         PPI => {
@@ -101,17 +103,27 @@ fn after_preamble(rest: Rest<'_>) -> NextLayer<'_> {
     if rest.peek()? == &[WHOLE_FRAME] { Ok((Layer::Ethernet, rest.skip(1))) } else { Err(Skip::UnknownLink) }
 }
 
-/// Netlink attributes, in the byte order of the machine that logged them.
-fn nflog(rest: Rest<'_>) -> NextLayer<'_> {
-    const PAYLOAD: u16 = 9;
-    let mut rest = rest.skip(4);
+const NFULA_TIMESTAMP: u16 = 3;
+const NFULA_PAYLOAD: u16 = 9;
+
+/// When the kernel received the packet of an NFLOG frame, if it says so.
+pub fn nflog_time(frame: &[u8]) -> Option<CaptureTime> {
+    let both =
+        u128::from_be_bytes(*nflog_attribute(Rest::new(frame, None), NFULA_TIMESTAMP).ok()?.peek().ok()?);
+    let (seconds, micros) = (u32::try_from(both >> 64).ok()?, u32::try_from(both as u64).ok()?);
+    (micros < 1_000_000).then(|| CaptureTime::from_secs(seconds.into()) + Micros::from_narrow(micros))
+}
+
+/// The value of one of an NFLOG frame's netlink attributes. Their headers are in the byte order of the machine that logged them.
+fn nflog_attribute(frame: Rest<'_>, wanted: u16) -> Result<Rest<'_>, Skip> {
+    let mut rest = frame.skip(4);
     // The first attribute's type is below 256.
     let read = if rest.peek::<4>()?[3] == 0 { u16::from_le_bytes } else { u16::from_be_bytes };
     while rest.len != Some(0) {
         let &[a, b, c, d] = rest.peek()?;
         match (read([a, b]), read([c, d])) {
             (0..4, _) => return Err(Skip::Malformed),
-            (len, PAYLOAD) => return Ok((Layer::Ip, rest.limit(len.into()).skip(4))),
+            (len, kind) if kind == wanted => return Ok(rest.limit(len.into()).skip(4)),
             (len, _) => rest = rest.skip(usize::from(len).next_multiple_of(4)),
         }
     }

@@ -6,7 +6,9 @@ use fearless_simd::{Level, Simd, dispatch};
 use crate::fragments::{Fragments, HEAD_LEN};
 use crate::ip::{Datagram, Fragment, protocol};
 use crate::layer::{Layer, NextLayer, Rest};
-use crate::{Erspan, Frame, Packet, Parsed, Skip, Way, Wrapping, link, plain, tcp, tunnel};
+use crate::{
+    Erspan, Frame, Packet, Parsed, Skip, Way, Wrapping, link, link_type, nflog_time, plain, tcp, tunnel,
+};
 
 /// The most headers that one frame may have. It bounds the work and the recursion.
 pub(crate) const MAX_HEADERS: u32 = 64;
@@ -97,6 +99,10 @@ impl Parser {
         match walk.layers(layer, rest) {
             // Nothing that a stranger sends may look like a lost segment.
             Err(skip) if !walk.is_read && skip != Skip::Tunnel => Err(Skip::NotTcp),
+            Ok(()) if link == link_type::NFLOG && nflog_time(data).is_none() => {
+                walk.out.row.mark_restamped();
+                Ok(())
+            }
             outcome => outcome,
         }
     }

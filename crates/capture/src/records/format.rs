@@ -1,5 +1,7 @@
 //! The capture formats that are read, each with the state of its reader.
 
+use crosstap_packet::link_type;
+
 use super::erf;
 use super::pcap::{self, Dialect, Pcap};
 use super::pcapng::{self, Section};
@@ -17,7 +19,7 @@ pub(super) enum CaptureFormat {
 }
 
 impl CaptureFormat {
-    /// The record that `unread` starts with, if it is plain pcap or pcapng and reports no drops.
+    /// The record that `unread` starts with, if it is plain pcap or pcapng, has its frame's time and reports no drops.
     #[inline(always)]
     pub fn usual_record(&self, unread: &[u8]) -> Option<PacketRecord> {
         match self {
@@ -28,6 +30,7 @@ impl CaptureFormat {
                 .filter(|record| record.link_type != erf::LINK_TYPE && record.dropped == 0),
             _ => None,
         }
+        .filter(|record| record.link_type != link_type::NFLOG)
     }
 }
 

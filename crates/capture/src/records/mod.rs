@@ -13,6 +13,9 @@ mod tests;
 
 use std::io::{self, Read};
 
+use crosstap_packet::{link_type, nflog_time};
+use crosstap_timing::{CaptureTime, Micros};
+
 pub(crate) use self::buffered::Buffered;
 use self::format::{CaptureFormat, is_header};
 pub(crate) use self::interfaces::{InterfaceDrops, InterfaceTable, Stated, When};
@@ -25,6 +28,10 @@ use self::snoop::Snoop;
 use crate::CaptureFault;
 use crate::input::StreamBuffer;
 
+/// The kernel holds NFLOG frames back for a second by default, on a timer that may fire an eighth late. libpcap stamps
+/// them only when it gets them.
+const NFLOG_BATCH: Micros = Micros::from_millis(1_125);
+
 pub(crate) struct Records {
     input: StreamBuffer,
     format: CaptureFormat,
@@ -33,6 +40,8 @@ pub(crate) struct Records {
     blocks: u64,
     interfaces: InterfaceTable,
     erf_ports: [Option<u32>; erf::PORTS],
+    /// The time of the latest NFLOG frame.
+    nflog_time: CaptureTime,
     /// The decompressor has complained.
     is_corrupt: bool,
 }
@@ -61,6 +70,7 @@ impl Records {
             blocks: 0,
             interfaces: InterfaceTable::default(),
             erf_ports: [None; erf::PORTS],
+            nflog_time: CaptureTime::ZERO,
             is_corrupt: false,
         };
         while records.input.unread().len() < 4 && records.fill()? {}
@@ -148,6 +158,9 @@ impl Records {
     #[inline(always)]
     pub fn take(&mut self, record: &PacketRecord) -> &[u8] {
         self.frames += 1;
+        if record.link_type == link_type::NFLOG {
+            self.nflog_time = record.time.unwrap_or(self.nflog_time);
+        }
         if record.dropped > 0 {
             self.note_drops(record.interface, record.dropped);
         }
@@ -173,6 +186,12 @@ impl Records {
             CaptureFormat::Snoop(snoop) => snoop.record(unread),
             CaptureFormat::Unknown => Err(Other::Header),
         }?;
+        if record.link_type == link_type::NFLOG {
+            // One without a time of its own must keep its place among the others. The parser marks it as restamped.
+            let earliest = |read: CaptureTime| self.nflog_time.clamp(read.saturating_sub(NFLOG_BATCH), read);
+            let time = nflog_time(&unread[record.data_at..][..record.data_len]).or(record.time.map(earliest));
+            return Ok(PacketRecord { time, ..record });
+        }
         if record.link_type != erf::LINK_TYPE {
             return Ok(record);
         }

@@ -2,6 +2,7 @@
 
 use std::io::Cursor;
 
+use crosstap_packet::{Marks, Parser, link_type};
 use crosstap_timing::CaptureTime;
 
 use super::{InterfaceDrops, Records, When};
@@ -141,4 +142,23 @@ fn snoops_running_total_gives_the_drops_before_each_record() {
     let record = |total: u32| [0, 0, 24, total, 1, 0].iter().flat_map(|word| word.to_be_bytes()).collect();
     let read = read(&[b"snoop\0\0\0\0\0\0\x02\0\0\0\x04".into(), record(0), record(2), record(2), record(5)]);
     assert_eq!(read.drops, [(2, before_record(0, 2)), (4, before_record(0, 3))]);
+}
+
+#[test]
+fn nflog_frames_have_the_kernels_time_or_keep_their_place_as_restamped() {
+    let ip = [0x45, 0, 0, 40, 0, 0, 0, 0, 64, 6, 0, 0, 10, 0, 0, 1, 10, 0, 0, 2];
+    let tcp = [0, 9, 0, 80, 0, 0, 0, 1, 0, 0, 0, 0, 0x50, 2, 1, 0, 0, 0, 0, 0];
+    let words = |words: &[u32]| Vec::from_iter(words.iter().flat_map(|word| word.to_le_bytes()));
+    let mut file = words(&[0xa1b2_c3d4, 4 << 16 | 2, 0, 0, 1_000, link_type::NFLOG.into()]);
+    for logged_us in [None, Some(200_000), None, Some(240_000)] {
+        let time = logged_us.map(|us: u128| [&[20, 0, 3, 0], &(99 << 64 | us).to_be_bytes()[..]].concat());
+        let frame = [&[2, 0, 0, 0], &time.unwrap_or_default()[..], &[44, 0, 9, 0], &ip, &tcp].concat();
+        file.extend([words(&[100, 0, frame.len() as u32, frame.len() as u32]), frame].concat());
+    }
+    let (mut records, mut found) = (Records::new(Box::new(Cursor::new(file))).unwrap(), Vec::new());
+    while let Some(record) = records.buffered().or_else(|| records.seek().unwrap()) {
+        let segment = Parser::default().parse(&record.frame(records.take(&record))).unwrap().segment;
+        found.push((segment.time.since_zero().as_millis(), segment.marks.any(Marks::RESTAMPED)));
+    }
+    assert_eq!(found, [(98_875, true), (99_200, false), (99_200, true), (99_240, false)]);
 }

@@ -152,14 +152,27 @@ fn link_types_of_routers_and_firewalls() {
             (
                 "NFLOG",
                 link_type::NFLOG,
-                inner.after(&[
-                    family, 0, 0, 0, 8, 0, 1, 0, high, low, 1, 0, 5, 0, 10, 0, 0, 0, 0, 0, len, 0, 9, 0,
-                ]),
+                inner.after(
+                    &[
+                        &[family, 0, 0, 0, 8, 0, 1, 0, high, low, 1, 0, 5, 0, 10, 0, 0, 0, 0, 0][..],
+                        &[20, 0, 3, 0],
+                        &[0; 16],
+                        &[len, 0, 9, 0],
+                    ]
+                    .concat(),
+                ),
             ),
             (
                 "big-endian NFLOG",
                 link_type::NFLOG,
-                inner.after(&[family, 0, 0, 0, 0, 8, 0, 1, high, low, 1, 0, 0, len, 0, 9]),
+                inner.after(
+                    &[
+                        &[family, 0, 0, 0, 0, 8, 0, 1, high, low, 1, 0, 0, 20, 0, 3][..],
+                        &[0; 16],
+                        &[0, len, 0, 9],
+                    ]
+                    .concat(),
+                ),
             ),
             ("pflog", link_type::PFLOG, inner.after(&join(&[61, if is_v4 { 2 } else { 24 }], &[0; 62]))),
             ("enc", link_type::ENC, inner.after(&join(&[if is_v4 { 2 } else { 24 }], &[0; 11]))),
