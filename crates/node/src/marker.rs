@@ -3,13 +3,11 @@
 //! A marker is made only where the sink cannot have been lost: before a cluster is founded or its sink
 //! is moved (`founding.rs`), and in the sink of a release that made none.
 
-use std::fs;
-use std::io::Write;
 use std::path::{Path, PathBuf};
 
-use anyhow::Context;
 use crosstap_cluster::sink_identity::marks::mark_path;
 use crosstap_export::layout;
+use crosstap_host::state_file::{StateFile, Stored};
 use crosstap_sink::{Sink, off_thread};
 
 const MEMO_FILE: &str = "sink";
@@ -20,7 +18,7 @@ pub struct Marker {
     /// The sink, without the check for the marker.
     unchecked: Sink,
     /// A file in the data directory. It holds the path at which this node has seen the marker.
-    memo: PathBuf,
+    memo: StateFile,
     sink_path: String,
 }
 
@@ -29,14 +27,14 @@ impl Marker {
         Ok(Marker {
             name: layout::marker_name(&hash_key),
             unchecked: Sink::open_marked(address, None)?,
-            memo: data_dir.join(MEMO_FILE),
+            memo: StateFile::at(data_dir.join(MEMO_FILE)),
             sink_path: std::path::absolute(address)?.display().to_string(),
         })
     }
 
     /// Whether this node has ever found the marker at the sink's present path.
     pub fn was_seen(&self) -> bool {
-        fs::read_to_string(&self.memo).is_ok_and(|path| path == self.sink_path)
+        read_memo(&self.memo) == Stored::Present(self.sink_path.clone())
     }
 
     /// Makes the marker if the directory is an earlier release's sink, and remembers a marker that is there.
@@ -45,28 +43,35 @@ impl Marker {
             // Only the earlier release left a bare number. Once the marker has been seen, such a
             // directory is a stale one, perhaps the mount point that the release wrote under.
             let mark = self.unchecked.get(&mark_path(node)).await.unwrap_or_default();
-            if mark.is_empty() || !mark.iter().all(u8::is_ascii_digit) || self.memo.try_exists()? {
+            if mark.is_empty()
+                || !mark.iter().all(u8::is_ascii_digit)
+                || read_memo(&self.memo) != Stored::Absent
+            {
                 return Ok(());
             }
             self.unchecked.put(&self.name, Default::default()).await?;
         }
         let (memo, path) = (self.memo.clone(), self.sink_path.clone());
-        let remember = move || {
-            let mut file = fs::File::create(&memo)?;
-            file.write_all(path.as_bytes()).and_then(|()| file.sync_all())?;
-            fs::File::open(memo.with_file_name("."))?.sync_all()
-        };
-        off_thread(remember).await.with_context(|| format!("cannot write {}", self.memo.display()))
+        Ok(off_thread(move || memo.write(path.as_bytes())).await?)
     }
 }
 
 /// Where the node of this data directory last found its marker.
 pub fn remembered_sink(data_dir: &Path) -> Option<PathBuf> {
-    fs::read_to_string(data_dir.join(MEMO_FILE)).ok().map(PathBuf::from)
+    match read_memo(&StateFile::at(data_dir.join(MEMO_FILE))) {
+        Stored::Present(path) => Some(path.into()),
+        Stored::Absent | Stored::Damaged(_) => None,
+    }
+}
+
+fn read_memo(memo: &StateFile) -> Stored<String> {
+    memo.read(|path| String::from_utf8(path.into()).ok())
 }
 
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
     use super::*;
 
     #[tokio::test]

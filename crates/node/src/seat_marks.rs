@@ -83,6 +83,10 @@ impl SinkFiles for Bounded<'_> {
         self.run(Requests::once(self.0).get(path)).await
     }
 
+    async fn delete(&self, path: &str) -> Result<(), String> {
+        self.run(Requests::once(self.0).delete(path)).await
+    }
+
     async fn put(&self, path: &str, bytes: Bytes) -> Result<(), String> {
         self.run(Requests::once(self.0).put(path, bytes)).await
     }

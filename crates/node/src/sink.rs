@@ -17,6 +17,7 @@ use bytes::Bytes;
 use crosstap_cluster::node::Input;
 use crosstap_cluster::publish::{LONGEST_ANSWER, MarkAnswer, MarkOutcome, SinkEvent, SinkUse};
 use crosstap_cluster::sink_identity::{marks, owner};
+use crosstap_cluster::state::SinkId;
 use crosstap_export::layout::{minute_of, summary_minute};
 use crosstap_host::clock::wall_time;
 use crosstap_sink::{
@@ -35,7 +36,7 @@ use crate::marker::Marker;
 use crate::sink_files::Requests;
 
 const PROBE_INTERVAL: Duration = Duration::from_secs(1);
-/// A rule that removes old files from the sink must never find a running node's mark old.
+/// A rule that removes old files from the sink must never find a running node's mark or serial number old.
 pub const RENEWAL_INTERVAL: Duration = Duration::from_secs(60);
 const HUNG_AFTER: Duration = Duration::from_secs(10);
 /// A sink that takes a probe may still refuse records, so it counts as down for this long after it did.
@@ -53,6 +54,7 @@ struct SharedSink {
     data_dir: PathBuf,
     logic: Handle,
     mark: AtomicU64,
+    serial: Arc<SerialWriter>,
     state: Mutex<SinkState>,
     hangs: watch::Sender<Hangs>,
 }
@@ -63,8 +65,8 @@ struct SinkState {
     using: Option<SinkUse>,
     /// The directory that last took this node's mark.
     marked: Option<DirectoryId>,
-    /// That directory is an older copy of the sink, so this node vouches for no other in it.
-    is_older_copy: bool,
+    /// That sink lacks something that this node has published.
+    shows_loss: bool,
     is_down: bool,
     failed_to_publish: Option<Instant>,
     /// The cluster's time when this node last had a file to publish.
@@ -76,16 +78,14 @@ struct OpenSink {
     files: Sink,
     marker: Marker,
     mark_reads: MarkReads,
-    serial: SerialWriter,
 }
 
 impl OpenSink {
     /// Touches nothing, since the sink may be away.
-    fn open(address: &str, node: &str, hash_key: [u8; 16], data_dir: &Path) -> anyhow::Result<Arc<OpenSink>> {
+    fn open(address: &str, hash_key: [u8; 16], data_dir: &Path) -> anyhow::Result<Arc<OpenSink>> {
         let marker = Marker::new(address, hash_key, data_dir)?;
         let files = Sink::open_marked(address, Some(marker.name.clone()))?;
-        let serial = SerialWriter::new(files.clone(), node, data_dir);
-        Ok(Arc::new(OpenSink { files, marker, mark_reads: MarkReads::default(), serial }))
+        Ok(Arc::new(OpenSink { files, marker, mark_reads: MarkReads::default() }))
     }
 }
 
@@ -107,12 +107,12 @@ impl NodeSink {
         data_dir: &Path,
         logic: Handle,
     ) -> anyhow::Result<NodeSink> {
-        let place = OpenSink::open(&plain_address(address), node, hash_key, data_dir)?;
+        let place = OpenSink::open(&plain_address(address), hash_key, data_dir)?;
         let state = SinkState {
             place,
             using: None,
             marked: None,
-            is_older_copy: false,
+            shows_loss: false,
             is_down: false,
             failed_to_publish: None,
             present: None,
@@ -123,6 +123,7 @@ impl NodeSink {
             data_dir: data_dir.into(),
             logic,
             mark: AtomicU64::default(),
+            serial: SerialWriter::new(node, data_dir),
             state: state.into(),
             hangs: watch::Sender::default(),
         })))
@@ -159,7 +160,7 @@ impl NodeSink {
 
     pub fn follow(&self, using: SinkUse) {
         if using.address != self.files().address() {
-            match OpenSink::open(&using.address, &self.0.node, self.0.hash_key, &self.0.data_dir) {
+            match OpenSink::open(&using.address, self.0.hash_key, &self.0.data_dir) {
                 Ok(place) => self.state().place = place,
                 Err(error) => {
                     self.state().using = None;
@@ -210,12 +211,18 @@ impl NodeSink {
             if !sink.is_same(directory, marked) {
                 return None;
             }
-            if let Some((id, directory)) = id.zip(directory) {
-                let check_anew = move || sink.0.logic.input(Input::Sink(SinkEvent::Swapped));
-                tokio::spawn(async move { place.serial.raise_in_turn(id, directory, check_anew).await });
+            if let Some(id) = id {
+                sink.0.serial.note_file(id, &path).await;
+                sink.raise_serial(&place, id, directory);
             }
             Some(held)
         }
+    }
+
+    fn raise_serial(&self, place: &OpenSink, id: SinkId, directory: Option<DirectoryId>) {
+        let logic = self.0.logic.clone();
+        let check_anew = move || logic.input(Input::Sink(SinkEvent::Swapped));
+        tokio::spawn(self.0.serial.clone().raise_in_turn(place.files.clone(), id, directory, check_anew));
     }
 
     /// Whether the directory is the one that took the mark. If not, the logic is told.
@@ -234,18 +241,18 @@ impl NodeSink {
             let Some(SinkUse { id, .. }) = using else { return MarkOutcome::Failed };
             let write = async {
                 let directory = sink.write_mark(&place, mark).await?;
-                let compare = place.serial.is_older_copy(id);
+                let compare = sink.0.serial.judge(&place.files, id);
                 Ok((directory, sink.bounded(&place.files, Duration::ZERO, compare).await?))
             };
             let outcome = write.await;
             // The logic may have begun another check meanwhile.
             let is_wanted = sink.0.mark.load(Relaxed) == mark;
-            let Some((directory, is_older_copy)) = is_wanted.then(|| sink.note(outcome)).flatten() else {
+            let Some((directory, age)) = is_wanted.then(|| sink.note(outcome)).flatten() else {
                 return MarkOutcome::Failed;
             };
             let mut state = sink.state();
-            (state.marked, state.is_older_copy) = (directory, is_older_copy);
-            if is_older_copy { MarkOutcome::InOlderCopy } else { MarkOutcome::Written }
+            (state.marked, state.shows_loss) = (directory, age.shows_loss());
+            age.into()
         }
     }
 
@@ -263,22 +270,22 @@ impl NodeSink {
         self.bounded_write(files, Duration::ZERO, write).await
     }
 
-    /// What the sink shows of another node's mark, or `None` if it cannot be read or is an older copy.
+    /// What the sink shows of another node's mark, or `None` if it cannot be read.
     pub async fn answer(&self, node: &str, mark: u64) -> Option<MarkAnswer> {
         let (place, using) = {
             let state = self.state();
-            (state.place.clone(), state.using.clone().filter(|_| !state.is_older_copy)?)
+            (state.place.clone(), state.using.clone()?)
         };
         let (files, writer) = (place.files.clone(), node.to_owned());
         let read = async move { marks::is_there(&Requests::once(&files), &writer, mark).await.ok() };
         let sees_mark = place.mark_reads.sees(node, mark, LONGEST_ANSWER.to_duration(), read).await?;
-        Some(MarkAnswer { sink: using.id, sees_mark, is_sure: using.is_shared })
+        MarkAnswer::of(&using, sees_mark, self.state().shows_loss)
     }
 
     /// Makes `address` fit to be moved to, with the marks of these `voters`, or says why it is not.
     pub async fn prepare_move(&self, address: &str, voters: &[String]) -> anyhow::Result<()> {
         let SharedSink { node, hash_key, data_dir, mark, .. } = &*self.0;
-        let place = OpenSink::open(address, node, *hash_key, data_dir)?;
+        let place = OpenSink::open(address, *hash_key, data_dir)?;
         let new = NewSink {
             address: address.into(),
             marker: place.marker.name.clone(),
@@ -309,15 +316,15 @@ impl NodeSink {
         let mut renewed = Instant::now();
         loop {
             tokio::time::sleep(PROBE_INTERVAL).await;
-            let (place, marked, is_down, failed_to_publish) = match &*self.state() {
+            let (place, id, marked, is_down, failed_to_publish) = match &*self.state() {
                 SinkState {
                     place,
-                    using: Some(SinkUse { is_shared: true, .. }),
+                    using: Some(SinkUse { id, is_shared: true, .. }),
                     marked,
                     is_down,
                     failed_to_publish,
                     ..
-                } => (place.clone(), *marked, *is_down, *failed_to_publish),
+                } => (place.clone(), *id, *marked, *is_down, *failed_to_publish),
                 _ => continue,
             };
             let outcome = if is_down && failed_to_publish.is_some_and(|at| at.elapsed() <= DOWN_AFTER_FAILURE)
@@ -325,7 +332,8 @@ impl NodeSink {
                 continue;
             } else if is_down || renewed.elapsed() >= renewal_interval {
                 renewed = Instant::now();
-                self.write_mark(&place, self.0.mark.load(Relaxed)).await
+                let outcome = self.write_mark(&place, self.0.mark.load(Relaxed)).await;
+                outcome.inspect(|_| self.raise_serial(&place, id, marked))
             } else {
                 self.bounded(&place.files, Duration::ZERO, async { Ok(place.files.fingerprint().await?) })
                     .await

@@ -45,6 +45,17 @@ impl SinkFiles for Requests<'_> {
         }
     }
 
+    async fn has(&self, path: &str) -> Result<bool, String> {
+        match self.sink.modified(path).await {
+            Err(error) if error.is_not_found() => Ok(false),
+            time => time.map(|_| true).map_err(|error| error.to_string()),
+        }
+    }
+
+    async fn delete(&self, path: &str) -> Result<(), String> {
+        self.sink.delete(path).await.map_err(|error| error.to_string())
+    }
+
     async fn put(&self, path: &str, bytes: Bytes) -> Result<(), String> {
         let put = if self.outlasts_outages {
             self.sink.put(path, bytes).await

@@ -59,16 +59,16 @@ impl World<'_> {
         let (name, (using, sink)) = (node.to_string(), self.sink_in_use(node)?);
         at_once(marks::leave(&sink, &name, mark)).ok()?;
         let note = &self.hosts[node].disk.serial_note;
-        let is_older = at_once(serial::is_older_copy(&sink, using.id, &name, note)).ok()?;
-        self.process_mut(node).is_in_older_copy = is_older;
-        Some(if is_older { MarkOutcome::InOlderCopy } else { MarkOutcome::Written })
+        let age = at_once(serial::judge(&sink, using.id, &name, note)).ok()?;
+        self.process_mut(node).is_in_older_copy = age.shows_loss();
+        Some(age.into())
     }
 
     fn read_mark(&self, reader: usize, writer: usize, mark: u64) -> Option<MarkAnswer> {
-        self.hosts[reader].process.as_ref().filter(|process| !process.is_in_older_copy)?;
+        let objects = self.hosts[reader].process.as_ref()?.is_in_older_copy;
         let (using, sink) = self.sink_in_use(reader)?;
         let sees_mark = at_once(marks::is_there(&sink, &writer.to_string(), mark)).ok()?;
-        Some(MarkAnswer { sink: using.id, sees_mark, is_sure: using.is_shared })
+        MarkAnswer::of(using, sees_mark, objects)
     }
 
     pub fn raise_serial(&mut self, node: usize) {
@@ -77,10 +77,14 @@ impl World<'_> {
         if !process.owes_serial || now < process.next_serial {
             return;
         }
-        (process.owes_serial, process.next_serial) = (false, now + serial::SHORTEST_INTERVAL);
-        let (using, sink) = self.sink_in_use(node).expect("it has published");
-        match at_once(serial::raise(&sink, using.id, &node.to_string(), &self.hosts[node].disk.serial_note)) {
-            Ok(Some(note)) => self.hosts[node].disk.serial_note = note,
+        let before = self.hosts[node].disk.serial_note.clone();
+        let (&SinkUse { id, .. }, sink) = self.sink_in_use(node).expect("it has published");
+        let (raised, pause) =
+            (at_once(serial::raise(&sink, id, &node.to_string(), &before)), serial::shortest_interval(&sink));
+        let process = self.process_mut(node);
+        (process.owes_serial, process.next_serial) = (false, now + pause);
+        match raised {
+            Ok(Some(count)) => self.hosts[node].disk.serial_note.set_count(id, count, &before),
             Ok(None) => self.process_mut(node).post(now, Input::Sink(SinkEvent::Swapped)),
             Err(_) => {}
         }
@@ -117,6 +121,7 @@ pub mod tests {
     use std::ops::Range;
     use std::sync::Arc;
 
+    use crosstap_cluster::sink_identity::SinkFiles;
     use crosstap_protocol::admin::Admin;
     use crosstap_timing::{MILLISECOND, SteadyTime};
 
@@ -251,7 +256,7 @@ pub mod tests {
     }
 
     /// `take_copy` runs the cluster and copies its sink. All nodes then restart in that copy, which lacks some files.
-    fn restart_in_an_older_copy(take_copy: impl FnOnce(&mut World) -> usize) {
+    fn restart_in_an_older_copy(words: &str, take_copy: impl FnOnce(&mut World) -> usize) {
         play(3, 1, &[], |world| {
             let copied_files = take_copy(world);
             assert!(copied_files < world.sink.len(), "the copy lacks nothing");
@@ -262,7 +267,7 @@ pub mod tests {
             }
             world.run_until(world.now + 7 * SECOND).unwrap();
             assert_eq!(world.places.strays, 0, "files go to a copy that the operator has not named");
-            assert!((0..3).any(|node| obstacle(world, node).unwrap().contains("is an older copy")));
+            assert!((0..3).any(|node| obstacle(world, node).is_some_and(|why| why.contains(words))));
             remount(world, 0..3, None);
         });
     }
@@ -290,23 +295,20 @@ pub mod tests {
 
     #[test]
     fn nodes_that_restart_in_an_older_copy_of_a_directory_publish_nothing() {
-        restart_in_an_older_copy(copy_and_go_on);
+        restart_in_an_older_copy("is an older copy", copy_and_go_on);
     }
 
-    /// An open bug, like the next two: see journal/last-rows.md.
     #[test]
-    #[should_panic(expected = "files go to a copy that the operator has not named")]
     fn nodes_that_restart_in_an_older_copy_of_a_bucket_publish_nothing() {
-        restart_in_an_older_copy(|world| {
+        restart_in_an_older_copy("may be an older copy", |world| {
             world.places.are_buckets = true;
             copy_and_go_on(world)
         });
     }
 
     #[test]
-    #[should_panic(expected = "files go to a copy that the operator has not named")]
     fn nodes_that_restart_in_an_older_copy_without_serial_numbers_publish_nothing() {
-        restart_in_an_older_copy(|world| {
+        restart_in_an_older_copy("may be an older copy", |world| {
             let copied_files = copy_and_go_on(world);
             let copy = world.places.files.get_mut().get_mut(&Mount::Copy.place(FIRST_SINK)).unwrap();
             copy.retain(|path, _| !path.ends_with(".serial"));
@@ -315,20 +317,31 @@ pub mod tests {
     }
 
     #[test]
-    #[should_panic(expected = "files go to a copy that the operator has not named")]
     fn nodes_that_restart_in_a_copy_that_lacks_only_their_last_files_publish_nothing() {
-        restart_in_an_older_copy(|world| {
+        restart_in_an_older_copy("may be an older copy", |world| {
             world.run_until(at(30)).unwrap();
+            let node_files = |world: &World| at_once(world.unchecked_sink(0, FIRST_SINK).node_files());
             loop {
-                let (copied_files, serials) = (world.sink.len(), world.places.files.clone());
+                let (copied_files, serials) = (world.sink.len(), node_files(world));
                 world.places.take_copy(FIRST_SINK);
                 world.run_until(world.now + QUANTUM).unwrap();
-                let is_unchanged = world.places.files.borrow()[FIRST_SINK] == serials.borrow()[FIRST_SINK];
+                let is_unchanged = node_files(world) == serials;
                 if world.sink.len() > copied_files && is_unchanged {
                     return copied_files;
                 }
                 assert!(world.now < at(45), "every file has a serial number of its own");
             }
+        });
+    }
+
+    #[test]
+    fn a_node_whose_serial_number_has_expired_takes_the_word_of_those_that_publish() {
+        play(3, 1, &[(Kind::Kill, Some(1), 30, 5)], |world| {
+            world.run_until(at(32)).unwrap();
+            let files = world.places.files.get_mut().get_mut(FIRST_SINK).unwrap();
+            files.retain(|path, _| !path.ends_with(".serial"));
+            world.run_until(at(42)).unwrap();
+            assert!((0..3).all(|node| world.sink_in_use(node).unwrap().0.is_shared));
         });
     }
 

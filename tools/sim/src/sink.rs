@@ -60,10 +60,21 @@ impl World<'_> {
         } else if arrives && self.sink.entry(path.clone()).or_insert((bytes.clone(), self.now)).0 != bytes {
             return Err(Violation::Duplicate(format!("{path} was published with other bytes")));
         }
-        if let Some(process) =
-            self.hosts[from.node].process.as_mut().filter(|_| arrives && !self.places.are_buckets)
+        if arrives {
+            self.places
+                .files
+                .get_mut()
+                .entry(place.clone())
+                .or_default()
+                .insert(path.clone(), Default::default());
+        }
+        let is_in_use = arrives && self.place_of(from.node) == Some(place);
+        let host = &mut self.hosts[from.node];
+        if let Some(process) = host.process.as_mut().filter(|_| is_in_use)
+            && let Some(using) = process.sink.as_ref().filter(|using| using.is_shared)
         {
-            process.owes_serial |= process.sink.as_ref().is_some_and(|using| using.is_shared);
+            host.disk.serial_note.add_file(using.id, &path);
+            process.owes_serial = true;
         }
         // An upload can succeed without its sender learning of it.
         let durable = arrives && self.rng.random_bool(0.98);

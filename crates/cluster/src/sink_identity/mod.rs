@@ -37,6 +37,13 @@ pub trait SinkFiles {
     /// `None` if there is no such file.
     async fn get(&self, path: &str) -> Result<Option<Bytes>, String>;
 
+    async fn has(&self, path: &str) -> Result<bool, String> {
+        Ok(self.get(path).await?.is_some())
+    }
+
+    /// Succeeds also if the file is already gone.
+    async fn delete(&self, path: &str) -> Result<(), String>;
+
     /// Stores the whole file durably or not at all.
     async fn put(&self, path: &str, bytes: Bytes) -> Result<(), String>;
 

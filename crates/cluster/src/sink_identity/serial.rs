@@ -1,8 +1,9 @@
-//! A node's serial number in a sink's directory, by which it tells that directory from an older copy of it.
+//! How a node tells its sink from an older copy of it.
 //!
-//! After it has published files, the node raises the number in the sink, and then notes it in its data directory. So
-//! a sink with a lower number than the note is a copy from before then. A number that is missing on either side shows
-//! nothing, since old files may be removed and disks replaced.
+//! It keeps a [`SerialNote`] in its data directory, which gets each file's path before that file counts as published. Soon
+//! after, the node raises its serial number in the sink, and notes that in place of the paths, since files may be collected or
+//! expire. The number is in the name of the empty file `nodes/NAME.MOVES-COUNT.serial`. The highest counts, so a write that
+//! arrives late does no harm.
 
 use bytes::Bytes;
 use crosstap_export::layout::NODES;
@@ -11,50 +12,146 @@ use crosstap_timing::{Micros, SECOND};
 use super::SinkFiles;
 use crate::state::SinkId;
 
-/// The files that are published within this time share a number.
-pub const SHORTEST_INTERVAL: Micros = SECOND;
+/// So many of the latest files stand for all that were published since the number was raised.
+const NOTED_FILES: usize = 16;
 
-/// `note` is what the node's data directory holds, and is empty if that has none.
-pub async fn is_older_copy(
+/// What a sink is to a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum SinkAge {
+    /// It has all that the node knows to have published.
+    Current,
+    /// It is a copy from before the node last published.
+    Older,
+    /// It lacks the node's latest files. It is a copy, unless they have expired or been collected.
+    LacksFiles,
+    /// It lacks the number, or the note is damaged.
+    Unproven,
+}
+
+impl SinkAge {
+    /// Whether the node keeps the others from beginning to publish there.
+    pub fn shows_loss(self) -> bool {
+        matches!(self, SinkAge::Older | SinkAge::LacksFiles)
+    }
+}
+
+/// What a node knows that its sink has.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct SerialNote {
+    number: Number,
+    /// The files that it has published since.
+    later_files: Vec<String>,
+}
+
+impl SerialNote {
+    pub fn parse(text: &[u8]) -> Option<SerialNote> {
+        let mut lines = str::from_utf8(text).ok()?.strip_suffix('\n')?.lines();
+        Some(SerialNote {
+            number: Number::parse(lines.next()?, ' ')?,
+            later_files: lines.map(String::from).collect(),
+        })
+    }
+
+    pub fn text(&self) -> String {
+        let first = format!("{} {}\n", self.number.moves, self.number.count);
+        self.later_files.iter().fold(first, |text, path| text + path + "\n")
+    }
+
+    pub fn add_file(&mut self, id: SinkId, path: &str) {
+        if self.turn_to(id) {
+            self.later_files.push(path.into());
+            self.later_files.drain(..self.later_files.len().saturating_sub(NOTED_FILES));
+        }
+    }
+
+    /// Takes the `count` that [`raise`] has returned for this note as it was `before`.
+    pub fn set_count(&mut self, id: SinkId, count: u64, before: &SerialNote) {
+        if self.turn_to(id) {
+            self.number.count = count;
+            self.later_files.retain(|path| !before.later_files.contains(path));
+        }
+    }
+
+    /// Starts afresh after a move. False for a sink that has been left.
+    fn turn_to(&mut self, id: SinkId) -> bool {
+        if self.number.moves < id.moves() {
+            *self = SerialNote { number: Number { moves: id.moves(), count: 0 }, later_files: Vec::new() };
+        }
+        self.number.moves == id.moves()
+    }
+}
+
+/// The files that are published within this time share a number. Requests to a bucket cost money.
+pub fn shortest_interval(sink: &impl SinkFiles) -> Micros {
+    if sink.is_directory() { SECOND } else { 10 * SECOND }
+}
+
+pub async fn judge(
     sink: &impl SinkFiles,
     id: SinkId,
     node: &str,
-    note: &[u8],
-) -> Result<bool, String> {
-    Ok(sink.is_directory() && present_count(sink, id, node, note).await?.is_none())
+    note: &SerialNote,
+) -> Result<SinkAge, String> {
+    let noted = note.number.count_in(id);
+    if note.number.moves != id.moves() || (noted == 0 && note.later_files.is_empty()) {
+        return Ok(SinkAge::Current);
+    }
+    match find(sink, id, node).await?.0 {
+        Some(count) if count < noted => return Ok(SinkAge::Older),
+        // The node's disk is the older one.
+        Some(count) if count - noted > 1 => return Ok(SinkAge::Current),
+        None if noted > 0 => return Ok(SinkAge::Unproven),
+        _ => {}
+    }
+    for path in &note.later_files {
+        if !sink.has(path).await? {
+            return Ok(SinkAge::LacksFiles);
+        }
+    }
+    Ok(SinkAge::Current)
 }
 
-/// Returns the next note, or `None` if the sink is an older copy. A node must never have two of these under way, since a
-/// write that arrived late would lower the number.
+/// Raises the number in a sink that has passed the node's check. Returns the new count, or `None` if the sink has been
+/// rolled back since.
 pub async fn raise(
     sink: &impl SinkFiles,
     id: SinkId,
     node: &str,
-    note: &[u8],
-) -> Result<Option<Bytes>, String> {
-    let Some(count) = present_count(sink, id, node, note).await? else { return Ok(None) };
-    let text = Number { moves: id.moves(), count: count.saturating_add(1) }.text();
-    sink.put(&path(node), text.clone()).await?;
-    Ok(Some(text))
-}
-
-/// `None` if the sink is an older copy.
-async fn present_count(
-    sink: &impl SinkFiles,
-    id: SinkId,
-    node: &str,
-    note: &[u8],
+    note: &SerialNote,
 ) -> Result<Option<u64>, String> {
-    let noted = Number::parse(note).map_or(0, |number| number.count_in(id));
-    let found = sink.get(&path(node)).await?.and_then(|text| Number::parse(&text));
-    Ok(Some(found.map_or(noted, |number| number.count_in(id))).filter(|&count| count >= noted))
+    let (noted, (found, paths)) = (note.number.count_in(id), find(sink, id, node).await?);
+    let count = found.unwrap_or(noted);
+    if count < noted {
+        return Ok(None);
+    }
+    let count = count.saturating_add(1);
+    let new = format!("{NODES}/{node}.{}-{count}.serial", id.moves());
+    sink.put(&new, Bytes::new()).await?;
+    for path in paths.iter().filter(|&path| *path != new) {
+        // The next raise tries again.
+        if sink.delete(path).await.is_err() {
+            break;
+        }
+    }
+    Ok(Some(count))
 }
 
-fn path(node: &str) -> String {
-    format!("{NODES}/{node}.serial")
+/// The node's count in the sink, if it has any, and the paths of its numbers.
+async fn find(sink: &impl SinkFiles, id: SinkId, node: &str) -> Result<(Option<u64>, Vec<String>), String> {
+    let (prefix, mut highest, mut paths) = (format!("{NODES}/{node}."), None, Vec::new());
+    for path in sink.node_files().await? {
+        let number = match path.strip_prefix(&prefix) {
+            // Up to 0.7.0 the number was the file's content.
+            Some("serial") => sink.get(&path).await?.and_then(|text| Some(SerialNote::parse(&text)?.number)),
+            name => name.and_then(|name| Number::parse(name.strip_suffix(".serial")?, '-')),
+        };
+        highest = highest.max(number.map(|number| number.count_in(id)));
+        paths.extend(number.filter(|number| number.moves <= id.moves()).map(|_| path));
+    }
+    Ok((highest, paths))
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 struct Number {
     /// How often the sink had been moved. A move is the operator's word for whatever lies at the new address.
     moves: u64,
@@ -62,13 +159,9 @@ struct Number {
 }
 
 impl Number {
-    fn parse(text: &[u8]) -> Option<Number> {
-        let (moves, count) = str::from_utf8(text).ok()?.strip_suffix('\n')?.split_once(' ')?;
+    fn parse(text: &str, separator: char) -> Option<Number> {
+        let (moves, count) = text.split_once(separator)?;
         Some(Number { moves: moves.parse().ok()?, count: count.parse().ok()? })
-    }
-
-    fn text(self) -> Bytes {
-        format!("{} {}\n", self.moves, self.count).into()
     }
 
     fn count_in(self, sink: SinkId) -> u64 {

@@ -31,7 +31,8 @@ async fn publishes(sink: &NodeSink) -> bool {
 
 async fn wait_for_serial(dir: &TempDir, count: u64) {
     let began = Instant::now();
-    while fs::read_to_string(dir.path().join("sink-serial")).ok() != Some(format!("0 {count}\n")) {
+    let note = dir.path().join("sink-serial");
+    while !fs::read_to_string(&note).is_ok_and(|text| text.ends_with(&format!("\n0 {count}\n"))) {
         assert!(began.elapsed() < LIMIT, "the serial number was not raised");
         tokio::time::sleep(Duration::from_millis(10)).await;
     }
@@ -45,12 +46,14 @@ async fn a_sink_that_is_rolled_back_in_place_is_checked_anew_and_vouches_for_no_
     fs::write(&serial, "0 5\n").unwrap();
     assert!(publishes(&sink).await);
     wait_for_serial(&dir, 6).await;
+    fs::remove_file(serial.with_file_name("n1.0-6.serial")).unwrap();
     fs::write(&serial, "0 5\n").unwrap();
     publishes(&sink).await;
     let event = timeout(LIMIT, events.recv()).await.unwrap();
     assert!(matches!(event, Some(DriverEvent::Input(Input::Sink(SinkEvent::Swapped)))));
+    sink.follow(SinkUse { id: SinkId::FIRST, address: sink.files().address().into(), is_shared: false });
     assert_eq!(sink.leave_mark(8).await, MarkOutcome::InOlderCopy);
-    assert!(sink.answer("n1", 8).await.is_none());
+    assert!(sink.answer("n1", 8).await.unwrap().objects && sink.answer("n2", 8).await.is_none());
 }
 
 #[tokio::test]

@@ -8,6 +8,7 @@ use bytes::Bytes;
 use crosstap_cluster::node::{Input, Node, PackId};
 use crosstap_cluster::object::Object;
 use crosstap_cluster::publish::SinkUse;
+use crosstap_cluster::sink_identity::serial::SerialNote;
 use crosstap_cluster::state::ClusterState;
 use crosstap_protocol::boot::Peer;
 use crosstap_protocol::clock::HostClock;
@@ -93,7 +94,7 @@ impl Bug {
 pub struct Disk {
     /// The state at the end of its Raft log.
     pub log: Option<Arc<ClusterState>>,
-    pub serial_note: Bytes,
+    pub serial_note: SerialNote,
     pub packs: BTreeMap<PackId, Vec<Object>>,
     /// The slices that were being analysed when a shard panicked.
     pub kept: BTreeMap<String, Bytes>,

@@ -40,7 +40,7 @@ pub struct Places {
     pub configured: BTreeMap<usize, String>,
     /// By node, what it finds at the sink's address in place of the sink.
     pub mounts: BTreeMap<usize, Mount>,
-    /// By place and path, the files that say whose a sink is.
+    /// By place and path, the files that say whose a sink is, and the published ones without their bytes.
     pub files: RefCell<BTreeMap<String, BTreeMap<String, Bytes>>>,
     pub are_buckets: bool,
     /// How many files have gone to another place than the cluster's.
@@ -114,11 +114,21 @@ impl SinkFiles for ReachedSink<'_> {
     }
 
     async fn node_files(&self) -> Result<Vec<String>, String> {
-        self.with_files(|files| files.keys().filter(|path| path.starts_with(NODES)).cloned().collect())
+        self.with_files(|files| {
+            files
+                .range(NODES.to_owned()..)
+                .map(|(path, _)| path.clone())
+                .take_while(|path| path.starts_with(NODES))
+                .collect()
+        })
     }
 
     async fn get(&self, path: &str) -> Result<Option<Bytes>, String> {
         self.with_files(|files| files.get(path).cloned())
+    }
+
+    async fn delete(&self, path: &str) -> Result<(), String> {
+        self.with_files(|files| drop(files.remove(path)))
     }
 
     async fn put(&self, path: &str, bytes: Bytes) -> Result<(), String> {

@@ -2,6 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
+use super::SinkUse;
 use crate::state::SinkId;
 
 /// What a peer that can read its sink says of the asking node's mark.
@@ -12,6 +13,21 @@ pub struct MarkAnswer {
     pub sees_mark: bool,
     /// The peer has passed this check itself, and publishes.
     pub is_sure: bool,
+    /// The sink lacks something that the peer has published.
+    pub objects: bool,
+}
+
+impl MarkAnswer {
+    /// The answer of a node whose own check `shows_loss` or not. A sink that seems to be a copy says nothing against another.
+    pub fn of(using: &SinkUse, sees_mark: bool, shows_loss: bool) -> Option<MarkAnswer> {
+        let objects = shows_loss && !using.is_shared;
+        (sees_mark || !objects).then_some(MarkAnswer {
+            sink: using.id,
+            sees_mark,
+            is_sure: using.is_shared,
+            objects,
+        })
+    }
 }
 
 #[derive(Debug, PartialEq, Eq)]
@@ -40,8 +56,12 @@ mod tests {
 
     #[test]
     fn silence_proves_nothing_and_a_few_wrong_nodes_do_not_convince_each_other() {
-        let [sees, lacks] =
-            [true, false].map(|sees_mark| MarkAnswer { sink: SinkId::FIRST, sees_mark, is_sure: false });
+        let [sees, lacks] = [true, false].map(|sees_mark| MarkAnswer {
+            sink: SinkId::FIRST,
+            sees_mark,
+            is_sure: false,
+            objects: false,
+        });
         let sure = |answer| MarkAnswer { is_sure: true, ..answer };
         for (answers, others_up, verdict) in [
             (&[][..], 0, Verdict::Unknown),

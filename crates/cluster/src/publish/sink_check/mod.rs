@@ -16,6 +16,7 @@ use agreement::{Verdict, judge};
 use crosstap_protocol::ids::NodeId;
 use crosstap_timing::{Micros, RETRY, SteadyTime};
 
+use crate::sink_identity::serial::SinkAge;
 use crate::state::{ClusterState, Command, SinkId};
 
 /// How long the others get to read a mark, at first.
@@ -52,6 +53,18 @@ pub enum MarkOutcome {
     Written,
     /// It was written to a copy of the sink that was made before this node last published.
     InOlderCopy,
+    /// It was written to a sink that this node cannot tell from such a copy.
+    InUnprovenSink,
+}
+
+impl From<SinkAge> for MarkOutcome {
+    fn from(age: SinkAge) -> MarkOutcome {
+        match age {
+            SinkAge::Current => MarkOutcome::Written,
+            SinkAge::Older => MarkOutcome::InOlderCopy,
+            SinkAge::LacksFiles | SinkAge::Unproven => MarkOutcome::InUnprovenSink,
+        }
+    }
 }
 
 /// What the check of the sink asks of the driver, which answers each `Mark` and `Ask` in bounded time.
@@ -85,8 +98,8 @@ pub(crate) struct SinkCheck {
     mark: u64,
     /// The node is new to the cluster, and has yet to finish an attempt in which no publishing node lacks its mark.
     is_on_trial: bool,
-    /// The last mark went to an older copy of the sink. All nodes may share that copy, so their answers do not clear it.
-    is_older_copy: bool,
+    /// Where the last mark went. All nodes may share an older copy, so their answers do not clear one.
+    marked: MarkOutcome,
     stage: CheckStage,
     began_at: SteadyTime,
     /// How long the slower of the last write and the last round of questions took.
@@ -126,7 +139,7 @@ impl SinkCheck {
             using: None,
             mark: first_mark,
             is_on_trial: false,
-            is_older_copy: false,
+            marked: MarkOutcome::Failed,
             stage: CheckStage::Idle,
             began_at: SteadyTime::ZERO,
             slowest: Micros::ZERO,
@@ -169,7 +182,7 @@ impl SinkCheck {
                 if mark == self.mark =>
             {
                 let is_written = outcome != MarkOutcome::Failed;
-                self.is_older_copy = outcome == MarkOutcome::InOlderCopy;
+                self.marked = outcome;
                 if is_written || self.is_on_trial {
                     self.slowest = self.slowest.max(now - since);
                     self.ask(cluster, now, is_written);
@@ -295,13 +308,28 @@ impl SinkCheck {
             None => Verdict::Shared,
         };
         self.is_on_trial &= another_publishes && verdict == Verdict::Foreign;
+        let is_doubted =
+            self.marked == MarkOutcome::InUnprovenSink || answers.iter().any(|(_, answer)| answer.objects);
         match verdict {
             _ if !(is_marked || self.is_on_trial) => {}
-            Verdict::Shared | Verdict::Unknown if self.is_older_copy => self.set_obstacle(format!(
+            Verdict::Shared | Verdict::Unknown if self.marked == MarkOutcome::InOlderCopy => self.set_obstacle(format!(
                 "the sink {address} is an older copy of the one that this node has published to; mount that one \
                  there, or to go on in the copy, run `crosstap admin move-sink` and add the files that it lacks"
             )),
+            Verdict::Shared if is_doubted && !another_publishes => {
+                self.set_obstacle(format!(
+                    "the sink {address} may be an older copy: it lacks a node's serial number or latest files, or the \
+                     data directory's sink-serial is damaged; mount the right one there, or to go on in this one, run \
+                     `crosstap admin move-sink`"
+                ))
+            }
             Verdict::Shared => {
+                if self.marked == MarkOutcome::InUnprovenSink {
+                    tracing::warn!(
+                        "this node cannot show that the sink {address} has all its files, but others publish there; if \
+                         it was restored from a backup, add the files that it lacks"
+                    );
+                }
                 if self.obstacle.take().is_some() {
                     tracing::info!("the other nodes share the sink {address}");
                 }

@@ -70,7 +70,7 @@ impl Rig {
     }
 
     fn answer(&self, sees_mark: bool, is_sure: bool) -> Option<MarkAnswer> {
-        Some(MarkAnswer { sink: self.cluster.sink.id(), sees_mark, is_sure })
+        Some(MarkAnswer { sink: self.cluster.sink.id(), sees_mark, is_sure, objects: false })
     }
 }
 

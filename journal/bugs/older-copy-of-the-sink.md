@@ -1,0 +1,25 @@
+# Nodes went on in an older copy of the sink, or took the real one for such a copy
+
+**Found by** an outside check by a model that wrote none of the code. Three of the cases were known issues.
+
+**How it showed.** Nodes published to a restored backup if it was a bucket, lacked `nodes/*.serial` or only their last second of files, or if `sink-serial` could not be read.
+One flipped bit in that note made a node refuse the real sink for good.
+
+**Cause.** Anything missing or unreadable passed. The note had no checksum, and was written only after the number had been raised. A bucket had no number, since a write that arrives late would lower it.
+
+**Fix** (`crates/cluster/src/sink_identity/serial.rs`).
+- The number is in a file's name, and the highest counts. So buckets have it too, and a write that hangs can be given up.
+- The note gets each file's path before the file counts as published, and the check looks for those files. Raising the number first would do the same, but would hold each upload's place
+  for two more requests to a sink that may be slow (reasoned, not tried).
+- A sink that lacks the number or those files is *unproven*. A node that already publishes can vouch for it. Otherwise the operator must.
+- A node that misses its files objects in its answers, and while none publishes the others wait. Without that, the test of a copy that lacks only the last files still failed: only one node could tell.
+- The note is a checked state file with a spare, so a lone node outlasts damage to one.
+
+**Cost.** A field on the wire. Two small synced writes to the data disk for each batch of published files, and two for each raise. A bucket gets a listing, a write and a deletion from each node every 10 s.
+If `nodes/` is removed while all nodes are off, they wait for `admin move-sink`.
+
+**Left.** In a copy that lacks only the files of a node that is off, the others go on, and that node logs it when it starts. With traffic, that is a copy from the last commit interval.
+
+A node waits at most 0.2 s for its note, since a full or slow disk must not keep the outbox from being emptied. If every node's note is behind when all stop, a copy that lacks only those files passes.
+
+**Tests.** The three `nodes_that_restart_in_…` in `tools/sim/src/marks.rs`, which were expected failures, `a_node_whose_serial_number_has_expired_…` there, and those of `crates/node/src/sink/serial.rs`.
