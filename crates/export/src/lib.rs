@@ -7,6 +7,7 @@ mod address_text;
 mod batches;
 mod bloom;
 pub mod columns;
+mod commit_name;
 mod encode;
 mod export_file;
 mod exporter;
@@ -19,6 +20,7 @@ mod read;
 pub mod summary;
 
 pub use address_text::AddressText;
+pub use commit_name::{CommitName, EarlierCommit};
 pub use export_file::ExportFile;
 pub use exporter::{ExportChunk, Exporter, seal, seal_in_parts};
 pub use footer::{Footer, SMALL_FILE_BYTES};

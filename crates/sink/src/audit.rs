@@ -1,7 +1,8 @@
 //! Tells from a sink's listings whether files are missing or do not belong.
 //!
 //! A commit's record file and its summaries share a name, so each shows that the other should be there. The
-//! record file's name also lists the commit's summaries of nearby minutes in which it has no records.
+//! record file's name also lists the commit's summaries of nearby minutes in which it has no records, and the commit
+//! with records before it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -9,13 +10,14 @@ use std::time::{Duration, SystemTime};
 
 use futures::{StreamExt, TryStreamExt, stream};
 
+use crate::chains::CommitChains;
 use crate::summaries::Listing;
 use crate::{Expired, MinuteWalk, Sink, SinkError, WalkOrder};
 use crosstap_export::layout::{
     LISTED_MINUTES, LONG_RECORDS, RECORDS, RecordPath, SUMMARIES, UNFINISHED, WITHOUT_RECORDS,
 };
 use crosstap_export::summary::summary_path;
-use crosstap_export::{FormatError, Problem, layout};
+use crosstap_export::{EarlierCommit, FormatError, Problem, layout};
 
 const REQUESTS_AT_ONCE: usize = 16;
 /// The audit stops once it has found this many.
@@ -99,6 +101,7 @@ async fn inspect_kept(
         open: Vec::new(),
         summaries_only: BTreeSet::new(),
         listed: BTreeMap::new(),
+        chains: CommitChains::default(),
         found: AuditFindings::default(),
     };
     if top.files.iter().any(|path| path == UNFINISHED) {
@@ -131,6 +134,7 @@ struct Audit<'a> {
     summaries_only: BTreeSet<(u64, String)>,
     /// The summaries without records that record files list, each with that file's path. They are yet to be checked.
     listed: BTreeMap<(u64, String), String>,
+    chains: CommitChains,
     found: AuditFindings,
 }
 
@@ -152,6 +156,8 @@ enum Unpaired {
         holder: String,
     },
     Records(OpenFile),
+    /// The file at this path names the commit before its own.
+    Successor(EarlierCommit, String),
     /// A record file lists a summary of this minute.
     Listing {
         path: String,
@@ -186,7 +192,16 @@ impl Audit<'_> {
                 return Ok(());
             }
         }
-        let unpaired = self.close_before(u64::MAX);
+        let mut unpaired = self.close_before(u64::MAX);
+        // The last commits of a range are named only in the minute after it.
+        if self.minutes.end < u64::MAX {
+            let later = sink.list(&layout::minute_folder(RECORDS, self.minutes.end)).await?;
+            later
+                .iter()
+                .filter_map(|path| RecordPath::parse(path))
+                .for_each(|file| self.chains.add(&file.name, &file.path));
+        }
+        unpaired.extend(self.chains.unseen().map(|(commit, path)| Unpaired::Successor(commit, path)));
         self.judge_all(unpaired).await
     }
 
@@ -200,6 +215,7 @@ impl Audit<'_> {
         for path in records.into_iter().filter(|path| path.ends_with(".parquet")) {
             match RecordPath::parse(&path) {
                 Some(file) => {
+                    self.chains.add(&file.name, &path);
                     let is_read =
                         |minute: &u64| self.source == FileKind::Summaries && self.minutes.contains(minute);
                     let listed = file.summary_only_minutes().filter(is_read);
@@ -219,7 +235,10 @@ impl Audit<'_> {
         for (name, holder) in summaries {
             match name.strip_suffix(WITHOUT_RECORDS) {
                 Some(commit) => _ = self.summaries_only.insert((minute, commit.to_owned())),
-                None => unpaired.push(Unpaired::Summary { name, minute, holder }),
+                None => {
+                    self.chains.add(&name, &holder);
+                    unpaired.push(Unpaired::Summary { name, minute, holder })
+                }
             }
         }
         unpaired
@@ -267,6 +286,7 @@ impl Audit<'_> {
             Unpaired::Summary { name, minute, holder } => {
                 self.judge_summary(name, *minute, holder).await?.map(|problem| (problem, Vec::new()))
             }
+            Unpaired::Successor(commit, path) => self.judge_successor(commit.minute, path).await?,
             Unpaired::Records(open) => self.judge_records(open).await?,
             Unpaired::Listing { path, name, minute } => {
                 self.judge_listing(path, name, *minute).await?.map(|problem| (problem, vec![*minute]))
@@ -287,23 +307,7 @@ impl Audit<'_> {
         {
             return Ok(None);
         }
-        if let Some(first_kept) = self.records_expired_before {
-            if minute < first_kept
-                || self.expired.is_gone(FileKind::Records, minute)
-                || self.is_being_published(holder, name).await?
-            {
-                return Ok(None);
-            }
-        } else if layout::is_nodes_commit(name) {
-            if minute < self.first_usual_minute {
-                return Ok(None);
-            }
-            let is_oldest_day = minute.saturating_sub(self.first_filled_minute) < EXPIRY_TIME.as_secs() / 60;
-            let age = self.age(holder).await?;
-            if age < PUBLISHING_TIME || (is_oldest_day && age > EXPIRY_TIME) {
-                return Ok(None);
-            }
-        } else if minute < self.first_filled_minute && self.age(holder).await? > EXPIRY_TIME {
+        if self.may_lack_records(minute, holder, layout::is_nodes_commit(name)).await? {
             return Ok(None);
         }
         let text = format!(
@@ -337,6 +341,45 @@ impl Audit<'_> {
             );
             (self.sink.problem(path, text), lacking)
         }))
+    }
+
+    /// No file was listed of the commit before that of `path`, which had records in `minute`.
+    async fn judge_successor(&self, minute: u64, path: &str) -> Result<Option<AuditedProblem>, SinkError> {
+        let is_given_up = self.source == FileKind::Summaries
+            && (minute < self.summaries_from || self.expired.is_gone(FileKind::Summaries, minute));
+        // A sink that the cluster has moved to begins in the middle of a minute.
+        let is_oldest = self.records_expired_before.is_none() && minute <= self.first_usual_minute;
+        if !self.minutes.contains(&minute)
+            || is_given_up
+            || is_oldest
+            || self.may_lack_records(minute, path, true).await?
+            || Listing::of(self.sink, minute).await?.is_abandoned
+        {
+            return Ok(None);
+        }
+        let text = format!(
+            "every file of the commit before it is missing. Reports and look-ups lack records of {}",
+            layout::minutes_text(minute..minute + 1)
+        );
+        Ok(Some((self.sink.problem(path, text), vec![minute])))
+    }
+
+    /// Whether a record file of `minute` that the file `witness` shows may have expired, or be on its way.
+    async fn may_lack_records(&self, minute: u64, witness: &str, is_nodes: bool) -> Result<bool, SinkError> {
+        if let Some(first_kept) = self.records_expired_before {
+            return Ok(minute < first_kept
+                || self.expired.is_gone(FileKind::Records, minute)
+                || (is_nodes && self.age(witness).await? < PUBLISHING_TIME));
+        }
+        if !is_nodes {
+            return Ok(minute < self.first_filled_minute && self.age(witness).await? > EXPIRY_TIME);
+        }
+        if minute < self.first_usual_minute {
+            return Ok(true);
+        }
+        let is_oldest_day = minute.saturating_sub(self.first_filled_minute) < EXPIRY_TIME.as_secs() / 60;
+        let age = self.age(witness).await?;
+        Ok(age < PUBLISHING_TIME || (is_oldest_day && age > EXPIRY_TIME))
     }
 
     async fn judge_listing(&self, path: &str, name: &str, minute: u64) -> Result<Option<Problem>, SinkError> {

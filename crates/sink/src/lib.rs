@@ -2,6 +2,7 @@
 //! rolling summaries up. `crosstap_export` knows what is in them.
 
 mod audit;
+mod chains;
 mod digester;
 mod digests;
 mod expired;

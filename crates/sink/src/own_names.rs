@@ -1,10 +1,8 @@
 //! Tells the names that crosstap gives its files from any that a person might, so that only its own are deleted.
 
+use crosstap_export::CommitName;
 use crosstap_export::layout::{PAUSED, WITHOUT_RECORDS, is_analyzes_commit, is_name, minute_of};
 use crosstap_timing::CaptureTime;
-
-/// A start's number has 64 random bits, so it is all but sure to have more digits than a date.
-const FEWEST_BOOT_DIGITS: usize = 9;
 
 /// A file of crosstap's among a minute's summaries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -40,16 +38,9 @@ impl SummaryFile {
     }
 }
 
-/// Whether `analyze` gives this name, or it has the form `NODE-BOOT-EPOCH-SEQUENCE`, perhaps with `-PART`.
+/// Whether `analyze` or a node gives this name.
 pub fn is_commit(name: &str) -> bool {
-    let parts = Vec::from_iter(name.rsplit('-'));
-    let has_boot_at = |index: usize| {
-        index + 1 < parts.len()
-            && parts[..index].iter().all(|part| is_decimal(part))
-            && parts[index].len() >= FEWEST_BOOT_DIGITS
-            && is_hex(parts[index])
-    };
-    is_analyzes_commit(name) || has_boot_at(2) || has_boot_at(3)
+    is_analyzes_commit(name) || CommitName::parse(name).is_some()
 }
 
 fn is_decimal(text: &str) -> bool {

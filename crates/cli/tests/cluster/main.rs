@@ -8,6 +8,7 @@ mod clocks;
 mod commands;
 mod connections;
 mod cut_off;
+mod damaged_files;
 mod distance;
 mod founding;
 mod generated;

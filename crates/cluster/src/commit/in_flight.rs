@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 
 use crosstap_export::layout::{RecordPath, minute_of};
+use crosstap_export::{CommitName, EarlierCommit};
 use crosstap_protocol::ids::{CommitId, ObjectId, ShardId};
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SteadyTime, WallTime};
 
@@ -82,7 +83,13 @@ impl InFlight {
         self.shards.into_iter().map(|(cut, _)| cut).collect()
     }
 
-    pub fn handle_cut(&mut self, cx: &mut Context, cut: Cut, assigned_version_of: impl Fn(ShardId) -> u64) {
+    pub fn handle_cut(
+        &mut self,
+        cx: &mut Context,
+        cut: Cut,
+        earlier: Option<EarlierCommit>,
+        assigned_version_of: impl Fn(ShardId) -> u64,
+    ) {
         for cut in cut.shards {
             let assigned_version = assigned_version_of(cut.shard);
             self.shards.push((cut, assigned_version));
@@ -90,7 +97,8 @@ impl InFlight {
         self.counters = cut.counters;
         let CommitId { node, epoch, sequence } = self.id;
         let member = cx.cluster.member(node);
-        let name = format!("{}-{:x}-{epoch}-{sequence}", member.spec.name, member.boot_nonce);
+        let series = &format!("{}-{:016x}-{epoch}", member.spec.name, member.boot_nonce);
+        let name = CommitName { series, sequence, earlier }.to_string();
         cx.emit(Output::ToWorker(Job::Seal { commit: self.id, name, chunks: cut.chunks }));
     }
 

@@ -12,6 +12,8 @@ mod timer;
 use std::cmp::Reverse;
 use std::collections::{BTreeSet, VecDeque};
 
+use crosstap_export::EarlierCommit;
+use crosstap_export::layout::RecordPath;
 use crosstap_protocol::ids::{CommitId, CommitRange, ShardId};
 use crosstap_timing::{CaptureTime, Micros, RETRY, SteadyTime, WallTime};
 use in_flight::InFlight;
@@ -36,6 +38,8 @@ pub(crate) struct Commits {
     budget_bytes: u64,
     /// Oldest first. Only the newest can be unsealed.
     in_flight: VecDeque<InFlight>,
+    /// The latest that was sealed with records, and its epoch.
+    with_records: Option<(u64, EarlierCommit)>,
     slow_disks: SlowDisks,
     /// The newest commit that has been proposed, and when that is to be repeated.
     proposed: Option<(CommitId, SteadyTime)>,
@@ -43,7 +47,13 @@ pub(crate) struct Commits {
 
 impl Commits {
     pub fn new(budget_bytes: u64) -> Commits {
-        Commits { budget_bytes, in_flight: VecDeque::new(), slow_disks: SlowDisks::new(), proposed: None }
+        Commits {
+            budget_bytes,
+            in_flight: VecDeque::new(),
+            with_records: None,
+            slow_disks: SlowDisks::new(),
+            proposed: None,
+        }
     }
 
     /// Whether another commit may start. While none may, the workers go on, and their steps merge into one commit.
@@ -65,12 +75,20 @@ impl Commits {
 
     /// `assigned_version_of` names the assignment under which a shard was loaded.
     pub fn handle_cut(&mut self, cx: &mut Context, cut: Cut, assigned_version_of: impl Fn(ShardId) -> u64) {
-        self.in_flight.back_mut().expect("cuts are asked for").handle_cut(cx, cut, assigned_version_of);
+        let commit = self.in_flight.back_mut().expect("cuts are asked for");
+        let earlier = self.with_records.filter(|&(epoch, _)| epoch == commit.id.epoch);
+        commit.handle_cut(cx, cut, earlier.map(|(_, earlier)| earlier), assigned_version_of);
     }
 
     pub fn handle_sealed(&mut self, cx: &Context, files: Vec<(String, Object)>) {
         let ahead_bytes = self.storing_bytes();
-        self.in_flight.back_mut().expect("seals are asked for").handle_sealed(cx, files, ahead_bytes);
+        let commit = self.in_flight.back_mut().expect("seals are asked for");
+        let minutes = files.iter().filter_map(|(path, _)| Some(RecordPath::parse(path)?.minutes.end - 1));
+        if let Some(minute) = minutes.max() {
+            self.with_records =
+                Some((commit.id.epoch, EarlierCommit { sequence: commit.id.sequence, minute }));
+        }
+        commit.handle_sealed(cx, files, ahead_bytes);
     }
 
     pub fn handle_stored(&mut self, cx: &Context, request: RequestId, synced: bool) {
