@@ -4,7 +4,9 @@ use std::ops::Range;
 
 use crosstap_export::layout::{SUMMARIES, minute_of, minute_start};
 use crosstap_export::summary::{Digest, SampledShare, Scope, Summary, Wanted};
-use crosstap_sink::{MinuteStretch, MinuteWalk, Sink, SinkError, WalkOrder, read_digest, read_minute};
+use crosstap_sink::{
+    MinuteStretch, MinuteWalk, Sink, SinkError, WalkOrder, is_only_misdated, read_digest, read_minute,
+};
 use crosstap_timing::{CaptureTime, MINUTE};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 
@@ -101,8 +103,11 @@ pub async fn latest_before(
 pub async fn latest_minute(sink: &Sink) -> Result<Option<CaptureTime>, SinkError> {
     const ALLOWED_AHEAD_MINUTES: u64 = 10;
     for end in [minute_of(now()) + ALLOWED_AHEAD_MINUTES, u64::MAX] {
-        if let Some(minute) = MinuteWalk::new(sink, SUMMARIES, 0..end, WalkOrder::NewestFirst).next().await? {
-            return Ok(Some(minute_start(minute)));
+        let mut walk = MinuteWalk::new(sink, SUMMARIES, 0..end, WalkOrder::NewestFirst);
+        while let Some(minute) = walk.next().await? {
+            if minute < minute_of(now()) || end == u64::MAX || !is_only_misdated(sink, minute).await? {
+                return Ok(Some(minute_start(minute)));
+            }
         }
     }
     sink.top().await.map(|_| None)

@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::pin::pin;
 
 use crosstap_export::summary::{Scope, Summary, Wanted};
-use crosstap_sink::{Sink, stretches};
+use crosstap_sink::{Sink, unchecked_stretches};
 use futures::TryStreamExt;
 
 use crate::{Query, RecordFilter, ReportError, TimeRange, load};
@@ -56,7 +56,7 @@ async fn check(sink: &Sink, time: TimeRange, taps: &[&str], site: Option<&str>) 
         return Ok(());
     }
     load::latest_before(sink, u64::MAX, NAMES_ONLY).await?.iter().for_each(|(_, latest)| known.add(latest));
-    let stretches = stretches(sink, time.minutes(), u64::MAX).await?;
+    let stretches = unchecked_stretches(sink, time.minutes()).await?;
     let mut parts = pin!(load::each_part(sink, stretches, NAMES_ONLY, NAMES_ONLY));
     while known.check(taps, site).is_err()
         && let Some(part) = parts.try_next().await?

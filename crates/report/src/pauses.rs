@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use crosstap_export::layout::{PAUSED, SUMMARIES, minute_folder};
 use crosstap_export::summary::{Merge, PausedSpell, Pauses, SampledShare};
-use crosstap_sink::{Expired, FileKind, MinuteStretch, Sink, SinkError, stretches};
+use crosstap_sink::{Expired, FileKind, MinuteStretch, Sink, SinkError, unchecked_stretches};
 use crosstap_timing::CaptureTime;
 use futures::TryStreamExt;
 
@@ -41,7 +41,7 @@ pub async fn pause_notes(sink: &Sink, time: TimeRange, shard: Option<u16>) -> Re
 /// Leaves out the minutes whose listing shows that they have no pause. A roll-up may hide one, but is small.
 async fn stretches_to_read(sink: &Sink, minutes: Range<u64>) -> Result<Vec<MinuteStretch>, SinkError> {
     let mut wanted = Vec::new();
-    for stretch in stretches(sink, minutes, u64::MAX).await? {
+    for stretch in unchecked_stretches(sink, minutes).await? {
         if stretch.digest.is_some() {
             wanted.push(stretch);
             continue;

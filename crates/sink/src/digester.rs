@@ -1,7 +1,7 @@
 //! Writes digests, and replaces those whose minutes have gained or lost files.
 //!
-//! Readers trust a digest without listing its minutes. So one is made only of minutes in which nothing is wrong, and
-//! the writer keeps coming back to it. Whoever adds a late file [withdraws](crate::withdraw_digests) it.
+//! Readers check that a digest was made of the files that are there, but do not audit its minutes. So one is made only of
+//! minutes in which nothing is wrong.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -104,7 +104,7 @@ struct Day<'a> {
 impl Day<'_> {
     async fn make_of_minutes(&self, span: DigestSpan) -> Result<Option<String>, SinkError> {
         let (minutes, sources) = self.list_minutes(span).await?;
-        let path = span.path(checksum(&sources));
+        let path = span.path_for(&sources);
         if self.paths(span).contains(&path) {
             return Ok(Some(path));
         }
@@ -145,7 +145,7 @@ impl Day<'_> {
                 _ => return Ok(None),
             }
         }
-        let path = span.path(checksum(&sources));
+        let path = span.path_for(&sources);
         if self.paths(span).contains(&path) {
             return Ok(Some(path));
         }
@@ -164,8 +164,7 @@ impl Day<'_> {
         self.put(path, builder, is_current).await
     }
 
-    /// The writer of a late file withdraws only the digests that it finds. So `is_current` looks at the sources again once
-    /// this one can be found.
+    /// `is_current` looks at the sources again, since they may have changed while they were read.
     async fn put(
         &self,
         path: String,
@@ -190,8 +189,4 @@ impl Day<'_> {
     fn paths(&self, span: DigestSpan) -> &[String] {
         self.digests.get(&span).map_or(&[], Vec::as_slice)
     }
-}
-
-fn checksum(paths: &[String]) -> u32 {
-    crc32fast::hash(paths.join(" ").as_bytes())
 }

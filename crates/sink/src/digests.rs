@@ -3,7 +3,7 @@
 //! They lie in their day's folder, and are named `0940-10m-CHECK.digest` after their start, their length and a checksum
 //! of the names of the files that they were made from.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use crosstap_export::layout::{DAY_MINUTES, SUMMARIES, folder_minutes, minute_folder};
@@ -14,11 +14,11 @@ use crate::{Sink, SinkError, off_thread};
 
 /// The lengths of digests in minutes. Each divides the next.
 pub(crate) const LENGTHS: [u64; 4] = [10, 60, 360, DAY_MINUTES];
-/// A range of up to so many minutes is read minute by minute, and so always shows the sink as it is.
+/// A range of up to so many minutes is read minute by minute.
 pub(crate) const SHORT_RANGE: u64 = 180;
 /// A cluster digests no minute that is younger. Handshakes that are retried, and stalls that end, seldom add to an older one.
 pub const SETTLING_MINUTES: u64 = 15;
-const LISTINGS_AT_ONCE: usize = 8;
+const LISTINGS_AT_ONCE: usize = 16;
 
 /// Minutes that a digest may stand for.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -36,7 +36,12 @@ impl DigestSpan {
         self.start..self.start + self.length
     }
 
-    pub fn path(self, checksum: u32) -> String {
+    /// The path of its digest if that is made of the files at `sources`.
+    pub fn path_for(self, sources: &[String]) -> String {
+        self.path(crc32fast::hash(sources.join(" ").as_bytes()))
+    }
+
+    fn path(self, checksum: u32) -> String {
         let (hour, minute) = (self.start % DAY_MINUTES / 60, self.start % 60);
         format!("{}/{hour:02}{minute:02}-{}m-{checksum:08x}.digest", day_folder(self.start), self.length)
     }
@@ -72,7 +77,7 @@ pub(crate) async fn list_day(
     Ok(spans)
 }
 
-/// Deletes the digests that stand for a minute which has just gained a file. Reports then read that minute's own files.
+/// Deletes the digests that stand for a minute which has just gained a file. So it counts at once in [`unchecked_stretches`] too.
 pub async fn withdraw_digests(sink: &Sink, minute: u64) -> Result<(), SinkError> {
     // A longer digest may be made of one just before that is deleted, so it looks again.
     for _ in LENGTHS {
@@ -97,36 +102,100 @@ pub struct MinuteStretch {
     pub digest: Option<String>,
 }
 
-/// Divides `minutes` among as few digests as can be, of up to `longest` minutes each, and the stretches between them.
+/// Divides `minutes` among as few digests as can be, of up to `longest` minutes each, and the stretches between them. It lists
+/// their minutes, and takes only digests that were made of the files which are there now.
 pub async fn stretches(
     sink: &Sink,
     minutes: Range<u64>,
     longest: u64,
 ) -> Result<Vec<MinuteStretch>, SinkError> {
+    let mut digests = digests_within(sink, &minutes, longest).await?;
+    let current = current_paths(sink, digests.keys().copied().collect()).await?;
+    digests.retain(|span, path| current.get(span) == Some(path));
+    Ok(divide(minutes, digests))
+}
+
+/// Like [`stretches`], but it lists no minute. So it may miss a file until the leader has renewed that minute's digests.
+pub async fn unchecked_stretches(sink: &Sink, minutes: Range<u64>) -> Result<Vec<MinuteStretch>, SinkError> {
+    let digests = digests_within(sink, &minutes, u64::MAX).await?;
+    Ok(divide(minutes, digests))
+}
+
+/// The paths that digests of these `spans`, and of those within them, would get now.
+async fn current_paths(
+    sink: &Sink,
+    spans: Vec<DigestSpan>,
+) -> Result<BTreeMap<DigestSpan, String>, SinkError> {
+    let hours = BTreeSet::from_iter(
+        spans.iter().flat_map(|span| span.minutes().step_by(60)).map(|minute| minute / 60),
+    );
+    let listings =
+        stream::iter(Vec::from_iter(hours.into_iter().map(|hour| shortest_paths(sink, hour * 60))));
+    let mut parts = listings.buffered(LISTINGS_AT_ONCE).try_concat().await?;
+    let mut paths = BTreeMap::from_iter(parts.clone());
+    for &length in &LENGTHS[1..] {
+        parts = paths_of_sources(parts.into_iter().map(|(span, path)| (span.start, path)), length);
+        paths.extend(parts.clone());
+    }
+    Ok(paths)
+}
+
+/// The same for the shortest spans of the hour that begins with the minute `start`.
+async fn shortest_paths(sink: &Sink, start: u64) -> Result<Vec<(DigestSpan, String)>, SinkError> {
+    let first = minute_folder(SUMMARIES, start);
+    let hour = &first[..first.len() - "/00".len()];
+    let minute = |path: &str| {
+        let (folder, _) = path[hour.len() + 1..].split_once('/').filter(|(folder, _)| folder.len() == 2)?;
+        folder.parse().ok().filter(|&minute: &u64| minute < 60)
+    };
+    let files = sink.list(hour).await?.into_iter().filter_map(|path| Some((start + minute(&path)?, path)));
+    Ok(paths_of_sources(files, LENGTHS[0]))
+}
+
+/// The paths of the digests of `length` minutes that are made of `sources`: paths in order, each with its first minute.
+fn paths_of_sources(sources: impl Iterator<Item = (u64, String)>, length: u64) -> Vec<(DigestSpan, String)> {
+    let mut spans = BTreeMap::<_, Vec<_>>::new();
+    sources
+        .for_each(|(minute, path)| spans.entry(DigestSpan::around(minute, length)).or_default().push(path));
+    spans.into_iter().map(|(span, sources)| (span, span.path_for(&sources))).collect()
+}
+
+async fn digests_within(
+    sink: &Sink,
+    minutes: &Range<u64>,
+    longest: u64,
+) -> Result<BTreeMap<DigestSpan, String>, SinkError> {
     if minutes.end.saturating_sub(minutes.start) <= SHORT_RANGE || longest < LENGTHS[0] {
-        return Ok(vec![MinuteStretch { minutes, digest: None }]);
+        return Ok(BTreeMap::new());
     }
     let folders = sink.folders(SUMMARIES).await?;
     let days = folders.iter().filter_map(|folder| folder_minutes(&folder[SUMMARIES.len() + 1..]));
     let days = days.filter(|day| day.start < minutes.end && minutes.start < day.end);
     let listings = stream::iter(Vec::from_iter(days.map(|day| list_day(sink, day.start))));
     let listings: Vec<_> = listings.buffered(LISTINGS_AT_ONCE).try_collect().await?;
-    let mut digests = Vec::from_iter(listings.into_iter().flatten());
-    digests.retain(|(span, paths)| {
-        paths.len() == 1 && span.length <= longest && span.minutes().end <= minutes.end
+    let digests = listings.into_iter().flatten().filter(|(span, paths)| {
+        paths.len() == 1
+            && span.length <= longest
+            && minutes.start <= span.start
+            && span.minutes().end <= minutes.end
     });
+    Ok(digests.map(|(span, mut paths)| (span, paths.remove(0))).collect())
+}
+
+fn divide(minutes: Range<u64>, digests: BTreeMap<DigestSpan, String>) -> Vec<MinuteStretch> {
+    let mut digests = Vec::from_iter(digests);
     digests.sort_by_key(|(span, _)| (span.start, std::cmp::Reverse(span.length)));
     let (mut stretches, mut reached) = (Vec::new(), minutes.start);
-    for (span, mut paths) in digests {
+    for (span, path) in digests {
         if span.start >= reached {
             stretches.push(MinuteStretch { minutes: reached..span.start, digest: None });
-            stretches.push(MinuteStretch { minutes: span.minutes(), digest: paths.pop() });
+            stretches.push(MinuteStretch { minutes: span.minutes(), digest: Some(path) });
             reached = span.minutes().end;
         }
     }
     stretches.push(MinuteStretch { minutes: reached..minutes.end, digest: None });
     stretches.retain(|stretch| !stretch.minutes.is_empty());
-    Ok(stretches)
+    stretches
 }
 
 /// Reads a digest. `None` if it is damaged or has just been replaced. The minutes' own files then give the answer.

@@ -6,6 +6,7 @@ mod chains;
 mod digester;
 mod digests;
 mod expired;
+mod misdated;
 mod moving;
 mod off_thread;
 mod own_names;
@@ -18,8 +19,11 @@ mod walk;
 
 pub use audit::{AuditFindings, FileKind, audit, inspect};
 pub use digester::{Digester, digest_all};
-pub use digests::{MinuteStretch, SETTLING_MINUTES, read_digest, stretches, withdraw_digests};
+pub use digests::{
+    MinuteStretch, SETTLING_MINUTES, read_digest, stretches, unchecked_stretches, withdraw_digests,
+};
 pub use expired::Expired;
+pub use misdated::{is_only_misdated, note_misdated};
 pub use moving::{ShipperList, hold_copied_records};
 pub use off_thread::off_thread;
 pub use records::read_records;

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use futures::{StreamExt, TryStreamExt, stream};
 
+use crate::misdated::misdated_path;
 use crate::{Sink, SinkError, off_thread};
 use crosstap_export::summary::{Summary, Wanted, covers};
 use crosstap_export::{FormatError, layout};
@@ -122,9 +123,10 @@ async fn roll_up_minute(sink: &Sink, minute: u64) -> Result<(), SinkError> {
 pub struct Listing {
     minute: u64,
     folder: String,
-    summaries: Vec<String>,
+    pub summaries: Vec<String>,
     roll_ups: Vec<RollUp>,
     pub is_abandoned: bool,
+    has_misdated: bool,
 }
 
 /// The one that covers the most files is the greatest.
@@ -140,6 +142,7 @@ impl Listing {
         let (mut summaries, mut roll_ups) = (Vec::new(), Vec::new());
         let paths = sink.list(&folder).await?;
         let is_abandoned = paths.contains(&layout::abandoned_path(minute));
+        let has_misdated = paths.contains(&misdated_path(minute));
         for path in paths {
             let name = path[folder.len() + 1..].to_owned();
             if name.ends_with(".summary") {
@@ -150,11 +153,18 @@ impl Listing {
                 roll_ups.push(RollUp { files_covered, name });
             }
         }
-        Ok(Listing { minute, folder, summaries, roll_ups, is_abandoned })
+        Ok(Listing { minute, folder, summaries, roll_ups, is_abandoned, has_misdated })
     }
 
     fn path(&self, name: &str) -> String {
         format!("{}/{name}", self.folder)
+    }
+
+    /// The names of the summaries that a clock which ran ahead has left here.
+    pub async fn misdated(&self, sink: &Sink) -> Result<BTreeSet<String>, SinkError> {
+        let list =
+            if self.has_misdated { sink.get(&misdated_path(self.minute)).await? } else { Default::default() };
+        Ok(String::from_utf8_lossy(&list).lines().map(String::from).collect())
     }
 
     pub fn has_health_sample(&self) -> bool {
@@ -193,19 +203,27 @@ impl Listing {
     }
 
     async fn read(&self, sink: &Sink, wanted: Wanted) -> Result<MinuteReading, SinkError> {
-        let mut reading = MinuteReading::default();
+        let (mut reading, misdated) = (MinuteReading::default(), self.misdated(sink).await?);
         if let Some(RollUp { name, .. }) = self.best_roll_up() {
             let (path, minute) = (self.path(name), self.minute);
             let file = sink.get(&path).await?;
             reading = off_thread(move || MinuteReading::of_roll_up(path, minute, &file, wanted)).await;
+            // One that covers a later file too was made without them.
+            if self.has_misdated && reading.covers.is_subset(&misdated) {
+                reading.forget_feeds();
+            }
         }
         let rest = self.summaries.iter().filter(|&name| reading.covers.insert(name.clone()));
-        let paths: Vec<String> = rest.map(|name| self.path(name)).collect();
-        let fetch = |path: String| async move { Ok::<_, SinkError>((sink.get(&path).await?, path)) };
-        let mut files = stream::iter(paths).map(fetch).buffer_unordered(FILES_AT_ONCE);
-        while let Some((file, path)) = files.try_next().await? {
-            reading = off_thread(move || reading.with_summary(path, &file, wanted)).await;
+        let (early, timely): (Vec<_>, Vec<_>) = rest.partition(|&name| misdated.contains(name));
+        let [early, timely] =
+            [early, timely].map(|names| Vec::from_iter(names.iter().map(|name| self.path(name))));
+        if !early.is_empty() {
+            let mut early = MinuteReading::default().with_summaries(sink, early, wanted).await?;
+            early.forget_feeds();
+            reading.summary.merge(&early.summary);
+            reading.unreadable.append(&mut early.unreadable);
         }
+        reading = reading.with_summaries(sink, timely, wanted).await?;
         reading.summary.is_abandoned = self.is_abandoned;
         Ok(reading)
     }
@@ -242,6 +260,25 @@ impl MinuteReading {
             },
             Err(cause) => MinuteReading { unreadable: vec![(path, cause)], ..MinuteReading::default() },
         }
+    }
+
+    fn forget_feeds(&mut self) {
+        let tables = &mut self.summary.tables;
+        (tables.absences, tables.health, tables.drops) = Default::default();
+    }
+
+    async fn with_summaries(
+        mut self,
+        sink: &Sink,
+        paths: Vec<String>,
+        wanted: Wanted,
+    ) -> Result<MinuteReading, SinkError> {
+        let fetch = |path: String| async move { Ok::<_, SinkError>((sink.get(&path).await?, path)) };
+        let mut files = stream::iter(paths).map(fetch).buffer_unordered(FILES_AT_ONCE);
+        while let Some((file, path)) = files.try_next().await? {
+            self = off_thread(move || self.with_summary(path, &file, wanted)).await;
+        }
+        Ok(self)
     }
 
     fn with_summary(mut self, path: String, file: &[u8], wanted: Wanted) -> MinuteReading {

@@ -5,7 +5,7 @@ use std::time::{Duration, Instant};
 use crosstap_cluster::sink_identity::owner;
 use crosstap_export::layout::minute_of;
 use crosstap_protocol::status::{Membership, Status};
-use crosstap_sink::{Expirer, Retention, Sink, SinkError, Swept, reopen_expired_minutes};
+use crosstap_sink::{Expirer, Retention, Sink, SinkError, Swept, note_misdated, reopen_expired_minutes};
 use crosstap_timing::CaptureTime;
 
 use super::{RepeatedTask, UPKEEP_INTERVAL};
@@ -44,17 +44,26 @@ async fn lead(shared: NodeSink, node: Handle, own: Retention) {
         "delete expired files"
     });
     let mut reopening = RepeatedTask::new("check the sink's marks of expiry");
+    // Whether the cluster's time has gone back from the future, and the sink may not say so yet.
+    let (mut was_reset, mut last_minute) = (false, 0);
+    let mut noting = RepeatedTask::new("note in the sink that the time was reset");
     loop {
         let Some(present) = Present::ask(&node).await else {
             tokio::time::sleep(UPKEEP_INTERVAL).await;
             continue;
         };
+        was_reset |= last_minute > present.cluster.max(present.clock);
+        last_minute = if present.has_traffic { present.cluster } else { 0 };
         let turn = async {
             let leading = async || {
                 node.status().await.filter(|status| shared.may_publish() && status.is_leaders_view())
             };
             if leading().await.is_some() {
                 reopening.note(reopen_expired_minutes(&sink, present.cluster, present.clock).await);
+                if was_reset {
+                    let first = present.cluster.max(present.clock) + u64::from(present.has_traffic);
+                    was_reset = noting.note(note_misdated(&sink, first).await).is_none();
+                }
             }
             tokio::time::sleep(UPKEEP_INTERVAL).await;
             if let Some(status) = leading().await.filter(|_| Instant::now() >= next_sweep)
@@ -77,12 +86,14 @@ struct Present {
     /// That of the shard which is furthest on. Until there is traffic, the clock stands in.
     cluster: u64,
     clock: u64,
+    has_traffic: bool,
 }
 
 impl Present {
     async fn ask(node: &Handle) -> Option<Present> {
         let (time, clock) = (node.ask(|node| node.cluster().highest_position()).await?, minute_on_clock());
-        Some(Present { cluster: if time == CaptureTime::ZERO { clock } else { minute_of(time) }, clock })
+        let has_traffic = time > CaptureTime::ZERO;
+        Some(Present { cluster: if has_traffic { minute_of(time) } else { clock }, clock, has_traffic })
     }
 
     /// Waits until either time is earlier than this. What was old then may be new now.

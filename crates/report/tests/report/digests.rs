@@ -9,7 +9,7 @@ use crosstap_export::{Exporter, TapHealth, health_file, seal};
 use crosstap_record::{Fate, LinkBooking, Passage, Record, TrackerOutput};
 use crosstap_report::text::Value;
 use crosstap_report::{ReportKind, ReportTable, report};
-use crosstap_sink::{Digester, digest_all, withdraw_digests};
+use crosstap_sink::{Digester, digest_all, note_misdated, roll_up, stretches, withdraw_digests};
 use crosstap_testkit::PushWhole;
 use crosstap_timing::{CaptureTime, MICROSECOND, MILLISECOND, MINUTE, SECOND};
 
@@ -123,9 +123,10 @@ async fn late_and_abandoned_traffic_shows_once_the_writer_has_come_round() {
     let before = [total("").await, total(short).await];
 
     fixture.publish(&fixture.commits()[0]).await;
-    assert_eq!(total("").await, before[0], "a long report reads the digests");
-    assert_ne!(total(short).await, before[1], "a short one does not");
+    let (at_once, outdated) = (total("").await, digests(&fixture).await);
+    assert_ne!(total(short).await, before[1]);
     go_round().await;
+    assert!(total("").await == at_once && digests(&fixture).await != outdated);
     let gain = |now: serde_json::Value, at: usize| {
         now["packets"].as_u64().unwrap() - before[at]["packets"].as_u64().unwrap()
     };
@@ -154,9 +155,7 @@ async fn a_long_report_counts_a_late_summary_once_its_writer_has_withdrawn_the_d
     assert_eq!(total().await, after);
 }
 
-/// Only nodes withdraw digests, and a report does not list the minutes that a digest stands for.
 #[tokio::test]
-#[should_panic(expected = "a digest hides the copied summary")]
 async fn a_long_report_counts_a_summary_that_was_copied_into_the_sink() {
     let [plain, digested] = [morning().await, morning().await];
     let total = async |fixture: &Fixture| fixture.report(ReportKind::Loss, &options("--by total")).await;
@@ -224,5 +223,44 @@ async fn the_slowest_server_leads_among_any_number_and_digests_change_no_ranking
         assert_eq!(says_so, expected[0].rows.len() <= 10 * servers as usize, "{servers}");
         digest_all(&fixture.sink, u64::MAX).await.unwrap();
         assert!(!digests(&fixture).await.is_empty() && rankings().await == expected, "{servers}");
+    }
+}
+
+#[tokio::test]
+async fn a_long_report_reads_just_the_digests_whose_files_are_unchanged() {
+    let (fixture, start) = (morning().await, minute_of(START));
+    digest_all(&fixture.sink, u64::MAX).await.unwrap();
+    let digested = async || {
+        let all = stretches(&fixture.sink, 0..u64::MAX, u64::MAX).await.unwrap().into_iter();
+        Vec::from_iter(all.filter(|stretch| stretch.digest.is_some()).map(|stretch| stretch.minutes.count()))
+    };
+    assert_eq!(digested().await, [1440]);
+    fixture.sink.put(&abandoned_path(start + 12), "".into()).await.unwrap();
+    assert_eq!(digested().await, [10, 10, 10, 360]);
+}
+
+#[tokio::test]
+async fn gaps_that_a_wrong_clock_dated_ahead_are_forgotten_and_later_ones_in_those_minutes_count() {
+    for is_merged in [false, true] {
+        let fixture = morning().await;
+        let merge = async || {
+            if is_merged {
+                roll_up(&fixture.sink).await.unwrap();
+                digest_all(&fixture.sink, u64::MAX).await.unwrap();
+            }
+        };
+        let gaps = async || fixture.report(ReportKind::Gaps, &options("")).await.len();
+        let packets =
+            async || fixture.report(ReportKind::Loss, &options("--by total")).await[0]["packets"].clone();
+        merge().await;
+        let before = (gaps().await, packets().await);
+        note_misdated(&fixture.sink, minute_of(START)).await.unwrap();
+        assert_eq!((before.0, gaps().await, packets().await), (1, 0, before.1));
+
+        let mut exporter = Exporter::new(fixture.labels.clone());
+        exporter.note_gap(1, START + 9 * MINUTE..START + 10 * MINUTE);
+        fixture.publish(&seal("n1-0-2-1", vec![exporter.cut()])).await;
+        merge().await;
+        assert_eq!(gaps().await, 1);
     }
 }

@@ -9,7 +9,7 @@ use crosstap_export::layout::minute_of;
 use crosstap_record::{Fate, LinkBooking, Passage, Record, RecordBatch, TrackerOutput};
 use crosstap_report::text::Value;
 use crosstap_report::{ReportKind, find_records, report};
-use crosstap_sink::{WalkOrder, roll_up};
+use crosstap_sink::{Sink, WalkOrder, roll_up};
 use crosstap_testkit::PushWhole;
 use crosstap_timing::MINUTE;
 use futures::TryStreamExt;
@@ -340,4 +340,40 @@ async fn a_link_is_not_called_dead_for_a_minute_that_lacks_a_file() {
         damage().unwrap();
         assert!(!names_dead_link(ranges[0]).await && !names_dead_link(ranges[1]).await);
     }
+}
+
+/// Takes the sink away for the `first` of the times that `answer` waits, and the next. `None` if it is done before.
+async fn with_outage<T>(sink: &std::path::Path, first: usize, answer: impl Future<Output = T>) -> Option<T> {
+    let (away, mut answer, mut waits) = (sink.with_extension("away"), std::pin::pin!(answer), 0);
+    let outcome = std::future::poll_fn(|cx| {
+        if waits == first {
+            fs::rename(sink, &away).and_then(|()| fs::create_dir(sink)).unwrap();
+        } else if waits == first + 2 {
+            fs::rename(&away, sink).unwrap();
+        }
+        waits += 1;
+        answer.as_mut().poll(cx)
+    });
+    let outcome = outcome.await;
+    _ = fs::rename(&away, sink);
+    (waits > first).then_some(outcome)
+}
+
+#[tokio::test]
+async fn an_answer_is_whole_or_an_error_whenever_the_sink_goes_away() {
+    let fixture = Fixture::full().await;
+    let sink = Sink::open_for_reading(fixture.sink.address()).await.unwrap();
+    let answer = async || {
+        let table = report(&sink, ReportKind::Loss, &options("--by total")).await.ok()?;
+        let search = find_records(&sink, options(""), WalkOrder::OldestFirst).unwrap();
+        let found: Vec<_> = search.try_collect().await.ok()?;
+        Some((table, found.iter().map(|found| found.records.len()).sum::<usize>()))
+    };
+    let (whole, mut first, mut errors) = (answer().await.unwrap(), 0, 0);
+    while let Some(outcome) = with_outage(fixture.dir.path(), first, answer()).await {
+        errors += usize::from(outcome.is_none());
+        assert!(outcome.is_none_or(|answer| answer == whole), "an outage at wait {first} changes the answer");
+        first += 1;
+    }
+    assert!(whole.1 == ALL && errors > 0);
 }

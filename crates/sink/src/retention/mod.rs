@@ -14,6 +14,7 @@ use self::age::PassedMinutes;
 pub use self::periods::Retention;
 pub use self::reopening::reopen_expired_minutes;
 use crate::digests::list_day;
+use crate::misdated::misdated_path;
 use crate::own_names::{SummaryFile, is_commit};
 use crate::store::DELETES_AT_ONCE;
 use crate::{Expired, FileKind, MinuteWalk, Shippers, Sink, SinkError, WalkOrder};
@@ -105,9 +106,10 @@ impl Expirer {
             if expired.is_held(FileKind::Summaries, minute, first_kept) {
                 continue;
             }
-            let (folder, abandoned) = (minute_folder(SUMMARIES, minute), abandoned_path(minute));
+            let (folder, notes) =
+                (minute_folder(SUMMARIES, minute), [abandoned_path(minute), misdated_path(minute)]);
             let mut paths = sink.entries(&folder).await?.files;
-            paths.retain(|path| SummaryFile::of(path, minute).is_some() || *path == abandoned);
+            paths.retain(|path| SummaryFile::of(path, minute).is_some() || notes.contains(path));
             swept.deleted_files += paths.len();
             sink.delete_all(&folder, paths).await?;
         }

@@ -1,0 +1,14 @@
+# Digests hid files that were copied in, or published after `reset-time`
+
+**Found by** an outside check by a model that wrote none of the code.
+
+**How it showed.** After a reset, a report of four hours gained none of 19,270 new packets. That it missed copied summaries was a known issue.
+
+**Cause.** Reports trusted a digest until someone withdrew it. Nodes did so only for minutes that were 15 minutes old, and a copy not at all.
+
+**Fix** (`crates/sink/src/digests.rs`). A digest's name has the checksum of its sources' names. A report lists the minutes, works out the name that each digest would get now, and takes only those.
+The check of a tap's name, and a look-up's note of pauses, still read digests unchecked, since a look-up that stops early must not list the whole sink.
+
+**Cost.** A long report lists every summary in its range: 6 M names for a week at full load.
+
+**Tests.** `a_long_report_counts_a_summary_that_was_copied_into_the_sink`, which was an expected failure, and `a_long_report_reads_just_the_digests_whose_files_are_unchanged`.
