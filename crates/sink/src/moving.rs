@@ -2,9 +2,8 @@
 
 use crosstap_export::ExportFile;
 
+use crate::shippers::SHIPPERS;
 use crate::{Expired, FileKind, Sink, SinkError};
-
-const SHIPPERS: &str = "shippers";
 
 /// The files that show which shippers a sink has. Their receipts are too many to be among them.
 pub struct ShipperList(Vec<ExportFile>);

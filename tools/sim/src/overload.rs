@@ -465,10 +465,16 @@ fn no_record_of_two_taps_is_partial_just_after_a_nodes_link_has_filled() {
 #[should_panic(expected = "a sound node was fenced")]
 fn no_node_loses_its_shards_because_all_links_are_full() {
     let setup = setup(STEADY_S + 300, 130, two_taps);
-    let run = &mut Run::start(&setup);
-    run.load(Limit::Links, 1.6);
-    run.until(STEADY_S + 60);
-    assert!(run.world.raft.cluster.members.iter().all(|member| member.epoch == 1), "a sound node was fenced");
+    // Which loads show it depends on a few bytes in each commit.
+    for load in (26..56).map(|twentieths| f64::from(twentieths) / 20.0) {
+        let run = &mut Run::start(&setup);
+        run.load(Limit::Links, load);
+        run.until(STEADY_S + 60);
+        assert!(
+            run.world.raft.cluster.members.iter().all(|member| member.epoch == 1),
+            "a sound node was fenced"
+        );
+    }
 }
 
 /// A copy that crawls over one full link is sent over another as well.
