@@ -27,6 +27,7 @@ pub struct FeedHealth {
     last: Option<CaptureTime>,
     /// The range's start, until its first minute is added.
     start: Option<CaptureTime>,
+    have_ceased: bool,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -141,6 +142,12 @@ impl FeedHealth {
         }
     }
 
+    /// Nothing follows the range, whose last minute with a summary is this one. If the samples ceased before that, so did
+    /// the knowledge of gaps and drops.
+    pub fn end_with(&mut self, minute: u64) {
+        self.have_ceased = self.end_short_of(minute_start(minute));
+    }
+
     /// Keeps only the totals that `later` shows unchanged.
     fn confirm(&mut self, later: &Summary) {
         let rows = later.tables.health.rows();
@@ -170,6 +177,8 @@ impl FeedHealth {
             (Some(stored), false) => stored,
             (None, _) => [refused, dropped],
         };
+        let [gap_us, refused, dropped] =
+            [gap_us, refused, dropped].map(|sum| sum.filter(|_| !self.have_ceased));
         let show =
             |value: Option<u64>, unit: u64| value.map_or(Value::Null, |value| count(value.div_ceil(unit)));
         vec![

@@ -146,11 +146,15 @@ async fn tabulate(sink: &Sink, blank: View<'_>, prefixes: &[IpNet]) -> Result<Re
     }
     trace_gaps(sink, &mut missing).await?;
     // If nothing follows, the run is over, and so are its gaps and drops.
-    let end = minute_start(range.end);
+    let (end, mut is_last) = (minute_start(range.end), true);
     if range.end < u64::MAX && (feeds.end_short_of(end) || feeds.has_unsampled_gap()) {
         let later = std::pin::pin!(load::each_minute(sink, range.end..u64::MAX, SMALLEST)).try_next().await?;
+        is_last = later.is_none();
         let later = later.filter(|(minute, _)| !feeds.end_with_their_run([last_minute, *minute]));
         feeds.close(end, later.as_ref());
+    }
+    if is_last {
+        feeds.end_with(last_minute);
     }
     finder.doubt(found.doubtful);
     let mut earlier_doubt = None;

@@ -142,6 +142,7 @@ impl World<'_> {
             Kind::CutFromTaps => Some(Cut::NodeFromTaps(node)),
             Kind::CutFromOneTap => Some(Cut::NodeFromTap(node, fault.tap)),
             Kind::CutTapsOff => Some(Cut::Taps),
+            Kind::CutLink => Some(Cut::Link(self.network.site(Party::Node(node)))),
             Kind::CutSite => Some(Cut::Site(self.network.site(Party::Node(node)))),
             _ => None,
         }

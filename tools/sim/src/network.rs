@@ -15,6 +15,8 @@ pub enum Cut {
     NodeFromTaps(usize),
     NodeFromTap(usize, usize),
     Site(usize),
+    /// Between this site and the next. A third still reaches both.
+    Link(usize),
     Taps,
     /// Nobody can call the node, but its own calls are answered.
     Port(usize),
@@ -54,6 +56,9 @@ impl Network {
                     .any(|&tap| matches!(tap, Party::Tap(_)) && between(tap, Party::Node(node))),
                 Cut::NodeFromTap(node, tap) => between(Party::Node(node), Party::Tap(tap)),
                 Cut::Taps => matches!(from, Party::Tap(_)) || matches!(to, Party::Tap(_)),
+                Cut::Link(site) => [[from, to], [to, from]]
+                    .iter()
+                    .any(|ends| ends.map(|end| self.site(end)) == [site, (site + 1) % self.sites]),
                 Cut::Site(site) => (self.site(from) == site) != (self.site(to) == site),
             })
     }

@@ -427,3 +427,39 @@ fn a_node_that_restarts_in_a_stall_exports_early_though_that_tap_was_once_given_
         assert_eq!(outcome.late_records, 0, "{node:?}");
     }
 }
+
+#[test]
+fn a_second_cut_or_stall_keeps_the_deadline_however_soon_it_follows_a_cut() {
+    for second in [Kind::CutTapsOff, Kind::TapStall] {
+        for pause in [4, 9, 15] {
+            let cost = play(&[(Kind::CutTapsOff, None, 30, 18), (second, None, 48 + pause, 20)]);
+            assert_eq!((cost.late_records, cost.refused.len()), (0, 0), "{second:?} after {pause} s");
+        }
+    }
+}
+
+#[test]
+fn a_cut_link_between_two_sites_costs_nothing_while_the_third_can_carry_the_load() {
+    for node in 0..3 {
+        let cost = play(&[(Kind::CutLink, Some(node), 30, 50)]);
+        assert_eq!(cost.late_records, 0);
+        assert_nothing_lost(cost);
+    }
+}
+
+#[test]
+fn a_tap_that_stalls_for_8_s_as_most_nodes_come_back_loses_nothing() {
+    for kind in [Kind::Pause, Kind::Isolate] {
+        let mut faults = Vec::from_iter((0..5).map(|node| (kind, Some(node), 30, 28)));
+        faults.push((Kind::TapStall, None, 57, 8));
+        assert!(play(&faults).refused.is_empty(), "the tap was given up after {kind:?}");
+    }
+}
+
+#[test]
+fn a_node_that_loses_its_taps_just_after_anothers_restart_marks_nothing() {
+    for start in 33..37 {
+        let cost = play(&[(Kind::Kill, Some(4), 30, 2), (Kind::CutFromTaps, Some(5), start, 30)]);
+        assert_eq!(cost.figures.partial_records, 0, "sound taps are blamed");
+    }
+}

@@ -16,6 +16,8 @@ const HAND_OVER: Micros = RETRY.times(2);
 
 /// How long a leader's copy of the cluster state may lack what another node's has.
 const OUTDATED: Micros = Micros::from_secs(2);
+/// How long a leader may be unable to publish. One failed upload counts for a minute, and must not be enough.
+const SINKLESS: Micros = Micros::from_secs(70);
 
 /// Asks Raft for another leader, if possible `heir`. Nothing may come of it.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -32,6 +34,8 @@ pub struct Leadership {
     outdone_since: Option<SteadyTime>,
     /// A version of the cluster state that only others have, and since when.
     lacking: Option<(u64, SteadyTime)>,
+    /// Since when only other voters can publish.
+    sinkless_since: Option<SteadyTime>,
     next_request: SteadyTime,
     pub request: Option<StepDown>,
 }
@@ -53,6 +57,14 @@ impl Leadership {
             self.lacking.filter(|&(version, _)| version > own).or((latest > own).then_some((latest, now)));
         if self.lacking.is_some_and(|(_, since)| now >= since + OUTDATED) {
             self.step_down(None, "its copy of the cluster state is out of date", now);
+        }
+    }
+
+    /// `heir` is a voter that publishes while this node, whose duty the sink's upkeep is, cannot.
+    pub fn handle_sink(&mut self, heir: Option<NodeId>, now: SteadyTime) {
+        self.sinkless_since = heir.map(|_| self.sinkless_since.unwrap_or(now));
+        if self.sinkless_since.is_some_and(|since| now >= since + SINKLESS) {
+            self.step_down(heir, "another voter can write to the sink, and it cannot", now);
         }
     }
 

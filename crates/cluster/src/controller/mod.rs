@@ -143,6 +143,13 @@ impl Controller {
             let reports = self.voters.iter().filter_map(|&node| self.fresh_report(node, now));
             let latest = reports.map(|report| report.state_version).max().unwrap_or(0);
             self.leadership.handle_versions(cluster.version, latest, now);
+            let publishes = |node| self.fresh_report(node, now).is_some_and(|report| report.publishes);
+            let heard = self.heard_nodes(now);
+            let hears_all = |report: &Report| heard.iter().all(|node| report.hears.contains(node));
+            let is_heir =
+                |&node: &NodeId| publishes(node) && self.fresh_report(node, now).is_some_and(hears_all);
+            let heir = self.voters.iter().copied().filter(|_| !publishes(self.me)).find(is_heir);
+            self.leadership.handle_sink(heir, now);
         } else {
             self.leadership = Leadership::default();
         }
@@ -162,7 +169,7 @@ impl Controller {
         let report_of = |node| Some((node, self.nodes.get(&node)?.fresh_report(now, timeout)?));
         let reports: Vec<_> = cluster.nodes().filter_map(|(node, _)| report_of(node)).collect();
         let findings = self.tap_monitor.review(cluster, &reports, timeout, now);
-        let TapFindings { give_ups, mut cut_off, excuses } = findings;
+        let TapFindings { give_ups, mut cut_off, has_room, excuses } = findings;
         cut_off.extend(newcomers::cut_off(cluster, &reports, timeout));
         let ratings = self.capacities.review(cluster, &reports, now);
         let mut commands = Vec::new();
@@ -175,7 +182,7 @@ impl Controller {
             commands.push(Command::Taps { seen_version: cluster.version, changes: give_ups });
         }
 
-        let mut health = self.assess(cluster, &cut_off, &excuses, now - leading_since, now);
+        let mut health = self.assess(cluster, &cut_off, has_room, &excuses, now - leading_since, now);
         let silent = self.silent_nodes(cluster, now);
         let defers = self.leadership.defers_to(self.better_leader(cluster, &silent, now), now);
         // When this node stops getting reports, some are overdue a moment before the voters' are. And only
@@ -289,6 +296,7 @@ impl Controller {
         &mut self,
         cluster: &ClusterState,
         cut_off: &BTreeSet<NodeId>,
+        has_room: bool,
         excuses: &BTreeSet<TapId>,
         leading_for: Micros,
         now: SteadyTime,
@@ -358,6 +366,9 @@ impl Controller {
             health[node.index()] = health[node.index()].min(Health::Suspect);
         }
         let well = placement::heirs(cluster, &health).len();
+        // The caution below is for fear of overloading the others.
+        let is_spare = |node: &NodeId| has_room && well > 0 && failing.contains(&node.index());
+        cut_off.iter().copied().filter(is_spare).for_each(|node| health[node.index()] = Health::Gone);
         if self.cool_down.contains(&now) {
             failing.clear();
         }

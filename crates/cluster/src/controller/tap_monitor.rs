@@ -8,9 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crosstap_packet::TapId;
 
-use crate::state::{ClusterState, TapChange};
+use crate::state::{ClusterState, Member, TapChange};
 use crosstap_protocol::ids::NodeId;
 use crosstap_protocol::messages::{LagReport, Report};
+use crosstap_protocol::status::Membership;
 use crosstap_timing::{CaptureTime, Micros, RECONNECT, SILENT, SteadyTime};
 
 /// A full link loses packets, and TCP waits twice as long after each loss in a row: 3.6 s for four. Fencing such a node
@@ -19,6 +20,8 @@ const STUTTER: Micros = Micros::from_secs(2);
 /// In a stutter, an owner misses a tap and then hears it again. Links count as stuttering while there have been two
 /// within this time. One alone says nothing of the next, and a full link has dozens.
 const STUTTER_MEMORY: Micros = Micros::from_secs(60);
+/// How busy the nodes that hear every tap may become by taking over from all others.
+const HEIRS_PERCENT: u64 = 50;
 
 #[derive(Default)]
 pub struct TapMonitor {
@@ -38,6 +41,8 @@ pub struct TapMonitor {
 pub struct TapFindings {
     pub give_ups: Vec<(TapId, TapChange)>,
     pub cut_off: BTreeSet<NodeId>,
+    /// Whether the nodes that hear every tap can carry all shards.
+    pub has_room: bool,
     /// The taps whose silence is no single node's fault: most nodes miss them, or most have lately missed some tap.
     pub excuses: BTreeSet<TapId>,
 }
@@ -108,9 +113,11 @@ impl TapMonitor {
             over(limit) > 0 || over(failure_timeout) > (running / 2).max(1)
         });
         let mut cut_off: BTreeSet<_> = silences.into_keys().collect();
-        // If most nodes are cut off from some tap, too few would be left to take over. So owners keep their
-        // shards, and one owner's vote is enough to give a tap up.
-        let owners_stay = is_most(cut_off.len());
+        let hears_all = |node| !self.missed_at.contains_key(&node) && !cut_off.contains(&node);
+        let has_room = can_carry_all(cluster, &reports, hears_all);
+        // If most nodes are cut off from some tap, and the rest cannot take over, owners keep their shards. One owner's
+        // vote is then enough to give a tap up.
+        let owners_stay = is_most(cut_off.len()) && !has_room;
         cut_off.retain(|node| !(owners_stay && owns_shards(node)));
         excuses.extend(by_tap.keys().filter(|_| owners_stay));
         let has_owners = reports.keys().any(owns_shards);
@@ -150,8 +157,25 @@ impl TapMonitor {
             (has_votes && before > cluster.taps[usize::from(tap)].given_up)
                 .then_some((tap, TapChange::GiveUp { before }))
         });
-        TapFindings { give_ups: give_ups.collect(), cut_off, excuses }
+        TapFindings { give_ups: give_ups.collect(), cut_off, has_room, excuses }
     }
+}
+
+/// Whether the chosen nodes have shown that they could carry every owner's load, and a takeover's backlog beside it.
+fn can_carry_all(
+    cluster: &ClusterState,
+    reports: &BTreeMap<NodeId, &Report>,
+    is_chosen: impl Fn(NodeId) -> bool,
+) -> bool {
+    let may_own = |member: &Member| member.up && member.admitted && member.membership == Membership::Active;
+    let heirs =
+        reports.keys().filter(|&&node| is_chosen(node) && may_own(cluster.member(node))).count() as u64;
+    let measured = reports.values().filter_map(|report| Some((report.shards as u64, report.usage?)));
+    let (shards, percent) =
+        measured.filter(|&(shards, _)| shards > 0).fold((0, 0), |(all, percent), (shards, usage)| {
+            (all + shards, percent + usage.workers_percent.max(usage.link_percent))
+        });
+    shards * heirs > 0 && percent * u64::from(cluster.layout.shards) <= shards * heirs * HEIRS_PERCENT
 }
 
 #[cfg(test)]

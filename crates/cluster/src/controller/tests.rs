@@ -28,13 +28,21 @@ fn tuning() -> Tuning {
 
 /// `beat` may change the cluster state and a node's report, and says whether that arrives. Raft has `voters` voters.
 fn play(voters: usize, beat: impl Fn(Micros, NodeId, &mut ClusterState, &mut Report) -> bool) -> Outcome {
+    play_for(30, voters, beat)
+}
+
+fn play_for(
+    seconds: u64,
+    voters: usize,
+    beat: impl Fn(Micros, NodeId, &mut ClusterState, &mut Report) -> bool,
+) -> Outcome {
     let mut cluster = cluster("abcde");
     cluster.taps = ClusterState::sample(&[CaptureTime::ZERO]).taps;
     let shard = |node| crate::state::Shard { owner: Some(NodeId(node)), ..Default::default() }.into();
     (cluster.layout.shards, cluster.shards) = (5, (0..5).map(shard).collect());
     let (mut controller, mut outcome) = (Controller::new(NodeId(0), &tuning()), Outcome::default());
     controller.voters = NodeId::all().take(voters).collect();
-    for elapsed in (1..120).map(|beat| beat * HEARTBEAT) {
+    for elapsed in (1..seconds * SECOND / HEARTBEAT).map(|beat| beat * HEARTBEAT) {
         let now = SteadyTime::ZERO + elapsed;
         for node in NodeId::all().take(5) {
             let mut report = Report { epoch: Some(0), shards: 1, ..Report::default() };
@@ -453,4 +461,19 @@ fn a_node_that_does_not_hear_a_tap_that_is_given_up_gets_no_first_shard() {
     let report = Report { lags: vec![lag], ..Report::default() };
     assert!(!voters_get_shards(&report, 5, false), "nodes that have never heard the tap get shards");
     assert!(voters_get_shards(&report, 5, true), "one dead tap keeps a restarted node idle");
+}
+
+#[test]
+fn a_leader_that_alone_cannot_publish_for_long_steps_down() {
+    let step_down = |others_publish: bool, outage_s: u64| {
+        let outcome = play_for(80, 3, |now, node, cluster, report| {
+            commit(cluster, node, CaptureTime::ZERO + now);
+            report.hears = NodeId::all().take(5).collect();
+            report.publishes = now > outage_s * SECOND || (others_publish && node.0 > 1);
+            true
+        });
+        outcome.step_down
+    };
+    assert_eq!(step_down(true, 99), Some((StepDown { heir: Some(NodeId(2)) }, 70)));
+    assert_eq!([step_down(false, 99), step_down(true, 65)], [None; 2]);
 }

@@ -170,7 +170,8 @@ impl Moment<'_> {
     fn wait_report(&self, present: CaptureTime, first_present: CaptureTime) -> WaitReport {
         let (cluster, now) = (self.cluster, self.now);
         let schedule = &cluster.settings.schedule;
-        let delay = |seen| self.lags.delay(seen, now);
+        // After a cut, batches are heard long after their deadlines began.
+        let delay = |seen| self.lags.delay(seen, now).max(self.used(seen));
         let [records_before, busy_before, bookings_before] = self.due(present);
         let due = Due { records_before, bookings_before };
         let woke = self.lags.woke(now);

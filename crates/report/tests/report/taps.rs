@@ -374,3 +374,15 @@ async fn a_site_is_not_given_what_its_tap_saw_at_another() {
         assert!(error.is_none_or(|error| error.contains("tap moved") && error.contains("08:02")));
     }
 }
+
+#[tokio::test]
+async fn a_range_whose_traffic_outlasts_the_samples_has_unknown_gaps_and_drops() {
+    let fixture = Fixture::full().await;
+    let tap = [TapHealth { tap: "a".into(), lag: Some(SECOND), ..TapHealth::default() }];
+    for (time, expected) in [("08:00:10", json!([null, null, null])), ("08:05:10", json!([0, 0, 0]))] {
+        fixture.publish(&[health_file("n", at(time), &tap)]).await;
+        publish_drops(&fixture, time, 1, 0, Some(0)).await;
+        let row = &fixture.report(ReportKind::Taps, &Query::default()).await[0];
+        assert_eq!(json!([row["feed_gap_ms"], row["refused"], row["dropped"]]), expected);
+    }
+}

@@ -84,6 +84,8 @@ pub enum Kind {
     RolledBackDisk,
     DamagedDisk,
     CutSite,
+    /// Between the node's site and one other.
+    CutLink,
     /// No tap reaches any node.
     CutTapsOff,
     PowerCut,

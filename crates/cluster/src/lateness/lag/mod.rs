@@ -44,6 +44,9 @@ pub(crate) struct LagTracker {
     /// When this node last lacked a leader or an epoch. Until then a tap's silence may have been this node's
     /// own fault.
     out_of_touch_at: SteadyTime,
+    in_touch_at: Option<SteadyTime>,
+    /// The last time for which this node was paused or cut off for longer than an election takes.
+    absence: Range<SteadyTime>,
     /// The present in capture time. It runs on by itself while no tap is heard.
     present: Option<HeardTime>,
     /// Whether `present` has been set by a watermark that came since the node woke.
@@ -178,6 +181,8 @@ impl LagTracker {
             taps,
             awake_since: SteadyTime::ZERO,
             out_of_touch_at: SteadyTime::ZERO,
+            in_touch_at: None,
+            absence: SteadyTime::ZERO..SteadyTime::ZERO,
             present: None,
             is_present_fresh: false,
             passes,
@@ -478,6 +483,9 @@ impl LagTracker {
     pub fn review(&mut self, cluster: &ClusterState, now: SteadyTime, in_touch: bool) -> Vec<LagReport> {
         if !in_touch {
             self.out_of_touch_at = now;
+        } else if let Some(since) = self.in_touch_at.replace(now).filter(|&since| now > since + 2 * LONG_WAIT)
+        {
+            self.absence = since..now;
         }
         let (lowest, highest) = (cluster.lowest_position(), cluster.highest_position());
         let open: Vec<_> = (0..self.taps.len()).filter(|&id| !cluster.taps[id].is_over(lowest)).collect();
@@ -557,7 +565,10 @@ impl LagTracker {
         if let Some(present) = self.present.filter(|_| tap.feed.is_none_or(|feed| feed.live)) {
             let (lag, present_time) = (&mut self.taps[id], present.advanced_to(now));
             lag.missed_since.get_or_insert(now);
-            let is_far_behind = lag.behind(present_time, now, self.step) > self.max_lag;
+            let behind = lag.behind(present_time, now, self.step);
+            let is_far_behind = behind > self.max_lag;
+            // The tap may have run all through this node's absence.
+            let unwatched = self.absence.end.saturating_since(self.absence.start.max(lag.heard_at));
             let is_away = silence > RECONNECT;
             if lag.is_back(present_time, now, self.step, self.max_lag) {
                 lag.recovered_from = tap.given_up;
@@ -568,7 +579,7 @@ impl LagTracker {
                 is_away || (is_far_behind && now >= self.awake_since + RECONNECT)
             } else {
                 // When a partition heals, a leader may be found before the taps have their links again.
-                is_far_behind && is_settled
+                is_settled && behind > self.max_lag + unwatched
             };
             report.hung_up = lag.hung_up && is_away && !is_overdue;
             if is_overdue || report.hung_up && lag.closed_by_agent {

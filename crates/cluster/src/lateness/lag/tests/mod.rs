@@ -222,12 +222,12 @@ fn a_link_that_times_out_soon_after_a_pause_of_the_node_is_no_sign_either() {
 }
 
 #[test]
-fn taps_have_time_to_reconnect_after_a_long_partition() {
+fn taps_have_max_lag_to_come_back_after_a_long_partition() {
     let mut node = Listener::new();
     node.in_touch = false;
     assert_eq!(node.give_up_time(60, None), CaptureTime::ZERO);
     node.in_touch = true;
-    assert_eq!(node.give_up_time(2, None), CaptureTime::ZERO);
+    assert_eq!(node.give_up_time(MAX_LAG.as_secs() - 1, None), CaptureTime::ZERO);
     assert_eq!(node.give_up_time(2, None), node.present());
 }
 

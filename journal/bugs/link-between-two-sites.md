@@ -1,0 +1,14 @@
+# One cut link cost two sites' packets, and a cool-down blamed sound taps
+
+**Found by** an outside check, by a model that wrote none of the code.
+
+**How it showed.** With the link between two of three sites cut for 40 s, both sites' taps were given up and 12% of the packets refused, though the third site heard all.
+And a node that lost its taps just after another's restart kept its shards for 10 s, so about 100 records were exported early.
+
+**Cause.** Three rules hold fencing back for fear of overloading the rest: owners stay if most are cut off, many fail one at a time, and none does in a cool-down. None asked how busy the nodes were.
+
+**Fix.** If the nodes that have heard every tap for a minute would be at most half busy with all shards, by their reported workers and links, none of the three holds for a node that misses a tap.
+
+**Limit.** Above that load it is as before. A third site that would be 50 to 100% busy could carry the load, but could not also work off the takeover's backlog quickly. That was not tried.
+
+**Tests.** `a_cut_link_between_two_sites_costs_nothing_while_the_third_can_carry_the_load`, `a_node_that_loses_its_taps_just_after_anothers_restart_marks_nothing`.

@@ -1,0 +1,13 @@
+# A tap that stalled briefly as nodes came back lost its backlog
+
+**Found by** an outside check, by a model that wrote none of the code.
+
+**How it showed.** Two of three nodes were paused or cut off for 28 s, and a tap stalled for 6 to 8 s as they returned. It got a gap of 34 s.
+
+**Cause.** A node counted its own absence as the tap's lag, and allowed only 3 s to reconnect.
+
+**Fix.** An absence of over 8 s does not count against a tap that has not been heard since. A shorter one, such as an election, still does, since deadlines rely on the give-up's time.
+
+**Cost.** A tap that died during such an absence is given up `max-lag` after it, not 3 s.
+
+**Tests.** `a_tap_that_stalls_for_8_s_as_most_nodes_come_back_loses_nothing`. An older test required the give-up after 3 s. `taps_have_max_lag_to_come_back_after_a_long_partition` replaces it, with a window as narrow.
