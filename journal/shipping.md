@@ -115,6 +115,8 @@ The busiest one's 55,654 rows as a client take 0.11 to 0.14 s. Its 6,183 rows as
 Smaller granules would not even halve that. The second copy would end it, for twice the disks.
 
 ## Kafka's client
+rdkafka has since [taken rskafka's place](kafka-client.md).
+
 | Client | Verdict |
 |---|---|
 | rdkafka | The best known, but it builds with make, and its TLS needs OpenSSL. As an option it would be missing from the usual binary. |

@@ -9,9 +9,9 @@ from pathlib import Path
 NOTICE = re.compile(
     r"((un)?licen[cs]e|copying|copyright|notice)(?!.*\.(rs|sh)$)", re.IGNORECASE
 )
-# xz's GPL texts cover its scripts and tools, which are not built.
+# xz's and OpenSSL's GPL texts cover their scripts and tools, which are not built.
 # zstd offers the GPL or a BSD licence, and we take the latter.
-NOT_APPLICABLE = re.compile(r"xz/COPYING\.L?GPL|zstd/COPYING$")
+NOT_APPLICABLE = re.compile(r"xz/COPYING\.L?GPL|zstd/COPYING$|openssl/external/")
 
 
 def cargo(arguments: str) -> str:
@@ -31,6 +31,8 @@ def notice_files(folder: Path) -> list[Path]:
 
 def main() -> None:
     tree = cargo("tree -p crosstap -e normal --prefix none")
+    # It is only a build script's dependency, but brings a library that is linked.
+    tree += cargo("tree -p openssl-src --depth 0 --prefix none")
     built = {" ".join(line.split()[:2]) for line in tree.splitlines()}
     metadata = cargo("metadata --format-version 1 --filter-platform host-tuple")
     crates_by_text: dict[str, list[str]] = defaultdict(list)

@@ -35,8 +35,9 @@ pub fn start(format: LogFormat, is_queued: bool) -> io::Result<()> {
     } else {
         BoxMakeWriter::new(io::stderr)
     };
-    let filter = EnvFilter::try_from_env("CROSSTAP_LOG")
-        .unwrap_or_else(|_| "info,openraft=off,object_store=off,rustls=off,rskafka=off".into());
+    let filter = EnvFilter::try_from_env("CROSSTAP_LOG").unwrap_or_else(|_| {
+        "info,openraft=off,object_store=off,rustls=off,librdkafka=warn,rdkafka=off".into()
+    });
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer);
     match format {
         LogFormat::Text => logger.with_target(false).with_ansi(io::stderr().is_terminal()).init(),

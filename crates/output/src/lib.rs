@@ -10,7 +10,6 @@ mod lines;
 mod pseudonyms;
 mod shipper;
 mod target;
-mod tls;
 
 pub use self::clickhouse::{TableAddress, TableSearch};
 pub use destination::Destination;

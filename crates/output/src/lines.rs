@@ -1,6 +1,8 @@
 //! Standard output as a target: one JSON object a line.
 
+use std::fs::File;
 use std::io::Write;
+use std::os::fd::AsFd;
 
 use anyhow::Context;
 use bytes::Bytes;
@@ -16,7 +18,7 @@ pub struct StandardOutput;
 impl Target for StandardOutput {
     type Packer = Lines;
 
-    async fn send(&self, lines: &Bytes) -> Result<(), DeliveryFailure> {
+    async fn send(&self, lines: &mut Bytes) -> Result<(), DeliveryFailure> {
         let lines = lines.clone();
         let written = off_thread(move || {
             let mut out = std::io::stdout().lock();
@@ -24,6 +26,14 @@ impl Target for StandardOutput {
         });
         // Part of a line may have been written, so a second try would garble it.
         written.await.context("cannot deliver to standard output").map_err(DeliveryFailure::Lasting)
+    }
+
+    async fn make_durable(&self) -> anyhow::Result<()> {
+        let synced = off_thread(|| {
+            let out = File::from(std::io::stdout().as_fd().try_clone_to_owned()?);
+            if out.metadata()?.is_file() { out.sync_data() } else { Ok(()) }
+        });
+        synced.await.context("cannot sync standard output")
     }
 }
 

@@ -1,5 +1,7 @@
 //! What the delivery loop asks of a target.
 
+use std::time::Duration;
+
 use crosstap_export::Labels;
 use crosstap_record::Record;
 
@@ -7,7 +9,22 @@ pub trait Target {
     type Packer: Packer;
 
     /// Returns once the target has the whole batch. It may have been given the batch before.
-    async fn send(&self, batch: &<Self::Packer as Packer>::Batch) -> Result<(), DeliveryFailure>;
+    async fn send(&self, batch: &mut <Self::Packer as Packer>::Batch) -> Result<(), DeliveryFailure>;
+
+    /// Lets what was sent outlast a loss of power, if sending alone does not. It comes before a file's receipt.
+    async fn make_durable(&self) -> anyhow::Result<()> {
+        Ok(())
+    }
+}
+
+/// What a shipper needs of its target.
+pub struct Needs {
+    /// The word for how it ships addresses.
+    pub addresses: String,
+    /// Whether its cursor shows that it has always shipped them so.
+    pub is_registered: bool,
+    /// A table's retention. Without it, that stays as it is.
+    pub keep: Option<Duration>,
 }
 
 /// Encodes records as one batch. A batch has at least one record, and all are of one file and one UTC day.

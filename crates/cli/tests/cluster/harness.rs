@@ -83,6 +83,14 @@ pub fn fail_with(command: &mut Command, expected: &str) -> String {
     text
 }
 
+/// Compiles a C file beside this one into `folder`, for `LD_PRELOAD`.
+pub fn library(folder: &Path, name: &str) -> PathBuf {
+    let source = format!("{}/tests/cluster/{name}.c", env!("CARGO_MANIFEST_DIR"));
+    let library = folder.join(format!("{name}.so"));
+    succeed(Command::new("cc").args(["-shared", "-fPIC", &source, "-o"]).arg(&library));
+    library
+}
+
 /// A cluster in a directory of its own. A failing test prints the nodes' logs.
 pub struct Rig {
     pub cluster: LocalCluster,
@@ -114,12 +122,8 @@ impl Rig {
         command
     }
 
-    /// Compiles a C file beside this one, for `LD_PRELOAD`.
     pub fn library(&self, name: &str) -> PathBuf {
-        let source = format!("{}/tests/cluster/{name}.c", env!("CARGO_MANIFEST_DIR"));
-        let library = self.dir.path().join(format!("{name}.so"));
-        succeed(Command::new("cc").args(["-shared", "-fPIC", &source, "-o"]).arg(&library));
-        library
+        library(self.dir.path(), name)
     }
 
     pub fn sink(&self) -> PathBuf {

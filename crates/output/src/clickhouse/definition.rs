@@ -4,7 +4,7 @@ use clickhouse::Client;
 use clickhouse::error::Error;
 
 use super::TableAddress;
-use super::schema::ADDRESSES;
+use super::schema::{ADDRESSES, TOKEN_WINDOW};
 use super::ttl::TtlRules;
 
 pub struct Definition {
@@ -12,6 +12,8 @@ pub struct Definition {
     /// What its column [`ADDRESSES`] says.
     pub addresses: Option<String>,
     pub ttl: TtlRules,
+    /// Whether it would take the same insert twice.
+    pub forgets_tokens: bool,
 }
 
 impl Definition {
@@ -25,7 +27,10 @@ impl Definition {
         );
         let columns: Vec<(String, String)> = columns.fetch_all().await?;
         let addresses = columns.iter().find(|(name, _)| name == ADDRESSES);
+        let window = engine.split_once(&format!("{} = ", TOKEN_WINDOW.0));
         Ok(Some(Definition {
+            forgets_tokens: engine.starts_with("MergeTree")
+                && window.is_none_or(|(_, size)| size.starts_with('0')),
             addresses: addresses.map(|(_, word)| word.trim_matches('\'').to_owned()),
             columns: columns.into_iter().map(|(name, _)| name).collect(),
             ttl: TtlRules::parse(&engine),

@@ -11,20 +11,22 @@ use clickhouse::Client;
 use clickhouse::error::Error;
 
 use super::block::{BlockPacker, NativeBlock};
-use super::prepare::{TableNeeds, own_definition, prepare};
+use super::prepare::{is_empty, own_definition, prepare};
+use super::settings::Profile;
 use super::{TableAddress, explain, query};
-use crate::target::{DeliveryFailure, Target};
+use crate::target::{DeliveryFailure, Needs, Target};
 
 const REQUEST_TIME: Duration = Duration::from_secs(120);
 /// A server that dies between noting a token and storing its block drops every later insert with that token, and
 /// reports success. So a block has a series of tokens, which all shippers try in the same order.
 const TOKENS: u32 = 4;
 /// The server's errors that waiting does not mend.
-const REFUSALS: [&str; 8] = [
+const REFUSALS: [&str; 9] = [
     "(AUTHENTICATION_FAILED)",
     "(REQUIRED_PASSWORD)",
     "(ACCESS_DENIED)",
     "(READONLY)",
+    "(SETTING_CONSTRAINT_VIOLATION)",
     "(UNKNOWN_DATABASE)",
     "(UNKNOWN_TABLE)",
     "(UNKNOWN_IDENTIFIER)",
@@ -50,9 +52,10 @@ enum BlockState {
 
 impl Inserter {
     /// Creates the table or brings it up to date.
-    pub async fn connect(table: &TableAddress, needs: &TableNeeds) -> Result<Inserter, DeliveryFailure> {
+    pub async fn connect(table: &TableAddress, needs: &Needs) -> Result<Inserter, DeliveryFailure> {
         let client = table.client().map_err(DeliveryFailure::Lasting)?;
-        ask(table, prepare(&client, table, needs)).await?;
+        let profile = ask(table, Profile::read(&client)).await?;
+        ask(table, prepare(&profile.for_shipping(&client), table, needs)).await?;
         Ok(Inserter {
             client,
             table: table.clone(),
@@ -61,9 +64,18 @@ impl Inserter {
         })
     }
 
+    pub async fn is_empty(&self) -> Result<bool, DeliveryFailure> {
+        ask(&self.table, async { is_empty(&self.exact_client().await?, &self.table.in_sql()).await }).await
+    }
+
+    /// The user's profile can change at any time.
+    async fn exact_client(&self) -> Result<Client, Error> {
+        Ok(Profile::read(&self.client).await?.for_shipping(&self.client))
+    }
+
     /// Reads the table's definition each time, since another share or an operator may have changed it.
-    async fn state_of(&self, block: &NativeBlock) -> Result<BlockState, Error> {
-        let (client, table) = (&self.client, self.table.in_sql());
+    async fn state_of(&self, client: &Client, block: &NativeBlock) -> Result<BlockState, Error> {
+        let table = self.table.in_sql();
         let definition = own_definition(client, &self.table, &self.addresses).await?;
         let any_row = || client.query_raw(&query::any_row_of(&table, block)).fetch_optional::<bool>();
         Ok(match client.query_raw(&query::block_state(&table, &definition, block)).fetch_one().await? {
@@ -74,11 +86,9 @@ impl Inserter {
         })
     }
 
-    async fn insert(&self, block: &NativeBlock, token: u32) -> Result<(), Error> {
-        let mut insert = (self.client.clone().with_header("Content-Encoding", "zstd"))
+    async fn insert(&self, client: &Client, block: &NativeBlock, token: u32) -> Result<(), Error> {
+        let mut insert = (client.clone().with_header("Content-Encoding", "zstd"))
             .insert_formatted_with(format!("INSERT INTO {} FORMAT Native", self.table.in_sql()))
-            .with_setting("async_insert", "0")
-            .with_setting("insert_deduplicate", "1")
             .with_setting(
                 "insert_deduplication_token",
                 format!("{:016x}-{}-{token}", block.id, block.witness.last_seen.as_micros()),
@@ -91,10 +101,10 @@ impl Inserter {
 impl Target for Inserter {
     type Packer = BlockPacker;
 
-    async fn send(&self, block: &NativeBlock) -> Result<(), DeliveryFailure> {
-        let mut tokens = 0..TOKENS;
+    async fn send(&self, block: &mut NativeBlock) -> Result<(), DeliveryFailure> {
+        let (client, mut tokens) = (ask(&self.table, self.exact_client()).await?, 0..TOKENS);
         loop {
-            match (ask(&self.table, self.state_of(block)).await?, tokens.next()) {
+            match (ask(&self.table, self.state_of(&client, block)).await?, tokens.next()) {
                 (BlockState::Stored, _) => return Ok(()),
                 (BlockState::Expired, _) | (BlockState::MaybeExpired, None) => {
                     let warn =
@@ -102,7 +112,7 @@ impl Target for Inserter {
                     self.expiry_warning.call_once(warn);
                     return Ok(());
                 }
-                (_, Some(token)) => ask(&self.table, self.insert(block, token)).await?,
+                (_, Some(token)) => ask(&self.table, self.insert(&client, block, token)).await?,
                 (BlockState::Absent, None) => {
                     return Err(DeliveryFailure::Lasting(anyhow!(
                         "{} takes rows and then does not show them. The address must lead to one server, and no row \

@@ -8,6 +8,8 @@ mod query;
 mod rows;
 mod schema;
 mod search;
+mod settings;
+mod tls;
 mod ttl;
 
 use std::fmt;
@@ -16,7 +18,6 @@ use std::time::Duration;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 pub use insert::Inserter;
-pub use prepare::TableNeeds;
 pub use search::TableSearch;
 
 /// Less than the time for which a server keeps an idle connection.
@@ -43,7 +44,7 @@ impl TableAddress {
     /// The password comes from `CLICKHOUSE_PASSWORD`, and travels in a header.
     fn client(&self) -> anyhow::Result<clickhouse::Client> {
         // The library's own connector panics on a host without authorities, even if it is not to use TLS.
-        let tls = crate::tls::client_config(None)?;
+        let tls = tls::client_config()?;
         let mut tcp = HttpConnector::new();
         tcp.enforce_http(false);
         tcp.set_nodelay(true);

@@ -1,27 +1,16 @@
 //! Makes a table ready for a shipper. It changes only what differs, so that a user who may only read and insert can ship
 //! to one that is ready.
 
-use std::time::Duration;
-
 use clickhouse::Client;
 use clickhouse::error::Error;
 
 use super::definition::Definition;
 use super::{TableAddress, schema};
+use crate::target::Needs;
 
 const CURE: &str = "Give the same as then, or ship to a new table";
 
-/// What a shipper needs of its table.
-pub struct TableNeeds {
-    /// The word for how it ships addresses.
-    pub addresses: String,
-    /// Whether its cursor shows that it has always shipped them so.
-    pub is_registered: bool,
-    /// Without it, the table's retention stays as it is.
-    pub keep: Option<Duration>,
-}
-
-pub async fn prepare(client: &Client, table: &TableAddress, needs: &TableNeeds) -> Result<(), Error> {
+pub async fn prepare(client: &Client, table: &TableAddress, needs: &Needs) -> Result<(), Error> {
     let (name, run) = (table.in_sql(), async |sql: &str| client.query_raw(sql).execute().await);
     match Definition::read(client, table).await? {
         Some(found) => update(client, &name, &found, needs).await?,
@@ -35,7 +24,16 @@ pub async fn prepare(client: &Client, table: &TableAddress, needs: &TableNeeds) 
         }
     }
     // Another shipper may have been first to create or update it.
-    let present = own_definition(client, table, &needs.addresses).await?.ttl;
+    let Definition { ttl: present, forgets_tokens, .. } =
+        own_definition(client, table, &needs.addresses).await?;
+    if forgets_tokens {
+        run(&format!(
+            "ALTER TABLE {name} MODIFY SETTING {} = {}",
+            schema::TOKEN_WINDOW.0,
+            schema::TOKEN_WINDOW.1
+        ))
+        .await?;
+    }
     match needs.keep.map(|keep| present.keeping(keep)).filter(|wanted| *wanted != present) {
         Some(wanted) => run(&format!("ALTER TABLE {name} MODIFY TTL {}", wanted.in_sql())).await,
         None => Ok(()),
@@ -54,8 +52,16 @@ pub async fn own_definition(
     found.check_addresses(addresses, CURE).map(|()| found)
 }
 
+pub async fn is_empty(client: &Client, table: &str) -> Result<bool, Error> {
+    Ok(client
+        .query_raw(&format!("SELECT true FROM {table} LIMIT 1"))
+        .fetch_optional::<bool>()
+        .await?
+        .is_none())
+}
+
 /// Adds the columns that a table of an earlier release lacks.
-async fn update(client: &Client, table: &str, found: &Definition, needs: &TableNeeds) -> Result<(), Error> {
+async fn update(client: &Client, table: &str, found: &Definition, needs: &Needs) -> Result<(), Error> {
     if ![schema::BATCH, schema::IP_VERSION]
         .iter()
         .all(|(name, _)| found.columns.iter().any(|own| own == name))
@@ -66,9 +72,7 @@ async fn update(client: &Client, table: &str, found: &Definition, needs: &TableN
     }
     found.check_addresses(&needs.addresses, CURE)?;
     let Some(sql) = schema::add_columns(table, &found.columns, &needs.addresses) else { return Ok(()) };
-    let any_row = client.query_raw(&format!("SELECT true FROM {table} LIMIT 1"));
-    if found.addresses.is_none() && !needs.is_registered && any_row.fetch_optional::<bool>().await?.is_some()
-    {
+    if found.addresses.is_none() && !needs.is_registered && !is_empty(client, table).await? {
         return Err(Error::SchemaMismatch(format!(
             "neither the table nor this shipper's cursor says whether its rows have pseudonyms. If they were shipped \
              with the same --pseudonym-key and --subscribers as now, or like now without, run: {sql}"

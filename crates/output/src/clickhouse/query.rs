@@ -80,8 +80,7 @@ pub fn select(
         WalkOrder::NewestFirst => " ORDER BY last_seen DESC",
     }));
     sql.extend(limit.map(|limit| format!(" LIMIT {limit}")));
-    // A merge gives rows other numbers, so all of the query must see the same parts.
-    sql + " SETTINGS enable_shared_storage_snapshot_in_query = 1"
+    sql
 }
 
 pub fn names_an_address(filter: &RecordFilter) -> bool {

@@ -9,6 +9,8 @@ pub const BATCH: (&str, &str) = ("batch", "UInt64");
 /// Says whether the table holds real addresses, or which pseudonyms. It is a constant, and takes no room. Unlike a
 /// comment, a column can be added on the condition that nobody else has.
 pub const ADDRESSES: &str = "addresses";
+/// The table's setting for how many inserts' tokens it remembers.
+pub const TOKEN_WINDOW: (&str, u32) = ("non_replicated_deduplication_window", 10_000);
 
 /// The column's type as it travels. A list cannot be null, so a null pair of taps is an empty list.
 pub fn sent_type(column: &RecordColumn) -> String {
@@ -49,12 +51,13 @@ fn definitions(addresses: &str) -> impl Iterator<Item = (&'static str, String)> 
 pub fn create_table(table: &str, addresses: &str) -> String {
     let columns: String =
         definitions(addresses).map(|(_, definition)| format!("    {definition},\n")).collect();
+    let (window, tokens) = TOKEN_WINDOW;
     format!(
         "CREATE TABLE IF NOT EXISTS {table} (
 {columns}    PROJECTION by_server (SELECT _part_offset ORDER BY server_ip)
 ) ENGINE = MergeTree PARTITION BY toDate(last_seen) ORDER BY (client_ip, last_seen)
 SETTINGS index_granularity = 1024, min_compress_block_size = 16384, min_rows_for_wide_part = 32000000,
-    ttl_only_drop_parts = 1, materialize_ttl_recalculate_only = 1, non_replicated_deduplication_window = 10000,
+    ttl_only_drop_parts = 1, materialize_ttl_recalculate_only = 1, {window} = {tokens},
     fsync_after_insert = 1, fsync_part_directory = 1, min_rows_to_fsync_after_merge = 1"
     )
 }

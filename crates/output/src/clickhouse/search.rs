@@ -14,6 +14,7 @@ use futures::{FutureExt, StreamExt, TryFutureExt};
 
 use super::definition::Definition;
 use super::rows::RowReader;
+use super::settings::Profile;
 use super::{TableAddress, explain, query};
 use crate::{Pseudonyms, pseudonyms};
 
@@ -82,23 +83,25 @@ impl TableSearch {
         order: Option<WalkOrder>,
         limit: Option<usize>,
     ) -> clickhouse::error::Result<BytesCursor> {
+        let profile = Profile::read(&self.client).await?;
+        let client = profile.for_searching(&self.client);
         if self.pseudonyms.is_some()
-            && let Some(definition) = Definition::read(&self.client, &self.table).await?
+            && let Some(definition) = Definition::read(&client, &self.table).await?
         {
             let addresses = pseudonyms::word_for(self.pseudonyms.as_ref());
             definition.check_addresses(&addresses, "Give the same as its shipper")?;
         }
         let table = self.table.in_sql();
-        let mut server_rows = query::server_rows(&table, filter);
+        // A merge gives rows other numbers, so all of a query that lists them must see the same parts.
+        let mut server_rows = query::server_rows(&table, filter).filter(|_| profile.has_one_snapshot());
         if let Some(rows) = &server_rows {
-            let count =
-                self.client.query_raw(&format!("SELECT count() FROM ({rows} LIMIT {MOST_LISTED_ROWS})"));
+            let count = client.query_raw(&format!("SELECT count() FROM ({rows} LIMIT {MOST_LISTED_ROWS})"));
             if count.fetch_one::<u64>().await? == MOST_LISTED_ROWS {
                 server_rows = None;
             }
         }
         let sql = query::select(&table, filter, server_rows.as_deref(), order, limit);
-        self.client.query_raw(&sql).fetch_bytes("RowBinary")
+        client.query_raw(&sql).fetch_bytes("RowBinary")
     }
 }
 

@@ -1,25 +1,29 @@
 //! Kafka as a target: each record at least once, as one message that all replicas in sync have acknowledged.
 
+mod latest;
 mod messages;
-mod security;
+mod settings;
 
-use std::sync::Arc;
-use std::time::{Duration, SystemTime};
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
 
-use anyhow::{Context, anyhow};
-use futures::future::try_join_all;
+use anyhow::anyhow;
+use crosstap_sink::off_thread;
+use futures::{FutureExt, StreamExt};
 use messages::Messages;
-use rskafka::BackoffConfig;
-use rskafka::client::ClientBuilder;
-use rskafka::client::partition::{Compression, PartitionClient, UnknownTopicHandling};
-use tokio::sync::Mutex;
+use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode};
+use rdkafka::message::{Header, OwnedHeaders};
+use rdkafka::producer::{FutureProducer, FutureRecord, Producer};
+use tokio::time::timeout;
 
-use crate::target::{DeliveryFailure, Target};
+use crate::target::{DeliveryFailure, Needs, Target};
 
-/// The client repeats a request for about this long, which lets it follow a partition to its new leader.
-const CLIENTS_PATIENCE: Duration = Duration::from_secs(1);
-/// A request's time limit. It exceeds the 30 s for which the client lets a broker wait for its replicas.
-const REQUEST_TIME: Duration = Duration::from_secs(45);
+/// The header that says whether a message has real addresses, or which pseudonyms.
+const ADDRESSES: &str = "addresses";
+/// The time limit of each question at the start.
+const QUESTION_TIME: Duration = Duration::from_secs(10);
+/// Sending fails if no message is acknowledged for so long. It exceeds the 30 s for which a broker may wait for its replicas.
+const SILENCE: Duration = Duration::from_secs(45);
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Topic {
@@ -30,75 +34,93 @@ pub struct Topic {
 }
 
 pub struct Kafka {
-    topic: Topic,
-    /// A client for each partition. They are dropped after a failure, since they would keep a connection that has gone
-    /// silent.
-    partitions: Mutex<Option<Arc<[PartitionClient]>>>,
+    producer: FutureProducer,
+    topic: String,
+    addresses: String,
+    acknowledged: AtomicU64,
 }
 
 impl Kafka {
-    pub async fn connect(topic: &Topic) -> Result<Kafka, DeliveryFailure> {
-        let kafka = Kafka { topic: topic.clone(), partitions: Mutex::default() };
-        kafka.partitions().await?;
-        Ok(kafka)
+    pub async fn connect(topic: &Topic, needs: &Needs) -> Result<Kafka, DeliveryFailure> {
+        let settings = settings::of_any_client(topic).map_err(DeliveryFailure::Lasting)?;
+        let producer: FutureProducer = settings::of_producer(&settings)
+            .create()
+            .map_err(|error| DeliveryFailure::Lasting(explain(error)))?;
+        let (asked, name, is_registered) = (producer.clone(), topic.name.clone(), needs.is_registered);
+        let held = off_thread(move || {
+            let partitions = partitions(&asked, &name)?;
+            if is_registered { Ok(Vec::new()) } else { latest::addresses(&settings, &name, &partitions) }
+        });
+        let held = held.await.map_err(|error| DeliveryFailure::Passing(explain(error)))?;
+        if let Some(other) = held.iter().find(|&held| *held != needs.addresses) {
+            return Err(DeliveryFailure::Lasting(anyhow!(
+                "the topic {} began with another --pseudonym-key or other --subscribers: its addresses are {other:?}. \
+                 Give the same as then, or ship to a new topic",
+                topic.name
+            )));
+        }
+        Ok(Kafka {
+            producer,
+            topic: topic.name.clone(),
+            addresses: needs.addresses.clone(),
+            acknowledged: 0.into(),
+        })
     }
 
-    async fn partitions(&self) -> Result<Arc<[PartitionClient]>, DeliveryFailure> {
-        let mut partitions = self.partitions.lock().await;
-        if let Some(partitions) = &*partitions {
-            return Ok(partitions.clone());
+    /// Hands the unsent messages to the client, which repeats each until a broker takes or refuses it.
+    fn enqueue(&self, messages: &mut Messages) -> KafkaResult<()> {
+        while let Some(place) = messages.unsent.front().cloned() {
+            let header = Header { key: ADDRESSES, value: Some(&self.addresses) };
+            let message = FutureRecord::to(&self.topic)
+                .key(&messages.text[place.key.clone()])
+                .payload(&messages.text[place.value.clone()])
+                .headers(OwnedHeaders::new_with_capacity(1).insert(header));
+            let answer = self.producer.send_result(message).map_err(|(error, _)| error)?;
+            messages.unsent.pop_front();
+            messages.under_way.push(Box::pin(answer.map(|answer| match answer {
+                Ok(Ok(_)) => Ok(()),
+                Ok(Err((error, _))) => Err((place, error)),
+                Err(_) => Err((place, KafkaError::Canceled)),
+            })));
         }
-        let builder = ClientBuilder::new(self.topic.brokers.clone())
-            .client_id("crosstap")
-            .backoff_config(BackoffConfig { deadline: Some(CLIENTS_PATIENCE), ..BackoffConfig::default() });
-        let builder = security::configure(builder, self.topic.has_tls).map_err(DeliveryFailure::Lasting)?;
-        Ok(partitions.insert(ask(open_partitions(builder, &self.topic.name)).await?.into()).clone())
+        Ok(())
     }
 }
 
 impl Target for Kafka {
     type Packer = Messages;
 
-    async fn send(&self, messages: &Arc<Messages>) -> Result<(), DeliveryFailure> {
-        let (partitions, messages) = (self.partitions().await?, messages.clone());
-        // The client compresses as it sends, so each batch gets a task of its own.
-        let sending = tokio::spawn(async move { ask(produce(&partitions, &messages)).await });
-        let outcome = sending.await.map_err(DeliveryFailure::passing)?;
-        if outcome.is_err() {
-            *self.partitions.lock().await = None;
+    /// Another try sends only the messages that were refused, and waits on for the others.
+    async fn send(&self, messages: &mut Messages) -> Result<(), DeliveryFailure> {
+        let mut outcome = self.enqueue(messages);
+        loop {
+            let before = self.acknowledged.load(Ordering::Relaxed);
+            match timeout(SILENCE, messages.under_way.next()).await {
+                Ok(None) => return outcome.map_err(|error| DeliveryFailure::Passing(explain(error))),
+                Ok(Some(Ok(()))) => _ = self.acknowledged.fetch_add(1, Ordering::Relaxed),
+                Ok(Some(Err((place, error)))) => {
+                    messages.unsent.push_back(place);
+                    outcome = Err(error);
+                }
+                // Under a quota, other batches may be ahead in the queue.
+                Err(_) if self.acknowledged.load(Ordering::Relaxed) > before => {}
+                Err(_) => return Err(DeliveryFailure::Passing(anyhow!("Kafka: no answer came in time"))),
+            }
         }
-        outcome
     }
 }
 
-/// A client for each of the topic's partitions, in their order.
-async fn open_partitions(builder: ClientBuilder, name: &str) -> anyhow::Result<Vec<PartitionClient>> {
-    let client = builder.build().await?;
-    let open = |partition| client.partition_client(name, partition, UnknownTopicHandling::Retry);
-    // Asking for a topic by name creates it, if the brokers are set to.
-    open(0).await?;
-    let topic = client
-        .list_topics()
-        .await?
-        .into_iter()
-        .find(|topic| topic.name == name && !topic.partitions.is_empty());
-    let partitions = topic.with_context(|| format!("the brokers do not list the topic {name}"))?.partitions;
-    Ok(try_join_all(partitions.into_iter().map(open)).await?)
+/// It blocks. Asking for a topic by name creates it, if the brokers are set to.
+fn partitions(producer: &FutureProducer, name: &str) -> KafkaResult<Vec<i32>> {
+    let metadata = producer.client().fetch_metadata(Some(name), QUESTION_TIME)?;
+    let topic = metadata.topics().first().ok_or(KafkaError::MetadataFetch(RDKafkaErrorCode::UnknownTopic))?;
+    match topic.error() {
+        Some(error) => Err(KafkaError::MetadataFetch(error.into())),
+        None => Ok(topic.partitions().iter().map(|partition| partition.id()).collect()),
+    }
 }
 
-async fn produce(partitions: &[PartitionClient], messages: &Messages) -> anyhow::Result<()> {
-    let requests = messages.requests(partitions.len(), SystemTime::now().into()).into_iter();
-    try_join_all(
-        requests.map(|(partition, records)| partitions[partition].produce(records, Compression::Zstd)),
-    )
-    .await?;
-    Ok(())
-}
-
-async fn ask<T>(request: impl Future<Output = anyhow::Result<T>>) -> Result<T, DeliveryFailure> {
-    let answer = tokio::time::timeout(REQUEST_TIME, request)
-        .await
-        .unwrap_or_else(|_| Err(anyhow!("no answer came in time")));
-    // The client's errors already quote their causes.
-    answer.map_err(|error| DeliveryFailure::Passing(anyhow!("Kafka: {error}")))
+/// The client's errors already quote their causes.
+fn explain(error: KafkaError) -> anyhow::Error {
+    anyhow!("Kafka: {error}")
 }

@@ -5,11 +5,10 @@ use std::time::Duration;
 
 use anyhow::{Context, bail, ensure};
 use crosstap_export::layout::minute_of;
-use crosstap_sink::{Registration, Standing};
+use crosstap_sink::{Registration, ShipperCursor, Standing};
 use tokio::time::{Instant, sleep};
 
 use super::Shipper;
-use crate::target::DeliveryFailure;
 use crate::{Destination, pseudonyms};
 
 /// How soon a registration that has vanished or is damaged is written again.
@@ -51,28 +50,34 @@ impl Shipper {
     }
 
     /// Returns what is registered then, which may have an earlier start.
-    pub(super) async fn register(&self, wanted: &Registration) -> anyhow::Result<Registration> {
-        let agreed =
-            self.insist(async || self.cursor.register(wanted).await.map_err(DeliveryFailure::passing));
+    pub(super) async fn register(
+        &self,
+        cursor: &ShipperCursor,
+        wanted: &Registration,
+    ) -> anyhow::Result<Registration> {
+        let agreed = self.insist_on(cursor.sink(), async || cursor.register(wanted).await);
         agreed.await?.with_context(|| {
             format!(
                 "another share began with another --pseudonym-key or other --subscribers. Give all the same. If none \
                  has shipped anything, delete {} first",
-                self.cursor.location()
+                cursor.location()
             )
         })
     }
 
-    pub(super) async fn stay_registered(&self, mut registration: Registration) -> anyhow::Result<Infallible> {
+    pub(super) async fn stay_registered(
+        &self,
+        cursor: &ShipperCursor,
+        mut registration: Registration,
+    ) -> anyhow::Result<Infallible> {
         loop {
             let renewal = Instant::now() + RENEWAL_INTERVAL;
-            let is_sound =
-                async || self.cursor.is_registered_as(&registration).await.map_err(DeliveryFailure::passing);
+            let is_sound = async || cursor.is_registered_as(&registration).await;
             sleep(CHECK_INTERVAL).await;
-            while Instant::now() < renewal && self.insist(&is_sound).await? {
+            while Instant::now() < renewal && self.insist_on(cursor.sink(), &is_sound).await? {
                 sleep(CHECK_INTERVAL).await;
             }
-            registration = self.register(&registration).await?;
+            registration = self.register(cursor, &registration).await?;
         }
     }
 }

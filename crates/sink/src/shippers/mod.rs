@@ -72,6 +72,10 @@ impl ShipperCursor {
         ShipperCursor { sink: sink.clone(), name: name.to_owned() }
     }
 
+    pub fn sink(&self) -> &Sink {
+        &self.sink
+    }
+
     /// The cursor's folder, as users know it.
     pub fn location(&self) -> String {
         self.sink.location(&self.path(""))
@@ -109,12 +113,22 @@ impl ShipperCursor {
                 let Some(minutes) = folder_minutes(last_part(&day)) else { continue };
                 let mut records = MinuteWalk::new(&self.sink, root, minutes, WalkOrder::NewestFirst);
                 if records.next_with_files().await?.is_none() {
-                    let receipts = self.sink.list(&day).await?;
-                    for receipts in receipts.chunk_by(|one, next| folder_of(one) == folder_of(next)) {
-                        self.sink.delete_all(folder_of(&receipts[0]), receipts.to_vec()).await?;
-                    }
+                    self.delete_receipts(&day).await?;
                 }
             }
+        }
+        Ok(())
+    }
+
+    /// Deletes every receipt, so that all files are delivered again.
+    pub async fn forget_all(&self) -> Result<(), SinkError> {
+        self.delete_receipts(&self.path(RECORDS)).await
+    }
+
+    async fn delete_receipts(&self, folder: &str) -> Result<(), SinkError> {
+        for receipts in self.sink.list(folder).await?.chunk_by(|one, next| folder_of(one) == folder_of(next))
+        {
+            self.sink.delete_all(folder_of(&receipts[0]), receipts.to_vec()).await?;
         }
         Ok(())
     }
@@ -136,7 +150,8 @@ impl ShipperCursor {
     }
 }
 
-fn folder_of(path: &str) -> &str {
+/// The folder of a file in a sink.
+pub fn folder_of(path: &str) -> &str {
     path.rsplit_once('/').map_or("", |(folder, _)| folder)
 }
 

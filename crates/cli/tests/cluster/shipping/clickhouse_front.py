@@ -3,7 +3,8 @@
     clickhouse_front.py FOLDER PORT [PEM]
 
 It prints its port once it listens. With a file that holds a key and a certificate it speaks TLS.
-If PASSWORD is set, requests must bring it.
+If PASSWORD is set, requests must bring it. INSERTS says how often each insert arrives. FOLDER/profile may hold
+the user's settings, as in a URL.
 """
 
 import os
@@ -12,19 +13,22 @@ import ssl
 import sys
 import tempfile
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 from urllib.parse import parse_qsl, urlsplit
 
 import chdb
 
 FOLDER = sys.argv[1]
 DATABASE = f"{FOLDER}/database"
+PROFILE = Path(FOLDER, "profile")
 
 
 def run(sql: str, output_format: str, settings: dict[str, str]) -> bytes:
     connection = chdb.connect(DATABASE)
     try:
-        for name, value in settings.items():
-            connection.query(f"SET {name} = '{value}'")
+        profile = parse_qsl(PROFILE.read_text()) if PROFILE.exists() else []
+        for name, value in [*profile, *settings.items()]:
+            connection.query(f"SET {name} = $${value}$$")
         return connection.query(sql, output_format).bytes()
     finally:
         connection.close()
@@ -58,7 +62,7 @@ class Handler(BaseHTTPRequestHandler):
     def answer(self, body: bytes) -> bytes:
         if self.headers["X-ClickHouse-Key"] != os.environ.get("PASSWORD"):
             raise RuntimeError("Code: 516. Wrong password. (AUTHENTICATION_FAILED)")
-        settings = dict(parse_qsl(urlsplit(self.path).query))
+        settings = dict(parse_qsl(urlsplit(self.path).query, keep_blank_values=True))
         output_format = settings.pop("default_format", "TabSeparated")
         if "query" not in settings:
             return run(body.decode(), output_format, settings)
@@ -68,6 +72,8 @@ class Handler(BaseHTTPRequestHandler):
             data.flush()
             source = f" FROM INFILE '{data.name}'"
             sql = re.sub(r"(?= FORMAT \w+$)", source, settings.pop("query"))
+            for _ in range(1, int(os.environ.get("INSERTS", "1"))):
+                run(sql, output_format, settings)
             return run(sql, output_format, settings)
 
     def log_message(self, format: str, *arguments: object) -> None:

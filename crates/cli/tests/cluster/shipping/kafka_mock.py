@@ -5,6 +5,7 @@
 It prints the brokers' addresses, and appends each message to the file as its key, a tab and its value.
 The lines `down N` and `up N` on standard input stop and start a broker, or all for -1. The mock has
 its log only in memory, so that stands for killing one: its connections drop, and it refuses new ones.
+PARTITIONS gives their number. With PROXY, which is empty or names a PEM file, there is one broker behind `kafka_proxy`.
 """
 
 import ctypes
@@ -14,13 +15,17 @@ import threading
 from pathlib import Path
 
 import confluent_kafka
+import kafka_proxy
 
-BROKERS = 3
-PARTITIONS = 12
+PROXY = os.environ.get("PROXY")
+BROKERS = 3 if PROXY is None else 1
+PARTITIONS = int(os.environ.get("PARTITIONS", "12"))
 
 
 def consume(brokers: str, path: str) -> None:
-    settings = {
+    files = ["ssl.ca.location", "ssl.key.location", "ssl.certificate.location"]
+    tls = {"security.protocol": "ssl"} | dict.fromkeys(files, PROXY) if PROXY else {}
+    settings = tls | {
         "bootstrap.servers": brokers,
         "group.id": "test",
         "enable.auto.commit": False,
@@ -51,6 +56,10 @@ def main() -> None:
     cluster = ctypes.c_void_p(library.rd_kafka_mock_cluster_new(owner, BROKERS))
     library.rd_kafka_mock_topic_create(cluster, b"records", PARTITIONS, BROKERS)
     brokers = library.rd_kafka_mock_cluster_bootstraps(cluster).decode()
+    if PROXY is not None:
+        host, port = kafka_proxy.start(int(brokers.split(":")[1]), PROXY)
+        library.rd_kafka_mock_broker_set_host_port(cluster, 1, host.encode(), port)
+        brokers = f"[{host}]:{port}" if ":" in host else f"{host}:{port}"
     for path in sys.argv[1:]:
         threading.Thread(target=consume, args=(brokers, path), daemon=True).start()
     print(brokers, flush=True)

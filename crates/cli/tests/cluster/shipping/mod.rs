@@ -2,10 +2,13 @@
 
 mod clickhouse;
 mod crashes;
+mod kafka;
 mod lines;
+mod profiles;
 mod pseudonyms;
 mod released;
 mod servers;
+mod sink_faults;
 mod source;
 mod ttl;
 

@@ -29,7 +29,9 @@ fn listening(job: &mut Job) -> String {
         assert!(job.is_running(), "{}", job.process.output());
         let printed = job.process.output();
         let mut lines = printed.split_inclusive('\n').filter_map(|line| line.strip_suffix('\n'));
-        lines.find(|line| line.starts_with(|first: char| first.is_ascii_digit())).map(String::from)
+        lines
+            .find(|line| line.starts_with(|first: char| first.is_ascii_digit() || first == '['))
+            .map(String::from)
     })
 }
 
@@ -64,6 +66,11 @@ impl ClickHouse {
         format!("clickhouse://{}/flows/{name}", self.address())
     }
 
+    /// `settings` are written as in a URL.
+    pub fn set_profile(&self, settings: &str) {
+        std::fs::write(self.dir.path().join("profile"), settings).unwrap();
+    }
+
     pub fn kill_and_restart(&mut self) {
         self.job.process.kill().unwrap();
         self.job = Job::start(&mut self.command);
@@ -89,9 +96,17 @@ pub struct Kafka {
 
 impl Kafka {
     pub fn start() -> Option<Kafka> {
+        Kafka::start_with(&[])
+    }
+
+    /// `kafka_mock.py` explains the `variables`.
+    pub fn start_with(variables: &[(&str, &str)]) -> Option<Kafka> {
         let messages = NamedTempFile::new().unwrap();
         let mut job = Job::start(
-            python("kafka_mock.py", "confluent_kafka")?.arg(messages.path()).stdin(Stdio::piped()),
+            python("kafka_mock.py", "confluent_kafka")?
+                .envs(variables.to_vec())
+                .arg(messages.path())
+                .stdin(Stdio::piped()),
         );
         let topic = format!("kafka://{}/records", listening(&mut job));
         Some(Kafka { topic, orders: job.process.take_stdin().unwrap(), _job: job, messages })

@@ -1,0 +1,77 @@
+//! Shipping to brokers that throttle, stay silent, demand TLS or have many partitions.
+
+use std::net::TcpListener;
+use std::process::Command;
+
+use super::servers::Kafka;
+use super::source::Source;
+use super::{KEY, assert_same_lines, wait_for};
+use crate::harness::{fail_with, succeed};
+
+fn source_of(records: usize) -> Source {
+    let mut source = Source::new();
+    source.add("a", records);
+    source
+}
+
+#[track_caller]
+fn assert_has_each_once(kafka: &Kafka, source: &Source) {
+    let expected = source.lines();
+    let messages =
+        wait_for("the consumer", || Some(kafka.messages()).filter(|all| all.len() >= expected.len()));
+    let mut values = Vec::from_iter(messages.into_iter().map(|(_, value)| value));
+    values.sort_unstable();
+    assert_same_lines(&values, &expected, "the topic");
+}
+
+#[test]
+fn a_throttled_write_is_not_sent_again() {
+    let Some(kafka) = Kafka::start_with(&[("PROXY", "")]) else { return };
+    let source = source_of(3000);
+    succeed(&mut source.ship(&format!("--once --to {}", kafka.topic)));
+    assert_has_each_once(&kafka, &source);
+}
+
+#[test]
+fn brokers_that_are_named_and_silent_fail_no_run() {
+    let Some(kafka) = Kafka::start() else { return };
+    let (source, silent) = (source_of(10), [(); 3].map(|()| TcpListener::bind("127.0.0.1:0").unwrap()));
+    let named: String = silent.iter().map(|broker| format!("{},", broker.local_addr().unwrap())).collect();
+    let sound = kafka.topic.rsplit_once(',').unwrap().1;
+    succeed(&mut source.ship(&format!("--once --to kafka://{named}{sound}")));
+    assert_has_each_once(&kafka, &source);
+}
+
+#[test]
+fn mutual_tls_reaches_a_broker_at_an_ipv6_address() {
+    let (source, own) = (source_of(10), rcgen::generate_simple_self_signed(["::1".to_owned()]).unwrap());
+    let pem = source.write("own.pem", &(own.signing_key.serialize_pem() + &own.cert.pem()));
+    let Some(kafka) = Kafka::start_with(&[("PROXY", &pem)]) else { return };
+    let mut ship = source.ship(&format!("--once --to {}", kafka.topic.replace("kafka:", "kafkas:")));
+    succeed(
+        ship.env("SSL_CERT_FILE", source.write("trusted.pem", &own.cert.pem())).env("KAFKA_CLIENT_PEM", pem),
+    );
+    assert_has_each_once(&kafka, &source);
+}
+
+#[test]
+fn a_topic_may_have_more_partitions_than_the_shipper_may_open_files() {
+    let Some(kafka) = Kafka::start_with(&[("PARTITIONS", "128")]) else { return };
+    let source = source_of(1000);
+    let ship = source.ship(&format!("--once --to {}", kafka.topic));
+    let limited = ["-c", "ulimit -n 100 && exec \"$@\"", "sh"];
+    succeed(Command::new("sh").args(limited).arg(ship.get_program()).args(ship.get_args()));
+    assert_has_each_once(&kafka, &source);
+}
+
+#[test]
+fn a_topic_refuses_other_pseudonyms_from_a_new_shipper() {
+    let Some(kafka) = Kafka::start() else { return };
+    let source = source_of(3);
+    let key = format!("--pseudonym-key {}", source.write("key", KEY));
+    let ship = |options: &str| source.ship(&format!("--once --to {} {options}", kafka.topic));
+    succeed(&mut ship(&key));
+    std::fs::remove_dir_all(source.sink().join("shippers")).unwrap();
+    fail_with(&mut ship(""), "ship to a new topic");
+    succeed(&mut ship(&key));
+}

@@ -1,0 +1,107 @@
+//! Repeats requests that fail, and gives up those to the sink that hang.
+
+use std::io;
+use std::pin::pin;
+use std::time::Duration;
+
+use anyhow::anyhow;
+use crosstap_sink::{Sink, SinkError};
+use tokio::time::{Instant, sleep, timeout};
+
+use super::Shipper;
+use crate::target::DeliveryFailure;
+
+const FIRST_PAUSE: Duration = Duration::from_millis(100);
+const LONGEST_PAUSE: Duration = Duration::from_secs(10);
+/// For how long a shipper that does not follow the sink repeats a failed request.
+const PATIENCE: Duration = Duration::from_secs(30);
+/// The least time that a request to a directory gets.
+pub const HUNG_AFTER: Duration = Duration::from_secs(20);
+/// A request that hangs keeps its thread. So the next gets this share of the hang's length on top, and a day costs 55.
+const SHARE_OF_HANG: u32 = 8;
+/// Three quarters of the runtime's pool.
+const MOST_THREADS: usize = 384;
+/// A request counts as a failure each time that it has waited so long, so that monitoring sees it.
+const OVERDUE: Duration = Duration::from_secs(60);
+
+/// The sink's address leads to this other directory now, or to the same one mounted anew.
+#[derive(Debug, thiserror::Error)]
+#[error("the sink {} has been remounted or replaced", .0.address())]
+pub struct Replaced(pub Sink);
+
+/// Gives up a request about `path` after `limit`. S3 has limits of its own.
+pub async fn within<T>(
+    limit: Duration,
+    (sink, path): (&Sink, &str),
+    request: impl Future<Output = Result<T, SinkError>>,
+) -> Result<T, SinkError> {
+    if !sink.is_directory() {
+        return request.await;
+    }
+    timeout(limit, request).await.unwrap_or_else(|_| {
+        let cause = io::Error::new(io::ErrorKind::TimedOut, "it does not answer");
+        Err(SinkError::Request { action: "reach", location: sink.location(path), cause })
+    })
+}
+
+impl Shipper {
+    /// Repeats a request after ever longer pauses, until it succeeds or fails for good.
+    pub(super) async fn insist<T>(
+        &self,
+        mut request: impl AsyncFnMut() -> Result<T, DeliveryFailure>,
+    ) -> anyhow::Result<T> {
+        let (start, mut pause) = (Instant::now(), FIRST_PAUSE);
+        loop {
+            match self.watched(request()).await {
+                Ok(answer) => return Ok(answer),
+                Err(DeliveryFailure::Passing(error))
+                    if self.options.follows || start.elapsed() < PATIENCE =>
+                {
+                    tracing::warn!("{error:#}. Trying again in {pause:?}");
+                    self.metrics.failures.inc();
+                }
+                Err(DeliveryFailure::Passing(error) | DeliveryFailure::Lasting(error)) => return Err(error),
+            }
+            sleep(pause).await;
+            pause = LONGEST_PAUSE.min(2 * pause);
+        }
+    }
+
+    /// [`Shipper::insist`] for a request to the pinned `sink`. It fails with [`Replaced`] once that cannot succeed.
+    pub(super) async fn insist_on<T>(
+        &self,
+        sink: &Sink,
+        mut request: impl AsyncFnMut() -> Result<T, SinkError>,
+    ) -> anyhow::Result<T> {
+        let start = Instant::now();
+        self.insist(async || {
+            if sink.busy_threads() >= MOST_THREADS {
+                let problem =
+                    anyhow!("too many requests to {} hang; start the shipper again", sink.address());
+                return Err(DeliveryFailure::Lasting(problem));
+            }
+            let attempt = async {
+                let error = match request().await {
+                    Ok(answer) => return Ok(Ok(answer)),
+                    Err(error) => error,
+                };
+                let other = sink.pinned().await.ok().filter(|present| !present.continues(sink));
+                other.map(|other| Err(DeliveryFailure::Lasting(Replaced(other).into()))).ok_or(error)
+            };
+            let limit = HUNG_AFTER + start.elapsed() / SHARE_OF_HANG;
+            within(limit, (sink, ""), attempt).await.map_err(DeliveryFailure::passing)?
+        })
+        .await
+    }
+
+    async fn watched<T>(&self, request: impl Future<Output = T>) -> T {
+        let (start, mut request) = (Instant::now(), pin!(request));
+        loop {
+            if let Ok(answer) = timeout(OVERDUE, &mut request).await {
+                return answer;
+            }
+            tracing::warn!("a request to the target or the sink has waited {} s", start.elapsed().as_secs());
+            self.metrics.failures.inc();
+        }
+    }
+}

@@ -1,0 +1,141 @@
+//! The steps of a delivery, each of which waits for the sink or the target.
+
+use std::hash::{BuildHasher, RandomState};
+use std::ops::ControlFlow;
+use std::time::Duration;
+
+use crosstap_export::RecordFile;
+use crosstap_export::layout::{RecordPath, minute_of};
+use crosstap_sink::{Registration, ShipperCursor, Sink, SinkError, off_thread};
+
+use super::requests::{HUNG_AFTER, within};
+use super::sweep::Sweep;
+use super::{Shipper, batches};
+use crate::target::{DeliveryFailure, Target};
+
+/// The least time for reading a record file from a directory.
+const READ_TIME: Duration = Duration::from_secs(60);
+
+/// How a step ended. A [`SinkError`] in it concerns only that file or folder.
+pub enum Outcome {
+    Swept(Sweep, Vec<String>),
+    Listed(String, Result<Listed, SinkError>),
+    Read(String, Result<Box<RecordFile>, SinkError>),
+    Sent(String, Result<(), SinkError>),
+    Noted(Vec<String>),
+    Tidied,
+}
+
+pub struct Listed {
+    /// Of the names of all the folder's files.
+    pub hash: u64,
+    pub undelivered: Vec<String>,
+}
+
+/// A shipper's work on one pinned sink.
+pub struct Steps<'a, T> {
+    pub shipper: &'a Shipper,
+    pub target: &'a T,
+    pub sink: &'a Sink,
+    pub cursor: &'a ShipperCursor,
+    pub registration: Registration,
+    pub hasher: RandomState,
+}
+
+impl<T: Target> Steps<'_, T> {
+    pub async fn sweep(&self, mut sweep: Sweep) -> anyhow::Result<Outcome> {
+        let advance = async || {
+            self.await_sink().await.map_err(DeliveryFailure::Lasting)?;
+            let now_minute = minute_of(crosstap_host::clock::wall_time().as_capture());
+            sweep.advance(self.sink, now_minute).await.map_err(DeliveryFailure::passing)
+        };
+        let folders = self.shipper.insist(advance).await?;
+        Ok(Outcome::Swept(sweep, folders))
+    }
+
+    /// It reads no receipts if the folder still has the hash with which it was `settled`.
+    pub async fn list(
+        &self,
+        folder: String,
+        settled: Option<u64>,
+        more_time: Duration,
+    ) -> anyhow::Result<Outcome> {
+        let listing = async {
+            let mut paths = self.sink.entries(&folder).await?.files;
+            let hash = self.hasher.hash_one(&paths);
+            let is_covered =
+                |path: &str| RecordPath::parse(path).is_some_and(|file| self.registration.covers(&file));
+            paths.retain(|path| {
+                settled != Some(hash) && self.shipper.options.share.owns(path) && is_covered(path)
+            });
+            if !paths.is_empty() {
+                let delivered = self.cursor.delivered(&folder).await?;
+                paths.retain(|path| !delivered.contains(path));
+            }
+            Ok(Listed { hash, undelivered: paths })
+        };
+        let listed = self.try_once(&folder, HUNG_AFTER + more_time, listing).await?;
+        Ok(Outcome::Listed(folder, listed))
+    }
+
+    pub async fn read(&self, path: String, more_time: Duration) -> anyhow::Result<Outcome> {
+        let file = self.try_once(&path, READ_TIME + more_time, self.sink.record_file(&path)).await?;
+        Ok(Outcome::Read(path, file.map(Box::new)))
+    }
+
+    /// Packs one batch while the one before is sent.
+    pub async fn send(&self, path: String, file: Box<RecordFile>) -> anyhow::Result<Outcome> {
+        let Steps { shipper, target, .. } = *self;
+        let (sender, mut packed) = tokio::sync::mpsc::channel(1);
+        let (own_path, pseudonyms) = (path.clone(), shipper.options.pseudonyms.clone());
+        let packing = off_thread(move || {
+            let emit = |batch, records| match sender.blocking_send((batch, records)) {
+                Ok(()) => ControlFlow::Continue(()),
+                Err(_) => ControlFlow::Break(()),
+            };
+            anyhow::Ok(batches::pack::<T::Packer>(&own_path, &file, pseudonyms.as_deref(), emit))
+        });
+        let sending = async {
+            while let Some((mut batch, records)) = packed.recv().await {
+                shipper.insist(async || target.send(&mut batch).await).await?;
+                shipper.metrics.records.inc_by(records as u64);
+            }
+            target.make_durable().await
+        };
+        let (decoded, ()) = futures::try_join!(packing, sending)?;
+        let decoded = decoded.map_err(|cause| self.sink.unreadable(&path, cause));
+        Ok(Outcome::Sent(path, decoded))
+    }
+
+    /// Gives receipts to files of one folder.
+    pub async fn note(&self, paths: Vec<String>) -> anyhow::Result<Outcome> {
+        let share = self.shipper.options.share.to_string();
+        self.shipper.insist_on(self.sink, async || self.cursor.note_delivered(&share, &paths).await).await?;
+        Ok(Outcome::Noted(paths))
+    }
+
+    pub async fn tidy(&self) -> anyhow::Result<Outcome> {
+        if let Err(error) = self.try_once("", READ_TIME, self.cursor.forget_expired_days()).await? {
+            tracing::warn!("{error}. Old receipts stay for now");
+        }
+        Ok(Outcome::Tidied)
+    }
+
+    /// A failure is returned only once the sink answers, so that an outage does not make every file look bad.
+    async fn try_once<A>(
+        &self,
+        path: &str,
+        limit: Duration,
+        request: impl Future<Output = Result<A, SinkError>>,
+    ) -> anyhow::Result<Result<A, SinkError>> {
+        let answer = within(limit, (self.sink, path), request).await;
+        if answer.is_err() {
+            self.await_sink().await?;
+        }
+        Ok(answer)
+    }
+
+    async fn await_sink(&self) -> anyhow::Result<()> {
+        self.shipper.insist_on(self.sink, async || self.sink.top().await.map(drop)).await
+    }
+}
