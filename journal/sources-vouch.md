@@ -3,7 +3,7 @@
 **The problem.** A tap's time counted as whole unless a detector objected. There were two detectors of darkness, one for the link and one for all tunnels, and each of the
 feed's three paths called them in its own way. An outside check by a model that wrote none of the code found six ways past them.
 
-**The rule.** Traffic reaches a tap from *sources*: its port, its host, its tunnels, and each tunnelled mirror. Only a source's own readable frames vouch for it. One that is not busy vouches by
+**The rule.** Traffic reaches a tap from *sources*: its port, its host, its tunnels, each tunnelled mirror, and each interface of a live pipe. Only a source's own readable frames vouch for it. One that is not busy vouches by
 the clock. No batch leaves before every source has vouched for its time or made it a gap. `slice/src/feed/sources.rs` decides this for all paths: the fast ones skip it only for the port's own packets, and
 for stretches that it has passed. `TunnelWatch` and the clipping of late gaps are gone.
 
@@ -12,10 +12,10 @@ for stretches that it has passed. `TunnelWatch` and the clipping of late gaps ar
 | Option | Verdict |
 |---|---|
 | Never let the host's traffic vouch | A capture of a router's own interface, or of a mirror that the kernel sends to a dummy device, could then never be dark. So the host is a source until the port has been busy |
-| Watch each pair of ends of VXLAN, GRE or GTP-U | On a mirrored link these are traffic. Any busy pair that fell silent would keep the whole tap dark. They are watched together |
+| Watch each pair of ends of VXLAN, GRE or GTP-U | On a mirrored link these are traffic. Any busy pair that fell silent would keep the whole tap dark. They are watched together. Senders of VXLAN, Geneve and GRE are also watched one by one, but only while all lead to one address. Such frames are then parsed by the tap's own thread alone |
 | Make every malformed frame a gap | One stranger could mark all records |
 | Only ignore malformed frames | The UDP that survives a faulty packet broker would pass for a drained link. So frames without TCP show nothing for 0.3 s after an unreadable one. The first attempt kept that for the whole tap, and the oracle showed that the host's TCP then ended it |
 | Hold packets while a source is silent | Three seconds of a full tap take too much memory. Sealed batches are held |
 
-**The oracle** is `crates/protocol/tests/vouching`. It removes or damages a source's frames, for nine kinds of mirror, five backgrounds and four kinds of input. All that time must be in
+**The oracle** is `crates/protocol/tests/vouching`. It removes or damages a source's frames, for eleven kinds of mirror, five backgrounds and four kinds of input. All that time must be in
 lossy batches, and no time further than 0.6 s from it. It stops at batches, since other tests show that a gap marks the records.

@@ -153,7 +153,6 @@ impl Agent {
 struct Supervisor<'a> {
     shared: &'a SharedTap,
     spool: Spool,
-    /// Only a live tap with a spool has one.
     busy_mark: Option<BusyMark>,
     /// Only a successor with a spool has one, while it holds.
     hold_file: Option<HoldFile>,
@@ -171,8 +170,10 @@ impl<'a> Supervisor<'a> {
     ) -> Supervisor<'a> {
         let spool = Spool::new(&options.spool_dir, &shared.name, shared.hello.step, options.spool_bytes);
         let has_mark = shared.hello.live && options.spool_bytes > 0;
-        let busy_mark = has_mark.then(|| BusyMark::new(&options.spool_dir, &shared.name));
-        shared.state.lock().buffer.was_busy = busy_mark.as_ref().is_some_and(BusyMark::is_set);
+        let busy_mark = has_mark.then(|| BusyMark::find(&options.spool_dir, &shared.name)).flatten();
+        if busy_mark.is_some() {
+            shared.state.lock().buffer.expected.recall_busy_mark();
+        }
         Supervisor { shared, spool, busy_mark, hold_file, before_takeover: options.take_over, is_resumable }
     }
 
@@ -237,11 +238,6 @@ impl<'a> Supervisor<'a> {
         if let Some(history) = &self.shared.history {
             history.append(pending_writes.acks);
         }
-        if let Some((mark, is_busy)) = self.busy_mark.as_mut().zip(pending_writes.is_busy)
-            && mark.is_due()
-        {
-            mark.write(is_busy);
-        }
         self.spool.keep(pending_writes.lost);
         self.spool.review(pending_writes.overflow)
     }
@@ -265,8 +261,8 @@ impl<'a> Supervisor<'a> {
         while !state.spool_queue.is_empty() {
             self.write(state.take_pending_writes());
         }
-        if let Some((mark, is_busy)) = self.busy_mark.as_mut().zip(state.is_busy) {
-            mark.write(is_busy);
+        if let Some(mark) = self.busy_mark.take_if(|_| state.buffer.counters().counted > 0) {
+            mark.remove();
         }
         let spooled_lost = self.spool.packets;
         if !self.is_resumable {

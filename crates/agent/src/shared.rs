@@ -45,8 +45,6 @@ pub struct SharedTapState {
     pub other_addresses: BTreeMap<String, String>,
     /// Why the latest attempt to reach a node failed.
     pub connect_error: Option<String>,
-    /// Whether a silence of the capture would be a gap. `None` if the source does not watch for darkness.
-    pub is_busy: Option<bool>,
     /// The `max-lag` in force, once a node has told it.
     pub max_lag: Option<Micros>,
     /// The source is to stop.
@@ -77,7 +75,6 @@ impl SharedTapState {
 
     pub fn take_pending_writes(&mut self) -> PendingWrites {
         PendingWrites {
-            is_busy: self.is_busy,
             acks: std::mem::take(&mut self.acks),
             lost: self.spool_queue.take_write(),
             overflow: self.spool_queue.take_overflow(),
@@ -87,7 +84,6 @@ impl SharedTapState {
 
 /// What the supervisor writes in one round.
 pub struct PendingWrites {
-    pub is_busy: Option<bool>,
     pub acks: Vec<HistoryEvent>,
     /// Refused and dropped slices.
     pub lost: Vec<(SpoolPlace, Slice)>,
@@ -139,7 +135,6 @@ impl SharedTap {
             awaits_upgrade: false,
             other_addresses: BTreeMap::new(),
             connect_error: None,
-            is_busy: None,
             max_lag: None,
             closing: false,
             source_end: None,

@@ -23,7 +23,6 @@ use futures::FutureExt;
 use tokio::sync::mpsc;
 use tokio::time::MissedTickBehavior;
 
-use self::dark_taps::DarkTapsFile;
 use self::proposals::Proposals;
 use crate::copies::Peers;
 use crate::handle::DriverEvent;
@@ -61,8 +60,7 @@ impl Driver {
         held: Vec<Input>,
         mut events: mpsc::UnboundedReceiver<DriverEvent>,
     ) -> anyhow::Result<()> {
-        let mut dark_taps = DarkTapsFile::open(&self.data_dir);
-        self.node.recall_dark_taps(dark_taps.kept.clone());
+        self.node.recall_dark_taps(dark_taps::read(&self.data_dir));
         held.into_iter().for_each(|input| self.handle(input));
         let (tests, _while_testing) = self.services.disk.clone().keep_testing().remote_handle();
         tokio::spawn(tests);
@@ -83,7 +81,6 @@ impl Driver {
                     let sample = self.clock.sample(crosstap_host::clock::now());
                     self.handle(Input::Clock(sample));
                     self.handle(Input::Tick);
-                    dark_taps.keep(self.node.dark_taps(), &self.services.disk);
                 }
                 Ok(()) = states.changed() => {
                     let cluster = states.borrow_and_update().0.current();

@@ -15,6 +15,7 @@ mod mirror;
 mod parsed;
 mod parser;
 mod plain;
+mod possible_mirror;
 mod prefetch;
 mod row;
 mod segment;

@@ -1,6 +1,5 @@
 //! The tunnels that the parser has met in one frame.
 
-use std::fmt;
 use std::net::IpAddr;
 
 use serde::{Deserialize, Serialize};
@@ -31,17 +30,12 @@ pub enum TrafficSource {
     Tunnels,
     /// One tunnel that is made for mirrors. Where it ends is left out, since the tap may move to another host.
     Mirror { sender: IpAddr, session: u16 },
-}
-
-impl fmt::Display for TrafficSource {
-    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        match self {
-            TrafficSource::Port => f.write_str("its port"),
-            TrafficSource::Host => f.write_str("its host"),
-            TrafficSource::Tunnels => f.write_str("its tunnels"),
-            TrafficSource::Mirror { sender, session } => write!(f, "mirror {session} of {sender}"),
-        }
-    }
+    /// Whichever shows a frame first. Releases up to 0.7.0 did not note which source was busy.
+    Any,
+    /// One sender's tunnels that are not made for mirrors, while all such lead to one address.
+    Tunnel { sender: IpAddr },
+    /// One of a live pipe's several interfaces, by its number there.
+    Interface(u32),
 }
 
 /// The parser's way through the last frame that it [walked](crate::Parser::walk_into).

@@ -102,6 +102,8 @@ pub enum Admin {
         declared: Vec<TapSpec>,
         feeds: Vec<(String, u64)>,
     },
+    /// Says that the sources which are silent at these taps are gone for good, so that their silence is no gap.
+    ForgetMirrors(Vec<String>),
 }
 
 impl Admin {

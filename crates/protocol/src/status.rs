@@ -250,6 +250,9 @@ pub struct TapStatus {
     pub spool: Option<SpoolState>,
     /// Whether for some seconds all its packets have been refused or dropped.
     pub all_refused: bool,
+    /// Whether its agent runs, and a source that was busy shows no frame.
+    #[serde(default)]
+    pub dark: bool,
 }
 
 impl TapStatus {

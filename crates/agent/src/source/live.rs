@@ -1,11 +1,12 @@
 //! The feed of a source that follows the wall clock, and the capture of an interface.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crosstap_capture::{Interface, InterfaceOptions, PollRound};
 use crosstap_host::clock::wall_time;
-use crosstap_packet::{Frame, TcpSearch, TrafficSource};
+use crosstap_packet::{Frame, FrameNotes, TcpSearch};
 use crosstap_protocol::clock::{ClockGuard, Guarded, describe_time_ahead};
 use crosstap_timing::{CaptureTime, Micros, SignedMicros};
 
@@ -38,7 +39,7 @@ pub(super) struct LiveFeed {
 
 impl LiveFeed {
     pub fn start(shared: &Arc<SharedTap>, slicing: &Slicing, began: CaptureTime) -> LiveFeed {
-        shared.state.lock().buffer.first_frame = CaptureTime::MAX;
+        shared.state.lock().buffer.expected.handle_seen([], BTreeSet::new());
         let clocks = shared.start_guessing();
         let mut guard =
             ClockGuard::new(slicing.sharding.clone(), slicing.step, slicing.max_skew, clocks, began);
@@ -65,11 +66,11 @@ impl LiveFeed {
     }
 
     #[inline]
-    pub fn push(&mut self, frame: &Frame, restamped: bool) {
+    pub fn push(&mut self, frame: &Frame, notes: FrameNotes, interface: Option<u32>) {
         if !self.search.is_done() {
             self.search_for_tcp(*frame);
         }
-        self.guard.push(frame, restamped);
+        self.guard.push_from(frame, notes, interface);
     }
 
     fn handle_round(&mut self, round: &PollRound, crew: Option<&Crew>) {
@@ -158,15 +159,15 @@ impl LiveFeed {
     }
 
     fn report_darkness(&mut self) {
-        let (is_busy, tap) = (!self.guard.busy_sources().is_empty(), &self.shared.name);
-        let mut state = self.shared.state.lock();
-        let were_busy =
-            [TrafficSource::Port, TrafficSource::Host].into_iter().filter(|_| state.buffer.was_busy);
-        self.guard.set_were_busy(&were_busy.collect());
-        state.buffer.first_frame =
-            self.guard.first_frames().map(|(_, time)| time).min().unwrap_or(CaptureTime::MAX);
-        let awaits_frame = state.buffer.awaits_first_frame();
-        state.is_busy = Some(is_busy || awaits_frame);
+        let (tap, mut state) = (&self.shared.name, self.shared.state.lock());
+        let expected = &mut state.buffer.expected;
+        if expected.poll_forget() {
+            self.guard.forget_dark_sources();
+        }
+        self.guard.set_were_busy(expected.inherited());
+        let busy = self.guard.busy_sources();
+        expected.handle_seen(self.guard.first_frames(), busy);
+        let awaits_frame = expected.awaits_frame();
         let is_dark = self.guard.is_dark()
             || self.is_stuck
             || (awaits_frame && self.began.elapsed() > FIRST_FRAME_WAIT);
@@ -174,9 +175,9 @@ impl LiveFeed {
         drop(state);
         match (was_dark, is_dark) {
             (false, true) if !self.is_stuck => {
-                tracing::warn!(tap, "it was busy, and now shows no frame; is its mirror down?");
+                tracing::warn!(tap, "a source that was busy shows no frame; is its mirror down?");
             }
-            (true, false) => tracing::info!(tap, "it shows frames again"),
+            (true, false) => tracing::info!(tap, "it is no longer dark"),
             _ => {}
         }
     }

@@ -6,7 +6,7 @@ mod tests;
 use std::sync::Arc;
 use std::time::Duration;
 
-use crosstap_capture::{FrameOrigin, Notice, Repair};
+use crosstap_capture::{FrameOrigin, HostAddresses, Notice, Repair};
 use crosstap_host::clock::wall_time;
 use crosstap_packet::{Frame, FrameNotes};
 use crosstap_timing::{CaptureTime, MICROSECOND};
@@ -15,6 +15,7 @@ use parking_lot::Mutex;
 use super::Slicing;
 use super::holdback::Holdback;
 use super::live::LiveFeed;
+use super::pipe_merge::PipeMerge;
 use super::pipe_pace::{PIPE_DELAY, PipeDoubt, PipePace, PipeProgress};
 use super::recording::Capture;
 use crate::shared::SharedTap;
@@ -23,6 +24,7 @@ const ROUND: Duration = Duration::from_millis(20);
 
 /// When the pipe ends, the link's traffic goes on unseen. So the tap counts as missing, not as finished.
 pub fn read(mut pipe: Capture, shared: &Arc<SharedTap>, slicing: &Slicing) -> anyhow::Result<()> {
+    let host = HostAddresses::read()?;
     let mut feed = LiveFeed::start(shared, slicing, pipe.first().unwrap_or_else(|| wall_time().as_capture()));
     tracing::warn!(
         tap = shared.name,
@@ -33,7 +35,10 @@ pub fn read(mut pipe: Capture, shared: &Arc<SharedTap>, slicing: &Slicing) -> an
         feed.holdback = Holdback::new(PIPE_DELAY);
     }
     // It is empty once the feed is closed.
-    let slot = Arc::new(Mutex::new(Some(LivePipe::new(feed, slicing, wall_time().as_capture()))));
+    let slot = Arc::new(Mutex::new(Some(LivePipe {
+        host,
+        ..LivePipe::new(feed, slicing, wall_time().as_capture())
+    })));
     let (reader_slot, notices_slot) = (Arc::clone(&slot), Arc::clone(&slot));
     pipe.listen(Box::new(move |notice| {
         if let Some(live) = &mut *notices_slot.lock() {
@@ -77,6 +82,12 @@ pub fn read(mut pipe: Capture, shared: &Arc<SharedTap>, slicing: &Slicing) -> an
 struct LivePipe {
     feed: LiveFeed,
     pace: PipePace,
+    /// Only the frames of several interfaces go through it.
+    merge: PipeMerge,
+    /// The latest time of a frame that has left it.
+    merged: CaptureTime,
+    /// The tool usually runs on this host.
+    host: HostAddresses,
     /// The interfaces' labels, by number.
     labels: Vec<String>,
     /// What the operator was last told.
@@ -86,24 +97,54 @@ struct LivePipe {
 impl LivePipe {
     fn new(feed: LiveFeed, slicing: &Slicing, now: CaptureTime) -> LivePipe {
         let pace = PipePace::new(slicing.step, slicing.max_skew, slicing.max_lag, now);
-        LivePipe { feed, pace, labels: Vec::new(), doubt: None }
+        LivePipe {
+            feed,
+            pace,
+            merge: PipeMerge::default(),
+            merged: CaptureTime::ZERO,
+            host: HostAddresses::default(),
+            labels: Vec::new(),
+            doubt: None,
+        }
     }
 
     #[inline]
     fn handle_frame(&mut self, frame: &Frame, repair: Repair, origin: FrameOrigin) {
+        // Undoes the reader's repair of clock steps, because the guard has to see them. It takes a change of interface
+        // for one too.
+        let own_stamp = origin.stamp.filter(|_| self.labels.len() > 1);
+        let repair = if own_stamp.is_some() { Repair::default() } else { repair };
+        let frame = Frame { time: own_stamp.unwrap_or(frame.time.saturating_sub(repair.shift)), ..*frame };
         let feed = &mut self.feed;
-        // Undoes the reader's repair of clock steps, because the guard has to see them.
-        let frame = Frame { time: frame.time.saturating_sub(repair.shift), ..*frame };
         if feed.guard.is_ahead(frame.time) {
             feed.check_clocks();
         }
         if repair.after_gap {
             feed.guard.declare_gap(frame.time.saturating_add(MICROSECOND));
         }
-        feed.push(&frame, repair.restamped);
         if let Some(stamp) = origin.stamp.filter(|&time| !feed.guard.is_ahead(time)) {
             self.pace.handle_frame(origin.interface as usize, stamp);
         }
+        if self.labels.len() > 1 && !feed.guard.is_ahead(frame.time) {
+            self.merge.handle_frame(&frame, origin.interface, repair.restamped);
+            self.release_merged(CaptureTime::ZERO);
+        } else {
+            self.push(&frame, repair.restamped, None);
+        }
+    }
+
+    fn release_merged(&mut self, reached: CaptureTime) {
+        while let Some(held) = self.merge.poll_frame(reached) {
+            let frame = held.frame();
+            self.feed.guard.handle_moved_frame(self.merged.saturating_since(frame.time));
+            self.merged = self.merged.max(frame.time);
+            self.push(&frame, held.restamped, Some(held.interface));
+        }
+    }
+
+    fn push(&mut self, frame: &Frame, restamped: bool, interface: Option<u32>) {
+        let notes = FrameNotes { restamped, is_hosts: self.host.are_in(frame), segment_len: None };
+        self.feed.push(frame, notes, interface);
     }
 
     /// Takes frames that are in order and need no repair, faster than one by one. It may leave any number untaken.
@@ -119,7 +160,7 @@ impl LivePipe {
                 return None;
             }
             stamps.get_or_insert([frame.time; 2])[1] = frame.time;
-            Some((frame, FrameNotes::default()))
+            Some((frame, FrameNotes { is_hosts: self.host.are_in(&frame), ..FrameNotes::default() }))
         });
         self.feed.guard.push_all(timely.fuse());
         stamps.into_iter().flatten().for_each(|stamp| self.pace.handle_frame(0, stamp));
@@ -136,7 +177,15 @@ impl LivePipe {
         match notice {
             Notice::Interface(label) => {
                 self.labels.push(label);
+                self.merge.add_interface();
                 self.pace.handle_interfaces(self.labels.len());
+            }
+            Notice::NewCapture => {
+                self.feed.handle_loss(now);
+                tracing::warn!(
+                    tap = self.feed.shared.name,
+                    "its capture has begun anew, and the time between is a gap"
+                );
             }
             Notice::DropsBeforeFrame(frames) => self.handle_drops(frames, now),
             Notice::Statistics { interface, frames } => {
@@ -173,10 +222,12 @@ impl LivePipe {
         if doubt.is_some() {
             feed.handle_loss(now);
         }
-        feed.is_stuck =
-            matches!(doubt, Some((PipeDoubt::Overdue, _))) && feed.guard.last_frame() >= pace.fresh();
+        let is_overdue = matches!(doubt, Some((PipeDoubt::Overdue, _)));
+        feed.is_stuck = is_overdue && feed.guard.last_frame() >= pace.fresh();
         feed.holdback.handle_time(now, vouched);
-        feed.advance(reached);
+        // The order of frames in a gap is not worth a wait.
+        self.release_merged(if doubt.is_some() { now } else { reached });
+        self.feed.advance(reached);
         self.report(doubt);
     }
 
@@ -208,6 +259,7 @@ impl LivePipe {
 
     /// No frame will vouch for what has yet to leave.
     fn close(mut self) {
+        self.release_merged(CaptureTime::MAX);
         self.feed.guard.handle_late_loss();
         self.feed.close();
     }

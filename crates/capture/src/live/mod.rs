@@ -4,6 +4,7 @@
 
 mod filter;
 mod handlers;
+mod host_addresses;
 mod job;
 mod link;
 mod losses;
@@ -23,6 +24,7 @@ use crosstap_packet::link_type;
 use crosstap_timing::{CaptureTime, Micros};
 
 use self::handlers::Handlers;
+pub use self::host_addresses::HostAddresses;
 pub use self::job::PollJob;
 use self::job::{RunAll, run_with};
 use self::link::{Counters, Links};
@@ -58,7 +60,7 @@ pub struct InterfaceOptions {
 
 impl Default for InterfaceOptions {
     fn default() -> InterfaceOptions {
-        InterfaceOptions { rings: 4, buffer_bytes: 256 << 20 }
+        InterfaceOptions { rings: 4, buffer_bytes: 640 << 20 }
     }
 }
 

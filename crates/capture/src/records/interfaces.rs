@@ -13,6 +13,8 @@ const MAX_INTERFACES: usize = 1 << 16;
 pub enum Notice {
     /// It has one more interface, with this label.
     Interface(String),
+    /// Another capture begins, so nothing shows that the time since the last frame was captured.
+    NewCapture,
     /// So many frames were dropped between the next frame and its interface's last.
     DropsBeforeFrame(u64),
     /// An interface has dropped so many frames since its last statistics, which may be none.
@@ -131,7 +133,7 @@ impl InterfaceTable {
         self.drops.push(InterfaceDrops { interface, frames, when });
     }
 
-    fn notify(&mut self, notice: Notice) {
+    pub(super) fn notify(&mut self, notice: Notice) {
         if let Some(listener) = &mut self.listener {
             listener(notice);
         }

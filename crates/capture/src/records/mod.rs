@@ -243,6 +243,9 @@ impl Records {
         } else {
             Section::new(unread).map(|(section, len)| (CaptureFormat::PcapNg(section), len))?
         };
+        if self.headers > 0 {
+            self.interfaces.notify(Notice::NewCapture);
+        }
         self.headers += 1;
         Ok(len)
     }

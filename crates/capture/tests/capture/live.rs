@@ -460,6 +460,29 @@ fn a_slot_that_the_kernel_leaves_unwritten_gives_no_frame() {
 }
 
 #[test]
+fn merged_datagrams_of_a_named_tunnel_are_a_gap_whatever_the_first_holds() {
+    if !enter_namespace() {
+        return;
+    }
+    // The list holds for the whole process.
+    crosstap_packet::name_tunnel_ends(["0.0.0.0/0", "::/0"].map(|all| all.parse().unwrap()).into());
+    let mut interface = Interface::open("lo", SMALL).unwrap();
+    let inner = [0x45, 0, 0, 28, 0, 0, 0, 0, 64, 17, 0, 0, 10, 0, 0, 1, 10, 0, 0, 2, 0, 9, 0, 9, 0, 8, 0, 0];
+    let datagram = [&[0x30, 0xff, 0, 28, 0, 0, 0, 1][..], &inner].concat();
+    let (socket, len) = (UdpSocket::bind("127.0.0.1:9").unwrap(), datagram.len() as libc::c_int);
+    // SAFETY: the kernel reads only the four bytes of `len`.
+    let set = unsafe {
+        libc::setsockopt(socket.as_raw_fd(), libc::SOL_UDP, libc::UDP_SEGMENT, (&raw const len).cast(), 4)
+    };
+    assert_eq!(set, 0);
+    let is_gap = |port: u16| {
+        socket.send_to(&datagram.repeat(3), ("127.0.0.1", port)).unwrap();
+        catch_up(&mut interface).unwrap().gap_until > CaptureTime::ZERO
+    };
+    assert_eq!([9, 2152].map(is_gap), [false, true]);
+}
+
+#[test]
 fn frames_keep_their_times_if_the_reader_is_held_up_within_a_poll() {
     if !enter_namespace() {
         return;
@@ -490,6 +513,38 @@ fn an_interface_that_returns_under_its_index_between_two_rounds_was_removed() {
     add();
     let error = (0..3).find_map(|_| catch_up(&mut interface).err());
     assert_eq!(error.expect("it is deaf, and goes on").to_string(), "a: the interface was removed");
+}
+
+#[test]
+fn the_default_rings_hold_800_000_frames_of_any_kind() {
+    if !enter_namespace() {
+        return;
+    }
+    // A tenth of both. The kernel copies the most of frames that are not plain TCP.
+    let default = InterfaceOptions::default();
+    let options = InterfaceOptions { buffer_bytes: default.buffer_bytes / 10, ..default };
+    let mut interface = Interface::open("lo", options).unwrap();
+    send_on_loopback(80_000);
+    // Each ring may lose a frame as it spills into the next.
+    assert!(catch_up(&mut interface).unwrap().frames >= 80_000 - options.rings as u64);
+}
+
+#[test]
+fn the_hosts_addresses_are_those_of_its_interfaces() {
+    if !enter_namespace() {
+        return;
+    }
+    ip("link add name a address 02:02:02:02:02:02 type veth peer name b");
+    let host = crosstap_capture::HostAddresses::read().unwrap();
+    let is_hosts = |addresses: [[u8; 6]; 2]| {
+        host.are_in(&crosstap_packet::Frame {
+            time: CaptureTime::ZERO,
+            link_type: 1,
+            wire_len: 60,
+            data: addresses.as_flattened(),
+        })
+    };
+    assert_eq!([[[2; 6], [4; 6]], [[4; 6], [2; 6]], [[4; 6], [0; 6]]].map(is_hosts), [true, true, false]);
 }
 
 #[test]

@@ -68,6 +68,11 @@ enum Action {
         #[arg(long, conflicts_with = "names")]
         site: Option<String>,
     },
+    /// Say that the mirrors which are dark at these taps are gone for good, so that their silence is no longer a gap
+    ForgetMirrors {
+        #[arg(required = true)]
+        taps: Vec<String>,
+    },
     /// Revoke every certificate of these parties that is older than the one in credentials/. Run `init --renew` first
     Revoke {
         /// node-NAME, tap-NAME, admin, console, or all
@@ -174,6 +179,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             }
             client.change(Admin::RetireTaps(names.clone())).await?;
             names.iter().for_each(|name| println!("Tap {name} is retired."));
+        }
+        Action::ForgetMirrors { taps } => {
+            client.change(Admin::ForgetMirrors(taps.clone())).await?;
+            taps.iter()
+                .for_each(|name| println!("Tap {name} no longer expects the sources that are silent."));
         }
         Action::Revoke { parties, cut_off } => {
             crate::certificates::revoke(&client, &config, &parties, cut_off).await?

@@ -122,13 +122,8 @@ fn wait_for_watermark(rig: &mut Rig, time: CaptureTime) -> Status {
     rig.cluster.wait_for("hear the agent", LIMIT, |status| status.taps[0].watermark > Some(time)).unwrap()
 }
 
-/// Leaves the tap dark, and its node restarted. Both `spool` and the node remember.
+/// Leaves the tap dark, and its node restarted.
 fn rig_after_darkness() -> Rig {
-    rig_after_darkness_and(|_| {})
-}
-
-/// `meanwhile` gets the node's file of dark taps while the node is down.
-fn rig_after_darkness_and(meanwhile: fn(&std::path::Path)) -> Rig {
     let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
     let is = |state| move |status: &Status| status.taps[0].state == state;
     let (mut first, mut pipe, _) = start(&mut rig, "spool");
@@ -136,24 +131,20 @@ fn rig_after_darkness_and(meanwhile: fn(&std::path::Path)) -> Rig {
     rig.cluster.wait_for("miss the tap", LIMIT, is(TapState::Missing)).unwrap();
     first.terminate();
     first.succeeds();
-    let data_dir = rig.cluster.config.dir.join("data").read_dir().unwrap().next().unwrap().unwrap().path();
-    let file = data_dir.join("dark-taps");
-    rig.cluster.wait_for("note the darkness", LIMIT, |_| file.exists()).unwrap();
     rig.cluster.nodes[0].kill().unwrap();
-    meanwhile(&file);
     rig.cluster.nodes[0].start().unwrap();
     rig
 }
 
 #[test]
 fn a_mirror_stays_dark_through_restarts_of_its_agent_and_its_node() {
-    let mut rig = rig_after_darkness_and(|file| std::fs::write(file, "damaged").unwrap());
+    let mut rig = rig_after_darkness();
     let is = |state| move |status: &Status| status.taps[0].state == state;
     let (mut second, _pipe, state) = start(&mut rig, "spool");
-    assert_eq!(state, TapState::Missing, "the agent's host remembers");
+    assert_eq!(state, TapState::Missing, "on the same host");
     second.process.kill().unwrap();
     let (_third, mut pipe, state) = start(&mut rig, "elsewhere");
-    assert_eq!(state, TapState::Missing, "the node remembers");
+    assert_eq!(state, TapState::Missing, "on another host");
     pipe.write_all(&pcap_syn(capture_now(), 255)).unwrap();
     rig.cluster.wait_for("see the tap again", LIMIT, is(TapState::Live)).unwrap();
 }
@@ -172,6 +163,29 @@ fn a_mirror_stays_dark_if_its_agent_moves_while_all_nodes_restart() {
         status.taps[0].watermark > Some(later)
     };
     rig.cluster.wait_for("hear the agent go on", LIMIT, goes_on).unwrap();
+}
+
+#[test]
+fn a_busy_taps_mirror_is_expected_on_another_host_and_after_a_retirement_until_the_operator_forgets_it() {
+    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    let (mut first, mut pipe, _) = start(&mut rig, "spool");
+    write_busy_traffic(&mut pipe);
+    first.terminate();
+    first.succeeds();
+    let (mut second, _pipe, state) = start(&mut rig, "elsewhere");
+    assert_eq!(state, TapState::Missing, "it is forgotten that the tap was busy");
+    second.terminate();
+    second.succeeds();
+
+    succeed(&mut rig.command("admin retire-tap a"));
+    rig.cluster.wait_for("retire the tap", LIMIT, |status| status.finished).unwrap();
+    succeed(&mut rig.command("admin add-tap a"));
+    let (_third, _pipe, state) = start(&mut rig, "elsewhere");
+    assert_eq!(state, TapState::Missing, "the retirement has ended the darkness");
+    assert!(wait_for_watermark(&mut rig, capture_now()).taps[0].dark);
+
+    succeed(&mut rig.command("admin forget-mirrors a"));
+    assert!(becomes_live(&mut rig));
 }
 
 #[test]

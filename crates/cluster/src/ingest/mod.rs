@@ -178,10 +178,6 @@ impl Ingest {
         self.losses.note_sink(is_away, now);
     }
 
-    pub fn dark_taps(&self) -> &DarkTaps {
-        &self.sessions.dark
-    }
-
     pub fn recall_dark_taps(&mut self, dark: DarkTaps) {
         self.sessions.dark = dark;
     }

@@ -2,16 +2,18 @@
 
 use std::collections::BTreeMap;
 
-use crosstap_packet::TapId;
+use crosstap_packet::{TapId, TrafficSource};
 
 use super::Arrival;
 use super::succession::{Departure, Successor};
 use super::takeovers::Takeovers;
 use super::turns::Turns;
 use crate::node::{Context, LinkId, Output, Shards};
-use crate::state::{ClusterState, Command, Tap, TapChange};
+use crate::state::{BusyNote, ClusterState, Command, Tap, TapChange};
 use crosstap_protocol::ids::{ShardId, differ_in_steps, is_replay};
-use crosstap_protocol::messages::{DarkTaps, FeedEnd, Heartbeat, Hello, Holding, NodeAddress, ToTap};
+use crosstap_protocol::messages::{
+    BusySources, DarkTaps, FeedEnd, Heartbeat, Hello, Holding, NodeAddress, ToTap,
+};
 use crosstap_slice::CaptureSpan;
 use crosstap_timing::{CaptureTime, LEADER_FIRST, Micros, RETRY, SteadyTime};
 
@@ -42,7 +44,13 @@ struct TapSession {
     /// See [`Successor::is_queued`].
     is_queued: bool,
     told_until: Option<CaptureTime>,
+    told_forgotten: u32,
     watermark: CaptureTime,
+    busy: Option<BusySources>,
+    /// Since when the cluster state has had other busy sources.
+    busy_differs_since: Option<SteadyTime>,
+    /// A tap that is barely busy may change many times a second.
+    next_busy_note: SteadyTime,
 }
 
 /// The tap that a link feeds, and which of that tap's successive feeds it is.
@@ -74,6 +82,7 @@ struct Review<'a> {
     /// Whether either of those has changed.
     has_news: bool,
     changes: Vec<(TapId, TapChange)>,
+    busy: Vec<BusyNote>,
 }
 
 impl TapSessions {
@@ -131,7 +140,10 @@ impl TapSessions {
         self.check_layout(cx, id, holding.hello);
         let session = self.sessions.get_mut(&id)?;
         let tap = session.tap_id(&cx.cluster);
-        tap.into_iter().for_each(|tap| self.takeovers.handle_holding(tap, holding));
+        if let Some(tap) = tap {
+            self.takeovers.handle_holding(tap, holding);
+            cx.emit(Output::ToTap { link: id, message: busy_sources(&cx.cluster, tap, &self.dark) });
+        }
         Some(Arrival::Holding { tap, since: *session.holding_since.get_or_insert(cx.now) })
     }
 
@@ -155,15 +167,11 @@ impl TapSessions {
         if let Some(session) = self.sessions.get_mut(&link) {
             (session.end, session.watermark) = (beat.end, beat.watermark);
             session.covers_until = beat.covers_until;
-            if let Some(RegisteredFeed { tap, incarnation }) = session.registered {
-                if let Some((hello, tally)) = session.hello.zip(beat.tally) {
-                    self.takeovers.handle_tally(tap, hello.feed, tally);
-                }
-                if beat.is_dark {
-                    self.dark.insert(tap, incarnation);
-                } else {
-                    self.dark.remove(&tap);
-                }
+            session.busy.clone_from(&beat.busy);
+            if let (Some(registered), Some(hello), Some(tally)) =
+                (session.registered, session.hello, beat.tally)
+            {
+                self.takeovers.handle_tally(registered.tap, hello.feed, tally);
             }
         }
     }
@@ -201,6 +209,7 @@ impl TapSessions {
             max_lag,
             has_news,
             changes: Vec::new(),
+            busy: Vec::new(),
         };
         self.sessions.retain(|&id, session| session.review(cx, id, &mut review));
         // Among live taps they are given up on like any other.
@@ -210,6 +219,9 @@ impl TapSessions {
         if self.skip_at.is_some_and(|skip_at| cx.now >= skip_at) {
             self.skip_at = Some(cx.now + RETRY);
             review.changes.extend(expected().map(|(id, _)| (id, TapChange::Skip)));
+        }
+        if !review.busy.is_empty() {
+            cx.emit(Output::Propose(Command::Busy(review.busy)));
         }
         if !review.changes.is_empty() {
             cx.emit(Output::Propose(Command::Taps {
@@ -258,6 +270,7 @@ impl TapSession {
         let is_current = tap.feed.is_some_and(|feed| feed.id == hello.feed);
         let change = if is_current {
             self.welcome(cx, id, tap_id, tap, review);
+            review.busy.extend(self.poll_busy_note(tap_id, tap, review.leads, cx.now));
             let end = self.end.filter(|_| tap.until.is_none());
             let finish = end.map(|end| TapChange::Finish { feed: hello.feed, end });
             finish.or(goes_on.then_some(TapChange::Resume { feed: hello.feed }))
@@ -294,6 +307,19 @@ impl TapSession {
         true
     }
 
+    fn poll_busy_note(&mut self, id: TapId, tap: &Tap, leads: bool, now: SteadyTime) -> Option<BusyNote> {
+        // Each word is used once, so a node that no longer hears the agent cannot undo a later one.
+        self.busy.take_if(|busy| busy.forgotten < tap.busy.forgotten || busy.sources == tap.busy.sources);
+        self.busy_differs_since = self.busy.as_ref().and(self.busy_differs_since.or(Some(now)));
+        let has_waited = now - self.busy_differs_since? > LEADER_FIRST;
+        if now < self.next_busy_note || !(leads || has_waited) {
+            return None;
+        }
+        self.next_busy_note = now + RETRY;
+        let sources = self.busy.take()?.sources;
+        Some(BusyNote { tap: id, feed: tap.feed?.id, revision: tap.busy_revision, sources })
+    }
+
     /// Sends the registered feed what it has not been told yet.
     fn welcome(&mut self, cx: &mut Context, link: LinkId, tap_id: TapId, tap: &Tap, review: &mut Review) {
         let is_new =
@@ -303,12 +329,14 @@ impl TapSession {
         {
             cx.emit(Output::ToTap { link, message });
         }
+        if std::mem::replace(&mut self.told_forgotten, tap.busy.forgotten) != tap.busy.forgotten || is_new {
+            cx.emit(Output::ToTap { link, message: busy_sources(&cx.cluster, tap_id, review.dark) });
+        }
         let (took_over, until) = (tap.feed.is_some_and(|feed| feed.took_over), tap.until);
         if std::mem::replace(&mut self.told_until, until) != until || is_new || review.has_news {
             let message = ToTap::Welcome {
                 took_over,
                 has_predecessor: tap.incarnation > 1,
-                was_dark: review.dark.get(&tap_id).is_some_and(|&dark| dark < tap.incarnation),
                 from: tap.from,
                 given_up: tap.recovered_from,
                 until,
@@ -332,6 +360,15 @@ impl TapSession {
             cx.emit(Output::ToTap { link, message: ToTap::ShardAcks(acks) });
         }
     }
+}
+
+fn busy_sources(cluster: &ClusterState, id: TapId, dark: &DarkTaps) -> ToTap {
+    let tap = &cluster.taps[usize::from(id)];
+    let mut busy = tap.busy.clone();
+    if tap.busy_revision == 0 && dark.get(&id).is_some_and(|&dark| dark + 1 >= tap.incarnation) {
+        busy.sources.insert(TrafficSource::Any);
+    }
+    ToTap::Busy { busy, revision: tap.busy_revision }
 }
 
 /// Why the feed of `hello` is rejected for `tap`. Unless the cluster state is `surely_current`, only what

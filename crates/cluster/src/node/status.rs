@@ -91,14 +91,14 @@ impl Node {
         };
         let taps = cluster.taps.iter().enumerate().map(|(id, tap)| {
             let lag = self.lags.of(id);
+            let state = tap_state(tap, self.lags.silence(id, now), lag.watermark(), highest);
+            let dark = state == TapState::Live && lag.last_heartbeat().is_some_and(|beat| beat.is_dark);
             TapStatus {
                 name: tap.spec.name.clone(),
                 site: tap.spec.site.clone(),
-                state: match tap_state(tap, self.lags.silence(id, now), lag.watermark(), highest) {
+                state: match state {
                     TapState::Live | TapState::Silent if is_passed_over(id, tap) => TapState::Missing,
-                    TapState::Live if lag.last_heartbeat().is_some_and(|beat| beat.is_dark) => {
-                        TapState::Missing
-                    }
+                    _ if dark => TapState::Missing,
                     state => state,
                 },
                 feed: tap.feed.map(|feed| feed.id),
@@ -112,6 +112,7 @@ impl Node {
                 books: lag.last_heartbeat().map(|beat| beat.counters.clone()),
                 spool: lag.last_heartbeat().map(|beat| beat.spool),
                 all_refused: self.ingest.loses_all(id as u16, now),
+                dark,
             }
         });
         let lost_shards = cluster.shards().map(|(id, _)| id).filter(|&id| census.is_shard_lost(id));

@@ -68,7 +68,7 @@ impl ClusterState {
             Admin::RetireTap(name) | Admin::RetireTapAt { name, .. } => {
                 self.tap_named(name).is_none().then(|| format!("there is no tap {name}"))
             }
-            Admin::RetireTaps(names) | Admin::RetireTapsAt { names, .. } => {
+            Admin::RetireTaps(names) | Admin::RetireTapsAt { names, .. } | Admin::ForgetMirrors(names) => {
                 let unknown = names.iter().find(|name| self.tap_named(name).is_none());
                 unknown.map(|name| format!("there is no tap {name}"))
             }
@@ -135,6 +135,11 @@ impl ClusterState {
             Admin::RetireTapAt { name, at } => self.retire_tap_at(name, *at),
             Admin::RetireTaps(names) => names.iter().for_each(|name| self.retire_tap(name)),
             Admin::RetireTapsAt { names, at } => names.iter().for_each(|name| self.retire_tap_at(name, *at)),
+            Admin::ForgetMirrors(names) => {
+                for id in Vec::from_iter(names.iter().filter_map(|name| self.tap_named(name))) {
+                    self.tap_mut(id).forget_mirrors();
+                }
+            }
             Admin::ResumeShards => self.resume_shards(),
             Admin::ResetTime(specs) => {
                 // A file's feed has the same id whenever it is sent. A live agent that may still run stays out.
@@ -239,6 +244,8 @@ impl ClusterState {
                     span: None,
                     rests: false,
                     replayed: None,
+                    busy: Default::default(),
+                    busy_revision: 0,
                 }),
             }
         }

@@ -7,6 +7,7 @@ use crosstap_protocol::messages::FeedEnd;
 use crosstap_slice::CaptureSpan;
 use serde::{Deserialize, Serialize};
 
+use super::tap::BusyNote;
 use super::{Delta, OutboxFile, ShardFailure, SinkId};
 use crosstap_protocol::admin::AdminCommand;
 use crosstap_protocol::ids::{CommitId, NodeId, ObjectId, ShardId};
@@ -73,6 +74,8 @@ pub enum Command {
         shards: u16,
         defers: bool,
     },
+    /// Live feeds say which of their sources are busy.
+    Busy(Vec<BusyNote>),
 }
 
 impl Command {

@@ -44,7 +44,7 @@ pub use settings::Settings;
 pub use sink::{SinkId, StatedSink};
 pub use stop::{ShardFailure, ShardMode, Stop};
 pub use stored::{StoredCommand, StoredState};
-pub use tap::{Feed, Tap};
+pub use tap::{BusyNote, Feed, Tap};
 
 use crate::settings::Layout;
 

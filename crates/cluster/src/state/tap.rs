@@ -1,6 +1,10 @@
 //! A tap in the cluster state: the capture time in which shards wait for it, and the feed that sends its batches.
 
+use std::collections::BTreeSet;
+
+use crosstap_packet::{TapId, TrafficSource};
 use crosstap_protocol::admin::TapSpec;
+use crosstap_protocol::messages::BusySources;
 use crosstap_slice::CaptureSpan;
 use crosstap_timing::CaptureTime;
 use serde::{Deserialize, Serialize};
@@ -43,6 +47,10 @@ pub struct Tap {
     pub rests: bool,
     /// The feed that `replay` has announced for it. That feed leaves the resting taps out.
     pub replayed: Option<u64>,
+    /// Only its live feeds and the operator change this. It outlasts a retirement, and a reset of the time.
+    pub busy: BusySources,
+    /// How often that has changed.
+    pub busy_revision: u64,
 }
 
 /// One stream of batches. Agents that send the very same batches, as from one file, share a feed.
@@ -53,6 +61,15 @@ pub struct Feed {
     pub live: bool,
     /// Whether its predecessor broke off, so that the time before this feed's start is a gap.
     pub took_over: bool,
+}
+
+/// It is void unless the tap still has this feed, and this [revision](Tap::busy_revision).
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct BusyNote {
+    pub tap: TapId,
+    pub feed: u64,
+    pub revision: u64,
+    pub sources: BTreeSet<TrafficSource>,
 }
 
 impl Tap {
@@ -68,6 +85,17 @@ impl Tap {
     pub(super) fn expect(&mut self, from: CaptureTime, version: u64) {
         self.reopen(from, version);
         (self.missing_from, self.changed_version) = (Some(from), version);
+    }
+
+    pub(super) fn note_busy(&mut self, note: &BusyNote) {
+        if self.busy_revision == note.revision && self.feed.is_some_and(|feed| feed.id == note.feed) {
+            (self.busy.sources, self.busy_revision) = (note.sources.clone(), note.revision + 1);
+        }
+    }
+
+    pub(super) fn forget_mirrors(&mut self) {
+        self.busy = BusySources { forgotten: self.busy.forgotten + 1, ..BusySources::default() };
+        self.busy_revision += 1;
     }
 
     pub(super) fn fence_feed(&mut self) {

@@ -106,6 +106,8 @@ impl Tap {
             span: self.span,
             rests: !self.retired && !self.broken && self.until.is_some_and(ended_before),
             replayed: None,
+            busy: Default::default(),
+            busy_revision: 0,
         }
     }
 }

@@ -123,6 +123,11 @@ impl ClockGuard {
         self.feed.busy_sources()
     }
 
+    /// See [`FeedBuilder::forget_dark_sources`].
+    pub fn forget_dark_sources(&mut self) {
+        self.feed.forget_dark_sources(self.reached);
+    }
+
     /// See [`FeedBuilder::first_frames`].
     pub fn first_frames(&self) -> impl Iterator<Item = (TrafficSource, CaptureTime)> {
         self.feed.first_frames()
@@ -162,6 +167,11 @@ impl ClockGuard {
     #[inline]
     pub fn push(&mut self, frame: &Frame, restamped: bool) {
         self.feed_for(frame.time).push(frame, restamped);
+    }
+
+    /// See [`FeedBuilder::push_from`].
+    pub fn push_from(&mut self, frame: &Frame, notes: FrameNotes, interface: Option<u32>) {
+        self.feed_for(frame.time).push_from(frame, notes, interface);
     }
 
     #[inline]

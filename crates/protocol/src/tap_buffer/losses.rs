@@ -154,7 +154,6 @@ mod tests {
                     took_over: false,
                     has_predecessor: false,
                     given_up: CaptureTime::ZERO,
-                    was_dark: false,
                     from: CaptureTime::ZERO,
                     until,
                     nodes,

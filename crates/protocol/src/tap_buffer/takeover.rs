@@ -74,11 +74,13 @@ impl TapBuffer {
         self.tally = self.hello.live.then_some(tally);
         self.seam.iter_mut().for_each(|seam| seam.add_own(tally));
         self.mark_mismatches();
-        let Some(hold) = &mut self.hold else { return };
-        hold.handle_batch(batch);
-        if self.was_busy && batch.from < self.first_frame {
-            hold.handle_lack(batch.to);
-        }
+        self.hold.iter_mut().for_each(|hold| hold.handle_batch(batch));
+        self.note_lacking_sources();
+    }
+
+    pub(super) fn note_lacking_sources(&mut self) {
+        let until = self.lacks_sources_until();
+        self.hold.iter_mut().for_each(|hold| hold.handle_lack(until));
     }
 
     /// A successor makes room by giving up its oldest steps, in all shards alike. Most likely they were committed long

@@ -3,6 +3,7 @@
 //! It begins at frames, and tries every kind of source, fault and background on every path through the feed.
 
 mod frames;
+mod restarts;
 
 use std::ops::Range;
 use std::sync::Once;
@@ -19,7 +20,7 @@ const ROUTER: u8 = 1;
 const HOST: u8 = 7;
 
 /// How the traffic comes, and from how many senders. The last sender is the one that fails.
-const MIRRORS: [(&str, Wrap, u8); 9] = [
+const MIRRORS: [(&str, Wrap, u8); 11] = [
     ("port", PLAIN, 1),
     ("GRE", PLAIN_GRE, 1),
     ("VXLAN", VXLAN, 1),
@@ -28,6 +29,8 @@ const MIRRORS: [(&str, Wrap, u8); 9] = [
     ("two ERSPAN I", ERSPAN_I, 2),
     ("two ERSPAN II", ERSPAN_II, 2),
     ("two sessions", ERSPAN_SESSIONS, 2),
+    ("two VXLAN", VXLAN, 2),
+    ("two GRE", PLAIN_GRE, 2),
     ("two TZSP", TZSP, 2),
 ];
 

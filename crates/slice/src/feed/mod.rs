@@ -84,6 +84,11 @@ impl FeedBuilder {
         self.sources.busy(self.batcher.open_step().sorter.activity())
     }
 
+    /// Stops expecting the sources that are dark at this time.
+    pub fn forget_dark_sources(&mut self, now: CaptureTime) {
+        self.sources.forget_dark(now, self.batcher.open_step().sorter.activity());
+    }
+
     /// For each source, the time of the first frame that showed it to work.
     pub fn first_frames(&self) -> impl Iterator<Item = (TrafficSource, CaptureTime)> {
         self.sources.spans().map(|(source, span)| (source, span.start))
@@ -221,7 +226,7 @@ impl<C: Cutter> FeedBuilder<C> {
         data: &[u8],
         each: &mut impl FnMut(&Parsed, CaptureTime),
     ) {
-        let outcome = self.take(&Frame { time, link_type, wire_len, data }, FrameNotes::default());
+        let outcome = self.take(&Frame { time, link_type, wire_len, data }, FrameNotes::default(), None);
         if outcome.is_ok() {
             each(self.batcher.next_place(), time);
         }
@@ -230,7 +235,12 @@ impl<C: Cutter> FeedBuilder<C> {
 
     /// Takes any frame. If offload has merged it, each of its segments counts as a frame of its own.
     pub fn push_noted(&mut self, frame: &Frame, notes: FrameNotes) {
-        let outcome = self.take(frame, notes);
+        self.push_from(frame, notes, None)
+    }
+
+    /// The same, and it names the frame's `interface` if the tap has several.
+    pub fn push_from(&mut self, frame: &Frame, notes: FrameNotes, interface: Option<u32>) {
+        let outcome = self.take(frame, notes, interface);
         let (Ok(()), Some(segment_len)) = (outcome, notes.segment_len) else {
             return self.pass_on(frame.time, outcome);
         };
@@ -249,7 +259,7 @@ impl<C: Cutter> FeedBuilder<C> {
     /// Parses and counts a frame, and declares the darkness that it shows. Its packet is left in the batcher's next
     /// place, since copying a packet that has just been parsed stalls the CPU for as long as the parsing took.
     #[inline(always)]
-    fn take(&mut self, frame: &Frame, notes: FrameNotes) -> Result<(), Skip> {
+    fn take(&mut self, frame: &Frame, notes: FrameNotes, interface: Option<u32>) -> Result<(), Skip> {
         let time = frame.time;
         self.release_due(time);
         let packet = self.batcher.next_place();
@@ -258,6 +268,9 @@ impl<C: Cutter> FeedBuilder<C> {
         let plain = if is_hosts { TrafficSource::Host } else { TrafficSource::Port };
         let source = self.parser.way().source().unwrap_or(plain);
         let vouches = self.sources.handle_frame(*frame, source, outcome.map(|()| &*packet));
+        if let Some(number) = interface.filter(|_| vouches) {
+            self.sources.vouch(TrafficSource::Interface(number), time, outcome.ok().map(|()| &*packet), true);
+        }
         match outcome {
             Ok(()) => {
                 self.counters.packets += 1;

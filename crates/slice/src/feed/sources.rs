@@ -4,6 +4,7 @@
 //! is not busy vouches by the clock. The tap vouches for a time once all its sources do.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::ops::Range;
 
 use crosstap_packet::{Frame, Parsed, Skip, Stations, TrafficSource};
@@ -23,12 +24,13 @@ pub(super) struct Sources {
     port: Watch,
     last_port_packet: CaptureTime,
     others: BTreeMap<TrafficSource, Box<(Watch, Activity)>>,
-    /// The port has been busy, so the host's own traffic is not what the tap is there for.
+    /// Another source has been busy, so the host's own traffic is not what the tap is there for.
     has_mirror: bool,
     /// The last tunnelled packet came in a tunnel that may be traffic on the mirrored link.
     tunnels_may_be_traffic: bool,
     /// The sources that have had no packet since an unreadable frame, and until when their other frames show nothing.
     unreadable: BTreeMap<TrafficSource, CaptureTime>,
+    destinations: Destinations,
     were_busy: BTreeSet<TrafficSource>,
     /// When the sources other than the port were last looked at, and what they said.
     review: (CaptureTime, Verdict),
@@ -38,6 +40,15 @@ pub(super) struct Sources {
     pub may_have_hosts_frames: bool,
     /// The darkness that has been found. The caller drains it.
     pub gaps: Vec<Range<CaptureTime>>,
+}
+
+/// Where the tunnels have led that may carry a mirror without being made for it. Mirrors all end at the tap, and traffic
+/// on a link does not.
+#[derive(Clone, Copy, PartialEq)]
+enum Destinations {
+    None,
+    One(IpAddr),
+    Several,
 }
 
 #[derive(Clone, Copy)]
@@ -56,6 +67,7 @@ impl Sources {
             has_mirror: false,
             tunnels_may_be_traffic: false,
             unreadable: BTreeMap::new(),
+            destinations: Destinations::None,
             were_busy: BTreeSet::new(),
             review: (CaptureTime::ZERO, Verdict::SOUND),
             stations: Stations::default(),
@@ -89,7 +101,8 @@ impl Sources {
         if !matches!(source, TrafficSource::Port | TrafficSource::Host) {
             let is_mirror = source != TrafficSource::Tunnels;
             self.vouch(TrafficSource::Tunnels, time, packet, true);
-            if is_mirror {
+            self.vouch(TrafficSource::Host, time, packet, false);
+            if let Some(source) = if is_mirror { Some(source) } else { self.possible_mirror(&frame) } {
                 self.vouch(source, time, packet, self.others.len() < MAX_MIRRORS);
             }
             if packet.is_some() {
@@ -99,7 +112,11 @@ impl Sources {
         }
         // A control frame shows that a link which carried tunnels is only drained.
         if packet.is_none() && self.tunnels_may_be_traffic && !frame.may_be_hosts_talk() {
-            self.vouch(TrafficSource::Tunnels, time, None, false);
+            for (source, other) in &mut self.others {
+                if matches!(source, TrafficSource::Tunnels | TrafficSource::Tunnel { .. }) {
+                    self.gaps.extend(other.0.handle_frame(time, false, &other.1));
+                }
+            }
         }
         if packet.is_none() && self.may_have_hosts_frames && frame.may_be_hosts_own(&self.stations) {
             return false;
@@ -109,7 +126,28 @@ impl Sources {
         !is_hosts
     }
 
-    fn vouch(&mut self, source: TrafficSource, time: CaptureTime, packet: Option<&Parsed>, may_add: bool) {
+    fn possible_mirror(&mut self, frame: &Frame) -> Option<TrafficSource> {
+        if self.destinations == Destinations::Several {
+            return None;
+        }
+        let [sender, destination] = frame.ends_of_possible_mirror()?;
+        if [Destinations::None, Destinations::One(destination)].contains(&self.destinations) {
+            self.destinations = Destinations::One(destination);
+            return Some(TrafficSource::Tunnel { sender });
+        }
+        self.destinations = Destinations::Several;
+        self.others.retain(|source, _| !matches!(source, TrafficSource::Tunnel { .. }));
+        None
+    }
+
+    /// Takes a frame of a source other than the port. Unless it `may_add`, only a known source is heeded.
+    pub fn vouch(
+        &mut self,
+        source: TrafficSource,
+        time: CaptureTime,
+        packet: Option<&Parsed>,
+        may_add: bool,
+    ) {
         let new = || Box::new((Watch::new(self.were_busy.contains(&source)), Activity::default()));
         let found = if may_add {
             Some(self.others.entry(source).or_insert_with(new))
@@ -163,7 +201,8 @@ impl Sources {
     ) -> bool {
         let (first, last) = stretch.span.clone().into_inner();
         let (has_packets, has_others) = (packets.len() > 0, packets.len() < stretch.frames.len());
-        if !stretch.is_routine(self.routine()) {
+        let needs_senders = stretch.is_tunnelled && matches!(self.destinations, Destinations::One(_));
+        if needs_senders || !stretch.is_routine(self.routine()) {
             return false;
         }
         if stretch.is_tunnelled {
@@ -203,7 +242,9 @@ impl Sources {
     #[inline(never)]
     pub fn at(&mut self, now: CaptureTime, activity: &Activity) -> Verdict {
         let (activity, mut others) = (self.port_activity(activity), Verdict::SOUND);
-        self.has_mirror |= self.port.is_busy(activity);
+        let tunnels = self.others.get_mut(&TrafficSource::Tunnels);
+        self.has_mirror |=
+            self.port.is_busy(activity) || tunnels.is_some_and(|tunnels| tunnels.0.is_busy(&tunnels.1));
         for (&source, other) in &mut self.others {
             if source != TrafficSource::Host || !self.has_mirror {
                 others = others.and(other.0.at(now, &other.1), &mut self.gaps);
@@ -230,6 +271,14 @@ impl Sources {
             self.were_busy = sources.clone();
             self.port.set_was_busy(sources.contains(&TrafficSource::Port));
             self.others.iter_mut().for_each(|(source, other)| other.0.set_was_busy(sources.contains(source)));
+        }
+    }
+
+    /// Takes the sources that are dark at this time for ones that never were busy.
+    pub fn forget_dark(&mut self, now: CaptureTime, activity: &Activity) {
+        self.others.retain(|_, other| other.0.at(now, &other.1).1.is_none());
+        if self.port.at(now, self.port_activity(activity)).1.is_some() {
+            self.port = Watch::new(false);
         }
     }
 

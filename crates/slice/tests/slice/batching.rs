@@ -335,8 +335,7 @@ fn a_feed_is_lossy_where_it_was_dark_and_where_a_frame_was_truncated() {
 
 /// A tunnel that has ended looks like one that brought the mirror and has failed.
 #[test]
-#[should_panic(expected = "the tap is still dark")]
-fn a_busy_tunnel_that_ends_for_good_does_not_keep_its_tap_dark() {
+fn a_busy_tunnel_that_ends_for_good_keeps_its_tap_dark_until_it_is_forgotten() {
     let mut feed = FeedBuilder::new(Sharding::new([0; 16], 4), SECOND);
     feed.set_tunnel_depth(1);
     let (tunnelled_ms, plain_ms) = (10_000..15_000u64, 15_000..3_600_000);
@@ -349,5 +348,8 @@ fn a_busy_tunnel_that_ends_for_good_does_not_keep_its_tap_dark() {
         feed.push(&Frame { time, link_type: link_type::RAW, wire_len, data }, false);
     }
     assert_eq!(feed.counters().skipped.total(), 0);
-    assert!(!feed.advance(CaptureTime::from_millis(plain_ms.end)), "the tap is still dark");
+    let end = CaptureTime::from_millis(plain_ms.end);
+    assert!(feed.advance(end));
+    feed.forget_dark_sources(end);
+    assert!(!feed.advance(end), "the tap is still dark");
 }

@@ -235,11 +235,16 @@ fn a_busy_pipes_batches_leave_at_once_and_its_silence_is_not_waited_out() {
     assert_eq!((tap.gaps_ms(), tap.heartbeat().is_dark), (vec![(30_000, 34_000)], true));
 }
 
+/// The second interface is not busy, so its silence alone is no darkness.
+fn busy_and_light(tap: &mut Tap, ms: u64) {
+    (0..=u32::from(ms.is_multiple_of(500))).for_each(|interface| tap.frame(interface, ms));
+}
+
 #[test]
 fn the_slowest_interface_sets_the_watermark_and_its_silence_or_slow_clock_is_a_gap() {
     for last_ms in [0, 10_000] {
         let mut tap = Tap::start(2);
-        tap.run(last_ms, |tap, ms| (0..2).for_each(|interface| tap.frame(interface, ms)));
+        tap.run(last_ms, busy_and_light);
         tap.flow(last_ms + 18_000, 20, 0);
         assert_eq!(tap.batches().last().map_or(0, |batch| batch.1), last_ms);
         tap.flow(40_000, 20, 0);
@@ -254,14 +259,86 @@ fn the_slowest_interface_sets_the_watermark_and_its_silence_or_slow_clock_is_a_g
 }
 
 #[test]
+fn interfaces_whose_frames_come_in_runs_are_merged_without_a_gap() {
+    let mut tap = Tap::start(2);
+    tap.run(21_000, |tap, ms| {
+        for interface in (0..2).filter(|_| ms.is_multiple_of(240)) {
+            for stamp_ms in (ms - 240..ms).step_by(10) {
+                // The reader has taken the second run for a step of the clock.
+                let (data, is_late) = (syn(stamp_ms), interface == 1);
+                let frame = stamped(if is_late { ms - 10 } else { stamp_ms }, &data);
+                let repair = Repair { restamped: is_late, after_gap: is_late, ..Repair::default() };
+                let stamp = Some(stamped(stamp_ms, &data).time);
+                tap.pipe.handle_frame(&frame, repair, FrameOrigin { interface, stamp });
+            }
+        }
+    });
+    assert_eq!(tap.batches(), Vec::from_iter((0..10).map(|at| (2000 * at, 2000 * at + 2000, false, 400))));
+}
+
+#[test]
+fn a_busy_interface_that_falls_silent_beside_another_is_a_gap() {
+    let mut tap = Tap::start(2);
+    let both = |tap: &mut Tap, ms| (0..2).for_each(|interface| tap.frame(interface, ms));
+    tap.run(11_000, both);
+    tap.flow(17_000, 20, 0);
+    tap.run(30_000, both);
+    assert_eq!(tap.gaps_ms(), [(10_000, 18_000)]);
+}
+
+#[test]
+fn the_time_before_a_tool_has_begun_anew_is_a_gap() {
+    for (restarts, gaps_ms) in [(false, vec![]), (true, vec![(10_000, 16_000)])] {
+        let mut tap = Tap::start(1);
+        tap.flow(10_000, 2500, 0);
+        tap.rest(15_000);
+        restarts.then(|| tap.notice(Notice::NewCapture));
+        tap.flow(30_000, 2500, 0);
+        assert_eq!(tap.gaps_ms(), gaps_ms);
+    }
+}
+
+/// The mirror fails after 11 s, and the capturing host's own TCP goes on.
+fn gaps_beside_hosts_tcp(known_addresses: Vec<[u8; 6]>) -> Vec<(u64, u64)> {
+    let mut tap = Tap::start(1);
+    tap.pipe.host = HostAddresses::of(known_addresses);
+    tap.flow(11_000, 20, 0);
+    tap.run(21_000, |tap, ms| {
+        let data = [&[2; 6][..], &[4; 6], &[8, 0], &syn(22)].concat();
+        let frame = Frame { link_type: link_type::ETHERNET, wire_len: 54, ..stamped(ms, &data) };
+        tap.pipe.handle_frame(
+            &frame,
+            Repair::default(),
+            FrameOrigin { interface: 0, stamp: Some(frame.time) },
+        );
+    });
+    tap.gaps_ms()
+}
+
+#[test]
+fn this_hosts_tcp_hides_no_dark_mirror() {
+    assert_eq!(gaps_beside_hosts_tcp(vec![[4; 6]]), [(10_000, 20_000)]);
+}
+
+/// Ethernet does not say which frames are the capturing host's, and the agent knows only its own host's addresses.
+#[test]
+#[should_panic(expected = "the host's TCP passes for the mirror's")]
+fn the_tcp_of_another_host_that_runs_the_tool_hides_no_dark_mirror() {
+    assert_eq!(
+        gaps_beside_hosts_tcp(Vec::new()),
+        [(10_000, 20_000)],
+        "the host's TCP passes for the mirror's"
+    );
+}
+
+#[test]
 fn a_frames_drop_count_reaches_back_to_its_own_interfaces_last_frame() {
     for (dropped, gaps_ms) in [(None, vec![]), (Some(7), vec![(10_000, 22_000)])] {
         let mut tap = Tap::start(2);
-        let both = |tap: &mut Tap, ms| (0..2).for_each(|interface| tap.frame(interface, ms));
-        tap.run(10_000, both);
+        tap.run(10_000, busy_and_light);
         tap.flow(21_000, 20, 0);
         dropped.into_iter().for_each(|frames| tap.notice(Notice::DropsBeforeFrame(frames)));
-        tap.run(30_000, both);
+        tap.run(30_000, busy_and_light);
         assert_eq!((tap.watermark_ms(), tap.gaps_ms()), (30_000, gaps_ms));
     }
 }

@@ -158,6 +158,8 @@ impl Tap {
             span: None,
             rests: false,
             replayed: None,
+            busy: Default::default(),
+            busy_revision: 0,
         }
     }
 }

@@ -2,10 +2,12 @@ mod takeovers;
 mod turns;
 
 use bytes::Bytes;
+use crosstap_packet::TrafficSource;
 use crosstap_slice::{Batch, Slice};
 
 use super::{AckStatus, Capacity, TapBuffer};
 use crate::ids::ShardId;
+use crate::messages::BusySources;
 use crate::messages::{Hello, NodeAddress, ShardAck, ToNode, ToTap};
 use crate::messages::{MAX_FEED_FRAME_BYTES, Part};
 use crate::spans::Spans;
@@ -27,7 +29,6 @@ fn the_default_buffer_outlasts_the_longest_max_lag_that_it_has_heard_of_at_40_gb
                     took_over: false,
                     has_predecessor: false,
                     given_up: CaptureTime::ZERO,
-                    was_dark: false,
                     from: CaptureTime::ZERO,
                     until: None,
                     nodes: Vec::new(),
@@ -57,7 +58,6 @@ fn welcome(took_over: bool) -> ToTap {
         took_over,
         has_predecessor: took_over,
         given_up: CaptureTime::ZERO,
-        was_dark: false,
         from: CaptureTime::ZERO,
         until: None,
         nodes: Vec::new(),
@@ -317,7 +317,6 @@ fn on_a_new_link_and_after_a_stall_a_tap_tells_where_it_stands_before_it_sends_b
                 took_over: false,
                 has_predecessor: false,
                 given_up: CaptureTime::ZERO,
-                was_dark: false,
                 from: CaptureTime::ZERO,
                 until: None,
                 nodes: Vec::new(),
@@ -343,26 +342,28 @@ fn on_a_new_link_and_after_a_stall_a_tap_tells_where_it_stands_before_it_sends_b
 #[test]
 fn a_new_agent_of_a_dark_tap_has_a_gap_until_its_first_frame() {
     // Who knows of the darkness, whether there was an agent before, and the second in which the gap ends.
-    for (agent, node, took_over, until_s) in
-        [(true, false, true, 6), (false, true, true, 6), (false, false, true, 1), (true, false, false, 0)]
-    {
+    for (agent, node, took_over, until_s) in [
+        (true, false, true, 6),
+        (false, true, true, 6),
+        (false, false, true, 1),
+        (false, true, false, 6),
+        (false, false, false, 0),
+    ] {
         for welcomed_after_s in [0, 3, 7] {
             let buffer = &mut tap(true);
-            (buffer.was_busy, buffer.first_frame) = (agent, CaptureTime::MAX);
+            agent.then(|| buffer.expected.recall_busy_mark());
+            buffer.expected.handle_seen([], [].into());
             buffer.handle_connected(0);
             for second in 0..8 {
                 if second == 5 {
-                    buffer.first_frame = at(5) + 7 * MICROSECOND;
+                    buffer.expected.handle_seen([(TrafficSource::Port, at(5) + 7 * MICROSECOND)], [].into());
                 }
                 let (from, to) = (at(second), at(second + 1));
                 buffer.push(Batch { from, to, lossy: false, ..Batch::default() }, SteadyTime::ZERO);
                 if second == welcomed_after_s {
-                    let mut message = welcome(took_over);
-                    if let ToTap::Welcome { was_dark, .. } = &mut message {
-                        *was_dark = node;
-                    }
-                    buffer.hear(0, message);
-                    assert_eq!(buffer.awaits_first_frame(), until_s == 6 && second < 5);
+                    node.then(|| buffer.hear(0, busy(&[TrafficSource::Port], 0, 1)));
+                    buffer.hear(0, welcome(took_over));
+                    assert_eq!(buffer.expected.awaits_frame(), until_s == 6 && second < 5);
                 }
             }
             buffer.hear(0, ack(1, 0, Spans::default()));
@@ -373,23 +374,30 @@ fn a_new_agent_of_a_dark_tap_has_a_gap_until_its_first_frame() {
     }
 }
 
+fn busy(sources: &[TrafficSource], forgotten: u32, revision: u64) -> ToTap {
+    ToTap::Busy { busy: BusySources { sources: sources.iter().copied().collect(), forgotten }, revision }
+}
+
 #[test]
-fn a_node_that_returns_long_after_most_have_answered_does_not_bring_back_old_darkness() {
-    for (answered, late_s, is_heeded) in [(2, 3, true), (1, 60, true), (2, 60, false)] {
-        let hello = Hello { feed: 1, live: true, shards: 1, step: SECOND, span: None };
-        let nodes = ["a", "b", "c"].map(|name| NodeAddress { name: name.into(), address: name.into() });
-        let buffer = &mut TapBuffer::new(hello, nodes.into(), Capacity::fixed(1 << 30));
-        buffer.first_frame = CaptureTime::MAX;
-        (0..3).for_each(|node| buffer.handle_connected(node));
-        (0..answered).for_each(|node| buffer.hear(node, welcome(true)));
-        (0..late_s).for_each(|second| push(buffer, 1000 + second));
-        let mut message = welcome(true);
-        if let ToTap::Welcome { was_dark, .. } = &mut message {
-            *was_dark = true;
-        }
-        buffer.hear(2, message);
-        assert_eq!(buffer.awaits_first_frame(), is_heeded, "{late_s} s after {answered} nodes");
-    }
+fn a_node_with_an_older_state_brings_back_no_old_darkness_and_the_operator_ends_any() {
+    let buffer = &mut tap(true);
+    buffer.expected.handle_seen([], [].into());
+    (0..2).for_each(|node| buffer.handle_connected(node));
+    let reported =
+        |buffer: &TapBuffer| buffer.expected.for_heartbeat().map(|busy| Vec::from_iter(busy.sources));
+    buffer.hear(0, busy(&[TrafficSource::Tunnels], 3, 9));
+    buffer.hear(1, busy(&[TrafficSource::Port], 2, 7));
+    buffer.hear(0, welcome(true));
+    buffer.hear(1, busy(&[TrafficSource::Port], 2, 7));
+    assert_eq!(
+        (buffer.expected.poll_forget(), reported(buffer)),
+        (false, Some(vec![TrafficSource::Tunnels]))
+    );
+    buffer.hear(1, busy(&[], 4, 10));
+    assert_eq!(
+        (reported(buffer), buffer.expected.poll_forget(), reported(buffer)),
+        (None, true, Some(vec![]))
+    );
 }
 
 #[test]
@@ -402,7 +410,6 @@ fn a_node_with_an_older_state_does_not_undo_a_move() {
             took_over: false,
             has_predecessor: false,
             given_up: CaptureTime::ZERO,
-            was_dark: false,
             from: CaptureTime::ZERO,
             until: None,
             nodes,

@@ -70,7 +70,8 @@ fn a_tap_is_vacant_only_if_no_node_in_reach_counts_on_its_agent() {
 fn losses_and_darkness_put_a_takeover_off_but_not_for_ever() {
     for is_dark in [false, true] {
         let buffer = &mut successor();
-        (buffer.was_busy, buffer.first_frame) = (is_dark, CaptureTime::MAX);
+        buffer.expected.handle_seen([], [].into());
+        is_dark.then(|| buffer.hear(0, busy(&[TrafficSource::Port], 0, 1)));
         let batch = Batch { from: at(14), to: at(90), lossy: !is_dark, ..Batch::default() };
         buffer.push(batch, SteadyTime::ZERO);
         assert!(!may_take_over_after(buffer, 0, running(71)) && may_take_over_after(buffer, 0, running(72)));

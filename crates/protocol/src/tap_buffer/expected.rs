@@ -1,0 +1,93 @@
+//! The sources that were busy before this agent began. The time until each has shown it a frame is a gap.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use crosstap_packet::TrafficSource;
+use crosstap_timing::CaptureTime;
+
+use crate::messages::BusySources;
+
+#[derive(Default)]
+pub struct ExpectedSources {
+    inherited: BusySources,
+    revision: u64,
+    /// The feed is registered, so what the cluster notes from now on is this agent's own word.
+    is_registered: bool,
+    /// The operator has forgotten sources, and the driver has yet to hear of it.
+    must_forget: bool,
+    /// `None` if the driver does not watch for darkness.
+    seen: Option<SeenSources>,
+}
+
+struct SeenSources {
+    first_frames: BTreeMap<TrafficSource, CaptureTime>,
+    busy: BTreeSet<TrafficSource>,
+}
+
+impl ExpectedSources {
+    /// An agent of an earlier release has left a note on this host that the tap was busy.
+    pub fn recall_busy_mark(&mut self) {
+        self.inherited.sources.insert(TrafficSource::Any);
+    }
+
+    /// A driver that watches for darkness calls this at its start, and before it pushes.
+    pub fn handle_seen(
+        &mut self,
+        first_frames: impl IntoIterator<Item = (TrafficSource, CaptureTime)>,
+        busy: BTreeSet<TrafficSource>,
+    ) {
+        let mut first_frames = BTreeMap::from_iter(first_frames);
+        first_frames.extend(first_frames.values().min().map(|&first| (TrafficSource::Any, first)));
+        self.seen = Some(SeenSources { first_frames, busy });
+    }
+
+    pub fn inherited(&self) -> &BTreeSet<TrafficSource> {
+        &self.inherited.sources
+    }
+
+    /// Whether the driver is to forget its dark sources now, before it calls [`handle_seen`](Self::handle_seen).
+    pub fn poll_forget(&mut self) -> bool {
+        std::mem::take(&mut self.must_forget)
+    }
+
+    pub fn awaits_frame(&self) -> bool {
+        self.lacks_until() == CaptureTime::MAX
+    }
+
+    /// When the last of the inherited sources showed its first frame.
+    pub(super) fn lacks_until(&self) -> CaptureTime {
+        self.inherited
+            .sources
+            .iter()
+            .map(|source| self.first_frame(source))
+            .max()
+            .unwrap_or(CaptureTime::ZERO)
+    }
+
+    fn first_frame(&self, source: &TrafficSource) -> CaptureTime {
+        let Some(seen) = &self.seen else { return CaptureTime::ZERO };
+        seen.first_frames.get(source).copied().unwrap_or(CaptureTime::MAX)
+    }
+
+    pub(super) fn handle_busy(&mut self, busy: BusySources, revision: u64) {
+        if self.is_registered {
+            if busy.forgotten > self.inherited.forgotten {
+                (self.inherited, self.must_forget) = (BusySources { sources: BTreeSet::new(), ..busy }, true);
+            }
+        } else if revision == 0 && self.revision == 0 {
+            self.inherited.sources.extend(busy.sources);
+        } else if revision > self.revision {
+            (self.inherited, self.revision) = (busy, revision);
+        }
+    }
+
+    pub(super) fn handle_welcome(&mut self) {
+        self.is_registered = true;
+    }
+
+    pub(super) fn for_heartbeat(&self) -> Option<BusySources> {
+        let seen = self.seen.as_ref().filter(|_| self.is_registered && !self.must_forget)?;
+        let awaited = self.inherited.sources.iter().filter(|source| !seen.first_frames.contains_key(source));
+        Some(BusySources { sources: awaited.chain(&seen.busy).copied().collect(), ..self.inherited })
+    }
+}

@@ -1,0 +1,89 @@
+//! The same holds if the tap gets a new agent, which knows only what the cluster has noted.
+
+use crosstap_protocol::ids::ShardId;
+use crosstap_protocol::messages::{BusySources, Hello, NodeAddress, ShardAck, ToNode, ToTap};
+use crosstap_protocol::tap_buffer::{Capacity, TapBuffer};
+use crosstap_protocol::turn::Turn;
+use crosstap_timing::SteadyTime;
+
+use super::*;
+
+/// Runs an agent for this time. Returns the gaps that it sends, and the busy sources of its last heartbeat.
+fn run_agent(
+    case: Case,
+    frames: &[Captured],
+    span_ms: Range<u64>,
+    mut busy: BusySources,
+) -> (Vec<Range<CaptureTime>>, BusySources) {
+    let (mut feed, now) = (case.feed(), SteadyTime::ZERO);
+    let hello = Hello { feed: 1, live: true, shards: 1, step: STEP, span: None };
+    let node = NodeAddress { name: "n".into(), address: "n".into() };
+    let mut buffer = TapBuffer::new(hello, vec![node.clone()], Capacity::fixed(1 << 30));
+    buffer.handle_connected(0);
+    let welcome = ToTap::Welcome {
+        took_over: span_ms.start > 0,
+        has_predecessor: span_ms.start > 0,
+        from: CaptureTime::ZERO,
+        given_up: CaptureTime::ZERO,
+        until: None,
+        nodes: vec![node],
+        version: 0,
+        max_lag: Micros::ZERO,
+    };
+    let ack = ShardAck {
+        shard: ShardId(0),
+        assigned_version: 1,
+        committed: CaptureTime::ZERO,
+        refused: Default::default(),
+        tier: Default::default(),
+    };
+    for message in [ToTap::Busy { busy: busy.clone(), revision: 1 }, welcome, ToTap::ShardAcks(vec![ack])] {
+        buffer.handle_message(0, message, now);
+    }
+    feed.advance(at(span_ms.start));
+    for from_ms in span_ms.step_by(100) {
+        feed.set_were_busy(buffer.expected.inherited());
+        let batches = case.play(&mut feed, frames, from_ms..from_ms + 100);
+        let sources = feed.busy_sources();
+        buffer.expected.handle_seen(feed.first_frames(), sources);
+        batches.into_iter().for_each(|batch| buffer.push(batch, now));
+    }
+    let mut gaps = Vec::new();
+    while let Some(message) = buffer.poll_transmit(0, now) {
+        match message {
+            ToNode::Heartbeat(beat) => busy = beat.busy.unwrap(),
+            ToNode::Ask(ask) => buffer.handle_message(
+                0,
+                ToTap::Turn { turn: Turn::new(ask.step_bytes), waited: Micros::ZERO },
+                now,
+            ),
+            ToNode::Data(data) => {
+                gaps.extend(data.parts[0].gaps.missed.within(CaptureTime::ZERO..CaptureTime::MAX))
+            }
+            _ => {}
+        }
+    }
+    (gaps, busy)
+}
+
+#[test]
+fn a_new_agent_goes_on_with_the_gap_of_a_source_that_was_busy_or_dark() {
+    for case in Case::all().filter(|case| case.input != Input::File) {
+        for (restart_ms, faulty_ms) in [
+            (6000, 6000..15_000),
+            (7000, 6000..END_MS),
+            (11_000, 6000..15_000),
+            (6000, 7000..15_000),
+            (6000, 0..0),
+        ] {
+            let frames = case.capture(Fault::Absent, &faulty_ms);
+            let (earlier, busy) = run_agent(case, &frames, 0..restart_ms, BusySources::default());
+            let (later, _) = run_agent(case, &frames, restart_ms..END_MS, busy);
+            // The shards had the first agent's batches up to here.
+            let had = at(if faulty_ms.is_empty() { restart_ms } else { restart_ms.min(faulty_ms.start) });
+            let gaps =
+                Vec::from_iter(later.into_iter().map(|gap| gap.start.max(had)..gap.end).chain(earlier));
+            case.assert_gaps(&gaps, &faulty_ms, restart_ms);
+        }
+    }
+}
