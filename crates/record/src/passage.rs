@@ -49,6 +49,10 @@ pub struct Passage {
     /// One packet's time from tap to tap, each by its own clock.
     pub delay_us: Option<i32>,
     pub fate: Fate,
+    /// Bit n is set if no packet crossed in second n of the booking period, whatever its fate says.
+    pub idle_seconds: u16,
+    /// From when to when the direction was stopped, if it has got through again since the last booking.
+    pub ended_stall: Option<(CaptureTime, CaptureTime)>,
     /// When a packet entered that the downstream tap has not shown, and that has arrived all the same.
     pub unseen: Option<CaptureTime>,
     /// Bytes that arrived and that another tap showed, but the upstream tap did not, and the same for the downstream
@@ -81,6 +85,12 @@ impl Passage {
 
     pub fn is_stopped(&self) -> bool {
         matches!(self.fate, Fate::Stopped { .. })
+    }
+
+    /// When a stall began that no earlier booking has told of.
+    pub fn new_stop(&self) -> Option<CaptureTime> {
+        let ongoing = if let Fate::Stopped { since } = self.fate { Some(since) } else { None };
+        self.ended_stall.map(|(since, _)| since).or(ongoing).filter(|_| self.stalled.is_none())
     }
 
     /// Whether a stall caused the loss. The sender's retries prove such a loss, so it counts even while a tap

@@ -221,7 +221,11 @@ impl Watch {
             silence.bypassed_directions += u64::from(directions);
         }
         let bypassed_now = u64::from(link.bypassed[(now.since_zero() % MINUTE / BOOKING_PERIOD) as usize]);
-        let bypassed = silence.bypassed_directions + bypassed_now;
+        // Older summaries do not say in which second of their period the directions began to go round.
+        let period = now.floor(BOOKING_PERIOD).since_zero() % MINUTE / SECOND;
+        let first_round = link.unseen.range(period as u8..(period + BOOKING_PERIOD.as_secs()) as u8).next();
+        let has_begun = first_round.is_none_or(|(&first, _)| u64::from(first) <= second);
+        let bypassed = silence.bypassed_directions + if has_begun { bypassed_now } else { 0 };
         if now + SECOND == now.floor(BOOKING_PERIOD) + BOOKING_PERIOD {
             silence.bypassed_directions = bypassed;
         }

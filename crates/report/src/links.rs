@@ -35,8 +35,8 @@ impl<'a> View<'a> {
     }
 
     /// How many entered a link, where `counts` gives a row's number of them, and how many of those are guessed. Where
-    /// nothing else says which way a direction went, it is booked in the order of the taps' clocks. A negative delay shows
-    /// that those have the order wrong.
+    /// nothing else says which way a direction went, it is booked in the order of the taps' clocks. That is right only if
+    /// they give the opposite way a positive delay too.
     fn entered(
         self,
         (up, down): RowKey,
@@ -44,13 +44,18 @@ impl<'a> View<'a> {
         counts: fn(&LinkStats) -> [Count; 2],
     ) -> Option<u64> {
         let all = |link| counts(link)[0].get();
-        let Some(opposite) = self.summary.tables.links.get((down, up)) else { return Some(all(link)) };
-        // Those of `to` that are booked on `from`. They cannot be told from any that `from` has of its own.
-        let misplaced = |from, to: &'_ LinkStats| {
-            let guessed = if to.delay_us.sum.0 < 0 { counts(from)[1].get() } else { 0 };
-            match guessed == all(from) {
-                true => Some(guessed),
-                false => (!is_much(guessed, all(from).min(counts(to)[0].get()))).then_some(0),
+        let none = LinkStats::default();
+        let opposite = self.summary.tables.links.get((down, up)).unwrap_or(&none);
+        // Those of `to` that are booked on `from`. Only their delays tell them from any that `from` has of its own.
+        let misplaced = |from: &LinkStats, to: &LinkStats| {
+            let [booked, guessed] = counts(from).map(Count::get);
+            let sole_delay =
+                from.delay_extremes_us.filter(|(min, max)| min == max).map(|(min, _)| i64::from(min));
+            match delay_mean_us(to) {
+                Some(0..) => Some(0),
+                Some(delay) if sole_delay == Some(-delay) => Some(guessed),
+                None if sole_delay.is_some() && guessed < booked => Some(0),
+                _ => (!is_much(guessed, all(link))).then_some(0),
             }
         };
         Some(all(link) + misplaced(opposite, link)? - misplaced(link, opposite)?)

@@ -67,10 +67,12 @@ pub struct Bound {
     /// The latest time that it takes.
     pub last: CaptureTime,
     pub packets: usize,
+    /// Whether to stop at a packet that a dormant connection may have a better claim to.
+    pub heeds_dormant: bool,
 }
 
 impl Bound {
-    pub const NONE: Bound = Bound { last: CaptureTime::MAX, packets: usize::MAX };
+    pub const NONE: Bound = Bound { last: CaptureTime::MAX, packets: usize::MAX, heeds_dormant: false };
 
     #[inline(always)]
     pub fn is_timely(self, segment: &Segment) -> bool {

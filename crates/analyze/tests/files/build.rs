@@ -162,14 +162,17 @@ impl PcapNg {
     }
 
     pub fn frame(&mut self, interface: u32, frame: &Frame, dropped_before: u32) {
+        let drop_count = [0x0008_0004, dropped_before, 0, 0];
+        self.frame_with(interface, frame, if dropped_before > 0 { &drop_count } else { &[] });
+    }
+
+    pub fn frame_with(&mut self, interface: u32, frame: &Frame, options: &[u32]) {
         let Frame { time_us, wire_len, data, .. } = frame;
         let mut body =
             words(&[interface, (time_us >> 32) as u32, *time_us as u32, data.len() as u32, *wire_len]);
         body.extend(data);
         body.resize(body.len().next_multiple_of(4), 0);
-        if dropped_before > 0 {
-            body.extend(words(&[0x0008_0004, dropped_before, 0, 0]));
-        }
+        body.extend(words(options));
         self.block(6, body);
     }
 

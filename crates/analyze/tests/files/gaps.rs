@@ -142,6 +142,22 @@ fn a_packets_drop_count_is_a_gap_at_that_packet() {
 }
 
 #[test]
+fn a_frame_that_is_flagged_as_damaged_is_not_believed() {
+    const INBOUND: u32 = 1;
+    let run = |flags: Option<u32>| {
+        let mut file = PcapNg::new(1);
+        for (at, frame) in minutes().concat().iter().enumerate() {
+            let flags = if at == 4000 { flags } else { Some(INBOUND) };
+            flags.into_iter().for_each(|flags| file.frame_with(0, frame, &[0x0004_0002, flags, 0]));
+        }
+        let run = Folder::of(&[("a", file.0)]).run("a");
+        (run.totals(), run.partial())
+    };
+    assert_eq!(run(Some(INBOUND | 1 << 24)), run(None));
+    assert_ne!(run(Some(INBOUND)), run(None));
+}
+
+#[test]
 fn drops_in_statistics_are_a_gap_since_the_statistics_before() {
     let partial = |totals: [Option<u32>; 3]| {
         let mut file = PcapNg::new(1);

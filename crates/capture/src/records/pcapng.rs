@@ -19,6 +19,9 @@ pub const SECTION_HEADER: u32 = 0x0a0d_0d0a;
 /// The options `if_name` and `epb_dropcount`.
 pub const NAME: u16 = 2;
 pub const DROP_COUNT: u16 = 4;
+const PACKET_FLAGS: u16 = 2;
+/// Among those flags: a CRC error, an unaligned frame and a symbol error.
+const DAMAGE: u32 = 1 << 24 | 1 << 28 | 1 << 31;
 pub const MAX_NAME_LEN: usize = 256;
 
 /// The type, and the length before and after the body.
@@ -98,13 +101,15 @@ impl Section {
                 let interface = self.interface(id)?;
                 let (data_len, wire_len) = (order.u32(header, 20) as usize, order.u32(header, 24));
                 let (time, link_type) = (interface.time(ticks(order, header, 12)), interface.link_type);
+                let options =
+                    block.get(header.len() + data_len.next_multiple_of(4)..).filter(|all| !all.is_empty());
+                // No byte of a damaged frame can be believed. As an empty one, it counts as malformed.
+                let is_damaged = options.is_some_and(|options| is_damaged(order, options));
+                let (data_len, wire_len) = if is_damaged { (0, 0) } else { (data_len, wire_len) };
                 let dropped = if kind == OBSOLETE_PACKET {
                     Some(order.u16(header, 10)).filter(|&count| count != u16::MAX).unwrap_or(0).into()
                 } else {
-                    match block.get(header.len() + data_len.next_multiple_of(4)..) {
-                        None | Some([]) => 0,
-                        Some(options) => drop_count(order, options),
-                    }
+                    options.map_or(0, |options| drop_count(order, options))
                 };
                 PacketRecord {
                     time,
@@ -256,6 +261,15 @@ fn options(order: ByteOrder, mut bytes: &[u8]) -> impl Iterator<Item = Result<(u
         bytes = after.get(len.next_multiple_of(4)..).unwrap_or_default();
         (code != END).then(|| after.get(..len).map(|value| (code, value)).ok_or(TOO_SHORT))
     })
+}
+
+/// Whether a packet's options flag it as damaged on the wire.
+#[inline(never)]
+fn is_damaged(order: ByteOrder, bytes: &[u8]) -> bool {
+    let flags = options(order, bytes).map_while(Result::ok).find(|&(code, _)| code == PACKET_FLAGS);
+    flags
+        .and_then(|(_, value)| value.first_chunk::<4>())
+        .is_some_and(|flags| order.u32(flags, 0) & DAMAGE != 0)
 }
 
 /// `epb_dropcount`, from an enhanced packet's options.

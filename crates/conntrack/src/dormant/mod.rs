@@ -265,6 +265,42 @@ impl Dormant {
         attempts.may_hold(hash) || (!is_syn(segment) && (established.may_hold(hash) || strays.may_hold(hash)))
     }
 
+    /// Whether [`resume`](Self::resume) would give a later piece.
+    pub fn would_resume(
+        &self,
+        key: &[u8],
+        hash: u64,
+        tap: TapId,
+        segment: &Segment,
+        time: &Timeline,
+    ) -> bool {
+        let is_resumed =
+            |(entry, ..): (DormantEntry, _, _)| entry.connection().is_resumed_by(tap, segment, time.rules());
+        self.may_resume(hash, segment)
+            && self.candidates(key, hash, segment, time).into_iter().any(is_resumed)
+    }
+
+    /// The entries on `key` that `segment` is in time for, each with its table and its slot.
+    fn candidates(
+        &self,
+        key: &[u8],
+        hash: u64,
+        segment: &Segment,
+        time: &Timeline,
+    ) -> Vec<(DormantEntry<'_>, usize, u32)> {
+        let forgotten_before = time.forgotten_before(segment.time);
+        let mut known = Vec::new();
+        for (kind, table) in self.tables().into_iter().enumerate() {
+            table.find(key, hash, |slot, entry| known.push((entry, kind, slot)));
+        }
+        known.retain(|&(entry, kind, _)| {
+            let silence = segment.time.saturating_since(entry.last_seen());
+            entry.last_seen() >= forgotten_before
+                && if kind == ATTEMPTS { silence <= MAX_RETRY_SILENCE } else { !is_syn(segment) }
+        });
+        known
+    }
+
     #[inline(never)]
     fn resume_newest(
         &mut self,
@@ -274,17 +310,7 @@ impl Dormant {
         segment: &Segment,
         time: &Timeline,
     ) -> Recall {
-        let forgotten_before = time.forgotten_before(segment.time);
-        let tables = [&mut self.established, &mut self.attempts, &mut self.strays];
-        let mut known = Vec::new();
-        for (kind, table) in tables.iter().enumerate() {
-            table.find(key, hash, |slot, entry| known.push((entry, kind, slot)));
-        }
-        known.retain(|&(entry, kind, _)| {
-            let silence = segment.time.saturating_since(entry.last_seen());
-            entry.last_seen() >= forgotten_before
-                && if kind == ATTEMPTS { silence <= MAX_RETRY_SILENCE } else { !is_syn(segment) }
-        });
+        let mut known = self.candidates(key, hash, segment, time);
         known.sort_unstable_by_key(|(entry, ..)| entry.age_order());
         let (mut may_be_dropped, mut is_in_doubt, mut follows_marked) = (false, false, false);
         let mut exposed_since = None;
@@ -300,7 +326,11 @@ impl Dormant {
             Some((Full { exposed_since: entry.exposed_since(), ..Full::new(piece) }, kind, slot))
         });
         let resumed = found.map(|(piece, kind, slot)| {
-            tables[kind].remove(hash, slot, &self.hasher);
+            [&mut self.established, &mut self.attempts, &mut self.strays][kind].remove(
+                hash,
+                slot,
+                &self.hasher,
+            );
             Box::new(piece)
         });
         let has_evicted_rival = follows_marked && resumed.is_some();

@@ -89,7 +89,8 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     fn absorb(&mut self, packets: &mut impl Packets) {
         while let Some(now) = packets.next_time(Bound::NONE) {
             self.slots.iter().for_each(|&slot| self.store.book_earlier(slot, now, self.state, self.out));
-            let period = Bound { last: now.max(next_line(now) - MICROSECOND), ..Bound::NONE };
+            let period =
+                Bound { last: now.max(next_line(now) - MICROSECOND), heeds_dormant: true, ..Bound::NONE };
             while packets.next_time(period).is_some() {
                 self.absorb_some(packets, period);
             }
@@ -265,11 +266,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
     /// Opens a connection beside the key's others, and returns its position among them.
     fn open_beside(&mut self, tap: TapId, segment: &Segment) -> usize {
         let now = segment.time;
-        for member in (0..self.slots.len()).rev() {
-            if self.has_expired(member, now) {
-                self.close(member, CloseCause::Idle);
-            }
-        }
+        self.close_expired(now);
         let displaced = (self.slots.len() >= MAX_SIBLINGS).then(|| self.displace(segment));
         let (sibling_id, overflowed) = displaced.unwrap_or_else(|| (self.free_id(), false));
         self.insert(sibling_id, tap, segment, &mut &[][..], Bound::NONE);
@@ -292,6 +289,14 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
         let place = self.slots[..new].partition_point(|&slot| self.age_order(slot) < order);
         self.slots[place..].rotate_right(1);
         place
+    }
+
+    fn close_expired(&mut self, now: CaptureTime) {
+        for member in (0..self.slots.len()).rev() {
+            if self.has_expired(member, now) {
+                self.close(member, CloseCause::Idle);
+            }
+        }
     }
 
     fn free_id(&self) -> u8 {
@@ -542,6 +547,11 @@ impl<const N: usize> Siblings for SiblingSet<'_, '_, N> {
     fn open(&mut self, tap: TapId, segment: &Segment, _rules: &Rules) -> usize {
         self.streak = Streak::default();
         self.open_beside(tap, segment)
+    }
+
+    fn would_resume(&mut self, tap: TapId, segment: &Segment, _rules: &Rules) -> bool {
+        self.close_expired(segment.time);
+        self.state.dormant.would_resume(self.key, self.hash, tap, segment, &self.state.time)
     }
 
     fn admit(&mut self, member: usize, is_contested: bool, tap: TapId, segment: &Segment) -> bool {

@@ -50,6 +50,7 @@ pub struct LinkStats {
     #[serde(skip)]
     pub segments: Segments,
     /// The directions with a packet that arrived without the downstream tap's showing it, by the second in which it entered.
+    /// Those in `bypassed` add their second and no count.
     #[serde(skip)]
     pub unseen: BTreeMap<u8, u32>,
 }
@@ -133,21 +134,34 @@ pub(super) fn book(
         for passage @ &Passage { up, down, .. } in passages {
             let counts = booking.scope != Some(PartialScope::OwnTaps) || passage.is_of_stall();
             edit(last, up, down, &|link| {
-                link.add_fate(passage.fate, first, last);
-                passage.unseen.into_iter().for_each(|time| link.add_unseen(second_of(time), 1));
+                link.add_fate(passage, first, last);
+                if let Some((since, until)) = passage.ended_stall {
+                    link.stopped_seconds |= seconds(since.max(first), until.min(last));
+                }
+                // A bypass is counted by its period, and leaves only its second here.
+                let unseen = match passage.fate {
+                    Fate::Bypassed => Some((passage.unseen.unwrap_or(first), 0)),
+                    _ => passage.unseen.zip(Some(1)),
+                };
+                unseen
+                    .into_iter()
+                    .for_each(|(time, directions)| link.add_unseen(second_of(time), directions));
                 match counts {
                     true => link.add_traffic(passage, booking),
                     false => link.left_out_packets.add(passage.packets.cast_signed()),
                 }
             });
-            match passage.fate {
-                Fate::Crossed { .. } if passage.is_guessed => {
-                    edit(last, down, up, &|link| link.add_fate(passage.fate, first, last));
-                }
-                Fate::Stopped { since } if passage.stalled.is_none() => edit(since, up, down, &|link| {
+            if passage.is_guessed && matches!(passage.fate, Fate::Crossed { .. }) {
+                edit(last, down, up, &|link| link.add_fate(passage, first, last));
+            }
+            if let Some(since) = passage.new_stop() {
+                edit(since, up, down, &|link| {
                     link.stops.entry(second_of(since)).or_default().merge(&Stops::of(receiver.ip()));
-                }),
-                _ => {}
+                    // In earlier periods it had too few retries to be known as stopped.
+                    let minutes_end = since.floor(MINUTE) + MINUTE - SECOND;
+                    link.stopped_seconds |=
+                        seconds(since.floor(SECOND), first.saturating_sub(SECOND).min(minutes_end));
+                });
             }
             if counts && passage.lost != 0 {
                 edit(passage.lost_earlier().unwrap_or(last), up, down, &|link| {
@@ -168,9 +182,10 @@ impl LinkStats {
     }
 
     /// The times bound the part of a booking period in which the connection had packets.
-    fn add_fate(&mut self, fate: Fate, first: CaptureTime, last: CaptureTime) {
-        match fate {
-            Fate::Crossed { until } => self.crossed_seconds |= seconds(first, until.min(last)),
+    fn add_fate(&mut self, passage: &Passage, first: CaptureTime, last: CaptureTime) {
+        let idle = u64::from(passage.idle_seconds) << second_of(last.floor(BOOKING_PERIOD));
+        match passage.fate {
+            Fate::Crossed { until } => self.crossed_seconds |= seconds(first, until.min(last)) & !idle,
             Fate::Stopped { since } => self.stopped_seconds |= seconds(since.max(first), last),
             Fate::Bypassed => self.bypassed[(last.since_zero() % MINUTE / BOOKING_PERIOD) as usize] += 1,
             Fate::Unknown => {}

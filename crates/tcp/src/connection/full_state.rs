@@ -9,7 +9,7 @@ use crate::dormant::Resumed;
 use crate::rtt::{BACK_TO_BACK, PriorState, Rtt};
 use crate::segment_kinds::is_ordinary;
 use crate::seq::{MAX_JUMP, MAX_LEAD, SegmentExt, SeqNumber, ShortTime};
-use crate::sequence::{DataOrder, HoleOpener, SegmentContext, StreamFront};
+use crate::sequence::{DataOrder, HoleOpener, LONG_HOLD, SegmentContext, StreamFront};
 
 /// Across two taps, a side this long shows that acknowledgements are not stamped before their data.
 const TIMELY_SIDE: SignedShortMicros = SignedShortMicros::from_millis(1);
@@ -70,13 +70,28 @@ impl FullState {
         let first = self.short_first(segment.time);
         let (rtt, outruns) = (self.rtt_estimate_for(segment), self.outruns_peer(segment));
         let is_resumed = self.resumed.as_ref().is_some_and(|resumed| resumed.continues(segment.sender));
+        let (sender, peer) = self.pair(segment.sender);
+        let peer_silence = segment.short_time() - peer.last;
+        if sender.sightings == 0
+            && sender.tap != tap
+            && let Some(resumed) = &mut self.resumed
+        {
+            resumed.ack_leads = [None; 2];
+        }
+        // No answer to this segment is stamped further ahead of it.
+        // A SYN's side may have been timed to the answer to this very retry.
+        let longest_lead = self
+            .ack_lead(segment.sender)
+            .filter(|_| !segment.flags.any(Flags::SYN))
+            .map_or(rules.short_lag(), |lead| lead.saturating_add(LONG_HOLD));
         let mut pair = self.pair_mut(segment.sender);
         if pair.sender.sightings == 0 && !pair.sender.has(SeenFlags::POSITION) {
             pair.sender.last = segment.short_time().long_before();
             let is_late = pair.was_answered_long_ago(tap, segment, first, rules);
             pair.sender.seen |= SeenFlags::AMBIGUOUS.only_if(is_late && !misfits);
         }
-        let context = SegmentContext { rtt, is_resumed, ..pair.context(tap, segment, first, rules) };
+        let mut context = SegmentContext { rtt, is_resumed, ..pair.context(tap, segment, first, rules) };
+        context.ack_is_timely |= peer_silence > longest_lead;
         if misfits {
             return pair.count_only(tap, segment, &context);
         }
@@ -118,6 +133,9 @@ impl FullState {
                 start..segment.end().earlier(next_before),
                 repeats.max((!fills_hole).into()),
             );
+        }
+        if counted.spurious > counted_before.spurious {
+            pair.note_needless(segment, next_before, counted.spurious - counted_before.spurious);
         }
         if segment.marks.any(Marks::DSACK)
             && (observed.timed || pair.sender.is_heard_untimed(segment.ttl, is_copy))
@@ -189,11 +207,13 @@ impl PairMut<'_> {
             true => side_rtt.signed() * 2 <= silence.signed(),
             false => side_rtt > TIMELY_SIDE,
         };
+
         SegmentContext {
             lag: rules.short_lag(),
             rtt: self.rtt.estimate(),
             mss: sender.mss_towards(peer),
             ack: peer.highest_ack(),
+            is_acked_here: peer.ack_at(tap).is_some_and(|ack| !segment.end().is_after(ack)),
             // A peer without sightings can only have acknowledged before a silence.
             ack_is_timely: sender.tap == peer.tap
                 || peer.sightings == 0
@@ -209,7 +229,8 @@ impl PairMut<'_> {
             was_resent: segment.seq_len() > 0 && sender.stream.has_resent(segment),
             may_be_copy: false,
             peer_proves_series: peer.vantages.as_ref().is_some_and(|own| own.proves_series(tap, sender.tap)),
-            peer_had_zero_window: peer.has(SeenFlags::ZERO_WINDOW),
+            peer_has_zero_window: peer.has(SeenFlags::ZERO_WINDOW),
+            peer_had_zero_window: peer.stream.counters().zero_windows > 0,
             handshake_retried: [sender, peer].iter().any(|side| {
                 side.seen & (SeenFlags::SYN_UNTIMED | SeenFlags::QUICK_RETRY) == SeenFlags::SYN_UNTIMED
             }),

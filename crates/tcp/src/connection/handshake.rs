@@ -7,6 +7,19 @@ use crate::connection::{FullState, HalfConnection, SeenFlags};
 use crate::seq::SegmentExt;
 
 impl FullState {
+    /// A client that gives up before any answer resets with the ACK flag and a number of zero, which acknowledges nothing.
+    #[inline]
+    pub fn without_void_ack(&self, segment: &Segment) -> Segment {
+        let seen = self.pair(segment.sender).0.seen;
+        let is_void = segment.flags.any(Flags::RST)
+            && segment.ack == 0
+            && seen & (SeenFlags::SYN | SeenFlags::ACK) == SeenFlags::SYN;
+        Segment {
+            flags: if is_void { Flags(segment.flags.0 & !Flags::ACK.0) } else { segment.flags },
+            ..*segment
+        }
+    }
+
     /// The client's side. Of two sides that sent a SYN, it is the one that answered with a SYN-ACK, or else the first.
     pub(super) fn client(&self) -> Option<Side> {
         let showing =

@@ -5,7 +5,7 @@ use crosstap_packet::{Flags, Segment, TapId};
 use super::{Connection, Form, FullState, SeenFlags};
 use crate::middlebox::Intercepted;
 use crate::segment_kinds::is_ordinary;
-use crate::{Bound, Packets, Rules};
+use crate::{Bound, Fit, Packets, Rules};
 
 /// A shorter train costs more than its packets would one by one.
 const SHORTEST_TRAIN: usize = 6;
@@ -40,7 +40,7 @@ impl Connection {
                         _ => false,
                     };
                     plain = if is_plain { plain + 1 } else { 0 };
-                    is_plain || self.take_if_fitting(tap, segment, rules)
+                    is_plain || self.take_if_fitting(tap, segment, bound, rules)
                 });
             if !is_taken {
                 return taken;
@@ -50,15 +50,23 @@ impl Connection {
     }
 
     #[inline(never)]
-    fn take_if_fitting(&mut self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
+    fn take_if_fitting(&mut self, tap: TapId, segment: &Segment, bound: Bound, rules: &Rules) -> bool {
+        let is_enough = |fit: &Fit| !(bound.heeds_dormant && fit.yields_to_dormant(segment));
         let Form::Full(full) = &mut self.0 else {
-            return self.fit(tap, segment, rules).map(|_| self.take(tap, segment, rules)).is_some();
+            return self
+                .fit(tap, segment, rules)
+                .filter(is_enough)
+                .map(|_| self.take(tap, segment, rules))
+                .is_some();
         };
         if full.fits_plainly(segment) {
             full.observe_general(tap, segment, rules);
             return true;
         }
-        self.fit(tap, segment, rules).map(|_| self.observe_by_general_path(tap, segment, rules)).is_some()
+        self.fit(tap, segment, rules)
+            .filter(is_enough)
+            .map(|_| self.observe_by_general_path(tap, segment, rules))
+            .is_some()
     }
 
     /// Takes a segment that is known to be its own.
@@ -89,6 +97,7 @@ impl Connection {
             self.0 = Form::Full(half_open.expand(rules));
         }
         if let Form::Full(full) = &mut self.0 {
+            let segment = &full.without_void_ack(segment);
             if !full.shows_middlebox(tap, segment, rules) {
                 full.mark_if_ambiguous(tap, segment);
                 full.note_echo(segment);

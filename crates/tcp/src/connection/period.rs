@@ -41,8 +41,8 @@ impl Connection {
     pub fn largest_segment_bytes(&self, sender: Side) -> u16 {
         let Ok(full) = self.full() else { return USUAL_SEGMENT_BYTES };
         let (sender, peer) = full.pair(sender);
-        match (peer.traits.mss().bytes(), sender.traits.mss().bytes()) {
-            (offered @ 1.., _) | (_, offered @ 1..) => offered,
+        match sender.mss_towards(peer).bytes() {
+            largest @ 1.. => largest,
             _ if (sender.seen | peer.seen).intersects(SeenFlags::ANY_SYN) => JUMBO_SEGMENT_BYTES,
             _ => USUAL_SEGMENT_BYTES,
         }

@@ -216,9 +216,9 @@ fn direction(full: &FullState, side: Side, established: bool, taps: Taps) -> Dir
     let acks_match = !peer.has(SeenFlags::ASSUMED_SHIFT) || peer.ack == sender.stream.next;
     let acks_seen = established && acks_match && peer.has(SeenFlags::ACK) && sender.has(SeenFlags::POSITION);
     // A retransmission was spurious if its bytes had been acknowledged, or if the receiver reported them with
-    // a D-SACK (RFC 2883, section 4). Both may be true of one segment, so the counts are not added.
+    // a D-SACK (RFC 2883, section 4). Each counts in only one way.
     let dsacks = if peer.has(SeenFlags::FALSE_SACK) { 0 } else { peer.stream.counters().dsacks };
-    let spurious = acks_seen.then(|| counters.spurious.max(dsacks).min(counters.retransmissions));
+    let spurious = acks_seen.then(|| counters.spurious.saturating_add(dsacks).min(counters.retransmissions));
     let capture_loss = acks_seen
         .then(|| capture_loss(sender, peer))
         .filter(|capture_loss| capture_loss.count == 0 || !full.may_have_passed_uncaptured(side));

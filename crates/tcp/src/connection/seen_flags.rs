@@ -18,6 +18,7 @@ bitflags! {
         const SYN_ACK = 1 << 5;
         const FIN = 1 << 6;
         const RESET = 1 << 7;
+        /// Its window is closed.
         const ZERO_WINDOW = 1 << 8;
         /// The latest acknowledgement was a duplicate, or had a SACK block.
         const DUPLICATE_ACK = 1 << 9;

@@ -38,21 +38,32 @@ impl FullState {
         if ((is_attempt || is_syn) && silence > MAX_RETRY_SILENCE) || (is_refusal(segment) && !is_attempt) {
             return false;
         }
-        // Another of a service's hosts may answer a retry, on another clock.
-        if !(is_syn && acks) && self.has_older_timestamp(segment) {
-            return false;
-        }
         if is_syn {
+            // Another of a service's hosts may answer a retry, on another clock.
+            if !acks && self.has_older_timestamp(segment) {
+                return false;
+            }
             let repeats_answer = acks
                 && sender.may_repeat_answer()
                 && segment.seq() == sender.stream.start
                 && segment.time.saturating_since(origin.first) <= MAX_HANDSHAKE;
             return (is_attempt || repeats_answer) && self.mismatch(tap, segment, rules) == Some(0);
         }
-        let seq =
-            if is_refusal(segment) { Match::Unknown } else { self.locate(segment.sender, segment.seq()) };
-        let ack = if acks { self.locate(segment.sender.other(), segment.ack()) } else { Match::Unknown };
-        [seq, ack].contains(&Match::Exact) && ![seq, ack].contains(&Match::Far)
+        let matches = self.matches(segment);
+        // The timestamp that it keeps may be another host's, or one that a device has shifted.
+        matches == [Match::Exact; 2]
+            || (matches.contains(&Match::Exact)
+                && !matches.contains(&Match::Far)
+                && !self.has_older_timestamp(segment))
+    }
+
+    /// Of a segment's sequence number and its acknowledgement.
+    fn matches(&self, segment: &Segment) -> [Match; 2] {
+        let acks = segment.flags.any(Flags::ACK);
+        [
+            if is_refusal(segment) { Match::Unknown } else { self.locate(segment.sender, segment.seq()) },
+            if acks { self.locate(segment.sender.other(), segment.ack()) } else { Match::Unknown },
+        ]
     }
 
     /// Nearness proves nothing, since the next connection on these ports may start just above this one. But that one
@@ -67,12 +78,16 @@ impl FullState {
         let is_near = distances().any(|distance| distance <= CLOSE)
             || distances().max().is_some_and(|farthest| farthest <= MAX_JUMP);
         let is_of_handshake = segment.flags.any(Flags::SYN) || is_refusal(segment);
-        is_near && !is_of_handshake && !self.is_half_open() && !self.has_older_timestamp(segment)
+        is_near
+            && !is_of_handshake
+            && !self.is_half_open()
+            && (!self.has_older_timestamp(segment) || self.matches(segment).contains(&Match::Exact))
     }
 
     fn has_older_timestamp(&self, segment: &Segment) -> bool {
         let (sender, _) = self.pair(segment.sender);
         segment.marks.any(Marks::TIMESTAMPS)
+            && segment.ts_val != 0
             && sender.has(SeenFlags::TIMESTAMPS)
             && self.resumed.as_ref().is_some_and(|resumed| resumed.silence <= TIMESTAMPS_RISE)
             && sender.ts_val.is_after(segment.ts_val())

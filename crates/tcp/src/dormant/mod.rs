@@ -17,7 +17,7 @@ use crosstap_record::{PartialReasons, PartialScope, Record};
 use crosstap_timing::{CaptureTime, ShortMicros};
 
 use self::half::Detail;
-use self::origin::ConnectionOrigin;
+use self::origin::{ConnectionOrigin, get_ack_leads, put_ack_leads};
 use crate::connection::FullState;
 use crate::rtt::RttEstimate;
 use crate::stored::{StateReader, Stored};
@@ -51,13 +51,23 @@ impl DormantState<'_> {
         rules: &Rules,
         is_in_doubt: &mut bool,
     ) -> Option<Connection> {
-        let numbers = self.wake(segment.time, Detail::Numbers)?;
-        let (full, translated) = (numbers.full().ok()?, numbers.translate(tap, segment));
-        *is_in_doubt |= full.may_have_reached(&translated);
-        full.is_resumed_by(tap, &translated, rules).then_some(())?;
+        self.check(tap, segment, rules, is_in_doubt)?;
         let mut piece = self.wake(segment.time, Detail::All)?;
         piece.observe_by_general_path(tap, segment, rules);
         Some(piece)
+    }
+
+    /// Whether [`resume`](Self::resume) would give a piece.
+    pub fn is_resumed_by(self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
+        self.check(tap, segment, rules, &mut false).is_some()
+    }
+
+    fn check(self, tap: TapId, segment: &Segment, rules: &Rules, is_in_doubt: &mut bool) -> Option<()> {
+        let numbers = self.wake(segment.time, Detail::Numbers)?;
+        let full = numbers.full().ok()?;
+        let translated = numbers.translate(tap, &full.without_void_ack(segment));
+        *is_in_doubt |= full.may_have_reached(&translated);
+        full.is_resumed_by(tap, &translated, rules).then_some(())
     }
 
     /// Why its last piece was partial, apart from outages.
@@ -87,7 +97,14 @@ impl DormantState<'_> {
         full.get_dormant_halves(silence, detail, input)?;
         let positions = [Side::Low, Side::High].map(|side| full.position(side));
         let (earlier_taps, attempt) = Stored::get(input)?;
-        full.resumed = Some(Box::new(Resumed { origin, silence, positions, earlier_taps, attempt }));
+        full.resumed = Some(Box::new(Resumed {
+            origin,
+            silence,
+            positions,
+            ack_leads: get_ack_leads(input)?,
+            earlier_taps,
+            attempt,
+        }));
         Connection::with_shifts(full, input)
     }
 }
@@ -103,7 +120,7 @@ impl Connection {
         rules: &Rules,
         out: &mut Vec<u8>,
     ) {
-        self.read(rules, |full| {
+        let ack_leads = self.read(rules, |full| {
             ConnectionOrigin::of(key, record).put_before(full.last, out);
             match full.rtt.estimate() {
                 RttEstimate::About(round_trip) | RttEstimate::AtMost(round_trip) => {
@@ -112,6 +129,7 @@ impl Connection {
                 RttEstimate::Unknown => 0u32.put(out),
             }
             full.put_dormant_halves(out);
+            [Side::Low, Side::High].map(|side| full.ack_lead(side))
         });
         let mut taps = self.earlier_taps().to_vec();
         taps.extend(record.c2s.taps.iter().chain(&record.s2c.taps));
@@ -119,6 +137,7 @@ impl Connection {
         taps.dedup();
         taps.put(out);
         Attempt::after(record, self.attempt(), scope).put(out);
+        put_ack_leads(ack_leads, out);
         self.put_shifts(out);
     }
 

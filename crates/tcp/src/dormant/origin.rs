@@ -2,9 +2,10 @@
 
 use crosstap_packet::{FlowKey, Side, TapId};
 use crosstap_record::{PartialReasons, Record};
-use crosstap_timing::{CaptureTime, Micros};
+use crosstap_timing::{CaptureTime, Micros, ShortMicros, SignedShortMicros};
 
 use super::Attempt;
+use crate::connection::FullState;
 use crate::seq::SeqNumber;
 use crate::stored::{StateReader, Stored};
 
@@ -26,6 +27,8 @@ pub struct Resumed {
     pub(super) silence: Micros,
     /// By side: where its stream stood when this piece began.
     pub(super) positions: [Option<SeqNumber>; 2],
+    /// By side: the earlier pieces' [`FullState::ack_lead`], while the same taps time the connection.
+    pub ack_leads: [Option<ShortMicros>; 2],
     pub(super) earlier_taps: Vec<TapId>,
     pub(super) attempt: Option<Box<Attempt>>,
 }
@@ -75,6 +78,7 @@ impl Resumed {
         self.positions.iter().for_each(|position| position.put(out));
         self.earlier_taps.put(out);
         self.attempt.put(out);
+        put_ack_leads(self.ack_leads, out);
     }
 
     pub fn get_before(now: CaptureTime, input: &mut StateReader) -> Option<Resumed> {
@@ -82,6 +86,26 @@ impl Resumed {
         let silence = Stored::get(input)?;
         let positions = [Stored::get(input)?, Stored::get(input)?];
         let (earlier_taps, attempt) = Stored::get(input)?;
-        Some(Resumed { origin, silence, positions, earlier_taps, attempt })
+        Some(Resumed { origin, silence, positions, ack_leads: get_ack_leads(input)?, earlier_taps, attempt })
     }
+}
+
+impl FullState {
+    /// How long before one of a side's segments its acknowledgement can be stamped, as this piece or an earlier one has shown.
+    pub fn ack_lead(&self, side: Side) -> Option<ShortMicros> {
+        let own =
+            self.rtt.side_rtt(side).map(|side_rtt| side_rtt.min(SignedShortMicros::ZERO).unsigned_abs());
+        let earlier = || self.resumed.as_ref()?.ack_leads[side as usize];
+        own.or_else(earlier).filter(|_| !self.halves.iter().any(|half| half.has_parallel_taps()))
+    }
+}
+
+pub(super) fn put_ack_leads(leads: [Option<ShortMicros>; 2], out: &mut Vec<u8>) {
+    leads.iter().for_each(|lead| lead.map_or(0, |lead| lead.as_micros().saturating_add(1)).put(out));
+}
+
+/// They are stored since version 5.
+pub(super) fn get_ack_leads(input: &mut StateReader) -> Option<[Option<ShortMicros>; 2]> {
+    let (low, high): (u32, u32) = input.since(5)?;
+    Some([low, high].map(|lead| lead.checked_sub(1).map(ShortMicros::from_micros)))
 }

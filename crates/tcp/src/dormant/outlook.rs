@@ -1,9 +1,10 @@
 //! Which connections are worth remembering when their record closes.
 
+use crosstap_packet::Side;
 use crosstap_record::{Ending, Record};
 use crosstap_timing::{CaptureTime, Micros};
 
-use crate::connection::{HalfConnection, SeenFlags};
+use crate::connection::{FullState, HalfConnection, SeenFlags};
 use crate::{Connection, Rules};
 
 /// No stack waits longer between two SYNs or SYN-ACKs: Linux caps its timer at 120 s, and may fire an eighth late.
@@ -23,7 +24,9 @@ impl Connection {
         match full.ending() {
             _ if self.is_flooded() => false,
             Ending::Idle => true,
-            Ending::Fin => !full.halves.iter().all(|sender| sender.has(SeenFlags::FIN)),
+            Ending::Fin => {
+                !full.halves.iter().all(|sender| sender.has(SeenFlags::FIN)) || full.may_retry_close()
+            }
             _ => false,
         }
     }
@@ -33,6 +36,24 @@ impl Connection {
         self.full().map_or(true, |full| {
             full.is_half_open() || full.halves.iter().any(HalfConnection::may_repeat_answer)
         })
+    }
+}
+
+/// No timer backs off beyond a few seconds in fewer retries than this.
+const RETRIES_TO_BACK_OFF: u32 = 3;
+
+impl FullState {
+    /// Whether a side has been retrying its FIN, or data that is still not acknowledged, with back-off.
+    fn may_retry_close(&self) -> bool {
+        let is_retrying = |side| {
+            let (sender, peer) = self.pair(side);
+            let least = if self.resumed.is_some() { 1 } else { RETRIES_TO_BACK_OFF };
+            sender.stream.counters().retransmissions >= least
+                && (sender.stream.next.is_after(peer.ack)
+                    || sender.stream.has_resent_byte(sender.stream.next - 1))
+        };
+        [Side::Low, Side::High].into_iter().any(is_retrying)
+            && !self.halves.iter().any(|sender| sender.has(SeenFlags::RESET))
     }
 }
 

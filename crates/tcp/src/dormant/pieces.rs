@@ -61,6 +61,15 @@ impl Siblings for Pieces {
         self.all.remove(member).0
     }
 
+    fn would_resume(&mut self, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
+        (0..self.all.len()).any(|member| {
+            self.dormant(member, segment.time, rules).is_some_and(|bytes| {
+                DormantState { bytes: &bytes, version: STATE_VERSION, last_seen: self.last_seen(member) }
+                    .is_resumed_by(tap, segment, rules)
+            })
+        })
+    }
+
     fn open(&mut self, tap: TapId, segment: &Segment, rules: &Rules) -> usize {
         let dormant =
             |member| Some((self.last_seen(member), self.dormant(member, segment.time, rules)?, member));

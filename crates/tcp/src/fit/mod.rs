@@ -65,6 +65,13 @@ impl Fit {
         self >= Fit::at_cost(IN_SEQUENCE / 8)
     }
 
+    /// Whether a dormant connection with the segment's exact numbers has the better claim. A reset is taken however far
+    /// from the stream it lies, so it must be exact itself.
+    #[inline]
+    pub(crate) fn yields_to_dormant(self, segment: &Segment) -> bool {
+        !self.is_certain() || (segment.flags.any(Flags::RST) && self < Fit::at_cost(1 + 4 * UNCHECKED))
+    }
+
     /// Whether the segment's numbers or timestamps prove that it is the connection's.
     fn is_proof(self) -> bool {
         self > Fit::at_cost(ONLY_NEAR)
@@ -132,6 +139,7 @@ impl FullState {
 
     #[inline(never)]
     fn fit_general(&self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<Fit> {
+        let segment = &self.without_void_ack(segment);
         self.mismatch(tap, segment, rules)
             .map(Fit::at_cost)
             .or_else(|| self.tolerates(segment).then_some(Fit::WEAKEST))

@@ -22,7 +22,7 @@ impl HalfOpen {
         let (head, halves) = (self.head, self.halves);
         let mut full = FullState::starting_at(self.first_seen());
         let first = head.server_first() as usize;
-        let reply_at = self.first_seen() + self.reply();
+        let reply_at = self.reply_time();
         self.replay_round::<SHORT_CUT>(&mut full, first, 0, self.first_seen(), rules);
         let mut replayed = [1; 2];
         if self.answers_a_retry() {

@@ -33,6 +33,7 @@ const SERVER: usize = 1;
 /// Set in the stored length if the high bits of the taps follow. Stored since version 3.
 const HAS_HIGH_TAPS: u8 = 0x80;
 const SPAN_MASK: u32 = (1 << SPAN_BITS) - 1;
+/// Stands for any later reply. Its time is then known only as the last packet's, so no packet may follow it.
 const UNTIMED: Micros = Micros::from_micros((1 << REPLY_BITS) - 1);
 
 /// A connection that has shown nothing but a SYN, its answer and their retries.
@@ -245,6 +246,11 @@ impl HalfOpen {
         )
     }
 
+    #[inline]
+    fn reply_time(&self) -> CaptureTime {
+        if self.reply() == UNTIMED { self.last_seen() } else { self.first_seen() + self.reply() }
+    }
+
     #[inline(always)]
     fn set_reply(&mut self, reply: Micros) {
         let (reply_us, mut head) = (reply.as_micros(), self.head);
@@ -270,7 +276,9 @@ impl HalfOpen {
         let same_ttl = u64::from(segment.ttl) % (1 << TTL_BITS) == half.ttl() || may_be_mirror;
         let is_known = ![HeaderHash::UNKNOWN, HeaderHash::QUICK_RETRY].contains(&half.header_hash());
         let differs = is_known && half.header_hash() != HeaderHash::of(segment);
-        if at == CLIENT && same_ttl && differs && repeat <= LATE_COPY_DELAY.widen() {
+        // A router lowers the TTL of a copy, and a traceroute raises that of its next probe.
+        let is_no_further = same_ttl || u64::from(segment.ttl) % (1 << TTL_BITS) > half.ttl();
+        if at == CLIENT && is_no_further && differs && repeat <= LATE_COPY_DELAY.widen() {
             return Repeat::Queued;
         }
         if repeat <= (if same_ttl { COPY_DELAY } else { LATE_COPY_DELAY }).widen() {
@@ -308,9 +316,10 @@ impl HalfOpen {
             .checked_since(self.first_seen())
             .filter(|span| span.as_micros() >> SPAN_BITS == 0)?;
         let since = segment.time.checked_since(self.last_seen())?;
-        if since >= rules.idle_timeout || tap >> TAP_BITS != 0 {
+        if since >= rules.idle_timeout || tap >> TAP_BITS != 0 || self.reply() == UNTIMED {
             return None;
         }
+
         let half = self.halves[at];
         if half.packets() == 0 {
             if step == HandshakeStep::ClientReset || head.client_reset() == 1 {

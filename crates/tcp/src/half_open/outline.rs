@@ -33,7 +33,7 @@ impl HalfOpen {
             (sender.sightings, sender.tap) = (half.sightings(), half.tap(0));
             sender.last = ShortTime::of(match half.packets() {
                 1 if at == head.server_first() as usize => self.first_seen(),
-                1 => self.first_seen() + self.reply(),
+                1 => self.reply_time(),
                 _ => self.last_seen(),
             });
         }

@@ -118,9 +118,11 @@ fn acknowledges_other_syn_ack(full: &FullState, tap: TapId, segment: &Segment, r
 fn is_proxy_syn(full: &FullState, tap: TapId, segment: &Segment, rules: &Rules) -> bool {
     let (client, server) = full.pair(segment.sender);
     let is_early = segment.time.saturating_since(full.first) <= rules.lag();
+    let is_traceroute = (tap, segment.ttl) == (client.tap, client.ttl.wrapping_add(1));
     client.has(SeenFlags::SYN)
         && !server.has(SeenFlags::SYN)
         && is_other_view(client, tap, segment)
+        && !is_traceroute
         && (is_early || client.has(SeenFlags::PLAIN_ACK))
         && (client.has_older_numbers_than(segment) || full.timestamps(segment) == Timestamps::OtherClock)
 }
@@ -200,7 +202,8 @@ impl Shifts {
             self.follow_early_ack(full, segment);
             at = self.add_syn_ack(full, segment);
             // A proxy keeps its window closed until the server has answered.
-            let is_closed = segment.window == 0 || full.pair(self.server).0.has(SeenFlags::ZERO_WINDOW);
+            let is_closed =
+                segment.window == 0 || full.pair(self.server).0.stream.counters().zero_windows > 0;
             self.proxied |= at != 0 && is_closed;
         } else if !from_server && acknowledges_other_syn_ack(full, tap, &translated, rules) {
             let (server, client) = full.pair(self.server);

@@ -18,6 +18,8 @@ pub struct SegmentContext {
     pub ack: Option<SeqNumber>,
     /// Whether `ack` is free of answers to segments that are yet to be shown.
     pub ack_is_timely: bool,
+    /// The segment's own tap has shown an acknowledgement of it.
+    pub is_acked_here: bool,
     /// Neither direction's acknowledgements are stamped before their data.
     pub clocks_agree: bool,
     /// No parallel tap, whose clock may be any other, shows the receiver's acknowledgements.
@@ -35,6 +37,7 @@ pub struct SegmentContext {
     pub may_be_copy: bool,
     /// The other direction has proved the segment's tap to be in series with the one that times this direction.
     pub peer_proves_series: bool,
+    pub peer_has_zero_window: bool,
     pub peer_had_zero_window: bool,
     /// Either side has retransmitted its SYN after a timeout.
     pub handshake_retried: bool,

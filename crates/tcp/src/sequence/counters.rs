@@ -25,7 +25,8 @@ pub struct SequenceCounters {
     pub(super) run: Option<u32>,
     pub reordered: u32,
     pub unclassified: u32,
-    /// Repeats of the other direction that its D-SACKs reported to have arrived twice (RFC 2883, section 4).
+    /// Repeats of the other direction that its D-SACKs reported to have arrived twice (RFC 2883, section 4), and
+    /// that are not among its `spurious` ones.
     pub dsacks: u32,
     pub zero_windows: u32,
     pub retransmitted_bytes: u64,
@@ -60,9 +61,10 @@ pub struct Mss(pub u8);
 
 impl Mss {
     const UNIT: u16 = 100;
+    pub const ETHERNET: Mss = Mss(15);
 
     pub fn of(bytes: u16) -> Mss {
-        Mss(if bytes <= 15 * Mss::UNIT { bytes.div_ceil(Mss::UNIT) as u8 } else { 0 })
+        Mss(if bytes <= Mss::ETHERNET.bytes() { bytes.div_ceil(Mss::UNIT) as u8 } else { 0 })
     }
 
     pub fn bytes(self) -> u16 {
@@ -214,7 +216,7 @@ impl SequenceCounters {
             run: self.run,
             reordered: self.reordered.max(other.reordered),
             unclassified: self.unclassified.max(other.unclassified),
-            dsacks: self.dsacks.max(other.dsacks),
+            dsacks: self.dsacks,
             zero_windows: self.zero_windows.max(other.zero_windows),
             retransmitted_bytes: self.retransmitted_bytes.max(other.retransmitted_bytes),
             repeated_bytes: self.repeated_bytes.max(other.repeated_bytes),

@@ -18,7 +18,7 @@ use std::hint::select_unpredictable as select;
 
 use crosstap_packet::batch::{Column, Columns, KeyLanes, Lane, NEVER, WIDTH, shape};
 use crosstap_packet::{Segment, Side, TapId};
-use crosstap_timing::{CaptureTime, MICROSECOND, Micros, ShortMicros};
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SECOND, ShortMicros};
 use fearless_simd::prelude::*;
 use fearless_simd::{dispatch, u32x16};
 
@@ -137,6 +137,10 @@ impl FullState {
             return 0;
         }
         let expiry = self.last.saturating_add(rules.idle_timeout);
+        // A vantage notes each second in which it shows a packet, and a train tells it only of its last.
+        let has_vantages = low.vantages.is_some() | high.vantages.is_some();
+        let expiry =
+            if has_vantages { expiry.min(self.last.floor(SECOND).saturating_add(SECOND)) } else { expiry };
         let limit = key.order_at(bound.last.saturating_add(MICROSECOND).min(expiry).min(self.next_ageing()));
         let longest = if bound.packets < key.left() { LONGEST.min(bound.packets / lanes) } else { LONGEST };
         let (level, base) = (key.level, key.base);
@@ -145,7 +149,7 @@ impl FullState {
         }
         let (columns, lanes) = key.open_mut();
         // Most connections have one vantage each way. Compiled apart, their trains have no loops over parts.
-        let taken = if low.vantages.is_none() && high.vantages.is_none() {
+        let taken = if !has_vantages {
             dispatch!(level, simd => {
                 self.take_train::<_, 1>(&mut Train { simd, columns, lanes, base, limit, longest }, rules)
             })

@@ -7,6 +7,7 @@ mod fast_path;
 mod handshakes;
 mod joining;
 mod jumps;
+mod layouts;
 mod links;
 mod lookalikes;
 mod loss;

@@ -173,8 +173,9 @@ fn a_new_connection_on_the_same_ports_resumes_nothing() {
     ] {
         assert_eq!(connections(&after_exchange([stranger])), 2, "{stranger:?}");
     }
-    let stamped = |ts_val| [data(0.0, 0).stamped(90_000, 7), data(later, 1).stamped(ts_val, 7)];
+    let stamped = |ts_val| [data(0.0, 0).stamped(90_000, 7), data(later, 2).stamped(ts_val, 7)];
     assert_eq!([connections(&stamped(120_000)), connections(&stamped(500))], [1, 2]);
+    assert!(records(&stamped(500))[1].partial_reasons.contains(crosstap_record::PartialReason::Ambiguous));
 }
 
 #[test]

@@ -218,15 +218,16 @@ fn the_handshake_is_timed_whichever_tap_in_series_shows_its_ack_first() {
 
 #[test]
 fn in_midstream_an_ack_that_may_have_waited_for_a_timer_times_nothing() {
-    let exchange = |delay_ms: f64, reply_segments: u32| {
+    let exchange = |delay_ms: f64, reply_segments: u32, bytes: u32| {
         let replies = (0..reply_segments)
-            .map(|at| server(11.0 + f64::from(at) * 0.01, "A", 5_000 + at * 100, 1_100, 100));
-        let last = client(11.0 + delay_ms, "A", 1_100, 5_000 + reply_segments * 100, 0);
+            .map(|at| server(11.0 + f64::from(at) * 0.01, "A", 5_000 + at * bytes, 1_100, bytes));
+        let last = client(11.0 + delay_ms, "A", 1_100, 5_000 + reply_segments * bytes, 0);
         record(&[data(0.0, 0), ack(10.0, 1), last].into_iter().chain(replies).collect::<Vec<_>>()).rtt_min_us
     };
-    assert_eq!(exchange(45.0, 1), None);
-    assert_eq!(exchange(15.0, 1), Some(25_000));
-    assert_eq!(exchange(45.0, 2), Some(55_000));
+    assert_eq!(exchange(45.0, 1, 1_000), None);
+    assert_eq!(exchange(15.0, 1, 100), Some(25_000));
+    assert_eq!(exchange(45.0, 2, 1_000), Some(55_000));
+    assert_eq!(exchange(45.0, 2, 100), None);
 }
 
 #[test]

@@ -408,6 +408,48 @@ fn single_messages_that_arrive_past_a_dark_tap_show_that_its_link_lives() {
 }
 
 #[test]
+fn a_short_blackout_is_a_dead_spell_whenever_it_begins() {
+    for (start, routes) in (100..110).flat_map(|start| [BACK, DETOURS[0]].map(|routes| (start, routes))) {
+        let mut captures = Captures::new();
+        for _ in 0..3 {
+            captures.transfer(start - 5..start - 1, BACK).stall(start..start + 6, &["a"], 4).recover(
+                start + 7,
+                routes,
+                4,
+            );
+        }
+        // It is silent throughout the blackout.
+        captures.transfer(start - 5..start - 1, BACK).at(start + 8).segment(routes, 4);
+        let (dead, since) = (captures.dead_links(), format!("a>b 01:{}-", start - 60));
+        assert!(
+            matches!(&dead[..], [spell] if spell.starts_with(&since) && *spell != since),
+            "{start} {:?}: {dead:?}",
+            routes.s2c
+        );
+    }
+}
+
+#[test]
+fn stalls_beside_a_transfer_that_crosses_in_each_second_are_no_death() {
+    let mut captures = Captures::new();
+    captures.transfers(BACK, |flow| _ = flow.stall(95..END_S, &["a"], 64)).transfer(30..200, BACK);
+    assert_eq!(captures.dead_links(), NONE);
+}
+
+#[test]
+fn a_switched_link_does_not_take_the_packets_that_a_clock_offset_shows_as_going_its_way() {
+    for (offset_ms, packets) in [(0, "a>b 51"), (3, "a>b ")] {
+        let mut captures =
+            Captures { switched_offset: Some(SignedMicros::from_millis(offset_ms)), ..Captures::new() };
+        for routes in [BACK, Routes { s2c: &["b", "a"], ..BACK }] {
+            (0..4).for_each(|_| _ = captures.transfer(30..39, routes));
+        }
+        captures.transfer(30..33, BACK).retry([34], &["a"], 3).segments(35..41, BACK, 3);
+        assert_eq!(links(&captures.analyze(), "loss", "packets"), [packets]);
+    }
+}
+
+#[test]
 fn a_link_that_dies_just_before_a_booking_line_is_dead_since_then() {
     let mut captures = Captures::new();
     captures.transfers(BACK, |flow| _ = flow.stall(98..END_S, &["a"], 64));

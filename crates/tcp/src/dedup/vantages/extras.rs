@@ -93,15 +93,21 @@ pub(super) struct LinkLoss {
     pub(super) holds_flight: bool,
     /// The route has changed since the last booking.
     pub(super) may_be_left: bool,
+    /// When the first packet then took another way.
+    pub(super) left_at: Option<ShortTime>,
     /// See [`crosstap_record::Passage::stalled`].
     pub(super) stalled: Option<ShortTime>,
+    /// See [`crosstap_record::Passage::ended_stall`].
+    pub(super) ended_stall: Option<(ShortTime, ShortTime)>,
     /// The sums of [`crosstap_record::Passage::missed_bytes`] so far.
     pub(super) booked_missed: (u64, u64),
 }
 
 stored_struct!(LinkLoss {
     link, settled, booked, is_only_booked @ 3, holds_flight @ 3, may_be_left @ 3, stalled @ 3,
-    booked_missed @ 4
+    booked_missed @ 4,
+    ended_stall @ 5,
+    left_at @ 5
 });
 
 impl LinkLoss {

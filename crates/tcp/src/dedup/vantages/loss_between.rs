@@ -16,7 +16,7 @@ use super::repeat_tally::RepeatTally;
 use super::route::{Hop, UNSEEN_FLIGHT, order_by_round_trip};
 use super::vantage::Vantage;
 use crate::connection::HalfConnection;
-use crate::seq::{SegmentExt, SeqNumber};
+use crate::seq::{SegmentExt, SeqNumber, ShortTime};
 use crate::sequence::{CaptureLoss, SegmentContext, SequenceCounters, Stream};
 
 /// Segments that one tap saw and a tap downstream of it did not.
@@ -157,17 +157,21 @@ impl Vantages {
             && up.bytes.abs_diff(down.bytes) > stream_len / PARTIAL_SHARE
     }
 
-    /// Keeps the losses so far, before the route changes. The vantages' repeats then count anew.
-    pub(super) fn settle_losses(&mut self, ack: Option<SeqNumber>) {
+    /// Keeps the losses so far, before the route changes. The vantages' repeats then count anew. `joined_at` is the time
+    /// of a new tap's first packet, if that is the change.
+    pub(super) fn settle_losses(&mut self, ack: Option<SeqNumber>, joined_at: Option<ShortTime>) {
         // What is kept here would outlast a series that only a chance match has made.
         let hops = if self.series_score.is_firm() { self.hops(None) } else { SmallVec::new() };
         let losses = self.losses(&hops, ack);
-        let crossed: SmallVec<[_; 4]> = hops.into_iter().map(|hop| hop.link()).collect();
+        let crossed: SmallVec<[_; 4]> = hops.into_iter().map(|hop| (hop.link(), hop.down.since)).collect();
         self.edit_extras(|extras| {
             for (link, lost) in losses {
                 let entry = extras.link(link);
                 (entry.settled, entry.is_only_booked) = (lost, false);
-                entry.may_be_left |= crossed.contains(&link);
+                if let Some(&(_, since)) = crossed.iter().find(|(own, _)| *own == link) {
+                    entry.may_be_left = true;
+                    entry.left_at.get_or_insert(joined_at.unwrap_or(since));
+                }
             }
         });
         self.count_anew();

@@ -12,7 +12,8 @@ use crate::connection::{HalfConnection, SeenFlags};
 use crate::dedup::same_tap::{Copied, Fingerprint, lacks_id_and_timestamp};
 use crate::seq::{MAX_WINDOW, SegmentExt};
 use crate::sequence::{
-    AckEffect, DataOrder, Observation, SegmentContext, SequenceCounters, Stream, StreamFront, fits_timer,
+    AckEffect, DataOrder, MAX_UNMERGED_BYTES, Observation, SegmentContext, SequenceCounters, Stream,
+    StreamFront, fits_timer,
 };
 
 /// The unit of a vantage's `lag`.
@@ -95,6 +96,7 @@ impl HalfConnection {
         }
         let sighting = self.place(vantages, at, segment, fingerprint, context);
         self.seen |= SeenFlags::AMBIGUOUS.only_if(self.contradicts_clocks(vantages, &sighting, context));
+        vantages.note_end_of_stall(at, segment.short_time(), context.lag);
         let twin = sighting.joins.then(|| vantages.twin_of(&sighting)).flatten();
         if sighting.joins {
             if twin.is_none() {
@@ -194,6 +196,30 @@ impl HalfConnection {
         (ends_backlog || joins_late) && !sighting.is_new() && self.has(SeenFlags::PLAIN_ACK)
     }
 
+    /// Whether a segment that reaches beyond the stream is all the same a copy that its vantage awaits. A gateway between
+    /// two taps may add bytes to a packet, and raise the numbers of all that follow.
+    #[inline]
+    pub(super) fn is_renumbered_copy(&self, own: &Vantage, segment: &Segment) -> bool {
+        let was_shown = || match segment.ip_id {
+            0 => {
+                let is_old = self.stream.next.is_after(segment.seq())
+                    || (own.missed > 0 && segment.flags.any(Flags::FIN));
+                is_old && !self.has_older_timestamp_than(segment)
+            }
+            id => {
+                id != own.fingerprint.ip_id
+                    && u32::from(self.fingerprint.ip_id.wrapping_sub(id))
+                        < own.pending_copies.min(u8::MAX.into())
+            }
+        };
+        own.pending_copies > 0
+            && own.stream.next == segment.seq()
+            && segment.end().is_after(self.stream.next)
+            && !segment.ack().is_after(self.ack)
+            && segment.len <= MAX_UNMERGED_BYTES
+            && was_shown()
+    }
+
     /// Adds a segment to the union of the vantages.
     fn place<'a>(
         &mut self,
@@ -231,6 +257,7 @@ impl HalfConnection {
                 || (!vantages.series_score.is_proof() && self.has_older_timestamp_than(segment)),
             awaited: context.ack.filter(|&ack| context.clocks_agree && segment.end().is_after(ack)),
             ends_timeout: fits_timer(context.silence, context.rtt),
+            is_renumbered: vantages.series_score.is_proof() && self.is_renumbered_copy(own, segment),
             coverage: self.mark_seen(segment, lagging, context),
         }
     }
@@ -314,6 +341,9 @@ impl HalfConnection {
         // when they show such copies.
         let is_sprayed = self.has(SeenFlags::SPRAYED) || vantages.has_layer(segment.ttl);
         let knows_order = !sighting.joins && !vantages.has_duplicates() && !is_sprayed;
+        let has_newest_headers = self.has_older_timestamp_than(segment)
+            || vantages.active().all(|other| sighting.fingerprint.is_numbered_after(other.fingerprint));
+
         let vantage = &mut vantages.list[sighting.at];
         if sighting.joins {
             // A vantage that joins at the start will see every event itself, so it counts from zero. A later
@@ -356,6 +386,7 @@ impl HalfConnection {
         let own = vantage.stream.mark_seen(segment, vantage.fingerprint.ip_id, false, &context);
         self.seen |= SeenFlags::OVERFLOW.only_if(own.unsure);
         let mut new_bytes = segment.len - sighting.coverage.repeated_bytes(segment);
+        let mut is_new = sighting.is_new() && !sighting.is_renumbered;
         if SequenceCounters::concerns(segment, &own) {
             // A hole that is filled after its acknowledgement holds no loss, unless a tap ahead has counted that. At a
             // sprayed tap, the hole was only another tap's share.
@@ -363,16 +394,20 @@ impl HalfConnection {
                 vantage.stream.counters().retransmissions >= self.stream.counters().retransmissions;
             let ack_is_timely = match own.repeated {
                 0 => acks_are_timely && (timed || owes_none) && !is_sprayed,
-                _ => context.ack_is_timely,
+                _ => context.ack_is_timely || context.is_acked_here,
             };
             vantage.stream.count(segment, &own, false, &SegmentContext { ack_is_timely, ..context });
-            let repeated_before = self.stream.counters().repeated_bytes;
+            let before = self.stream.counters();
             self.stream.edit_counters(|counters| counters.raise_to(&vantage.stream.counters()));
-            new_bytes =
-                new_bytes.saturating_add((self.stream.counters().repeated_bytes - repeated_before) as u32);
+            let after = self.stream.counters();
+            new_bytes = new_bytes.saturating_add((after.repeated_bytes - before.repeated_bytes) as u32);
+            // The copy that the vantage awaits may be of a packet that its mirror has dropped.
+            is_new |= (after.repeats > before.repeats && after.retransmissions > before.retransmissions)
+                && vantage.stream.next == self.stream.next
+                && (has_newest_headers || vantage.lacks(&self.stream) > 0);
         }
-        let copies = vantage.pending_copies.min((!sighting.is_new()).into());
-        vantage.settle(copies, sighting.is_newest() && !own.jumped);
+        let copies = vantage.pending_copies.min((!is_new).into());
+        vantage.settle(copies, sighting.is_newest() && !own.jumped && !sighting.is_renumbered);
         if segment.flags.any(Flags::RST) && copies > 0 {
             new_bytes = 0;
         }

@@ -137,6 +137,7 @@ impl Vantages {
             is_guessed: hop.is_guessed,
             delay_us: hop.down.timing.freshly_after(hop.up.timing).map(SignedShortMicros::as_micros),
             fate: moment.fate(hop, direction.packets),
+            idle_seconds: !hop.down.timing.shown_seconds(),
             unseen: moment.unseen(hop, direction.now).filter(|_| direction.packets > 0),
             ..Passage::between(hop.up.tap, hop.down.tap)
         };
@@ -160,7 +161,14 @@ impl Vantages {
         }
         for entry in self.link_losses() {
             if entry.may_be_left && self.on_route().all(|(_, vantage)| vantage.tap != entry.link.1) {
-                passage_on(&mut passages, entry.link).fate = Fate::Bypassed;
+                let passage = passage_on(&mut passages, entry.link);
+                let left_at =
+                    entry.left_at.map(|time| moment.full_time(time).max(moment.last.floor(BOOKING_PERIOD)));
+                (passage.fate, passage.unseen) = (Fate::Bypassed, left_at);
+            }
+            if let Some((since, until)) = entry.ended_stall {
+                passage_on(&mut passages, entry.link).ended_stall =
+                    Some((moment.full_time(since), moment.full_time(until)));
             }
             if let Some(stalled) = entry.stalled {
                 passage_on(&mut passages, entry.link).stalled = Some(moment.full_time(stalled));
@@ -216,7 +224,7 @@ impl Vantages {
         self.extras
             .iter_mut()
             .flat_map(|extras| &mut extras.links)
-            .for_each(|entry| entry.may_be_left = false);
+            .for_each(|entry| (entry.may_be_left, entry.left_at, entry.ended_stall) = (false, None, None));
     }
 
     /// Restores a dormant direction's stall. The earlier piece, which ended at `last`, has booked it.

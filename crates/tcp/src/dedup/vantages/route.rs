@@ -144,7 +144,7 @@ impl Vantages {
             // The earlier TTLs do not compare with the new vantage's.
             self.edit_extras(|extras| extras.former_ttls = Box::default());
             let cut = self.cut_link();
-            self.settle_losses(context.ack);
+            self.settle_losses(context.ack, Some(segment.short_time()));
             self.edit_extras(|extras| cut.into_iter().for_each(|link| extras.link(link).holds_flight = true));
         }
         if is_late || (is_syn && !self.list.iter().enumerate().all(is_included)) {

@@ -44,6 +44,7 @@ impl Vantages {
             score = score.saturating_sub(MISSED_SYN);
         }
         let mut acks = self.extras.as_ref().map_or_else(AckEvidence::default, |extras| extras.acks);
+        let trailing_before = acks.trailing;
         let raises_highest = AckEffect::of(sighting.segment, sender.highest_ack()) == AckEffect::Advances;
         let match_score = match acks.check(sighting, &self.list[sighting.at], sender.ack, raises_highest) {
             Some(true) if same_tap::lacks_id_and_timestamp(segment) => MATCH / 2,
@@ -79,7 +80,10 @@ impl Vantages {
         }
         if self.in_series() {
             // The trailing ACKs were copies after all. This sighting is left out: the caller counts it.
-            let earlier = u64::from(std::mem::take(&mut acks.trailing).saturating_sub(1));
+            // So is the handshake's ACK, if a vantage that has skipped data may have missed it.
+            let left_out =
+                u32::from(acks.trailing != trailing_before || self.skippers != VantageSet::default());
+            let earlier = u64::from(std::mem::take(&mut acks.trailing).saturating_sub(left_out));
             if before <= 0 {
                 // But it has no more copies than the others had packets. The rest passed them before the capture began.
                 let elsewhere = sender.sightings.saturating_sub(self.copies).saturating_sub(earlier);

@@ -29,6 +29,8 @@ pub(super) struct PlacedSighting<'a> {
     pub(super) awaited: Option<SeqNumber>,
     /// The silence before it was as long as a retransmission timer.
     pub(super) ends_timeout: bool,
+    /// It is a copy, although a gateway has given it higher numbers.
+    pub(super) is_renumbered: bool,
     /// Its place in the union of the vantages.
     pub(super) coverage: SeqCoverage,
 }

@@ -10,6 +10,7 @@ use crosstap_timing::ShortMicros;
 
 use super::Vantages;
 use super::delay::Probe;
+use super::route::Hop;
 use super::series_score::SeriesScore;
 use super::sighting::PlacedSighting;
 use super::vantage::{SilenceBits, Vantage};
@@ -70,6 +71,20 @@ impl Vantages {
         self.list.iter_mut().for_each(|vantage| vantage.silence.0 |= SilenceBits::EARLIER_PERIOD);
     }
 
+    /// Call it before vantage `at` takes a packet at `now`. If that ends a stall, the next booking must still learn of it.
+    pub(super) fn note_end_of_stall(&mut self, at: usize, now: ShortTime, lag: ShortMicros) {
+        if !self.active().any(Vantage::is_cut_off) {
+            return;
+        }
+        let is_over = |hop: &Hop| {
+            hop.is_cut() && hop.down.is_overdue(now, lag) && (hop.at[1] == at || !self.list[at].active)
+        };
+        let ended = self.hops(None).into_iter().find(is_over).map(|hop| (hop.link(), hop.down.since));
+        if let Some((link, since)) = ended {
+            self.edit_extras(|extras| extras.link(link).ended_stall = Some((since, now)));
+        }
+    }
+
     /// See [`crate::Connection::keep_period_taps`].
     pub fn keep_period_taps(&self, taps: &mut Taps) {
         let has_shown = |vantage: &Vantage| !vantage.silence.is_since_earlier_period();
@@ -103,7 +118,7 @@ impl Vantages {
         if !self.list.iter().any(is_gone) {
             return;
         }
-        self.settle_losses(progress.ack);
+        self.settle_losses(progress.ack, None);
         self.settle_samples(sender);
         self.edit_extras(|extras| (extras.acks, extras.overlap) = Default::default());
         for vantage in self.list.iter_mut().filter(|vantage| is_gone(vantage)) {

@@ -192,8 +192,10 @@ impl Vantage {
             | u8::from(self.has_ack) << 2
             | self.silence.0 << 3;
         let states = u32::from_le_bytes([states, self.lag, self.missed_repeats, 0]);
-        let (missed, fingerprint) =
-            (u32::from(self.missed) << 2 | timing_flags, self.fingerprint.bits() ^ sender.fingerprint.bits());
+        let (missed, fingerprint) = (
+            u32::from(self.timing.shown_seconds()) << 10 | u32::from(self.missed) << 2 | timing_flags,
+            self.fingerprint.bits() ^ sender.fingerprint.bits(),
+        );
         [
             [counts, rare_counts, refilled, repeated, since, after, missed, self.pending_copies],
             [
@@ -232,14 +234,18 @@ impl Vantage {
             pending_copies,
             tap: tap.try_into().ok()?,
             ttl: ttl.try_into().ok()?,
-            missed: (missed >> 2).try_into().ok()?,
+            missed: (missed >> 2) as u8,
+
             lag,
             active: states & 1 != 0,
             has_position: states & 2 != 0,
             has_ack: states & 4 != 0,
             silence: SilenceBits(states >> 3 & 15),
             missed_repeats,
-            timing: Timing::from_lanes([after, missed]),
+            timing: Timing::from_lanes(
+                [after, missed],
+                if input.rare.version <= 4 { u16::MAX } else { (missed >> 10) as u16 },
+            ),
         })
     }
 }
@@ -289,6 +295,7 @@ fn get_old_vantage(sender: &HalfConnection, input: &mut StateReader) -> Option<V
         has_position: states & 2 != 0,
         has_ack: states & 4 != 0,
         missed_repeats: 0,
+
         silence: SilenceBits(states >> 4),
         timing: if input.version == 1 { Timing::default() } else { Timing::get_old(input)? },
     })

@@ -151,10 +151,13 @@ impl Vantage {
 }
 
 impl Vantages {
-    /// Whether the vantages have always been in series, and none is a mirror.
+    /// Whether the vantages have always been in series, and none is a mirror or cut off.
     #[inline(always)]
     pub(super) fn is_plain_series(&self) -> bool {
-        self.series_score.is_proof() && self.duplicates.is_none() && self.join().is_none()
+        self.series_score.is_proof()
+            && self.duplicates.is_none()
+            && self.join().is_none()
+            && !self.list.iter().any(Vantage::is_cut_off)
     }
 
     /// Counts the new packets that have data, but for the last, which the direction counts as it takes it.

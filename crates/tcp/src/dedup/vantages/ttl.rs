@@ -70,9 +70,11 @@ impl Vantages {
     ) -> bool {
         let latest = own.latest(self.active().count() == 1, self.copies, sender, context);
         let silence = segment.short_time() - own.latest;
-        if segment.flags.any(Flags::SYN)
-            || (Fingerprint::of(segment) == own.fingerprint && silence <= LATE_COPY_DELAY)
-        {
+        if segment.flags.any(Flags::SYN) {
+            // A traceroute raises the TTL with each probe.
+            return segment.ttl > own.ttl && latest.is_older_than(segment);
+        }
+        if Fingerprint::of(segment) == own.fingerprint && silence <= LATE_COPY_DELAY {
             return false;
         }
         let is_beyond = match segment.seq_len() {

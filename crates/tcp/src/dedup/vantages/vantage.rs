@@ -37,6 +37,7 @@ pub(super) struct Vantage {
     pub(super) silence: SilenceBits,
     /// Segments that other vantages have repeated since its latest packet.
     pub(super) missed_repeats: u8,
+
     pub(super) timing: Timing,
 }
 
@@ -49,6 +50,7 @@ impl Vantage {
     pub(super) fn note_latest(&mut self, segment: &Segment, fingerprint: Fingerprint) {
         (self.fingerprint, self.since, self.missed) = (fingerprint, segment.short_time(), 0);
         (self.latest, self.silence, self.missed_repeats) = (self.since, SilenceBits::default(), 0);
+        self.timing.note_second(segment.time);
         if segment.marks.any(Marks::TIMESTAMPS)
             && (self.ts_val.0 == 0 || segment.ts_val().is_after(self.ts_val))
         {

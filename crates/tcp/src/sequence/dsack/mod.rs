@@ -46,6 +46,8 @@ enum RunKind {
     Report,
     /// A retransmission into a hole. Its D-SACK takes nothing from the loss behind the taps.
     Fill,
+    /// A repeat that is known to be spurious. It takes the next report of its bytes, which then counts for nothing.
+    Needless,
 }
 
 impl ResentRun {
@@ -89,7 +91,7 @@ impl ResentRun {
 }
 
 impl ResentRuns {
-    /// Takes in a run. Returns how many repeated segments are now known to have been reported, and whether a part of
+    /// Takes in a run. Returns how many repeated segments it has shown to be spurious, and whether a part of
     /// a report may be of repeats that were given up.
     fn add(&mut self, mut new: ResentRun) -> (u32, bool) {
         let (mut reported, mut is_unsure) = (0u32, false);
@@ -97,23 +99,28 @@ impl ResentRuns {
             let overlapping = self.runs.iter().enumerate().filter(|(_, old)| {
                 matches!(
                     (old.kind, new.kind),
-                    (RunKind::Repeat, RunKind::Report) | (RunKind::Report, RunKind::Repeat)
+                    (RunKind::Repeat | RunKind::Needless, RunKind::Report)
+                        | (RunKind::Report, RunKind::Repeat)
+                        | (RunKind::Repeat, RunKind::Needless)
                 ) && old.overlaps(new.start, new.end)
             });
-            let Some((at, &old)) = overlapping.min_by_key(|(_, old)| old.start.later(new.start) - new.start)
-            else {
+            let Some((at, &old)) = overlapping.min_by_key(|(_, old)| {
+                (old.start.later(new.start) - new.start, old.kind != RunKind::Needless)
+            }) else {
                 break;
             };
             let (start, end) = (old.start.later(new.start), old.end.earlier(new.end));
             let ([old_head, of_old, old_tail], [head, of_new, tail]) =
                 (old.split(start, end), new.split(start, end));
-            reported = reported.saturating_add(if new.kind == RunKind::Report {
-                of_old.count
-            } else {
-                of_new.count
+            reported = reported.saturating_add(match old.kind {
+                RunKind::Needless => 0,
+                RunKind::Report => of_new.count,
+                _ => of_old.count,
             });
+            let needless =
+                ResentRun { count: if new.kind == RunKind::Needless { of_old.count } else { 0 }, ..of_new };
             self.runs.remove(at);
-            self.runs.insert_many(at, [old_head, old_tail].into_iter().filter(|run| run.count > 0));
+            self.runs.insert_many(at, [old_head, needless, old_tail].into_iter().filter(|run| run.count > 0));
             is_unsure |= self.keep(head);
             new = tail;
         }
@@ -127,7 +134,7 @@ impl ResentRuns {
 
     /// Keeps a run that nothing matches. Returns whether it may report repeats that were given up.
     fn keep(&mut self, run: ResentRun) -> bool {
-        if run.count == 0 {
+        if run.count == 0 || run.kind == RunKind::Needless {
             return false;
         }
         if !self.runs.last_mut().is_some_and(|last| last.try_join(&run)) {

@@ -28,6 +28,26 @@ impl PairMut<'_> {
         self.peer.stream.edit_counters(|counters| counters.dsacks = counters.dsacks.saturating_add(reported));
     }
 
+    /// Takes in a segment of which `count` repeats have just been counted as spurious. The stream stood at `next` before it.
+    #[cold]
+    pub fn note_needless(&mut self, segment: &Segment, next: SeqNumber, count: u32) {
+        let (start, end) = (segment.seq(), segment.end().earlier(next));
+        if segment.flags.any(Flags::SYN) || !end.is_after(start) {
+            return;
+        }
+        let run = ResentRun { start, end, count, kind: RunKind::Needless, acked: None };
+        let (unreported, _) = self.sender.stream.loss.edit_unmatched(|unmatched| unmatched.add(run));
+        // An early clock has shown the D-SACKs of the others.
+        let reported = count.saturating_sub(unreported);
+        self.peer.stream.edit_counters(|counters| counters.dsacks = counters.dsacks.saturating_sub(reported));
+    }
+
+    /// Up to version 4, a repeat could count both as spurious and as reported, and the record took the larger count.
+    pub fn separate_dsacks(&mut self) {
+        let spurious = self.sender.stream.counters().spurious;
+        self.peer.stream.edit_counters(|counters| counters.dsacks = counters.dsacks.saturating_sub(spurious));
+    }
+
     /// Takes in one sighting of a segment with a D-SACK.
     #[cold]
     pub fn note_dsack(&mut self, segment: &Segment) {

@@ -274,8 +274,8 @@ impl Packing {
     /// The run whose first number is `head`. `next` gives the others.
     #[inline(always)]
     fn take(&mut self, head: u64, mut next: impl FnMut() -> Option<u32>) -> Option<ResentRun> {
-        let kind =
-            *[RunKind::Repeat, RunKind::Report, RunKind::Fill].get((head % Self::IS_ACKED) as usize)?;
+        let kind = *[RunKind::Repeat, RunKind::Report, RunKind::Fill, RunKind::Needless]
+            .get((head % Self::IS_ACKED) as usize)?;
         let end = self.start - unzigzag(next()?).cast_unsigned();
         self.start = end - next()?;
         let is_acked = head & Self::IS_ACKED != 0;
