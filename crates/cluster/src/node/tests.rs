@@ -87,6 +87,15 @@ fn a_welcome_says_how_new_its_list_of_nodes_is() {
     assert_eq!(version, Some(77));
 }
 
+#[test]
+fn a_tap_is_not_retired_while_any_shard_trails_it_by_over_a_minute() {
+    for (trail_s, is_refused) in [(50, false), (76, true)] {
+        let mut node = start(ClusterState::sample(&[START - trail_s * SECOND, START]));
+        hear(&mut node, START, Micros::ZERO);
+        assert_eq!(node.risk_of(&Admin::RetireTap("t".into()), node.now()).is_some(), is_refused);
+    }
+}
+
 fn cluster_with_waiting_file() -> (ClusterState, Object) {
     let commit = CommitId { node: NodeId(0), epoch: 0, sequence: 1 };
     let object = Object::new(ObjectId { commit, content: Content::File(0) }, "records".into());
