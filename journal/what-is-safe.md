@@ -16,3 +16,15 @@ reads the answer from the status, since it has to judge a cluster of another rel
 
 **Oracle.** `wipe_a_node_on_the_go_ahead` in the simulator begins one lasting fault, and wipes each node in turn for 30 s if `status` allows it. Nothing may be lost or late.
 It also names the sizes of cluster in which the go-ahead must come, so withholding it does not pass.
+It caught the first version of the predicate, which counted disks and not their sites: with four nodes in three sites, one full disk and one node away, records took 41 s.
+
+**Where a node deletes its own data, or calls it safe.** Each was read for the same mistake.
+
+| Place | Evidence |
+|---|---|
+| Deleting a pack file | Each object's commit is decided and the state does not name it, or it is stored anew. The only voter also [needs a second log](bugs/only-voters-last-commits.md) |
+| Removing a file at the start | It was never renamed into place, so nobody was told of it |
+| Acknowledging, and publishing | The state names two holders, each of which has synced the object, and read it back if its disk has shown damage |
+| `restart safe`, `drained`, `retire-node`, `check-upgrade` | The predicate |
+| `abandon` | Each holder is retired or says that it lacks the data, and the operator gives `--lose-data` |
+| Replacing a damaged Raft log | The boot rule's floor. The damaged file is kept beside it, if it can be read |

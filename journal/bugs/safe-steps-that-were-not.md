@@ -6,6 +6,7 @@
 |---|---|
 | With one of three disks full, a reboot at `restart safe` made 1,469 of 7,768 records late, by up to 48 s | Only existing copies were counted |
 | With two nodes not admitted, it made 838 late | Nobody asked who would take the shards |
+| With one voter's syncs hung, a restart of another stopped all commits. A tester, also a model, found that later | A voter applies entries from memory, so it looked well |
 | A rolling restart cut off a tap whose certificate had expired | Nobody asked whether links could be opened again |
 | `check-upgrade stop-nodes` said safe with a voter down, and the cluster did not come back | It read only the taps |
 | The only voter was retired before its successor had a vote, and no command worked afterwards | Declared voters were counted, not Raft's |

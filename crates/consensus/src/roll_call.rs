@@ -1,6 +1,7 @@
-//! Finds out whether most voters can be reached now. It needs no leader.
+//! Says how this node stands now: whether it reaches most voters, and whether its log takes writes. It needs no leader.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -10,7 +11,15 @@ use crate::boot::is_quorum;
 use crate::interface::Machine;
 use crate::rpc::{CallTimeouts, RaftRequest};
 
+/// A write of the log that takes longer than this is no use to a quorum.
+const STUCK: Duration = Duration::from_secs(2);
+
 impl<M: Machine> Consensus<M> {
+    /// Whether a write of the log hangs. The node still applies entries from memory, so nothing else shows it.
+    pub fn is_log_stuck(&self) -> bool {
+        self.local.store.writing_for() > STUCK
+    }
+
     /// Whether most voters answer a call that is made now. Their links have then brought the revocations that they know.
     pub async fn reaches_most_voters(&self) -> bool {
         let local = &*self.local;

@@ -70,10 +70,12 @@ impl Disk {
         async { written.await.unwrap_or_else(|| Err(io::Error::other("the disk does not answer"))) }
     }
 
-    /// The store tells of each result. A test that hangs ends the evidence for the disk.
-    pub async fn keep_testing(self) {
+    /// The store tells of each result. A test that hangs ends the evidence for the disk, and so does a Raft log that hangs.
+    pub async fn keep_testing(self, is_log_stuck: impl Fn() -> bool) {
         loop {
-            self.run(&self.writes, PackStore::test).await;
+            if !is_log_stuck() {
+                self.run(&self.writes, PackStore::test).await;
+            }
             tokio::time::sleep(DISK_TEST.to_duration()).await;
         }
     }
@@ -147,6 +149,17 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_disk_is_not_vouched_for_while_its_raft_log_hangs() {
+        for is_log_stuck in [false, true] {
+            let (dir, (sender, inputs)) = (tempfile::tempdir().unwrap(), mpsc::channel());
+            let store = PackStore::open(dir.path(), 0, move |input| _ = sender.send(input)).unwrap();
+            Disk::new(store).unwrap().keep_testing(|| is_log_stuck).now_or_never();
+            // The channel closes once the store is dropped.
+            assert_eq!(inputs.recv().is_err(), is_log_stuck);
+        }
+    }
 
     #[tokio::test]
     async fn a_disk_whose_writes_all_hang_takes_no_more_until_one_returns() {

@@ -71,22 +71,24 @@ impl PackStore {
                 continue;
             };
             store.next_pack.fetch_max(pack + 1, Ordering::Relaxed);
-            let cannot_use = || format!("cannot use {}", path.display());
-            let index = read_index(&path);
-            if index.as_ref().is_err_and(crosstap_consensus::is_damage) && path == store.path(pack) {
-                tracing::warn!("the disk cannot read {}; it is kept for the next start", path.display());
-                store.has_damaged.store(true, Ordering::Relaxed);
+            if path != store.path(pack) {
+                tracing::warn!("removing {}, which is unfinished", path.display());
+                fs::remove_file(&path)?;
                 continue;
             }
-            let index = unless_damaged(index).with_context(cannot_use)?;
-            match index.filter(|_| path == store.path(pack)) {
+            let cannot_use = || format!("cannot use {}", path.display());
+            match unless_damaged(read_index(&path)).with_context(cannot_use)? {
                 Some((header, index)) => {
                     let entries = header.entries(&index).with_context(cannot_use)?;
                     store.register(pack, HEADER_BYTES + index.len(), entries);
                 }
+                // It may hold last copies, and the next start may be able to read it.
                 None => {
-                    tracing::warn!("removing {}, which is unfinished or damaged", path.display());
-                    fs::remove_file(&path)?;
+                    tracing::warn!(
+                        "{} is damaged; remove it once no piece is short of copies",
+                        path.display()
+                    );
+                    store.has_damaged.store(true, Ordering::Relaxed);
                 }
             }
         }
@@ -331,6 +333,20 @@ mod tests {
         assert!(matches!(inputs.try_iter().last(), Some(Input::Disk(DiskEvent::Passed { room_bytes: 1.. }))));
         assert!(store.read_back(&store.path(1), &Pack::of(&[object(3)]).parts).is_err());
         assert!(matches!(inputs.try_iter().last(), Some(Input::Disk(DiskEvent::Damaged))));
+    }
+
+    #[test]
+    fn a_pack_file_that_one_start_misreads_is_there_for_the_next() {
+        let dir = tempfile::tempdir().unwrap();
+        let open = || PackStore::open(dir.path(), 0, drop).unwrap();
+        open().write(Pack::of(&[object(1)])).unwrap();
+        let path = open().path(0);
+        for is_read in [false, true] {
+            let mut bytes = fs::read(&path).unwrap();
+            bytes[0] ^= 1;
+            fs::write(&path, bytes).unwrap();
+            assert_eq!(open().read(object(1).key()).is_some(), is_read);
+        }
     }
 
     #[test]

@@ -7,6 +7,7 @@ use crosstap_timing::{MICROSECOND, Micros, SECOND};
 
 use crate::check;
 use crate::network::Cut;
+use crate::parts::sink::Mount;
 use crate::scenario::{Fault, Kind, Scenario};
 use crate::time::{QUANTUM, at};
 use crate::workload::Workload;
@@ -88,10 +89,11 @@ fn what_a_dead_node_held_is_copied_again_after_10_s() {
 }
 
 /// One fault begins and stays. If `status` then allows it, a node is switched off for 30 s, and returns with an empty disk.
-/// No record may be lost or late. Returns the sizes of cluster in which it always allowed that.
-fn wipe_a_node_on_the_go_ahead(begin_fault: fn(&mut World)) -> Vec<usize> {
-    let is_allowed = |nodes, wiped: usize| {
+/// No record may be lost or late. Returns whether it always allowed that: with three nodes, four, and four in three sites.
+fn wipe_a_node_on_the_go_ahead(begin_fault: fn(&mut World)) -> [bool; 3] {
+    let is_allowed = |nodes, sites, wiped: usize| {
         let scenario = Scenario {
+            sites,
             profile: "carrier,packets=20,data=30%,taps=3,pps=100,duration=70s".into(),
             ..Scenario::calm(wiped as u64, nodes, 3, 12)
         };
@@ -105,35 +107,36 @@ fn wipe_a_node_on_the_go_ahead(begin_fault: fn(&mut World)) -> Vec<usize> {
             let (kind, node) = (Kind::EmptyDisk, Some(wiped));
             world.begin(Fault { at: world.now, duration: 30 * SECOND, kind, node, tap: 0 });
             let outcome = world.run().and_then(|()| check::promises(&mut world));
-            outcome.unwrap_or_else(|violation| panic!("without node {wiped} of {nodes}: {violation:?}"));
+            outcome.unwrap_or_else(|violation| {
+                panic!("without node {wiped} of {nodes} in {sites} sites: {violation:?}")
+            });
         }
         is_allowed
     };
     // Every node is tried, also after one was not allowed.
-    let is_always_allowed =
-        |&nodes: &usize| (0..nodes).filter(|&wiped| is_allowed(nodes, wiped)).count() == nodes;
-    [3, 4].into_iter().filter(is_always_allowed).collect()
+    [(3, 1), (4, 1), (4, 3)]
+        .map(|(nodes, sites)| (0..nodes).filter(|&wiped| is_allowed(nodes, sites, wiped)).count() == nodes)
 }
 
 #[test]
 fn a_sound_cluster_gives_the_go_ahead() {
-    assert_eq!(wipe_a_node_on_the_go_ahead(|_| {}), [3, 4]);
+    assert_eq!(wipe_a_node_on_the_go_ahead(|_| {}), [true; 3]);
 }
 
 #[test]
 fn the_go_ahead_is_right_beside_a_full_disk() {
-    assert_eq!(wipe_a_node_on_the_go_ahead(|world| world.hosts[1].disk.full = true), [4]);
+    assert_eq!(wipe_a_node_on_the_go_ahead(|world| world.hosts[1].disk.full = true), [false, true, false]);
 }
 
 #[test]
 fn the_go_ahead_is_right_beside_a_disk_that_damages_all_objects_or_some() {
-    assert_eq!(wipe_a_node_on_the_go_ahead(|world| world.hosts[1].disk.damages_one_in = 1), [0; 0]);
-    assert_eq!(wipe_a_node_on_the_go_ahead(|world| world.hosts[1].disk.damages_one_in = 30), [0; 0]);
+    assert_eq!(wipe_a_node_on_the_go_ahead(|world| world.hosts[1].disk.damages_one_in = 1), [false; 3]);
+    assert_eq!(wipe_a_node_on_the_go_ahead(|world| world.hosts[1].disk.damages_one_in = 30), [false; 3]);
 }
 
 #[test]
 fn the_go_ahead_is_right_beside_a_slow_disk() {
-    assert_eq!(wipe_a_node_on_the_go_ahead(|world| world.hosts[1].disk.delay = SECOND), [3, 4]);
+    assert_eq!(wipe_a_node_on_the_go_ahead(|world| world.hosts[1].disk.delay = SECOND), [true; 3]);
 }
 
 #[test]
@@ -142,12 +145,24 @@ fn the_go_ahead_is_right_while_two_voters_cannot_reach_each_other() {
         let leader = world.raft.leader.unwrap();
         world.network.cuts.push(Cut::Between((leader + 1) % 3, (leader + 2) % 3));
     };
-    assert_eq!(wipe_a_node_on_the_go_ahead(cut_followers_apart), [0; 0]);
+    assert_eq!(wipe_a_node_on_the_go_ahead(cut_followers_apart), [false; 3]);
 }
 
 #[test]
 fn the_go_ahead_is_right_while_a_tap_cannot_reach_a_node() {
-    assert_eq!(wipe_a_node_on_the_go_ahead(|world| world.network.cuts.push(Cut::NodeFromTap(1, 0))), [3, 4]);
+    assert_eq!(
+        wipe_a_node_on_the_go_ahead(|world| world.network.cuts.push(Cut::NodeFromTap(1, 0))),
+        [true; 3]
+    );
+}
+
+#[test]
+fn the_go_ahead_is_right_while_a_node_lacks_the_sink() {
+    let unmount_and_await_records = |world: &mut World| {
+        world.places.mounts.insert(1, Mount::Empty);
+        world.run_until(at(35)).unwrap();
+    };
+    assert_eq!(wipe_a_node_on_the_go_ahead(unmount_and_await_records), [false; 3]);
 }
 
 /// Two nodes have new addresses, which one tap's firewall does not allow.
@@ -168,7 +183,7 @@ fn move_two_nodes(world: &mut World) {
 
 #[test]
 fn the_go_ahead_is_right_while_two_nodes_are_not_admitted() {
-    assert_eq!(wipe_a_node_on_the_go_ahead(move_two_nodes), [4]);
+    assert_eq!(wipe_a_node_on_the_go_ahead(move_two_nodes), [false, true, true]);
 }
 
 #[test]

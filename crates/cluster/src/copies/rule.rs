@@ -33,8 +33,16 @@ impl<'a> CopyRule<'a> {
     /// two sites, so the rule stays as it is. With two sites, slow disks do not count towards the second
     /// site, or that site's only disk could stop all commits.
     pub fn despite(cluster: &'a ClusterState, is_slow: impl Fn(NodeId) -> bool) -> CopyRule<'a> {
-        let outlasts_a_site = count_sites(cluster, |node| cluster.counts_on(cluster.member(node))) > 2;
+        let outlasts_a_site = outlasts_a_site(cluster);
         CopyRule::among(cluster, |node| outlasts_a_site || !is_slow(node))
+    }
+
+    /// Whether commits would go on without `leaving`, if only the `sound` disks took copies.
+    pub fn allows_commits(cluster: &'a ClusterState, leaving: NodeId, sound: &[NodeId]) -> bool {
+        let rule = CopyRule::without(cluster, leaving);
+        let others = cluster.nodes().filter(|&(node, member)| node != leaving && cluster.counts_on(member));
+        let needs_two_sites = rule.needs_two_sites && outlasts_a_site(cluster);
+        CopyRule { disks: others.take(2).count(), needs_two_sites, ..rule }.is_met(sound)
     }
 
     fn among(cluster: &'a ClusterState, is_usable: impl Fn(NodeId) -> bool) -> CopyRule<'a> {
@@ -76,6 +84,10 @@ impl ClusterState {
 
 pub(crate) fn count_nodes(cluster: &ClusterState) -> usize {
     cluster.counted_nodes().count()
+}
+
+fn outlasts_a_site(cluster: &ClusterState) -> bool {
+    count_sites(cluster, |node| cluster.counts_on(cluster.member(node))) > 2
 }
 
 /// The sites that have an active node which passes `test`.

@@ -97,7 +97,12 @@ impl LogStore {
 
     /// Whether the write that is under way, if any, is slow.
     pub fn is_slow(&self) -> bool {
-        self.overdue_at.borrow().is_some_and(|at| Instant::now() + LONGEST_WRITE > at + SLOW_WRITE)
+        self.writing_for() > SLOW_WRITE
+    }
+
+    /// How long the write that is under way has taken. Zero if there is none.
+    pub fn writing_for(&self) -> Duration {
+        self.overdue_at.borrow().map_or(Duration::ZERO, |at| Instant::now() + LONGEST_WRITE - at)
     }
 
     pub async fn write_durably(&self, record: LogRecord) -> io::Result<()> {

@@ -9,6 +9,7 @@ use crosstap_protocol::messages::DiskState;
 use crosstap_timing::Micros;
 
 use super::{Census, Presence};
+use crate::copies::rule::CopyRule;
 use crate::state::ObjectRef;
 
 pub(crate) struct Obstacle {
@@ -155,20 +156,18 @@ impl Census<'_> {
         })
     }
 
-    /// Those that stay must take two copies of everything, or one if there is only one of them. Half of a disk's room
-    /// counts, since a pack file stays until all its objects are replaced.
+    /// Those that stay must take all copies. Half of a disk's room counts, since a pack file stays until all its objects
+    /// are replaced.
     fn lacks_disks(&self, leaving: NodeId, bytes: &StoredBytes) -> Option<Obstacle> {
-        let others =
-            self.cluster.nodes().filter(|&(node, member)| node != leaving && self.cluster.counts_on(member));
-        let copies = others.take(2).count();
-        let capacity = |node: NodeId| match self.disk(node) {
+        let with_capacity = |node: NodeId| match self.disk(node) {
             DiskState::Sound { room_bytes } => {
-                Some(bytes.total.min(bytes.held[node.index()] + room_bytes / 2))
+                Some((node, bytes.total.min(bytes.held[node.index()] + room_bytes / 2)))
             }
             _ => None,
         };
-        let capacities = Vec::from_iter(self.staying(leaving).filter_map(capacity));
-        if capacities.len() >= copies && capacities.iter().sum::<u64>() >= copies as u64 * bytes.total {
+        let (sound, capacities): (Vec<_>, Vec<_>) = self.staying(leaving).filter_map(with_capacity).unzip();
+        let has_room = capacities.iter().sum::<u64>() >= sound.len().min(2) as u64 * bytes.total;
+        if has_room && CopyRule::allows_commits(self.cluster, leaving, &sound) {
             return None;
         }
         let cause = self.staying(leaving).find_map(|node| self.describe_disk(node));
