@@ -104,6 +104,18 @@ pub fn possible_gaps(world: &World) -> Vec<Gap> {
         span: CaptureTime::ZERO..NEVER,
         give_up_from: Some(SteadyTime::ZERO),
     }));
+    // A live feed that joins after all the traffic begins a new run, from which the taps that have finished are missing.
+    let last_join = world
+        .registered
+        .iter()
+        .copied()
+        .max()
+        .filter(|&at| scenario.live && world.capture_time(at) > world.workload.end);
+    gaps.extend((0..scenario.taps).filter(|_| last_join.is_some()).map(|tap| Gap {
+        tap,
+        span: world.workload.end..NEVER,
+        give_up_from: last_join,
+    }));
     let too_long = silences.iter().filter(|silence| silence.too_long.is_some());
     gaps.extend(too_long.map(|silence| around(silence.tap, silence.span.clone(), silence.too_long)));
     gaps.extend(world.agents.iter().flat_map(|agent| {

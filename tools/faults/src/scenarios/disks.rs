@@ -45,21 +45,20 @@ fn tamper(rig: &mut Rig, node: &str, calls: &str, how: &str) -> anyhow::Result<P
     Process::spawn("process", "strace", strace, rig.dir.join("strace.log"))
 }
 
-/// One disk keeps spoiling reads. The operator wants to replace another, and goes only by `status`.
+/// One of three disks keeps spoiling reads. The operator wants to replace another, and goes only by `status`.
 pub fn bad_reads(rig: &mut Rig, how: &str) -> anyhow::Result<()> {
     rig.at(FAULT_AT);
     let (bad, other) = (pick(rig, Role::Follower)?, pick(rig, Role::Leader)?);
     rig.fault(&format!("the reads of {bad} (Follower) get {how}"))?;
     let _strace = tamper(rig, &bad, "pread64", how)?;
     rig.at(FAULT_AT + 10);
-    if rig.await_go_ahead_for(Duration::from_secs(20)).is_err() {
-        let may_go = |why: &String| {
-            why.contains(&format!("the disk of node {bad}")) && why.contains("only that node may")
-        };
-        rig.wait_for("let the bad disk go", |status| status.restart_obstacle.as_ref().is_some_and(may_go))?;
-        replace(rig, &bad)?;
-        rig.await_go_ahead()?;
-    }
+    let is_allowed = rig.await_go_ahead_for(Duration::from_secs(20)).is_ok();
+    ensure!(!is_allowed, "status allows a restart that would leave one sound disk");
+    let may_go =
+        |why: &String| why.contains(&format!("the disk of node {bad}")) && why.contains("only that node may");
+    rig.wait_for("let the bad disk go", |status| status.restart_obstacle.as_ref().is_some_and(may_go))?;
+    replace(rig, &bad)?;
+    rig.await_go_ahead()?;
     replace(rig, &other)?;
     await_return(rig, &other)?;
     ensure!(now() < rig.profile.end(), "the traffic ended before the disks were replaced");
