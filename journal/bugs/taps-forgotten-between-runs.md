@@ -11,6 +11,7 @@ So leaving taps out was inferred, and nobody had asked for it. A reset also eras
 **Fix.** `state/runs.rs`. A run begins with a feed beside which no other goes on, whatever has been declared. A live feed never joins a run of recordings.
 Taps that finished an earlier run then *rest*, which is a field of the state. `replay` names its feeds in a command of its own, and only those feeds leave
 resting taps out. Any other feed has them waited for, also in the middle of a replay. A tap that 0.7.0 has forgotten rests after the upgrade, so the next agent that starts brings it back.
+A tester of the fix, also a model, showed that a trial's tap then made every record partial, after an upgrade that `check-upgrade` had called safe. That command now names such a tap.
 
 **Options.** Marking the added tap as expected needs no new field. But leaving out would have stayed the default, for example after a `replay` that died before its first feed.
 A flag in the agent's `Hello` would have let a tap's key leave other taps out.

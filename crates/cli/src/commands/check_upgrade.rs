@@ -131,13 +131,18 @@ impl Upgrade {
             return vec!["the cluster is not ready".into()];
         }
         let age = self.now.saturating_since(self.status.committed);
-        if age > OLDEST_STATUS && self.status.taps.iter().any(|tap| tap.state == TapState::Live) {
+        let is_live = self.status.taps.iter().any(|tap| tap.state == TapState::Live);
+        if age > OLDEST_STATUS && is_live {
             return vec![format!("the status is old, or commits trail by {} s", age / SECOND)];
         }
         let obstacle = |tap: &PrintedTap| {
             let note = self.notes.iter().filter(|note| note.tap == tap.name).max_by_key(|note| note.until);
             let reason = match (tap.state, note, step) {
                 (TapState::Silent, ..) => Some("is silent, and may be given up on".into()),
+                (TapState::Finished, _, UpgradeStep::StopNodes) if is_live => Some(
+                    "has finished, and would be missing beside the live taps; retire it, or start its agent"
+                        .into(),
+                ),
                 (TapState::Awaited | TapState::File | TapState::Finished | TapState::Retired, ..) => None,
                 (TapState::Missing, None, _) | (TapState::Missing, _, UpgradeStep::StopNodes) => None,
                 (TapState::Live, None, _) => Some("has no note from an agent with --take-over".into()),
@@ -244,6 +249,16 @@ mod tests {
             obstacle(|it| it.status.restart_obstacle = Some("with fewer than three voters, it stops".into())),
             ""
         );
+    }
+
+    #[test]
+    fn a_finished_tap_is_an_obstacle_only_beside_a_live_one() {
+        let obstacle = |change| obstacle(UpgradeStep::StopNodes, change);
+        let add = |it: &mut Upgrade| {
+            it.status.taps.push(PrintedTap { name: "b".into(), state: TapState::Finished, feed: None })
+        };
+        assert!(obstacle(add).contains("tap b has finished"));
+        assert_eq!(obstacle(|it| it.status.taps[0].state = TapState::Finished), "");
     }
 
     #[test]
