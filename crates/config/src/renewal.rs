@@ -96,8 +96,13 @@ pub fn read_revocations(path: &Path) -> Result<Vec<Certificate>, ConfigError> {
         Err(error) if error.kind() == ErrorKind::NotFound => return Ok(Vec::new()),
         text => text.map_err(ConfigError::io(path))?,
     };
-    let blocks = pem::parse_many(text).unwrap_or_default();
-    let listed = blocks.split_last().filter(|(last, _)| last.tag() == END_OF_LIST).map(|(_, listed)| listed);
+    let blocks = pem::parse_many(&text).unwrap_or_default();
+    // The parser passes over a block whose first line is damaged.
+    let has_all = String::from_utf8_lossy(&text).matches("-----END ").count() == blocks.len();
+    let listed = blocks
+        .split_last()
+        .filter(|(last, _)| has_all && last.tag() == END_OF_LIST)
+        .map(|(_, listed)| listed);
     listed
         .and_then(|listed| listed.iter().map(|block| Certificate::parse(block.contents())).collect())
         .ok_or_else(|| {

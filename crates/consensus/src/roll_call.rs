@@ -31,7 +31,8 @@ impl<M: Machine> Consensus<M> {
         };
         let mut answers =
             FuturesUnordered::from_iter(group.voter_ids().filter(|name| *name != local.name).map(call));
-        let mut heard = BTreeSet::from([local.name.clone()]);
+        // Until this node has its floor, its own disk may have lost something.
+        let mut heard = BTreeSet::from_iter(local.raft.get().map(|_| local.name.clone()));
         while !is_quorum(&group, |name| heard.contains(name)) {
             let Some(answer) = answers.next().await else { return false };
             heard.extend(answer);

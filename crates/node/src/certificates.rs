@@ -1,11 +1,18 @@
 //! Reports the certificates in use to an operator, and carries out the order to revoke some.
 
-use crosstap_config::Certificate;
+use std::path::Path;
+
+use anyhow::ensure;
+use crosstap_cluster::state::ClusterState;
+use crosstap_config::{Certificate, REVOKED_FILE};
+use crosstap_consensus::{Machine, latest_state};
 use crosstap_net::{Identity, Tls};
 use crosstap_protocol::admin::AdminReply;
 use crosstap_protocol::certificates::CertificateStatus;
 use crosstap_protocol::status::{Status, TapState};
 use crosstap_sink::off_thread;
+
+use crate::replica::Replica;
 
 /// Time enough to reboot a host.
 const RESTART_S: i64 = 900;
@@ -32,6 +39,25 @@ fn expiry_obstacle(certificates: &[CertificateStatus]) -> Option<String> {
             && used.left_s < RESTART_S
     })?;
     Some(format!("the certificate of {} would be too old for a new link; renew it first", expiring.party))
+}
+
+/// Reads the node's list. If that is damaged, the other voters supply it, since no node joins before they have answered.
+pub fn recall_revocations(
+    tls: &Tls,
+    name: &str,
+    data_dir: &Path,
+    genesis: &ClusterState,
+) -> anyhow::Result<()> {
+    let path = data_dir.join(REVOKED_FILE);
+    let Err(error) = tls.keep_revocations_in(path.clone()) else { return Ok(()) };
+    let peers =
+        latest_state::<Replica>(&data_dir.join("raft"))?.map_or_else(|| genesis.peers(), |log| log.peers());
+    ensure!(
+        peers.iter().any(|peer| peer.voter && peer.name != name),
+        "{error:#}. No other voter has that list, so repeat `crosstap admin revoke` once this node runs"
+    );
+    tracing::warn!("{} cannot be read; the other voters will say what is revoked", path.display());
+    Ok(())
 }
 
 /// Answers once the revocations are on this node's disk.

@@ -120,15 +120,7 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
     let marker = marker_name(&credentials.hash_key());
     let fits = || data_dir::fits_key(data_dir, &store, credentials.hash_key(), &genesis);
     data_dir::claim(data_dir, &marker, options.adopt_data, fits).await.with_context(in_data_dir)?;
-    let revoked = data_dir.join(crosstap_config::REVOKED_FILE);
-    if let Err(error) = tls.keep_revocations_in(revoked.clone()) {
-        // A single node has nobody to tell it, and would admit the revoked keys for good.
-        anyhow::ensure!(
-            config.nodes.len() > 1,
-            "{error:#}; with no other node, repeat `crosstap admin revoke`"
-        );
-        tracing::warn!("{} cannot be read; the other nodes will say what is revoked", revoked.display());
-    }
+    certificates::recall_revocations(&tls, name, data_dir, &genesis)?;
     let disk = Disk::new(store)?;
     let replica = Replica(StoredState::from(genesis));
     let new_sink = NewSink { address: config.sink.clone(), marker, data_dir: data_dir.clone() };

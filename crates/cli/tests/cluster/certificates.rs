@@ -234,3 +234,11 @@ fn a_node_whose_list_of_revocations_is_damaged_learns_it_again_from_the_others()
     rig.cluster.nodes[1].start().unwrap();
     wait(&mut rig, "take n2 back", |status| status.may_restart && is_whole());
 }
+
+#[test]
+fn the_only_voter_does_not_start_with_a_damaged_list_of_revocations() {
+    let mut rig = Rig::start(2, &["a"], IDLE_TIMEOUT);
+    rig.cluster.nodes[0].kill().unwrap();
+    fs::write(rig.cluster.config.dir.join("data/n1").join(crosstap_config::REVOKED_FILE), "damage").unwrap();
+    fail_with(&mut rig.command("node --name n1 --workers 1 --memory 512MiB"), "No other voter has that list");
+}

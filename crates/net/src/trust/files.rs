@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, Weak};
 use std::time::Duration;
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use crosstap_config::{Credentials, read_revocations, write_revocations};
 
 use super::{RevocationScope, Revocations, Trust, lock};
@@ -36,8 +36,13 @@ impl TrustFiles {
     /// Learns the revocations in a file, and returns them.
     pub fn load(&self, path: &Path) -> anyhow::Result<Revocations> {
         let (successors, mut listed) = (read_revocations(path)?, Revocations::default());
-        (self.trust.learn(successors.iter().map(|successor| &successor.der)))
-            .with_context(|| format!("{} is damaged or another cluster's; remove it", path.display()))?;
+        // Damage can make an entry look like old news, which `learn` would pass over unchecked.
+        ensure!(
+            successors.iter().all(|successor| self.trust.keys().is_genuine(successor)),
+            "{} is damaged or another cluster's; remove it",
+            path.display()
+        );
+        self.trust.learn(successors.iter().map(|successor| &successor.der))?;
         successors.into_iter().for_each(|successor| _ = listed.add(successor));
         Ok(listed)
     }

@@ -106,3 +106,18 @@ async fn another_clusters_certificate_revokes_nothing_and_wrong_files_are_not_ta
         assert!(agent.take_up(&wrong).unwrap_err().to_string().contains(why), "{why}");
     }
 }
+
+#[test]
+fn no_flipped_bit_in_a_list_of_revocations_makes_a_key_valid_unnoticed() {
+    let cluster = Cluster::new();
+    let file = cluster.config.dir.join("kept");
+    let successor = crosstap_config::Certificate::parse(&cluster.renew(&tap("tap-A")).certificate).unwrap();
+    crosstap_config::write_revocations(&file, [&successor].into_iter()).unwrap();
+    let sound = std::fs::read(&file).unwrap();
+    for at in 0..sound.len() {
+        let (mut bytes, tls) = (sound.clone(), cluster.tls(&node("n1")));
+        bytes[at] ^= 1;
+        std::fs::write(&file, bytes).unwrap();
+        assert!(tls.keep_revocations_in(file.clone()).is_err() || !tls.would_revoke(&successor), "byte {at}");
+    }
+}
