@@ -6,10 +6,11 @@
 
 **Cause.** Both were designed so: a long password in place of a limit, and a fallback for clusters from before `console.pem`.
 
-**Fix.** A source's attempts are judged in turn, and a wrong one is logged and holds up the next for 0.1 s. Refusing a source after some failures was turned down, since behind
-a proxy a stranger could then lock everybody out. Delaying only wrong answers was too, since a guesser need not wait for them. `crosstap console` now needs `console.pem`.
+**Fix.** A wrong password is logged, and answered after 1 s. The first fix judged each source's attempts in turn, right ones too, so that a guesser could not learn from silence. A tester, also a model, showed that
+15 guesses a second then shut out 17 of 30 users behind the same proxy. The console cannot tell them apart there, so it can either slow a guesser who hangs up or never lock a user out. It does the second.
+`crosstap console` now needs `console.pem`.
 The console inside `up` and `demo` can still use `admin.pem`: it is on loopback behind a token, in a process that administers the cluster.
 
-**Cost.** A user who shares a guesser's queue waits up to 6.4 s for a request, behind 64 connections. A console that ran on `admin.pem` needs an upgrade step.
+**Cost.** A console that ran on `admin.pem` needs an upgrade step.
 
 **Tests.** `wrong_passwords_are_answered_slowly_and_lock_nobody_out`, `the_consoles_credentials_only_read`.

@@ -148,6 +148,11 @@ impl Config {
         dir.pop();
         // The cluster state holds the sink's path, which must not depend on how the file was reached.
         let real_dir = dir.canonicalize().map_err(ConfigError::io(&path))?;
+        // The folders that a `..` leaves may be removed later.
+        if let Some(start) = dir.ancestors().find(|start| start.ends_with("..")) {
+            let rest = dir.components().skip(start.components().count());
+            dir = start.canonicalize().map_err(ConfigError::io(&path))?.components().chain(rest).collect();
+        }
         let linked_dir = Some(dir).filter(|dir| *dir != real_dir);
         parse::parse(&text, real_dir, linked_dir).map_err(|fault| match fault.offset {
             Some(offset) => {

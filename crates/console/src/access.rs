@@ -41,8 +41,6 @@ pub async fn guard(
     next: Next,
 ) -> Response {
     let ((secret, guesses), headers) = (&*access, request.headers());
-    // A browser first asks without a password, which is no guess.
-    let has_guess = headers.contains_key(header::AUTHORIZATION);
     let from_elsewhere =
         headers.get("sec-fetch-site").is_some_and(|site| site == "cross-site" || site == "same-site");
     let (path, root) = (request.uri().path(), secret.root());
@@ -56,9 +54,11 @@ pub async fn guard(
             (StatusCode::FORBIDDEN, "Open the whole address that the console printed when it started.")
                 .into_response()
         }
-        Secret::Password(password)
-            if !(has_guess && guesses.judge(peer.ip(), carries(headers, password)).await) =>
-        {
+        Secret::Password(password) if !carries(headers, password) => {
+            // A browser first asks without a password, which is no guess.
+            if headers.contains_key(header::AUTHORIZATION) {
+                guesses.hold(peer.ip()).await;
+            }
             let challenge = [(header::WWW_AUTHENTICATE, r#"Basic realm="crosstap", charset="UTF-8""#)];
             (StatusCode::UNAUTHORIZED, challenge, "The console needs its password.").into_response()
         }

@@ -143,7 +143,7 @@ mod tests {
             std::os::unix::fs::symlink(dir, &link).unwrap();
         };
         deploy("old");
-        let config = Config::load(&link).unwrap();
+        let config = Config::load(&root.path().join("old/../current")).unwrap();
         assert!(config.sink.contains("/old/"));
         let mut lists = AddressLists::of(&config);
         lists.load().unwrap();

@@ -90,7 +90,10 @@ async fn wrong_passwords_are_answered_slowly_and_lock_nobody_out() {
     let server = Server::start(Some("correct horse battery"), None).await;
     let with = |password| format!("Authorization: Basic {}", BASE64_STANDARD.encode(format!(":{password}")));
     let (wrong, began) = (with("guess"), std::time::Instant::now());
-    let answers = futures::future::join_all((0..11).map(|_| server.get("/", &wrong))).await;
-    assert!(answers.iter().all(|answer| answer.0 == 401) && began.elapsed().as_secs() >= 1);
-    assert_eq!(server.get("/", &with("correct horse battery")).await.0, 200);
+    let guesses =
+        futures::future::join_all((0..40).map(async |_| (server.get("/", &wrong).await.0, began.elapsed())));
+    let user = async { (server.get("/", &with("correct horse battery")).await.0, began.elapsed()) };
+    let (guesses, (status, waited)) = tokio::join!(biased; guesses, user);
+    assert!(guesses.iter().all(|(status, waited)| *status == 401 && waited.as_secs() >= 1));
+    assert!(status == 200 && guesses.iter().any(|guess| waited < guess.1), "the user waited for the guesses");
 }
