@@ -149,7 +149,7 @@ impl Sources {
         may_add: bool,
     ) {
         let new = || Box::new((Watch::new(self.were_busy.contains(&source)), Activity::default()));
-        let found = if may_add {
+        let found = if may_add || self.were_busy.contains(&source) {
             Some(self.others.entry(source).or_insert_with(new))
         } else {
             self.others.get_mut(&source)
@@ -227,15 +227,15 @@ impl Sources {
     /// As [`at`](Self::at), but quick enough for every frame. What it says of sources other than the port may be a little old.
     #[inline(always)]
     pub fn at_frame<'a>(&mut self, now: CaptureTime, activity: impl FnOnce() -> &'a Activity) -> Verdict {
-        match self.port.darkness.routine() {
-            Some((last, pause))
-                if now.saturating_since(last) <= pause
-                    && (self.others.is_empty() || now.saturating_since(self.review.0) < REVIEW) =>
-            {
-                self.review.1.and((last, None), &mut self.gaps)
-            }
-            _ => self.at(now, activity()),
+        if !self.others.is_empty() && now.saturating_since(self.review.0) >= REVIEW {
+            return self.at(now, activity());
         }
+        let port = match (self.port.darkness.routine(), self.port.is_busy) {
+            (Some((last, pause)), _) if now.saturating_since(last) <= pause => (last, None),
+            (_, Some(is_busy)) => self.port.darkness.at(now, || is_busy),
+            _ => return self.at(now, activity()),
+        };
+        self.review.1.and(port, &mut self.gaps)
     }
 
     /// Says what is known once every frame before `now` is in.
