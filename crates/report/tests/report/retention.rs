@@ -324,3 +324,34 @@ async fn a_shipper_that_registers_during_a_sweep_loses_only_what_is_being_delete
     sweep.await.unwrap();
     assert!(sink.list(RECORDS).await.unwrap().len() + 1 >= left);
 }
+
+#[tokio::test]
+async fn what_a_dead_writer_left_unfinished_goes_with_its_minute() {
+    let (dir, sink) = directory(commits(0..130));
+    let files = [
+        (0, ".0123456789abcdef.tmp"),
+        (0, ".a.1m.parquet.0123456789abcdef.tmp"),
+        (1, ".notes.tmp"),
+        (8, ".0123456789abcdef.tmp"),
+    ];
+    let paths = [RECORDS, SUMMARIES].map(|root| {
+        files.map(|(minute, name)| dir.path().join(minute_folder(root, START + minute)).join(name))
+    });
+    paths.iter().flatten().for_each(|path| std::fs::write(path, "records").unwrap());
+    keeping(1, 1).sweep(&sink, START + 130).await.unwrap();
+    assert_eq!(paths.map(|paths| paths.map(|path| path.exists())), [[false, false, true, true]; 2]);
+}
+
+#[tokio::test]
+async fn no_flipped_bit_shortens_the_period_that_a_node_has_announced() {
+    let ((_dir, sink), longer) = (directory(Vec::new()), keeping(168, 0).retention);
+    longer.announce(&sink, "n2").await.unwrap();
+    let sound = sink.get("nodes/n2.keep").await.unwrap();
+    for at in 0..sound.len() {
+        let mut bytes = sound.to_vec();
+        bytes[at] ^= 4;
+        sink.put("nodes/n2.keep", bytes.into()).await.unwrap();
+        let longest = keeping(1, 0).retention.longest_of(&sink, &["n2".into()]).await.unwrap();
+        assert_eq!(longest, Retention::default());
+    }
+}

@@ -74,6 +74,7 @@ impl Expirer {
                 let paths = sink.entries(&folder).await?.files;
                 let mut files = Vec::from_iter(paths.iter().filter_map(|path| RecordPath::parse(path)));
                 files.retain(|file| file.minutes.end <= first_kept && is_commit(&file.name));
+                sink.delete_staged(&folder).await?;
                 delete_delivered(sink, &folder, files, swept).await?;
             }
         }
@@ -108,6 +109,7 @@ impl Expirer {
             }
             let (folder, notes) =
                 (minute_folder(SUMMARIES, minute), [abandoned_path(minute), misdated_path(minute)]);
+            sink.delete_staged(&folder).await?;
             let mut paths = sink.entries(&folder).await?.files;
             paths.retain(|path| SummaryFile::of(path, minute).is_some() || notes.contains(path));
             swept.deleted_files += paths.len();

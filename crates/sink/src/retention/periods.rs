@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use crosstap_export::layout::NODES;
+use crosstap_host::state_file::{seal, unseal};
 
 use crate::{Sink, SinkError};
 
@@ -22,7 +23,7 @@ impl Retention {
         let word =
             |period: Option<Duration>| period.map_or("ever".into(), |period| period.as_secs().to_string());
         let text = format!("{} {}\n", word(self.records), word(self.summaries));
-        sink.put(&announcement_path(node), text.into()).await
+        sink.put(&announcement_path(node), seal(text.as_bytes()).into()).await
     }
 
     /// The longest periods among these and what `nodes` have announced. One that has announced nothing, or nothing that
@@ -33,7 +34,7 @@ impl Retention {
                 Err(error) if error.is_not_found() => return Ok(Retention::default()),
                 bytes => bytes?,
             };
-            let text = String::from_utf8_lossy(&bytes);
+            let text = String::from_utf8_lossy(unseal(&bytes).unwrap_or_default());
             let mut seconds = text.split_whitespace().map(|word| word.parse().ok());
             for period in [&mut self.records, &mut self.summaries] {
                 *period = period

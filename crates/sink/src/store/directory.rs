@@ -208,6 +208,15 @@ impl Directory {
         Ok(())
     }
 
+    pub fn delete_staged(&self, folder: &str) -> io::Result<()> {
+        let names = match open_folder(self.open()?, folder) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(()),
+            handle => names(&handle?.into())?,
+        };
+        let staged = names.iter().filter(|name| is_staged(name));
+        self.delete_all("", &Vec::from_iter(staged.map(|name| format!("{folder}/{name}"))))
+    }
+
     /// The files at any depth under the folder.
     pub fn files(&self, folder: &str) -> io::Result<Vec<String>> {
         let root = self.open()?;
@@ -275,6 +284,12 @@ fn blame_broken_link(root: &File, path: &str, error: io::Error) -> io::Error {
         Some(link) => io::Error::other(format!("the link {} leads nowhere", link.display())),
         None => error,
     }
+}
+
+/// Whether a file gets this name while it is being written.
+fn is_staged(name: &str) -> bool {
+    let tag = name.strip_suffix(".tmp").and_then(|rest| Some(rest.rsplit_once('.')?.1));
+    is_hidden(name) && tag.is_some_and(|tag| tag.len() == 16 && u64::from_str_radix(tag, 16).is_ok())
 }
 
 fn write_file(root: &File, path: &str, bytes: impl FileContent) -> io::Result<()> {

@@ -338,6 +338,12 @@ impl Sink {
         stream::iter(paths).map(delete).buffer_unordered(DELETES_AT_ONCE).try_collect().await
     }
 
+    /// Deletes what writers that died have left unfinished in a folder. A write that is under way there fails.
+    pub(crate) async fn delete_staged(&self, folder: &str) -> Result<(), SinkError> {
+        let Backend::Directory(dir) = &self.store else { return Ok(()) };
+        self.describe("delete from", folder, on_disk(dir, folder, Directory::delete_staged).await)
+    }
+
     /// The paths of all files at any depth under the folder, sorted. `""` is the whole sink.
     pub async fn list(&self, folder: &str) -> Result<Vec<String>, SinkError> {
         let outcome = match &self.store {
