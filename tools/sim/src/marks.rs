@@ -334,6 +334,28 @@ pub mod tests {
         });
     }
 
+    /// An open bug: see journal/bugs/older-copy-of-the-sink.md.
+    #[test]
+    #[should_panic(expected = "files go to a copy that the operator has not named")]
+    fn nodes_publish_nothing_to_a_copy_that_lacks_only_the_files_of_one_that_is_off() {
+        play(3, 1, &[], |world| {
+            copy_and_go_on(world);
+            let (files, is_first_nodes) =
+                (world.places.files.get_mut(), |path: &String| path.contains("/0.") || path.contains("/0-"));
+            let others = Vec::from_iter(
+                files[FIRST_SINK].clone().into_iter().filter(|(path, _)| !is_first_nodes(path)),
+            );
+            files.get_mut(&Mount::Copy.place(FIRST_SINK)).unwrap().extend(others);
+            for node in 0..3 {
+                world.kill(node);
+                world.hosts[node].powered = node > 0;
+                world.places.mounts.insert(node, Mount::Copy);
+            }
+            world.run_until(at(50)).unwrap();
+            assert_eq!(world.places.strays, 0, "files go to a copy that the operator has not named");
+        });
+    }
+
     #[test]
     fn a_node_whose_serial_number_has_expired_takes_the_word_of_those_that_publish() {
         play(3, 1, &[(Kind::Kill, Some(1), 30, 5)], |world| {

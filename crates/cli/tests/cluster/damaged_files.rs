@@ -28,6 +28,17 @@ fn feed(rig: &mut Rig, number: u64) {
 
 #[test]
 fn readers_miss_a_commit_whose_files_are_all_gone() {
+    lose_the_last_commit_of("/00/02/");
+}
+
+/// An open bug: no later commit names it.
+#[test]
+#[should_panic(expected = "the commit is not missed")]
+fn readers_miss_a_nodes_last_commit_whose_files_are_all_gone() {
+    lose_the_last_commit_of("/00/04/");
+}
+
+fn lose_the_last_commit_of(folder: &str) {
     let mut rig = finished_run();
     rig.cluster.nodes[0].kill().unwrap();
     let (sink, paths) = (rig.sink(), block_on(open(&rig.sink()).list("")).unwrap());
@@ -40,15 +51,13 @@ fn readers_miss_a_commit_whose_files_are_all_gone() {
     let readers = ["records --format csv", "report loss", "report loss --to 2026-01-01T00:04"];
     readers.iter().for_each(|words| drop(succeed(crosstap(words).arg(&sink))));
 
-    let lost = paths
-        .iter()
-        .filter(|path| path.contains("/00/02/"))
-        .find_map(|path| RecordPath::parse(path))
-        .unwrap();
+    let files = paths.iter().filter(|path| path.contains(folder)).filter_map(|path| RecordPath::parse(path));
+    let lost = files.max_by_key(|file| CommitName::parse(&file.name).unwrap().sequence).unwrap();
     assert!(CommitName::parse(&lost.name).unwrap().earlier.is_some());
     for path in paths.iter().filter(|path| path.contains(&lost.name) || path.ends_with(".rollup")) {
         fs::remove_file(sink.join(path)).unwrap();
     }
+    assert!(!crosstap(readers[0]).arg(&sink).output().unwrap().status.success(), "the commit is not missed");
     for words in readers {
         fail_with(crosstap(words).arg(&sink), "every file of the commit before it is missing");
     }
