@@ -67,13 +67,13 @@ Of the 16 that gained most, one grows with time: `LagTracker::passes` gains 24 B
 
 **Not shown:** where the last row levels off. These runs had no network cuts or old disks, and cannot exclude a leak of about 10 KiB a minute.
 
-## Open: an agent calls retired nodes for ever
+## An agent calls retired nodes for ever
 **Found by** that longer soak. In its last half hour, the descriptors of an agent of two taps rose from 31 to 351, in steps of about 40 as nodes were retired.
 
 **Cause**, from the code. A tap never forgets a node. At an address that does not answer, its attempts to connect hold about 20 sockets. Restarting the agent frees them, if the node has left its file.
 
 **Not tried.** A node could be dropped when a newer list lacks it. But after a recovery from an older state it may be needed again, and an agent that had dropped it could hang.
-`a_node_that_has_left_the_cluster_is_not_called_for_ever` in `crates/protocol` is expected to fail.
+It was [fixed later](agents-obeyed-a-retired-node.md).
 
 ## Tests
 `a_pool_closes_its_link_to_a_node_that_has_left` in `crates/net`, and `a_calendar_does_not_keep_the_memory_of_its_largest_burst` in `tools/traffic`.

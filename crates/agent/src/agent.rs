@@ -1,5 +1,6 @@
 //! Runs one tap: starts its source and its links to the nodes, writes its spool, and reports how it ended.
 
+use std::collections::BTreeMap;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -130,11 +131,17 @@ impl Agent {
             source_shared.changed.notify_all();
         });
 
-        let mut links = JoinSet::new();
-        let result = supervisor.supervise(stop, warns, |nodes| {
-            for node in links.len()..nodes {
-                let session = NodeLink::new(Arc::clone(&shared), node, warns);
-                links.spawn_on(client.clone().run(session), runtime);
+        let (mut links, mut calls) = (JoinSet::new(), BTreeMap::new());
+        let result = supervisor.supervise(stop, warns, |buffer| {
+            for node in 0..buffer.nodes().len() {
+                if buffer.is_called(node) {
+                    calls.entry(node).or_insert_with(|| {
+                        let session = NodeLink::new(Arc::clone(&shared), node, warns);
+                        links.spawn_on(client.clone().run(session), runtime)
+                    });
+                } else if let Some(call) = calls.remove(&node) {
+                    call.abort();
+                }
             }
         });
         if result.is_err() && !shared.hello.live {
@@ -177,12 +184,12 @@ impl<'a> Supervisor<'a> {
         Supervisor { shared, spool, busy_mark, hold_file, before_takeover: options.take_over, is_resumable }
     }
 
-    /// Returns once the tap is over. In every round it passes the number of known nodes to `start_links`.
+    /// Returns once the tap is over. In every round it lets `review_links` start and end links.
     fn supervise(
         &mut self,
         stop: &AtomicBool,
         warns: bool,
-        mut start_links: impl FnMut(usize),
+        mut review_links: impl FnMut(&TapBuffer),
     ) -> anyhow::Result<()> {
         let shared = self.shared;
         let mut end = EndDetector { began: Instant::now(), stopped: None, live: shared.hello.live };
@@ -192,7 +199,7 @@ impl<'a> Supervisor<'a> {
             if state.clock.is_known() && std::mem::take(&mut announces) {
                 tracing::info!(tap = shared.name, "reached the cluster, and is capturing");
             }
-            start_links(state.buffer.nodes().len());
+            review_links(&state.buffer);
             if stop.load(Ordering::Relaxed) && !std::mem::replace(&mut state.closing, true) {
                 shared.changed.notify_all();
             }

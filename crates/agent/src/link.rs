@@ -2,11 +2,12 @@
 
 use std::io::{self, ErrorKind};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crosstap_net::{LinkReader, LinkWriter, Retry, Session, TargetNode, TlsLink};
 use crosstap_protocol::messages::{self, ToTap};
 use crosstap_timing::{MICROSECOND, Micros};
+use serde::de::DeserializeOwned;
 use tokio::sync::Notify;
 use tokio::time::{sleep, timeout};
 
@@ -73,11 +74,10 @@ impl Session for NodeLink {
         let name = {
             let mut state = shared.state.lock();
             state.incompatible_nodes.remove(&node);
-            state.buffer.handle_connected(node);
             state.buffer.nodes()[node].name.clone()
         };
         let resetter = link.resetter();
-        let ((reader, writer), heard) = (link.split(), Notify::new());
+        let ((mut reader, writer), heard) = (link.split(), Notify::new());
         let handle_heard = |may_free_data| {
             if may_free_data {
                 heard.notify_one();
@@ -86,9 +86,15 @@ impl Session for NodeLink {
                 tracing::info!(tap = shared.name, "connected to node {name}");
             }
         };
-        let error = tokio::select! {
-            Err(error) = receive(shared, node, reader, transit, handle_heard) => error,
-            Err(error) = transmit(shared, node, writer, &heard) => error,
+        let (trouble, error) = match meet(shared, node, &mut reader).await {
+            Ok(true) => tokio::select! {
+                Err(error) = receive(shared, node, reader, transit, handle_heard) => (Trouble::Lost, error),
+                Err(error) = transmit(shared, node, writer, &heard) => (Trouble::Lost, error),
+            },
+            Ok(false) => {
+                (Trouble::OtherCluster, io::Error::other("it is in another cluster than this tap feeds"))
+            }
+            Err(error) => (Trouble::Lost, error),
         };
         // A node that still hears this agent would take a close for its death.
         if let Err(error) = resetter.and_then(|reset| reset()) {
@@ -98,13 +104,14 @@ impl Session for NodeLink {
         state.buffer.handle_disconnected(node);
         // A node ends the link of a successor that holds for long, as it does any that it has not welcomed.
         let is_expected = state.buffer.is_leaving()
+            || !state.buffer.is_called(node)
             || state.buffer.is_holding()
             || state.buffer.rejection().is_some()
             || state.buffer.replaced_from().is_some();
         drop(state);
         shared.changed.notify_all();
         if !is_expected {
-            self.log(Trouble::Lost, &format!("lost node {name}: {error}"));
+            self.log(trouble, &format!("lost node {name}: {error}"));
         }
     }
 
@@ -123,6 +130,30 @@ impl Session for NodeLink {
     }
 }
 
+/// Hands the link to the buffer once the tap follows the node's cluster. Returns false if that does not happen soon.
+async fn meet(shared: &SharedTap, node: usize, reader: &mut LinkReader) -> io::Result<bool> {
+    let introduction = next_message(reader).await?;
+    let (mut pushed, began) = (shared.pushed.subscribe(), Instant::now());
+    while began.elapsed() < LINK_TIMEOUT {
+        if shared.try_to_connect(node, introduction) {
+            return Ok(true);
+        }
+        tokio::select! {
+            _ = pushed.changed() => {}
+            () = sleep(WAKE_GRID.to_duration()) => {}
+            ignored = next_message::<ToTap>(reader) => drop(ignored?),
+        }
+    }
+    Ok(false)
+}
+
+async fn next_message<T: DeserializeOwned>(reader: &mut LinkReader) -> io::Result<T> {
+    let silent = |_| io::Error::other(format!("it has said nothing for {LINK_TIMEOUT:?}"));
+    let frame = timeout(LINK_TIMEOUT, reader.recv(MAX_FRAME_BYTES)).await.map_err(silent)??;
+    let frame = frame.ok_or_else(|| io::Error::other("it closed the connection"))?;
+    messages::decode(&frame).map_err(io::Error::other)
+}
+
 async fn receive(
     shared: &SharedTap,
     node: usize,
@@ -131,10 +162,7 @@ async fn receive(
     mut handle_heard: impl FnMut(bool),
 ) -> io::Result<()> {
     loop {
-        let silent = |_| io::Error::other(format!("it has said nothing for {LINK_TIMEOUT:?}"));
-        let frame = timeout(LINK_TIMEOUT, reader.recv(MAX_FRAME_BYTES)).await.map_err(silent)??;
-        let frame = frame.ok_or_else(|| io::Error::other("it closed the connection"))?;
-        let message = messages::decode(&frame).map_err(io::Error::other)?;
+        let message = next_message(&mut reader).await?;
         let may_free_data = !matches!(message, ToTap::Clocks(_));
         shared.handle_message(node, message, transit);
         handle_heard(may_free_data);
@@ -144,7 +172,7 @@ async fn receive(
 /// Asks for a message only when the last one has left, so that a slow node's backlog stays in the buffer.
 async fn transmit(shared: &SharedTap, node: usize, mut writer: LinkWriter, heard: &Notify) -> io::Result<()> {
     let mut pushed = shared.pushed.subscribe();
-    loop {
+    while shared.state.lock().buffer.is_connected(node) {
         let (mut frames, mut bytes) = (Vec::new(), 0);
         while bytes < SMALL_WRITE_BYTES
             && let Some(message) = shared.poll_transmit(node)
@@ -167,6 +195,7 @@ async fn transmit(shared: &SharedTap, node: usize, mut writer: LinkWriter, heard
             }
         }
     }
+    Err(io::Error::other("it is not in the cluster that this tap now feeds"))
 }
 
 fn until_heartbeat(shared: &SharedTap, node: usize) -> Duration {

@@ -6,6 +6,7 @@ use std::io::ErrorKind;
 pub enum Trouble {
     Unreachable(ErrorKind),
     Lost,
+    OtherCluster,
 }
 
 /// The troubles since the node last spoke. A handshake does not end them: a node that waits to join

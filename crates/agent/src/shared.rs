@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crosstap_host::clock::{steady, wall_time};
 use crosstap_protocol::clock::{ClockReading, ClusterClock, Guess};
-use crosstap_protocol::messages::{Hello, ToNode, ToTap};
+use crosstap_protocol::messages::{Hello, Introduction, ToNode, ToTap};
 use crosstap_protocol::tap_buffer::{Ack, AckStatus, TapBuffer};
 use crosstap_slice::{Batch, Slice};
 use crosstap_timing::{CaptureTime, Micros};
@@ -252,6 +252,18 @@ impl SharedTap {
         self.pushed.send_replace(());
     }
 
+    /// Reports the node's link to the buffer, if the tap follows that node's cluster.
+    pub fn try_to_connect(&self, node: usize, introduction: Introduction) -> bool {
+        let buffer = &mut self.state.lock().buffer;
+        let follows = buffer.follows(node, introduction, steady());
+        if follows {
+            buffer.handle_connected(node);
+            // Other links may have waited for this one's word.
+            self.pushed.send_replace(());
+        }
+        follows
+    }
+
     pub fn poll_transmit(&self, node: usize) -> Option<ToNode> {
         let state = &mut *self.state.lock();
         let mut message = state.buffer.poll_transmit(node, steady())?;
@@ -261,6 +273,9 @@ impl SharedTap {
 
     pub fn handle_message(&self, node: usize, message: ToTap, transit: Micros) {
         let state = &mut *self.state.lock();
+        if !state.buffer.is_connected(node) {
+            return;
+        }
         let mut wakes = !matches!(
             message,
             ToTap::Turn { .. } | ToTap::Wait { .. } | ToTap::LinkFull { .. } | ToTap::Standing(_)

@@ -88,6 +88,11 @@ impl<M: Machine> Consensus<M> {
         self.local.state.clone()
     }
 
+    /// The number that was drawn when the cluster was founded, once this node's log has it.
+    pub fn cluster(&self) -> Option<u64> {
+        self.local.store.image().cluster()
+    }
+
     /// The leader, while this node hears it, or is it, hears a quorum and has not stepped down.
     /// This is a hint and no lease.
     pub fn leader(&self) -> watch::Receiver<Option<String>> {

@@ -73,7 +73,9 @@ async fn serve(socket: TcpStream, id: LinkId, services: Services) {
         Err(error) => return tracing::debug!("turned {address:?} away: {error}"),
     };
     let served = match (&identity, service) {
-        (Identity::Tap(name), Service::Feed) => tap_link::serve(name, id, link, &node).await,
+        (Identity::Tap(name), Service::Feed) => {
+            tap_link::serve(name, id, link, &node, consensus.cluster()).await
+        }
         (Identity::Node(name), Service::Raft) => {
             consensus.serve(name.clone(), link).await;
             Ok(())

@@ -9,7 +9,7 @@ use std::time::Duration;
 use anyhow::Context;
 use crosstap_cluster::node::{Input, LinkId};
 use crosstap_net::{LinkReader, LinkWriter, TlsLink};
-use crosstap_protocol::messages::{self, MAX_FEED_FRAME_BYTES, ToNode, ToTap};
+use crosstap_protocol::messages::{self, Introduction, MAX_FEED_FRAME_BYTES, ToNode, ToTap};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
 
@@ -38,14 +38,23 @@ enum LinkStanding {
     Rejected,
 }
 
-pub async fn serve(name: &str, id: LinkId, link: TlsLink, node: &Handle) -> anyhow::Result<()> {
+/// `cluster` is the one that the node is in. Without one it closes the link.
+pub async fn serve(
+    name: &str,
+    id: LinkId,
+    link: TlsLink,
+    node: &Handle,
+    cluster: Option<u64>,
+) -> anyhow::Result<()> {
+    let Some(cluster) = cluster else { return Ok(()) };
     static WAITING: Quota<String> = Quota::new(STRANGERS);
     let Some(ticket) = WAITING.take(name.into()) else {
         tracing::debug!(tap = name, "turned a link away: too many wait for a welcome");
         return Ok(());
     };
     let is_direct = link.is_direct();
-    let (mut reader, writer) = link.split();
+    let (mut reader, mut writer) = link.split();
+    writer.send(&[messages::encode(&Introduction { cluster })]).await?;
     let (outbound, messages) = mpsc::channel(TAP_BACKLOG);
     node.send(DriverEvent::TapOpened { link: id, name: name.into(), outbound });
     let standing = watch::Sender::new(LinkStanding::Unknown);

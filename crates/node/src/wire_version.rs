@@ -6,7 +6,7 @@ use crosstap_consensus::RaftMessages;
 use crosstap_net::{LinkMessages, WIRE_VERSION};
 use crosstap_packet::{Flags, Marks, Packet, Segment, Side};
 use crosstap_protocol::admin::{AdminReply, AdminRequest};
-use crosstap_protocol::messages::{Report, ToNode, ToTap};
+use crosstap_protocol::messages::{Introduction, Report, ToNode, ToTap};
 use crosstap_slice::Encoder;
 use crosstap_testkit::layout;
 use crosstap_timing::CaptureTime;
@@ -42,7 +42,7 @@ fn sample_item(at: u32) -> Packet {
 #[test]
 fn the_version_ends_in_a_digest_of_every_message() {
     let layouts = [
-        layout::<(ToNode, ToTap)>(),
+        layout::<(Introduction, ToNode, ToTap)>(),
         layout::<LinkMessages>(),
         layout::<Report>(),
         layout::<(AdminRequest, AdminReply)>(),

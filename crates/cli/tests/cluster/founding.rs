@@ -5,8 +5,10 @@ use std::path::Path;
 use std::time::{Duration, Instant};
 
 use crosstap_export::Labels;
+use crosstap_protocol::status::{Status, TapState};
 
-use crate::harness::{Job, LIMIT, Rig, crosstap, fail_with, read, sightings, succeed};
+use crate::harness::{Job, LIMIT, Rig, capture_now, crosstap, fail_with, read, sightings, succeed};
+use crate::live_pipe::LivePipe;
 
 const TRAFFIC: &str = "replay --generate demo,taps=2,pps=1k,duration=2s";
 
@@ -52,6 +54,22 @@ fn a_lone_node_that_lost_its_disk_founds_anew_only_when_told_and_keeps_the_recor
     succeed(&mut rig.command(TRAFFIC));
     rig.cluster.wait_until_finished().unwrap();
     assert!(before > 0 && packets_in_sink(&rig) == 2 * before);
+}
+
+#[test]
+fn a_running_agent_follows_a_cluster_that_is_founded_anew() {
+    let mut rig = Rig::start(1, &["a"], Duration::from_secs(2));
+    let (_tap, _pipe) = LivePipe::start(&mut rig.command("tap --name a --read - --live"));
+    rig.cluster.wait_for("commit", LIMIT, |status| status.taps[0].state == TapState::Live).unwrap();
+    rig.cluster.nodes[0].kill().unwrap();
+    fs::remove_dir_all(rig.cluster.config.dir.join("data")).unwrap();
+    fs::remove_dir_all(rig.sink().join("nodes")).unwrap();
+    rig.cluster.nodes[0].start().unwrap();
+    await_refusal(&rig.cluster.config_path(), "If this is a new cluster, run `crosstap admin found`");
+    succeed(&mut rig.command("admin found"));
+    let founded = capture_now();
+    let is_fed = |status: &Status| status.taps[0].state == TapState::Live && status.committed > founded;
+    rig.cluster.wait_for("commit again", LIMIT, is_fed).unwrap();
 }
 
 #[test]

@@ -6,7 +6,7 @@ use crosstap_config::Identity;
 use crosstap_net::{Client, LinkReader, LinkWriter, Service, TargetNode, Tls};
 use crosstap_protocol::clock::{ClockId, ClockSample};
 use crosstap_protocol::ids::{CommitId, Content, NodeId, ObjectId, ObjectKey, ShardId};
-use crosstap_protocol::messages::{self, Data, Heartbeat, Hello, Part, ToNode, ToTap};
+use crosstap_protocol::messages::{self, Data, Heartbeat, Hello, Introduction, Part, ToNode, ToTap};
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SignedMicros};
 use tokio::time::timeout;
 
@@ -22,7 +22,9 @@ async fn connect(rig: &Rig, tap: &str) -> (LinkReader, LinkWriter) {
     let config = &rig.cluster.config;
     let tls = Tls::new(&config.credentials(&Identity::Tap(tap.into())).unwrap()).unwrap();
     let target = TargetNode::new(&config.nodes[0].name, &config.nodes[0].address);
-    Client::new(tls, Service::Feed).connect(&target).await.unwrap().split()
+    let (mut reader, writer) = Client::new(tls, Service::Feed).connect(&target).await.unwrap().split();
+    let _: Introduction = messages::decode(&reader.recv(1 << 20).await.unwrap().unwrap()).unwrap();
+    (reader, writer)
 }
 
 /// `None` once the link has ended.

@@ -49,7 +49,7 @@ impl TapBuffer {
 
     /// Whether it is time to call [`take_over`](Self::take_over).
     pub fn may_take_over(&self, now: SteadyTime) -> bool {
-        self.is_holding && self.hold.as_ref().is_some_and(|hold| hold.is_over(self.nodes.len(), now))
+        self.is_holding && self.hold.as_ref().is_some_and(|hold| hold.is_over(self.roster.called(), now))
     }
 
     /// Asks every node to register the feed, which ends the predecessor.

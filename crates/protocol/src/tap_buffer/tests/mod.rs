@@ -1,3 +1,4 @@
+mod roster;
 mod takeovers;
 mod turns;
 
@@ -422,21 +423,4 @@ fn a_node_with_an_older_state_does_not_undo_a_move() {
     assert_eq!(address_after(0, 9, "new"), "new");
     assert_eq!(address_after(1, 5, "old"), "new");
     assert_eq!(address_after(1, 12, "old"), "old");
-}
-
-/// An open bug: see journal/bugs/growth-in-soaks.md. The agent calls every node in that list.
-#[test]
-#[should_panic(expected = "a retired node is still called")]
-fn a_node_that_has_left_the_cluster_is_not_called_for_ever() {
-    let mut buffer = tap(true);
-    buffer.handle_connected(0);
-    for (new_version, names) in [(1, &["a", "retired"][..]), (2, &["a"])] {
-        let mut message = welcome(false);
-        if let ToTap::Welcome { nodes, version, .. } = &mut message {
-            nodes.extend(names.iter().map(|&name| NodeAddress { name: name.into(), address: name.into() }));
-            *version = new_version;
-        }
-        buffer.hear(0, message);
-    }
-    assert!(buffer.nodes().iter().all(|node| node.name != "retired"), "a retired node is still called");
 }
