@@ -84,6 +84,7 @@ impl Agent {
             live: source.is_live(),
             shards: config.shards,
             step: slicing.step,
+            max_skew: slicing.max_skew,
             span: source.span(),
         };
         let tls = Tls::open(config, &credentials.identity)?;
@@ -368,8 +369,12 @@ mod tests {
 
     #[test]
     fn a_live_tap_of_which_every_packet_is_refused_ends_well() {
-        let fails =
-            |live| fails_by_refusals(Hello { feed: 1, live, shards: 1, step: MICROSECOND, span: None }, 0);
+        let fails = |live| {
+            fails_by_refusals(
+                Hello { feed: 1, live, shards: 1, step: MICROSECOND, max_skew: Micros::ZERO, span: None },
+                0,
+            )
+        };
         assert_eq!([true, false].map(fails), [false, true]);
     }
 }

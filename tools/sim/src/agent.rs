@@ -42,6 +42,7 @@ impl World<'_> {
             shards: layout.shards,
             span: None,
             step: layout.step,
+            max_skew: self.raft.cluster.settings.schedule.max_skew,
         };
         let nodes = (0..self.scenario.nodes)
             .map(|node| NodeAddress { name: node.to_string(), address: String::new() });

@@ -44,6 +44,7 @@ fn hello(rig: &Rig) -> ToNode {
         live: true,
         shards: config.shards,
         step: Micros::from_duration(config.batch),
+        max_skew: Micros::from_duration(config.max_skew),
         span: None,
     })
 }

@@ -12,7 +12,7 @@ use crate::node::{Context, LinkId, Output, Shards};
 use crate::state::{BusyNote, ClusterState, Command, Tap, TapChange};
 use crosstap_protocol::ids::{ShardId, differ_in_steps, is_replay};
 use crosstap_protocol::messages::{
-    BusySources, DarkTaps, FeedEnd, Heartbeat, Hello, Holding, NodeAddress, ToTap,
+    BusySources, DarkTaps, FeedEnd, FeedSettings, Heartbeat, Hello, Holding, NodeAddress, ToTap,
 };
 use crosstap_slice::CaptureSpan;
 use crosstap_timing::{CaptureTime, LEADER_FIRST, Micros, RETRY, SteadyTime};
@@ -147,17 +147,11 @@ impl TapSessions {
         Some(Arrival::Holding { tap, since: *session.holding_since.get_or_insert(cx.now) })
     }
 
-    /// Ends the session if its agent cuts slices in another way than the cluster.
+    /// Ends the session if its agent goes by other fixed settings than the cluster.
     fn check_layout(&mut self, cx: &mut Context, id: LinkId, hello: Hello) {
-        let layout = cx.cluster.layout;
-        if (hello.shards, hello.step) != (layout.shards, layout.step) {
-            let reason = format!(
-                "the cluster has {} shards and {} ms batches, but this tap's configuration says {} and {} ms",
-                layout.shards,
-                layout.step.as_millis(),
-                hello.shards,
-                hello.step.as_millis()
-            );
+        let (layout, max_skew) = (cx.cluster.layout, cx.cluster.settings.schedule.max_skew);
+        let settings = FeedSettings { shards: layout.shards, step: layout.step, max_skew };
+        if let Some(reason) = hello.settings().conflict_with(settings) {
             cx.emit(Output::ToTap { link: id, message: ToTap::Rejected(reason) });
             self.close(id);
         }

@@ -4,7 +4,7 @@ use crosstap_conntrack::Due;
 use crosstap_protocol::admin::{Admin, NodeSpec};
 use crosstap_protocol::clock::{ClockId, ClockSample, HostClock, Now};
 use crosstap_protocol::ids::{CommitId, Content, ObjectId, ShardId};
-use crosstap_protocol::messages::{Heartbeat, Hello, MinuteLosses, Report, ToNode};
+use crosstap_protocol::messages::{Heartbeat, Hello, Holding, MinuteLosses, Report, ToNode};
 use crosstap_protocol::seals::Seal;
 use crosstap_protocol::status::Membership;
 use crosstap_timing::{CaptureTime, DEFAULT_FAILURE_TIMEOUT, MINUTE, Micros, SECOND};
@@ -75,7 +75,7 @@ fn due(node: &mut Node) -> Due {
 #[test]
 fn a_welcome_says_how_new_its_list_of_nodes_is() {
     let mut node = start(ClusterState { version: 77, ..ClusterState::sample(&[CaptureTime::ZERO]) });
-    let hello = Hello { feed: 1, live: true, shards: 1, step: SECOND, span: None };
+    let hello = Hello { feed: 1, live: true, shards: 1, step: SECOND, max_skew: Micros::ZERO, span: None };
     let opened = Input::TapOpened { link: 0, name: "t".into() };
     for input in [opened, Input::FromTap { link: 0, message: ToNode::Hello(hello) }, Input::Tick] {
         node.handle(SteadyTime::ZERO, input);
@@ -93,6 +93,21 @@ fn a_tap_is_not_retired_while_any_shard_trails_it_by_over_a_minute() {
         let mut node = start(ClusterState::sample(&[START - trail_s * SECOND, START]));
         hear(&mut node, START, Micros::ZERO);
         assert_eq!(node.risk_of(&Admin::RetireTap("t".into()), node.now()).is_some(), is_refused);
+    }
+}
+
+#[test]
+fn an_agent_with_another_max_skew_is_turned_away() {
+    let hello = Hello { feed: 1, live: true, shards: 1, step: SECOND, max_skew: 3 * SECOND, span: None };
+    for message in [ToNode::Hello(hello), ToNode::Holding(Holding { hello, from: None })] {
+        let mut node = start(ClusterState::sample(&[CaptureTime::ZERO]));
+        node.handle(SteadyTime::ZERO, Input::TapOpened { link: 0, name: "t".into() });
+        node.handle(SteadyTime::ZERO, Input::FromTap { link: 0, message });
+        let reason = outputs(&mut node).find_map(|output| match output {
+            Output::ToTap { message: ToTap::Rejected(reason), .. } => Some(reason),
+            _ => None,
+        });
+        assert!(reason.unwrap().ends_with("a max-skew of 3000 ms"));
     }
 }
 
@@ -275,7 +290,14 @@ fn drop_counts_are_kept_for_the_next_leader_until_the_sink_has_worked_for_an_hou
     let (mut cluster, _) = cluster_with_waiting_file();
     let mut node = start(cluster.clone());
     let (feed, layout) = (cluster.taps[0].feed.unwrap().id, cluster.layout);
-    let hello = Hello { feed, live: true, shards: layout.shards, step: layout.step, span: None };
+    let hello = Hello {
+        feed,
+        live: true,
+        shards: layout.shards,
+        step: layout.step,
+        max_skew: Micros::ZERO,
+        span: None,
+    };
     let losses = vec![MinuteLosses { minute: 7, refused: 0, dropped: 5 }];
     for input in [
         Input::TapOpened { link: 1, name: "t".into() },

@@ -129,7 +129,8 @@ mod tests {
 
     #[test]
     fn every_node_is_told_the_losses_of_each_minute_however_late_it_is_reached() {
-        let hello = Hello { feed: 1, live: true, shards: 1, step: SECOND, span: None };
+        let hello =
+            Hello { feed: 1, live: true, shards: 1, step: SECOND, max_skew: Micros::ZERO, span: None };
         let node = NodeAddress { name: "n".into(), address: "n".into() };
         let mut buffer = TapBuffer::new(hello, vec![node; 2], Capacity::fixed(1 << 30));
         for second in 0..125 {

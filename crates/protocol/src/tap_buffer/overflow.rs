@@ -23,7 +23,7 @@ mod tests {
     use std::collections::BTreeSet;
 
     use crosstap_slice::{Batch, Slice};
-    use crosstap_timing::{CaptureTime, SECOND, SteadyTime};
+    use crosstap_timing::{CaptureTime, Micros, SECOND, SteadyTime};
 
     use crate::ids::ShardId;
     use crate::messages::{Hello, NodeAddress, ShardAck, ToTap};
@@ -32,7 +32,8 @@ mod tests {
 
     /// The shards of which a buffer of 100 kB drops slices. The cluster commits all but the `stalled` ones at once.
     fn given_up(slice_bytes: [usize; 4], stalled: &[u16], seconds: u64) -> Vec<u16> {
-        let hello = Hello { feed: 1, live: true, shards: 4, step: SECOND, span: None };
+        let hello =
+            Hello { feed: 1, live: true, shards: 4, step: SECOND, max_skew: Micros::ZERO, span: None };
         let node = NodeAddress { name: "n".into(), address: "n".into() };
         let mut buffer = TapBuffer::new(hello, vec![node], Capacity::fixed(100_000));
         buffer.handle_connected(0);

@@ -42,7 +42,7 @@ impl Tap {
     fn start(interfaces: usize) -> Tap {
         let (sharding, step, max_skew) = (Sharding::new([0; 16], 1), 2 * SECOND, 250 * MILLISECOND);
         let slicing = Slicing { sharding, step, room: StepRoom::DEFAULT, max_skew, max_lag: 24 * SECOND };
-        let hello = Hello { feed: 1, live: true, shards: 1, step, span: None };
+        let hello = Hello { feed: 1, live: true, shards: 1, step, max_skew: Micros::ZERO, span: None };
         let node = NodeAddress { name: "n1".into(), address: String::new() };
         let buffer = TapBuffer::new(hello, vec![node], Capacity::fixed(1 << 30));
         let history = NamedTempFile::new().unwrap();

@@ -42,7 +42,14 @@ impl Case {
         let agents = [2, 4].map(|feed| {
             let nodes = vec![NodeAddress { name: "a".into(), address: "a".into() }];
             TapBuffer::new(
-                Hello { feed, live: false, shards: 1, step: SECOND, span: None },
+                Hello {
+                    feed,
+                    live: false,
+                    shards: 1,
+                    step: SECOND,
+                    max_skew: Default::default(),
+                    span: None,
+                },
                 nodes,
                 Capacity::fixed(1),
             )

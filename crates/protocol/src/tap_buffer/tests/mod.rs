@@ -19,7 +19,8 @@ use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SECOND, SteadyTime};
 #[test]
 fn the_default_buffer_outlasts_the_longest_max_lag_that_it_has_heard_of_at_40_gb_s() {
     let seconds = |capacity, max_lags_s: &[u64]| {
-        let hello = Hello { feed: 1, live: true, shards: 1, step: SECOND, span: None };
+        let hello =
+            Hello { feed: 1, live: true, shards: 1, step: SECOND, max_skew: Micros::ZERO, span: None };
         let node = NodeAddress { name: "n".into(), address: "n".into() };
         let mut buffer = TapBuffer::new(hello, vec![node], capacity);
         buffer.handle_connected(0);
@@ -49,7 +50,7 @@ fn the_default_buffer_outlasts_the_longest_max_lag_that_it_has_heard_of_at_40_gb
 
 /// A tap with one shard and steps of a second, which knows two nodes.
 fn tap(live: bool) -> TapBuffer {
-    let hello = Hello { feed: 1, live, shards: 1, step: SECOND, span: None };
+    let hello = Hello { feed: 1, live, shards: 1, step: SECOND, max_skew: Micros::ZERO, span: None };
     let nodes = ["a", "b"].map(|name| NodeAddress { name: name.into(), address: name.into() });
     TapBuffer::new(hello, nodes.into(), Capacity::fixed(1 << 30))
 }
@@ -294,7 +295,7 @@ fn a_shard_that_has_gone_back_to_an_older_state_is_fed_again_with_a_gap() {
 /// A node could otherwise commit records before it knows that their tap was stalled.
 #[test]
 fn on_a_new_link_and_after_a_stall_a_tap_tells_where_it_stands_before_it_sends_batches() {
-    let hello = Hello { feed: 1, live: true, shards: 1, step: SECOND, span: None };
+    let hello = Hello { feed: 1, live: true, shards: 1, step: SECOND, max_skew: Micros::ZERO, span: None };
     let node = NodeAddress { name: "n".into(), address: String::new() };
     let mut buffer = TapBuffer::new(hello, vec![node], Capacity::fixed(1 << 30));
     let steady = SteadyTime::from_secs;

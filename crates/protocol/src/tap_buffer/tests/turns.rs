@@ -9,7 +9,7 @@ use crate::turn::{Ask, MESSAGES_PER_TURN};
 
 /// A tap that a node has welcomed.
 fn tap_of(shards: u16) -> TapBuffer {
-    let hello = Hello { feed: 1, live: true, shards, step: SECOND, span: None };
+    let hello = Hello { feed: 1, live: true, shards, step: SECOND, max_skew: Micros::ZERO, span: None };
     let node = NodeAddress { name: "n".into(), address: String::new() };
     let mut buffer = TapBuffer::new(hello, vec![node], Capacity::fixed(1 << 30));
     connect(&mut buffer, 0);
