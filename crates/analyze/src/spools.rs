@@ -1,6 +1,6 @@
 //! A tap made of spool files.
 
-use std::collections::HashSet;
+use std::collections::HashMap;
 use std::fs::File;
 use std::iter::Peekable;
 use std::ops::Range;
@@ -102,16 +102,17 @@ impl Spools {
         let Some(step_start) = self.entries.peek().map(|(_, entry)| step_of(entry)) else {
             return false;
         };
-        let (mut packets, mut seen) = (Vec::new(), HashSet::new());
+        let mut packets = Vec::new();
         while let Some((file, entry)) = self.entries.next_if(|(_, entry)| step_of(entry) == step_start) {
             let path = &self.paths[file];
             let read = || SpoolReader::new(File::open(path)?)?.read(&entry);
             match read().with_context(|| path.display().to_string()) {
-                // A restarted file tap spools the same slices again.
                 Ok(batch) => {
-                    for slice in batch.slices.iter().filter(|slice| seen.insert(slice.bytes.clone())) {
+                    for slice in &batch.slices {
                         for run in runs(&slice.bytes, batch.step(self.step_length)) {
-                            packets.extend(run.segments().map(|segment| Packet { key: run.key, segment }));
+                            packets.extend(
+                                run.segments().map(|segment| (file, Packet { key: run.key, segment })),
+                            );
                         }
                     }
                 }
@@ -121,8 +122,28 @@ impl Spools {
                 }
             }
         }
-        packets.sort_by_key(|packet| packet.segment.time);
-        self.step = packets.into_iter();
+        self.step = merge(packets).into_iter();
         true
     }
+}
+
+/// Puts packets in time order, each of which comes with its file's index. Several agents of a tap may have spooled the
+/// same packets, in slices that are cut differently. A mirror can also repeat a packet within one microsecond. So each
+/// counts as often as any one file has it.
+fn merge(mut packets: Vec<(usize, Packet)>) -> Vec<Packet> {
+    packets.sort_by_key(|(_, packet)| packet.segment.time);
+    let mut merged = Vec::new();
+    for instant in packets.chunk_by(|one, next| one.1.segment.time == next.1.segment.time) {
+        let has_one_file = instant.iter().all(|&(file, _)| file == instant[0].0);
+        let (mut in_file, mut kept) = (HashMap::new(), HashMap::new());
+        let is_new = |entry: &&(usize, Packet)| {
+            has_one_file || {
+                let count = *in_file.entry(**entry).and_modify(|count| *count += 1).or_insert(1_u32);
+                let kept = kept.entry(entry.1).or_insert(0);
+                std::mem::replace(kept, count.max(*kept)) < count
+            }
+        };
+        merged.extend(instant.iter().filter(is_new).map(|&(_, packet)| packet));
+    }
+    merged
 }

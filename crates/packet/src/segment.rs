@@ -7,7 +7,7 @@ use crate::{FlowKey, Side};
 /// A tap's index in the cluster's list of taps. Taps declared together are numbered in name order.
 pub type TapId = u16;
 
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Packet {
     pub key: FlowKey,
     pub segment: Segment,
@@ -16,7 +16,7 @@ pub struct Packet {
 /// One sighting of a TCP segment. Fields that its `marks` do not announce are zero.
 ///
 /// The order of the fields is fixed so that the slice encoder can load several at once.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 #[repr(C)]
 pub struct Segment {
     /// Capture time in microseconds since the Unix epoch. It never decreases within one tap.
@@ -54,7 +54,7 @@ impl Segment {
 macro_rules! bit_set {
     ($(#[$doc:meta])* $name:ident { $($(#[$bit_doc:meta])* $bit:ident = $value:expr,)* }) => {
         $(#[$doc])*
-        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+        #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
         pub struct $name(pub u8);
 
         impl $name {

@@ -41,6 +41,18 @@ fn a_whole_feed_spooled_in_any_order_and_partly_twice_gives_the_same_records() {
 }
 
 #[test]
+fn packets_that_two_agents_have_cut_differently_count_once_and_a_files_own_repeats_stay() {
+    let (dir, (traffic, first)) = (tempfile::tempdir().unwrap(), feed());
+    let second = batches(&traffic, 0, 3, STEP);
+    let paths = vec![write(&dir.path().join("1"), &first[..25]), write(&dir.path().join("2"), &second[10..])];
+    assert_same_records(read(paths.clone()).0, analyse(taps(&traffic), 1, AMPLE_BYTES).0);
+
+    let doubled = write(&dir.path().join("3"), &[&first[..], &second].concat());
+    let packets = read([paths, vec![doubled]].concat()).1.counters.packets;
+    assert_eq!(packets, 2 * first.iter().map(Batch::packets).sum::<u64>());
+}
+
+#[test]
 fn records_near_what_a_spool_lacks_are_partial_and_the_others_are_right() {
     let (dir, (traffic, mut batches)) = (tempfile::tempdir().unwrap(), feed());
     batches.remove(20);
