@@ -1,7 +1,7 @@
 //! Keeps on disk the slices that the cluster did not count, because packets cannot be captured again.
 
 use std::collections::BTreeMap;
-use std::fs::{self, DirBuilder};
+use std::fs::{self, DirBuilder, File};
 use std::io;
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
@@ -58,9 +58,13 @@ pub struct Spool {
     unspooled: u64,
 }
 
-/// Makes sure that `dir` exists. Spools hold subscribers' addresses, so it is private.
+/// Makes sure that `dir` exists, also after a power cut. Spools hold subscribers' addresses, so it is private.
 pub fn prepare(dir: &Path) -> anyhow::Result<()> {
+    let missing =
+        Vec::from_iter(dir.ancestors().take_while(|dir| dir.file_name().is_some() && !dir.exists()));
     let created = DirBuilder::new().recursive(true).mode(0o700).create(dir);
+    let created =
+        created.and_then(|()| missing.iter().try_for_each(|dir| File::open(dir.join(".."))?.sync_all()));
     created.with_context(|| format!("spool directory {} (choose another with --spool)", dir.display()))
 }
 
@@ -206,7 +210,7 @@ mod tests {
     /// How many entries each file has. All must be whole.
     fn entries(dir: &Path) -> Vec<usize> {
         let count = |path| {
-            let mut reader = crosstap_slice::SpoolReader::new(fs::File::open(path).unwrap()).unwrap();
+            let mut reader = crosstap_slice::SpoolReader::new(File::open(path).unwrap()).unwrap();
             std::iter::from_fn(|| reader.next_entry().unwrap()).count()
         };
         files(dir).into_iter().map(count).collect()

@@ -33,6 +33,7 @@ impl SpoolFile {
         writer.get_mut().sync_data()?;
         let (path, whole_bytes) = (dir.join(name), writer.get_mut().metadata()?.len());
         hidden.persist_noclobber(&path)?;
+        File::open(dir)?.sync_all()?;
         Ok(SpoolFile { path, writer, whole_bytes, watch })
     }
 

@@ -95,3 +95,23 @@ fn a_rotation_that_has_grown_and_is_fed_again_has_no_needless_gap() {
         "a gap, though no packet is missing"
     );
 }
+
+#[test]
+fn a_spools_name_and_its_new_folders_are_synced() {
+    let strace = || std::process::Command::new("strace");
+    if strace().arg("-V").output().is_err() {
+        return crosstap_testkit::skip("strace is not installed");
+    }
+    let rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    let words = "tap --name a --spool deep/spool --generate demo,taps=1,pps=1k,duration=1s";
+    succeed(&mut rig.command(&format!("{words},start=2020-02-01T00:00:00Z")));
+    let late = rig.command(&format!("{words},start=2020-01-01T00:00:00Z"));
+    let mut traced = strace();
+    traced.args(["-fy", "-e", "trace=fsync"]).arg(late.get_program()).args(late.get_args());
+    traced.envs(late.get_envs().filter_map(|(name, value)| Some((name, value?))));
+    let trace = fail_with(traced.current_dir(&rig.dir), "packets were refused");
+    let spool = rig.dir.path().canonicalize().unwrap().join("deep/spool");
+    for dir in spool.ancestors().take(3) {
+        assert!(trace.contains(&format!("<{}>", dir.display())), "{dir:?} is not synced: {trace}");
+    }
+}
