@@ -137,6 +137,7 @@ impl TapBuffer {
         self.roster.entries[node].heard = Some((cluster, now));
         has_changed |= self.roster.choose(now);
         if has_changed {
+            self.expected.handle_new_cluster();
             (0..self.sessions.len()).for_each(|node| self.handle_disconnected(node));
         }
         self.roster.followed == Some(cluster)
