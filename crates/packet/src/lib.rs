@@ -70,6 +70,8 @@ pub struct FrameNotes {
     pub restamped: bool,
     /// The capturing host sent it, or it is addressed to that host.
     pub is_hosts: bool,
+    /// It came without a timestamp, so each capture has read the clock for itself.
+    pub has_own_stamp: bool,
     /// If offload has merged it, the length to [`split`](Packet::split) it by.
     pub segment_len: Option<std::num::NonZeroU16>,
 }

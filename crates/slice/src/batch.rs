@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
-use crate::{Grid, skipped_tunnels};
+use crate::{Grid, Movable, skipped_tunnels};
 
 /// One shard's part of a batch.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -27,6 +27,7 @@ pub struct Batch {
     pub lossy: bool,
     /// The [`SkippedTunnels`](crate::SkippedTunnels) within the interval.
     pub tunnels: Vec<Range<CaptureTime>>,
+    pub movable: Movable,
     /// The slices that hold packets, in shard order.
     pub slices: Vec<Slice>,
 }
@@ -41,7 +42,7 @@ impl Batch {
     pub fn split_off_quiet(&mut self, line: CaptureTime) -> Batch {
         let from = std::mem::replace(&mut self.from, line);
         let tunnels = skipped_tunnels::take_before(&mut self.tunnels, line);
-        Batch { from, to: line, lossy: self.lossy, tunnels, slices: Vec::new() }
+        Batch { from, to: line, lossy: self.lossy, tunnels, ..Batch::default() }
     }
 
     pub fn packets(&self) -> u64 {

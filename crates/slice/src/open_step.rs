@@ -33,6 +33,9 @@ pub trait Cutter {
 
     /// TCP has been skipped at this time, in a tunnel that may be real.
     fn add_skipped_tunnel(&mut self, time: CaptureTime);
+
+    /// The packet that was just taken is [movable](crate::Movable) by up to `slack`. Only a live tap's batches need that.
+    fn note_movable(&mut self, _packet: &Parsed, _time: CaptureTime, _slack: Micros) {}
 }
 
 /// The runs of the packets since the last seal.

@@ -50,7 +50,7 @@ mod tests {
     }
 
     fn batch(from: u64, to: u64) -> Batch {
-        Batch { from: at(from), to: at(to), lossy: false, tunnels: Vec::new(), slices: Vec::new() }
+        Batch { from: at(from), to: at(to), ..Batch::default() }
     }
 
     fn due_by(stock: &mut BatchStock, second: u64) -> Vec<(CaptureTime, CaptureTime)> {

@@ -70,7 +70,12 @@ impl PollJob for RingScan<'_> {
             // The host's own LLDP, DHCP or router solicitations would make a dark mirror seem alive.
             if found.received_as.is_some() || !matches!(skip(), Some(Skip::NotIp | Skip::NotTcp)) {
                 let (len, ring) = (data.len() as u16, self.index);
-                let notes = FrameNotes { restamped, is_hosts: found.is_hosts, segment_len };
+                let notes = FrameNotes {
+                    restamped,
+                    is_hosts: found.is_hosts,
+                    has_own_stamp: found.has_own_stamp,
+                    segment_len,
+                };
                 self.queue.add(WaitingFrame { time_ns, offset, wire_len, len, ring, notes });
             }
             time_ns

@@ -23,6 +23,8 @@ pub(super) struct Found<'a> {
     pub received_as: Option<u16>,
     /// The host has sent it, or it is addressed to the host.
     pub is_hosts: bool,
+    /// The frame had no timestamp, so this ring has read the clock.
+    pub has_own_stamp: bool,
 }
 
 /// What offload has merged into a frame.
@@ -41,7 +43,8 @@ impl Found<'_> {
     pub fn in_slot(slot: &[u8], slot_offset: u32, has_offload_header: bool) -> Option<Found<'_>> {
         let headers = &slot[..HEADERS_LEN];
         let word = |at| u32::from_ne_bytes(field(headers, at));
-        if word(offset_of!(tpacket3_hdr, tp_status)) & libc::TP_STATUS_USER == 0 {
+        let status = word(offset_of!(tpacket3_hdr, tp_status));
+        if status & libc::TP_STATUS_USER == 0 {
             return None;
         }
         let start = u16::from_ne_bytes(field(headers, offset_of!(tpacket3_hdr, tp_mac)));
@@ -57,6 +60,7 @@ impl Found<'_> {
             merged: before.last_chunk().filter(|_| has_offload_header).map_or(Merged::Nothing, Merged::of),
             received_as: (direction != libc::PACKET_OUTGOING).then_some(protocol),
             is_hosts: matches!(direction, libc::PACKET_OUTGOING | libc::PACKET_HOST),
+            has_own_stamp: status & libc::TP_STATUS_TS_SOFTWARE == 0,
         })
     }
 }

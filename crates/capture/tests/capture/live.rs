@@ -572,3 +572,29 @@ fn frames_that_spill_from_a_full_ring_into_the_next_are_all_kept() {
         );
     }
 }
+
+#[test]
+fn two_captures_differ_only_in_the_times_of_frames_that_say_so() {
+    if !enter_namespace() {
+        return;
+    }
+    let listener = far_listener("link set far up");
+    let interfaces = [(); 2].map(|()| Interface::open("near", SMALL).unwrap());
+    transfer(&listener, &["10.9.0.2"]);
+    let until = now();
+    let [first, second] = interfaces.map(|mut interface| {
+        let (mut times, mut watermark) = (Vec::new(), CaptureTime::ZERO);
+        while watermark <= until {
+            let round = interface.poll().unwrap();
+            for (frame, notes) in round.frames() {
+                if frame.time < until && !notes.has_own_stamp && Parser::default().parse(&frame).is_ok() {
+                    times.push(frame.time);
+                }
+            }
+            watermark = round.watermark;
+        }
+        times
+    });
+    assert!(!first.is_empty());
+    assert_eq!(first, second);
+}

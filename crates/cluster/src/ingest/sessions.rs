@@ -142,6 +142,9 @@ impl TapSessions {
         let tap = session.tap_id(&cx.cluster);
         if let Some(tap) = tap {
             self.takeovers.handle_holding(tap, holding);
+            if let Some(message) = self.takeovers.for_successor(tap, holding.hello.feed) {
+                cx.emit(Output::ToTap { link: id, message });
+            }
             cx.emit(Output::ToTap { link: id, message: busy_sources(&cx.cluster, tap, &self.dark) });
         }
         Some(Arrival::Holding { tap, since: *session.holding_since.get_or_insert(cx.now) })
@@ -162,10 +165,10 @@ impl TapSessions {
             (session.end, session.watermark) = (beat.end, beat.watermark);
             session.covers_until = beat.covers_until;
             session.busy.clone_from(&beat.busy);
-            if let (Some(registered), Some(hello), Some(tally)) =
-                (session.registered, session.hello, beat.tally)
-            {
-                self.takeovers.handle_tally(registered.tap, hello.feed, tally);
+            if let Some((registered, hello)) = session.registered.zip(session.hello) {
+                for &tally in &beat.tallies {
+                    self.takeovers.handle_tally(registered.tap, hello.feed, tally);
+                }
             }
         }
     }

@@ -8,9 +8,6 @@ use crosstap_timing::CaptureTime;
 
 use crate::state::Tap;
 
-/// More than a tap can have sealed, at the default settings, while the cluster waits for its slices.
-const TALLIES_KEPT: usize = 64;
-
 #[derive(Default)]
 pub(super) struct Takeovers {
     /// What each tap's latest successor last said. It outlasts that link, since the predecessor may have yet to be told.
@@ -29,13 +26,13 @@ impl Takeovers {
         if std::mem::replace(known_feed, feed) != feed {
             tallies.clear();
         }
-        if tallies.back() != Some(&tally) {
+        if tallies.back().is_none_or(|last| last.end < tally.end) {
             tallies.push_back(tally);
-            tallies.drain(..tallies.len().saturating_sub(TALLIES_KEPT));
+            tallies.drain(..tallies.len().saturating_sub(Tally::MOST_KEPT));
         }
     }
 
-    /// What the tap's newly registered `feed` has to know, if it is a successor.
+    /// What the tap's new `feed` has to know, if it is a successor.
     pub fn for_successor(&self, tap: TapId, feed: u64) -> Option<ToTap> {
         self.holdings.get(&tap).filter(|holding| holding.hello.feed == feed)?;
         let (_, tallies) = self.tallies.get(&tap).filter(|(known_feed, _)| *known_feed != feed)?;

@@ -26,6 +26,8 @@ pub(super) struct Hold {
     captured: CaptureTime,
     /// The end of the latest time that the buffer lacks.
     lacks_until: CaptureTime,
+    /// Until then the two agents have given packets different times. That passes once they have seen the same delays.
+    pub differs_until: CaptureTime,
     /// The most that any node has said.
     committed: CaptureTime,
     /// For each connected node that has answered, whether it counts on the predecessor.
@@ -42,6 +44,7 @@ impl Hold {
             first_whole: None,
             captured: CaptureTime::ZERO,
             lacks_until: CaptureTime::ZERO,
+            differs_until: CaptureTime::ZERO,
             committed: CaptureTime::ZERO,
             answers: BTreeMap::new(),
             first_answer_at: SteadyTime::ZERO,
@@ -68,6 +71,7 @@ impl Hold {
     /// The batches so far were on a wrong clock, and are gone.
     pub fn start_over(&mut self) {
         (self.began, self.first_whole) = (None, None);
+        self.differs_until = CaptureTime::ZERO;
         (self.captured, self.lacks_until) = (CaptureTime::ZERO, CaptureTime::ZERO);
     }
 
@@ -109,7 +113,7 @@ impl Hold {
     /// Whether there is nothing left to wait for. `nodes` is how many the agent knows.
     pub fn is_over(&self, nodes: usize, now: SteadyTime) -> bool {
         // One whole batch has to be committed too, so that the two agents have one to compare.
-        let is_covered = self.whole_from().is_some_and(|from| from < self.committed);
+        let is_covered = self.whole_from().is_some_and(|from| from.max(self.differs_until) < self.committed);
         let has_waited = self.began.is_some_and(|began| began + PATIENCE < self.committed);
         // The first node to answer may be the only one that has lost the predecessor.
         let has_heard_enough = 2 * self.answers.len() > nodes || now >= self.first_answer_at + NEW_LINK;

@@ -8,7 +8,7 @@ use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SteadyTime};
 use super::hold::Hold;
 use super::seam::Seam;
 use super::{ShardQueue, TapBuffer};
-use crate::messages::Tally;
+use crate::messages::{ShardAck, Tally};
 
 /// A successor keeps this part of its buffer free: for the batch that is being filled, and for what it captures between
 /// registering and its first acks.
@@ -70,9 +70,10 @@ impl TapBuffer {
 
     /// Call it before the batch's slices are queued.
     pub(super) fn note_for_takeover(&mut self, batch: &Batch) {
-        let tally = Tally { end: batch.to, packets: batch.packets() };
-        self.tally = self.hello.live.then_some(tally);
-        self.seam.iter_mut().for_each(|seam| seam.add_own(tally));
+        let tally = Tally { end: batch.to, packets: batch.packets(), digest: batch.movable.digest };
+        self.tallies.extend(self.hello.live.then_some(tally));
+        self.tallies.drain(..self.tallies.len().saturating_sub(Tally::MOST_KEPT));
+        self.seam.iter_mut().for_each(|seam| seam.add_own(tally, batch.movable.reach.clone()));
         self.mark_mismatches();
         self.hold.iter_mut().for_each(|hold| hold.handle_batch(batch));
         self.note_lacking_sources();
@@ -110,9 +111,24 @@ impl TapBuffer {
         }
     }
 
-    /// Declares a gap at the end of each batch in which the predecessor had other packets.
+    /// A shard's first ack says where it may change from the predecessor to this agent.
+    pub(super) fn note_first_acks(&mut self, acks: &[ShardAck]) {
+        let Some(seam) = &mut self.seam else { return };
+        let is_first = |ack: &&ShardAck| {
+            self.queues.get(ack.shard.index()).is_some_and(|queue| queue.last_route.is_none())
+        };
+        let lines = Vec::from_iter(acks.iter().filter(is_first).map(|ack| ack.committed));
+        if !lines.is_empty() {
+            seam.add_positions(lines);
+            self.mark_mismatches();
+        }
+    }
+
+    /// Declares a gap at the end of each batch in which the predecessor had other packets, or may have had.
     pub(super) fn mark_mismatches(&mut self) {
-        while let Some(line) = self.seam.as_mut().and_then(Seam::poll_mismatch) {
+        let Some(seam) = &mut self.seam else { return };
+        while let Some(line) = seam.poll_mismatch() {
+            self.hold.iter_mut().for_each(|hold| hold.differs_until = seam.moved_until());
             self.queues.iter_mut().for_each(|queue| queue.gaps.insert(line..line + MICROSECOND));
         }
     }

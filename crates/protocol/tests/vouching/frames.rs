@@ -35,6 +35,12 @@ fn erspan(sender: u8, session: u8, number: u32, frame: &[u8]) -> Vec<u8> {
     tunnel(sender, GRE, &[header.as_flattened(), frame].concat())
 }
 
+/// The switch stamped it at `ticks` of 100 µs.
+pub fn erspan_iii(number: u32, ticks: u32, frame: &[u8]) -> Vec<u8> {
+    let header = [[0x10, 0, 0x22, 0xeb], number.to_be_bytes(), [0x20, 0, 0, 1], ticks.to_be_bytes(), [0; 4]];
+    tunnel(1, GRE, &[header.as_flattened(), frame].concat())
+}
+
 /// A bare ACK. Its TCP header is its last 20 bytes.
 pub fn segment(station: u8, port: u8) -> Vec<u8> {
     let header = [9, port, 1, 187, 0, 0, 0, 1, 0, 0, 0, 1, 0x50, 0x10, 1, 0, 0, 0, 0, 0];

@@ -3,6 +3,7 @@
 //! It begins at frames, and tries every kind of source, fault and background on every path through the feed.
 
 mod frames;
+mod movable;
 mod restarts;
 
 use std::ops::Range;
@@ -151,8 +152,7 @@ impl Case {
     }
 
     fn feed(self) -> FeedBuilder {
-        static NAMED: Once = Once::new();
-        NAMED.call_once(|| name_tunnel_ends(vec!["192.0.2.0/24".parse().unwrap()]));
+        name_ends();
         let mut feed = FeedBuilder::new(Sharding::new([0; 16], 1), STEP);
         if self.knows_direction() {
             feed.trust_all_frames();
@@ -218,6 +218,11 @@ fn push_stretches(feed: &mut FeedBuilder, frames: &[Captured]) {
         next = if feed.push_stretch(&parsed, stretch) { stretch.frames.end } else { stretch.frames.start };
     }
     feed.push_all(frames[next..].iter().map(Captured::frame));
+}
+
+fn name_ends() {
+    static NAMED: Once = Once::new();
+    NAMED.call_once(|| name_tunnel_ends(vec!["192.0.2.0/24".parse().unwrap()]));
 }
 
 #[test]

@@ -31,6 +31,8 @@ pub(super) struct HeldPacket {
     pub time: CaptureTime,
     /// Frames may be missing between this time and its own.
     pub lost_since: Option<CaptureTime>,
+    /// By how much another agent may give it another time.
+    pub slack: Micros,
     arrival: CaptureTime,
     /// Counts arrivals, to order the frames of one microsecond.
     turn: u64,
@@ -62,11 +64,19 @@ impl MirrorOrder {
     }
 
     /// Takes a frame. `is_lost` says that it may have held a packet that could not be read.
-    pub fn push(&mut self, time: CaptureTime, packet: Option<Parsed>, erspan: Option<Erspan>, is_lost: bool) {
+    pub fn push(
+        &mut self,
+        time: CaptureTime,
+        packet: Option<Parsed>,
+        erspan: Option<Erspan>,
+        is_lost: bool,
+        slack: Micros,
+    ) {
         (self.held, self.turns) = (self.held + 1, self.turns + 1);
         if self.held == MAX_HELD / 2 {
             self.half_full = time;
         }
+        let ticks = erspan.and_then(|erspan| Some(erspan.stamp?.0));
         let mut frame = HeldPacket {
             packet,
             time,
@@ -74,7 +84,8 @@ impl MirrorOrder {
             arrival: time,
             turn: self.turns,
             number: 0,
-            ticks: erspan.and_then(|erspan| Some(erspan.stamp?.0)),
+            ticks,
+            slack: if ticks.is_some() { HOLD } else { slack },
             is_restamped: false,
         };
         let Some(erspan) = erspan else { return self.others.held.push_back(frame) };

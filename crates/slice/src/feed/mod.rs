@@ -18,6 +18,7 @@ use serde::{Deserialize, Serialize};
 pub use self::ahead::{ParsedAhead, PlainStretch};
 use self::mirror_order::{HeldPacket, MirrorOrder};
 use self::sources::Sources;
+use crate::movable::OWN_STAMP_SLACK;
 use crate::open_step::Fill;
 use crate::{Batcher, Cutter, Sharding};
 
@@ -230,7 +231,7 @@ impl<C: Cutter> FeedBuilder<C> {
         if outcome.is_ok() {
             each(self.batcher.next_place(), time);
         }
-        self.pass_on(time, outcome);
+        self.pass_on(time, outcome, Micros::ZERO);
     }
 
     /// Takes any frame. If offload has merged it, each of its segments counts as a frame of its own.
@@ -241,8 +242,9 @@ impl<C: Cutter> FeedBuilder<C> {
     /// The same, and it names the frame's `interface` if the tap has several.
     pub fn push_from(&mut self, frame: &Frame, notes: FrameNotes, interface: Option<u32>) {
         let outcome = self.take(frame, notes, interface);
+        let slack = if notes.has_own_stamp { OWN_STAMP_SLACK } else { Micros::ZERO };
         let (Ok(()), Some(segment_len)) = (outcome, notes.segment_len) else {
-            return self.pass_on(frame.time, outcome);
+            return self.pass_on(frame.time, outcome, slack);
         };
         let parsed = *self.batcher.next_place();
         for (packet, index) in parsed.packet(frame.time).split(segment_len).zip(0..) {
@@ -252,7 +254,7 @@ impl<C: Cutter> FeedBuilder<C> {
             place.flow = parsed.flow;
             place.set_segment(&packet.segment);
             // The kernel merges nothing under a GRE sequence number, so these need no order.
-            self.hold_or_accept(frame.time, Ok(()), None);
+            self.hold_or_accept(frame.time, Ok(()), None, slack);
         }
     }
 
@@ -316,17 +318,26 @@ impl<C: Cutter> FeedBuilder<C> {
     }
 
     #[inline(always)]
-    fn pass_on(&mut self, time: CaptureTime, outcome: Result<(), Skip>) {
-        self.hold_or_accept(time, outcome, self.parser.way().erspan);
+    fn pass_on(&mut self, time: CaptureTime, outcome: Result<(), Skip>, slack: Micros) {
+        self.hold_or_accept(time, outcome, self.parser.way().erspan, slack);
     }
 
     #[inline(always)]
-    fn hold_or_accept(&mut self, time: CaptureTime, outcome: Result<(), Skip>, erspan: Option<Erspan>) {
+    fn hold_or_accept(
+        &mut self,
+        time: CaptureTime,
+        outcome: Result<(), Skip>,
+        erspan: Option<Erspan>,
+        slack: Micros,
+    ) {
         // It may be a segment of any connection.
         let is_lost = outcome == Err(Skip::Truncated);
         if erspan.is_some() || (self.mirror_order.released().is_some() && (outcome.is_ok() || is_lost)) {
             let packet = outcome.ok().map(|()| *self.batcher.next_place());
-            self.mirror_order.push(time, packet, erspan, is_lost);
+            self.mirror_order.push(time, packet, erspan, is_lost, slack);
+        } else if outcome.is_ok() && slack > Micros::ZERO {
+            let packet = *self.batcher.next_place();
+            self.accept(&packet, time, slack);
         } else if outcome.is_ok() {
             self.batcher.accept(time);
         } else if is_lost {
@@ -352,11 +363,18 @@ impl<C: Cutter> FeedBuilder<C> {
 
     #[inline(never)]
     fn release(&mut self, frames: Vec<HeldPacket>) {
-        for HeldPacket { packet, time, lost_since, .. } in frames {
+        for HeldPacket { packet, time, lost_since, slack, .. } in frames {
             if let Some(since) = lost_since {
                 self.batcher.add_gap(since.min(time)..time.saturating_add(MICROSECOND));
             }
-            packet.iter().for_each(|packet| self.batcher.push_parsed(packet, time));
+            packet.iter().for_each(|packet| self.accept(packet, time, slack));
+        }
+    }
+
+    fn accept(&mut self, packet: &Parsed, time: CaptureTime, slack: Micros) {
+        self.batcher.push_parsed(packet, time);
+        if slack > Micros::ZERO {
+            self.batcher.note_movable(packet, time, slack);
         }
     }
 

@@ -22,7 +22,10 @@ struct Owned {
 impl Owned {
     fn captured(&self) -> LiveFrame<'_> {
         let frame = Frame { time: self.time, link_type: 1, wire_len: self.wire_len, data: &self.data };
-        (frame, FrameNotes { restamped: self.restamped, is_hosts: false, segment_len: self.segment_len })
+        (
+            frame,
+            FrameNotes { restamped: self.restamped, segment_len: self.segment_len, ..FrameNotes::default() },
+        )
     }
 
     /// Puts it behind Ethernet, IPv4 from 192.0.2.1 to 192.0.2.`to`, and a tunnel's header.

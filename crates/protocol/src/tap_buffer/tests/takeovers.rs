@@ -1,5 +1,7 @@
 //! A successor's hold, and the overlap on both sides of a takeover.
 
+use crosstap_slice::Movable;
+
 use super::*;
 use crate::messages::{Predecessor, Tally};
 
@@ -112,8 +114,11 @@ fn a_takeover_from_another_hosts_clock_is_a_gap() {
 #[test]
 fn a_batch_in_which_the_predecessor_had_other_packets_ends_in_a_gap() {
     let buffer = &mut successor();
-    let tallies =
-        [(12, 1), (13, 2), (14, 1), (15, 0)].map(|(end_s, packets)| Tally { end: at(end_s), packets });
+    let tallies = [(12, 1), (13, 2), (14, 1), (15, 0)].map(|(end_s, packets)| Tally {
+        end: at(end_s),
+        packets,
+        digest: 0,
+    });
     buffer.hear(0, ToTap::Tallies(tallies.into()));
     assert_eq!(take_over(buffer, welcome(true), 12), [13]);
     (14..20).for_each(|second| push(buffer, second));
@@ -130,10 +135,57 @@ fn a_replaced_agent_keeps_only_what_its_successor_lacks() {
     assert_eq!(Vec::from_iter(buffer.unacked().map(|(step, _)| *step)), [at(10)]);
 }
 
-/// The kernel stamps some frames anew for each capture, such as the host's own TCP on a veth, so two agents can put one
-/// into different batches. After an upgrade that changes the wire, no node has the predecessor's tallies to show that.
+/// One movable packet in the step that begins at `second`. It may belong to `near_s`, or to just before that.
+fn push_movable(buffer: &mut TapBuffer, second: u64, near_s: Option<u64>) {
+    let time = near_s.map_or(at(second) + SECOND / 2, at);
+    let movable = Movable { digest: second, reach: Some(time - MICROSECOND..time + MICROSECOND) };
+    let slices = vec![Slice { shard: 0, packets: 1, bytes: Bytes::from_static(b"tiny") }];
+    buffer.push(
+        Batch { from: at(second), to: at(second + 1), movable, slices, ..Batch::default() },
+        SteadyTime::ZERO,
+    );
+}
+
+/// After an upgrade that changes the wire, no node has the predecessor's tallies.
 #[test]
-#[should_panic(expected = "an unchecked takeover is no gap")]
-fn a_takeover_without_the_predecessors_tallies_is_a_gap() {
-    assert!(!take_over(&mut successor(), welcome(true), 12).is_empty(), "an unchecked takeover is no gap");
+fn a_takeover_without_the_predecessors_tallies_is_a_gap_if_a_packet_may_have_crossed_the_line() {
+    let gaps = |near_s: [Option<u64>; 2], tallies| {
+        let buffer = &mut successor();
+        (14..).zip(near_s).for_each(|(second, near_s)| push_movable(buffer, second, near_s));
+        buffer.hear(0, ToTap::Tallies(tallies));
+        take_over(buffer, welcome(true), 15)
+    };
+    assert_eq!([[Some(15), None], [None, Some(15)]].map(|near_s| gaps(near_s, Vec::new())), [[15]; 2]);
+    assert_eq!([[None; 2], [Some(14), Some(16)]].map(|near_s| gaps(near_s, Vec::new())), [[0; 0]; 2]);
+    assert_eq!(gaps([Some(15); 2], vec![Tally { end: at(15), packets: 1, digest: 14 }]), [0; 0]);
+}
+
+#[test]
+fn as_many_packets_but_others_put_a_takeover_off_and_are_a_gap_if_it_cannot_wait() {
+    for (committed_s, gaps) in [(15, &[15][..]), (16, &[])] {
+        let buffer = &mut successor();
+        (14..18).for_each(|second| push_movable(buffer, second, Some(second)));
+        let tallies =
+            [(15, 99), (16, 15)].map(|(end_s, digest)| Tally { end: at(end_s), packets: 1, digest });
+        buffer.hear(0, ToTap::Tallies(tallies.into()));
+        assert_eq!(may_take_over_after(buffer, 0, running(committed_s)), gaps.is_empty());
+        assert_eq!(take_over(buffer, welcome(true), committed_s), gaps);
+    }
+}
+
+#[test]
+fn a_node_is_told_each_tally_once_also_of_batches_that_came_together_or_before_its_link() {
+    let buffer = &mut tap(true);
+    let told_s = |buffer: &mut TapBuffer| {
+        let tallies = sent(buffer, 0).into_iter().flat_map(|message| match message {
+            ToNode::Heartbeat(beat) => beat.tallies,
+            _ => Vec::new(),
+        });
+        Vec::from_iter(tallies.map(|tally| tally.end.since_zero() / SECOND))
+    };
+    (0..2).for_each(|second| push(buffer, second));
+    connect(buffer, 0);
+    assert_eq!(told_s(buffer), [1, 2]);
+    (2..4).for_each(|second| push(buffer, second));
+    assert_eq!(told_s(buffer), [3, 4]);
 }

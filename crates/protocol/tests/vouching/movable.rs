@@ -1,0 +1,49 @@
+//! What a batch says of the packets that another agent of its tap may have timed differently.
+
+use super::*;
+
+fn batches(frames: impl Iterator<Item = (u64, Vec<u8>, FrameNotes)>) -> Vec<Batch> {
+    name_ends();
+    let mut feed = FeedBuilder::new(Sharding::new([0; 16], 1), STEP);
+    for (us, data, notes) in frames {
+        let (time, wire_len) = (CaptureTime::from_micros(us), data.len() as u32);
+        feed.push_noted(&Frame { time, link_type: link_type::ETHERNET, wire_len, data: &data }, notes);
+    }
+    feed.flush();
+    feed.batcher.finish();
+    let compared = CaptureTime::from_secs(4)..CaptureTime::from_secs(5);
+    std::iter::from_fn(|| feed.batcher.poll_batch()).filter(|batch| compared.contains(&batch.from)).collect()
+}
+
+#[test]
+fn agents_that_take_different_delays_off_a_mirror_have_equal_counts_but_other_digests() {
+    for delay_ms in [0, 8] {
+        // A frame every 5 ms. The delay begins after 2 s, and the second agent after 3 s.
+        let frame = |number: u32| {
+            let ms = u64::from(5 * number) + if number >= 400 { delay_ms } else { 0 };
+            (
+                1000 * ms,
+                erspan_iii(number, 50 * number, &segment(ROUTER, number as u8)),
+                FrameNotes::default(),
+            )
+        };
+        let [old, new] = [0, 600].map(|first| batches((first..1400).map(frame)));
+        assert_eq!(old.len(), 4);
+        for (old, new) in old.iter().zip(&new) {
+            assert_eq!([old.packets(), new.packets()], [50; 2]);
+            assert_eq!(old.movable.digest == new.movable.digest, delay_ms == 0);
+        }
+    }
+}
+
+#[test]
+fn only_a_frame_that_its_capture_has_stamped_may_belong_to_another_time() {
+    let movable = |us, has_own_stamp| {
+        let notes = FrameNotes { has_own_stamp, ..FrameNotes::default() };
+        batches([(us, segment(HOST, 1), notes)].into_iter()).remove(0).movable
+    };
+    assert_eq!(movable(4_100_000, false), Default::default());
+    let stamped = movable(4_100_000, true);
+    assert_eq!(stamped.reach, Some(CaptureTime::from_millis(4099)..CaptureTime::from_millis(4101)));
+    assert!(stamped.digest != 0 && stamped.digest == movable(4_100_003, true).digest);
+}
