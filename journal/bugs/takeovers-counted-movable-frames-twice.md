@@ -14,7 +14,9 @@ Heartbeats now carry every tally, and not only the latest.
 The kernel tells which frames a ring has stamped: they lack `TP_STATUS_TS_SOFTWARE`. With two rings on one veth, all 3,004 frames without that flag had two timestamps, and none of the 6,013 with it.
 Four differed by over 4 µs, and the worst by 189 µs, so the slack is 1 ms. A checksum of the slices' bytes was turned down, since they hold the times and would always differ there.
 
-**Left.** A pipe does not pass that flag on. Nor can a successor know, without tallies, that its predecessor restamped a frame that reached its ring late. Neither has been seen to miscount.
+A pipe does not pass that flag on, so there all of the host's frames are movable.
+
+**Left.** Without tallies, a successor cannot know that its predecessor restamped a frame that reached its ring late. That has not been seen to miscount.
 
 **Test.** `as_many_packets_but_others_put_a_takeover_off_and_are_a_gap_if_it_cannot_wait`, `a_takeover_without_the_predecessors_tallies_is_a_gap_if_a_packet_may_have_crossed_the_line`,
 `two_captures_differ_only_in_the_times_of_frames_that_say_so`, and `crates/protocol/tests/vouching/movable.rs`.

@@ -1,6 +1,6 @@
 //! Runs one tap: starts its source and its links to the nodes, writes its spool, and reports how it ended.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -18,6 +18,7 @@ use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
 use crate::busy_mark::BusyMark;
+use crate::company::{Company, Presence};
 use crate::history::{History, HistoryEvent};
 use crate::hold_note::{HoldFile, HoldNote};
 use crate::link::NodeLink;
@@ -65,6 +66,7 @@ pub(crate) struct Agent {
     slicing: Slicing,
     client: Client,
     options: Options,
+    presence: Option<Presence>,
     hold_file: Option<HoldFile>,
 }
 
@@ -104,8 +106,13 @@ impl Agent {
             ensure!(hello.live, "--take-over needs a live source; a recording resumes without it");
             buffer.hold(crosstap_host::clock::id().host);
         }
+        let presence = (hello.live && options.spool_bytes > 0)
+            .then(|| Presence::announce(&options.spool_dir, name))
+            .transpose()?;
         let hold_file = (buffer.is_holding() && options.spool_bytes > 0)
-            .then(|| HoldFile::create(&options.spool_dir, HoldNote::of(name, hello.feed, &buffer)))
+            .then(|| {
+                HoldFile::create(&options.spool_dir, HoldNote::of(name, hello, &buffer, &BTreeSet::new()))
+            })
             .transpose()?;
         let history = options.history.as_ref().map(|path| History::open(path, name, hello)).transpose()?;
         let shared = Arc::new(SharedTap::new(name, hello, buffer, history, slicing.max_skew));
@@ -115,6 +122,7 @@ impl Agent {
             slicing,
             client: Client::new(tls, Service::Feed),
             options: options.clone(),
+            presence,
             hold_file,
         })
     }
@@ -122,8 +130,8 @@ impl Agent {
     /// Runs the tap until it is done or `stop` is set. A recorded tap that has to give up sets `stop` itself,
     /// since the cluster would keep the process's other taps waiting for it. If `warns` is set, it logs lost nodes.
     pub fn run(self, runtime: &Handle, stop: &AtomicBool, warns: bool) -> TapResult {
-        let Agent { shared, source, slicing, client, options, hold_file } = self;
-        let mut supervisor = Supervisor::new(&shared, &options, source.is_resumable(), hold_file);
+        let Agent { shared, source, slicing, client, options, presence, hold_file } = self;
+        let mut supervisor = Supervisor::new(&shared, &options, source.is_resumable(), presence, hold_file);
         let source_shared = Arc::clone(&shared);
         // This thread is never joined: it may be blocked on a pipe.
         std::thread::spawn(move || {
@@ -161,6 +169,9 @@ impl Agent {
 struct Supervisor<'a> {
     shared: &'a SharedTap,
     spool: Spool,
+    /// Only a live tap with a spool has one.
+    presence: Option<Presence>,
+    company: Company,
     busy_mark: Option<BusyMark>,
     /// Only a successor with a spool has one, while it holds.
     hold_file: Option<HoldFile>,
@@ -174,6 +185,7 @@ impl<'a> Supervisor<'a> {
         shared: &'a SharedTap,
         options: &Options,
         is_resumable: bool,
+        presence: Option<Presence>,
         hold_file: Option<HoldFile>,
     ) -> Supervisor<'a> {
         let spool = Spool::new(&options.spool_dir, &shared.name, shared.hello.step, options.spool_bytes);
@@ -182,7 +194,16 @@ impl<'a> Supervisor<'a> {
         if busy_mark.is_some() {
             shared.state.lock().buffer.expected.recall_busy_mark();
         }
-        Supervisor { shared, spool, busy_mark, hold_file, before_takeover: options.take_over, is_resumable }
+        Supervisor {
+            shared,
+            spool,
+            presence,
+            company: Company::default(),
+            busy_mark,
+            hold_file,
+            before_takeover: options.take_over,
+            is_resumable,
+        }
     }
 
     /// Returns once the tap is over. In every round it lets `review_links` start and end links.
@@ -228,7 +249,7 @@ impl<'a> Supervisor<'a> {
     fn review_hold(&mut self) {
         let Some(before_takeover) = self.before_takeover else { return };
         let (shared, state) = (self.shared, self.shared.state.lock());
-        let note = HoldNote::of(&shared.name, shared.hello.feed, &state.buffer);
+        let note = HoldNote::of(&shared.name, shared.hello, &state.buffer, &state.answering_nodes);
         let is_time = !state.closing && state.buffer.may_take_over(crosstap_host::clock::steady());
         drop(state);
         if is_time {
@@ -246,7 +267,11 @@ impl<'a> Supervisor<'a> {
         if let Some(history) = &self.shared.history {
             history.append(pending_writes.acks);
         }
-        self.spool.keep(pending_writes.lost);
+        if let Some(presence) = &self.presence {
+            self.company.handle_look(wall_time().as_capture(), presence.has_company());
+        }
+        let review = |(place, slice)| Some((self.company.review(place, self.shared.hello.step)?, slice));
+        self.spool.keep(pending_writes.lost.into_iter().filter_map(review).collect());
         self.spool.review(pending_writes.overflow)
     }
 

@@ -1,18 +1,17 @@
 //! The file in which a successor agent reports which packets it has buffered. During an upgrade it cannot report that to
 //! the nodes, which speak another release's protocol.
 
+use std::collections::BTreeSet;
 use std::fs::{File, TryLockError};
 use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, bail};
+use crosstap_protocol::messages::{FeedSettings, Hello};
 use crosstap_protocol::tap_buffer::TapBuffer;
 use crosstap_timing::{CaptureTime, Micros};
 use serde::{Deserialize, Serialize};
-
-/// Every note is padded to this length, so that one write replaces the whole of the one before.
-const NOTE_BYTES: usize = 512;
 
 /// The content of `.TAP.hold` in the spool directory, in JSON. It is hidden, so `analyze` passes it over.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -29,12 +28,26 @@ pub struct HoldNote {
     /// For how long its buffer can hold traffic like the present. `None` if there is none.
     #[serde(rename = "lasts_us")]
     pub lasts: Option<Micros>,
+    /// The nodes that answered its latest call.
+    #[serde(default)]
+    pub reaches: Vec<String>,
+    /// `None` in the notes that earlier releases have left.
+    pub settings: Option<FeedSettings>,
 }
 
 impl HoldNote {
-    pub(crate) fn of(tap: &str, feed: u64, buffer: &TapBuffer) -> HoldNote {
+    pub(crate) fn of(tap: &str, hello: Hello, buffer: &TapBuffer, answering: &BTreeSet<usize>) -> HoldNote {
         let (from, until, lasts) = (buffer.holds_from(), buffer.captured(), buffer.can_hold());
-        HoldNote { tap: tap.into(), feed, from, until, lasts }
+        let reaches = answering.iter().map(|&node| buffer.nodes()[node].name.clone()).collect();
+        HoldNote {
+            tap: tap.into(),
+            feed: hello.feed,
+            from,
+            until,
+            lasts,
+            reaches,
+            settings: Some(hello.settings()),
+        }
     }
 }
 
@@ -80,6 +93,10 @@ impl Drop for HoldFile {
     }
 }
 
+/// The note is padded, so that one write replaces the whole of the one before.
 fn write(file: &File, note: &HoldNote) -> io::Result<()> {
-    file.write_all_at(format!("{:NOTE_BYTES$}\n", serde_json::to_string(note)?).as_bytes(), 0)
+    let mut line = serde_json::to_vec(note)?;
+    line.resize(line.len().max(file.metadata()?.len().saturating_sub(1) as usize), b' ');
+    line.push(b'\n');
+    file.write_all_at(&line, 0)
 }

@@ -74,6 +74,7 @@ impl Session for NodeLink {
         let name = {
             let mut state = shared.state.lock();
             state.incompatible_nodes.remove(&node);
+            state.answering_nodes.insert(node);
             state.buffer.nodes()[node].name.clone()
         };
         let resetter = link.resetter();
@@ -118,7 +119,8 @@ impl Session for NodeLink {
     fn handle_connect_error(&mut self, error: io::Error) {
         let trouble = Trouble::Unreachable(error.kind());
         if error.kind() == ErrorKind::Unsupported && self.shared.state.lock().buffer.is_holding() {
-            self.shared.state.lock().awaits_upgrade = true;
+            self.shared.state.lock().met_other_release = Some(crosstap_host::clock::wall_time().as_capture());
+            self.shared.state.lock().answering_nodes.insert(self.node);
             return self.log(trouble, &format!("holding packets until the nodes are upgraded: {error}"));
         }
         self.log(trouble, &format!("cannot reach {error}; trying on"));
@@ -126,6 +128,7 @@ impl Session for NodeLink {
         if matches!(error.kind(), ErrorKind::PermissionDenied | ErrorKind::Unsupported) {
             state.incompatible_nodes.insert(self.node);
         }
+        state.answering_nodes.remove(&self.node);
         state.connect_error = Some(error.to_string());
     }
 }

@@ -15,12 +15,14 @@ use crosstap_timing::{CaptureTime, Micros};
 use crate::spool_file::SpoolFile;
 
 /// What is known of a spool file's packets.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum SpoolKind {
     /// They are in no record.
     Lost,
-    /// They were refused, but the cluster may have counted them before.
+    /// They were refused or dropped, but the cluster may have counted them all the same.
     Doubtful,
+    /// A waiting successor had no room for them. They are doubtful, unless another agent is known to have them.
+    Discarded,
     /// They were pending when the agent stopped.
     Unanswered,
 }
@@ -29,7 +31,7 @@ impl SpoolKind {
     fn as_str(self) -> &'static str {
         match self {
             SpoolKind::Lost => "lost",
-            SpoolKind::Doubtful => "doubtful",
+            SpoolKind::Doubtful | SpoolKind::Discarded => "doubtful",
             SpoolKind::Unanswered => "unanswered",
         }
     }

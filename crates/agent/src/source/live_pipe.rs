@@ -143,7 +143,9 @@ impl LivePipe {
     }
 
     fn push(&mut self, frame: &Frame, restamped: bool, interface: Option<u32>) {
-        let notes = FrameNotes { restamped, is_hosts: self.host.are_in(frame), segment_len: None };
+        // A pipe does not tell which of the host's frames its tool has stamped.
+        let is_hosts = self.host.are_in(frame);
+        let notes = FrameNotes { restamped, is_hosts, has_own_stamp: is_hosts, segment_len: None };
         self.feed.push(frame, notes, interface);
     }
 

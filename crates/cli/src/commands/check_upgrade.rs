@@ -9,6 +9,8 @@ use std::time::Duration;
 
 use anyhow::{Context, ensure};
 use crosstap_agent::{HoldNote, wall_time};
+use crosstap_config::Config;
+use crosstap_protocol::messages::FeedSettings;
 use crosstap_protocol::status::TapState;
 use crosstap_timing::{CaptureTime, DEFAULT_BATCH, Micros, SECOND};
 use serde::Deserialize;
@@ -20,7 +22,7 @@ const OLDEST_STATUS: Micros = Micros::from_secs(60);
 #[command(after_help = "Example:
   crosstap status --json --config cluster >status.json     # with the release that the nodes run
   for host in $TAP_HOSTS; do ssh $host 'cat /var/lib/crosstap/tap-*/.*.hold'; done >notes
-  crosstap check-upgrade stop-nodes status.json notes")]
+  crosstap check-upgrade stop-nodes status.json notes --config cluster")]
 pub struct Args {
     /// The step that is next. The exit status is 0 if it is safe
     step: UpgradeStep,
@@ -32,6 +34,9 @@ pub struct Args {
     /// The longest that it will take from now until the new nodes are ready
     #[arg(long, value_name = "DURATION", default_value = "30s", value_parser = crosstap_timing::parse_duration)]
     downtime: Duration,
+    /// The nodes' configuration file, or its directory. Without it, the new agents' batch and max-skew are compared only with each other
+    #[arg(long, value_name = "FILE", env = "CROSSTAP_CONFIG")]
+    config: Option<PathBuf>,
 }
 
 #[derive(Clone, Copy, clap::ValueEnum)]
@@ -46,6 +51,7 @@ enum UpgradeStep {
 #[derive(Deserialize)]
 struct PrintedStatus {
     ready: bool,
+    shards: u16,
     #[serde(rename = "committed_us")]
     committed: CaptureTime,
     taps: Vec<PrintedTap>,
@@ -88,6 +94,8 @@ struct PrintedTap {
 struct Upgrade {
     status: PrintedStatus,
     notes: Vec<HoldNote>,
+    /// Those of the nodes' file.
+    settings: Option<FeedSettings>,
     now: CaptureTime,
     downtime: Micros,
 }
@@ -101,9 +109,15 @@ pub fn run(args: Args) -> anyhow::Result<()> {
             notes.push(note.with_context(|| format!("{} is not an agent's note", path.display()))?);
         }
     }
+    let settings = args.config.map(|path| Config::load(&path)).transpose()?.map(|config| FeedSettings {
+        shards: config.shards,
+        step: Micros::from_duration(config.batch),
+        max_skew: Micros::from_duration(config.max_skew),
+    });
     let upgrade = Upgrade {
         status,
         notes,
+        settings,
         now: wall_time().as_capture(),
         downtime: Micros::from_duration(args.downtime),
     };
@@ -146,7 +160,9 @@ impl Upgrade {
                 (TapState::Awaited | TapState::File | TapState::Finished | TapState::Retired, ..) => None,
                 (TapState::Missing, None, _) | (TapState::Missing, _, UpgradeStep::StopNodes) => None,
                 (TapState::Live, None, _) => Some("has no note from an agent with --take-over".into()),
-                (TapState::Live, Some(note), UpgradeStep::StopNodes) => self.why_not_held(note),
+                (TapState::Live, Some(note), UpgradeStep::StopNodes) => {
+                    self.why_not_held(note).or_else(|| self.why_no_takeover(note))
+                }
                 (_, Some(note), UpgradeStep::StopOldAgents) => {
                     (tap.feed != Some(note.feed)).then(|| "has not been taken over by its new agent".into())
                 }
@@ -158,6 +174,24 @@ impl Upgrade {
             obstacles.extend(self.status.obstacles_to_stopping());
         }
         obstacles
+    }
+
+    /// One node is enough, since it tells the agent where the others are.
+    fn why_no_takeover(&self, note: &HoldNote) -> Option<String> {
+        let Some(own) = note.settings else { return Some("has a new agent of an earlier release".into()) };
+        if !self.status.nodes.iter().any(|node| node.up && note.reaches.contains(&node.name)) {
+            return Some(
+                "has a new agent that reaches no node; check the addresses in its configuration".into(),
+            );
+        }
+        let cluster = self.settings.unwrap_or(FeedSettings { shards: self.status.shards, ..own });
+        if let Some(conflict) = own.conflict_with(cluster) {
+            return Some(format!("has a new agent that would be turned away: {conflict}"));
+        }
+        // No release's status has the other two settings.
+        let mut holding = self.notes.iter().filter(|other| self.why_not_held(other).is_none());
+        let other = holding.find(|other| self.settings.is_none() && other.settings != note.settings)?;
+        Some(format!("has other fixed settings than tap {}; give --config to see which are right", other.tap))
     }
 
     fn why_not_held(&self, note: &HoldNote) -> Option<String> {
@@ -187,6 +221,8 @@ mod tests {
 
     use super::*;
 
+    const SETTINGS: FeedSettings = FeedSettings { shards: 8, step: SECOND, max_skew: SECOND };
+
     /// The one obstacle, if any, after a change to an upgrade in which the nodes may be stopped.
     fn obstacle(step: UpgradeStep, change: fn(&mut Upgrade)) -> String {
         let taps = vec![PrintedTap { name: "a".into(), state: TapState::Live, feed: Some(1) }];
@@ -195,6 +231,7 @@ mod tests {
         let mut upgrade = Upgrade {
             status: PrintedStatus {
                 ready: true,
+                shards: 8,
                 committed: CaptureTime::from_secs(100),
                 taps,
                 nodes: (1..=4).map(node).collect(),
@@ -206,7 +243,10 @@ mod tests {
                 from,
                 until: CaptureTime::from_secs(102),
                 lasts,
+                reaches: vec!["n1".into()],
+                settings: Some(SETTINGS),
             }],
+            settings: None,
             now: CaptureTime::from_secs(104),
             downtime: 30 * SECOND,
         };
@@ -259,6 +299,21 @@ mod tests {
         };
         assert!(obstacle(add).contains("tap b has finished"));
         assert_eq!(obstacle(|it| it.status.taps[0].state = TapState::Finished), "");
+    }
+
+    #[test]
+    fn nodes_may_stop_only_if_every_new_agent_could_take_over() {
+        const OTHER: FeedSettings = FeedSettings { step: MICROSECOND, ..SETTINGS };
+        let obstacle = |change| obstacle(UpgradeStep::StopNodes, change);
+        assert!(obstacle(|it| it.notes[0].reaches.clear()).contains("reaches no node"));
+        assert!(obstacle(|it| it.notes[0].reaches = vec!["retired".into()]).contains("reaches no node"));
+        assert!(obstacle(|it| it.status.shards = 9).contains("the cluster has 9 shards"));
+        assert!(obstacle(|it| it.settings = Some(OTHER)).contains("turned away"));
+        assert_eq!(obstacle(|it| it.settings = Some(SETTINGS)), "");
+        let beside_another = |it: &mut Upgrade| {
+            it.notes.push(HoldNote { tap: "b".into(), settings: Some(OTHER), ..it.notes[0].clone() });
+        };
+        assert!(obstacle(beside_another).contains("other fixed settings than tap b"));
     }
 
     #[test]

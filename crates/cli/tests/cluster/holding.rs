@@ -61,6 +61,34 @@ fn an_agent_that_starts_while_the_cluster_is_down_holds_its_packets_for_it() {
     assert_eq!(sightings(&rig.wait_for_export(3)), 3);
 }
 
+/// Feeds an agent until it has written a spool of this kind.
+fn overflow_into(rig: &Rig, pipe: &mut LivePipe, kind: &str) {
+    wait_until(kind, || {
+        pipe.write_all(&pcap_syn(capture_now(), 1)).unwrap();
+        let mut files = rig.dir.path().join("spool").read_dir().into_iter().flatten();
+        files.any(|file| file.unwrap().file_name().to_string_lossy().ends_with(kind))
+    });
+}
+
+#[test]
+fn what_an_agent_drops_while_its_successor_waits_is_doubtful() {
+    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    rig.cluster.nodes[0].kill().unwrap();
+    let (_old, mut pipe) = LivePipe::start(&mut rig.command(&format!("{LIVE_TAP} --buffer 1KiB")));
+    overflow_into(&rig, &mut pipe, ".lost.spool");
+    let _new = LivePipe::start(&mut rig.command("tap --name a --read - --live --spool spool --take-over"));
+    overflow_into(&rig, &mut pipe, ".doubtful.spool");
+}
+
+#[test]
+fn a_successor_that_waits_alone_spools_what_it_has_no_room_for() {
+    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    rig.cluster.nodes[0].kill().unwrap();
+    let (_tap, mut pipe) =
+        LivePipe::start(&mut rig.command(&format!("{LIVE_TAP} --buffer 1KiB --take-over")));
+    overflow_into(&rig, &mut pipe, ".doubtful.spool");
+}
+
 #[test]
 fn the_time_in_which_a_full_buffer_drops_one_shards_packets_counts_in_full_as_the_taps_gap() {
     const BATCH: Micros = Micros::from_millis(250);

@@ -39,6 +39,7 @@ impl Failures {
                 to: step_start + length,
                 lossy: true,
                 tunnels: Vec::new(),
+                movable: Default::default(),
                 slices: vec![slice],
             };
             let mut bytes = Vec::new();

@@ -101,6 +101,11 @@ impl Hold {
         self.answers.remove(&node);
     }
 
+    /// Whether the predecessor is known to have answered for the time before `until`.
+    pub fn is_delivered(&self, until: CaptureTime) -> bool {
+        self.has_running_predecessor() && until <= self.committed
+    }
+
     pub fn has_running_predecessor(&self) -> bool {
         self.answers.values().any(|&is_running| is_running)
     }

@@ -7,7 +7,7 @@ use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SteadyTime};
 
 use super::hold::Hold;
 use super::seam::Seam;
-use super::{ShardQueue, TapBuffer};
+use super::{Ack, ShardQueue, TapBuffer};
 use crate::messages::{ShardAck, Tally};
 
 /// A successor keeps this part of its buffer free: for the batch that is being filled, and for what it captures between
@@ -65,7 +65,7 @@ impl TapBuffer {
 
     /// Lets go of the slices from `from` on, which the tap's other agent delivers. Call it only at the agent's end.
     pub fn leave_to_other_agent(&mut self, from: CaptureTime) {
-        self.release_overlap(from..CaptureTime::MAX);
+        self.release_overlap(from..CaptureTime::MAX, false);
     }
 
     /// Call it before the batch's slices are queued.
@@ -93,8 +93,9 @@ impl TapBuffer {
         {
             let until = (oldest + self.hello.step).min(self.captured);
             hold.handle_lack(until);
+            let is_doubtful = !hold.is_delivered(until);
             self.queues.iter_mut().for_each(|queue| queue.gaps.insert(CaptureTime::ZERO..until));
-            self.release_overlap(CaptureTime::ZERO..until);
+            self.release_overlap(CaptureTime::ZERO..until, is_doubtful);
         }
     }
 
@@ -133,10 +134,10 @@ impl TapBuffer {
         }
     }
 
-    fn release_overlap(&mut self, span: std::ops::Range<CaptureTime>) {
+    fn release_overlap(&mut self, span: std::ops::Range<CaptureTime>, is_doubtful: bool) {
         for shard in 0..self.queues.len() {
             while let Some(ack) = self.queues[shard].pop_overlap(&span) {
-                self.record_ack(ack);
+                self.record_ack(Ack { is_doubtful: is_doubtful || ack.is_doubtful, ..ack });
             }
         }
     }

@@ -16,7 +16,7 @@ fn run_agent(
     mut busy: BusySources,
 ) -> (Vec<Range<CaptureTime>>, BusySources) {
     let (mut feed, now) = (case.feed(), SteadyTime::ZERO);
-    let hello = Hello { feed: 1, live: true, shards: 1, step: STEP, span: None };
+    let hello = Hello { feed: 1, live: true, shards: 1, step: STEP, max_skew: STEP, span: None };
     let node = NodeAddress { name: "n".into(), address: "n".into() };
     let mut buffer = TapBuffer::new(hello, vec![node.clone()], Capacity::fixed(1 << 30));
     buffer.handle_connected(0);
