@@ -11,7 +11,7 @@ Twelve old objects for which S3 answered 500 delayed a new file by 91 s.
 retries last. A read of over 4 s frees its worker. A folder that cannot be listed is put off like a file. Requests to a directory are given up, with ever more time, and one to anything counts as a failure for each minute that it waits,
 so that the alert fires. A follower begins afresh when its sink's path leads to another directory.
 
-**Cost.** From a store whose every read takes over 4 s, a shipper may hold nine files for each worker, not one. Each request that never returns keeps a thread, and at 384 the shipper exits.
+**Cost.** From a store whose every read takes over 4 s, a shipper may hold about 32 more files than it has workers. Each request that never returns keeps a thread, and at 384 the shipper exits.
 A listing of a day or an hour that fails slowly still holds up its own sweep, for up to 30 s a lap.
 
 **Tests.** Both in `crates/cli/tests/cluster/shipping/sink_faults.rs` fail with 0.7.0. `a_new_file_is_read_within_seconds_…` in `agenda.rs` tests the order on simulated time.

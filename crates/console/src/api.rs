@@ -19,8 +19,8 @@ use crosstap_record::Record;
 use crosstap_report::text::{Value, record_columns, shown_values};
 use crosstap_report::{
     Explanation, JoinLimits, JoinedConnection, RecordFilter, RecordStore, ReportError, ReportKind,
-    ReportTable, community_id, find_connections, find_records, latest_minute, pause_notes, reached,
-    report_with_open,
+    ReportTable, TimeRange, community_id, find_connections, find_records, latest_minute, pause_notes,
+    reached, report_with_open,
 };
 use crosstap_sink::{Sink, SinkError, WalkOrder};
 use crosstap_timing::{CaptureTime, Micros};
@@ -39,6 +39,8 @@ const RECORDS_SHOWN: usize = 200;
 const SEARCH_TIME: Duration = Duration::from_secs(15);
 /// Joining reads the whole range twice before it has an answer, so it gives up sooner.
 const JOIN_TIME: Duration = Duration::from_secs(6);
+/// For how long a search of a table looks for files that were not shipped, from the newest back.
+const RECEIPTS_TIME: Duration = Duration::from_secs(2);
 const HELD_PIECES: usize = 500_000;
 /// How many queries run at once, since each may take a few hundred megabytes. Further ones wait.
 const QUERIES_AT_ONCE: usize = 4;
@@ -140,7 +142,10 @@ async fn records(
             false => timeout(SEARCH_TIME, found.add_records(&api, &sink, filter.clone())).await,
         }
     };
-    let (in_time, notes) = tokio::join!(search, pause_notes(&sink, filter.time, None));
+    let last_seen = TimeRange { to: filter.time.to.filter(|_| !joined && !filter.active), ..filter.time };
+    let (in_time, notes, (unshipped, unchecked)) =
+        tokio::join!(search, pause_notes(&sink, filter.time, None), check_shipped(&api, last_seen));
+    found.problems.extend(unshipped);
     let stopped_by = match in_time {
         Ok(outcome) => outcome.map(|()| (found.count > RECORDS_SHOWN).then_some("count"))?,
         Err(_) => Some("time"),
@@ -158,10 +163,21 @@ async fn records(
         "words": words,
         "stopped_by": stopped_by,
         "problems": found.problems,
-    "notes": notes?,
+    "notes": Vec::from_iter(notes?.into_iter().chain(unchecked)),
             "expired": expired,
             "table": api.table.as_ref().map(RecordStore::address),
     })))
+}
+
+/// A file that the searched table lacks, or else a note if that is not known.
+async fn check_shipped(api: &Api, time: TimeRange) -> (Option<Problem>, Option<String>) {
+    let Some(table) = &api.table else { return (None, None) };
+    let cause = match timeout(RECEIPTS_TIME, table.newest_unshipped(&api.sink, time)).await {
+        Ok(Ok(problem)) => return (problem, None),
+        Ok(Err(error)) => error.to_string(),
+        Err(_) => "there are too many to check".into(),
+    };
+    (None, Some(format!("It is not known whether all files of this range have been shipped: {cause}.")))
 }
 
 /// The open connections that match the request, or null if the console was given no cluster.

@@ -10,6 +10,7 @@ mod lines;
 mod pseudonyms;
 mod shipper;
 mod target;
+mod unshipped;
 
 pub use self::clickhouse::{TableAddress, TableSearch};
 pub use destination::Destination;

@@ -19,9 +19,9 @@ use crate::listing::{ListingArgs, RowKind};
 use crate::output;
 use crate::pseudonyms::PseudonymArgs;
 
-/// Only summaries record pauses, and those are not shipped.
-const PAUSES_UNKNOWN: &str = "A table does not show when shards were paused for overload, which leaves packets in no \
-    record. The same search in the sink names the pauses.";
+/// Only summaries record pauses, and only cursors what was shipped.
+const TABLES_BLIND_SPOTS: &str = "A table does not show which files were not shipped, nor when shards were paused for \
+    overload, which leaves packets in no record. The same search in the sink has every file, and names the pauses.";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -94,7 +94,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             if printed < limit { pause_notes(sink, args.filter.time, shard).await? } else { Vec::new() };
         expiry.iter().chain(&pauses).for_each(|note| eprintln!("crosstap: {note}"));
     } else if printed < limit {
-        eprintln!("crosstap: {PAUSES_UNKNOWN}");
+        eprintln!("crosstap: {TABLES_BLIND_SPOTS}");
     }
     output::check_whole(problems)?;
     if printed == 0 && limit > 0 {

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
 use crosstap_output::{Destination, Options, Share, Shipper};
-use crosstap_sink::Sink;
+use crosstap_sink::{Sink, off_thread};
 use crosstap_timing::CaptureTime;
 use tokio::net::TcpListener;
 
@@ -15,6 +15,8 @@ use crate::pseudonyms::PseudonymArgs;
 
 /// After a signal, the files that were begun get this long to finish, so that the next run repeats nothing.
 const STOP_TIME: Duration = Duration::from_secs(10);
+/// It exceeds the time for which S3 is tried.
+const OPENING_TIME: Duration = Duration::from_secs(60);
 /// ClickHouse notes when rows expire in 32 bits, which end in 2106.
 const LONGEST_KEEP: Duration = Duration::from_hours(3660 * 24);
 
@@ -78,6 +80,7 @@ async fn ship(args: Args) -> anyhow::Result<()> {
     );
     let options = Options {
         name: args.name.unwrap_or_else(|| destination.shipper_name()),
+        target_name: destination.shipper_name(),
         share: args.share,
         from: args.from,
         follows: !args.once,
@@ -85,7 +88,7 @@ async fn ship(args: Args) -> anyhow::Result<()> {
         pseudonyms: args.pseudonyms.load()?.map(Arc::new),
         keep,
     };
-    let shipper = Shipper::new(Sink::open_for_reading(&args.sink).await?, options)?;
+    let shipper = Shipper::new(open_sink(&args.sink).await?, options)?;
     if let Some(address) = args.metrics {
         let listener =
             TcpListener::bind(address).await.with_context(|| format!("cannot listen on {address}"))?;
@@ -104,4 +107,12 @@ async fn ship(args: Args) -> anyhow::Result<()> {
         outcome = shipper.run(&destination) => outcome,
         () = stopping => if args.once { Err(anyhow!("it was stopped")) } else { Ok(()) },
     }
+}
+
+/// Gives up on a dead mount.
+async fn open_sink(address: &str) -> anyhow::Result<Sink> {
+    let owned = address.to_owned();
+    let opening = async { off_thread(move || Sink::open_existing(&owned)).await?.pinned().await };
+    let opened = tokio::time::timeout(OPENING_TIME, opening).await.ok();
+    Ok(opened.with_context(|| format!("the sink {address} does not answer"))??)
 }

@@ -6,7 +6,7 @@ use clickhouse::Client;
 use clickhouse::query::BytesCursor;
 use crosstap_export::Problem;
 use crosstap_report::{FoundRecords, RecordFilter, RecordStore, TimeRange};
-use crosstap_sink::{SinkError, WalkOrder};
+use crosstap_sink::{Sink, SinkError, WalkOrder};
 use crosstap_timing::CaptureTime;
 use futures::future::{self, BoxFuture};
 use futures::stream::{self, BoxStream};
@@ -16,7 +16,7 @@ use super::definition::Definition;
 use super::rows::RowReader;
 use super::settings::Profile;
 use super::{TableAddress, explain, query};
-use crate::{Pseudonyms, pseudonyms};
+use crate::{Destination, Pseudonyms, pseudonyms};
 
 /// A server with more rows has some in most granules, so that a list of them would only take memory.
 const MOST_LISTED_ROWS: u64 = 1_000_000;
@@ -45,6 +45,13 @@ impl TableSearch {
     ) -> BoxStream<'_, Result<FoundRecords, SinkError>> {
         let is_few = limit.is_some() || query::names_an_address(&filter);
         self.select(filter, is_few.then_some(order), limit)
+    }
+
+    /// The newest file of the `sink` with records of `time` that has not been shipped to the table.
+    pub async fn newest_unshipped(&self, sink: &Sink, time: TimeRange) -> Result<Option<Problem>, SinkError> {
+        Destination::ClickHouse(self.table.clone())
+            .newest_unshipped(&sink.pinned().await?, time.minutes())
+            .await
     }
 
     fn select(

@@ -9,8 +9,8 @@ use tokio::time::Instant;
 
 /// A request that takes so long makes way for another.
 const SLOW: Duration = Duration::from_secs(4);
-/// For each worker, so many slow reads may be under way. S3 is given up after that many times [`SLOW`].
-const SLOW_READS: usize = 8;
+/// So many slow reads may be under way. Four workers begin fewer in the 30 s for which S3 is tried.
+const MOST_SLOW_READS: usize = 32;
 /// The cause of a failure may pass in a moment, or be damage that only an operator can mend. So the pause doubles.
 const FIRST_PAUSE: Duration = Duration::from_secs(2);
 const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
@@ -91,7 +91,7 @@ impl Agenda {
     /// The next file to read, if one of the `workers` is free. So many are `busy` with files that they have read.
     pub fn poll_read(&mut self, workers: usize, busy: usize, now: Instant) -> Option<String> {
         let brisk = self.reads.values().filter(|&&began| now - began < SLOW).count();
-        if busy + brisk >= workers || self.reads.len() - brisk >= SLOW_READS * workers {
+        if busy + brisk >= workers || self.reads.len() - brisk >= MOST_SLOW_READS {
             return None;
         }
         let (.., path) = self.waiting.pop_first()?;

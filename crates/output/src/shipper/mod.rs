@@ -38,6 +38,8 @@ use crate::{Destination, Pseudonyms};
 pub struct Options {
     /// Names the cursor.
     pub name: String,
+    /// Its destination's [`Destination::shipper_name`], by which searches find the cursor.
+    pub target_name: String,
     pub share: Share,
     /// Files that end before this time are left out. It can only move a registered shipper's start back.
     pub from: Option<CaptureTime>,

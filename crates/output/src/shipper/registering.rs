@@ -55,7 +55,10 @@ impl Shipper {
         cursor: &ShipperCursor,
         wanted: &Registration,
     ) -> anyhow::Result<Registration> {
-        let agreed = self.insist_on(cursor.sink(), async || cursor.register(wanted).await);
+        let agreed = self.insist_on(cursor.sink(), async || match cursor.register(wanted).await? {
+            Some(agreed) => cursor.note_target(&self.options.target_name).await.map(|()| Some(agreed)),
+            None => Ok(None),
+        });
         agreed.await?.with_context(|| {
             format!(
                 "another share began with another --pseudonym-key or other --subscribers. Give all the same. If none \

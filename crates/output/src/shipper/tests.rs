@@ -72,6 +72,7 @@ impl Rig {
         let (share, from) = ("1/1".parse().unwrap(), Some(minute_start(START)));
         let options = Options {
             name: "one".into(),
+            target_name: "kept".into(),
             share,
             from,
             follows: false,

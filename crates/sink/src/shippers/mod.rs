@@ -4,6 +4,7 @@
 //! shippers/NAME/                                                the shipper exists
 //! shippers/NAME/registered                                      from when it ships, and which addresses
 //! shippers/NAME/from-0.real.registered                          empty: the same once more
+//! shippers/NAME/stdout.target                                   empty: where it ships to
 //! shippers/NAME/connections/2027-01-05/09/41/2-of-4.delivered   a receipt: names of that folder's files, one a line
 //! ```
 //!
@@ -70,6 +71,29 @@ pub struct ShipperCursor {
 impl ShipperCursor {
     pub fn new(sink: &Sink, name: &str) -> ShipperCursor {
         ShipperCursor { sink: sink.clone(), name: name.to_owned() }
+    }
+
+    /// Those that are named after the `target`, or have [noted](ShipperCursor::note_target) it.
+    pub async fn of_target(sink: &Sink, target: &str) -> Result<Vec<ShipperCursor>, SinkError> {
+        let mut cursors = Vec::new();
+        for folder in sink.folders(SHIPPERS).await? {
+            let cursor = ShipperCursor::new(sink, last_part(&folder));
+            if cursor.name == target
+                || sink.entries(&folder).await?.files.contains(&cursor.target_path(target))
+            {
+                cursors.push(cursor);
+            }
+        }
+        Ok(cursors)
+    }
+
+    pub async fn note_target(&self, target: &str) -> Result<(), SinkError> {
+        self.sink.put(&self.target_path(target), Default::default()).await
+    }
+
+    /// A host's name and a topic's can be too long for a file's.
+    fn target_path(&self, target: &str) -> String {
+        self.path(&format!("{target:.240}.target"))
     }
 
     pub fn sink(&self) -> &Sink {

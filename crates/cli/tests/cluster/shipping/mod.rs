@@ -11,6 +11,7 @@ mod servers;
 mod sink_faults;
 mod source;
 mod ttl;
+mod unshipped;
 
 use std::time::{Duration, Instant};
 
