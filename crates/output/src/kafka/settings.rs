@@ -21,6 +21,8 @@ pub fn of_any_client(topic: &Topic) -> anyhow::Result<ClientConfig> {
         .set("bootstrap.servers", topic.brokers.join(","))
         .set("client.id", "crosstap")
         .set("enable.metrics.push", "false")
+        // Each failed connection is logged.
+        .set("reconnect.backoff.ms", "1000")
         .set("socket.keepalive.enable", "true")
         .set("security.protocol", protocol);
     if topic.has_tls {
