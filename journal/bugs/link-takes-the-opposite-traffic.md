@@ -12,3 +12,6 @@ null once over a tenth is guessed. The headers do not decide: they show the offs
 **Test.** `links::scripted::a_switched_link_does_not_take_the_packets_that_a_clock_offset_shows_as_going_its_way` in `crates/cli`, which also holds the figure with equal clocks.
 
 **Cost.** A switched link with traffic in only one way has no rate either, and so no alert on it.
+
+**A slip.** The first form of this fix listed the opposite way of a link with a few guessed packets, though no packet had taken it. The test with real TCP found that, and
+`two_taps_that_only_time_each_others_answers_are_no_link_beside_a_guessed_one` holds it now.

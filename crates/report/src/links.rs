@@ -58,7 +58,9 @@ impl<'a> View<'a> {
                 _ => (!is_much(guessed, all(link))).then_some(0),
             }
         };
-        Some(all(link) + misplaced(opposite, link)? - misplaced(link, opposite)?)
+        // A way that no packet is known to have taken is no link.
+        let gained = if link.delay_us.terms.0 == 0 { 0 } else { misplaced(opposite, link)? };
+        Some(all(link) + gained - misplaced(link, opposite)?)
     }
 
     /// The links that lost segments, worst first.

@@ -450,6 +450,13 @@ fn a_switched_link_does_not_take_the_packets_that_a_clock_offset_shows_as_going_
 }
 
 #[test]
+fn two_taps_that_only_time_each_others_answers_are_no_link_beside_a_guessed_one() {
+    let mut captures = Captures { switched_offset: Some(SignedMicros::ZERO), ..Captures::new() };
+    captures.requests(30..40, BACK).requests(30..40, Routes { c2s: &["b"], s2c: &["a"] });
+    assert_eq!(links(&captures.analyze(), "rtt", "delay_min_us"), ["a>b 2000"]);
+}
+
+#[test]
 fn a_link_that_dies_just_before_a_booking_line_is_dead_since_then() {
     let mut captures = Captures::new();
     captures.transfers(BACK, |flow| _ = flow.stall(98..END_S, &["a"], 64));
