@@ -9,6 +9,7 @@
 **Fix** (`crates/sink/src/digests.rs`). A digest's name has the checksum of its sources' names. A report lists the minutes, works out the name that each digest would get now, and takes only those.
 The check of a tap's name, and a look-up's note of pauses, still read digests unchecked, since a look-up that stops early must not list the whole sink.
 
-**Cost.** A long report lists every summary in its range: 6 M names for a week at full load.
+**Cost.** A long report lists every summary in its range: 6 M names for a week at full load. A report of one day, in a directory padded to 906,000 names, took 1.2 to 1.7 s in three runs,
+with a development build on four busy cores. A bucket was not measured. It needs a request for each 1,000 names, 16 at a time.
 
 **Tests.** `a_long_report_counts_a_summary_that_was_copied_into_the_sink`, which was an expected failure, and `a_long_report_reads_just_the_digests_whose_files_are_unchanged`.
