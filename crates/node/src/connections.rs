@@ -6,6 +6,7 @@ use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::Context;
+use crosstap_cluster::node::Input;
 use crosstap_cluster::worker::{Inspection, Inspector, Scan, Scanned};
 use crosstap_connections::{ANSWER_TIME, MAX_ROWS_PER_NODE, NodeAnswer, NodeReply, Question, ShardAnswer};
 use crosstap_export::Labels;
@@ -73,6 +74,7 @@ async fn answer(
     }
     drop(finished);
     drop(turn.take_if(|_| shards.iter().map(|shard| shard.records.len()).sum::<usize>() <= FEW_ROWS));
+    services.node.input(Input::Hasten);
     let state = services.consensus.state();
     let is_sink_behind = timeout_at(deadline, await_closed(&shards, state.clone())).await != Ok(Some(()));
     let taps = state.borrow().0.current().taps.iter().map(|tap| tap.spec.name.clone()).collect();
@@ -177,5 +179,21 @@ impl Inspector for Collector<'_> {
         if is_kept {
             self.found.insert(name, record);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The budget reserves nothing for searches, nor for the outbox's list or a table of autonomous systems.
+    #[test]
+    #[should_panic(expected = "a search does not fit")]
+    fn a_search_keeps_within_a_small_budget() {
+        let limit = RowLimit::new(MAX_ROWS_PER_NODE);
+        let rows = std::iter::repeat_with(|| limit.take()).take_while(|&is_kept| is_kept).count();
+        let usable_bytes = crosstap_cluster::budget::usable_bytes(80 << 20, 96, 4, 1).unwrap();
+        let held_bytes = rows * size_of::<Record>() * TURNS.available_permits();
+        assert!(held_bytes as u64 <= usable_bytes, "a search does not fit");
     }
 }

@@ -187,3 +187,15 @@ fn an_answer_is_not_whole_while_a_closed_connection_waits_in_the_outbox() {
     assert!(wait_for_rows(&rig, "--address 10.0.0.0", |_| true).is_empty());
     assert!(succeed(crosstap("records --format csv").arg(rig.sink())).contains("10.0.0.0"));
 }
+
+#[test]
+fn answers_are_whole_however_long_the_commit_interval_is() {
+    let settings = crosstap_config::Config { commit_interval: Duration::from_secs(20), ..Default::default() };
+    let rig = Rig::with_settings(1, &["a"], settings);
+    let (_tap, _clients) = Clients::start(&rig, 2);
+    wait_for_rows(&rig, "", |rows| rows.len() == 2);
+    for _ in 0..2 {
+        thread::sleep(Duration::from_millis(2500));
+        succeed(&mut rig.command("connections"));
+    }
+}

@@ -23,6 +23,7 @@ mod missing_taps;
 mod monitoring;
 mod moved_sink;
 mod names;
+mod packaging;
 mod privacy;
 mod refeeds;
 mod retired_key;

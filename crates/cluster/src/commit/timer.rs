@@ -4,7 +4,7 @@
 //! and waiting for a commit are then the same time. A backlog is committed as fast as it is analysed, and so is the time that
 //! a takeover or a give-up sets free. Changes that this leaves waiting, as all of a recording's do, are due once an interval.
 
-use crosstap_timing::{CaptureTime, Micros, SteadyTime};
+use crosstap_timing::{CaptureTime, DEFAULT_COMMIT_INTERVAL, Micros, SteadyTime};
 
 pub(crate) struct CommitTimer {
     interval: Micros,
@@ -16,6 +16,7 @@ pub(crate) struct CommitTimer {
     started_at: Option<SteadyTime>,
     /// When the first change since then was reported.
     changed_at: Option<SteadyTime>,
+    is_hastened: bool,
 }
 
 impl CommitTimer {
@@ -27,6 +28,7 @@ impl CommitTimer {
             cut: CaptureTime::ZERO,
             started_at: None,
             changed_at: None,
+            is_hastened: false,
         }
     }
 
@@ -37,12 +39,18 @@ impl CommitTimer {
     }
 
     pub fn handle_start(&mut self, now: SteadyTime) {
-        (self.started_at, self.changed_at) = (Some(now), None);
+        (self.started_at, self.changed_at, self.is_hastened) = (Some(now), None, false);
         self.cut = self.analysed;
     }
 
+    /// The next commit waits no longer than it would by default.
+    pub fn hasten(&mut self) {
+        self.is_hastened = true;
+    }
+
     pub fn is_due(&self, now: SteadyTime, is_live: impl FnOnce() -> bool) -> bool {
-        let CommitTimer { interval, step, analysed, cut, started_at, changed_at } = *self;
+        let CommitTimer { interval, step, analysed, cut, started_at, changed_at, is_hastened } = *self;
+        let interval = if is_hastened { interval.min(DEFAULT_COMMIT_INTERVAL) } else { interval };
         let Some(changed_at) = changed_at else { return false };
         let is_last_step = analysed > cut && analysed + step > cut + interval;
         // The interval tends to end while a batch is being analysed, which then gets some time to finish.

@@ -26,6 +26,8 @@ pub type PackId = u64;
 pub type RequestId = u64;
 
 pub enum Input {
+    /// A search waits for the records that have closed, so their commit must not wait out a long interval.
+    Hasten,
     /// Due about every 50 ms.
     Tick,
     /// This host's wall clock, read just now. Due with every tick.

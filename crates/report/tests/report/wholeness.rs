@@ -377,3 +377,23 @@ async fn an_answer_is_whole_or_an_error_whenever_the_sink_goes_away() {
     }
     assert!(whole.1 == ALL && errors > 0);
 }
+
+/// The leader's last sample is from the first of six minutes, as while the outbox drains after an outage.
+#[tokio::test]
+#[should_panic(expected = "it passes for whole")]
+async fn a_report_of_minutes_that_are_half_published_says_so() {
+    let fixture = Fixture::empty();
+    let tap = [crosstap_export::TapHealth { tap: "dc1-tap01".into(), ..Default::default() }];
+    fixture.publish(&[crosstap_export::health_file("n", fixture.records[50].last_seen, &tap)]).await;
+    let commits = fixture.commits();
+    let doubts = async || {
+        let table =
+            crosstap_report::report(&fixture.sink, ReportKind::Loss, &Default::default()).await.unwrap();
+        table.notes.len() + table.problems.len()
+    };
+    fixture.publish(&commits[..7].concat()).await;
+    let while_draining = doubts().await;
+    fixture.publish(&commits[7..].concat()).await;
+    fixture.publish(&[crosstap_export::health_file("m", fixture.records[8399].last_seen, &tap)]).await;
+    assert!(while_draining > doubts().await, "it passes for whole");
+}
