@@ -244,3 +244,49 @@ fn a_sound_or_drained_source_has_no_gap() {
         }
     }
 }
+
+#[test]
+fn a_tap_that_shows_only_its_hosts_traffic_is_dark_when_that_stops() {
+    let case = Case { mirror: MIRRORS[0], background: Background::HostsTcp, input: Input::Interface };
+    let (mut feed, mut frames) = (case.feed(), case.capture(Fault::Absent, &(0..END_MS)));
+    frames.retain(|frame| frame.ms < 6000);
+    case.play(&mut feed, &frames, 0..10_000);
+    assert!(feed.advance(at(10_000)));
+}
+
+#[test]
+fn one_of_the_tunnels_that_cross_a_link_may_fall_silent() {
+    let to_two_ends: Wrap = |sender, number, frame| {
+        let mut wrapped = VXLAN(sender, number, frame);
+        wrapped[33] += sender;
+        wrapped
+    };
+    for mirror in [("VXLAN to two ends", to_two_ends, 2), ("two GTP-U", GTP_U, 2)] {
+        for input in [Input::File, Input::Pipe, Input::Interface, Input::Stretches] {
+            let case = Case { mirror, background: Background::Nothing, input };
+            case.assert_gaps(&case.gaps(Fault::Absent, &(6000..END_MS)), &(0..0), Fault::Absent);
+        }
+    }
+}
+
+/// Its numbers show the loss only when it is back, and the batches before that have left.
+#[test]
+#[should_panic(expected = "it vouches for 6000 ms")]
+fn the_lost_frames_of_a_mirror_that_is_not_busy_are_a_gap_from_their_start() {
+    let case = Case {
+        mirror: ("ERSPAN II", ERSPAN_II, 1),
+        background: Background::Nothing,
+        input: Input::Interface,
+    };
+    let frames = Vec::from_iter((0..6).chain(16..24).map(|second| Captured {
+        ms: 1000 * u64::from(second),
+        link_type: link_type::ETHERNET,
+        data: ERSPAN_II(1, second, &segment(ROUTER, 1)),
+        is_hosts: false,
+    }));
+    let batches = case.play(&mut case.feed(), &frames, 0..END_MS);
+    let is_gap = |ms| batches.iter().any(|batch| batch.lossy && (batch.from..batch.to).contains(&at(ms)));
+    for ms in [16_000, 6000] {
+        assert!(is_gap(ms), "it vouches for {ms} ms");
+    }
+}
