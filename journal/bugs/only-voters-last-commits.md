@@ -16,10 +16,12 @@ Holding back the whole state from the voter's logic has the same fault, since it
 `only_one_of_two_clones_of_a_single_node_commits` is expected to fail. Only the sink could tell them apart. A note there that ends the earlier process would let a stale clone
 replace the sound one. A heartbeat there would add seconds to every start. Neither was built.
 
-**What remains.** An admin command is confirmed from the voter's log alone, since one must work while the other node is down.
+**What remains.** An admin command waits for a second log only while another node is up, since one must work while that node is down. Such a command can be lost with the voter's disk:
+`the_only_voters_old_disk_loses_no_order_given_while_the_other_node_was_down` is the earlier expected failure under a new name.
 
 **Tests.** `the_only_voter_acknowledges_and_publishes_no_commit_that_the_other_node_lacks` in the simulator, and `the_only_voters_old_disk_loses_no_commit_that_the_other_node_has_seen`.
-They replace an expected failure which demanded this of Raft's own confirmation. `a_second_node_ends_one_of_two_clones_at_one_address` shows what already held.
+`a_second_node_ends_one_of_two_clones_at_one_address` shows what already held.
 
 **Cost.** With one voter and several nodes, each entry takes one more sync on the others, and the voter's answers wait for that, a tick of 50 ms and a round trip.
 If the other node dies just after a commit, the voter publishes nothing until that node is back or retired.
+A tester of the fix, a model, saw more records with `tap_behind` if a tap was cut off in that state, and unanswered packets if its agent was replaced in it. Nothing was lost.

@@ -107,6 +107,10 @@ async fn make_change(command: AdminCommand, services: &Services) -> AdminReply {
     {
         return AdminReply::Unavailable(error.to_string());
     }
+    let version = consensus.state().borrow().0.current().version;
+    if timeout(RELEASE_WAIT, await_witness(node, version)).await.is_err() {
+        return AdminReply::Unavailable("no other node has the change yet".into());
+    }
     // A report that follows the answer should have the marks. While the sink is away, they come later.
     if let (Admin::Abandon { .. }, mut state) = (&command.change, consensus.state()) {
         _ = timeout(MARK_WAIT, state.wait_for(|replica| replica.0.current().abandoned_minutes.is_empty()))
@@ -150,6 +154,13 @@ async fn risk_of(command: &AdminCommand, node: &Handle) -> Result<Option<String>
         _ => Some(None),
     };
     risk.ok_or_else(stopping)
+}
+
+async fn await_witness(node: &Handle, version: u64) {
+    // A node that has retired itself answers no more.
+    while node.ask(move |node| node.awaits_witness(version)).await.unwrap_or(false) {
+        tokio::time::sleep(crosstap_timing::TICK.to_duration()).await;
+    }
 }
 
 async fn await_release(

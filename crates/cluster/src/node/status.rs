@@ -38,6 +38,13 @@ impl Node {
             && self.census(since).obstacle_to(admin).is_some_and(|obstacle| obstacle.is_passing)
     }
 
+    /// Whether this node is the only voter, and a running node has yet to report that version of the cluster state. With
+    /// none running, an order must still work, since it may be the one that retires or moves the other node.
+    pub fn awaits_witness(&self, version: u64) -> bool {
+        !self.witness.is_safe(version)
+            && self.cx.cluster.nodes().any(|(node, member)| node != self.cx.me && member.up)
+    }
+
     fn census(&self, since: SteadyTime) -> Census<'_> {
         Census::new(&self.cx.cluster, &self.controller.voters, |node| {
             self.controller

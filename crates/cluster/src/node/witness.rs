@@ -51,15 +51,18 @@ impl Witness {
         self.seen_version = self.seen_version.max(state_version);
     }
 
+    pub fn is_safe(&self, version: u64) -> bool {
+        !self.is_needed || version <= self.seen_version
+    }
+
     /// The next of the node's outputs that may be carried out.
     pub fn poll(&mut self, outputs: &mut VecDeque<Output>) -> Option<Output> {
-        let is_safe = |version| !self.is_needed || version <= self.seen_version;
-        if let Some((_, output)) = self.held.pop_front_if(|(version, _)| is_safe(*version)) {
-            return Some(output);
+        if self.held.front().is_some_and(|&(version, _)| self.is_safe(version)) {
+            return self.held.pop_front().map(|(_, output)| output);
         }
         loop {
             let output = outputs.pop_front()?;
-            if is_safe(self.commit_version) || !rests_on_commits(&output) {
+            if self.is_safe(self.commit_version) || !rests_on_commits(&output) {
                 return Some(output);
             }
             self.held.push_back((self.commit_version, output));

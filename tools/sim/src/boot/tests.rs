@@ -1,5 +1,6 @@
 use crosstap_cluster::state::ClusterState;
 use crosstap_export::layout::NODES;
+use crosstap_protocol::admin::Admin;
 
 use super::*;
 use crate::marks::tests::{move_sink, play};
@@ -201,6 +202,23 @@ fn the_only_voter_acknowledges_and_publishes_no_commit_that_the_other_node_lacks
         for object in witnessed.objects() {
             assert!(world.hosts[0].disk.packs.values().flatten().any(|kept| kept.matches(object)));
         }
+        world.hosts[1].powered = true;
+    });
+}
+
+#[test]
+fn the_only_voter_confirms_an_order_once_the_other_node_has_it_or_is_fenced() {
+    play(2, 1, &[], |world| {
+        let awaits_at = |world: &mut World, time| {
+            let version = world.raft.cluster.version + 1;
+            world.orders.push(Admin::ResumeShards);
+            world.run_until(time).unwrap();
+            world.hosts[0].process.as_ref().unwrap().node.awaits_witness(version)
+        };
+        world.run_until(at(10)).unwrap();
+        assert!(!awaits_at(world, at(11)));
+        world.kill(1);
+        assert!(awaits_at(world, at(12)) && !awaits_at(world, at(20)));
         world.hosts[1].powered = true;
     });
 }
