@@ -118,7 +118,8 @@ impl Hold {
     /// Whether there is nothing left to wait for. `nodes` is how many the agent knows.
     pub fn is_over(&self, nodes: usize, now: SteadyTime) -> bool {
         // One whole batch has to be committed too, so that the two agents have one to compare.
-        let is_covered = self.whole_from().is_some_and(|from| from.max(self.differs_until) < self.committed);
+        let is_covered = self.whole_from().is_some_and(|from| from < self.committed)
+            && self.differs_until < self.committed.min(self.captured);
         let has_waited = self.began.is_some_and(|began| began + PATIENCE < self.committed);
         // The first node to answer may be the only one that has lost the predecessor.
         let has_heard_enough = 2 * self.answers.len() > nodes || now >= self.first_answer_at + NEW_LINK;

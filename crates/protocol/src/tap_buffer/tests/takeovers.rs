@@ -174,6 +174,17 @@ fn as_many_packets_but_others_put_a_takeover_off_and_are_a_gap_if_it_cannot_wait
 }
 
 #[test]
+fn after_a_difference_a_successor_waits_until_it_has_a_later_batch_to_compare() {
+    let buffer = &mut successor();
+    push_movable(buffer, 14, None);
+    let tallies = [(15, 99), (16, 15)].map(|(end_s, digest)| Tally { end: at(end_s), packets: 1, digest });
+    buffer.hear(0, ToTap::Tallies(tallies.into()));
+    assert!(!may_take_over_after(buffer, 0, running(16)));
+    push_movable(buffer, 15, None);
+    assert!(may_take_over_after(buffer, 0, running(16)));
+}
+
+#[test]
 fn a_node_is_told_each_tally_once_also_of_batches_that_came_together_or_before_its_link() {
     let buffer = &mut tap(true);
     let told_s = |buffer: &mut TapBuffer| {
