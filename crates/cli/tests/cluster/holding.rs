@@ -61,13 +61,27 @@ fn an_agent_that_starts_while_the_cluster_is_down_holds_its_packets_for_it() {
     assert_eq!(sightings(&rig.wait_for_export(3)), 3);
 }
 
+fn has_spool(rig: &Rig, kind: &str) -> bool {
+    let mut files = rig.dir.path().join("spool").read_dir().into_iter().flatten();
+    files.any(|file| file.unwrap().file_name().to_string_lossy().ends_with(kind))
+}
+
 /// Feeds an agent until it has written a spool of this kind.
 fn overflow_into(rig: &Rig, pipe: &mut LivePipe, kind: &str) {
-    wait_until(kind, || {
-        pipe.write_all(&pcap_syn(capture_now(), 1)).unwrap();
-        let mut files = rig.dir.path().join("spool").read_dir().into_iter().flatten();
-        files.any(|file| file.unwrap().file_name().to_string_lossy().ends_with(kind))
-    });
+    wait_until(kind, || pipe.write_all(&pcap_syn(capture_now(), 1)).is_ok() && has_spool(rig, kind));
+}
+
+/// An open bug: see journal/bugs/spools-beside-a-successor.md.
+#[test]
+#[should_panic(expected = "packets that a successor holds are called lost")]
+fn what_an_agent_drops_is_doubtful_also_if_its_successor_has_another_spool_directory() {
+    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    rig.cluster.nodes[0].kill().unwrap();
+    let _new = LivePipe::start(&mut rig.command("tap --name a --read - --live --spool other --take-over"));
+    wait_until("the successor's start", || rig.dir.path().join("other/.a.hold").exists());
+    let (_old, mut pipe) = LivePipe::start(&mut rig.command(&format!("{LIVE_TAP} --buffer 1KiB")));
+    overflow_into(&rig, &mut pipe, ".spool");
+    assert!(!has_spool(&rig, ".lost.spool"), "packets that a successor holds are called lost");
 }
 
 #[test]
