@@ -228,7 +228,7 @@ groups:
     interval: 5s
     rules:
       - record: crosstap:traffic_fresh
-        expr: time() - crosstap_traffic_minute_end_seconds < 180
+        expr: abs(time() - crosstap_traffic_minute_end_seconds) < 180
 
       # The rows that are watched. Add "site" or "group" to be alerted for those too.
       - record: crosstap:traffic_watched

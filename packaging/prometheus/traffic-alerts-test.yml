@@ -201,6 +201,16 @@ tests:
               summary: The console at c:8470 has no recent traffic figures, so no traffic alert can fire.
               console: http://c:8470/?view=health&range=15m
 
+  - name: figures that a wrong clock dated ahead fire no alert
+    interval: 1m
+    input_series:
+      - series: 'crosstap_traffic_minute_end_seconds{job="crosstap-console", instance="c:8470"}'
+        values: 900x5
+      - series: 'crosstap_traffic_link_dead{job="crosstap-console", instance="c:8470", link="a>b"}'
+        values: 1x5
+    alert_rule_test:
+      - {alertname: CrosstapLinkDead, eval_time: 4m}
+
   - name: a console that cannot be scraped is stale, is no node, and is linked to by its own label
     interval: 1m
     input_series:
