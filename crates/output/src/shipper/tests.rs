@@ -152,10 +152,11 @@ async fn retention_deletes_nothing_undelivered_through_kills_and_damage_and_all_
         let receipts = rig.sink.list("shippers/one/connections").await.unwrap();
         let file =
             rig.sink.location(registration.iter().chain(receipts.iter().take(10)).choose(&mut rng).unwrap());
-        let mut bytes = fs::read(&file).unwrap();
+        // A killed shipper's last request may still delete a mark.
+        let mut bytes = fs::read(&file).unwrap_or_default();
         match rng.random_range(0..6) {
-            0 => registration.iter().for_each(|path| fs::remove_file(rig.sink.location(path)).unwrap()),
-            1 => fs::remove_file(file).unwrap(),
+            0 => registration.iter().for_each(|path| _ = fs::remove_file(rig.sink.location(path))),
+            1 => _ = fs::remove_file(file),
             2 => fs::write(file, "").unwrap(),
             3 => {
                 bytes.choose_mut(&mut rng).into_iter().for_each(|byte| *byte ^= 1 << rng.random_range(0..8));

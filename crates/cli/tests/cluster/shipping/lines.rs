@@ -114,6 +114,18 @@ fn a_single_pass_that_is_stopped_finishes_its_file_and_fails() {
 }
 
 #[test]
+fn shares_divide_the_files_and_their_number_can_change() {
+    let (mut source, mut printed) = (Source::new(), String::new());
+    (10..70).for_each(|number| _ = source.add(&format!("n{number}"), 1));
+    for share in ["1/2", "1/3", "2/3", "3/3"] {
+        let own = succeed(&mut source.ship(&format!("--to - --once --share {share}")));
+        assert!(!json_lines(&own).is_empty());
+        printed += &own;
+    }
+    assert_same_lines(&json_lines(&printed), &source.lines(), "all shares");
+}
+
+#[test]
 fn the_start_is_remembered_and_only_moves_back() {
     let mut source = Source::new();
     for (hour, count) in [(0, 1), (2, 2), (4, 4)] {
