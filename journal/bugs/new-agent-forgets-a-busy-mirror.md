@@ -6,8 +6,8 @@
 
 **Cause.** That a tap was busy was one bit for its whole link, in a file on its host. Nodes noted only darkness, each in a file of its own, and a new agent dropped both unless it had a predecessor.
 
-**Fix.** Heartbeats name the busy [sources](../sources-vouch.md), and the replicated state keeps them. A new agent's time is a gap until each has shown a frame. Only `admin forget-mirrors` ends that otherwise, and `status` says so. The two files are no longer written, which also ends their unsynced and unrepeated writes. Those of 0.7.0 are still read.
+**Fix.** Heartbeats name the busy [sources](../sources-vouch.md), and the replicated state keeps them. A new agent's time is a gap until each has shown a frame. Only `admin forget-mirrors` ends that otherwise, and `status` says so. The nodes' file is no longer written, and that of 0.7.0 is still read. The first attempt dropped the agent's file too, but a cluster that is down notes nothing. So it now names the sources and the cluster's revision, is checked and synced, and counts as busy if it cannot be read.
 
 **Test.** `a_new_agent_goes_on_with_the_gap_of_a_source_that_was_busy_or_dark` and `a_busy_taps_mirror_is_expected_on_another_host_and_after_a_retirement_until_the_operator_forgets_it`.
 
-**Cost.** At most one small Raft entry a second for a tap that is barely busy. A restart no longer ends the gap of a tunnel that is gone. A source that first becomes busy while the cluster can commit nothing is not noted until it can.
+**Cost.** At most one small Raft entry a second for a tap that is barely busy. A restart no longer ends the gap of a tunnel that is gone.

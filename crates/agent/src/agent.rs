@@ -11,7 +11,7 @@ use crosstap_config::{Config, Identity};
 use crosstap_host::clock::wall_time;
 use crosstap_net::{Client, Service, Tls};
 use crosstap_protocol::messages::{Hello, NodeAddress, SpoolState, TapCounters};
-use crosstap_protocol::tap_buffer::{Capacity, MAX_SLICE_BYTES, TapBuffer};
+use crosstap_protocol::tap_buffer::{Capacity, LeftSources, MAX_SLICE_BYTES, TapBuffer};
 use crosstap_slice::{Sharding, StepRoom};
 use crosstap_timing::Micros;
 use tokio::runtime::Handle;
@@ -172,6 +172,7 @@ struct Supervisor<'a> {
     /// Only a live tap with a spool has one.
     presence: Option<Presence>,
     company: Company,
+    /// Only a live tap with a spool has one.
     busy_mark: Option<BusyMark>,
     /// Only a successor with a spool has one, while it holds.
     hold_file: Option<HoldFile>,
@@ -190,9 +191,9 @@ impl<'a> Supervisor<'a> {
     ) -> Supervisor<'a> {
         let spool = Spool::new(&options.spool_dir, &shared.name, shared.hello.step, options.spool_bytes);
         let has_mark = shared.hello.live && options.spool_bytes > 0;
-        let busy_mark = has_mark.then(|| BusyMark::find(&options.spool_dir, &shared.name)).flatten();
-        if busy_mark.is_some() {
-            shared.state.lock().buffer.expected.recall_busy_mark();
+        let busy_mark = has_mark.then(|| BusyMark::open(&options.spool_dir, &shared.name));
+        if let Some(mark) = &busy_mark {
+            shared.state.lock().buffer.expected.recall(mark.stored.clone());
         }
         Supervisor {
             shared,
@@ -242,6 +243,10 @@ impl<'a> Supervisor<'a> {
             let spool = self.write(pending_writes);
             shared.state.lock().buffer.spool = spool;
             self.review_hold();
+            if let Some(mark) = self.busy_mark.as_mut().filter(|mark| mark.is_due()) {
+                let left = sources_to_leave(&shared.state.lock().buffer);
+                left.into_iter().for_each(|left| mark.write(left));
+            }
         }
     }
 
@@ -294,8 +299,8 @@ impl<'a> Supervisor<'a> {
         while !state.spool_queue.is_empty() {
             self.write(state.take_pending_writes());
         }
-        if let Some(mark) = self.busy_mark.take_if(|_| state.buffer.counters().counted > 0) {
-            mark.remove();
+        if let Some((mark, left)) = self.busy_mark.as_mut().zip(sources_to_leave(&state.buffer)) {
+            mark.write(left);
         }
         let spooled_lost = self.spool.packets;
         if !self.is_resumable {
@@ -333,6 +338,11 @@ impl<'a> Supervisor<'a> {
             failure: result.err(),
         }
     }
+}
+
+/// `None` while the busy mark is the tap's other agent's to write.
+fn sources_to_leave(buffer: &TapBuffer) -> Option<LeftSources> {
+    buffer.expected.for_next_agent().filter(|_| !buffer.is_holding() && buffer.replaced_from().is_none())
 }
 
 /// Decides when a tap is over, and whether it succeeded.

@@ -44,7 +44,7 @@ struct TapSession {
     /// See [`Successor::is_queued`].
     is_queued: bool,
     told_until: Option<CaptureTime>,
-    told_forgotten: u32,
+    told_busy_revision: u64,
     watermark: CaptureTime,
     busy: Option<BusySources>,
     /// Since when the cluster state has had other busy sources.
@@ -326,7 +326,7 @@ impl TapSession {
         {
             cx.emit(Output::ToTap { link, message });
         }
-        if std::mem::replace(&mut self.told_forgotten, tap.busy.forgotten) != tap.busy.forgotten || is_new {
+        if std::mem::replace(&mut self.told_busy_revision, tap.busy_revision) != tap.busy_revision || is_new {
             cx.emit(Output::ToTap { link, message: busy_sources(&cx.cluster, tap_id, review.dark) });
         }
         let (took_over, until) = (tap.feed.is_some_and(|feed| feed.took_over), tap.until);

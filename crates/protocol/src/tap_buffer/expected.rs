@@ -4,13 +4,17 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crosstap_packet::TrafficSource;
 use crosstap_timing::CaptureTime;
+use serde::{Deserialize, Serialize};
 
 use crate::messages::BusySources;
 
 #[derive(Default)]
 pub struct ExpectedSources {
     inherited: BusySources,
+    /// The latest that a node or the earlier agent has named.
     revision: u64,
+    /// The latest that a node has named.
+    heard_revision: u64,
     /// The feed is registered, so what the cluster notes from now on is this agent's own word.
     is_registered: bool,
     /// The operator has forgotten sources, and the driver has yet to hear of it.
@@ -19,15 +23,29 @@ pub struct ExpectedSources {
     seen: Option<SeenSources>,
 }
 
+/// What an agent leaves on its host for the next one, in case the cluster could not note it.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct LeftSources {
+    pub sources: BTreeSet<TrafficSource>,
+    /// A later revision in the cluster state outranks it.
+    pub revision: u64,
+}
+
 struct SeenSources {
     first_frames: BTreeMap<TrafficSource, CaptureTime>,
     busy: BTreeSet<TrafficSource>,
 }
 
 impl ExpectedSources {
-    /// An agent of an earlier release has left a note on this host that the tap was busy.
-    pub fn recall_busy_mark(&mut self) {
-        self.inherited.sources.insert(TrafficSource::Any);
+    /// Call it before any node is heard.
+    pub fn recall(&mut self, left: LeftSources) {
+        (self.inherited.sources, self.revision) = (left.sources, left.revision);
+    }
+
+    pub fn for_next_agent(&self) -> Option<LeftSources> {
+        let seen = self.seen.as_ref().filter(|_| !self.must_forget)?;
+        let awaited = self.inherited.sources.iter().filter(|source| !seen.first_frames.contains_key(source));
+        Some(LeftSources { sources: awaited.chain(&seen.busy).copied().collect(), revision: self.revision })
     }
 
     /// A driver that watches for darkness calls this at its start, and before it pushes.
@@ -74,25 +92,28 @@ impl ExpectedSources {
             if busy.forgotten > self.inherited.forgotten {
                 (self.inherited, self.must_forget) = (BusySources { sources: BTreeSet::new(), ..busy }, true);
             }
-        } else if revision == 0 && self.revision == 0 {
-            self.inherited.sources.extend(busy.sources);
         } else if revision > self.revision {
-            (self.inherited, self.revision) = (busy, revision);
+            self.inherited = busy;
+        } else if revision >= self.heard_revision {
+            self.inherited.sources.extend(busy.sources);
+            self.inherited.forgotten = busy.forgotten;
         }
+        (self.revision, self.heard_revision) =
+            (self.revision.max(revision), self.heard_revision.max(revision));
     }
 
     /// Another cluster counts its revisions anew.
     pub(super) fn handle_new_cluster(&mut self) {
-        (self.is_registered, self.revision, self.inherited.forgotten) = (false, 0, 0);
+        (self.is_registered, self.revision, self.heard_revision, self.inherited.forgotten) = (false, 0, 0, 0);
     }
 
     pub(super) fn handle_welcome(&mut self) {
-        self.is_registered = true;
+        // The earlier agent may have fed another cluster.
+        (self.is_registered, self.revision) = (true, self.heard_revision);
     }
 
     pub(super) fn for_heartbeat(&self) -> Option<BusySources> {
-        let seen = self.seen.as_ref().filter(|_| self.is_registered && !self.must_forget)?;
-        let awaited = self.inherited.sources.iter().filter(|source| !seen.first_frames.contains_key(source));
-        Some(BusySources { sources: awaited.chain(&seen.busy).copied().collect(), ..self.inherited })
+        let LeftSources { sources, .. } = self.for_next_agent().filter(|_| self.is_registered)?;
+        Some(BusySources { sources, ..self.inherited })
     }
 }

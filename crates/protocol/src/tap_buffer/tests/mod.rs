@@ -353,7 +353,11 @@ fn a_new_agent_of_a_dark_tap_has_a_gap_until_its_first_frame() {
     ] {
         for welcomed_after_s in [0, 3, 7] {
             let buffer = &mut tap(true);
-            agent.then(|| buffer.expected.recall_busy_mark());
+            agent.then(|| {
+                buffer
+                    .expected
+                    .recall(super::LeftSources { sources: [TrafficSource::Any].into(), revision: 0 })
+            });
             buffer.expected.handle_seen([], [].into());
             buffer.handle_connected(0);
             for second in 0..8 {
@@ -378,6 +382,25 @@ fn a_new_agent_of_a_dark_tap_has_a_gap_until_its_first_frame() {
 
 fn busy(sources: &[TrafficSource], forgotten: u32, revision: u64) -> ToTap {
     ToTap::Busy { busy: BusySources { sources: sources.iter().copied().collect(), forgotten }, revision }
+}
+
+#[test]
+fn what_the_cluster_could_not_note_reaches_the_next_agent_unless_it_has_noted_more_since() {
+    let earlier = &mut tap(true);
+    earlier.handle_connected(0);
+    earlier.hear(0, busy(&[], 0, 4));
+    earlier.hear(0, welcome(true));
+    earlier.expected.handle_seen([(TrafficSource::Port, at(1))], [TrafficSource::Port].into());
+    // A cluster that is founded anew begins at zero.
+    for (revision, is_expected) in [(4, true), (0, true), (5, false)] {
+        let next = &mut tap(true);
+        next.expected.recall(earlier.expected.for_next_agent().unwrap());
+        next.expected.handle_seen([], [].into());
+        next.handle_connected(0);
+        next.hear(0, busy(&[], 0, revision));
+        next.hear(0, welcome(true));
+        assert_eq!(next.expected.awaits_frame(), is_expected, "revision {revision}");
+    }
 }
 
 #[test]
