@@ -295,7 +295,8 @@ impl NodeSink {
         let prepare = async {
             let files = new.open().await?;
             let (requests, hidden) = (Requests::once(&files), files.hidden_names().await?);
-            owner::check_move(&requests, &hidden, &new.marker).await.map_err(Error::msg)?;
+            let is_in_use = marks::is_there(&requests, node, mark.load(Relaxed)).await.map_err(Error::msg)?;
+            owner::check_move(&requests, &hidden, &new.marker, is_in_use).await.map_err(Error::msg)?;
             // Once it has the marker, a directory that took the old sink's path would pass for that.
             match timeout(OLD_SINK_TIMEOUT, ShipperList::read(&self.files())).await {
                 Ok(Ok(shippers)) if self.may_publish() => shippers.carry_to(&files).await?,

@@ -11,9 +11,15 @@ use super::moves::noted_moves;
 
 const CLAIM_SUFFIX: &str = ".cluster";
 
-/// Says why the cluster with this `marker` may not move to the sink, which has these `hidden` names at its top.
-pub async fn check_move(sink: &impl SinkFiles, hidden: &[String], marker: &str) -> Result<(), String> {
-    let signs = signs_of_another(&sink.node_files().await?, hidden, marker);
+/// Says why the cluster with this `marker` may not move to the sink, which has these `hidden` names at its top. `is_in_use` means
+/// that it has the mark of the running leader, which may be all that is left of a bucket whose files have expired.
+pub async fn check_move(
+    sink: &impl SinkFiles,
+    hidden: &[String],
+    marker: &str,
+    is_in_use: bool,
+) -> Result<(), String> {
+    let signs = signs_of_another(&sink.node_files().await?, hidden, marker, is_in_use);
     if signs.is_empty() {
         return Ok(());
     }
@@ -38,14 +44,15 @@ pub async fn claim(sink: &impl SinkFiles, marker: &str) -> Result<(), String> {
 }
 
 /// The paths that show another cluster.
-fn signs_of_another(node_files: &[String], hidden: &[String], marker: &str) -> Vec<String> {
+fn signs_of_another(node_files: &[String], hidden: &[String], marker: &str, is_in_use: bool) -> Vec<String> {
     let is_claimed_by_another = other_claim(node_files, marker).is_some();
     if !is_claimed_by_another && node_files.contains(&claim_path(marker)) {
         return Vec::new();
     }
     let named = hidden.iter().filter(|name| cluster_of(name).is_some()).cloned();
     let (own, mut signs): (Vec<_>, Vec<_>) = named.partition(|name| cluster_of(name) == cluster_of(marker));
-    let are_marks_own = signs.is_empty() && (!own.is_empty() || noted_moves(node_files, marker) > 0);
+    let are_marks_own =
+        signs.is_empty() && (is_in_use || !own.is_empty() || noted_moves(node_files, marker) > 0);
     if is_claimed_by_another || !(node_files.is_empty() || are_marks_own) {
         signs.push(NODES.into());
     }
@@ -84,8 +91,13 @@ mod tests {
             ("nodes/n1.mark", ".crosstap-ab .crosstap-cd", ".crosstap-cd nodes"),
             ("", ".founded-cd", ".founded-cd"),
         ] {
-            let found = signs_of_another(&words(node_files), &words(hidden), ".crosstap-ab");
+            let found = signs_of_another(&words(node_files), &words(hidden), ".crosstap-ab", false);
             assert_eq!(found, words(signs), "{node_files} {hidden}");
         }
+        let in_use = |node_files| signs_of_another(&words(node_files), &[], ".crosstap-ab", true);
+        assert_eq!(
+            [in_use("nodes/n1.mark"), in_use("nodes/n1.mark nodes/cd.cluster")],
+            ["", "nodes"].map(words)
+        );
     }
 }
