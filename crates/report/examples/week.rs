@@ -5,7 +5,7 @@
 //! One minute's sums are booked, and stand for every minute. The minutes at the week's ends, which a report reads one by
 //! one, have them in the first of 630 summaries and in a roll-up. Record files are empty, since reports only list them.
 //! Between those, one minute of each hour gets them, so digests have all their rows and smaller counts. That takes 3 GB,
-//! and is not written again if the directory has it.
+//! and is not written again if the directory has it. A real week has a hundred times as many names for a report to list.
 
 use std::sync::Arc;
 use std::time::Instant;
