@@ -201,8 +201,31 @@ impl Audit<'_> {
                 .filter_map(|path| RecordPath::parse(path))
                 .for_each(|file| self.chains.add(&file.name, &file.path));
         }
-        unpaired.extend(self.chains.unseen().map(|(commit, path)| Unpaired::Successor(commit, path)));
+        let mut unseen =
+            Vec::from_iter(self.chains.unseen().filter(|(commit, _)| self.minutes.contains(&commit.minute)));
+        if self.records_expired_before.is_none() && !unseen.is_empty() {
+            let start = self.find_oldest_end().await?;
+            unseen.retain(|(commit, _)| commit.minute >= start);
+        }
+        unpaired.extend(unseen.into_iter().map(|(commit, path)| Unpaired::Successor(commit, path)));
         self.judge_all(unpaired).await
+    }
+
+    /// Notes the first filled minute, and returns the minute after the sink's oldest record files. What came before them may have
+    /// been removed by age, or be in a sink that the cluster has left.
+    async fn find_oldest_end(&mut self) -> Result<u64, SinkError> {
+        let mut oldest = (u64::MAX, u64::MAX);
+        for root in [RECORDS, LONG_RECORDS] {
+            let mut walk = MinuteWalk::new(self.sink, root, 0..u64::MAX, WalkOrder::OldestFirst);
+            let Some(minute) = walk.next_with_files().await? else { continue };
+            if root == RECORDS {
+                self.first_filled_minute = minute;
+            }
+            let paths = self.sink.list(&layout::minute_folder(root, minute)).await?;
+            let ends = paths.iter().filter_map(|path| Some(RecordPath::parse(path)?.minutes.end));
+            oldest = oldest.min((minute, ends.max().unwrap_or(minute + 1)));
+        }
+        Ok(oldest.1)
     }
 
     /// Takes in a minute's files, and returns the summaries that no record file accounts for.
@@ -347,11 +370,7 @@ impl Audit<'_> {
     async fn judge_successor(&self, minute: u64, path: &str) -> Result<Option<AuditedProblem>, SinkError> {
         let is_given_up = self.source == FileKind::Summaries
             && (minute < self.summaries_from || self.expired.is_gone(FileKind::Summaries, minute));
-        // A sink that the cluster has moved to begins in the middle of a minute.
-        let is_oldest = self.records_expired_before.is_none() && minute <= self.first_usual_minute;
-        if !self.minutes.contains(&minute)
-            || is_given_up
-            || is_oldest
+        if is_given_up
             || self.may_lack_records(minute, path, true).await?
             || Listing::of(self.sink, minute).await?.is_abandoned
         {

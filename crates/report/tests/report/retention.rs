@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crosstap_export::layout::{DAY_MINUTES, RECORDS, SUMMARIES, minute_folder, minute_start};
-use crosstap_export::{ExportFile, Exporter, Labels, PrefixGroups, seal};
+use crosstap_export::{CommitName, EarlierCommit, ExportFile, Exporter, Labels, PrefixGroups, seal};
 use crosstap_record::Record;
 use crosstap_report::{RecordFilter, ReportKind, find_records, report};
 use crosstap_sink::{
@@ -25,6 +25,10 @@ const KEPT_FOR_AN_HOUR: u64 = 122;
 
 /// A commit with a record in each of the minutes, and a gap of one tap before them.
 fn commit(minutes: Range<u64>, gap: Range<u64>) -> Vec<ExportFile> {
+    named_commit(&format!("analyze-{}-{}", minutes.start, minutes.end), minutes, gap)
+}
+
+fn named_commit(name: &str, minutes: Range<u64>, gap: Range<u64>) -> Vec<ExportFile> {
     let maker = RecordMaker::new(1, 3);
     let mut exporter =
         Exporter::new(Arc::new(Labels::new(maker.tap_names_and_sites(), PrefixGroups::default())));
@@ -35,7 +39,7 @@ fn commit(minutes: Range<u64>, gap: Range<u64>) -> Vec<ExportFile> {
     if !gap.is_empty() {
         exporter.note_gap(0, time(gap.start)..time(gap.end));
     }
-    seal(&format!("analyze-{}-{}", minutes.start, minutes.end), vec![exporter.cut()])
+    seal(name, vec![exporter.cut()])
 }
 
 fn commits(minutes: Range<u64>) -> Vec<ExportFile> {
@@ -353,5 +357,44 @@ async fn no_flipped_bit_shortens_the_period_that_a_node_has_announced() {
         sink.put("nodes/n2.keep", bytes.into()).await.unwrap();
         let longest = keeping(1, 0).retention.longest_of(&sink, &["n2".into()]).await.unwrap();
         assert_eq!(longest, Retention::default());
+    }
+}
+
+/// A node's commits of these minutes, each of which names the one before.
+fn chained(spans: &[Range<u64>]) -> Vec<Vec<ExportFile>> {
+    let mut earlier = None;
+    let named = spans.iter().zip(1..).map(|(minutes, sequence)| {
+        let earlier = earlier.replace(EarlierCommit { sequence, minute: START + minutes.end - 1 });
+        named_commit(
+            &CommitName { series: "n1-5bb685d854b93886-1", sequence, earlier }.to_string(),
+            minutes.clone(),
+            0..0,
+        )
+    });
+    named.collect()
+}
+
+#[tokio::test]
+async fn a_commit_is_missed_between_others_but_not_before_the_sinks_first_file() {
+    let daily = [0, 2, 3, 5, 6].map(|day| day * DAY_MINUTES..day * DAY_MINUTES + 1);
+    let replayed = [0..5, 4..11, 10..21, 20..31, 30..41];
+    // A rule by age leaves empty folders, and a move without a copy none.
+    for (spans, keeps_folders) in [(daily, true), (replayed, false)] {
+        let commits = chained(&spans);
+        let (dir, sink) = directory(commits[if keeps_folders { 0 } else { 2 }..].concat());
+        for file in commits[2..].concat() {
+            let written = std::time::SystemTime::UNIX_EPOCH;
+            std::fs::File::open(dir.path().join(file.path)).unwrap().set_modified(written).unwrap();
+        }
+        for (removed, problems) in [(0..2, 0), (3..4, 1)] {
+            for file in commits[removed].concat() {
+                sink.delete(&file.path).await.unwrap();
+            }
+            assert_eq!(
+                (look_up(&sink).await.1, by_minute(&sink, "").await.2),
+                (problems, problems),
+                "{spans:?}"
+            );
+        }
     }
 }
