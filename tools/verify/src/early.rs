@@ -129,12 +129,21 @@ pub fn may_split(earlier: &Record, later: &Record) -> bool {
     is_behind(earlier) && (is_behind(later) || later.partial_reasons.contains(PartialReason::AfterEviction))
 }
 
-/// The records with that reason that share their key with another.
-pub(crate) fn split<'a>(records: &[&'a Record]) -> Vec<&'a Record> {
+/// Whether a record admits that the early ones on its key may add up to too much.
+pub(crate) fn may_take_back(record: &Record) -> bool {
+    record.partial_reasons.contains(PartialReason::Ambiguous)
+}
+
+/// The records with that reason that share their key with another, if one of them `is_wanted`.
+pub(crate) fn split<'a>(records: &[&'a Record], is_wanted: fn(&Record) -> bool) -> Vec<&'a Record> {
     let mut early: Vec<_> = records.iter().copied().filter(|record| is_behind(record)).collect();
     early.sort_by_key(|record| key_of(record));
     let of_keys = early.chunk_by(|a, b| key_of(a) == key_of(b));
-    of_keys.filter(|of_key| of_key.len() > 1).flatten().copied().collect()
+    of_keys
+        .filter(|of_key| of_key.len() > 1 && of_key.iter().any(|record| is_wanted(record)))
+        .flatten()
+        .copied()
+        .collect()
 }
 
 /// Holds one key's records with that reason against those of a run without the wait. It says nothing of a key that
@@ -199,9 +208,11 @@ fn add_up(pieces: &[&Record], whole: &Record) -> bool {
     let sender_adds_up = |sender| {
         let (exact, inferred) = sent(whole, sender);
         let of_pieces = || pieces.iter().map(|piece| sent(piece, sender));
-        // Later packets can take back what an exported piece has inferred.
+        // A piece that takes back what an earlier one has inferred must say so.
+        let may_exceed = pieces[1..].iter().any(|piece| may_take_back(piece));
+        let is_right = |sum: u64, wanted: u64| sum == wanted || (may_exceed && sum > wanted);
         (0..exact.len()).all(|at| of_pieces().map(|sent| sent.0[at]).sum::<u64>() == exact[at])
-            && (0..inferred.len()).all(|at| of_pieces().map(|sent| sent.1[at]).sum::<u64>() >= inferred[at])
+            && (0..inferred.len()).all(|at| is_right(of_pieces().map(|sent| sent.1[at]).sum(), inferred[at]))
     };
     let follows = |pair: &[&Record]| {
         pair[0].last_seen < pair[1].first_seen

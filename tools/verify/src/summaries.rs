@@ -12,7 +12,7 @@ use crosstap_export::summary::{
 use crosstap_record::{PartialReason, Path, Record, Traffic};
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
-use crate::early::split;
+use crate::early::{may_take_back, split};
 use crate::{Closings, DEADLINE, Deadline, PacketTimes, Wait};
 
 /// A packet's copy at another tap, or a later one at the same, may be this far from it.
@@ -75,7 +75,8 @@ impl Summaries {
         self.minutes.values().for_each(|minute| all.merge(&total(&minute.summary)));
         // The summaries follow the connection. Its later packets can take back what an early piece has said, and
         // decide whether it was only an attempt.
-        let of_pieces = sums_of(&split(&records));
+        let of_pieces = sums_of(&split(&records, |_| true));
+        let of_marked = sums_of(&split(&records, may_take_back));
         let of = |column| of_pieces.get(column).copied().unwrap_or(0);
         let either_way = |most: i64| -most..=most;
         let allowed_excess = |column| match column {
@@ -83,7 +84,7 @@ impl Summaries {
             "retransmissions" | "handshake_retries" => {
                 either_way(of("retransmissions") + of("handshake_retries"))
             }
-            _ => 0..=of(column),
+            _ => 0..=of_marked.get(column).copied().unwrap_or(0),
         };
         let differ = in_records
             .into_iter()

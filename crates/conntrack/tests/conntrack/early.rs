@@ -1,7 +1,7 @@
 //! Records and bookings that are made before their time, while a tap is waited for.
 
 use crosstap_conntrack::Due;
-use crosstap_packet::{Flags, Side};
+use crosstap_packet::{Flags, Marks, Packet, Segment, Side};
 use crosstap_record::{Ending, Handshake, PartialReason, PartialScope, Record};
 use crosstap_timing::{CaptureTime, SECOND};
 use crosstap_verify::{early_pieces_add_up, is_behind};
@@ -98,8 +98,7 @@ fn the_eviction_of_an_exported_connection_is_counted_and_marks_its_next_record()
 
 /// When both records are due, the packet that joins them is still at the silent tap. Until then they may as well be two
 /// connections on the same ports.
-#[test]
-fn early_records_that_prove_to_be_one_connection_are_partial_and_counted_once() {
+fn joined_after_their_export() -> (Shard, Vec<Record>, usize) {
     let (mut shard, mut ends) = (Shard::new(), Endpoints::new(1, 7));
     // Replies take five requests' time, so the first packets of the two directions share no number.
     let mut packets = Vec::new();
@@ -111,6 +110,12 @@ fn early_records_that_prove_to_be_one_connection_are_partial_and_counted_once() 
     shard.export_due(all_before(CaptureTime::MAX), &[0]);
     shard.feed(&at_one_tap(packets[6..].to_vec()));
     let records = shard.finish(START + 9 * SECOND);
+    (shard, records, packets[4..].len())
+}
+
+#[test]
+fn early_records_that_prove_to_be_one_connection_are_partial_and_counted_once() {
+    let (shard, records, packets) = joined_after_their_export();
     let [older, younger, rest] = &records[..] else { panic!("{records:?}") };
     let first = older.first_seen.min(younger.first_seen);
     assert_eq!([older, younger, rest].map(|piece| piece.resumed_from), [None, None, Some(first)]);
@@ -118,10 +123,57 @@ fn early_records_that_prove_to_be_one_connection_are_partial_and_counted_once() 
         assert!(is_behind(piece) && piece.missing_taps[..] == [0], "{piece:?}");
     }
     assert!([older, younger].iter().all(|piece| piece.partial_reasons.contains(PartialReason::Ambiguous)));
-    assert_eq!(sightings_in(&records), packets[4..].len());
+    assert_eq!(sightings_in(&records), packets);
     assert_eq!(shard.sums.sum("connections", |_| true), 1);
-    assert_eq!(shard.sums.sum("packets", |_| true), packets[4..].len() as i64);
+    assert_eq!(shard.sums.sum("packets", |_| true), packets as i64);
     assert_eq!(shard.sums.negative_counts(), []);
+}
+
+#[test]
+#[should_panic(expected = "first pieces")]
+fn early_records_that_prove_to_be_one_connection_have_one_first_piece() {
+    let (_, records, _) = joined_after_their_export();
+    assert_eq!(records.iter().filter(|piece| piece.resumed_from.is_none()).count(), 1, "first pieces");
+}
+
+/// Nine ACKs pass two taps, and the last comes after an export. If each mirror `drops` one, only that last ACK proves the
+/// taps to be in series.
+fn acks_around_an_export(drops: bool) -> Vec<Record> {
+    let (mut shard, ack) = (Shard::new(), Endpoints::new(1, 7).send(START, Side::Low, Flags::ACK, 0));
+    let shown = |numbers: std::ops::Range<u32>| {
+        let all = numbers.flat_map(|number| [0u16, 1].map(|tap| (number, tap)));
+        let sighting = |(number, tap): (u32, u16)| {
+            let time = START + u64::from(number / 8) * SECOND + u64::from(2 * number + u32::from(tap)) * MS;
+            let (ts_val, marks, ttl) = (7_000 + number, Marks::TIMESTAMPS, 60 - tap as u8);
+            let segment =
+                Segment { time, ack: 90_000 + 2_896 * number, ip_id: 0, ts_val, marks, ttl, ..ack.segment };
+            (tap, Packet { segment, ..ack })
+        };
+        Vec::from_iter(all.filter(|&(number, tap)| !drops || number != 1 + u32::from(tap)).map(sighting))
+    };
+    shard.feed(&shown(0..8));
+    shard.export_due(all_before(CaptureTime::MAX), &[2]);
+    shard.feed(&shown(8..9));
+    let records = shard.finish(START + 9 * SECOND);
+    assert_eq!(shard.sums.sum("packets", |_| true), 9);
+    records
+}
+
+fn packets_in(records: &[Record]) -> u64 {
+    records.iter().map(|piece| piece.c2s.packets + piece.s2c.packets).sum()
+}
+
+#[test]
+fn a_later_piece_is_ambiguous_only_if_it_cannot_take_back_what_was_exported() {
+    let [plain, doubted] = [false, true].map(acks_around_an_export);
+    assert_eq!((packets_in(&plain), reasons(&plain[1])), (9, vec![PartialReason::TapBehind]));
+    assert!(doubted[1].partial_reasons.contains(PartialReason::Ambiguous));
+}
+
+#[test]
+#[should_panic(expected = "packets in all pieces")]
+fn copies_that_an_early_record_took_for_packets_are_taken_back() {
+    assert_eq!(packets_in(&acks_around_an_export(true)), 9, "packets in all pieces");
 }
 
 #[test]

@@ -1,6 +1,6 @@
 //! What a connection has done since it was exported early: its record, less what has been exported.
 
-use crosstap_record::{Direction, Handshake, Path, Record, Taps};
+use crosstap_record::{Direction, Handshake, PartialReason, Path, Record, Taps};
 use crosstap_timing::CaptureTime;
 use serde::{Deserialize, Serialize};
 
@@ -92,6 +92,9 @@ impl LaterPiece {
         }
         let client = usize::from(record.client > record.server);
         for (direction, sender) in [(&mut record.c2s, client), (&mut record.s2c, 1 - client)] {
+            if self.exported[sender].exceeds(direction) {
+                record.partial_reasons.insert(PartialReason::Ambiguous);
+            }
             self.exported[sender].take_from(direction);
             if direction.sightings == 0 && !direction.taps.is_empty() {
                 direction.taps.clear();
@@ -116,6 +119,13 @@ impl Exported {
             event_bytes: event_bytes.map(|bytes| bytes.unwrap_or(0)),
             last_seq: direction.last_seq,
         }
+    }
+
+    /// Whether it has more of any count than the whole direction, so that the pieces add up to too much.
+    fn exceeds(&self, direction: &Direction) -> bool {
+        let counts =
+            |own: &Exported| own.totals.into_iter().chain(own.events.map(u64::from)).chain(own.event_bytes);
+        counts(self).zip(counts(&Exported::of(direction))).any(|(exported, all)| exported > all)
     }
 
     /// Later packets can show that less happened than was exported. That cannot be taken back, so counts stop at 0.
