@@ -9,6 +9,7 @@
 | With one voter's syncs hung, a restart of another stopped all commits. A tester, also a model, found that later | A voter applies entries from memory, so it looked well |
 | A rolling restart cut off a tap whose certificate had expired | Nobody asked whether links could be opened again |
 | `check-upgrade stop-nodes` said safe with a voter down, and the cluster did not come back | It read only the taps |
+| It also said so with an expired certificate, as a tester of the fix found | The old release's status does not call that an obstacle |
 | The only voter was retired before its successor had a vote, and no command worked afterwards | Declared voters were counted, not Raft's |
 | Two nodes were moved to addresses that a tap could not reach. One kept its shards, and the tap was given up for good | They outvoted the node that heard it |
 

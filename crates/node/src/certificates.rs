@@ -8,14 +8,11 @@ use crosstap_config::{Certificate, REVOKED_FILE};
 use crosstap_consensus::{Machine, latest_state};
 use crosstap_net::{Identity, Tls};
 use crosstap_protocol::admin::AdminReply;
-use crosstap_protocol::certificates::CertificateStatus;
+use crosstap_protocol::certificates::expiry_obstacle;
 use crosstap_protocol::status::{Status, TapState};
 use crosstap_sink::off_thread;
 
 use crate::replica::Replica;
-
-/// Time enough to reboot a host.
-const RESTART_S: i64 = 900;
 
 /// Adds the certificates in use, but for those of nodes and taps that have no more part in the cluster.
 pub fn add_to(status: Status, tls: &Tls) -> Status {
@@ -29,16 +26,6 @@ pub fn add_to(status: Status, tls: &Tls) -> Status {
     });
     let restart_obstacle = expiry_obstacle(&certificates).or(status.restart_obstacle);
     Status { certificates, may_restart: restart_obstacle.is_none(), restart_obstacle, ..status }
-}
-
-/// An expired certificate keeps its links open, but a restarted node needs new ones.
-fn expiry_obstacle(certificates: &[CertificateStatus]) -> Option<String> {
-    let expiring = certificates.iter().find(|used| {
-        matches!(Identity::from_label(&used.party), Some(Identity::Node(_) | Identity::Tap(_)))
-            && used.connected
-            && used.left_s < RESTART_S
-    })?;
-    Some(format!("the certificate of {} would be too old for a new link; renew it first", expiring.party))
 }
 
 /// Reads the node's list. If that is damaged, the other voters supply it, since no node joins before they have answered.
@@ -75,29 +62,4 @@ pub async fn revoke(successors: Vec<Vec<u8>>, tls: Tls) -> AdminReply {
         Err(error) => AdminReply::Unavailable(format!("{error:#}")),
     })
     .await
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn no_restart_is_safe_that_would_end_the_last_link_of_an_expired_certificate() {
-        let is_in_the_way = |party: &str, left_s, connected| {
-            expiry_obstacle(&[CertificateStatus {
-                party: party.into(),
-                generation: 0,
-                expires_s: 0,
-                left_s,
-                connected,
-            }])
-            .is_some()
-        };
-        assert!(is_in_the_way("tap-a", -1, true) && is_in_the_way("node-n1", 60, true));
-        assert!(
-            !is_in_the_way("tap-a", 3600, true)
-                && !is_in_the_way("tap-a", -1, false)
-                && !is_in_the_way("console", -1, true)
-        );
-    }
 }

@@ -10,6 +10,7 @@ use std::time::Duration;
 use anyhow::{Context, ensure};
 use crosstap_agent::{HoldNote, wall_time};
 use crosstap_config::Config;
+use crosstap_protocol::certificates::{CertificateStatus, expiry_obstacle};
 use crosstap_protocol::messages::FeedSettings;
 use crosstap_protocol::status::TapState;
 use crosstap_timing::{CaptureTime, DEFAULT_BATCH, Micros, SECOND};
@@ -57,6 +58,9 @@ struct PrintedStatus {
     taps: Vec<PrintedTap>,
     nodes: Vec<PrintedNode>,
     restart_obstacle: Option<String>,
+    /// Releases before 0.7.0 print none, and theirs do not expire.
+    #[serde(default)]
+    certificates: Vec<CertificateStatus>,
 }
 
 #[derive(Deserialize)]
@@ -78,9 +82,13 @@ impl PrintedStatus {
                 node.name
             )
         }));
-        // That the cluster stops meanwhile is part of this step. Every release names it only if nothing else is wrong.
+        // That the cluster stops meanwhile is part of this step. Every release names absent voters and copies before that.
         let other = self.restart_obstacle.clone().filter(|why| !why.contains("fewer than three voters"));
-        if awaited.is_empty() { other.into_iter().collect() } else { awaited }
+        if awaited.is_empty() {
+            other.or_else(|| expiry_obstacle(&self.certificates)).into_iter().collect()
+        } else {
+            awaited
+        }
     }
 }
 
@@ -236,6 +244,7 @@ mod tests {
                 taps,
                 nodes: (1..=4).map(node).collect(),
                 restart_obstacle: None,
+                certificates: Vec::new(),
             },
             notes: vec![HoldNote {
                 tap: "a".into(),
@@ -289,6 +298,20 @@ mod tests {
             obstacle(|it| it.status.restart_obstacle = Some("with fewer than three voters, it stops".into())),
             ""
         );
+    }
+
+    #[test]
+    fn an_expired_certificate_is_an_obstacle_although_the_old_release_does_not_call_it_one() {
+        let expire = |it: &mut Upgrade| {
+            it.status.certificates.push(CertificateStatus {
+                party: "tap-a".into(),
+                generation: 0,
+                expires_s: 0,
+                left_s: -7,
+                connected: true,
+            })
+        };
+        assert!(obstacle(UpgradeStep::StopNodes, expire).contains("certificate of tap-a"));
     }
 
     #[test]
