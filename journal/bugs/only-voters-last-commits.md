@@ -25,3 +25,4 @@ replace the sound one. A heartbeat there would add seconds to every start. Neith
 **Cost.** With one voter and several nodes, each entry takes one more sync on the others, and the voter's answers wait for that, a tick of 50 ms and a round trip.
 If the other node dies just after a commit, the voter publishes nothing until that node is back or retired.
 A tester of the fix, a model, saw more records with `tap_behind` if a tap was cut off in that state, and unanswered packets if its agent was replaced in it. Nothing was lost.
+The second did not repeat in two further runs, nor in the simulator. Keeping a successor from taking over in that state changed nothing that could be shown, so it was not kept.

@@ -5,7 +5,7 @@ use crosstap_timing::{MICROSECOND, MILLISECOND, Micros, SECOND, SteadyTime};
 
 use crate::check;
 use crate::scenario::{Fault, Kind, Scenario};
-use crate::time::at;
+use crate::time::{QUANTUM, at};
 use crate::workload::Workload;
 use crate::world::World;
 
@@ -139,4 +139,30 @@ fn time_that_a_new_agent_has_discarded_before_it_was_committed_is_a_gap_and_is_n
         );
         assert!(!has_acks(world, AckStatus::Refused) && !has_acks(world, AckStatus::Dropped));
     });
+}
+
+/// The only voter holds its answers for that commit until the other node is back.
+#[test]
+fn a_takeover_leaves_nothing_unanswered_if_the_second_of_two_nodes_dies_just_after_a_commit() {
+    for commits in 1..4 {
+        let scenario = Scenario { nodes: 2, storm: true, ..scenario(commits, Vec::new()) };
+        let operate = |world: &mut World| {
+            world.start_successor(0);
+            let last = world.raft.cluster.members[0].last_commit + commits;
+            while world.raft.cluster.members[0].last_commit < last {
+                world.run_until(world.now + QUANTUM).unwrap();
+            }
+            world.begin(Fault {
+                at: world.now,
+                duration: 15 * SECOND,
+                kind: Kind::Kill,
+                node: Some(1),
+                tap: 0,
+            });
+        };
+        play(&scenario, operate, |world| {
+            assert_seamless(world);
+            assert!(world.agents.iter().all(|agent| agent.unacked.is_empty()), "after {commits} commits");
+        });
+    }
 }
