@@ -57,7 +57,8 @@ impl Pseudonyms {
             ensure!(
                 prefix.prefix_len() <= longest,
                 "--subscribers has {prefix}, which is too narrow to hide an address, since a pseudonym keeps its \
-                 prefix. Give {} or a wider one",
+                 prefix. Give {} or a wider one. A shipper that began with the narrow one needs a new table or \
+                 topic for that; then delete its old folder under shippers/",
                 IpNet::new_assert(prefix.addr(), longest).trunc()
             );
         }
