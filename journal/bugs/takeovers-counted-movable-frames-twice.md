@@ -16,9 +16,13 @@ Four differed by over 4 µs, and the worst by 189 µs, so the slack is 1 ms. A c
 
 A pipe does not pass that flag on, so there all of the host's frames are movable.
 
+The first version still had gaps in two runs of three, because the cluster can commit a batch before the successor has sealed its own. It now waits for a later batch that it can compare.
+Three runs of ten takeovers then had exactly 76,800 packets each, and no partial record.
+
 **Left.** Without tallies, a successor cannot know that its predecessor restamped a frame that reached its ring late. That has not been seen to miscount.
 
 **Test.** `as_many_packets_but_others_put_a_takeover_off_and_are_a_gap_if_it_cannot_wait`, `a_takeover_without_the_predecessors_tallies_is_a_gap_if_a_packet_may_have_crossed_the_line`,
 `two_captures_differ_only_in_the_times_of_frames_that_say_so`, and `crates/protocol/tests/vouching/movable.rs`.
 
 **Cost.** A hash for each movable packet. Such a takeover may wait a minute. An upgrade that changes the protocol is a gap of 1 µs at a busy ERSPAN III tap, and mostly at a veth that is busy with the host's own TCP.
+`scripts/takeovers.py` has such veths. Its upgrade from 0.7.0 counted all 883,596 segments exactly, but 29,076 of 34,920 records were partial, so that run now fails. Its takeovers within one release had none partial.
