@@ -15,6 +15,9 @@ One flipped bit in that note made a node refuse the real sink for good.
 - A node that misses its files objects in its answers, and while none publishes the others wait. Without that, the test of a copy that lacks only the last files still failed: only one node could tell.
 - The note is a checked state file with a spare, so a lone node outlasts damage to one.
 
+A tester of the fix, also a model, found two faults in it. A node that had not looked yet answered with no objection, and a missing answer counted as none, so the others went on in 3 of 19 starts.
+And a node that was off until its last files had expired objected to the sound sink. Now a node looks before it answers, the first to begin wait up to 2 s for all answers, and files that are gone for their age are not missed.
+
 **Cost.** A field on the wire. Two small synced writes to the data disk for each batch of published files, and two for each raise. A bucket gets a listing, a write and a deletion from each node every 10 s.
 If `nodes/` is removed while all nodes are off, they wait for `admin move-sink`.
 

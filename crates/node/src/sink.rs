@@ -65,8 +65,8 @@ struct SinkState {
     using: Option<SinkUse>,
     /// The directory that last took this node's mark.
     marked: Option<DirectoryId>,
-    /// That sink lacks something that this node has published.
-    shows_loss: bool,
+    /// That sink lacks something that this node has published. `None` until the present check has looked.
+    shows_loss: Option<bool>,
     is_down: bool,
     failed_to_publish: Option<Instant>,
     /// The cluster's time when this node last had a file to publish.
@@ -112,7 +112,7 @@ impl NodeSink {
             place,
             using: None,
             marked: None,
-            shows_loss: false,
+            shows_loss: None,
             is_down: false,
             failed_to_publish: None,
             present: None,
@@ -170,6 +170,7 @@ impl NodeSink {
             self.0.hangs.send_modify(Hangs::start_afresh);
         }
         let mut state = self.state();
+        state.shows_loss = using.is_shared.then_some(false);
         (state.using, state.is_down, state.failed_to_publish) = (Some(using), false, None);
     }
 
@@ -240,9 +241,15 @@ impl NodeSink {
         async move {
             let Some(SinkUse { id, .. }) = using else { return MarkOutcome::Failed };
             let write = async {
+                let judge =
+                    || sink.bounded(&place.files, Duration::ZERO, sink.0.serial.judge(&place.files, id));
+                // The others need this node's answer also if its writes hang.
+                if sink.state().shows_loss.is_none() {
+                    let age = judge().await?;
+                    sink.state().shows_loss.get_or_insert(age.shows_loss());
+                }
                 let directory = sink.write_mark(&place, mark).await?;
-                let compare = sink.0.serial.judge(&place.files, id);
-                Ok((directory, sink.bounded(&place.files, Duration::ZERO, compare).await?))
+                Ok((directory, judge().await?))
             };
             let outcome = write.await;
             // The logic may have begun another check meanwhile.
@@ -251,7 +258,7 @@ impl NodeSink {
                 return MarkOutcome::Failed;
             };
             let mut state = sink.state();
-            (state.marked, state.shows_loss) = (directory, age.shows_loss());
+            (state.marked, state.shows_loss) = (directory, Some(age.shows_loss()));
             age.into()
         }
     }
@@ -279,7 +286,7 @@ impl NodeSink {
         let (files, writer) = (place.files.clone(), node.to_owned());
         let read = async move { marks::is_there(&Requests::once(&files), &writer, mark).await.ok() };
         let sees_mark = place.mark_reads.sees(node, mark, LONGEST_ANSWER.to_duration(), read).await?;
-        MarkAnswer::of(&using, sees_mark, self.state().shows_loss)
+        MarkAnswer::of(&using, sees_mark, self.state().shows_loss?)
     }
 
     /// Makes `address` fit to be moved to, with the marks of these `voters`, or says why it is not.

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crosstap_cluster::sink_identity::SinkFiles;
 use crosstap_export::layout::NODES;
-use crosstap_sink::Sink;
+use crosstap_sink::{Sink, is_outlived};
 
 /// A real sink. Its requests to a directory have no time limit.
 pub struct Requests<'a> {
@@ -45,9 +45,11 @@ impl SinkFiles for Requests<'_> {
         }
     }
 
-    async fn has(&self, path: &str) -> Result<bool, String> {
+    async fn accounts_for(&self, path: &str) -> Result<bool, String> {
         match self.sink.modified(path).await {
-            Err(error) if error.is_not_found() => Ok(false),
+            Err(error) if error.is_not_found() => {
+                is_outlived(self.sink, path).await.map_err(|error| error.to_string())
+            }
             time => time.map(|_| true).map_err(|error| error.to_string()),
         }
     }

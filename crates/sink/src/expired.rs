@@ -10,9 +10,11 @@
 
 use std::ops::Range;
 
-use crosstap_export::layout::{EXPIRED, folder_minutes, minute_folder, minutes_text};
+use crosstap_export::layout::{
+    EXPIRED, RecordPath, folder_minutes, minute_folder, minutes_text, summary_minute,
+};
 
-use crate::{FileKind, Sink, SinkError};
+use crate::{FileKind, MinuteWalk, Sink, SinkError, WalkOrder};
 
 const BEFORE: &str = "before";
 const GONE: &str = "gone";
@@ -119,6 +121,18 @@ impl Expired {
         });
         Vec::from_iter(notes).into_iter()
     }
+}
+
+/// Whether the record file or summary at `path` may be gone for its age: it has expired, or all that are left are younger.
+pub async fn is_outlived(sink: &Sink, path: &str) -> Result<bool, SinkError> {
+    let of_records = RecordPath::parse(path).map(|file| (FileKind::Records, file.minutes.start));
+    let Some((kind, minute)) =
+        of_records.or(summary_minute(path).map(|minute| (FileKind::Summaries, minute)))
+    else {
+        return Ok(false);
+    };
+    let mut walk = MinuteWalk::new(sink, kind.roots()[0], 0..u64::MAX, WalkOrder::OldestFirst);
+    Ok(Expired::read(sink).await?.before(kind) > Some(minute) || walk.next_with_files().await? > Some(minute))
 }
 
 async fn put_note<const N: usize>(

@@ -37,7 +37,8 @@ pub trait SinkFiles {
     /// `None` if there is no such file.
     async fn get(&self, path: &str) -> Result<Option<Bytes>, String>;
 
-    async fn has(&self, path: &str) -> Result<bool, String> {
+    /// Whether the file is there, or so old that it may have been deleted.
+    async fn accounts_for(&self, path: &str) -> Result<bool, String> {
         Ok(self.get(path).await?.is_some())
     }
 

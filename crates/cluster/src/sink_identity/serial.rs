@@ -22,7 +22,7 @@ pub enum SinkAge {
     Current,
     /// It is a copy from before the node last published.
     Older,
-    /// It lacks the node's latest files. It is a copy, unless they have expired or been collected.
+    /// It lacks the node's latest files. It is a copy, unless they have been collected.
     LacksFiles,
     /// It lacks the number, or the note is damaged.
     Unproven,
@@ -104,7 +104,7 @@ pub async fn judge(
         _ => {}
     }
     for path in &note.later_files {
-        if !sink.has(path).await? {
+        if !sink.accounts_for(path).await? {
             return Ok(SinkAge::LacksFiles);
         }
     }

@@ -241,6 +241,22 @@ mod tests {
     }
 
     #[tokio::test]
+    async fn a_file_that_has_expired_or_is_older_than_all_others_is_not_missed() {
+        for (other, age) in [
+            ("connections/2027-01-05/09/40/b.1m.parquet", SinkAge::LacksFiles),
+            ("connections/2027-01-05/09/42/b.1m.parquet", SinkAge::Current),
+            ("expired/connections-before-2027-01-05_09_41", SinkAge::LacksFiles),
+            ("expired/connections-before-2027-01-05_09_42", SinkAge::Current),
+        ] {
+            let rig = Rig::new();
+            let (writer, _) = rig.start(ID).await;
+            writer.note_file(ID, "connections/2027-01-05/09/41/a.1m.parquet").await;
+            rig.files.put(other, Default::default()).await.unwrap();
+            assert_eq!(writer.judge(&rig.files, ID).await.unwrap(), age, "{other}");
+        }
+    }
+
+    #[tokio::test]
     async fn a_damaged_note_changes_no_verdict_and_two_prove_nothing() {
         let rig = Rig::new();
         assert!(rig.raises(ID).await && rig.raises(ID).await);

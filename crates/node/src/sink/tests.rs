@@ -52,6 +52,7 @@ async fn a_sink_that_is_rolled_back_in_place_is_checked_anew_and_vouches_for_no_
     let event = timeout(LIMIT, events.recv()).await.unwrap();
     assert!(matches!(event, Some(DriverEvent::Input(Input::Sink(SinkEvent::Swapped)))));
     sink.follow(SinkUse { id: SinkId::FIRST, address: sink.files().address().into(), is_shared: false });
+    assert!(sink.answer("n1", 7).await.is_none(), "it vouches before it has looked");
     assert_eq!(sink.leave_mark(8).await, MarkOutcome::InOlderCopy);
     assert!(sink.answer("n1", 8).await.unwrap().objects && sink.answer("n2", 8).await.is_none());
 }

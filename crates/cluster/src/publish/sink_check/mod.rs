@@ -26,6 +26,8 @@ pub const LONGEST_ANSWER: Micros = Micros::from_secs(30);
 /// The pause between attempts is a quarter of the time since the first, within these bounds.
 const SHORTEST_PAUSE: Micros = Micros::from_millis(50);
 const LONGEST_PAUSE: Micros = Micros::from_millis(500);
+/// While no node publishes, all that are up get this long to answer. Then a majority will do.
+const OBJECTION_WAIT: Micros = Micros::from_secs(2);
 /// Too few answers are usual for this long, while the other nodes start.
 const QUIET_WAIT: Micros = Micros::from_secs(10);
 
@@ -323,6 +325,8 @@ impl SinkCheck {
                      `crosstap admin move-sink`"
                 ))
             }
+            // One that has yet to answer may object.
+            Verdict::Shared if !another_publishes && answers.len() < others_up && now - self.began_at < OBJECTION_WAIT => {}
             Verdict::Shared => {
                 if self.marked == MarkOutcome::InUnprovenSink {
                     tracing::warn!(

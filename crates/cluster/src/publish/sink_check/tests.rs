@@ -190,3 +190,25 @@ fn a_starting_node_of_160_first_calls_only_a_few_peers() {
     }
     assert!(calls <= 16, "a starting node calls {calls} others");
 }
+
+#[test]
+fn the_first_to_publish_gives_a_silent_node_time_to_object() {
+    let mut rig = Rig::start(Some("old"), "old");
+    for is_cleared in [false, false, true] {
+        rig.check.tick(rig.now);
+        while let Some(job) = rig.check.poll() {
+            match job {
+                SinkJob::Mark { mark } => {
+                    rig.handle(SinkEvent::Marked { mark, outcome: MarkOutcome::Written })
+                }
+                SinkJob::Ask { mark, node, .. } => {
+                    let answer = rig.answer(true, false).filter(|_| node == NodeId(1));
+                    rig.handle(SinkEvent::Answered { mark, node, answer });
+                }
+                _ => {}
+            }
+        }
+        assert_eq!(rig.check.cleared().is_some(), is_cleared);
+        rig.now += SECOND;
+    }
+}
