@@ -165,7 +165,7 @@ impl LiveFeed {
             self.guard.forget_dark_sources();
         }
         self.guard.set_were_busy(expected.inherited());
-        let busy = self.guard.busy_sources();
+        let busy = self.guard.expected_sources();
         expected.handle_seen(self.guard.first_frames(), busy);
         let awaits_frame = expected.awaits_frame();
         let is_dark = self.guard.is_dark()

@@ -123,6 +123,11 @@ impl ClockGuard {
         self.feed.busy_sources()
     }
 
+    /// See [`FeedBuilder::expected_sources`].
+    pub fn expected_sources(&mut self) -> BTreeSet<TrafficSource> {
+        self.feed.expected_sources(self.reached)
+    }
+
     /// See [`FeedBuilder::forget_dark_sources`].
     pub fn forget_dark_sources(&mut self) {
         self.feed.forget_dark_sources(self.reached);

@@ -290,3 +290,14 @@ fn the_lost_frames_of_a_mirror_that_is_not_busy_are_a_gap_from_their_start() {
         assert!(is_gap(ms), "it vouches for {ms} ms");
     }
 }
+
+/// Traffic that has paused is not busy for the next 3 s, and may just as well be over.
+#[test]
+#[should_panic(expected = "its silence passes for a quiet link")]
+fn a_mirror_that_fails_just_after_a_pause_of_its_traffic_is_dark() {
+    let case = Case { mirror: MIRRORS[0], background: Background::Nothing, input: Input::Interface };
+    let (mut feed, mut frames) = (case.feed(), case.capture(Fault::Absent, &(8000..END_MS)));
+    frames.retain(|frame| ![3000..3100, 6500..7000].iter().any(|pause| pause.contains(&frame.ms)));
+    case.play(&mut feed, &frames, 0..12_000);
+    assert!(feed.advance(at(12_000)), "its silence passes for a quiet link");
+}

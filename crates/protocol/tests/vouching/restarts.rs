@@ -44,7 +44,7 @@ fn run_agent(
     for from_ms in span_ms.step_by(100) {
         feed.set_were_busy(buffer.expected.inherited());
         let batches = case.play(&mut feed, frames, from_ms..from_ms + 100);
-        let sources = feed.busy_sources();
+        let sources = feed.expected_sources(at(from_ms + 100));
         buffer.expected.handle_seen(feed.first_frames(), sources);
         batches.into_iter().for_each(|batch| buffer.push(batch, now));
     }
@@ -85,5 +85,17 @@ fn a_new_agent_goes_on_with_the_gap_of_a_source_that_was_busy_or_dark() {
                 Vec::from_iter(later.into_iter().map(|gap| gap.start.max(had)..gap.end).chain(earlier));
             case.assert_gaps(&gaps, &faulty_ms, restart_ms);
         }
+    }
+}
+
+#[test]
+fn a_busy_source_is_expected_after_short_pauses_and_not_after_it_has_fallen_quiet() {
+    let case = Case { mirror: MIRRORS[0], background: Background::Nothing, input: Input::Interface };
+    for (last_ms, is_expected) in [(12_000, true), (8000, false)] {
+        let mut frames = case.capture(Fault::Absent, &(last_ms..END_MS));
+        let pauses_ms = [3000..3100, last_ms - 1500..last_ms - 1000];
+        frames.retain(|frame| !pauses_ms.iter().any(|pause| pause.contains(&frame.ms)));
+        let (_, busy) = run_agent(case, &frames, 0..12_000, BusySources::default());
+        assert_eq!(!busy.sources.is_empty(), is_expected);
     }
 }

@@ -85,6 +85,11 @@ impl FeedBuilder {
         self.sources.busy(self.batcher.open_step().sorter.activity())
     }
 
+    /// The sources that the tap's next agent must wait for: any that has been busy, until it is seen to fall quiet.
+    pub fn expected_sources(&mut self, now: CaptureTime) -> BTreeSet<TrafficSource> {
+        self.sources.expected(now, self.batcher.open_step().sorter.activity())
+    }
+
     /// Stops expecting the sources that are dark at this time.
     pub fn forget_dark_sources(&mut self, now: CaptureTime) {
         self.sources.forget_dark(now, self.batcher.open_step().sorter.activity());

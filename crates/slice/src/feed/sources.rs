@@ -12,7 +12,7 @@ use crosstap_timing::{CaptureTime, Micros, SECOND};
 
 use super::PlainStretch;
 use crate::activity::Activity;
-use crate::darkness::{Darkness, PAUSE};
+use crate::darkness::{DARK, Darkness, PAUSE};
 
 /// Each takes 8 KiB. Any further mirrors are watched only as a part of all tunnels.
 const MAX_MIRRORS: usize = 256;
@@ -32,6 +32,7 @@ pub(super) struct Sources {
     unreadable: BTreeMap<TrafficSource, CaptureTime>,
     destinations: Destinations,
     were_busy: BTreeSet<TrafficSource>,
+    expected: BTreeSet<TrafficSource>,
     /// When the sources other than the port were last looked at, and what they said.
     review: (CaptureTime, Verdict),
     /// Those of the port's last packet.
@@ -69,6 +70,7 @@ impl Sources {
             unreadable: BTreeMap::new(),
             destinations: Destinations::None,
             were_busy: BTreeSet::new(),
+            expected: BTreeSet::new(),
             review: (CaptureTime::ZERO, Verdict::SOUND),
             stations: Stations::default(),
             may_have_hosts_frames: true,
@@ -263,6 +265,16 @@ impl Sources {
         );
         busy.retain(|&source| source != TrafficSource::Host || !self.has_mirror);
         busy
+    }
+
+    /// Those, and the ones that were busy at an earlier call and have not been seen to fall quiet since.
+    pub fn expected(&mut self, now: CaptureTime, activity: &Activity) -> BTreeSet<TrafficSource> {
+        let mut expected = self.busy(activity);
+        let going_on = self.spans().filter(|(_, span)| now.saturating_since(span.end) < DARK);
+        expected.extend(going_on.map(|(source, _)| source).filter(|source| self.expected.contains(source)));
+        expected.retain(|&source| source != TrafficSource::Host || !self.has_mirror);
+        self.expected.clone_from(&expected);
+        expected
     }
 
     /// These were busy before the feed began. Their first traffic then need not last to be busy.
