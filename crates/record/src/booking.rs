@@ -214,6 +214,21 @@ impl Traffic {
         Traffic { counts, known, merged_segments: 0, unjudged_packets }
     }
 
+    /// What changes when a handshake succeeds whose earlier pieces had so many packets and retries.
+    pub fn of_late_success((packets, retries): (u32, u32)) -> Traffic {
+        let (mut traffic, packets, retries) = (Traffic::default(), i64::from(packets), i64::from(retries));
+        let changes = [
+            (Traffic::PACKETS, 0),
+            (Traffic::HANDSHAKE_PACKETS, -packets),
+            (Traffic::HANDSHAKE_RETRIES, -retries),
+            (Traffic::RETRANSMISSIONS, retries),
+        ];
+        for (column, change) in changes {
+            (traffic.counts[column], traffic.known) = (change, traffic.known | 1 << column);
+        }
+        traffic
+    }
+
     #[inline]
     pub fn packets(&self) -> i64 {
         self.counts[Traffic::PACKETS]

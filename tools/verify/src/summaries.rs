@@ -303,7 +303,8 @@ fn lacks_packets(record: &Record) -> bool {
 }
 
 fn sums_of(records: &[&Record]) -> BTreeMap<&'static str, i64> {
-    let mut sums = BTreeMap::new();
+    let late = Traffic::of_late_successes(records.iter().copied());
+    let mut sums = BTreeMap::from_iter(Traffic::COLUMNS.into_iter().zip(late.counts));
     for record in records {
         *sums.entry("connections").or_default() += i64::from(record.resumed_from.is_none());
         for traffic in Traffic::of(record) {

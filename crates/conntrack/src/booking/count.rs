@@ -8,7 +8,7 @@
 
 use crosstap_record::{
     Booking, Direction, Ending, Handshake, HandshakeOutcome, Opening, PartialScope, Path, Record,
-    TrackerOutput,
+    TrackerOutput, Traffic,
 };
 use crosstap_tcp::Connection;
 use crosstap_timing::{CaptureTime, MINUTE, Micros};
@@ -89,8 +89,19 @@ pub(super) fn follow(
     let goes_on = is_followed(new.handshake, new.path, !old.handshake.is_attempt());
     // A gap in a later piece takes nothing from what the first one showed.
     let (old_scope, scope) = earlier.map_or((old_scope, whole), |earlier| (earlier.scope, earlier.scope));
+    let time = record.resumed_from.unwrap_or(record.first_seen);
+    if let Some(earlier) = earlier.filter(|_| !new.handshake.is_attempt()) {
+        let (taps, traffic) = (
+            earlier.outcome.taps.each_ref().map(|taps| &taps[..]),
+            earlier.tries.map(Traffic::of_late_success),
+        );
+        out.book(&Booking { time, taps, scope, traffic, ..Booking::blank(record) });
+    }
+    if earlier.is_some() && scope == Some(PartialScope::OwnTaps) {
+        // A count that is left out is final. The handshake is followed only for its traffic.
+        return Counted::of(goes_on, None);
+    }
     if (old, old_scope) != (&new, scope) {
-        let time = record.resumed_from.unwrap_or(record.first_seen);
         let is_turned = baseline.is_some_and(|baseline| baseline.is_turned(record));
         take_back(record, old, (time, old_scope, is_turned), out);
         let timed = Opening::of(record).filter(|_| !goes_on);

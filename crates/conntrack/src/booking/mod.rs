@@ -257,7 +257,8 @@ impl<'a> Bookkeeper<'a> {
         if let Some(connection) = conn.connection().filter(|connection| connection.has_links()) {
             links.book(connection, record, &mut booking, [line, now], self.time.rules(), self.out);
         }
-        let time = count::first_time(record);
+        let is_followed = |_: &CaptureTime| conn.connection().and_then(Connection::attempt).is_some();
+        let time = record.resumed_from.filter(is_followed).unwrap_or_else(|| count::first_time(record));
         if time.floor(MINUTE) != booking.time.floor(MINUTE) && traffic::has_attempts_packets(&booking) {
             let traffic = traffic::take_retries(&mut booking);
             self.out.book(&Booking { time, traffic, rtt: Default::default(), ..booking });

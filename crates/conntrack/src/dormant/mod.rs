@@ -10,7 +10,7 @@ use std::ops::Range;
 
 use crosstap_packet::{Flags, Segment, TapId};
 use crosstap_record::{Ending, PartialReason, PartialScope, Record};
-use crosstap_tcp::{Connection, MAX_RETRY_SILENCE, is_retry_due};
+use crosstap_tcp::{Connection, MAX_RETRY_SILENCE, is_retry_due, may_be_established};
 use crosstap_timing::{CaptureTime, Micros};
 
 use self::eviction::is_of_handshake;
@@ -139,8 +139,9 @@ impl Dormant {
                 if entry.conn.read(time.rules(), Connection::may_retry_handshake) {
                     self.note_evicted_attempt(hash, record.last_seen);
                 }
-                if !entry.conn.is_half_open() {
-                    let is_rival = !entry.conn.is_stray()
+                let kind = table_of(&entry.conn, record, time);
+                if kind != ATTEMPTS {
+                    let is_rival = kind == ESTABLISHED
                         || self.tables().iter().any(|table| table.holds(&entry.key, hash));
                     self.note_evicted(record.last_seen, is_rival, time);
                 }
@@ -156,11 +157,7 @@ impl Dormant {
         time: &Timeline,
     ) {
         let Closed { entry, record, .. } = *closed;
-        let kind = match &entry.conn {
-            conn if conn.is_half_open() => ATTEMPTS,
-            conn if conn.is_stray() => STRAYS,
-            _ => ESTABLISHED,
-        };
+        let kind = table_of(&entry.conn, record, time);
         let rules = time.rules();
         self.keep(closed, kind, time, |out| {
             let key = flow_key(&entry.key);
@@ -355,11 +352,22 @@ fn is_syn(segment: &Segment) -> bool {
     segment.flags.any(Flags::SYN) && !segment.flags.any(Flags::ACK)
 }
 
+/// Where a connection is remembered. `record` is its own.
+fn table_of(conn: &impl Tracked, record: &Record, time: &Timeline) -> usize {
+    match () {
+        _ if conn.is_stray() || may_be_established(record, time.rules()) => STRAYS,
+        _ if conn.is_half_open() => ATTEMPTS,
+        _ => ESTABLISHED,
+    }
+}
+
 /// Whether a connection is worth remembering. `record` is its own.
 #[inline]
 fn can_resume(conn: &impl Tracked, record: &Record, time: &Timeline) -> bool {
     let known_since = time.forgotten_before(record.last_seen);
-    (!conn.is_half_open() || is_retry_due(record, known_since, time.rules()))
+    (!conn.is_half_open()
+        || is_retry_due(record, known_since, time.rules())
+        || may_be_established(record, time.rules()))
         && conn.read(time.rules(), Connection::may_go_on)
 }
 

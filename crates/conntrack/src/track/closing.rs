@@ -4,7 +4,7 @@
 //! applies only where [`TrackerState::close`] would do no more than export the whole record or none, book all of it or
 //! none, and note an eviction.
 
-use crosstap_record::PartialReason;
+use crosstap_record::{Handshake, PartialReason};
 use crosstap_tcp::{HalfOpen, may_retry_late};
 use crosstap_timing::{CaptureTime, Micros};
 
@@ -139,7 +139,11 @@ impl TrackerState {
         let TrackerState { time, marks, early, .. } = self;
         let Some(mut bare) = entry.bare(time.rules()) else { return false };
         let last = bare.last_seen();
-        if may_retry_late(Micros::from_narrow(bare.span_us), time.rules()) || early.has_piece(entry) {
+        let lacks_client = (bare.shape.handshake, bare.shape.sides[0].sightings) == (Handshake::HalfOpen, 0);
+        if lacks_client
+            || may_retry_late(Micros::from_narrow(bare.span_us), time.rules())
+            || early.has_piece(entry)
+        {
             return false;
         }
         if cause == CloseCause::Evicted {

@@ -192,3 +192,41 @@ fn so_does_the_end_of_an_evicted_attempt_whose_other_packets_went_to_a_sibling()
     let last = records.iter().find(|record| record.last_seen == end.segment.time).unwrap();
     assert_eq!(reasons(last), [PartialReason::AfterEviction]);
 }
+
+#[test]
+fn the_tries_of_all_pieces_become_retransmissions_in_the_first_minute_once_the_handshake_succeeds() {
+    for failed in [5, 6, 7] {
+        let opening = Endpoints::new(1, 7).establish(START + BACK_OFF_S[failed] * SECOND, MS);
+        let mut shard = Shard::with_rules(DEFAULTS);
+        for packet in tries(Endpoints::new(1, 7).syn(START), &BACK_OFF_S[..failed]).chain(opening) {
+            shard.feed(&at_one_tap([packet]));
+            shard.fail_over();
+        }
+        shard.finish(END);
+        let sums = ["retransmissions", "handshake_retries", "handshake_packets"]
+            .map(|what| shard.sums.by_minute(what));
+        assert_eq!(sums.map(|minutes: [i64; 3]| minutes.iter().sum::<i64>()), [failed as i64, 0, 0]);
+        assert_eq!(sums[1..], [[0; 3]; 2]);
+    }
+}
+
+#[test]
+fn a_connection_whose_client_is_unseen_may_wait_after_its_handshake() {
+    for (wait_s, is_evicted) in [(20, false), (500, false), (20, true), (500, true)] {
+        let mut ends = Endpoints::new(1, 7);
+        let [_, answer, ..] = ends.establish(START, MS);
+        let mut shard = Shard::with_rules(DEFAULTS);
+        shard.feed(&at_one_tap([answer]));
+        shard.tracker.set_budget(if is_evicted { 0 } else { usize::MAX });
+        shard.commit(START + 19 * SECOND);
+        shard.fail_over();
+        shard.feed(&at_one_tap([ends.send(START + wait_s * SECOND, Side::High, Flags::ACK, 100)]));
+        let last = shard.finish(END).pop().unwrap();
+        if is_evicted {
+            assert_eq!(reasons(&last), [PartialReason::AfterEviction]);
+        } else {
+            assert_eq!((last.resumed_from, reasons(&last)), (Some(answer.segment.time), vec![]));
+            assert_eq!(["connections", "inferred"].map(|what| shard.sums.sum(what, |_| true)), [1, 1]);
+        }
+    }
+}

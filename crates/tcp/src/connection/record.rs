@@ -227,15 +227,8 @@ fn direction(full: &FullState, side: Side, established: bool, taps: Taps) -> Dir
         counters.unclassified -= vantages.classified_upstream(counters.unclassified, between.lost);
     }
     let unrequested = if peer.lacks_sack() { counters.unrequested } else { 0 };
-    // A server that declines a SYN's data acknowledges the SYN alone, and gets the data again (RFC 7413,
-    // section 4.2.2).
-    let is_declined = sender.has(SeenFlags::SYN_DATA)
-        && peer.has(SeenFlags::SYN_ACK)
-        && peer.first_ack == sender.stream.start + 1
-        && full.resumed.is_none();
-    let explained = (spurious.unwrap_or(0).max(unrequested))
-        .saturating_add(between.map_or(0, |between| between.lost))
-        .saturating_add(is_declined.into());
+    let explained =
+        (spurious.unwrap_or(0).max(unrequested)).saturating_add(between.map_or(0, |between| between.lost));
     // Without the acknowledgements, nothing tells a segment that was lost from one that was retransmitted
     // spuriously.
     let lost_after = Some(counters.repeats.saturating_sub(explained)).filter(|&lost| lost == 0 || acks_seen);

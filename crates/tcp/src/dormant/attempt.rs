@@ -10,19 +10,30 @@ use crate::stored::{StateReader, Stored};
 pub struct Attempt {
     pub scope: Option<PartialScope>,
     pub outcome: HandshakeOutcome,
+    /// The packets and the retries of the earlier pieces: client to server, then server to client.
+    pub tries: [(u32, u32); 2],
 }
 
 impl Attempt {
-    /// For the piece after `record`, whose `own` attempt is given. The count has `scope`, and is final if that
-    /// leaves it out.
+    /// For the piece after `record`, whose `own` attempt is given. The count has `scope`.
     pub(super) fn after(
         record: &Record,
         own: Option<&Attempt>,
         scope: Option<PartialScope>,
     ) -> Option<Attempt> {
         let outcome = own.map_or_else(|| HandshakeOutcome::of(record), |own| own.outcome.followed_by(record));
-        let is_followed = outcome.handshake.is_pending() && scope != Some(PartialScope::OwnTaps);
-        is_followed.then(|| Attempt { scope: own.map_or(scope, |own| own.scope), outcome })
+        let tries = [(0, &record.c2s), (1, &record.s2c)].map(|(at, direction)| {
+            let (packets, retries) = own.map_or((0, 0), |own| own.tries[at]);
+            (
+                packets.saturating_add(direction.packets.try_into().unwrap_or(u32::MAX)),
+                retries.saturating_add(direction.retransmissions.unwrap_or(0)),
+            )
+        });
+        outcome.handshake.is_pending().then(|| Attempt {
+            scope: own.map_or(scope, |own| own.scope),
+            outcome,
+            tries,
+        })
     }
 
     pub(super) fn heap_bytes(&self) -> usize {
@@ -35,13 +46,16 @@ impl Stored for Attempt {
     fn put(&self, out: &mut Vec<u8>) {
         self.scope.put(out);
         self.outcome.put(out);
+        self.tries.iter().for_each(|tries| tries.put(out));
     }
 
     fn get(input: &mut StateReader) -> Option<Attempt> {
         let (scope, earlier) = Stored::get(input)?;
         // Version 2 kept what the open piece had changed apart.
         let changed: Option<HandshakeOutcome> = if input.version == 2 { Stored::get(input)? } else { None };
-        Some(Attempt { scope, outcome: changed.unwrap_or(earlier) })
+        let tries =
+            if input.version >= 5 { [Stored::get(input)?, Stored::get(input)?] } else { Default::default() };
+        Some(Attempt { scope, outcome: changed.unwrap_or(earlier), tries })
     }
 }
 

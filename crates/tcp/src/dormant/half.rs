@@ -63,7 +63,8 @@ pub struct Revival {
 }
 
 impl FullState {
-    pub(super) fn put_dormant_halves(&self, out: &mut Vec<u8>) {
+    /// Each side that has been seen also gets the `assumed` flags.
+    pub(super) fn put_dormant_halves(&self, assumed: SeenFlags, out: &mut Vec<u8>) {
         // Without the count of bytes, nothing could tell any more whether a long stream has wrapped round to its
         // start. So it goes on like one that was picked up midway.
         let is_long = self.halves.iter().any(|sender| !sender.start_is_comparable());
@@ -71,7 +72,7 @@ impl FullState {
         let standings = [Side::Low, Side::High].map(|side| self.standing(side));
         for (sender, standing) in self.halves.iter().zip(standings) {
             let kept = if sender.has(SeenFlags::POSITION) { kept } else { SeenFlags::WRONG_SYN_ACK };
-            (sender.seen & kept).bits().put(out);
+            ((sender.seen | assumed) & kept).bits().put(out);
             if sender.has(SeenFlags::POSITION) {
                 out.extend_from_slice(&standing.next.0.to_le_bytes());
                 (standing.next - standing.start).put(out);

@@ -18,7 +18,7 @@ use crosstap_timing::{CaptureTime, ShortMicros};
 
 use self::half::Detail;
 use self::origin::{ConnectionOrigin, get_ack_leads, put_ack_leads};
-use crate::connection::FullState;
+use crate::connection::{FullState, SeenFlags};
 use crate::rtt::RttEstimate;
 use crate::stored::{StateReader, Stored};
 use crate::{Connection, Rules};
@@ -26,7 +26,9 @@ use crate::{Connection, Rules};
 pub use self::attempt::Attempt;
 pub use self::half::{Revival, StreamStanding};
 pub use self::origin::Resumed;
-pub use self::outlook::{MAX_BACK_OFF, MAX_HANDSHAKE, MAX_RETRY_SILENCE, is_retry_due, may_retry_late};
+pub use self::outlook::{
+    MAX_BACK_OFF, MAX_HANDSHAKE, MAX_RETRY_SILENCE, is_retry_due, may_be_established, may_retry_late,
+};
 pub use self::pieces::Pieces;
 
 /// What [`Connection::encode_dormant`] wrote in `version`, of a connection whose last packet was at `last_seen`.
@@ -128,7 +130,7 @@ impl Connection {
                 }
                 RttEstimate::Unknown => 0u32.put(out),
             }
-            full.put_dormant_halves(out);
+            full.put_dormant_halves(SeenFlags::PLAIN_ACK.only_if(may_be_established(record, rules)), out);
             [Side::Low, Side::High].map(|side| full.ack_lead(side))
         });
         let mut taps = self.earlier_taps().to_vec();

@@ -1,7 +1,7 @@
 //! Which connections are worth remembering when their record closes.
 
 use crosstap_packet::Side;
-use crosstap_record::{Ending, Record};
+use crosstap_record::{Ending, Handshake, Record};
 use crosstap_timing::{CaptureTime, Micros};
 
 use crate::connection::{FullState, HalfConnection, SeenFlags};
@@ -88,4 +88,12 @@ pub fn is_retry_due(record: &Record, known_since: CaptureTime, rules: &Rules) ->
         _ => span.saturating_add(span / 8),
     };
     longest_wait.min(MAX_RETRY_SILENCE) >= rules.idle_timeout
+}
+
+/// Whether a handshake may well have succeeded, although its record is `half_open`: no tap saw the client, and the server
+/// has stopped repeating its answer. It is remembered as an established connection is.
+#[inline]
+pub fn may_be_established(record: &Record, rules: &Rules) -> bool {
+    (record.handshake, record.c2s.sightings) == (Handshake::HalfOpen, 0)
+        && !is_retry_due(record, record.first_seen, rules)
 }

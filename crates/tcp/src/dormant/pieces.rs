@@ -4,7 +4,7 @@ use crosstap_packet::{FlowKey, Segment, TapId};
 use crosstap_record::Record;
 use crosstap_timing::{CaptureTime, MICROSECOND};
 
-use super::{DormantState, is_retry_due};
+use super::{DormantState, is_retry_due, may_be_established};
 use crate::{Connection, Rules, STATE_VERSION, Siblings};
 
 /// Every piece that there has been on one key, oldest first.
@@ -30,8 +30,10 @@ impl Pieces {
         let record = piece.record(&self.key, rules);
         let remembered = rules.idle_timeout.saturating_add(rules.resume_window);
         let known_since = record.last_seen.saturating_add(MICROSECOND).saturating_sub(remembered);
-        let can_resume =
-            piece.may_go_on() && (!piece.is_half_open() || is_retry_due(&record, known_since, rules));
+        let can_resume = piece.may_go_on()
+            && (!piece.is_half_open()
+                || is_retry_due(&record, known_since, rules)
+                || may_be_established(&record, rules));
         (can_resume && !is_resumed && closed_for < rules.resume_window).then(|| {
             let mut bytes = Vec::new();
             piece.encode_dormant(&self.key, &record, None, rules, &mut bytes);

@@ -33,6 +33,10 @@ pub struct SegmentContext {
     pub peer_has_asked: bool,
     /// Bytes of the segment in hand have lately been retransmitted.
     pub was_resent: bool,
+    /// It is the [rest](super::rests) of a packet whose start has been retransmitted.
+    pub is_rest: bool,
+    /// It is the sender's latest packet, a single byte, over again, and too soon for a keep-alive.
+    pub retries_byte: bool,
     /// It repeats bytes with headers as old as a copy's.
     pub may_be_copy: bool,
     /// The other direction has proved the segment's tap to be in series with the one that times this direction.

@@ -36,6 +36,8 @@ pub struct SequenceCounters {
     pub(super) doubtful_end: SeqNumber,
     /// The retransmissions that two taps may each have added, if one of them shows only samples.
     pub maybe_twice: u32,
+    /// The retransmissions that are [rests](super::rests). They count neither as repeats nor as filling a hole.
+    pub rests: u32,
 }
 
 stored_struct!(SequenceCounters {
@@ -52,7 +54,8 @@ stored_struct!(SequenceCounters {
     repeated_bytes,
     doubtful @ 4,
     doubtful_end @ 4,
-    maybe_twice @ 4
+    maybe_twice @ 4,
+    rests @ 5
 });
 
 /// A maximum segment size in four bits, rounded up. It only serves to count the segments in a merged frame.
@@ -60,7 +63,7 @@ stored_struct!(SequenceCounters {
 pub struct Mss(pub u8);
 
 impl Mss {
-    const UNIT: u16 = 100;
+    pub(super) const UNIT: u16 = 100;
     pub const ETHERNET: Mss = Mss(15);
 
     pub fn of(bytes: u16) -> Mss {
@@ -104,6 +107,18 @@ impl SequenceCounters {
         let cause = match coverage.opener {
             _ if coverage.is_probe => return,
             _ if coverage.is_held_up => Cause::Unknown,
+            _ if context.is_rest && coverage.is_old() => {
+                add(&mut self.rests, 1);
+                Cause::Retransmitted
+            }
+            // A sender may join a lost segment with those after it, which need not have been lost.
+            _ if coverage.repeated > 0
+                && coverage.starts_in_hole
+                && !is_acked
+                && context.mss.segments_in(old_bytes) == 1 =>
+            {
+                Cause::Retransmitted
+            }
             _ if coverage.repeated > 0 => {
                 let segments = context.mss.segments_in(coverage.repeated_bytes(segment));
                 // A delayed original repeats the bytes of its own retransmission, which has been counted
@@ -190,7 +205,7 @@ impl SequenceCounters {
 
     /// Retransmitted segments whose first transmission was not seen.
     pub fn retransmissions_into_holes(&self) -> u32 {
-        self.retransmissions.saturating_sub(self.repeats)
+        self.retransmissions.saturating_sub(self.repeats).saturating_sub(self.rests)
     }
 
     /// The segments that filled a hole, and are not known to have been reordered.
@@ -223,6 +238,7 @@ impl SequenceCounters {
             doubtful: self.doubtful.max(other.doubtful),
             doubtful_end: self.doubtful_end,
             maybe_twice: self.maybe_twice,
+            rests: self.rests.max(other.rests),
         };
     }
 }

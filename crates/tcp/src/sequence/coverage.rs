@@ -14,6 +14,8 @@ pub struct SeqCoverage {
     pub repeated: u32,
     /// Set if anything was filled.
     pub opener: Option<HoleOpener>,
+    /// Its first byte was in a hole.
+    pub(super) starts_in_hole: bool,
     /// The segment skipped sequence numbers.
     pub jumped: bool,
     /// What is repeated is the byte of a keep-alive or window probe.

@@ -9,6 +9,7 @@ use crosstap_packet::Segment;
 use super::counters::SequenceCounters;
 use super::dsack::{PackedRuns, ResentRun, ResentRuns, Unmatched};
 use super::holes::{CaptureLoss, Holes};
+use crate::seq::SeqNumber;
 use crate::spare::Spares;
 use crate::stored::flat::FlatReader;
 use crate::stored::{StateReader, Stored, stored_struct};
@@ -140,6 +141,15 @@ impl LossState {
         }
     }
 
+    /// The number and length of the segments in the latest run of retransmissions that ends at `seq`.
+    pub(super) fn resent_up_to(&self, seq: SeqNumber) -> Option<(u32, u32)> {
+        match self {
+            LossState::Inline { .. } => None,
+            LossState::Resent { rest, .. } => rest.runs.resent_up_to(seq),
+            LossState::Boxed(boxed) => boxed.unmatched.resent_up_to(seq),
+        }
+    }
+
     #[inline]
     pub(super) fn needs_sweeps(&self) -> bool {
         match self {
@@ -259,7 +269,9 @@ impl LossState {
 
 #[inline]
 fn small(counters: &SequenceCounters) -> Option<Small> {
-    if counters.unrequested | counters.doubtful | counters.maybe_twice > 0 || counters.run.is_some() {
+    if counters.unrequested | counters.doubtful | counters.maybe_twice | counters.rests > 0
+        || counters.run.is_some()
+    {
         return None;
     }
     let counts = [

@@ -10,11 +10,11 @@ use crate::network::link_losses;
 use crate::script::*;
 
 /// In a story, this stands for the tap of a packet that is lost just behind its first one.
-const LOST: TapId = 9;
+pub const LOST: TapId = 9;
 const PAUSE_MS: f64 = 30_000.0;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
-enum Layout {
+pub enum Layout {
     OneTap,
     Split,
     InSeries,
@@ -30,7 +30,7 @@ struct Story {
 }
 
 /// A handshake, a request and an answer of two segments, until 100 ms. The client then stands at 1,100 and the server at 7,000.
-fn opening() -> Vec<Sighting> {
+pub fn opening() -> Vec<Sighting> {
     after_handshake([
         data(40.2, 0),
         ack(50.2, 1),
@@ -291,7 +291,7 @@ fn a_retransmission_that_a_mirror_drops_after_the_link_lost_its_original() {
 }
 
 /// The sightings of `packets` in each layout and with each stack.
-fn laid_out(packets: &[&[Sighting]]) -> impl Iterator<Item = (Layout, Stack, Vec<Sighting>)> {
+pub fn laid_out(packets: &[&[Sighting]]) -> impl Iterator<Item = (Layout, Stack, Vec<Sighting>)> {
     let story = story(packets, [[0; 2]; 2]);
     let settings = LAYOUTS.into_iter().flat_map(|layout| Stack::ALL.map(|stack| (layout, stack)));
     settings.map(move |(layout, stack)| (layout, stack, lay(&story, layout, stack, usize::MAX).concat()))

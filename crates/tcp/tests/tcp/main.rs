@@ -16,6 +16,7 @@ mod misreadings;
 mod network;
 mod queues;
 mod random;
+mod recuts;
 mod released;
 mod resets;
 mod resuming;

@@ -18,7 +18,7 @@ use crosstap_timing::ShortMicros;
 
 pub use self::discovery::{CopyPattern, LatestPacket};
 pub use self::filter::{Copied, DuplicateFilter};
-use crate::seq::SegmentExt;
+use crate::seq::{SegmentExt, Timestamp};
 use crate::stored::{Stored, stored_struct};
 
 /// Identical headers this close together are one packet.
@@ -49,6 +49,13 @@ impl Fingerprint {
         let [numbers, options, shape] = fields(segment);
         let sum = numbers.wrapping_add(options.rotate_left(13)).wrapping_add(shape.rotate_left(22));
         Fingerprint { ip_id: segment.ip_id, hash: (sum.wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 48) as u16 }
+    }
+
+    /// Whether it is that of `segment`, had that been sent with another IP ID, and with `ts_val` if that is given.
+    pub fn is_of(self, segment: &Segment, ts_val: Option<Timestamp>) -> bool {
+        self.hash
+            == Fingerprint::of(&Segment { ts_val: ts_val.map_or(segment.ts_val, |own| own.0), ..*segment })
+                .hash
     }
 
     #[inline(always)]

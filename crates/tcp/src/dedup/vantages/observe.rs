@@ -375,6 +375,12 @@ impl HalfConnection {
             ack_is_timely: acks_are_timely && timed,
             peer_lacks_sack: context.peer_lacks_sack && timed,
             silence,
+            retries_byte: match vantage.missed {
+                0 => context.retries_byte,
+                _ => {
+                    context.was_resent && vantage.stream.counters().spurious < self.stream.counters().spurious
+                }
+            },
             newest: knows_order.then(|| StreamFront {
                 next: vantage.stream.next,
                 ts_val: (vantage.ts_val.0 != 0).then_some(vantage.ts_val),

@@ -79,6 +79,12 @@ impl ResentRun {
         self.kind != RunKind::Report && self.overlaps(segment.seq(), segment.end())
     }
 
+    /// The number and length of its segments, if they were retransmitted and end at `seq`.
+    fn resent_up_to(&self, seq: SeqNumber) -> Option<(u32, u32)> {
+        let len = (self.end - self.start).checked_div(self.count);
+        len.filter(|_| self.kind != RunKind::Report && self.end == seq).map(|len| (self.count, len))
+    }
+
     /// Takes in the `next` run if that continues it.
     fn try_join(&mut self, next: &ResentRun) -> bool {
         let continues = (self.end, self.kind, self.acked) == (next.start, next.kind, None)

@@ -61,6 +61,13 @@ impl Unmatched {
         }
     }
 
+    pub fn resent_up_to(&self, seq: SeqNumber) -> Option<(u32, u32)> {
+        match self {
+            Unmatched::Few(packed) => packed.resent_up_to(seq),
+            Unmatched::Many(list) => list.runs.iter().rev().find_map(|run| run.resent_up_to(seq)),
+        }
+    }
+
     #[inline]
     pub fn edit<T>(&mut self, edit: impl FnOnce(&mut ResentRuns) -> T) -> T {
         let mut unpacked = ResentRuns::default();
@@ -188,6 +195,10 @@ impl PackedRuns {
         let is_passed = |newest: ResentRun| segment.seq() - newest.end < MAX_WINDOW;
         !(self.is_plain() && self.iter().next().is_some_and(is_passed))
             && self.iter().any(|run| run.has_resent(segment))
+    }
+
+    pub fn resent_up_to(&self, seq: SeqNumber) -> Option<(u32, u32)> {
+        self.iter().find_map(|run| run.resent_up_to(seq))
     }
 }
 

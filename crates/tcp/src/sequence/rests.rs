@@ -1,0 +1,64 @@
+//! Retransmissions that only complete an earlier one.
+//!
+//! A sender that has less room than at first, because of more options or a lower path MTU, resends a segment in two parts.
+//! Both are retransmissions, but one packet was lost. The second part is its *rest*.
+
+use crosstap_packet::{Flags, Marks, Segment};
+
+use super::{MAX_UNMERGED_BYTES, Mss};
+use crate::connection::{HalfConnection, SeenFlags};
+use crate::dedup::same_tap::Fingerprint;
+use crate::seq::SegmentExt;
+
+const TIMESTAMP_OPTION_BYTES: u32 = 12;
+/// Options come in words, and the usual MTUs differ by words.
+const WORD_BYTES: u32 = 4;
+
+impl HalfConnection {
+    /// Whether a segment is the rest of a packet whose start has been retransmitted.
+    #[inline]
+    pub fn sends_rest(&self, segment: &Segment, peer: &HalfConnection) -> bool {
+        (segment.len > 0 && self.stream.next.is_after(segment.seq()))
+            && (self.sends_rest_of_run(segment, self.mss_towards(peer))
+                || self.sends_rest_of_syn(segment, peer))
+    }
+
+    /// Linux cuts several segments anew together if it had sent them together. They then have one rest.
+    fn sends_rest_of_run(&self, segment: &Segment, mss: Mss) -> bool {
+        let options = if segment.marks.any(Marks::TIMESTAMPS) { TIMESTAMP_OPTION_BYTES } else { 0 };
+        let announced = Some(u32::from(mss.bytes())).filter(|&bytes| bytes > 0);
+        let full = announced.unwrap_or(u32::MAX).min(MAX_UNMERGED_BYTES) - options;
+        let run = (segment.len < full).then(|| self.stream.loss.resent_up_to(segment.seq())).flatten();
+        let Some((count, len)) = run else { return false };
+        let is_rest_of = |parts: u32| {
+            segment.len.is_multiple_of(parts)
+                && (full.saturating_sub(Mss::UNIT.into())..=full).contains(&(len + segment.len / parts))
+                && is_trimmed(len, segment.len / parts)
+        };
+        // The MSS is rounded up, so a message's short last segment can fit too. A tap further on judges as the first did.
+        let may_be_last = segment.end() == self.stream.next || self.stream.has_resent(segment);
+        (!may_be_last || self.stream.counters().rests > 0)
+            && segment.len < len
+            && (is_rest_of(1) || is_rest_of(count))
+    }
+
+    /// A SYN's data is sent again if the server declines it, or the SYN is retried without it (RFC 7413, section 4.2.2).
+    fn sends_rest_of_syn(&self, segment: &Segment, peer: &HalfConnection) -> bool {
+        let is_declined = match peer.has(SeenFlags::SYN_ACK) {
+            true => peer.first_ack == segment.seq(),
+            false => self.has(SeenFlags::SYN_UNTIMED),
+        };
+        (self.has(SeenFlags::SYN_DATA) && is_declined)
+            && (segment.seq() == self.stream.start + 1 && !segment.flags.any(Flags::SYN))
+            && (!self.stream.has_resent(segment) || self.fingerprint == Fingerprint::of(segment))
+    }
+}
+
+/// Whether a segment of `len` bytes may be a full one from which lack of room has cut `trimmed` bytes.
+pub fn is_trimmed(len: u32, trimmed: u32) -> bool {
+    /// What Linux falls back to if the path drops larger segments, less timestamps and SACK blocks.
+    const LEAST_BYTES: u32 = 1_024 - 40;
+    len >= LEAST_BYTES
+        && (1..=MAX_UNMERGED_BYTES.saturating_sub(len)).contains(&trimmed)
+        && trimmed.is_multiple_of(WORD_BYTES)
+}

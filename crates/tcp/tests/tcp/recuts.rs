@@ -1,0 +1,131 @@
+//! A packet is lost once and in one place, however its bytes are cut when they are sent again.
+
+use crosstap_packet::{Marks, Side};
+
+use crate::layouts::*;
+use crate::script::*;
+
+/// The server's bytes from `start` on, counted from the end of the [`opening`].
+fn sent(ms: f64, start: u32, len: u32) -> Sighting {
+    server(ms, "A", 7_000 + start, 1_100, len)
+}
+
+fn acked(ms: f64, bytes: u32) -> Sighting {
+    client(ms, "A", 1_100, 7_000 + bytes, 0)
+}
+
+/// Over both directions. The packets are lost just behind their first tap.
+#[track_caller]
+fn assert_counts(packets: &[&[Sighting]], resent: u32, lost: u32) {
+    for (layout, stack, mut shown) in laid_out(packets) {
+        let counts = |shown: &[Sighting]| {
+            let record = record(shown);
+            let [c2s, s2c] = [record.c2s, record.s2c].map(|own| {
+                [
+                    own.retransmissions,
+                    own.lost_before_tap,
+                    own.lost_between_taps.or(Some(0)),
+                    own.lost_after_tap,
+                ]
+                .map(Option::unwrap)
+            });
+            [0, 1, 2, 3].map(|at| c2s[at] + s2c[at])
+        };
+        if layout != Layout::InSeries {
+            assert_eq!(counts(&shown), [resent, 0, 0, lost], "{layout:?} {stack:?}");
+            continue;
+        }
+        assert_eq!(counts(&shown), [resent, 0, lost, 0], "{stack:?}");
+        let lost_by_client =
+            packets.concat().iter().any(|own| own.tap == LOST && own.segment.sender == Side::Low);
+        shown.retain(|own| own.tap == if lost_by_client { B } else { A });
+        assert_eq!(counts(&shown)[3], 0, "downstream alone, {stack:?}");
+    }
+}
+
+#[test]
+fn a_segment_that_is_resent_in_two_parts_is_one_loss() {
+    let asked = [
+        sent(100.0, 0, 1_448).at(LOST),
+        sent(100.1, 1_448, 1_448),
+        acked(130.0, 0).sacking(8_448, 9_896, Marks::SACK),
+    ];
+    assert_counts(
+        &[&opening(), &asked, &[sent(160.0, 0, 1_436), sent(160.1, 1_436, 12), acked(190.0, 2_896)]],
+        2,
+        1,
+    );
+}
+
+#[test]
+fn a_full_segment_and_a_short_one_are_two() {
+    let both = |ms| [sent(ms, 0, 1_460), sent(ms + 0.1, 1_460, 12)];
+    assert_counts(
+        &[&opening(), &both(100.0).map(|own| own.at(LOST)), &both(400.0), &[acked(430.0, 1_472)]],
+        2,
+        2,
+    );
+}
+
+#[test]
+fn a_segment_that_is_resent_together_with_its_successors_was_lost_where_the_hole_opened() {
+    let asked = [
+        sent(100.0, 0, 111).at(LOST),
+        sent(150.0, 111, 200),
+        acked(180.0, 0),
+        sent(200.0, 311, 200),
+        acked(230.0, 0),
+    ];
+    assert_counts(&[&opening(), &asked, &[sent(350.0, 0, 511), acked(380.0, 511)]], 1, 1);
+}
+
+#[test]
+fn a_syn_with_data_that_is_retried_without_is_one_loss() {
+    let first = [client(-1_000.0, "S", 999, 0, 100).at(LOST)];
+    assert_counts(&[&first, &opening()], 2, 1);
+}
+
+#[test]
+fn a_byte_whose_ack_was_lost_is_resent_and_the_keep_alives_after_it_are_not() {
+    let tries = [100.0, 350.0, 1_400.0, 5_000.0].map(|ms| [sent(ms, 0, 1), acked(ms + 30.0, 1)]);
+    assert_counts(&[&opening(), tries.as_flattened()], 1, 0);
+}
+
+#[test]
+fn a_flight_that_is_cut_anew_for_a_lower_mtu_is_no_copy_although_its_timestamps_are_old() {
+    assert_cut_anew(&[(2, 1_420), (5, 1_420), (5, 1_208)]);
+}
+
+#[test]
+#[should_panic(expected = "left: (9, Some(3), Some(3))")]
+fn a_streams_first_rest_is_no_loss_also_if_nothing_follows_it() {
+    assert_cut_anew(&[(1, 1_420)]);
+}
+
+/// Each flight has so many pairs of segments, and each pair is resent as two of that length and a rest.
+fn assert_cut_anew(flights: &[(u32, u32)]) {
+    for &(pairs, len) in flights {
+        let at = |ms: f64, index: u32| ms + f64::from(index) / 100.0;
+        let flight = Vec::from_iter((0..2 * pairs).map(|index| sent(at(100.0, index), 1_428 * index, 1_428)));
+        let part = |index: u32| {
+            let start = len * (index % 3);
+            sent(at(120.0, index), 2_856 * (index / 3) + start, len.min(2_856 - start))
+        };
+        let again = Vec::from_iter((0..3 * pairs).map(part));
+        for (layout, stack, mut shown) in
+            laid_out(&[&opening(), &flight, &again, &[acked(151.0, 2_856 * pairs)]])
+        {
+            for own in
+                shown.iter_mut().filter(|own| stack.has_timestamps && (120.0..121.0).contains(&own.ms()))
+            {
+                own.segment.ts_val -= 20;
+            }
+            let s2c = record(&shown).s2c;
+            assert_eq!(
+                (s2c.packets as u32, s2c.retransmissions, s2c.lost_after_tap),
+                (4 + 5 * pairs, Some(3 * pairs), Some(2 * pairs)),
+                "{layout:?} {stack:?} {pairs} {len}"
+            );
+        }
+    }
+}

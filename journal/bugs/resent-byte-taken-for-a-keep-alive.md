@@ -1,0 +1,13 @@
+# A resent single byte whose ACK had passed the tap was taken for a keep-alive
+
+**Found by.** A tester, which is a model that wrote none of the code, in release 0.7.0.
+
+**How it showed.** Real Linux sent 10 single bytes, and each first ACK was lost behind the tap. The kernel resent 10, and the record had none.
+
+**Cause.** Any repeat of an acknowledged last byte was a keep-alive.
+
+**Fix.** It is a retransmission if it is the sender's latest packet over again, 150 to 900 ms later. Keep-alives are set in whole seconds.
+
+**Test.** `a_byte_whose_ack_was_lost_is_resent_and_the_keep_alives_after_it_are_not` in tcp's `recuts.rs`, at one tap, split and in series, with and without IP IDs and timestamps.
+
+**Cost.** None. After a longer timeout the headers allow both readings, and it stays a keep-alive.
