@@ -397,10 +397,22 @@ fn a_reset_that_acknowledges_zero_shows_no_answer() {
 
 #[test]
 fn each_probe_of_a_traceroute_is_a_packet() {
+    assert_probes_are_packets(true);
+}
+
+#[test]
+#[should_panic(expected = "has_ids: false, has_timestamps: false")]
+fn each_probe_of_a_traceroute_is_a_packet_if_only_its_ttl_differs() {
+    assert_probes_are_packets(false);
+}
+
+fn assert_probes_are_packets(are_distinct: bool) {
     let probes = Vec::from_iter(
         (4..14).map(|ttl| handshake()[0].later(12.0 * f64::from(ttl)).with(|own| own.ttl = ttl)),
     );
-    for (layout, stack, shown) in laid_out(&[&probes]).filter(|own| own.1.has_ids || own.1.has_timestamps) {
+    for (layout, stack, shown) in
+        laid_out(&[&probes]).filter(|own| (own.1.has_ids || own.1.has_timestamps) == are_distinct)
+    {
         assert_eq!(record(&shown).c2s.packets, 10, "{layout:?} {stack:?}");
     }
 }
