@@ -12,4 +12,6 @@ Keeping it as an attempt was rejected: that lasts for 136 s only, and lets each 
 **Test.** `a_connection_whose_client_is_unseen_may_wait_after_its_handshake` in conntrack's `retries.rs`.
 
 **Cost.** Each SYN-ACK whose SYN no tap saw takes a dormant entry for `resume-window`, and closes without the short cut. That was not timed. Its first minute can be corrected for as long.
-A handshake whose SYN-ACK was retried for over about 5 s is still an attempt, and so is known for only 136 s.
+
+**Still open.** If the SYN-ACK was retried for so long that another retry is due, the handshake is kept as an attempt, and so for only 136 s.
+The expected failure is `it_may_wait_for_minutes_also_if_its_syn_ack_was_retried`.

@@ -230,3 +230,13 @@ fn a_connection_whose_client_is_unseen_may_wait_after_its_handshake() {
         }
     }
 }
+
+#[test]
+#[should_panic(expected = "it is one connection")]
+fn it_may_wait_for_minutes_also_if_its_syn_ack_was_retried() {
+    let mut ends = Endpoints::new(1, 7);
+    let [_, answer, ..] = ends.establish(START, MS);
+    let data = ends.send(START + 300 * SECOND, Side::High, Flags::ACK, 100);
+    let found = records(&at_one_tap(tries(answer, &BACK_OFF_S[..6]).chain([data])));
+    assert_eq!(found[1].resumed_from, Some(answer.segment.time), "it is one connection");
+}
