@@ -11,7 +11,7 @@ for stretches that it has passed. `TunnelWatch` and the clipping of late gaps ar
 
 | Option | Verdict |
 |---|---|
-| Never let the host's traffic vouch | A capture of a router's own interface, or of a mirror that the kernel sends to a dummy device, could then never be dark. So the host is a source until the port has been busy |
+| Never let the host's traffic vouch | A capture of a router's own interface, or of a mirror that the kernel sends to a dummy device, could then never be dark. So the host is a source, for which the port's frames vouch too |
 | Watch each pair of ends of VXLAN, GRE or GTP-U | On a mirrored link these are traffic. Any busy pair that fell silent would keep the whole tap dark. They are watched together. Senders of VXLAN, Geneve and GRE are also watched one by one, but only while all lead to one address. Such frames are then parsed by the tap's own thread alone |
 | Make every malformed frame a gap | One stranger could mark all records |
 | Only ignore malformed frames | The UDP that survives a faulty packet broker would pass for a drained link. So frames without TCP show nothing for 0.3 s after an unreadable one. The first attempt kept that for the whole tap, and the oracle showed that the host's TCP then ended it |

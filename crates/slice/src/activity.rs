@@ -9,19 +9,18 @@ use fearless_simd::u32x8;
 ///
 /// A connection has three notes: of its last bare ACK, of its last SYN, and of its last other packet. So a packet costs
 /// one store. A note is a time, above a bit for a FIN or RST.
+#[derive(Clone)]
 pub(crate) struct Activity([u64; 4 * CONNECTIONS]);
 
 const CONNECTIONS: usize = 256;
 
 impl Default for Activity {
     fn default() -> Activity {
-        Activity::NONE
+        Activity([0; _])
     }
 }
 
 impl Activity {
-    pub const NONE: Activity = Activity([0; _]);
-
     #[inline(always)]
     pub fn handle_packet(&mut self, packet: &Parsed, time: CaptureTime) {
         let [kind, closes] = Activity::kind(packet);

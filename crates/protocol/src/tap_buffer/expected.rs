@@ -104,7 +104,7 @@ impl ExpectedSources {
 
     /// Another cluster counts its revisions anew.
     pub(super) fn handle_new_cluster(&mut self) {
-        (self.is_registered, self.revision, self.heard_revision, self.inherited.forgotten) = (false, 0, 0, 0);
+        (self.is_registered, self.heard_revision, self.inherited.forgotten) = (false, 0, 0);
     }
 
     pub(super) fn handle_welcome(&mut self) {

@@ -301,3 +301,15 @@ fn a_mirror_that_fails_just_after_a_pause_of_its_traffic_is_dark() {
     case.play(&mut feed, &frames, 0..12_000);
     assert!(feed.advance(at(12_000)), "its silence passes for a quiet link");
 }
+
+#[test]
+fn the_hosts_connections_neither_make_the_port_busy_nor_go_unwatched_beside_it() {
+    let case = Case { mirror: MIRRORS[0], background: Background::HostsTcp, input: Input::Interface };
+    for (hosts_end_ms, is_dark) in [(END_MS, false), (8000, true)] {
+        let (mut feed, mut frames) = (case.feed(), case.capture(Fault::Absent, &(5000..END_MS)));
+        frames.iter_mut().filter(|frame| !frame.is_hosts).for_each(|frame| frame.data = segment(ROUTER, 1));
+        frames.retain(|frame| frame.ms < hosts_end_ms);
+        case.play(&mut feed, &frames, 0..12_000);
+        assert_eq!(feed.advance(at(12_000)), is_dark);
+    }
+}

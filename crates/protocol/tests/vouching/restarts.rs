@@ -99,3 +99,17 @@ fn a_busy_source_is_expected_after_short_pauses_and_not_after_it_has_fallen_quie
         assert_eq!(!busy.sources.is_empty(), is_expected);
     }
 }
+
+#[test]
+fn tunnels_that_turn_out_to_be_traffic_or_are_drained_do_not_keep_a_new_agent_dark() {
+    let case = Case { mirror: ("VXLAN", VXLAN, 1), background: Background::Nothing, input: Input::Interface };
+    let changes: [fn(&mut Captured); 2] =
+        [|frame| frame.data[33] += u8::from(frame.ms == 9000), |frame| frame.data = datagram(ROUTER, 3784)];
+    for (number, change) in changes.into_iter().enumerate() {
+        let mut frames = case.capture(Fault::Absent, &(0..0));
+        frames.iter_mut().filter(|frame| frame.ms >= 6000).for_each(change);
+        let (_, busy) = run_agent(case, &frames, 0..6000, BusySources::default());
+        let (gaps, _) = run_agent(case, &frames, 6000..END_MS, busy);
+        assert!(gaps.iter().all(|gap| gap.end <= at(6000)), "change {number}");
+    }
+}

@@ -32,7 +32,7 @@ pub struct PlainStretch {
     packets: Range<usize>,
     /// Those of the last packet.
     stations: Stations,
-    pub(super) last_packet: CaptureTime,
+    last_packet: CaptureTime,
 }
 
 impl ParsedAhead {

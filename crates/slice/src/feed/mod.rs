@@ -97,7 +97,7 @@ impl FeedBuilder {
 
     /// For each source, the time of the first frame that showed it to work.
     pub fn first_frames(&self) -> impl Iterator<Item = (TrafficSource, CaptureTime)> {
-        self.sources.spans().map(|(source, span)| (source, span.start))
+        self.sources.first_frames()
     }
 
     /// The time of the last such frame of any source, or zero.
@@ -205,7 +205,10 @@ impl<C: Cutter> FeedBuilder<C> {
             places[..taken].iter().for_each(|packet| each(packet, time_of(packet)));
             let last_packet = places[..taken].last().map(time_of);
             if last_time > first || last_packet.is_some() {
-                self.sources.pass_port_frames(last_time, last_packet);
+                self.sources.pass_port_frames(
+                    last_time,
+                    places[..taken].iter().map(|packet| (*packet, time_of(packet))),
+                );
             }
             if let Some(last_packet) = last_packet {
                 self.counters.packets += taken as u64;
@@ -298,7 +301,11 @@ impl<C: Cutter> FeedBuilder<C> {
         // A look at the activity, and a gap, may both move the next place.
         let packet = *self.batcher.next_place();
         if vouches {
-            self.sources.handle_port_frame(time, is_packet, || self.batcher.open_step().sorter.activity());
+            self.sources.handle_port_frame(time, is_packet.then_some(&packet), || {
+                self.batcher.open_step().sorter.activity()
+            });
+        } else if is_packet {
+            self.sources.handle_hosts_packet(|| self.batcher.open_step().sorter.activity());
         }
         let verdict = self.sources.at_frame(time, || self.batcher.open_step().sorter.activity());
         let unknown = self.unknown_link.take_if(|_| self.counters.packets > 0);

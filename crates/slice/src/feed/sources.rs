@@ -8,7 +8,7 @@ use std::net::IpAddr;
 use std::ops::Range;
 
 use crosstap_packet::{Frame, Parsed, Skip, Stations, TrafficSource};
-use crosstap_timing::{CaptureTime, Micros, SECOND};
+use crosstap_timing::{CaptureTime, Micros};
 
 use super::PlainStretch;
 use crate::activity::Activity;
@@ -20,12 +20,10 @@ const MAX_MIRRORS: usize = 256;
 const REVIEW: Micros = Micros::from_millis(10);
 
 pub(super) struct Sources {
-    /// The port's activity is that of the tap's sorter, which notes every packet anyway.
     port: Watch,
-    last_port_packet: CaptureTime,
+    /// The tap's sorter notes every packet anyway. So the port needs its own activity only once the host has had a packet.
+    port_activity: Option<Box<Activity>>,
     others: BTreeMap<TrafficSource, Box<(Watch, Activity)>>,
-    /// Another source has been busy, so the host's own traffic is not what the tap is there for.
-    has_mirror: bool,
     /// The last tunnelled packet came in a tunnel that may be traffic on the mirrored link.
     tunnels_may_be_traffic: bool,
     /// The sources that have had no packet since an unreadable frame, and until when their other frames show nothing.
@@ -63,9 +61,8 @@ impl Sources {
     pub fn new() -> Sources {
         Sources {
             port: Watch::new(false),
-            last_port_packet: CaptureTime::ZERO,
+            port_activity: None,
             others: BTreeMap::new(),
-            has_mirror: false,
             tunnels_may_be_traffic: false,
             unreadable: BTreeMap::new(),
             destinations: Destinations::None,
@@ -103,7 +100,7 @@ impl Sources {
         if !matches!(source, TrafficSource::Port | TrafficSource::Host) {
             let is_mirror = source != TrafficSource::Tunnels;
             self.vouch(TrafficSource::Tunnels, time, packet, true);
-            self.vouch(TrafficSource::Host, time, packet, false);
+            self.vouch(TrafficSource::Host, time, None, false);
             if let Some(source) = if is_mirror { Some(source) } else { self.possible_mirror(&frame) } {
                 self.vouch(source, time, packet, self.others.len() < MAX_MIRRORS);
             }
@@ -114,17 +111,17 @@ impl Sources {
         }
         // A control frame shows that a link which carried tunnels is only drained.
         if packet.is_none() && self.tunnels_may_be_traffic && !frame.may_be_hosts_talk() {
-            for (source, other) in &mut self.others {
-                if matches!(source, TrafficSource::Tunnels | TrafficSource::Tunnel { .. }) {
-                    self.gaps.extend(other.0.handle_frame(time, false, &other.1));
-                }
-            }
+            let known = self.others.keys().chain(&self.were_busy).copied();
+            let tunnels = known
+                .filter(|source| matches!(source, TrafficSource::Tunnels | TrafficSource::Tunnel { .. }));
+            Vec::from_iter(tunnels).into_iter().for_each(|source| self.vouch(source, time, None, false));
         }
         if packet.is_none() && self.may_have_hosts_frames && frame.may_be_hosts_own(&self.stations) {
             return false;
         }
         let is_hosts = source == TrafficSource::Host;
-        self.vouch(TrafficSource::Host, time, packet, is_hosts);
+        // The host's traffic may be what the tap is there for, but is not missed while the port shows any other.
+        self.vouch(TrafficSource::Host, time, packet.filter(|_| is_hosts), is_hosts);
         !is_hosts
     }
 
@@ -166,16 +163,26 @@ impl Sources {
     pub fn handle_port_frame<'a>(
         &mut self,
         time: CaptureTime,
-        is_packet: bool,
+        packet: Option<&Parsed>,
         activity: impl FnOnce() -> &'a Activity,
     ) {
         self.port.is_busy = None;
         if !self.port.darkness.pass_frame(time) {
-            let dark = self.port.handle_frame(time, is_packet, self.port_activity(activity()));
-            self.gaps.extend(dark);
+            let activity = self.port_activity.as_deref().unwrap_or(activity());
+            self.gaps.extend(self.port.handle_frame(time, packet.is_some(), activity));
         }
-        if is_packet {
-            self.last_port_packet = time;
+        self.note_port_packets(packet.into_iter().map(|packet| (*packet, time)));
+    }
+
+    /// Call it for a packet that does not vouch for the port. `activity` holds the tap's packets before it.
+    pub fn handle_hosts_packet<'a>(&mut self, activity: impl FnOnce() -> &'a Activity) {
+        self.port_activity.get_or_insert_with(|| Box::new(activity().clone()));
+    }
+
+    #[inline(always)]
+    fn note_port_packets(&mut self, packets: impl Iterator<Item = (Parsed, CaptureTime)>) {
+        if let Some(activity) = &mut self.port_activity {
+            packets.for_each(|(packet, time)| activity.handle_packet(&packet, time));
         }
     }
 
@@ -187,9 +194,13 @@ impl Sources {
 
     /// Takes frames up to `last` that vouch for the port, and all kept to the [`routine`](Self::routine).
     #[inline(always)]
-    pub fn pass_port_frames(&mut self, last: CaptureTime, last_packet: Option<CaptureTime>) {
+    pub fn pass_port_frames(
+        &mut self,
+        last: CaptureTime,
+        packets: impl Iterator<Item = (Parsed, CaptureTime)>,
+    ) {
         self.port.pass_frames(last);
-        self.last_port_packet = last_packet.unwrap_or(self.last_port_packet);
+        self.note_port_packets(packets);
         if let Some(host) = self.others.get_mut(&TrafficSource::Host) {
             host.0.pass_frames(last);
         }
@@ -199,10 +210,11 @@ impl Sources {
     pub fn pass_stretch(
         &mut self,
         stretch: &PlainStretch,
-        packets: impl ExactSizeIterator<Item = Parsed>,
+        packets: impl ExactSizeIterator<Item = Parsed> + Clone,
     ) -> bool {
         let (first, last) = stretch.span.clone().into_inner();
         let (has_packets, has_others) = (packets.len() > 0, packets.len() < stretch.frames.len());
+        let packets = packets.map(|packet| (packet, first + Micros::from_narrow(packet.row.time())));
         let needs_senders = stretch.is_tunnelled && matches!(self.destinations, Destinations::One(_));
         if needs_senders || !stretch.is_routine(self.routine()) {
             return false;
@@ -215,14 +227,12 @@ impl Sources {
                 return false;
             };
             watch.pass_frames(last);
-            packets.for_each(|packet| {
-                activity.handle_packet(&packet, first + Micros::from_narrow(packet.row.time()))
-            });
+            packets.clone().for_each(|(packet, time)| activity.handle_packet(&packet, time));
             self.tunnels_may_be_traffic |= has_packets;
         } else if has_others && (self.may_have_hosts_frames || self.tunnels_may_be_traffic) {
             return false;
         }
-        self.pass_port_frames(last, has_packets.then_some(stretch.last_packet));
+        self.pass_port_frames(last, packets);
         true
     }
 
@@ -243,14 +253,9 @@ impl Sources {
     /// Says what is known once every frame before `now` is in.
     #[inline(never)]
     pub fn at(&mut self, now: CaptureTime, activity: &Activity) -> Verdict {
-        let (activity, mut others) = (self.port_activity(activity), Verdict::SOUND);
-        let tunnels = self.others.get_mut(&TrafficSource::Tunnels);
-        self.has_mirror |=
-            self.port.is_busy(activity) || tunnels.is_some_and(|tunnels| tunnels.0.is_busy(&tunnels.1));
-        for (&source, other) in &mut self.others {
-            if source != TrafficSource::Host || !self.has_mirror {
-                others = others.and(other.0.at(now, &other.1), &mut self.gaps);
-            }
+        let (activity, mut others) = (self.port_activity.as_deref().unwrap_or(activity), Verdict::SOUND);
+        for other in self.others.values_mut() {
+            others = others.and(other.0.at(now, &other.1), &mut self.gaps);
         }
         self.review = (now, others);
         others.and(self.port.at(now, activity), &mut self.gaps)
@@ -258,12 +263,11 @@ impl Sources {
 
     /// The sources whose silence is darkness, be they dark already or not.
     pub fn busy(&mut self, activity: &Activity) -> BTreeSet<TrafficSource> {
-        let activity = self.port_activity(activity);
+        let activity = self.port_activity.as_deref().unwrap_or(activity);
         let mut busy = BTreeSet::from_iter(self.port.is_busy(activity).then_some(TrafficSource::Port));
         busy.extend(
             self.others.iter_mut().filter_map(|(&source, other)| other.0.is_busy(&other.1).then_some(source)),
         );
-        busy.retain(|&source| source != TrafficSource::Host || !self.has_mirror);
         busy
     }
 
@@ -272,7 +276,6 @@ impl Sources {
         let mut expected = self.busy(activity);
         let going_on = self.spans().filter(|(_, span)| now.saturating_since(span.end) < DARK);
         expected.extend(going_on.map(|(source, _)| source).filter(|source| self.expected.contains(source)));
-        expected.retain(|&source| source != TrafficSource::Host || !self.has_mirror);
         self.expected.clone_from(&expected);
         expected
     }
@@ -281,6 +284,10 @@ impl Sources {
     pub fn set_were_busy(&mut self, sources: &BTreeSet<TrafficSource>) {
         if self.were_busy != *sources {
             self.were_busy = sources.clone();
+            if !self.others.contains_key(&TrafficSource::Tunnels) {
+                self.tunnels_may_be_traffic = sources.contains(&TrafficSource::Tunnels)
+                    && !sources.iter().any(|source| matches!(source, TrafficSource::Mirror { .. }));
+            }
             self.port.set_was_busy(sources.contains(&TrafficSource::Port));
             self.others.iter_mut().for_each(|(source, other)| other.0.set_was_busy(sources.contains(source)));
         }
@@ -289,7 +296,7 @@ impl Sources {
     /// Takes the sources that are dark at this time for ones that never were busy.
     pub fn forget_dark(&mut self, now: CaptureTime, activity: &Activity) {
         self.others.retain(|_, other| other.0.at(now, &other.1).1.is_none());
-        if self.port.at(now, self.port_activity(activity)).1.is_some() {
+        if self.port.at(now, self.port_activity.as_deref().unwrap_or(activity)).1.is_some() {
             self.port = Watch::new(false);
         }
     }
@@ -301,11 +308,13 @@ impl Sources {
         all.filter_map(|(source, darkness)| Some((source, darkness.first_frame?..darkness.last_frame)))
     }
 
-    /// The host's own connections alone do not make the port busy.
-    #[inline(always)]
-    fn port_activity<'a>(&self, activity: &'a Activity) -> &'a Activity {
-        let has_packets = self.port.darkness.last_frame.saturating_since(self.last_port_packet) <= SECOND;
-        if has_packets { activity } else { &Activity::NONE }
+    /// The starts of those. Senders that are no longer watched by themselves count as a part of all tunnels.
+    pub fn first_frames(&self) -> impl Iterator<Item = (TrafficSource, CaptureTime)> {
+        let tunnels =
+            self.others.get(&TrafficSource::Tunnels).filter(|_| self.destinations == Destinations::Several);
+        let senders = self.were_busy.iter().filter(|source| matches!(source, TrafficSource::Tunnel { .. }));
+        let senders = senders.filter_map(move |&sender| Some((sender, tunnels?.0.darkness.first_frame?)));
+        self.spans().map(|(source, span)| (source, span.start)).chain(senders)
     }
 }
 

@@ -396,6 +396,7 @@ fn what_the_cluster_could_not_note_reaches_the_next_agent_unless_it_has_noted_mo
         let next = &mut tap(true);
         next.expected.recall(earlier.expected.for_next_agent().unwrap());
         next.expected.handle_seen([], [].into());
+        next.expected.handle_new_cluster();
         next.handle_connected(0);
         next.hear(0, busy(&[], 0, revision));
         next.hear(0, welcome(true));
