@@ -232,6 +232,14 @@ fn a_half_closed_connection_resumes_also_with_the_other_direction_unseen() {
 }
 
 #[test]
+fn a_half_closed_connection_that_acknowledges_more_after_a_silence_is_linked_or_marked() {
+    let rest = [client(70.0, "FA", 1_200, 5_000, 0), client(30.0 * SECOND, "A", 1_201, 7_920, 0)];
+    let seen: Vec<_> = after_exchange(rest).into_iter().filter(|sighting| sighting.tap == A).collect();
+    let later = records(&seen).pop().unwrap();
+    assert!(later.resumed_from.is_some() || !later.partial_reasons.is_empty(), "it counts twice, unmarked");
+}
+
+#[test]
 fn numbers_that_may_have_moved_on_unseen_begin_an_ambiguous_record() {
     const FAR: u32 = 900_000_000;
     for (seq, ack, ts_val, is_ambiguous) in [
