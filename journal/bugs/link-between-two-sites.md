@@ -12,3 +12,4 @@ And a node that lost its taps just after another's restart kept its shards for 1
 **Limit.** Above that load it is as before. A third site that would be 50 to 100% busy could carry the load, but could not also work off the takeover's backlog quickly. That was not tried.
 
 **Tests.** `a_cut_link_between_two_sites_costs_nothing_while_the_third_can_carry_the_load`, `a_node_that_loses_its_taps_just_after_anothers_restart_marks_nothing`.
+The limit is an open bug, with the expected failure `a_cut_link_between_two_sites_costs_no_packet_if_the_third_would_be_over_half_busy`.

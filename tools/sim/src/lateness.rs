@@ -479,4 +479,28 @@ mod tests {
         assert!(world.now > at(100) && totals.records > 0);
         assert_eq!((totals.late_records, totals.worst_delay), (0, Micros::ZERO));
     }
+
+    /// A tap tells when it sealed its batches only up to its watermark, which a narrow link holds back. The later
+    /// times die with the agent.
+    #[test]
+    #[should_panic(expected = "too few are counted if the agent is killed")]
+    fn all_late_records_are_counted_if_an_agent_is_killed_on_an_overloaded_link() {
+        let faults = [(Kind::TapNarrow, 20, 70), (Kind::TapRestart, 87, 3)];
+        for (fate, faults) in [("spared", &faults[..1]), ("killed", &faults)] {
+            let mut scenario = scenario(faults);
+            scenario.profile = scenario.profile.replace("duration=60s", "duration=120s");
+            scenario.tuning.max_lag = 60 * SECOND;
+            let workload = Workload::new(&scenario);
+            let mut world = World::new(&scenario, &workload, false);
+            world.run().unwrap();
+            // The first agent has sealed these batches on time.
+            let mut delays =
+                delays(&world, |seen, at| since_last_batch(&world, seen, at).saturating_sub(SECOND));
+            delays.retain(|&(seen, _)| seen < world.capture_time(at(84)));
+            let (late, _) = expected(&world, delays.into_iter());
+            let counted = world.raft.cluster.totals.late_records;
+            assert!(late > 0);
+            assert!(counted >= late, "too few are counted if the agent is {fate}: {counted} of {late}");
+        }
+    }
 }

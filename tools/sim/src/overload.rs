@@ -499,3 +499,19 @@ fn shards_are_paused_before_a_buffer_overflows_although_commits_move_in_fits() {
     run.until(STEADY_S + 170);
     assert!(!run.has_dropped(), "a buffer overflowed");
 }
+
+/// The third site would be 30% busy with all shards, and then 60%. See journal/bugs/link-between-two-sites.md.
+#[test]
+#[should_panic(expected = "taps were given up on at a load of 0.2")]
+fn a_cut_link_between_two_sites_costs_no_packet_if_the_third_would_be_over_half_busy() {
+    let setup = setup(STEADY_S + 90, 130, |_| {});
+    for load in [0.1, 0.2] {
+        let run = &mut Run::start(&setup);
+        run.load(Limit::Processor, load);
+        run.until(STEADY_S + 30);
+        run.fault(Kind::CutLink, 40);
+        run.until(STEADY_S + 80);
+        assert!(run.world.give_ups.is_empty(), "taps were given up on at a load of {load}");
+        run.finish();
+    }
+}

@@ -625,3 +625,24 @@ fn retransmissions_past_another_tap_that_go_on_for_a_minute_are_no_gap() {
     segments.retain(|frame| frame.wire_len > 1000);
     assert_spares_bystanders(&run_sorted(&[&a, &acks], &[&b, &shifted(&segments, 3 * SECOND)]), is_of_burst);
 }
+
+/// The round trip takes 20 ms throughout, and the second clock gains 15 ms in the connection's five minutes.
+#[test]
+#[should_panic(expected = "a drift of 50 ppm passes for a shorter path")]
+fn a_clock_that_drifts_leaves_a_long_connections_round_trip_right_or_null() {
+    for ppm in [0, 50] {
+        // Another connection keeps it away from the captures' edges.
+        let mut frames =
+            [download(1, 0, 700, SECOND), download(40_000, 330 * SECOND, 3000, 100_000)].concat();
+        frames.sort_by_key(|frame| frame.time_us);
+        let (a, mut b) = split(&frames);
+        b.iter_mut().for_each(|frame| frame.time_us += (frame.time_us - START_US) * ppm / SECOND);
+        let run = Folder::of(&[("a", pcap(&a)), ("b", pcap(&b))]).run("a b");
+        let record = run.records.iter().find(|record| record.client.port() == 40_000).unwrap();
+        let is_right = record.rtt_min_us.is_none_or(|rtt_us| rtt_us.abs_diff(20_000) <= 2_000);
+        assert!(
+            is_right || !record.partial_reasons.is_empty(),
+            "a drift of {ppm} ppm passes for a shorter path: {record:?}"
+        );
+    }
+}

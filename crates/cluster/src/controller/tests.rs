@@ -477,3 +477,15 @@ fn a_leader_that_alone_cannot_publish_for_long_steps_down() {
     assert_eq!(step_down(true, 99), Some((StepDown { heir: Some(NodeId(2)) }, 70)));
     assert_eq!([step_down(false, 99), step_down(true, 65)], [None; 2]);
 }
+
+/// Records have 12 s beyond the idle timeout, and this node trails by that much after 24 s.
+#[test]
+#[should_panic(expected = "it keeps its shards")]
+fn a_node_that_trails_ever_further_loses_its_shards_although_it_still_moves() {
+    let outcome = play_for(24, 5, |now, node, cluster, _| {
+        commit(cluster, node, CaptureTime::ZERO + if node.0 == 4 { now / 2 } else { now });
+        true
+    });
+    assert!(!outcome.fenced.is_empty(), "it keeps its shards");
+    assert_eq!(Vec::from_iter(outcome.fenced.into_keys()), [4]);
+}

@@ -214,4 +214,19 @@ mod tests {
         fetcher.handle_fetched(cx, own[0], Some(objects[0].clone()));
         assert_eq!(asked_after(SECOND - MICROSECOND, fetcher, cx).1, [0u16; 0]);
     }
+
+    /// A link's time limit starts afresh with each answer, so it never ends the wait for a slow disk's queue of reads.
+    #[test]
+    #[should_panic(expected = "the sound holder was not asked")]
+    fn a_holder_with_slow_reads_holds_up_no_node_that_could_ask_another() {
+        let (_, Context { cluster, .. }, objects) = fetching();
+        let mut three = self::cluster("abc");
+        three.shards = cluster.shards.clone();
+        let (fetcher, cx) = (&mut Fetcher::default(), &mut Context::for_test(NodeId(2), three));
+        objects.iter().for_each(|object| fetcher.want(cx, object.id));
+        let (_, first) = asked_after(Micros::ZERO, fetcher, cx);
+        // A failover may take 4 s in all.
+        let later = Vec::from_iter((0..4).flat_map(|_| asked_after(SECOND, fetcher, cx).1));
+        assert!(later.contains(&(1 - first[0])), "the sound holder was not asked");
+    }
 }

@@ -502,3 +502,22 @@ fn a_late_answer_is_corrected_in_the_scope_in_which_the_attempt_was_counted() {
         assert_eq!(counts.map(|what| shard.sums.sum(what, |row| row.scope == scope)), [1, 0, 1]);
     }
 }
+
+#[test]
+#[should_panic(expected = "it is counted with its early path")]
+fn a_connection_whose_route_changes_is_counted_with_the_path_of_its_record() {
+    let mut ends = Endpoints::new(1, 7);
+    let mut sightings = at_one_tap(ends.establish(START, MS));
+    for second in 1..50 {
+        let now = START + second * SECOND;
+        let (data, ack) = (ends.data(now), ends.send(now + MS, Side::High, Flags::ACK, 0));
+        sightings.extend([(0, data), (TapId::from(second >= 25), ack)]);
+    }
+    let mut shard = Shard::with_rules(DEFAULTS);
+    follow(&mut shard, &sightings, 2 * MINUTE, |_, _| {});
+    let [record] = &shard.records[..] else { panic!("it has no single record") };
+    assert!(record.partial_reasons.is_empty());
+    assert_eq!(shard.sums.sum("connections", |_| true), 1);
+    let path = record.path.as_str();
+    assert_eq!(shard.sums.sum(path, |_| true), 1, "it is counted with its early path, not as {path}");
+}

@@ -69,6 +69,13 @@ mod tests {
         assert_eq!(time_s(&[RIGHT_S, 0, RIGHT_S]), RIGHT_S);
     }
 
+    /// The price of `no_one_clock_moves_the_time_forward`. See journal/admitted-limits.md.
+    #[test]
+    #[should_panic(expected = "the peer's clock is believed")]
+    fn a_peer_cannot_talk_its_expiry_away_at_a_lone_node() {
+        assert_eq!(time_s(&[RIGHT_S, 0]), RIGHT_S, "the peer's clock is believed");
+    }
+
     #[test]
     fn a_nodes_clock_runs_on_until_it_is_forgotten_and_a_taps_never_counts() {
         let (mut calendar, then) = (Calendar::default(), Instant::now());

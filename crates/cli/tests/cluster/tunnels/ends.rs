@@ -98,6 +98,14 @@ fn by_default_a_stranger_forges_no_record() {
     assert_eq!(clients(&mirrored, ""), clients(&diluted, ""));
 }
 
+/// It looks just like a mirror's capture, which the test above wants read. See journal/admitted-limits.md.
+#[test]
+#[should_panic(expected = "the forgery is believed")]
+fn a_stranger_forges_no_record_in_a_capture_without_plain_tcp() {
+    let output = capture(&[gtp_u(STRANGER, &packet(3))]).command("").output().unwrap();
+    assert!(!String::from_utf8(output.stdout).unwrap().contains("10.0.0.1"), "the forgery is believed");
+}
+
 /// At 0 s and 100 s a connection whose answers take a tunnel if `is_hidden`, at 200 s one that really has no answers,
 /// and plain ones all the while.
 fn with_tunnelled_answers(setting: Setting, is_hidden: bool) -> Captures {

@@ -405,6 +405,15 @@ fn the_time_for_which_a_tap_has_judged_a_silence_counts_against_max_lag() {
     assert!((2000..=4000).contains(&(patience_ms(0) - patience_ms(3000))));
 }
 
+/// The price of the test above. See journal/admitted-limits.md.
+#[test]
+#[should_panic(expected = "it is given up on within max-lag")]
+fn an_agent_that_is_paused_while_it_judges_a_silence_is_waited_for_until_max_lag() {
+    let vote = |held_ms| vote_after_hold_and_pause_ms(Micros::ZERO, 0, held_ms, 27_500);
+    assert_eq!(vote(0), None);
+    assert_eq!(vote(3000), None, "it is given up on within max-lag");
+}
+
 #[test]
 fn lag_is_measured_against_the_foremost_right_clock_even_if_most_taps_trail() {
     let mut listener = Listener::new();
