@@ -1,6 +1,7 @@
 //! Sums up each direction of the connections in some frames, for comparing clocks and for noticing missing files.
 
 use std::hash::BuildHasher;
+use std::ops::Range;
 
 use crosstap_capture::STEADY;
 use crosstap_packet::{Flags, Flow, Parsed, SegmentIdentity, Side};
@@ -66,8 +67,8 @@ pub struct FlowTrace {
     last: CaptureTime,
     /// Before this time it may resend what this tap has not seen.
     settled: CaptureTime,
-    /// It has resent data after a silence.
-    has_stalled: bool,
+    /// When it sent the flights that then waited out a silence for a retransmission.
+    stalls: Vec<Range<CaptureTime>>,
 }
 
 /// How far `a` is beyond `b`, modulo 2^32.
@@ -81,8 +82,11 @@ impl FlowTrace {
     #[inline(always)]
     fn follow(&mut self, segment: &SegmentIdentity, time: CaptureTime) -> Known {
         let has_data = segment.end.wrapping_sub(segment.seq()) > 1;
-        if time > std::mem::replace(&mut self.last, time) + STALL {
-            self.has_stalled |= has_data && ahead(self.next_seq, segment.seq()) > 0;
+        let last = std::mem::replace(&mut self.last, time);
+        if time > last + STALL {
+            if has_data && ahead(self.next_seq, segment.seq()) > 0 {
+                self.stalls.push(last.saturating_sub(RESENT_WITHIN)..time);
+            }
             if ahead(segment.seq(), self.next_seq) > 0 && !segment.flags().any(Flags::SYN) {
                 self.settled = time + RESENT_WITHIN;
             }
@@ -160,15 +164,15 @@ impl Flows {
             longest_ack_step: 0,
             last: time,
             settled: if first.flags().any(Flags::SYN) { time } else { time + RESENT_WITHIN },
-            has_stalled: false,
+            stalls: Vec::new(),
         };
         direction.add(first);
         self.directions.insert(*flow, direction);
     }
 
-    /// The directions whose data may have waited long for its acknowledgement.
-    pub fn stalled(&self) -> impl Iterator<Item = FlowName> {
-        self.directions.values().filter(|direction| direction.has_stalled).map(|direction| direction.name)
+    /// For each direction, when it sent data that may have waited long for its acknowledgement. The times are in order.
+    pub fn stalls(&self) -> impl Iterator<Item = (FlowName, &[Range<CaptureTime>])> {
+        self.directions.values().filter(|own| !own.stalls.is_empty()).map(|own| (own.name, &own.stalls[..]))
     }
 
     /// Some directions may have been left out.

@@ -563,6 +563,20 @@ fn a_clock_is_corrected_by_packets_without_identifiers_also_in_midstream() {
 }
 
 #[test]
+fn a_clock_is_corrected_by_bare_handshakes_in_series_and_by_acks_although_one_segment_timed_out() {
+    let handshakes =
+        (0..50).flat_map(|at| download(100 + at, i64::from(at) * 400_000, 0, 0).into_iter().take(2));
+    let handshakes = without_ids(handshakes.collect());
+    assert_offsets(&run_sorted(&[&handshakes], &[&shifted(&handshakes, 6 * SECOND)]), &[0, 6 * SECOND]);
+
+    let frames = download(40_000, 0, 100, 100_000);
+    let (before, after) = frames[9..199].split_at(100);
+    let frames = [before, &after[..1], &shifted(after, SECOND)].concat();
+    let (acks, data) = split(&frames);
+    assert_offsets(&run_sorted(&[&data], &[&shifted(&acks, 6 * SECOND)]), &[0, 6 * SECOND]);
+}
+
+#[test]
 fn probes_that_are_repeated_past_another_tap_are_no_offset() {
     let (a, b) = unrelated();
     let probes = Vec::from_iter(

@@ -1,6 +1,6 @@
 //! Finds the packets that two taps' samples share, and compares the taps' clocks by their delays.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 
 use crosstap_timing::SignedMicros;
 
@@ -36,15 +36,31 @@ pub fn for_each_match(
     let groups = sightings.chunk_by(|a, b| a.0 == b.0).filter(|alike| alike.len() > 1);
     let groups = groups.map(|alike| alike.iter().map(find));
 
-    let stalled = samples.iter().flat_map(|sample| sample.flows.stalled());
-    let mut with_resends = HashSet::<u32>::from_iter(stalled.map(|name| series(name, name.sender as u64)));
-    for alike in groups.clone() {
-        let resent = alike.clone().filter(|(_, own)| may_be_resent(own, alike.clone()));
-        with_resends.extend(resent.map(|(_, own)| own.hash as u32));
-    }
+    let in_series = taps_in_series(samples, groups.clone());
+    let stalls = samples.iter().enumerate().flat_map(|(tap, sample)| {
+        sample.flows.stalls().map(move |(name, times)| ((tap, series(name, name.sender as u64)), times))
+    });
+    let stalls = HashMap::<_, _>::from_iter(stalls);
+    let has_stalled = |tap, sent: &HashSighting| {
+        let times = stalls.get(&(tap, sent.hash as u32)).copied().unwrap_or_default();
+        times
+            .get(times.partition_point(|stall| stall.end <= sent.time))
+            .is_some_and(|stall| stall.contains(&sent.time))
+    };
     for alike in groups {
+        // Whether it may be a later sending than another tap's, as after a change of path.
+        let may_be_resent = |(tap, own): Located| {
+            let is_other_sending = |(other_tap, other): Located| match own.is_distinct {
+                true => other.sending != own.sending,
+                false => other_tap != tap && !in_series.contains(&(tap, other_tap)),
+            };
+            own.role != HashRole::Answer
+                && !own.is_original
+                && alike.clone().filter(|(_, other)| other.role == own.role).any(is_other_sending)
+        };
+        let has_resend = alike.clone().any(may_be_resent);
         let certain = alike.clone().filter(|(_, own)| !own.is_repeated);
-        for (from, first) in certain.clone().filter(|(_, own)| !may_be_resent(own, alike.clone())) {
+        for (from, first) in certain.clone().filter(|&own| !may_be_resent(own)) {
             for (to, second) in certain.clone().filter(|&(to, _)| to != from) {
                 let is_before = match (first.role, second.role) {
                     (HashRole::Question, HashRole::Answer) => true,
@@ -52,7 +68,7 @@ pub fn for_each_match(
                     _ => false,
                 };
                 if is_before {
-                    let is_prompt = second.is_prompt && !with_resends.contains(&(second.hash as u32));
+                    let is_prompt = second.is_prompt && !has_resend && !has_stalled(from, first);
                     each((from, first), (to, &HashSighting { is_prompt, ..*second }));
                 }
             }
@@ -60,10 +76,29 @@ pub fn for_each_match(
     }
 }
 
-/// Whether `own` may be a later sending than the others that have its hash, as after a change of path.
-fn may_be_resent<'a>(own: &HashSighting, alike: impl Iterator<Item = (usize, &'a HashSighting)>) -> bool {
-    let mut others = alike.filter(|&(_, other)| other.role == own.role && !std::ptr::eq(other, own));
-    own.role != HashRole::Answer
-        && !own.is_original
-        && others.any(|(_, other)| !own.is_distinct || other.sending != own.sending)
+/// A sighting, after its tap's number.
+type Located<'a> = (usize, &'a HashSighting);
+
+/// The pairs of taps, in both orders, of which one sees little that the other does not. After a change of path, a tap
+/// shares only what is resent.
+fn taps_in_series<'a>(
+    samples: &[Sample],
+    groups: impl Iterator<Item = impl Iterator<Item = Located<'a>> + Clone>,
+) -> HashSet<(usize, usize)> {
+    let is_question = |sighting: &HashSighting| sighting.role == HashRole::Question && !sighting.is_distinct;
+    let mut shared = HashMap::<_, usize>::new();
+    for alike in groups {
+        let taps = alike.filter(|(_, own)| is_question(own)).map(|(tap, _)| tap);
+        for tap in taps.clone() {
+            taps.clone().for_each(|other| *shared.entry((tap, other)).or_default() += 1);
+        }
+    }
+    let all = Vec::from_iter(
+        samples.iter().map(|sample| sample.sightings.iter().filter(|own| is_question(own)).count()),
+    );
+    shared
+        .into_iter()
+        .filter(|&((a, b), count)| 4 * count >= 3 * all[a].min(all[b]))
+        .map(|(pair, _)| pair)
+        .collect()
 }
