@@ -104,7 +104,11 @@ impl Target for Kafka {
                 }
                 // Under a quota, other batches may be ahead in the queue.
                 Err(_) if self.acknowledged.load(Ordering::Relaxed) > before => {}
-                Err(_) => return Err(DeliveryFailure::Passing(anyhow!("Kafka: no answer came in time"))),
+                Err(_) => {
+                    return Err(DeliveryFailure::Passing(anyhow!(
+                        "Kafka: no message was acknowledged in time. The brokers are silent, or keep refusing, as with too few replicas in sync"
+                    )));
+                }
             }
         }
     }

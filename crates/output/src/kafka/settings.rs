@@ -26,8 +26,10 @@ pub fn of_any_client(topic: &Topic) -> anyhow::Result<ClientConfig> {
         .set("socket.keepalive.enable", "true")
         .set("security.protocol", protocol);
     if topic.has_tls {
-        let authorities = env::var("SSL_CERT_FILE").or_else(|_| env::var("SSL_CERT_DIR"));
-        settings.set("ssl.ca.location", authorities.as_deref().unwrap_or("probe"));
+        let authorities = rustls_native_certs::load_native_certs().certs;
+        let authorities =
+            Vec::from_iter(authorities.iter().map(|der| pem::Pem::new("CERTIFICATE", der.to_vec())));
+        settings.set("ssl.ca.pem", pem::encode_many(&authorities));
         if let Ok(path) = env::var("KAFKA_CLIENT_PEM") {
             settings.set("ssl.key.location", &path).set("ssl.certificate.location", &path);
         }
@@ -69,4 +71,20 @@ pub fn of_reader(common: &ClientConfig) -> ClientConfig {
         .set("enable.partition.eof", "true")
         .set("fetch.wait.max.ms", "10");
     settings
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A topic may keep its messages in any of them, and a new shipper reads the latest.
+    #[test]
+    fn the_client_has_every_compression() {
+        for codec in ["gzip", "snappy", "lz4", "zstd"] {
+            assert!(
+                ClientConfig::new().set("compression.codec", codec).create_native_config().is_ok(),
+                "{codec}"
+            );
+        }
+    }
 }

@@ -55,6 +55,18 @@ fn mutual_tls_reaches_a_broker_at_an_ipv6_address() {
 }
 
 #[test]
+fn a_broker_is_trusted_by_any_file_in_the_folder_of_authorities() {
+    let (source, own) = (source_of(10), rcgen::generate_simple_self_signed(["::1".to_owned()]).unwrap());
+    let pem = source.write("own.pem", &(own.signing_key.serialize_pem() + &own.cert.pem()));
+    let Some(kafka) = Kafka::start_with(&[("PROXY", &pem)]) else { return };
+    let folder = tempfile::tempdir().unwrap();
+    std::fs::write(folder.path().join("trusted.pem"), own.cert.pem()).unwrap();
+    let mut ship = source.ship(&format!("--once --to {}", kafka.topic.replace("kafka:", "kafkas:")));
+    succeed(ship.env("SSL_CERT_DIR", folder.path()).env("KAFKA_CLIENT_PEM", pem));
+    assert_has_each_once(&kafka, &source);
+}
+
+#[test]
 fn a_topic_may_have_more_partitions_than_the_shipper_may_open_files() {
     let Some(kafka) = Kafka::start_with(&[("PARTITIONS", "128")]) else { return };
     let source = source_of(1000);
