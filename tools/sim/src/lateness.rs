@@ -480,27 +480,38 @@ mod tests {
         assert_eq!((totals.late_records, totals.worst_delay), (0, Micros::ZERO));
     }
 
-    /// A tap tells when it sealed its batches only up to its watermark, which a narrow link holds back. The later
-    /// times die with the agent.
+    /// A tap tells when it sealed its batches only up to its watermark, which a narrow link holds back until the
+    /// 90th second. The faults come in the 87th.
+    fn assert_counted_behind_a_narrow_link(faults: &[(Kind, u64, u64)]) {
+        let mut scenario = scenario(&[&[(Kind::TapNarrow, 20, 70)], faults].concat());
+        scenario.profile = scenario.profile.replace("duration=60s", "duration=120s");
+        scenario.tuning.max_lag = 60 * SECOND;
+        let workload = Workload::new(&scenario);
+        let mut world = World::new(&scenario, &workload, false);
+        world.run().unwrap();
+        let mut delays = delays(&world, |seen, at| since_last_batch(&world, seen, at).saturating_sub(SECOND));
+        // The first agent has sealed these batches on time.
+        delays.retain(|&(seen, _)| seen < world.capture_time(at(84)));
+        let (late, _) = expected(&world, delays.into_iter());
+        let counted = world.raft.cluster.totals.late_records;
+        assert!(late > 0);
+        assert!(counted >= late, "too few are counted: {counted} of {late}");
+        let most = self::delays(&world, |seen, at| at + SECOND - seen);
+        assert!(counted <= expected(&world, most.into_iter()).0, "punctual records are counted");
+    }
+
     #[test]
-    #[should_panic(expected = "too few are counted if the agent is killed")]
-    fn all_late_records_are_counted_if_an_agent_is_killed_on_an_overloaded_link() {
-        let faults = [(Kind::TapNarrow, 20, 70), (Kind::TapRestart, 87, 3)];
-        for (fate, faults) in [("spared", &faults[..1]), ("killed", &faults)] {
-            let mut scenario = scenario(faults);
-            scenario.profile = scenario.profile.replace("duration=60s", "duration=120s");
-            scenario.tuning.max_lag = 60 * SECOND;
-            let workload = Workload::new(&scenario);
-            let mut world = World::new(&scenario, &workload, false);
-            world.run().unwrap();
-            // The first agent has sealed these batches on time.
-            let mut delays =
-                delays(&world, |seen, at| since_last_batch(&world, seen, at).saturating_sub(SECOND));
-            delays.retain(|&(seen, _)| seen < world.capture_time(at(84)));
-            let (late, _) = expected(&world, delays.into_iter());
-            let counted = world.raft.cluster.totals.late_records;
-            assert!(late > 0);
-            assert!(counted >= late, "too few are counted if the agent is {fate}: {counted} of {late}");
+    fn running_nodes_count_the_late_records_of_a_killed_agents_backlog() {
+        assert_counted_behind_a_narrow_link(&[]);
+        for seconds in [3, 20] {
+            assert_counted_behind_a_narrow_link(&[(Kind::TapRestart, 87, seconds)]);
         }
+    }
+
+    /// Nodes that restart then forget how far that agent had sealed.
+    #[test]
+    #[should_panic(expected = "too few are counted")]
+    fn all_late_records_are_counted_if_an_agent_is_killed_on_an_overloaded_link() {
+        assert_counted_behind_a_narrow_link(&[(Kind::TapRestart, 87, 3), (Kind::PowerCut, 87, 1)]);
     }
 }

@@ -42,6 +42,10 @@ pub(super) struct Holds {
     linked_at: Option<SteadyTime>,
     /// Time from before the present agent, which this node did not hear the earlier one seal.
     untold: Range<CaptureTime>,
+    /// How far the last heartbeat said that the tap had sealed. It tells when only up to its watermark.
+    captured: CaptureTime,
+    /// The batches that the earlier agent had sealed, and had not told of when it ended.
+    backlog: Range<CaptureTime>,
     give_ups: VecDeque<GiveUp>,
     /// Set once the tap is finished or retired, to when that was if this node saw it.
     closed_at: Option<Option<SteadyTime>>,
@@ -72,6 +76,10 @@ impl Holds {
             self.passes.forget_after(self.began);
             let passed = if tap.incarnation > 1 { cluster.highest_position() } else { CaptureTime::ZERO };
             self.untold = self.seals.end()..passed.min(self.began);
+            self.backlog = self.seals.end()..self.captured.min(self.began);
+        }
+        if self.incarnation == tap.incarnation {
+            self.captured = beat.buffer.captured;
         }
         let linked = now - *self.linked_at.get_or_insert(now);
         for Seal { ends, age } in std::mem::take(&mut beat.seals).into_iter().take(SEALS_KEPT) {
@@ -138,7 +146,9 @@ impl Holds {
         let passed = batches.age(last, step_end, now).filter(|_| !self.untold.contains(&last));
         let give_up = self.give_ups.iter().rfind(|give_up| give_up.span.contains(&seen));
         let given_up = give_up.map(|give_up| give_up.at.map_or(guess, |at| guess.min(now - at)));
-        let known = passed.max(given_up);
+        let is_backlog = self.backlog.contains(&seen) || (self.seals.end()..self.captured).contains(&seen);
+        let sealed = (is_backlog && matches!(release, Release::Sealed)).then_some(guess);
+        let known = passed.max(given_up).max(sealed);
         if live.end <= seen {
             return known.max(self.closed_at.flatten().map(|at| now - at));
         }
