@@ -12,3 +12,7 @@ recognised late marks its earlier seconds. Directions that take another route co
 **Tests.** `links::scripted::a_short_blackout_is_a_dead_spell_whenever_it_begins` and `stalls_beside_a_transfer_that_crosses_in_each_second_are_no_death` in `crates/cli`.
 
 **Cost.** Connection state has version 5. A vantage is no larger, and a link's entry grows by 20 bytes or so. Trains at several taps end at each full second. Not timed.
+
+**A slip.** A tester, a model, found that this fix called a busy, sound link dead if its far tap was dark for 6 to 8 s within one period while three receivers went away. Only seconds that the far tap showed counted as crossed,
+and a tap that was back by the booking left no sign of a bypass. Now a vantage that returns after missing bytes that arrived, retired meanwhile or not, counts the seconds in which they passed the other tap.
+Test: `a_transfer_through_a_short_gap_of_the_far_tap_shows_that_its_link_lives`. The state is no larger.

@@ -407,6 +407,35 @@ fn single_messages_that_arrive_past_a_dark_tap_show_that_its_link_lives() {
     }
 }
 
+/// At five segments a second b's vantage is retired in its gap, and at one it is not.
+#[test]
+fn a_transfer_through_a_short_gap_of_the_far_tap_shows_that_its_link_lives() {
+    for (c2s, per_second) in [(BACK.c2s, 1), (BACK.c2s, 5), (&[], 1), (&[], 5)] {
+        for start in [100, 101, 103, 107] {
+            let (mut captures, routes) = (Captures::new(), Routes { c2s, ..BACK });
+            for _ in 0..3 {
+                captures.transfer(90..99, routes).stall(start..start + 1, &["a"], 9).retry(
+                    start + 1..130,
+                    &["a"],
+                    9,
+                );
+            }
+            let mut flow = captures.transfer(90..94, routes);
+            for index in 0..40 * per_second {
+                flow.at(95 + index / per_second).now += u64::from(index % per_second) * 150 * MILLISECOND;
+                flow.segment(routes, 4 + index);
+            }
+            let gap = u64::from(start)..u64::from(start) + 6;
+            captures
+                .packets
+                .get_mut("b")
+                .unwrap()
+                .retain(|(time, _)| !gap.contains(&time.since_zero().as_secs()));
+            assert_eq!(captures.dead_links(), NONE, "{c2s:?} {per_second} {start}");
+        }
+    }
+}
+
 #[test]
 fn a_short_blackout_is_a_dead_spell_whenever_it_begins() {
     for (start, routes) in (100..110).flat_map(|start| [BACK, DETOURS[0]].map(|routes| (start, routes))) {

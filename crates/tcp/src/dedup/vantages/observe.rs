@@ -97,6 +97,7 @@ impl HalfConnection {
         let sighting = self.place(vantages, at, segment, fingerprint, context);
         self.seen |= SeenFlags::AMBIGUOUS.only_if(self.contradicts_clocks(vantages, &sighting, context));
         vantages.note_end_of_stall(at, segment.short_time(), context.lag);
+        vantages.note_end_of_gap(at, segment, context);
         let twin = sighting.joins.then(|| vantages.twin_of(&sighting)).flatten();
         if sighting.joins {
             if twin.is_none() {

@@ -137,7 +137,7 @@ impl Vantages {
             is_guessed: hop.is_guessed,
             delay_us: hop.down.timing.freshly_after(hop.up.timing).map(SignedShortMicros::as_micros),
             fate: moment.fate(hop, direction.packets),
-            idle_seconds: !hop.down.timing.shown_seconds(),
+            idle_seconds: !self.crossed_seconds(hop),
             unseen: moment.unseen(hop, direction.now).filter(|_| direction.packets > 0),
             ..Passage::between(hop.up.tap, hop.down.tap)
         };
@@ -175,6 +175,17 @@ impl Vantages {
             }
         }
         passages
+    }
+
+    /// A downstream vantage that was retired and is back has missed packets that went on without it.
+    fn crossed_seconds(&self, hop: &Hop) -> u16 {
+        let is_back = self.link_losses().iter().any(|entry| {
+            entry.link == hop.link()
+                && entry.may_be_left
+                && entry.ended_stall.is_none()
+                && entry.stalled.is_none()
+        });
+        hop.down.timing.shown_seconds() | if is_back { hop.up.timing.shown_seconds() } else { 0 }
     }
 
     fn add_losses(

@@ -6,7 +6,7 @@
 
 use crosstap_packet::Segment;
 use crosstap_record::Taps;
-use crosstap_timing::ShortMicros;
+use crosstap_timing::{BOOKING_PERIOD, ShortMicros};
 
 use super::Vantages;
 use super::delay::Probe;
@@ -16,7 +16,7 @@ use super::sighting::PlacedSighting;
 use super::vantage::{SilenceBits, Vantage};
 use crate::connection::{HalfConnection, PairMut};
 use crate::seq::{SegmentExt, SeqNumber, ShortTime};
-use crate::sequence::{SegmentContext, Stream};
+use crate::sequence::{LONGEST_TIMER, SegmentContext, Stream};
 
 /// A vantage in series that has missed fewer packets than this may just be behind a lossy link.
 const MISSES_TO_RETIRE: u8 = 8;
@@ -82,6 +82,22 @@ impl Vantages {
         let ended = self.hops(None).into_iter().find(is_over).map(|hop| (hop.link(), hop.down.since));
         if let Some((link, since)) = ended {
             self.edit_extras(|extras| extras.link(link).ended_stall = Some((since, now)));
+        }
+    }
+
+    /// Call it before vantage `at` takes a segment. If it has skipped bytes that arrived, its silence was only its mirror's.
+    pub(super) fn note_end_of_gap(&mut self, at: usize, segment: &Segment, context: &SegmentContext) {
+        let (own, now) = (&self.list[at], segment.short_time());
+        let has_skipped = own.is_overdue(now, context.lag)
+            && own.has_position
+            && own.missed_repeats == 0
+            && segment.seq().is_after(own.stream.next);
+        let silence = now - own.since;
+        if has_skipped && context.ack.map_or(silence > LONGEST_TIMER, |ack| ack.is_after(own.stream.next)) {
+            let since = segment.time.saturating_sub(silence.widen()).max(segment.time.floor(BOOKING_PERIOD));
+            let mut timing = own.timing;
+            self.active().for_each(|other| timing.note_seconds_of(other.timing, since));
+            self.list[at].timing = timing;
         }
     }
 
