@@ -36,6 +36,7 @@ pub struct PairMut<'a> {
     pub sender: &'a mut HalfConnection,
     pub peer: &'a mut HalfConnection,
     pub rtt: &'a mut Rtt,
+    pub resumed: Option<&'a Resumed>,
 }
 
 impl FullState {
@@ -53,7 +54,7 @@ impl FullState {
     pub fn pair_mut(&mut self, side: Side) -> PairMut<'_> {
         let [low, high] = &mut self.halves;
         let (sender, peer) = if side == Side::Low { (low, high) } else { (high, low) };
-        PairMut { side, sender, peer, rtt: &mut self.rtt }
+        PairMut { side, sender, peer, rtt: &mut self.rtt, resumed: self.resumed.as_deref() }
     }
 
     #[inline]

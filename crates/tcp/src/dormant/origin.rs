@@ -61,6 +61,12 @@ impl ConnectionOrigin {
 }
 
 impl Resumed {
+    /// Whether the earlier pieces have ended the handshake.
+    #[inline]
+    pub fn follows_handshake(&self) -> bool {
+        self.attempt.is_none()
+    }
+
     /// Whether a side's stream began before this piece.
     pub fn continues(&self, side: Side) -> bool {
         self.positions[side as usize].is_some()

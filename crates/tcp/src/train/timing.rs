@@ -14,7 +14,7 @@ use fearless_simd::u32x16;
 use super::{DirectionPackets, LanePackets, Train, class};
 use crate::Rules;
 use crate::connection::{FullState, HalfConnection, PairMut, SeenFlags};
-use crate::rtt::{BULK_BYTES, Wake, is_midstream};
+use crate::rtt::{BULK_BYTES, Wake};
 use crate::sequence::SWEEP_BITS;
 
 impl FullState {
@@ -53,7 +53,7 @@ fn time_roles<S: Simd>(
     train.simd.vectorize(
         #[inline(always)]
         move || {
-            let (train, is_midstream) = (&{ train }, is_midstream(pair.sender, pair.peer));
+            let (train, is_midstream) = (&{ train }, pair.is_midstream());
             let (data_at, ack_at) = (data_view.timed, ack_view.timed);
             let mut roles = Roles { pair, data_view, ack_view, data_at, ack_at, is_midstream };
             // The arms do the same. But where the sample is known, the compiler drops most terms of the search.
@@ -122,9 +122,13 @@ impl Roles<'_, '_> {
 
     #[inline(always)]
     fn time_ack<S: Simd>(&mut self, train: &Train<S>, rules: &Rules) -> bool {
-        let PairMut { side, sender: data, peer: acks, rtt } = &mut self.pair;
+        let PairMut { side, sender: data, peer: acks, rtt, resumed } = &mut self.pair;
         self.data_view.show(train, data, self.data_at, self.ack_at, self.is_midstream);
-        PairMut { side: side.other(), sender: acks, peer: data, rtt }.time_slot(train, self.ack_at, rules);
+        PairMut { side: side.other(), sender: acks, peer: data, rtt, resumed: *resumed }.time_slot(
+            train,
+            self.ack_at,
+            rules,
+        );
         self.ack_at += 1;
         true
     }

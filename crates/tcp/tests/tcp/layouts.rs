@@ -316,6 +316,25 @@ fn a_later_piece_keeps_an_rtt_that_is_as_long_as_a_delayed_ack_if_it_was_so_befo
 }
 
 #[test]
+#[should_panic(expected = "the later piece has no RTT")]
+fn a_later_piece_keeps_its_rtt_if_both_sides_are_as_long_as_a_delayed_ack() {
+    let slow = [
+        client(0.0, "S", 999, 0, 0),
+        server(50.0, "SA", 4_999, 1_000, 0),
+        client(110.0, "A", 1_000, 5_000, 0),
+    ];
+    let later = [
+        data(0.0, 0),
+        ack(50.0, 1),
+        server(51.0, "A", 5_000, 1_100, 50),
+        client(111.0, "A", 1_100, 5_050, 0),
+    ];
+    for (_, _, shown) in laid_out(&[&slow, &later.map(|own| own.later(PAUSE_MS))]) {
+        assert_eq!(records(&shown)[1].rtt_min_us.expect("the later piece has no RTT"), 110_000);
+    }
+}
+
+#[test]
 fn a_segment_above_its_senders_own_mss_is_one_segment() {
     let answer = [server(10.0, "SA", 4_999, 1_000, 0).with(|segment| segment.mss = 1_380)];
     let sent =

@@ -217,6 +217,25 @@ fn the_handshake_is_timed_whichever_tap_in_series_shows_its_ack_first() {
 }
 
 #[test]
+fn a_new_connection_is_timed_by_its_first_data_if_both_syns_were_retried() {
+    let sightings = [
+        client(0.0, "S", 999, 0, 0),
+        server(10.0, "SA", 4_999, 1_000, 0),
+        client(1_000.0, "S", 999, 0, 0),
+        server(1_010.0, "SA", 4_999, 1_000, 0),
+        client(1_060.0, "A", 1_000, 5_000, 0),
+        data(1_061.0, 0),
+        ack(1_071.0, 1),
+        server(1_072.0, "A", 5_000, 1_100, 900),
+        client(1_122.0, "A", 1_100, 5_900, 0),
+    ];
+    for offset_ms in [0.0, -25.0, 25.0] {
+        let record = record(&shifted(&sightings, B, offset_ms));
+        assert_eq!((record.handshake_rtt_us, record.rtt_min_us), (None, Some(60_000)), "{offset_ms}");
+    }
+}
+
+#[test]
 fn in_midstream_an_ack_that_may_have_waited_for_a_timer_times_nothing() {
     let exchange = |delay_ms: f64, reply_segments: u32, bytes: u32| {
         let replies = (0..reply_segments)
