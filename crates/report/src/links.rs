@@ -14,6 +14,8 @@ use crate::{By, ReportKind};
 
 /// How many dead links get a note.
 const DEAD_LINKS_NOTED: usize = 10;
+/// Stamps in whole microseconds can put two equal delays this far apart.
+const ROUNDING_US: i32 = 2;
 
 impl<'a> View<'a> {
     /// The link's name, as `--link` takes it.
@@ -48,13 +50,19 @@ impl<'a> View<'a> {
         let opposite = self.summary.tables.links.get((down, up)).unwrap_or(&none);
         // Those of `to` that are booked on `from`. Only their delays tell them from any that `from` has of its own.
         let misplaced = |from: &LinkStats, to: &LinkStats| {
-            let [booked, guessed] = counts(from).map(Count::get);
-            let sole_delay =
-                from.delay_extremes_us.filter(|(min, max)| min == max).map(|(min, _)| i64::from(min));
+            let guessed = counts(from)[1].get();
+            // The clocks' offset is in every delay. So one of the other way's, taken for this way's, seems shorter than
+            // any true one by the round trip between the taps.
+            let is_of = |way: &LinkStats, least_us: Option<i32>| {
+                least_us
+                    .zip(way.least_known_delay_us)
+                    .is_some_and(|(least, known)| least >= known.saturating_sub(ROUNDING_US))
+            };
+            let (min, max) = from.delay_extremes_us.unzip();
             match delay_mean_us(to) {
                 Some(0..) => Some(0),
-                Some(delay) if sole_delay == Some(-delay) => Some(guessed),
-                None if sole_delay.is_some() && guessed < booked => Some(0),
+                Some(_) if is_of(to, max.map(i32::saturating_neg)) => Some(guessed),
+                None if is_of(from, min) => Some(0),
                 _ => (!is_much(guessed, all(link))).then_some(0),
             }
         };

@@ -77,17 +77,17 @@ impl Extended for Aggregate {
 }
 
 impl Extended for LinkStats {
-    type More = (Segments, BTreeMap<u8, u32>);
+    type More = (Segments, BTreeMap<u8, u32>, Option<i32>);
 
     fn more(&self) -> Self::More {
-        (self.segments, self.unseen.clone())
+        (self.segments, self.unseen.clone(), self.least_known_delay_us)
     }
 
     fn with(self, more: Option<Self::More>) -> LinkStats {
         let packets =
             Segments { all: self.packets, guessed: self.guessed_packets, has_acks: self.packets.0 > 0 };
-        let (segments, unseen) = more.unwrap_or((packets, BTreeMap::new()));
-        LinkStats { segments, unseen, ..self }
+        let (segments, unseen, least_known_delay_us) = more.unwrap_or((packets, BTreeMap::new(), None));
+        LinkStats { segments, unseen, least_known_delay_us, ..self }
     }
 }
 

@@ -53,6 +53,9 @@ pub struct LinkStats {
     /// Those in `bypassed` add their second and no count.
     #[serde(skip)]
     pub unseen: BTreeMap<u8, u32>,
+    /// The shortest delay of a direction whose way was not guessed.
+    #[serde(skip)]
+    pub least_known_delay_us: Option<i32>,
 }
 
 /// Counts the packets that entered a link and whose loss would show: those with data or a FIN.
@@ -80,6 +83,7 @@ impl Merge for LinkStats {
         self.least_delay_us = least(self.least_delay_us, other.least_delay_us);
         self.delay_us.merge(&other.delay_us);
         widen(&mut self.delay_extremes_us, other.delay_extremes_us);
+        self.least_known_delay_us = least(self.least_known_delay_us, other.least_known_delay_us);
         self.rtt_us.merge(&other.rtt_us);
         widen(&mut self.rtt_extremes_us, other.rtt_extremes_us);
         self.crossed_seconds |= other.crossed_seconds;
@@ -205,6 +209,8 @@ impl LinkStats {
         if let Some(delay_us) = passage.delay_us {
             self.delay_us.merge(&Mean { terms: Count(1), sum: Count(delay_us.into()) });
             widen(&mut self.delay_extremes_us, Some((delay_us, delay_us)));
+            self.least_known_delay_us =
+                least(self.least_known_delay_us, (!passage.is_guessed).then_some(delay_us));
         }
         if passage.packets > 0 {
             self.rtt_us.merge(&Mean { terms: Count(booking.rtt.count), sum: Count(booking.rtt.sum_us) });

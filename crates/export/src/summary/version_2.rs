@@ -37,6 +37,7 @@ impl From<LinkStatsV2> for LinkStats {
             packets: old.packets,
             segments: Segments::default(),
             unseen: Default::default(),
+            least_known_delay_us: None,
             guessed_packets: Count(0),
             left_out_packets: Count(0),
             lost: old.lost,

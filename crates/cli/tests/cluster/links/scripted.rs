@@ -478,6 +478,30 @@ fn a_switched_link_does_not_take_the_packets_that_a_clock_offset_shows_as_going_
     }
 }
 
+/// The lossy transfer, whose way is known, is a microsecond slower than the fastest.
+#[test]
+fn a_switched_link_with_jitter_has_its_packets_unless_opposite_ones_are_among_them() {
+    for (offset_us, has_opposite, packets) in [
+        (0, false, "a>b 51"),
+        (3_000, false, "a>b 51"),
+        (-3_000, false, "a>b 51"),
+        (0, true, "a>b 51"),
+        (3_000, true, "a>b "),
+        (-3_000, true, "a>b "),
+    ] {
+        let mut captures = Captures::new();
+        for jitter_us in [0, 7, 30, 1] {
+            captures.switched_offset = Some(SignedMicros::from_micros(offset_us + jitter_us));
+            captures.transfer(30..39, BACK);
+            if has_opposite {
+                captures.transfer(30..39, Routes { s2c: &["b", "a"], ..BACK });
+            }
+        }
+        captures.transfer(30..33, BACK).retry([34], &["a"], 3).segments(35..41, BACK, 3);
+        assert_eq!(links(&captures.analyze(), "loss", "packets"), [packets], "{offset_us} {has_opposite}");
+    }
+}
+
 #[test]
 fn two_taps_that_only_time_each_others_answers_are_no_link_beside_a_guessed_one() {
     let mut captures = Captures { switched_offset: Some(SignedMicros::ZERO), ..Captures::new() };
