@@ -26,3 +26,10 @@ Three runs of ten takeovers then had exactly 76,800 packets each, and no partial
 
 **Cost.** A hash for each movable packet. Such a takeover may wait a minute. An upgrade that changes the protocol is a gap of 1 µs at a busy ERSPAN III tap, and mostly at a veth that is busy with the host's own TCP.
 `scripts/takeovers.py` has such veths. Its upgrade from 0.7.0 counted all 883,596 segments exactly, but 29,076 of 34,920 records were partial, so that run now fails. Its takeovers within one release had none partial.
+
+## The fix made a pipe's takeover a gap
+**Found by** a tester of the fix, a model. With the host's own TCP in a live pipe, a takeover took 62 s, and 1,400 of 3,667 records were partial.
+
+**Cause.** The host's frames were movable if they were read one by one, and not in a burst. That depends on how the reads fall, so equal batches had other digests.
+
+**Fix.** Both ways take their notes from one function. The test is `the_hosts_frames_give_the_same_tallies_in_bursts_as_one_by_one`.

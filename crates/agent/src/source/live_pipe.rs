@@ -79,6 +79,13 @@ pub fn read(mut pipe: Capture, shared: &Arc<SharedTap>, slicing: &Slicing) -> an
     Ok(())
 }
 
+/// A pipe does not tell which of the host's frames its tool has stamped.
+#[inline]
+fn notes(host: &HostAddresses, frame: &Frame) -> FrameNotes {
+    let is_hosts = host.are_in(frame);
+    FrameNotes { is_hosts, has_own_stamp: is_hosts, ..FrameNotes::default() }
+}
+
 struct LivePipe {
     feed: LiveFeed,
     pace: PipePace,
@@ -143,10 +150,7 @@ impl LivePipe {
     }
 
     fn push(&mut self, frame: &Frame, restamped: bool, interface: Option<u32>) {
-        // A pipe does not tell which of the host's frames its tool has stamped.
-        let is_hosts = self.host.are_in(frame);
-        let notes = FrameNotes { restamped, is_hosts, has_own_stamp: is_hosts, segment_len: None };
-        self.feed.push(frame, notes, interface);
+        self.feed.push(frame, FrameNotes { restamped, ..notes(&self.host, frame) }, interface);
     }
 
     /// Takes frames that are in order and need no repair, faster than one by one. It may leave any number untaken.
@@ -162,7 +166,7 @@ impl LivePipe {
                 return None;
             }
             stamps.get_or_insert([frame.time; 2])[1] = frame.time;
-            Some((frame, FrameNotes { is_hosts: self.host.are_in(&frame), ..FrameNotes::default() }))
+            Some((frame, notes(&self.host, &frame)))
         });
         self.feed.guard.push_all(timely.fuse());
         stamps.into_iter().flatten().for_each(|stamp| self.pace.handle_frame(0, stamp));

@@ -2,7 +2,7 @@
 
 use crosstap_packet::link_type;
 use crosstap_protocol::clock::{ClockGuard, ClockReading, Estimate};
-use crosstap_protocol::messages::{Heartbeat, Hello, NodeAddress, ToNode};
+use crosstap_protocol::messages::{Heartbeat, Hello, NodeAddress, ToNode, ToTap};
 use crosstap_protocol::tap_buffer::{Capacity, TapBuffer};
 use crosstap_slice::{Sharding, StepRoom};
 use crosstap_timing::{CaptureTime, MILLISECOND, Micros, SECOND, SteadyTime};
@@ -96,8 +96,13 @@ impl Tap {
 
     /// The first of a new link.
     fn heartbeat(&self) -> Heartbeat {
+        self.heartbeat_after(None)
+    }
+
+    fn heartbeat_after(&self, message: Option<ToTap>) -> Heartbeat {
         let buffer = &mut self.pipe.feed.shared.state.lock().buffer;
         buffer.handle_connected(0);
+        message.into_iter().for_each(|message| buffer.handle_message(0, message, SteadyTime::ZERO));
         let mut messages = std::iter::from_fn(|| buffer.poll_transmit(0, crosstap_host::clock::steady()));
         let beat = |message| if let ToNode::Heartbeat(beat) = message { Some(beat) } else { None };
         messages.find_map(beat).expect("a heartbeat is due")
@@ -145,6 +150,44 @@ fn frames_in_bursts_give_the_same_batches_and_gaps_as_one_by_one() {
         (tap.batches(), tap.watermark_ms())
     };
     assert_eq!(run(true), run(false));
+}
+
+#[test]
+fn the_hosts_frames_give_the_same_tallies_in_bursts_as_one_by_one() {
+    let tallies = |has_bursts: bool| {
+        let (mut tap, mut singles) = (Tap::start(1), 0);
+        tap.pipe.host = HostAddresses::of(vec![[2; 6]]);
+        tap.run(10_000, |tap, end_ms| {
+            for ms in end_ms - ROUND.as_millis() as u64..end_ms {
+                let data = [&[2; 6][..], &[4; 6], &[8, 0], &syn(ms)].concat();
+                let frame = Frame { link_type: link_type::ETHERNET, wire_len: 54, ..stamped(ms, &data) };
+                let mut frames = std::iter::once(frame);
+                if has_bursts {
+                    tap.pipe.handle_burst(frames.by_ref());
+                }
+                for frame in frames {
+                    singles += 1;
+                    let origin = FrameOrigin { interface: 0, stamp: Some(frame.time) };
+                    tap.pipe.handle_frame(&frame, Repair::default(), origin);
+                }
+            }
+        });
+        assert_eq!(has_bursts, singles < 2000);
+        tap.pipe.feed.shared.state.lock().buffer.is_provisional = false;
+        let welcome = ToTap::Welcome {
+            took_over: false,
+            has_predecessor: false,
+            from: CaptureTime::ZERO,
+            given_up: CaptureTime::ZERO,
+            until: None,
+            nodes: Vec::new(),
+            version: 0,
+            max_lag: Micros::ZERO,
+        };
+        tap.heartbeat_after(Some(welcome)).tallies
+    };
+    assert!(tallies(false).iter().any(|tally| tally.digest != 0));
+    assert_eq!(tallies(true), tallies(false));
 }
 
 #[test]
