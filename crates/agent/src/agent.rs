@@ -106,9 +106,8 @@ impl Agent {
             ensure!(hello.live, "--take-over needs a live source; a recording resumes without it");
             buffer.hold(crosstap_host::clock::id().host);
         }
-        let presence = (hello.live && options.spool_bytes > 0)
-            .then(|| Presence::announce(&options.spool_dir, name))
-            .transpose()?;
+        let presence =
+            (hello.live && options.spool_bytes > 0).then(|| Presence::announce(&options.spool_dir, name));
         let hold_file = (buffer.is_holding() && options.spool_bytes > 0)
             .then(|| {
                 HoldFile::create(&options.spool_dir, HoldNote::of(name, hello, &buffer, &BTreeSet::new()))

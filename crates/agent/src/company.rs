@@ -5,7 +5,6 @@
 use std::fs::File;
 use std::path::Path;
 
-use anyhow::Context;
 use crosstap_protocol::spans::Spans;
 use crosstap_timing::{CaptureTime, Micros};
 use rustix::fs::{FlockOperation, fcntl_lock};
@@ -14,22 +13,30 @@ use rustix::process::{FlockType, fcntl_getlk};
 use crate::spool::{SpoolKind, SpoolPlace};
 
 /// The empty file `.TAP.running`, on which every live agent of the tap holds a shared lock.
-pub struct Presence(File);
+pub struct Presence(Option<File>);
 
 impl Presence {
-    pub fn announce(spool_dir: &Path, tap: &str) -> anyhow::Result<Presence> {
+    /// Trouble is logged, and never stops the tap.
+    pub fn announce(spool_dir: &Path, tap: &str) -> Presence {
         let path = spool_dir.join(format!(".{tap}.running"));
         let lock = || {
             let file = File::options().read(true).append(true).create(true).open(&path)?;
             fcntl_lock(&file, FlockOperation::NonBlockingLockShared)?;
-            std::io::Result::Ok(Presence(file))
+            std::io::Result::Ok(file)
         };
-        lock().with_context(|| path.display().to_string())
+        let warn = |error: &std::io::Error| {
+            tracing::warn!(
+                tap,
+                "{}: {error}; two agents of this tap cannot notice each other",
+                path.display()
+            );
+        };
+        Presence(lock().inspect_err(warn).ok())
     }
 
     /// Whether another process holds the lock too. `None` if that cannot be told.
     pub fn has_company(&self) -> Option<bool> {
-        fcntl_getlk(&self.0, &FlockType::WriteLock.into()).ok().map(|lock| lock.is_some())
+        fcntl_getlk(self.0.as_ref()?, &FlockType::WriteLock.into()).ok().map(|lock| lock.is_some())
     }
 }
 

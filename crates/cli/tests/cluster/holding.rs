@@ -95,6 +95,16 @@ fn what_an_agent_drops_while_its_successor_waits_is_doubtful() {
 }
 
 #[test]
+fn an_agent_that_cannot_announce_itself_in_its_spool_directory_still_feeds_its_tap() {
+    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    // Not even root can open this for writing.
+    std::fs::create_dir_all(rig.dir.path().join("spool/.a.running")).unwrap();
+    let mut tap = Job::start(rig.command(LIVE_TAP).stdin(Stdio::piped()));
+    let _pipe = feed(&rig, tap.process.take_stdin().unwrap());
+    assert_eq!(sightings(&rig.wait_for_export(3)), 3);
+}
+
+#[test]
 fn a_successor_that_waits_alone_spools_what_it_has_no_room_for() {
     let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
     rig.cluster.nodes[0].kill().unwrap();
