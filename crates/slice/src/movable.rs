@@ -7,28 +7,41 @@ use std::hash::{Hash, Hasher};
 use std::ops::Range;
 
 use crosstap_packet::{Packet, Parsed};
-use crosstap_timing::{CaptureTime, MILLISECOND, Micros};
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 use siphasher::sip::SipHasher13;
 
-/// How far apart two rings may read the clock for one frame. It is a few microseconds, unless the CPU is interrupted.
-pub(crate) const OWN_STAMP_SLACK: Micros = MILLISECOND;
+/// How much earlier or later the tap's previous agent may have timed a packet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Slack {
+    pub(crate) earlier: Micros,
+    pub(crate) later: Micros,
+}
+
+impl Slack {
+    pub(crate) const NONE: Slack = Slack { earlier: Micros::ZERO, later: Micros::ZERO };
+    /// The kernel hands a frame to the newest ring first. The next reads the clock about a microsecond later, unless the
+    /// CPU is interrupted. A slack that covered that too would make a gap of nearly every line on a busy link.
+    pub(crate) const OWN_STAMP: Slack = Slack { earlier: Micros::ZERO, later: Micros::from_micros(5) };
+}
 
 /// A batch's packets of that kind.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Movable {
     /// The sum of their hashes, which leave the times out. Zero if there are none.
     pub digest: u64,
-    /// The times that another agent may have given them.
+    /// If a batch ends at a time in here, the previous agent may have one of them on its other side.
     pub reach: Option<Range<CaptureTime>>,
 }
 
 impl Movable {
-    pub(crate) fn add(&mut self, packet: &Parsed, time: CaptureTime, slack: Micros) {
+    pub(crate) fn add(&mut self, packet: &Parsed, time: CaptureTime, slack: Slack) {
         let (Packet { key, segment }, mut hasher) = (packet.packet(time), SipHasher13::new());
         (key.as_bytes(), segment.sender, segment.flags, segment.len).hash(&mut hasher);
         (segment.seq, segment.ack, segment.ts_val, segment.ip_id).hash(&mut hasher);
         self.digest = self.digest.wrapping_add(hasher.finish());
-        let Range { start, end } = self.reach.take().unwrap_or(time..time);
-        self.reach = Some(start.min(time.saturating_sub(slack))..end.max(time.saturating_add(slack)));
+        let next = time.saturating_add(MICROSECOND);
+        let own = next.saturating_sub(slack.earlier)..next.saturating_add(slack.later);
+        let Range { start, end } = self.reach.take().unwrap_or(own.clone());
+        self.reach = Some(start.min(own.start)..end.max(own.end));
     }
 }

@@ -5,6 +5,7 @@ use std::ops::{Range, RangeInclusive};
 use crosstap_packet::Parsed;
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
+use crate::Slack;
 use crate::step::Parcel;
 use crate::{ClosedStep, Grid, Sharding, SortedRuns, StepSize, StepSorter};
 
@@ -35,7 +36,7 @@ pub trait Cutter {
     fn add_skipped_tunnel(&mut self, time: CaptureTime);
 
     /// The packet that was just taken is [movable](crate::Movable) by up to `slack`. Only a live tap's batches need that.
-    fn note_movable(&mut self, _packet: &Parsed, _time: CaptureTime, _slack: Micros) {}
+    fn note_movable(&mut self, _packet: &Parsed, _time: CaptureTime, _slack: Slack) {}
 }
 
 /// The runs of the packets since the last seal.

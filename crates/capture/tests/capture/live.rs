@@ -598,3 +598,24 @@ fn two_captures_differ_only_in_the_times_of_frames_that_say_so() {
     assert!(!first.is_empty());
     assert_eq!(first, second);
 }
+
+/// A successor relies on that to tell which frames may have crossed a batch's end.
+#[test]
+fn the_newer_of_two_captures_never_gives_a_frame_the_later_time() {
+    if !enter_namespace() {
+        return;
+    }
+    let listener = far_listener("link set far up");
+    let interfaces = [(); 2].map(|()| Interface::open("near", SMALL).unwrap());
+    transfer(&listener, &["10.9.0.2"; 8]);
+    let [older, newer] = interfaces.map(|mut interface| catch_up(&mut interface).unwrap());
+    assert_whole_connections(&newer, 8);
+    assert_whole_connections(&older, 8);
+    assert!(
+        older
+            .packets
+            .iter()
+            .zip(&newer.packets)
+            .all(|(older, newer)| newer.segment.time <= older.segment.time)
+    );
+}

@@ -23,7 +23,7 @@ pub(super) struct Seam {
     predecessors: BTreeMap<CaptureTime, Tally>,
     /// The ends of own batches on which there is no verdict yet.
     unchecked: BTreeSet<CaptureTime>,
-    /// The times that the predecessor may have given this agent's movable packets.
+    /// The lines that one of this agent's movable packets may have crossed.
     reach: Spans,
     /// Where the shards stood when this agent met them.
     positions: BTreeSet<CaptureTime>,

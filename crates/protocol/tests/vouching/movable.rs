@@ -1,5 +1,7 @@
 //! What a batch says of the packets that another agent of its tap may have timed differently.
 
+use crosstap_slice::Movable;
+
 use super::*;
 
 fn batches(frames: impl Iterator<Item = (u64, Vec<u8>, FrameNotes)>) -> Vec<Batch> {
@@ -36,14 +38,28 @@ fn agents_that_take_different_delays_off_a_mirror_have_equal_counts_but_other_di
     }
 }
 
+fn movable(us: u64, has_own_stamp: bool) -> Movable {
+    let notes = FrameNotes { has_own_stamp, ..FrameNotes::default() };
+    batches([(us, segment(HOST, 1), notes)].into_iter()).remove(0).movable
+}
+
 #[test]
 fn only_a_frame_that_its_capture_has_stamped_may_belong_to_another_time() {
-    let movable = |us, has_own_stamp| {
-        let notes = FrameNotes { has_own_stamp, ..FrameNotes::default() };
-        batches([(us, segment(HOST, 1), notes)].into_iter()).remove(0).movable
-    };
     assert_eq!(movable(4_100_000, false), Default::default());
     let stamped = movable(4_100_000, true);
-    assert_eq!(stamped.reach, Some(CaptureTime::from_millis(4099)..CaptureTime::from_millis(4101)));
     assert!(stamped.digest != 0 && stamped.digest == movable(4_100_003, true).digest);
+}
+
+#[test]
+fn a_frame_that_its_capture_has_stamped_can_cross_only_a_line_just_after_it() {
+    let lines = CaptureTime::from_micros(4_100_001)..CaptureTime::from_micros(4_100_006);
+    assert_eq!(movable(4_100_000, true).reach, Some(lines));
+}
+
+/// The CPU was interrupted between the two rings for 100 µs.
+#[test]
+#[should_panic(expected = "a frame that counts never is no gap")]
+fn an_upgrade_is_a_gap_if_the_predecessor_stamped_a_frame_much_later() {
+    let reach = movable(4_249_900, true).reach.unwrap();
+    assert!(reach.contains(&CaptureTime::from_millis(4250)), "a frame that counts never is no gap");
 }

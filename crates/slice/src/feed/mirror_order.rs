@@ -9,6 +9,7 @@ use crosstap_packet::{Erspan, MirrorSession, Parsed};
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
 use super::switch_clock::{FrameTimes, SwitchClock};
+use crate::Slack;
 
 /// How long a frame waits at least. One that was delayed by more cannot be put back.
 const HOLD: Micros = Micros::from_millis(500);
@@ -32,7 +33,7 @@ pub(super) struct HeldPacket {
     /// Frames may be missing between this time and its own.
     pub lost_since: Option<CaptureTime>,
     /// By how much another agent may give it another time.
-    pub slack: Micros,
+    pub slack: Slack,
     arrival: CaptureTime,
     /// Counts arrivals, to order the frames of one microsecond.
     turn: u64,
@@ -70,7 +71,7 @@ impl MirrorOrder {
         packet: Option<Parsed>,
         erspan: Option<Erspan>,
         is_lost: bool,
-        slack: Micros,
+        slack: Slack,
     ) {
         (self.held, self.turns) = (self.held + 1, self.turns + 1);
         if self.held == MAX_HELD / 2 {
@@ -85,7 +86,7 @@ impl MirrorOrder {
             turn: self.turns,
             number: 0,
             ticks,
-            slack: if ticks.is_some() { HOLD } else { slack },
+            slack: if ticks.is_some() { Slack { earlier: HOLD, later: HOLD } } else { slack },
             is_restamped: false,
         };
         let Some(erspan) = erspan else { return self.others.held.push_back(frame) };

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 pub use self::ahead::{ParsedAhead, PlainStretch};
 use self::mirror_order::{HeldPacket, MirrorOrder};
 use self::sources::Sources;
-use crate::movable::OWN_STAMP_SLACK;
+use crate::movable::Slack;
 use crate::open_step::Fill;
 use crate::{Batcher, Cutter, Sharding};
 
@@ -239,7 +239,7 @@ impl<C: Cutter> FeedBuilder<C> {
         if outcome.is_ok() {
             each(self.batcher.next_place(), time);
         }
-        self.pass_on(time, outcome, Micros::ZERO);
+        self.pass_on(time, outcome, Slack::NONE);
     }
 
     /// Takes any frame. If offload has merged it, each of its segments counts as a frame of its own.
@@ -250,7 +250,7 @@ impl<C: Cutter> FeedBuilder<C> {
     /// The same, and it names the frame's `interface` if the tap has several.
     pub fn push_from(&mut self, frame: &Frame, notes: FrameNotes, interface: Option<u32>) {
         let outcome = self.take(frame, notes, interface);
-        let slack = if notes.has_own_stamp { OWN_STAMP_SLACK } else { Micros::ZERO };
+        let slack = if notes.has_own_stamp { Slack::OWN_STAMP } else { Slack::NONE };
         let (Ok(()), Some(segment_len)) = (outcome, notes.segment_len) else {
             return self.pass_on(frame.time, outcome, slack);
         };
@@ -330,7 +330,7 @@ impl<C: Cutter> FeedBuilder<C> {
     }
 
     #[inline(always)]
-    fn pass_on(&mut self, time: CaptureTime, outcome: Result<(), Skip>, slack: Micros) {
+    fn pass_on(&mut self, time: CaptureTime, outcome: Result<(), Skip>, slack: Slack) {
         self.hold_or_accept(time, outcome, self.parser.way().erspan, slack);
     }
 
@@ -340,14 +340,14 @@ impl<C: Cutter> FeedBuilder<C> {
         time: CaptureTime,
         outcome: Result<(), Skip>,
         erspan: Option<Erspan>,
-        slack: Micros,
+        slack: Slack,
     ) {
         // It may be a segment of any connection.
         let is_lost = outcome == Err(Skip::Truncated);
         if erspan.is_some() || (self.mirror_order.released().is_some() && (outcome.is_ok() || is_lost)) {
             let packet = outcome.ok().map(|()| *self.batcher.next_place());
             self.mirror_order.push(time, packet, erspan, is_lost, slack);
-        } else if outcome.is_ok() && slack > Micros::ZERO {
+        } else if outcome.is_ok() && slack != Slack::NONE {
             let packet = *self.batcher.next_place();
             self.accept(&packet, time, slack);
         } else if outcome.is_ok() {
@@ -383,9 +383,9 @@ impl<C: Cutter> FeedBuilder<C> {
         }
     }
 
-    fn accept(&mut self, packet: &Parsed, time: CaptureTime, slack: Micros) {
+    fn accept(&mut self, packet: &Parsed, time: CaptureTime, slack: Slack) {
         self.batcher.push_parsed(packet, time);
-        if slack > Micros::ZERO {
+        if slack != Slack::NONE {
             self.batcher.note_movable(packet, time, slack);
         }
     }
