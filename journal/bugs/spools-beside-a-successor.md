@@ -14,4 +14,10 @@ A successor spools what it discards, unless another agent surely ran then, or th
 
 **Test.** `what_an_agent_drops_while_its_successor_waits_is_doubtful`, `a_successor_that_waits_alone_spools_what_it_has_no_room_for`, and that of `company.rs`.
 
-**Cost.** Four system calls a second. A live agent's spool directory must support locks.
+**Cost.** Four system calls a second.
+
+## The fix kept an agent from starting
+**Found by** a tester of the fix, a model. With its spool's disk read-only, a live agent exited with 1, since it could not open the lock's file. The tap was then missing.
+
+**Fix.** It warns, and takes its company for unknown, so what it drops is `doubtful`. Another agent cannot see it then, as with different directories.
+The test is `an_agent_that_cannot_announce_itself_in_its_spool_directory_still_feeds_its_tap`.

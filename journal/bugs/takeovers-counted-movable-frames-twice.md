@@ -12,7 +12,7 @@ A successor gets tallies while it waits, and waits until the digests agree, or e
 Heartbeats now carry every tally, and not only the latest.
 
 The kernel tells which frames a ring has stamped: they lack `TP_STATUS_TS_SOFTWARE`. With two rings on one veth, all 3,004 frames without that flag had two timestamps, and none of the 6,013 with it.
-Four differed by over 4 µs, and the worst by 189 µs, so the slack is 1 ms. A checksum of the slices' bytes was turned down, since they hold the times and would always differ there.
+Four differed by over 4 µs, and the worst by 189 µs, so the slack was [at first](#the-fix-made-an-upgrade-a-gap) 1 ms. A checksum of the slices' bytes was turned down, since they hold the times and would always differ there.
 
 A pipe does not pass that flag on, so there all of the host's frames are movable.
 
@@ -24,8 +24,7 @@ Three runs of ten takeovers then had exactly 76,800 packets each, and no partial
 **Test.** `as_many_packets_but_others_put_a_takeover_off_and_are_a_gap_if_it_cannot_wait`, `a_takeover_without_the_predecessors_tallies_is_a_gap_if_a_packet_may_have_crossed_the_line`,
 `two_captures_differ_only_in_the_times_of_frames_that_say_so`, and `crates/protocol/tests/vouching/movable.rs`.
 
-**Cost.** A hash for each movable packet. Such a takeover may wait a minute. An upgrade that changes the protocol is a gap of 1 µs at a busy ERSPAN III tap, and mostly at a veth that is busy with the host's own TCP.
-`scripts/takeovers.py` has such veths. Its upgrade from 0.7.0 counted all 883,596 segments exactly, but 29,076 of 34,920 records were partial, so that run now fails. Its takeovers within one release had none partial.
+**Cost.** A hash for each movable packet. Such a takeover may wait a minute. An upgrade that changes the protocol is a gap of 1 µs at a busy ERSPAN III tap.
 
 ## The fix made a pipe's takeover a gap
 **Found by** a tester of the fix, a model. With the host's own TCP in a live pipe, a takeover took 62 s, and 1,400 of 3,667 records were partial.
@@ -33,3 +32,28 @@ Three runs of ten takeovers then had exactly 76,800 packets each, and no partial
 **Cause.** The host's frames were movable if they were read one by one, and not in a burst. That depends on how the reads fall, so equal batches had other digests.
 
 **Fix.** Both ways take their notes from one function. The test is `the_hosts_frames_give_the_same_tallies_in_bursts_as_one_by_one`.
+
+## The fix made an upgrade a gap
+**Found by** the fix's author and by the same tester. `scripts/takeovers.py --upgrade-from` 0.7.0 counted all 883,596 segments exactly, but 29,076 of 34,920 records were partial.
+
+**Cause.** A busy veth nearly always has a frame within 1 ms of the line.
+
+**Measured.** Two rings on one veth, on a busy virtual machine, each stamped the same 189,835 frames. The older ring's time was the later one for all of them, by a median of 0.75 µs and at most 246 µs.
+So a frame can count never, but not twice, and only if the successor has it just before the line. It crosses with a chance in proportion to that difference. These chances are worked out from the sample, for one line and 1,000 such frames a second:
+
+| Slack | Frames beyond it | A gap | A packet lost with no gap |
+|---|--:|--:|--:|
+| none, as in 0.7.0 | all | never | 1 in 1,000 |
+| 5 µs before the line | 583 | 0.5% | 1 in 15,000 |
+| 50 µs before it | 20 | 5% | 1 in 400,000 |
+| 1 ms on both sides | 0 | 86% | none in the sample |
+
+**Fix.** The slack is 5 µs before the line. That takes back part of the first fix: no slack both covers an interrupted CPU and spares a busy link, and one gap makes new connections partial for five minutes.
+ERSPAN III keeps its 0.5 s on both sides, since a successor cannot know what delay its predecessor took off.
+
+**Not built.** A third socket that the kernel serves after both rings would bound each frame's other time. It would capture every frame once more.
+
+**Left.** By the table, the script's run can still meet a gap by chance. The order of the two stamps holds only if the successor's capture was opened later, and on the same interface.
+
+**Tests.** `a_frame_that_its_capture_has_stamped_can_cross_only_a_line_just_after_it`, and `the_newer_of_two_captures_never_gives_a_frame_the_later_time` on the real kernel.
+`an_upgrade_is_a_gap_if_the_predecessor_stamped_a_frame_much_later` is expected to fail.
