@@ -142,6 +142,10 @@ impl TapSessions {
         let tap = session.tap_id(&cx.cluster);
         if let Some(tap) = tap {
             self.takeovers.handle_holding(tap, holding);
+            if session.holding_since.is_none() {
+                let message = ToTap::Nodes { nodes: node_list(&cx.cluster), version: cx.cluster.version };
+                cx.emit(Output::ToTap { link: id, message });
+            }
             if let Some(message) = self.takeovers.for_successor(tap, holding.hello.feed) {
                 cx.emit(Output::ToTap { link: id, message });
             }
@@ -184,10 +188,10 @@ impl TapSessions {
         max_lag: Micros,
         leads: bool,
     ) {
-        let nodes = || cx.cluster.nodes().map(|(_, member)| (&member.spec.name, &member.spec.address));
-        let nodes_changed = !nodes().eq(self.nodes.iter().map(|node| (&node.name, &node.address)));
+        let nodes = cx.cluster.nodes().map(|(_, member)| (&member.spec.name, &member.spec.address));
+        let nodes_changed = !nodes.eq(self.nodes.iter().map(|node| (&node.name, &node.address)));
         if nodes_changed {
-            self.nodes = nodes().map(|(n, a)| NodeAddress { name: n.clone(), address: a.clone() }).collect();
+            self.nodes = node_list(&cx.cluster);
         }
         let has_news = std::mem::replace(&mut self.max_lag, max_lag) != max_lag || nodes_changed;
         let mut review = Review {
@@ -357,6 +361,11 @@ impl TapSession {
             cx.emit(Output::ToTap { link, message: ToTap::ShardAcks(acks) });
         }
     }
+}
+
+fn node_list(cluster: &ClusterState) -> Vec<NodeAddress> {
+    let specs = cluster.nodes().map(|(_, member)| &member.spec);
+    specs.map(|spec| NodeAddress { name: spec.name.clone(), address: spec.address.clone() }).collect()
 }
 
 fn busy_sources(cluster: &ClusterState, id: TapId, dark: &DarkTaps) -> ToTap {

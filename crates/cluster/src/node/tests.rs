@@ -4,9 +4,10 @@ use crosstap_conntrack::Due;
 use crosstap_protocol::admin::{Admin, NodeSpec};
 use crosstap_protocol::clock::{ClockId, ClockSample, HostClock, Now};
 use crosstap_protocol::ids::{CommitId, Content, ObjectId, ShardId};
-use crosstap_protocol::messages::{Heartbeat, Hello, Holding, MinuteLosses, Report, ToNode};
+use crosstap_protocol::messages::{Heartbeat, Hello, Holding, MinuteLosses, NodeAddress, Report, ToNode};
 use crosstap_protocol::seals::Seal;
 use crosstap_protocol::status::Membership;
+use crosstap_protocol::tap_buffer::{Capacity, TapBuffer};
 use crosstap_timing::{CaptureTime, DEFAULT_FAILURE_TIMEOUT, MINUTE, Micros, SECOND};
 
 use super::*;
@@ -85,6 +86,29 @@ fn a_welcome_says_how_new_its_list_of_nodes_is() {
         _ => None,
     });
     assert_eq!(version, Some(77));
+}
+
+/// A node that has not heard it wait would turn its predecessor away.
+#[test]
+fn a_successor_learns_of_the_nodes_that_its_file_lacks_while_it_waits() {
+    let mut node = start(ClusterState::sample(&[CaptureTime::ZERO]));
+    let hello = Hello { feed: 2, live: true, shards: 1, step: SECOND, max_skew: Micros::ZERO, span: None };
+    let known = NodeAddress { name: "a".into(), address: "a".into() };
+    let mut buffer = TapBuffer::new(hello, vec![known], Capacity::fixed(1 << 20));
+    buffer.hold(0);
+    buffer.handle_connected(0);
+    node.handle(SteadyTime::ZERO, Input::TapOpened { link: 0, name: "t".into() });
+    while let Some(message) = buffer.poll_transmit(0, SteadyTime::ZERO) {
+        node.handle(SteadyTime::ZERO, Input::FromTap { link: 0, message });
+    }
+    for output in outputs(&mut node) {
+        if let Output::ToTap { message, .. } = output {
+            buffer.handle_message(0, message, SteadyTime::ZERO);
+        }
+    }
+    assert!(buffer.is_holding() && buffer.rejection().is_none());
+    assert_eq!(Vec::from_iter(buffer.nodes().iter().map(|node| &node.name)), ["a", "b"]);
+    assert!(buffer.is_called(1));
 }
 
 #[test]
