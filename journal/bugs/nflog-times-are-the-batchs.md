@@ -11,3 +11,6 @@
 **Test.** `nflog_frames_have_the_kernels_time_or_keep_their_place_as_restamped` in capture's `records/tests.rs`.
 
 **Cost.** One comparison for each frame of a file. NFLOG frames take the reader's slower way.
+
+**Still open.** A tester, a model, found that this fix backdates a host's outgoing frames by up to 1.125 s in a capture without batches, and takes its RTTs. 0.7.0 had those right. A first frame does not show whether
+there are batches, so a cure must read ahead. The fix stays, since batches are the default. The expected failure is `an_unbatched_nflog_frame_without_the_kernels_time_has_its_records`.

@@ -146,19 +146,38 @@ fn snoops_running_total_gives_the_drops_before_each_record() {
 
 #[test]
 fn nflog_frames_have_the_kernels_time_or_keep_their_place_as_restamped() {
+    let found = nflog_times(&[None, Some(200_000), None, Some(240_000)].map(|us| (100_000, us)));
+    assert_eq!(found, [(98_875, true), (99_200, false), (99_200, true), (99_240, false)]);
+}
+
+#[test]
+#[should_panic(expected = "left: 98075")]
+fn an_unbatched_nflog_frame_without_the_kernels_time_has_its_records() {
+    assert_eq!(nflog_times(&[(99_200, None), (99_240, Some(240_000))])[0].0, 99_200);
+}
+
+/// Each frame is read at a millisecond, and may have been logged some microseconds after 99 s. Returns its millisecond,
+/// and whether it is restamped.
+fn nflog_times(frames: &[(u32, Option<u128>)]) -> Vec<(u64, bool)> {
     let ip = [0x45, 0, 0, 40, 0, 0, 0, 0, 64, 6, 0, 0, 10, 0, 0, 1, 10, 0, 0, 2];
     let tcp = [0, 9, 0, 80, 0, 0, 0, 1, 0, 0, 0, 0, 0x50, 2, 1, 0, 0, 0, 0, 0];
     let words = |words: &[u32]| Vec::from_iter(words.iter().flat_map(|word| word.to_le_bytes()));
     let mut file = words(&[0xa1b2_c3d4, 4 << 16 | 2, 0, 0, 1_000, link_type::NFLOG.into()]);
-    for logged_us in [None, Some(200_000), None, Some(240_000)] {
+    for (read_ms, logged_us) in frames {
         let time = logged_us.map(|us: u128| [&[20, 0, 3, 0], &(99 << 64 | us).to_be_bytes()[..]].concat());
         let frame = [&[2, 0, 0, 0], &time.unwrap_or_default()[..], &[44, 0, 9, 0], &ip, &tcp].concat();
-        file.extend([words(&[100, 0, frame.len() as u32, frame.len() as u32]), frame].concat());
+        file.extend(
+            [
+                words(&[read_ms / 1_000, read_ms % 1_000 * 1_000, frame.len() as u32, frame.len() as u32]),
+                frame,
+            ]
+            .concat(),
+        );
     }
     let (mut records, mut found) = (Records::new(Box::new(Cursor::new(file))).unwrap(), Vec::new());
     while let Some(record) = records.buffered().or_else(|| records.seek().unwrap()) {
         let segment = Parser::default().parse(&record.frame(records.take(&record))).unwrap().segment;
         found.push((segment.time.since_zero().as_millis(), segment.marks.any(Marks::RESTAMPED)));
     }
-    assert_eq!(found, [(98_875, true), (99_200, false), (99_200, true), (99_240, false)]);
+    found
 }
