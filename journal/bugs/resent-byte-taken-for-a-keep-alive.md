@@ -11,3 +11,6 @@
 **Test.** `a_byte_whose_ack_was_lost_is_resent_and_the_keep_alives_after_it_are_not` in tcp's `recuts.rs`, at one tap, split and in series, with and without IP IDs and timestamps.
 
 **Cost.** None. After a longer timeout the headers allow both readings, and it stays a keep-alive.
+
+**A slip.** A tester, a model, found that with clocks 5 ms apart such a byte cancelled a link's real loss. The tap that showed it second relied on the list of resent bytes, which an early answer had cleared, and so saw
+a keep-alive. Each tap now also applies the rule to its own latest packet. The test is `a_byte_that_is_resent_needlessly_cancels_no_loss_of_a_link`.

@@ -15,3 +15,8 @@ So the newest bytes count as a rest only in a stream that has had one. A first r
 
 **Still open.** If a stream's first rest is its newest bytes, it counts as one more loss. The cure is to keep the length of the sender's longest segment.
 The expected failure is `a_streams_first_rest_is_no_loss_also_if_nothing_follows_it`.
+
+**A slip.** A tester, a model, showed that cost with real Linux: IPv6 messages of 1,440 bytes go as 1,428 and 12, and 200 lost packets counted as 100. Now nothing is the rest of a segment that has no IP ID and IPv6's
+full size on Ethernet. The test is `a_full_ipv6_segment_and_a_short_one_are_two_also_if_more_follow`. An IPv4 sender without IP IDs that cuts a segment to just that size has a loss too many, as in 0.7.0.
+This mends only the commonest MSS. Others need the exact one, for which the compact state has no room. The rule stays, since the old error hit any transfer in both directions, and this one only certain message sizes.
+The expected failure is `a_full_segment_under_a_lowered_mss_and_a_short_one_are_two_also_if_more_follow`.

@@ -1,7 +1,5 @@
 //! The full state of a connection: both directions, and the timing between them.
 
-use std::ops::Range;
-
 use crosstap_packet::{Flags, Marks, Segment, Side, TapId};
 use crosstap_timing::{CaptureTime, ShortMicros, SignedShortMicros};
 
@@ -13,8 +11,6 @@ use crate::segment_kinds::is_ordinary;
 use crate::seq::{MAX_JUMP, MAX_LEAD, SegmentExt, SeqNumber, ShortTime};
 use crate::sequence::{DataOrder, HoleOpener, LONG_HOLD, SegmentContext, StreamFront};
 
-/// A retransmission timer may end such a silence, and no keep-alive timer, which waits for a second or more.
-const RETRY_OF_BYTE: Range<ShortMicros> = ShortMicros::from_millis(150)..ShortMicros::from_millis(900);
 /// Across two taps, a side this long shows that acknowledgements are not stamped before their data.
 const TIMELY_SIDE: SignedShortMicros = SignedShortMicros::from_millis(1);
 
@@ -233,9 +229,7 @@ impl PairMut<'_> {
             peer_has_asked: peer.has(SeenFlags::SACK | SeenFlags::PLAIN_DUPLICATE),
             was_resent: segment.seq_len() > 0 && sender.stream.has_resent(segment),
             is_rest: sender.sends_rest(segment, peer),
-            retries_byte: segment.len == 1
-                && RETRY_OF_BYTE.contains(&silence)
-                && sender.fingerprint.is_of(segment, ts_val),
+            retries_byte: sender.fingerprint.is_retried_byte(segment, ts_val, silence),
             may_be_copy: false,
             peer_proves_series: peer.vantages.as_ref().is_some_and(|own| own.proves_series(tap, sender.tap)),
             peer_has_zero_window: peer.has(SeenFlags::ZERO_WINDOW),

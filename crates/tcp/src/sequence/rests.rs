@@ -11,6 +11,8 @@ use crate::dedup::same_tap::Fingerprint;
 use crate::seq::SegmentExt;
 
 const TIMESTAMP_OPTION_BYTES: u32 = 12;
+/// On Ethernet.
+const IPV6_MSS: u32 = 1_440;
 /// Options come in words, and the usual MTUs differ by words.
 const WORD_BYTES: u32 = 4;
 
@@ -37,7 +39,9 @@ impl HalfConnection {
         };
         // The MSS is rounded up, so a message's short last segment can fit too. A tap further on judges as the first did.
         let may_be_last = segment.end() == self.stream.next || self.stream.has_resent(segment);
+        let was_whole = segment.ip_id == 0 && len + options == IPV6_MSS;
         (!may_be_last || self.stream.counters().rests > 0)
+            && !was_whole
             && segment.len < len
             && (is_rest_of(1) || is_rest_of(count))
     }

@@ -68,6 +68,32 @@ fn a_full_segment_and_a_short_one_are_two() {
 }
 
 #[test]
+fn a_full_ipv6_segment_and_a_short_one_are_two_also_if_more_follow() {
+    assert_message_is_two_losses(1_440);
+}
+
+#[test]
+#[should_panic(expected = "left: Some(1)")]
+fn a_full_segment_under_a_lowered_mss_and_a_short_one_are_two_also_if_more_follow() {
+    assert_message_is_two_losses(1_360);
+}
+
+/// A message of a full segment and 12 bytes is resent after a later one. The headers have no IP IDs.
+fn assert_message_is_two_losses(mss: u16) {
+    let mut opening = opening();
+    opening[..2].iter_mut().for_each(|syn| syn.segment.mss = mss);
+    for (has_timestamps, full) in [(false, u32::from(mss)), (true, u32::from(mss) - 12)] {
+        let both = |ms| [sent(ms, 0, full), sent(ms + 0.1, full, 12)];
+        let (later, end) = ([sent(130.0, full + 12, 500)], [acked(430.0, full + 512)]);
+        for (layout, stack, shown) in laid_out(&[&opening, &both(100.0), &later, &both(400.0), &end]) {
+            if stack.has_timestamps == has_timestamps && shown.iter().all(|own| own.segment.ip_id == 0) {
+                assert_eq!(record(&shown).s2c.lost_after_tap, Some(2), "{layout:?} {stack:?}");
+            }
+        }
+    }
+}
+
+#[test]
 fn a_segment_that_is_resent_together_with_its_successors_was_lost_where_the_hole_opened() {
     let asked = [
         sent(100.0, 0, 111).at(LOST),
@@ -89,6 +115,27 @@ fn a_syn_with_data_that_is_retried_without_is_one_loss() {
 fn a_byte_whose_ack_was_lost_is_resent_and_the_keep_alives_after_it_are_not() {
     let tries = [100.0, 350.0, 1_400.0, 5_000.0].map(|ms| [sent(ms, 0, 1), acked(ms + 30.0, 1)]);
     assert_counts(&[&opening(), tries.as_flattened()], 1, 0);
+}
+
+/// The first byte is lost on the link. The downstream tap's clock may show the second one's D-SACK before its last copy.
+#[test]
+fn a_byte_that_is_resent_needlessly_cancels_no_loss_of_a_link() {
+    let lost = [sent(100.0, 0, 1).at(LOST), sent(350.0, 0, 1), acked(351.0, 1)];
+    let needless = [sent(900.0, 1, 1), acked(901.0, 2), sent(1_150.0, 1, 1)];
+    let reported = acked(1_151.0, 2).sacking(7_001, 7_002, Marks::SACK | Marks::DSACK);
+    let end = [reported, sent(1_700.0, 2, 1), acked(1_701.0, 3)];
+    for (_, stack, shown) in
+        laid_out(&[&opening(), &lost, &needless, &end]).filter(|own| own.0 == Layout::InSeries)
+    {
+        for offset_ms in [0.0, -5.0, 5.0] {
+            let s2c = record(&shifted(&shown, A, offset_ms)).s2c;
+            assert_eq!(
+                [s2c.retransmissions, s2c.spurious_retransmissions, s2c.lost_between_taps],
+                [2, 1, 1].map(Some),
+                "{stack:?} {offset_ms}"
+            );
+        }
+    }
 }
 
 #[test]

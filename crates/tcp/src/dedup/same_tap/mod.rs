@@ -13,6 +13,8 @@ mod filter;
 mod recent;
 mod transmission;
 
+use std::ops::Range;
+
 use crosstap_packet::{Marks, Segment};
 use crosstap_timing::ShortMicros;
 
@@ -56,6 +58,15 @@ impl Fingerprint {
         self.hash
             == Fingerprint::of(&Segment { ts_val: ts_val.map_or(segment.ts_val, |own| own.0), ..*segment })
                 .hash
+    }
+
+    /// Whether a segment of one byte is this packet over again, after a `silence` that is too short for a keep-alive.
+    #[inline]
+    pub fn is_retried_byte(self, segment: &Segment, ts_val: Option<Timestamp>, silence: ShortMicros) -> bool {
+        /// A retransmission timer may end such a silence, and no keep-alive timer, which waits for a second or more.
+        const RETRY_OF_BYTE: Range<ShortMicros> =
+            ShortMicros::from_millis(150)..ShortMicros::from_millis(900);
+        segment.len == 1 && RETRY_OF_BYTE.contains(&silence) && self.is_of(segment, ts_val)
     }
 
     #[inline(always)]

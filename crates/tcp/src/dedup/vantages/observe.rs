@@ -379,7 +379,13 @@ impl HalfConnection {
             retries_byte: match vantage.missed {
                 0 => context.retries_byte,
                 _ => {
-                    context.was_resent && vantage.stream.counters().spurious < self.stream.counters().spurious
+                    let ts_val = (vantage.ts_val.0 != 0).then_some(vantage.ts_val);
+                    vantage.fingerprint.is_retried_byte(
+                        segment,
+                        ts_val,
+                        segment.short_time() - vantage.latest,
+                    ) || (context.was_resent
+                        && vantage.stream.counters().spurious < self.stream.counters().spurious)
                 }
             },
             newest: knows_order.then(|| StreamFront {
