@@ -12,5 +12,15 @@
 
 **Cost.** One comparison for each frame of a file. NFLOG frames take the reader's slower way.
 
-**Still open.** A tester, a model, found that this fix backdates a host's outgoing frames by up to 1.125 s in a capture without batches, and takes its RTTs. 0.7.0 had those right. A first frame does not show whether
-there are batches, so a cure must read ahead. The fix stays, since batches are the default. The expected failure is `an_unbatched_nflog_frame_without_the_kernels_time_has_its_records`.
+## A regression of this fix
+
+**Found by.** A second tester, also a model, before the release. On a client that logged with `queue-threshold 1`, `first_seen` was 1.125 s early in 5 of 5 whole records, and the RTTs were null. 0.7.0 had both right.
+
+**Cause.** Outgoing frames have no kernel timestamp, and were backdated by a batch's wait although there were no batches.
+
+**Fix.** They are backdated by at most four times the longest wait that stamped frames have shown, within 10 ms and 1.125 s. At a capture's start, the reader looks up to 32 buffered records ahead for one.
+The test is `nflog_frames_are_not_backdated_by_a_batch_where_there_are_none`. The cost: a frame that waits much longer than any before it may be sorted behind its answer.
+
+**Still open.** Such frames give no RTT: `unbatched_nflog_frames_are_timed_also_without_the_kernels_timestamp` is the expected failure. Until a stamped frame has been read, they are backdated as before.
+Undoing the mark would bring back wrong RTTs under the kernel's defaults, which is worse than none.
+They are also still early by up to 10 ms: `an_unbatched_nflog_frame_without_the_kernels_time_has_its_records`.

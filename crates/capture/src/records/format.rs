@@ -5,7 +5,7 @@ use crosstap_packet::link_type;
 use super::erf;
 use super::pcap::{self, Dialect, Pcap};
 use super::pcapng::{self, Section};
-use super::record::PacketRecord;
+use super::record::{Other, PacketRecord};
 use super::snoop::{self, Snoop};
 
 pub(super) enum CaptureFormat {
@@ -19,6 +19,19 @@ pub(super) enum CaptureFormat {
 }
 
 impl CaptureFormat {
+    /// The record that `unread` starts with, as it was written.
+    #[inline]
+    pub fn record(&self, unread: &[u8]) -> Result<PacketRecord, Other> {
+        match self {
+            CaptureFormat::Pcap(pcap) => pcap.record(unread),
+            CaptureFormat::PcapNg(section) => section.record(unread),
+            CaptureFormat::PcapDialect(pcap, dialect) => pcap.record_in(*dialect, unread),
+            CaptureFormat::Erf => erf::record(unread),
+            CaptureFormat::Snoop(snoop) => snoop.record(unread),
+            CaptureFormat::Unknown => Err(Other::Header),
+        }
+    }
+
     /// The record that `unread` starts with, if it is plain pcap or pcapng, has its frame's time and reports no drops.
     #[inline(always)]
     pub fn usual_record(&self, unread: &[u8]) -> Option<PacketRecord> {

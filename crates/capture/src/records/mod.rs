@@ -4,6 +4,7 @@ mod buffered;
 mod erf;
 mod format;
 mod interfaces;
+mod nflog;
 mod pcap;
 pub(crate) mod pcapng;
 mod record;
@@ -13,13 +14,13 @@ mod tests;
 
 use std::io::{self, Read};
 
-use crosstap_packet::{link_type, nflog_time};
-use crosstap_timing::{CaptureTime, Micros};
+use crosstap_packet::link_type;
 
 pub(crate) use self::buffered::Buffered;
 use self::format::{CaptureFormat, is_header};
 pub(crate) use self::interfaces::{InterfaceDrops, InterfaceTable, Stated, When};
 pub use self::interfaces::{Listener, Notice};
+use self::nflog::NflogClock;
 use self::pcap::Pcap;
 use self::pcapng::Section;
 use self::record::Other;
@@ -27,10 +28,6 @@ pub(crate) use self::record::{MAX_TIME, PacketRecord};
 use self::snoop::Snoop;
 use crate::CaptureFault;
 use crate::input::StreamBuffer;
-
-/// The kernel holds NFLOG frames back for a second by default, on a timer that may fire an eighth late. libpcap stamps
-/// them only when it gets them.
-const NFLOG_BATCH: Micros = Micros::from_millis(1_125);
 
 pub(crate) struct Records {
     input: StreamBuffer,
@@ -40,8 +37,7 @@ pub(crate) struct Records {
     blocks: u64,
     interfaces: InterfaceTable,
     erf_ports: [Option<u32>; erf::PORTS],
-    /// The time of the latest NFLOG frame.
-    nflog_time: CaptureTime,
+    nflog: NflogClock,
     /// The decompressor has complained.
     is_corrupt: bool,
 }
@@ -70,7 +66,7 @@ impl Records {
             blocks: 0,
             interfaces: InterfaceTable::default(),
             erf_ports: [None; erf::PORTS],
-            nflog_time: CaptureTime::ZERO,
+            nflog: NflogClock::default(),
             is_corrupt: false,
         };
         while records.input.unread().len() < 4 && records.fill()? {}
@@ -159,7 +155,7 @@ impl Records {
     pub fn take(&mut self, record: &PacketRecord) -> &[u8] {
         self.frames += 1;
         if record.link_type == link_type::NFLOG {
-            self.nflog_time = record.time.unwrap_or(self.nflog_time);
+            self.nflog.pass(record.time, &self.format, self.input.unread());
         }
         if record.dropped > 0 {
             self.note_drops(record.interface, record.dropped);
@@ -178,18 +174,9 @@ impl Records {
     #[inline(never)]
     fn front(&self) -> Result<PacketRecord, Other> {
         let unread = self.input.unread();
-        let record = match &self.format {
-            CaptureFormat::Pcap(pcap) => pcap.record(unread),
-            CaptureFormat::PcapNg(section) => section.record(unread),
-            CaptureFormat::PcapDialect(pcap, dialect) => pcap.record_in(*dialect, unread),
-            CaptureFormat::Erf => erf::record(unread),
-            CaptureFormat::Snoop(snoop) => snoop.record(unread),
-            CaptureFormat::Unknown => Err(Other::Header),
-        }?;
+        let record = self.format.record(unread)?;
         if record.link_type == link_type::NFLOG {
-            // One without a time of its own must keep its place among the others. The parser marks it as restamped.
-            let earliest = |read: CaptureTime| self.nflog_time.clamp(read.saturating_sub(NFLOG_BATCH), read);
-            let time = nflog_time(&unread[record.data_at..][..record.data_len]).or(record.time.map(earliest));
+            let time = self.nflog.time_of(&record, &self.format, unread);
             return Ok(PacketRecord { time, ..record });
         }
         if record.link_type != erf::LINK_TYPE {

@@ -144,27 +144,15 @@ fn snoops_running_total_gives_the_drops_before_each_record() {
     assert_eq!(read.drops, [(2, before_record(0, 2)), (4, before_record(0, 3))]);
 }
 
-#[test]
-fn nflog_frames_have_the_kernels_time_or_keep_their_place_as_restamped() {
-    let found = nflog_times(&[None, Some(200_000), None, Some(240_000)].map(|us| (100_000, us)));
-    assert_eq!(found, [(98_875, true), (99_200, false), (99_200, true), (99_240, false)]);
-}
-
-#[test]
-#[should_panic(expected = "left: 98075")]
-fn an_unbatched_nflog_frame_without_the_kernels_time_has_its_records() {
-    assert_eq!(nflog_times(&[(99_200, None), (99_240, Some(240_000))])[0].0, 99_200);
-}
-
-/// Each frame is read at a millisecond, and may have been logged some microseconds after 99 s. Returns its millisecond,
-/// and whether it is restamped.
-fn nflog_times(frames: &[(u32, Option<u128>)]) -> Vec<(u64, bool)> {
+/// Each frame's time in milliseconds, and whether it is restamped, given when it was logged and read.
+fn nflog_times(frames: &[(Option<u128>, u32)]) -> Vec<(u64, bool)> {
     let ip = [0x45, 0, 0, 40, 0, 0, 0, 0, 64, 6, 0, 0, 10, 0, 0, 1, 10, 0, 0, 2];
     let tcp = [0, 9, 0, 80, 0, 0, 0, 1, 0, 0, 0, 0, 0x50, 2, 1, 0, 0, 0, 0, 0];
     let words = |words: &[u32]| Vec::from_iter(words.iter().flat_map(|word| word.to_le_bytes()));
     let mut file = words(&[0xa1b2_c3d4, 4 << 16 | 2, 0, 0, 1_000, link_type::NFLOG.into()]);
-    for (read_ms, logged_us) in frames {
-        let time = logged_us.map(|us: u128| [&[20, 0, 3, 0], &(99 << 64 | us).to_be_bytes()[..]].concat());
+    for &(logged_ms, read_ms) in frames {
+        let stamp = logged_ms.map(|ms| ((ms / 1_000) << 64) | (ms % 1_000 * 1_000));
+        let time = stamp.map(|stamp| [&[20, 0, 3, 0], &stamp.to_be_bytes()[..]].concat());
         let frame = [&[2, 0, 0, 0], &time.unwrap_or_default()[..], &[44, 0, 9, 0], &ip, &tcp].concat();
         file.extend(
             [
@@ -180,4 +168,44 @@ fn nflog_times(frames: &[(u32, Option<u128>)]) -> Vec<(u64, bool)> {
         found.push((segment.time.since_zero().as_millis(), segment.marks.any(Marks::RESTAMPED)));
     }
     found
+}
+
+#[test]
+fn nflog_frames_have_the_kernels_time_or_keep_their_place_as_restamped() {
+    let found = nflog_times(&[None, Some(99_200), None, Some(99_240)].map(|logged| (logged, 100_000)));
+    assert_eq!(found, [(98_875, true), (99_200, false), (99_200, true), (99_240, false)]);
+}
+
+const UNBATCHED: [(Option<u128>, u32); 4] =
+    [(None, 100_000), (Some(100_040), 100_041), (None, 105_000), (Some(104_999), 105_000)];
+
+#[test]
+fn nflog_frames_are_not_backdated_by_a_batch_where_there_are_none() {
+    assert_eq!(
+        Vec::from_iter(nflog_times(&UNBATCHED).iter().map(|own| own.0)),
+        [99_990, 100_040, 104_990, 104_999]
+    );
+}
+
+#[test]
+fn the_prompt_end_of_an_nflog_batch_does_not_reorder_the_next() {
+    let found = nflog_times(&[
+        (Some(99_000), 100_000),
+        (Some(100_000), 100_000),
+        (None, 105_000),
+        (Some(104_040), 105_000),
+    ]);
+    assert!(found.is_sorted(), "{found:?}");
+}
+
+#[test]
+#[should_panic(expected = "gives no RTT")]
+fn unbatched_nflog_frames_are_timed_also_without_the_kernels_timestamp() {
+    assert!(!nflog_times(&UNBATCHED)[2].1, "a restamped frame gives no RTT");
+}
+
+#[test]
+#[should_panic(expected = "left: 99190")]
+fn an_unbatched_nflog_frame_without_the_kernels_time_has_its_records() {
+    assert_eq!(nflog_times(&[(None, 99_200), (Some(99_240), 99_240)])[0].0, 99_200);
 }
