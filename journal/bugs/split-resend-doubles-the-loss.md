@@ -18,5 +18,10 @@ The expected failure is `a_streams_first_rest_is_no_loss_also_if_nothing_follows
 
 **A slip.** A tester, a model, showed that cost with real Linux: IPv6 messages of 1,440 bytes go as 1,428 and 12, and 200 lost packets counted as 100. Now nothing is the rest of a segment that has no IP ID and IPv6's
 full size on Ethernet. The test is `a_full_ipv6_segment_and_a_short_one_are_two_also_if_more_follow`. An IPv4 sender without IP IDs that cuts a segment to just that size has a loss too many, as in 0.7.0.
-This mends only the commonest MSS. Others need the exact one, for which the compact state has no room. The rule stays, since the old error hit any transfer in both directions, and this one only certain message sizes.
-The expected failure is `a_full_segment_under_a_lowered_mss_and_a_short_one_are_two_also_if_more_follow`.
+
+That mended only the commonest MSS, since any two lengths passed whose sum was within the rounded one. So there must also be a sign that the sender has less room. Either the rest carries SACK blocks, or both parts exactly fill an Ethernet frame and the first alone does not.
+The tests are `a_full_segment_under_a_lowered_mss_and_a_short_one_are_two_also_if_more_follow` and `a_full_segment_and_a_short_one_are_two_also_under_a_lower_mss_and_before_more_data`. The cost: under any other MSS, a rest without SACK blocks counts as a loss, as in 0.7.0.
+
+**Still open.** Under an MSS of 1,404 to 1,456, a tail that would exactly fill the frame still passes for a rest. The cure is again the sender's longest segment.
+The expected failure is `a_full_segment_and_a_short_one_are_two_also_if_together_they_would_fill_an_ethernet_frame`.
+By reading, so does a tail with SACK blocks under a lowered MSS, if its first transmission had them too.

@@ -15,6 +15,8 @@ const TIMESTAMP_OPTION_BYTES: u32 = 12;
 const IPV6_MSS: u32 = 1_440;
 /// Options come in words, and the usual MTUs differ by words.
 const WORD_BYTES: u32 = 4;
+/// The MSS on Ethernet, over IPv4 and IPv6.
+const ETHERNET_MSS: [u32; 2] = [1_460, 1_440];
 
 impl HalfConnection {
     /// Whether a segment is the rest of a packet whose start has been retransmitted.
@@ -32,12 +34,21 @@ impl HalfConnection {
         let full = announced.unwrap_or(u32::MAX).min(MAX_UNMERGED_BYTES) - options;
         let run = (segment.len < full).then(|| self.stream.loss.resent_up_to(segment.seq())).flatten();
         let Some((count, len)) = run else { return false };
+        // The MSS is rounded up, so the first part may be a full segment itself. SACK blocks or exact sizes must deny that.
+        // A short snap length may hide the timestamps.
+        let fills_frame = |bytes: u32| {
+            [options, TIMESTAMP_OPTION_BYTES].iter().any(|options| ETHERNET_MSS.contains(&(bytes + options)))
+        };
+        let has_less_room = |whole: u32| {
+            segment.marks.any(Marks::SACK | Marks::DSACK) || (fills_frame(whole) && !fills_frame(len))
+        };
         let is_rest_of = |parts: u32| {
             segment.len.is_multiple_of(parts)
                 && (full.saturating_sub(Mss::UNIT.into())..=full).contains(&(len + segment.len / parts))
                 && is_trimmed(len, segment.len / parts)
+                && has_less_room(len + segment.len / parts)
         };
-        // The MSS is rounded up, so a message's short last segment can fit too. A tap further on judges as the first did.
+        // A message's short last segment can still fit. A tap further on judges as the first did.
         let may_be_last = segment.end() == self.stream.next || self.stream.has_resent(segment);
         let was_whole = segment.ip_id == 0 && len + options == IPV6_MSS;
         (!may_be_last || self.stream.counters().rests > 0)

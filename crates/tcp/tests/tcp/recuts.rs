@@ -73,7 +73,6 @@ fn a_full_ipv6_segment_and_a_short_one_are_two_also_if_more_follow() {
 }
 
 #[test]
-#[should_panic(expected = "left: Some(1)")]
 fn a_full_segment_under_a_lowered_mss_and_a_short_one_are_two_also_if_more_follow() {
     assert_message_is_two_losses(1_360);
 }
@@ -91,6 +90,32 @@ fn assert_message_is_two_losses(mss: u16) {
             }
         }
     }
+}
+
+/// A message's two segments are lost and resent as they were, after a later message has arrived.
+#[track_caller]
+fn assert_two_losses(full: u32, tail: u32) {
+    let both = |ms| [sent(ms, 0, full), sent(ms + 0.1, full, tail)];
+    let end = full + tail;
+    let asked = [sent(110.0, end, 500), acked(140.0, 0).sacking(7_000 + end, 7_500 + end, Marks::SACK)];
+    assert_counts(
+        &[&opening(), &both(100.0).map(|own| own.at(LOST)), &asked, &both(170.0), &[acked(200.0, end + 500)]],
+        2,
+        2,
+    );
+}
+
+#[test]
+fn a_full_segment_and_a_short_one_are_two_also_under_a_lower_mss_and_before_more_data() {
+    for (full, tail) in [(1_428, 12), (1_428, 4), (1_428, 20), (1_400, 12), (1_440, 4)] {
+        assert_two_losses(full, tail);
+    }
+}
+
+#[test]
+#[should_panic(expected = "left: [2, 0, 0, 1]")]
+fn a_full_segment_and_a_short_one_are_two_also_if_together_they_would_fill_an_ethernet_frame() {
+    assert_two_losses(1_452, 8);
 }
 
 #[test]
