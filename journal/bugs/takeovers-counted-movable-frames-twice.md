@@ -53,7 +53,9 @@ ERSPAN III keeps its 0.5 s on both sides, since a successor cannot know what del
 
 **Not built.** A third socket that the kernel serves after both rings would bound each frame's other time. It would capture every frame once more.
 
-**Left.** By the table, the script's run can still meet a gap by chance. The order of the two stamps holds only if the successor's capture was opened later, and on the same interface.
+**Result.** Three runs of the unchanged script were exact, with over 900,000 segments each, and no record was partial.
+
+**Left.** By the table, about one such run in ten will still meet a gap. The order of the two stamps holds only if the successor's capture was opened later, and on the same interface.
 
 **Tests.** `a_frame_that_its_capture_has_stamped_can_cross_only_a_line_just_after_it`, and `the_newer_of_two_captures_never_gives_a_frame_the_later_time` on the real kernel.
 `an_upgrade_is_a_gap_if_the_predecessor_stamped_a_frame_much_later` is expected to fail.
