@@ -166,6 +166,15 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [Retention](retention.md) | Age by counted minutes, and marks that tell expired from missing. |
 | [Shipping](shipping.md) | The cursor, exactly once in ClickHouse, Kafka's client, and pseudonyms. |
 
+### Evidence in place of defaults
+
+| Entry | Decided |
+|---|---|
+| [What is safe](what-is-safe.md) | One predicate judges the cluster as a step would leave it. |
+| [Sources vouch](sources-vouch.md) | Only a source's own readable frames vouch for its time. |
+| [One answer for a connection](one-answer-for-a-connection.md) | Counts are the same in every layout and across any silence, or null, or marked. |
+| [Kafka's client](kafka-client.md) | librdkafka, which takes a throttled write for a success. |
+
 ### Testing the whole
 
 | Entry | Decided |
@@ -207,6 +216,8 @@ These mechanisms are gone too, though entries that still hold speak of them:
 | Entry | Holds |
 |---|---|
 | [Every known bug](known-bugs.md) | A file for each bug, and what is only suspected |
+| [The testers of 0.8.0](testers-of-0.8.0.md) | What they found and checked, their leads, and the runs after the fixes |
+| [Deletions](deletions.md), [what counts as delivered](what-counts-as-delivered.md), [admitted limits](admitted-limits.md) | Every place that deletes or calls something delivered; which limits are bugs |
 | [The last check of 0.7.0](check-after-low-shards.md), and those at [2a164900](check-after-spare-copies.md) and [cf5fbd9d](last-check-of-0.7.0.md) | The promises, the fault test, the simulator and a soak, after the last fix |
 | The check of the promises, on [takeovers and pauses](promise-check-of-takeovers-and-pauses.md), [turns and commits in flight](promise-check-of-turns-and-commits.md), [0.7.0](promise-check-of-0.7.0.md), [0.6.0](promise-check-of-0.6.0.md), [0.5.0](promise-check-of-0.5.0.md), [0.4.0](promise-check-of-0.4.0.md) and [before](promise-check.md) | Each promise, held against real processes from the outside |
 | [Upgrades](upgrade-check.md), [load](load-on-one-machine.md) | Killing and upgrading the released versions; killing a node in a burst |

@@ -2,6 +2,26 @@
 
 Each file in [bugs/](known-bugs.md) has its own cost. This is the sum.
 
+## From 0.7.0 to 0.8.0
+
+`crosstap bench` with its defaults, three times each and in turn, on an idle virtual AMD EPYC of 32 cores, whose processors waited at most 1.1 s in all for their host. The medians' ratio is 0.965.
+A few small fixes came after e187e565.
+
+| | de92340c | e187e565 |
+|---|--:|--:|
+| M packets per CPU-second | 5.07, 5.41, 5.07 | 4.85, 4.92, 4.90 |
+| nodes' ns a packet | 115, 110, 121 | 128, 127, 127 |
+| agents' ns a packet | 82, 74, 77 | 78, 76, 77 |
+| commit bytes a packet | 1.44 | 1.51 |
+| resident bytes per connection | 426, 413, 420 | 425, 445, 430 |
+| partial records | 0 | 0 |
+
+- An agent's default rings take 640 MiB, not 256. Mirrors in VXLAN, Geneve or GRE are parsed on one core. Live capture and shipping to Kafka were not timed again.
+- A long report lists every summary's name. A tester's day with full load's number of files took 0.22 s, against 0.013 s. Long rankings of servers read every minute on a busy network.
+- An upgrade can be a gap where two agents may time a frame differently. A tunnel that ends for good stays dark until the operator says so.
+- With one voter, nothing is published while the other node is dead with the last commit unseen. No search of open connections works while most voters are down.
+- The wire has changed, and the Raft log, connection state and summaries have version 5.
+
 ## From 0.5.0 to 0.6.0
 
 `crosstap bench` with its defaults, three times each and in turn, on an idle virtual AMD EPYC of 32 cores. No difference in speed shows.

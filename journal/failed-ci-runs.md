@@ -26,3 +26,11 @@ Four of the cluster's tests failed at 90b0ac18, on 32 cores at a load average of
 The last test also failed at b417d51a in another way: the dark tap behind the dead link had no gap. That was [seen once before](restored-checks.md). The test's own links [had stalled](bugs/t1-links-test.md#once-more-in-070).
 
 890fdcf3 failed its lints, every time: a new dependency was missing from `fuzz/Cargo.lock`.
+
+## 0.8.0
+
+| Commit | What failed | Cause and fix |
+|---|---|---|
+| e6f2cedb, 63f385c7 | `check-docs.py` | The known issues lacked new expected failures. They were added |
+| a6a3a572 | `the_compact_record_and_fit_equal_those_of_the_full_state`, every time | The handshake's short cut did not note a copy's second. It does now |
+| e187e565 | `loss_a_dead_link_and_delay_show_within_30_s_…` | [Probably a pause in the test's traffic](bugs/t1-links-test.md#once-more-in-080) |

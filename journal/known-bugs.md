@@ -4,14 +4,12 @@ The manual lists [those that are open](../README.md#known-issues). This page has
 
 ## Seen once, or suspected
 
-No test shows these.
+No test shows these. [The testers of 0.8.0](testers-of-0.8.0.md#leads) left more.
 
 | | |
 |---|---|
 | A hang that catches only a request of the upkeep may restart no upkeep. Reasoned, not seen | [dead mounts](bugs/writes-to-a-dead-mount.md) |
 | Other nodes' questions may use up the threads of a node whose mount is dead, in about two hours. Reasoned, not seen | [dead mounts](bugs/writes-to-a-dead-mount.md) |
-| `status` counted too few late records in three of four runs that killed an agent on overloaded links | [check](check-after-low-shards.md#faults-while-shards-are-deferred) |
-| In one overloaded run, reports were 4 packets short of the records. Not traced | [promises](promise-check-of-0.7.0.md) |
 | A node on a lossy link made 27 records 1 s late in one run of 13. Some runs with many random faults had late records. Neither was traced | [testers](testers.md) |
 | One `bench --packets 10` on an overloaded machine gave no result. Its log was lost, and four more passed | [profile](flat-profile.md) |
 | `records` once exited with 1 after four runs of `analyze` had raced for one S3 prefix. The message was lost, and it did not recur | [sink](second-look-sink-and-inputs.md) |
@@ -271,3 +269,97 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [`feed_gap_ms` was far too small after a buffer overflowed](bugs/feed-gap-too-small.md)
 - [After `abandon`, records named healthy recorded taps as missing](bugs/abandoned-shard-blames-a-recording.md)
 - [A sink that the cluster had left vouched for an old disk](bugs/a-left-sink-vouches-for-an-old-disk.md)
+
+### Found in 0.7.0, or in its fixes
+
+- [An agent went by its own `max-skew`](bugs/a-taps-own-max-skew.md)
+- [Agents obeyed a retired node](bugs/agents-obeyed-a-retired-node.md)
+- [Answers passed for whole while files waited in the outbox](bugs/answers-while-files-wait.md)
+- [Tables of autonomous systems were misread](bugs/as-tables-as-saved.md)
+- [One link that led nowhere failed its folder's listing, and so stopped all shipping](bugs/broken-link-failed-a-listing.md)
+- [A restarted agent threw its busy mark away](bugs/busy-mark-is-outranked.md)
+- [`check-upgrade` said safe for a new agent that could never take over](bugs/check-upgrade-trusted-any-successor.md)
+- [A ClickHouse user's profile cut searches short, doubled rows or forbade searching](bugs/clickhouse-profile-cuts-or-doubles.md)
+- [Readers did not miss a commit whose files were all gone](bugs/commit-with-no-file-left.md)
+- [A comparison lost a flood's figures, and rows by hour shortened a gap](bugs/compared-prefixes-and-hour-rows.md)
+- [The console took any number of guesses, and fell back on the administrator's key](bugs/console-guesses-and-admin-key.md)
+- [Copying the old sink after a move could skip a folder](bugs/copy-of-a-sink-skipped-a-folder.md)
+- [A node that was cut off gave a revoked key its open connections](bugs/cut-off-node-answers-a-revoked-key.md)
+- [One changed bit in a tap's credentials split connections](bugs/damaged-hash-key.md)
+- [A flipped bit in `nodes/NAME.keep` could shorten that node's period](bugs/damaged-note-of-periods.md)
+- [One flipped bit in `revoked.pem` kept a node down](bugs/damaged-revocations-keep-a-node-down.md)
+- [A sound link was called dead while its far tap was dark](bugs/dead-link-behind-a-dark-tap.md)
+- [The slowest servers vanished from a long report](bugs/digests-drop-servers.md)
+- [Digests hid files that were copied in, or published after `reset-time`](bugs/digests-hid-new-files.md)
+- [After a wait, a connection's pieces can add up to too much](bugs/early-counts-that-are-taken-back.md)
+- [A change of leader resolved and repeated alerts](bugs/election-resolves-alerts.md)
+- [`move-sink` took an emptied bucket for another cluster's](bugs/emptied-bucket-refused.md)
+- [`records --established` listed the later pieces of failed handshakes](bugs/established-lists-later-retries.md)
+- [A failover still made `analyze` shift a sound clock](bugs/failover-shifts-a-sound-clock.md)
+- [A Fast Open SYN that was lost between two taps counted as two losses](bugs/fast-open-syn-lost-twice.md)
+- [`CrosstapSynFlood` fired because the share that succeeds was unknown](bugs/flood-alert-on-an-unknown-share.md)
+- [After `reset-time`, reports called live taps missing, and `/metrics` stayed in the future](bugs/future-gaps-after-a-reset.md)
+- [The host's connections made the port pass for busy](bugs/hosts-connections-make-the-port-busy.md)
+- [The tap's own host ended or hid a dark mirror's gap](bugs/hosts-frames-hide-darkness.md)
+- [Seen from the server alone, a connection that waited after its handshake counted twice](bugs/idle-after-handshake-one-way.md)
+- [A power cut soon after `init` emptied its files](bugs/init-not-synced.md)
+- [An interface that returned under its old index left the agent deaf](bugs/interface-back-under-its-index.md)
+- [A joined search of a table of pseudonyms found no customer](bugs/joined-search-of-pseudonyms.md)
+- [The new Kafka client lacked gzip, and trusted fewer authorities](bugs/kafka-client-regressions.md)
+- [Under a Kafka quota every throttled batch was sent again, and three set-ups did not work](bugs/kafka-client-repeats-and-stalls.md)
+- [`status` counted too few late records after an agent was killed on a narrow link](bugs/late-count-of-a-killed-agents-backlog.md)
+- [A handshake that succeeded in a later piece kept its packets among the failed ones](bugs/late-handshake-stays-failed.md)
+- [A leader that alone lost its sink hid drops and stopped the traffic metrics](bugs/leader-without-its-sink.md)
+- [One cut link cost two sites' packets, and a cool-down blamed sound taps](bugs/link-between-two-sites.md)
+- [What a link lost of connections that pause was booked after the taps](bugs/link-loss-of-pausing-connections.md)
+- [A switched link took the opposite direction's segments](bugs/link-takes-the-opposite-traffic.md)
+- [A node kept its old prefix list for good](bugs/lists-never-read-again.md)
+- [A dead link's loss was booked on the sound link that took over](bugs/loss-on-the-link-that-takes-over.md)
+- [Merged datagrams hid a named tunnel's TCP](bugs/merged-datagrams-hide-tcp.md)
+- [A resend that covered a hole and later bytes moved the loss behind the taps](bugs/merged-resend-moves-the-loss.md)
+- [`move-sink` accepted a running cluster's sink, and retention deleted that cluster's records](bugs/move-into-another-clusters-sink.md)
+- [A new agent waited for tunnels that were only traffic](bugs/new-agent-awaits-tunnels-in-vain.md)
+- [A reload, a move or a retirement ended a dead mirror's gap](bugs/new-agent-forgets-a-busy-mirror.md)
+- [Every RTT from an NFLOG capture was wrong](bugs/nflog-times-are-the-batchs.md)
+- [Nodes went on in an older copy of the sink, or took the real one for such a copy](bugs/older-copy-of-the-sink.md)
+- [Readers called a commit missing that had been removed by age, or was in the old sink](bugs/oldest-commit-called-missing.md)
+- [`ship --once` exited with 0 without having delivered](bugs/once-exits-0-undelivered.md)
+- [A dead mount, a broken link or a few bad objects held up all shipping](bugs/one-bad-file-stops-shipping.md)
+- [One of a tap's two ERSPAN mirrors failed, and the gap was 2 s](bugs/one-of-two-mirrors.md)
+- [The only voter's old disk lost acknowledged commits](bugs/only-voters-last-commits.md)
+- [Miscounts of ordinary TCP](bugs/ordinary-tcp.md)
+- [Overlapping spools counted twice](bugs/overlapping-spools-counted-twice.md)
+- [A pause of a live agent put its frames out of order](bugs/pause-within-a-poll.md)
+- [`--explain` and the console understated the payload](bugs/payload-short-by-loss-before-the-tap.md)
+- [A sound pipe of two interfaces was nearly all gap](bugs/pipe-of-two-interfaces.md)
+- [The time in which a pipe's tool was down was no gap](bugs/pipes-tool-restarts.md)
+- [The console ranked customers without logging it](bugs/ranking-missing-from-the-log.md)
+- [Subscribers' real addresses were shipped in spite of pseudonyms](bugs/real-addresses-among-pseudonyms.md)
+- [Receipts vouched for rows that the target no longer had](bugs/receipts-outlive-their-rows.md)
+- [A shipper whose registration had vanished or was damaged lost files to retention](bugs/registration-vanishes-or-is-damaged.md)
+- [After IPv6 path MTU discovery, the resent flight was taken for copies](bugs/resends-after-mtu-discovery-taken-for-copies.md)
+- [A resent single byte whose ACK had passed the tap was taken for a keep-alive](bugs/resent-byte-taken-for-a-keep-alive.md)
+- [`restart safe` beside a disk that failed every read](bugs/restart-safe-with-an-unreadable-disk.md)
+- [After `reset-time`, retention deleted every new record](bugs/retention-after-a-reset.md)
+- [Retention deleted an operator's files by the ends of their names](bugs/retention-deleted-foreign-files.md)
+- [Retention deleted unshipped files in a move, and when a shipper registered during a sweep](bugs/retention-missed-a-shipper.md)
+- [The rings held under half of the promised frames unless those were plain TCP](bugs/rings-hold-half.md)
+- [Restarts, retirements and upgrades were called safe when they were not](bugs/safe-steps-that-were-not.md)
+- [A search of ClickHouse cannot tell that files were never shipped](bugs/search-of-a-table-that-lacks-files.md)
+- [A second cut soon after a first made records late](bugs/second-cut-makes-records-late.md)
+- [A sink that was unmounted for a moment gave short answers with status 0](bugs/short-answers-from-an-unmounted-sink.md)
+- [A blackout of 6 to 9 s was a dead spell only at some times](bugs/short-blackouts.md)
+- [A lost segment that was resent in two parts counted as two losses](bugs/split-resend-doubles-the-loss.md)
+- [A power cut could take whole spool files](bugs/spool-names-were-not-synced.md)
+- [Spools were wrong while a successor waited](bugs/spools-beside-a-successor.md)
+- [A tap that stalled briefly as nodes came back lost its backlog](bugs/stall-as-nodes-wake.md)
+- [A takeover ended the old agent with an error if the tap's file lacked the leader](bugs/successor-called-only-its-files-nodes.md)
+- [A takeover counted frames twice that the two agents had timed differently](bugs/takeovers-counted-movable-frames-twice.md)
+- [`retire-tap` was accepted while some shards trailed by over a minute](bugs/tap-retired-while-some-shards-trail.md)
+- [After `add-tap` or `reset-time`, finished taps were neither waited for nor missing](bugs/taps-forgotten-between-runs.md)
+- [The shipper misread a table's TTL, and called records delivered that it never sent](bugs/ttl-rule-taken-for-retention.md)
+- [A node that died in a write left records that never expired](bugs/unfinished-files-never-expired.md)
+- [The shared environment outranked a unit's own, and the package's user has no fixed number](bugs/units-and-the-packages-user.md)
+- [The loss report said 0% where the records said unknown](bugs/unknown-retransmissions-counted-as-zero.md)
+- [Unreadable frames passed for a working mirror](bugs/unreadable-frames-are-no-gap.md)
+- [A ring slot that the kernel left unwritten counted an old packet again](bugs/unwritten-ring-slot.md)

@@ -8,6 +8,7 @@
 
 **Fix.** A wrong password is logged, and answered after 1 s. The first fix judged each source's attempts in turn, right ones too, so that a guesser could not learn from silence. A tester, also a model, showed that
 15 guesses a second then shut out 17 of 30 users behind the same proxy. The console cannot tell them apart there, so it can either slow a guesser who hangs up or never lock a user out. It does the second.
+Another tester showed that held guesses then pushed users' searches out of the 64 connections, so they are ended first: `more_guesses_than_there_are_connections_end_no_users_request`.
 `crosstap console` now needs `console.pem`.
 The console inside `up` and `demo` can still use `admin.pem`: it is on loopback behind a token, in a process that administers the cluster.
 

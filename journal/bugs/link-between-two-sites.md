@@ -8,6 +8,7 @@ And a node that lost its taps just after another's restart kept its shards for 1
 **Cause.** Three rules hold fencing back for fear of overloading the rest: owners stay if most are cut off, many fail one at a time, and none does in a cool-down. None asked how busy the nodes were.
 
 **Fix.** If the nodes that have heard every tap for a minute would be at most half busy with all shards, by their reported workers and links, none of the three holds for a node that misses a tap.
+A tester, also a model, then showed that a cut of 3.5 s evicted 53,218 connections on nodes of 80 MiB. So the tables must fit as well: `no_node_is_given_all_shards_unless_their_tables_fit`.
 
 **Limit.** Above that load it is as before. A third site that would be 50 to 100% busy could carry the load, but could not also work off the takeover's backlog quickly. That was not tried.
 

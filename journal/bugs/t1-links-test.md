@@ -44,3 +44,9 @@ The transfers were `ambiguous` then, which is what a packet that reaches the sec
 
 The links' thread now has the highest priority, as a real link waits for no processor. The checks are the same. Three runs then passed at a load average of 360, with priority for the nodes too.
 Eight copies at once, without any priority at a load average of 500, had all failed.
+
+## Once more, in 0.8.0
+
+At e187e565, at a low priority beside other work, the tap behind the dead link again had no gap. The faults had begun about 5 s after the hosts were started, and the links' thread had not stalled.
+The likely cause, which was not reproduced, is a pause of the hosts' threads or their late start, of which the test knew nothing. The faults now also wait for 5 s of that link's own unbroken traffic. The checks are the same.
+That a mirror which fails just after a pause gets no gap is a known issue, with its own test.

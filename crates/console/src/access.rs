@@ -4,12 +4,14 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use aws_lc_rs::constant_time::verify_slices_are_equal;
+use axum::Extension;
 use axum::extract::{ConnectInfo, Request, State};
 use axum::http::header::{self, HeaderMap, HeaderValue};
 use axum::http::{StatusCode, uri::Authority};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
+use crosstap_host::http::Expendable;
 
 use crate::guesses::Guesses;
 
@@ -37,6 +39,7 @@ impl Secret {
 pub async fn guard(
     State(access): State<Arc<(Secret, Guesses)>>,
     ConnectInfo(peer): ConnectInfo<SocketAddr>,
+    Extension(expendable): Extension<Expendable>,
     request: Request,
     next: Next,
 ) -> Response {
@@ -57,7 +60,9 @@ pub async fn guard(
         Secret::Password(password) if !carries(headers, password) => {
             // A browser first asks without a password, which is no guess.
             if headers.contains_key(header::AUTHORIZATION) {
+                expendable.set(true);
                 guesses.hold(peer.ip()).await;
+                expendable.set(false);
             }
             let challenge = [(header::WWW_AUTHENTICATE, r#"Basic realm="crosstap", charset="UTF-8""#)];
             (StatusCode::UNAUTHORIZED, challenge, "The console needs its password.").into_response()

@@ -2,6 +2,9 @@
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use axum::Router;
@@ -22,7 +25,17 @@ const HEAD_BYTES: usize = 64 << 10;
 /// How long a request's head may take to arrive, which is also how long a connection may be idle.
 const HEAD_TIME: Duration = Duration::from_secs(10);
 
-/// Serves until the future is dropped. Each request has its peer's address as a [`ConnectInfo`].
+/// Lets a handler say that its connection is the first to end when there are too many.
+#[derive(Clone, Default)]
+pub struct Expendable(Arc<AtomicBool>);
+
+impl Expendable {
+    pub fn set(&self, is_expendable: bool) {
+        self.0.store(is_expendable, Relaxed);
+    }
+}
+
+/// Serves until the future is dropped. Each request has an [`Expendable`], and its peer's address as a [`ConnectInfo`].
 pub async fn serve(listener: TcpListener, router: Router) -> Infallible {
     serve_with(listener, router, HEAD_TIME).await
 }
@@ -30,20 +43,24 @@ pub async fn serve(listener: TcpListener, router: Router) -> Infallible {
 async fn serve_with(mut listener: TcpListener, router: Router, head_time: Duration) -> Infallible {
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(head_time).max_buf_size(HEAD_BYTES);
-    let (mut tasks, mut oldest_first) = (JoinSet::new(), VecDeque::<AbortHandle>::new());
+    let (mut tasks, mut oldest_first) = (JoinSet::new(), VecDeque::<(AbortHandle, Expendable)>::new());
     loop {
         let (stream, peer) = Listener::accept(&mut listener).await;
         let routes = TowerToHyperService::new(router.clone());
+        let expendable = Expendable::default();
+        let own = expendable.clone();
         let answer = service_fn(move |mut request: Request<Incoming>| {
             request.extensions_mut().insert(ConnectInfo(peer));
+            request.extensions_mut().insert(own.clone());
             routes.call(request)
         });
         let connection = http.serve_connection(TokioIo::new(stream), answer);
-        oldest_first.push_back(tasks.spawn(connection));
+        oldest_first.push_back((tasks.spawn(connection), expendable));
         while tasks.try_join_next().is_some() {}
-        oldest_first.retain(|task| !task.is_finished());
+        oldest_first.retain(|(task, _)| !task.is_finished());
         if oldest_first.len() > CONNECTIONS {
-            oldest_first.pop_front().inspect(|oldest| oldest.abort());
+            let first = oldest_first.iter().position(|(_, expendable)| expendable.0.load(Relaxed));
+            oldest_first.remove(first.unwrap_or(0)).inspect(|(task, _)| task.abort());
             // Its descriptor is free only once the task has ended.
             tasks.join_next().await;
         }

@@ -17,6 +17,7 @@ use crate::world::World;
 /// How much of what a tap has sent may not be committed yet, and so be needed from it again.
 pub const UNCOMMITTED: Micros = Micros::from_secs(4);
 
+#[derive(Clone)]
 pub struct Gap {
     pub tap: usize,
     pub span: Range<CaptureTime>,
@@ -25,10 +26,26 @@ pub struct Gap {
 }
 
 impl World<'_> {
+    /// A live feed that joins after all traffic and all other feeds have ended begins a new run. The others are missing
+    /// from it, each from its own end.
+    fn note_new_run(&mut self, joiner: usize, before: &[Tap]) {
+        let fed = before.iter().enumerate().filter(|&(tap, old)| tap != joiner && old.feed.is_some());
+        let gaps = fed.map(|(tap, old)| {
+            Some(Gap { tap, span: old.until?.max(self.workload.end)..NEVER, give_up_from: Some(self.now) })
+        });
+        if self.scenario.live
+            && self.capture_time(self.now) > self.workload.end
+            && let Some(gaps) = gaps.collect::<Option<Vec<_>>>()
+        {
+            self.missing_from_new_runs.extend(gaps);
+        }
+    }
+
     pub fn note_give_ups(&mut self, before: &[Tap]) {
-        for (tap, (old, new)) in before.iter().zip(self.raft.cluster.taps.iter()).enumerate() {
+        for (tap, (old, new)) in before.iter().zip(self.raft.cluster.taps.clone().iter()).enumerate() {
             if new.incarnation > old.incarnation {
                 self.registered[tap] = self.now;
+                self.note_new_run(tap, before);
             }
             if new.given_up > old.given_up {
                 self.give_ups.push(GiveUp {
@@ -104,18 +121,7 @@ pub fn possible_gaps(world: &World) -> Vec<Gap> {
         span: CaptureTime::ZERO..NEVER,
         give_up_from: Some(SteadyTime::ZERO),
     }));
-    // A live feed that joins after all the traffic begins a new run, from which the taps that have finished are missing.
-    let last_join = world
-        .registered
-        .iter()
-        .copied()
-        .max()
-        .filter(|&at| scenario.live && world.capture_time(at) > world.workload.end);
-    gaps.extend((0..scenario.taps).filter(|_| last_join.is_some()).map(|tap| Gap {
-        tap,
-        span: world.workload.end..NEVER,
-        give_up_from: last_join,
-    }));
+    gaps.extend(world.missing_from_new_runs.iter().cloned());
     let too_long = silences.iter().filter(|silence| silence.too_long.is_some());
     gaps.extend(too_long.map(|silence| around(silence.tap, silence.span.clone(), silence.too_long)));
     gaps.extend(world.agents.iter().flat_map(|agent| {

@@ -70,6 +70,7 @@ pub struct World<'a> {
     pub give_ups: Vec<GiveUp>,
     /// By tap, when its latest feed was registered.
     pub registered: Vec<SteadyTime>,
+    pub missing_from_new_runs: Vec<crate::gaps::Gap>,
     /// Each file, with the time at which it first arrived. The operator copies them along as soon as the sink is moved.
     pub sink: BTreeMap<String, (Bytes, SteadyTime)>,
     pub sink_down_until: SteadyTime,
@@ -143,6 +144,7 @@ impl<'a> World<'a> {
             orders: Vec::new(),
             changes: Vec::new(),
             give_ups: Vec::new(),
+            missing_from_new_runs: Vec::new(),
             registered: vec![SteadyTime::ZERO; scenario.taps],
             sink: BTreeMap::new(),
             sink_down_until: SteadyTime::ZERO,

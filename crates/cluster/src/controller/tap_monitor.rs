@@ -147,8 +147,9 @@ impl TapMonitor {
                 .filter(|(_, lag)| lag.give_up > CaptureTime::ZERO && (is_unheard || !lag.hung_up));
             // A dying process resets the links on which it has a message unread. One that it closed vouches for those.
             let is_vouched = votes.clone().any(|(_, lag)| lag.hung_up);
-            let seconds =
-                lags.iter().filter(|(_, lag)| is_vouched && lag.hung_up && lag.give_up == CaptureTime::ZERO);
+            let seconds = lags.iter().filter(|(_, lag)| {
+                (lag.is_unsure || is_vouched && lag.hung_up) && lag.give_up == CaptureTime::ZERO
+            });
             let backers = votes.clone().chain(seconds);
             let has_owners_vote = backers.clone().any(|(node, _)| owns_shards(node));
             let has_votes = (is_most(backers.count()) && (has_owners_vote || !has_owners))
@@ -161,21 +162,27 @@ impl TapMonitor {
     }
 }
 
-/// Whether the chosen nodes have shown that they could carry every owner's load, and a takeover's backlog beside it.
+/// Whether the chosen nodes have shown that they could carry every owner's tables and load, and a takeover's backlog beside it.
 fn can_carry_all(
     cluster: &ClusterState,
     reports: &BTreeMap<NodeId, &Report>,
     is_chosen: impl Fn(NodeId) -> bool,
 ) -> bool {
     let may_own = |member: &Member| member.up && member.admitted && member.membership == Membership::Active;
-    let heirs =
-        reports.keys().filter(|&&node| is_chosen(node) && may_own(cluster.member(node))).count() as u64;
+    let chosen = reports.iter().filter(|&(&node, _)| is_chosen(node) && may_own(cluster.member(node)));
+    let (heirs, usable_bytes) =
+        chosen.fold((0, 0), |(count, bytes), (_, report)| (count + 1, bytes + report.usable_bytes));
     let measured = reports.values().filter_map(|report| Some((report.shards as u64, report.usage?)));
     let (shards, percent) =
         measured.filter(|&(shards, _)| shards > 0).fold((0, 0), |(all, percent), (shards, usage)| {
             (all + shards, percent + usage.workers_percent.max(usage.link_percent))
         });
-    shards * heirs > 0 && percent * u64::from(cluster.layout.shards) <= shards * heirs * HEIRS_PERCENT
+    // Tables get a little over half of a node's usable memory.
+    let table_bytes: u64 = reports.values().map(|report| report.load.table_bytes).sum();
+    let shard_count = u64::from(cluster.layout.shards);
+    shards * heirs > 0
+        && 2 * table_bytes * shard_count <= shards * usable_bytes
+        && percent * shard_count <= shards * heirs * HEIRS_PERCENT
 }
 
 #[cfg(test)]
@@ -183,10 +190,36 @@ mod tests {
     use super::*;
     use crosstap_timing::SECOND;
 
-    const SILENT: LagReport =
-        LagReport { tap: 0, silent: Micros::from_secs(20), hung_up: false, give_up: CaptureTime::ZERO };
+    const SILENT: LagReport = LagReport {
+        tap: 0,
+        silent: Micros::from_secs(20),
+        hung_up: false,
+        is_unsure: false,
+        give_up: CaptureTime::ZERO,
+    };
     const OVERDUE: LagReport = LagReport { give_up: CaptureTime::from_secs(50), ..SILENT };
     const HUNG_UP: LagReport = LagReport { hung_up: true, ..OVERDUE };
+
+    #[test]
+    fn a_node_that_was_away_backs_one_that_has_watched_the_tap_throughout() {
+        let unsure = Some(LagReport { is_unsure: true, ..SILENT });
+        let is_given_up =
+            |first| review(&mut TapMonitor::default(), 60, [(0, first), (0, unsure), (0, Some(SILENT))]).0;
+        assert!(is_given_up(Some(OVERDUE)) && !is_given_up(unsure));
+    }
+
+    #[test]
+    fn no_node_is_given_all_shards_unless_their_tables_fit() {
+        let cluster = crate::copies::rule::tests::cluster("ab");
+        let fits = |table_bytes| {
+            let usage = Some(crosstap_protocol::messages::Usage { workers_percent: 1, link_percent: 1 });
+            let mut owner = Report { shards: cluster.layout.shards.into(), usage, ..Report::default() };
+            owner.load.table_bytes = table_bytes;
+            let heir = Report { usable_bytes: 100, ..Report::default() };
+            can_carry_all(&cluster, &NodeId::all().zip([&heir, &owner]).collect(), |node| node.0 == 0)
+        };
+        assert!(fits(50) && !fits(60));
+    }
 
     /// Whether the tap is given up on, and who is cut off. Three nodes report, each with its epoch; 0 is current.
     fn review(

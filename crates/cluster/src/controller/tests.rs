@@ -337,7 +337,13 @@ fn a_silent_tap_excuses_a_shard_that_stands_still_unless_only_its_node_misses_ta
         let outcome = play(5, |now, node, cluster, report| {
             let until_s = if node.0 == 0 { 10 } else { 30 };
             commit(cluster, node, CaptureTime::from_secs((now / (2 * SECOND) * 2).min(until_s)));
-            let silent = LagReport { tap: 0, silent: SECOND, hung_up: false, give_up: CaptureTime::ZERO };
+            let silent = LagReport {
+                tap: 0,
+                silent: SECOND,
+                hung_up: false,
+                is_unsure: false,
+                give_up: CaptureTime::ZERO,
+            };
             report.lags.extend(misses(node.0, now / SECOND).then_some(silent));
             true
         });
@@ -392,7 +398,7 @@ fn a_leader_that_was_cut_off_does_not_take_that_for_stuttering_links_when_it_lea
     let outcome = play(3, |now, node, _, report| {
         let is_cut = (5 * SECOND..10 * SECOND).contains(&now);
         let silent = now.saturating_sub(if is_cut { 5 * SECOND } else { 20 * SECOND });
-        let lag = LagReport { tap: 0, silent, hung_up: false, give_up: CaptureTime::ZERO };
+        let lag = LagReport { tap: 0, silent, hung_up: false, is_unsure: false, give_up: CaptureTime::ZERO };
         report.lags.extend((node.0 == 0 && silent > Micros::ZERO).then_some(lag));
         report
             .lags
@@ -415,6 +421,7 @@ fn a_node_that_misses_a_tap_is_fenced_as_soon_after_a_link_has_stuttered() {
             tap: 0,
             silent,
             hung_up: false,
+            is_unsure: false,
             give_up: CaptureTime::ZERO,
         }));
         true
@@ -457,7 +464,13 @@ fn only_nodes_that_are_admitted_get_shards_however_few_owners_are_left() {
 
 #[test]
 fn a_node_that_does_not_hear_a_tap_that_is_given_up_gets_no_first_shard() {
-    let lag = LagReport { tap: 0, silent: 60 * SECOND, hung_up: false, give_up: CaptureTime::from_secs(60) };
+    let lag = LagReport {
+        tap: 0,
+        silent: 60 * SECOND,
+        hung_up: false,
+        is_unsure: false,
+        give_up: CaptureTime::from_secs(60),
+    };
     let report = Report { lags: vec![lag], ..Report::default() };
     assert!(!voters_get_shards(&report, 5, false), "nodes that have never heard the tap get shards");
     assert!(voters_get_shards(&report, 5, true), "one dead tap keeps a restarted node idle");

@@ -97,3 +97,27 @@ async fn wrong_passwords_are_answered_slowly_and_lock_nobody_out() {
     assert!(guesses.iter().all(|(status, waited)| *status == 401 && waited.as_secs() >= 1));
     assert!(status == 200 && guesses.iter().any(|guess| waited < guess.1), "the user waited for the guesses");
 }
+
+#[tokio::test]
+async fn more_guesses_than_there_are_connections_end_no_users_request() {
+    use tokio::io::{AsyncReadExt, AsyncWriteExt};
+    let server = Server::start(Some("correct horse battery"), None).await;
+    let begin = async |password: &str, end: &str| {
+        let mut stream = tokio::net::TcpStream::connect(server.address_and_root().0).await.unwrap();
+        let secret = BASE64_STANDARD.encode(format!(":{password}"));
+        stream
+            .write_all(format!("GET / HTTP/1.0\r\nAuthorization: Basic {secret}\r\n{end}").as_bytes())
+            .await
+            .unwrap();
+        stream
+    };
+    let (mut user, mut guesses) = (begin("correct horse battery", "").await, Vec::new());
+    for _ in 0..80 {
+        guesses.push(begin("guess", "\r\n").await);
+        assert_eq!(server.get("/", "Accept: */*").await.0, 401);
+    }
+    let mut answer = String::new();
+    _ = user.write_all(b"\r\n").await;
+    _ = user.read_to_string(&mut answer).await;
+    assert!(answer.contains(" 200 "), "the user was cut off");
+}

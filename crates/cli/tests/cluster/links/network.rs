@@ -93,7 +93,7 @@ pub type Delays = BTreeMap<&'static str, Vec<RangeInclusive<Micros>>>;
 pub struct Switches {
     pub faults: AtomicBool,
     pub stop: AtomicBool,
-    /// When the links' thread was last held up for `STALL`, by the wall clock.
+    /// When the links' thread, or the traffic of the link that is to die, was last held up for `STALL`, by the wall clock.
     pub stalled_us: AtomicU64,
 }
 
@@ -180,10 +180,12 @@ impl Network {
         let (mut truths, mut delays) = (Truths::new(), Delays::new());
         let mut links = vec![(0, VecDeque::new()); self.routes.len()];
         let (mut began, mut round) = (None, Instant::now());
+        // When the link that is to die last had a packet. Its hosts can be held up too.
+        let mut lit = round - 2 * STALL;
         // What is on a link at the end still arrives, or a sound link would have lost it.
         let take = |wire| if switches.stop.load(Relaxed) { None } else { receive(wire) };
         while !switches.stop.load(Relaxed) || links.iter().any(|(_, queue)| !queue.is_empty()) {
-            if std::mem::replace(&mut round, Instant::now()).elapsed() > STALL {
+            if std::mem::replace(&mut round, Instant::now()).min(lit).elapsed() > STALL {
                 switches.stalled_us.store(capture_now().as_micros(), Relaxed);
             }
             began = began.or(switches.faults.load(Relaxed).then(Instant::now));
@@ -202,6 +204,9 @@ impl Network {
                 let index = usize::from(packet[SOURCE_AT + 2]);
                 let (route, (segments, queue)) = (&self.routes[index], &mut links[index]);
                 let (fault, has_data) = (fault_of(route), packet.len() > HEADER_BYTES);
+                if route.fault == Fault::Dead {
+                    lit = Instant::now();
+                }
                 let entered = send_timed(&self.core, &packet);
                 *segments += u64::from(has_data);
                 let backup = ("backup", &self.backup);

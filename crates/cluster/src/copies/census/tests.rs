@@ -197,8 +197,13 @@ fn the_last_node_but_one_is_not_drained_until_the_others_are_retired() {
 
 #[test]
 fn restarts_and_retirements_need_the_same_of_the_nodes_that_stay() {
-    const SILENT: LagReport =
-        LagReport { tap: 0, silent: crosstap_timing::MINUTE, hung_up: false, give_up: CaptureTime::ZERO };
+    const SILENT: LagReport = LagReport {
+        tap: 0,
+        silent: crosstap_timing::MINUTE,
+        hung_up: false,
+        is_unsure: false,
+        give_up: CaptureTime::ZERO,
+    };
     type Fault = fn(&mut Case, usize);
     let faults: [(Fault, &str); 7] = [
         (|case, node| case.inventory(node).disk = DiskState::Refusing, "is full"),

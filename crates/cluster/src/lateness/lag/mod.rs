@@ -560,7 +560,13 @@ impl LagTracker {
         let silence = self.silence(id, now);
         let silent = if tap.feed.is_some() && silence > SILENT { silence } else { Micros::ZERO };
         let is_settled = self.is_settled(now);
-        let mut report = LagReport { tap: id as TapId, silent, hung_up: false, give_up: CaptureTime::ZERO };
+        let mut report = LagReport {
+            tap: id as TapId,
+            silent,
+            hung_up: false,
+            is_unsure: false,
+            give_up: CaptureTime::ZERO,
+        };
         // Recorded traffic can wait, so it is never given up on.
         if let Some(present) = self.present.filter(|_| tap.feed.is_none_or(|feed| feed.live)) {
             let (lag, present_time) = (&mut self.taps[id], present.advanced_to(now));
@@ -581,6 +587,7 @@ impl LagTracker {
                 // When a partition heals, a leader may be found before the taps have their links again.
                 is_settled && behind > self.max_lag + unwatched
             };
+            report.is_unsure = is_far_behind && is_settled && !is_overdue;
             report.hung_up = lag.hung_up && is_away && !is_overdue;
             if is_overdue || report.hung_up && lag.closed_by_agent {
                 report.give_up = present_time;

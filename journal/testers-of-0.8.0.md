@@ -1,0 +1,49 @@
+# The testers of 0.8.0
+
+All were models that wrote none of the code. Each find has a file among [the bugs](known-bugs.md#found-in-070-or-in-its-fixes), or a paragraph in that of the fix which caused it.
+Steal time was 1 to 42%, so few deadlines were judged.
+
+## On 0.7.0
+
+| Part | Finds | The worst |
+|---|--:|---|
+| Recorded histories, commits and disks | 5 | A leader without its sink hid drops. `restart safe` beside a hung disk |
+| Backup, restore, upgrade, certificates and admin commands | 7 | A retired node took 93,018 acknowledged packets. One bit of a hash key made 16% of the records wrong |
+| Reports, and the analysis of real Linux TCP | 13 | One-way connections that wait after their handshake counted twice. Unknown loss read as 0% |
+
+The histories checked 38 of an outside list's 141 promises, and 23 in part. Nothing was evicted or paused in them, so memory pressure and overload were not checked.
+Over 130 power cuts that dropped or tore unsynced writes, on 1 to 7 nodes, lost and doubled no acknowledged packet.
+Without AVX2, under qemu, agents, `records` and `report` gave the same results. `node` and `analyze` were not tested so, since qemu refuses their call about huge pages.
+
+## On the fixes
+
+| Fixes | Finds | Caused by a fix | The worst |
+|---|--:|--:|---|
+| Safety, runs, revocations and the console | 6 | 5 | A flipped bit let a revoked key in |
+| The sink, retention and shipping | 5 | 4 | An older copy was still accepted in a race |
+| Agents and capture | 9 | 8 | One stray SYN ended the watch for darkness |
+| Clocks, deadlines and Kafka | 5 | 5 | Some wrong clocks were no longer corrected |
+| The analysis and links | 6 | 6 | One lost SYN-ACK nulled the RTT |
+
+What is left of these is among the known issues or [the costs](cost-of-the-fixes.md). The fixes of these finds were rerun with the testers' scripts, but no further tester has attacked them.
+One tester read all unsafe code in `capture`, and found it sound.
+
+Checks that they found weaker, and that are not restored yet:
+- The shipper's tests no longer bound a Kafka request's size, and the test of late and rewritten files in any folder has no full successor.
+- `a_mirror_stays_dark_through_restarts_…` no longer proves that the agent's own file is enough.
+- `tools/verify` takes its expectation of late handshakes from the product's own function, and still allows an excess for `ambiguous` pieces.
+
+## Leads
+
+None was shown twice.
+
+- After `abandon`, two successful handshakes of the minute before were booked as failed. After founding anew, reports lacked 5 to 8% of the packets, and `report gaps` had no row.
+- A leader with a shorter period of retention may sweep by outdated `nodes/*.keep`. SeaweedFS lists emptied folders for 20 s, in which `ship` refuses to start.
+- A retired key may still send revocations and clocks. `revoke` counts the file's voters. `add-tap --site` brings back retired taps.
+- A takeover just as the second of two nodes returns left packets that neither agent called counted. Nothing was lost.
+- A hung spool disk blocks an agent's supervisor, and a hung write of revocations the taking up of certificates.
+- One tunnel frame to a second address ends the watch of each VXLAN sender. A router's own interfaces in a pipe are not watched one by one.
+- A reader does not notice if `connections/` or `summaries/` alone is unmounted. A search of pseudonyms without the key is not refused.
+- Lone SYN-ACKs now stay dormant: 1.5 M of them at 128 MiB marked 371 unrelated records `after_eviction`.
+- With a mirror that drops, zero-window stalls gave an `rtt_max_us` of 340 ms for 40. Seen only from the server, a connection that is reset without data is `half_open`.
+- Fencing all nodes that miss a tap ignores an heir's lower capacity, and its disk.
