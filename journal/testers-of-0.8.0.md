@@ -25,12 +25,14 @@ Without AVX2, under qemu, agents, `records` and `report` gave the same results. 
 | Clocks, deadlines and Kafka | 5 | 5 | Some wrong clocks were no longer corrected |
 | The analysis and links | 6 | 6 | One lost SYN-ACK nulled the RTT |
 
-What is left of these is among the known issues or [the costs](cost-of-the-fixes.md). The fixes of these finds were rerun with the testers' scripts, but no further tester has attacked them.
+What is left of these is among the known issues or [the costs](cost-of-the-fixes.md). The fixes of these finds were rerun with the testers' scripts, and one more model read them, but no tester has attacked them.
 One tester read all unsafe code in `capture`, and found it sound.
 
 Checks that they found weaker, and that are not restored yet:
 - The shipper's tests no longer bound a Kafka request's size, and the test of late and rewritten files in any folder has no full successor.
 - `a_mirror_stays_dark_through_restarts_…` no longer proves that the agent's own file is enough.
+- The simulator excuses the give-up of a finished tap from the moment that a new run begins, and not only after `max-lag`.
+- The slack for frames that two agents stamp differently [fell from 1 ms to 5 µs](bugs/takeovers-counted-movable-frames-twice.md#the-fix-made-an-upgrade-a-gap), and that case became an expected failure.
 - `tools/verify` takes its expectation of late handshakes from the product's own function, and still allows an excess for `ambiguous` pieces.
 
 ## Leads

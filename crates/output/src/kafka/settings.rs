@@ -26,9 +26,14 @@ pub fn of_any_client(topic: &Topic) -> anyhow::Result<ClientConfig> {
         .set("socket.keepalive.enable", "true")
         .set("security.protocol", protocol);
     if topic.has_tls {
-        let authorities = rustls_native_certs::load_native_certs().certs;
+        let found = rustls_native_certs::load_native_certs();
+        anyhow::ensure!(
+            !found.certs.is_empty(),
+            "no certificate authority could be read: {:?}",
+            found.errors
+        );
         let authorities =
-            Vec::from_iter(authorities.iter().map(|der| pem::Pem::new("CERTIFICATE", der.to_vec())));
+            Vec::from_iter(found.certs.iter().map(|der| pem::Pem::new("CERTIFICATE", der.to_vec())));
         settings.set("ssl.ca.pem", pem::encode_many(&authorities));
         if let Ok(path) = env::var("KAFKA_CLIENT_PEM") {
             settings.set("ssl.key.location", &path).set("ssl.certificate.location", &path);
