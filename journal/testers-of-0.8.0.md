@@ -35,6 +35,19 @@ Checks that they found weaker, and that are not restored yet:
 - The slack for frames that two agents stamp differently [fell from 1 ms to 5 µs](bugs/takeovers-counted-movable-frames-twice.md#the-fix-made-an-upgrade-a-gap), and that case became an expected failure.
 - `tools/verify` takes its expectation of late handshakes from the product's own function, and still allows an excess for `ambiguous` pieces.
 
+## Runs after the fixes
+
+All ran beside other work.
+
+| Check | Build | Result |
+|---|---|---|
+| The outside scripts of 0.7.0's bugs | 63f385c7, lightly optimised | 84 of 92 pass. Six show known issues: two of slow nodes, two of memory and two of early records. Two have a mock broker that lacks Fetch, and pass once it has |
+| The outside scripts of earlier bugs | 8aff3c7e or just before, likewise | 80 of 81. The other ran out of time, and passes with a release build of f0ae896e |
+| The outside cases | f0ae896e | 274 of 274 |
+| The accuracy gate against 0.7.0, seed 7101 | f0ae896e | Passes, with its limits unchanged |
+| 500 seeds each from 16,000, 1,200,000, 2,200,000 and 4,200,000 | f0ae896e | One fails: 2200367 is `LateForASite`, as with 0.7.0 |
+| `scripts/upgrades.py` from 0.6.0 and 0.7.0 | f0ae896e | Every acknowledged packet is in one record. One of four runs failed, because 0.7.0 itself had marked 362 records `unwatched`. The script now gives it `--complete`, and both runs from 0.7.0 pass |
+
 ## Leads
 
 None was shown twice.

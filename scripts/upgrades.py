@@ -101,7 +101,9 @@ class Cluster:
         wait_until("the old cluster is ready", lambda: self.status().get("ready"))
         if self.is_live:
             self.profile += f",start={int(time.time()) + 5}"
-        agents = self.start_agents()
+        # Since 0.7.0, the records near a capture's start are partial without it.
+        knows_complete = b"--complete" in subprocess.check_output([self.crosstap, "tap", "--help"])
+        agents = self.start_agents(*(["--complete"] if knows_complete else []))
         wait_until("a quarter of the traffic is committed", lambda: self.total("packets") > PACKETS // 4)
 
         away = self.sink.rename(self.folder / "away")
