@@ -343,6 +343,7 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [After `reset-time`, retention deleted every new record](bugs/retention-after-a-reset.md)
 - [Retention deleted an operator's files by the ends of their names](bugs/retention-deleted-foreign-files.md)
 - [Retention deleted unshipped files in a move, and when a shipper registered during a sweep](bugs/retention-missed-a-shipper.md)
+- [The rings dropped frames although they had room](bugs/rings-dropped-frames-with-room.md)
 - [The rings held under half of the promised frames unless those were plain TCP](bugs/rings-hold-half.md)
 - [Restarts, retirements and upgrades were called safe when they were not](bugs/safe-steps-that-were-not.md)
 - [A search of ClickHouse cannot tell that files were never shipped](bugs/search-of-a-table-that-lacks-files.md)
@@ -350,8 +351,10 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [A sink that was unmounted for a moment gave short answers with status 0](bugs/short-answers-from-an-unmounted-sink.md)
 - [A blackout of 6 to 9 s was a dead spell only at some times](bugs/short-blackouts.md)
 - [A lost segment that was resent in two parts counted as two losses](bugs/split-resend-doubles-the-loss.md)
+- [A read-only or hung spool disk held up takeovers and stops](bugs/spool-disk-holds-up-the-agent.md)
 - [A power cut could take whole spool files](bugs/spool-names-were-not-synced.md)
 - [Spools were wrong while a successor waited](bugs/spools-beside-a-successor.md)
+- [A `lost` spool held packets that an agent with another directory delivered](bugs/spools-in-two-directories.md)
 - [A tap that stalled briefly as nodes came back lost its backlog](bugs/stall-as-nodes-wake.md)
 - [A takeover ended the old agent with an error if the tap's file lacked the leader](bugs/successor-called-only-its-files-nodes.md)
 - [A takeover counted frames twice that the two agents had timed differently](bugs/takeovers-counted-movable-frames-twice.md)
@@ -363,3 +366,4 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [The loss report said 0% where the records said unknown](bugs/unknown-retransmissions-counted-as-zero.md)
 - [Unreadable frames passed for a working mirror](bugs/unreadable-frames-are-no-gap.md)
 - [A ring slot that the kernel left unwritten counted an old packet again](bugs/unwritten-ring-slot.md)
+- [An upgrade could lose a packet on a veth, unmarked](bugs/upgrade-lost-a-packet-on-a-veth.md)

@@ -10,7 +10,7 @@ And a waiting successor with a full buffer discarded packets without spooling th
 **Fix.** Every live agent holds a shared lock on a file in its spool directory, and looks for another holder before each write. What it drops from a time in which another may have run is `doubtful`.
 A successor spools what it discards, unless another agent surely ran then, or the nodes say that the predecessor has delivered it.
 
-**Left.** Agents with different spool directories do not see each other. Agents up to 0.7.0 take no lock, so a successor takes nodes of another release that answer for proof of a predecessor.
+**Left.** Agents with different spool directories [did not see each other](spools-in-two-directories.md). Agents up to 0.7.0 take no lock, so a successor takes nodes of another release that answer for proof of a predecessor.
 
 **Test.** `what_an_agent_drops_while_its_successor_waits_is_doubtful`, `a_successor_that_waits_alone_spools_what_it_has_no_room_for`, and that of `company.rs`.
 

@@ -58,4 +58,4 @@ ERSPAN III keeps its 0.5 s on both sides, since a successor cannot know what del
 **Left.** By the table, about one such run in ten will still meet a gap. The order of the two stamps holds only if the successor's capture was opened later, and on the same interface.
 
 **Tests.** `a_frame_that_its_capture_has_stamped_can_cross_only_a_line_just_after_it`, and `the_newer_of_two_captures_never_gives_a_frame_the_later_time` on the real kernel.
-`an_upgrade_is_a_gap_if_the_predecessor_stamped_a_frame_much_later` is expected to fail.
+The slack of 5 µs has [since been replaced](upgrade-lost-a-packet-on-a-veth.md).

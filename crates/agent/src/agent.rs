@@ -10,24 +10,24 @@ use anyhow::{Context, anyhow, ensure};
 use crosstap_config::{Config, Identity};
 use crosstap_host::clock::wall_time;
 use crosstap_net::{Client, Service, Tls};
-use crosstap_protocol::messages::{Hello, NodeAddress, SpoolState, TapCounters};
-use crosstap_protocol::tap_buffer::{Capacity, LeftSources, MAX_SLICE_BYTES, TapBuffer};
+use crosstap_protocol::messages::{Hello, NodeAddress, TapCounters};
+use crosstap_protocol::tap_buffer::{Capacity, MAX_SLICE_BYTES, TapBuffer};
 use crosstap_slice::{Sharding, StepRoom};
 use crosstap_timing::Micros;
 use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
-use crate::busy_mark::BusyMark;
-use crate::company::{Company, Presence};
+use crate::company::Presence;
 use crate::history::{History, HistoryEvent};
 use crate::hold_note::{HoldFile, HoldNote};
 use crate::link::NodeLink;
-use crate::shared::{PendingWrites, SharedTap, SharedTapState};
+use crate::scribe::Scribe;
+use crate::shared::{SharedTap, SharedTapState};
 use crate::source::{Slicing, Source};
-use crate::spool::{self, Spool, SpoolKind, SpoolPlace};
+use crate::spool;
 
-/// How often the supervisor looks at the request to stop and at the spool's state. All else wakes it.
-const ROUND: Duration = crosstap_timing::HEARTBEAT.to_duration();
+/// How often the supervisor looks at the request to stop, and the scribe at the spool. All else wakes them.
+pub(crate) const ROUND: Duration = crosstap_timing::HEARTBEAT.to_duration();
 /// How long a live tap that has stopped waits for its acks. A failover fits in it.
 const FINAL_ACK_WAIT: Duration = crosstap_timing::FINAL_ACK_WAIT.to_duration();
 /// How long a recorded tap tries to reach its first node. A live one never gives up.
@@ -106,13 +106,14 @@ impl Agent {
             ensure!(hello.live, "--take-over needs a live source; a recording resumes without it");
             buffer.hold(crosstap_host::clock::id().host);
         }
-        let presence =
-            (hello.live && options.spool_bytes > 0).then(|| Presence::announce(&options.spool_dir, name));
+        let presence = (hello.live && options.spool_bytes > 0)
+            .then(|| Presence::announce(&options.spool_dir, name, credentials.hash_key()));
         let hold_file = (buffer.is_holding() && options.spool_bytes > 0)
             .then(|| {
                 HoldFile::create(&options.spool_dir, HoldNote::of(name, hello, &buffer, &BTreeSet::new()))
             })
-            .transpose()?;
+            .transpose()?
+            .flatten();
         let history = options.history.as_ref().map(|path| History::open(path, name, hello)).transpose()?;
         let shared = Arc::new(SharedTap::new(name, hello, buffer, history, slicing.max_skew));
         Ok(Agent {
@@ -130,7 +131,8 @@ impl Agent {
     /// since the cluster would keep the process's other taps waiting for it. If `warns` is set, it logs lost nodes.
     pub fn run(self, runtime: &Handle, stop: &AtomicBool, warns: bool) -> TapResult {
         let Agent { shared, source, slicing, client, options, presence, hold_file } = self;
-        let mut supervisor = Supervisor::new(&shared, &options, source.is_resumable(), presence, hold_file);
+        let (mut scribe, is_resumable) =
+            (Scribe::new(&shared, &options, presence, hold_file), source.is_resumable());
         let source_shared = Arc::clone(&shared);
         // This thread is never joined: it may be blocked on a pipe.
         std::thread::spawn(move || {
@@ -139,73 +141,49 @@ impl Agent {
             source_shared.changed.notify_all();
         });
 
-        let (mut links, mut calls) = (JoinSet::new(), BTreeMap::new());
-        let result = supervisor.supervise(stop, warns, |buffer| {
-            for node in 0..buffer.nodes().len() {
-                if buffer.is_called(node) {
-                    calls.entry(node).or_insert_with(|| {
-                        let session = NodeLink::new(Arc::clone(&shared), node, warns);
-                        links.spawn_on(client.clone().run(session), runtime)
-                    });
-                } else if let Some(call) = calls.remove(&node) {
-                    call.abort();
+        let (mut supervisor, is_over) =
+            (Supervisor { shared: &shared, before_takeover: options.take_over }, AtomicBool::new(false));
+        let result = std::thread::scope(|scope| {
+            scope.spawn(|| scribe.run(&is_over));
+            let (mut links, mut calls) = (JoinSet::new(), BTreeMap::new());
+            let review_links = |buffer: &TapBuffer| {
+                for node in 0..buffer.nodes().len() {
+                    if buffer.is_called(node) {
+                        calls.entry(node).or_insert_with(|| {
+                            let session = NodeLink::new(Arc::clone(&shared), node, warns);
+                            links.spawn_on(client.clone().run(session), runtime)
+                        });
+                    } else if let Some(call) = calls.remove(&node) {
+                        call.abort();
+                    }
                 }
+            };
+            let result = supervisor.supervise(stop, warns, review_links);
+            if result.is_err() && !shared.hello.live {
+                stop.store(true, Ordering::Relaxed);
             }
+            // A tap that has succeeded has its last counters, and stays until the nodes have them too.
+            if result.is_ok() && shared.state.lock().buffer.replaced_from().is_none() {
+                shared.leave();
+            }
+            runtime.block_on(links.shutdown());
+            let mut state = shared.state.lock();
+            state.closing = true;
+            is_over.store(true, Ordering::Relaxed);
+            shared.changed.notify_all();
+            result
         });
-        if result.is_err() && !shared.hello.live {
-            stop.store(true, Ordering::Relaxed);
-        }
-        // A tap that has succeeded has its last counters, and stays until the nodes have them too.
-        if result.is_ok() && shared.state.lock().buffer.replaced_from().is_none() {
-            shared.leave();
-        }
-        runtime.block_on(links.shutdown());
-        supervisor.finish(result)
+        supervisor.finish(result, scribe, is_resumable)
     }
 }
 
-/// Writes a tap's spools and history while it runs, and makes its [`TapResult`].
+/// Decides when a tap takes over and when it ends, and makes its [`TapResult`]. It touches no disk before that end.
 struct Supervisor<'a> {
     shared: &'a SharedTap,
-    spool: Spool,
-    /// Only a live tap with a spool has one.
-    presence: Option<Presence>,
-    company: Company,
-    /// Only a live tap with a spool has one.
-    busy_mark: Option<BusyMark>,
-    /// Only a successor with a spool has one, while it holds.
-    hold_file: Option<HoldFile>,
     before_takeover: Option<fn()>,
-    /// Whether a new agent could send the slices again that have no ack, so that they need no spool.
-    is_resumable: bool,
 }
 
-impl<'a> Supervisor<'a> {
-    fn new(
-        shared: &'a SharedTap,
-        options: &Options,
-        is_resumable: bool,
-        presence: Option<Presence>,
-        hold_file: Option<HoldFile>,
-    ) -> Supervisor<'a> {
-        let spool = Spool::new(&options.spool_dir, &shared.name, shared.hello.step, options.spool_bytes);
-        let has_mark = shared.hello.live && options.spool_bytes > 0;
-        let busy_mark = has_mark.then(|| BusyMark::open(&options.spool_dir, &shared.name));
-        if let Some(mark) = &busy_mark {
-            shared.state.lock().buffer.expected.recall(mark.stored.clone());
-        }
-        Supervisor {
-            shared,
-            spool,
-            presence,
-            company: Company::default(),
-            busy_mark,
-            hold_file,
-            before_takeover: options.take_over,
-            is_resumable,
-        }
-    }
-
+impl Supervisor<'_> {
     /// Returns once the tap is over. In every round it lets `review_links` start and end links.
     fn supervise(
         &mut self,
@@ -234,56 +212,23 @@ impl<'a> Supervisor<'a> {
                     "stopping: it waits up to {FINAL_ACK_WAIT:?} for answers, and spools the rest"
                 );
             }
-            if state.spool_queue.is_empty() {
-                shared.changed.wait_for(&mut state, ROUND);
-            }
-            let pending_writes = state.take_pending_writes();
+            shared.changed.wait_for(&mut state, ROUND);
+            let is_time = !state.closing && state.buffer.may_take_over(crosstap_host::clock::steady());
             drop(state);
-            let spool = self.write(pending_writes);
-            shared.state.lock().buffer.spool = spool;
-            self.review_hold();
-            if let Some(mark) = self.busy_mark.as_mut().filter(|mark| mark.is_due()) {
-                let left = sources_to_leave(&shared.state.lock().buffer);
-                left.into_iter().for_each(|left| mark.write(left));
+            if let Some(before_takeover) = self.before_takeover.take_if(|_| is_time) {
+                tracing::info!(tap = shared.name, "taking the tap over");
+                before_takeover();
+                shared.state.lock().buffer.take_over();
+                shared.pushed.send_replace(());
+                shared.changed.notify_all();
             }
         }
     }
 
-    /// Keeps a successor's note up to date, and takes the tap over when it is time.
-    fn review_hold(&mut self) {
-        let Some(before_takeover) = self.before_takeover else { return };
-        let (shared, state) = (self.shared, self.shared.state.lock());
-        let note = HoldNote::of(&shared.name, shared.hello, &state.buffer, &state.answering_nodes);
-        let is_time = !state.closing && state.buffer.may_take_over(crosstap_host::clock::steady());
-        drop(state);
-        if is_time {
-            tracing::info!(tap = shared.name, "taking the tap over");
-            before_takeover();
-            shared.state.lock().buffer.take_over();
-            shared.pushed.send_replace(());
-            (self.before_takeover, self.hold_file) = (None, None);
-        } else if let Some(file) = &mut self.hold_file {
-            file.update(note);
-        }
-    }
-
-    fn write(&mut self, pending_writes: PendingWrites) -> SpoolState {
-        if let Some(history) = &self.shared.history {
-            history.append(pending_writes.acks);
-        }
-        if let Some(presence) = &self.presence {
-            self.company.handle_look(wall_time().as_capture(), presence.has_company());
-        }
-        let review = |(place, slice)| Some((self.company.review(place, self.shared.hello.step)?, slice));
-        self.spool.keep(pending_writes.lost.into_iter().filter_map(review).collect());
-        self.spool.review(pending_writes.overflow)
-    }
-
-    fn finish(mut self, result: anyhow::Result<()>) -> TapResult {
+    /// If the tap `is_resumable`, a new agent could send the slices again that have no ack, so they need no spool.
+    fn finish(self, result: anyhow::Result<()>, mut scribe: Scribe, is_resumable: bool) -> TapResult {
         let shared = self.shared;
         let mut state = shared.state.lock();
-        state.closing = true;
-        shared.changed.notify_all();
         if shared.hello.live {
             shared.changed.wait_while_for(&mut state, |state| state.source_end.is_none(), FINAL_ACK_WAIT);
         }
@@ -294,19 +239,8 @@ impl<'a> Supervisor<'a> {
         if state.buffer.replaced_from().is_some() {
             tracing::info!(tap = shared.name, "a successor has taken the tap over");
         }
-        self.write(state.take_pending_writes());
-        while !state.spool_queue.is_empty() {
-            self.write(state.take_pending_writes());
-        }
-        if let Some((mark, left)) = self.busy_mark.as_mut().zip(sources_to_leave(&state.buffer)) {
-            mark.write(left);
-        }
-        let spooled_lost = self.spool.packets;
-        if !self.is_resumable {
-            let unacked = state.buffer.unacked().cloned();
-            let place = |step_start| SpoolPlace { step_start, kind: SpoolKind::Unanswered };
-            self.spool.keep(unacked.map(|(step_start, slice)| (place(step_start), slice)).collect());
-        }
+        let spooled_lost = scribe.finish(&mut state);
+        let spooled_unacked = if is_resumable { 0 } else { scribe.keep_unanswered(&state.buffer) };
         let counters = state.buffer.counters().clone();
         let mut result = result.and(state.source_end.take().unwrap_or(Ok(())));
         if let Some(history) = &shared.history {
@@ -332,16 +266,11 @@ impl<'a> Supervisor<'a> {
             name: shared.name.clone(),
             counters,
             spooled_lost,
-            spooled_unacked: self.spool.packets - spooled_lost,
+            spooled_unacked,
             generator_cpu: state.generator_cpu,
             failure: result.err(),
         }
     }
-}
-
-/// `None` while the busy mark is the tap's other agent's to write.
-fn sources_to_leave(buffer: &TapBuffer) -> Option<LeftSources> {
-    buffer.expected.for_next_agent().filter(|_| !buffer.is_holding() && buffer.replaced_from().is_none())
 }
 
 /// Decides when a tap is over, and whether it succeeded.

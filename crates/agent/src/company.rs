@@ -1,23 +1,34 @@
 //! When another agent of the tap has run beside this one. That one may deliver what this one drops.
 //!
-//! It matters most while the nodes are down, so the agents find each other through their spool directory.
+//! It matters most while the nodes are down, so the agents find each other through their spool directory, and
+//! through their host.
 
 use std::fs::File;
+use std::io::ErrorKind;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixDatagram};
 use std::path::Path;
 
 use crosstap_protocol::spans::Spans;
 use crosstap_timing::{CaptureTime, Micros};
 use rustix::fs::{FlockOperation, fcntl_lock};
 use rustix::process::{FlockType, fcntl_getlk};
+use siphasher::sip::SipHasher13;
 
 use crate::spool::{SpoolKind, SpoolPlace};
 
-/// The empty file `.TAP.running`, on which every live agent of the tap holds a shared lock.
-pub struct Presence(Option<File>);
+/// So many agents of one tap can announce themselves on a host.
+const SEATS: usize = 8;
+
+pub struct Presence {
+    /// The empty file `.TAP.running`, on which every live agent of the tap holds a shared lock.
+    file: Option<File>,
+    seat: Option<Seat>,
+}
 
 impl Presence {
     /// Trouble is logged, and never stops the tap.
-    pub fn announce(spool_dir: &Path, tap: &str) -> Presence {
+    pub fn announce(spool_dir: &Path, tap: &str, hash_key: [u8; 16]) -> Presence {
         let path = spool_dir.join(format!(".{tap}.running"));
         let lock = || {
             let file = File::options().read(true).append(true).create(true).open(&path)?;
@@ -25,18 +36,41 @@ impl Presence {
             std::io::Result::Ok(file)
         };
         let warn = |error: &std::io::Error| {
-            tracing::warn!(
-                tap,
-                "{}: {error}; two agents of this tap cannot notice each other",
-                path.display()
-            );
+            tracing::warn!(tap, "{}: {error}; what this agent drops will be called doubtful", path.display());
         };
-        Presence(lock().inspect_err(warn).ok())
+        Presence { file: lock().inspect_err(warn).ok(), seat: Seat::take(tap, hash_key) }
     }
 
-    /// Whether another process holds the lock too. `None` if that cannot be told.
+    /// Whether another agent of the tap runs. `None` if that cannot be told. Any user of the host could take a seat, so
+    /// only the lock proves one.
     pub fn has_company(&self) -> Option<bool> {
-        fcntl_getlk(self.0.as_ref()?, &FlockType::WriteLock.into()).ok().map(|lock| lock.is_some())
+        let is_locked = fcntl_getlk(self.file.as_ref()?, &FlockType::WriteLock.into()).ok()?.is_some();
+        (is_locked || self.seat.as_ref()?.are_others_free()).then_some(is_locked)
+    }
+}
+
+/// One of the tap's names among the host's abstract sockets, which need no disk and end with their process.
+struct Seat {
+    _socket: UnixDatagram,
+    others: Vec<SocketAddr>,
+}
+
+impl Seat {
+    fn take(tap: &str, hash_key: [u8; 16]) -> Option<Seat> {
+        let tap = SipHasher13::new_with_key(&hash_key).hash(format!("agent of {tap}").as_bytes());
+        let name = |seat| SocketAddr::from_abstract_name(format!("crosstap-tap/{tap:016x}/{seat}")).ok();
+        let mut others: Vec<_> = (0..SEATS).map(name).collect::<Option<_>>()?;
+        let (own, socket) =
+            (0..SEATS).find_map(|seat| Some((seat, UnixDatagram::bind_addr(&others[seat]).ok()?)))?;
+        others.remove(own);
+        Some(Seat { _socket: socket, others })
+    }
+
+    fn are_others_free(&self) -> bool {
+        let Ok(probe) = UnixDatagram::unbound() else { return false };
+        let is_free =
+            |seat| probe.connect_addr(seat).is_err_and(|error| error.kind() == ErrorKind::ConnectionRefused);
+        self.others.iter().all(is_free)
     }
 }
 

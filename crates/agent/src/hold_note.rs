@@ -7,7 +7,7 @@ use std::io;
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, bail};
+use anyhow::bail;
 use crosstap_protocol::messages::{FeedSettings, Hello};
 use crosstap_protocol::tap_buffer::TapBuffer;
 use crosstap_timing::{CaptureTime, Micros};
@@ -60,19 +60,25 @@ pub(crate) struct HoldFile {
 }
 
 impl HoldFile {
-    pub fn create(spool_dir: &Path, note: HoldNote) -> anyhow::Result<HoldFile> {
+    /// `None` if the disk cannot take it. That is logged, and does not keep the successor from its tap.
+    pub fn create(spool_dir: &Path, note: HoldNote) -> anyhow::Result<Option<HoldFile>> {
         let path = spool_dir.join(format!(".{}.hold", note.tap));
-        let describe = || path.display().to_string();
-        let file =
-            File::options().write(true).create(true).truncate(false).open(&path).with_context(describe)?;
-        match file.try_lock() {
+        let create = || {
+            let file = File::options().write(true).create(true).truncate(false).open(&path);
+            let file = file.map_err(TryLockError::Error)?;
+            file.try_lock()?;
+            write(&file, &note).map(|()| file).map_err(TryLockError::Error)
+        };
+        match create() {
+            Ok(file) => Ok(Some(HoldFile { path, file, written: note, has_failed: false })),
             Err(TryLockError::WouldBlock) => {
                 bail!("another agent is already waiting to take over tap {}", note.tap)
             }
-            locked => locked.with_context(describe)?,
+            Err(TryLockError::Error(error)) => {
+                tracing::warn!("{}: {error}; `check-upgrade` will not find this agent", path.display());
+                Ok(None)
+            }
         }
-        write(&file, &note).with_context(describe)?;
-        Ok(HoldFile { path, file, written: note, has_failed: false })
     }
 
     /// Trouble is logged once, and never stops the tap. A check then finds the note out of date.

@@ -1,7 +1,7 @@
 //! Tap agents: the threads, sockets and files around [`TapBuffer`](crosstap_protocol::tap_buffer::TapBuffer).
 //!
-//! Each tap has a [`Source`] thread that makes batches, one task per node that sends them, and a
-//! supervising thread that writes the spool and the history and decides when the tap is done. A
+//! Each tap has a [`Source`] thread that makes batches, one task per node that sends them, a thread
+//! that writes the spool and the history, and a supervising one that decides when the tap is done. A
 //! [`Fleet`] runs any number of taps in one process.
 
 mod agent;
@@ -13,6 +13,7 @@ mod hold_note;
 mod link;
 mod link_log;
 mod open_watch;
+mod scribe;
 mod shared;
 mod source;
 mod spool;

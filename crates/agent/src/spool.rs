@@ -53,6 +53,8 @@ pub struct Spool {
     /// What the limit leaves, as far as known without looking at the directory again.
     room_bytes: u64,
     open: BTreeMap<SpoolKind, SpoolFile>,
+    /// This agent's files of lost packets, each with the end of its latest step.
+    lost_until: BTreeMap<PathBuf, CaptureTime>,
     /// The size of the tap's files when the last write failed, if it did.
     failed_at_bytes: Option<u64>,
     has_overflowed: bool,
@@ -81,6 +83,7 @@ impl Spool {
             limit_bytes,
             room_bytes: 0,
             open: BTreeMap::new(),
+            lost_until: BTreeMap::new(),
             failed_at_bytes: None,
             has_overflowed: false,
             packets: 0,
@@ -123,6 +126,21 @@ impl Spool {
         SpoolState { full: self.failed_at_bytes.is_some(), unspooled: self.unspooled }
     }
 
+    /// Another agent may deliver the time from `from` on. Renames the files that call any of it lost.
+    pub fn doubt_from(&mut self, from: CaptureTime) {
+        for (path, _) in self.lost_until.extract_if(.., |_, until| *until > from) {
+            let doubtful = path.with_extension("").with_extension("doubtful.spool");
+            match fs::rename(&path, &doubtful).and_then(|()| File::open(&self.dir)?.sync_all()) {
+                Ok(()) => tracing::warn!(tap = self.tap, "{} is now {}", path.display(), doubtful.display()),
+                Err(error) => tracing::warn!(
+                    tap = self.tap,
+                    "the tap's other agent may deliver packets of {}, which cannot be renamed: {error}",
+                    path.display()
+                ),
+            }
+        }
+    }
+
     fn write(&mut self, mut slices: Vec<(SpoolPlace, Slice)>) -> anyhow::Result<()> {
         slices.sort_by_key(|(place, slice)| (*place, slice.shard));
         for step in slices.chunk_by(|a, b| a.0 == b.0) {
@@ -157,6 +175,10 @@ impl Spool {
             bytes
         };
         self.room_bytes = self.room_bytes.saturating_sub(added_bytes);
+        if kind == SpoolKind::Lost {
+            let until = self.lost_until.entry(self.open[&kind].path.clone()).or_default();
+            *until = batch.to.max(*until);
+        }
         Ok(())
     }
 

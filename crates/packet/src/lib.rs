@@ -72,6 +72,8 @@ pub struct FrameNotes {
     pub is_hosts: bool,
     /// It came without a timestamp, so each capture has read the clock for itself.
     pub has_own_stamp: bool,
+    /// An older capture then has a time that is later by less than this, if that is known.
+    pub stamp_bound_us: Option<std::num::NonZeroU16>,
     /// If offload has merged it, the length to [`split`](Packet::split) it by.
     pub segment_len: Option<std::num::NonZeroU16>,
 }

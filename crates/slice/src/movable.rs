@@ -6,7 +6,7 @@
 use std::hash::{Hash, Hasher};
 use std::ops::Range;
 
-use crosstap_packet::{Packet, Parsed};
+use crosstap_packet::{FrameNotes, Packet, Parsed};
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 use siphasher::sip::SipHasher13;
 
@@ -19,9 +19,20 @@ pub struct Slack {
 
 impl Slack {
     pub(crate) const NONE: Slack = Slack { earlier: Micros::ZERO, later: Micros::ZERO };
+    /// A host can keep a virtual CPU waiting for tenths of a second.
+    const UNBOUNDED: Micros = Micros::from_millis(500);
+
     /// The kernel hands a frame to the newest ring first. The next reads the clock about a microsecond later, unless the
-    /// CPU is interrupted. A slack that covered that too would make a gap of nearly every line on a busy link.
-    pub(crate) const OWN_STAMP: Slack = Slack { earlier: Micros::ZERO, later: Micros::from_micros(5) };
+    /// CPU is interrupted.
+    pub(crate) fn of(notes: FrameNotes) -> Slack {
+        let later = match notes.stamp_bound_us {
+            _ if !notes.has_own_stamp => return Slack::NONE,
+            // It stays movable, since the digests must not depend on which agent has bounds.
+            Some(bound_us) => Micros::from_micros(u64::from(bound_us.get() - 1).max(1)),
+            None => Slack::UNBOUNDED,
+        };
+        Slack { earlier: Micros::ZERO, later }
+    }
 }
 
 /// A batch's packets of that kind.

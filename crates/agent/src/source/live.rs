@@ -227,7 +227,13 @@ pub fn capture(
     feed.guard.trust_all_frames();
     let (mut was_up, mut had_lro, mut closing) = (true, false, None);
     let mut next_round = None;
+    let mut awaits_seam = true;
     let mut rounds = || loop {
+        awaits_seam = awaits_seam && shared.state.lock().buffer.awaits_seam();
+        if let Err(error) = interface.set_bounds_stamps(awaits_seam) {
+            tracing::warn!(tap = shared.name, "{name}: {error}; an upgrade may be a gap");
+            awaits_seam = false;
+        }
         let round = next_round.take().unwrap_or_else(|| interface.poll())?;
         // The interface's own watermark cannot follow a clock that has been set back.
         let is_set_back = round.watermark > wall_time().as_capture() + slicing.max_skew;

@@ -28,6 +28,8 @@ const fn keep(bytes: u32) -> sock_filter {
 
 pub(super) const NOTHING: &[sock_filter] = &[keep(0)];
 
+pub(super) const FIRST_HEADERS: &[sock_filter] = &[keep(PLAIN_TCP_BYTES)];
+
 pub(super) const RAW_IP: &[sock_filter] = &[keep(OTHER_BYTES)];
 
 pub(super) const ETHERNET: &[sock_filter] = &[

@@ -4,9 +4,15 @@ use std::io;
 
 use crosstap_packet::{Frame, link_type};
 
-/// Sorted.
+use super::link::Links;
+
+/// Both lists are sorted.
 #[derive(Default)]
-pub struct HostAddresses(Vec<[u8; 6]>);
+pub struct HostAddresses {
+    all: Vec<[u8; 6]>,
+    /// Those that no network card has.
+    software: Vec<[u8; 6]>,
+}
 
 impl HostAddresses {
     /// Those of all interfaces in this network namespace.
@@ -28,24 +34,43 @@ impl HostAddresses {
                         address
                             .sll_addr
                             .first_chunk::<6>()
-                            .filter(|_| address.sll_hatype == libc::ARPHRD_ETHER),
+                            .filter(|_| address.sll_hatype == libc::ARPHRD_ETHER)
+                            .map(|&bytes| (bytes, address.sll_ifindex)),
                     );
                 }
             }
             libc::freeifaddrs(list);
         }
-        Ok(HostAddresses::of(addresses))
+        let (mut host, mut links) =
+            (HostAddresses::of(addresses.iter().map(|&(bytes, _)| bytes).collect()), Links::new()?);
+        for (bytes, index) in addresses {
+            if links.get(index)?.is_some_and(|link| link.is_card) {
+                host.software.retain(|other| *other != bytes);
+            }
+        }
+        Ok(host)
     }
 
     pub fn of(mut addresses: Vec<[u8; 6]>) -> HostAddresses {
         addresses.sort();
-        HostAddresses(addresses)
+        HostAddresses { software: addresses.clone(), all: addresses }
     }
 
     /// Whether the host has sent the frame, or is addressed by it.
     #[inline]
     pub fn are_in(&self, frame: &Frame) -> bool {
         frame.link_type == link_type::ETHERNET
-            && frame.data.as_chunks().0.iter().take(2).any(|address| self.0.binary_search(address).is_ok())
+            && frame.data.as_chunks().0.iter().take(2).any(|address| self.all.binary_search(address).is_ok())
+    }
+
+    /// Whether the frame may have reached the host over a veth or the like, and so without a timestamp.
+    #[inline]
+    pub fn may_be_unstamped(&self, frame: &Frame) -> bool {
+        match frame.link_type {
+            link_type::ETHERNET => {
+                frame.data.first_chunk().is_some_and(|address| self.software.binary_search(address).is_ok())
+            }
+            _ => frame.is_marked_as_hosts() && !self.software.is_empty(),
+        }
     }
 }

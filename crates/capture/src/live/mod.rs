@@ -14,6 +14,7 @@ mod round;
 mod scan;
 mod slot;
 mod socket;
+mod witness;
 
 use std::collections::VecDeque;
 use std::io;
@@ -36,6 +37,7 @@ use self::round::{RingFrames, WaitingFrame};
 use self::scan::{RingScan, ScanFindings};
 pub use self::socket::ArrivalStamps;
 use self::socket::Socket;
+use self::witness::Witness;
 use crate::{CaptureError, CaptureFault};
 
 /// Rings are read on a schedule. poll(2) cannot do it: a ring stays readable while the reader holds a block.
@@ -52,7 +54,7 @@ const FAR_AHEAD_NS: u64 = 100_000_000;
 
 #[derive(Clone, Copy, Debug)]
 pub struct InterfaceOptions {
-    /// How many rings the kernel's receiving CPUs are spread over.
+    /// How many rings the kernel spreads the frames over.
     pub rings: usize,
     /// Kernel memory for all rings together. It decides how long a pause of the reader loses nothing.
     pub buffer_bytes: usize,
@@ -88,6 +90,7 @@ pub struct Interface {
     is_card: bool,
     handlers: Handlers,
     losses: Losses,
+    witness: Option<Witness>,
     /// The frames in held blocks that have yet to be given out.
     waiting: RingMerge,
     /// Those of the rounds that may still be in use, each with its watermark.
@@ -132,13 +135,13 @@ impl Interface {
         } else {
             (link_type::RAW, filter::RAW_IP)
         };
-        let (mut rings, mut group) = (Vec::new(), None);
+        let (mut rings, mut group, may_tie) = (Vec::new(), None, is_clock_coarse());
         for _ in 0..options.rings {
             let ring = Ring::new(Socket::new(link_headers)?, ring_bytes)?;
             // Between binding and joining the group, a socket would get its own copy of every frame.
             ring.socket.set_filter(filter::NOTHING)?;
             ring.socket.bind(index, libc::ETH_P_ALL as u16)?;
-            group = Some(ring.socket.join_fanout(group)?);
+            group = Some(ring.socket.join_fanout(group, may_tie)?);
             rings.push(ring);
         }
         rings[0].socket.set_promiscuous(index)?;
@@ -156,6 +159,7 @@ impl Interface {
             is_card: link.is_card,
             handlers: Handlers::default(),
             losses: Losses::default(),
+            witness: None,
             waiting: RingMerge::new(options.rings),
             given: VecDeque::new(),
             started: CaptureTime::from_micros(wall_clock_ns() / 1000 + 1),
@@ -175,6 +179,17 @@ impl Interface {
     /// How long after a loss the interface may report it.
     pub fn counter_delay(&self) -> Micros {
         if self.is_card { CARD_COUNTER_DELAY } else { Micros::ZERO }
+    }
+
+    /// Says whether frames that come without a timestamp need a [bound](crosstap_packet::FrameNotes::stamp_bound_us).
+    /// The kernel then copies each frame once more. A card's frames all have a timestamp.
+    pub fn set_bounds_stamps(&mut self, bounds_stamps: bool) -> io::Result<()> {
+        if !bounds_stamps {
+            self.witness = None;
+        } else if self.witness.is_none() && !self.is_card {
+            self.witness = Some(Witness::open(self.index)?);
+        }
+        Ok(())
     }
 
     /// Waits at most 5 ms and returns the next round, whose watermark moves on a quiet interface too.
@@ -202,6 +217,15 @@ impl Interface {
         let (lost, moved) = self.collect(now_ns, &run_all);
         let dropped = dropped + lost;
         self.waiting.take_before(self.watermark_ns, &mut list, &run_all);
+        if let Some(witness) = &self.witness {
+            for frame in list.iter_mut().filter(|frame| frame.notes.has_own_stamp) {
+                // SAFETY: the ring has found the frame, and holds its block until this round is dropped.
+                let data = unsafe {
+                    self.rings[usize::from(frame.ring)].memory.bytes(frame.offset, frame.len.into())
+                };
+                frame.notes.stamp_bound_us = witness.bound_us(data, frame.time_ns);
+            }
+        }
         let watermark = CaptureTime::from_micros(self.watermark_ns.saturating_sub(1) / 1000);
         let has_lro = self.rings[0].socket.has_lro(self.index);
         let is_inexact = has_lro && list.iter().any(|frame| frame.notes.segment_len.is_some());
@@ -294,6 +318,9 @@ impl Interface {
                 self.losses.handle_unhandled(stamp_ns);
             }
         }
+        if let Some(witness) = &mut self.witness {
+            covered_ns = covered_ns.min(witness.collect(self.watermark_ns, now_ns));
+        }
         lost += self.losses.settle(if has_stepped_back { u64::MAX } else { covered_ns });
         let due_ns = match has_stepped_back {
             // The clock has stepped back. Waiting for it to catch up would fill the rings.
@@ -309,4 +336,11 @@ impl Interface {
 /// The clock that the kernel stamps frames with.
 fn wall_clock_ns() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64
+}
+
+/// Whether two frames in a row can get the same timestamp. Other processors' counters may tick only every 40 ns, which a
+/// reading from here can outlast.
+fn is_clock_coarse() -> bool {
+    let readings = [(); 1000].map(|()| SystemTime::now());
+    !cfg!(target_arch = "x86_64") || readings.windows(2).any(|pair| pair[0] == pair[1])
 }

@@ -74,6 +74,7 @@ impl PollJob for RingScan<'_> {
                     restamped,
                     is_hosts: found.is_hosts,
                     has_own_stamp: found.has_own_stamp,
+                    stamp_bound_us: None,
                     segment_len,
                 };
                 self.queue.add(WaitingFrame { time_ns, offset, wire_len, len, ring, notes });

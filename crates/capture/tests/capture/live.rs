@@ -215,7 +215,7 @@ fn overflow_is_counted_and_declared_as_a_gap() {
     assert_eq!((seen.frames, seen.gap_until), (10, CaptureTime::ZERO));
 }
 
-/// Pins the thread, so that all it sends goes to one ring first.
+/// One CPU then receives all that the thread sends.
 fn stay_on_this_cpu() {
     // SAFETY: an all-zero set is valid, and it outlives the call, which affects this thread only.
     unsafe {
@@ -525,8 +525,7 @@ fn the_default_rings_hold_800_000_frames_of_any_kind() {
     let options = InterfaceOptions { buffer_bytes: default.buffer_bytes / 10, ..default };
     let mut interface = Interface::open("lo", options).unwrap();
     send_on_loopback(80_000);
-    // Each ring may lose a frame as it spills into the next.
-    assert!(catch_up(&mut interface).unwrap().frames >= 80_000 - options.rings as u64);
+    assert_eq!(catch_up(&mut interface).unwrap().frames, 80_000);
 }
 
 #[test]
@@ -557,9 +556,10 @@ fn bad_settings_are_named() {
 /// The kernel spills into the next ring only once a ring's last block is closed, and drops the frame that closes it.
 /// A single flow is spilled sooner, so each frame here is of a flow of its own.
 #[test]
-#[should_panic(expected = "the rings had room")]
 fn frames_that_spill_from_a_full_ring_into_the_next_are_all_kept() {
-    assert!(enter_namespace(), "skipped: only a namespace can show drops while the rings had room");
+    if !enter_namespace() {
+        return;
+    }
     let mut interface = Interface::open("lo", InterfaceOptions { rings: 8, buffer_bytes: 8 << 20 }).unwrap();
     stay_on_this_cpu();
     // The ring's timer may close the last block first, so one try is not enough.
@@ -618,4 +618,57 @@ fn the_newer_of_two_captures_never_gives_a_frame_the_later_time() {
             .zip(&newer.packets)
             .all(|(older, newer)| newer.segment.time <= older.segment.time)
     );
+}
+
+#[test]
+fn a_successor_knows_by_how_much_an_older_capture_may_have_stamped_a_frame_later() {
+    if !enter_namespace() {
+        return;
+    }
+    let listener = far_listener("link set far up");
+    let mut interfaces = [(); 2].map(|()| Interface::open("near", SMALL).unwrap());
+    interfaces[1].set_bounds_stamps(true).unwrap();
+    transfer(&listener, &["10.9.0.2", "fd09::2"].repeat(4));
+    let until = now();
+    let [older, newer] = interfaces.map(|mut interface| {
+        let (mut frames, mut watermark) = (std::collections::HashMap::new(), CaptureTime::ZERO);
+        while watermark <= until {
+            let round = interface.poll().unwrap();
+            let stamped = round
+                .frames()
+                .filter(|(frame, notes)| notes.has_own_stamp && Parser::default().parse(frame).is_ok());
+            frames.extend(
+                stamped.map(|(frame, notes)| (frame.data.to_vec(), (frame.time, notes.stamp_bound_us))),
+            );
+            watermark = round.watermark;
+        }
+        frames
+    });
+    let mut bounded = 0;
+    for (data, &(time, bound_us)) in &newer {
+        if let Some((&(other, _), bound_us)) = older.get(data).zip(bound_us) {
+            assert!((time..time + Micros::from_micros(bound_us.get().into())).contains(&other));
+            bounded += 1;
+        }
+    }
+    // A frame has no bound if its CPU stood still for long.
+    assert!(2 * bounded >= newer.len(), "{bounded} of {} frames have a bound", newer.len());
+}
+
+#[test]
+fn a_flows_frames_keep_their_order_across_the_rings() {
+    if !enter_namespace() {
+        return;
+    }
+    // The kernel cuts large segments up just before the link, and hands the pieces over in one go.
+    let listener = far_listener("link set far up");
+    ip("link add name bridge type bridge; link set near master bridge gso_max_segs 1; addr flush dev near");
+    ip("addr add 10.9.0.1/24 dev bridge; link set dev bridge gso_max_segs 64 up");
+    let mut interface = Interface::open("near", SMALL).unwrap();
+    stay_on_this_cpu();
+    transfer(&listener, &["10.9.0.2"]);
+    let mut packets = catch_up(&mut interface).unwrap().packets;
+    let (first, mut known) = (packets[0].segment.seq, std::collections::HashSet::new());
+    packets.retain(|packet| packet.segment.len > 0 && known.insert(packet.segment.seq));
+    assert!(packets.len() > 200 && packets.is_sorted_by_key(|packet| packet.segment.seq.wrapping_sub(first)));
 }

@@ -71,9 +71,7 @@ fn overflow_into(rig: &Rig, pipe: &mut LivePipe, kind: &str) {
     wait_until(kind, || pipe.write_all(&pcap_syn(capture_now(), 1)).is_ok() && has_spool(rig, kind));
 }
 
-/// An open bug: see journal/bugs/spools-beside-a-successor.md.
 #[test]
-#[should_panic(expected = "packets that a successor holds are called lost")]
 fn what_an_agent_drops_is_doubtful_also_if_its_successor_has_another_spool_directory() {
     let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
     rig.cluster.nodes[0].kill().unwrap();
@@ -100,6 +98,36 @@ fn an_agent_that_cannot_announce_itself_in_its_spool_directory_still_feeds_its_t
     // Not even root can open this for writing.
     std::fs::create_dir_all(rig.dir.path().join("spool/.a.running")).unwrap();
     let mut tap = Job::start(rig.command(LIVE_TAP).stdin(Stdio::piped()));
+    let _pipe = feed(&rig, tap.process.take_stdin().unwrap());
+    assert_eq!(sightings(&rig.wait_for_export(3)), 3);
+}
+
+/// The old agent stands still while the other starts and takes the tap, so it sees no more of it than of one on another host.
+#[test]
+fn a_lost_spool_becomes_doubtful_when_an_unnoticed_agent_has_taken_the_tap() {
+    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    let mut command = rig.command(&format!("{LIVE_TAP} --buffer 1KiB"));
+    let KilledOnDrop(old) = &mut KilledOnDrop(command.stdin(Stdio::piped()).spawn().unwrap());
+    let mut pipe = LivePipe::new(old.stdin.take().unwrap());
+    rig.cluster.wait_for("commit", LIMIT, |status| status.committed > CaptureTime::ZERO).unwrap();
+    rig.cluster.nodes[0].kill().unwrap();
+    overflow_into(&rig, &mut pipe, ".lost.spool");
+    kill_process(Pid::from_child(old), Signal::STOP).unwrap();
+    let new = LivePipe::start(&mut rig.command("tap --name a --read - --live --spool other"));
+    rig.cluster.nodes[0].start().unwrap();
+    let now = capture_now();
+    rig.cluster.wait_for("hear the new agent", LIMIT, |status| status.taps[0].watermark > Some(now)).unwrap();
+    drop(new);
+    kill_process(Pid::from_child(old), Signal::CONT).unwrap();
+    wait_until("the old agent's exit", || old.try_wait().unwrap().is_some());
+    assert!(has_spool(&rig, ".doubtful.spool") && !has_spool(&rig, ".lost.spool"));
+}
+
+#[test]
+fn a_successor_that_cannot_write_its_note_takes_the_tap_all_the_same() {
+    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    std::fs::create_dir_all(rig.dir.path().join("spool/.a.hold")).unwrap();
+    let mut tap = Job::start(rig.command(&format!("{LIVE_TAP} --take-over")).stdin(Stdio::piped()));
     let _pipe = feed(&rig, tap.process.take_stdin().unwrap());
     assert_eq!(sightings(&rig.wait_for_export(3)), 3);
 }

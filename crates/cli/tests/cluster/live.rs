@@ -140,13 +140,35 @@ fn rig_after_darkness() -> Rig {
 fn a_mirror_stays_dark_through_restarts_of_its_agent_and_its_node() {
     let mut rig = rig_after_darkness();
     let is = |state| move |status: &Status| status.taps[0].state == state;
+    // A cluster that is founded anew knows nothing of the tap.
+    rig.cluster.nodes[0].kill().unwrap();
+    for folder in [rig.cluster.config.dir.join("data"), rig.sink().join("nodes")] {
+        std::fs::remove_dir_all(folder).unwrap();
+    }
+    rig.cluster.nodes[0].start().unwrap();
+    succeed(&mut rig.command("admin found"));
     let (mut second, _pipe, state) = start(&mut rig, "spool");
-    assert_eq!(state, TapState::Missing, "on the same host");
+    assert_eq!(state, TapState::Missing, "the agent's host remembers");
+    let later = capture_now() + 2 * SECOND;
+    rig.cluster.wait_for("note the sources", LIMIT, |status| status.committed > later).unwrap();
     second.process.kill().unwrap();
     let (_third, mut pipe, state) = start(&mut rig, "elsewhere");
-    assert_eq!(state, TapState::Missing, "on another host");
+    assert_eq!(state, TapState::Missing, "the cluster remembers");
     pipe.write_all(&pcap_syn(capture_now(), 255)).unwrap();
     rig.cluster.wait_for("see the tap again", LIMIT, is(TapState::Live)).unwrap();
+}
+
+#[test]
+fn an_agent_whose_spool_disk_hangs_still_obeys_and_delivers_its_last_packets() {
+    let mut rig = Rig::start(1, &["a"], IDLE_TIMEOUT);
+    let (mut tap, mut pipe, _) = start(&mut rig, "spool");
+    // Opening it never returns, since it has no reader.
+    succeed(Command::new("mkfifo").arg(rig.dir.path().join("spool/.a.busy.new")));
+    write_busy_traffic(&mut pipe);
+    tap.terminate();
+    assert_eq!(sightings(&rig.wait_for_export(250)), 250);
+    let has_left = |status: &Status| status.taps[0].watermark < Some(capture_now() - 5 * SECOND);
+    rig.cluster.wait_for("lose the agent", LIMIT, has_left).unwrap();
 }
 
 fn becomes_live(rig: &mut Rig) -> bool {

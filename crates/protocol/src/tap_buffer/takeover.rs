@@ -29,6 +29,11 @@ impl TapBuffer {
         self.is_holding
     }
 
+    /// Whether it is a successor that has yet to learn where some shard changes over to it.
+    pub fn awaits_seam(&self) -> bool {
+        self.seam.is_some() && self.queues.iter().any(|queue| queue.last_route.is_none())
+    }
+
     /// Whether it holds, and a node says that the tap's agent is running.
     pub fn waits_for_predecessor(&self) -> bool {
         self.is_holding && self.hold.as_ref().is_some_and(Hold::has_running_predecessor)

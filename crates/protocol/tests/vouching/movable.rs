@@ -53,12 +53,13 @@ fn only_a_frame_that_its_capture_has_stamped_may_belong_to_another_time() {
 #[test]
 fn a_frame_that_its_capture_has_stamped_can_cross_only_a_line_just_after_it() {
     let lines = CaptureTime::from_micros(4_100_001)..CaptureTime::from_micros(4_100_006);
-    assert_eq!(movable(4_100_000, true).reach, Some(lines));
+    let notes =
+        FrameNotes { has_own_stamp: true, stamp_bound_us: 6.try_into().ok(), ..FrameNotes::default() };
+    assert_eq!(batches([(4_100_000, segment(HOST, 1), notes)].into_iter())[0].movable.reach, Some(lines));
 }
 
 /// The CPU was interrupted between the two rings for 100 µs.
 #[test]
-#[should_panic(expected = "a frame that counts never is no gap")]
 fn an_upgrade_is_a_gap_if_the_predecessor_stamped_a_frame_much_later() {
     let reach = movable(4_249_900, true).reach.unwrap();
     assert!(reach.contains(&CaptureTime::from_millis(4250)), "a frame that counts never is no gap");

@@ -250,7 +250,7 @@ impl<C: Cutter> FeedBuilder<C> {
     /// The same, and it names the frame's `interface` if the tap has several.
     pub fn push_from(&mut self, frame: &Frame, notes: FrameNotes, interface: Option<u32>) {
         let outcome = self.take(frame, notes, interface);
-        let slack = if notes.has_own_stamp { Slack::OWN_STAMP } else { Slack::NONE };
+        let slack = Slack::of(notes);
         let (Ok(()), Some(segment_len)) = (outcome, notes.segment_len) else {
             return self.pass_on(frame.time, outcome, slack);
         };
