@@ -114,6 +114,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [Admission](admission.md) | A node gets shards once every live tap has reached it. |
 | [Abandoning](abandon-needs-retirement.md) | A copy is gone only if its holder says so or is retired. |
 | [A stated sink](stated-sink.md) | The founding and the sink are stated once, in the cluster state. |
+| [Stated progress](stated-progress.md) | The writer says what is yet to come, and readers judge their answers by that. |
 | [Simulating the start](simulating-the-start.md) | Founding, the only voter's check and serial numbers are logic over a trait, which the simulator runs. |
 | [The last known losses](last-rows.md) | Four fixes, four proofs that no observer can tell, and five attempts that were not kept. |
 | [Commands apply once](commands-apply-once.md) | Each command names the state that it was made for. |

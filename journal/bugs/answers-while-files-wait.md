@@ -15,3 +15,8 @@ A tester, also a model, showed that with a `commit-interval` of 20 s half of the
 **Cost.** A search of open connections can wait for a commit and an upload, and takes 8 s in a sink outage. Samples are lost if the outbox trails by over five minutes, so `feed_gap_ms` is null there.
 
 **Tests.** `an_answer_is_not_whole_while_a_closed_connection_waits_in_the_outbox`, `no_sample_overtakes_a_summary_that_waits_in_the_outbox`, `answers_are_whole_however_long_the_commit_interval_is`.
+
+## `report` and `records`
+
+They stayed silent while the outbox drained, and while only the nodes had lost the sink. They now go by [the leader's statement](../stated-progress.md).
+Tests: `readers_fail_while_files_of_their_range_are_overdue`, `readers_say_that_the_cluster_no_longer_reaches_their_sink`, and the fault test's `readers-` scenarios.

@@ -11,6 +11,7 @@ The audit joins the names into chains, and each chain's loose end is a missing c
 
 **Cost.** About 14 bytes in each name, and one more listing for a range that has an end.
 
-**Left.** Nothing names an epoch's last commit. That would take a field in the cluster state, and was not tried.
+No file names an epoch's last commit. So the cluster state keeps the last published record file of each node's latest 32 epochs, and the leader lists them in [its statement](../stated-progress.md).
+A move of the sink and `reset-time` empty the list, since the operator may then leave files behind on purpose.
 
-**Tests.** `readers_miss_a_commit_whose_files_are_all_gone`, `in_any_order_just_the_commits_before_a_hole_are_unseen`.
+**Tests.** `readers_miss_a_nodes_last_commit_whose_files_are_all_gone`, which was an expected failure, `readers_miss_a_commit_whose_files_are_all_gone`, `in_any_order_just_the_commits_before_a_hole_are_unseen`.

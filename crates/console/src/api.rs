@@ -135,6 +135,7 @@ async fn records(
     let _turn = api.turns.acquire().await;
     let sink = if api.table.is_none() { api.sink.pinned().await? } else { api.sink.clone() };
     let store = api.table.as_ref().map_or(&sink as &dyn RecordStore, |table| table);
+    let verdict = store.evidence().await?.of_search(&filter, joined);
     let mut found = Latest::default();
     let search = async {
         match joined {
@@ -145,7 +146,7 @@ async fn records(
     let last_seen = TimeRange { to: filter.time.to.filter(|_| !joined && !filter.active), ..filter.time };
     let (in_time, notes, (unshipped, unchecked)) =
         tokio::join!(search, pause_notes(&sink, filter.time, None), check_shipped(&api, last_seen));
-    found.problems.extend(unshipped);
+    found.problems.extend(unshipped.or(verdict.problem));
     let stopped_by = match in_time {
         Ok(outcome) => outcome.map(|()| (found.count > RECORDS_SHOWN).then_some("count"))?,
         Err(_) => Some("time"),
@@ -163,9 +164,9 @@ async fn records(
         "words": words,
         "stopped_by": stopped_by,
         "problems": found.problems,
-    "notes": Vec::from_iter(notes?.into_iter().chain(unchecked)),
-            "expired": expired,
-            "table": api.table.as_ref().map(RecordStore::address),
+        "notes": Vec::from_iter(verdict.note.into_iter().chain(notes?).chain(unchecked)),
+        "expired": expired,
+        "table": api.table.as_ref().map(RecordStore::address),
     })))
 }
 

@@ -54,6 +54,10 @@ async fn answer_as_member(request: AdminRequest, services: &Services) -> AdminRe
             _ => "it is starting".into(),
         });
     };
+    if status.finished && status.is_leaders_view() && services.sink.is_up() {
+        let version = consensus.state().borrow().0.current().version;
+        services.progress.catch_up(version).await;
+    }
     let reply_with = |status| AdminReply::Status(Box::new(certificates::add_to(status, tls)));
     match request {
         AdminRequest::FreshStatus => {

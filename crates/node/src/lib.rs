@@ -19,6 +19,7 @@ mod mark_reads;
 mod marker;
 mod metrics;
 mod pack;
+mod progress;
 mod quota;
 mod replica;
 mod reports;
@@ -150,6 +151,7 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
         founder,
         joiner: Arc::default(),
         workers: Arc::default(),
+        progress: Arc::default(),
     };
     if let Some(addresses) = metrics_addresses {
         metrics::start(
@@ -205,6 +207,7 @@ async fn join_and_serve(
     let workers = Arc::new(workers::Threads::spawn(tuning.workers, workers, services.node.clone())?);
     services.workers.get_or_init(|| workers.clone());
     tokio::spawn(sink.clone().watch(sink::RENEWAL_INTERVAL));
+    tokio::spawn(services.progress.clone().run(sink.clone(), services.node.clone()));
     tokio::spawn(left_sinks::watch(name.clone(), marker_name(&hash_key), consensus.state()));
     let to_node = services.node.clone();
     tokio::spawn(options.lists.clone().watch(move |groups| to_node.input(Input::Groups(groups))));

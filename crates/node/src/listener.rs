@@ -16,6 +16,7 @@ use tokio::net::{TcpListener, TcpStream};
 use crate::disk::Disk;
 use crate::founding::Founder;
 use crate::handle::Handle;
+use crate::progress::ProgressWriter;
 use crate::quota::{Limits, Quota};
 use crate::replica::Replica;
 use crate::sink::NodeSink;
@@ -40,6 +41,7 @@ pub struct Services {
     pub joiner: Arc<Mutex<Joiner>>,
     /// Set once the node has joined the cluster.
     pub workers: Arc<OnceLock<Arc<Threads>>>,
+    pub progress: Arc<ProgressWriter>,
 }
 
 pub async fn accept(listener: TcpListener, services: Services) {

@@ -21,7 +21,7 @@ use crosstap_cluster::state::SinkId;
 use crosstap_export::layout::{minute_of, summary_minute};
 use crosstap_host::clock::wall_time;
 use crosstap_sink::{
-    DirectoryId, SETTLING_MINUTES, ShipperList, Sink, hold_copied_records, withdraw_digests,
+    DirectoryId, Progress, SETTLING_MINUTES, ShipperList, Sink, hold_copied_records, withdraw_digests,
 };
 use crosstap_timing::CaptureTime;
 use tokio::sync::watch;
@@ -218,6 +218,14 @@ impl NodeSink {
             }
             Some(held)
         }
+    }
+
+    /// Whether the sink `id` has taken the statement. A failure is not logged, since uploads and probes show it too.
+    pub async fn put_progress(&self, id: SinkId, progress: &Progress) -> bool {
+        let place = self.place();
+        let is_cleared = self.state().using.as_ref().is_some_and(|using| using.is_shared && using.id == id);
+        let write = async { Ok(progress.write(&place.files).await?) };
+        is_cleared && !self.is_hanging() && self.bounded(&place.files, Duration::ZERO, write).await.is_ok()
     }
 
     fn raise_serial(&self, place: &OpenSink, id: SinkId, directory: Option<DirectoryId>) {

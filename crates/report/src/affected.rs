@@ -16,7 +16,9 @@ use ipnet::IpNet;
 
 use crate::measures::count;
 use crate::text::Value;
-use crate::{By, OpenPieces, Query, RecordFilter, ReportError, ReportTable, TimeRange, find_records};
+use crate::{
+    By, Evidence, OpenPieces, Query, RecordFilter, ReportError, ReportTable, TimeRange, find_records,
+};
 
 /// This many rows take about 200 MB.
 const MOST_ROWS: usize = 1_000_000;
@@ -73,7 +75,9 @@ pub async fn rank(
     open: Option<StillOpen>,
 ) -> Result<ReportTable, ReportError> {
     let open = open.unwrap_or_else(|| StillOpen { pieces: None, doubts: vec![NOT_ASKED.into()] });
-    let (mut ranking, mut problems) = (Ranking { by, filter: &filter, rows: HashMap::new() }, Vec::new());
+    let verdict = Evidence::of_sink(sink).await?.of_search(&filter, false);
+    let mut problems = Vec::from_iter(verdict.problem);
+    let mut ranking = Ranking { by, filter: &filter, rows: HashMap::new() };
     // The sink may have an open piece too, or parts of it, if it was exported early or has closed meanwhile.
     let mut counted = HashMap::new();
     if let Some(OpenPieces { records, labels }) = &open.pieces {
@@ -98,7 +102,7 @@ pub async fn rank(
         }
     }
     let mut table = ranking.into_table(limit, open, problems);
-    table.notes.extend(filter.expiry_note(sink).await?);
+    table.notes.extend(verdict.note.into_iter().chain(filter.expiry_note(sink).await?));
     Ok(table)
 }
 

@@ -30,6 +30,7 @@ mod time_rows;
 mod traffic;
 mod victims;
 mod view;
+mod wholeness;
 mod worst_minutes;
 
 pub use affected::StillOpen;
@@ -46,3 +47,4 @@ pub use store::RecordStore;
 pub use table::ReportTable;
 pub use time::{TimeRange, parse_time};
 pub use traffic::{LatestTraffic, TrafficRow, latest_traffic};
+pub use wholeness::{Evidence, Verdict, Writer};

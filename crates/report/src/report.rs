@@ -26,7 +26,7 @@ use crate::time_rows::TimeRows;
 use crate::victims::prefixes_of;
 use crate::view::{NO_KEY, View};
 use crate::worst_minutes::WorstMinutes;
-use crate::{By, Query, ReportError, ReportKind, ReportTable, StillOpen, affected, load, pauses};
+use crate::{By, Evidence, Query, ReportError, ReportKind, ReportTable, StillOpen, affected, load, pauses};
 
 /// The most minutes that are read to learn when gaps began.
 const TRACED_MINUTES: usize = 30;
@@ -74,6 +74,7 @@ async fn tabulate(sink: &Sink, blank: View<'_>, prefixes: &[IpNet]) -> Result<Re
     let links = names_dead_links || kind == ReportKind::Taps;
     let wanted = Wanted { scope: Some(scope), links, servers: matches!(by, By::Server | By::Prefix) };
     let unit = by.unit();
+    let verdict = Evidence::of_sink(sink).await?.of_minutes(query.time.minutes());
     // An expired minute may be half deleted.
     let expired = Expired::read(sink).await?;
     let range = expired.kept(FileKind::Summaries, &query.time.minutes());
@@ -167,8 +168,12 @@ async fn tabulate(sink: &Sink, blank: View<'_>, prefixes: &[IpNet]) -> Result<Re
     }
 
     let problems = before.into_iter().flat_map(|(_, before)| before.problems);
-    let problems =
-        std::mem::take(&mut all.problems).into_iter().chain(problems).chain(found.problems).collect();
+    let problems = std::mem::take(&mut all.problems)
+        .into_iter()
+        .chain(problems)
+        .chain(found.problems)
+        .chain(verdict.problem)
+        .collect();
     let [dead_links, doubted_links] = &finder.finish(query);
     let view = View { summary: &all, missing: &missing, dead_links, doubted_links, ..blank };
     let nothing = Aggregate::default();
@@ -197,6 +202,7 @@ async fn tabulate(sink: &Sink, blank: View<'_>, prefixes: &[IpNet]) -> Result<Re
         columns: header.into_iter().map(|(name, _)| name).collect(),
         rows: rows.into_iter().map(|row| row.into_iter().map(|(_, value)| value).collect()).collect(),
         notes: [
+            Vec::from_iter(verdict.note),
             view.dead_link_notes(),
             doubts.notes(view, is_of_links),
             pauses::report_notes(&paused, sample),

@@ -9,10 +9,13 @@ use futures::{FutureExt, StreamExt};
 
 use crate::joined::version_1;
 use crate::lookup::search_files;
-use crate::{FoundRecords, RecordFilter, TimeRange};
+use crate::{Evidence, FoundRecords, RecordFilter, TimeRange};
 
 /// A sink, or a database that one was shipped to.
 pub trait RecordStore: Sync {
+    /// What its writer has stated.
+    fn evidence(&self) -> BoxFuture<'_, Result<Evidence, SinkError>>;
+
     /// The records that pass `filter`, in any order.
     fn search(&self, filter: RecordFilter) -> BoxStream<'_, Result<FoundRecords, SinkError>>;
 
@@ -27,6 +30,10 @@ pub trait RecordStore: Sync {
 }
 
 impl RecordStore for Sink {
+    fn evidence(&self) -> BoxFuture<'_, Result<Evidence, SinkError>> {
+        Evidence::of_sink(self).boxed()
+    }
+
     fn search(&self, filter: RecordFilter) -> BoxStream<'_, Result<FoundRecords, SinkError>> {
         search_files(self, filter, WalkOrder::OldestFirst).boxed()
     }

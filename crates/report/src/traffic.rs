@@ -18,7 +18,7 @@ use crate::missing::MissingTaps;
 use crate::report::{has_traffic, look_back};
 use crate::text::Value;
 use crate::view::View;
-use crate::{By, Query, ReportKind, load};
+use crate::{By, Evidence, Query, ReportKind, load};
 
 /// A minute's last connections are counted this long after its end.
 const COUNTED_WITHIN: Micros = DEFAULT_IDLE_TIMEOUT.plus(SECOND);
@@ -65,7 +65,8 @@ impl TrafficRow {
         if minute.lacks_files {
             forget_rates(&mut cells);
         }
-        TrafficRow { labels, cells, is_whole: is_whole && !minute.lacks_files && !minute.is_at_an_end }
+        let is_whole = is_whole && !(minute.lacks_files || minute.awaits_files || minute.is_at_an_end);
+        TrafficRow { labels, cells, is_whole }
     }
 
     /// The row's value in one of the reports' columns, or in `whole`, `dead`, `answered`, `failed` or `all_packets`. It
@@ -86,6 +87,7 @@ impl TrafficRow {
 
 /// Reads the latest minute that is finished at `now`. `None` if there is none yet.
 pub async fn latest_traffic(sink: &Sink, now: CaptureTime) -> Result<Option<LatestTraffic>, SinkError> {
+    let evidence = Evidence::of_sink(sink).await?;
     let Some((number, is_last)) = finished_minute(sink, now).await? else { return Ok(None) };
     let looked_back = number.saturating_sub(LOOK_BACK_MINUTES)..number;
     let mut finder = DeadLinkFinder::at(now);
@@ -101,6 +103,7 @@ pub async fn latest_traffic(sink: &Sink, now: CaptureTime) -> Result<Option<Late
         start: minute_start(number),
         sample: SampledShare::of_minute(number, &summary),
         lacks_files: finder.first_doubtful(&(number..number + 1)).is_some(),
+        awaits_files: evidence.of_minutes(number..number + 1).problem.is_some(),
         is_at_an_end: is_last || before.is_none_or(|(before, _)| before + 1 < number),
     };
     let (query, missing) = (&Query::default(), &MissingTaps::in_minute(number, &summary));
@@ -162,6 +165,8 @@ struct FinishedMinute {
     sample: SampledShare,
     /// A summary is missing, damaged or abandoned.
     lacks_files: bool,
+    /// The cluster may have more for it.
+    awaits_files: bool,
     /// The sink begins or ends with it, so it was watched only in part.
     is_at_an_end: bool,
 }

@@ -2,7 +2,7 @@
 //!
 //! A commit's record file and its summaries share a name, so each shows that the other should be there. The
 //! record file's name also lists the commit's summaries of nearby minutes in which it has no records, and the commit
-//! with records before it.
+//! with records before it. The leader's [`Progress`] names the commits that no later one does.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::chains::CommitChains;
 use crate::summaries::Listing;
-use crate::{Expired, MinuteWalk, Sink, SinkError, WalkOrder};
+use crate::{Expired, MinuteWalk, Progress, Sink, SinkError, Stated, WalkOrder};
 use crosstap_export::layout::{
     LISTED_MINUTES, LONG_RECORDS, RECORDS, RecordPath, SUMMARIES, UNFINISHED, WITHOUT_RECORDS,
 };
@@ -97,6 +97,7 @@ async fn inspect_kept(
         records_expired_before: expired.before(FileKind::Records),
         first_usual_minute: usual.unwrap_or(0),
         first_filled_minute: filled,
+        oldest_file: None,
         summaries_from: expired.before(FileKind::Summaries).unwrap_or(oldest_summary),
         open: Vec::new(),
         summaries_only: BTreeSet::new(),
@@ -126,6 +127,8 @@ struct Audit<'a> {
     first_usual_minute: u64,
     /// The folders from that minute to this one are empty, as expiry by age leaves them.
     first_filled_minute: u64,
+    /// One of the first record files, once they have been sought.
+    oldest_file: Option<String>,
     /// Summaries before this minute have expired.
     summaries_from: u64,
     /// The record files that reach beyond the minutes checked so far.
@@ -158,6 +161,8 @@ enum Unpaired {
     Records(OpenFile),
     /// The file at this path names the commit before its own.
     Successor(EarlierCommit, String),
+    /// The leader says that the sink has had this file.
+    Last(RecordPath),
     /// A record file lists a summary of this minute.
     Listing {
         path: String,
@@ -169,6 +174,12 @@ enum Unpaired {
 impl Audit<'_> {
     async fn run(&mut self) -> Result<(), SinkError> {
         let sink = self.sink;
+        let mut last_files = match Stated::read(sink).await? {
+            Stated::Progress { progress, .. } => {
+                Vec::from_iter(progress.last_files.iter().filter_map(|path| RecordPath::parse(path)))
+            }
+            Stated::Nothing | Stated::Damaged => Vec::new(),
+        };
         let mut folders = BTreeMap::<u64, Vec<&str>>::new();
         for root in [RECORDS, LONG_RECORDS, SUMMARIES] {
             let mut minutes = layout::folder_range(root, &self.minutes);
@@ -203,10 +214,13 @@ impl Audit<'_> {
         }
         let mut unseen =
             Vec::from_iter(self.chains.unseen().filter(|(commit, _)| self.minutes.contains(&commit.minute)));
-        if self.records_expired_before.is_none() && !unseen.is_empty() {
+        last_files.retain(|file| self.minutes.contains(&file.minutes.start) && !self.chains.has(&file.name));
+        if self.records_expired_before.is_none() && !(unseen.is_empty() && last_files.is_empty()) {
             let start = self.find_oldest_end().await?;
             unseen.retain(|(commit, _)| commit.minute >= start);
+            last_files.retain(|file| file.minutes.start >= start);
         }
+        unpaired.extend(last_files.into_iter().map(Unpaired::Last));
         unpaired.extend(unseen.into_iter().map(|(commit, path)| Unpaired::Successor(commit, path)));
         self.judge_all(unpaired).await
     }
@@ -222,6 +236,9 @@ impl Audit<'_> {
                 self.first_filled_minute = minute;
             }
             let paths = self.sink.list(&layout::minute_folder(root, minute)).await?;
+            if minute < oldest.0 {
+                self.oldest_file = paths.first().cloned();
+            }
             let ends = paths.iter().filter_map(|path| Some(RecordPath::parse(path)?.minutes.end));
             oldest = oldest.min((minute, ends.max().unwrap_or(minute + 1)));
         }
@@ -310,6 +327,7 @@ impl Audit<'_> {
                 self.judge_summary(name, *minute, holder).await?.map(|problem| (problem, Vec::new()))
             }
             Unpaired::Successor(commit, path) => self.judge_successor(commit.minute, path).await?,
+            Unpaired::Last(file) => self.judge_last(file).await?,
             Unpaired::Records(open) => self.judge_records(open).await?,
             Unpaired::Listing { path, name, minute } => {
                 self.judge_listing(path, name, *minute).await?.map(|problem| (problem, vec![*minute]))
@@ -368,9 +386,7 @@ impl Audit<'_> {
 
     /// No file was listed of the commit before that of `path`, which had records in `minute`.
     async fn judge_successor(&self, minute: u64, path: &str) -> Result<Option<AuditedProblem>, SinkError> {
-        let is_given_up = self.source == FileKind::Summaries
-            && (minute < self.summaries_from || self.expired.is_gone(FileKind::Summaries, minute));
-        if is_given_up
+        if self.has_given_up_summaries(minute)
             || self.may_lack_records(minute, path, true).await?
             || Listing::of(self.sink, minute).await?.is_abandoned
         {
@@ -381,6 +397,32 @@ impl Audit<'_> {
             layout::minutes_text(minute..minute + 1)
         );
         Ok(Some((self.sink.problem(path, text), vec![minute])))
+    }
+
+    /// No file was listed of an epoch's last commit.
+    async fn judge_last(&self, file: &RecordPath) -> Result<Option<AuditedProblem>, SinkError> {
+        let minute = file.minutes.start;
+        let may_have_expired = match (self.records_expired_before, &self.oldest_file) {
+            (Some(first_kept), _) => minute < first_kept || self.expired.is_gone(FileKind::Records, minute),
+            (None, Some(oldest)) => self.is_in_oldest_day(minute) && self.age(oldest).await? > EXPIRY_TIME,
+            (None, None) => true,
+        };
+        let text = format!(
+            "every file of its commit is missing, though {} names it. Reports and look-ups lack records of {}",
+            Progress::PATH,
+            layout::minutes_text(file.minutes.clone())
+        );
+        let is_missing = !may_have_expired && !self.has_given_up_summaries(minute);
+        Ok(is_missing.then(|| (self.sink.problem(&file.path, text), vec![minute])))
+    }
+
+    fn has_given_up_summaries(&self, minute: u64) -> bool {
+        self.source == FileKind::Summaries
+            && (minute < self.summaries_from || self.expired.is_gone(FileKind::Summaries, minute))
+    }
+
+    fn is_in_oldest_day(&self, minute: u64) -> bool {
+        minute.saturating_sub(self.first_filled_minute) < EXPIRY_TIME.as_secs() / 60
     }
 
     /// Whether a record file of `minute` that the file `witness` shows may have expired, or be on its way.
@@ -396,9 +438,8 @@ impl Audit<'_> {
         if minute < self.first_usual_minute {
             return Ok(true);
         }
-        let is_oldest_day = minute.saturating_sub(self.first_filled_minute) < EXPIRY_TIME.as_secs() / 60;
         let age = self.age(witness).await?;
-        Ok(age < PUBLISHING_TIME || (is_oldest_day && age > EXPIRY_TIME))
+        Ok(age < PUBLISHING_TIME || (self.is_in_oldest_day(minute) && age > EXPIRY_TIME))
     }
 
     async fn judge_listing(&self, path: &str, name: &str, minute: u64) -> Result<Option<Problem>, SinkError> {

@@ -18,10 +18,10 @@ impl CommitChains {
     /// Takes in the `name` of a commit with records, which the file at `path` shows. Any order will do.
     pub fn add(&mut self, name: &str, path: &str) {
         let Some(CommitName { series, sequence, earlier }) = CommitName::parse(name) else { return };
-        let chains = self.0.entry(series.into()).or_default();
-        if chains.range(..=sequence).next_back().is_some_and(|(_, chain)| chain.last >= sequence) {
+        if self.has(name) {
             return;
         }
+        let chains = self.0.entry(series.into()).or_default();
         let follows =
             |chain: &Chain| chain.earlier.as_ref().is_none_or(|(named, _)| named.sequence == sequence);
         let next =
@@ -34,6 +34,14 @@ impl CommitChains {
                     .insert(sequence, Chain { last, earlier: earlier.map(|named| (named, path.into())) })
             }
         }
+    }
+
+    /// Whether a file of the commit with this name has been seen.
+    pub fn has(&self, name: &str) -> bool {
+        CommitName::parse(name).is_some_and(|CommitName { series, sequence, .. }| {
+            let chain = self.0.get(series).and_then(|chains| chains.range(..=sequence).next_back());
+            chain.is_some_and(|(_, chain)| chain.last >= sequence)
+        })
     }
 
     /// Each with the path of a file that names it.

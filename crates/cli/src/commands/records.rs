@@ -71,23 +71,29 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Some(path) => ShardFinder::new(&Config::load(path)?)?.shard_of(&args.filter),
         None => None,
     };
+    let store: &dyn RecordStore = match &place {
+        Searched::Sink(sink) => sink,
+        Searched::Table(table) => &**table,
+    };
+    let evidence = store.evidence().await?;
     let mut rows = args.listing.start(RowKind { is_joined: args.joined, is_held: false })?;
     let limit = args.listing.limit();
-    let problems = if limit == 0 {
+    let mut problems = if limit == 0 {
         Vec::new()
     } else if args.joined {
         let limits = JoinLimits { margin: args.margin.unwrap_or(Duration::MAX), ..JoinLimits::default() };
         let each = |found: JoinedConnection| rows.print(&found.record, Some(found.pieces), found.labels);
-        let store: &dyn RecordStore = match &place {
-            Searched::Sink(sink) => sink,
-            Searched::Table(table) => &**table,
-        };
         find_connections(store, args.filter.clone(), limits, each).await?
     } else {
         each_record(&place, args.filter.clone(), limit, |record, labels| rows.print(record, None, labels))
             .await?
     };
     let printed = rows.finish()?;
+    if printed < limit {
+        let verdict = evidence.of_search(&args.filter, args.joined);
+        verdict.note.iter().for_each(|note| eprintln!("crosstap: {note}"));
+        problems.extend(verdict.problem);
+    }
     if let Searched::Sink(sink) = &place {
         let expiry = args.filter.expiry_note(sink).await?;
         let pauses =

@@ -28,17 +28,16 @@ fn feed(rig: &mut Rig, number: u64) {
 
 #[test]
 fn readers_miss_a_commit_whose_files_are_all_gone() {
-    lose_the_last_commit_of("/00/02/");
+    lose_the_last_commit_of("/00/02/", "00:04", "every file of the commit before it is missing");
 }
 
-/// An open bug: no later commit names it.
+/// No later commit names it.
 #[test]
-#[should_panic(expected = "the commit is not missed")]
 fn readers_miss_a_nodes_last_commit_whose_files_are_all_gone() {
-    lose_the_last_commit_of("/00/04/");
+    lose_the_last_commit_of("/00/04/", "00:05", "every file of its commit is missing");
 }
 
-fn lose_the_last_commit_of(folder: &str) {
+fn lose_the_last_commit_of(folder: &str, to: &str, complaint: &str) {
     let mut rig = finished_run();
     rig.cluster.nodes[0].kill().unwrap();
     let (sink, paths) = (rig.sink(), block_on(open(&rig.sink()).list("")).unwrap());
@@ -48,7 +47,7 @@ fn lose_the_last_commit_of(folder: &str) {
             .set_modified(SystemTime::now() - Duration::from_secs(60))
             .unwrap();
     }
-    let readers = ["records --format csv", "report loss", "report loss --to 2026-01-01T00:04"];
+    let readers = ["records --format csv", "report loss", &format!("report loss --to 2026-01-01T{to}")];
     readers.iter().for_each(|words| drop(succeed(crosstap(words).arg(&sink))));
 
     let files = paths.iter().filter(|path| path.contains(folder)).filter_map(|path| RecordPath::parse(path));
@@ -59,7 +58,7 @@ fn lose_the_last_commit_of(folder: &str) {
     }
     assert!(!crosstap(readers[0]).arg(&sink).output().unwrap().status.success(), "the commit is not missed");
     for words in readers {
-        fail_with(crosstap(words).arg(&sink), "every file of the commit before it is missing");
+        fail_with(crosstap(words).arg(&sink), complaint);
     }
 }
 

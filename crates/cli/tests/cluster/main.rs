@@ -25,6 +25,7 @@ mod moved_sink;
 mod names;
 mod packaging;
 mod privacy;
+mod progress;
 mod refeeds;
 mod retired_key;
 mod samples;

@@ -155,6 +155,7 @@ impl ClusterState {
                 let addresses =
                     names.map(|name| (name.clone(), own_addresses.get(name).unwrap_or(address).clone()));
                 let addresses = addresses.collect();
+                self.last_files = Default::default();
                 Arc::make_mut(&mut self.sink).move_to(addresses)
             }
             Admin::Set(change) => self.settings.change(*change, self.version, self.uncommitted_time()),
@@ -258,6 +259,7 @@ impl ClusterState {
             (shard.position, shard.chain) = (CaptureTime::ZERO, Vec::new());
         }
         self.stopped.clear();
+        self.last_files = Default::default();
         self.settings.reset_time();
         let running: Vec<_> = self.nodes().filter(|(_, member)| member.up).map(|(node, _)| node).collect();
         running.into_iter().for_each(|node| self.fence(node));

@@ -183,7 +183,10 @@ impl ClusterState {
     }
 
     fn strike_off(&mut self, Publication { sink, file, delay, late_records }: Publication) {
-        if sink == self.sink.id() && self.member_mut(file.commit.node).outbox.remove(&file).is_some() {
+        if sink == self.sink.id()
+            && let Some(file) = self.member_mut(file.commit.node).outbox.remove(&file)
+        {
+            self.last_files.note_published(&file);
             self.totals.add(&Totals { worst_delay: delay, late_records, ..Totals::default() });
         }
     }

@@ -10,6 +10,7 @@ mod admin_log;
 mod apply;
 mod command;
 mod gaps;
+mod last_files;
 mod objects;
 mod pause;
 mod runs;
@@ -37,6 +38,7 @@ use crosstap_protocol::ids::{CommitId, Content, NodeId, ObjectId, ObjectKey, Sha
 use crosstap_protocol::status::{Membership, Totals};
 use crosstap_timing::{CaptureTime, Micros};
 pub use gaps::MissedTime;
+pub use last_files::LastFiles;
 pub use objects::{Deadline, Delta, ObjectRef, OutboxFile, Silence};
 pub use pause::Pause;
 use serde::{Deserialize, Serialize};
@@ -74,6 +76,8 @@ pub struct ClusterState {
     pub abandoned_minutes: BTreeSet<u64>,
     pub sink: Arc<StatedSink>,
     pub pause: Pause,
+    /// Since the sink was last moved, or the time set back.
+    pub last_files: LastFiles,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -136,6 +140,7 @@ impl ClusterState {
             abandoned_minutes: BTreeSet::new(),
             sink: Arc::default(),
             pause: Pause::default(),
+            last_files: LastFiles::default(),
         };
         nodes.into_iter().for_each(|spec| cluster.add_node(spec));
         cluster.add_taps(taps);

@@ -80,6 +80,7 @@ impl ClusterState {
             abandoned_minutes: self.abandoned_minutes.clone(),
             sink: self.sink.clone(),
             pause: self.pause,
+            last_files: Default::default(),
             taps: Arc::new(self.taps.iter().map(|tap| tap.upgrade(run_from)).collect()),
         }
     }

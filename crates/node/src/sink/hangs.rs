@@ -78,6 +78,12 @@ impl NodeSink {
         Ok(outcome)
     }
 
+    /// Whether a request would likely hang too, and keep another thread.
+    pub(super) fn is_hanging(&self) -> bool {
+        let has_hung = self.0.hangs.borrow().since.is_some();
+        has_hung && !self.is_up()
+    }
+
     /// Returns when the sink next takes a write after a hang, or is moved.
     pub async fn fresh_start(&self) {
         let mut hangs = self.0.hangs.subscribe();

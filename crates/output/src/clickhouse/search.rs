@@ -5,8 +5,8 @@ use std::io;
 use clickhouse::Client;
 use clickhouse::query::BytesCursor;
 use crosstap_export::Problem;
-use crosstap_report::{FoundRecords, RecordFilter, RecordStore, TimeRange};
-use crosstap_sink::{Sink, SinkError, WalkOrder};
+use crosstap_report::{Evidence, FoundRecords, RecordFilter, RecordStore, TimeRange, Writer};
+use crosstap_sink::{Sink, SinkError, Stated, WalkOrder};
 use crosstap_timing::CaptureTime;
 use futures::future::{self, BoxFuture};
 use futures::stream::{self, BoxStream};
@@ -113,6 +113,15 @@ impl TableSearch {
 }
 
 impl RecordStore for TableSearch {
+    fn evidence(&self) -> BoxFuture<'_, Result<Evidence, SinkError>> {
+        future::ok(Evidence {
+            writer: Writer::Shipper,
+            location: self.address.clone(),
+            stated: Stated::Nothing,
+        })
+        .boxed()
+    }
+
     fn search(&self, filter: RecordFilter) -> BoxStream<'_, Result<FoundRecords, SinkError>> {
         self.select(filter, None, None)
     }

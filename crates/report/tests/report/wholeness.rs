@@ -378,22 +378,22 @@ async fn an_answer_is_whole_or_an_error_whenever_the_sink_goes_away() {
     assert!(whole.1 == ALL && errors > 0);
 }
 
-/// The leader's last sample is from the first of six minutes, as while the outbox drains after an outage.
+/// The outbox drains after an outage.
 #[tokio::test]
-#[should_panic(expected = "it passes for whole")]
 async fn a_report_of_minutes_that_are_half_published_says_so() {
     let fixture = Fixture::empty();
-    let tap = [crosstap_export::TapHealth { tap: "dc1-tap01".into(), ..Default::default() }];
-    fixture.publish(&[crosstap_export::health_file("n", fixture.records[50].last_seen, &tap)]).await;
     let commits = fixture.commits();
     let doubts = async || {
-        let table =
-            crosstap_report::report(&fixture.sink, ReportKind::Loss, &Default::default()).await.unwrap();
-        table.notes.len() + table.problems.len()
+        let table = report(&fixture.sink, ReportKind::Loss, &Default::default()).await.unwrap();
+        table.problems.len()
     };
+    let mut progress = crosstap_sink::Progress { pace: crosstap_sink::Pace::OnTime, ..Default::default() };
+    progress.late_summaries.insert(fixture.records[50].last_seen..fixture.records[8399].last_seen);
+    progress.write(&fixture.sink).await.unwrap();
     fixture.publish(&commits[..7].concat()).await;
-    let while_draining = doubts().await;
+    assert_eq!(doubts().await, 1, "it passes for whole");
     fixture.publish(&commits[7..].concat()).await;
-    fixture.publish(&[crosstap_export::health_file("m", fixture.records[8399].last_seen, &tap)]).await;
-    assert!(while_draining > doubts().await, "it passes for whole");
+    progress.late_summaries = Default::default();
+    progress.write(&fixture.sink).await.unwrap();
+    assert_eq!(doubts().await, 0);
 }

@@ -285,7 +285,7 @@ impl Rig {
         self.dir.join("data").join(node)
     }
 
-    fn crosstap(&self, host: &str) -> Command {
+    pub fn crosstap(&self, host: &str) -> Command {
         let mut command = self.network.command(host, &self.programs.crosstap);
         command.env("CROSSTAP_CONFIG", self.config.dir.join(FILE_NAME));
         command.envs(self.s3.iter().flat_map(S3Server::settings));

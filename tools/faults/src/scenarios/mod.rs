@@ -5,6 +5,7 @@ mod half_working;
 mod nodes;
 mod overload;
 mod partitions;
+mod readers;
 mod series;
 mod settings;
 mod steps;
@@ -17,6 +18,7 @@ use std::time::Duration;
 use anyhow::Context;
 use crosstap_timing::{DEFAULT_FAILURE_TIMEOUT, DEFAULT_MAX_LAG};
 use partitions::Cut;
+use readers::{Doubts, ask_throughout};
 use steps::Role::{Follower, Leader, Member};
 use steps::leave_alone;
 
@@ -175,6 +177,15 @@ pub const ALL: &[Scenario] = &[
     scenario("sink-read-only", ISOLATED, disks::sink_read_only),
     scenario("sink-unmounted", ISOLATED, disks::sink_unmounted),
     scenario("outbox-full", Setup { traffic: ",burst=20k,burst-at=0s", ..ISOLATED }, disks::outbox_full),
+    scenario("readers-no-fault", USUAL, |rig| ask_throughout(rig, Doubts::None, leave_alone)),
+    scenario("readers-sink-out", USUAL, |rig| ask_throughout(rig, Doubts::Some, readers::out_for_the_nodes)),
+    scenario("readers-records-stuck", USUAL, |rig| ask_throughout(rig, Doubts::Some, readers::records_stuck)),
+    scenario("readers-read-only", ISOLATED, |rig| ask_throughout(rig, Doubts::Some, disks::sink_read_only)),
+    scenario("readers-unmounted", ISOLATED, |rig| ask_throughout(rig, Doubts::Some, disks::sink_unmounted)),
+    scenario("readers-failovers", USUAL, |rig| {
+        ask_throughout(rig, Doubts::Any, |rig| nodes::restart(rig, Leader))
+    }),
+    scenario("readers-all-down", USUAL, |rig| ask_throughout(rig, Doubts::Any, nodes::kill_all)),
     scenario("other-sink", USUAL, disks::other_sink),
     scenario("tap-3s-late", Setup { last_tap: Some("--lag=3s"), ..USUAL }, leave_alone),
     scenario(

@@ -109,6 +109,7 @@ impl ClusterState {
             abandoned_minutes: Default::default(),
             sink: Arc::default(),
             pause: Default::default(),
+            last_files: Default::default(),
         }
     }
 }

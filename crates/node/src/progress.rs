@@ -1,0 +1,98 @@
+//! The leader keeps its statement of the cluster's [`Progress`] in the sink, by which readers judge their answers.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use crosstap_cluster::state::ClusterState;
+use crosstap_export::layout::{RecordPath, minute_start, summary_minute};
+use crosstap_protocol::status::Status;
+use crosstap_sink::{Pace, Progress, off_thread};
+use crosstap_timing::{DEFAULT_IDLE_TIMEOUT, STATUS_TIMEOUT};
+use tokio::sync::{Notify, watch};
+use tokio::time::timeout;
+
+use crate::handle::Handle;
+use crate::sink::{NodeSink, RENEWAL_INTERVAL};
+use crate::unpublished::Unpublished;
+
+/// It leaves the caller time to get its answer.
+const LONGEST_WAIT: Duration = STATUS_TIMEOUT.divided_by(4).to_duration();
+
+#[derive(Default)]
+pub struct ProgressWriter {
+    hurry: Notify,
+    /// The version of the cluster state for which the sink's statement holds.
+    stated: watch::Sender<u64>,
+}
+
+impl ProgressWriter {
+    /// Runs until the node stops.
+    pub async fn run(self: Arc<Self>, sink: NodeSink, node: Handle) -> Option<()> {
+        // Nothing shows for how long these have waited.
+        let inherited = node.ask(|node| Unpublished::of(node.cluster(), |_| true)).await?;
+        let mut written = None;
+        loop {
+            let (cluster, status) = node.ask(|node| (node.cluster().clone(), node.status())).await?;
+            let earlier = written.take();
+            if status.is_leaders_view() {
+                let is_late = status.overdue_records > 0
+                    || status.outcomes.outbox_wait.is_some()
+                    || !inherited.are_published(&cluster);
+                let (version, id) = (cluster.version, cluster.sink.id());
+                // After a long outage the outbox has many files.
+                let progress = off_thread(move || progress(&cluster, &status, is_late)).await;
+                let stands = |(old_id, old, at): &(_, Progress, Instant)| {
+                    (*old_id, old) == (id, &progress)
+                        && old.pace == Pace::Finished
+                        && at.elapsed() < RENEWAL_INTERVAL
+                };
+                written = earlier.filter(stands);
+                if written.is_none() && sink.put_progress(id, &progress).await {
+                    written = Some((id, progress, Instant::now()));
+                }
+                if written.is_some() {
+                    self.stated.send_replace(version);
+                }
+            }
+            _ = timeout(Progress::INTERVAL, self.hurry.notified()).await;
+        }
+    }
+
+    /// Whoever learns that the cluster has finished may switch it off at once. By then the sink should say so too.
+    pub async fn catch_up(&self, version: u64) {
+        if *self.stated.borrow() < version {
+            self.hurry.notify_one();
+            _ = timeout(LONGEST_WAIT, self.stated.subscribe().wait_for(|&stated| stated >= version)).await;
+        }
+    }
+}
+
+fn progress(cluster: &ClusterState, status: &Status, is_outbox_late: bool) -> Progress {
+    // A connection is counted within the default timeout, also if its record takes less.
+    let unexported = status.settings.idle_timeout.max(DEFAULT_IDLE_TIMEOUT);
+    let mut progress = Progress {
+        pace: match status.outcomes.commits_trail {
+            _ if cluster.is_finished() => Pace::Finished,
+            None if status.stopped_shards.iter().all(|shard| !shard.frozen) => Pace::OnTime,
+            _ => Pace::Behind,
+        },
+        last_files: cluster.last_files.paths().map(String::from).collect(),
+        ..Progress::default()
+    };
+    let frozen = status.stopped_shards.iter().filter(|shard| shard.frozen).map(|shard| shard.since);
+    progress.open_from = frozen.fold(status.committed, Ord::min).saturating_sub(unexported);
+    for file in cluster.outbox() {
+        let (late, minutes) = match (RecordPath::parse(&file.path), summary_minute(&file.path)) {
+            (Some(records), _) => (&mut progress.late_records, records.minutes),
+            (None, Some(minute)) => (&mut progress.late_summaries, minute..minute + 1),
+            (None, None) => continue,
+        };
+        let times = minute_start(minutes.start)..minute_start(minutes.end);
+        if is_outbox_late {
+            late.insert(times);
+        } else {
+            progress.open_from = progress.open_from.min(times.start);
+        }
+    }
+    progress
+}

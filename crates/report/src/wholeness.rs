@@ -1,0 +1,170 @@
+//! Decides whether all that a question covers has arrived. Commands, the console and the metrics all ask here.
+//!
+//! The writer's own statement is the evidence. What arrived and was then lost or damaged shows while the files are read.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use crosstap_export::Problem;
+use crosstap_export::layout::{minute_of, minute_start, minutes_text, minutes_until};
+use crosstap_sink::{FileKind, Pace, Progress, Sink, SinkError, Stated};
+use crosstap_timing::{CaptureTime, DEFAULT_BATCH, EXPORT_ALLOWANCE, SECOND};
+
+use crate::text::Value;
+use crate::{RecordFilter, TimeRange};
+
+/// Gather it before the answer is read. A later statement may vouch for files that came too late for that answer.
+pub struct Evidence {
+    pub writer: Writer,
+    /// Where the statement is, as users know it.
+    pub location: String,
+    pub stated: Stated,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Writer {
+    /// Of a sink.
+    Cluster,
+    /// Of a table.
+    Shipper,
+}
+
+/// What to tell the user besides the answer. With neither part, it is whole.
+#[derive(Debug, Default, PartialEq)]
+pub struct Verdict {
+    /// The answer may lack some of the time that was asked for.
+    pub problem: Option<Problem>,
+    /// The question has no end, and this gives the time up to which the answer holds.
+    pub note: Option<String>,
+}
+
+impl Writer {
+    /// For how long after its statement a writer counts as running.
+    pub const fn patience(self) -> Duration {
+        match self {
+            // The records that were just then closing are due after this.
+            Writer::Cluster => EXPORT_ALLOWANCE.minus(DEFAULT_BATCH).minus(SECOND).to_duration(),
+            Writer::Shipper => Duration::from_secs(30),
+        }
+    }
+}
+
+impl Evidence {
+    pub async fn of_sink(sink: &Sink) -> Result<Evidence, SinkError> {
+        let stated = Stated::read(sink).await?;
+        Ok(Evidence { writer: Writer::Cluster, location: sink.location(Progress::PATH), stated })
+    }
+
+    /// The statement as it holds now. A writer that has fallen silent is behind.
+    pub fn progress(&self) -> Option<Progress> {
+        let Stated::Progress { progress, .. } = &self.stated else { return None };
+        Some(Progress {
+            pace: if self.is_silent() { Pace::Behind } else { progress.pace },
+            ..progress.clone()
+        })
+    }
+
+    /// Judges an answer from the summaries of these minutes.
+    pub fn of_minutes(&self, minutes: Range<u64>) -> Verdict {
+        let to = Some(minute_start(minutes.end)).filter(|&end| end < CaptureTime::MAX);
+        self.judge(FileKind::Summaries, TimeRange { from: Some(minute_start(minutes.start)), to }, false)
+    }
+
+    /// Judges an answer from the records that pass `filter`.
+    pub fn of_search(&self, filter: &RecordFilter, is_joined: bool) -> Verdict {
+        self.judge(FileKind::Records, filter.time, is_joined || filter.active)
+    }
+
+    fn is_silent(&self) -> bool {
+        matches!(&self.stated, Stated::Progress { progress, age }
+            if progress.pace != Pace::Finished && *age > self.writer.patience())
+    }
+
+    /// With `reads_on`, the answer also has files from after `time`.
+    fn judge(&self, kind: FileKind, time: TimeRange, reads_on: bool) -> Verdict {
+        let problem =
+            |text| Verdict { problem: Some(Problem { location: self.location.clone(), text }), note: None };
+        let progress = match &self.stated {
+            Stated::Nothing => return Verdict::default(),
+            Stated::Damaged => return problem(DAMAGED.into()),
+            Stated::Progress { progress, .. } => progress,
+        };
+        let end = time.to.filter(|_| !reads_on).unwrap_or(CaptureTime::MAX);
+        let late = progress.late(kind).within(time.from.unwrap_or(CaptureTime::ZERO)..end);
+        if let Some(late) = late.reduce(|first, next| first.start..next.end) {
+            let minutes = match late.end {
+                CaptureTime::MAX => format!("{} and later", time_text(late.start)),
+                end => minutes_text(minute_of(late.start)..minutes_until(end)),
+            };
+            return problem(match self.writer {
+                Writer::Cluster => {
+                    format!("files of {minutes} are overdue, and wait in the cluster's outbox")
+                }
+                Writer::Shipper => format!("a file with records of {minutes} has not been shipped"),
+            });
+        }
+        let cause = match (self.writer, self.is_silent()) {
+            _ if end <= progress.open_from => return Verdict::default(),
+            (_, false) if progress.pace != Pace::Behind => return Verdict::default(),
+            (Writer::Cluster, false) => "the cluster's commits are behind",
+            (Writer::Cluster, true) => "the cluster has stopped, or no longer reaches this sink",
+            (Writer::Shipper, false) => "the cluster is behind, has stopped, or no longer reaches its sink",
+            (Writer::Shipper, true) => "no shipper has reached the table of late",
+        };
+        let since = match progress.open_from {
+            CaptureTime::ZERO => String::new(),
+            from => format!(" from {} on", time_text(from)),
+        };
+        // A cluster that was switched off, and a backup of its sink, stay silent for good. Reading all of those is no error.
+        if time.to > Some(progress.open_from) {
+            problem(format!("{cause}, so files may be missing{since}"))
+        } else {
+            Verdict { problem: None, note: Some(format!("The answer may not be whole{since}: {cause}.")) }
+        }
+    }
+}
+
+const DAMAGED: &str =
+    "it is damaged, so nothing shows whether all files have arrived. If its writer no longer runs, delete it";
+
+fn time_text(time: CaptureTime) -> String {
+    Value::Time(time.floor(SECOND)).for_table()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Whether there is a problem, and a note. The cluster has come to minute 10.
+    fn doubts(pace: Pace, age_s: u64, late: Range<u64>, minutes: Range<u64>) -> (bool, bool) {
+        let mut progress = Progress { pace, open_from: minute_start(10), ..Progress::default() };
+        progress.late_summaries.insert(minute_start(late.start)..minute_start(late.end));
+        let stated = Stated::Progress { progress, age: Duration::from_secs(age_s) };
+        let verdict =
+            Evidence { writer: Writer::Cluster, location: String::new(), stated }.of_minutes(minutes);
+        (verdict.problem.is_some(), verdict.note.is_some())
+    }
+
+    #[test]
+    fn a_cluster_that_is_on_time_or_has_finished_leaves_no_doubt() {
+        for minutes in [0..u64::MAX, 0..10, 9..20, 15..u64::MAX] {
+            assert_eq!(doubts(Pace::OnTime, 9, 0..0, minutes.clone()), (false, false));
+            assert_eq!(doubts(Pace::Finished, 9999, 0..0, minutes), (false, false));
+        }
+    }
+
+    #[test]
+    fn late_files_spoil_just_the_answers_that_cover_them() {
+        let answers =
+            [0..3, 0..4, 4..u64::MAX, 5..u64::MAX].map(|minutes| doubts(Pace::OnTime, 0, 3..5, minutes).0);
+        assert_eq!(answers, [false, true, true, false]);
+    }
+
+    #[test]
+    fn behind_a_silent_or_slow_cluster_an_answer_holds_only_as_far_as_that_has_come() {
+        for (pace, age_s) in [(Pace::OnTime, 10), (Pace::Behind, 0)] {
+            let answers = [0..10, 0..11, 0..u64::MAX].map(|minutes| doubts(pace, age_s, 0..0, minutes));
+            assert_eq!(answers, [(false, false), (true, false), (false, true)]);
+        }
+    }
+}
