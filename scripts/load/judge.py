@@ -68,7 +68,7 @@ def tap_counters(notes: Path, hosts: list[str]) -> Counter[str]:
 
 def give_up(notes: Path, plan: Plan) -> tuple[float, float]:
     """Where the lost taps' watermarks stopped, and when the cluster went on without them, both in microseconds."""
-    if not plan.lost_tap_hosts:
+    if plan.strict_clock or not plan.lost_tap_hosts:
         return float("inf"), 0
     lines = (line for log in notes.glob("*/node.log") for line in log.open() if "going on without tap" in line)
     at = min(datetime.strptime(line.split()[0], "%Y-%m-%dT%H:%M:%S.%f%z").timestamp() for line in lines)
@@ -137,6 +137,7 @@ def check(notes: Path, plan: Plan, ledger: Note, start: int, end: int, excused: 
         "records are partial for a fault": bool(reasons.keys() - excused),
         "packets were refused or dropped": taps["refused"] + taps["dropped"] > 0,
         "records are late": late > 0,
+        "`status` counts late records": plan.strict_clock and ledger["late_records"] > 0,
         f"a record took over {flowing_limit_s} s while the feeds ran": worst_flowing > flowing_limit_s,
         "the sample was not found true": not any(text.endswith("exit status 0\n") for text in verdicts),
     }

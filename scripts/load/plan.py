@@ -36,6 +36,8 @@ class Plan:
     cuts_taps: bool = False
     # The tap machines that are cut off until the feeds have ended. Their agents then learn what had been counted.
     lost_tap_hosts: list[str] = field(default_factory=list)
+    # Whether a deadline runs from the sealing of a batch also while a lost tap is waited for.
+    strict_clock: bool = False
     # The address of each host that has none under its name. It listens only there.
     addresses: dict[str, str] = field(default_factory=dict)
 
