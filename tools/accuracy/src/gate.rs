@@ -191,8 +191,6 @@ impl Row {
     fn passes_in(&self, column: usize) -> bool {
         let (before, after) = (self.before[column], self.after[column]);
         match COLUMNS[column] {
-            // It is the price of not knowing that the files are complete. Their errors are judged all the same.
-            "left out as unwatched" => true,
             "packets" => after <= before + (before / 10).max(self.true_packets / 10_000),
             "newly null" => after <= 100,
             "min RTT close" | "mean RTT close" => after + 50 >= before,

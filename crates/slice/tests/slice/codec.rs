@@ -76,7 +76,7 @@ fn traffic(settings: &str) -> Vec<Packet> {
 #[test]
 fn every_field_survives_and_each_key_is_one_run() {
     let mut encoder = Encoder::default();
-    for seed in 0..300 {
+    for seed in 0..1000 {
         let rng = &mut StdRng::seed_from_u64(seed);
         let (count, start) =
             (rng.random_range(1..400), CaptureTime::from_micros(rng.random_range(0..1 << 60)));
@@ -159,7 +159,7 @@ fn joined_slices_keep_the_order_within_a_microsecond() {
 fn a_damaged_slice_is_refused_or_decodes_within_its_promises() {
     let (reader, batch, tcp) = (&mut StepReader::default(), &mut SegmentBatch::default(), traffic("pps=2k"));
     let (mut passed, mut refused, mut encoder) = (0, 0, Encoder::default());
-    for seed in 0..3000 {
+    for seed in 0..5000 {
         let rng = &mut StdRng::seed_from_u64(seed);
         let mut packets = match seed % 500 {
             0 => random_packets(rng, 2 * SLOTS, CaptureTime::ZERO, 200),
