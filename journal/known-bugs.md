@@ -273,6 +273,7 @@ with an R. The others say who found them. Bugs that came before this list are in
 ### Found in 0.7.0, or in its fixes
 
 - [An agent went by its own `max-skew`](bugs/a-taps-own-max-skew.md)
+- [After a wait, a connection's pieces did not add up](bugs/early-records-did-not-add-up.md)
 - [Agents obeyed a retired node](bugs/agents-obeyed-a-retired-node.md)
 - [Answers passed for whole while files waited in the outbox](bugs/answers-while-files-wait.md)
 - [Tables of autonomous systems were misread](bugs/as-tables-as-saved.md)

@@ -24,23 +24,48 @@ FROM (
 );
 
 -- A later piece of version 1 only guesses which end is the client, so order the ends by address.
-CREATE OR REPLACE VIEW sided_records AS
-SELECT *, coalesce(resumed_from, first_seen) AS own_began,
+CREATE OR REPLACE VIEW keyed_records AS
+SELECT *, coalesce(resumed_from, first_seen) AS named_began,
     assumeNotNull((client_ip, client_port) <= (server_ip, server_port)) AS client_is_low,
     if(client_is_low, (client_ip, client_port, server_ip, server_port),
                       (server_ip, server_port, client_ip, client_port)) AS endpoints
 FROM versioned_records;
 
+-- An early record of one direction is half of an older connection, if a piece of that begins where it ends.
+CREATE OR REPLACE VIEW early_halves AS
+SELECT assumeNotNull(sipHash64(endpoints)) AS key, assumeNotNull(sipHash64(endpoints, half.1)) AS family,
+    min(arrayMin(arrayMap(piece -> piece.1, older))) AS whole_began
+FROM (
+    SELECT endpoints, arrayJoin(arrayFilter(own -> own.3, early)) AS half,
+        arrayFilter(piece -> piece.1 < half.1 AND piece.2 >= half.2 AND coalesce(if(half.4, piece.6, piece.7) = half.5, 0), early) AS older
+    FROM (
+        -- Its beginning and end, whether it is one-way, whether the lower end is its sender, that sender's end, and both ends' starts.
+        SELECT endpoints, groupArray((assumeNotNull(named_began), assumeNotNull(last_seen), assumeNotNull(path = 'one_way'),
+            assumeNotNull(c2s_sightings > 0) = client_is_low, if(c2s_sightings > 0, c2s_last_seq, s2c_last_seq),
+            if(client_is_low, c2s_first_seq, s2c_first_seq), if(client_is_low, s2c_first_seq, c2s_first_seq))) AS early
+        FROM keyed_records WHERE has(partial_reasons, 'tap_behind') GROUP BY endpoints HAVING count() > 1
+    )
+) WHERE notEmpty(older) GROUP BY key, family;
+
+-- A half only guesses the roles too, so its endpoints are treated like those of version 1.
+CREATE OR REPLACE VIEW sided_records AS
+WITH (SELECT (groupArray(key), groupArray(family), groupArray(whole_began)) FROM early_halves) AS halves,
+    indexOf(halves.2, assumeNotNull(sipHash64(endpoints, assumeNotNull(named_began)))) AS half
+SELECT * EXCEPT named_began, if(half > 0, halves.3[half], named_began) AS own_began,
+    has(halves.1, assumeNotNull(sipHash64(endpoints))) OR endpoints IN (SELECT endpoints FROM keyed_records WHERE version_1)
+        AS meets_version_1
+FROM keyed_records;
+
 -- The records on endpoints that version 1 does not have, and whether their connection has a later piece.
 -- Each scan lists the files anew, but a scalar subquery runs once for the whole query. A later piece that it lacks has
 -- come since. A hash that matches by chance only has a whole connection joined with nothing.
 CREATE OR REPLACE VIEW version_2_records AS
-SELECT * EXCEPT (own_began, client_is_low, endpoints), own_began AS began,
+SELECT * EXCEPT (own_began, client_is_low, endpoints, meets_version_1), own_began AS began,
     assumeNotNull(sipHash64(client_ip, client_port, server_ip, server_port, began)) IN (SELECT arrayJoin((
         SELECT groupArray(assumeNotNull(sipHash64(client_ip, client_port, server_ip, server_port, resumed_from)))
         FROM versioned_records WHERE resumed_from IS NOT NULL
     ))) AS is_piece
-FROM sided_records WHERE endpoints NOT IN (SELECT endpoints FROM sided_records WHERE version_1);
+FROM sided_records WHERE NOT meets_version_1;
 
 -- Each piece with when its connection began, and whether it has the first piece's roles. Version 1 does not say, so
 -- a piece continues one of version 1 just before it if it has the same ISN, or if its sequence numbers carry on. Across
@@ -62,12 +87,12 @@ WITH
                 AS may_fit,
             if(lagInFrame(version_1) OVER in_order, fits AND may_fit, own_began = lagInFrame(own_began) OVER in_order)
                 AS continues
-        FROM sided_records WHERE endpoints IN (SELECT endpoints FROM sided_records WHERE version_1)
+        FROM sided_records WHERE meets_version_1
         WINDOW in_order AS (PARTITION BY endpoints ORDER BY own_began, first_seen, last_seen)
     )
 SELECT * EXCEPT is_piece, true AS same_roles FROM version_2_records WHERE is_piece
 UNION ALL
-SELECT * EXCEPT (own_began, client_is_low, endpoints, low_goes_on, high_goes_on, fits, may_fit, continues),
+SELECT * EXCEPT (own_began, client_is_low, endpoints, meets_version_1, low_goes_on, high_goes_on, fits, may_fit, continues),
     anyLast(if(continues, NULL, own_began)) OVER in_order AS began,
     anyLast(if(continues, NULL, client_is_low)) OVER in_order = client_is_low AS same_roles
 FROM linked WINDOW in_order AS (PARTITION BY endpoints ORDER BY own_began, first_seen, last_seen);
@@ -80,7 +105,7 @@ WITH
     if(same_roles, p.c2s_lost_between_taps, p.s2c_lost_between_taps) AS c2s_lost,
     if(same_roles, p.s2c_lost_between_taps, p.c2s_lost_between_taps) AS s2c_lost,
     -- Null if any piece in which the side has sent lacks the count.
-    (part, has_sent) -> if(max(has_sent AND part IS NULL), NULL, sum(if(has_sent, part, NULL))) AS known_sum,
+    (part, has_sent) -> if(max(has_sent AND part IS NULL), NULL, sum(part)) AS known_sum,
     notEmpty(if(same_roles, p.c2s_taps, p.s2c_taps)) OR p.path != 'no_reply' AS c2s_has_sent,
     notEmpty(if(same_roles, p.s2c_taps, p.c2s_taps)) OR p.path != 'no_reply' AS s2c_has_sent,
     coalesce(argMax(nullIf(p.handshake, 'midstream'), p.first_seen), 'midstream') AS seen_handshake,
@@ -103,7 +128,7 @@ SELECT
     min(p.first_seen) AS first_seen,
     max(p.last_seen) AS last_seen,
     if(seen_handshake IN ('unanswered', 'half_open'), late_answer, seen_handshake) AS handshake,
-    argMax(p.ending, p.first_seen) AS ending,
+    argMax(p.ending, p.last_seen) AS ending,
     if(empty(c2s_taps) OR empty(s2c_taps), if(max(p.path != 'no_reply'), 'one_way', 'no_reply'),
        if(c2s_taps = s2c_taps, 'symmetric', 'asymmetric')) AS path,
     max(p.partial) AS partial,
@@ -136,11 +161,11 @@ SELECT
     known_sum(if(same_roles, p.c2s_lost_before_tap, p.s2c_lost_before_tap), c2s_has_sent) AS c2s_lost_before_tap,
     known_sum(if(same_roles, p.c2s_lost_between_taps, p.s2c_lost_between_taps), c2s_has_sent) AS c2s_lost_between_taps,
     known_sum(if(same_roles, p.c2s_lost_after_tap, p.s2c_lost_after_tap), c2s_has_sent) AS c2s_lost_after_tap,
-    argMinIf(if(same_roles, p.c2s_lost_between, p.s2c_lost_between),
-        (-assumeNotNull(c2s_lost), assumeNotNull(p.first_seen)), coalesce(c2s_lost > 0, 0)) AS c2s_lost_between,
+    if(coalesce(sum(c2s_lost) <= 0, 1), [], argMinIf(if(same_roles, p.c2s_lost_between, p.s2c_lost_between),
+        (-assumeNotNull(c2s_lost), assumeNotNull(p.first_seen)), coalesce(c2s_lost > 0, 0))) AS c2s_lost_between,
     known_sum(if(same_roles, p.c2s_zero_windows, p.s2c_zero_windows), c2s_has_sent) AS c2s_zero_windows,
     argMin(if(same_roles, p.c2s_first_seq, p.s2c_first_seq), p.first_seen) AS c2s_first_seq,
-    argMax(if(same_roles, p.c2s_last_seq, p.s2c_last_seq), p.first_seen) AS c2s_last_seq,
+    argMax(if(same_roles, p.c2s_last_seq, p.s2c_last_seq), p.last_seen) AS c2s_last_seq,
     sum(if(same_roles, p.s2c_sightings, p.c2s_sightings)) AS s2c_sightings,
     sum(if(same_roles, p.s2c_sighted_bytes, p.c2s_sighted_bytes)) AS s2c_sighted_bytes,
     sum(if(same_roles, p.s2c_packets, p.c2s_packets)) AS s2c_packets,
@@ -157,11 +182,11 @@ SELECT
     known_sum(if(same_roles, p.s2c_lost_before_tap, p.c2s_lost_before_tap), s2c_has_sent) AS s2c_lost_before_tap,
     known_sum(if(same_roles, p.s2c_lost_between_taps, p.c2s_lost_between_taps), s2c_has_sent) AS s2c_lost_between_taps,
     known_sum(if(same_roles, p.s2c_lost_after_tap, p.c2s_lost_after_tap), s2c_has_sent) AS s2c_lost_after_tap,
-    argMinIf(if(same_roles, p.s2c_lost_between, p.c2s_lost_between),
-        (-assumeNotNull(s2c_lost), assumeNotNull(p.first_seen)), coalesce(s2c_lost > 0, 0)) AS s2c_lost_between,
+    if(coalesce(sum(s2c_lost) <= 0, 1), [], argMinIf(if(same_roles, p.s2c_lost_between, p.c2s_lost_between),
+        (-assumeNotNull(s2c_lost), assumeNotNull(p.first_seen)), coalesce(s2c_lost > 0, 0))) AS s2c_lost_between,
     known_sum(if(same_roles, p.s2c_zero_windows, p.c2s_zero_windows), s2c_has_sent) AS s2c_zero_windows,
     argMin(if(same_roles, p.s2c_first_seq, p.c2s_first_seq), p.first_seen) AS s2c_first_seq,
-    argMax(if(same_roles, p.s2c_last_seq, p.c2s_last_seq), p.first_seen) AS s2c_last_seq,
+    argMax(if(same_roles, p.s2c_last_seq, p.c2s_last_seq), p.last_seen) AS s2c_last_seq,
     argMin(tuple(p.resumed_from), assumeNotNull(p.first_seen)).1 AS resumed_from,
     multiIf(NOT partial, NULL, countIf(p.partial_scope = 'own_taps') OR (hasAny(missing_taps, arrayConcat(c2s_taps, s2c_taps))
             AND (hasAny(['tap_gap', 'tap_behind'], partial_reasons) OR coalesce(c2s_gap_bytes > 0 OR s2c_gap_bytes > 0, 0))),

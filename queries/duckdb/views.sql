@@ -25,6 +25,8 @@ CREATE OR REPLACE VIEW records AS SELECT * EXCLUDE (version_1) FROM versioned_re
 CREATE OR REPLACE MACRO seq_near(a, b) AS (a - b + 1048576) & 4294967295 <= 2097152;
 
 -- A later piece of version 1 only guesses which end is the client, so order the ends by address.
+-- So may an early record of one direction. It is half of an older connection if a piece of that begins where it ends.
+-- Its endpoints are then treated like those of version 1.
 CREATE OR REPLACE VIEW sided_records AS
 WITH sided AS NOT MATERIALIZED (
     SELECT *, coalesce(resumed_from, first_seen) AS began,
@@ -32,8 +34,20 @@ WITH sided AS NOT MATERIALIZED (
         if(client_is_low, (client_ip, client_port, server_ip, server_port),
                           (server_ip, server_port, client_ip, client_port)) AS endpoints
     FROM versioned_records
+), early AS MATERIALIZED (
+    SELECT endpoints, began, last_seen, path, client_is_low, c2s_sightings, COLUMNS('_(first|last)_seq$')
+    FROM sided WHERE list_contains(partial_reasons, 'tap_behind')
+), halves AS MATERIALIZED (
+    SELECT endpoints, half.began, min(piece.began) AS whole_began
+    FROM early AS half JOIN early AS piece USING (endpoints)
+    WHERE half.path = 'one_way' AND piece.began < half.began AND piece.last_seen >= half.last_seen
+        AND if(half.c2s_sightings > 0, half.c2s_last_seq, half.s2c_last_seq)
+            = if((half.c2s_sightings > 0) = (half.client_is_low = piece.client_is_low), piece.c2s_first_seq, piece.s2c_first_seq)
+    GROUP BY ALL
 )
-SELECT *, endpoints IN (SELECT endpoints FROM sided WHERE version_1) AS meets_version_1 FROM sided;
+SELECT sided.* REPLACE (coalesce(whole_began, sided.began) AS began),
+    endpoints IN (SELECT endpoints FROM sided WHERE version_1 UNION SELECT endpoints FROM halves) AS meets_version_1
+FROM sided LEFT JOIN halves USING (endpoints, began);
 
 -- The records on endpoints that version 1 has, with when their connection began and with its first piece's roles. A
 -- piece continues one of version 1 just before it if it has the same ISN, or if its sequence numbers carry on. Across
@@ -69,7 +83,7 @@ FROM oriented WHERE NOT same_roles;
 CREATE OR REPLACE MACRO union_of(lists) AS list_sort(list_distinct(flatten(list(lists))));
 -- Null if any piece in which the side has sent lacks the count.
 CREATE OR REPLACE MACRO known_sum(count, has_sent) AS
-    if(bool_or(has_sent AND count IS NULL), NULL, sum(count) FILTER (has_sent))::BIGINT;
+    if(bool_or(has_sent AND count IS NULL), NULL, sum(count))::BIGINT;
 CREATE OR REPLACE MACRO visibility_of(taps) AS ['none', 'one', 'several'][least(len(taps), 2) + 1];
 
 -- One row per connection, as `crosstap records --joined` gives it. docs/sink.md has each column's rule.
@@ -105,7 +119,7 @@ WITH resumed AS MATERIALIZED (
         min(first_seen) AS first_seen,
         max(last_seen) AS last_seen,
         coalesce(arg_max(handshake, first_seen) FILTER (handshake != 'midstream'), 'midstream') AS handshake,
-        arg_max(ending, first_seen) AS ending,
+        arg_max(ending, last_seen) AS ending,
         if(bool_or(path != 'no_reply'), 'one_way', 'no_reply') AS path,
         bool_or(partial) AS partial,
         list_filter(['tap_gap', 'evicted', 'after_eviction', 'overflow', 'state_lost', 'ambiguous', 'earlier_tap_gap', 'tap_behind', 'after_gap', 'unwatched', 'skipped_tunnel'],
@@ -124,18 +138,20 @@ WITH resumed AS MATERIALIZED (
         union_of(c2s_taps) AS c2s_taps,
         visibility_of(union_of(c2s_taps)) AS c2s_visibility,
         known_sum(COLUMNS('^c2s_(re.*|spurious.*|unclassified|gap.*|lost_.*_taps?)$'), client_has_sent),
-        arg_min_null(c2s_lost_between, c2s_loss_rank) FILTER (c2s_loss_rank IS NOT NULL) AS c2s_lost_between,
+        if(sum(c2s_lost_between_taps) > 0, arg_min_null(c2s_lost_between, c2s_loss_rank) FILTER (c2s_loss_rank IS NOT NULL), NULL)
+            AS c2s_lost_between,
         known_sum(c2s_zero_windows, client_has_sent) AS c2s_zero_windows,
         arg_min(c2s_first_seq, first_seen) AS c2s_first_seq,
-        arg_max(c2s_last_seq, first_seen) AS c2s_last_seq,
+        arg_max(c2s_last_seq, last_seen) AS c2s_last_seq,
         sum(COLUMNS('^s2c_(sight.*|packets|bytes)$'))::BIGINT,
         union_of(s2c_taps) AS s2c_taps,
         visibility_of(union_of(s2c_taps)) AS s2c_visibility,
         known_sum(COLUMNS('^s2c_(re.*|spurious.*|unclassified|gap.*|lost_.*_taps?)$'), server_has_sent),
-        arg_min_null(s2c_lost_between, s2c_loss_rank) FILTER (s2c_loss_rank IS NOT NULL) AS s2c_lost_between,
+        if(sum(s2c_lost_between_taps) > 0, arg_min_null(s2c_lost_between, s2c_loss_rank) FILTER (s2c_loss_rank IS NOT NULL), NULL)
+            AS s2c_lost_between,
         known_sum(s2c_zero_windows, server_has_sent) AS s2c_zero_windows,
         arg_min(s2c_first_seq, first_seen) AS s2c_first_seq,
-        arg_max(s2c_last_seq, first_seen) AS s2c_last_seq,
+        arg_max(s2c_last_seq, last_seen) AS s2c_last_seq,
         arg_min_null(resumed_from, first_seen) AS resumed_from,
         NULL AS partial_scope,
         count(*) AS pieces,

@@ -5,7 +5,8 @@ use std::sync::LazyLock;
 
 use crosstap_packet::TapId;
 use crosstap_record::{
-    Direction, Ending, Handshake, PartialReason, PartialReasons, PartialScope, Path, Record, Taps, Visibility,
+    Direction, Ending, Handshake, Inferred, PartialReason, PartialReasons, PartialScope, Path, Record,
+    TakenBack, Taps, Visibility,
 };
 use crosstap_timing::CaptureTime;
 
@@ -160,22 +161,22 @@ pub fn visit(record: &Record, visitor: &mut impl Visitor) {
 fn visit_direction(prefix: &str, d: &Direction, v: &mut impl Visitor) {
     v.cell(prefix, "sightings", number(Some(signed(d.sightings))));
     v.cell(prefix, "sighted_bytes", number(Some(signed(d.sighted_bytes))));
-    v.cell(prefix, "packets", number(Some(signed(d.packets))));
-    v.cell(prefix, "bytes", number(Some(signed(d.bytes))));
+    v.cell(prefix, "packets", Cell::Number(d.signed(Inferred::Packets)));
+    v.cell(prefix, "bytes", Cell::Number(d.signed(Inferred::Bytes)));
     v.cell(prefix, "taps", Cell::Taps(&d.taps));
     v.cell(prefix, "visibility", Cell::Word(Vocabulary::Visibility, Some(d.visibility() as u16)));
-    v.cell(prefix, "retransmissions", number(d.retransmissions));
-    v.cell(prefix, "retransmitted_bytes", number(d.retransmitted_bytes.map(signed)));
-    v.cell(prefix, "spurious_retransmissions", number(d.spurious_retransmissions));
-    v.cell(prefix, "reordered", number(d.reordered));
-    v.cell(prefix, "unclassified", number(d.unclassified));
-    v.cell(prefix, "gaps", number(d.gaps));
-    v.cell(prefix, "gap_bytes", number(d.gap_bytes.map(signed)));
-    v.cell(prefix, "lost_before_tap", number(d.lost_before_tap));
-    v.cell(prefix, "lost_between_taps", number(d.lost_between_taps));
-    v.cell(prefix, "lost_after_tap", number(d.lost_after_tap));
+    v.cell(prefix, "retransmissions", Cell::Number(d.signed(Inferred::Retransmissions)));
+    v.cell(prefix, "retransmitted_bytes", Cell::Number(d.signed(Inferred::RetransmittedBytes)));
+    v.cell(prefix, "spurious_retransmissions", Cell::Number(d.signed(Inferred::SpuriousRetransmissions)));
+    v.cell(prefix, "reordered", Cell::Number(d.signed(Inferred::Reordered)));
+    v.cell(prefix, "unclassified", Cell::Number(d.signed(Inferred::Unclassified)));
+    v.cell(prefix, "gaps", Cell::Number(d.signed(Inferred::Gaps)));
+    v.cell(prefix, "gap_bytes", Cell::Number(d.signed(Inferred::GapBytes)));
+    v.cell(prefix, "lost_before_tap", Cell::Number(d.signed(Inferred::LostBeforeTap)));
+    v.cell(prefix, "lost_between_taps", Cell::Number(d.signed(Inferred::LostBetweenTaps)));
+    v.cell(prefix, "lost_after_tap", Cell::Number(d.signed(Inferred::LostAfterTap)));
     v.cell(prefix, "lost_between", Cell::TapPair(d.lost_between));
-    v.cell(prefix, "zero_windows", number(d.zero_windows));
+    v.cell(prefix, "zero_windows", Cell::Number(d.signed(Inferred::ZeroWindows)));
     v.cell(prefix, "first_seq", number(d.first_seq));
     v.cell(prefix, "last_seq", number(d.last_seq));
 }
@@ -234,29 +235,31 @@ pub fn assemble(row: &mut impl CellSource) -> Record {
 
 #[inline(always)]
 fn assemble_direction(row: &mut impl CellSource) -> Direction {
+    let mut taken_back = TakenBack::default();
     Direction {
         sightings: required(row),
         sighted_bytes: required(row),
-        packets: required(row),
-        bytes: required(row),
+        packets: taken_back.split(Inferred::Packets, row.scalar()).unwrap_or(0),
+        bytes: taken_back.split(Inferred::Bytes, row.scalar()).unwrap_or(0),
         taps: tap_set(row),
         retransmissions: {
             let _visibility = row.scalar();
-            optional(row)
+            taken_back.split(Inferred::Retransmissions, row.scalar())
         },
-        retransmitted_bytes: optional(row),
-        spurious_retransmissions: optional(row),
-        reordered: optional(row),
-        unclassified: optional(row),
-        gaps: optional(row),
-        gap_bytes: optional(row),
-        lost_before_tap: optional(row),
-        lost_between_taps: optional(row),
-        lost_after_tap: optional(row),
+        retransmitted_bytes: taken_back.split(Inferred::RetransmittedBytes, row.scalar()),
+        spurious_retransmissions: taken_back.split(Inferred::SpuriousRetransmissions, row.scalar()),
+        reordered: taken_back.split(Inferred::Reordered, row.scalar()),
+        unclassified: taken_back.split(Inferred::Unclassified, row.scalar()),
+        gaps: taken_back.split(Inferred::Gaps, row.scalar()),
+        gap_bytes: taken_back.split(Inferred::GapBytes, row.scalar()),
+        lost_before_tap: taken_back.split(Inferred::LostBeforeTap, row.scalar()),
+        lost_between_taps: taken_back.split(Inferred::LostBetweenTaps, row.scalar()),
+        lost_after_tap: taken_back.split(Inferred::LostAfterTap, row.scalar()),
         lost_between: tap_pair(row),
-        zero_windows: optional(row),
+        zero_windows: taken_back.split(Inferred::ZeroWindows, row.scalar()),
         first_seq: optional(row),
         last_seq: optional(row),
+        taken_back,
     }
 }
 

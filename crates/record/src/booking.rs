@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use crosstap_packet::TapId;
 use crosstap_timing::CaptureTime;
 
-use crate::{Direction, Handshake, PartialScope, Path, Record};
+use crate::{Direction, Handshake, Inferred, PartialScope, Path, Record};
 
 /// What is added to one minute's sums. Its traffic is signed, since later packets can revise a cause of loss.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -191,26 +191,26 @@ impl Traffic {
 
     #[inline(always)]
     fn of_direction(direction: &Direction, is_attempt: bool) -> Traffic {
-        let wide = |count: Option<u32>| count.map(u64::from);
-        let if_attempt = |count: u64| Some(if is_attempt { count } else { 0 });
+        let count = |count| direction.signed(count);
+        let if_attempt = |count: Option<i64>| count.filter(|_| is_attempt).or(Some(0));
         let columns = [
-            Some(direction.packets),
-            Some(direction.bytes),
-            wide(direction.retransmissions).map(|count| if is_attempt { 0 } else { count }),
-            wide(direction.spurious_retransmissions),
-            wide(direction.reordered),
-            wide(direction.gaps),
-            direction.gap_bytes,
-            wide(direction.lost_before_tap),
-            wide(direction.lost_between_taps),
-            wide(direction.lost_after_tap),
-            if_attempt(direction.packets),
-            if_attempt(direction.retransmissions.unwrap_or(0).into()),
+            count(Inferred::Packets),
+            count(Inferred::Bytes),
+            count(Inferred::Retransmissions).map(|count| if is_attempt { 0 } else { count }),
+            count(Inferred::SpuriousRetransmissions),
+            count(Inferred::Reordered),
+            count(Inferred::Gaps),
+            count(Inferred::GapBytes),
+            count(Inferred::LostBeforeTap),
+            count(Inferred::LostBetweenTaps),
+            count(Inferred::LostAfterTap),
+            if_attempt(count(Inferred::Packets)),
+            if_attempt(count(Inferred::Retransmissions)),
         ];
         let known = columns.iter().rev().fold(0, |known, count| known << 1 | u16::from(count.is_some()));
-        let counts = std::array::from_fn(|index| columns[index].unwrap_or(0).cast_signed());
+        let counts: [i64; _] = std::array::from_fn(|index| columns[index].unwrap_or(0));
         let is_judged = is_attempt || direction.retransmissions.is_some();
-        let unjudged_packets = if is_judged { 0 } else { direction.packets.cast_signed() };
+        let unjudged_packets = if is_judged { 0 } else { counts[Traffic::PACKETS] };
         Traffic { counts, known, merged_segments: 0, unjudged_packets }
     }
 

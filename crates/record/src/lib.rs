@@ -3,6 +3,7 @@
 mod bare;
 mod batch;
 mod booking;
+mod inferred;
 mod outcome;
 mod passage;
 
@@ -16,6 +17,7 @@ use smallvec::SmallVec;
 pub use bare::{Bare, BareShape, BareSide};
 pub use batch::{Closing, RecordBatch, TrackerOutput};
 pub use booking::{Booking, Opening, RttTerms, Sides, Traffic};
+pub use inferred::{Inferred, TakenBack};
 pub use outcome::HandshakeOutcome;
 pub use passage::{Fate, LinkBooking, Passage, Passages};
 
@@ -106,6 +108,8 @@ pub struct Direction {
     pub zero_windows: Option<u32>,
     pub first_seq: Option<u32>,
     pub last_seq: Option<u32>,
+    /// What a later piece takes back of the early records before it. [`Direction::signed`] includes it.
+    pub taken_back: TakenBack,
 }
 
 /// Defines an enum whose values are written as text in a column.

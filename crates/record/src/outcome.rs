@@ -1,8 +1,6 @@
 //! How the later pieces of a connection change what its first one showed.
 
-use std::collections::BTreeMap;
-
-use crate::{Ending, Handshake, Path, Record, Taps, Traffic};
+use crate::{Ending, Handshake, Path, Record, Taps};
 
 /// The handshake, path and taps of a connection, over all its pieces so far.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -37,40 +35,6 @@ impl HandshakeOutcome {
         });
         let path = Path::of(&taps[0], &taps[1], self.path != Path::NoReply || piece.path != Path::NoReply);
         HandshakeOutcome { handshake, path, taps }
-    }
-}
-
-impl Traffic {
-    /// What summaries hold beyond the sum of each record's [traffic](Traffic::of): once a handshake has succeeded in a later
-    /// piece, its earlier pieces are no attempts any more.
-    pub fn of_late_successes<'a>(records: impl IntoIterator<Item = &'a Record>) -> Traffic {
-        let mut pieces = Vec::from_iter(records);
-        pieces.sort_by_key(|piece| (piece.first_seen, piece.resumed_from));
-        let (mut pending, mut all) = (BTreeMap::new(), Traffic::default());
-        for piece in pieces {
-            let key = (
-                piece.client,
-                piece.server,
-                piece.client_isn,
-                piece.resumed_from.unwrap_or(piece.first_seen),
-            );
-            let (outcome, (mut packets, mut retries)) = match piece.resumed_from.map(|_| pending.remove(&key))
-            {
-                None => (HandshakeOutcome::of(piece), (0, 0)),
-                Some(Some((earlier, tries))) => (HandshakeOutcome::followed_by(&earlier, piece), tries),
-                Some(None) => continue,
-            };
-            if outcome.handshake.is_pending() {
-                for direction in [&piece.c2s, &piece.s2c] {
-                    packets += direction.packets as u32;
-                    retries += direction.retransmissions.unwrap_or(0);
-                }
-                pending.insert(key, (outcome, (packets, retries)));
-            } else if !outcome.handshake.is_attempt() {
-                all.add(&Traffic::of_late_success((packets, retries)));
-            }
-        }
-        all
     }
 }
 

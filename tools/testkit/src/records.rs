@@ -103,6 +103,7 @@ impl RecordMaker {
             zero_windows: Some(gaps / 2),
             first_seq: Some(first_seq),
             last_seq: Some(first_seq.wrapping_add(bytes as u32 + 1)),
+            taken_back: Default::default(),
             taps,
         }
     }

@@ -5,10 +5,10 @@ use std::ops::Range;
 
 use crosstap_conntrack::Schedule;
 use crosstap_packet::TapId;
-use crosstap_record::{Ending, PartialReason, Record};
+use crosstap_record::{Ending, Inferred, PartialReason, Record};
 use crosstap_timing::{CaptureTime, Micros};
 
-use crate::entry::key_of;
+use crate::connections::{by_endpoint, origin};
 use crate::{DEADLINE, Deadline};
 
 /// A tap that holds the cluster up for no longer than this is no reason.
@@ -129,21 +129,9 @@ pub fn may_split(earlier: &Record, later: &Record) -> bool {
     is_behind(earlier) && (is_behind(later) || later.partial_reasons.contains(PartialReason::AfterEviction))
 }
 
-/// Whether a record admits that the early ones on its key may add up to too much.
-pub(crate) fn may_take_back(record: &Record) -> bool {
+/// Whether a record admits that a count of the early ones before it may have proved unknowable.
+pub(crate) fn may_void(record: &Record) -> bool {
     record.partial_reasons.contains(PartialReason::Ambiguous)
-}
-
-/// The records with that reason that share their key with another, if one of them `is_wanted`.
-pub(crate) fn split<'a>(records: &[&'a Record], is_wanted: fn(&Record) -> bool) -> Vec<&'a Record> {
-    let mut early: Vec<_> = records.iter().copied().filter(|record| is_behind(record)).collect();
-    early.sort_by_key(|record| key_of(record));
-    let of_keys = early.chunk_by(|a, b| key_of(a) == key_of(b));
-    of_keys
-        .filter(|of_key| of_key.len() > 1 && of_key.iter().any(|record| is_wanted(record)))
-        .flatten()
-        .copied()
-        .collect()
 }
 
 /// Holds one key's records with that reason against those of a run without the wait. It says nothing of a key that
@@ -158,7 +146,6 @@ pub fn early_pieces_add_up(exported: &[&Record], reference: &[&Record]) -> Resul
     {
         return Ok(());
     }
-    let origin = |record: &Record| record.resumed_from.unwrap_or(record.first_seen);
     let lies_in = |piece: &Record, whole: &Record| {
         whole.first_seen <= piece.first_seen && piece.last_seen <= whole.last_seen
     };
@@ -199,20 +186,24 @@ fn add_up(pieces: &[&Record], whole: &Record) -> bool {
         [only] => return unmarked(only) == unmarked(whole),
         [first, .., last] => (first, last),
     };
-    let sent = |record: &Record, sender| {
-        let way = if record.client == sender { &record.c2s } else { &record.s2c };
-        let events = [way.retransmissions, way.reordered, way.gaps, way.lost_between_taps, way.zero_windows];
-        let [a, b, c, d, e] = events.map(|count| u64::from(count.unwrap_or(0)));
-        ([way.sightings, way.sighted_bytes], [way.packets, way.bytes, a, b, c, d, e])
-    };
-    let sender_adds_up = |sender| {
-        let (exact, inferred) = sent(whole, sender);
-        let of_pieces = || pieces.iter().map(|piece| sent(piece, sender));
-        // A piece that takes back what an earlier one has inferred must say so.
-        let may_exceed = pieces[1..].iter().any(|piece| may_take_back(piece));
-        let is_right = |sum: u64, wanted: u64| sum == wanted || (may_exceed && sum > wanted);
-        (0..exact.len()).all(|at| of_pieces().map(|sent| sent.0[at]).sum::<u64>() == exact[at])
-            && (0..inferred.len()).all(|at| is_right(of_pieces().map(|sent| sent.1[at]).sum(), inferred[at]))
+    let sender_adds_up = |sender: usize| {
+        let (all, each) =
+            (by_endpoint(whole)[sender], || pieces.iter().map(|piece| by_endpoint(piece)[sender]));
+        let adds_up = |count| {
+            let sum: i64 = each().filter_map(|own| own.signed(count)).sum();
+            let is_void = by_endpoint(last)[sender].signed(count).is_none();
+            // A count that was once unknowable starts afresh.
+            let was_void = pieces[1..]
+                .iter()
+                .any(|own| may_void(own) && by_endpoint(own)[sender].signed(count).is_none());
+            match all.signed(count) {
+                Some(wanted) => sum == wanted || (was_void && pieces.len() > 2 && sum > wanted),
+                None => is_void && (sum == 0 || was_void),
+            }
+        };
+        (all.sightings, all.sighted_bytes)
+            == (each().map(|own| own.sightings).sum(), each().map(|own| own.sighted_bytes).sum())
+            && Inferred::ALL.into_iter().all(adds_up)
     };
     let follows = |pair: &[&Record]| {
         pair[0].last_seen < pair[1].first_seen
@@ -222,7 +213,7 @@ fn add_up(pieces: &[&Record], whole: &Record) -> bool {
     (first.first_seen, first.resumed_from) == (whole.first_seen, whole.resumed_from)
         && (last.last_seen, ending(last)) == (whole.last_seen, ending(whole))
         && pieces.windows(2).all(follows)
-        && [whole.client, whole.server].into_iter().all(sender_adds_up)
+        && [0, 1].into_iter().all(sender_adds_up)
 }
 
 #[cfg(test)]

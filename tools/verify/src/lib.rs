@@ -2,6 +2,7 @@
 
 mod chain;
 mod compare;
+mod connections;
 mod deadline;
 mod early;
 mod entry;
@@ -17,6 +18,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 pub use compare::{Difference, Unmatched, compare_sinks};
+pub use connections::{connections, late_successes};
 use crosstap_analyze::TapInput;
 use crosstap_export::{Exporter, Footer, Labels, PrefixGroups, seal};
 use crosstap_record::{Record, RecordBatch, TrackerOutput};

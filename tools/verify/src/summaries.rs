@@ -12,7 +12,7 @@ use crosstap_export::summary::{
 use crosstap_record::{PartialReason, Path, Record, Traffic};
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
-use crate::early::{may_take_back, split};
+use crate::connections::{connections, late_successes, void_counts};
 use crate::{Closings, DEADLINE, Deadline, PacketTimes, Wait};
 
 /// A packet's copy at another tap, or a later one at the same, may be this far from it.
@@ -71,24 +71,12 @@ impl Summaries {
         labels: &Labels,
     ) -> Vec<String> {
         let records: Vec<_> = records.into_iter().collect();
-        let (in_records, mut all) = (sums_of(&records), Aggregate::default());
+        let (connections, mut all) = (connections(records.iter().copied()), Aggregate::default());
         self.minutes.values().for_each(|minute| all.merge(&total(&minute.summary)));
-        // The summaries follow the connection. Its later packets can take back what an early piece has said, and
-        // decide whether it was only an attempt.
-        let of_pieces = sums_of(&split(&records, |_| true));
-        let of_marked = sums_of(&split(&records, may_take_back));
-        let of = |column| of_pieces.get(column).copied().unwrap_or(0);
-        let either_way = |most: i64| -most..=most;
-        let allowed_excess = |column| match column {
-            "handshake_packets" => either_way(of("packets")),
-            "retransmissions" | "handshake_retries" => {
-                either_way(of("retransmissions") + of("handshake_retries"))
-            }
-            _ => 0..=of_marked.get(column).copied().unwrap_or(0),
-        };
-        let differ = in_records
-            .into_iter()
-            .filter(|&(column, sum)| !allowed_excess(column).contains(&(sum - sum_of(&all, column))));
+        let void = BTreeMap::from_iter(Traffic::COLUMNS.into_iter().zip(void_counts(&connections).counts));
+        let differ = sums_of(&connections).into_iter().filter(|&(column, sum)| {
+            !(0..=void.get(column).copied().unwrap_or(0)).contains(&(sum - sum_of(&all, column)))
+        });
         differ
             .map(|(column, sum)| format!("{column}: {} in summaries, {sum} in records", sum_of(&all, column)))
             .chain(self.differences_in_missing_taps(&records, labels))
@@ -302,12 +290,11 @@ fn lacks_packets(record: &Record) -> bool {
     !record.missing_taps.is_empty() || record.partial_reasons.contains(PartialReason::StateLost)
 }
 
-fn sums_of(records: &[&Record]) -> BTreeMap<&'static str, i64> {
-    let late = Traffic::of_late_successes(records.iter().copied());
-    let mut sums = BTreeMap::from_iter(Traffic::COLUMNS.into_iter().zip(late.counts));
-    for record in records {
-        *sums.entry("connections").or_default() += i64::from(record.resumed_from.is_none());
-        for traffic in Traffic::of(record) {
+fn sums_of(connections: &[Vec<&Record>]) -> BTreeMap<&'static str, i64> {
+    let mut sums = BTreeMap::from_iter(Traffic::COLUMNS.into_iter().zip(late_successes(connections).counts));
+    for pieces in connections {
+        *sums.entry("connections").or_default() += i64::from(pieces[0].resumed_from.is_none());
+        for traffic in pieces.iter().flat_map(|piece| Traffic::of(piece)) {
             for (column, count) in Traffic::COLUMNS.into_iter().zip(traffic.counts) {
                 *sums.entry(column).or_default() += count;
             }

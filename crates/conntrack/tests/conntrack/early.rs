@@ -2,9 +2,9 @@
 
 use crosstap_conntrack::Due;
 use crosstap_packet::{Flags, Marks, Packet, Segment, Side};
-use crosstap_record::{Ending, Handshake, PartialReason, PartialScope, Record};
+use crosstap_record::{Ending, Handshake, PartialReason, PartialScope, Record, Traffic};
 use crosstap_timing::{CaptureTime, SECOND};
-use crosstap_verify::{early_pieces_add_up, is_behind};
+use crosstap_verify::{connections, early_pieces_add_up, is_behind};
 use rand::prelude::*;
 
 use crate::drive::{Shard, end_of, sightings_in, steps};
@@ -130,10 +130,10 @@ fn early_records_that_prove_to_be_one_connection_are_partial_and_counted_once() 
 }
 
 #[test]
-#[should_panic(expected = "first pieces")]
-fn early_records_that_prove_to_be_one_connection_have_one_first_piece() {
+fn early_records_that_prove_to_be_one_connection_are_tied_together_by_its_next_piece() {
     let (_, records, _) = joined_after_their_export();
-    assert_eq!(records.iter().filter(|piece| piece.resumed_from.is_none()).count(), 1, "first pieces");
+    assert_eq!(connections(&records).len(), 1);
+    assert_eq!(connections(&records[..2]).len(), 2);
 }
 
 /// Nine ACKs pass two taps, and the last comes after an export. If each mirror `drops` one, only that last ACK proves the
@@ -159,21 +159,14 @@ fn acks_around_an_export(drops: bool) -> Vec<Record> {
     records
 }
 
-fn packets_in(records: &[Record]) -> u64 {
-    records.iter().map(|piece| piece.c2s.packets + piece.s2c.packets).sum()
-}
-
 #[test]
-fn a_later_piece_is_ambiguous_only_if_it_cannot_take_back_what_was_exported() {
-    let [plain, doubted] = [false, true].map(acks_around_an_export);
-    assert_eq!((packets_in(&plain), reasons(&plain[1])), (9, vec![PartialReason::TapBehind]));
-    assert!(doubted[1].partial_reasons.contains(PartialReason::Ambiguous));
-}
-
-#[test]
-#[should_panic(expected = "packets in all pieces")]
 fn copies_that_an_early_record_took_for_packets_are_taken_back() {
-    assert_eq!(packets_in(&acks_around_an_export(true)), 9, "packets in all pieces");
+    for drops in [false, true] {
+        let records = acks_around_an_export(drops);
+        let packets = |piece: &Record| Traffic::of(piece).iter().map(Traffic::packets).sum::<i64>();
+        assert_eq!(records.iter().map(packets).sum::<i64>(), 9, "packets in all pieces");
+        assert_eq!((packets(&records[1]) < 0, reasons(&records[1])), (drops, vec![PartialReason::TapBehind]));
+    }
 }
 
 #[test]

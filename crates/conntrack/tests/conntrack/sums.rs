@@ -52,7 +52,8 @@ impl Sums {
             }
             sums.book(&booking);
         }
-        let traffic = [Traffic::of_late_successes(records), Traffic::default()];
+        let traffic =
+            [crosstap_verify::late_successes(&crosstap_verify::connections(records)), Traffic::default()];
         records.iter().take(1).for_each(|any| sums.book(&Booking { traffic, ..Booking::blank(any) }));
         sums
     }

@@ -3,13 +3,12 @@
 
 use std::cmp::Reverse;
 
-use crosstap_record::{Direction, HandshakeOutcome, PartialReasons, Path, Record, Taps};
-use crosstap_timing::CaptureTime;
+use crosstap_record::{Direction, HandshakeOutcome, Inferred, PartialReasons, Path, Record, Taps};
 
 /// One connection as a single record. `pieces` are in time order, have the same roles, and are at least one.
 pub fn combine(pieces: &[Record]) -> Record {
-    let (first, last) = (&pieces[0], &pieces[pieces.len() - 1]);
-    let each = || pieces.iter();
+    let (first, each) = (&pieces[0], || pieces.iter());
+    let last = each().max_by_key(|piece| piece.last_seen).unwrap_or(first);
     let c2s = combine_direction(pieces, |piece| &piece.c2s);
     let s2c = combine_direction(pieces, |piece| &piece.s2c);
     let HandshakeOutcome { handshake, path, .. } =
@@ -23,7 +22,7 @@ pub fn combine(pieces: &[Record]) -> Record {
         roles_guessed: first.roles_guessed,
         client_isn: each().find_map(|piece| piece.client_isn),
         first_seen: first.first_seen,
-        last_seen: each().map(|piece| piece.last_seen).fold(CaptureTime::ZERO, CaptureTime::max),
+        last_seen: last.last_seen,
         handshake,
         ending: last.ending,
         path,
@@ -47,40 +46,29 @@ pub fn combine(pieces: &[Record]) -> Record {
 fn combine_direction(pieces: &[Record], side: fn(&Record) -> &Direction) -> Direction {
     let each = || pieces.iter().map(side);
     let sum = |column: fn(&Direction) -> u64| each().map(column).fold(0, u64::saturating_add);
-    // A side that was merely silent in a piece has nulls there, and nothing to add.
-    let has_sent = |piece: &&Record| !side(piece).taps.is_empty() || piece.path != Path::NoReply;
-    let sent = || pieces.iter().filter(has_sent).map(side);
-    let count = |column: fn(&Direction) -> Option<u32>| known_sum(sent().map(column), u32::saturating_add);
-    let bytes = |column: fn(&Direction) -> Option<u64>| known_sum(sent().map(column), u64::saturating_add);
     let lossy = each().filter(|piece| piece.lost_between_taps > Some(0));
-    Direction {
+    let with_end = pieces.iter().filter(|piece| side(piece).last_seq.is_some());
+    let mut whole = Direction {
         sightings: sum(|piece| piece.sightings),
         sighted_bytes: sum(|piece| piece.sighted_bytes),
-        packets: sum(|piece| piece.packets),
-        bytes: sum(|piece| piece.bytes),
         taps: union(each().map(|piece| &piece.taps)),
-        retransmissions: count(|piece| piece.retransmissions),
-        retransmitted_bytes: bytes(|piece| piece.retransmitted_bytes),
-        spurious_retransmissions: count(|piece| piece.spurious_retransmissions),
-        reordered: count(|piece| piece.reordered),
-        unclassified: count(|piece| piece.unclassified),
-        gaps: count(|piece| piece.gaps),
-        gap_bytes: bytes(|piece| piece.gap_bytes),
-        lost_before_tap: count(|piece| piece.lost_before_tap),
-        lost_between_taps: count(|piece| piece.lost_between_taps),
-        lost_after_tap: count(|piece| piece.lost_after_tap),
         lost_between: lossy
             .min_by_key(|piece| Reverse(piece.lost_between_taps))
             .and_then(|piece| piece.lost_between),
-        zero_windows: count(|piece| piece.zero_windows),
         first_seq: each().find_map(|piece| piece.first_seq),
-        last_seq: each().rev().find_map(|piece| piece.last_seq),
+        last_seq: with_end.max_by_key(|piece| piece.last_seen).and_then(|piece| side(piece).last_seq),
+        ..Direction::default()
+    };
+    // A side that was merely silent in a piece has nulls there, unless its peer's packets have revised a count.
+    let has_sent = |piece: &&Record| !side(piece).taps.is_empty() || piece.path != Path::NoReply;
+    let known_sum = |count| each().filter_map(|piece| piece.signed(count)).reduce(i64::saturating_add);
+    for count in Inferred::ALL {
+        if pieces.iter().filter(has_sent).all(|piece| side(piece).signed(count).is_some()) {
+            whole.set_signed(count, known_sum(count));
+        }
     }
-}
-
-/// The sum of `terms`. `None` if a term is unknown, or if there is none.
-fn known_sum<T>(terms: impl Iterator<Item = Option<T>>, add: fn(T, T) -> T) -> Option<T> {
-    terms.reduce(|sum, term| Some(add(sum?, term?)))?
+    whole.lost_between.take_if(|_| known_sum(Inferred::LostBetweenTaps) <= Some(0));
+    whole
 }
 
 fn rtt_mean_us(pieces: &[Record]) -> Option<u32> {

@@ -10,7 +10,7 @@ use crosstap_packet::TapId;
 use crosstap_record::Record;
 use crosstap_timing::CaptureTime;
 
-use super::version_1;
+use super::{halves, version_1};
 
 pub struct Piece {
     pub record: Record,
@@ -18,7 +18,7 @@ pub struct Piece {
     /// What the pieces of a connection have in common: its family is its endpoints and this beginning. Version 1 does
     /// not say, so all connections of a key that may have begun there are one family.
     pub began: Option<CaptureTime>,
-    /// The hash of the piece's family.
+    /// The hash of the piece's endpoints.
     pub digest: u64,
 }
 
@@ -26,17 +26,17 @@ impl Piece {
     pub fn new(record: Record, is_version_1: bool, version_1_reach: CaptureTime) -> Piece {
         let began = Some(began(&record)).filter(|&time| !is_version_1 && time >= version_1_reach);
         let mut hasher = DefaultHasher::new();
-        (began, endpoints(&record)).hash(&mut hasher);
+        endpoints(&record).hash(&mut hasher);
         Piece { digest: hasher.finish(), record, is_version_1, began }
     }
 
     /// Whether the piece is sure to be its connection's first.
     pub fn is_first(&self) -> bool {
-        self.began.is_some() && self.record.resumed_from.is_none()
+        self.began.is_some() && self.record.resumed_from.is_none() && !halves::may_be_half(&self.record)
     }
 }
 
-fn began(record: &Record) -> CaptureTime {
+pub fn began(record: &Record) -> CaptureTime {
     record.resumed_from.unwrap_or(record.first_seen)
 }
 
@@ -65,7 +65,10 @@ pub struct HeldPieces {
     /// Names the taps of all its pieces.
     pub labels: Labels,
     pieces: Vec<Packed>,
-    digests: HashSet<u64>,
+    /// Each by its digest and its beginning.
+    families: HashSet<(u64, CaptureTime)>,
+    /// The digests of endpoints with early records. Two of their families may be one connection.
+    early: HashSet<u64>,
     scratch: Vec<u8>,
 }
 
@@ -75,13 +78,17 @@ impl HeldPieces {
             share,
             labels: Labels::default(),
             pieces: Vec::new(),
-            digests: HashSet::new(),
+            families: HashSet::new(),
+            early: HashSet::new(),
             scratch: Vec::new(),
         }
     }
 
-    pub fn has_family_of(&self, piece: &Piece) -> bool {
-        self.digests.contains(&piece.digest)
+    /// Whether a piece may belong with one that is held, or that will be.
+    pub fn may_need(&self, piece: &Piece) -> bool {
+        self.families.contains(&(piece.digest, piece.began.unwrap_or(CaptureTime::ZERO)))
+            || self.early.contains(&piece.digest)
+            || halves::may_be_half(&piece.record)
     }
 
     /// `tap_ids` gives the id in [`HeldPieces::labels`] for each id in the piece.
@@ -93,11 +100,12 @@ impl HeldPieces {
         for pair in [&mut record.rtt_taps, &mut record.c2s.lost_between, &mut record.s2c.lost_between] {
             *pair = pair.map(|(first, second)| (id(first), id(second)));
         }
-        self.digests.insert(piece.digest);
+        self.early.extend(halves::is_early(record).then_some(piece.digest));
         self.scratch.clear();
         postcard::to_io(&(&piece.record, piece.is_version_1, piece.began), &mut self.scratch)
             .expect("memory takes any record");
         let began = piece.began.unwrap_or(CaptureTime::ZERO);
+        self.families.insert((piece.digest, began));
         self.pieces.push(Packed { digest: piece.digest, began, bytes: self.scratch[..].into() });
     }
 
@@ -108,19 +116,23 @@ impl HeldPieces {
             let last = *digests.select_nth_unstable(most / 4 * 3).1;
             self.share = *self.share.start()..=last;
             self.pieces.retain(|piece| piece.digest <= last);
-            self.digests.retain(|&digest| digest <= last);
+            self.families.retain(|&(digest, _)| digest <= last);
+            self.early.retain(|&digest| digest <= last);
         }
     }
 
     /// Each connection's pieces, in time order and with the same roles.
     pub fn take_connections(&mut self) -> impl Iterator<Item = Vec<Record>> + use<> {
         let mut packed = std::mem::take(&mut self.pieces);
+        for piece in packed.iter_mut().filter(|piece| self.early.contains(&piece.digest)) {
+            piece.began = CaptureTime::ZERO;
+        }
         packed.sort_unstable_by_key(|piece| (piece.began, piece.digest));
         let mut packed = packed.into_iter().peekable();
         let alike = std::iter::from_fn(move || {
-            let digest = packed.peek()?.digest;
+            let &Packed { began, digest, .. } = packed.peek()?;
             Some(
-                std::iter::from_fn(|| packed.next_if(|piece| piece.digest == digest))
+                std::iter::from_fn(|| packed.next_if(|piece| (piece.began, piece.digest) == (began, digest)))
                     .map(Packed::unpack)
                     .collect(),
             )
@@ -134,17 +146,15 @@ fn connections(mut pieces: Vec<Piece>) -> Vec<Vec<Record>> {
     pieces.sort_unstable_by_key(|Piece { record, .. }| {
         (endpoints(record), began(record), record.first_seen, record.last_seen)
     });
-    let connections = pieces.chunk_by(|Piece { record: previous, is_version_1, .. }, next| {
-        endpoints(previous) == endpoints(&next.record)
-            && match is_version_1 {
+    let of_keys = pieces.chunk_by(|previous, next| endpoints(&previous.record) == endpoints(&next.record));
+    let mut connections = Vec::from_iter(of_keys.flat_map(|of_key| {
+        let families =
+            of_key.chunk_by(|Piece { record: previous, is_version_1, .. }, next| match is_version_1 {
                 true => version_1::continues(previous, next),
                 false => began(previous) == began(&next.record),
-            }
-    });
-    let records = |pieces: &[Piece]| {
-        let mut records: Vec<_> = pieces.iter().map(|piece| piece.record.clone()).collect();
-        version_1::align_roles(&mut records);
-        records
-    };
-    connections.map(records).collect()
+            });
+        halves::unite(families.map(|family| family.iter().map(|piece| piece.record.clone()).collect()))
+    }));
+    connections.iter_mut().for_each(|pieces| version_1::align_roles(pieces));
+    connections
 }

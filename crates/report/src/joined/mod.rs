@@ -5,6 +5,7 @@
 //! each for a share of the connections.
 
 mod combine;
+mod halves;
 mod held;
 mod open;
 pub(crate) mod version_1;
@@ -155,24 +156,28 @@ impl PieceReader<'_> {
         let (mut resumed, mut open) = (CaptureTime::MAX, CaptureTime::MAX);
         self.scan(self.filter.time, held, most, |piece, _, _| {
             let began = piece.began.unwrap_or(CaptureTime::ZERO);
-            if !piece.is_first() {
+            if !piece.is_first() || halves::is_early(&piece.record) {
                 resumed = resumed.min(began);
             }
             open = open.min(began);
             hold_if(!piece.is_first())
         })
         .await?;
-        if let Some(from) = from {
-            let before = TimeRange { from: Some(resumed.max(from.saturating_sub(margin))), to: Some(from) };
-            self.scan(before, held, most, |piece, held, _| hold_if(held.has_family_of(piece))).await?;
-        }
         if let Some(to) = to.filter(|&to| open < to) {
             let after = TimeRange { from: Some(to), to: to.checked_add(margin) };
             self.scan(after, held, most, |piece, held, _| {
-                let resumes = piece.record.resumed_from.is_some_and(|began| (open..to).contains(&began));
-                hold_if(resumes || held.has_family_of(piece))
+                let resumed_from = piece.record.resumed_from;
+                // It may carry on a half in the range, and have begun before that one.
+                if held.may_need(piece) {
+                    resumed = resumed.min(resumed_from.unwrap_or(CaptureTime::MAX));
+                }
+                hold_if(resumed_from.is_some_and(|began| (open..to).contains(&began)) || held.may_need(piece))
             })
             .await?;
+        }
+        if let Some(from) = from {
+            let before = TimeRange { from: Some(resumed.max(from.saturating_sub(margin))), to: Some(from) };
+            self.scan(before, held, most, |piece, held, _| hold_if(held.may_need(piece))).await?;
         }
         Ok(())
     }
@@ -187,7 +192,7 @@ impl PieceReader<'_> {
         self.scan(self.filter.time, held, usize::MAX, |piece, held, labels| {
             if !piece.is_first() {
                 return Choice::Skip;
-            } else if held.has_family_of(piece) {
+            } else if held.may_need(piece) {
                 return Choice::Hold;
             }
             flow = output.offer(std::slice::from_ref(&piece.record), labels);

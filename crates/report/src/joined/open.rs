@@ -1,6 +1,6 @@
 //! Joins the pieces that nodes still hold with the earlier ones in the sink.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ops::ControlFlow;
 use std::time::Duration;
 
@@ -11,8 +11,8 @@ use crosstap_sink::{FileKind, Sink, SinkError, audit};
 use crosstap_timing::CaptureTime;
 use tokio::time::timeout;
 
-use super::held::{HeldPieces, Piece, endpoints};
-use super::{Choice, JoinedConnection, JoinedOutput, PieceReader};
+use super::held::{HeldPieces, Piece, began, endpoints};
+use super::{Choice, JoinedConnection, JoinedOutput, PieceReader, halves};
 use crate::{RecordFilter, TimeRange};
 
 /// The search for earlier pieces gives up after this long.
@@ -40,7 +40,7 @@ impl OpenPieces {
     ) -> Vec<String> {
         let OpenPieces { records, labels } = self;
         let (later, first): (Vec<_>, _) =
-            records.into_iter().partition(|record| record.resumed_from.is_some());
+            records.into_iter().partition(|record| record.resumed_from.is_some() || halves::is_early(record));
         let tap_ids: Vec<_> = (0..labels.tap_count() as TapId).collect();
         let mut held = HeldPieces::new(0..=u64::MAX);
         held.labels = labels;
@@ -60,9 +60,13 @@ impl OpenPieces {
                 )]
             }
         };
+        let name = |record: &Record| (endpoints(record), record.first_seen);
+        let open: HashSet<_> = later.iter().map(name).collect();
         later.into_iter().for_each(|record| held.add(Piece::new(record, false, CaptureTime::ZERO), &tap_ids));
         let mut output = JoinedOutput::new(filter, each);
-        let mut connections = held.take_connections().chain(first.into_iter().map(|record| vec![record]));
+        let joined =
+            held.take_connections().filter(|pieces| pieces.iter().any(|own| open.contains(&name(own))));
+        let mut connections = joined.chain(first.into_iter().map(|record| vec![record]));
         _ = connections.try_for_each(|pieces| output.offer(&pieces, &held.labels));
         doubts
     }
@@ -75,13 +79,16 @@ async fn hold_earlier(
     later: &[Record],
     held: &mut HeldPieces,
 ) -> Result<Option<Vec<Problem>>, SinkError> {
-    let Some(to) = later.iter().map(|record| record.first_seen).max() else {
+    // A half can lie within the piece that carries it on.
+    let reach = |record: &Record| if halves::is_early(record) { record.last_seen } else { record.first_seen };
+    let Some(to) = later.iter().map(reach).max() else {
         return Ok(Some(Vec::new()));
     };
     let sink = &sink.pinned().await?;
-    let time = TimeRange { from: later.iter().filter_map(|record| record.resumed_from).min(), to: Some(to) };
+    let time = TimeRange { from: later.iter().map(began).min(), to: Some(to) };
     let resumed_at: HashMap<_, _> =
-        later.iter().map(|record| ((endpoints(record), record.resumed_from), record.first_seen)).collect();
+        later.iter().map(|record| ((endpoints(record), Some(began(record))), record.first_seen)).collect();
+    let keys: HashSet<_> = later.iter().map(endpoints).collect();
     let mut reader = PieceReader {
         store: sink,
         filter: filter.clone(),
@@ -93,7 +100,8 @@ async fn hold_earlier(
     let choose = |piece: &Piece, _: &HeldPieces, _: &Labels| {
         // The sink may have the open piece too, if it was exported early or has closed meanwhile.
         let resumed_at = resumed_at.get(&(endpoints(&piece.record), piece.began));
-        if resumed_at.is_none_or(|&at| at <= piece.record.last_seen) {
+        let may_be_half = halves::may_be_half(&piece.record) && keys.contains(&endpoints(&piece.record));
+        if !resumed_at.map_or(may_be_half, |&at| at > piece.record.last_seen) {
             return Choice::Skip;
         }
         count += 1;

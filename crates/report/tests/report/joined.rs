@@ -3,7 +3,7 @@
 use std::ops::ControlFlow;
 use std::time::Duration;
 
-use crosstap_record::{Direction, Ending, Handshake, PartialReason, Path, Record};
+use crosstap_record::{Direction, Ending, Handshake, Inferred, PartialReason, Path, Record};
 use crosstap_report::text::{RecordPrinter, TextFormat, Value as CellText};
 use crosstap_report::{JoinLimits, JoinedConnection, find_connections};
 use crosstap_timing::{CaptureTime, MINUTE, SECOND};
@@ -276,4 +276,70 @@ async fn a_sum_is_null_if_a_piece_in_which_that_side_sent_does_not_know_its_part
         let rows = joined_rows(&fixture, "--retransmitted", JoinLimits::default()).await;
         assert_eq!([&rows[0]["pieces"], &rows[0]["s2c_retransmissions"]], [&json!(2), &expected], "{path:?}");
     }
+}
+
+/// Two early records of one direction each, at 08:00 and 08:01, and a piece at 08:02 that takes back five packets. In
+/// the second's direction it begins `skipped` bytes further on. Server port 1 has them so, and 2 with other roles in the
+/// second. On port 3, the first and the last are one piece.
+pub async fn early_halves(skipped: u32) -> Fixture {
+    let mut fixture = Fixture::empty();
+    let at = |minute: u64| CaptureTime::from_secs(1_800_000_000) + minute * MINUTE;
+    let sent = |packets, first_seq, last_seq| {
+        let (first_seq, last_seq) = (Some(first_seq), Some(last_seq));
+        let mut sent = Direction {
+            sightings: 9,
+            taps: [0].into_iter().collect(),
+            first_seq,
+            last_seq,
+            ..Direction::default()
+        };
+        sent.set_signed(Inferred::Packets, Some(packets));
+        sent
+    };
+    let mut model = fixture.records[0].clone();
+    (model.handshake, model.ending, model.path, model.resumed_from) =
+        (Handshake::Midstream, Ending::Idle, Path::OneWay, None);
+    model.partial_reasons.insert(PartialReason::TapBehind);
+    let on_port = |port| {
+        let piece = |minute, c2s, s2c| {
+            let mut piece =
+                Record { first_seen: at(minute), last_seen: at(minute) + SECOND, c2s, s2c, ..model.clone() };
+            piece.server.set_port(port);
+            piece
+        };
+        let older = piece(0, sent(9, 100, 200), Direction::default());
+        let mut younger = piece(1, Direction::default(), sent(9, 700, 800));
+        let rest = Record {
+            ending: Ending::Fin,
+            path: Path::Symmetric,
+            ..piece(2, sent(-5, 200, 300), sent(1, 800 + skipped, 900))
+        };
+        if port == 2 {
+            std::mem::swap(&mut younger.client, &mut younger.server);
+            std::mem::swap(&mut younger.c2s, &mut younger.s2c);
+        }
+        match port {
+            3 => vec![younger, Record { first_seen: at(0), c2s: sent(4, 100, 300), ..rest }],
+            _ => vec![older, younger, Record { resumed_from: Some(at(0)), ..rest }],
+        }
+    };
+    fixture.records = [1, 2, 3].map(on_port).concat();
+    fixture.publish(&fixture.commits().concat()).await;
+    fixture
+}
+
+#[tokio::test]
+async fn early_records_that_prove_to_be_one_connection_are_one_row_with_exact_counts() {
+    let fixture = early_halves(0).await;
+    for filter in ["", "--from 2027-01-15T08:01 --to 2027-01-15T08:02", "--from 2027-01-15T08:02"] {
+        for held_pieces in [1, 100] {
+            let rows =
+                joined_rows(&fixture, filter, JoinLimits { held_pieces, ..JoinLimits::default() }).await;
+            let found = rows.iter().map(|row| {
+                json!([row["c2s_packets"], row["s2c_packets"], row["ending"], row["s2c_last_seq"]])
+            });
+            assert_eq!(Vec::from_iter(found), vec![json!([4, 10, "fin", 900]); 3], "{filter}");
+        }
+    }
+    assert_eq!(joined_rows(&early_halves(1).await, "", JoinLimits::default()).await.len(), 6);
 }

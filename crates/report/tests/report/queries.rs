@@ -11,7 +11,7 @@ use crosstap_timing::MICROSECOND;
 use serde_json::Value;
 
 use crate::fixture::{Fixture, TAPS};
-use crate::joined::{add_version_1_files, joined_rows, sink_with_pieces};
+use crate::joined::{add_version_1_files, early_halves, joined_rows, sink_with_pieces};
 
 const QUERIES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../queries");
 
@@ -59,6 +59,13 @@ async fn check_connections(fixture: &Fixture, versions: Versions) {
 #[tokio::test]
 async fn the_views_join_version_2_as_the_look_up_does() {
     check_connections(&sink_with_pieces().await, Versions::One).await;
+}
+
+#[tokio::test]
+async fn the_views_join_early_halves_as_the_look_up_does() {
+    for skipped in [0, 1] {
+        check_connections(&early_halves(skipped).await, Versions::One).await;
+    }
 }
 
 #[tokio::test]

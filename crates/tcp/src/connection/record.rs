@@ -257,6 +257,7 @@ fn direction(full: &FullState, side: Side, established: bool, taps: Taps) -> Dir
         zero_windows: Some(counters.zero_windows),
         first_seq,
         last_seq,
+        taken_back: Default::default(),
     };
     if vantages.is_some_and(|vantages| vantages.all_see_part_of(&sender.stream)) {
         return Direction { reordered: None, ..without_loss_counts(counted()) };

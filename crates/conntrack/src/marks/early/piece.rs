@@ -1,6 +1,6 @@
 //! What a connection has done since it was exported early: its record, less what has been exported.
 
-use crosstap_record::{Direction, Handshake, PartialReason, Path, Record, Taps};
+use crosstap_record::{Direction, Handshake, Inferred, PartialReason, Path, Record, Taps};
 use crosstap_timing::CaptureTime;
 use serde::{Deserialize, Serialize};
 
@@ -30,18 +30,30 @@ struct FirstPiece {
 /// The columns of a direction that add up over pieces, and where its sequence numbers stood.
 #[derive(Default, Serialize, Deserialize)]
 struct Exported {
-    totals: [u64; 4],
-    events: [u32; 9],
-    event_bytes: [u64; 2],
+    sightings: u64,
+    sighted_bytes: u64,
+    totals: [u64; TOTALS.len()],
+    events: [u32; EVENTS.len()],
+    event_bytes: [u64; EVENT_BYTES.len()],
     last_seq: Option<u32>,
 }
 
-/// Borrows those columns of a [`Direction`].
-struct CountsMut<'a> {
-    totals: [&'a mut u64; 4],
-    events: [&'a mut Option<u32>; 9],
-    event_bytes: [&'a mut Option<u64>; 2],
-}
+/// The counts that an [`Exported`] has after the sightings and their bytes, in its order.
+const TOTALS: [Inferred; 2] = [Inferred::Packets, Inferred::Bytes];
+const EVENTS: [Inferred; 9] = [
+    Inferred::Retransmissions,
+    Inferred::SpuriousRetransmissions,
+    Inferred::Reordered,
+    Inferred::Unclassified,
+    Inferred::Gaps,
+    Inferred::LostBeforeTap,
+    Inferred::LostBetweenTaps,
+    Inferred::LostAfterTap,
+    Inferred::ZeroWindows,
+];
+const EVENT_BYTES: [Inferred; 2] = [Inferred::RetransmittedBytes, Inferred::GapBytes];
+
+const _: () = assert!(TOTALS.len() + EVENTS.len() + EVENT_BYTES.len() == Inferred::ALL.len());
 
 impl LaterPiece {
     /// The piece that begins at `now`, after `record` has been exported: as the `previous` piece, if there was one.
@@ -73,7 +85,7 @@ impl LaterPiece {
         self.first_seen = self.first_seen.min(other.first_seen);
         add_taps(&mut self.taps, &other.taps);
         for (own, other) in self.exported.iter_mut().zip(other.exported) {
-            if other.totals[0] > 0 {
+            if other.sightings > 0 {
                 *own = other;
             }
         }
@@ -92,7 +104,7 @@ impl LaterPiece {
         }
         let client = usize::from(record.client > record.server);
         for (direction, sender) in [(&mut record.c2s, client), (&mut record.s2c, 1 - client)] {
-            if self.exported[sender].exceeds(direction) {
+            if self.exported[sender].has_void_count(direction) {
                 record.partial_reasons.insert(PartialReason::Ambiguous);
             }
             self.exported[sender].take_from(direction);
@@ -111,81 +123,42 @@ impl LaterPiece {
 
 impl Exported {
     fn of(direction: &Direction) -> Exported {
-        let mut copy = direction.clone();
-        let CountsMut { totals, events, event_bytes } = CountsMut::of(&mut copy);
+        let of = |count| direction.signed(count).unwrap_or(0).cast_unsigned();
         Exported {
-            totals: totals.map(|total| *total),
-            events: events.map(|count| count.unwrap_or(0)),
-            event_bytes: event_bytes.map(|bytes| bytes.unwrap_or(0)),
+            sightings: direction.sightings,
+            sighted_bytes: direction.sighted_bytes,
+            totals: TOTALS.map(of),
+            events: EVENTS.map(|count| of(count) as u32),
+            event_bytes: EVENT_BYTES.map(of),
             last_seq: direction.last_seq,
         }
     }
 
-    /// Whether it has more of any count than the whole direction, so that the pieces add up to too much.
-    fn exceeds(&self, direction: &Direction) -> bool {
-        let counts =
-            |own: &Exported| own.totals.into_iter().chain(own.events.map(u64::from)).chain(own.event_bytes);
-        counts(self).zip(counts(&Exported::of(direction))).any(|(exported, all)| exported > all)
+    fn counts(&self) -> impl Iterator<Item = (Inferred, u64)> {
+        let values = self.totals.into_iter().chain(self.events.map(u64::from)).chain(self.event_bytes);
+        TOTALS.into_iter().chain(EVENTS).chain(EVENT_BYTES).zip(values)
     }
 
-    /// Later packets can show that less happened than was exported. That cannot be taken back, so counts stop at 0.
+    /// Later packets can show that less happened than was exported. That count is then negative.
     fn take_from(&self, direction: &mut Direction) {
-        // Of a sender that stayed silent, only what its peer's packets showed is known.
-        let has_sent = direction.sightings > self.totals[0];
-        let CountsMut { totals, events, event_bytes } = CountsMut::of(direction);
-        for (total, exported) in totals.into_iter().zip(self.totals) {
-            *total = total.saturating_sub(exported);
+        direction.sightings = direction.sightings.saturating_sub(self.sightings);
+        direction.sighted_bytes = direction.sighted_bytes.saturating_sub(self.sighted_bytes);
+        for (count, exported) in self.counts() {
+            direction
+                .set_signed(count, direction.signed(count).map(|all| all.saturating_sub_unsigned(exported)));
         }
-        for (count, exported) in events.into_iter().zip(self.events) {
-            *count = count.map(|all| all.saturating_sub(exported)).filter(|&new| has_sent || new > 0);
-        }
-        for (bytes, exported) in event_bytes.into_iter().zip(self.event_bytes) {
-            *bytes = bytes.map(|all| all.saturating_sub(exported)).filter(|&new| has_sent || new > 0);
+        // A sender that stayed silent has counts only if its peer's packets have changed one.
+        let has_changed = Inferred::ALL.iter().any(|&count| direction.signed(count).unwrap_or(0) != 0);
+        if direction.sightings == 0 && !has_changed {
+            Inferred::ALL.into_iter().for_each(|count| direction.set_signed(count, None));
         }
         direction.lost_between.take_if(|_| direction.lost_between_taps.unwrap_or(0) == 0);
         direction.first_seq = self.last_seq.or(direction.first_seq);
     }
-}
 
-impl CountsMut<'_> {
-    fn of(direction: &mut Direction) -> CountsMut<'_> {
-        // No field is left to a `..`, so that a new column has to be decided on.
-        let Direction {
-            sightings,
-            sighted_bytes,
-            packets,
-            bytes,
-            taps: _,
-            retransmissions,
-            retransmitted_bytes,
-            spurious_retransmissions,
-            reordered,
-            unclassified,
-            gaps,
-            gap_bytes,
-            lost_before_tap,
-            lost_between_taps,
-            lost_after_tap,
-            lost_between: _,
-            zero_windows,
-            first_seq: _,
-            last_seq: _,
-        } = direction;
-        CountsMut {
-            totals: [sightings, sighted_bytes, packets, bytes],
-            events: [
-                retransmissions,
-                spurious_retransmissions,
-                reordered,
-                unclassified,
-                gaps,
-                lost_before_tap,
-                lost_between_taps,
-                lost_after_tap,
-                zero_windows,
-            ],
-            event_bytes: [retransmitted_bytes, gap_bytes],
-        }
+    /// Whether it has a count that has since proved unknowable, so that no number can correct it.
+    fn has_void_count(&self, direction: &Direction) -> bool {
+        self.counts().any(|(count, exported)| exported > 0 && direction.signed(count).is_none())
     }
 }
 
