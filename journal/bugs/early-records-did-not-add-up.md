@@ -18,6 +18,7 @@ A joined row also lacked what a silent side's counts had gained from its peer's 
 | Join the two directions when they are exported | Hosts give successive connections on the same ports nearby numbers, so it would join strangers |
 
 `tools/verify` now sorts pieces into connections and finds late handshakes with code of its own. Summaries must equal the records exactly, less only the counts that a later piece has nulled.
+That found one more bug at once: reports took a `midstream` record for a failed handshake if a proxy had nulled its loss. `no_record_depends_on_where_the_lines_fall` showed it.
 
 **Left, with proof.** `resumed_from IS NULL` counts such a connection twice. When both records are due, the packet that ties them is still at the silent tap. In another history it never comes, and they are
 two connections. Both histories have given the cluster the same packets by then, and in the second both records must be first pieces.

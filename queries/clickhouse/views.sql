@@ -111,8 +111,8 @@ WITH
     coalesce(argMax(nullIf(p.handshake, 'midstream'), p.first_seen), 'midstream') AS seen_handshake,
     -- What a later piece shows of a handshake that was pending. Loss is null until that has succeeded.
     CASE WHEN p.handshake != 'midstream' THEN NULL
-        WHEN (p.c2s_retransmissions IS NULL OR p.c2s_lost_before_tap IS NOT NULL)
-            AND (p.s2c_retransmissions IS NULL OR p.s2c_lost_before_tap IS NOT NULL)
+        WHEN (p.c2s_retransmissions IS NULL OR coalesce(p.c2s_lost_before_tap, p.c2s_spurious_retransmissions) IS NOT NULL)
+            AND (p.s2c_retransmissions IS NULL OR coalesce(p.s2c_lost_before_tap, p.s2c_spurious_retransmissions) IS NOT NULL)
             THEN if(p.resumed_from IS NOT NULL OR p.c2s_bytes + p.s2c_bytes > 0 OR p.ending = 'fin', 'inferred', NULL)
         WHEN if(same_roles, p.s2c_packets, p.c2s_packets) = 0 THEN NULL
         WHEN if(same_roles, p.s2c_last_seq, p.c2s_last_seq) IS NOT NULL THEN 'half_open'

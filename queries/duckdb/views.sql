@@ -105,8 +105,8 @@ WITH resumed AS MATERIALIZED (
         c2s_taps != [] OR path != 'no_reply' AS client_has_sent, s2c_taps != [] OR path != 'no_reply' AS server_has_sent,
         -- What a later piece shows of a handshake that was pending. Loss is null until that has succeeded.
         CASE WHEN handshake != 'midstream' THEN NULL
-            WHEN (c2s_retransmissions IS NULL OR c2s_lost_before_tap IS NOT NULL)
-                AND (s2c_retransmissions IS NULL OR s2c_lost_before_tap IS NOT NULL)
+            WHEN (c2s_retransmissions IS NULL OR coalesce(c2s_lost_before_tap, c2s_spurious_retransmissions) IS NOT NULL)
+                AND (s2c_retransmissions IS NULL OR coalesce(s2c_lost_before_tap, s2c_spurious_retransmissions) IS NOT NULL)
                 THEN if(resumed_from IS NOT NULL OR c2s_bytes + s2c_bytes > 0 OR ending = 'fin', 'inferred', NULL)
             WHEN s2c_packets = 0 THEN NULL
             WHEN s2c_last_seq IS NOT NULL THEN 'half_open'

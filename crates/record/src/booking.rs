@@ -263,9 +263,10 @@ impl Record {
     /// Whether the record shows a handshake that did not complete, or in a later piece nothing but the retries of one.
     #[inline]
     pub fn is_attempt(&self) -> bool {
-        // Loss is counted only of an established connection.
+        // Loss is judged only in an established connection. Around a proxy, only what was spurious is known.
         let has_only_retries = |direction: &Direction| {
-            direction.retransmissions.is_some() && direction.lost_before_tap.is_none()
+            direction.retransmissions.is_some()
+                && direction.lost_before_tap.or(direction.spurious_retransmissions).is_none()
         };
         match self.handshake {
             Handshake::Midstream => has_only_retries(&self.c2s) || has_only_retries(&self.s2c),

@@ -65,14 +65,16 @@ pub fn late_successes(connections: &[Vec<&Record>]) -> Traffic {
     moved
 }
 
-/// The `lost_` columns are null until the handshake has succeeded.
+/// The `lost_` columns and `spurious_retransmissions` are null until the handshake has succeeded.
 fn is_established(piece: &Record) -> bool {
     match piece.handshake {
         Handshake::Complete | Handshake::Inferred => true,
         Handshake::Refused | Handshake::Unanswered | Handshake::HalfOpen => false,
-        Handshake::Midstream => by_endpoint(piece)
-            .iter()
-            .all(|own| own.retransmissions.is_none() || own.lost_before_tap.is_some()),
+        Handshake::Midstream => by_endpoint(piece).iter().all(|own| {
+            own.retransmissions.is_none()
+                || own.lost_before_tap.is_some()
+                || own.spurious_retransmissions.is_some()
+        }),
     }
 }
 

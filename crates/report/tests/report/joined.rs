@@ -28,6 +28,8 @@ pub async fn sink_with_pieces() -> Fixture {
             if later % 5 < 2 {
                 // The handshake is still pending, or refused.
                 (piece.c2s.lost_before_tap, piece.s2c.lost_before_tap) = (None, None);
+                piece.c2s.spurious_retransmissions.take_if(|_| later % 3 > 0);
+                piece.s2c.spurious_retransmissions.take_if(|_| later % 3 > 0);
                 if later % 5 == 0 {
                     (piece.s2c.last_seq, piece.ending) = (None, Ending::Reset);
                 }

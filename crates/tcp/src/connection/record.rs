@@ -269,6 +269,10 @@ fn direction(full: &FullState, side: Side, established: bool, taps: Taps) -> Dir
         && counters.repeats > 0
         && vantages.is_some_and(|vantages| vantages.has_loss_around_proxy(sender, peer))
     {
+        // Without a handshake in the record, retransmissions of no known cause would read as its retries.
+        if !acks_seen && (full.resumed.is_some() || full.client().is_none()) {
+            return without_loss_counts(counted());
+        }
         return Direction { lost_before_tap: None, lost_after_tap: None, ..counted() };
     }
     counted()
