@@ -47,3 +47,14 @@ A bucket now ends at the jump. Taking the shorter timeout would have counted pun
 **The last row was a bug too.** A commit fixed its records' deadlines. An evicted record is committed before its timeout has run out, so a later order should still move its deadline, and did not.
 It showed only if the record then waited for the sink for over 12 s. Since 0.7.0 the outbox keeps each bucket's capture time, and the timeout is looked up when lateness is judged. Files that an earlier release committed keep their fixed timeouts.
 The test is `a_shorter_timeout_moves_the_deadline_of_evicted_records`.
+
+## After 0.7.0
+
+Another outside review, also by models, named these.
+
+| Check | What it let through | Now |
+|---|---|---|
+| `scripts/upgrades.py` | 1.9 M packets could be missing from ea96e91's reports | Exact. They were never missing: this release leaves them out for the upgrade's gap, and a minute with summaries of version 1 has a null `left_out_packets`. The script also reads the later summaries by themselves. A first try that ignored the null failed by 1,623,254 |
+| `scripts/load/judge.py` | A lost site's records could take 27 s longer | On one machine the clock runs from the sealing of the batch. A cut of 60 s on half-full links then failed at once. The run on separate machines is unchanged |
+| The accuracy gate | Any number of records could be left out as `unwatched` | They may grow by a tenth, like any error |
+| The codec's seeds | 300 and 3,000 | 1,000 and 5,000 again |

@@ -14,6 +14,7 @@ import argparse
 import json
 import random
 import re
+import shutil
 import subprocess
 import sys
 import time
@@ -157,27 +158,46 @@ class Cluster:
         files = str(self.sink / "connections/**/*.parquet").replace("'", "''")
         return json.loads(run("duckdb", "-json", "-c", query.replace("FILES", f"'{files}'")))
 
+    def reported(self, sink: Path) -> list[tuple[int, Any]]:
+        """Each minute's packets that the report uses, and those that it leaves out, if it can tell."""
+        report = run(self.crosstap, "report", "loss", sink, "--by=minute", "--format=jsonl")
+        return [(row["packets"], row["left_out_packets"]) for row in map(json.loads, report.splitlines())]
+
+    def unreported_with_format_1(self) -> list[int]:
+        """Summaries of format 1 count only whole records, and make their minutes' `left_out_packets` null.
+        So the later summaries are also read by themselves. Gives what the reports lack of each part."""
+        later = self.folder / "later"
+        shutil.copytree(self.sink / "summaries", later / "summaries", ignore=shutil.ignore_patterns("*.rollup"))
+        for summary in list(later.rglob("*.summary")):
+            if summary.read_bytes().startswith(b"crosstap summary\x01"):
+                summary.unlink()
+        [packets] = self.query("""SELECT
+            sum(c2s_packets + s2c_packets) FILTER (decode(value) = '1' AND NOT partial)::BIGINT AS earlier,
+            sum(c2s_packets + s2c_packets) FILTER (decode(value) > '1')::BIGINT AS later
+            FROM read_parquet(FILES, union_by_name = true, filename = true)
+            JOIN parquet_kv_metadata(FILES) ON file_name = filename WHERE decode(key) = 'crosstap.format'""")
+        used = sum(used or 0 for used, _ in self.reported(self.sink))
+        used_later, left_out = (sum(filter(None, column)) for column in zip(*self.reported(later)))
+        return [packets["earlier"] - (used - used_later), packets["later"] - used_later - left_out]
+
     def judge(self) -> str:
         # Without gaps, this demands exactly the generator's packets in each connection's records.
         run(self.crosstap, "verify", self.sink, f"--profile={self.profile}", *["--gaps"] * self.is_live)
         [found] = self.query("""SELECT count(*) AS records, count(*) FILTER (partial) AS partial,
-            sum(c2s_packets + s2c_packets)::BIGINT AS packets, sum(c2s_sightings + s2c_sightings)::BIGINT AS sightings,
-            sum(c2s_packets + s2c_packets) FILTER (NOT partial)::BIGINT AS whole_packets
+            sum(c2s_packets + s2c_packets)::BIGINT AS packets, sum(c2s_sightings + s2c_sightings)::BIGINT AS sightings
             FROM read_parquet(FILES, union_by_name = true)""")
         rows = self.query("""SELECT DISTINCT decode(value) AS format FROM parquet_kv_metadata(FILES)
             WHERE decode(key) = 'crosstap.format' ORDER BY 1""")
         formats = [row["format"] for row in rows]
-        report = run(self.crosstap, "report", "loss", self.sink, "--by=minute", "--format=jsonl")
-        minutes = [row["packets"] + (row["left_out_packets"] or 0) for row in map(json.loads, report.splitlines())]
-        found |= {"formats": formats, "reported": minutes}
+        minutes = [used + (left_out or 0) for used, left_out in self.reported(self.sink)]
+        unreported = self.unreported_with_format_1() if "1" in formats else [found["packets"] - sum(minutes)]
+        found |= {"formats": formats, "reported": minutes, "unreported": unreported}
 
-        # Summaries of format 1 lack the packets of partial connections.
-        least_reported = found["whole_packets" if "1" in formats else "packets"]
         checks = {
             "the sink has the cluster's records": found["records"] == self.total("records"),
             "the sink has the cluster's packets": found["sightings"] == self.total("packets"),
             "reports have every minute": len(minutes) >= DURATION_S // 60,
-            "reports have the records' packets": least_reported <= sum(minutes) <= found["packets"],
+            "reports have the records' packets": not any(unreported),
         }
         if self.is_live:
             counted, unanswered = self.acknowledged_packets()
