@@ -1,17 +1,17 @@
 //! When what happened at a capture time has to be in the sink.
 //!
 //! A deadline runs from when the slowest tap was heard past that time, or was due to be given up on. A killed
-//! agent extends none.
+//! agent extends none. Nor does a tap that is only cut off, unless `max-lag` is long: it has finished its batches on time.
 
 use std::ops::Range;
 
-use crosstap_timing::{CaptureTime, Micros, SECOND};
+use crosstap_timing::{CaptureTime, Micros, SECOND, SteadyTime};
 use crosstap_verify::DEADLINE;
 
 use crate::Violation;
 use crate::gaps::UNCOMMITTED;
 use crate::scenario::Kind;
-use crate::silence::{LINK_TIMEOUT, Silence};
+use crate::silence::LINK_TIMEOUT;
 use crate::world::World;
 
 /// Deadlines begin this long before the end of a packet's batch, so that with batches of this length they run from
@@ -25,6 +25,8 @@ const OVERDUE: Micros = Micros::from_secs(5);
 const TRANSIT: Micros = Micros::from_millis(100);
 /// The default `max-lag`, and a second to go on without the tap.
 const DEFAULT_WAIT: Micros = Micros::from_secs(25);
+/// By how much `max-lag` may exceed the idle timeout, if no cut is to make a record late.
+const SHORT_WAIT: Micros = Micros::from_secs(6);
 
 pub struct Overdue {
     pub delay: Micros,
@@ -61,10 +63,22 @@ pub struct Deadlines<'a> {
 impl<'a> Deadlines<'a> {
     /// Recorded traffic and overlapping faults have none that must be kept.
     pub fn of(world: &'a World) -> Option<Deadlines<'a>> {
-        (world.scenario.live && !world.scenario.storm).then(|| Deadlines::new(world))
+        let scenario = world.scenario;
+        let has_short_wait = scenario.changes.is_empty()
+            && scenario.tuning.max_lag <= scenario.rules.idle_timeout + SHORT_WAIT;
+        let stalls = world.begun.iter().filter(|fault| fault.kind == Kind::TapStall);
+        let stalls = stalls.map(|fault| fault.at..fault.at + fault.duration);
+        (scenario.live && !scenario.storm).then(|| match has_short_wait && !scenario.taps_change {
+            true => Deadlines::held_by(world, stalls),
+            false => Deadlines::new(world),
+        })
     }
 
     pub fn new(world: &'a World) -> Deadlines<'a> {
+        Deadlines::held_by(world, world.silences().into_iter().map(|silence| silence.span))
+    }
+
+    fn held_by(world: &'a World, silences: impl Iterator<Item = Range<SteadyTime>>) -> Deadlines<'a> {
         let scenario = world.scenario;
         let lags = scenario.faults.iter().filter_map(|fault| {
             let lag = match fault.kind {
@@ -76,7 +90,7 @@ impl<'a> Deadlines<'a> {
             };
             Some((world.capture_time(fault.at) - scenario.layout.step, lag))
         });
-        let waits = world.silences().into_iter().map(|Silence { span, .. }| {
+        let waits = silences.map(|span| {
             // Other faults can put off the give-up, and the return of the tap's links.
             let until = match scenario.storm {
                 true => span.end + LINK_TIMEOUT,

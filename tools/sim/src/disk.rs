@@ -78,7 +78,26 @@ impl World<'_> {
         self.post(call.from, STORE_TIMEOUT - call.held, failure);
     }
 
-    pub fn read(&mut self, call: Call, key: ObjectKey) {
+    pub fn start_read(&mut self, call: Call, key: ObjectKey) {
+        let host = &mut self.hosts[call.to.node];
+        if host.reads.is_empty() {
+            host.reading_since = self.now;
+        }
+        host.reads.push_back((call, key));
+        self.step_reads(call.to.node);
+    }
+
+    pub fn step_reads(&mut self, node: usize) {
+        while let host = &mut self.hosts[node]
+            && self.now >= host.reading_since + host.disk.read_delay
+            && let Some((call, key)) = host.reads.pop_front()
+        {
+            host.reading_since = self.now;
+            self.read(call, key);
+        }
+    }
+
+    fn read(&mut self, call: Call, key: ObjectKey) {
         let (request, timeout) = (call.request, 2 * SECOND);
         let failure = Input::Fetched { request, object: None };
         if let Some(wait) = self.obstacle(call, timeout) {

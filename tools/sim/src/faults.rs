@@ -8,6 +8,7 @@ use rand::Rng;
 use crate::network::{Cut, Party};
 use crate::parts::event::Event;
 use crate::parts::host::Disk;
+use crate::processor::Speed;
 use crate::scenario::{Fault, Kind};
 use crate::time::RandomTimes;
 use crate::world::World;
@@ -31,6 +32,12 @@ impl World<'_> {
             Kind::Kill => self.kill(node),
             Kind::Pause => self.hosts[node].paused_until = until,
             Kind::SlowDisk => self.hosts[node].disk.delay = self.rng.random_duration(SECOND / 2..4 * SECOND),
+            Kind::SlowSyncs(delay) => self.hosts[node].disk.slow_syncs(delay),
+            Kind::SlowReads(delay) => self.hosts[node].disk.read_delay = delay,
+            Kind::SlowProcessor { busy_percent } => {
+                self.hosts[node].speed = Speed::busy(self.scenario, busy_percent)
+            }
+            Kind::Stutter(pause) => self.hosts[node].stutter = Some(pause),
             Kind::FullDisk => self.hosts[node].disk.full = true,
             Kind::EmptyDisk => self.replace_disk(node, Disk::default()),
             Kind::RolledBackDisk => {
@@ -120,7 +127,12 @@ impl World<'_> {
             Kind::Kill | Kind::EmptyDisk | Kind::RolledBackDisk | Kind::TapAndNodeDie => {
                 self.hosts[node].powered = true
             }
-            Kind::SlowDisk => self.hosts[node].disk.delay = Micros::ZERO,
+            Kind::SlowDisk | Kind::SlowSyncs(_) => self.hosts[node].disk.slow_syncs(Micros::ZERO),
+            Kind::SlowReads(_) => self.hosts[node].disk.read_delay = Micros::ZERO,
+            Kind::SlowProcessor { .. } => {
+                self.hosts[node].speed = Speed::busy(self.scenario, self.scenario.busy_percent)
+            }
+            Kind::Stutter(_) => self.hosts[node].stutter = None,
             Kind::FullDisk => self.hosts[node].disk.full = false,
             Kind::PowerCut => self.hosts.iter_mut().for_each(|host| host.powered = true),
             Kind::TapRetired if self.others_feed(fault.tap) => {

@@ -41,7 +41,10 @@ impl World<'_> {
     }
 
     pub fn step_host(&mut self, node: usize) {
-        let current_time = self.now;
+        let (current_time, host) = (self.now, &mut self.hosts[node]);
+        if let Some(pause) = host.stutter.filter(|_| current_time >= host.paused_until + 2 * TICK) {
+            host.paused_until = current_time + pause;
+        }
         if !self.hosts[node].powered || current_time < self.hosts[node].paused_until {
             return;
         }

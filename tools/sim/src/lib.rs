@@ -63,8 +63,8 @@ mod world;
 
 pub use recovery::Trial;
 pub use scenario::{
-    FIRST_CLOCKS_SEED, FIRST_DEFAULTS_SEED, FIRST_OPERATIONS_SEED, FIRST_SETTINGS_SEED, FIRST_WAITING_SEED,
-    Scenario,
+    FIRST_CLOCKS_SEED, FIRST_DEFAULTS_SEED, FIRST_OPERATIONS_SEED, FIRST_SETTINGS_SEED,
+    FIRST_SUCCESSION_SEED, FIRST_WAITING_SEED, Scenario,
 };
 pub use violation::Violation;
 pub use world::Figures;

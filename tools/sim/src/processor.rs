@@ -9,6 +9,7 @@ use crosstap_protocol::ids::ShardId;
 use crosstap_timing::{CaptureTime, Micros, SteadyTime};
 
 use crate::ends::{Ends, WorkersEnds};
+use crate::scenario::Scenario;
 use crate::workload::HASH_KEY;
 
 /// How long a thread takes. All its other work takes no time.
@@ -19,6 +20,15 @@ pub struct Speed {
     pub us_per_step: f64,
     /// For each byte of a delta.
     pub cut_us_per_byte: f64,
+}
+
+impl Speed {
+    /// The speed at which an even share of the shards keeps a node's workers so busy.
+    pub fn busy(scenario: &Scenario, percent: u64) -> Speed {
+        let threads = (scenario.nodes * scenario.tuning.workers) as u64;
+        let per_step = scenario.layout.step * threads * percent / 100 / u64::from(scenario.layout.shards);
+        Speed { us_per_step: per_step.as_micros() as f64, ..Speed::default() }
+    }
 }
 
 pub struct Threads {

@@ -73,6 +73,9 @@ impl World<'_> {
                 process.leader_heard = now;
                 if cluster.version > std::mem::replace(&mut process.state_version, cluster.version) {
                     process.state_due = process.state_due.max(now + 2 * delay + host.disk.delay / 4);
+                    if host.disk.log_interval > Micros::ZERO && leader != Some(node) {
+                        process.state_due = process.state_due.ceil(host.disk.log_interval);
+                    }
                     process.post(process.state_due, Input::ClusterState(cluster));
                 }
             }

@@ -24,6 +24,7 @@ use crate::parts::host::{Bug, Host};
 use crate::parts::raft::Raft;
 use crate::parts::sink::{FIRST_SINK, Places, SinkLink};
 use crate::pauses::Pauses;
+use crate::processor::Speed;
 use crate::repeats::Repeats;
 use crate::scenario::{Fault, Kind, Scenario};
 use crate::time::{QUANTUM, RETIRE_THE_DEAD, RandomTimes, TRAFFIC_STARTS, at};
@@ -105,6 +106,7 @@ pub struct Figures {
 
 impl<'a> World<'a> {
     pub fn new(scenario: &'a Scenario, workload: &'a Workload, tracing: bool) -> World<'a> {
+        let speed = Speed::busy(scenario, scenario.busy_percent);
         let mut world = World {
             scenario,
             workload,
@@ -126,7 +128,7 @@ impl<'a> World<'a> {
                 Vec::new(),
             )),
             hosts: (0..=scenario.nodes)
-                .map(|node| Host { powered: node < scenario.nodes, ..Host::default() })
+                .map(|node| Host { powered: node < scenario.nodes, speed, ..Host::default() })
                 .collect(),
             repeats: Repeats::new(scenario.seed),
             violation: None,
@@ -228,6 +230,7 @@ impl<'a> World<'a> {
             self.now += QUANTUM;
             self.step_raft();
             self.step_links();
+            (0..self.hosts.len()).for_each(|node| self.step_reads(node));
             while let Some(entry) = self.events.first_entry().filter(|entry| entry.key().0 <= self.now) {
                 let event = entry.remove();
                 self.happen(event)?;
@@ -295,7 +298,7 @@ impl<'a> World<'a> {
             Event::Append(command) => self.append(&command),
             Event::Sync(call, objects) => self.sync(call, objects),
             Event::AnswerStore(call) => self.answer_store(call),
-            Event::Read(call, key) => self.read(call, key),
+            Event::Read(call, key) => self.start_read(call, key),
             Event::Post(to, input) => self.post(to, Micros::ZERO, *input),
             Event::Exit(node) => self.kill(node),
             Event::Upload(upload) => self.finish_upload(upload)?,

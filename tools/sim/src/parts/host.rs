@@ -12,9 +12,10 @@ use crosstap_cluster::sink_identity::serial::SerialNote;
 use crosstap_cluster::state::ClusterState;
 use crosstap_protocol::boot::Peer;
 use crosstap_protocol::clock::HostClock;
-use crosstap_protocol::ids::ShardId;
+use crosstap_protocol::ids::{ObjectKey, ShardId};
 use crosstap_timing::{CaptureTime, Micros, SteadyTime};
 
+use crate::parts::event::Call;
 use crate::parts::inbound::Inbound;
 use crate::processor::{Speed, Threads};
 
@@ -27,10 +28,15 @@ pub struct Host {
     /// The nodes in its configuration file, if that is out of date.
     pub old_seeds: Option<Vec<Peer>>,
     pub paused_until: SteadyTime,
+    /// If set, a pause of this length follows soon after each.
+    pub stutter: Option<Micros>,
     /// Counts the processes, so that nothing meant for one reaches the next.
     pub life: u64,
     pub process: Option<Process>,
     pub disk: Disk,
+    /// The reads that wait for the disk, and when it began with the first.
+    pub reads: VecDeque<(Call, ObjectKey)>,
+    pub reading_since: SteadyTime,
     pub inbound: Inbound,
     pub speed: Speed,
     /// Whether its workers have ever run at a speed at which packets take time.
@@ -99,7 +105,16 @@ pub struct Disk {
     /// The slices that were being analysed when a shard panicked.
     pub kept: BTreeMap<String, Bytes>,
     pub delay: Micros,
+    /// Unless this is zero, the log takes entries only so often.
+    pub log_interval: Micros,
+    pub read_delay: Micros,
     pub full: bool,
     /// It damages one object in this many, each second. Zero for none.
     pub damages_one_in: u32,
+}
+
+impl Disk {
+    pub fn slow_syncs(&mut self, delay: Micros) {
+        (self.delay, self.log_interval) = (delay, delay);
+    }
 }

@@ -3,6 +3,7 @@
 mod clocks;
 mod operations;
 mod settings;
+mod succession;
 mod waiting;
 
 pub use clocks::WrongClock;
@@ -25,6 +26,8 @@ pub const FIRST_CLOCKS_SEED: u64 = 3_000_000;
 pub const FIRST_SETTINGS_SEED: u64 = 4_000_000;
 /// Seeds from this one on keep taps silent for long, with the default settings.
 pub const FIRST_DEFAULTS_SEED: u64 = 5_000_000;
+/// Seeds from this one on have faults in quick succession, and slow disks and processors by degrees.
+pub const FIRST_SUCCESSION_SEED: u64 = 6_000_000;
 
 #[derive(Clone, Debug)]
 pub struct Scenario {
@@ -46,6 +49,8 @@ pub struct Scenario {
     pub live_buffer_bytes: u64,
     /// Whether memory is too short for the traffic.
     pub cramped: bool,
+    /// How busy an even share of the shards keeps a node's workers.
+    pub busy_percent: u64,
     /// Faults that overlap may delay records past their deadline, but never make one wrong.
     pub storm: bool,
     pub faults: Vec<Fault>,
@@ -79,6 +84,16 @@ pub enum Kind {
     CutFromTaps,
     CutFromOneTap,
     SlowDisk,
+    /// Each takes this long, and the node hears of new entries of the log only that often.
+    SlowSyncs(Micros),
+    /// Each takes this long, one after the other.
+    SlowReads(Micros),
+    SlowProcessor {
+        /// With an even share of the shards.
+        busy_percent: u64,
+    },
+    /// Paused over and over, each time for this long.
+    Stutter(Micros),
     FullDisk,
     EmptyDisk,
     RolledBackDisk,
@@ -177,7 +192,8 @@ impl Scenario {
             FIRST_OPERATIONS_SEED..FIRST_WAITING_SEED => operations::scenario(Scenario::ordinary(seed)),
             FIRST_WAITING_SEED..FIRST_CLOCKS_SEED => waiting::scenario(seed),
             FIRST_CLOCKS_SEED..FIRST_SETTINGS_SEED => clocks::scenario(seed),
-            FIRST_DEFAULTS_SEED.. => waiting::with_defaults(seed),
+            FIRST_DEFAULTS_SEED..FIRST_SUCCESSION_SEED => waiting::with_defaults(seed),
+            FIRST_SUCCESSION_SEED.. => succession::scenario(seed),
             _ if seed.is_multiple_of(4) => settings::scenario(waiting::scenario(seed)),
             _ => settings::scenario(Scenario::ordinary(seed)),
         }
@@ -284,6 +300,7 @@ impl Scenario {
             recorded_tap: None,
             live_buffer_bytes: 1 << 30,
             cramped: false,
+            busy_percent: 0,
             storm: false,
             faults: Vec::new(),
             changes: Vec::new(),
