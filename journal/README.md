@@ -105,6 +105,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [Recovery on full links](recovery-traffic.md) | Blame a node only if others do better; move shards along their second copies; send copies in stripes. |
 | [Long batches](long-batches.md) | Batches of 2 s, each committed at once. Committing state less often than records was built, and lost. |
 | [Giving up on a tap](giving-up-on-a-tap.md) | The leader gives up, when most nodes agree that the tap is `max-lag` behind or its agent is dead. |
+| [One origin for a deadline](one-origin.md) | Early exports and the late count both go by when the tap sealed the batch. |
 | [Exporting early](early-exports.md) | Wait with a silent tap's packets, but export records as they stand after 25 s. |
 | [Taps that come and go](taps-that-come-and-go.md) | Each shard leaves a gap where it starts or stops counting a tap. |
 | [Control plane](control-plane.md) | Raft's timers and links for a new leader in about 1.5 s, and a log in one file. |

@@ -348,6 +348,8 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [The rings held under half of the promised frames unless those were plain TCP](bugs/rings-hold-half.md)
 - [Restarts, retirements and upgrades were called safe when they were not](bugs/safe-steps-that-were-not.md)
 - [A search of ClickHouse cannot tell that files were never shipped](bugs/search-of-a-table-that-lacks-files.md)
+- [A node that fell ever further behind kept its shards](bugs/node-that-trails-but-moves.md)
+- [One disk with slow reads held up the failover of sound nodes](bugs/slow-reads-hold-up-sound-nodes.md)
 - [A second cut soon after a first made records late](bugs/second-cut-makes-records-late.md)
 - [A sink that was unmounted for a moment gave short answers with status 0](bugs/short-answers-from-an-unmounted-sink.md)
 - [A blackout of 6 to 9 s was a dead spell only at some times](bugs/short-blackouts.md)

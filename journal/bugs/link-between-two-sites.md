@@ -10,7 +10,8 @@ And a node that lost its taps just after another's restart kept its shards for 1
 **Fix.** If the nodes that have heard every tap for a minute would be at most half busy with all shards, by their reported workers and links, none of the three holds for a node that misses a tap.
 A tester, also a model, then showed that a cut of 3.5 s evicted 53,218 connections on nodes of 80 MiB. So the tables must fit as well: `no_node_is_given_all_shards_unless_their_tables_fit`.
 
-**Limit.** Above that load it is as before. A third site that would be 50 to 100% busy could carry the load, but could not also work off the takeover's backlog quickly. That was not tried.
+**Above half load** it stayed as before, for fear that the third site could not work off the takeover's backlog. It need not: a backlog of 4 s makes no record late. So the limit is now the heirs' whole time.
+Each heir counts at its own pace, or by its rating if it has no shards. A node that missed a tap within the last minute was no heir either, so a cut soon after any other marked records. It now has to hear all at present.
 
-**Tests.** `a_cut_link_between_two_sites_costs_nothing_while_the_third_can_carry_the_load`, `a_node_that_loses_its_taps_just_after_anothers_restart_marks_nothing`.
-The limit is an open bug, with the expected failure `a_cut_link_between_two_sites_costs_no_packet_if_the_third_would_be_over_half_busy`.
+**Tests.** `a_cut_link_between_two_sites_costs_nothing_while_the_third_can_carry_the_load`, `a_node_that_loses_its_taps_just_after_anothers_restart_marks_nothing`,
+`a_cut_link_between_two_sites_costs_no_packet_if_the_third_would_be_over_half_busy`, `an_heir_is_judged_by_its_own_pace_or_else_by_its_rating`, and the fault test's `cut-link`.

@@ -44,6 +44,11 @@ impl SealRun {
 }
 
 impl Seals {
+    /// The end of the first batch.
+    pub fn first_end(&self) -> Option<CaptureTime> {
+        self.runs.first().map(|run| run.first)
+    }
+
     /// The end of the last batch.
     pub fn end(&self) -> CaptureTime {
         self.runs.last().map_or(CaptureTime::ZERO, |run| run.last)

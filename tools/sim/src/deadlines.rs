@@ -66,9 +66,10 @@ impl<'a> Deadlines<'a> {
         let scenario = world.scenario;
         let has_short_wait = scenario.changes.is_empty()
             && scenario.tuning.max_lag <= scenario.rules.idle_timeout + SHORT_WAIT;
-        let stalls = world.begun.iter().filter(|fault| fault.kind == Kind::TapStall);
-        let stalls = stalls.map(|fault| fault.at..fault.at + fault.duration);
-        (scenario.live && !scenario.storm).then(|| match has_short_wait && !scenario.taps_change {
+        let stalls =
+            world.begun.iter().filter(|fault| matches!(fault.kind, Kind::TapStall | Kind::TapAbsent));
+        let stalls = stalls.filter_map(|fault| world.span(fault, fault.tap));
+        (scenario.live && !scenario.storm).then(|| match has_short_wait {
             true => Deadlines::held_by(world, stalls),
             false => Deadlines::new(world),
         })

@@ -35,6 +35,9 @@ impl World<'_> {
     }
 
     pub fn sync(&mut self, call: Call, objects: Vec<Object>) {
+        if let Some(wait) = self.stutter_left(call.to.node) {
+            return self.schedule(wait, Event::Sync(call, objects));
+        }
         if !self.network.calls(call.from.node, call.to.node) {
             return self.resend(call, |call| Event::Sync(call, objects));
         }
@@ -88,7 +91,8 @@ impl World<'_> {
     }
 
     pub fn step_reads(&mut self, node: usize) {
-        while let host = &mut self.hosts[node]
+        while self.stutter_left(node).is_none()
+            && let host = &mut self.hosts[node]
             && self.now >= host.reading_since + host.disk.read_delay
             && let Some((call, key)) = host.reads.pop_front()
         {

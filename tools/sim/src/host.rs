@@ -33,6 +33,12 @@ impl World<'_> {
         self.hosts[process.node].life != process.life
     }
 
+    /// For how long a message to a node that stutters waits in its socket.
+    pub fn stutter_left(&self, node: usize) -> Option<Micros> {
+        let host = &self.hosts[node];
+        (host.stutter.is_some() && self.now < host.paused_until).then(|| host.paused_until - self.now)
+    }
+
     pub fn kill(&mut self, node: usize) {
         let host = &mut self.hosts[node];
         (host.powered, host.process, host.life, host.paused_until) =

@@ -47,7 +47,7 @@ impl Timing {
         let mut scenario = Scenario::from_seed(seed);
         self.batch_ms.inspect(|&ms| scenario.layout.step = ms * MILLISECOND);
         self.commit_ms.inspect(|&ms| scenario.tuning.commit_interval = ms * MILLISECOND);
-        scenario.stores_outlast_cuts = self.stores_outlast_cuts;
+        scenario.stores_outlast_cuts |= self.stores_outlast_cuts;
         scenario
     }
 }

@@ -500,12 +500,11 @@ fn shards_are_paused_before_a_buffer_overflows_although_commits_move_in_fits() {
     assert!(!run.has_dropped(), "a buffer overflowed");
 }
 
-/// The third site would be 30% busy with all shards, and then 60%. See journal/bugs/link-between-two-sites.md.
+/// The third site is 30% busy with all shards, and then 60% and 90%.
 #[test]
-#[should_panic(expected = "taps were given up on at a load of 0.2")]
 fn a_cut_link_between_two_sites_costs_no_packet_if_the_third_would_be_over_half_busy() {
     let setup = setup(STEADY_S + 90, 130, |_| {});
-    for load in [0.1, 0.2] {
+    for load in [0.1, 0.2, 0.3] {
         let run = &mut Run::start(&setup);
         run.load(Limit::Processor, load);
         run.until(STEADY_S + 30);
@@ -513,5 +512,6 @@ fn a_cut_link_between_two_sites_costs_no_packet_if_the_third_would_be_over_half_
         run.until(STEADY_S + 80);
         assert!(run.world.give_ups.is_empty(), "taps were given up on at a load of {load}");
         run.finish();
+        assert_eq!((run.world.raft.cluster.totals.late_records, run.world.figures.partial_records), (0, 0));
     }
 }

@@ -89,6 +89,9 @@ impl World<'_> {
 
     pub fn propose(&mut self, node: usize, command: Command) {
         self.raft.proposals += 1;
+        if let Some(wait) = self.raft.leader.and_then(|leader| self.stutter_left(leader)) {
+            return self.schedule(wait, Event::Append(command));
+        }
         let Some(leader) = self.leader_for(node).filter(|&leader| self.calls(node, leader)) else { return };
         let delay = self.network.delay(Party::Node(node), Party::Node(leader))
             + self.rng.random_duration(Micros::ZERO..50 * MILLISECOND);
@@ -115,7 +118,14 @@ impl World<'_> {
         self.violation = self.violation.take().or(self.repeats.check(&self.raft.cluster, command).err());
         match command {
             Command::Advance { commits, .. } => commits.iter().for_each(|commit| {
-                self.trace(format_args!("{:?} of {} shards", commit.id, commit.shards.len()))
+                let reached = commit.shards.iter().map(|shard| shard.delta.position).min();
+                let behind_s = reached
+                    .map_or(0.0, |time| self.capture_time(self.now).saturating_since(time).as_secs_f64());
+                self.trace(format_args!(
+                    "{:?} of {} shards, {behind_s:.1} s behind",
+                    commit.id,
+                    commit.shards.len()
+                ))
             }),
             Command::Copied { .. } => {}
             _ => self.trace(format_args!("{command:?}")),

@@ -66,7 +66,7 @@ impl World<'_> {
         from < span.end + unseen + LINK_TIMEOUT
     }
 
-    fn span(&self, fault: &Fault, tap: usize) -> Option<Range<SteadyTime>> {
+    pub fn span(&self, fault: &Fault, tap: usize) -> Option<Range<SteadyTime>> {
         let site = |party| self.network.site(party);
         let (is_own, storm) = (fault.tap == tap, self.scenario.storm);
         let silences = match fault.kind {

@@ -1,6 +1,6 @@
 use crosstap_sim::{
-    FIRST_CLOCKS_SEED, FIRST_DEFAULTS_SEED, FIRST_OPERATIONS_SEED, FIRST_SETTINGS_SEED, FIRST_WAITING_SEED,
-    Scenario, run,
+    FIRST_CLOCKS_SEED, FIRST_DEFAULTS_SEED, FIRST_OPERATIONS_SEED, FIRST_SETTINGS_SEED,
+    FIRST_SUCCESSION_SEED, FIRST_WAITING_SEED, Scenario, run,
 };
 use crosstap_timing::{DEFAULT_BATCH, MILLISECOND, Micros};
 
@@ -69,6 +69,12 @@ fn the_promises_hold_while_connections_resume_and_settings_change() {
 #[test]
 fn the_promises_hold_through_long_silences_with_the_default_settings() {
     check_both_batches(FIRST_DEFAULTS_SEED..FIRST_DEFAULTS_SEED + 20);
+}
+
+#[test]
+fn deadlines_hold_through_faults_in_quick_succession_and_nodes_that_are_slow_by_degrees() {
+    check(FIRST_SUCCESSION_SEED..FIRST_SUCCESSION_SEED + 45);
+    check([6_000_069, 6_000_082, 6_000_083, 6_000_102, 6_000_160, 6_000_192, 6_000_193].into_iter());
 }
 
 #[test]

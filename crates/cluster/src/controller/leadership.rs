@@ -18,6 +18,8 @@ const HAND_OVER: Micros = RETRY.times(2);
 const OUTDATED: Micros = Micros::from_secs(2);
 /// How long a leader may be unable to publish. One failed upload counts for a minute, and must not be enough.
 const SINKLESS: Micros = Micros::from_secs(70);
+/// A leader that runs no longer than this between two pauses has no time to judge any node, not even itself.
+const SHORT_RUN: Micros = Micros::from_millis(2250);
 
 /// Asks Raft for another leader, if possible `heir`. Nothing may come of it.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -36,11 +38,24 @@ pub struct Leadership {
     lacking: Option<(u64, SteadyTime)>,
     /// Since when only other voters can publish.
     sinkless_since: Option<SteadyTime>,
+    /// Whether it has just woken from a pause that came soon after another.
+    is_stuttering: bool,
     next_request: SteadyTime,
     pub request: Option<StepDown>,
 }
 
 impl Leadership {
+    /// `ran` is for how long the process had been running, if it was paused.
+    pub fn after_pause(ran: Option<Micros>) -> Leadership {
+        Leadership { is_stuttering: ran.is_some_and(|ran| ran < SHORT_RUN), ..Leadership::default() }
+    }
+
+    pub fn review_pauses(&mut self, now: SteadyTime) {
+        if std::mem::take(&mut self.is_stuttering) {
+            self.step_down(None, "it is paused again and again", now);
+        }
+    }
+
     pub fn handle_hearing(&mut self, hears_quorum: bool, now: SteadyTime) {
         // The other voters of a new leader may still be starting, or connecting.
         let deaf_at = self.deaf_at.get_or_insert(now + RECONNECT);

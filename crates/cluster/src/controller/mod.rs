@@ -3,6 +3,7 @@
 //! Every voter collects all nodes' reports, so a new leader can act as soon as it is elected.
 
 mod capacity;
+mod headroom;
 mod hung_shards;
 mod leadership;
 mod moves;
@@ -20,6 +21,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use capacity::Capacities;
+use headroom::Headroom;
 use hung_shards::HungShards;
 pub use leadership::StepDown;
 use leadership::{HEARD, HEARSAY, Leadership};
@@ -28,11 +30,11 @@ use node_monitor::{NodeMonitor, Symptoms};
 pub(crate) use overload::Feeds;
 use overload::Overload;
 use placement::Health;
-use progress::Standstills;
+use progress::{Stragglers, Trails};
 use tap_monitor::{TapFindings, TapMonitor};
 
 use crate::settings::Tuning;
-use crate::state::{ClusterState, Command};
+use crate::state::{ClusterState, Command, Member};
 use crosstap_packet::TapId;
 use crosstap_protocol::ids::{NodeId, ShardId};
 use crosstap_protocol::messages::Report;
@@ -62,7 +64,7 @@ pub struct Controller {
     moves: Moves,
     /// The time in which a node's symptoms may come of the latest takeover.
     cool_down: Range<SteadyTime>,
-    progress: Standstills,
+    progress: Trails,
     hung_shards: HungShards,
     next_stop: SteadyTime,
     capacities: Capacities,
@@ -89,15 +91,16 @@ impl Controller {
             next_give_up: SteadyTime::ZERO,
             moves: Moves::default(),
             cool_down: SteadyTime::ZERO..SteadyTime::ZERO,
-            progress: Standstills::default(),
+            progress: Trails::default(),
             hung_shards: HungShards::default(),
             next_stop: SteadyTime::ZERO,
         }
     }
 
     /// Forgets all reports after a start or a pause. Silence while this node was not running says nothing about the others.
-    pub fn wake(&mut self, now: SteadyTime) {
-        (self.awake_since, self.leading_since, self.leadership) = (now, None, Leadership::default());
+    pub fn wake(&mut self, paused_at: SteadyTime, now: SteadyTime) {
+        let ran = (paused_at < now).then(|| paused_at - self.awake_since);
+        (self.awake_since, self.leading_since, self.leadership) = (now, None, Leadership::after_pause(ran));
         self.nodes.clear();
     }
 
@@ -150,6 +153,9 @@ impl Controller {
                 |&node: &NodeId| publishes(node) && self.fresh_report(node, now).is_some_and(hears_all);
             let heir = self.voters.iter().copied().filter(|_| !publishes(self.me)).find(is_heir);
             self.leadership.handle_sink(heir, now);
+            if self.voters.len() > 1 {
+                self.leadership.review_pauses(now);
+            }
         } else {
             self.leadership = Leadership::default();
         }
@@ -158,7 +164,12 @@ impl Controller {
         let Some(leading_since) = self.leading_since else {
             self.nodes.values_mut().for_each(NodeMonitor::forget_symptoms);
             self.tap_monitor.forget_missed();
-            (self.moves, self.progress, self.capacities) = Default::default();
+            (self.moves, self.capacities) = Default::default();
+            // A slow leader may be replaced before it is fenced, and the next must know what it has lost.
+            let report_of = |node| self.nodes.get(&node)?.fresh_report(now, self.failure_timeout);
+            if self.voters.contains(&self.me) {
+                self.progress.review(cluster, report_of, |_| true, STALL, now);
+            }
             return Vec::new();
         };
         // Just after a partition has healed, some reports are still on their way.
@@ -322,7 +333,18 @@ impl Controller {
         let report_of = |node| self.nodes.get(&node)?.fresh_report(now, self.failure_timeout);
         // Nodes that go by the clock commit up to an interval apart.
         let limit = stall.max(2 * self.longest_interval(now));
-        let stuck = self.progress.review(cluster, report_of, excuses, limit, now);
+        let Stragglers { standing, mut outpaced } =
+            self.progress.review(cluster, report_of, |tap| excuses.contains(&tap), limit, now);
+        let current = |(node, member): (NodeId, &Member)| {
+            Some((node, report_of(node).filter(|report| report.epoch == Some(member.epoch))?))
+        };
+        outpaced.retain(|&node| {
+            // Another node would need as long for one batch that takes most of that time.
+            let step = report_of(node).and_then(|report| report.long_step.as_ref());
+            step.is_none_or(|step| step.taken < limit / 2)
+                && Headroom { cluster, reports: &Vec::from_iter(cluster.nodes().filter_map(current)) }
+                    .can_relieve(node)
+        });
 
         let mut health = vec![Health::Gone; cluster.members.len()];
         let (mut failing, mut crashing) = (Vec::new(), Vec::new());
@@ -351,8 +373,9 @@ impl Controller {
                 out_of_date: member.up
                     && report.is_some_and(|report| !booted || report.shards != counts[index]),
                 // One that comes back from a partition still reports the commit that was cut short.
-                slow: !report.is_some_and(|report| report.is_working)
-                    && (stuck.contains(&node) || (booted && report.is_some_and(has_stalled))),
+                slow: outpaced.contains(&node)
+                    || (!report.is_some_and(|report| report.is_working)
+                        && (standing.contains(&node) || (booted && report.is_some_and(has_stalled)))),
             };
             let diagnosis = monitor.diagnose(symptoms, now);
             health[index] = diagnosis.health;
@@ -367,8 +390,9 @@ impl Controller {
         }
         let well = placement::heirs(cluster, &health).len();
         // The caution below is for fear of overloading the others.
-        let is_spare = |node: &NodeId| has_room && well > 0 && failing.contains(&node.index());
-        cut_off.iter().copied().filter(is_spare).for_each(|node| health[node.index()] = Health::Gone);
+        let is_spare = |node: &NodeId| well > 0 && failing.contains(&node.index());
+        let relieved = cut_off.iter().filter(|_| has_room).chain(outpaced.first());
+        relieved.copied().filter(is_spare).for_each(|node| health[node.index()] = Health::Gone);
         if self.cool_down.contains(&now) {
             failing.clear();
         }

@@ -72,7 +72,7 @@ pub struct Symptoms {
     pub cut_off: bool,
     /// It reports another epoch, or another number of shards, than the cluster state gives it.
     pub out_of_date: bool,
-    /// Its commit, or one of its shards, has stalled while others' go through.
+    /// Its commit has stalled, or its shards fall behind, while others' go through.
     pub slow: bool,
 }
 

@@ -8,10 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crosstap_packet::TapId;
 
-use crate::state::{ClusterState, Member, TapChange};
+use super::headroom::Headroom;
+use crate::state::{ClusterState, TapChange};
 use crosstap_protocol::ids::NodeId;
 use crosstap_protocol::messages::{LagReport, Report};
-use crosstap_protocol::status::Membership;
 use crosstap_timing::{CaptureTime, Micros, RECONNECT, SILENT, SteadyTime};
 
 /// A full link loses packets, and TCP waits twice as long after each loss in a row: 3.6 s for four. Fencing such a node
@@ -20,8 +20,6 @@ const STUTTER: Micros = Micros::from_secs(2);
 /// In a stutter, an owner misses a tap and then hears it again. Links count as stuttering while there have been two
 /// within this time. One alone says nothing of the next, and a full link has dozens.
 const STUTTER_MEMORY: Micros = Micros::from_secs(60);
-/// How busy the nodes that hear every tap may become by taking over from all others.
-const HEIRS_PERCENT: u64 = 50;
 
 #[derive(Default)]
 pub struct TapMonitor {
@@ -113,8 +111,9 @@ impl TapMonitor {
             over(limit) > 0 || over(failure_timeout) > (running / 2).max(1)
         });
         let mut cut_off: BTreeSet<_> = silences.into_keys().collect();
-        let hears_all = |node| !self.missed_at.contains_key(&node) && !cut_off.contains(&node);
-        let has_room = can_carry_all(cluster, &reports, hears_all);
+        let hears_all = |node| self.missed_at.get(&node) != Some(&now) && !cut_off.contains(&node);
+        let has_room =
+            Headroom { cluster, reports: &Vec::from_iter(reports.clone()) }.can_carry_all(hears_all);
         // If most nodes are cut off from some tap, and the rest cannot take over, owners keep their shards. One owner's
         // vote is then enough to give a tap up.
         let owners_stay = is_most(cut_off.len()) && !has_room;
@@ -162,29 +161,6 @@ impl TapMonitor {
     }
 }
 
-/// Whether the chosen nodes have shown that they could carry every owner's tables and load, and a takeover's backlog beside it.
-fn can_carry_all(
-    cluster: &ClusterState,
-    reports: &BTreeMap<NodeId, &Report>,
-    is_chosen: impl Fn(NodeId) -> bool,
-) -> bool {
-    let may_own = |member: &Member| member.up && member.admitted && member.membership == Membership::Active;
-    let chosen = reports.iter().filter(|&(&node, _)| is_chosen(node) && may_own(cluster.member(node)));
-    let (heirs, usable_bytes) =
-        chosen.fold((0, 0), |(count, bytes), (_, report)| (count + 1, bytes + report.usable_bytes));
-    let measured = reports.values().filter_map(|report| Some((report.shards as u64, report.usage?)));
-    let (shards, percent) =
-        measured.filter(|&(shards, _)| shards > 0).fold((0, 0), |(all, percent), (shards, usage)| {
-            (all + shards, percent + usage.workers_percent.max(usage.link_percent))
-        });
-    // Tables get a little over half of a node's usable memory.
-    let table_bytes: u64 = reports.values().map(|report| report.load.table_bytes).sum();
-    let shard_count = u64::from(cluster.layout.shards);
-    shards * heirs > 0
-        && 2 * table_bytes * shard_count <= shards * usable_bytes
-        && percent * shard_count <= shards * heirs * HEIRS_PERCENT
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -206,19 +182,6 @@ mod tests {
         let is_given_up =
             |first| review(&mut TapMonitor::default(), 60, [(0, first), (0, unsure), (0, Some(SILENT))]).0;
         assert!(is_given_up(Some(OVERDUE)) && !is_given_up(unsure));
-    }
-
-    #[test]
-    fn no_node_is_given_all_shards_unless_their_tables_fit() {
-        let cluster = crate::copies::rule::tests::cluster("ab");
-        let fits = |table_bytes| {
-            let usage = Some(crosstap_protocol::messages::Usage { workers_percent: 1, link_percent: 1 });
-            let mut owner = Report { shards: cluster.layout.shards.into(), usage, ..Report::default() };
-            owner.load.table_bytes = table_bytes;
-            let heir = Report { usable_bytes: 100, ..Report::default() };
-            can_carry_all(&cluster, &NodeId::all().zip([&heir, &owner]).collect(), |node| node.0 == 0)
-        };
-        assert!(fits(50) && !fits(60));
     }
 
     /// Whether the tap is given up on, and who is cut off. Three nodes report, each with its epoch; 0 is current.

@@ -2,7 +2,7 @@ use std::sync::Arc;
 
 use super::*;
 use crate::copies::rule::tests::cluster;
-use crosstap_protocol::messages::{LagReport, LongStep};
+use crosstap_protocol::messages::{LagReport, LongStep, Usage};
 use crosstap_timing::{CaptureTime, DEFAULT_FAILURE_TIMEOUT, MICROSECOND, MILLISECOND};
 
 /// What a leader does in 30 s, in a cluster of five nodes with a shard each. Nothing that it asks for takes effect.
@@ -491,14 +491,96 @@ fn a_leader_that_alone_cannot_publish_for_long_steps_down() {
     assert_eq!([step_down(false, 99), step_down(true, 65)], [None; 2]);
 }
 
-/// Records have 12 s beyond the idle timeout, and this node trails by that much after 24 s.
-#[test]
-#[should_panic(expected = "it keeps its shards")]
-fn a_node_that_trails_ever_further_loses_its_shards_although_it_still_moves() {
-    let outcome = play_for(24, 5, |now, node, cluster, _| {
-        commit(cluster, node, CaptureTime::ZERO + if node.0 == 4 { now / 2 } else { now });
+/// From the 4th second on, node 4 commits at so many percent of the traffic's pace, and the others at theirs. All are a tenth
+/// busy, unless `edit` changes that. Gives the second in which each is fenced.
+fn fenced_at_pace([own, others]: [u64; 2], edit: impl Fn(bool, &mut Report)) -> Vec<(u16, u64)> {
+    let outcome = play_for(120, 5, |now, node, cluster, report| {
+        let (sound, percent) = (now.min(4 * SECOND), if node.0 == 4 { own } else { others });
+        commit(cluster, node, (CaptureTime::ZERO + sound + (now - sound) * percent / 100).floor(2 * SECOND));
+        (report.usage, report.loaded_shards, report.shard_step_bytes) = (busy(10), 1, 1000);
+        edit(node.0 == 4, report);
         true
     });
-    assert!(!outcome.fenced.is_empty(), "it keeps its shards");
-    assert_eq!(Vec::from_iter(outcome.fenced.into_keys()), [4]);
+    Vec::from_iter(outcome.fenced)
+}
+
+fn busy(workers_percent: u64) -> Option<Usage> {
+    Some(Usage { workers_percent, link_percent: 0 })
+}
+
+#[test]
+fn a_node_that_trails_ever_further_loses_its_shards_although_it_still_moves() {
+    for (percent, is_working) in
+        [10, 30, 50, 70, 90].into_iter().flat_map(|percent| [(percent, false), (percent, true)])
+    {
+        let fenced = fenced_at_pace([percent, 100], |_, report| report.is_working = is_working);
+        let [(4, second)] = fenced[..] else { panic!("at {percent}%, these are fenced: {fenced:?}") };
+        // Records have 12 s beyond the idle timeout, of which a batch and a takeover need half.
+        assert!(
+            (second - 4) * (100 - percent) / 100 <= 6,
+            "at {percent}% it keeps its shards for {second} s"
+        );
+    }
+}
+
+#[test]
+fn a_node_that_moves_keeps_its_shards_unless_the_others_would_do_better() {
+    assert_eq!(fenced_at_pace([60, 70], |_, _| ()), [], "all lose ground");
+    assert_eq!(fenced_at_pace([60, 100], |_, report| report.usage = busy(85)), [], "the others have no room");
+    let flooded = |is_own, report: &mut Report| report.shard_step_bytes *= if is_own { 5 } else { 1 };
+    assert_eq!(fenced_at_pace([60, 100], flooded), [], "its shard would be too much for any node");
+}
+
+#[test]
+fn a_node_that_is_far_behind_keeps_its_shards_while_it_loses_no_more_ground() {
+    let fenced = fenced_if(|now, node, cluster, report| {
+        let ahead = if node.0 == 4 { Micros::ZERO } else { 20 * SECOND };
+        commit(cluster, node, (CaptureTime::ZERO + now + ahead).floor(2 * SECOND));
+        (report.usage, report.loaded_shards) = (busy(10), 1);
+        true
+    });
+    assert_eq!(fenced, [].into());
+}
+
+/// Whether node 0 can take over from node 1, which has half of the shards and is 30% busy with them.
+fn can_take_over(edit: impl Fn(&mut ClusterState, &mut Report)) -> bool {
+    let mut cluster = cluster("ab");
+    cluster.layout.shards = 100;
+    let mut owner =
+        Report { shards: 50, loaded_shards: 50, usage: busy(30), usable_bytes: 100, ..Report::default() };
+    owner.load.table_bytes = 25;
+    let mut heir = owner.clone();
+    edit(&mut cluster, &mut heir);
+    let reports = Vec::from_iter(NodeId::all().zip([&heir, &owner]));
+    Headroom { cluster: &cluster, reports: &reports }.can_carry_all(|node| node.0 == 0)
+}
+
+#[test]
+fn no_node_is_given_all_shards_unless_their_tables_fit() {
+    assert_eq!([100, 90].map(|bytes| can_take_over(|_, heir| heir.usable_bytes = bytes)), [true, false]);
+}
+
+#[test]
+fn an_heir_is_judged_by_its_own_pace_or_else_by_its_rating() {
+    assert_eq!([45, 55].map(|percent| can_take_over(|_, heir| heir.usage = busy(percent))), [true, false]);
+    let rated = |capacity| {
+        can_take_over(|cluster, heir| {
+            Arc::make_mut(&mut cluster.members[0]).capacity = capacity;
+            *heir = Report { usable_bytes: 100, ..Report::default() };
+        })
+    };
+    assert_eq!([70, 50].map(rated), [true, false]);
+}
+
+#[test]
+fn a_leader_steps_down_if_a_pause_follows_another_at_once() {
+    let steps_down = |ran_s: u64| {
+        let (mut controller, at) = (Controller::new(NodeId(0), &tuning()), SteadyTime::from_secs);
+        controller.voters = NodeId::all().take(3).collect();
+        controller.wake(at(10), at(12));
+        controller.wake(at(12 + ran_s), at(14 + ran_s));
+        controller.tick(&cluster("abc"), true, at(14 + ran_s));
+        controller.poll_step_down().is_some()
+    };
+    assert_eq!([1, 3].map(steps_down), [true, false]);
 }

@@ -1,64 +1,42 @@
 //! Reads objects from whichever holder has them intact.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
+use super::replicate::{SLOW_DISK, SlowDisks, is_slow};
 use crate::node::{Context, Output, RequestId};
 use crate::object::Object;
 use crosstap_protocol::ids::{NodeId, ObjectId};
-use crosstap_timing::{HEARTBEAT, MICROSECOND, STORE_WAIT, SteadyTime};
+use crosstap_timing::{HEARTBEAT, MICROSECOND, MILLISECOND, NEW_LINK, STORE_WAIT, SteadyTime};
 
-/// What each byte adds to the time that this node's disk may take with a read before another is asked too.
+/// What each byte that is being read adds to the time that a holder may take before another is asked too.
 const READ_BYTES_PER_US: u64 = 20;
+/// And how many reads add a millisecond.
+const READS_PER_MS: u64 = 5;
 
 #[derive(Default)]
 pub(crate) struct Fetcher {
     wanted: BTreeMap<ObjectId, Want>,
-    /// The pending reads from other nodes. They need no timer, since their links have time limits.
-    requests: BTreeMap<RequestId, (ObjectId, NodeId)>,
-    own: OwnReads,
+    reads: BTreeMap<RequestId, Read>,
+    /// The length of them all.
+    reading_bytes: u64,
+    slow_holders: SlowDisks,
 }
 
-/// Reads of this node's disk have no time limit, since it may hold the only copy. While the oldest hangs, other
-/// holders are asked in their place.
-#[derive(Default)]
-struct OwnReads {
-    /// Each pending read's object, and its length.
-    pending: BTreeMap<RequestId, (ObjectId, u64)>,
-    /// When the oldest became the oldest. The disk takes them in order.
-    oldest_since: SteadyTime,
-    /// The objects whose reads are still pending, but no longer waited for.
-    given_up: BTreeSet<ObjectId>,
-}
-
-impl OwnReads {
-    fn add(&mut self, request: RequestId, id: ObjectId, len: u64, now: SteadyTime) {
-        if self.pending.is_empty() {
-            self.oldest_since = now;
-        }
-        self.pending.insert(request, (id, len));
-    }
-
-    /// Returns the object's id, and whether the read was still waited for.
-    fn remove(&mut self, request: RequestId, now: SteadyTime) -> Option<(ObjectId, bool)> {
-        if self.pending.keys().next() == Some(&request) {
-            self.oldest_since = now;
-        }
-        let (id, _) = self.pending.remove(&request)?;
-        Some((id, !self.given_up.remove(&id)))
-    }
-
-    fn is_hung(&self, now: SteadyTime) -> bool {
-        let oldest = self.pending.values().next();
-        oldest.is_some_and(|(_, len)| {
-            now >= self.oldest_since + STORE_WAIT + len / READ_BYTES_PER_US * MICROSECOND
-        })
-    }
+/// A pending read. It is never given up, since its holder may have the only copy.
+struct Read {
+    id: ObjectId,
+    len: u64,
+    holder: NodeId,
+    /// Until when it is waited for, however many others its holder answers meanwhile. `None` once that is over.
+    awaited_until: Option<SteadyTime>,
 }
 
 #[derive(Default)]
 struct Want {
     /// The holders asked in this round.
     asked: Vec<NodeId>,
+    /// Those whose reads are pending, but no longer waited for.
+    overdue: Vec<NodeId>,
     /// When the next round starts, if this one is over.
     due: Option<SteadyTime>,
     failed_rounds: u32,
@@ -74,8 +52,8 @@ impl Fetcher {
     }
 
     /// The other node that a pending request went to.
-    pub fn source_of(&self, request: RequestId) -> Option<NodeId> {
-        self.requests.get(&request).map(|&(_, node)| node)
+    pub fn source_of(&self, cx: &Context, request: RequestId) -> Option<NodeId> {
+        self.reads.get(&request).map(|read| read.holder).filter(|&holder| holder != cx.me)
     }
 
     /// Returns the object if its length and checksum match those in the cluster state.
@@ -85,26 +63,31 @@ impl Fetcher {
         request: RequestId,
         object: Option<Object>,
     ) -> Option<Object> {
-        let remote = self.requests.remove(&request).map(|(id, _)| (id, true));
-        let (id, is_awaited) = remote.or_else(|| self.own.remove(request, cx.now))?;
+        let Read { id, len, holder, awaited_until } = self.reads.remove(&request)?;
+        self.reading_bytes -= len;
+        self.wanted.get_mut(&id)?.overdue.retain(|&node| node != holder);
         let object =
             object.filter(|object| cx.cluster.object(id).is_some_and(|expected| object.matches(expected)));
         match object {
             Some(_) => drop(self.wanted.remove(&id)),
-            None if is_awaited => self.ask(cx, id),
+            None if awaited_until.is_some() => self.ask(cx, id),
             None => {}
         }
         object
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
-        if self.own.given_up.len() < self.own.pending.len() && self.own.is_hung(cx.now) {
-            for (id, _) in self.own.pending.clone().into_values() {
-                if self.own.given_up.insert(id) {
-                    self.ask(cx, id);
-                }
+        let mut overdue = Vec::new();
+        for read in self.reads.values_mut() {
+            if read.awaited_until.take_if(|until| cx.now >= *until).is_some()
+                && let Some(want) = self.wanted.get_mut(&read.id)
+            {
+                self.slow_holders.insert(read.holder, cx.now + SLOW_DISK);
+                want.overdue.push(read.holder);
+                overdue.push(read.id);
             }
         }
+        overdue.into_iter().for_each(|id| self.ask(cx, id));
         let due = self.wanted.iter().filter(|(_, want)| want.due.is_some_and(|due| cx.now >= due));
         for id in due.map(|(&id, _)| id).collect::<Vec<_>>() {
             self.ask(cx, id);
@@ -116,30 +99,32 @@ impl Fetcher {
         self.wanted.iter().filter(|(_, want)| want.failed_rounds > 1).map(|(&id, _)| id)
     }
 
-    /// Asks this node first unless its disk hangs, and fenced ones last: those may well be running, but are the likeliest to hang.
+    /// Asks this node first unless its disk is slow, and fenced ones last: those may well be running, but are the likeliest to hang.
     fn ask(&mut self, cx: &mut Context, id: ObjectId) {
         let (Some(object), Some(want)) = (cx.cluster.object(id), self.wanted.get_mut(&id)) else {
             self.wanted.remove(&id);
             return;
         };
-        let (is_hung, is_reading) = (self.own.is_hung(cx.now), self.own.given_up.contains(&id));
-        let is_asked = |node: &NodeId| want.asked.contains(node) || (*node == cx.me && is_reading);
+        let is_asked = |node: &NodeId| want.asked.contains(node) || want.overdue.contains(node);
         let unasked = object.holders.iter().copied().filter(|node| !is_asked(node));
-        match unasked.min_by_key(|&node| ((node == cx.me) == is_hung, !cx.cluster.member(node).up)) {
+        let is_slow = |node| is_slow(&self.slow_holders, node, cx.now);
+        match unasked.min_by_key(|&node| (!cx.cluster.member(node).up, is_slow(node), node != cx.me)) {
             Some(node) => {
                 want.asked.push(node);
                 want.due = None;
                 let (key, len) = (object.key(), object.len);
                 let request = cx.request(|request| Output::Fetch { request, node, key, len });
-                if node == cx.me {
-                    self.own.add(request, id, len, cx.now);
-                } else {
-                    self.requests.insert(request, (id, node));
-                }
+                self.reading_bytes += len;
+                let queue = self.reading_bytes / READ_BYTES_PER_US * MICROSECOND
+                    + self.reads.len() as u64 / READS_PER_MS * MILLISECOND;
+                let awaited_until = Some(cx.now + queue + if node == cx.me { STORE_WAIT } else { NEW_LINK });
+                self.reads.insert(request, Read { id, len, holder: node, awaited_until });
             }
             None => {
                 want.asked.clear();
-                (want.due, want.failed_rounds) = (Some(cx.now + HEARTBEAT), want.failed_rounds + 1);
+                want.due = Some(cx.now + HEARTBEAT);
+                // Another node's read ends with its link at the latest. One of this node's disk may hang for good.
+                want.failed_rounds += u32::from(want.overdue.iter().all(|&node| node == cx.me));
             }
         }
     }
@@ -157,9 +142,13 @@ mod tests {
 
     /// Node 0 wants the first two of three deltas, which it and node 1 hold.
     fn fetching() -> (Fetcher, Context, [Object; 3]) {
+        fetching_bytes(5)
+    }
+
+    fn fetching_bytes(len: usize) -> (Fetcher, Context, [Object; 3]) {
         let objects = [1, 2, 3].map(|sequence| {
             let commit = CommitId { node: NodeId(0), epoch: 0, sequence };
-            Object::new(ObjectId { commit, content: Content::Delta(ShardId(0)) }, "delta".into())
+            Object::new(ObjectId { commit, content: Content::Delta(ShardId(0)) }, vec![0; len].into())
         });
         let mut cluster = cluster("ab");
         Arc::make_mut(&mut cluster.shards[0]).chain = (objects.iter())
@@ -208,16 +197,17 @@ mod tests {
     }
 
     #[test]
-    fn a_read_that_only_waits_its_turn_is_not_repeated_elsewhere() {
-        let (ref mut fetcher, ref mut cx, objects) = fetching();
-        let (own, _) = asked_after(SECOND - MICROSECOND, fetcher, cx);
-        fetcher.handle_fetched(cx, own[0], Some(objects[0].clone()));
-        assert_eq!(asked_after(SECOND - MICROSECOND, fetcher, cx).1, [0u16; 0]);
+    fn a_read_that_only_waits_behind_a_large_one_is_not_repeated_elsewhere() {
+        for (len, asked) in [(10 << 20, &[][..]), (5, &[1u16])] {
+            let (ref mut fetcher, ref mut cx, objects) = fetching_bytes(len);
+            let (own, _) = asked_after(SECOND - MICROSECOND, fetcher, cx);
+            fetcher.handle_fetched(cx, own[0], Some(objects[0].clone()));
+            assert_eq!(asked_after(SECOND - MICROSECOND, fetcher, cx).1, asked);
+        }
     }
 
     /// A link's time limit starts afresh with each answer, so it never ends the wait for a slow disk's queue of reads.
     #[test]
-    #[should_panic(expected = "the sound holder was not asked")]
     fn a_holder_with_slow_reads_holds_up_no_node_that_could_ask_another() {
         let (_, Context { cluster, .. }, objects) = fetching();
         let mut three = self::cluster("abc");

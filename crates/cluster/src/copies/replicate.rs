@@ -226,7 +226,7 @@ impl ObjectGroup {
     }
 }
 
-fn is_slow(slow_disks: &SlowDisks, node: NodeId, now: SteadyTime) -> bool {
+pub(super) fn is_slow(slow_disks: &SlowDisks, node: NodeId, now: SteadyTime) -> bool {
     slow_disks.get(&node).is_some_and(|&until| now < until)
 }
 

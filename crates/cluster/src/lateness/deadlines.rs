@@ -5,7 +5,7 @@
 //! work out later how late the file is.
 
 use super::lag::LagTracker;
-use crate::state::{ClusterState, Deadline, OutboxFile, Tap};
+use crate::state::{ClusterState, Deadline, OutboxFile, Silence, Tap};
 use crosstap_timing::{CaptureTime, EXPORT_ALLOWANCE, Micros, SteadyTime, WallTime};
 
 /// One instant on the node's steady clock and on the cluster's wall clock.
@@ -35,7 +35,13 @@ pub(crate) struct Lateness {
 
 impl Lateness {
     pub fn of(file: &OutboxFile, cluster: &ClusterState, wall: WallTime) -> Lateness {
-        let delay = |deadline: &Deadline| wall.saturating_since(deadline.start);
+        let delay = |deadline: &Deadline| match deadline.silence {
+            // The clock that dated it was ahead, and has been set right or outvoted since.
+            Silence::Since(seen) if deadline.start > wall + EXPORT_ALLOWANCE => {
+                wall.saturating_since(seen.as_wall())
+            }
+            _ => wall.saturating_since(deadline.start),
+        };
         let late = file
             .deadlines
             .iter()

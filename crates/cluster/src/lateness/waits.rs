@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use crosstap_conntrack::Due;
 use crosstap_packet::TapId;
 use crosstap_timing::{
-    BUSY_DUE_AFTER, CATCH_UP, CaptureTime, DEFAULT_COMMIT_INTERVAL, DEFAULT_IDLE_TIMEOUT, DUE_AFTER,
-    EARLY_EXPORT_INTERVAL, FORESIGHT, LONG_WAIT, MICROSECOND, Micros, SILENT, SteadyTime, WallTime,
+    BUSY_DUE_AFTER, CATCH_UP, CaptureTime, DAY, DEFAULT_COMMIT_INTERVAL, DEFAULT_IDLE_TIMEOUT, DUE_AFTER,
+    EARLY_EXPORT_INTERVAL, FORESIGHT, LONG_WAIT, MICROSECOND, Micros, SteadyTime, WallTime,
 };
 
 use super::LagTracker;
@@ -121,11 +121,12 @@ impl Waits {
 impl Moment<'_> {
     /// How much of the deadline of a record that was last seen at `seen` has gone by.
     fn used(&self, seen: CaptureTime) -> Micros {
-        // A tap that was cut off sealed its batches long before they were heard. Any tap's take a moment to arrive.
-        let sealed = self.lags.sealed_since(seen, self.now).saturating_sub(SILENT);
         // A new agent's first watermark can be ahead of the clock, and take the present with it.
         let age = self.wall.unwrap_or(WallTime::MAX).saturating_since(seen.as_wall());
-        self.lags.used(seen, self.now).max(sealed).min(age)
+        // Until a tap is heard, only the time since the start counts. After an upgrade, new agents need some to take over.
+        let assumed = self.lags.present(self.now).filter(|_| !self.lags.is_present_fresh());
+        let age = assumed.map_or(age, |present| age.min(present.saturating_since(seen)));
+        self.lags.used(seen, self.now, self.wall).min(age)
     }
 
     fn idle(&self, seen: CaptureTime) -> Micros {
@@ -134,6 +135,10 @@ impl Moment<'_> {
 
     /// For how long a record could have been closed if the taps had gone on as they ran.
     fn held(&self, seen: CaptureTime) -> Micros {
+        // The search for what is due needs older times to be held for longer, which those before the first batches are not.
+        if self.lags.precedes_all_feeds(seen) {
+            return DAY;
+        }
         self.used(seen).saturating_sub(self.idle(seen))
     }
 
@@ -170,8 +175,6 @@ impl Moment<'_> {
     fn wait_report(&self, present: CaptureTime, first_present: CaptureTime) -> WaitReport {
         let (cluster, now) = (self.cluster, self.now);
         let schedule = &cluster.settings.schedule;
-        // After a cut, batches are heard long after their deadlines began.
-        let delay = |seen| self.lags.delay(seen, now).max(self.used(seen));
         let [records_before, busy_before, bookings_before] = self.due(present);
         let due = Due { records_before, bookings_before };
         let woke = self.lags.woke(now);
@@ -190,7 +193,7 @@ impl Moment<'_> {
                 let oldest = [schedule.silent_before(reach), reach.saturating_sub(DEFAULT_IDLE_TIMEOUT)];
                 // Its next batch should have come as long after the batch of that packet as their starts are apart.
                 let expected = |seen| reach - cluster.layout.floor(seen);
-                oldest.into_iter().any(|seen| delay(seen) > expected(seen) + LONG_WAIT)
+                oldest.into_iter().any(|seen| self.used(seen) > expected(seen) + LONG_WAIT)
             };
             let slowest = reaches.clone().map(|(_, reach)| reach).min().unwrap_or(present);
             let is_behind = |&(id, reach): &(TapId, CaptureTime)| {

@@ -29,6 +29,8 @@ pub(crate) struct Shards {
     shard_bytes: Option<usize>,
     next_budget: SteadyTime,
     step_sizes: StepSizes,
+    /// The same for one shard, in 65,536ths of a byte. Moves leave these as they are.
+    step_sizes_each: StepSizes,
 }
 
 struct Owned {
@@ -65,6 +67,7 @@ impl Shards {
             shard_bytes: None,
             next_budget: SteadyTime::ZERO,
             step_sizes: StepSizes::default(),
+            step_sizes_each: StepSizes::default(),
         }
     }
 
@@ -78,6 +81,10 @@ impl Shards {
 
     pub fn loaded(&self) -> usize {
         self.positions.values().sum()
+    }
+
+    pub fn step_bytes_each(&self) -> u64 {
+        self.step_sizes_each.largest_bytes() >> 16
     }
 
     pub fn assigned_version_of(&self, shard: ShardId) -> u64 {
@@ -253,7 +260,10 @@ impl Shards {
     /// Passes the parts for served shards to the workers. Parts for other shards are dropped: the tap sends them again
     /// when their owner sends it an ack.
     pub fn route(&mut self, cx: &mut Context, tap: TapId, incarnation: u32, mut data: Data) {
-        self.step_sizes.add(data.step_start, data.parts.iter().map(|part| part.slice.len() as u64).sum());
+        let bytes = data.parts.iter().map(|part| part.slice.len() as u64).sum();
+        self.step_sizes.add(data.step_start, bytes);
+        self.step_sizes_each
+            .add(data.step_start, (bytes << 16).checked_div(self.owned.len() as u64).unwrap_or(0));
         let is_served = |owned: &Owned| matches!(owned.state, LoadState::Serving { .. });
         data.parts.retain(|part| self.owned.get(&part.shard).is_some_and(is_served));
         cx.emit(Output::ToWorker(Job::Data { tap, incarnation, data }));

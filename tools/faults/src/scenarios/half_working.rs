@@ -4,9 +4,11 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use anyhow::ensure;
+use crosstap_timing::SECOND;
 
 use super::disks::hold_up;
 use super::steps::{FAULT_AT, Role, await_return, pick};
+use crate::evidence::now;
 use crate::rig::Rig;
 
 /// Longer than a record may take, so that waiting for the fault to end makes records late.
@@ -76,6 +78,27 @@ pub fn hung_disk(rig: &mut Rig, role: Role) -> anyhow::Result<()> {
     let node = choose(rig, role)?;
     rig.fault(&format!("the disk of {node} ({role:?}) hangs"))?;
     hold_up(rig, &node, "pread64,fdatasync", &format!("{FAULT_SECONDS}s"), END_AT)?;
+    fenced_by_the_end(rig, &node).map(drop)
+}
+
+/// The node runs for so long between pauses of a second, which are too short for it to count as silent.
+pub fn crawl(rig: &mut Rig, role: Role, runs_ms: u64) -> anyhow::Result<()> {
+    let node = choose(rig, role)?;
+    let from = rig.fault(&format!("{node} ({role:?}) runs for {runs_ms} ms each second"))?;
+    while now() < from + FAULT_SECONDS * SECOND {
+        let pause = rig.pause(&node)?;
+        std::thread::sleep(Duration::from_secs(1));
+        pause.end()?;
+        std::thread::sleep(Duration::from_millis(runs_ms));
+    }
+    fenced_by_the_end(rig, &node).map(drop)
+}
+
+/// Each sync and each read of the node's own files takes so long.
+pub fn slow_disk(rig: &mut Rig, role: Role, delay: &str) -> anyhow::Result<()> {
+    let node = choose(rig, role)?;
+    rig.fault(&format!("the disk of {node} ({role:?}) takes {delay}"))?;
+    hold_up(rig, &node, "pread64,fdatasync", delay, END_AT)?;
     fenced_by_the_end(rig, &node).map(drop)
 }
 

@@ -10,6 +10,7 @@ mod series;
 mod settings;
 mod steps;
 mod strangers;
+mod succession;
 mod takeovers;
 mod taps;
 
@@ -126,6 +127,22 @@ pub const ALL: &[Scenario] = &[
     scenario("half-crash-loop-follower", HALF, |rig| half_working::crash_loop(rig, Follower)),
     scenario("half-hung-disk-leader", HALF, |rig| half_working::hung_disk(rig, Leader)),
     scenario("half-hung-disk-follower", HALF, |rig| half_working::hung_disk(rig, Follower)),
+    scenario("degrees-crawl-3ms-follower", HALF, |rig| half_working::crawl(rig, Follower, 3)),
+    scenario("degrees-crawl-10ms-follower", HALF, |rig| half_working::crawl(rig, Follower, 10)),
+    scenario("degrees-crawl-10ms-leader", HALF, |rig| half_working::crawl(rig, Leader, 10)),
+    scenario("degrees-crawl-40ms-follower", HALF, |rig| half_working::crawl(rig, Follower, 40)),
+    scenario("degrees-crawl-200ms-leader", HALF, |rig| half_working::crawl(rig, Leader, 200)),
+    scenario("degrees-disk-300ms-leader", HALF, |rig| half_working::slow_disk(rig, Leader, "300ms")),
+    scenario("degrees-disk-900ms-leader", HALF, |rig| half_working::slow_disk(rig, Leader, "900ms")),
+    scenario("degrees-disk-900ms-follower", HALF, |rig| half_working::slow_disk(rig, Follower, "900ms")),
+    scenario("degrees-disk-2500ms-follower", HALF, |rig| half_working::slow_disk(rig, Follower, "2500ms")),
+    scenario("succession-cuts-2s", HALF, |rig| succession::two_cuts(rig, 2000)),
+    scenario("succession-cuts-4s", HALF, |rig| succession::two_cuts(rig, 4000)),
+    scenario("succession-cuts-12s", HALF, |rig| succession::two_cuts(rig, 12000)),
+    scenario("succession-kill-0ms", HALF, |rig| succession::cut_then_kill(rig, 0)),
+    scenario("succession-kill-500ms", HALF, |rig| succession::cut_then_kill(rig, 500)),
+    scenario("succession-kill-2000ms", HALF, |rig| succession::cut_then_kill(rig, 2000)),
+    scenario("cut-link", Setup { tap_site: true, ..HALF }, succession::cut_link),
     scenario("all-taps-die", LONG, taps::all_die),
     scenario("pause-owner-60s", LONG, |rig| nodes::pause(rig, Follower, 60)),
     scenario("pause-leader-60s", LONG, |rig| nodes::pause(rig, Leader, 60)),

@@ -19,6 +19,8 @@ pub fn scenario(seed: u64) -> Scenario {
         sites: 3,
         profile: format!("carrier,packets=20,data=30%,seed={seed},taps={taps},pps=150,duration=100s"),
         busy_percent: *BUSY_PERCENTS.choose(rng).expect("there are loads"),
+        stores_outlast_cuts: true,
+        taps_change: false,
         ..Scenario::calm(seed, nodes, taps, rng.random_range(18..=27))
     };
     scenario.tuning.max_lag = DEFAULT_MAX_LAG;

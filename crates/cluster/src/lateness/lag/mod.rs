@@ -21,10 +21,10 @@ use crate::worker::Dates;
 use crosstap_protocol::messages::{Heartbeat, LagReport, Predecessor};
 use crosstap_slice::Grid;
 use crosstap_timing::{
-    CaptureTime, DEFAULT_IDLE_TIMEOUT, EXPORT_ALLOWANCE, HEARTBEAT, LINK_TIMEOUT, LONG_WAIT, MICROSECOND,
-    Micros, PROMPT_CLOSE, RECONNECT, RUN_ON, SILENT, SteadyTime, WallTime,
+    CaptureTime, DEFAULT_IDLE_TIMEOUT, EXPORT_ALLOWANCE, LONG_WAIT, MICROSECOND, Micros, PROMPT_CLOSE,
+    RECONNECT, RUN_ON, SILENT, SteadyTime, WallTime,
 };
-use holds::{Holds, Release};
+use holds::Holds;
 use transit::Transit;
 
 /// A review adds at most one pass, so these cover over an hour.
@@ -135,14 +135,6 @@ impl TapLag {
             .then_some(heard.max(tap.given_up).max(tap.from))
     }
 
-    /// Call it before any sign of life is noted. A narrow link is never silent for long, so what waited out such a silence
-    /// was no backlog, even if the link has outlasted it.
-    fn end_silence(&mut self, now: SteadyTime) {
-        if now - self.heard_at.max(self.sending_at) > LINK_TIMEOUT {
-            self.holds.handle_closed();
-        }
-    }
-
     fn is_back(&self, present: CaptureTime, now: SteadyTime, step: Micros, max_lag: Micros) -> bool {
         now - self.heard_at <= SILENT
             && self.watermark().is_some()
@@ -238,7 +230,6 @@ impl LagTracker {
     ) {
         let is_live = cluster.taps[usize::from(tap)].feed.is_some_and(|feed| feed.live);
         let lag = &mut self.taps[usize::from(tap)];
-        lag.end_silence(now);
         let capture = beat.watermark;
         let transit = beat.clock.map_or(Micros::ZERO, |sample| lag.transit.handle_sample(sample, now));
         if capture > CaptureTime::ZERO && lag.watermark.is_none_or(|known| known.capture != capture) {
@@ -250,14 +241,11 @@ impl LagTracker {
     }
 
     pub fn handle_sending(&mut self, now: SteadyTime, tap: TapId) {
-        let lag = &mut self.taps[usize::from(tap)];
-        lag.end_silence(now);
-        lag.sending_at = now;
+        self.taps[usize::from(tap)].sending_at = now;
     }
 
     pub fn handle_closed(&mut self, now: SteadyTime, tap: TapId, by_agent: bool) {
         let lag = &mut self.taps[usize::from(tap)];
-        lag.holds.handle_closed();
         // A heartbeat that is read just after a pause may have waited in the socket for any length of time.
         lag.hung_up |= now - lag.heard_at < PROMPT_CLOSE && lag.heard_at >= self.awake_since + SILENT;
         lag.closed_by_agent |= by_agent;
@@ -342,32 +330,6 @@ impl LagTracker {
         running.filter_map(|(lag, _)| lag.watermark())
     }
 
-    /// How long ago this node heard the slowest live tap's watermark pass `last_seen`, or that tap was given up on.
-    /// The time that the news took counts against no tap.
-    pub fn delay(&self, last_seen: CaptureTime, at: SteadyTime) -> Micros {
-        // A review may have come a heartbeat after the news.
-        let sent = self.batch_end(last_seen).saturating_sub(HEARTBEAT).max(last_seen);
-        self.delay_since(self.pass_after(last_seen), sent, at)
-    }
-
-    /// How much of a record's deadline has gone by, for the decision to export it early. What this node has not witnessed
-    /// is worked back no further than the taps say, so that a stall is not taken for time that has been used up.
-    pub fn used(&self, last_seen: CaptureTime, now: SteadyTime) -> Micros {
-        let (index, delay) = (self.pass_after(last_seen), self.delay(last_seen, now));
-        let is_witnessed = index > 0 && self.passes.get(index).is_some_and(|pass| pass.witnessed);
-        // The search for what is due needs older times to be older, which those of an agent's first batch are not.
-        if is_witnessed || self.taps.iter().any(|lag| last_seen < lag.holds.began) {
-            delay
-        } else {
-            delay.min(self.released_since(Release::Passed, last_seen, delay, now))
-        }
-    }
-
-    /// How long ago all taps are known to have sealed `seen`, less any backlog on a narrow link. Zero if any has not told.
-    pub fn sealed_since(&self, seen: CaptureTime, now: SteadyTime) -> Micros {
-        self.released_since(Release::Passed, seen, Micros::ZERO, now)
-    }
-
     /// The time from the pass at `index` until `at`. If this node did not witness that pass, it counts from when `sent` was captured.
     fn delay_since(&self, index: usize, sent: CaptureTime, at: SteadyTime) -> Micros {
         let Some(Pass { observation, witnessed }) = self.passes.get(index) else {
@@ -380,27 +342,32 @@ impl LagTracker {
         (at + earlier).saturating_since(observation.at)
     }
 
-    /// When a record's deadline began, by the wall clock: once every live tap had sealed its last packet's batch,
-    /// heard or not, or the cluster had gone on without that tap.
+    /// When a record's deadline began, by the wall clock.
     pub fn start(&self, last_seen: CaptureTime, now: BothClocks) -> WallTime {
-        let end = self.batch_end(last_seen);
-        // An agent that is gone tells nothing to a node that has started since.
-        let usual = self
-            .least_lag
-            .map(|lag| now.wall.saturating_since((end - MICROSECOND).as_wall().saturating_add(lag)));
-        let heard = self.delay_since(self.pass_after(last_seen), end - MICROSECOND, now.steady);
-        let held_until = self.held.range(..=(last_seen, WallTime::MAX)).map(|&(_, start)| start).max();
-        let most = now.wall.saturating_since(held_until.unwrap_or(WallTime::ZERO));
-        let guess = heard.max(usual.unwrap_or(Micros::ZERO)).min(most);
-        now.wall.saturating_sub(self.released_since(Release::Sealed, last_seen, guess, now.steady))
+        now.wall.saturating_sub(self.used(last_seen, now.steady, Some(now.wall)))
     }
 
-    /// How long ago the last tap ceased to hold up `seen`.
-    fn released_since(&self, release: Release, seen: CaptureTime, guess: Micros, now: SteadyTime) -> Micros {
-        let end = self.batch_end(seen);
-        let ages =
-            self.taps.iter().filter_map(|lag| lag.holds.released_since(release, seen, end, guess, now));
+    /// How much of a record's deadline has gone by. It began once every live tap had sealed its last packet's batch,
+    /// heard or not, or the cluster had gone on without that tap. Early exports and the late count both go by this.
+    pub fn used(&self, last_seen: CaptureTime, now: SteadyTime, wall: Option<WallTime>) -> Micros {
+        let end = self.batch_end(last_seen);
+        let mut guess = self.delay_since(self.pass_after(last_seen), end - MICROSECOND, now);
+        if let Some(wall) = wall {
+            // An agent that is gone tells nothing to a node that has started since.
+            let usual = self
+                .least_lag
+                .map(|lag| wall.saturating_since((end - MICROSECOND).as_wall().saturating_add(lag)));
+            let held_until = self.held.range(..=(last_seen, WallTime::MAX)).map(|&(_, start)| start).max();
+            let most = wall.saturating_since(held_until.unwrap_or(WallTime::ZERO));
+            guess = guess.max(usual.unwrap_or(Micros::ZERO)).min(most);
+        }
+        let ages = self.taps.iter().filter_map(|lag| lag.holds.released_since(last_seen, end, guess, now));
         ages.min().unwrap_or(guess)
+    }
+
+    pub fn precedes_all_feeds(&self, seen: CaptureTime) -> bool {
+        let end = self.batch_end(seen);
+        self.taps.iter().all(|lag| lag.holds.began_after(end))
     }
 
     /// Brings the dates up to date for a commit whose open records are from `oldest` on, and returns them.

@@ -7,7 +7,7 @@ use crate::object::Object;
 use crate::state::{Delta, TapChange};
 use crosstap_protocol::ids::{CommitId, Content, NodeId, ObjectId, ShardId};
 use crosstap_protocol::seals::Seal;
-use crosstap_timing::{DEFAULT_BATCH, MILLISECOND, SECOND, SignedMicros};
+use crosstap_timing::{DEFAULT_BATCH, HEARTBEAT, MILLISECOND, SECOND, SignedMicros};
 
 const MAX_LAG: Micros = Micros::from_secs(30);
 /// Capture time less this node's own clock.
@@ -267,7 +267,7 @@ fn a_tap_that_came_back_is_waited_for_although_it_has_not_passed_its_give_up() {
 #[test]
 fn a_deadline_runs_from_when_the_slowest_tap_passed_the_last_packet_or_was_given_up_on() {
     let mut node = Listener::new();
-    let delay = |node: &Listener, second| node.lags.delay(OFFSET + second * SECOND - MICROSECOND, node.now);
+    let delay = |node: &Listener, second| node.counted(OFFSET + second * SECOND - MICROSECOND);
     node.listen(20, None);
     node.listen(5, Some(0));
     assert_eq!(delay(&node, 8), 27 * SECOND);
@@ -283,17 +283,21 @@ fn a_deadline_runs_from_when_the_slowest_tap_passed_the_last_packet_or_was_given
 #[test]
 fn a_pause_of_the_node_extends_no_deadline() {
     let mut node = Listener::new();
-    node.now += 40 * SECOND;
+    for _ in 0..40 * SECOND / HEARTBEAT {
+        node.now += HEARTBEAT;
+        let batch = (node.present(), node.now);
+        node.untold.iter_mut().for_each(|untold| untold.push(batch));
+    }
     node.lags.wake(node.now);
     node.listen(5, Some(0));
-    assert_eq!(node.lags.delay(OFFSET + 15 * SECOND, node.now), 40 * SECOND);
+    assert_eq!(node.counted(OFFSET + 15 * SECOND - MICROSECOND), 40 * SECOND);
 }
 
 #[test]
 fn a_deadline_waits_for_a_silent_tap_only_if_no_shard_has_gone_on() {
     let delay_s = |others_hear_it: bool| {
-        let mut listener = Listener::new();
-        let last_seen = listener.present() + SECOND;
+        let mut listener = Listener { is_cut: others_hear_it, ..Listener::new() };
+        let last_seen = listener.present() + SECOND - MICROSECOND;
         listener.listen(5, None);
         if others_hear_it {
             let taps = listener.cluster.taps.clone();
@@ -302,7 +306,7 @@ fn a_deadline_waits_for_a_silent_tap_only_if_no_shard_has_gone_on() {
         }
         listener.listen(5, None);
         listener.listen(1, Some(0));
-        listener.lags.delay(last_seen, listener.now) / SECOND
+        listener.counted(last_seen) / SECOND
     };
     assert_eq!([delay_s(false), delay_s(true)], [0, 10]);
 }
@@ -517,8 +521,7 @@ fn a_stall_uses_up_none_of_the_time_before_an_early_export_at_a_node_that_restar
     node.listen(20, None);
     node.hear(stand, vec![seal(stand, 40 * SECOND)]);
     node.listen(1, Some(0));
-    assert!(node.lags.delay(stand + 10 * SECOND, node.now) > 30 * SECOND, "it has witnessed the end");
-    assert!(node.lags.used(stand + 10 * SECOND, node.now) < SECOND);
+    assert!(node.counted(stand + 10 * SECOND) < SECOND);
 }
 
 #[test]
@@ -578,7 +581,7 @@ fn a_new_agent_moves_no_deadline_that_its_predecessor_began_before_the_node_rest
 }
 
 #[test]
-fn on_a_narrow_link_the_backlog_counts_as_delay_and_early_exports_wait_for_the_watermark() {
+fn on_a_narrow_link_the_backlog_counts_as_delay() {
     let mut node = Listener::new();
     let end = node.present() + SECOND;
     for _ in 0..9 {
@@ -588,11 +591,10 @@ fn on_a_narrow_link_the_backlog_counts_as_delay_and_early_exports_wait_for_the_w
     node.hear(end - SECOND, Vec::new());
     node.hear(end, vec![seal(end, 8 * SECOND)]);
     assert_eq!(node.counted(end - MICROSECOND), 8 * SECOND);
-    assert_eq!(node.lags.sealed_since(end - MICROSECOND, node.now), Micros::ZERO);
 }
 
 #[test]
-fn but_not_for_an_agent_that_was_paused_between_sealing_a_batch_and_sending_it() {
+fn so_does_an_agents_pause_between_sealing_a_batch_and_sending_it() {
     for is_in_a_message in [false, true] {
         let mut node = Listener::new();
         let end = node.present() + HEARTBEAT;
@@ -601,7 +603,6 @@ fn but_not_for_an_agent_that_was_paused_between_sealing_a_batch_and_sending_it()
         node.hear(end - HEARTBEAT, Vec::new());
         node.hear(end, vec![seal(end, 24 * SECOND)]);
         assert_eq!(node.counted(end - MICROSECOND), 24 * SECOND);
-        assert_eq!(node.lags.sealed_since(end - MICROSECOND, node.now), 24 * SECOND);
     }
 }
 

@@ -1,0 +1,18 @@
+# One origin for a deadline
+
+## Problem
+A node had four answers to when a deadline began: one for the late count, and three that early exports combined. [Records were late](bugs/second-cut-makes-records-late.md) where they differed.
+Behind a narrow link they still did, on purpose: `status` counted records as late that no early export tried to save.
+
+## Choice
+`LagTracker::used` alone answers, from when the tap sealed the batch. The second list of batches, dated by the watermark, is gone.
+The fear had been that a long backlog would cut every open connection. A shard that moves spares its busy connections anyway, and exports nothing early once all would be late.
+
+Early exports still cap that time by the record's age, and before any tap is heard by the time since the node's start. Without the second cap, an upgrade marked records in the 3 s that new agents need.
+
+## What we got wrong
+- The search for what is due assumes that older times are more overdue. Time before the taps' first batches is not, if the idle timeout has been shortened since (seed 4,000,020).
+- Seed 3,000,899 then showed an older fault. A file was dated by a clock that was an hour ahead, and published after that was outvoted, so its delay read zero. Such a file now counts from its packets.
+
+## Cost
+A tap whose link is too narrow makes records `tap_behind` where it made them late.
