@@ -12,7 +12,8 @@
 **Fix.** Progress repays only as much time as it covers. The typical position does not fall, and every voter keeps the count. A leader steps down if a pause follows another within 2.25 s.
 
 A node that moves is fenced only if that helps: the others keep pace, have time for its shards, and a typical one would keep up with its bytes.
-That holds in a takeover's cool-down too, once the node has had its shards loaded for 2.5 s.
+Nor may one slow tap hold it up more than its peers: without that, seed 2,000,084 fenced sound nodes in turn behind a narrow link.
+The rule holds in a takeover's cool-down too, once the node has had its shards loaded for 2.5 s.
 
 | Not built | Why |
 |---|---|

@@ -13,6 +13,7 @@ use crosstap_timing::{MILLISECOND, Micros, SECOND};
 use rand::Rng;
 use rand::seq::IndexedRandom;
 
+use crate::Violation;
 use crate::network::Party;
 use crate::parts::event::Event;
 use crate::time::RandomTimes;
@@ -148,6 +149,9 @@ impl World<'_> {
                 self.note_give_ups(&taps);
                 let is_apart = crate::check::recordings_stay_apart(&taps, &self.raft.cluster);
                 self.violation = self.violation.take().or(is_apart.err());
+            }
+            Command::Place { fence, .. } if !fence.is_empty() && self.scenario.spares_nodes => {
+                self.violation = Some(Violation::NeedlessFence(format!("{fence:?} at {:?}", self.now)))
             }
             Command::Pause { .. } => self.violation = self.violation.take().or(self.note_pauses().err()),
             Command::Admin(AdminCommand { sequence: own, change: Admin::Set(change), .. })

@@ -17,6 +17,8 @@ pub enum Violation {
     NeedlesslyPartial(String),
     /// A tap was given up on before it was due, or after it was back.
     NeedlessGiveUp(String),
+    /// A node was fenced, although only taps and the sink have had faults.
+    NeedlessFence(String),
     /// Shards were paused without lasting overload.
     NeedlessPause(String),
     /// The timeouts are not those that were ordered, or hold from the wrong time.

@@ -12,7 +12,7 @@ use crosstap_packet::TapId;
 use crosstap_protocol::ids::NodeId;
 use crosstap_protocol::messages::Report;
 use crosstap_protocol::tier::Tier;
-use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SteadyTime};
+use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SECOND, SteadyTime};
 
 /// A node that loads and commits its shards at least this fast is busy, not stalled.
 const SLOWEST_BYTES_PER_US: u64 = 50;
@@ -84,6 +84,8 @@ impl Trails {
         let typical = self.typical;
         let shards_of = |node| cluster.shards().filter(move |(_, shard)| shard.owner == Some(node));
         let present = Mark { at: now, typical };
+        let spreads = cluster.nodes().filter_map(|(node, _)| Some(report_of(node)?.tap_spread));
+        let least_spread = spreads.min().unwrap_or(Micros::ZERO);
         let trail = |(node, lowest): (NodeId, Option<CaptureTime>)| {
             let position = lowest.filter(|&time| time < typical)?;
             let mut trail = match self.trailing.get(&node).filter(|earlier| earlier.position <= position) {
@@ -92,6 +94,12 @@ impl Trails {
             };
             if report_of(node).is_some_and(|report| report.loaded_shards < report.shards) {
                 trail.loading_at = now;
+            }
+            // A tap on a narrow link falls behind first at the node that needs most of it, wherever those shards are.
+            if report_of(node)
+                .is_some_and(|report| report.tap_spread > least_spread + cluster.layout.step.max(SECOND))
+            {
+                trail.paced = present;
             }
             let are_lost = || {
                 let census = Census::new(cluster, &[], &report_of);

@@ -529,6 +529,9 @@ fn a_node_that_moves_keeps_its_shards_unless_the_others_would_do_better() {
     assert_eq!(fenced_at_pace([60, 100], |_, report| report.usage = busy(85)), [], "the others have no room");
     let flooded = |is_own, report: &mut Report| report.shard_step_bytes *= if is_own { 5 } else { 1 };
     assert_eq!(fenced_at_pace([60, 100], flooded), [], "its shard would be too much for any node");
+    let starved =
+        |is_own, report: &mut Report| report.tap_spread = if is_own { 7 * SECOND } else { 3 * SECOND };
+    assert_eq!(fenced_at_pace([60, 100], starved), [], "it waits for a tap on a narrow link");
 }
 
 #[test]

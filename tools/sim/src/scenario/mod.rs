@@ -54,6 +54,8 @@ pub struct Scenario {
     /// Faults that overlap may delay records past their deadline, but never make one wrong.
     pub storm: bool,
     pub faults: Vec<Fault>,
+    /// Whether no node may be fenced.
+    pub spares_nodes: bool,
     /// Each with the time at which the operator asks for it.
     pub changes: Vec<(SteadyTime, SettingsChange)>,
     /// Whether taps may be added, retired or cut short.
@@ -180,6 +182,14 @@ impl Kind {
         matches!(self, Kind::PowerCut | Kind::SinkOutage)
     }
 
+    fn spares_nodes(self) -> bool {
+        use Kind::*;
+        matches!(
+            self,
+            SinkOutage | CutTapsOff | TapLate | TapVeryLate | TapStall | TapNarrow | TapRestart | TapDies
+        )
+    }
+
     fn loses_a_disk(self) -> bool {
         matches!(self, Kind::EmptyDisk | Kind::RolledBackDisk | Kind::DamagedDisk)
     }
@@ -187,6 +197,11 @@ impl Kind {
 
 impl Scenario {
     pub fn from_seed(seed: u64) -> Scenario {
+        let scenario = Scenario::of_family(seed);
+        Scenario { spares_nodes: scenario.faults.iter().all(|fault| fault.kind.spares_nodes()), ..scenario }
+    }
+
+    fn of_family(seed: u64) -> Scenario {
         match seed {
             ..FIRST_OPERATIONS_SEED => Scenario::ordinary(seed),
             FIRST_OPERATIONS_SEED..FIRST_WAITING_SEED => operations::scenario(Scenario::ordinary(seed)),
@@ -303,6 +318,7 @@ impl Scenario {
             busy_percent: 0,
             storm: false,
             faults: Vec::new(),
+            spares_nodes: false,
             changes: Vec::new(),
             taps_change: seed >= FIRST_OPERATIONS_SEED,
             wrong_clock: None,

@@ -310,6 +310,14 @@ impl LagTracker {
         median(self.running_watermarks(cluster))
     }
 
+    /// How far the slowest live tap holds the shards behind that.
+    pub fn spread(&self, cluster: &ClusterState) -> Micros {
+        let slowest = self.taps.iter().zip(cluster.taps.iter()).filter_map(|(lag, tap)| lag.reach(tap)).min();
+        self.typical_watermark(cluster)
+            .zip(slowest)
+            .map_or(Micros::ZERO, |(typical, slowest)| typical.saturating_since(slowest))
+    }
+
     /// How far the median of the live taps that are heard has captured. Unlike the present, no narrow link holds it back.
     pub fn typical_captured(&self, cluster: &ClusterState, now: SteadyTime) -> Option<CaptureTime> {
         let is_heard = |&id: &usize| cluster.taps[id].is_live() && self.silence(id, now) <= LONG_WAIT;
