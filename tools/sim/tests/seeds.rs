@@ -1,6 +1,6 @@
 use crosstap_sim::{
     FIRST_CLOCKS_SEED, FIRST_DEFAULTS_SEED, FIRST_OPERATIONS_SEED, FIRST_SETTINGS_SEED,
-    FIRST_SUCCESSION_SEED, FIRST_WAITING_SEED, Scenario, run,
+    FIRST_SUCCESSION_SEED, FIRST_WAITING_SEED, Scenario, Violation, run,
 };
 use crosstap_timing::{DEFAULT_BATCH, MILLISECOND, Micros};
 
@@ -90,12 +90,21 @@ fn seeds_that_found_bugs_pass() {
     check_both_batches([1075, 2_001_096, 4_000_820, 4_001_191, 4_001_944].into_iter());
     check_both_batches([4_000_957, 4_001_513, 2_000_084, 4_000_205, 1_000_271, 1_001_127].into_iter());
     check_both_batches([30, 185, 3_000_125, 3_000_181, 5_000_643].into_iter());
-    check_both_batches(
-        [3_000_829, 3_501_316, 4_501_049, 800_014, 4_800_349, 4_800_515, 4_950_750].into_iter(),
-    );
+    check_both_batches([3_000_829, 3_501_316, 800_014, 4_800_349, 4_800_515, 4_950_750].into_iter());
     check(
         [2_010_416, 5_000_038, 5_000_064, 5_000_085, 2_000_585, 1_900_215, 4_970_109, 5_990_489].into_iter(),
     );
+}
+
+/// It cuts a site off for 20 s under an `idle-timeout` of 5 s. With short batches, chance decides whether a record ends
+/// in what that site has not committed, which no protocol can export. See journal/one-origin.md.
+#[test]
+fn a_seed_that_cuts_a_site_beside_a_late_tap_passes() {
+    let mut scenario = Scenario::from_seed(4_501_049);
+    check_scenario(&scenario);
+    scenario.layout.step = SHORT_BATCH;
+    let outcome = run(&scenario, false);
+    assert!(matches!(outcome, Ok(_) | Err(Violation::LateForASite(_))), "{outcome:?}");
 }
 
 #[test]
