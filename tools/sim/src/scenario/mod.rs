@@ -1,6 +1,7 @@
 //! What a seed decides: a cluster, its traffic, and what goes wrong when.
 
 mod clocks;
+mod families;
 mod operations;
 mod settings;
 mod succession;
@@ -196,24 +197,6 @@ impl Kind {
 }
 
 impl Scenario {
-    pub fn from_seed(seed: u64) -> Scenario {
-        let scenario = Scenario::of_family(seed);
-        Scenario { spares_nodes: scenario.faults.iter().all(|fault| fault.kind.spares_nodes()), ..scenario }
-    }
-
-    fn of_family(seed: u64) -> Scenario {
-        match seed {
-            ..FIRST_OPERATIONS_SEED => Scenario::ordinary(seed),
-            FIRST_OPERATIONS_SEED..FIRST_WAITING_SEED => operations::scenario(Scenario::ordinary(seed)),
-            FIRST_WAITING_SEED..FIRST_CLOCKS_SEED => waiting::scenario(seed),
-            FIRST_CLOCKS_SEED..FIRST_SETTINGS_SEED => clocks::scenario(seed),
-            FIRST_DEFAULTS_SEED..FIRST_SUCCESSION_SEED => waiting::with_defaults(seed),
-            FIRST_SUCCESSION_SEED.. => succession::scenario(seed),
-            _ if seed.is_multiple_of(4) => settings::scenario(waiting::scenario(seed)),
-            _ => settings::scenario(Scenario::ordinary(seed)),
-        }
-    }
-
     fn ordinary(seed: u64) -> Scenario {
         let rng = &mut StdRng::seed_from_u64(seed);
         let nodes = *[1, 3, 3, 3, 4, 5, 6, 7].choose(rng).expect("there are sizes");
