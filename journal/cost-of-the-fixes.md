@@ -20,6 +20,7 @@ A few small fixes came after e187e565.
 - A long report lists every summary's name. A tester's day with full load's number of files took 0.22 s, against 0.013 s. Long rankings of servers read every minute on a busy network.
 - An upgrade can be a gap where two agents may time a frame differently. A tunnel that ends for good stays dark until the operator says so.
 - With one voter, nothing is published while the other node is dead with the last commit unseen. No search of open connections works while most voters are down.
+- A lone node reads its sink once a second, and starts 3 s later after a reboot. While one of two nodes is down, only admin commands about nodes work.
 - The wire has changed, and the Raft log, connection state and summaries have version 5.
 
 ## From 0.5.0 to 0.6.0

@@ -20,8 +20,3 @@ and asked of each what it rests on, and what happens if that is missing, damaged
 | `agent/src/spool_file.rs` | the end of a failed append | its own count of whole bytes | Nothing |
 | `agent/src/busy_mark.rs` | the mark that an interface was busy | the agent's own verdict | It holds no data. Whether a tap counts as busy is a matter of its own. |
 | `output/src/clickhouse/prepare.rs` | rows, by a TTL | `--keep`, and the table's definition as read just before | Nothing more than the shipper's own bugs of this release |
-
-## A left sink that vouches
-
-An independent review proposed to refuse a move while the old sink cannot be told of it. That was tried for an only voter. It also refuses the one cure for a sink that is dead for good:
-the outbox would fill, and the taps lose packets. That is worse than the bug, which needs an old disk, an old file and the old sink all to come back. A way to overrule the refusal would bring the bug back for just those moves. It stays open.

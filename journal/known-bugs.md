@@ -296,6 +296,7 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [A change of leader resolved and repeated alerts](bugs/election-resolves-alerts.md)
 - [`move-sink` took an emptied bucket for another cluster's](bugs/emptied-bucket-refused.md)
 - [`records --established` listed the later pieces of failed handshakes](bugs/established-lists-later-retries.md)
+- [A lone node admitted an expired key whose holder claimed an earlier time](bugs/expired-key-at-a-lone-node.md)
 - [A failover still made `analyze` shift a sound clock](bugs/failover-shifts-a-sound-clock.md)
 - [A Fast Open SYN that was lost between two taps counted as two losses](bugs/fast-open-syn-lost-twice.md)
 - [`CrosstapSynFlood` fired because the share that succeeds was unknown](bugs/flood-alert-on-an-unknown-share.md)
@@ -329,6 +330,7 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [One of a tap's two ERSPAN mirrors failed, and the gap was 2 s](bugs/one-of-two-mirrors.md)
 - [The only voter's old disk lost acknowledged commits](bugs/only-voters-last-commits.md)
 - [Miscounts of ordinary TCP](bugs/ordinary-tcp.md)
+- [A leader swept by a node's earlier period of retention](bugs/outdated-note-of-periods.md)
 - [Overlapping spools counted twice](bugs/overlapping-spools-counted-twice.md)
 - [A pause of a live agent put its frames out of order](bugs/pause-within-a-poll.md)
 - [`--explain` and the console understated the payload](bugs/payload-short-by-loss-before-the-tap.md)
@@ -337,6 +339,7 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [The console ranked customers without logging it](bugs/ranking-missing-from-the-log.md)
 - [Subscribers' real addresses were shipped in spite of pseudonyms](bugs/real-addresses-among-pseudonyms.md)
 - [Receipts vouched for rows that the target no longer had](bugs/receipts-outlive-their-rows.md)
+- [`node` and `analyze` died if their call about huge pages was refused](bugs/refused-call-about-huge-pages.md)
 - [A shipper whose registration had vanished or was damaged lost files to retention](bugs/registration-vanishes-or-is-damaged.md)
 - [After IPv6 path MTU discovery, the resent flight was taken for copies](bugs/resends-after-mtu-discovery-taken-for-copies.md)
 - [A resent single byte whose ACK had passed the tap was taken for a keep-alive](bugs/resent-byte-taken-for-a-keep-alive.md)
@@ -345,6 +348,7 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [Retention deleted an operator's files by the ends of their names](bugs/retention-deleted-foreign-files.md)
 - [Retention deleted unshipped files in a move, and when a shipper registered during a sweep](bugs/retention-missed-a-shipper.md)
 - [The rings dropped frames although they had room](bugs/rings-dropped-frames-with-room.md)
+- [`revoke` succeeded with a minority, and a hung write of revocations blocked renewals](bugs/revocation-by-an-outdated-file.md)
 - [The rings held under half of the promised frames unless those were plain TCP](bugs/rings-hold-half.md)
 - [Restarts, retirements and upgrades were called safe when they were not](bugs/safe-steps-that-were-not.md)
 - [A search of ClickHouse cannot tell that files were never shipped](bugs/search-of-a-table-that-lacks-files.md)

@@ -17,6 +17,8 @@ An only voter whose log knows of fewer moves waits. One whose log knows of them 
 
 **Cost.** If a copy of a one-voter cluster's directory moves its sink, as `up` does by itself, the original waits at its next start. Its message names the file to remove.
 
-**Still open.** An old sink that no node could write to, or a copy of it from before the move, vouches as before.
+**A sink that is away during the move** got no note. A cluster of one now refuses that move, unless the operator says `--old-sink-is-gone`, and writes the note before it answers.
+A larger cluster needs neither, since its old sink has the marks of nodes for which an old disk waits. A refusal with no way round was tried first, and would have left a cluster with a dead sink no cure.
+If that word is false, or a copy of the sink from before the move is restored along with the disk and the file, [no observer can tell](../last-rows.md#no-observer-can-tell).
 
 **Tests.** `a_sink_that_the_cluster_has_left_vouches_for_no_disk_until_it_moves_back`.

@@ -21,8 +21,8 @@ And a node that was off until its last files had expired objected to the sound s
 **Cost.** A field on the wire. Two small synced writes to the data disk for each batch of published files, and two for each raise. A bucket gets a listing, a write and a deletion from each node every 10 s.
 If `nodes/` is removed while all nodes are off, they wait for `admin move-sink`.
 
-**Left.** In a copy that lacks only the files of a node that is off, the others go on, and that node logs it when it starts. With traffic, that is a copy from the last commit interval.
-
-A node waits at most 0.2 s for its note, since a full or slow disk must not keep the outbox from being emptied. If every node's note is behind when all stop, a copy that lacks only those files passes.
+**The files of a node that is off.** The others went on in a copy that lacked only those. Now the cluster state keeps the path of each node's last record file, and every node's check looks for up to 24 of them.
+That also covers a note that is behind, for which a node waits at most 0.2 s. Those requests are made at once. Summaries are left out, since the manual lets the operator delete them.
+A sink with no record file at all passes this look, since a lifecycle rule may have emptied it. The test is `nodes_publish_nothing_to_a_copy_that_lacks_only_the_files_of_one_that_is_off`, which was an expected failure.
 
 **Tests.** The three `nodes_that_restart_in_…` in `tools/sim/src/marks.rs`, which were expected failures, `a_node_whose_serial_number_has_expired_…` there, and those of `crates/node/src/sink/serial.rs`.

@@ -12,12 +12,15 @@ its uploads and its deletions (`node/witness.rs`). The boot rule then finds the 
 **Options.** A vote for both nodes would heal a lost log without the operator. But a node that is gone for good could then never be retired.
 Holding back the whole state from the voter's logic has the same fault, since it would never see that node fenced. Neither was built.
 
-**Clones at one address.** With a second node, the earlier process exits once it hears of the later, and neither acknowledges without that node. Two clones of a *single* node still both commit:
-`only_one_of_two_clones_of_a_single_node_commits` is expected to fail. Only the sink could tell them apart. A note there that ends the earlier process would let a stale clone
-replace the sound one. A heartbeat there would add seconds to every start. Neither was built.
+**Clones at one address.** With a second node, the earlier process exits once it hears of the later, and neither acknowledges without that node. Two clones of a *single* node share only the sink, so that holds their seat (`sink_identity/seat.rs`).
+A newcomer claims it, and exits if the holder answers within 3 s. So a stale clone does not replace the sound one, and a note on its own disk keeps it from doing so later. A restart on the same disk and boot does not wait.
+A holder that is paused or cut from the sink leaves the same bytes there as a dead one, whose successor must start. So it is replaced, and exits when it next reads the sink.
+To stop it sooner, a lone node would have to refuse packets in every sink outage, which loses data after one ordinary fault.
+The seat costs a lone node a read each second, and 3 s at its first start after a reboot.
 
-**What remains.** An admin command waits for a second log only while another node is up, since one must work while that node is down. Such a command can be lost with the voter's disk:
-`the_only_voters_old_disk_loses_no_order_given_while_the_other_node_was_down` is the earlier expected failure under a new name.
+**Admin commands.** One that was given while the other node was down could be lost with the voter's disk. Now it is refused after 5 s, and one that is under way is not confirmed.
+`add-node`, `drain-node` and `retire-node` are exempt, or a dead node could never be replaced. Losing one of those loses no data: the old disk waits for the other node's mark, and no packet is acknowledged without that node.
+The expected failure asked this of Raft, which has no admin commands. `the_only_voter_takes_no_order_that_no_other_log_would_have` replaces it, and `only_one_of_two_clones_of_a_single_node_commits` now runs real processes too.
 
 **Tests.** `the_only_voter_acknowledges_and_publishes_no_commit_that_the_other_node_lacks` in the simulator, and `the_only_voters_old_disk_loses_no_commit_that_the_other_node_has_seen`.
 `a_second_node_ends_one_of_two_clones_at_one_address` shows what already held.

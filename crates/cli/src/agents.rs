@@ -112,7 +112,7 @@ pub fn entries(files: &Grouped) -> anyhow::Result<Vec<TapEntry>> {
 pub fn record(files: Grouped, config: &Config) -> anyhow::Result<Vec<(TapEntry, Recording)>> {
     let entries = entries(&files)?;
     if entries.len() >= MANY_TAPS {
-        crosstap_host::memory::use_huge_pages(false)?;
+        crosstap_host::memory::use_huge_pages(false);
     }
     Ok(entries.into_iter().zip(Recording::aligned(files, config)?).collect())
 }

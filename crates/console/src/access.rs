@@ -11,9 +11,9 @@ use axum::http::{StatusCode, uri::Authority};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
 use base64::prelude::{BASE64_STANDARD, Engine};
-use crosstap_host::http::Expendable;
+use crosstap_host::http::{Standing, Worth};
 
-use crate::guesses::Guesses;
+use crate::guesses::{Guesses, Queue};
 
 /// What a request must show.
 pub enum Secret {
@@ -36,14 +36,47 @@ impl Secret {
     }
 }
 
+pub struct Access {
+    secret: Secret,
+    guesses: Guesses,
+    /// Shows that a browser has given the password before. It opens nothing.
+    cookie: String,
+}
+
+impl Access {
+    pub fn new(secret: Secret) -> Access {
+        let cookie = format!("crosstap-known={:032x}", rand::random::<u128>());
+        Access { secret, guesses: Guesses::default(), cookie }
+    }
+
+    async fn admits(&self, headers: &HeaderMap, password: &str, source: IpAddr, standing: &Standing) -> bool {
+        // A browser first asks without a password, which is no guess.
+        if !headers.contains_key(header::AUTHORIZATION) {
+            return false;
+        }
+        let lines = headers.get_all(header::COOKIE).iter().filter_map(|line| line.to_str().ok());
+        let is_known =
+            lines.flat_map(|line| line.split(';')).any(|cookie| is_same(cookie.trim(), &self.cookie));
+        let queue = if is_known { Queue::KnownBrowsers } else { Queue::of(source) };
+        standing.set(Worth::Unproven);
+        let is_right = self.guesses.check_in_turn(queue, || carries(headers, password)).await;
+        if !is_right {
+            standing.set(Worth::Expendable);
+            self.guesses.hold(source).await;
+        }
+        standing.set(Worth::Usual);
+        is_right
+    }
+}
+
 pub async fn guard(
-    State(access): State<Arc<(Secret, Guesses)>>,
+    State(access): State<Arc<Access>>,
     ConnectInfo(peer): ConnectInfo<SocketAddr>,
-    Extension(expendable): Extension<Expendable>,
+    Extension(standing): Extension<Standing>,
     request: Request,
     next: Next,
 ) -> Response {
-    let ((secret, guesses), headers) = (&*access, request.headers());
+    let (secret, headers) = (&access.secret, request.headers());
     let from_elsewhere =
         headers.get("sec-fetch-site").is_some_and(|site| site == "cross-site" || site == "same-site");
     let (path, root) = (request.uri().path(), secret.root());
@@ -57,13 +90,7 @@ pub async fn guard(
             (StatusCode::FORBIDDEN, "Open the whole address that the console printed when it started.")
                 .into_response()
         }
-        Secret::Password(password) if !carries(headers, password) => {
-            // A browser first asks without a password, which is no guess.
-            if headers.contains_key(header::AUTHORIZATION) {
-                expendable.set(true);
-                guesses.hold(peer.ip()).await;
-                expendable.set(false);
-            }
+        Secret::Password(password) if !access.admits(headers, password, peer.ip(), &standing).await => {
             let challenge = [(header::WWW_AUTHENTICATE, r#"Basic realm="crosstap", charset="UTF-8""#)];
             (StatusCode::UNAUTHORIZED, challenge, "The console needs its password.").into_response()
         }
@@ -73,6 +100,10 @@ pub async fn guard(
         }
         _ => next.run(request).await,
     };
+    if matches!(secret, Secret::Password(_)) && response.status() != StatusCode::UNAUTHORIZED {
+        let cookie = format!("{}; Path=/; HttpOnly; SameSite=Lax", access.cookie);
+        response.headers_mut().insert(header::SET_COOKIE, cookie.try_into().expect("it is plain ASCII"));
+    }
     for (name, value) in [
         (header::CONTENT_SECURITY_POLICY, "default-src 'self'; base-uri 'none'; frame-ancestors 'none'"),
         (header::X_CONTENT_TYPE_OPTIONS, "nosniff"),

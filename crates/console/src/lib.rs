@@ -23,7 +23,6 @@ use futures::future::BoxFuture;
 use tokio::net::TcpListener;
 
 use crate::access::Secret;
-use crate::guesses::Guesses;
 
 /// Fetches the cluster's status, as `crosstap status --json` prints it, or says why it cannot.
 pub type StatusSource = Box<dyn Fn() -> BoxFuture<'static, Result<serde_json::Value, String>> + Send + Sync>;
@@ -94,7 +93,7 @@ impl Console {
             router = Router::new().nest(&root, router);
         }
         let guard =
-            axum::middleware::from_fn_with_state(Arc::new((secret, Guesses::default())), access::guard);
+            axum::middleware::from_fn_with_state(Arc::new(access::Access::new(secret)), access::guard);
         Ok(Console { listener, url: format!("http://{address}{root}"), router: router.layer(guard) })
     }
 

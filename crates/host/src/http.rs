@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::AtomicU8;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
@@ -25,17 +25,24 @@ const HEAD_BYTES: usize = 64 << 10;
 /// How long a request's head may take to arrive, which is also how long a connection may be idle.
 const HEAD_TIME: Duration = Duration::from_secs(10);
 
-/// Lets a handler say that its connection is the first to end when there are too many.
-#[derive(Clone, Default)]
-pub struct Expendable(Arc<AtomicBool>);
+/// When there are too many connections, one of the last kind that there is ends.
+pub enum Worth {
+    Usual,
+    Unproven,
+    Expendable,
+}
 
-impl Expendable {
-    pub fn set(&self, is_expendable: bool) {
-        self.0.store(is_expendable, Relaxed);
+/// Lets a handler say what its connection is worth.
+#[derive(Clone, Default)]
+pub struct Standing(Arc<AtomicU8>);
+
+impl Standing {
+    pub fn set(&self, worth: Worth) {
+        self.0.store(worth as u8, Relaxed);
     }
 }
 
-/// Serves until the future is dropped. Each request has an [`Expendable`], and its peer's address as a [`ConnectInfo`].
+/// Serves until the future is dropped. Each request has a [`Standing`], and its peer's address as a [`ConnectInfo`].
 pub async fn serve(listener: TcpListener, router: Router) -> Infallible {
     serve_with(listener, router, HEAD_TIME).await
 }
@@ -43,23 +50,23 @@ pub async fn serve(listener: TcpListener, router: Router) -> Infallible {
 async fn serve_with(mut listener: TcpListener, router: Router, head_time: Duration) -> Infallible {
     let mut http = http1::Builder::new();
     http.timer(TokioTimer::new()).header_read_timeout(head_time).max_buf_size(HEAD_BYTES);
-    let (mut tasks, mut oldest_first) = (JoinSet::new(), VecDeque::<(AbortHandle, Expendable)>::new());
+    let (mut tasks, mut oldest_first) = (JoinSet::new(), VecDeque::<(AbortHandle, Standing)>::new());
     loop {
         let (stream, peer) = Listener::accept(&mut listener).await;
         let routes = TowerToHyperService::new(router.clone());
-        let expendable = Expendable::default();
-        let own = expendable.clone();
+        let standing = Standing::default();
+        let own = standing.clone();
         let answer = service_fn(move |mut request: Request<Incoming>| {
             request.extensions_mut().insert(ConnectInfo(peer));
             request.extensions_mut().insert(own.clone());
             routes.call(request)
         });
         let connection = http.serve_connection(TokioIo::new(stream), answer);
-        oldest_first.push_back((tasks.spawn(connection), expendable));
+        oldest_first.push_back((tasks.spawn(connection), standing));
         while tasks.try_join_next().is_some() {}
         oldest_first.retain(|(task, _)| !task.is_finished());
         if oldest_first.len() > CONNECTIONS {
-            let first = oldest_first.iter().position(|(_, expendable)| expendable.0.load(Relaxed));
+            let first = (0..CONNECTIONS).rev().max_by_key(|&at| oldest_first[at].1.0.load(Relaxed));
             oldest_first.remove(first.unwrap_or(0)).inspect(|(task, _)| task.abort());
             // Its descriptor is free only once the task has ended.
             tasks.join_next().await;

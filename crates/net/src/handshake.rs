@@ -17,6 +17,8 @@ pub type LinkMessages = (Greeting, Result<Acceptance, Refusal>, TrustNotice);
 #[derive(Serialize, Deserialize)]
 pub struct Greeting {
     pub clock_s: u64,
+    /// Parties on one host share its clock.
+    pub host: u64,
     pub revocations_digest: u64,
     /// No signature covers the hash key, and a party with another one would put connections in other shards.
     pub hash_key_digest: u64,

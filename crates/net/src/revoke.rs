@@ -31,8 +31,10 @@ impl AdminClient {
         let (members, taps) =
             self.status_now().await.map(|status| (status.nodes, status.taps)).unwrap_or_default();
         let listed = self.listed_nodes().iter().map(|node| (node.name.clone(), node.address.clone()));
-        let nodes =
-            BTreeMap::from_iter(members.into_iter().map(|node| (node.name, node.address)).chain(listed));
+        let present_voters = Vec::from_iter(members.iter().filter(|node| node.voter).map(|node| &*node.name));
+        let nodes = BTreeMap::from_iter(
+            members.iter().map(|node| (node.name.clone(), node.address.clone())).chain(listed),
+        );
         let has_left = |party: &Identity| match party {
             Identity::Node(name) => !nodes.contains_key(name),
             Identity::Tap(name) => taps.iter().any(|tap| tap.name == *name && tap.state == TapState::Retired),
@@ -64,8 +66,12 @@ impl AdminClient {
         }
         let successors = Vec::from_iter(successors.iter().map(|successor| successor.der.clone()));
         let (stored, failures) = self.ask_all(&nodes, &AdminRequest::Revoke(successors.clone())).await;
+        let most_have_it = |voters: &[&str]| {
+            2 * voters.iter().filter(|&&voter| stored.contains_key(voter)).count() > voters.len()
+        };
+        // The configuration may be from before the cluster grew.
         ensure!(
-            2 * voters.iter().filter(|&&voter| stored.contains_key(voter)).count() > voters.len(),
+            most_have_it(&voters) && (present_voters.is_empty() || most_have_it(&present_voters)),
             "{} nodes have stored the revocation and pass it on, but most voters have not; repeat this:\n  {}",
             stored.len(),
             failures.join("\n  ")

@@ -138,10 +138,16 @@ impl Tls {
             .map_err(|e| io::Error::new(e.kind(), format!("node {node_name} at {address}: {e}")))
     }
 
+    /// A retired node's key stays valid, but must not help an expired one in.
+    pub fn ignore_clocks_of(&self, retired_nodes: impl Iterator<Item = String>) {
+        self.trust.ignore_clocks_of(retired_nodes.map(Identity::Node).collect());
+    }
+
     fn greeting(&self, revocations_digest: u64) -> Greeting {
         let hasher = SipHasher::new_with_key(&self.trust.keys().credentials.hash_key());
         Greeting {
             clock_s: clock_s(),
+            host: crosstap_host::clock::id().host,
             revocations_digest,
             hash_key_digest: hasher.hash(b"a link's greeting"),
         }
@@ -162,7 +168,7 @@ impl Tls {
         let verdict: Result<Acceptance, Refusal> = handshake::receive(stream, LIST_BYTES).await?;
         let Acceptance { greeting, successors } = verdict.map_err(|refusal| refusal.of(me))?;
         self.trust.learn(&successors)?;
-        self.trust.judge(node, greeting.clock_s).map_err(|refusal| refusal.of(&node.party))?;
+        self.trust.judge(node, &greeting).map_err(|refusal| refusal.of(&node.party))?;
         let known = self.trust.revocations();
         Ok(if known.digest(scope) == greeting.revocations_digest { known } else { Revocations::default() })
     }
@@ -206,7 +212,7 @@ impl Tls {
         } else {
             Ok(())
         };
-        let verdict = allowed.and_then(|()| self.trust.judge(caller, theirs.clock_s)).map(|()| {
+        let verdict = allowed.and_then(|()| self.trust.judge(caller, &theirs)).map(|()| {
             let agree = greeting.revocations_digest == theirs.revocations_digest;
             let successors = if agree { Vec::new() } else { known.since(&Revocations::default(), scope) };
             Acceptance { greeting, successors }

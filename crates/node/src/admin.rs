@@ -12,6 +12,7 @@ use tokio::sync::watch;
 use tokio::time::timeout;
 
 use crate::handle::Handle;
+use crate::left_sinks::LeftSink;
 use crate::listener::Services;
 use crate::{certificates, settings};
 
@@ -82,38 +83,23 @@ async fn make_change(command: AdminCommand, services: &Services) -> AdminReply {
     {
         return AdminReply::Decided(AdminOutcome::Refused(error.to_string()));
     }
-    let outcome = || consensus.state().borrow().0.current().admin_log.outcome(&command);
-    match risk_of(&command, node).await {
-        Err(reply) => return reply,
-        Ok(Some(reason)) => return AdminReply::Decided(outcome().unwrap_or(AdminOutcome::Refused(reason))),
-        Ok(None) => {}
-    }
-    let voters = consensus.voters().borrow().clone();
-    if let (Admin::MoveSink { address, own_addresses }, None) = (&command.change, outcome())
-        && let Err(error) =
-            sink.prepare_move(own_addresses.get(sink.node()).unwrap_or(address), &voters).await
-    {
-        let reason = format!("the sink was not moved, since node {} cannot use it: {error:#}", sink.node());
-        return AdminReply::Decided(outcome().unwrap_or(AdminOutcome::Refused(reason)));
-    }
-    let change = command.change.clone();
-    let change =
-        match node.ask(move |node| (!node.is_too_soon_to_date(&change)).then(|| node.dated(change))).await {
-            Some(Some(change)) => change,
-            Some(None) => {
-                return AdminReply::Unavailable("it has yet to hear a tap, or to learn the time".into());
-            }
-            None => return stopping(),
-        };
-    let dated = AdminCommand { change, ..command };
+    let cluster = || consensus.state().borrow().0.current();
+    let outcome = || cluster().admin_log.outcome(&command);
+    let left = LeftSink::by(&command.change, &cluster(), sink);
     if outcome().is_none()
-        && let Err(error) = consensus.propose(StoredCommand::from(Command::Admin(dated))).await
+        && let Err(reply) = propose(&command, left.as_ref(), services).await
+        && outcome().is_none()
     {
-        return AdminReply::Unavailable(error.to_string());
+        return reply;
     }
-    let version = consensus.state().borrow().0.current().version;
-    if timeout(RELEASE_WAIT, await_witness(node, version)).await.is_err() {
+    let (version, change) = (cluster().version, command.change.clone());
+    if !is_over_soon(node, move |node| node.awaits_witness(version, &change)).await {
         return AdminReply::Unavailable("no other node has the change yet".into());
+    }
+    if let Some(left) = left
+        && let Err(error) = left.note(&cluster()).await
+    {
+        tracing::warn!("the move is not noted in the earlier sink yet: {error}");
     }
     // A report that follows the answer should have the marks. While the sink is away, they come later.
     if let (Admin::Abandon { .. }, mut state) = (&command.change, consensus.state()) {
@@ -132,6 +118,44 @@ async fn make_change(command: AdminCommand, services: &Services) -> AdminReply {
         }
     }
     outcome().map_or_else(|| AdminReply::Unavailable("it no longer leads".into()), AdminReply::Decided)
+}
+
+async fn propose(
+    command: &AdminCommand,
+    left: Option<&LeftSink>,
+    services: &Services,
+) -> Result<(), AdminReply> {
+    let Services { node, consensus, sink, .. } = services;
+    let refuse = |reason| AdminReply::Decided(AdminOutcome::Refused(reason));
+    if let Some(reason) = risk_of(command, node).await? {
+        return Err(refuse(reason));
+    }
+    let change = command.change.clone();
+    if !is_over_soon(node, move |node| node.lacks_witness(&change)).await {
+        return Err(refuse(format!(
+            "only the disk of node {} would have the change; start another node, or retire those that are gone",
+            sink.node()
+        )));
+    }
+    if let Some(left) = left {
+        left.check().await.map_err(refuse)?;
+    }
+    if let Admin::MoveSink { address, own_addresses } | Admin::MoveFromLostSink { address, own_addresses } =
+        &command.change
+    {
+        let voters = consensus.voters().borrow().clone();
+        sink.prepare_move(own_addresses.get(sink.node()).unwrap_or(address), &voters).await.map_err(
+            |error| {
+                refuse(format!("the sink was not moved, since node {} cannot use it: {error:#}", sink.node()))
+            },
+        )?;
+    }
+    let change = command.change.clone();
+    let change = node.ask(move |node| (!node.is_too_soon_to_date(&change)).then(|| node.dated(change))).await;
+    let too_soon = || AdminReply::Unavailable("it has yet to hear a tap, or to learn the time".into());
+    let dated = AdminCommand { change: change.ok_or_else(stopping)?.ok_or_else(too_soon)?, ..*command };
+    let proposed = consensus.propose(StoredCommand::from(Command::Admin(dated))).await;
+    proposed.map_err(|error| AdminReply::Unavailable(error.to_string()))
 }
 
 /// Why the command must not be proposed, or else the reply if this node cannot tell.
@@ -160,11 +184,14 @@ async fn risk_of(command: &AdminCommand, node: &Handle) -> Result<Option<String>
     risk.ok_or_else(stopping)
 }
 
-async fn await_witness(node: &Handle, version: u64) {
-    // A node that has retired itself answers no more.
-    while node.ask(move |node| node.awaits_witness(version)).await.unwrap_or(false) {
-        tokio::time::sleep(crosstap_timing::TICK.to_duration()).await;
-    }
+async fn is_over_soon(node: &Handle, lasts: impl Fn(&Node) -> bool + Clone + Send + 'static) -> bool {
+    let end = async move {
+        // A node that has retired itself answers no more.
+        while node.ask(lasts.clone()).await.unwrap_or(false) {
+            tokio::time::sleep(crosstap_timing::TICK.to_duration()).await;
+        }
+    };
+    timeout(RELEASE_WAIT, end).await.is_ok()
 }
 
 async fn await_release(

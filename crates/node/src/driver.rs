@@ -86,6 +86,7 @@ impl Driver {
                 Ok(()) = states.changed() => {
                     let cluster = states.borrow_and_update().0.current();
                     cluster.nodes().for_each(|(_, member)| self.services.tls.prepare(&member.spec.address));
+                    self.services.tls.ignore_clocks_of(cluster.retired_names().map(String::from));
                     if cluster.version > self.node.cluster().version {
                         if cluster.members.len() != self.node.cluster().members.len() {
                             leaders.mark_changed();
@@ -216,7 +217,7 @@ impl Driver {
         match job {
             SinkJob::Use(using) => self.sink.follow(using),
             SinkJob::Mark { mark } => {
-                let marked = self.sink.leave_mark(mark);
+                let marked = self.sink.leave_mark(mark, self.node.cluster().last_files.clone());
                 self.answer(marked.map(move |outcome| Input::Sink(SinkEvent::Marked { mark, outcome })));
             }
             SinkJob::Ask { mark, node, limit } => {

@@ -3,16 +3,66 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use crosstap_cluster::sink_identity::moves;
+use crosstap_cluster::sink_identity::{marks, moves};
+use crosstap_cluster::state::ClusterState;
+use crosstap_protocol::admin::Admin;
 use crosstap_sink::Sink;
 use futures::future::join_all;
 use tokio::sync::watch;
 
 use crate::replica::Replica;
+use crate::sink::{NodeSink, OLD_SINK_TIMEOUT};
 use crate::sink_files::Requests;
 
 const SHORTEST_PAUSE: Duration = Duration::from_secs(1);
 const LONGEST_PAUSE: Duration = Duration::from_secs(60);
+
+/// The sink that a cluster's only node is about to leave. Without the note it would vouch for that node's old disk.
+/// A larger cluster's has the marks of other nodes, for which such a disk waits.
+pub struct LeftSink {
+    address: String,
+    node: String,
+    marker: String,
+}
+
+impl LeftSink {
+    pub fn by(change: &Admin, cluster: &ClusterState, sink: &NodeSink) -> Option<LeftSink> {
+        let is_needed =
+            matches!(change, Admin::MoveSink { .. }) && cluster.is_alone(cluster.node_named(sink.node())?);
+        let address = cluster.sink.address(sink.node()).filter(|_| is_needed)?;
+        Some(LeftSink { address: address.into(), node: sink.node().into(), marker: sink.marker_name() })
+    }
+
+    /// Says why the move is refused, unless this sink takes a write.
+    pub async fn check(&self) -> Result<(), String> {
+        let write = async {
+            marks::add_voter(&Requests::once(&open(&self.address, &self.marker)?), &self.node).await
+        };
+        in_time(write).await.map_err(|error| {
+            format!(
+                "the sink was not moved, since {} cannot be told that it is left ({error}), and would let an old disk of \
+                 this node start a second cluster. Bring it back, or if it is gone for good, add --old-sink-is-gone",
+                self.address
+            )
+        })
+    }
+
+    /// Notes the moves that `cluster` has made, before the operator is answered.
+    pub async fn note(&self, cluster: &ClusterState) -> Result<(), String> {
+        if cluster.sink.address(&self.node) == Some(&self.address) {
+            return Ok(());
+        }
+        in_time(leave_note(&self.address, &self.marker, cluster.sink.moves())).await
+    }
+}
+
+async fn in_time(request: impl Future<Output = Result<(), String>>) -> Result<(), String> {
+    tokio::time::timeout(OLD_SINK_TIMEOUT, request).await.unwrap_or_else(|_| Err("it does not answer".into()))
+}
+
+fn open(address: &str, marker: &str) -> Result<Sink, String> {
+    Sink::open_marked(address, Some(marker.into())).map_err(|error| error.to_string())
+}
 
 /// Leaves the notes after each move, and at the node's start, since an earlier process may have died first.
 pub async fn watch(node: String, marker: String, mut state: watch::Receiver<Arc<Replica>>) {
@@ -47,8 +97,7 @@ async fn keep_trying(address: &str, marker: &str, moves: u64) {
 }
 
 async fn leave_note(address: &str, marker: &str, moves: u64) -> Result<(), String> {
-    let sink = Sink::open_marked(address, Some(marker.into())).map_err(|error| error.to_string())?;
-    moves::leave_note(&Requests::once(&sink), marker, moves).await
+    moves::leave_note(&Requests::once(&open(address, marker)?), marker, moves).await
 }
 
 #[cfg(test)]

@@ -23,6 +23,7 @@ mod progress;
 mod quota;
 mod replica;
 mod reports;
+mod seat;
 mod seat_marks;
 mod settings;
 mod setup;
@@ -201,6 +202,8 @@ async fn join_and_serve(
         consensus.released().await;
         return Err(no_member());
     };
+    let mut seat = seat::SeatKeeper::new(sink.clone(), consensus.state(), &options.data_dir)?;
+    seat.take().await?;
     held.push(Input::Sink(SinkEvent::Configured(plain_address(&options.config.sink))));
 
     let workers = Workers::new(&cluster, hash_key, &tuning);
@@ -250,6 +253,7 @@ async fn join_and_serve(
             consensus.released().await
         }
         () = consensus.removed() => {}
+        Err(error) = seat.keep() => return Err(error),
         Err(error) = upkeep => return Err(error.into()),
     }
     tracing::info!("node {name} is retired");

@@ -17,7 +17,7 @@ use bytes::Bytes;
 use crosstap_cluster::node::Input;
 use crosstap_cluster::publish::{LONGEST_ANSWER, MarkAnswer, MarkOutcome, SinkEvent, SinkUse};
 use crosstap_cluster::sink_identity::{marks, owner};
-use crosstap_cluster::state::SinkId;
+use crosstap_cluster::state::{LastFiles, SinkId};
 use crosstap_export::layout::{minute_of, summary_minute};
 use crosstap_host::clock::wall_time;
 use crosstap_sink::{
@@ -43,7 +43,7 @@ const HUNG_AFTER: Duration = Duration::from_secs(10);
 const DOWN_AFTER_FAILURE: Duration = Duration::from_secs(10);
 /// The operator's command must get its answer before it gives up.
 const MOVE_TIMEOUT: Duration = crosstap_timing::CHANGE_TIMEOUT.divided_by(2).to_duration();
-const OLD_SINK_TIMEOUT: Duration = crosstap_timing::CHANGE_TIMEOUT.divided_by(4).to_duration();
+pub const OLD_SINK_TIMEOUT: Duration = crosstap_timing::CHANGE_TIMEOUT.divided_by(4).to_duration();
 
 #[derive(Clone)]
 pub struct NodeSink(Arc<SharedSink>);
@@ -243,14 +243,15 @@ impl NodeSink {
     }
 
     /// Leaves this node's mark for the others to find.
-    pub fn leave_mark(&self, mark: u64) -> impl Future<Output = MarkOutcome> + use<> {
+    pub fn leave_mark(&self, mark: u64, latest: LastFiles) -> impl Future<Output = MarkOutcome> + use<> {
         self.0.mark.store(mark, Relaxed);
         let (sink, place, using) = (self.clone(), self.place(), self.state().using.clone());
         async move {
             let Some(SinkUse { id, .. }) = using else { return MarkOutcome::Failed };
             let write = async {
-                let judge =
-                    || sink.bounded(&place.files, Duration::ZERO, sink.0.serial.judge(&place.files, id));
+                let judge = || {
+                    sink.bounded(&place.files, Duration::ZERO, sink.0.serial.judge(&place.files, id, &latest))
+                };
                 // The others need this node's answer also if its writes hang.
                 if sink.state().shows_loss.is_none() {
                     let age = judge().await?;

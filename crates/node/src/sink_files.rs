@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use crosstap_cluster::sink_identity::SinkFiles;
 use crosstap_export::layout::NODES;
-use crosstap_sink::{Sink, is_outlived};
+use crosstap_sink::{Sink, has_records, is_outlived};
 
 /// A real sink. Its requests to a directory have no time limit.
 pub struct Requests<'a> {
@@ -52,6 +52,10 @@ impl SinkFiles for Requests<'_> {
             }
             time => time.map(|_| true).map_err(|error| error.to_string()),
         }
+    }
+
+    async fn has_records(&self) -> Result<bool, String> {
+        has_records(self.sink).await.map_err(|error| error.to_string())
     }
 
     async fn delete(&self, path: &str) -> Result<(), String> {

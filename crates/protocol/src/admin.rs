@@ -104,9 +104,22 @@ pub enum Admin {
     },
     /// Says that the sources which are silent at these taps are gone for good, so that their silence is no gap.
     ForgetMirrors(Vec<String>),
+    /// As `MoveSink`, although the old sink cannot be told that it is left.
+    MoveFromLostSink {
+        address: String,
+        own_addresses: BTreeMap<String, String>,
+    },
 }
 
 impl Admin {
+    /// Whether it may be what brings a second node back, or ends the need for one.
+    pub fn changes_nodes(&self) -> bool {
+        matches!(
+            self,
+            Admin::AddNode(_) | Admin::DrainNode(_) | Admin::RetireNode(_) | Admin::RetireLostNode(_)
+        )
+    }
+
     /// The taps that an operator's order retires, before the leader has dated it.
     pub fn taps_to_retire(&self) -> &[String] {
         match self {

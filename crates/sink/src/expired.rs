@@ -131,8 +131,16 @@ pub async fn is_outlived(sink: &Sink, path: &str) -> Result<bool, SinkError> {
     else {
         return Ok(false);
     };
-    let mut walk = MinuteWalk::new(sink, kind.roots()[0], 0..u64::MAX, WalkOrder::OldestFirst);
-    Ok(Expired::read(sink).await?.before(kind) > Some(minute) || walk.next_with_files().await? > Some(minute))
+    Ok(Expired::read(sink).await?.before(kind) > Some(minute)
+        || first_minute(sink, kind).await? > Some(minute))
+}
+
+pub async fn has_records(sink: &Sink) -> Result<bool, SinkError> {
+    Ok(first_minute(sink, FileKind::Records).await?.is_some())
+}
+
+async fn first_minute(sink: &Sink, kind: FileKind) -> Result<Option<u64>, SinkError> {
+    MinuteWalk::new(sink, kind.roots()[0], 0..u64::MAX, WalkOrder::OldestFirst).next_with_files().await
 }
 
 async fn put_note<const N: usize>(

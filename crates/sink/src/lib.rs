@@ -23,7 +23,7 @@ pub use digester::{Digester, digest_all};
 pub use digests::{
     MinuteStretch, SETTLING_MINUTES, read_digest, stretches, unchecked_stretches, withdraw_digests,
 };
-pub use expired::{Expired, is_outlived};
+pub use expired::{Expired, has_records, is_outlived};
 pub use misdated::{is_only_misdated, note_misdated};
 pub use moving::{ShipperList, hold_copied_records};
 pub use off_thread::off_thread;

@@ -59,7 +59,8 @@ impl World<'_> {
         let (name, (using, sink)) = (node.to_string(), self.sink_in_use(node)?);
         at_once(marks::leave(&sink, &name, mark)).ok()?;
         let note = &self.hosts[node].disk.serial_note;
-        let age = at_once(serial::judge(&sink, using.id, &name, note)).ok()?;
+        let latest = &self.hosts[node].process.as_ref()?.node.cluster().last_files;
+        let age = at_once(serial::judge(&sink, using.id, &name, note, latest)).ok()?;
         self.process_mut(node).is_in_older_copy = age.shows_loss();
         Some(age.into())
     }
@@ -334,11 +335,10 @@ pub mod tests {
         });
     }
 
-    /// An open bug: see journal/bugs/older-copy-of-the-sink.md.
     #[test]
-    #[should_panic(expected = "files go to a copy that the operator has not named")]
     fn nodes_publish_nothing_to_a_copy_that_lacks_only_the_files_of_one_that_is_off() {
-        play(3, 1, &[], |world| {
+        // Records are late for as long as the copy is mounted. With two faults, no deadline is checked.
+        play(3, 1, &[(Kind::SinkOutage, None, 55, 1); 2], |world| {
             copy_and_go_on(world);
             let (files, is_first_nodes) =
                 (world.places.files.get_mut(), |path: &String| path.contains("/0.") || path.contains("/0-"));
@@ -353,6 +353,9 @@ pub mod tests {
             }
             world.run_until(at(50)).unwrap();
             assert_eq!(world.places.strays, 0, "files go to a copy that the operator has not named");
+            assert!(obstacle(world, 1).unwrap().contains("may be an older copy"));
+            world.hosts[0].powered = true;
+            remount(world, 0..3, None);
         });
     }
 

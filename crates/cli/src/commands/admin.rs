@@ -102,6 +102,11 @@ enum Action {
         /// A node that reaches the sink at another path. Repeat the option for each
         #[arg(long, value_name = "NODE=PATH", value_parser = parse_own_path)]
         at: Vec<(String, String)>,
+        // Lets a cluster of one node leave a dead sink. Off, since that sink would vouch for an old disk if both came
+        // back. See journal/bugs/a-left-sink-vouches-for-an-old-disk.md.
+        /// Confirm that no node will ever be started with the old sink again. A cluster of one needs it if that is away
+        #[arg(long)]
+        old_sink_is_gone: bool,
     },
     /// Let the shards that a panic has stopped analyse again
     ResumeShards,
@@ -132,7 +137,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             _ = crosstap_config::remove_ticket(&config.dir);
             println!("The cluster {}.", if has_run { "was founded before" } else { "is founded" });
         }
-        Action::MoveSink { at } => move_sink(&client, &config, at).await?,
+        Action::MoveSink { at, old_sink_is_gone } => {
+            move_sink(&client, &config, at, old_sink_is_gone).await?
+        }
         Action::AddNode { name } => {
             let node = config
                 .node(&name)
@@ -219,13 +226,21 @@ fn parse_own_path(text: &str) -> anyhow::Result<(String, String)> {
     Ok((node.into(), plain_address(path)))
 }
 
-async fn move_sink(client: &AdminClient, config: &Config, at: Vec<(String, String)>) -> anyhow::Result<()> {
+async fn move_sink(
+    client: &AdminClient,
+    config: &Config,
+    at: Vec<(String, String)>,
+    is_old_gone: bool,
+) -> anyhow::Result<()> {
     let (address, before) = (plain_address(&config.sink), client.status().await?.sink);
     ensure!(at.is_empty() || !address.contains("://"), "--at is for a directory, and the sink is {address}");
     crosstap_node::mark_existing_sink(&config.dir, config)?;
-    client
-        .change(Admin::MoveSink { address: address.clone(), own_addresses: at.into_iter().collect() })
-        .await?;
+    let own_addresses = at.into_iter().collect();
+    let change = match address.clone() {
+        address if is_old_gone => Admin::MoveFromLostSink { address, own_addresses },
+        address => Admin::MoveSink { address, own_addresses },
+    };
+    client.change(change).await?;
     match before.filter(|before| *before != address) {
         Some(before) => println!(
             "The sink is {address}. Copy the files of {before} there now, and put the new sink in every machine's configuration."

@@ -83,7 +83,7 @@ impl Args {
         let address = crosstap_node::plain_address(&config.sink);
         if sink.is_some_and(|sink| sink != address) {
             crosstap_node::mark_existing_sink(&config.dir, &config)?;
-            cluster.change(Admin::MoveSink { address, own_addresses: Default::default() })?;
+            cluster.change(Admin::MoveFromLostSink { address, own_addresses: Default::default() })?;
         }
         for (name, option, wanted, setting) in [
             ("an idle timeout", "--idle-timeout", self.timeouts.idle_timeout, settings.idle_timeout),

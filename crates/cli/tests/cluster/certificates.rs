@@ -242,3 +242,15 @@ fn the_only_voter_does_not_start_with_a_damaged_list_of_revocations() {
     fs::write(rig.cluster.config.dir.join("data/n1").join(crosstap_config::REVOKED_FILE), "damage").unwrap();
     fail_with(&mut rig.command("node --name n1 --workers 1 --memory 512MiB"), "No other voter has that list");
 }
+
+#[test]
+fn a_revocation_needs_most_of_the_present_voters_although_the_file_names_fewer() {
+    let mut rig = Rig::start(3, &["a"], IDLE_TIMEOUT);
+    renew(&rig, "console");
+    let office = copy_of(&rig, "office", &["admin", "console"]);
+    let text = fs::read_to_string(office.join(FILE_NAME)).unwrap();
+    let (second_node, _) = text.match_indices("\n[[node]]").nth(1).unwrap();
+    fs::write(office.join(FILE_NAME), &text[..second_node]).unwrap();
+    rig.cluster.nodes[1..].iter_mut().for_each(|node| node.kill().unwrap());
+    fail_with(&mut command_in(&office, "admin revoke console"), "most voters have not");
+}

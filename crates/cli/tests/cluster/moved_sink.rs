@@ -171,7 +171,10 @@ fn a_sink_that_the_cluster_has_left_vouches_for_no_disk_until_it_moves_back() {
 
     // The old sink is away during the move, and until the node has restarted.
     fs::rename(&old, &away).unwrap();
-    move_sink(&rig, &new);
+    fs::create_dir(&new).unwrap();
+    configure(&rig, &new);
+    fail_with(&mut rig.command("admin move-sink"), "cannot be told that it is left");
+    succeed(&mut rig.command("admin move-sink --old-sink-is-gone"));
     serves(&mut rig);
     fs::rename(away, &old).unwrap();
     await_note(&old);

@@ -1,5 +1,9 @@
 //! What can be checked of the package's files without systemd.
 
+use std::process::Command;
+
+use crate::harness::{crosstap, succeed};
+
 fn read(path: &str) -> String {
     std::fs::read_to_string(format!("{}/../../packaging/{path}", env!("CARGO_MANIFEST_DIR"))).unwrap()
 }
@@ -18,7 +22,38 @@ fn a_units_own_variables_outrank_the_shared_ones() {
 }
 
 #[test]
-#[should_panic(expected = "each host picks a number")]
 fn the_packages_user_has_one_number_on_all_hosts() {
-    assert!(read("debian/postinst").contains("--uid"), "each host picks a number");
+    let install_beside = |taken: &str| {
+        let stand_ins = format!(
+            r#"getent() {{ [ "$*" = "{taken}" ]; }}; groupadd() {{ echo "$@"; }}; useradd() {{ echo "$@"; }}; systemctl() {{ :; }}"#
+        );
+        succeed(Command::new("sh").args([
+            "-c",
+            &(stand_ins + "\n" + &read("debian/postinst")),
+            "postinst",
+            "configure",
+        ]))
+    };
+    let fresh = install_beside("nothing");
+    assert!(fresh.contains("--gid 7400 crosstap") && fresh.contains("--uid 7400"), "{fresh}");
+    assert!(read("../Dockerfile").contains("--uid 7400"));
+    assert_eq!(install_beside("passwd crosstap").trim(), "");
+    for taken in ["passwd 7400", "group 7400"] {
+        let said = install_beside(taken);
+        assert!(
+            said.contains("is taken") && said.contains("--system") && !said.contains("id 7400"),
+            "{said}"
+        );
+    }
+}
+
+/// As under qemu-user, or a strict filter of system calls.
+#[test]
+fn a_refused_call_about_huge_pages_stops_nothing() {
+    let dir = tempfile::tempdir().unwrap();
+    succeed(crosstap("gen demo,taps=1,pps=1k,duration=1s --out captures").current_dir(&dir));
+    let mut refusing = Command::new("strace");
+    refusing.args("-f -o calls -e trace=prctl -e inject=prctl:error=EINVAL".split(' '));
+    succeed(refusing.args([env!("CARGO_BIN_EXE_crosstap"), "analyze", "captures"]).current_dir(&dir));
+    assert!(std::fs::read_to_string(dir.path().join("calls")).unwrap().contains("PR_SET_THP_DISABLE"));
 }

@@ -150,6 +150,62 @@ fn the_only_voter_waits_while_the_sink_shows_a_node_that_it_does_not_know() {
 }
 
 #[test]
+fn the_only_voter_takes_no_order_that_no_other_log_would_have() {
+    let mut rig = start(2);
+    assert_exports(&mut rig, 0);
+    rig.cluster.nodes[1].kill().unwrap();
+    wait(&mut rig, "fence n2", |status| !status.nodes[1].up);
+    fail_with(&mut rig.command("admin set --max-lag 9s"), "only the disk of node n1 would have the change");
+    succeed(&mut rig.command("admin retire-node n2"));
+    succeed(&mut rig.command("admin set --max-lag 9s"));
+}
+
+#[test]
+fn only_one_of_two_clones_of_a_single_node_commits() {
+    let mut rig = start(1);
+    assert_exports(&mut rig, 0);
+    rig.cluster.nodes[0].kill().unwrap();
+    let path = rig.cluster.config_path();
+    std::fs::write(&path, std::fs::read_to_string(&path).unwrap().replace("\nmetrics", "\n# metrics"))
+        .unwrap();
+    let ports = [(); 3].map(|()| crosstap_local::reserve_port().unwrap());
+    let data = |clone: usize| rig.dir.path().join(clone.to_string());
+    for clone in 0..3 {
+        let original = rig.cluster.config.dir.join("data/n1");
+        succeed(std::process::Command::new("cp").arg("-a").args([original, data(clone)]));
+    }
+    // Calls to their one address reach none of them.
+    let start = |clone: usize| {
+        let words = format!(
+            "node --name n1 --workers 1 --memory 512MiB --listen {}",
+            ports[clone].local_addr().unwrap()
+        );
+        let (mut job, began) =
+            (Job::start(rig.command(&words).arg("--data").arg(data(clone))), Instant::now());
+        while job.is_running() && !job.has_printed("this node has the seat") {
+            assert!(began.elapsed() < LIMIT, "{}", job.process.output());
+            std::thread::sleep(Duration::from_millis(20));
+        }
+        job
+    };
+    let assert_yields = |clone: Job| {
+        let said = clone.fails();
+        assert!(said.contains("a copy of this node"), "{said}");
+    };
+    let mut first = start(0);
+    assert_yields(start(1));
+    assert!(first.is_running(), "{}", first.process.output());
+
+    // One that cannot answer is replaced, but not by a disk that is known to be behind.
+    first.process.signal(Signal::STOP).unwrap();
+    assert_yields(start(1));
+    let mut third = start(2);
+    first.process.signal(Signal::CONT).unwrap();
+    assert_yields(first);
+    assert!(third.is_running());
+}
+
+#[test]
 fn the_only_voter_moves_to_another_address() {
     let mut rig = start(1);
     drop(move_only_node(&mut rig));

@@ -38,11 +38,18 @@ impl Node {
             && self.census(since).obstacle_to(admin).is_some_and(|obstacle| obstacle.is_passing)
     }
 
-    /// Whether this node is the only voter, and a running node has yet to report that version of the cluster state. With
-    /// none running, an order must still work, since it may be the one that retires or moves the other node.
-    pub fn awaits_witness(&self, version: u64) -> bool {
-        !self.witness.is_safe(version)
-            && self.cx.cluster.nodes().any(|(node, member)| node != self.cx.me && member.up)
+    /// Whether this node is the only voter, and `order` must wait until another node runs whose log can take it.
+    pub fn lacks_witness(&self, order: &Admin) -> bool {
+        let is_heard = |node| node != self.cx.me && self.controller.fresh_report(node, self.cx.now).is_some();
+        self.witness.is_needed()
+            && !order.changes_nodes()
+            && !self.cx.cluster.nodes().any(|(node, _)| is_heard(node))
+    }
+
+    /// Whether this node is the only voter, and another has yet to report the version of the cluster state that has `order`.
+    pub fn awaits_witness(&self, version: u64, order: &Admin) -> bool {
+        let is_another_up = || self.cx.cluster.nodes().any(|(node, member)| node != self.cx.me && member.up);
+        !self.witness.is_safe(version) && (!order.changes_nodes() || is_another_up())
     }
 
     fn census(&self, since: SteadyTime) -> Census<'_> {

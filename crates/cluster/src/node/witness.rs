@@ -37,8 +37,7 @@ impl Witness {
     /// Returns whether the cluster state has a new commit.
     pub fn follow(&mut self, cx: &Context, voters: &[NodeId]) -> bool {
         let cluster = &cx.cluster;
-        self.is_needed = only_voter(cx, voters) == Some(cx.me)
-            && cluster.nodes().any(|(node, member)| node != cx.me && cluster.counts_on(member));
+        self.is_needed = only_voter(cx, voters) == Some(cx.me) && !cluster.is_alone(cx.me);
         let is_new = std::mem::replace(&mut self.committed_bytes, cluster.totals.committed_bytes)
             != self.committed_bytes;
         if is_new {
@@ -49,6 +48,10 @@ impl Witness {
 
     pub fn handle_report(&mut self, state_version: u64) {
         self.seen_version = self.seen_version.max(state_version);
+    }
+
+    pub fn is_needed(&self) -> bool {
+        self.is_needed
     }
 
     pub fn is_safe(&self, version: u64) -> bool {

@@ -6,6 +6,7 @@
 //! | [`marks`] | which nodes an only voter must hear before it trusts its disk |
 //! | [`moves`] | whether the cluster has left this sink |
 //! | [`owner`] | whether this sink is another cluster's |
+//! | [`seat`] | which of several copies of a cluster's only node may run |
 //! | [`serial`] | whether this sink is an older copy of the one that the node has published to |
 //!
 //! The order of their requests matters as much as the verdicts, so they are `async` functions over [`SinkFiles`]. They
@@ -20,6 +21,7 @@ pub mod founding;
 pub mod marks;
 pub mod moves;
 pub mod owner;
+pub mod seat;
 pub mod serial;
 
 use bytes::Bytes;
@@ -40,6 +42,11 @@ pub trait SinkFiles {
     /// Whether the file is there, or so old that it may have been deleted.
     async fn accounts_for(&self, path: &str) -> Result<bool, String> {
         Ok(self.get(path).await?.is_some())
+    }
+
+    /// Whether it has any file of records.
+    async fn has_records(&self) -> Result<bool, String> {
+        Ok(true)
     }
 
     /// Succeeds also if the file is already gone.

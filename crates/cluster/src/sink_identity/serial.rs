@@ -3,14 +3,15 @@
 //! It keeps a [`SerialNote`] in its data directory, which gets each file's path before that file counts as published. Soon
 //! after, the node raises its serial number in the sink, and notes that in place of the paths, since files may be collected or
 //! expire. The number is in the name of the empty file `nodes/NAME.MOVES-COUNT.serial`. The highest counts, so a write that
-//! arrives late does no harm.
+//! arrives late does no harm. For the files of nodes that are off, it goes by the cluster's [`LastFiles`].
 
 use bytes::Bytes;
 use crosstap_export::layout::NODES;
 use crosstap_timing::{Micros, SECOND};
+use futures::future::try_join_all;
 
 use super::SinkFiles;
-use crate::state::SinkId;
+use crate::state::{LastFiles, SinkId};
 
 /// So many of the latest files stand for all that were published since the number was raised.
 const NOTED_FILES: usize = 16;
@@ -22,7 +23,7 @@ pub enum SinkAge {
     Current,
     /// It is a copy from before the node last published.
     Older,
-    /// It lacks the node's latest files. It is a copy, unless they have been collected.
+    /// It lacks the node's latest files, or the cluster's. It is a copy, unless they have been collected.
     LacksFiles,
     /// It lacks the number, or the note is damaged.
     Unproven,
@@ -87,6 +88,23 @@ pub fn shortest_interval(sink: &impl SinkFiles) -> Micros {
 }
 
 pub async fn judge(
+    sink: &impl SinkFiles,
+    id: SinkId,
+    node: &str,
+    note: &SerialNote,
+    last: &LastFiles,
+) -> Result<SinkAge, String> {
+    let age = judge_by_note(sink, id, node, note).await?;
+    if age.shows_loss() {
+        return Ok(age);
+    }
+    let looks = Vec::from_iter(last.latest().map(|path| sink.accounts_for(path)));
+    // All the records of a cluster that has long been idle may have been deleted for their age.
+    let lacks_some = try_join_all(looks).await?.contains(&false) && sink.has_records().await?;
+    Ok(if lacks_some { SinkAge::LacksFiles } else { age })
+}
+
+async fn judge_by_note(
     sink: &impl SinkFiles,
     id: SinkId,
     node: &str,

@@ -72,7 +72,7 @@ impl ClusterState {
                 let unknown = names.iter().find(|name| self.tap_named(name).is_none());
                 unknown.map(|name| format!("there is no tap {name}"))
             }
-            Admin::MoveSink { own_addresses, .. } => {
+            Admin::MoveSink { own_addresses, .. } | Admin::MoveFromLostSink { own_addresses, .. } => {
                 let unknown = own_addresses.keys().find(|name| self.node_named(name).is_none());
                 unknown.map(|name| format!("there is no node {name}"))
             }
@@ -150,7 +150,8 @@ impl ClusterState {
                 self.reset_time(specs)
             }
             Admin::ResetTimeV2(specs) => self.reset_time(specs),
-            Admin::MoveSink { address, own_addresses } => {
+            Admin::MoveSink { address, own_addresses }
+            | Admin::MoveFromLostSink { address, own_addresses } => {
                 let names = self.nodes().map(|(_, member)| &member.spec.name);
                 let addresses =
                     names.map(|name| (name.clone(), own_addresses.get(name).unwrap_or(address).clone()));

@@ -5,7 +5,7 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use crosstap_export::layout::RECORDS;
+use crosstap_export::layout::{RECORDS, RecordPath};
 use crosstap_protocol::ids::{CommitId, NodeId};
 use serde::{Deserialize, Serialize};
 
@@ -13,6 +13,8 @@ use super::OutboxFile;
 
 /// Of each node.
 const MOST_EPOCHS: usize = 32;
+/// Each costs every starting node a request.
+const MOST_LOOKED_FOR: usize = 24;
 
 /// A commit's sequence number, and its file's path.
 type LastFile = (u64, Arc<str>);
@@ -34,6 +36,14 @@ impl LastFiles {
         if epochs.len() > MOST_EPOCHS {
             epochs.pop_first();
         }
+    }
+
+    /// The files by which any node can tell an older copy of the sink, also while their publishers are off.
+    pub fn latest(&self) -> impl Iterator<Item = &str> {
+        let lasts = self.0.values().filter_map(|epochs| epochs.values().next_back());
+        let mut paths = Vec::from_iter(lasts.map(|(_, path)| &**path));
+        paths.sort_by_cached_key(|path| RecordPath::parse(path).map(|file| file.minutes.end));
+        paths.into_iter().rev().take(MOST_LOOKED_FOR)
     }
 
     pub fn paths(&self) -> impl Iterator<Item = &str> {

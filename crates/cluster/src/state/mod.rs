@@ -159,8 +159,19 @@ impl ClusterState {
         self.nodes().find(|(_, member)| member.spec.name == name).map(|(node, _)| node)
     }
 
+    /// Whether no other node has a part in the cluster.
+    pub fn is_alone(&self, me: NodeId) -> bool {
+        !self.nodes().any(|(node, member)| node != me && self.counts_on(member))
+    }
+
     pub fn has_retired(&self, name: &str) -> bool {
-        self.node_named(name).is_none() && self.members.iter().any(|member| member.spec.name == name)
+        self.retired_names().any(|retired| retired == name)
+    }
+
+    /// Those that no node has taken again.
+    pub fn retired_names(&self) -> impl Iterator<Item = &str> {
+        let retired = self.members.iter().filter(|member| member.membership == Membership::Retired);
+        retired.map(|member| &*member.spec.name).filter(|name| self.node_named(name).is_none())
     }
 
     /// Who should be in the Raft group.

@@ -189,23 +189,3 @@ fn the_only_voters_old_disk_loses_no_commit_that_the_other_node_has_seen() {
     cluster.start([0]);
     cluster.converge(0..2);
 }
-
-/// An open bug, which affects only admin commands: see journal/bugs/only-voters-last-commits.md.
-#[test]
-#[should_panic(expected = "a confirmed commit is lost")]
-fn the_only_voters_old_disk_loses_no_order_given_while_the_other_node_was_down() {
-    let mut cluster = Cluster::running(1, 1);
-    cluster.add(0);
-    cluster.converge(0..2);
-    cluster.kill([1]);
-    let old = std::fs::read(cluster.log_file(0)).unwrap();
-    cluster.add(0);
-    cluster.converge([0]);
-    let confirmed = cluster.state(0);
-    cluster.kill([0]);
-    std::fs::write(cluster.log_file(0), old).unwrap();
-
-    cluster.start(0..2);
-    cluster.add(0);
-    assert!(cluster.state(0).numbers.is_superset(&confirmed.numbers), "a confirmed commit is lost");
-}

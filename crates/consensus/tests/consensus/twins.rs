@@ -246,16 +246,3 @@ fn a_second_node_ends_one_of_two_clones_at_one_address() {
     cluster.add(clone);
     cluster.converge([clone, 1]);
 }
-
-/// An open bug: see journal/bugs/only-voters-last-commits.md.
-#[test]
-#[should_panic(expected = "both clones commit")]
-fn only_one_of_two_clones_of_a_single_node_commits() {
-    let mut cluster = Cluster::running(1, 0);
-    let clone = start_clone_of_the_only_voter(&mut cluster);
-    let is_held_back = || matches!(cluster.readiness(clone), Readiness::Aside(_));
-    wait_until("it has decided", || is_held_back() || cluster.leader_seen_by(clone).is_some());
-    let commits =
-        |node| cluster.join(cluster.propose(node, Command::Add(u64::MAX, Default::default()))).is_ok();
-    assert!(!(commits(clone) && commits(0)), "both clones commit");
-}

@@ -121,3 +121,13 @@ async fn more_guesses_than_there_are_connections_end_no_users_request() {
     _ = user.read_to_string(&mut answer).await;
     assert!(answer.contains(" 200 "), "the user was cut off");
 }
+
+#[tokio::test]
+async fn only_the_password_earns_the_cookie_and_that_opens_nothing() {
+    let server = Server::start(Some("correct horse battery"), None).await;
+    let login = format!("Authorization: Basic {}", BASE64_STANDARD.encode(":correct horse battery"));
+    let (_, answer) = server.get("/", &login).await;
+    let cookie = answer.split_once("set-cookie: ").unwrap().1.split_once(';').unwrap().0;
+    let (status, answer) = server.get("/", &format!("Cookie: {cookie}")).await;
+    assert!(status == 401 && !answer.contains("set-cookie"), "{answer}");
+}

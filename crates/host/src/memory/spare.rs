@@ -18,7 +18,7 @@ const MOST_GROWTH_BYTES: u64 = 2 << 30;
 /// Watches the process's resident memory from now on. Call it once.
 pub fn limit_spare_memory(budget_bytes: u64) -> io::Result<()> {
     let mut roomy = has_room(budget_bytes, 0, false);
-    keep_spare_memory(roomy)?;
+    keep_spare_memory(roomy);
     if !roomy {
         return Ok(());
     }
@@ -30,7 +30,7 @@ pub fn limit_spare_memory(budget_bytes: u64) -> io::Result<()> {
             let resident_bytes = system.process(pid).map_or(0, |process| process.memory());
             if has_room(budget_bytes, resident_bytes, !roomy) != roomy {
                 roomy = !roomy;
-                keep_spare_memory(roomy).expect("the same call worked at the start");
+                keep_spare_memory(roomy);
             }
             let is_safe = |intervals: &u32| {
                 has_room(budget_bytes, resident_bytes + u64::from(*intervals) * MOST_GROWTH_BYTES, true)
@@ -53,20 +53,21 @@ fn has_room(budget_bytes: u64, resident_bytes: u64, was_short: bool) -> bool {
 }
 
 /// Turns huge pages on or off for this process. They are faster, unless most of each is never used.
-pub fn use_huge_pages(uses: bool) -> io::Result<()> {
+/// An emulator or a sandbox may refuse, and the host's setting then holds.
+pub fn use_huge_pages(uses: bool) {
     #[cfg(target_os = "linux")]
-    rustix::thread::disable_transparent_huge_pages(!uses)?;
-    Ok(())
+    if let (Err(error), false) = (rustix::thread::disable_transparent_huge_pages(!uses), uses) {
+        tracing::warn!("huge pages cannot be turned off, so more memory may stay resident: {error}");
+    }
 }
 
 /// A huge page stays resident as long as any part of it is in use, so those are spare memory too.
-fn keep_spare_memory(keep: bool) -> io::Result<()> {
+fn keep_spare_memory(keep: bool) {
     mimalloc::option_set(mimalloc::sys::mi_option_purge_delay, if keep { ROOMY_PURGE_DELAY_MS } else { 0 });
-    use_huge_pages(keep)?;
+    use_huge_pages(keep);
     if !keep {
         return_spare_memory();
     }
-    Ok(())
 }
 
 #[cfg(test)]

@@ -1,6 +1,6 @@
 //! The time by which certificates expire. No single clock can move it forward, so no single clock locks anybody out.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::{Duration, Instant};
 
 use crosstap_config::Identity;
@@ -8,10 +8,14 @@ use crosstap_config::Identity;
 /// A node that has not said its time for this long has no say.
 const FORGET_AFTER: Duration = Duration::from_secs(60);
 
-/// What other nodes' clocks have read, in Unix seconds, and when.
+/// What others' clocks have read, in Unix seconds, and when.
 #[derive(Default)]
 pub struct Calendar {
     nodes: BTreeMap<Identity, (u64, Instant)>,
+    /// The last word of each party on another host, however long ago.
+    other_hosts: BTreeMap<Identity, (u64, Instant)>,
+    /// Their clocks do not count.
+    pub retired: BTreeSet<Identity>,
 }
 
 impl Calendar {
@@ -21,15 +25,22 @@ impl Calendar {
         }
     }
 
+    pub fn handle_other_host(&mut self, party: &Identity, clock_s: u64, now: Instant) {
+        self.other_hosts.insert(party.clone(), (clock_s, now));
+    }
+
     /// The time by which to judge `peer`: the latest that this host's clock and those of most other nodes have reached.
-    /// The peer may lie, so its clock counts only if no other is known.
+    /// If no node is heard, any second clock will do. The peer may lie, so its clock holds no other back.
     pub fn time_s(&self, own_s: u64, peer: &Identity, peers_s: u64, now: Instant) -> u64 {
+        let run_on =
+            |(_, &(clock_s, at)): (&Identity, &(u64, Instant))| clock_s.saturating_add((now - at).as_secs());
+        let counts = |(party, _): &(&Identity, _)| !self.retired.contains(party);
         let others = self.nodes.iter().filter(|&(node, &(_, at))| node != peer && now - at < FORGET_AFTER);
-        let mut clocks_s: Vec<_> =
-            others.map(|(_, &(clock_s, at))| clock_s.saturating_add((now - at).as_secs())).collect();
+        let mut clocks_s = Vec::from_iter(others.filter(counts).map(run_on));
         clocks_s.sort_unstable();
-        let lower_median = clocks_s.len().saturating_sub(1) / 2;
-        own_s.min(clocks_s.get(lower_median).copied().unwrap_or(peers_s))
+        let lower_median = clocks_s.get(clocks_s.len().saturating_sub(1) / 2).copied();
+        let latest_s = || self.other_hosts.iter().filter(counts).map(run_on).fold(peers_s, u64::max);
+        own_s.min(lower_median.unwrap_or_else(latest_s))
     }
 }
 
@@ -69,11 +80,30 @@ mod tests {
         assert_eq!(time_s(&[RIGHT_S, 0, RIGHT_S]), RIGHT_S);
     }
 
-    /// The price of `no_one_clock_moves_the_time_forward`. See journal/admitted-limits.md.
+    #[test]
+    fn a_peer_cannot_talk_its_expiry_away_at_a_lone_node_that_has_ever_heard_another_host() {
+        let (mut calendar, then) = (Calendar::default(), Instant::now());
+        calendar.handle_other_host(&Identity::Tap("a".into()), RIGHT_S - 900, then);
+        let now = then + Duration::from_secs(900);
+        for (own_s, peers_s) in [(RIGHT_S, 0), (u64::MAX, RIGHT_S), (RIGHT_S, u64::MAX)] {
+            assert_eq!(calendar.time_s(own_s, &Identity::Admin, peers_s, now), RIGHT_S);
+        }
+    }
+
+    /// It is the same to the node as its own clock running ahead. See journal/bugs/expired-key-at-a-lone-node.md.
     #[test]
     #[should_panic(expected = "the peer's clock is believed")]
-    fn a_peer_cannot_talk_its_expiry_away_at_a_lone_node() {
+    fn a_peer_cannot_talk_its_expiry_away_at_a_node_that_has_heard_no_other_host() {
         assert_eq!(time_s(&[RIGHT_S, 0]), RIGHT_S, "the peer's clock is believed");
+    }
+
+    #[test]
+    fn a_retired_node_cannot_turn_the_time_back() {
+        let (mut calendar, now) =
+            (Calendar { retired: [node(3)].into(), ..Calendar::default() }, Instant::now());
+        calendar.handle_clock(&node(2), RIGHT_S, now);
+        calendar.handle_clock(&node(3), 0, now);
+        assert_eq!(calendar.time_s(RIGHT_S, &Identity::Admin, 0, now), RIGHT_S);
     }
 
     #[test]

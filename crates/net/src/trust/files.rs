@@ -24,13 +24,21 @@ impl TrustFiles {
         Arc::new(TrustFiles { trust, kept: Mutex::default() })
     }
 
-    /// Starts a thread, since a disk may hang. The thread ends once this is dropped.
+    /// Starts a thread for each file, since either disk may hang. They end once this is dropped.
     pub fn follow(self: &Arc<Self>, credentials: PathBuf) -> io::Result<()> {
+        self.repeat("credentials", move |files| {
+            files.reread(&credentials).context("the changed credentials are not taken up")
+        })?;
+        self.repeat("revocations", TrustFiles::save)
+    }
+
+    fn repeat(
+        self: &Arc<Self>,
+        name: &str,
+        chore: impl Fn(&TrustFiles) -> anyhow::Result<()> + Send + 'static,
+    ) -> io::Result<()> {
         let files = Arc::downgrade(self);
-        std::thread::Builder::new()
-            .name("credentials".into())
-            .spawn(move || watch(&files, &credentials))
-            .map(drop)
+        std::thread::Builder::new().name(name.into()).spawn(move || watch(&files, chore)).map(drop)
     }
 
     /// Learns the revocations in a file, and returns them.
@@ -79,17 +87,47 @@ impl TrustFiles {
     }
 }
 
-fn watch(files: &Weak<TrustFiles>, credentials: &Path) {
-    let mut told = Vec::new();
+fn watch(files: &Weak<TrustFiles>, chore: impl Fn(&TrustFiles) -> anyhow::Result<()>) {
+    let mut told = None;
     loop {
         std::thread::sleep(REREAD_INTERVAL);
         let Some(files) = files.upgrade() else { return };
-        let outcomes =
-            [files.reread(credentials).context("the changed credentials are not taken up"), files.save()];
-        let troubles = Vec::from_iter(outcomes.into_iter().filter_map(Result::err).map(|e| format!("{e:#}")));
-        for trouble in troubles.iter().filter(|&trouble| !told.contains(trouble)) {
+        let trouble = chore(&files).err().map(|error| format!("{error:#}"));
+        if let Some(trouble) = trouble.as_ref().filter(|_| trouble != told) {
             tracing::warn!("{trouble}");
         }
-        told = troubles;
+        told = trouble;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crosstap_config::{Config, DEFAULT_VALIDITY, Identity, NodeEntry};
+
+    use super::*;
+
+    #[test]
+    fn a_renewal_is_taken_up_while_a_write_of_revocations_hangs() {
+        let (dir, party) = (tempfile::tempdir().unwrap(), Identity::Admin);
+        let node = NodeEntry {
+            name: "n".into(),
+            site: "s".into(),
+            address: "a:1".into(),
+            voter: true,
+            metrics: None,
+        };
+        crosstap_config::create(dir.path(), &Config { nodes: vec![node], ..Config::default() }).unwrap();
+        let config = Config::load(dir.path()).unwrap();
+        let files = TrustFiles::new(Trust::new(&config.credentials(&party).unwrap()).unwrap());
+        let _hung_write = lock(&files.kept);
+        files.follow(config.credentials_path(&party)).unwrap();
+        for _ in 0..2 {
+            crosstap_config::renew(dir.path(), &party, DEFAULT_VALIDITY).unwrap();
+            let began = std::time::Instant::now();
+            while files.trust.keys().credentials != config.credentials(&party).unwrap() {
+                assert!(began.elapsed() < 30 * REREAD_INTERVAL, "it is not taken up");
+                std::thread::sleep(REREAD_INTERVAL / 20);
+            }
+        }
     }
 }

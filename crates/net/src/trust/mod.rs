@@ -8,6 +8,7 @@ mod peer;
 mod revocations;
 mod roll;
 
+use std::collections::BTreeSet;
 use std::io;
 use std::io::ErrorKind;
 use std::sync::{Arc, Mutex, MutexGuard};
@@ -25,6 +26,7 @@ use roll::Roll;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 
+use crate::handshake::Greeting;
 use crate::stream::invalid;
 
 pub struct Trust {
@@ -113,8 +115,12 @@ impl Trust {
         Ok(())
     }
 
-    /// Whether a peer whose clock reads `peers_clock_s` may have a new link.
-    pub fn judge(&self, peer: &Certificate, peers_clock_s: u64) -> Result<(), Refusal> {
+    /// Whether a peer that has sent this greeting may have a new link.
+    pub fn judge(
+        &self,
+        peer: &Certificate,
+        &Greeting { clock_s: peers_clock_s, host, .. }: &Greeting,
+    ) -> Result<(), Refusal> {
         if self.revocations.borrow().covers(peer) {
             return Err(Refusal::Revoked);
         }
@@ -122,7 +128,14 @@ impl Trust {
             return Err(Refusal::Expired);
         }
         self.handle_clock(&peer.party, peers_clock_s);
+        if host != crosstap_host::clock::id().host {
+            lock(&self.calendar).handle_other_host(&peer.party, peers_clock_s, Instant::now());
+        }
         Ok(())
+    }
+
+    pub fn ignore_clocks_of(&self, retired: BTreeSet<Identity>) {
+        lock(&self.calendar).retired = retired;
     }
 
     fn handle_clock(&self, party: &Identity, clock_s: u64) {

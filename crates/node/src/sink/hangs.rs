@@ -44,7 +44,7 @@ impl Hangs {
 
 impl NodeSink {
     /// Fails if the request hangs for longer than its `allowance` and the present limit. S3 has limits of its own.
-    pub(super) async fn bounded<T>(
+    pub async fn bounded<T>(
         &self,
         sink: &Sink,
         allowance: Duration,

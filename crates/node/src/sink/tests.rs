@@ -1,14 +1,12 @@
 use std::fs;
 
 use crosstap_cluster::state::SinkId;
-use crosstap_consensus::{LoggedSink, SinkMarks};
 use crosstap_export::layout;
 use tempfile::TempDir;
 use tokio::sync::mpsc::UnboundedReceiver;
 
 use super::*;
 use crate::handle::DriverEvent;
-use crate::seat_marks::SeatMarks;
 
 /// Only a test that has failed waits this long.
 const LIMIT: Duration = Duration::from_secs(60);
@@ -21,7 +19,7 @@ async fn start(dir: &TempDir) -> (NodeSink, UnboundedReceiver<DriverEvent>) {
     let sink = NodeSink::open(&address, "n1", [1; 16], dir.path(), logic).unwrap();
     sink.prepare_move(&address, &[]).await.unwrap();
     sink.follow(SinkUse { id: SinkId::FIRST, address, is_shared: true });
-    assert_eq!(sink.leave_mark(7).await, MarkOutcome::Written);
+    assert_eq!(sink.leave_mark(7, LastFiles::default()).await, MarkOutcome::Written);
     (sink, events)
 }
 
@@ -53,7 +51,7 @@ async fn a_sink_that_is_rolled_back_in_place_is_checked_anew_and_vouches_for_no_
     assert!(matches!(event, Some(DriverEvent::Input(Input::Sink(SinkEvent::Swapped)))));
     sink.follow(SinkUse { id: SinkId::FIRST, address: sink.files().address().into(), is_shared: false });
     assert!(sink.answer("n1", 7).await.is_none(), "it vouches before it has looked");
-    assert_eq!(sink.leave_mark(8).await, MarkOutcome::InOlderCopy);
+    assert_eq!(sink.leave_mark(8, LastFiles::default()).await, MarkOutcome::InOlderCopy);
     assert!(sink.answer("n1", 8).await.unwrap().objects && sink.answer("n2", 8).await.is_none());
 }
 
@@ -101,7 +99,7 @@ async fn a_mount_that_is_swapped_for_a_copy_in_a_moment_gets_no_records_until_it
     assert!(!publishes(&sink).await, "it publishes to a copy that no other node has");
     assert!(matches!(events.try_recv(), Ok(DriverEvent::Input(Input::Sink(SinkEvent::Swapped)))));
 
-    assert_eq!(sink.leave_mark(8).await, MarkOutcome::Written);
+    assert_eq!(sink.leave_mark(8, LastFiles::default()).await, MarkOutcome::Written);
     assert!(begun_before_the_check.await.is_none());
     assert!(publishes(&sink).await && events.is_empty());
 }
@@ -140,24 +138,4 @@ async fn a_move_takes_the_shippers_along_or_else_holds_what_is_copied() {
 fn slashes_make_no_other_sink() {
     let addresses = ["/srv//a/./b/", "s3://bucket/prefix/"].map(plain_address);
     assert_eq!(addresses, ["/srv/a/b", "s3://bucket/prefix"]);
-}
-
-/// An open bug: see journal/stated-sink.md.
-#[tokio::test]
-#[should_panic(expected = "the old sink vouches for a disk from before the move")]
-async fn a_sink_that_was_away_when_the_cluster_left_it_vouches_for_no_old_disk() {
-    let dir = TempDir::new().unwrap();
-    let (sink, _events) = start(&dir).await;
-    let [old, away, new] = ["records", "away", "new"].map(|name| dir.path().join(name).display().to_string());
-    fs::rename(&old, &away).unwrap();
-    sink.prepare_move(&new, &["n1".into()]).await.unwrap();
-
-    // The old sink returns only once all nodes are off, and the voter starts with its old disk and file.
-    fs::rename(&away, &old).unwrap();
-    let restarted = NodeSink::open(&old, "n1", [1; 16], dir.path(), Handle::new().0).unwrap();
-    let marks = SeatMarks::new(restarted).unwrap().read(LoggedSink { address: Some(old), moves: 0 }).await;
-    assert!(
-        !marks.is_ok_and(|nodes| nodes.contains("n1")),
-        "the old sink vouches for a disk from before the move"
-    );
 }

@@ -3,8 +3,8 @@
 use std::time::{Duration, Instant};
 
 use crosstap_cluster::sink_identity::owner;
+use crosstap_cluster::state::Member;
 use crosstap_export::layout::minute_of;
-use crosstap_protocol::status::{Membership, Status};
 use crosstap_sink::{Expirer, Retention, Sink, SinkError, Swept, note_misdated, reopen_expired_minutes};
 use crosstap_timing::CaptureTime;
 
@@ -14,25 +14,37 @@ use crate::sink::{NodeSink, RENEWAL_INTERVAL};
 use crate::sink_files::Requests;
 
 const SWEEP_INTERVAL: Duration = Duration::from_secs(10 * 60);
+const ANNOUNCE_INTERVAL: Duration = Duration::from_secs(1);
 /// Less than it takes a cluster whose time was reset to publish a file.
 const LOOK_INTERVAL: Duration = Duration::from_millis(500);
 
 /// Every node announces its `own` periods, and the leader applies the longest.
 pub async fn delete_expired(shared: NodeSink, node: Handle, own: Retention) {
-    tokio::join!(announce(shared.clone(), own), lead(shared, node, own));
+    tokio::join!(announce(shared.clone(), node.clone(), own), lead(shared, node, own));
 }
 
 /// It does so again and again, since a rule by age may remove the note.
-async fn announce(shared: NodeSink, own: Retention) {
+async fn announce(shared: NodeSink, node: Handle, own: Retention) {
     let (sink, mut announcing) =
         (shared.files(), RepeatedTask::new("note in the sink how long files are kept"));
-    loop {
-        let is_done = shared.is_up() && announcing.note(own.announce(&sink, shared.node()).await).is_some();
-        if is_done && own == Retention::default() {
-            return;
+    let mut noted = None::<(u64, Instant)>;
+    while noted.is_none() || own != Retention::default() {
+        if let Some(starts) = starts(&node).await
+            && let Some(&(_, start)) = starts.iter().find(|(name, _)| name == shared.node())
+            && noted.is_none_or(|(earlier, at)| earlier != start || at.elapsed() >= RENEWAL_INTERVAL)
+            && shared.is_up()
+            && announcing.note(own.announce(&sink, shared.node(), start).await).is_some()
+        {
+            noted = Some((start, Instant::now()));
         }
-        tokio::time::sleep(if is_done { RENEWAL_INTERVAL } else { UPKEEP_INTERVAL / 2 }).await;
+        tokio::time::sleep(ANNOUNCE_INTERVAL).await;
     }
+}
+
+/// Each node's name, and the nonce of its last boot.
+async fn starts(node: &Handle) -> Option<Vec<(String, u64)>> {
+    let start = |(_, member): (_, &Member)| (member.spec.name.clone(), member.boot_nonce);
+    node.ask(move |node| node.cluster().nodes().map(start).collect()).await
 }
 
 /// The leader claims the sink, keeps its marks of expiry behind the cluster's time, and sweeps.
@@ -66,8 +78,10 @@ async fn lead(shared: NodeSink, node: Handle, own: Retention) {
                 }
             }
             tokio::time::sleep(UPKEEP_INTERVAL).await;
-            if let Some(status) = leading().await.filter(|_| Instant::now() >= next_sweep)
-                && deleting.note(sweep(&shared, &sink, &mut expirer, own, status, present).await).is_some()
+            if Instant::now() >= next_sweep
+                && leading().await.is_some()
+                && let Some(starts) = starts(&node).await
+                && deleting.note(sweep(&shared, &sink, &mut expirer, own, starts, present).await).is_some()
             {
                 next_sweep = Instant::now() + SWEEP_INTERVAL;
             }
@@ -115,7 +129,7 @@ async fn sweep(
     sink: &Sink,
     expirer: &mut Expirer,
     own: Retention,
-    status: Status,
+    mut starts: Vec<(String, u64)>,
     present: Present,
 ) -> Result<(), SinkError> {
     owner::claim(&Requests::retried(sink), &shared.marker_name())
@@ -124,11 +138,8 @@ async fn sweep(
     if own == Retention::default() {
         return Ok(());
     }
-    let members = status
-        .nodes
-        .into_iter()
-        .filter(|node| node.standing != Membership::Retired && node.name != status.node);
-    expirer.retention = own.longest_of(sink, &Vec::from_iter(members.map(|node| node.name))).await?;
+    starts.retain(|(name, _)| name != shared.node());
+    expirer.retention = own.longest_of(sink, &starts).await?;
     if expirer.retention != own {
         tracing::warn!(
             "not every node runs with this one's keep-records and keep-summaries yet, so the longest count"

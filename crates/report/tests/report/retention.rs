@@ -196,15 +196,17 @@ async fn on_s3_a_sweep_that_fails_halfway_leaves_no_problem_and_the_next_finishe
 
 #[tokio::test]
 async fn the_longest_period_of_any_node_counts() {
-    let ((_dir, sink), nodes) = (directory(Vec::new()), ["n1".to_owned(), "n2".to_owned()]);
+    let ((_dir, sink), nodes) = (directory(Vec::new()), [("n1".to_owned(), 7), ("n2".to_owned(), 7)]);
     let hours = |(records, summaries)| keeping(records, summaries).retention;
     let leaders = hours((2, 5));
-    leaders.announce(&sink, "n1").await.unwrap();
+    leaders.announce(&sink, "n1", 7).await.unwrap();
     assert_eq!(leaders.longest_of(&sink, &nodes).await.unwrap(), Retention::default());
     for (others, longest) in [((2, 5), (2, 5)), ((3, 1), (3, 5)), ((0, 9), (0, 9)), ((0, 0), (0, 0))] {
-        hours(others).announce(&sink, "n2").await.unwrap();
+        hours(others).announce(&sink, "n2", 7).await.unwrap();
         assert_eq!(leaders.longest_of(&sink, &nodes).await.unwrap(), hours(longest));
     }
+    let restarted = leaders.longest_of(&sink, &[("n2".into(), 8)]).await.unwrap();
+    assert_eq!(restarted, Retention::default(), "the note of an earlier start counts");
 }
 
 /// The rows of a report by minute, its notes of expiry, and the number of its problems.
@@ -349,13 +351,13 @@ async fn what_a_dead_writer_left_unfinished_goes_with_its_minute() {
 #[tokio::test]
 async fn no_flipped_bit_shortens_the_period_that_a_node_has_announced() {
     let ((_dir, sink), longer) = (directory(Vec::new()), keeping(168, 0).retention);
-    longer.announce(&sink, "n2").await.unwrap();
+    longer.announce(&sink, "n2", 7).await.unwrap();
     let sound = sink.get("nodes/n2.keep").await.unwrap();
     for at in 0..sound.len() {
         let mut bytes = sound.to_vec();
         bytes[at] ^= 4;
         sink.put("nodes/n2.keep", bytes.into()).await.unwrap();
-        let longest = keeping(1, 0).retention.longest_of(&sink, &["n2".into()]).await.unwrap();
+        let longest = keeping(1, 0).retention.longest_of(&sink, &[("n2".into(), 7)]).await.unwrap();
         assert_eq!(longest, Retention::default());
     }
 }

@@ -207,18 +207,20 @@ fn the_only_voter_acknowledges_and_publishes_no_commit_that_the_other_node_lacks
 }
 
 #[test]
-fn the_only_voter_confirms_an_order_once_the_other_node_has_it_or_is_fenced() {
+fn the_only_voter_confirms_an_order_once_the_other_node_has_it_and_one_about_nodes_once_that_is_fenced() {
     play(2, 1, &[], |world| {
         let awaits_at = |world: &mut World, time| {
             let version = world.raft.cluster.version + 1;
             world.orders.push(Admin::ResumeShards);
             world.run_until(time).unwrap();
-            world.hosts[0].process.as_ref().unwrap().node.awaits_witness(version)
+            let node = &world.hosts[0].process.as_ref().unwrap().node;
+            [Admin::ResumeShards, Admin::RetireNode("1".into())]
+                .map(|order| node.awaits_witness(version, &order))
         };
         world.run_until(at(10)).unwrap();
-        assert!(!awaits_at(world, at(11)));
+        assert_eq!(awaits_at(world, at(11)), [false; 2]);
         world.kill(1);
-        assert!(awaits_at(world, at(12)) && !awaits_at(world, at(20)));
+        assert_eq!([awaits_at(world, at(12)), awaits_at(world, at(20))], [[true; 2], [true, false]]);
         world.hosts[1].powered = true;
     });
 }
