@@ -292,6 +292,7 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [A sound link was called dead while its far tap was dark](bugs/dead-link-behind-a-dark-tap.md)
 - [The slowest servers vanished from a long report](bugs/digests-drop-servers.md)
 - [Digests hid files that were copied in, or published after `reset-time`](bugs/digests-hid-new-files.md)
+- [`report taps` lacked drops if every node restarted during a sink outage](bugs/drops-forgotten-in-an-outage.md)
 - [After a wait, a connection's pieces can add up to too much](bugs/early-counts-that-are-taken-back.md)
 - [A change of leader resolved and repeated alerts](bugs/election-resolves-alerts.md)
 - [`move-sink` took an emptied bucket for another cluster's](bugs/emptied-bucket-refused.md)

@@ -34,7 +34,7 @@ Left until the leader's next round: files that someone else copies in, and a del
 After each 10 minutes of outage, every node sets its counts aside and writes them once it can. Agents repeat the last 15 minutes to a restarted leader, so the two overlap.
 Readers already take the highest count. The rule has a unit test, and no real outage of that length was run.
 
-Left: the counts are in memory only, so those from before a restart of all nodes in one outage are gone.
+The counts were in memory only. They are now [kept on disk](bugs/drops-forgotten-in-an-outage.md), and that rule is gone.
 
 ## No observer can tell
 

@@ -11,7 +11,10 @@ A shipper notes its target in its cursor for this. A console that reaches the ta
 
 **Cost.** Up to 2 s of listing beside each search. What it cannot check in that time, it calls unknown.
 
-**Open for `records`,** which is given only the table, and now says that it cannot know. Each share would have to report its progress to a second table, which needs further rights, and a way to retire a shipper there too.
-That was not tried, for lack of time.
+**Fixed for `records`** (`crates/output/src/shipper/backlog.rs`), which is given only the table. Each share compares the sink's files with the receipts of all shares, and states the outcome in a second table,
+in the form of [the leader's statement](../stated-progress.md). The same logic judges both. A row for each share was turned down: it needs a way to retire one, and an old "finished" would stand for good.
 
-**Tests.** `the_console_names_an_unshipped_file_…` fails with 0.7.0. `records_fails_on_a_table_that_lacks_a_share` is the expected failure.
+**Its cost.** Every 5 s, a few listings and five small queries for each share. A first run with `--once` lists the sink twice.
+
+**Tests.** `the_console_names_an_unshipped_file_…` fails with 0.7.0. `records_fails_on_a_table_that_lacks_a_share` was an expected failure.
+Also `a_running_share_tells_of_the_files_that_another_leaves` and `a_table_is_no_more_whole_than_its_sink`.

@@ -155,6 +155,8 @@ async fn records(
         filter.check_names(&sink).await?;
     }
     let expired = if api.table.is_none() { filter.expiry_note(&sink).await? } else { None };
+    let keyless = OptionFuture::from(api.table.as_ref().map(|table| table.pseudonym_note(&filter))).await;
+    let unchecked = unchecked.into_iter().chain(keyless.transpose()?.flatten());
     let columns = columns(joined);
     let (rows, words): (Vec<_>, Vec<_>) = found.rows.into_values().rev().unzip();
     Problem::keep_first_of_each_file(&mut found.problems);

@@ -211,6 +211,7 @@ async fn join_and_serve(
     services.workers.get_or_init(|| workers.clone());
     tokio::spawn(sink.clone().watch(sink::RENEWAL_INTERVAL));
     tokio::spawn(services.progress.clone().run(sink.clone(), services.node.clone()));
+    tokio::spawn(upkeep::keep_drops(sink.clone(), services.node.clone(), options.data_dir.clone()));
     tokio::spawn(left_sinks::watch(name.clone(), marker_name(&hash_key), consensus.state()));
     let to_node = services.node.clone();
     tokio::spawn(options.lists.clone().watch(move |groups| to_node.input(Input::Groups(groups))));

@@ -10,7 +10,7 @@ use crosstap_sink::{RecordWalk, ShipperCursor, Sink, SinkError, WalkOrder, folde
 use crate::Destination;
 
 /// A node's file that is younger may be on its way.
-const SHIPPING_TIME: Duration = Duration::from_secs(30);
+pub const SHIPPING_TIME: Duration = Duration::from_secs(30);
 
 impl Destination {
     /// The newest file with records of `minutes` for which no shipper to this target has a receipt. `None` also if the sink
@@ -32,7 +32,9 @@ impl Destination {
                     futures::future::try_join_all(cursors.iter().map(|cursor| cursor.delivered(&folder)))
                         .await?;
             }
-            if !delivered.iter().any(|paths| paths.contains(&file.path)) && is_overdue(sink, &file).await? {
+            if !delivered.iter().any(|paths| paths.contains(&file.path))
+                && is_older(sink, &file, SystemTime::now() - SHIPPING_TIME).await?
+            {
                 let text =
                     "it has not been shipped, so the table lacks its records, and may lack earlier ones";
                 return Ok(Some(sink.problem(&file.path, text)));
@@ -42,6 +44,7 @@ impl Destination {
     }
 }
 
-async fn is_overdue(sink: &Sink, file: &RecordPath) -> Result<bool, SinkError> {
-    Ok(!is_nodes_commit(&file.name) || sink.modified(&file.path).await? + SHIPPING_TIME < SystemTime::now())
+/// Whether the file was written before `time`. One of `analyze` always counts so, since nothing follows that as it writes.
+pub async fn is_older(sink: &Sink, file: &RecordPath, time: SystemTime) -> Result<bool, SinkError> {
+    Ok(!is_nodes_commit(&file.name) || sink.modified(&file.path).await? < time)
 }

@@ -108,7 +108,7 @@ impl Evidence {
             (_, false) if progress.pace != Pace::Behind => return Verdict::default(),
             (Writer::Cluster, false) => "the cluster's commits are behind",
             (Writer::Cluster, true) => "the cluster has stopped, or no longer reaches this sink",
-            (Writer::Shipper, false) => "the cluster is behind, has stopped, or no longer reaches its sink",
+            (Writer::Shipper, false) => "the shipper or its cluster is behind, or that cluster has stopped",
             (Writer::Shipper, true) => "no shipper has reached the table of late",
         };
         let since = match progress.open_from {

@@ -19,9 +19,11 @@ use crate::listing::{ListingArgs, RowKind};
 use crate::output;
 use crate::pseudonyms::PseudonymArgs;
 
-/// Only summaries record pauses, and only cursors what was shipped.
-const TABLES_BLIND_SPOTS: &str = "A table does not show which files were not shipped, nor when shards were paused for \
-    overload, which leaves packets in no record. The same search in the sink has every file, and names the pauses.";
+/// Only summaries record pauses.
+const NO_PAUSES: &str = "A table does not show when shards were paused for overload, which leaves packets in no record. \
+    The same search in the sink names the pauses.";
+const NO_STATEMENT: &str = "It is not known whether all files have been shipped. No shipper has said so in the table \
+    crosstap_progress, or this user may not read that.";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -94,14 +96,23 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         verdict.note.iter().for_each(|note| eprintln!("crosstap: {note}"));
         problems.extend(verdict.problem);
     }
-    if let Searched::Sink(sink) = &place {
-        let expiry = args.filter.expiry_note(sink).await?;
-        let pauses =
-            if printed < limit { pause_notes(sink, args.filter.time, shard).await? } else { Vec::new() };
-        expiry.iter().chain(&pauses).for_each(|note| eprintln!("crosstap: {note}"));
-    } else if printed < limit {
-        eprintln!("crosstap: {TABLES_BLIND_SPOTS}");
+    let mut notes = Vec::new();
+    match &place {
+        Searched::Sink(sink) => {
+            notes.extend(args.filter.expiry_note(sink).await?);
+            if printed < limit {
+                notes.extend(pause_notes(sink, args.filter.time, shard).await?);
+            }
+        }
+        Searched::Table(table) => {
+            notes.extend(table.pseudonym_note(&args.filter).await?);
+            if printed < limit {
+                notes.extend(evidence.progress().is_none().then(|| NO_STATEMENT.into()));
+                notes.push(NO_PAUSES.into());
+            }
+        }
     }
+    notes.iter().for_each(|note| eprintln!("crosstap: {note}"));
     output::check_whole(problems)?;
     if printed == 0 && limit > 0 {
         match &place {

@@ -13,13 +13,17 @@ use crosstap_timing::CaptureTime;
 use rustix::process::Signal;
 use tempfile::{NamedTempFile, TempDir};
 
-const PROGRAM: &str = env!("CARGO_BIN_EXE_crosstap");
 /// Only a hang takes this long.
 pub const LIMIT: Duration = Duration::from_secs(90);
 
+/// `CROSSTAP_PROGRAM` names another build to test, such as an earlier release.
+fn program() -> PathBuf {
+    std::env::var_os("CROSSTAP_PROGRAM").unwrap_or(env!("CARGO_BIN_EXE_crosstap").into()).into()
+}
+
 /// The binary with the given words as arguments.
 pub fn crosstap(words: &str) -> Command {
-    let mut command = Command::new(PROGRAM);
+    let mut command = Command::new(program());
     command.args(words.split_whitespace()).stdin(Stdio::null());
     command
 }
@@ -107,7 +111,7 @@ impl Rig {
     pub fn with_settings(nodes: usize, taps: &[impl ToString], settings: Config) -> Rig {
         let taps = taps.iter().map(|name| TapEntry { name: name.to_string(), site: "lab".into() }).collect();
         let settings = Config { shards: 24, taps, ..settings };
-        let launch = Launch { memory_bytes: Some(512 << 20), workers: Some(2), ..Launch::new(PROGRAM) };
+        let launch = Launch { memory_bytes: Some(512 << 20), workers: Some(2), ..Launch::new(program()) };
         let dir = TempDir::new().unwrap();
         Rig {
             cluster: LocalCluster::create(&dir.path().join("cluster"), nodes, settings, &launch).unwrap(),

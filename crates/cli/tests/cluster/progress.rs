@@ -3,7 +3,7 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
-use crate::harness::{Job, LIMIT, Rig, crosstap, fail_with, succeed};
+use crate::harness::{Job, LIMIT, Rig, crosstap, fail_with, printed_counter, succeed};
 
 const READERS: [&str; 4] = ["records", "records --joined", "report loss", "report taps"];
 
@@ -42,6 +42,15 @@ fn start() -> Rig {
     rig
 }
 
+/// Without it, nodes write nothing. Returns what brings it back.
+fn take_marker(rig: &Rig) -> impl FnOnce() + use<> {
+    let mut paths = rig.sink().read_dir().unwrap().map(|entry| entry.unwrap().path());
+    let marker = paths.find(|path| path.to_string_lossy().contains("/.crosstap-")).unwrap();
+    let aside = rig.dir.path().join("marker");
+    fs::rename(&marker, &aside).unwrap();
+    move || fs::rename(aside, marker).unwrap()
+}
+
 fn replay(rig: &Rig) -> Job {
     Job::start(rig.command("replay").args(["--generate", "demo,taps=1,pps=1k,duration=2s"]))
 }
@@ -66,16 +75,43 @@ fn readers_fail_while_files_of_their_range_are_overdue() {
 #[test]
 fn readers_say_that_the_cluster_no_longer_reaches_their_sink() {
     let rig = start();
-    let mut paths = rig.sink().read_dir().unwrap().map(|entry| entry.unwrap().path());
-    let marker = paths.find(|path| path.to_string_lossy().contains("/.crosstap-")).unwrap();
-    let aside = rig.dir.path().join("marker");
-    fs::rename(&marker, &aside).unwrap();
+    let bring_back = take_marker(&rig);
     let replay = replay(&rig);
     for words in READERS {
         await_doubt(&rig, words, "no longer reaches this sink");
         assert!(succeed(crosstap(words).arg(rig.sink())).contains("may not be whole"));
         fail_with(crosstap(words).arg(rig.sink()).args(["--to", "2026-01-02"]), "files may be missing");
     }
-    fs::rename(&aside, &marker).unwrap();
+    bring_back();
     assert_whole_in_the_end(rig, replay);
+}
+
+/// The agent has ended, so nobody tells the restarted node of them again.
+#[test]
+fn refusals_in_a_sink_outage_are_reported_though_every_node_restarts_in_it() {
+    let mut rig = Rig::start(1, &[""; 0], Duration::from_secs(1));
+    let replay = |start: &str| {
+        rig.command(&format!(
+            "replay --generate demo,taps=1,pps=1k,established=10,duration=4s,start=2024-01-01T{start}Z"
+        ))
+    };
+    succeed(&mut replay("08:10:00"));
+    let bring_back = take_marker(&rig);
+    let refused = printed_counter(&fail_with(&mut replay("08:00:58"), "packets were refused"), "refused");
+    let kept = rig.cluster.config.dir.join("data/n1/unwritten-drops");
+    rig.cluster.wait_for("keep the counts", LIMIT, |_| kept.exists()).unwrap();
+    // The first version may be from the middle of the replay.
+    std::thread::sleep(Duration::from_secs(10));
+    rig.cluster.nodes[0].kill().unwrap();
+    rig.cluster.nodes[0].start().unwrap();
+    bring_back();
+
+    let sink = rig.sink();
+    let reported = || {
+        let output = crosstap("report taps --format jsonl").arg(&sink).output().unwrap();
+        serde_json::from_slice::<serde_json::Value>(&output.stdout).ok()?["refused"].as_u64()
+    };
+    rig.cluster
+        .wait_for("report the refusals", LIMIT, |_| reported() == Some(refused) && !kept.exists())
+        .unwrap();
 }

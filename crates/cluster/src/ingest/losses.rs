@@ -38,11 +38,6 @@ impl LossHistory {
         }
     }
 
-    /// For how long in all the sink has been away.
-    pub fn outages(&self) -> Micros {
-        self.outages
-    }
-
     pub fn add(&mut self, tap: TapId, feed: u64, beat: &Heartbeat, now: SteadyTime) {
         let now = now - self.outages;
         let (own, is_told) = (self.taps.entry(tap).or_default(), beat.counters.capture_drops.is_some());

@@ -25,7 +25,7 @@ pub async fn mark_minutes(sink: NodeSink, node: Handle, consensus: Consensus<Rep
                     sink.files().put(&abandoned_path(minute), Default::default()).await?;
                     withdraw_digests_if_settled(&sink.files(), minute, present).await;
                 }
-                Ok(())
+                Ok::<_, crosstap_sink::SinkError>(())
             };
             if marking.note(mark.await).is_some() {
                 // If this fails, the minutes are still there, and are marked again.

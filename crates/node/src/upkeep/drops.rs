@@ -1,15 +1,10 @@
 //! Which counts of the taps' refusals and drops the leader has yet to leave in the sink.
 //!
 //! Readers take the highest count for a tap, feed and minute. So a new leader writes all that it has heard.
-//! After a long outage of the sink the other nodes do too, since a leader that has restarted in it lacks the older counts.
 
 use crosstap_cluster::node::DropsByMinute;
 use crosstap_export::summary::{FeedDrops, Merge, drops_file};
 use crosstap_export::{ExportFile, TapHealth};
-use crosstap_timing::Micros;
-
-/// Agents repeat a minute's counts to a new process for 15 minutes, which outlasts an outage of this length.
-const LONG_OUTAGE: Micros = Micros::from_secs(10 * 60);
 
 #[derive(Default)]
 pub struct UnwrittenDrops {
@@ -17,8 +12,6 @@ pub struct UnwrittenDrops {
     known: DropsByMinute,
     /// They stay here until the sink has them, even if the node forgets them.
     unwritten: DropsByMinute,
-    /// For how long in all the sink had been away at this node's last turn as a follower.
-    outages: Micros,
 }
 
 impl UnwrittenDrops {
@@ -29,20 +22,14 @@ impl UnwrittenDrops {
         self.known = known;
     }
 
-    /// Whether a node that does not lead should call [`note_losses`](Self::note_losses) now, when the sink has been away
-    /// for `outages` in all.
-    pub fn is_followers_turn(&mut self, outages: Micros) -> bool {
-        let is_due = outages >= self.outages + LONG_OUTAGE;
-        if is_due {
-            self.outages = outages;
-        }
-        is_due
-    }
-
     /// Like [`note`](Self::note), without the taps that have lost nothing.
     pub fn note_losses(&mut self, mut known: DropsByMinute) {
         known.retain(|_, drops| has_losses(drops));
         self.note(known);
+    }
+
+    pub fn unwritten(&self) -> &DropsByMinute {
+        &self.unwritten
     }
 
     pub fn is_empty(&self) -> bool {
@@ -74,7 +61,7 @@ mod tests {
     use crosstap_cluster::node::LossHistory;
     use crosstap_export::summary::{Summary, Wanted};
     use crosstap_protocol::messages::{Heartbeat, MinuteLosses};
-    use crosstap_timing::{MINUTE, SECOND, SteadyTime};
+    use crosstap_timing::{SECOND, SteadyTime};
 
     use super::*;
 
@@ -143,27 +130,6 @@ mod tests {
     fn drops_count_in_their_own_minute_though_their_agent_began_after_its_last_sample() {
         let agent = |second: u64| if second <= 56 { (1, second.min(5)) } else { (2, second.min(62) - 50) };
         assert_eq!(drops_by_minute(&[42, 52, 62], 0, agent), [15, 2, 0]);
-    }
-
-    #[test]
-    fn after_an_outage_a_follower_writes_all_drops_that_agents_no_longer_tell_a_restarted_leader() {
-        for length in [5, 16, 29, 300] {
-            let (mut heard, mut follower) = (LossHistory::default(), UnwrittenDrops::default());
-            for minute in 0..length {
-                let losses = vec![MinuteLosses { minute, refused: 0, dropped: 1 }];
-                heard.add(0, 1, &Heartbeat { losses, ..Heartbeat::default() }, SteadyTime::ZERO);
-                if follower.is_followers_turn(minute * MINUTE) {
-                    follower.note_losses(heard.drops(minute + 1));
-                }
-            }
-            let mut written = 0;
-            while let Some((minute, _)) = follower.next("n", length, &[TapHealth::default()]) {
-                assert_eq!(minute, written);
-                follower.note_written(minute);
-                written += 1;
-            }
-            assert!(written + 15 > length && (written == 0) == (length == 5), "{written} of {length}");
-        }
     }
 
     #[test]

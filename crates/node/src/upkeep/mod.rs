@@ -4,6 +4,7 @@
 mod abandoned;
 mod drops;
 mod held;
+mod kept_drops;
 mod retention;
 mod rota;
 mod samples;
@@ -21,6 +22,7 @@ use crosstap_sink::{
 use crosstap_timing::{CaptureTime, SignedMicros};
 use drops::UnwrittenDrops;
 use held::HeldSamples;
+pub use kept_drops::keep_drops;
 use rota::Rota;
 use samples::SampledTaps;
 
@@ -71,12 +73,6 @@ async fn keep_up(shared: NodeSink, node: Handle, consensus: Consensus<Replica>) 
         };
         if !status.is_leaders_view() {
             (is_beginning, recorded, held) = (false, None, HeldSamples::default());
-            let Some(outages) = node.ask(|node| node.losses().outages()).await else { continue };
-            if drops.is_followers_turn(outages) {
-                let minute = layout::minute_of(status.committed);
-                let Some(known) = node.ask(move |node| node.losses().drops(minute)).await else { continue };
-                drops.note_losses(known);
-            }
             if !drops.is_empty() && shared.is_up() {
                 let sample = SampledTaps::before(status.committed, health(&status));
                 counting.note(record_drops(sink, &status.node, &sample, &mut drops).await);
@@ -177,7 +173,7 @@ impl RepeatedTask {
         RepeatedTask { what, failing: false }
     }
 
-    fn note<T>(&mut self, outcome: Result<T, SinkError>) -> Option<T> {
+    fn note<T>(&mut self, outcome: Result<T, impl std::fmt::Display>) -> Option<T> {
         match (&outcome, std::mem::replace(&mut self.failing, outcome.is_err())) {
             (Err(error), false) => tracing::warn!("cannot {}, and will keep trying: {error}", self.what),
             (Ok(_), true) => tracing::info!("can {} again", self.what),

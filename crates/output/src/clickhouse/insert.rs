@@ -9,9 +9,11 @@ use std::time::Duration;
 use anyhow::anyhow;
 use clickhouse::Client;
 use clickhouse::error::Error;
+use crosstap_sink::{Progress, Stated};
 
 use super::block::{BlockPacker, NativeBlock};
 use super::prepare::{is_empty, own_definition, prepare};
+use super::progress::{self, ServerTime};
 use super::settings::Profile;
 use super::{TableAddress, explain, query};
 use crate::target::{DeliveryFailure, Needs, Target};
@@ -66,6 +68,20 @@ impl Inserter {
 
     pub async fn is_empty(&self) -> Result<bool, DeliveryFailure> {
         ask(&self.table, async { is_empty(&self.exact_client().await?, &self.table.in_sql()).await }).await
+    }
+
+    pub async fn server_time(&self) -> Result<ServerTime, DeliveryFailure> {
+        ask(&self.table, async { progress::now(&self.exact_client().await?).await }).await
+    }
+
+    pub async fn stated(&self) -> Result<Stated, DeliveryFailure> {
+        ask(&self.table, async { progress::read(&self.exact_client().await?, &self.table).await }).await
+    }
+
+    pub async fn state(&self, as_of: ServerTime, own: &Progress) -> Result<(), DeliveryFailure> {
+        let client = ask(&self.table, self.exact_client()).await?;
+        ask(&self.table, progress::create(&client, &self.table)).await?;
+        ask(&self.table, progress::write(&client, &self.table, as_of, own)).await
     }
 
     /// The user's profile can change at any time.

@@ -4,6 +4,7 @@ mod block;
 mod definition;
 mod insert;
 mod prepare;
+mod progress;
 mod query;
 mod rows;
 mod schema;

@@ -6,7 +6,7 @@ use clickhouse::Client;
 use clickhouse::query::BytesCursor;
 use crosstap_export::Problem;
 use crosstap_report::{Evidence, FoundRecords, RecordFilter, RecordStore, TimeRange, Writer};
-use crosstap_sink::{Sink, SinkError, Stated, WalkOrder};
+use crosstap_sink::{Sink, SinkError, WalkOrder};
 use crosstap_timing::CaptureTime;
 use futures::future::{self, BoxFuture};
 use futures::stream::{self, BoxStream};
@@ -15,11 +15,13 @@ use futures::{FutureExt, StreamExt, TryFutureExt};
 use super::definition::Definition;
 use super::rows::RowReader;
 use super::settings::Profile;
-use super::{TableAddress, explain, query};
+use super::{TableAddress, explain, progress, query};
 use crate::{Destination, Pseudonyms, pseudonyms};
 
 /// A server with more rows has some in most granules, so that a list of them would only take memory.
 const MOST_LISTED_ROWS: u64 = 1_000_000;
+const WITHOUT_KEY: &str = "The table holds pseudonyms, and the address was taken for one. To find a subscriber by its \
+    real address, give the shipper's --pseudonym-key and --subscribers.";
 
 pub struct TableSearch {
     client: Client,
@@ -76,12 +78,30 @@ impl TableSearch {
         };
         let found = async move { self.ask(&filter, order, limit).await.map(read).map_err(explain) }
             .try_flatten_stream();
-        let failed = |problem: String| SinkError::Request {
+        found.map(move |found| found.map_err(|problem| self.failure(problem))).boxed()
+    }
+
+    fn failure(&self, problem: String) -> SinkError {
+        SinkError::Request {
             action: "search",
             location: self.address.clone(),
             cause: io::Error::other(problem),
-        };
-        found.map(move |found| found.map_err(failed)).boxed()
+        }
+    }
+
+    async fn exact_client(&self) -> clickhouse::error::Result<Client> {
+        Ok(Profile::read(&self.client).await?.for_searching(&self.client))
+    }
+
+    /// What to tell a user who seeks an address among pseudonyms without their key. That may be meant, so it is not refused.
+    pub async fn pseudonym_note(&self, filter: &RecordFilter) -> Result<Option<String>, SinkError> {
+        if self.pseudonyms.is_some() || filter.addresses.len() + filter.endpoints.len() == 0 {
+            return Ok(None);
+        }
+        let definition = async { Definition::read(&self.exact_client().await?, &self.table).await };
+        let held =
+            definition.await.map_err(|error| self.failure(explain(error)))?.and_then(|own| own.addresses);
+        Ok(held.filter(|held| *held != pseudonyms::word_for(None)).map(|_| WITHOUT_KEY.into()))
     }
 
     async fn ask(
@@ -114,19 +134,20 @@ impl TableSearch {
 
 impl RecordStore for TableSearch {
     fn evidence(&self) -> BoxFuture<'_, Result<Evidence, SinkError>> {
-        future::ok(Evidence {
+        let stated = async { progress::read(&self.exact_client().await?, &self.table).await };
+        let evidence = stated.map_ok(|stated| Evidence {
             writer: Writer::Shipper,
             location: self.address.clone(),
-            stated: Stated::Nothing,
-        })
-        .boxed()
+            stated,
+        });
+        evidence.map_err(|error| self.failure(explain(error))).boxed()
     }
 
     fn search(&self, filter: RecordFilter) -> BoxStream<'_, Result<FoundRecords, SinkError>> {
         self.select(filter, None, None)
     }
 
-    /// A table cannot tell what it was never sent.
+    /// Only its evidence shows that.
     fn missing(&self, _: TimeRange) -> BoxFuture<'_, Result<Vec<Problem>, SinkError>> {
         future::ok(Vec::new()).boxed()
     }

@@ -4,12 +4,14 @@
 //! again, and none is lost.
 
 mod agenda;
+mod backlog;
 mod batches;
 mod delivery;
 mod metrics;
 mod registering;
 mod requests;
 mod share;
+mod stating;
 mod steps;
 mod sweep;
 #[cfg(test)]
@@ -17,9 +19,10 @@ mod tests;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use anyhow::ensure;
+use backlog::Backlog;
 use crosstap_export::layout::is_name;
 use crosstap_sink::{Registration, ShipperCursor, Sink, Standing};
 use crosstap_timing::CaptureTime;
@@ -27,6 +30,7 @@ use delivery::Delivery;
 pub use metrics::ShipperMetrics;
 use requests::Replaced;
 pub use share::Share;
+use stating::Stater;
 use steps::Steps;
 
 use crate::clickhouse::Inserter;
@@ -102,21 +106,31 @@ impl Shipper {
                 if self.insist(async || target.is_empty().await).await? {
                     self.insist_on(sink, async || cursor.forget_all().await).await?;
                 }
-                self.ship(&target, registration).await
+                self.ship(&target, Some(&target), registration).await
             }
             Destination::Kafka(topic) => {
-                self.ship(&self.insist(async || Kafka::connect(topic, &needs).await).await?, registration)
-                    .await
+                self.ship(
+                    &self.insist(async || Kafka::connect(topic, &needs).await).await?,
+                    None,
+                    registration,
+                )
+                .await
             }
-            Destination::StandardOutput => self.ship(&StandardOutput, registration).await,
+            Destination::StandardOutput => self.ship(&StandardOutput, None, registration).await,
         }
     }
 
     /// A follower begins afresh in a sink that has been mounted anew. A single pass cannot know what it would miss there.
-    async fn ship(&self, target: &impl Target, registration: Registration) -> anyhow::Result<()> {
+    /// A target that is a `table` can be searched, and so is told what it lacks.
+    async fn ship(
+        &self,
+        target: &impl Target,
+        table: Option<&Inserter>,
+        registration: Registration,
+    ) -> anyhow::Result<()> {
         let mut sink = self.cursor.sink().clone();
         loop {
-            let outcome = self.ship_from(&sink, target, &registration).await;
+            let outcome = self.ship_from(&sink, target, table, &registration).await;
             tracing::info!(
                 "delivered {} records in {} files",
                 self.metrics.records.get(),
@@ -137,6 +151,7 @@ impl Shipper {
         &self,
         sink: &Sink,
         target: &impl Target,
+        table: Option<&Inserter>,
         wanted: &Registration,
     ) -> anyhow::Result<()> {
         let cursor = &ShipperCursor::new(sink, &self.options.name);
@@ -145,11 +160,18 @@ impl Shipper {
             "shipping. Retention spares what is not yet delivered, until you delete {}",
             cursor.location()
         );
-        let steps = Steps { shipper: self, target, sink, cursor, registration, hasher: Default::default() };
-        tokio::select! {
-            outcome = Delivery::new(&steps).run() => outcome,
-            Err(error) = self.stay_registered(cursor, steps.registration.clone()) => Err(error),
-        }
+        let (hasher, sightings) = Default::default();
+        let steps = Steps { shipper: self, target, sink, cursor, registration, hasher, sightings };
+        let delivery = async {
+            tokio::select! {
+                outcome = Delivery::new(&steps).run() => outcome,
+                Err(error) = self.stay_registered(cursor, steps.registration.clone()) => Err(error),
+            }
+        };
+        let Some(table) = table else { return delivery.await };
+        let backlog = Backlog::new(sink, &self.options.target_name, &steps.registration, &steps.sightings);
+        let single_pass = (!self.options.follows).then(SystemTime::now);
+        Stater { table, sink, backlog, single_pass }.accompany(delivery).await
     }
 
     fn is_stopping(&self) -> bool {

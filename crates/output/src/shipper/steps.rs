@@ -8,6 +8,7 @@ use crosstap_export::RecordFile;
 use crosstap_export::layout::{RecordPath, minute_of};
 use crosstap_sink::{Registration, ShipperCursor, Sink, SinkError, off_thread};
 
+use super::backlog::Sightings;
 use super::requests::{HUNG_AFTER, within};
 use super::sweep::Sweep;
 use super::{Shipper, batches};
@@ -40,6 +41,7 @@ pub struct Steps<'a, T> {
     pub cursor: &'a ShipperCursor,
     pub registration: Registration,
     pub hasher: RandomState,
+    pub sightings: Sightings,
 }
 
 impl<T: Target> Steps<'_, T> {
@@ -65,13 +67,15 @@ impl<T: Target> Steps<'_, T> {
             let hash = self.hasher.hash_one(&paths);
             let is_covered =
                 |path: &str| RecordPath::parse(path).is_some_and(|file| self.registration.covers(&file));
-            paths.retain(|path| {
-                settled != Some(hash) && self.shipper.options.share.owns(path) && is_covered(path)
-            });
+            paths.retain(|path| settled != Some(hash) && is_covered(path));
             if !paths.is_empty() {
                 let delivered = self.cursor.delivered(&folder).await?;
                 paths.retain(|path| !delivered.contains(path));
             }
+            if let Some(file) = paths.first().and_then(|path| RecordPath::parse(path)) {
+                self.sightings.add(&file);
+            }
+            paths.retain(|path| self.shipper.options.share.owns(path));
             Ok(Listed { hash, undelivered: paths })
         };
         let listed = self.try_once(&folder, HUNG_AFTER + more_time, listing).await?;

@@ -83,7 +83,7 @@ impl Rig {
         let shipper = Shipper::new(self.sink.pinned().await?, options)?;
         let registration =
             shipper.registration(&shipper.cursor.standing().await?, &"clickhouse://unused".parse()?)?;
-        let (mut pass, mut waits) = (Box::pin(shipper.ship(&self.target, registration)), 0..);
+        let (mut pass, mut waits) = (Box::pin(shipper.ship(&self.target, None, registration)), 0..);
         std::future::poll_fn(|context| match pass.as_mut().poll(context) {
             Poll::Pending if meanwhile(waits.next().unwrap()).is_break() => {
                 Poll::Ready(Err(anyhow::anyhow!("killed")))

@@ -110,23 +110,6 @@ mod tests {
         assert_eq!(news(&mut log, &mut None, 60), [(50, 1, 7)]);
     }
 
-    /// Nodes keep these counts only in memory, and an agent does not hear whether the sink has them.
-    #[test]
-    #[should_panic(expected = "drops are forgotten in an outage of 20 minutes")]
-    fn a_node_that_restarts_late_in_a_long_sink_outage_is_told_all_its_drops() {
-        for outage_minutes in [10, 20] {
-            let (mut log, mut old_link) = (LossLog::default(), None);
-            // The sink is away from minute 0 on, so nothing is written, while commits go on into the outbox.
-            let mut unwritten = Vec::new();
-            for number in 0..outage_minutes {
-                log.add(minute(number), 0, 1);
-                unwritten.extend(news(&mut log, &mut old_link, number));
-            }
-            let retold = news(&mut log, &mut None, outage_minutes);
-            assert!(retold == unwritten, "drops are forgotten in an outage of {outage_minutes} minutes");
-        }
-    }
-
     #[test]
     fn every_node_is_told_the_losses_of_each_minute_however_late_it_is_reached() {
         let hello =

@@ -7,7 +7,7 @@ mod lines;
 mod profiles;
 mod pseudonyms;
 mod released;
-mod servers;
+pub mod servers;
 mod sink_faults;
 mod source;
 mod ttl;
@@ -17,7 +17,7 @@ use std::time::{Duration, Instant};
 
 use crate::harness::LIMIT;
 
-const KEY: &str = "0123456789abcdeffedcba98765432101032547698badcfeefcdab8967452301\n";
+pub const KEY: &str = "0123456789abcdeffedcba98765432101032547698badcfeefcdab8967452301\n";
 
 /// The lines of JSON among what a command printed, sorted.
 fn json_lines(printed: &str) -> Vec<String> {
@@ -27,7 +27,7 @@ fn json_lines(printed: &str) -> Vec<String> {
 }
 
 #[track_caller]
-fn assert_same_lines(found: &[String], expected: &[String], what: &str) {
+pub fn assert_same_lines(found: &[String], expected: &[String], what: &str) {
     assert_eq!(found.len(), expected.len(), "{what}");
     found.iter().zip(expected).for_each(|(found, expected)| assert_eq!(found, expected, "{what}"));
 }

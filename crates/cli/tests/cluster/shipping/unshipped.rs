@@ -1,11 +1,13 @@
 //! Searching a table that lacks some of its sink's files.
 
+use crosstap_sink::{Pace, Progress};
+use crosstap_timing::DAY;
 use serde_json::Value;
 
-use super::fetch;
 use super::servers::ClickHouse;
-use super::source::Source;
-use crate::harness::{Job, crosstap, succeed};
+use super::source::{START, Source, look_up};
+use super::{fetch, wait_for};
+use crate::harness::{Job, block_on, crosstap, fail_with, open, succeed};
 
 fn ship_share(source: &Source, table: &str, share: &str) {
     succeed(&mut source.ship(&format!("--to {table} --once --name archive --share {share}")));
@@ -37,13 +39,55 @@ fn the_console_names_an_unshipped_file_until_the_table_has_all() {
     assert_eq!(problems(), ["[]"; 2]);
 }
 
-/// An open bug: see journal/bugs/search-of-a-table-that-lacks-files.md.
 #[test]
-#[should_panic(expected = "half an answer has status 0")]
 fn records_fails_on_a_table_that_lacks_a_share() {
-    let server =
-        ClickHouse::start().expect("it is skipped, and half an answer has status 0 as far as is known");
-    half_shipped(&server.table("records"));
-    let status = crosstap(&format!("records {}", server.table("records"))).output().unwrap().status;
-    assert!(!status.success(), "half an answer has status 0");
+    let Some(server) = ClickHouse::start() else { return };
+    let table = server.table("records");
+    let mut source = half_shipped(&table);
+    let search = |options: &str| crosstap(&format!("records {table} {options}"));
+    for options in ["", "--joined", "--to 2026-01-03"] {
+        fail_with(&mut search(options), "has not been shipped");
+    }
+    succeed(&mut search("--from 2026-01-03"));
+    ship_share(&source, &table, "2/2");
+    assert!(!succeed(&mut search("")).contains("shipped"));
+
+    // The second share's last word was that it had finished, and these files lie before all others.
+    source.maker.time = START - DAY;
+    (0..8).for_each(|number| _ = source.add(&format!("older-{number}"), 2));
+    ship_share(&source, &table, "1/2");
+    fail_with(&mut search(""), "records of 2025-12-31 23:59 has not been shipped");
+    ship_share(&source, &table, "1/1");
+    succeed(&mut search(""));
+}
+
+#[test]
+fn a_running_share_tells_of_the_files_that_another_leaves() {
+    let Some(server) = ClickHouse::start() else { return };
+    let (table, mut source) = (server.table("records"), Source::new());
+    let says = |text: &str| {
+        let output = crosstap(&format!("records {table}")).output().unwrap();
+        String::from_utf8(output.stderr).unwrap().contains(text)
+    };
+    let _first = Job::start(&mut source.ship(&format!("--to {table} --share 1/2")));
+    (0..8).for_each(|number| _ = source.add(&format!("file-{number}"), 2));
+    wait_for("a doubt", || says("has not been shipped").then_some(()));
+    let _second = Job::start(&mut source.ship(&format!("--to {table} --share 2/2")));
+    wait_for("the doubt's end", || (!says("may not be whole")).then_some(()));
+    assert_eq!(look_up(&table, ""), source.lines());
+}
+
+#[test]
+fn a_table_is_no_more_whole_than_its_sink() {
+    let Some(server) = ClickHouse::start() else { return };
+    let (table, mut source) = (server.table("records"), Source::new());
+    source.add("file", 2);
+    let mut progress = Progress { pace: Pace::Behind, open_from: START + DAY, ..Progress::default() };
+    progress.late_records.insert(START - 2 * DAY..START - DAY);
+    block_on(progress.write(&open(&source.sink()))).unwrap();
+    ship_share(&source, &table, "1/1");
+    let search = |options: &str| crosstap(&format!("records {table} {options}"));
+    fail_with(&mut search(""), "has not been shipped");
+    assert!(succeed(&mut search("--from 2026-01-01")).contains("may not be whole from 2026-01-02"));
+    assert!(!succeed(&mut search("--from 2026-01-01 --to 2026-01-02")).contains("may not be whole"));
 }

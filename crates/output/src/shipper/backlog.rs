@@ -1,0 +1,170 @@
+//! Finds the files that no share has delivered, so that any one share can speak for all.
+
+use std::collections::BTreeMap;
+use std::sync::Mutex;
+use std::time::{Instant, SystemTime};
+
+use crosstap_export::layout::{LONG_RECORDS, RECORDS, RecordPath, minute_folder, minute_of, minute_start};
+use crosstap_report::Evidence;
+use crosstap_sink::{
+    MinuteWalk, Pace, Progress, Registration, ShipperCursor, Sink, SinkError, WalkOrder, folder_of,
+};
+use crosstap_timing::CaptureTime;
+use crosstap_timing::spans::Spans;
+
+use crate::unshipped::is_older;
+
+/// Once so many folders have overdue files, all later minutes count as late without a look.
+const MOST_LATE_FOLDERS: usize = 64;
+
+/// A minute, and the path of one of its folders.
+type Folder = (u64, String);
+
+/// The oldest folders in which the delivery's sweeps have seen a file without a receipt.
+#[derive(Default)]
+pub struct Sightings(Mutex<BTreeMap<Folder, bool>>);
+
+impl Sightings {
+    pub fn add(&self, file: &RecordPath) {
+        let mut folders = self.0.lock().expect("no panic happens under this lock");
+        folders.insert((file.minutes.start, folder_of(&file.path).into()), false);
+        if folders.len() > MOST_LATE_FOLDERS {
+            folders.pop_last();
+        }
+    }
+
+    fn take(&self) -> BTreeMap<Folder, bool> {
+        std::mem::take(&mut self.0.lock().expect("no panic happens under this lock"))
+    }
+}
+
+pub struct Backlog<'a> {
+    sink: &'a Sink,
+    target_name: &'a str,
+    registration: &'a Registration,
+    sightings: &'a Sightings,
+    /// Earlier minutes have all their receipts, but for the `open` folders.
+    from_minute: u64,
+    /// Each with whether the cluster was already late with its files.
+    open: BTreeMap<Folder, bool>,
+    /// What the cluster called late at the last look.
+    owed: Spans,
+}
+
+impl<'a> Backlog<'a> {
+    pub fn new(
+        sink: &'a Sink,
+        target_name: &'a str,
+        registration: &'a Registration,
+        sightings: &'a Sightings,
+    ) -> Backlog<'a> {
+        let (open, owed) = Default::default();
+        Backlog { sink, target_name, registration, sightings, from_minute: 0, open, owed }
+    }
+
+    /// Leaves to the delivery's sweeps what an earlier run has found delivered.
+    pub fn resume(&mut self, earlier: &Progress) {
+        self.from_minute = minute_of(first(&earlier.late_records).min(earlier.open_from));
+    }
+
+    /// A file is late if it was written before `due`. At `limit` the look ends, and the next goes on from there. It may be
+    /// dropped at any point.
+    pub async fn look(&mut self, due: SystemTime, limit: Instant) -> Result<Progress, SinkError> {
+        let cluster = Evidence::of_sink(self.sink).await?.progress();
+        let (pace, owed, unwritten) = match cluster {
+            Some(cluster) => (cluster.pace, cluster.late_records, Some(cluster.open_from)),
+            None => Default::default(),
+        };
+        self.take_in(&owed, unwritten);
+        let cursors = ShipperCursor::of_target(self.sink, self.target_name).await?;
+        let mut progress = Progress { pace, late_records: owed.clone(), ..Progress::default() };
+        let (mut late_folders, mut is_through) = (0, true);
+        for (folder, is_owed) in self.folders().await? {
+            let minute = folder.0;
+            let is_out_of_time = minute > self.from_minute && Instant::now() > limit;
+            self.from_minute =
+                self.from_minute.max(minute.min(minute_of(unwritten.unwrap_or(CaptureTime::MAX))));
+            if late_folders == MOST_LATE_FOLDERS || is_out_of_time {
+                (progress.pace, is_through) = (Pace::Behind, false);
+                if late_folders == MOST_LATE_FOLDERS {
+                    progress.late_records.insert(minute_start(minute)..CaptureTime::MAX);
+                }
+                break;
+            }
+            let files = self.undelivered(&cursors, &folder.1).await?;
+            let Some(end) = files.iter().map(|file| file.minutes.end).max() else {
+                self.open.remove(&folder);
+                continue;
+            };
+            self.open.insert(folder, is_owed);
+            if is_owed || self.has_older(&files, due).await? {
+                progress.late_records.insert(minute_start(minute)..minute_start(end));
+                late_folders += 1;
+            }
+        }
+        self.owed = owed;
+        progress.open_from = unwritten.filter(|_| is_through).unwrap_or(minute_start(self.from_minute));
+        if let Some(((minute, _), _)) = self.open.first_key_value() {
+            progress.open_from = progress.open_from.min(minute_start(*minute));
+            progress.pace = progress.pace.max(Pace::OnTime);
+        }
+        Ok(progress)
+    }
+
+    /// Goes back to wherever files may have appeared since the last look.
+    fn take_in(&mut self, owed: &Spans, unwritten: Option<CaptureTime>) {
+        let sighted = self.sightings.take();
+        let overflow = sighted.keys().next().filter(|_| sighted.len() == MOST_LATE_FOLDERS);
+        let arrived = (*owed != self.owed).then(|| first(&self.owed));
+        let starts =
+            arrived.into_iter().chain(unwritten).map(minute_of).chain(overflow.map(|folder| folder.0));
+        self.from_minute = starts.fold(self.from_minute, u64::min);
+        sighted.into_keys().for_each(|folder| _ = self.open.entry(folder).or_default());
+    }
+
+    async fn folders(&self) -> Result<BTreeMap<Folder, bool>, SinkError> {
+        let mut folders = self.open.clone();
+        for root in [RECORDS, LONG_RECORDS] {
+            let mut walk =
+                MinuteWalk::new(self.sink, root, self.from_minute..u64::MAX, WalkOrder::OldestFirst);
+            while let Some(minute) = walk.next().await? {
+                *folders.entry((minute, minute_folder(root, minute))).or_default() |=
+                    self.owed.contains(minute_start(minute));
+            }
+        }
+        Ok(folders)
+    }
+
+    async fn undelivered(
+        &self,
+        cursors: &[ShipperCursor],
+        folder: &str,
+    ) -> Result<Vec<RecordPath>, SinkError> {
+        let paths = self.sink.entries(folder).await?.files;
+        let mut files = Vec::from_iter(paths.iter().filter_map(|path| RecordPath::parse(path)));
+        files.retain(|file| self.registration.covers(file));
+        for cursor in cursors {
+            if !files.is_empty() {
+                let delivered = cursor.delivered(folder).await?;
+                files.retain(|file| !delivered.contains(&file.path));
+            }
+        }
+        Ok(files)
+    }
+
+    async fn has_older(&self, files: &[RecordPath], due: SystemTime) -> Result<bool, SinkError> {
+        for file in files {
+            match is_older(self.sink, file, due).await {
+                // Retention deletes only what has been delivered.
+                Err(error) if error.is_not_found() => {}
+                Ok(false) => {}
+                outcome => return outcome,
+            }
+        }
+        Ok(false)
+    }
+}
+
+fn first(spans: &Spans) -> CaptureTime {
+    spans.iter().next().map_or(CaptureTime::MAX, |span| span.start)
+}
