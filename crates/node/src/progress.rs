@@ -7,7 +7,7 @@ use crosstap_cluster::state::ClusterState;
 use crosstap_export::layout::{RecordPath, minute_start, summary_minute};
 use crosstap_protocol::status::Status;
 use crosstap_sink::{Pace, Progress, off_thread};
-use crosstap_timing::{DEFAULT_IDLE_TIMEOUT, STATUS_TIMEOUT};
+use crosstap_timing::{CaptureTime, DEFAULT_IDLE_TIMEOUT, STATUS_TIMEOUT};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
@@ -30,17 +30,17 @@ impl ProgressWriter {
     pub async fn run(self: Arc<Self>, sink: NodeSink, node: Handle) -> Option<()> {
         // Nothing shows for how long these have waited.
         let inherited = node.ask(|node| Unpublished::of(node.cluster(), |_| true)).await?;
-        let mut written = None;
+        let (mut written, mut published) = (None, PublishedTime::default());
         loop {
             let (cluster, status) = node.ask(|node| (node.cluster().clone(), node.status())).await?;
-            let earlier = written.take();
+            let (earlier, gaps_before) = (written.take(), published.advance(&cluster));
             if status.is_leaders_view() {
                 let is_late = status.overdue_records > 0
                     || status.outcomes.outbox_wait.is_some()
                     || !inherited.are_published(&cluster);
                 let (version, id) = (cluster.version, cluster.sink.id());
                 // After a long outage the outbox has many files.
-                let progress = off_thread(move || progress(&cluster, &status, is_late)).await;
+                let progress = off_thread(move || progress(&cluster, &status, is_late, gaps_before)).await;
                 let stands = |(old_id, old, at): &(_, Progress, Instant)| {
                     (*old_id, old) == (id, &progress)
                         && old.pace == Pace::Finished
@@ -67,7 +67,33 @@ impl ProgressWriter {
     }
 }
 
-fn progress(cluster: &ClusterState, status: &Status, is_outbox_late: bool) -> Progress {
+/// Follows the committed time of which the sink has every file.
+#[derive(Default)]
+struct PublishedTime {
+    reached: CaptureTime,
+    /// A later time, and the files that it waits for.
+    next: Option<(CaptureTime, Unpublished)>,
+}
+
+impl PublishedTime {
+    fn advance(&mut self, cluster: &ClusterState) -> CaptureTime {
+        let committed = cluster.lowest_position();
+        if let Some((time, _)) = self.next.take_if(|(_, files)| files.are_published(cluster)) {
+            self.reached = time;
+        }
+        self.next.get_or_insert_with(|| (committed, Unpublished::of(cluster, |_| true)));
+        // The time can be set back.
+        self.reached = self.reached.min(committed);
+        self.reached
+    }
+}
+
+fn progress(
+    cluster: &ClusterState,
+    status: &Status,
+    is_outbox_late: bool,
+    gaps_before: CaptureTime,
+) -> Progress {
     // A connection is counted within the default timeout, also if its record takes less.
     let unexported = status.settings.idle_timeout.max(DEFAULT_IDLE_TIMEOUT);
     let mut progress = Progress {
@@ -76,6 +102,7 @@ fn progress(cluster: &ClusterState, status: &Status, is_outbox_late: bool) -> Pr
             None if status.stopped_shards.iter().all(|shard| !shard.frozen) => Pace::OnTime,
             _ => Pace::Behind,
         },
+        gaps_before: if cluster.is_idle() { CaptureTime::ZERO } else { gaps_before },
         last_files: cluster.last_files.paths().map(String::from).collect(),
         ..Progress::default()
     };

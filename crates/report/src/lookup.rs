@@ -4,7 +4,7 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
-use crosstap_export::layout::{RecordPath, minutes_text};
+use crosstap_export::layout::{RECORDS, RecordPath, SUMMARIES, minutes_text};
 use crosstap_export::{
     Candidate, CellTest, Condition, FormatError, Labels, Problem, RecordFile, parse_prefix,
 };
@@ -102,7 +102,15 @@ impl RecordFilter {
 
     /// What to tell the user if some of the time range has expired. Ask it after the search, during which more may.
     pub async fn expiry_note(&self, sink: &Sink) -> Result<Option<String>, SinkError> {
-        Ok(Expired::read(sink).await?.note(FileKind::Records, &self.time.minutes()))
+        let expired = Expired::read(sink).await?;
+        if expired.before(FileKind::Records).is_none() && is_bare_mount_point(sink).await? {
+            let folder = sink.location(RECORDS);
+            return Ok(Some(format!(
+                "The answer may not be whole: {folder} is empty, although the sink has summaries. \
+                 It is unmounted, or its files were deleted."
+            )));
+        }
+        Ok(expired.note(FileKind::Records, &self.time.minutes()))
     }
 
     /// When the records that pass were last seen, if none stayed open for more than `margin` after the range.
@@ -224,6 +232,14 @@ impl RecordFilter {
         })?;
         Ok(found)
     }
+}
+
+/// Writers make the folder of records only with its first file.
+async fn is_bare_mount_point(sink: &Sink) -> Result<bool, SinkError> {
+    Ok(sink.is_directory()
+        && sink.folders(RECORDS).await?.is_empty()
+        && sink.top().await?.folders.iter().any(|folder| folder == RECORDS)
+        && !sink.folders(SUMMARIES).await?.is_empty())
 }
 
 /// Some of the records found, with the names of their taps.

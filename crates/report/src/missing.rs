@@ -39,6 +39,8 @@ pub struct MissingTaps {
     latest_minute: CaptureTime,
     /// How far the cluster had come at the leader's latest sample.
     sampled: Option<CaptureTime>,
+    /// The leader has stated that the sink has all gaps before this time.
+    pub written_before: CaptureTime,
 }
 
 #[derive(Default)]
@@ -153,7 +155,7 @@ impl MissingTaps {
     fn is_ongoing(&self, (cause, spell): &AbsenceSpell) -> bool {
         let is_present = |sampled| {
             spell.start <= sampled + TapHealth::INTERVAL
-                && sampled <= spell.end + DEFAULT_COMMIT_INTERVAL
+                && self.written_before.max(sampled) <= spell.end + DEFAULT_COMMIT_INTERVAL
                 && self.latest_minute <= spell.end
         };
         *cause != AbsenceKind::Untimed

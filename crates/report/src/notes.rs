@@ -46,6 +46,10 @@ impl Doubts {
         }
     }
 
+    pub fn has_abandoned(&self) -> bool {
+        !self.abandoned.is_empty()
+    }
+
     pub fn notes(&self, view: View, is_of_links: bool) -> Vec<String> {
         let View { kind, by, scope, missing, .. } = view;
         let abandoned = self.abandoned.iter().map(|minutes| {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crosstap_export::Problem;
-use crosstap_export::layout::{minute_start, minutes_text};
+use crosstap_export::layout::{abandoned_path, minute_start, minutes_text};
 use crosstap_export::summary::{
     Absence, Aggregate, Merge, NO_NAME, Pauses, SampledShare, Scope, Summary, Wanted,
 };
@@ -30,6 +30,8 @@ use crate::{By, Evidence, Query, ReportError, ReportKind, ReportTable, StillOpen
 
 /// The most minutes that are read to learn when gaps began.
 const TRACED_MINUTES: usize = 30;
+/// For how long a SYN may be retried.
+const RETRIED_MINUTES: u64 = 5;
 
 /// Answers from the sink's summaries alone, except for a link's addresses. `docs/reports.md` defines the columns.
 pub async fn report(sink: &Sink, kind: ReportKind, query: &Query) -> Result<ReportTable, ReportError> {
@@ -74,7 +76,8 @@ async fn tabulate(sink: &Sink, blank: View<'_>, prefixes: &[IpNet]) -> Result<Re
     let links = names_dead_links || kind == ReportKind::Taps;
     let wanted = Wanted { scope: Some(scope), links, servers: matches!(by, By::Server | By::Prefix) };
     let unit = by.unit();
-    let verdict = Evidence::of_sink(sink).await?.of_minutes(query.time.minutes());
+    let evidence = Evidence::of_sink(sink).await?;
+    let verdict = evidence.of_minutes(query.time.minutes());
     // An expired minute may be half deleted.
     let expired = Expired::read(sink).await?;
     let range = expired.kept(FileKind::Summaries, &query.time.minutes());
@@ -101,6 +104,7 @@ async fn tabulate(sink: &Sink, blank: View<'_>, prefixes: &[IpNet]) -> Result<Re
     let (mut paused, mut sample) = (Pauses::default(), SampledShare::default());
     let mut worst_minutes = (kind == ReportKind::Links && unit.is_none()).then(WorstMinutes::default);
     let mut missing = MissingTaps::within(range.clone());
+    missing.written_before = evidence.progress().unwrap_or_default().gaps_before;
     let (mut ends_with_traffic, mut last_minute) = (false, 0);
     let mut time_rows = unit.map(|unit| TimeRows::new(unit, blank));
     let stretches = stretches(sink, range.clone(), unit.map_or(u64::MAX, |unit| unit.minutes)).await?;
@@ -196,6 +200,11 @@ async fn tabulate(sink: &Sink, blank: View<'_>, prefixes: &[IpNet]) -> Result<Re
     if unit.is_none() && kind != ReportKind::Gaps {
         rows.iter_mut().chain([&mut header]).for_each(|row| row.push(pauses::sampled_cell(sample)));
     }
+    let unfollowed = if kind == ReportKind::Handshakes {
+        unfollowed_note(sink, &range, doubts.has_abandoned()).await?
+    } else {
+        None
+    };
     // More may have expired during the reading.
     let expiry = Expired::read(sink).await?.note(FileKind::Summaries, &query.time.minutes());
     Ok(ReportTable {
@@ -206,11 +215,28 @@ async fn tabulate(sink: &Sink, blank: View<'_>, prefixes: &[IpNet]) -> Result<Re
             view.dead_link_notes(),
             doubts.notes(view, is_of_links),
             pauses::report_notes(&paused, sample),
-            earlier_doubt.into_iter().chain(expiry).collect(),
+            earlier_doubt.into_iter().chain(unfollowed).chain(expiry).collect(),
         ]
         .concat(),
         problems,
     })
+}
+
+/// A handshake's result stays in its first minute, so `abandon` can also take that of a minute which it does not mark.
+async fn unfollowed_note(
+    sink: &Sink,
+    range: &Range<u64>,
+    mut has_abandoned: bool,
+) -> Result<Option<String>, SinkError> {
+    let mut later =
+        std::pin::pin!(load::minutes_with_files(sink, range.end..range.end.saturating_add(RETRIED_MINUTES)));
+    while !has_abandoned && let Some(minute) = later.try_next().await? {
+        has_abandoned = match sink.modified(&abandoned_path(minute)).await {
+            Err(error) if error.is_not_found() => false,
+            outcome => outcome.map(|_| true)?,
+        };
+    }
+    Ok(has_abandoned.then(|| "Handshakes that were still being retried when a shard was abandoned count as failed, though they may have succeeded.".into()))
 }
 
 /// Audits the files of the stretches that have no digest. The others were audited when theirs was written.

@@ -9,7 +9,8 @@ use std::ops::Range;
 use crosstap_export::layout::{SUMMARIES, minute_folder};
 use crosstap_export::summary::{DigestBuilder, Wanted};
 
-use crate::digests::{DigestSpan, LENGTHS, SHORT_RANGE, list_day};
+use crate::digests::{DigestSpan, LENGTHS, SHORT_RANGE, list_day, list_notes};
+use crate::stamps::{note_path, stamps_of};
 use crate::{
     Expired, FileKind, MinuteWalk, Sink, SinkError, WalkOrder, inspect, off_thread, read_digest, read_minute,
 };
@@ -85,7 +86,11 @@ async fn renew(sink: &Sink, shortest: DigestSpan, end: u64) -> Result<(), SinkEr
     // Retention would delete a digest that begins earlier.
     let first_kept = Expired::read(sink).await?.before(FileKind::Summaries).unwrap_or(0);
     let is_due = |span: DigestSpan| first_kept <= span.minutes().start && span.minutes().end <= end;
+    // The stamp is taken first, so that it cannot stand for a change that the listing has missed.
+    let stamp = stamps_of(sink, vec![shortest.minutes()]).await?.and_then(|mut stamps| stamps.pop());
     let path = if is_due(shortest) { day.make_of_minutes(shortest).await? } else { None };
+    keep_only_note(sink, shortest, path.as_ref().zip(stamp).map(|(path, stamp)| note_path(path, stamp)))
+        .await?;
     day.keep_only(shortest, path).await?;
     for &[part_length, length] in LENGTHS.array_windows() {
         let span = DigestSpan::around(minute, length);
@@ -93,6 +98,18 @@ async fn renew(sink: &Sink, shortest: DigestSpan, end: u64) -> Result<(), SinkEr
         day.keep_only(span, path).await?;
     }
     Ok(())
+}
+
+async fn keep_only_note(sink: &Sink, span: DigestSpan, mut wanted: Option<String>) -> Result<(), SinkError> {
+    for (note, own, _) in list_notes(sink, span.minutes().start).await? {
+        if own == span && wanted.take_if(|wanted| *wanted == note).is_none() {
+            sink.delete(&note).await?;
+        }
+    }
+    match wanted {
+        Some(note) => sink.put(&note, Default::default()).await,
+        None => Ok(()),
+    }
 }
 
 /// One day's digests. Its methods that make one return its path, or `None` if the span can have none.

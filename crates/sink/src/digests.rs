@@ -10,6 +10,8 @@ use crosstap_export::layout::{DAY_MINUTES, SUMMARIES, folder_minutes, minute_fol
 use crosstap_export::summary::{Digest, Wanted};
 use futures::{StreamExt, TryStreamExt, stream};
 
+use crate::stamps::{note_path, notes_among, stamps_of};
+use crate::store::NO_FOLDERS;
 use crate::{Sink, SinkError, off_thread};
 
 /// The lengths of digests in minutes. Each divides the next.
@@ -77,6 +79,18 @@ pub(crate) async fn list_day(
     Ok(spans)
 }
 
+/// The [notes of stamps](crate::stamps) in a minute's day, each with its digest's span and path.
+pub(crate) async fn list_notes(
+    sink: &Sink,
+    minute: u64,
+) -> Result<Vec<(String, DigestSpan, String)>, SinkError> {
+    let files = if sink.is_directory() { sink.entries(&day_folder(minute)).await?.files } else { Vec::new() };
+    let notes = notes_among(&files).into_iter();
+    Ok(notes
+        .filter_map(|(note, digest)| Some((note.into(), DigestSpan::of_path(digest)?, digest.into())))
+        .collect())
+}
+
 /// Deletes the digests that stand for a minute which has just gained a file. So it counts at once in [`unchecked_stretches`] too.
 pub async fn withdraw_digests(sink: &Sink, minute: u64) -> Result<(), SinkError> {
     // A longer digest may be made of one just before that is deleted, so it looks again.
@@ -102,8 +116,8 @@ pub struct MinuteStretch {
     pub digest: Option<String>,
 }
 
-/// Divides `minutes` among as few digests as can be, of up to `longest` minutes each, and the stretches between them. It lists
-/// their minutes, and takes only digests that were made of the files which are there now.
+/// Divides `minutes` among as few digests as can be, of up to `longest` minutes each, and the stretches between them. It
+/// takes only digests that were made of the files which are there now.
 pub async fn stretches(
     sink: &Sink,
     minutes: Range<u64>,
@@ -121,6 +135,9 @@ pub async fn unchecked_stretches(sink: &Sink, minutes: Range<u64>) -> Result<Vec
     Ok(divide(minutes, digests))
 }
 
+/// The paths of notes, and of their digests.
+type StampNotes = BTreeMap<DigestSpan, Vec<(String, String)>>;
+
 /// The paths that digests of these `spans`, and of those within them, would get now.
 async fn current_paths(
     sink: &Sink,
@@ -129,8 +146,14 @@ async fn current_paths(
     let hours = BTreeSet::from_iter(
         spans.iter().flat_map(|span| span.minutes().step_by(60)).map(|minute| minute / 60),
     );
+    let mut notes = StampNotes::new();
+    for day in BTreeSet::from_iter(hours.iter().map(|hour| hour * 60 / DAY_MINUTES)) {
+        for (note, span, digest) in list_notes(sink, day * DAY_MINUTES).await? {
+            notes.entry(span).or_default().push((note, digest));
+        }
+    }
     let listings =
-        stream::iter(Vec::from_iter(hours.into_iter().map(|hour| shortest_paths(sink, hour * 60))));
+        stream::iter(Vec::from_iter(hours.into_iter().map(|hour| shortest_paths(sink, hour * 60, &notes))));
     let mut parts = listings.buffered(LISTINGS_AT_ONCE).try_concat().await?;
     let mut paths = BTreeMap::from_iter(parts.clone());
     for &length in &LENGTHS[1..] {
@@ -141,7 +164,26 @@ async fn current_paths(
 }
 
 /// The same for the shortest spans of the hour that begins with the minute `start`.
-async fn shortest_paths(sink: &Sink, start: u64) -> Result<Vec<(DigestSpan, String)>, SinkError> {
+async fn shortest_paths(
+    sink: &Sink,
+    start: u64,
+    notes: &StampNotes,
+) -> Result<Vec<(DigestSpan, String)>, SinkError> {
+    let spans = Vec::from_iter(
+        (start..start + 60).step_by(LENGTHS[0] as usize).map(|minute| DigestSpan::around(minute, LENGTHS[0])),
+    );
+    if let Some(stamps) = stamps_of(sink, spans.iter().map(|span| span.minutes()).collect()).await? {
+        let noted = |(span, stamp)| {
+            let (_, digest) =
+                notes.get(&span)?.iter().find(|(note, digest)| *note == note_path(digest, stamp))?;
+            Some((span, digest.clone()))
+        };
+        if let Some(paths) =
+            spans.into_iter().zip(stamps).filter(|&(_, stamp)| stamp != NO_FOLDERS).map(noted).collect()
+        {
+            return Ok(paths);
+        }
+    }
     let first = minute_folder(SUMMARIES, start);
     let hour = &first[..first.len() - "/00".len()];
     let minute = |path: &str| {

@@ -14,6 +14,7 @@ mod progress;
 mod records;
 mod retention;
 mod shippers;
+mod stamps;
 mod store;
 mod summaries;
 mod walk;

@@ -17,6 +17,9 @@ pub struct Progress {
     pub pace: Pace,
     /// All that happened before this time has been written, except what is late.
     pub open_from: CaptureTime,
+    /// A running cluster has written the taps' gaps up to here. Those wait for no idle timeout.
+    #[serde(default)]
+    pub gaps_before: CaptureTime,
     /// The times of the record files that are overdue.
     pub late_records: Spans,
     pub late_summaries: Spans,

@@ -72,6 +72,8 @@ impl Copier<'_> {
         paths.retain(|path| {
             (path.ends_with(".parquet") || path.ends_with(".summary")) && !self.copied.contains(path)
         });
+        // A scenario may have put older files there.
+        paths.retain(|path| !path.contains("/analyze-"));
         for path in paths {
             let (bytes, copy) = (self.sink.get(&path).await?, self.dir.join(ARRIVED).join(&path));
             let stored = Some(

@@ -129,3 +129,27 @@ fn refusals_are_reported_in_their_own_minutes_though_the_leader_dies_just_after(
         .map(|range| reported(range).unwrap());
     assert!(first > 0 && second > 0 && first + second == refused, "{first} and {second} of {refused}");
 }
+
+/// It takes no sample of the leader's, of which the next can be 13 s away.
+#[test]
+fn a_gap_is_ongoing_until_its_tap_is_back_and_no_longer() {
+    let mut rig = Rig::start(1, &["a", "b"], IDLE_TIMEOUT);
+    let start =
+        |rig: &Rig, name| LivePipe::start(&mut rig.command(&format!("tap --name {name} --live --read -")));
+    let (_a, (mut b, _pipe), sink) = (start(&rig, "a"), start(&rig, "b"), rig.sink());
+    let all_live = |status: &Status| status.taps.iter().all(|tap| tap.state == TapState::Live);
+    rig.cluster.wait_for("hear its taps", LIMIT, all_live).unwrap();
+    b.terminate();
+    let is_ongoing = || report(&sink, "gaps").iter().any(|row| row["tap"] == "b" && row["ongoing"] == true);
+    rig.cluster.wait_for("report the gap", LIMIT, |_| is_ongoing()).unwrap();
+
+    let _b = start(&rig, "b");
+    rig.cluster.wait_for("hear b again", LIMIT, all_live).unwrap();
+    let back = capture_now();
+    let has_written = |_: &Status| {
+        let stated = block_on(crosstap_report::Evidence::of_sink(&open(&sink))).unwrap().progress();
+        stated.is_some_and(|progress| progress.gaps_before > back + 4 * SECOND)
+    };
+    rig.cluster.wait_for("write the gap's end", LIMIT, has_written).unwrap();
+    assert!(!is_ongoing());
+}

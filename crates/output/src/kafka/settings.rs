@@ -56,6 +56,8 @@ pub fn of_producer(common: &ClientConfig) -> ClientConfig {
     settings
         .set("acks", "all")
         .set("compression.codec", "zstd")
+        // Before compression. A broker takes 1 MB by default, and may store the batch uncompressed.
+        .set("batch.size", "900000")
         .set("partitioner", "murmur2")
         // A message that timed out may yet be appended, and would then be there twice.
         .set("message.timeout.ms", "0")

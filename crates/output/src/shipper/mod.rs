@@ -7,6 +7,7 @@ mod agenda;
 mod backlog;
 mod batches;
 mod delivery;
+mod hangs;
 mod metrics;
 mod registering;
 mod requests;

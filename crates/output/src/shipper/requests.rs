@@ -1,6 +1,5 @@
 //! Repeats requests that fail, and gives up those to the sink that hang.
 
-use std::io;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -9,14 +8,13 @@ use crosstap_sink::{Sink, SinkError};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::Shipper;
+use super::hangs::{HUNG_AFTER, within};
 use crate::target::DeliveryFailure;
 
 const FIRST_PAUSE: Duration = Duration::from_millis(100);
 const LONGEST_PAUSE: Duration = Duration::from_secs(10);
 /// For how long a shipper that does not follow the sink repeats a failed request.
 const PATIENCE: Duration = Duration::from_secs(30);
-/// The least time that a request to a directory gets.
-pub const HUNG_AFTER: Duration = Duration::from_secs(20);
 /// A request that hangs keeps its thread. So the next gets this share of the hang's length on top, and a day costs 55.
 const SHARE_OF_HANG: u32 = 8;
 /// Three quarters of the runtime's pool.
@@ -28,21 +26,6 @@ const OVERDUE: Duration = Duration::from_secs(60);
 #[derive(Debug, thiserror::Error)]
 #[error("the sink {} has been remounted or replaced", .0.address())]
 pub struct Replaced(pub Sink);
-
-/// Gives up a request about `path` after `limit`. S3 has limits of its own.
-pub async fn within<T>(
-    limit: Duration,
-    (sink, path): (&Sink, &str),
-    request: impl Future<Output = Result<T, SinkError>>,
-) -> Result<T, SinkError> {
-    if !sink.is_directory() {
-        return request.await;
-    }
-    timeout(limit, request).await.unwrap_or_else(|_| {
-        let cause = io::Error::new(io::ErrorKind::TimedOut, "it does not answer");
-        Err(SinkError::Request { action: "reach", location: sink.location(path), cause })
-    })
-}
 
 impl Shipper {
     /// Repeats a request after ever longer pauses, until it succeeds or fails for good.

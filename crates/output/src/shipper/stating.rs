@@ -9,7 +9,7 @@ use crosstap_sink::{Pace, Progress, Sink, Stated};
 use tokio::time::{sleep, timeout};
 
 use super::backlog::Backlog;
-use super::requests::{HUNG_AFTER, within};
+use super::hangs::{HUNG_AFTER, within};
 use crate::clickhouse::Inserter;
 use crate::target::DeliveryFailure;
 use crate::unshipped::SHIPPING_TIME;

@@ -9,7 +9,7 @@ use crosstap_export::layout::{RecordPath, minute_of};
 use crosstap_sink::{Registration, ShipperCursor, Sink, SinkError, off_thread};
 
 use super::backlog::Sightings;
-use super::requests::{HUNG_AFTER, within};
+use super::hangs::{HUNG_AFTER, within};
 use super::sweep::Sweep;
 use super::{Shipper, batches};
 use crate::target::{DeliveryFailure, Target};

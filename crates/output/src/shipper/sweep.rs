@@ -7,11 +7,14 @@ use std::collections::BTreeSet;
 
 use crosstap_export::layout::{LONG_RECORDS, RECORDS, folder_range, minute_folder};
 use crosstap_sink::{MinuteWalk, Sink, SinkError, WalkOrder};
+use tokio::time::Instant;
 
-use super::requests::{HUNG_AFTER, within};
+use super::hangs::{HUNG_AFTER, within};
 
-/// Under each root, in each round.
+/// Under each root, for each second that a round takes.
 const FOLDERS_IN_A_ROUND: usize = 3;
+/// If a slow store draws the rounds out, each takes so many times as many at most, so that a lap lasts no longer.
+const MOST_ROUNDS_IN_ONE: f64 = 10.0;
 const RECENT_MINUTES: u64 = 180;
 /// A folder that is further ahead of this host's clock does not count among the newest, which it would crowd out.
 const AHEAD_MINUTES: u64 = 2;
@@ -29,13 +32,14 @@ pub struct Sweep {
     /// The walks that have not reached their end in this lap.
     walks: Vec<(&'static str, MinuteWalk)>,
     pub laps: u64,
+    last_round: Option<Instant>,
     /// Why days or hours could not be listed, in this lap and in the one before.
     unlisted: [BTreeSet<String>; 2],
 }
 
 impl Sweep {
     pub fn new(reach: Reach) -> Sweep {
-        Sweep { reach, walks: Vec::new(), laps: 0, unlisted: Default::default() }
+        Sweep { reach, walks: Vec::new(), laps: 0, last_round: None, unlisted: Default::default() }
     }
 
     /// How many days or hours it has had to pass over of late.
@@ -49,9 +53,13 @@ impl Sweep {
         if walks.is_empty() {
             walks.extend([RECORDS, LONG_RECORDS].map(|root| (root, self.walk(sink, root, now_minute))));
         }
+        let last_round = self.last_round.replace(Instant::now()).filter(|_| self.reach != Reach::Newest);
+        let seconds =
+            last_round.map_or(1.0, |began| began.elapsed().as_secs_f64().clamp(1.0, MOST_ROUNDS_IN_ONE));
+        let count = (seconds * FOLDERS_IN_A_ROUND as f64).ceil() as usize;
         let (mut folders, mut unfinished) = (Vec::new(), Vec::new());
         'roots: for (root, mut walk) in walks {
-            let wanted = folders.len() + FOLDERS_IN_A_ROUND;
+            let wanted = folders.len() + count;
             while folders.len() < wanted {
                 match within(HUNG_AFTER, (sink, root), walk.next()).await {
                     Ok(Some(minute)) => folders.push(minute_folder(root, minute)),
@@ -107,7 +115,24 @@ mod tests {
         folders
     }
 
-    #[tokio::test]
+    #[tokio::test(start_paused = true)]
+    async fn a_lap_of_the_last_three_hours_takes_a_minute_however_slow_its_rounds_are() {
+        let dir = tempfile::tempdir().unwrap();
+        let sink = Sink::open(dir.path().to_str().unwrap()).unwrap();
+        for age in 0..RECENT_MINUTES {
+            std::fs::create_dir_all(sink.location(&minute_folder(RECORDS, NOW - age))).unwrap();
+        }
+        for round_ms in [1000, 1700, 5000] {
+            let (mut sweep, mut found) = (Sweep::new(Reach::Recent), BTreeSet::new());
+            for _ in 0..=60_000 / round_ms {
+                found.extend(sweep.advance(&sink, NOW).await.unwrap());
+                tokio::time::advance(std::time::Duration::from_millis(round_ms)).await;
+            }
+            assert_eq!(found.len() as u64, RECENT_MINUTES, "{round_ms}");
+        }
+    }
+
+    #[tokio::test(start_paused = true)]
     async fn every_folder_comes_round_and_the_later_ones_sooner() {
         let dir = tempfile::tempdir().unwrap();
         let sink = Sink::open(dir.path().to_str().unwrap()).unwrap();

@@ -1,6 +1,6 @@
 //! A shipper and retention, under damage to the cursor, unmounts and kills at any point.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::fs;
 use std::ops::ControlFlow;
@@ -8,7 +8,7 @@ use std::path::PathBuf;
 use std::task::Poll;
 
 use bytes::Bytes;
-use crosstap_export::layout::{RECORDS, minute_start};
+use crosstap_export::layout::{RECORDS, minute_of, minute_start};
 use crosstap_export::{Exporter, Labels, seal};
 use crosstap_sink::{Expirer, Retention};
 use crosstap_testkit::{PushWhole, RecordMaker};
@@ -20,15 +20,16 @@ use crate::target::{DeliveryFailure, Packer};
 
 const START: u64 = 29_500_000;
 
-/// A target that keeps its batches.
+/// A target that keeps its batches, and counts them with their repeats.
 #[derive(Default)]
-struct Kept(RefCell<BTreeSet<Bytes>>);
+struct Kept(RefCell<BTreeSet<Bytes>>, Cell<usize>);
 
 impl Target for Kept {
     type Packer = Lines;
 
     async fn send(&self, lines: &mut Bytes) -> Result<(), DeliveryFailure> {
         self.0.borrow_mut().insert(lines.clone());
+        self.1.update(|count| count + 1);
         Ok(())
     }
 }
@@ -54,12 +55,19 @@ impl Rig {
 
     /// Publishes a file with one record.
     async fn add(&mut self, minute: u64) {
+        self.add_spanning(&[minute]).await
+    }
+
+    /// Publishes a file with a record in each of these minutes of one day.
+    async fn add_spanning(&mut self, minutes: &[u64]) {
         let labels = Arc::new(Labels::new(self.maker.tap_names_and_sites(), Default::default()));
-        self.maker.time = minute_start(START + minute);
-        let (record, mut exporter, mut line) =
-            (self.maker.next().unwrap(), Exporter::new(labels.clone()), Lines::default());
-        exporter.push_whole(&record);
-        line.push(&record, &labels);
+        let (mut exporter, mut line) = (Exporter::new(labels.clone()), Lines::default());
+        for minute in minutes {
+            self.maker.time = minute_start(START + minute);
+            let record = self.maker.next().unwrap();
+            exporter.push_whole(&record);
+            line.push(&record, &labels);
+        }
         self.published.insert(line.finish(""));
         self.sink
             .put_all(seal(&format!("analyze-0-{}", self.published.len()), vec![exporter.cut()]))
@@ -67,15 +75,13 @@ impl Rig {
             .unwrap();
     }
 
-    /// Makes a single pass, and calls `meanwhile` each time that it waits. If that breaks, the shipper is killed.
-    async fn ship(&self, mut meanwhile: impl FnMut(usize) -> ControlFlow<()>) -> anyhow::Result<()> {
-        let (share, from) = ("1/1".parse().unwrap(), Some(minute_start(START)));
+    async fn shipper(&self, share: &str, follows: bool) -> anyhow::Result<(Shipper, Registration)> {
         let options = Options {
             name: "one".into(),
             target_name: "kept".into(),
-            share,
-            from,
-            follows: false,
+            share: share.parse().unwrap(),
+            from: Some(minute_start(START)),
+            follows,
             files_at_once: 1,
             pseudonyms: None,
             keep: None,
@@ -83,6 +89,12 @@ impl Rig {
         let shipper = Shipper::new(self.sink.pinned().await?, options)?;
         let registration =
             shipper.registration(&shipper.cursor.standing().await?, &"clickhouse://unused".parse()?)?;
+        Ok((shipper, registration))
+    }
+
+    /// Makes a single pass, and calls `meanwhile` each time that it waits. If that breaks, the shipper is killed.
+    async fn ship(&self, mut meanwhile: impl FnMut(usize) -> ControlFlow<()>) -> anyhow::Result<()> {
+        let (shipper, registration) = self.shipper("1/1", false).await?;
         let (mut pass, mut waits) = (Box::pin(shipper.ship(&self.target, None, registration)), 0..);
         std::future::poll_fn(|context| match pass.as_mut().poll(context) {
             Poll::Pending if meanwhile(waits.next().unwrap()).is_break() => {
@@ -176,4 +188,49 @@ async fn retention_deletes_nothing_undelivered_through_kills_and_damage_and_all_
     rig.ship_all().await;
     rig.expire().await;
     assert!(rig.sink.list(RECORDS).await.unwrap().len() <= 70);
+}
+
+#[tokio::test(start_paused = true)]
+async fn a_late_file_is_delivered_in_time_from_any_folder_and_a_rewritten_one_is_not() {
+    let (mut rig, target) = (Rig::new(), Kept::default());
+    let now = minute_of(crosstap_host::clock::wall_time().as_capture()) - START;
+    for minute in (0..60).map(|age| now - 20 * age).chain((1..6).map(|days| now + 1440 * days)) {
+        rig.add(minute).await;
+    }
+    let (shipper, registration) = rig.shipper("1/1", true).await.unwrap();
+    let (lap_s, yesterday) = (rig.published.len() as u64 / 3 + 1, now - (START + now) % 1440 - 1440);
+    let script = async {
+        for (files, within_s) in [
+            (vec![], 1),
+            (vec![vec![now], vec![now + 1], vec![yesterday, yesterday + 500]], 1),
+            (vec![vec![now - 160]], 5),
+            (vec![vec![7], vec![yesterday + 3, yesterday + 4], vec![now + 1440]], 2 * lap_s),
+        ] {
+            for path in rig.sink.list(RECORDS).await.unwrap() {
+                rig.sink.put(&path, rig.sink.get(&path).await.unwrap()).await.unwrap();
+            }
+            for minutes in &files {
+                rig.add_spanning(minutes).await;
+            }
+            tokio::time::sleep(Duration::from_secs(within_s)).await;
+            assert_eq!([target.0.borrow().len(), target.1.get()], [rig.published.len(); 2], "{files:?}");
+        }
+        shipper.stop();
+    };
+    tokio::join!(shipper.ship(&target, None, registration), script).0.unwrap();
+}
+
+#[tokio::test]
+async fn shares_divide_the_files_and_their_number_can_change() {
+    let mut rig = Rig::new();
+    for _ in 0..60 {
+        rig.add(0).await;
+    }
+    for share in ["1/2", "1/3", "2/3", "3/3"] {
+        let ((shipper, registration), before) =
+            (rig.shipper(share, false).await.unwrap(), rig.target.1.get());
+        shipper.ship(&rig.target, None, registration).await.unwrap();
+        assert!(rig.target.1.get() > before);
+    }
+    assert!(rig.has_all() && rig.target.1.get() == 60);
 }

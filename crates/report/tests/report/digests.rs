@@ -239,6 +239,33 @@ async fn a_long_report_reads_just_the_digests_whose_files_are_unchanged() {
     assert_eq!(digested().await, [10, 10, 10, 360]);
 }
 
+/// A listing would find the file in the stray folder, and so shows that it was made.
+#[tokio::test]
+async fn a_long_report_lists_just_the_hours_whose_folders_have_changed_even_if_their_times_are_put_back() {
+    let (fixture, start) = (morning().await, minute_of(START));
+    let folder = |minute| {
+        std::path::PathBuf::from(
+            fixture.sink.location(&crosstap_export::layout::minute_folder("summaries", minute)),
+        )
+    };
+    let stray = folder(start + 2).join("stray");
+    std::fs::create_dir(&stray).unwrap();
+    digest_all(&fixture.sink, u64::MAX).await.unwrap();
+    if !fixture.sink.list("summaries").await.unwrap().iter().any(|path| path.ends_with(".listed")) {
+        return crosstap_testkit::skip("this file system gives no stamps");
+    }
+    let digested = async || {
+        let all = stretches(&fixture.sink, 0..u64::MAX, u64::MAX).await.unwrap().into_iter();
+        Vec::from_iter(all.filter(|stretch| stretch.digest.is_some()).map(|stretch| stretch.minutes.count()))
+    };
+    std::fs::write(stray.join("file"), "").unwrap();
+    assert_eq!(digested().await, [1440]);
+    let modified = folder(start + 12).metadata().unwrap().modified().unwrap();
+    fixture.sink.put(&abandoned_path(start + 12), "".into()).await.unwrap();
+    std::fs::File::open(folder(start + 12)).unwrap().set_modified(modified).unwrap();
+    assert_eq!(digested().await, [10, 10, 360]);
+}
+
 #[tokio::test]
 async fn gaps_that_a_wrong_clock_dated_ahead_are_forgotten_and_later_ones_in_those_minutes_count() {
     for is_merged in [false, true] {

@@ -397,3 +397,32 @@ async fn a_report_of_minutes_that_are_half_published_says_so() {
     progress.write(&fixture.sink).await.unwrap();
     assert_eq!(doubts().await, 0);
 }
+
+#[tokio::test]
+async fn a_reader_notices_that_one_of_the_two_folders_is_unmounted() {
+    for name in ["connections", "summaries"] {
+        let fixture = Fixture::full().await;
+        let pinned = fixture.sink.pinned().await.unwrap();
+        let folder = fixture.dir.path().join(name);
+        fs::rename(&folder, fixture.dir.path().join(".away")).and_then(|()| fs::create_dir(&folder)).unwrap();
+        assert!(pinned.list(name).await.unwrap_err().to_string().contains("unmounted"));
+
+        let later = fixture.sink.pinned().await.unwrap();
+        let table = report(&later, ReportKind::Loss, &Default::default()).await.unwrap();
+        let note = crosstap_report::RecordFilter::default().expiry_note(&later).await.unwrap();
+        assert_eq!([note.is_some(), table.problems.is_empty()], [name == "connections"; 2]);
+    }
+}
+
+#[tokio::test]
+async fn handshakes_from_just_before_an_abandoned_minute_may_have_succeeded_unseen() {
+    let fixture = Fixture::full().await;
+    let first = crosstap_export::layout::minute_of(fixture.records[0].last_seen);
+    fixture.sink.put(&crosstap_export::layout::abandoned_path(first + 7), "".into()).await.unwrap();
+    for (end, is_doubted) in [(2, false), (3, true), (7, true), (9, true)] {
+        let mut query = crosstap_report::Query::default();
+        query.time.to = Some(crosstap_export::layout::minute_start(first + end));
+        let notes = report(&fixture.sink, ReportKind::Handshakes, &query).await.unwrap().notes;
+        assert_eq!(notes.concat().contains("may have succeeded"), is_doubted, "{end}: {notes:?}");
+    }
+}

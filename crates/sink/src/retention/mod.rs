@@ -13,7 +13,7 @@ use crosstap_export::layout::{RecordPath, SUMMARIES, abandoned_path, folder_minu
 use self::age::PassedMinutes;
 pub use self::periods::Retention;
 pub use self::reopening::reopen_expired_minutes;
-use crate::digests::list_day;
+use crate::digests::{list_day, list_notes};
 use crate::misdated::misdated_path;
 use crate::own_names::{SummaryFile, is_commit};
 use crate::store::DELETES_AT_ONCE;
@@ -98,8 +98,12 @@ impl Expirer {
             // A digest goes with its first minute, since it holds that minute's addresses too.
             let digests = list_day(sink, day.start).await?.into_iter();
             let expired = digests.filter(|(span, _)| span.minutes().start < first_kept);
-            let paths = Vec::from_iter(expired.flat_map(|(_, paths)| paths));
+            let mut paths = Vec::from_iter(expired.flat_map(|(_, paths)| paths));
             swept.deleted_files += paths.len();
+            let notes = list_notes(sink, day.start).await?.into_iter();
+            paths.extend(
+                notes.filter(|(_, span, _)| span.minutes().start < first_kept).map(|(note, ..)| note),
+            );
             sink.delete_all(&folder, paths).await?;
         }
         let mut walk = MinuteWalk::new(sink, SUMMARIES, 0..first_kept, WalkOrder::OldestFirst);

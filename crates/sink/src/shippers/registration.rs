@@ -64,7 +64,11 @@ impl ShipperCursor {
     /// The text decides about the addresses, if it is sound. The earliest start counts.
     pub async fn standing(&self) -> Result<Standing, SinkError> {
         let found = self.sink.entries(&self.folder()).await?;
-        if found.files.is_empty() && found.folders.is_empty() {
+        // Some buckets list a folder for a while after its last file has gone.
+        let is_emptied = async || {
+            Ok::<_, SinkError>(!self.sink.is_directory() && self.sink.list(&self.folder()).await?.is_empty())
+        };
+        if found.files.is_empty() && (found.folders.is_empty() || is_emptied().await?) {
             return Ok(Standing::New);
         }
         let mut copies =
@@ -138,6 +142,20 @@ mod tests {
             cursor.mark(&registration(7, "hidden")).await.unwrap();
             assert_eq!(cursor.register(&registration(8, name)).await.unwrap(), expected);
         }
+    }
+
+    #[tokio::test]
+    async fn a_cursor_that_has_just_been_deleted_from_a_bucket_is_new() {
+        use crosstap_testkit::S3Server;
+        let Some(server) = S3Server::start() else { return };
+        let sink = Sink::open_s3(&format!("s3://{}/sink", S3Server::BUCKET), server.settings()).unwrap();
+        let cursor = ShipperCursor::new(&sink, "one");
+        cursor.register(&registration(0, "real")).await.unwrap();
+        cursor.note_delivered("1-of-1", &["connections/2027-01-05/09/41/a.1m.parquet".into()]).await.unwrap();
+        for path in sink.list("shippers").await.unwrap() {
+            sink.delete(&path).await.unwrap();
+        }
+        assert_eq!(cursor.standing().await.unwrap(), Standing::New);
     }
 
     #[tokio::test]

@@ -4,6 +4,7 @@ mod directory;
 mod parts;
 mod pin;
 mod s3;
+mod stamp;
 
 use std::io;
 use std::path::{Component, Path, PathBuf};
@@ -16,6 +17,7 @@ pub use directory::DirectoryId;
 use futures::{StreamExt, TryStreamExt, stream};
 pub use parts::FileParts;
 use s3::S3Bucket;
+pub(crate) use stamp::NO_FOLDERS;
 use tokio::time::timeout;
 
 use crate::off_thread;
@@ -202,6 +204,14 @@ impl Sink {
     pub async fn fingerprint(&self) -> Result<Option<DirectoryId>, SinkError> {
         let Backend::Directory(dir) = &self.store else { return Ok(None) };
         self.describe("look at", "", on_disk(dir, "", |dir, _| dir.fingerprint()).await)
+    }
+
+    /// For each group of folders, a number that changes with their entries. `None` if the store has no such thing.
+    pub(crate) async fn stamps(&self, groups: Vec<Vec<String>>) -> Result<Option<Vec<u64>>, SinkError> {
+        let Backend::Directory(dir) = &self.store else { return Ok(None) };
+        let stamps =
+            on_disk(dir, "", move |dir, _| groups.iter().map(|folders| stamp::stamp(dir, folders)).collect());
+        self.describe("look at", SUMMARIES, stamps.await)
     }
 
     /// How many threads are in requests to a directory, also for callers that have given up. Clones of this count too.

@@ -8,6 +8,7 @@ mod partitions;
 mod readers;
 mod series;
 mod settings;
+mod shippers;
 mod steps;
 mod strangers;
 mod succession;
@@ -20,6 +21,7 @@ use anyhow::Context;
 use crosstap_timing::{DEFAULT_FAILURE_TIMEOUT, DEFAULT_MAX_LAG};
 use partitions::Cut;
 use readers::{Doubts, ask_throughout};
+use shippers::{Mishap, expire_beside};
 use steps::Role::{Follower, Leader, Member};
 use steps::leave_alone;
 
@@ -203,6 +205,9 @@ pub const ALL: &[Scenario] = &[
         ask_throughout(rig, Doubts::Any, |rig| nodes::restart(rig, Leader))
     }),
     scenario("readers-all-down", USUAL, |rig| ask_throughout(rig, Doubts::Any, nodes::kill_all)),
+    scenario("shipper-killed", THREE, |rig| expire_beside(rig, Mishap::Killed)),
+    scenario("shipper-paused", THREE, |rig| expire_beside(rig, Mishap::Paused)),
+    scenario("shipper-damaged", THREE, |rig| expire_beside(rig, Mishap::KilledAndDamaged)),
     scenario("other-sink", USUAL, disks::other_sink),
     scenario("tap-3s-late", Setup { last_tap: Some("--lag=3s"), ..USUAL }, leave_alone),
     scenario(

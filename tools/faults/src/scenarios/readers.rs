@@ -115,11 +115,12 @@ pub fn records_stuck(rig: &mut Rig) -> anyhow::Result<()> {
     let minutes = minute_of(rig.profile.start())..=minute_of(rig.profile.end());
     let sink = Path::new(&rig.config.sink);
     let folders = Vec::from_iter(minutes.map(|minute| sink.join(minute_folder(RECORDS, minute))));
-    let from = rig.fault("the sink takes no record file for 45 s")?;
     for folder in &folders {
         folder.parent().map(fs::create_dir_all).transpose()?;
         fs::write(folder, "")?;
     }
+    rig.at(15);
+    let from = rig.fault("the sink takes no record file for 30 s")?;
     rig.at(45);
     folders.iter().try_for_each(fs::remove_file)?;
     rig.note(Note::Outage { from, until: now() })

@@ -36,7 +36,8 @@ pub enum Mishap {
 pub fn expire_beside(rig: &mut Rig, mishap: Mishap) -> anyhow::Result<()> {
     let sink = Sink::open_existing(&rig.config.sink)?;
     let old = add_old_files(rig, &sink)?;
-    let left = || old[..EXPIRING].iter().filter(|path| fs::exists(sink.location(path)).unwrap_or(true)).count();
+    let left =
+        || old[..EXPIRING].iter().filter(|path| fs::exists(sink.location(path)).unwrap_or(true)).count();
     let mut expected = records(rig)?;
     launch_share(rig, 1)?;
     wait_until("the first share delivers", || Ok(delivered(rig).len() > OLD_MINUTES as usize / 3))?;
@@ -104,8 +105,11 @@ fn begin_retention(rig: &mut Rig) -> anyhow::Result<()> {
         rig.failure(&format!("restart {node} with keep-records"))?;
         rig.process(&node).crash().and_then(|()| rig.process(&node).start())?;
     }
-    let notes = Vec::from_iter(rig.nodes().iter().map(|node| format!("{}/nodes/{node}.keep", rig.config.sink)));
-    wait_until("all announce their periods", || Ok(notes.iter().all(|path| fs::exists(path).unwrap_or(false))))
+    let notes =
+        Vec::from_iter(rig.nodes().iter().map(|node| format!("{}/nodes/{node}.keep", rig.config.sink)));
+    wait_until("all announce their periods", || {
+        Ok(notes.iter().all(|path| fs::exists(path).unwrap_or(false)))
+    })
 }
 
 fn replace_leader(rig: &mut Rig) -> anyhow::Result<()> {
@@ -141,7 +145,8 @@ fn records(rig: &Rig) -> anyhow::Result<BTreeSet<String>> {
 }
 
 fn delivered(rig: &Rig) -> BTreeSet<String> {
-    let logs = ["share-1.log", "share-2.log"].map(|name| fs::read_to_string(rig.dir.join(name)).unwrap_or_default());
+    let logs =
+        ["share-1.log", "share-2.log"].map(|name| fs::read_to_string(rig.dir.join(name)).unwrap_or_default());
     whole_lines(&logs.join("\n"))
 }
 

@@ -87,3 +87,16 @@ fn a_topic_refuses_other_pseudonyms_from_a_new_shipper() {
     fail_with(&mut ship(""), "ship to a new topic");
     succeed(&mut ship(&key));
 }
+
+#[test]
+fn requests_fit_a_brokers_limit_even_without_their_compression() {
+    let Some(kafka) = Kafka::start_with(&[("PROXY", ""), ("PARTITIONS", "1")]) else { return };
+    let source = source_of(8000);
+    succeed(&mut source.ship(&format!("--once --to {}", kafka.topic)));
+    assert_has_each_once(&kafka, &source);
+    let mut sizes = kafka.messages().into_iter().map(|(key, value)| key.len() + value.len());
+    for count in kafka.batches() {
+        assert!(sizes.by_ref().take(count).sum::<usize>() < 900_000);
+    }
+    assert_eq!(sizes.count(), 0);
+}

@@ -1,5 +1,6 @@
 """Stands before a mock broker, to give it what the mock lacks: a quota, TLS and IPv6."""
 
+import re
 import socket
 import ssl
 import threading
@@ -7,6 +8,8 @@ from typing import BinaryIO
 
 PRODUCE = 0
 FIRST_VERSION_WITH_TAGS = 9
+# A batch has no producer, epoch or sequence. Its count and a zstd frame follow those.
+BATCH = re.compile(rb"\xff{14}(....)\x28\xb5\x2f\xfd", re.DOTALL)
 
 
 def frame(stream: BinaryIO) -> bytes:
@@ -28,6 +31,8 @@ def relay(client: socket.socket, port: int, tls: ssl.SSLContext | None) -> None:
     with client, socket.create_connection(("127.0.0.1", port)) as broker:
         requests, answers = client.makefile("rb"), broker.makefile("rb")
         while request := frame(requests):
+            for count in BATCH.findall(request):
+                print(f"batch of {int.from_bytes(count)}", flush=True)
             broker.sendall(request)
             answer = frame(answers)
             client.sendall(answer if tls else throttled(request, answer))

@@ -90,7 +90,7 @@ impl ClickHouse {
 pub struct Kafka {
     pub topic: String,
     orders: ChildStdin,
-    _job: Job,
+    job: Job,
     messages: NamedTempFile,
 }
 
@@ -109,12 +109,22 @@ impl Kafka {
                 .stdin(Stdio::piped()),
         );
         let topic = format!("kafka://{}/records", listening(&mut job));
-        Some(Kafka { topic, orders: job.process.take_stdin().unwrap(), _job: job, messages })
+        Some(Kafka { topic, orders: job.process.take_stdin().unwrap(), job, messages })
     }
 
     /// `state` is `up` or `down`, and `broker` is from 1 to 3, or -1 for all.
     pub fn set(&mut self, state: &str, broker: i32) {
         writeln!(self.orders, "{state} {broker}").unwrap();
+    }
+
+    /// How many messages each batch had that has passed the proxy.
+    pub fn batches(&self) -> Vec<usize> {
+        self.job
+            .process
+            .output()
+            .lines()
+            .filter_map(|line| line.strip_prefix("batch of ")?.parse().ok())
+            .collect()
     }
 
     /// The keys and values that a consumer has read so far.
