@@ -273,6 +273,16 @@ with an R. The others say who found them. Bugs that came before this list are in
 ### Found in 0.7.0, or in its fixes
 
 - [An agent went by its own `max-skew`](bugs/a-taps-own-max-skew.md)
+- [A link's ranking counted a connection twice if its ports were reused](bugs/ranking-of-reused-ports.md)
+- [Receipts vouched for another table, and a running share missed their withdrawal](bugs/receipts-of-another-table.md)
+- [`CrosstapSynFlood` did not fire for a flood that was all evicted](bugs/evicted-flood-raised-no-alert.md)
+- [Reports did not miss summaries whose records had expired](bugs/summaries-that-outlive-their-records.md)
+- [A reroute during a stall listed links that no packet had crossed](bugs/reroute-makes-a-link.md)
+- [`report gaps` said `ongoing` for up to 19 s after a tap's return](bugs/gap-ongoing-too-long.md)
+- [Readers did not notice that `connections/` or `summaries/` alone was unmounted](bugs/one-folder-unmounted.md)
+- [A late file took 101 s to ship from a slow store](bugs/slow-store-slows-the-sweep.md)
+- [`ship` refused to start just after its cursor was deleted from SeaweedFS](bugs/emptied-cursor-in-a-bucket.md)
+- [Handshakes from just before `abandon` counted as failed, unmarked](bugs/handshakes-before-an-abandon.md)
 - [After a wait, a connection's pieces did not add up](bugs/early-records-did-not-add-up.md)
 - [Agents obeyed a retired node](bugs/agents-obeyed-a-retired-node.md)
 - [Answers passed for whole while files waited in the outbox](bugs/answers-while-files-wait.md)

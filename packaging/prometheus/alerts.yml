@@ -297,6 +297,7 @@ groups:
 
       # More customers raise the attempts too, but do not lower the share that succeeds.
       # The second case needs no usual figure, so it holds from the first minute and through a long flood.
+      # The third is the second for a flood that is evicted, and so left out. It shows by having no more packets than handshakes do.
       - record: crosstap:traffic_failed_attempts:flooded
         expr: >
           crosstap_traffic_failed_attempts >= 3000 and crosstap:traffic_watched
@@ -305,6 +306,11 @@ groups:
               and crosstap:traffic_established_ratio:at_most < 0.7 * crosstap:traffic_established_ratio:usual
             or crosstap_traffic_established_ratio{by="total"} < 0.02
           )
+          or crosstap_traffic_left_out_connections{by="total"} >= 3000 and crosstap:traffic_watched
+            and crosstap_traffic_left_out_packets < 8 * crosstap_traffic_left_out_connections
+            and on () increase(max by (job) (crosstap_cluster_evicted_records_total)[3m:15s]) >= 3000
+            unless (crosstap_traffic_attempts - crosstap_traffic_failed_attempts or crosstap_traffic_attempts)
+              >= 0.02 * (crosstap_traffic_attempts + crosstap_traffic_left_out_connections)
 
       # A flood that shows in the total is one alert, however many taps it passes.
       - alert: CrosstapSynFlood

@@ -252,3 +252,29 @@ tests:
             exp_annotations:
               summary: 280k attempts to connect failed in a minute at all taps, as in a SYN flood.
               console: http://c:8470/?view=overview&range=15m
+
+  - name: a flood that is all evicted is one, and evicted transfers are none
+    interval: 1m
+    input_series:
+      - series: 'crosstap_traffic_minute_end_seconds{job="crosstap-console", instance="c:8470"}'
+        values: -40+60x20
+      - series: 'crosstap_traffic_whole{job="crosstap-console", instance="c:8470", by="total"}'
+        values: 0x3
+      - series: 'crosstap_traffic_attempts{job="crosstap-console", instance="c:8470", by="total"}'
+        values: 87 87 500000 87
+      - series: 'crosstap_traffic_left_out_connections{job="crosstap-console", instance="c:8470", by="total"}'
+        values: 1000000x3
+      - series: 'crosstap_traffic_left_out_packets{job="crosstap-console", instance="c:8470", by="total"}'
+        values: 50000000 50000000 2000000 2000000
+      - series: 'crosstap_cluster_evicted_records_total{job="crosstap", instance="a"}'
+        values: 0+1000000x3
+    alert_rule_test:
+      - {alertname: CrosstapSynFlood, eval_time: 1m45s}
+      - {alertname: CrosstapSynFlood, eval_time: 2m45s}
+      - alertname: CrosstapSynFlood
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {severity: warning, job: crosstap-console, instance: "c:8470", by: total}
+            exp_annotations:
+              summary: 1M attempts to connect failed in a minute at all taps, as in a SYN flood.
+              console: http://c:8470/?view=overview&range=15m

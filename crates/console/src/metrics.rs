@@ -23,11 +23,13 @@ const KEPT_FOR: Duration = Duration::from_secs(10);
 /// A metric's name, the reports' column that it shows, what that is divided by, and its help.
 type Metric = (&'static str, &'static str, f64, &'static str);
 
-const OF_PLACES: [Metric; 14] = [
+const OF_PLACES: [Metric; 16] = [
     ("whole", "whole", 1.0, "0 if some of the minute's traffic is missing, so that counts are too low"),
     ("packets", "all_packets", 1.0, "All packets in the minute"),
     ("attempts", "attempts", 1.0, "Attempts to connect"),
     ("failed_attempts", "failed", 1.0, "Attempts that were refused, unanswered or half-open"),
+    ("left_out_connections", "partial", 1.0, "New connections that are partial, and in no other figure"),
+    ("left_out_packets", "left_out_packets", 1.0, "Packets that are in no other figure"),
     ("established_ratio", "established_pct", 100.0, "The share of attempts that succeeded"),
     ("established_packets", "packets", 1.0, "Packets of established connections"),
     ("established_bytes", "bytes", 1.0, "Payload of established connections"),

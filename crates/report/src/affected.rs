@@ -79,15 +79,22 @@ pub async fn rank(
     let mut problems = Vec::from_iter(verdict.problem);
     let mut ranking = Ranking { by, filter: &filter, rows: HashMap::new() };
     // The sink may have an open piece too, or parts of it, if it was exported early or has closed meanwhile.
-    let mut counted = HashMap::new();
+    let mut counted = HashMap::<_, Vec<_>>::new();
     if let Some(OpenPieces { records, labels }) = &open.pieces {
         for record in records.iter().filter(|record| filter.passes(record, labels)) {
             ranking.add(record, labels).open += u64::from(record.ending == Ending::Idle);
-            counted.insert((record.client, record.server), record.first_seen..=record.last_seen);
+            counted
+                .entry((record.client, record.server))
+                .or_default()
+                .push(record.first_seen..=record.last_seen);
         }
     }
     let is_counted = |record: &Record| {
-        counted.get(&(record.client, record.server)).is_some_and(|times| times.contains(&record.first_seen))
+        counted
+            .get(&(record.client, record.server))
+            .into_iter()
+            .flatten()
+            .any(|times| times.contains(&record.first_seen))
     };
     let mut search = pin!(find_records(sink, filter.clone(), WalkOrder::OldestFirst)?);
     while let Some(found) = search.try_next().await? {

@@ -319,7 +319,7 @@ fn traffic(aggregate: &Aggregate) -> Cells {
 }
 
 /// Version 1 did not count them.
-fn left_out_packets(aggregate: &Aggregate) -> Value {
+pub fn left_out_packets(aggregate: &Aggregate) -> Value {
     let packets = aggregate.left_out_traffic.sum("packets");
     let is_known = !aggregate.has_version_1 || aggregate.left_out.get() == 0;
     if is_known { count(packets.unwrap_or(0)) } else { Value::Null }

@@ -12,7 +12,8 @@ use crosstap_timing::{CaptureTime, DEFAULT_IDLE_TIMEOUT, MINUTE, Micros, SECOND}
 use crate::dead_links::{DeadLink, DeadLinkFinder, LOOK_BACK_MINUTES};
 use crate::load::SMALLEST;
 use crate::measures::{
-    Cells, Hidden, answered, count, failed_handshakes, forget_rates, leaves_out_much, measures,
+    Cells, Hidden, answered, count, failed_handshakes, forget_rates, leaves_out_much, left_out_packets,
+    measures,
 };
 use crate::missing::MissingTaps;
 use crate::report::{has_traffic, look_back};
@@ -182,6 +183,7 @@ impl FinishedMinute {
         let has_retired = view.missing.has_retired();
         let mut cells = vec![
             ("all_packets", all.traffic.sum("packets").map_or(Value::Null, count)),
+            ("left_out_packets", left_out_packets(all)),
             ("failed", count(failed_handshakes(all))),
         ];
         cells.extend(measures(ReportKind::Handshakes, all, has_retired));

@@ -88,12 +88,19 @@ async fn inspect_kept(
     };
     let records_from = expired.before(FileKind::Records).or(usual.into_iter().chain(long).min());
     let oldest_summary = if source == FileKind::Summaries { 0 } else { summaries.unwrap_or(u64::MAX) };
+    // Summaries name the commit before them also once their records have expired. The oldest may name one that has gone by age.
+    let audited_from = match (source, expired.before(FileKind::Records)) {
+        (FileKind::Summaries, Some(first_kept)) if minutes.start < first_kept => {
+            walk(SUMMARIES).next_with_files().await?.map(|oldest| first_kept.min(oldest + 1))
+        }
+        _ => records_from,
+    };
     let mut audit = Audit {
         sink,
         source,
         began: SystemTime::now(),
         expired,
-        minutes: minutes.start.max(records_from.unwrap_or(u64::MAX))..minutes.end,
+        minutes: minutes.start.max(audited_from.unwrap_or(u64::MAX))..minutes.end,
         records_expired_before: expired.before(FileKind::Records),
         first_usual_minute: usual.unwrap_or(0),
         first_filled_minute: filled,
@@ -386,8 +393,15 @@ impl Audit<'_> {
 
     /// No file was listed of the commit before that of `path`, which had records in `minute`.
     async fn judge_successor(&self, minute: u64, path: &str) -> Result<Option<AuditedProblem>, SinkError> {
+        let outlives_records =
+            self.source == FileKind::Summaries && self.records_expired_before > Some(minute);
+        let is_excused = if outlives_records {
+            self.age(path).await? < PUBLISHING_TIME
+        } else {
+            self.may_lack_records(minute, path, true).await?
+        };
         if self.has_given_up_summaries(minute)
-            || self.may_lack_records(minute, path, true).await?
+            || is_excused
             || Listing::of(self.sink, minute).await?.is_abandoned
         {
             return Ok(None);

@@ -3,7 +3,6 @@
 mod abandoning;
 mod agents;
 mod analyze;
-mod answers;
 mod certificates;
 mod clocks;
 mod commands;

@@ -70,6 +70,14 @@ impl Inserter {
         ask(&self.table, async { is_empty(&self.exact_client().await?, &self.table.in_sql()).await }).await
     }
 
+    /// A table that is made anew, also on another server, has another.
+    pub async fn table_id(&self) -> Result<String, DeliveryFailure> {
+        let TableAddress { database, name, .. } = &self.table;
+        let client = ask(&self.table, self.exact_client()).await?;
+        let query = client.query("SELECT hex(uuid) FROM system.tables WHERE database = ? AND name = ?");
+        ask(&self.table, query.bind(database).bind(name).fetch_one()).await
+    }
+
     pub async fn server_time(&self) -> Result<ServerTime, DeliveryFailure> {
         ask(&self.table, async { progress::now(&self.exact_client().await?).await }).await
     }

@@ -1,6 +1,6 @@
 //! The delivery loop. It runs [`Steps`] side by side, in the order that its [`Agenda`] gives.
 
-use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::time::Duration;
 
 use anyhow::ensure;
@@ -12,7 +12,7 @@ use futures::{FutureExt, StreamExt};
 use tokio::time::{Instant, sleep};
 
 use super::agenda::{Agenda, Item, Urgency};
-use super::steps::{Listed, Outcome, Steps};
+use super::steps::{Outcome, Steps};
 use super::sweep::{Reach, Sweep};
 use crate::target::Target;
 
@@ -30,8 +30,6 @@ pub struct Delivery<'a, T> {
     agenda: Agenda,
     /// Each with the time of its next round.
     resting: Vec<(Instant, Sweep)>,
-    /// The hash of each folder that had nothing to deliver.
-    settled: HashMap<String, u64>,
     /// The files that were read, and wait for a worker.
     read: VecDeque<(String, Box<RecordFile>)>,
     sending: usize,
@@ -57,7 +55,6 @@ impl<'a, T: Target> Delivery<'a, T> {
             under_way: FuturesUnordered::new(),
             agenda: Agenda::default(),
             resting: reaches.into_iter().map(|reach| (Instant::now(), Sweep::new(reach))).collect(),
-            settled: HashMap::new(),
             read: VecDeque::new(),
             sending: 0,
             sent: BTreeMap::new(),
@@ -122,7 +119,6 @@ impl<'a, T: Target> Delivery<'a, T> {
         }
         if self.next_tidying.is_some_and(|due| due <= now) {
             self.next_tidying = Some(now + TIDY_INTERVAL);
-            self.settled.clear();
             self.under_way.push(steps.tidy().boxed_local());
         }
     }
@@ -131,8 +127,7 @@ impl<'a, T: Target> Delivery<'a, T> {
         for folder in folders {
             if self.agenda.begin_listing(&folder, urgency, now) {
                 let more_time = self.agenda.last_pause(&Item::Folder(folder.clone()));
-                let settled = self.settled.get(&folder).copied();
-                self.under_way.push(self.steps.list(folder, settled, more_time).boxed_local());
+                self.under_way.push(self.steps.list(folder, more_time).boxed_local());
             }
         }
     }
@@ -143,8 +138,7 @@ impl<'a, T: Target> Delivery<'a, T> {
                 self.list(folders, urgency(&sweep), now);
                 self.rest(sweep, now);
             }
-            Outcome::Listed(folder, Ok(Listed { hash, undelivered })) => {
-                self.settled.extend(undelivered.is_empty().then(|| (folder.clone(), hash)));
+            Outcome::Listed(folder, Ok(undelivered)) => {
                 self.agenda.handle_listing(&folder, undelivered);
             }
             Outcome::Listed(folder, Err(error)) => self.put_off(Item::Folder(folder), &error, now),

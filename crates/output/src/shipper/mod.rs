@@ -103,10 +103,11 @@ impl Shipper {
         match destination {
             Destination::ClickHouse(table) => {
                 let target = self.insist(async || Inserter::connect(table, &needs).await).await?;
-                // Any receipts are for rows that a dropped or emptied table had. Without them no row doubles.
-                if self.insist(async || target.is_empty().await).await? {
-                    self.insist_on(sink, async || cursor.forget_all().await).await?;
-                }
+                // Receipts must be for rows that this very table has. Without them no row doubles.
+                let is_empty = self.insist(async || target.is_empty().await).await?;
+                let id = self.insist(async || target.table_id().await).await?;
+                self.register(cursor, &registration).await?;
+                self.insist_on(sink, async || cursor.keep_to_table(&id, is_empty).await).await?;
                 self.ship(&target, Some(&target), registration).await
             }
             Destination::Kafka(topic) => {
@@ -161,8 +162,8 @@ impl Shipper {
             "shipping. Retention spares what is not yet delivered, until you delete {}",
             cursor.location()
         );
-        let (hasher, sightings) = Default::default();
-        let steps = Steps { shipper: self, target, sink, cursor, registration, hasher, sightings };
+        let sightings = Default::default();
+        let steps = Steps { shipper: self, target, sink, cursor, registration, sightings };
         let delivery = async {
             tokio::select! {
                 outcome = Delivery::new(&steps).run() => outcome,

@@ -1,6 +1,5 @@
 //! The steps of a delivery, each of which waits for the sink or the target.
 
-use std::hash::{BuildHasher, RandomState};
 use std::ops::ControlFlow;
 use std::time::Duration;
 
@@ -20,17 +19,11 @@ const READ_TIME: Duration = Duration::from_secs(60);
 /// How a step ended. A [`SinkError`] in it concerns only that file or folder.
 pub enum Outcome {
     Swept(Sweep, Vec<String>),
-    Listed(String, Result<Listed, SinkError>),
+    Listed(String, Result<Vec<String>, SinkError>),
     Read(String, Result<Box<RecordFile>, SinkError>),
     Sent(String, Result<(), SinkError>),
     Noted(Vec<String>),
     Tidied,
-}
-
-pub struct Listed {
-    /// Of the names of all the folder's files.
-    pub hash: u64,
-    pub undelivered: Vec<String>,
 }
 
 /// A shipper's work on one pinned sink.
@@ -40,7 +33,6 @@ pub struct Steps<'a, T> {
     pub sink: &'a Sink,
     pub cursor: &'a ShipperCursor,
     pub registration: Registration,
-    pub hasher: RandomState,
     pub sightings: Sightings,
 }
 
@@ -55,19 +47,13 @@ impl<T: Target> Steps<'_, T> {
         Ok(Outcome::Swept(sweep, folders))
     }
 
-    /// It reads no receipts if the folder still has the hash with which it was `settled`.
-    pub async fn list(
-        &self,
-        folder: String,
-        settled: Option<u64>,
-        more_time: Duration,
-    ) -> anyhow::Result<Outcome> {
+    /// Finds the share's files without a receipt. It reads those each time, since another share may have withdrawn them.
+    pub async fn list(&self, folder: String, more_time: Duration) -> anyhow::Result<Outcome> {
         let listing = async {
             let mut paths = self.sink.entries(&folder).await?.files;
-            let hash = self.hasher.hash_one(&paths);
             let is_covered =
                 |path: &str| RecordPath::parse(path).is_some_and(|file| self.registration.covers(&file));
-            paths.retain(|path| settled != Some(hash) && is_covered(path));
+            paths.retain(|path| is_covered(path));
             if !paths.is_empty() {
                 let delivered = self.cursor.delivered(&folder).await?;
                 paths.retain(|path| !delivered.contains(path));
@@ -76,7 +62,7 @@ impl<T: Target> Steps<'_, T> {
                 self.sightings.add(&file);
             }
             paths.retain(|path| self.shipper.options.share.owns(path));
-            Ok(Listed { hash, undelivered: paths })
+            Ok(paths)
         };
         let listed = self.try_once(&folder, HUNG_AFTER + more_time, listing).await?;
         Ok(Outcome::Listed(folder, listed))

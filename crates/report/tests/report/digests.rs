@@ -79,7 +79,8 @@ async fn answers(fixture: &Fixture) -> Vec<ReportTable> {
 }
 
 async fn digests(fixture: &Fixture) -> Vec<String> {
-    fixture.sink.entries("summaries/2027-01-15").await.unwrap().files
+    let files = fixture.sink.entries("summaries/2027-01-15").await.unwrap().files;
+    files.into_iter().filter(|path| !path.ends_with(".listed")).collect()
 }
 
 #[tokio::test]

@@ -133,8 +133,10 @@ async fn open_connections_are_ranked_with_the_records_and_count_once() {
         ..exported.clone()
     };
     let ended = Record { ending: Ending::Fin, ..with_loss(4, 5) };
-    // The first is the sink's piece again. The last has lost nothing.
-    let records = vec![with_loss(1, 6), with_loss(2, 30), ended, with_loss(3, 0)];
+    // The first is the sink's piece again, and the second has its ports. The last has lost nothing.
+    let later = exported.last_seen + crosstap_timing::SECOND;
+    let reused = Record { first_seen: later, last_seen: later, ..with_loss(1, 30) };
+    let records = vec![with_loss(1, 6), reused, ended, with_loss(3, 0)];
     let open = StillOpen { pieces: Some(OpenPieces { records, labels: found.labels }), doubts: Vec::new() };
     let cells = |rows: Vec<Vec<_>>| Value::from_iter(rows.iter().map(|row| json!([row[0], row[1], row[5]])));
     let table = report_with_open(&fixture.sink, ReportKind::Links, &query, Some(open)).await.unwrap();

@@ -400,3 +400,20 @@ async fn a_commit_is_missed_between_others_but_not_before_the_sinks_first_file()
         }
     }
 }
+
+#[tokio::test]
+async fn a_commits_summaries_are_missed_also_once_its_records_have_expired() {
+    let commits = chained(&Vec::from_iter((0..150).map(|minute| minute..minute + 1)));
+    let (dir, sink) = directory(commits.concat());
+    keeping(1, 0).sweep(&sink, START + 150).await.unwrap();
+    assert!(oldest(&sink).await[0] > 20);
+    for path in sink.list(SUMMARIES).await.unwrap() {
+        std::fs::File::open(dir.path().join(path)).unwrap().set_modified(std::time::UNIX_EPOCH).unwrap();
+    }
+    for (removed, problems) in [(0..0, 0), (0..3, 0), (10..11, 1)] {
+        for file in commits[removed].concat() {
+            sink.delete(&file.path).await.unwrap();
+        }
+        assert_eq!((look_up(&sink).await.1, by_minute(&sink, "").await.2), (0, problems));
+    }
+}

@@ -144,9 +144,20 @@ impl ShipperCursor {
         Ok(())
     }
 
-    /// Deletes every receipt, so that all files are delivered again.
-    pub async fn forget_all(&self) -> Result<(), SinkError> {
-        self.delete_receipts(&self.path(RECORDS)).await
+    /// Notes that the receipts are those of the table with this `id`. It deletes them first if they were another's, or if the
+    /// table `is_empty`.
+    pub async fn keep_to_table(&self, id: &str, is_empty: bool) -> Result<(), SinkError> {
+        let (own, mut others) =
+            (self.path(&format!("{id}.table")), self.sink.entries(&self.folder()).await?.files);
+        others.retain(|path| path.ends_with(".table") && *path != own);
+        if is_empty || !others.is_empty() {
+            self.delete_receipts(&self.path(RECORDS)).await?;
+        }
+        self.sink.put(&own, Default::default()).await?;
+        for path in others {
+            self.sink.delete(&path).await?;
+        }
+        Ok(())
     }
 
     async fn delete_receipts(&self, folder: &str) -> Result<(), SinkError> {

@@ -14,7 +14,7 @@ use serde_json::Value;
 
 use super::ask;
 use super::traffic::PREFIXES;
-use super::truth::{MINUTE_US, Row, Truth, text, time_text};
+use super::truth::{Connection, MINUTE_US, Row, Truth, text, time_text};
 
 const UNITS: [(&str, u64); 4] = [("minute", 1), ("hour", 60), ("day", 1440), ("week", 10_080)];
 /// A report's column, and the records' that it sums.
@@ -31,6 +31,7 @@ const SUMS: [(&str, &str); 11] = [
     ("capture_gaps", "gaps"),
     ("capture_gap_bytes", "gap_bytes"),
 ];
+const PATHS: [&str; 4] = ["symmetric", "asymmetric", "one_way", "no_reply"];
 const COUNTS: [&str; 12] = [
     "connections",
     "attempts",
@@ -59,8 +60,23 @@ pub struct Question {
     limit: Option<usize>,
 }
 
-/// A connection in a row, and which of its directions count there.
-type Member<'a> = (&'a Row, [bool; 2]);
+/// A connection in a row.
+struct Member<'a> {
+    row: &'a Row,
+    pieces: &'a [Row],
+    /// Which of its directions count there.
+    ways: [bool; 2],
+    /// It belongs there for all its life. A tap's row has it only for each 10 s in which that tap saw it.
+    is_steady: bool,
+    /// It belonged there when it was counted.
+    is_counted: bool,
+}
+
+impl Member<'_> {
+    fn is_all_in(&self, times: &Range<u64>) -> bool {
+        self.is_steady && lies_within(self.row, times)
+    }
+}
 
 impl Question {
     /// Every report with every `--by`: once of the whole sink, and once of a random range with each filter that it takes.
@@ -168,12 +184,24 @@ impl Question {
     /// Each row's key, time and connections.
     fn expected_rows<'a>(&self, truth: &'a Truth) -> BTreeMap<String, (Range<u64>, Vec<Member<'a>>)> {
         let (mut rows, times) = (BTreeMap::new(), self.times_us());
-        let connections = truth.connections.iter().map(|connection| &connection.joined);
-        for row in
-            connections.filter(|row| row.overlaps(&times) && !(self.is_established && row.has_failed()))
+        let is_asked = |row: &Row| row.overlaps(&times) && !(self.is_established && row.has_failed());
+        for Connection { joined: row, pieces } in truth.connections.iter().filter(|own| is_asked(&own.joined))
         {
-            let mut add =
-                |key, times, ways| rows.entry(key).or_insert((times, Vec::new())).1.push((row, ways));
+            let is_of_taps = |name| ["tap", "site", "pair"].contains(&name);
+            let is_of_taps = is_of_taps(self.by) || self.filter.as_ref().is_some_and(|own| is_of_taps(own.0));
+            let is_steady = !is_of_taps
+                || (periods(row) == 1 && !may_outlast_its_count(row))
+                || (self.by != "pair" && row.taps.iter().all(|taps| taps.len() < 2));
+            let is_counted = !is_of_taps || !may_outlast_its_count(row);
+            let mut add = |key, times, ways| {
+                rows.entry(key).or_insert((times, Vec::new())).1.push(Member {
+                    row,
+                    pieces,
+                    ways,
+                    is_steady,
+                    is_counted,
+                })
+            };
             let named = match &self.filter {
                 Some((name, value)) => {
                     places_of(name, row, truth).into_iter().find(|(own, _)| own == value).map(|own| own.1)
@@ -212,12 +240,11 @@ impl Question {
         if (self.kind, self.by) == ("rtt", "server") {
             // However its connections are weighed, the first row is at least as slow as this.
             let least = |(times, members): &(Range<u64>, Vec<Member>)| {
-                let is_timed = members
-                    .iter()
-                    .any(|(row, _)| lies_within(row, times) && row.json["rtt_mean_us"].is_u64());
+                let is_timed =
+                    members.iter().any(|own| own.is_all_in(times) && own.row.json["rtt_mean_us"].is_u64());
                 members
                     .iter()
-                    .filter_map(|(row, _)| row.json["rtt_min_us"].as_u64())
+                    .filter_map(|own| own.row.json["rtt_min_us"].as_u64())
                     .min()
                     .filter(|_| is_timed)
             };
@@ -290,12 +317,11 @@ impl Question {
     }
 
     fn check_round_trips(&self, row: &Value, times: &Range<u64>, members: &[Member]) {
-        let timed = Vec::from_iter(
-            members.iter().map(|member| member.0).filter(|own| own.json["rtt_mean_us"].is_u64()),
-        );
-        if !timed.iter().all(|own| lies_within(own, times)) {
+        let timed = members.iter().filter(|own| own.row.json["rtt_mean_us"].is_u64());
+        if !timed.clone().all(|own| own.is_all_in(times)) {
             return;
         }
+        let timed = Vec::from_iter(timed.map(|own| own.row));
         let sorted = |column: &str| {
             let mut values = Vec::from_iter(timed.iter().filter_map(|own| own.json[column].as_u64()));
             values.sort_unstable();
@@ -304,7 +330,6 @@ impl Question {
         assert_eq!(row["rtt_min_us"].as_u64(), sorted("rtt_min_us").first().copied(), "`{self}`: {row}");
         assert_eq!(row["rtt_max_us"].as_u64(), sorted("rtt_max_us").last().copied(), "`{self}`: {row}");
         // A connection gives a value between its extremes for each 10 s in which it was timed.
-        let periods = |own: &Row| own.last_us / 10_000_000 - own.first_us / 10_000_000 + 1;
         let value = |own: &Row, column| {
             own.json[if periods(own) == 1 { "rtt_mean_us" } else { column }].as_u64().unwrap()
         };
@@ -440,6 +465,16 @@ fn prefix_of(row: &Row, end: usize) -> IpNet {
     IpNet::new(row.addresses[end], if row.addresses[end].is_ipv4() { 24 } else { 48 }).unwrap().trunc()
 }
 
+/// A silent side may speak, or a route change, after a connection has been counted with its taps and path.
+fn may_outlast_its_count(row: &Row) -> bool {
+    row.last_us - row.first_us > 8_000_000
+}
+
+/// How many periods of 10 s it touches.
+fn periods(row: &Row) -> u64 {
+    row.last_us / 10_000_000 - row.first_us / 10_000_000 + 1
+}
+
 fn lies_within(row: &Row, times: &Range<u64>) -> bool {
     times.contains(&row.first_us) && times.contains(&row.last_us)
 }
@@ -454,8 +489,11 @@ fn most_unlisted(notes: &str) -> u64 {
 fn places_of(kind: &str, row: &Row, truth: &Truth) -> Vec<(String, [bool; 2])> {
     let site = |tap: &String| truth.sites.get(tap).map_or("null", |site| site).to_owned();
     let listed = |address| PREFIXES.iter().find(|own| own.0.parse::<IpNet>().unwrap().contains(address));
-    let or_null =
-        |at: usize| if row.taps[at].is_empty() { vec!["null".into()] } else { row.taps[at].clone() };
+    // A direction may be silent for a whole piece.
+    let or_null = |at: usize| {
+        let may_be_silent = row.taps[at].is_empty() || may_outlast_its_count(row);
+        Vec::from_iter(row.taps[at].iter().cloned().chain(may_be_silent.then(|| "null".into())))
+    };
     let both = |keys: Vec<String>| [keys.clone(), keys];
     let keys = match kind {
         "tap" => row.taps.clone(),
@@ -484,17 +522,27 @@ fn bounds(column: &str, times: &Range<u64>, members: &[Member]) -> Option<[u64; 
             "attempts" => row.json["handshake"] != "midstream",
             _ => row.json["handshake"] == column || row.json["path"] == column,
         };
-        return Some(
-            [members.iter().filter(|(row, _)| times.contains(&row.first_us) && counts(row)).count() as u64;
-                2],
-        );
+        let counted = members.iter().filter(|own| times.contains(&own.row.first_us));
+        let may_differ = |own: &Member| PATHS.contains(&column) && may_outlast_its_count(own.row);
+        let least = counted.clone().filter(|own| own.is_counted && counts(own.row) && !may_differ(own));
+        return Some([
+            least.count() as u64,
+            counted.filter(|own| counts(own.row) || may_differ(own)).count() as u64,
+        ]);
     }
     let (_, summed) = SUMS.iter().find(|(name, _)| *name == column)?;
     let mut bounds = [0; 2];
-    for (row, ways) in members {
+    for member @ Member { row, pieces, ways, .. } in members {
         if *summed != "retransmissions" || row.has_failed() == (column == "handshake_retries") {
-            let sum: u64 = (0..2).filter(|&at| ways[at]).map(|at| row.count(at, summed)).sum();
-            bounds = [bounds[0] + if lies_within(row, times) { sum } else { 0 }, bounds[1] + sum];
+            let sum = |column| {
+                let ways = (0..2).filter(|&at| ways[at]);
+                ways.flat_map(|at| pieces.iter().map(move |piece| piece.count(at, column))).sum::<u64>()
+            };
+            // Later packets may show that a loss was misjudged, which is then taken back in their own minute.
+            let ceiling = if summed.starts_with("lost") { "retransmissions" } else { summed };
+            let [least, most] =
+                if member.is_all_in(times) { [sum(summed); 2] } else { [0, sum(summed).max(sum(ceiling))] };
+            bounds = [bounds[0] + least, bounds[1] + most];
         }
     }
     Some(bounds)

@@ -714,3 +714,18 @@ fn of_all_routes_only_those_with_a_delay_are_slow() {
     });
     assert_eq!(Vec::from_iter(slow.map(|route| route.tap)), ["delay-long", "delay-short"]);
 }
+
+/// The route changes at the first retransmission, or at a later one that comes just before the connection is booked.
+#[test]
+fn a_reroute_during_a_stall_makes_no_link_of_an_old_tap_and_a_new_one() {
+    for (retries, moved_ms) in [(0..0, 95_200), (96..99, 99_500)] {
+        let mut captures = Captures::new();
+        let mut flow = captures.transfer(30..94, BACK);
+        flow.stall(95..96, &["a"], 64).retry(retries, &["a"], 64).now = CaptureTime::from_millis(moved_ms);
+        for index in 64..90 {
+            flow.segment(Routes { s2c: &["c", "other"], ..BACK }, index).now += 300 * MILLISECOND;
+        }
+        let links = links(&captures.analyze(), "rtt", "missing_taps");
+        assert_eq!(links, ["a>b ", "c>other "], "{moved_ms}");
+    }
+}

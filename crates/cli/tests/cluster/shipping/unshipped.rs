@@ -91,3 +91,31 @@ fn a_table_is_no_more_whole_than_its_sink() {
     assert!(succeed(&mut search("--from 2026-01-01")).contains("may not be whole from 2026-01-02"));
     assert!(!succeed(&mut search("--from 2026-01-01 --to 2026-01-02")).contains("may not be whole"));
 }
+
+#[test]
+fn a_named_cursors_receipts_count_only_for_the_table_that_gave_them() {
+    let Some(server) = ClickHouse::start() else { return };
+    let mut source = Source::new();
+    for (number, name) in ["main", "standby", "main"].into_iter().enumerate() {
+        source.add(&format!("file-{number}"), 2);
+        ship_share(&source, &server.table(name), "1/1");
+        assert_eq!(look_up(server.table(name), ""), source.lines());
+    }
+}
+
+#[test]
+fn a_running_share_delivers_again_what_another_has_found_gone() {
+    let Some(server) = ClickHouse::start() else { return };
+    let table = server.table("records");
+    let source = half_shipped(&table);
+    let _first = Job::start(&mut source.ship(&format!("--to {table} --name archive --share 1/2")));
+    // By its third statement it has long seen that it has nothing to do.
+    let mut statements = std::collections::BTreeSet::new();
+    wait_for("its statements", || {
+        statements.insert(server.sql("SELECT max(as_of_us) FROM flows.crosstap_progress"));
+        (statements.len() > 3).then_some(())
+    });
+    server.sql("TRUNCATE TABLE flows.records");
+    ship_share(&source, &table, "2/2");
+    wait_for("all rows", || (server.sql("SELECT count() FROM flows.records") == "16").then_some(()));
+}

@@ -7,6 +7,7 @@ use crosstap_timing::{BOOKING_PERIOD, CaptureTime, ShortMicros, SignedShortMicro
 use super::Vantages;
 use super::extras::Link;
 use super::route::Hop;
+use super::vantage::Vantage;
 use crate::connection::HalfConnection;
 use crate::seq::{SegmentExt, SeqNumber, ShortTime};
 use crate::sequence::LONGEST_TIMER;
@@ -148,7 +149,10 @@ impl Vantages {
         }
         let reaches_last_tap = hops.last().is_some_and(|hop| !hop.down.is_cut_off());
         let mut counts = [direction.packets, direction.packets.min(self.segments.into())];
-        for passage in &mut passages[..hops.len()] {
+        for (passage, hop) in passages.iter_mut().zip(hops) {
+            if self.spans_two_routes(hop, moment.lag) {
+                continue;
+            }
             [passage.packets, passage.segments] = counts;
             match passage.fate {
                 Fate::Stopped { .. } if reaches_last_tap => passage.fate = Fate::Bypassed,
@@ -175,6 +179,15 @@ impl Vantages {
             }
         }
         passages
+    }
+
+    /// Whether a vantage has just joined, and one end has been silent since well before the other's latest packet. The
+    /// retransmissions that end a stall on a new route bring nothing new, so the old route's taps may not have missed any yet.
+    fn spans_two_routes(&self, &Hop { up, down, .. }: &Hop, lag: ShortMicros) -> bool {
+        let is_left = |old: &Vantage, new: &Vantage| {
+            old.missed == 0 && new.latest.offset_from(old.latest) > lag.cast_signed()
+        };
+        self.join().is_some() && (is_left(up, down) || is_left(down, up))
     }
 
     /// A downstream vantage that was retired and is back has missed packets that went on without it.

@@ -124,8 +124,12 @@ impl Vantages {
     ) {
         let segment = sighting.segment;
         // After a retransmission, the rest of its flight may follow.
+        let is_numbered_last = sighting.fingerprint.counts_up_from(sender.fingerprint);
         let may_be_retry = !segment.flags.any(Flags::SYN)
-            && (sighting.is_newest() || !sighting.timely || sender.stream.counters().retransmissions > 0);
+            && (sighting.is_newest()
+                || is_numbered_last
+                || !sighting.timely
+                || sender.stream.counters().retransmissions > 0);
         let join = Join {
             vantage: sighting.at as u8,
             end: segment.end(),
