@@ -37,7 +37,7 @@ The last looks like a sampled mirror, and is only found once it has run 2 GiB ah
 Both limits are reasoned, not fitted. All eight forged floods of the tests are still found. A forger who keeps within the limits gains little, since one who passes no bound was never found.
 
 **Costs.** A fast transfer that has passed a bound still counts as a flood if only one direction is seen.
-The rate is a mean since the key's oldest open connection began, so a storm of repeats in an old connection is found late. A recent rate would need the time and the counts of the
+The rate is a mean since the key's oldest open connection began, so a storm of repeats in an old connection was found late. [After a long transfer it still is.](bugs/storm-in-an-old-connection.md) A recent rate would need the time and the counts of the
 last review in every connection's state. The booking's baseline has such counts, but then records would depend on where the booking periods fall. Random ACKs that fit a connection are never found.
 
 ## In the cluster: wait, and do not pass it round

@@ -251,3 +251,14 @@ Eight copies of the fault test's CI form ran at once at 7627dda, beside two runs
 - In one of the eight, a tampering found no spooled slice with as many packets as the first. It now takes any two with as many.
 - In one of the two, `loss_a_dead_link_and_delay_show_within_30_s_while_other_taps_fail` named the dead link in time, but `report gaps` had no gap for the dark tap behind it,
   over 30 s later. The cause is not known, and may be a darkness that the agent missed. The test is unchanged.
+
+## After the outside review of 0.7.0
+
+| Check | What it let through | Now |
+|---|---|---|
+| The simulator's `Late` | Faults were 12 to 30 s apart, and a tap's cut put its deadlines off. | A seventh family draws the time between faults from zero. With the default settings, a cut puts nothing off. |
+| The fault test's `Deadline` | A tap's cut put it off too. 0.7.0 passed `succession-cuts-4s` with 3,832 late records. | Likewise. |
+| Sooner exports (3adbc06b, 27f7c6b7) | One busy node excused all. In the simulator, any work that took time excused the whole 4 s. | Both go by the backlog and the reported load of the node that exported the record. |
+| The simulator's reference | It took each tap's time from the cluster state, whatever had changed that. | Only the operator's orders add or retire a tap, though the cluster still dates them. No seed has traffic after a tap's clean end, so forgotten taps are still shown only by the tests of `state/runs`. |
+| `NeedlessGiveUp` (a7643cab) | A finished tap could be given up on as soon as a new run began. | Only `max-lag` later, less 1 s. |
+| Fencing | No seed asked why a node was fenced. | `NeedlessFence` |

@@ -31,7 +31,6 @@ One tester read all unsafe code in `capture`, and found it sound.
 Checks that they found weaker, and that are not restored yet:
 - The shipper's tests no longer bound a Kafka request's size, and the test of late and rewritten files in any folder has no full successor.
 - `a_mirror_stays_dark_through_restarts_…` no longer proves that the agent's own file is enough.
-- The simulator excuses the give-up of a finished tap from the moment that a new run begins, and not only after `max-lag`.
 - The slack for frames that two agents stamp differently [fell from 1 ms to 5 µs](bugs/takeovers-counted-movable-frames-twice.md#the-fix-made-an-upgrade-a-gap), and that case became an expected failure.
 - `tools/verify` takes its expectation of late handshakes from the product's own function, and still allows an excess for `ambiguous` pieces.
 
@@ -61,4 +60,3 @@ None was shown twice.
 - A reader does not notice if `connections/` or `summaries/` alone is unmounted. A search of pseudonyms without the key is not refused.
 - Lone SYN-ACKs now stay dormant: 1.5 M of them at 128 MiB marked 371 unrelated records `after_eviction`.
 - With a mirror that drops, zero-window stalls gave an `rtt_max_us` of 340 ms for 40. Seen only from the server, a connection that is reset without data is `half_open`.
-- Fencing all nodes that miss a tap ignores an heir's lower capacity, and its disk.

@@ -8,9 +8,9 @@
 
 **Fix.** Each heartbeat already says how far the tap has sealed. A batch up to there whose time was never told is dated by the usual lag, which errs towards late. Early exports go by the watermark, as before.
 
-**Still open.** Nodes that restart as the agent dies forget that heartbeat: 708 of at least 768. It would have to be committed.
+Nodes that restarted as the agent died forgot that heartbeat, and counted 708 of at least 768. So each delta now says how far all taps had sealed.
 
 **Tests.** `running_nodes_count_the_late_records_of_a_killed_agents_backlog`, whose restart of 3 s failed without the fix. `all_late_records_are_counted_if_an_agent_is_killed_on_an_overloaded_link`
-is expected to fail. The run on real processes was not repeated, since its script was not kept, and no independent tester has tried the fix.
+has the restart of the nodes. The run on real processes was not repeated, since its script was not kept, and no independent tester has tried the fix.
 
-**Cost.** Three timestamps for each tap in a node's memory.
+**Cost.** Six timestamps for each tap in a node's memory, and 8 bytes in each delta.

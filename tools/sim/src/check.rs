@@ -34,6 +34,7 @@ pub fn promises(world: &mut World) -> Result<(), Violation> {
         let (at, changes_before) = (world.capture_time(*arrived), world.raft.changes_before[name]);
         let keep = |record: Record| {
             closings.add(&path, &record);
+            world.workers.add_record(&path.name, &record);
             arrivals.push(Arrival { seen: record.last_seen, at, changes_before });
             exported.entry(key_of(&record)).or_default().push((record, at));
         };

@@ -1,7 +1,7 @@
 //! When a scenario's faults make a tap hold the cluster up, and so allow records to be exported early.
 
 use crosstap_timing::{CaptureTime, Micros};
-use crosstap_verify::{EarlyExports, Wait, Workers};
+use crosstap_verify::{EarlyExports, Wait};
 
 use crate::gaps::{UNCOMMITTED, possible_gaps};
 use crate::scenario::Kind;
@@ -45,11 +45,7 @@ impl World<'_> {
             waits: waits.map(wait).collect(),
             schedule: self.schedule_of_timeouts(),
             deadline: self.deadline(),
-            workers: if self.hosts.iter().any(|host| host.has_been_busy) {
-                Workers::Busy
-            } else {
-                Workers::Idle
-            },
+            workers: self.workers.clone(),
         }
     }
 }

@@ -30,8 +30,9 @@ impl World<'_> {
     /// from it, each from its own end.
     fn note_new_run(&mut self, joiner: usize, before: &[Tap]) {
         let fed = before.iter().enumerate().filter(|&(tap, old)| tap != joiner && old.feed.is_some());
+        let (due, _) = self.max_lag_reached(self.now, RECONNECT);
         let gaps = fed.map(|(tap, old)| {
-            Some(Gap { tap, span: old.until?.max(self.workload.end)..NEVER, give_up_from: Some(self.now) })
+            Some(Gap { tap, span: old.until?.max(self.workload.end)..NEVER, give_up_from: Some(due) })
         });
         if self.scenario.live
             && self.capture_time(self.now) > self.workload.end

@@ -74,8 +74,7 @@ impl World<'_> {
         self.raise_serial(node);
         self.note_moves(node);
 
-        let Host { process, speed, has_been_busy, .. } = &mut self.hosts[node];
-        *has_been_busy |= speed.us_per_packet > 0.0 || speed.us_per_step > 0.0;
+        let Host { process, speed, .. } = &mut self.hosts[node];
         let process = process.as_mut().expect("outputs do not kill");
         // Threads get an uneven share of time, so that cuts find them at any point.
         let mut actions: Vec<_> = (0..self.scenario.tuning.workers)
@@ -158,6 +157,13 @@ impl World<'_> {
                 panic!("node {node} closed link {link} of a tap that kept the rules")
             }
             Output::Report(report) => {
+                if let Some(usage) = report.usage.filter(|usage| usage.workers_percent > 0) {
+                    self.workers.add_sample(
+                        &node.to_string(),
+                        self.capture_time(self.now),
+                        usage.workers_percent,
+                    );
+                }
                 for voter in (0..self.scenario.voters()).filter(|&voter| voter != node) {
                     if self.network.calls(node, voter) {
                         self.figures.reports += 1;

@@ -508,9 +508,8 @@ mod tests {
         }
     }
 
-    /// Nodes that restart then forget how far that agent had sealed.
+    /// Nodes that restart then know only from their shards how far that agent had sealed.
     #[test]
-    #[should_panic(expected = "too few are counted")]
     fn all_late_records_are_counted_if_an_agent_is_killed_on_an_overloaded_link() {
         assert_counted_behind_a_narrow_link(&[(Kind::TapRestart, 87, 3), (Kind::PowerCut, 87, 1)]);
     }

@@ -225,6 +225,20 @@ fn deferred_shards_lose_nothing_if_the_overload_ends_before_a_pause() {
 }
 
 #[test]
+fn paused_shards_return_although_a_tap_is_steadily_late() {
+    let late = Fault { at: at(7), duration: SECOND, kind: Kind::TapVeryLate, node: None, tap: 0 };
+    let setup = setup(STEADY_S + 420, 70, |scenario| scenario.faults.push(late));
+    let run = &mut Run::start(&setup);
+    run.world.pauses.are_allowed = true;
+    run.load(Limit::Processor, 1.5);
+    run.until(STEADY_S + 190);
+    assert!(run.paused() > 0);
+    run.load(Limit::Processor, 0.3);
+    run.until(STEADY_S + 420);
+    assert_eq!(run.paused(), 0, "shards stay paused");
+}
+
+#[test]
 fn records_are_punctual_a_minute_after_shards_are_paused() {
     let setup = setup(STEADY_S + 200, 130, |_| {});
     let run = &mut Run::start(&setup);

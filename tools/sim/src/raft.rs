@@ -161,8 +161,8 @@ impl World<'_> {
             }
             _ => {}
         }
-        if matches!(command, Command::Taps { .. } | Command::Admin(_)) {
-            self.declarations.follow(&self.raft.cluster);
+        if matches!(command, Command::Admin(_)) {
+            self.declarations.follow_order(&taps, &self.raft.cluster);
         }
     }
 }

@@ -448,6 +448,22 @@ fn a_cut_link_between_two_sites_costs_nothing_while_the_third_can_carry_the_load
 }
 
 #[test]
+fn nor_does_it_if_the_third_site_has_missed_a_tap_shortly_before() {
+    let blips = [2, 5].map(|node| (Kind::CutFromOneTap, Some(node), 20, 1));
+    assert_nothing_lost(play(&[blips[0], blips[1], (Kind::CutLink, Some(0), 30, 50)]));
+}
+
+#[test]
+fn nor_does_it_if_the_third_sites_disks_are_full() {
+    for site in 0..3 {
+        let full = [2, 5].map(|node| (Kind::FullDisk, Some((node + site) % 6), 20, 70));
+        let cost = play(&[full[0], full[1], (Kind::CutLink, Some(site), 30, 50)]);
+        assert_eq!(cost.late_records, 0);
+        assert_nothing_lost(cost);
+    }
+}
+
+#[test]
 fn a_tap_that_stalls_for_8_s_as_most_nodes_come_back_loses_nothing() {
     for kind in [Kind::Pause, Kind::Isolate] {
         let mut faults = Vec::from_iter((0..5).map(|node| (kind, Some(node), 30, 28)));

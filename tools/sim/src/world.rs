@@ -11,6 +11,7 @@ use crosstap_cluster::state::ClusterState;
 use crosstap_protocol::admin::{Admin, NodeSpec};
 use crosstap_protocol::ids::NodeId;
 use crosstap_timing::{CaptureTime, MILLISECOND, Micros, SECOND, SteadyTime};
+use crosstap_verify::Workers;
 use rand::SeedableRng;
 use rand::rngs::StdRng;
 
@@ -79,6 +80,7 @@ pub struct World<'a> {
     pub places: Places,
     pub bug: Option<Bug>,
     pub pauses: Pauses,
+    pub workers: Workers,
     pub figures: Figures,
 }
 
@@ -154,6 +156,7 @@ impl<'a> World<'a> {
             places: Places::default(),
             bug: None,
             pauses: Pauses::default(),
+            workers: Workers::default(),
             figures: Figures::default(),
         };
         let declared = (0..scenario.taps).filter(|&tap| !scenario.has_fault(tap, Kind::TapAdded));
@@ -165,6 +168,7 @@ impl<'a> World<'a> {
             nodes.collect(),
             taps.collect(),
         ));
+        world.declarations = Declarations::of_founding(world.raft.cluster.taps.len());
         let sink = Arc::make_mut(&mut Arc::make_mut(&mut world.raft.cluster).sink);
         (0..=scenario.nodes).for_each(|node| sink.note_address(sink.id(), &node.to_string(), FIRST_SINK));
         for tap in declared.filter(|&tap| !scenario.has_fault(tap, Kind::TapAbsent)) {

@@ -1,14 +1,17 @@
 //! Decides whether a record that was exported early, with the reason `tap_behind`, had cause to be, and whether its
 //! pieces add up. The limits here are the tests' own, and do not follow the system's.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crosstap_conntrack::Schedule;
-use crosstap_packet::TapId;
+use crosstap_export::CommitName;
+use crosstap_packet::{FlowKey, TapId};
 use crosstap_record::{Ending, Inferred, PartialReason, Record};
 use crosstap_timing::{CaptureTime, Micros};
 
 use crate::connections::{by_endpoint, origin};
+use crate::entry::key_of;
 use crate::{DEADLINE, Deadline};
 
 /// A tap that holds the cluster up for no longer than this is no reason.
@@ -35,14 +38,13 @@ pub struct EarlyExports {
     pub workers: Workers,
 }
 
-/// What a test knows of how busy the nodes' workers were.
-pub enum Workers {
-    /// Their work took no time.
-    Idle,
-    /// The test has made them busy.
-    Busy,
-    /// At each of these times, the busiest node needed this many percent of a batch's length to analyse it.
-    Measured(Vec<(CaptureTime, u64)>),
+/// How busy each node's workers were, and which node exported each early record.
+#[derive(Clone, Default)]
+pub struct Workers {
+    /// By node: at each of these times, it needed this many percent of a batch's length to analyse it.
+    samples: BTreeMap<String, Vec<(CaptureTime, u64)>>,
+    /// The commit of each early record, by its key and its last packet.
+    commits: BTreeMap<(Option<FlowKey>, CaptureTime), String>,
 }
 
 pub fn is_behind(record: &Record) -> bool {
@@ -61,19 +63,30 @@ impl Wait {
 }
 
 impl Workers {
-    /// How much sooner than others a node may export, by the time `arrived`, a record that takes `backlog` to close.
-    fn extra_lead(&self, backlog: Range<CaptureTime>, arrived: CaptureTime) -> Micros {
-        match self {
-            Workers::Idle => Micros::ZERO,
-            Workers::Busy => BUSY_LEAD,
-            Workers::Measured(samples) => {
-                let meanwhile = samples.iter().filter(|(time, _)| (backlog.start..arrived).contains(time));
-                let percent = meanwhile.map(|&(_, percent)| percent).max().unwrap_or(0);
-                let work = backlog.end.saturating_since(backlog.start) * percent / 100;
-                if work < LONG_BACKLOG { Micros::ZERO } else { work.min(BUSY_LEAD) }
-            }
+    pub fn add_sample(&mut self, node: &str, time: CaptureTime, percent: u64) {
+        self.samples.entry(node.into()).or_default().push((time, percent));
+    }
+
+    /// Takes a record with the name of its commit.
+    pub fn add_record(&mut self, commit: &str, record: &Record) {
+        if is_behind(record) {
+            self.commits.insert((key_of(record), record.last_seen), commit.into());
         }
     }
+
+    fn of(&self, record: &Record) -> &[(CaptureTime, u64)] {
+        let commit = self.commits.get(&(key_of(record), record.last_seen));
+        let node = commit.and_then(|commit| CommitName::parse(commit)?.series.rsplitn(3, '-').nth(2));
+        node.and_then(|node| self.samples.get(node)).map_or(&[], Vec::as_slice)
+    }
+}
+
+/// How much sooner than others a node with these `samples` may export, by the time `arrived`, a record that takes `backlog` to close.
+fn extra_lead(samples: &[(CaptureTime, u64)], backlog: Range<CaptureTime>, arrived: CaptureTime) -> Micros {
+    let meanwhile = samples.iter().filter(|(time, _)| (backlog.start..arrived).contains(time));
+    let percent = meanwhile.map(|&(_, percent)| percent).max().unwrap_or(0);
+    let work = backlog.end.saturating_since(backlog.start) * percent / 100;
+    if work < LONG_BACKLOG { Micros::ZERO } else { work.min(BUSY_LEAD) }
 }
 
 impl EarlyExports {
@@ -86,7 +99,8 @@ impl EarlyExports {
         of_key: impl IntoIterator<Item = &'a Record>,
     ) -> bool {
         let seen = record.last_seen;
-        let was_due = record.missing_taps.iter().any(|&tap| self.was_due(tap, seen, arrived));
+        let was_due =
+            record.missing_taps.iter().any(|&tap| self.was_due(self.workers.of(record), tap, seen, arrived));
         let goes_on = |earlier: &Record| {
             is_behind(earlier)
                 && earlier.last_seen < seen
@@ -104,11 +118,16 @@ impl EarlyExports {
     }
 
     /// Whether a record that was last `seen` then, and that `tap` held up, was nearly late when it `arrived`.
-    fn was_due(&self, tap: TapId, seen: CaptureTime, arrived: CaptureTime) -> bool {
+    fn was_due(
+        &self,
+        samples: &[(CaptureTime, u64)],
+        tap: TapId,
+        seen: CaptureTime,
+        arrived: CaptureTime,
+    ) -> bool {
         let left = (seen + self.deadline.least_allowed(seen)).saturating_since(arrived);
         let closing = self.schedule.deadline(seen);
-        let extra_lead =
-            |wait: &Wait| self.workers.extra_lead(wait.backlog.start..closing.min(arrived), arrived);
+        let extra_lead = |wait: &Wait| extra_lead(samples, wait.backlog.start..closing.min(arrived), arrived);
         self.waits_over(tap, seen..closing).any(|wait| left <= LEAD + extra_lead(wait))
     }
 
@@ -225,9 +244,7 @@ mod tests {
     #[test]
     fn a_measured_node_may_export_sooner_only_by_what_a_long_backlog_takes() {
         let at = CaptureTime::from_secs;
-        let lead_s = |second, percent| {
-            Workers::Measured(vec![(at(second), percent)]).extra_lead(at(20)..at(40), at(40)).as_secs()
-        };
+        let lead_s = |second, percent| extra_lead(&[(at(second), percent)], at(20)..at(40), at(40)).as_secs();
         assert_eq!([0, 9, 10, 15, 20, 300].map(|percent| lead_s(30, percent)), [0, 0, 2, 3, 4, 4]);
         assert_eq!([19, 41].map(|second| lead_s(second, 300)), [0, 0], "it was busy at another time");
     }
@@ -241,10 +258,10 @@ mod tests {
                 waits: vec![Wait { tap: 0, span: at(100)..at(120), backlog: at(95)..at(132) }],
                 schedule: Schedule::from(Rules { idle_timeout, resume_window, max_skew }),
                 deadline: Deadline::default(),
-                workers: Workers::Measured(vec![(at(112), percent)]),
+                workers: Workers::default(),
             };
             // It goes 3 s sooner than on an idle node, and closes 15 s into the backlog.
-            exports.was_due(0, at(92), at(114))
+            exports.was_due(&[(at(112), percent)], 0, at(92), at(114))
         };
         assert_eq!([19, 20].map(was_due), [false, true]);
     }

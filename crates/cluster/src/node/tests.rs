@@ -248,7 +248,7 @@ fn a_small_node_does_not_load_a_shard_that_outgrew_it_before_it_joined() {
 #[test]
 fn a_node_without_shards_reports_no_lag_since_it_cannot_renew_it() {
     let mut node = start(ClusterState::sample(&[START]));
-    node.lags.inherit(Dates { least_lag: Some(SECOND), held: Vec::new() });
+    node.lags.inherit(Dates { least_lag: Some(SECOND), ..Dates::default() });
     let reported = |node: &mut Node| {
         node.report();
         let lag = |output| if let Output::Report(report) = output { Some(report.least_lag) } else { None };

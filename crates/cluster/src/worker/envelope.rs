@@ -7,7 +7,8 @@ use crosstap_timing::CaptureTime;
 
 /// A delta is this byte, the ack states, the wait, the [`Dates`] and the end of the last pause in postcard encoding, and the tracker's changes,
 /// which a frozen shard leaves out. Format 1 has no wait and no dates. Format 2 has no held batch, and format 3 at most one and no pause.
-const DELTA_FORMAT: u8 = 4;
+/// Format 4 does not say how far the taps had sealed.
+const DELTA_FORMAT: u8 = 5;
 
 #[derive(Default)]
 pub struct EnvelopeHeader {
@@ -21,7 +22,14 @@ pub struct EnvelopeHeader {
 impl EnvelopeHeader {
     /// The start of a delta. The tracker's changes follow it.
     pub fn encode(&self) -> Vec<u8> {
-        let head = (&self.ack_states, &self.wait, &self.dates.least_lag, &self.dates.held, self.paused_until);
+        let head = (
+            &self.ack_states,
+            &self.wait,
+            &self.dates.least_lag,
+            &self.dates.held,
+            self.paused_until,
+            self.dates.sealed,
+        );
         postcard::to_extend(&head, vec![DELTA_FORMAT]).expect("they have no unserialisable parts")
     }
 
@@ -49,6 +57,9 @@ impl EnvelopeHeader {
         }
         if format >= 4 {
             (self.paused_until, rest) = postcard::take_from_bytes(rest)?;
+        }
+        if format >= 5 {
+            (self.dates.sealed, rest) = postcard::take_from_bytes(rest)?;
         }
         Ok(rest)
     }

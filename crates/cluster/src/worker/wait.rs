@@ -32,6 +32,8 @@ pub struct Dates {
     /// The open batches that a wait has held up for much longer, in order: where each starts, and when its deadline began, by
     /// the wall clock. No later packet's began sooner.
     pub held: Vec<(CaptureTime, WallTime)>,
+    /// How far all live taps had sealed. On a narrow link that is far beyond what they had told the times of.
+    pub sealed: CaptureTime,
 }
 
 /// A wait from which a shard has not caught up yet. It is committed with the shard, so the next owner goes on with it.

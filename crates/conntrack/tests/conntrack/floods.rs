@@ -277,22 +277,33 @@ fn a_fast_transfer_that_has_passed_a_bound_is_no_flood_though_its_acks_are_not_s
     assert!(!records.iter().any(is_only_counted), "the transfer is taken for a flood");
 }
 
-/// A key's rate is taken as the mean since its oldest open connection began.
 #[test]
-#[should_panic(expected = "a storm after 10 s is analysed in full")]
 fn a_storm_of_repeats_is_a_flood_however_old_its_connection() {
-    for age_s in [0, 10] {
-        let mut ends = Endpoints::new(1, 7);
-        let mut packets = ends.establish(START, MS).to_vec();
-        packets.extend((1..=age_s).map(|second| ends.data(START + second * SECOND)));
-        let mut repeat = ends.data(START + age_s * SECOND + 10 * MS);
-        for _ in 0..100_000 {
-            repeat.segment.time += MICROSECOND;
-            packets.push(repeat);
-        }
-        let mut shard = Shard::new();
-        shard.feed(&at_one_tap(packets));
-        let records = shard.finish(START + 60 * SECOND);
-        assert!(records.iter().any(is_only_counted), "a storm after {age_s} s is analysed in full");
+    for age_s in [0, 10, 40] {
+        assert!(is_a_storm_found(age_s, 1), "a storm after {age_s} s is analysed in full");
     }
+}
+
+/// Repeats are held against all new packets since the connection began.
+#[test]
+#[should_panic(expected = "it is analysed in full")]
+fn a_storm_of_repeats_is_a_flood_however_much_its_connection_has_carried() {
+    assert!(is_a_storm_found(10, 1000), "it is analysed in full");
+}
+
+fn is_a_storm_found(age_s: u64, packets_a_second: u64) -> bool {
+    let mut ends = Endpoints::new(1, 7);
+    let mut packets = ends.establish(START, MS).to_vec();
+    packets.extend(
+        (1..=age_s * packets_a_second).map(|count| ends.data(START + count * SECOND / packets_a_second)),
+    );
+    let mut repeat = ends.data(START + age_s * SECOND + 10 * MS);
+    for _ in 0..100_000 {
+        repeat.segment.time += MICROSECOND;
+        packets.push(repeat);
+    }
+    let mut shard = Shard::new();
+    shard.feed(&at_one_tap(packets));
+    let records = shard.finish(START + 60 * SECOND);
+    records.iter().any(is_only_counted)
 }

@@ -74,11 +74,13 @@ pub fn check(evidence: &Evidence, expected: &Expected, excuses: &Excuses, verdic
 
 /// Other processes on the machine can make real nodes busy in any scenario, so this goes by what `status` showed.
 fn measured_workers(evidence: &Evidence) -> Workers {
-    let busiest = evidence.samples.iter().filter_map(|sample| {
-        let percents = sample.status.nodes.iter().filter_map(|node| Some(node.usage?.workers_percent));
-        Some((sample.wall, percents.max()?))
-    });
-    Workers::Measured(busiest.collect())
+    let mut workers = evidence.exporters.clone();
+    for sample in &evidence.samples {
+        for node in &sample.status.nodes {
+            node.usage.inspect(|usage| workers.add_sample(&node.name, sample.wall, usage.workers_percent));
+        }
+    }
+    workers
 }
 
 impl Judge<'_> {

@@ -1,6 +1,7 @@
 //! The deadline for records, and the time that a failover takes.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
 
 use crosstap_agent::history::HistoryEvent;
 use crosstap_protocol::tap_buffer::AckStatus;
@@ -12,6 +13,8 @@ use super::verdict::{Check, Recovery, Verdict, into_run};
 use crate::evidence::{Evidence, Note};
 
 const FAILOVER: Micros = Micros::from_secs(4);
+/// The default `max-lag`.
+const DEFAULT_WAIT: Duration = Duration::from_secs(24);
 /// How long after an outage the records that it held up may take.
 pub const CATCH_UP: Micros = Micros::from_secs(12);
 
@@ -34,7 +37,11 @@ pub struct Deadlines<'a> {
 
 impl<'a> Deadlines<'a> {
     pub fn new(evidence: &Evidence, excuses: &'a Excuses) -> Deadlines<'a> {
-        Deadlines { starts: ClockStarts::new(evidence, excuses), excuses }
+        // With the default settings, a tap that is only cut off puts no deadline off.
+        let has_defaults = evidence.config.max_lag <= DEFAULT_WAIT
+            && !evidence.notes.iter().any(|note| matches!(note, Note::Set { .. }));
+        let starts = if has_defaults { ClockStarts::counted } else { ClockStarts::new };
+        Deadlines { starts: starts(evidence, excuses), excuses }
     }
 
     /// When something is due that happened at `time` and may take `allowed`.

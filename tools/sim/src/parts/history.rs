@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use crosstap_cluster::state::ClusterState;
+use crosstap_cluster::state::{ClusterState, Tap};
 use crosstap_protocol::admin::SettingsChange;
 use crosstap_timing::{CaptureTime, SteadyTime};
 
@@ -26,23 +26,29 @@ pub struct AppliedChange {
 
 #[derive(Default)]
 pub struct Declarations {
-    /// By tap, the capture time for which the cluster state has declared it, each with the version that did so.
-    spans: Vec<Vec<(u64, Range<CaptureTime>)>>,
+    /// By tap, the capture time for which the operator has declared it.
+    spans: Vec<Vec<Range<CaptureTime>>>,
 }
 
 impl Declarations {
-    /// A tap that broke off stays declared, and missing, until it is retired.
-    pub fn follow(&mut self, cluster: &ClusterState) {
+    pub fn of_founding(taps: usize) -> Declarations {
+        Declarations { spans: vec![Vec::from_iter([CaptureTime::ZERO..CaptureTime::MAX]); taps] }
+    }
+
+    /// Call it after each order, with the taps as they were `before` it. The cluster dates an order, but nothing else that it
+    /// makes of a tap counts: one that has finished or broken off stays declared until it is retired.
+    pub fn follow_order(&mut self, before: &[Tap], cluster: &ClusterState) {
         self.spans.resize(cluster.taps.len(), Vec::new());
-        for (spans, tap) in self.spans.iter_mut().zip(cluster.taps.iter()) {
-            spans.pop_if(|(version, _)| *version == tap.declared_version);
-            spans.iter_mut().for_each(|(_, span)| span.end = span.end.min(tap.from));
-            let until = tap.until.filter(|_| !tap.broken).unwrap_or(CaptureTime::MAX);
-            spans.push((tap.declared_version, tap.from..until));
+        for (id, (spans, tap)) in self.spans.iter_mut().zip(cluster.taps.iter()).enumerate() {
+            match (before.get(id).is_some_and(|old| !old.retired), tap.until.filter(|_| tap.retired)) {
+                (true, Some(until)) => spans.iter_mut().for_each(|span| span.end = span.end.min(until)),
+                (false, None) => spans.push(tap.from..CaptureTime::MAX),
+                _ => {}
+            }
         }
     }
 
     pub(crate) fn cover(&self, tap: usize, time: CaptureTime) -> bool {
-        self.spans.get(tap).is_some_and(|spans| spans.iter().any(|(_, span)| span.contains(&time)))
+        self.spans.get(tap).is_some_and(|spans| spans.iter().any(|span| span.contains(&time)))
     }
 }

@@ -39,8 +39,6 @@ pub struct Host {
     pub reading_since: SteadyTime,
     pub inbound: Inbound,
     pub speed: Speed,
-    /// Whether its workers have ever run at a speed at which packets take time.
-    pub has_been_busy: bool,
     /// The disk as it was some time ago.
     pub backups: VecDeque<Disk>,
 }

@@ -11,7 +11,7 @@ pub(crate) struct Feeds {
     /// How far all of them have captured.
     pub(super) captured: CaptureTime,
     pub(super) fullest_percent: u8,
-    /// How far the last watermark trails the median one.
+    /// How far the last watermark trails the median one, up to `captured`. What a late tap has yet to capture is no backlog.
     pub(super) straggles: Micros,
 }
 
@@ -27,10 +27,11 @@ impl Feeds {
         let heard = |(id, _)| lags.of(id).last_heartbeat().filter(|_| lags.silence(id, now) <= LONG_WAIT);
         let beats: Vec<_> = awaited.map(heard).collect::<Option<_>>()?;
         let watermarks = || beats.iter().map(|beat| beat.watermark);
+        let captured = beats.iter().map(|beat| beat.buffer.captured).min()?;
         Some(Feeds {
-            captured: beats.iter().map(|beat| beat.buffer.captured).min()?,
+            captured,
             fullest_percent: beats.iter().map(|beat| beat.buffer.full_percent).max()?,
-            straggles: crate::median(watermarks())? - watermarks().min()?,
+            straggles: crate::median(watermarks())?.min(captured).saturating_since(watermarks().min()?),
         })
     }
 }

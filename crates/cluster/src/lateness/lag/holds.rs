@@ -30,6 +30,10 @@ pub(super) struct Holds {
     captured: CaptureTime,
     /// The batches that the earlier agent had sealed, and had not told of when it ended.
     backlog: Range<CaptureTime>,
+    /// The rest of the time before the present agent, if it has had a predecessor.
+    unknown: Range<CaptureTime>,
+    /// How far all taps had sealed, as a loaded shard says.
+    inherited: CaptureTime,
     give_ups: VecDeque<GiveUp>,
     /// Set once the tap is finished or retired, to when that was if this node saw it.
     closed_at: Option<Option<SteadyTime>>,
@@ -59,6 +63,7 @@ impl Holds {
             self.seals.forget_after(began);
             let passed = if tap.incarnation > 1 { cluster.highest_position() } else { CaptureTime::ZERO };
             self.untold = self.seals.end()..passed.min(began);
+            self.unknown = self.seals.end().max(passed)..if tap.incarnation > 1 { began } else { passed };
             self.backlog = self.seals.end()..self.captured.min(began);
         }
         if self.incarnation == tap.incarnation {
@@ -69,6 +74,16 @@ impl Holds {
         }
         self.has_ended = beat.end.is_some_and(|end| end.until == beat.watermark);
         self.last = Some((beat.watermark, now, transit));
+    }
+
+    /// How far beyond `position` its agents are known to have sealed without a break. `None` if it is not waited for.
+    pub fn sealed_after(&self, position: CaptureTime) -> Option<CaptureTime> {
+        self.live.as_ref().filter(|live| live.end == CaptureTime::MAX)?;
+        Some(if position < self.unknown.end { self.backlog.end.max(self.inherited) } else { self.captured })
+    }
+
+    pub fn inherit(&mut self, sealed: CaptureTime) {
+        self.inherited = self.inherited.max(sealed);
     }
 
     /// Notes what the cluster state says of the tap. `is_prompt` says that this node has kept up with that state, and
@@ -119,7 +134,9 @@ impl Holds {
         let passed = self.seals.age(last, step_end, now).filter(|_| !self.untold.contains(&last));
         let give_up = self.give_ups.iter().rfind(|give_up| give_up.span.contains(&seen));
         let given_up = give_up.map(|give_up| give_up.at.map_or(guess, |at| guess.min(now - at)));
-        let is_backlog = self.backlog.contains(&seen) || (self.seals.end()..self.captured).contains(&seen);
+        let is_backlog = self.backlog.contains(&seen)
+            || (self.seals.end()..self.captured).contains(&seen)
+            || (self.unknown.contains(&seen) && seen < self.inherited);
         let sealed = is_backlog.then_some(guess);
         let known = passed.max(given_up).max(sealed);
         if live.end <= seen {

@@ -399,13 +399,17 @@ impl LagTracker {
         held.sort_unstable();
         // A batch whose deadline began no later than an earlier one's says nothing new.
         held.dedup_by(|later, earlier| later.1 <= earlier.1);
-        Dates { least_lag: self.least_lag, held }
+        let awaited = self.taps.iter().filter(|lag| !lag.is_given_up);
+        let sealed =
+            awaited.filter_map(|lag| lag.holds.sealed_after(oldest)).min().unwrap_or(CaptureTime::ZERO);
+        Dates { least_lag: self.least_lag, held, sealed }
     }
 
     /// Takes in the dates that a loaded shard was committed with.
     pub fn inherit(&mut self, dates: Dates) {
         self.least_lag = self.least_lag.into_iter().chain(dates.least_lag).min();
         self.held.extend(dates.held);
+        self.taps.iter_mut().for_each(|lag| lag.holds.inherit(dates.sealed));
     }
 
     /// When a punctual tap's watermark passes a packet: at the end of its batch.

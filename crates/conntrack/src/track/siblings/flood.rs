@@ -12,6 +12,8 @@ const REVIEW_SIGHTINGS: u64 = 4_096;
 const FLOOD_SPACING: Micros = Micros::from_micros(10);
 /// No path has enough taps, mirrors and loss to show each packet this often.
 const MOST_SIGHTINGS_PER_PACKET: u64 = 32;
+/// So many sightings of a connection that only repeats are no retries or probes, however long it has lasted.
+const STORM_SIGHTINGS: u64 = 16 * REVIEW_SIGHTINGS;
 /// To ask more connections than this about each segment is a burden.
 const CROWD: usize = 8;
 /// A receiver acknowledges at least one packet in this many, even with receive offload.
@@ -46,7 +48,11 @@ pub(crate) fn is_flooded(open: &[Record], taker: usize, now: CaptureTime) -> boo
     let asked = if has(PartialReason::Ambiguous) { open.len() } else { open.len() - taker };
     // Forged numbers soon pass a bound, but so can one burst of loss in a real transfer.
     let seems_forged = has(PartialReason::Overflow) && !is_orderly_transfer(record);
-    is_fast && (seems_forged || only_repeats || asked > CROWD)
+    // A long and quiet past hides a storm's rate, so that of its last two sightings stands in for it.
+    let is_storm = only_repeats
+        && sightings(record) >= STORM_SIGHTINGS
+        && now.saturating_since(record.last_seen) < FLOOD_SPACING;
+    is_storm || (is_fast && (seems_forged || only_repeats || asked > CROWD))
 }
 
 /// Whether a connection's packets are answered, and nearly all in order.

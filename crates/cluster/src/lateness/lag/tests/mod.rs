@@ -441,7 +441,7 @@ fn early_after_restart_ms(lag: fn(u64) -> Micros, seen_s: u64) -> i64 {
         let mut lags = LagTracker::new(MAX_LAG);
         lags.wake(clocks(from_s * SECOND).steady);
         lags.sync(&cluster, clocks(from_s * SECOND).steady);
-        lags.inherit(Dates { least_lag, held: Vec::new() });
+        lags.inherit(Dates { least_lag, ..Dates::default() });
         for now in (from_s * SECOND / HEARTBEAT..until_s * SECOND / HEARTBEAT).map(|beat| beat * HEARTBEAT) {
             let ends = (0..now.div_ceil(DEFAULT_BATCH)).map(|batch| batch * DEFAULT_BATCH);
             let sent = ends.filter(|&end| sent_time(end) <= now);
@@ -528,7 +528,7 @@ fn a_stall_uses_up_none_of_the_time_before_an_early_export_at_a_node_that_restar
 fn the_deadline_of_a_wait_runs_from_the_give_up_and_that_of_later_packets_does_not() {
     let mut node = Listener::new();
     let stand = node.present();
-    node.lags.inherit(Dates { least_lag: Some(Micros::ZERO), held: Vec::new() });
+    node.lags.inherit(Dates { least_lag: Some(Micros::ZERO), ..Dates::default() });
     node.listen(31, None);
     for _ in 0..5 {
         node.give_up();
