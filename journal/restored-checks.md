@@ -262,3 +262,6 @@ Eight copies of the fault test's CI form ran at once at 7627dda, beside two runs
 | The simulator's reference | It took each tap's time from the cluster state, whatever had changed that. | Only the operator's orders add or retire a tap, though the cluster still dates them. No seed has traffic after a tap's clean end, so forgotten taps are still shown only by the tests of `state/runs`. |
 | `NeedlessGiveUp` (a7643cab) | A finished tap could be given up on as soon as a new run began. | Only `max-lag` later, less 1 s. |
 | Fencing | No seed asked why a node was fenced. | `NeedlessFence` |
+
+The check of early records assumed that shards are at most 4 s behind when a wait begins. Seeds 6,001,285, 6,001,348 and 6,001,390 failed it with marks that were needed: another fault had ended
+under a second before. Within 4 s of a fault's end, the backlog now reaches back to that fault's start. On de92340c, 12 of the seventh family's first 100 seeds failed before this change, 7 of them as `Late` or `NeedlessGiveUp`.

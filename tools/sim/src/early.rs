@@ -33,11 +33,20 @@ impl World<'_> {
             .map(|tap| (tap, self.workload.start..self.workload.end));
         let waits = silences.chain(slowed).chain(overloaded).chain(away.map(|gap| (gap.tap, gap.span)));
         let lag = self.tap_lag.iter().max().copied().unwrap_or(Micros::ZERO);
+        // Shards may still stand where a fault that has just ended has left them.
+        let stood = |start: CaptureTime| {
+            let spans = self
+                .begun
+                .iter()
+                .map(|fault| [fault.at, fault.at + fault.duration].map(|time| self.capture_time(time)));
+            let just_ended = spans.filter(|&[_, end]| (end..end + UNCOMMITTED).contains(&start));
+            just_ended.map(|[from, _]| from).fold(start, Ord::min)
+        };
         let wait = |(tap, span): (usize, std::ops::Range<CaptureTime>)| Wait {
             tap: tap as _,
             backlog: match self.scenario.storm {
                 true => CaptureTime::ZERO..CaptureTime::MAX,
-                false => span.start.saturating_sub(lag + UNCOMMITTED)..span.end + CATCH_UP,
+                false => stood(span.start).saturating_sub(lag + UNCOMMITTED)..span.end + CATCH_UP,
             },
             span,
         };

@@ -75,6 +75,7 @@ fn the_promises_hold_through_long_silences_with_the_default_settings() {
 fn deadlines_hold_through_faults_in_quick_succession_and_nodes_that_are_slow_by_degrees() {
     check(FIRST_SUCCESSION_SEED..FIRST_SUCCESSION_SEED + 45);
     check([6_000_069, 6_000_082, 6_000_083, 6_000_102, 6_000_160, 6_000_192, 6_000_193].into_iter());
+    check([6_001_285, 6_001_348, 6_001_390].into_iter());
 }
 
 #[test]
