@@ -284,6 +284,8 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [`ship` refused to start just after its cursor was deleted from SeaweedFS](bugs/emptied-cursor-in-a-bucket.md)
 - [Handshakes from just before `abandon` counted as failed, unmarked](bugs/handshakes-before-an-abandon.md)
 - [After a wait, a connection's pieces did not add up](bugs/early-records-did-not-add-up.md)
+- [A retransmission that a mirror dropped cancelled a link's loss](bugs/dropped-retransmissions-in-series.md)
+- [A clock error that began and ended marked nothing](bugs/clock-error-that-begins-and-ends.md)
 - [Agents obeyed a retired node](bugs/agents-obeyed-a-retired-node.md)
 - [Answers passed for whole while files waited in the outbox](bugs/answers-while-files-wait.md)
 - [Tables of autonomous systems were misread](bugs/as-tables-as-saved.md)

@@ -43,7 +43,7 @@ pub struct StreamFront {
 
 impl StreamFront {
     /// Whether a segment's timestamp, or else its IP ID, shows that it was sent no earlier than the front.
-    pub(super) fn precedes(&self, segment: &Segment) -> bool {
+    pub fn precedes(&self, segment: &Segment) -> bool {
         match self.ts_val.filter(|_| segment.marks.any(Marks::TIMESTAMPS)) {
             Some(ts_val) => !ts_val.is_after(segment.ts_val()),
             None => (1..=MAX_IDS_APART).contains(&segment.ip_id.wrapping_sub(self.ip_id)),

@@ -198,6 +198,17 @@ impl SequenceCounters {
         self.retransmitted_bytes = self.retransmitted_bytes.saturating_add(bytes);
     }
 
+    /// Adds retransmissions of so many `bytes` that only another tap has shown, or takes them back.
+    pub fn add_unshown(&mut self, count: i32, bytes: u32, is_repeat: bool) {
+        let bytes = i64::from(count) * i64::from(bytes);
+        self.retransmissions = self.retransmissions.saturating_add_signed(count);
+        self.retransmitted_bytes = self.retransmitted_bytes.saturating_add_signed(bytes);
+        if is_repeat {
+            self.repeats = self.repeats.saturating_add_signed(count);
+            self.repeated_bytes = self.repeated_bytes.saturating_add_signed(bytes);
+        }
+    }
+
     pub(super) fn is_saturated(&self) -> bool {
         [self.retransmissions, self.repeats, self.reordered, self.unclassified, self.zero_windows]
             .contains(&u32::MAX)

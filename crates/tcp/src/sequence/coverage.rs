@@ -2,6 +2,7 @@
 
 use crosstap_packet::Segment;
 
+use super::cause::Cause;
 use super::holes::HoleOpener;
 
 /// How a segment's sequence range relates to what had been seen.
@@ -28,8 +29,14 @@ pub struct SeqCoverage {
 
 impl SeqCoverage {
     #[inline]
-    pub(super) fn is_old(&self) -> bool {
+    pub fn is_old(&self) -> bool {
         self.repeated > 0 || self.filled > 0
+    }
+
+    /// Whether the segment is a repeat, or its headers show that it left after the one that opened its hole.
+    pub fn shows_retransmission(&self, segment: &Segment) -> bool {
+        let cause = self.opener.and_then(|opener| Cause::by_headers(segment, &opener));
+        !(self.is_probe || self.unsure) && (self.repeated > 0 || cause == Some(Cause::Retransmitted))
     }
 
     #[inline]

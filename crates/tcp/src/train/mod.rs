@@ -212,7 +212,8 @@ impl FullState {
                 }
             }
             if let Some(vantages) = sender.vantages.as_deref_mut().filter(|_| way.count() > 1) {
-                vantages.take_train(train, way, rules.short_lag());
+                let contradicts_clocks = vantages.take_train(train, way, &sender.stream, rules.short_lag());
+                sender.seen |= SeenFlags::AMBIGUOUS.only_if(contradicts_clocks);
             }
         }
         self.last = self.last.max(train.base.wrapping_add(Micros::from_narrow(last_us)));

@@ -96,13 +96,28 @@ fn an_answer_to_a_transmission_that_the_tap_missed_does_not_precede_its_question
     assert!(!is_ambiguous(&sent));
 }
 
-/// Only a tap's latest packet is held against its copy, and a busy connection has a newer one by then.
 #[test]
-#[should_panic(expected = "the passing error marked nothing")]
 fn an_error_that_begins_and_ends_while_taps_in_series_never_pause_marks_the_record() {
     for headers in ALL_HEADERS {
         let error_ms = |ms: f64| (900.0 - (ms - 2_500.0).abs() / 2.0).max(0.0);
         let sightings = in_series(&transfer(headers), error_ms);
         assert!(is_ambiguous(&sightings), "the passing error marked nothing: {headers:?}");
+    }
+}
+
+#[test]
+fn a_slow_tap_whose_mirror_drops_probes_marks_nothing() {
+    for (headers, one_in) in
+        ALL_HEADERS.into_iter().flat_map(|headers| [5, 7, 25].map(|one_in| (headers, one_in)))
+    {
+        for (error_ms, first) in
+            [0.0, 30.0, 480.0].into_iter().flat_map(|ms| (0..one_in).map(move |first| (ms, first)))
+        {
+            let mut sightings = in_series(&transfer(headers), |_| error_ms);
+            sightings.retain(|own| {
+                own.tap != C || own.segment.len == 0 || own.segment.seq / 100 % one_in != first
+            });
+            assert!(!is_ambiguous(&sightings), "{headers:?} {error_ms} {first} of {one_in}");
+        }
     }
 }

@@ -131,12 +131,6 @@ fn concerns_repeat(story: &Story, index: usize) -> bool {
 
 #[track_caller]
 fn assert_one_answer(story: &Story) {
-    assert_one_answer_without(story, |index| !concerns_repeat(story, index));
-}
-
-/// A mirror drops only the packets that it `may_drop`.
-#[track_caller]
-fn assert_one_answer_without(story: &Story, may_drop: impl Fn(usize) -> bool) {
     let last_with = |flag| story.packets.iter().rposition(|own| own.segment.flags.any(flag));
     let first_fin = |side| {
         story.packets.iter().position(|own| own.segment.sender == side && own.segment.flags.any(Flags::FIN))
@@ -159,7 +153,7 @@ fn assert_one_answer_without(story: &Story, may_drop: impl Fn(usize) -> bool) {
             pauses.clone().for_each(|at| check(format!("pause at {at}"), &lay(story, layout, stack, at)));
             for (index, hop) in (0..plain.len()).flat_map(|index| [(index, 0), (index, 1)]) {
                 let mut shown = plain.clone();
-                if shown[index].len() == 2 && may_drop(index) {
+                if shown[index].len() == 2 && !concerns_repeat(story, index) {
                     shown[index].remove(hop);
                     check(format!("drop of {index} at hop {hop}"), &shown);
                 }
@@ -283,11 +277,25 @@ fn probes_of_a_closed_window_and_single_bytes_that_are_lost_once_it_is_open() {
 }
 
 #[test]
-#[should_panic(expected = "drop of 9 at hop 0")]
 fn a_retransmission_that_a_mirror_drops_after_the_link_lost_its_original() {
-    let sent = |ms| server(ms, "A", 7_000, 1_100, 1_000);
-    let lossy = [sent(100.0).at(LOST), sent(350.0), client(380.0, "A", 1_100, 8_000, 0)];
-    assert_one_answer_without(&story(&[&opening(), &lossy], [[0; 2], [1, 0]]), |_| true);
+    let sent = |ms, index: u32| server(ms, "A", 7_000 + 1_000 * index, 1_100, 1_000);
+    let acked = |ms, count: u32| client(ms, "A", 1_100, 7_000 + 1_000 * count, 0);
+    let last = [sent(100.0, 0).at(LOST), sent(350.0, 0), acked(380.0, 1)];
+    let followed = [sent(100.1, 1), acked(130.0, 0).sacking(8_000, 9_000, Marks::SACK), acked(380.0, 2)];
+    for (lossy, leaves_hole) in [(last.to_vec(), false), ([&last[..2], &followed].concat(), true)] {
+        let story = story(&[&opening(), &lossy], [[0; 2], [1, 0]]);
+        // With bare headers, these are the very sightings of an original that has queued between the taps.
+        for stack in Stack::ALL.into_iter().filter(|stack| stack.has_ids || stack.has_timestamps) {
+            let mut shown = lay(&story, Layout::InSeries, stack, usize::MAX).concat();
+            shown.retain(|own| (own.tap, own.ms()) != (B, 350.0));
+            for offset_ms in [0.0, -20.0, 20.0] {
+                let (shown, case) =
+                    (shifted(&shown, A, offset_ms), format!("{stack:?} {leaves_hole} {offset_ms}"));
+                assert_eq!(faults(&story, &shown, true), [""; 0], "{case}");
+                assert_eq!(record(&shown).s2c.lost_between_taps, Some(1), "{case}");
+            }
+        }
+    }
 }
 
 /// The sightings of `packets` in each layout and with each stack.

@@ -176,3 +176,33 @@ fn no_proxy_puts_loss_on_a_sound_link_though_its_sender_repeats_some_segments_pa
         assert_eq!(record.c2s.lost_between, None, "seed {seed}: {upload:?} {proxys:?}");
     }
 }
+
+/// Segments are lost on the link and behind it, and the first tap's mirror drops half of their retransmissions.
+#[test]
+fn retransmissions_that_the_first_mirror_drops_hide_no_loss() {
+    let mut short = 0;
+    for seed in 0..UPLOADS {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let (mut upload, offset_ms) = upload(rng, 0.05);
+        upload.has_ids |= !upload.has_timestamps;
+        let reaches = BTreeMap::from_iter(upload.lost.iter().map(|&index| (index, rng.random_range(1..3))));
+        let c2s = seen(&upload, offset_ms, |packet| {
+            let reach = index_of(packet).and_then(|index| reaches.get(&index)).copied().unwrap_or(2);
+            let mut sightings = packet.along(route([&[A, C], &[B]], packet), reach);
+            // By then a probe has passed both taps.
+            let is_settled = index_of(packet)
+                .is_some_and(|index| upload.sent_ms(index) > offset_ms.abs() + 2.0 * upload.rtt_ms);
+            sightings.split_off((is_settled && packet.is_retry(&upload) && rng.random()).into())
+        })
+        .c2s;
+        let lost = [0, 1, 2].map(|reach| Some(reaches.values().filter(|&&own| own == reach).count() as u32));
+        let found = ((c2s.packets, c2s.bytes, c2s.retransmissions), losses(&c2s));
+        // With clocks this far apart, some come before the slow tap is known to be on the route.
+        if offset_ms.abs() > 100.0 && found.0 < upload.volume() && found.1[1] <= lost[1] {
+            short += 1;
+            continue;
+        }
+        assert_eq!(found, (upload.volume(), lost), "seed {seed}: {offset_ms} {upload:?} {reaches:?}");
+    }
+    assert!(short < UPLOADS / 100, "{short}");
+}

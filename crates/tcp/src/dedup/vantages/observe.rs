@@ -5,6 +5,8 @@ use crosstap_packet::{Flags, Marks, Segment, TapId};
 use crosstap_timing::ShortMicros;
 
 use super::Vantages;
+use super::delay::is_sent_once;
+use super::set::VantageSet;
 use super::sighting::PlacedSighting;
 use super::stall::DirectionProgress;
 use super::vantage::Vantage;
@@ -18,6 +20,17 @@ use crate::sequence::{
 
 /// The unit of a vantage's `lag`.
 const LAG_UNIT: ShortMicros = ShortMicros::from_millis(4);
+
+/// What has been made of a sighting.
+struct Verdict {
+    observed: Observation,
+    /// It is a packet, and no copy.
+    counted: bool,
+    /// Its vantage's counts without it.
+    own_before: SequenceCounters,
+    /// The vantages that [seem to have missed it](super::resends), and so owe no copy.
+    credited: VantageSet,
+}
 
 impl HalfConnection {
     /// Whether a tap and TTL has lately shown an acknowledgement of this side's.
@@ -100,6 +113,7 @@ impl HalfConnection {
         vantages.note_end_of_gap(at, segment, context);
         let twin = sighting.joins.then(|| vantages.twin_of(&sighting)).flatten();
         if sighting.joins {
+            vantages.restart_resends(self, segment, context);
             if twin.is_none() {
                 vantages.note_join(&sighting, self, context);
             }
@@ -108,16 +122,18 @@ impl HalfConnection {
         if !vantages.in_series() {
             vantages.note_order(&sighting, &self.stream);
         }
-        let (was_in_series, own_before) =
-            (vantages.in_series() && !sighting.joins, vantages.list[at].stream.counters());
+        let was_in_series = vantages.in_series() && !sighting.joins;
         let overlaps = vantages.update_series_score(&sighting, self, context);
         let counted_before = self.stream.counters();
         let joins_in_front = sighting.joins && sighting.is_newest() && sighting.coverage.repeated == 0;
-        let (mut observed, counted) = if vantages.in_series() && !joins_in_front {
-            self.observe_in_series(vantages, &sighting, context)
-        } else {
-            (self.observe_in_parallel(&mut vantages.list[at], &sighting, context), true)
-        };
+        let Verdict { mut observed, counted, own_before, credited } =
+            if vantages.in_series() && !joins_in_front {
+                self.observe_in_series(vantages, &sighting, context)
+            } else {
+                let own_before = vantages.list[at].stream.counters();
+                let observed = self.observe_in_parallel(&mut vantages.list[at], &sighting, context);
+                Verdict { observed, counted: true, own_before, credited: VantageSet::default() }
+            };
         if let Some(overlap) =
             vantages.extras.as_mut().and_then(|extras| extras.overlap.as_mut()).filter(|_| overlaps)
         {
@@ -125,6 +141,9 @@ impl HalfConnection {
         }
         if self.stream.counters().has_more_resent_than(&counted_before) {
             vantages.note_possible_sample(&sighting, overlaps, &counted_before, self, context);
+        }
+        if vantages.in_series() && !was_in_series {
+            vantages.restart_resends(self, segment, context);
         }
         vantages.list[at].active = true;
         vantages.list[at].note_latest(segment, fingerprint);
@@ -147,11 +166,18 @@ impl HalfConnection {
         {
             // A retransmission may come from a proxy between the taps, so it starts no probe.
             let is_first = counted && sighting.coverage.repeated == 0;
-            vantages.probe.time(&mut vantages.list, at, segment, fingerprint, is_first, context.lag);
+            let is_late =
+                vantages.probe.time(&mut vantages.list, at, segment, fingerprint, is_first, context.lag);
+            self.seen |= SeenFlags::AMBIGUOUS.only_if(is_late && is_sent_once(segment, &self.stream));
         }
         if counted {
             let progress = DirectionProgress::of(&sighting, self, context);
             vantages.note_missed_by_others(at, 1, segment.short_time(), &progress, self);
+            for (_, other) in
+                vantages.list.iter_mut().enumerate().filter(|(other, _)| credited.contains(*other))
+            {
+                other.pending_copies = other.pending_copies.saturating_sub(1);
+            }
             if !vantages.active().any(|vantage| (vantage.tap, vantage.ttl) == (self.tap, self.ttl)) {
                 observed.moved = tap != self.tap;
                 (self.tap, self.ttl) = (tap, ttl);
@@ -330,13 +356,13 @@ impl HalfConnection {
         }
     }
 
-    /// The sighting is classified against its own vantage's stream. Also returns whether it counts as a packet.
+    /// The sighting is classified against its own vantage's stream.
     fn observe_in_series(
         &mut self,
         vantages: &mut Vantages,
         sighting: &PlacedSighting,
         context: &SegmentContext,
-    ) -> (Observation, bool) {
+    ) -> Verdict {
         let segment = sighting.segment;
         // A mirror's copy that has been missed would pass for an overtaken packet. Sprayed taps seem to be in series
         // when they show such copies.
@@ -400,6 +426,18 @@ impl HalfConnection {
         self.seen |= SeenFlags::OVERFLOW.only_if(own.unsure);
         let mut new_bytes = segment.len - sighting.coverage.repeated_bytes(segment);
         let mut is_new = sighting.is_new() && !sighting.is_renumbered;
+        let vantage = &vantages.list[sighting.at];
+        let is_unawaited = sighting.coverage.repeated > 0
+            && (vantage.pending_copies == 0 || self.is_sent_anew(vantage, segment));
+        let is_original = !own.is_old() && vantages.follow_original(sighting);
+        let credited = match own.is_old() || (is_unawaited && !is_original) {
+            true => vantages.follow_resend(sighting, &own, self, &context),
+            false => VantageSet::default(),
+        };
+        let is_resend = credited != VantageSet::default();
+        let is_credited = is_original || is_resend;
+        let own_before = vantages.list[sighting.at].stream.counters();
+        let (vantage, before) = (&mut vantages.list[sighting.at], self.stream.counters());
         if SequenceCounters::concerns(segment, &own) {
             // A hole that is filled after its acknowledgement holds no loss, unless a tap ahead has counted that. At a
             // sprayed tap, the hole was only another tap's share.
@@ -410,17 +448,24 @@ impl HalfConnection {
                 _ => context.ack_is_timely || context.is_acked_here,
             };
             vantage.stream.count(segment, &own, false, &SegmentContext { ack_is_timely, ..context });
-            let before = self.stream.counters();
             self.stream.edit_counters(|counters| counters.raise_to(&vantage.stream.counters()));
             let after = self.stream.counters();
-            new_bytes = new_bytes.saturating_add((after.repeated_bytes - before.repeated_bytes) as u32);
             // The copy that the vantage awaits may be of a packet that its mirror has dropped.
             is_new |= (after.repeats > before.repeats && after.retransmissions > before.retransmissions)
                 && vantage.stream.next == self.stream.next
                 && (has_newest_headers || vantage.lacks(&self.stream) > 0);
         }
-        let copies = vantage.pending_copies.min((!is_new).into());
+        for credited in vantages.active().filter(|_| is_credited) {
+            self.stream.edit_counters(|counters| counters.raise_to(&credited.stream.counters()));
+        }
+        new_bytes =
+            new_bytes.saturating_add((self.stream.counters().repeated_bytes - before.repeated_bytes) as u32);
+        let vantage = &mut vantages.list[sighting.at];
+        let copies = vantage.pending_copies.min((!is_new && !is_credited).into());
         vantage.settle(copies, sighting.is_newest() && !own.jumped && !sighting.is_renumbered);
+        // It has lost the original that it awaited.
+        vantage.pending_copies =
+            vantage.pending_copies.saturating_sub((is_resend && own.repeated == 0 && !is_new).into());
         if segment.flags.any(Flags::RST) && copies > 0 {
             new_bytes = 0;
         }
@@ -433,6 +478,7 @@ impl HalfConnection {
         vantages.count_copies(copies, segment.len.saturating_sub(new_bytes));
         // The timing tap's whole layer is timed in pairs.
         let is_of_use = timed || (vantages.list[sighting.at].ttl == self.ttl && vantages.has_layer(self.ttl));
-        (if is_of_use { observed } else { Observation::default() }, copies == 0)
+        let observed = if is_of_use { observed } else { Observation::default() };
+        Verdict { observed, counted: copies == 0, own_before, credited }
     }
 }

@@ -136,6 +136,7 @@ impl Vantages {
         }
         self.settle_losses(progress.ack, None);
         self.settle_samples(sender);
+        self.resends.iter_mut().for_each(|resends| resends.restart(&mut self.list, sender.stream.next));
         self.edit_extras(|extras| (extras.acks, extras.overlap) = Default::default());
         for vantage in self.list.iter_mut().filter(|vantage| is_gone(vantage)) {
             *vantage = Vantage {

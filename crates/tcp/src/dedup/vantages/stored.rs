@@ -20,6 +20,8 @@ const HAS_DUPLICATES: u8 = 1;
 const HAS_EXTRAS: u8 = 2;
 const HAS_JOINING_PACKET: u8 = 4;
 const HAS_HIGH_HALVES: u8 = 8;
+const HAS_RESENDS: u8 = 16;
+const HAS_EARLIER_PROBE: u8 = 32;
 
 impl Stored for Extras {
     /// A byte says which parts follow, since few have more than one.
@@ -88,7 +90,9 @@ impl Vantages {
         let parts = (u8::from(self.duplicates.is_some()) * HAS_DUPLICATES)
             | (u8::from(self.extras.is_some()) * HAS_EXTRAS)
             | (u8::from(self.joining_packet.is_some()) * HAS_JOINING_PACKET)
-            | (u8::from(is_large) * HAS_HIGH_HALVES);
+            | (u8::from(is_large) * HAS_HIGH_HALVES)
+            | (u8::from(self.resends.is_some()) * HAS_RESENDS)
+            | (u8::from(self.probe.earlier().is_some()) * HAS_EARLIER_PROBE);
         let shape = u32::from_le_bytes([
             self.list.len() as u8,
             self.series_score.0.cast_unsigned(),
@@ -98,6 +102,8 @@ impl Vantages {
         is_large.then(|| (copies_high, bytes_high).put(rare));
         self.duplicates.iter().for_each(|duplicates| duplicates.put(rare));
         self.extras.iter().for_each(|extras| extras.put(rare));
+        self.resends.iter().for_each(|resends| resends.put(rare));
+        self.probe.earlier().iter().for_each(|earlier| earlier.put(rare));
         [
             copies,
             bytes,
@@ -141,11 +147,13 @@ impl Vantages {
             copied_bytes,
             duplicates: input.rare_if(parts & HAS_DUPLICATES != 0)?,
             extras: input.rare_if(parts & HAS_EXTRAS != 0)?,
+            resends: input.rare_if(parts & HAS_RESENDS != 0)?,
+            probe: Probe::from_lanes([mark, age], sender.last)
+                .with_earlier(input.rare_if(parts & HAS_EARLIER_PROBE != 0)?.unwrap_or_default()),
             list: (0..count).map(|_| Vantage::unflatten(sender, input)).collect::<Option<_>>()?,
             series_score: SeriesScore(score.cast_signed()),
             joining_packet: (parts & HAS_JOINING_PACKET != 0)
                 .then(|| Fingerprint::from_lanes([joining >> 16, joining])),
-            probe: Probe::from_lanes([mark, age], sender.last),
         })
     }
 
@@ -162,6 +170,7 @@ impl Vantages {
             list,
             duplicates,
             extras,
+            resends: None,
             series_score,
             joining_packet,
             probe,

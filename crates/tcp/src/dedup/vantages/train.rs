@@ -8,10 +8,13 @@ use crosstap_timing::ShortMicros;
 use fearless_simd::prelude::*;
 
 use super::Vantages;
+use super::delay::is_sent_once;
+use super::resends::skips_id;
 use super::vantage::Vantage;
 use crate::connection::HalfConnection;
 use crate::dedup::same_tap::Fingerprint;
 use crate::seq::MAX_WINDOW;
+use crate::sequence::{LONG_HOLD, Stream};
 use crate::train::{Before, DirectionPackets, LanePackets, NEAR, REACH, Train, before_first, class};
 
 impl HalfConnection {
@@ -57,7 +60,11 @@ impl HalfConnection {
                 | select(vantage.stream.needs_sweeps(), class::SWEEPS, 0);
             train.extend(&mut parts[number], &before, stops);
             if number > 0 {
-                self.follow(train, vantage, parts[number], parts[0], lag);
+                let starts_probe =
+                    train.seek_late(parts[0].start, parts[0].end, vantages.probe.time, lag) < parts[0].end;
+                let least = vantages.probe.least_delay(vantage.timing, self.last);
+                let usual = select(starts_probe, ShortMicros::ZERO, least).saturating_add(LONG_HOLD);
+                self.follow(train, vantage, [parts[number], parts[0]], usual.min(lag), lag);
             }
         }
         Some(DirectionPackets::in_series(parts, list.len(), timed))
@@ -81,14 +88,15 @@ impl HalfConnection {
             & self.was_last_shown_by(vantage)
     }
 
-    /// Ends the train at a follower's first packet that may be no copy, and before the follower is overdue.
+    /// Ends the train at a follower's first packet that may be no copy, as one may that takes longer than `usual`, and
+    /// before the follower is overdue.
     #[inline(always)]
     fn follow<S: Simd>(
         &self,
         train: &mut Train<S>,
         vantage: &Vantage,
-        part: LanePackets,
-        lead: LanePackets,
+        [part, lead]: [LanePackets; 2],
+        usual: ShortMicros,
         lag: ShortMicros,
     ) {
         // First come the copies of what was counted before the train. They must not reach into a hole.
@@ -109,15 +117,19 @@ impl HalfConnection {
         }
 
         // Then each has the numbers of the leader's next packet, and comes soon after it.
-        let mut original = lead.start;
+        let (mut original, first_paired) = (lead.start, copy);
+        let mut first_slow =
+            Some(train.seek_late(part.start, copy, self.last, usual)).filter(|&slot| slot < copy);
         while hole.is_none() {
             let order = train.load(Column::Order, copy);
             let differs = (train.load(Column::End, copy) ^ train.load(Column::End, original))
                 | (train.load(Column::Ack, copy) ^ train.load(Column::Ack, original));
+            let delay = train.load(Column::Time, copy) - train.load(Column::Time, original);
+            let slow = before_first(delay.simd_gt(usual.as_micros()).to_bitmask());
+            first_slow = first_slow.or((slow < WIDTH).then_some(copy + slow));
             let found = differs.simd_ne(0)
                 | order.simd_le(train.load(Column::Order, original))
-                | (train.load(Column::Time, copy) - train.load(Column::Time, original))
-                    .simd_gt(lag.as_micros())
+                | delay.simd_gt(lag.as_micros())
                 | order.simd_ge(train.limit);
             let count = before_first(found.to_bitmask());
             (copy, original) = (copy + count, original + count);
@@ -125,7 +137,17 @@ impl HalfConnection {
                 break;
             }
         }
-        train.end_before(copy);
+        let may_be_sent_anew = |&slot: &usize| {
+            let (segment, earlier) =
+                (train.segment(slot), (slot > part.start).then(|| train.segment(slot - 1)));
+            let has_other_timestamp = match slot.checked_sub(first_paired) {
+                Some(pair) => segment.ts_val != train.get(Column::TsVal, lead.start + pair),
+                None => self.has_older_timestamp_than(&segment),
+            };
+            has_other_timestamp
+                || skips_id(earlier.map_or(vantage.fingerprint.ip_id, |own| own.ip_id), &segment)
+        };
+        train.end_before((first_slow.unwrap_or(copy)..copy).find(may_be_sent_anew).unwrap_or(copy));
 
         train.end_before(train.seek_late(original, lead.end, train.time(original), lag));
         if vantage.missed > 0 {
@@ -158,6 +180,7 @@ impl Vantages {
             && self.duplicates.is_none()
             && self.join().is_none()
             && !self.list.iter().any(Vantage::is_cut_off)
+            && !self.resends.as_ref().is_some_and(|resends| resends.awaits_original(&self.list))
     }
 
     /// Counts the new packets that have data, but for the last, which the direction counts as it takes it.
@@ -171,15 +194,16 @@ impl Vantages {
         }
     }
 
+    /// Returns whether a copy has come later than clocks explain.
     #[inline(always)]
     pub fn take_train<S: Simd, const PARTS: usize>(
         &mut self,
         train: &Train<S>,
         way: &DirectionPackets<PARTS>,
+        union: &Stream,
         lag: ShortMicros,
-    ) {
-        let lead = way.lead();
-        self.probe_train(train, way, lag);
+    ) -> bool {
+        let (lead, contradicts_clocks) = (way.lead(), self.probe_train(train, way, union, lag));
         for part in way.parts().iter().filter(|part| part.len() > 0) {
             let (vantage, last) = (&mut self.list[part.vantage], train.segment(part.end - 1));
             vantage.stream.next.0 = train.get(Column::End, part.end - 1);
@@ -199,6 +223,7 @@ impl Vantages {
                 vantage.miss(train.time(missed), (lead.end - missed) as u32);
             }
         }
+        contradicts_clocks
     }
 
     /// Shows the probe each new packet that starts one, and a vantage's packets while it awaits one.
@@ -207,22 +232,26 @@ impl Vantages {
         &mut self,
         train: &Train<S>,
         way: &DirectionPackets<PARTS>,
+        union: &Stream,
         lag: ShortMicros,
-    ) {
+    ) -> bool {
+        let mut contradicts_clocks = false;
         let (list, lead, mut shown) = (&mut self.list[..], way.lead(), [0; PARTS]);
         way.parts().iter().zip(&mut shown).for_each(|(part, slot)| *slot = part.start);
         loop {
             let starter = train.seek_late(shown[0], lead.end, self.probe.time, lag);
             let order = train.order(starter).min(train.limit);
             for (part, slot) in way.parts().iter().zip(&mut shown) {
-                while list[part.vantage].timing.awaits_probe() & (train.order(*slot) < order) {
+                while self.probe.is_awaited(list, part.vantage) & (train.order(*slot) < order) {
                     let segment = train.segment(*slot);
-                    self.probe.time(list, part.vantage, &segment, Fingerprint::of(&segment), false, lag);
+                    let is_late =
+                        self.probe.time(list, part.vantage, &segment, Fingerprint::of(&segment), false, lag);
+                    contradicts_clocks |= is_late && is_sent_once(&segment, union);
                     *slot += 1;
                 }
             }
             if starter == lead.end {
-                return;
+                return contradicts_clocks;
             }
             let segment = train.segment(starter);
             self.probe.time(list, lead.vantage, &segment, Fingerprint::of(&segment), true, lag);

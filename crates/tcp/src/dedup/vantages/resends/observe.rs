@@ -1,0 +1,110 @@
+//! Decides which sightings in a series are retransmissions, and which vantages they have passed.
+
+use crosstap_packet::{Flags, Segment};
+
+use super::{Resends, skips_id};
+use crate::connection::{HalfConnection, SeenFlags};
+use crate::dedup::same_tap::Fingerprint;
+use crate::dedup::vantages::Vantages;
+use crate::dedup::vantages::set::VantageSet;
+use crate::dedup::vantages::sighting::PlacedSighting;
+use crate::dedup::vantages::vantage::Vantage;
+use crate::seq::SegmentExt;
+use crate::sequence::{LONG_HOLD, MAX_UNMERGED_BYTES, SegmentContext, SeqCoverage, SequenceCounters};
+
+impl HalfConnection {
+    /// Whether a segment that continues its own vantage's stream is no copy, but a retransmission that the others have not
+    /// shown. It comes later than a copy would, and has newer headers than any of their packets.
+    #[inline(always)]
+    pub(in crate::dedup::vantages) fn is_sent_anew(&self, own: &Vantage, segment: &Segment) -> bool {
+        let has_newer_id = || {
+            skips_id(own.fingerprint.ip_id, segment)
+                && !self.traits.ids_may_be_random()
+                && Fingerprint::of(segment).is_numbered_after(self.fingerprint)
+        };
+        segment.short_time() - self.last > own.timing.trails_by().saturating_add(LONG_HOLD)
+            && segment.seq_len() > 0
+            && (self.has_older_timestamp_than(segment) || has_newer_id())
+    }
+}
+
+impl Vantages {
+    /// Call it before the vantages' counts are copied or compared anew, as when another joins.
+    pub(in crate::dedup::vantages) fn restart_resends(
+        &mut self,
+        sender: &HalfConnection,
+        segment: &Segment,
+        context: &SegmentContext,
+    ) {
+        if self.resends.is_some() || sender.stream.counters() != SequenceCounters::default() {
+            self.edit_resends(|resends, list| {
+                resends.expire(sender.stream.next, segment.short_time(), context.lag);
+                resends.restart(list, sender.stream.next);
+            });
+        }
+    }
+
+    /// Takes in a sighting that may be a retransmission, before its vantage counts it. `own` is its place at that vantage.
+    /// Returns the vantages that have missed it, and are credited with it.
+    #[cold]
+    pub(in crate::dedup::vantages) fn follow_resend(
+        &mut self,
+        sighting: &PlacedSighting,
+        own: &SeqCoverage,
+        sender: &HalfConnection,
+        context: &SegmentContext,
+    ) -> VantageSet {
+        let PlacedSighting { segment, at, coverage, .. } = *sighting;
+        let is_resent = match own.is_old() {
+            true => {
+                own.shows_retransmission(segment)
+                    && !context.may_be_copy
+                    && context.newest.is_some_and(|newest| newest.precedes(segment))
+            }
+            false => sender.is_sent_anew(&self.list[at], segment),
+        };
+        let is_repeat = coverage.repeated == segment.seq_len();
+        let is_one_whole = (is_repeat || coverage.filled == segment.seq_len())
+            && (segment.len <= MAX_UNMERGED_BYTES && !context.is_rest)
+            && !segment.flags.any(Flags::SYN);
+        let is_sure = is_resent && is_one_whole && self.has_one_route(sender);
+        let has_passed = |other: &Vantage| {
+            // Then the original was lost between the two, or this vantage has missed it and the other will show both.
+            let has_original = (is_repeat && own.repeated == 0 && other.ttl == self.list[at].ttl)
+                && !segment.end().is_after(other.stream.next)
+                && other.stream.first_hole_in(segment.seq(), segment.end()).is_none();
+            other.active && (other.ttl > self.list[at].ttl || has_original)
+        };
+        let passed = (0..self.list.len())
+            .filter(|&other| is_sure && other != at && has_passed(&self.list[other]))
+            .collect();
+        self.edit_resends(|resends, list| {
+            let is_copy = resends.follow(list, at, segment);
+            resends.expire(sender.stream.next, segment.short_time(), context.lag);
+            if is_copy { VantageSet::default() } else { resends.add(list, at, segment, is_repeat, passed) }
+        })
+    }
+
+    /// Takes in any other sighting. Returns whether it is the original of a retransmission that a fast clock has shown first.
+    #[inline]
+    pub(in crate::dedup::vantages) fn follow_original(&mut self, sighting: &PlacedSighting) -> bool {
+        self.resends
+            .as_mut()
+            .is_some_and(|resends| resends.find_original(&mut self.list, sighting.at, sighting.segment))
+    }
+
+    /// Whether each packet passes all the vantages once, and a probe has arrived at each with its headers unchanged.
+    fn has_one_route(&self, sender: &HalfConnection) -> bool {
+        (self.series_score.is_proof() && self.duplicates.is_none() && self.join().is_none())
+            && (self.list.len() <= VantageSet::CAPACITY && !sender.has(SeenFlags::SPRAYED))
+            && self.extras.as_ref().is_none_or(|extras| extras.former_ttls.is_empty())
+            && !self.active().any(|own| self.has_room_for_layer(own.ttl))
+            && self.active().filter(|own| own.timing.was_first() != Some(false)).count() == 1
+    }
+
+    fn edit_resends<T>(&mut self, edit: impl FnOnce(&mut Resends, &mut [Vantage]) -> T) -> T {
+        let result = edit(self.resends.get_or_insert_default(), &mut self.list);
+        self.resends.take_if(|resends| resends.is_empty());
+        result
+    }
+}
