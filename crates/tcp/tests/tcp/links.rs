@@ -361,3 +361,22 @@ fn sprayed_taps_that_a_quick_retry_makes_seem_in_series_have_no_loss_between_the
         assert_eq!(direction.lost_between_taps.unwrap_or(0), 0, "{direction:?}");
     }
 }
+
+#[test]
+fn a_probe_that_the_link_loses_gives_no_delay_although_the_later_tap_has_the_earlier_clock() {
+    let resent = through(sent(1_750.0, 10), &[C]);
+    let all = [start(&[C]), vec![sent(1_500.0, 10)], resent, vec![ack(1_770.0, 11)]].concat();
+    for offset_ms in OFFSETS_MS {
+        let (passages, _) = book(Side::Low, &[shifted(&all, C, offset_ms)]);
+        assert_eq!(passages[0][0].delay_us, Some(1_000 + 1_000 * offset_ms as i32));
+    }
+}
+
+#[test]
+fn a_retransmission_that_a_fast_tap_joins_with_is_no_repeat_at_the_slow_one() {
+    let flight = (0..20).filter(|&index| index != 9).map(|index| sent(f64::from(index), index));
+    let later = [sent(42.0, 9)].into_iter().chain((20..40).map(|index| sent(45.0 + f64::from(index), index)));
+    let all = Vec::from_iter(flight.chain(later.flat_map(|own| through(own, &[C]))));
+    let c2s = record(&shifted(&all, C, -41.5)).c2s;
+    assert_eq!((c2s.bytes, c2s.lost_between_taps), (4_000, Some(0)));
+}

@@ -74,6 +74,7 @@ impl Vantages {
         });
         let begins_series = self.in_series() && before <= 0;
         let counts_itself = begins_series && self.has_missed_no_event(sighting.at, sender);
+        let counted_repeats = sender.stream.counters().repeats;
         let overlaps = self.note_overlap(sighting, carries_on, match_score == MATCH, sender);
         if joins && (sighting.is_newest() || segment.marks.any(Marks::SACK)) {
             self.joining_packet = Some(sighting.fingerprint);
@@ -98,6 +99,14 @@ impl Vantages {
             self.edit_extras(|extras| extras.acks = acks);
         }
         if begins_series {
+            // The packet with which another joined was the first with its bytes, unless this one has repeated them since.
+            if (self.joining_packet == Some(sighting.fingerprint)
+                && !same_tap::lacks_id_and_timestamp(segment))
+                && (segment.len > 0 && self.skippers.contains(sighting.at))
+                && counted_repeats == 0
+            {
+                self.list[sighting.at].stream.reopen(segment, context.origin.time);
+            }
             // In parallel the vantages kept neither holes nor counts, so they start from the direction's. A
             // vantage that is only now seeing the SYN will see every event itself, and starts from zero.
             let repeats_own_syn = is_syn && !joins && self.list[sighting.at].stream.start == segment.seq();
