@@ -337,6 +337,7 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [A new agent waited for tunnels that were only traffic](bugs/new-agent-awaits-tunnels-in-vain.md)
 - [A reload, a move or a retirement ended a dead mirror's gap](bugs/new-agent-forgets-a-busy-mirror.md)
 - [Every RTT from an NFLOG capture was wrong](bugs/nflog-times-are-the-batchs.md)
+- [A node on a link of 0.7 Mb/s never caught up](bugs/node-on-a-very-slow-link.md)
 - [Nodes went on in an older copy of the sink, or took the real one for such a copy](bugs/older-copy-of-the-sink.md)
 - [Readers called a commit missing that had been removed by age, or was in the old sink](bugs/oldest-commit-called-missing.md)
 - [`ship --once` exited with 0 without having delivered](bugs/once-exits-0-undelivered.md)
@@ -367,6 +368,7 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [Restarts, retirements and upgrades were called safe when they were not](bugs/safe-steps-that-were-not.md)
 - [A search of ClickHouse cannot tell that files were never shipped](bugs/search-of-a-table-that-lacks-files.md)
 - [A node that fell ever further behind kept its shards](bugs/node-that-trails-but-moves.md)
+- [Searches, the outbox's list and tables of autonomous systems passed the memory budget](bugs/searches-and-lists-beyond-the-budget.md)
 - [One disk with slow reads held up the failover of sound nodes](bugs/slow-reads-hold-up-sound-nodes.md)
 - [Paused shards never returned beside a late tap](bugs/late-tap-keeps-shards-paused.md)
 - [A storm of repeats in an old connection was analysed in full](bugs/storm-in-an-old-connection.md)
@@ -390,3 +392,4 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [Unreadable frames passed for a working mirror](bugs/unreadable-frames-are-no-gap.md)
 - [A ring slot that the kernel left unwritten counted an old packet again](bugs/unwritten-ring-slot.md)
 - [An upgrade could lose a packet on a veth, unmarked](bugs/upgrade-lost-a-packet-on-a-veth.md)
+- [A lone node forgot its revocations if their file vanished](bugs/vanished-list-of-revocations.md)

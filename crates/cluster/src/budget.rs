@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use crosstap_export::PrefixGroups;
 use crosstap_packet::batch::SegmentBatch;
 use crosstap_timing::{CaptureTime, DEFAULT_IDLE_TIMEOUT};
 
@@ -27,6 +28,15 @@ const SPARE_DELTAS: u64 = 4;
 /// The memory for the references to one stored object: in two versions of the cluster state, its snapshots,
 /// and the disk's indexes.
 const OBJECT_REF_BYTES: u64 = 220;
+
+/// For each file in any node's outbox: in the cluster state, its snapshots, and its holders' indexes.
+const OUTBOX_FILE_BYTES: u64 = KIB;
+const RESERVED_OUTBOX_FILES: u64 = 1024;
+/// For one node. At two and a half files a commit they last over an hour.
+const MOST_OUTBOX_FILES: u64 = 5120;
+
+/// For each prefix in a table of autonomous systems: in the table, and while its next version is read.
+const PREFIX_BYTES: u64 = 200;
 
 const RESERVED_TAPS: u64 = 16;
 /// A tap's link, and its ack state at each shard that the node owns.
@@ -81,6 +91,11 @@ pub fn affordable_workers(memory_bytes: u64, shards: u16, taps: usize, wanted: u
     (1..=most).rfind(|&workers| usable_bytes(memory_bytes, shards, taps, workers).is_ok()).unwrap_or(1)
 }
 
+/// What the operator's address lists take from the tables.
+pub fn list_bytes(groups: &PrefixGroups) -> u64 {
+    groups.systems().map_or(0, |systems| systems.prefixes() as u64 * PREFIX_BYTES)
+}
+
 fn tap_bytes(taps: usize, owned_shards: usize) -> u64 {
     (taps as u64).saturating_sub(RESERVED_TAPS) * (LINK_BYTES + owned_shards as u64 * ACK_STATE_BYTES)
 }
@@ -132,6 +147,12 @@ impl Tuning {
         self.queue_bytes() + 4 * self.commit_bytes()
     }
 
+    /// How many files one node's outbox may hold. Every node keeps the list of all.
+    pub(crate) fn outbox_files(&self, nodes: usize) -> usize {
+        let list_bytes = self.usable_bytes.max(LEAST_USABLE_BYTES) / 2;
+        (list_bytes / OUTBOX_FILE_BYTES / nodes.max(1) as u64).min(MOST_OUTBOX_FILES) as usize
+    }
+
     /// Each shard's share of the tables. Any shard may have to be loaded whole by the `smallest` node, so it gets no
     /// more than it would there with an even share of the shards, or than that node can spare.
     pub(crate) fn shard_bytes(
@@ -140,17 +161,25 @@ impl Tuning {
         cluster: &ClusterState,
         owned_shards: usize,
         step_bytes: u64,
+        list_bytes: u64,
     ) -> u64 {
-        let share =
-            |tuning: &Tuning, shards| tuning.table_bytes(cluster, shards, step_bytes) / shards.max(1) as u64;
+        let share = |tuning: &Tuning, shards| {
+            tuning.table_bytes(cluster, shards, step_bytes, list_bytes) / shards.max(1) as u64
+        };
         let limit = |Smallest { tuning, shards }| share(&tuning, shards).max(tuning.usable_bytes / 16);
         share(self, owned_shards).min(smallest.map_or(u64::MAX, limit))
     }
 
-    /// The memory for connection tables: what slices and commits leave. Four things can outgrow their
-    /// reserves as the cluster runs, and take the excess from here: a step of `step_bytes`, many taps, long chains of deltas, and a
-    /// shard that is larger than two commits, since it is loaded whole.
-    pub(crate) fn table_bytes(&self, cluster: &ClusterState, owned_shards: usize, step_bytes: u64) -> u64 {
+    /// The memory for connection tables: what slices and commits leave. Some things can outgrow their
+    /// reserves as the cluster runs, and take the excess from here: a step of `step_bytes`, many taps, long chains of deltas,
+    /// a long outbox, address lists of `list_bytes`, and a shard that is larger than two commits, since it is loaded whole.
+    pub(crate) fn table_bytes(
+        &self,
+        cluster: &ClusterState,
+        owned_shards: usize,
+        step_bytes: u64,
+        list_bytes: u64,
+    ) -> u64 {
         let rest_bytes = self.usable_bytes - self.queue_bytes() - 6 * self.commit_bytes();
         // Longer steps make fewer deltas, and leave their reserve to the tables. The least budgets need it all the same.
         let shards = u64::from(cluster.layout.shards);
@@ -162,8 +191,11 @@ impl Tuning {
         // The rest of a step that comes in parts waits while its first shards are committed.
         let overlap_bytes = step_bytes.saturating_sub(self.window_bytes()).min(4 * self.commit_bytes());
         let deltas: u64 = cluster.shards().map(|(_, shard)| shard.chain.len() as u64).sum();
+        let outbox_files: u64 = cluster.members.iter().map(|member| member.outbox.len() as u64).sum();
         let grown_bytes = tap_bytes(cluster.taps.iter().filter(|tap| !tap.retired).count(), owned_shards)
             + overlap_bytes
+            + list_bytes
+            + outbox_files.saturating_sub(RESERVED_OUTBOX_FILES) * OUTBOX_FILE_BYTES
             + (deltas * OBJECT_REF_BYTES)
                 .saturating_sub(RESERVED_DELTAS * shards * OBJECT_REF_BYTES - spared_bytes)
             + cluster
@@ -196,7 +228,7 @@ impl Tuning {
 #[cfg(test)]
 pub(crate) mod tests {
     use super::*;
-    use crate::state::{Delta, ObjectRef};
+    use crate::state::{Delta, ObjectRef, OutboxFile};
     use crosstap_protocol::ids::{CommitId, Content, NodeId, ObjectId, ShardId};
     use crosstap_timing::Micros;
 
@@ -234,8 +266,22 @@ pub(crate) mod tests {
     #[test]
     fn tables_make_room_for_a_large_shard_and_for_long_chains() {
         let tuning = Tuning::with_usable_bytes(512 * MIB);
-        let table_mib = |deltas, len| tuning.table_bytes(&cluster_with_chain(deltas, len), 1, 0) / MIB;
+        let table_mib = |deltas, len| tuning.table_bytes(&cluster_with_chain(deltas, len), 1, 0, 0) / MIB;
         assert_eq!([table_mib(9, KIB), table_mib(9, 10 * MIB), table_mib(100_000, 0)], [326, 295, 306]);
+    }
+
+    #[test]
+    fn tables_make_room_for_the_longest_outbox_and_for_address_lists() {
+        let (tuning, mut cluster) = (Tuning::with_usable_bytes(16 * MIB), cluster_with_chain(1, 0));
+        let [whole, beside_lists] = [0, 4 * MIB].map(|lists| tuning.table_bytes(&cluster, 1, 0, lists) / MIB);
+        let object = cluster.shards[0].chain[0].object.clone();
+        for number in 0..9 * tuning.outbox_files(9) {
+            let id = ObjectId { content: Content::File(number as _), ..object.id };
+            let file = OutboxFile { object: object.clone(), path: String::new(), deadlines: Vec::new() };
+            std::sync::Arc::make_mut(&mut cluster.members[0]).outbox.insert(id, file.into());
+        }
+        assert_eq!([whole, beside_lists, tuning.table_bytes(&cluster, 1, 0, 0) / MIB], [10, 6, 3]);
+        assert_eq!(Tuning::with_usable_bytes(256 * MIB).outbox_files(21), 5120);
     }
 
     /// See journal/bugs/small-node-among-large.md.
@@ -244,10 +290,14 @@ pub(crate) mod tests {
         let [small, large] =
             [96, 768].map(|mib| Tuning::with_usable_bytes(usable_bytes(mib * MIB, 12, 4, 2).unwrap()));
         // It is one of four, and its deltas take half as much as its table may.
-        let shard_bytes =
-            large.shard_bytes(Some(Smallest { tuning: small, shards: 4 }), &cluster_with_chain(0, 0), 4, 0)
-                / 2;
-        let table_bytes = small.table_bytes(&cluster_with_chain(1, shard_bytes), 6, 0);
+        let shard_bytes = large.shard_bytes(
+            Some(Smallest { tuning: small, shards: 4 }),
+            &cluster_with_chain(0, 0),
+            4,
+            0,
+            0,
+        ) / 2;
+        let table_bytes = small.table_bytes(&cluster_with_chain(1, shard_bytes), 6, 0, 0);
         assert!(table_bytes + shard_bytes <= small.usable_bytes, "a large node's shard does not fit");
     }
 
@@ -269,7 +319,7 @@ pub(crate) mod tests {
         );
         let table_mib = [250, 2000].map(Micros::from_millis).map(|step| {
             cluster.layout.step = step;
-            tuning.table_bytes(&cluster, 512, 0) / MIB
+            tuning.table_bytes(&cluster, 512, 0, 0) / MIB
         });
         assert_eq!(table_mib, [106, 120]);
     }

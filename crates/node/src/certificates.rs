@@ -28,7 +28,7 @@ pub fn add_to(status: Status, tls: &Tls) -> Status {
     Status { certificates, may_restart: restart_obstacle.is_none(), restart_obstacle, ..status }
 }
 
-/// Reads the node's list. If that is damaged, the other voters supply it, since no node joins before they have answered.
+/// Reads the node's list and its spare. If neither is sound, the other voters supply it, since no node joins before they have answered.
 pub fn recall_revocations(
     tls: &Tls,
     name: &str,
@@ -36,7 +36,11 @@ pub fn recall_revocations(
     genesis: &ClusterState,
 ) -> anyhow::Result<()> {
     let path = data_dir.join(REVOKED_FILE);
-    let Err(error) = tls.keep_revocations_in(path.clone()) else { return Ok(()) };
+    let copies = [path.clone(), path.with_added_extension("spare")];
+    let error = match copies.map(|copy| tls.keep_revocations_in(copy.clone()).map(|()| copy.exists())) {
+        [Ok(true), _] | [_, Ok(true)] | [Ok(_), Ok(_)] => return Ok(()),
+        [Err(error), _] | [_, Err(error)] => error,
+    };
     let peers =
         latest_state::<Replica>(&data_dir.join("raft"))?.map_or_else(|| genesis.peers(), |log| log.peers());
     ensure!(

@@ -24,7 +24,12 @@ use crate::unpublished::Unpublished;
 
 const MAX_QUESTION_BYTES: usize = 64 << 10;
 /// Further questions wait for their turn, within their time.
-static TURNS: Semaphore = Semaphore::const_new(2);
+const QUESTIONS_AT_ONCE: usize = 2;
+static TURNS: Semaphore = Semaphore::const_new(QUESTIONS_AT_ONCE);
+/// A row lies in a half-empty tree, then in a list, and then in the answer.
+const ROW_BYTES: usize = 3 * size_of::<Record>();
+/// Even a node with no room answers the console's searches.
+const LEAST_ROWS: usize = 256;
 /// An answer this small waits for the sink without holding up other questions.
 const FEW_ROWS: usize = 1000;
 
@@ -56,7 +61,8 @@ async fn answer(
     deadline: Instant,
     turn: &mut Option<SemaphorePermit<'_>>,
 ) -> NodeAnswer {
-    let [matches, to_join] = [question.rows.min(MAX_ROWS_PER_NODE), MAX_ROWS_PER_NODE].map(RowLimit::new);
+    let rows = affordable_rows(crosstap_host::memory::unused_bytes(services.memory_bytes));
+    let [matches, to_join] = [question.rows.min(rows), rows].map(RowLimit::new);
     let query = Arc::new(SharedQuestion { question, matches, to_join });
     let (sender, mut finished) = mpsc::unbounded_channel();
     if let Some(workers) = services.workers.get() {
@@ -85,6 +91,11 @@ async fn answer(
         has_more_to_join: query.to_join.is_exceeded(),
         is_sink_behind,
     }
+}
+
+/// How many matches a question may keep, and how many later pieces.
+fn affordable_rows(unused_bytes: u64) -> usize {
+    (unused_bytes as usize / (QUESTIONS_AT_ONCE * 2 * ROW_BYTES)).clamp(LEAST_ROWS, MAX_ROWS_PER_NODE)
 }
 
 /// Waits until the sink has every record that left `shards` before they were scanned. The commit that reaches a shard's
@@ -186,14 +197,15 @@ impl Inspector for Collector<'_> {
 mod tests {
     use super::*;
 
-    /// The budget reserves nothing for searches, nor for the outbox's list or a table of autonomous systems.
     #[test]
-    #[should_panic(expected = "a search does not fit")]
     fn a_search_keeps_within_a_small_budget() {
-        let limit = RowLimit::new(MAX_ROWS_PER_NODE);
+        let unused_bytes = crosstap_cluster::budget::usable_bytes(80 << 20, 96, 4, 1).unwrap() / 16;
+        let limit = RowLimit::new(affordable_rows(unused_bytes));
         let rows = std::iter::repeat_with(|| limit.take()).take_while(|&is_kept| is_kept).count();
-        let usable_bytes = crosstap_cluster::budget::usable_bytes(80 << 20, 96, 4, 1).unwrap();
-        let held_bytes = rows * size_of::<Record>() * TURNS.available_permits();
-        assert!(held_bytes as u64 <= usable_bytes, "a search does not fit");
+        assert!(
+            (rows * size_of::<Record>() * QUESTIONS_AT_ONCE) as u64 <= unused_bytes,
+            "a search does not fit"
+        );
+        assert_eq!(affordable_rows(256 << 20), MAX_ROWS_PER_NODE);
     }
 }

@@ -144,6 +144,7 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
     .await?;
     let services = Services {
         config: Arc::new(config.clone()),
+        memory_bytes: tuning.memory_bytes,
         tls,
         node,
         consensus: consensus.clone(),

@@ -32,6 +32,7 @@ const MAX_HOSTS_NAMED: usize = 4096;
 #[derive(Clone)]
 pub struct Services {
     pub config: Arc<Config>,
+    pub memory_bytes: u64,
     pub tls: Tls,
     pub node: Handle,
     pub consensus: Consensus<Replica>,

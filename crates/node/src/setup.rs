@@ -1,6 +1,6 @@
 //! Works out the logic's first state and its limits from the configuration and the machine's resources.
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
 use crosstap_cluster::budget;
 use crosstap_cluster::settings::{Layout, Rules, Tuning};
 use crosstap_cluster::state::ClusterState;
@@ -49,13 +49,20 @@ pub fn tuning(options: &NodeOptions) -> anyhow::Result<Tuning> {
         cores.min(DEFAULT_MAX_WORKERS),
     );
     let workers = options.workers.map_or(affordable, |workers| workers.get());
+    let usable_bytes = budget::usable_bytes(memory_bytes, config.shards, config.taps.len(), workers)?;
+    let lacking_bytes = (2 * budget::list_bytes(&options.groups)).saturating_sub(usable_bytes);
+    ensure!(
+        lacking_bytes == 0,
+        "memory: the table of autonomous systems needs a budget that is about {} MiB larger",
+        (lacking_bytes + lacking_bytes / 8).div_ceil(1 << 20)
+    );
     Ok(Tuning {
         max_lag: Micros::from_duration(config.max_lag),
         commit_interval: Micros::from_duration(config.commit_interval),
         failure_timeout: Micros::from_duration(config.failure_timeout),
         workers,
         memory_bytes,
-        usable_bytes: budget::usable_bytes(memory_bytes, config.shards, config.taps.len(), workers)?,
+        usable_bytes,
         outbox_bytes: outbox_bytes(&options.data_dir)?,
     })
 }

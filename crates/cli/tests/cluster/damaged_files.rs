@@ -1,15 +1,24 @@
 //! Each small file that a real run leaves is damaged in turn. The outcome must be unchanged, or a message must name the cause.
 
+use std::collections::BTreeSet;
 use std::fs;
+use std::io::Write;
+use std::net::TcpStream;
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant, SystemTime};
 
-use crosstap_config::Config;
-use crosstap_export::{CommitName, Labels, layout::RecordPath};
+use crosstap_config::{Config, Identity, NodeEntry};
+use crosstap_export::{
+    CommitName, Labels, TapHealth, health_file,
+    layout::{RecordPath, minute_start},
+};
+use crosstap_net::{Service, Tls};
+use crosstap_sink::{Expirer, Retention};
 
-use crate::harness::{LIMIT, Rig, block_on, crosstap, fail_with, open, read, sightings, succeed};
-use crate::monitoring::await_reply;
+use crate::harness::{
+    LIMIT, Rig, block_on, crosstap, fail_with, open, printed_counter, read, sightings, succeed,
+};
 
 /// Runs a node through three feeds, two minutes apart, which give at least as many commits with records.
 fn finished_run() -> Rig {
@@ -62,10 +71,15 @@ fn lose_the_last_commit_of(folder: &str, to: &str, complaint: &str) {
     }
 }
 
-/// What lies directly in these folders.
+/// Every file under these folders, but for records, summaries and packs, which have checks of their own.
 fn files_in(folders: &[&Path]) -> Vec<PathBuf> {
-    let entries = folders.iter().flat_map(|folder| folder.read_dir().unwrap());
-    entries.map(|entry| entry.unwrap().path()).filter(|path| path.is_file()).collect()
+    let but_data = "( -name connections -o -name summaries -o -name *.bundle ) -prune -o -type f -print";
+    succeed(Command::new("find").args(folders).args(but_data.split(' '))).lines().map(PathBuf::from).collect()
+}
+
+fn inflict(file: &Path, damage: &Option<Vec<u8>>) {
+    _ = fs::remove_file(file);
+    damage.iter().for_each(|bytes| fs::write(file, bytes).unwrap());
 }
 
 /// The file deleted, emptied, and with a bit flipped near its end, as far as those change it.
@@ -76,25 +90,39 @@ fn damages(file: &Path) -> Vec<Option<Vec<u8>>> {
     vec![None, Some(Vec::new()), Some(bytes)]
 }
 
+/// The folder itself stays, since a node waits for a seat in another one.
 fn replace(folder: &Path, original: &Path) {
-    _ = fs::remove_dir_all(folder);
-    succeed(Command::new("cp").arg("-a").args([original, folder]));
+    fs::create_dir_all(folder).unwrap();
+    succeed(Command::new("find").arg(folder).args(["-mindepth", "1", "-delete"]));
+    succeed(Command::new("cp").arg("-aT").args([original, folder]));
 }
 
-/// Runs the node until it may publish, or until it says that its sink is away or may be a copy.
-fn publishes(rig: &mut Rig) -> bool {
+/// Runs the node until it may publish, or names the reason why not. It must never admit the `revoked` key.
+fn publishes(rig: &mut Rig, revoked: &Tls) -> bool {
     let (began, earlier) = (Instant::now(), rig.cluster.nodes[0].output().len());
     rig.cluster.nodes[0].start().unwrap();
+    let causes =
+        ["an older copy", "its marker", "no mark", "no cluster was found", "damaged disks", "has that list"];
+    let entry = rig.cluster.config.nodes[0].clone();
     loop {
+        let is_running = rig.cluster.nodes[0].is_running();
         let said = rig.cluster.nodes[0].output().split_off(earlier);
-        let refuses = ["an older copy", "its marker", "no mark"].iter().any(|cause| said.contains(cause));
-        if refuses || await_reply(rig, 0, "/metrics", "").contains("\ncrosstap_node_sink_up 1") {
-            rig.cluster.nodes[0].kill().unwrap();
+        let refuses = causes.iter().any(|cause| said.contains(cause));
+        if refuses || metrics(&entry).is_ok_and(|text| text.contains("\ncrosstap_node_sink_up 1")) {
+            let is_admitted = || block_on(revoked.connect(&entry.address, "n1", Service::Admin)).is_ok();
+            assert!(refuses || !is_admitted(), "a revoked key is valid again");
+            _ = rig.cluster.nodes[0].kill();
             return !refuses;
         }
-        assert!(began.elapsed() < LIMIT && rig.cluster.nodes[0].is_running(), "{said}");
+        assert!(began.elapsed() < LIMIT && is_running, "{said}");
         std::thread::sleep(Duration::from_millis(20));
     }
+}
+
+fn metrics(node: &NodeEntry) -> std::io::Result<String> {
+    let mut stream = TcpStream::connect(node.metrics.as_ref().unwrap())?;
+    stream.write_all(b"GET /metrics HTTP/1.0\r\n\r\n")?;
+    std::io::read_to_string(stream)
 }
 
 #[test]
@@ -103,6 +131,10 @@ fn no_damage_to_a_small_file_stops_a_lone_node_in_silence_or_lets_it_into_an_old
     let (sink, data) = (rig.sink(), rig.cluster.config.dir.join("data/n1"));
     let [older_sink, sound_sink, sound_data] =
         ["older", "sink", "data"].map(|name| rig.dir.path().join(name));
+    let revoked = Tls::new(&rig.cluster.config.credentials(&Identity::Console).unwrap()).unwrap();
+    succeed(crosstap("init --renew console").arg(&rig.cluster.config.dir));
+    succeed(&mut rig.command("admin revoke console"));
+    fs::remove_file(crosstap_config::revocations_path(&rig.cluster.config.dir)).unwrap();
     rig.cluster.nodes[0].kill().unwrap();
     replace(&older_sink, &sink);
     rig.cluster.nodes[0].start().unwrap();
@@ -115,21 +147,92 @@ fn no_damage_to_a_small_file_stops_a_lone_node_in_silence_or_lets_it_into_an_old
     replace(&sound_sink, &sink);
     replace(&sound_data, &data);
 
-    let files = files_in(&[&data, &sink, &sink.join("nodes")]);
+    let files = files_in(&[&data, &sink]);
     for (file, damages) in Vec::from_iter(files.iter().map(|file| (file, damages(file)))) {
         for (damage, original) in
             damages.iter().flat_map(|damage| [(damage, &sound_sink), (damage, &older_sink)])
         {
             replace(&sink, original);
             replace(&data, &sound_data);
-            _ = fs::remove_file(file);
-            damage.iter().for_each(|bytes| fs::write(file, bytes).unwrap());
-            let case = format!("{file:?} as {damage:?}");
-            if publishes(&mut rig) {
+            inflict(file, damage);
+            let case = format!("{file:?} as {:?} bytes", damage.as_ref().map(Vec::len));
+            println!("{case}");
+            if publishes(&mut rig, &revoked) {
                 assert!(*original == sound_sink, "it publishes to an older copy with {case}");
             } else {
-                assert!(*original == older_sink || file.starts_with(&sink), "it stops for {case}");
+                let has_no_spare = file.starts_with(&sink) || file.ends_with("raft.log");
+                assert!(*original == older_sink || has_no_spare, "it stops for {case}");
             }
         }
+    }
+}
+
+#[test]
+fn no_damage_to_a_cursor_or_a_mark_of_expiry_loses_an_unshipped_record_or_shortens_an_answer() {
+    const START_S: u64 = 1_767_225_600;
+    let mut rig = Rig::with_settings(1, &[] as &[&str], Config::default());
+    let (sink, sound) = (rig.sink(), rig.dir.path().join("sound"));
+    let sweep = || {
+        let mut expirer = Expirer::new(Retention { records: Some(Duration::from_secs(60)), summaries: None });
+        block_on(expirer.sweep(&open(&sink), START_S / 60 + 100)).unwrap()
+    };
+    let lines_of = |words: &str| {
+        let output = crosstap(words).arg(&sink).output().unwrap();
+        let lines = BTreeSet::from_iter(str::from_utf8(&output.stdout).unwrap().lines().map(String::from));
+        output.status.success().then_some(lines).ok_or(String::from_utf8(output.stderr).unwrap())
+    };
+    let commands @ [records, ship] = ["records --format csv", "ship --to - --name out --once"];
+    feed(&mut rig, 0);
+    lines_of(ship).unwrap();
+    feed(&mut rig, 1);
+    rig.cluster.nodes[0].kill().unwrap();
+    for minute in START_S / 60 + 5..START_S / 60 + 75 {
+        let time = minute_start(minute);
+        let sample = health_file(&format!("n1-0-{}", time.as_micros()), time, &[TapHealth::default()]);
+        block_on(open(&sink).put(&sample.path, sample.bytes)).unwrap();
+    }
+    let swept = sweep();
+    assert!(swept.deleted_files > 0 && swept.spared_files > 0, "{swept:?}");
+    replace(&sound, &sink);
+    let [kept, unshipped] = commands.map(|words| lines_of(words).unwrap());
+    assert!(!unshipped.is_empty());
+
+    replace(&sink, &sound);
+    let files = files_in(&[&sink.join("shippers"), &sink.join("expired")]);
+    for (file, damages) in Vec::from_iter(files.iter().map(|file| (file, damages(file)))) {
+        for damage in &damages {
+            replace(&sink, &sound);
+            inflict(file, damage);
+            match lines_of(records) {
+                Ok(lines) => assert!(lines == kept, "{file:?} as {damage:?}"),
+                Err(said) => assert!(said.contains("missing"), "{said}"),
+            }
+            sweep();
+            assert!(lines_of(ship).unwrap().is_superset(&unshipped), "{file:?} as {damage:?}");
+        }
+    }
+}
+
+#[test]
+fn no_damage_to_an_agents_files_costs_a_packet() {
+    let rig = Rig::start(1, &["a"], Duration::from_secs(1));
+    succeed(crosstap("init --renew node-n1").arg(&rig.cluster.config.dir));
+    succeed(&mut rig.command("admin revoke node-n1"));
+    let spool = rig.cluster.config.dir.join("spool");
+    let run = |seconds: u8| {
+        let tap = format!("tap --name a --live --generate demo,taps=1,pps=2k,duration={seconds}s");
+        let said = succeed(&mut rig.command(&tap));
+        let [read, counted] = ["read", "counted"].map(|word| printed_counter(&said, word));
+        assert!(read > 0 && counted == read, "{said}");
+    };
+    run(3);
+    let files = files_in(&[&spool]);
+    assert!(files.len() >= 2, "{files:?}");
+    println!("{files:?}");
+    let damages = Vec::from_iter(files.iter().map(|file| damages(file)));
+    // No file stands in for another, so one run tries them all.
+    for kind in 0..3 {
+        files.iter().zip(&damages).for_each(|(file, damages)| inflict(file, &damages[kind % damages.len()]));
+        run(1);
     }
 }

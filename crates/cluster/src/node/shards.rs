@@ -28,6 +28,7 @@ pub(crate) struct Shards {
     /// The budget that the workers have been given for each shard.
     shard_bytes: Option<usize>,
     next_budget: SteadyTime,
+    pub list_bytes: u64,
     step_sizes: StepSizes,
     /// The same for one shard, in 65,536ths of a byte. Moves leave these as they are.
     step_sizes_each: StepSizes,
@@ -66,6 +67,7 @@ impl Shards {
             moving: Vec::new(),
             shard_bytes: None,
             next_budget: SteadyTime::ZERO,
+            list_bytes: 0,
             step_sizes: StepSizes::default(),
             step_sizes_each: StepSizes::default(),
         }
@@ -122,8 +124,13 @@ impl Shards {
     fn share_memory(&mut self, cx: &mut Context) {
         self.next_budget = cx.now + HEARTBEAT;
         let step_bytes = self.step_sizes.largest_bytes();
-        let shard_bytes =
-            self.tuning.shard_bytes(self.smallest, &cx.cluster, self.owned.len(), step_bytes) as usize;
+        let shard_bytes = self.tuning.shard_bytes(
+            self.smallest,
+            &cx.cluster,
+            self.owned.len(),
+            step_bytes,
+            self.list_bytes,
+        ) as usize;
         if self.shard_bytes.replace(shard_bytes) != Some(shard_bytes) {
             cx.emit(Output::ToWorker(Job::Budget { shard_bytes }));
         }

@@ -236,7 +236,7 @@ fn a_small_node_does_not_load_a_shard_that_outgrew_it_before_it_joined() {
     let [small, large] = [96, 768]
         .map(|mib| Tuning::with_usable_bytes(crate::budget::usable_bytes(mib << 20, 12, 4, 2).unwrap()));
     // It was one of four, and its deltas take half as much as its table might.
-    let shard_bytes = large.shard_bytes(None, &cluster_with_chain(0, 0), 4, 0) / 2;
+    let shard_bytes = large.shard_bytes(None, &cluster_with_chain(0, 0), 4, 0, 0) / 2;
     let mut node = start(cluster_with_chain(1, shard_bytes));
     node.shards = shards::Shards::new(small);
     node.shards.sync(&mut node.cx);

@@ -48,7 +48,7 @@ impl RaftNetworkFactory<Types> for Network {
     type Network = RaftClient;
 
     async fn new_client(&mut self, peer: Name, address: &Address) -> RaftClient {
-        RaftClient { network: self.clone(), peer, address: address.clone() }
+        RaftClient { network: self.clone(), peer, address: address.clone(), most_entries: usize::MAX }
     }
 }
 
@@ -56,6 +56,8 @@ pub struct RaftClient {
     network: Network,
     peer: Name,
     address: Address,
+    /// For one request. It falls when one runs out of time, since the link may be too slow for it.
+    most_entries: usize,
 }
 
 impl RaftClient {
@@ -106,16 +108,25 @@ impl RaftNetworkV2<Types> for RaftClient {
 
     async fn append_entries(
         &mut self,
-        request: AppendEntriesRequest<Types>,
+        mut request: AppendEntriesRequest<Types>,
         option: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        // openraft sends the rest once the answer shows how far the peer has got.
+        request.entries.truncate(self.most_entries);
+        let entries = request.entries.len();
         let mut is_mute = self.network.dialer.is_mute.subscribe();
+        let began = Instant::now();
         let muted = async { drop(is_mute.wait_for(|&is_mute| is_mute).await) };
         let response = tokio::select! {
             biased;
             () = muted => Err(Unreachable::new(&io::Error::other("this leader has stepped down"))),
             response = self.call(RaftRequest::Append(request), &option) => response,
         };
+        match (&response, began.elapsed() > NEW_LINK.to_duration()) {
+            (Err(_), true) if entries > 1 => self.most_entries = entries.div_ceil(4),
+            (Ok(_), false) => self.most_entries = self.most_entries.saturating_mul(2),
+            _ => {}
+        }
         match response? {
             RaftResponse::Append { result, has_slow_disk } => {
                 if has_slow_disk {

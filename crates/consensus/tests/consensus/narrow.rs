@@ -2,7 +2,9 @@
 
 use std::io::{Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::sync::{Arc, Mutex, mpsc};
 use std::thread;
+use std::time::Duration;
 
 use crate::harness::{Cluster, Command, wait_until};
 
@@ -47,4 +49,47 @@ fn a_leader_whose_heartbeats_pass_but_whose_entries_do_not_is_replaced() {
     wait_until("another node leads", || {
         cluster.leader_seen_by(followers[0]).is_some_and(|now| now != leader)
     });
+}
+
+/// Gives an address that leads to `address` at 0.7 Mb/s, which all connections share.
+fn slow(address: String) -> String {
+    let (listener, link) = (TcpListener::bind("127.0.0.1:0").unwrap(), Arc::new(Mutex::new(())));
+    let own = listener.local_addr().unwrap().to_string();
+    thread::spawn(move || {
+        for mut caller in listener.incoming().flatten() {
+            let Ok(mut callee) = TcpStream::connect(&address) else { return };
+            let (mut from, mut to) = (callee.try_clone().unwrap(), caller.try_clone().unwrap());
+            thread::spawn(move || (std::io::copy(&mut from, &mut to), to.shutdown(Shutdown::Both)));
+            let ((queue, queued), link) = (mpsc::channel(), link.clone());
+            let reader = thread::spawn(move || {
+                let mut buffer = [0; 1750];
+                while let Ok(len @ 1..) = caller.read(&mut buffer) {
+                    _ = queue.send(buffer[..len].to_vec());
+                }
+            });
+            thread::spawn(move || {
+                for bytes in queued.iter().take_while(|_| !reader.is_finished()) {
+                    let turn = link.lock();
+                    thread::sleep(Duration::from_secs(8) * bytes.len() as u32 / 700_000);
+                    drop(turn);
+                    _ = callee.write_all(&bytes);
+                }
+                callee.shutdown(Shutdown::Both)
+            });
+        }
+    });
+    own
+}
+
+#[test]
+fn a_node_catches_up_on_a_link_that_is_too_slow_for_a_whole_request() {
+    let mut cluster = Cluster::new(1, 1);
+    cluster.seeds[1].address = slow(cluster.seeds[1].address.clone());
+    cluster.start(0..2);
+    cluster.add(0);
+    cluster.converge(0..2);
+    cluster.kill([1]);
+    cluster.add_many(0, 100, 4000);
+    cluster.start([1]);
+    cluster.converge(0..2);
 }

@@ -4,7 +4,7 @@ mod spare;
 
 use std::io;
 
-pub use spare::{limit_spare_memory, return_spare_memory, use_huge_pages};
+pub use spare::{limit_spare_memory, return_spare_memory, unused_bytes, use_huge_pages};
 use sysinfo::{Pid, ProcessRefreshKind, ProcessesToUpdate, System};
 
 /// Half of the machine's memory, or of the limit on this process's cgroup if that is lower.

@@ -22,12 +22,10 @@ pub fn limit_spare_memory(budget_bytes: u64) -> io::Result<()> {
     if !roomy {
         return Ok(());
     }
-    let (mut system, pid) = (System::new().map_err(io::Error::other)?, Pid::from_u32(std::process::id()));
+    let mut system = System::new().map_err(io::Error::other)?;
     let watch = move || {
         loop {
-            let memory = ProcessRefreshKind::nothing().without_tasks().with_memory();
-            system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, memory);
-            let resident_bytes = system.process(pid).map_or(0, |process| process.memory());
+            let resident_bytes = resident_bytes(&mut system);
             if has_room(budget_bytes, resident_bytes, !roomy) != roomy {
                 roomy = !roomy;
                 keep_spare_memory(roomy);
@@ -39,6 +37,18 @@ pub fn limit_spare_memory(budget_bytes: u64) -> io::Result<()> {
         }
     };
     std::thread::Builder::new().name("memory".into()).spawn(watch).map(drop)
+}
+
+/// How much of the budget the process does not use now.
+pub fn unused_bytes(budget_bytes: u64) -> u64 {
+    System::new().map_or(0, |mut system| budget_bytes.saturating_sub(resident_bytes(&mut system)))
+}
+
+fn resident_bytes(system: &mut System) -> u64 {
+    let (pid, memory) =
+        (Pid::from_u32(std::process::id()), ProcessRefreshKind::nothing().without_tasks().with_memory());
+    system.refresh_processes_specifics(ProcessesToUpdate::Some(&[pid]), false, memory);
+    system.process(pid).map_or(0, |process| process.memory())
 }
 
 /// Gives freed memory back to the system now.

@@ -1,5 +1,6 @@
 //! Watches a party's credentials file for a renewal, and saves the list of revocations for its next start.
 
+use std::collections::BTreeMap;
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, Mutex, Weak};
@@ -15,8 +16,8 @@ pub const REREAD_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct TrustFiles {
     trust: Arc<Trust>,
-    /// Where revocations are kept, and what that file holds.
-    kept: Mutex<Option<(PathBuf, Revocations)>>,
+    /// Where revocations are kept, and what each file holds.
+    kept: Mutex<BTreeMap<PathBuf, Revocations>>,
 }
 
 impl TrustFiles {
@@ -57,17 +58,18 @@ impl TrustFiles {
 
     pub fn keep_in(&self, path: PathBuf) -> anyhow::Result<()> {
         let listed = self.load(&path);
-        *lock(&self.kept) = Some((path, listed.as_ref().cloned().unwrap_or_default()));
+        lock(&self.kept).insert(path, listed.as_ref().cloned().unwrap_or_default());
         listed.map(drop)
     }
 
     pub fn save(&self) -> anyhow::Result<()> {
-        let Some((path, saved)) = &mut *lock(&self.kept) else { return Ok(()) };
-        let known = self.trust.revocations();
-        if known.successors(RevocationScope::All).any(|successor| saved.lacks(successor)) {
-            write_revocations(path, known.successors(RevocationScope::All))
-                .context("cannot note what is revoked")?;
-            *saved = known;
+        for (path, saved) in &mut *lock(&self.kept) {
+            let known = self.trust.revocations();
+            if known.successors(RevocationScope::All).any(|successor| saved.lacks(successor)) {
+                write_revocations(path, known.successors(RevocationScope::All))
+                    .context("cannot note what is revoked")?;
+                *saved = known;
+            }
         }
         Ok(())
     }
