@@ -28,3 +28,6 @@ It caught the first version of the predicate, which counted disks and not their 
 | `restart safe`, `drained`, `retire-node`, `check-upgrade` | The predicate |
 | `abandon` | Each holder is retired or says that it lacks the data, and the operator gives `--lose-data` |
 | Replacing a damaged Raft log | The boot rule's floor. The damaged file is kept beside it, if it can be read |
+| Confirming an admin command | Raft's commit. The only voter also needs a second log, but for commands about nodes |
+| `admin revoke` | Most voters have synced it, [by the file and by the cluster](bugs/revocation-by-an-outdated-file.md) |
+| Taking a file off the outbox | A synced write to the present sink, whose directory was the same afterwards |

@@ -9,6 +9,9 @@
 **Fix.** A search keeps only as many rows as fit in what the process does not use at that moment, and says if it left some out. A fixed reserve would have cut every answer and every table short, also on an idle node.
 The outbox's list and the table take their room from the connection tables. A small budget also ends the outbox sooner, and refuses a table that it cannot hold.
 
-**Cost.** Nine nodes of 72 MiB stop acknowledging at about 700 files each, not 5,120. The table's reserve includes the room for reading its next version.
+**Still open.** With that, nine nodes of 72 MiB still peaked at 81 as the outbox drained, in a development build. A tester, also a model, saw 82 in a release build under eviction alone.
+The program's own reserve has stayed at 52 MiB while its code grew by 10 MB since 0.7.0, which is the likely cause. Raising it to 64 was built and not kept: it refuses budgets that 0.7.0 took, among them the fault test's, and its effect was not measured.
+
+**Cost.** Nine nodes of 72 MiB stop acknowledging at about 900 files each, not 5,120. The table's reserve includes the room for reading its next version.
 
 **Tests.** `a_search_keeps_within_a_small_budget`, `tables_make_room_for_the_longest_outbox_and_for_address_lists`.

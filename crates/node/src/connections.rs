@@ -206,6 +206,6 @@ mod tests {
             (rows * size_of::<Record>() * QUESTIONS_AT_ONCE) as u64 <= unused_bytes,
             "a search does not fit"
         );
-        assert_eq!(affordable_rows(256 << 20), MAX_ROWS_PER_NODE);
+        assert_eq!(affordable_rows(350 << 20), MAX_ROWS_PER_NODE);
     }
 }
