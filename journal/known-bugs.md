@@ -283,6 +283,7 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [A late file took 101 s to ship from a slow store](bugs/slow-store-slows-the-sweep.md)
 - [`ship` refused to start just after its cursor was deleted from SeaweedFS](bugs/emptied-cursor-in-a-bucket.md)
 - [Handshakes from just before `abandon` counted as failed, unmarked](bugs/handshakes-before-an-abandon.md)
+- [A handshake that succeeded left its retries in the row of its first taps](bugs/retries-stay-with-the-first-taps.md)
 - [After a wait, a connection's pieces did not add up](bugs/early-records-did-not-add-up.md)
 - [A retransmission that a mirror dropped cancelled a link's loss](bugs/dropped-retransmissions-in-series.md)
 - [A clock error that began and ended marked nothing](bugs/clock-error-that-begins-and-ends.md)

@@ -8,4 +8,6 @@
 
 **Fix.** The IP ID counts, and no packets are booked between a tap that has just joined and one that has been silent since.
 
+**Left.** 3 of the 300 still have such a row, without loss. Two begin a later piece, and one is within `max-skew`. All come near a booking. `a_reroute_that_begins_a_later_piece_makes_no_link_either` is the expected failure.
+
 **Test.** `a_reroute_during_a_stall_makes_no_link_of_an_old_tap_and_a_new_one`.

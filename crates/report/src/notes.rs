@@ -131,6 +131,12 @@ fn unlisted_note(view: View) -> Option<String> {
         (By::Prefix, _) => ("prefixes", tables.victims.most_unlisted(), "failed handshakes"),
         _ => return None,
     };
+    let connections = tables.servers.most_unlisted(Measure::Connections);
+    if most == 0 && connections > 0 && view.by == By::Server {
+        return Some(format!(
+            "Summaries keep only the leading servers, so a row can lack {connections} of its connections."
+        ));
+    }
     (most > 0).then(|| {
         format!("Summaries keep only the leading {rows}. One that they lack can have up to {most} {unit}.")
     })

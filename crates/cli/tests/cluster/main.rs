@@ -3,6 +3,7 @@
 mod abandoning;
 mod agents;
 mod analyze;
+mod answers;
 mod certificates;
 mod clocks;
 mod commands;

@@ -108,8 +108,28 @@ pub(super) fn follow(
         let counted = timed.or(Some(Opening::untimed(new.handshake, new.path)));
         let taps = [&new.taps[0][..], &new.taps[1]];
         out.book(&Booking { time, taps, scope, counted, ..Booking::blank(record) });
+        if let Some(baseline) = baseline.filter(|_| earlier.is_none() && old_scope == scope && !is_turned) {
+            move_retries(&Booking { time, taps, scope, ..Booking::blank(record) }, old, baseline, out);
+        }
     }
     Counted::of(goes_on, scope)
+}
+
+/// The retries so far go with the count to the taps of `blank`, since that is where a success takes them back.
+fn move_retries(blank: &Booking, old: &HandshakeOutcome, baseline: &Baseline, out: &mut dyn TrackerOutput) {
+    let retries = baseline.traffic.each_ref().map(|traffic| traffic.counts[Traffic::HANDSHAKE_RETRIES]);
+    let old_taps = [&old.taps[0][..], &old.taps[1]];
+    if retries == [0, 0] || old_taps == blank.taps {
+        return;
+    }
+    for (taps, sign) in [(old_taps, -1), (blank.taps, 1)] {
+        let traffic = retries.map(|count| {
+            let mut traffic = Traffic { known: 1 << Traffic::HANDSHAKE_RETRIES, ..Traffic::default() };
+            traffic.counts[Traffic::HANDSHAKE_RETRIES] = count.saturating_mul(sign);
+            traffic
+        });
+        out.book(&Booking { taps, traffic, ..*blank });
+    }
 }
 
 /// Takes back the count of a record that has turned out to be the other direction of an older one.

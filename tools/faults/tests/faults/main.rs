@@ -58,3 +58,14 @@ fn promises_hold_through_crashes_and_a_tampered_history_is_caught() {
     tampered::each_is_caught(tampered::OF_EARLY_EXPORTS, &stalled);
     tampered::each_is_caught(tampered::OF_SPOOLS, &refused);
 }
+
+/// Their scripts are the checkers. A busy machine can make a sound cluster trail, so `readers-no-fault` is left to
+/// `crosstap-faults run`.
+#[test]
+fn readers_and_shippers_keep_their_promises_through_faults() {
+    std::thread::scope(|scope| {
+        for name in ["readers-sink-out", "shipper-damaged"] {
+            scope.spawn(move || assert_right(name, &play(name).unwrap()));
+        }
+    });
+}

@@ -9,9 +9,11 @@ mod traffic;
 mod truth;
 
 use std::ffi::OsStr;
+use std::panic::{RefUnwindSafe, catch_unwind};
 use std::process::Command;
 
 use rand::prelude::*;
+use rayon::prelude::*;
 use serde_json::Value;
 
 use self::reports::Question;
@@ -33,6 +35,17 @@ fn ask(words: &str, place: impl AsRef<OsStr>) -> (Vec<Value>, String) {
     (serde_json::Deserializer::from_slice(&output.stdout).into_iter().map(Result::unwrap).collect(), notes)
 }
 
+/// Goes on after a wrong answer, so that all of them show.
+fn each<T: Send>(questions: Vec<Question>, check: impl Fn(&Question) -> T + Sync + RefUnwindSafe) -> Vec<T> {
+    // The global pool's threads would print to whichever test started them.
+    let pool = rayon::ThreadPoolBuilder::new().num_threads(4).build().unwrap();
+    let right: Vec<_> = pool.install(|| {
+        questions.par_iter().filter_map(|question| catch_unwind(|| check(question)).ok()).collect()
+    });
+    assert_eq!(right.len(), questions.len(), "only so many answers are right");
+    right
+}
+
 #[test]
 fn reports_equal_the_records_with_and_without_digests() {
     for (seed, mut rng) in seeds() {
@@ -44,12 +57,13 @@ fn reports_equal_the_records_with_and_without_digests() {
         assert!(digests.len() > 20);
         digests.iter().for_each(|path| std::fs::remove_file(plain.join(path)).unwrap());
 
-        let (truth, mut all_notes) = (Truth::of(&sink), String::new());
-        for question in Question::of_every_kind(&truth, &mut rng) {
-            let [with, without] = [&sink, &plain].map(|sink| question.check(sink, &truth));
-            assert!(with.0 == without.0, "digests change `{question}`");
-            all_notes += &with.1;
-        }
+        let truth = Truth::of(&sink);
+        let all_notes = each(Question::of_every_kind(&truth, &mut rng), |question| {
+            let (rows, notes) = question.check(&sink, &truth);
+            assert!(rows == ask(&question.to_string(), &plain).0, "digests change `{question}`");
+            notes
+        })
+        .concat();
         assert!(
             all_notes.contains("only the leading servers") && all_notes.contains("only the leading prefixes")
         );
@@ -62,9 +76,8 @@ fn a_clusters_reports_equal_its_records() {
         let rig = traffic::replayed(seed, "");
         let truth = Truth::of(&rig.sink());
         assert!(!truth.sites.is_empty());
-        for question in Question::of_every_kind(&truth, &mut rng) {
-            question.check(&rig.sink(), &truth);
-        }
+        let sink = rig.sink();
+        each(Question::of_every_kind(&truth, &mut rng), |question| question.check(&sink, &truth));
     }
 }
 

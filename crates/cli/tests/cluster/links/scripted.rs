@@ -715,17 +715,58 @@ fn of_all_routes_only_those_with_a_delay_are_slow() {
     assert_eq!(Vec::from_iter(slow.map(|route| route.tap)), ["delay-long", "delay-short"]);
 }
 
+fn reroute_in_a_stall(retries: Range<u32>, moved_ms: u64) {
+    let mut captures = Captures::new();
+    let mut flow = captures.transfer(30..94, BACK);
+    flow.stall(95..96, &["a"], 64).retry(retries, &["a"], 64).now = CaptureTime::from_millis(moved_ms);
+    for index in 64..90 {
+        flow.segment(Routes { s2c: &["c", "other"], ..BACK }, index).now += 300 * MILLISECOND;
+    }
+    assert_eq!(
+        links(&captures.analyze(), "rtt", "missing_taps"),
+        ["a>b ", "c>other "],
+        "no packet crossed one"
+    );
+}
+
 /// The route changes at the first retransmission, or at a later one that comes just before the connection is booked.
 #[test]
 fn a_reroute_during_a_stall_makes_no_link_of_an_old_tap_and_a_new_one() {
-    for (retries, moved_ms) in [(0..0, 95_200), (96..99, 99_500)] {
-        let mut captures = Captures::new();
-        let mut flow = captures.transfer(30..94, BACK);
-        flow.stall(95..96, &["a"], 64).retry(retries, &["a"], 64).now = CaptureTime::from_millis(moved_ms);
-        for index in 64..90 {
-            flow.segment(Routes { s2c: &["c", "other"], ..BACK }, index).now += 300 * MILLISECOND;
-        }
-        let links = links(&captures.analyze(), "rtt", "missing_taps");
-        assert_eq!(links, ["a>b ", "c>other "], "{moved_ms}");
+    reroute_in_a_stall(0..0, 95_200);
+    reroute_in_a_stall(96..99, 99_500);
+}
+
+#[test]
+#[should_panic(expected = "no packet crossed one")]
+fn a_reroute_that_begins_a_later_piece_makes_no_link_either() {
+    reroute_in_a_stall(96..102, 139_500);
+}
+
+/// Tap a sees SYNs at these seconds. From the `answered`th on, tap b sees a SYN-ACK for each, and the last succeeds.
+fn assert_no_pair_keeps_retries(seconds: &[u32], answered: usize) {
+    let mut captures = Captures::new();
+    let mut flow = captures.flow(0, SERVER);
+    for (number, second) in seconds.iter().enumerate() {
+        flow.at(61 + second).client(&["a"], SYN, 0, 0).server(
+            if number < answered { &[] } else { &["b"] },
+            SYN | ACK,
+            0,
+            1,
+            0,
+        );
     }
+    flow.client(&["a"], ACK, 1, 1);
+    let rows = report(&captures.analyze().path().join("sink"), "loss --by pair");
+    assert!(rows.iter().all(|row| row["handshake_retries"] == "0"), "a pair keeps retries");
+}
+
+#[test]
+fn a_handshake_that_succeeds_leaves_no_retries_with_the_taps_that_it_began_with() {
+    assert_no_pair_keeps_retries(&[0, 1, 3, 7, 15], 4);
+}
+
+#[test]
+#[should_panic(expected = "a pair keeps retries")]
+fn nor_does_a_handshake_whose_taps_change_in_a_piece_between() {
+    assert_no_pair_keeps_retries(&[0, 1, 3, 7, 15, 31, 63, 127], 6);
 }
