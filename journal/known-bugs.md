@@ -288,6 +288,7 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [A retransmission that a mirror dropped cancelled a link's loss](bugs/dropped-retransmissions-in-series.md)
 - [A clock error that began and ended marked nothing](bugs/clock-error-that-begins-and-ends.md)
 - [Wrong figures for a link whose taps' clocks differ](bugs/links-with-clock-offsets.md)
+- [Four small miscounts that 0.8.0's first fixes left or caused](bugs/rests-probes-and-retried-answers.md)
 - [Agents obeyed a retired node](bugs/agents-obeyed-a-retired-node.md)
 - [Answers passed for whole while files waited in the outbox](bugs/answers-while-files-wait.md)
 - [Tables of autonomous systems were misread](bugs/as-tables-as-saved.md)

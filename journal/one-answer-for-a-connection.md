@@ -5,10 +5,11 @@ Miscounts kept turning up where a rule had been tested in one layout, or without
 
 - `layouts` lays each story at one tap, split and in series, with and without IP IDs and timestamps. It puts a silence of 30 s between any two packets from the handshake to the close, and drops each
   sighting that another tap has. All nine stories failed before the fixes in [ordinary-tcp](bugs/ordinary-tcp.md), with 6 to 488 wrong answers each. Those figures include drops of segments
-  that are sent twice, and of their D-SACKs. Such drops still fail, so the stories leave them out, and one expected failure holds them.
+  that are sent twice, and of their D-SACKs. The stories leave such drops out, since most have two readings.
 - `blame` sends a retransmitting connection through links that lose, die and are replaced.
 
-Those drops need taps in series to match single packets, where they now compare counts. That was not tried.
+Today's oracles were also built against de92340c. All ten stories fail there, with 6 to 472 wrong answers each, and so do three tests of `blame`.
+A retransmission that an earlier mirror drops [is now matched](bugs/dropped-retransmissions-in-series.md). Matching every packet, which the six limits below need, was not tried.
 
 ## The limits in docs/record.md
 A model judged each row by reading, without new captures. A limit is a bug if what reached the taps shows the right value, or shows that it cannot be known.

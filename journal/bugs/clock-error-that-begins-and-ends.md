@@ -10,3 +10,11 @@
 [An earlier attempt](../last-rows.md#a-clock-error-that-begins-and-ends) judged by a tap that had not reached the probe. By our reasoning that would also mark a sender's new data after a timeout, so this one waits for the packet itself.
 
 **Tests.** `an_error_that_begins_and_ends_while_taps_in_series_never_pause_marks_the_record`, and `a_slow_tap_whose_mirror_drops_probes_marks_nothing` for the sound case.
+
+## An error of over the idle timeout
+The first tap's record has left before the second tap shows anything, so only the second record can be marked. Every SYN now looks among the dormant connections. Its record is `ambiguous`
+if an established one has its ISN, and was seen only at other taps. A device that always uses one ISN at one tap is not marked. The cost is two more look-ups for each new SYN, and was not measured.
+
+Test: `a_tap_in_series_whose_clock_errs_by_over_the_timeout_gives_no_second_whole_record`.
+
+Left: nothing is remembered of a connection that has closed. Keeping its ISN for the resume window would cure that, and was not tried.

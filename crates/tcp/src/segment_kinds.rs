@@ -34,3 +34,11 @@ pub fn is_linux_syn(segment: &Segment) -> bool {
     let is_answer = segment.flags.any(Flags::ACK);
     (segment.ttl <= LINUX_TTL) & ((is_answer & (segment.ip_id == 0)) | (!is_answer & holds_whole_segments))
 }
+
+/// Whether a SYN is a traceroute's next probe after one with `earlier_ttl`. It stops at 30 hops, and no other SYN has so few left.
+#[inline]
+pub fn is_next_probe(segment: &Segment, earlier_ttl: u8) -> bool {
+    const MOST_HOPS: u8 = 30;
+    (segment.flags.any(Flags::SYN) && !segment.flags.any(Flags::ACK))
+        && (earlier_ttl < segment.ttl && segment.ttl <= MOST_HOPS)
+}

@@ -34,8 +34,7 @@ const STRAYS: usize = 2;
 
 pub(crate) struct Dormant {
     established: DormantTable,
-    /// Handshakes that are still being retried. They are few and apart, so that a new SYN's look-up stays in the
-    /// cache.
+    /// Handshakes that are still being retried. They are forgotten sooner.
     attempts: DormantTable,
     /// They resume like established connections. They are apart so that a flood of them is evicted first.
     strays: DormantTable,
@@ -139,7 +138,7 @@ impl Dormant {
                 if entry.conn.read(time.rules(), Connection::may_retry_handshake) {
                     self.note_evicted_attempt(hash, record.last_seen);
                 }
-                let kind = table_of(&entry.conn, record, time);
+                let kind = table_of(&entry.conn, record);
                 if kind != ATTEMPTS {
                     let is_rival = kind == ESTABLISHED
                         || self.tables().iter().any(|table| table.holds(&entry.key, hash));
@@ -157,7 +156,7 @@ impl Dormant {
         time: &Timeline,
     ) {
         let Closed { entry, record, .. } = *closed;
-        let kind = table_of(&entry.conn, record, time);
+        let kind = table_of(&entry.conn, record);
         let rules = time.rules();
         self.keep(closed, kind, time, |out| {
             let key = flow_key(&entry.key);
@@ -235,31 +234,28 @@ impl Dormant {
         segment: &Segment,
         time: &Timeline,
     ) -> Recall {
-        if self.may_resume(hash, segment) {
+        if self.may_resume(hash) {
             self.resume_newest(key, hash, tap, segment, time)
         } else {
             Recall::default()
         }
     }
 
-    /// Whether a dormant connection on `key` may have something to say of `segment`.
+    /// Whether a dormant connection on `key` may have something to say of its segments.
     #[inline(always)]
-    pub fn concerns(&self, key: &[u8], hash: u64, segment: &Segment) -> bool {
-        self.may_resume(hash, segment) && self.holds_for(key, hash, segment)
+    pub fn concerns(&self, key: &[u8], hash: u64) -> bool {
+        self.may_resume(hash) && self.holds(key, hash)
     }
 
     #[inline(never)]
-    fn holds_for(&self, key: &[u8], hash: u64, segment: &Segment) -> bool {
-        let Dormant { established, attempts, strays, .. } = self;
-        attempts.holds(key, hash)
-            || (!is_syn(segment) && (established.holds(key, hash) || strays.holds(key, hash)))
+    fn holds(&self, key: &[u8], hash: u64) -> bool {
+        self.tables().iter().any(|table| table.holds(key, hash))
     }
 
     /// The same by the hash alone.
     #[inline(always)]
-    fn may_resume(&self, hash: u64, segment: &Segment) -> bool {
-        let Dormant { established, attempts, strays, .. } = self;
-        attempts.may_hold(hash) || (!is_syn(segment) && (established.may_hold(hash) || strays.may_hold(hash)))
+    fn may_resume(&self, hash: u64) -> bool {
+        self.tables().iter().any(|table| table.may_hold(hash))
     }
 
     /// Whether [`resume`](Self::resume) would give a later piece.
@@ -273,8 +269,7 @@ impl Dormant {
     ) -> bool {
         let is_resumed =
             |(entry, ..): (DormantEntry, _, _)| entry.connection().is_resumed_by(tap, segment, time.rules());
-        self.may_resume(hash, segment)
-            && self.candidates(key, hash, segment, time).into_iter().any(is_resumed)
+        self.may_resume(hash) && self.candidates(key, hash, segment, time).into_iter().any(is_resumed)
     }
 
     /// The entries on `key` that `segment` is in time for, each with its table and its slot.
@@ -293,7 +288,12 @@ impl Dormant {
         known.retain(|&(entry, kind, _)| {
             let silence = segment.time.saturating_since(entry.last_seen());
             entry.last_seen() >= forgotten_before
-                && if kind == ATTEMPTS { silence <= MAX_RETRY_SILENCE } else { !is_syn(segment) }
+                && match kind {
+                    ATTEMPTS => silence <= MAX_RETRY_SILENCE,
+                    _ if !is_syn(segment) => true,
+                    STRAYS => silence <= MAX_RETRY_SILENCE,
+                    _ => !entry.is_tombstone(),
+                }
         });
         known
     }
@@ -317,7 +317,8 @@ impl Dormant {
                 exposed_since = exposed_since.into_iter().chain([entry.exposed_since()]).min();
             }
             let Some(piece) = entry.connection().resume(tap, segment, time.rules(), &mut is_in_doubt) else {
-                follows_marked |= entry.connection().reasons().contains(PartialReason::AfterEviction);
+                follows_marked |= (kind != ESTABLISHED || !is_syn(segment))
+                    && entry.connection().reasons().contains(PartialReason::AfterEviction);
                 return None;
             };
             Some((Full { exposed_since: entry.exposed_since(), ..Full::new(piece) }, kind, slot))
@@ -353,9 +354,9 @@ fn is_syn(segment: &Segment) -> bool {
 }
 
 /// Where a connection is remembered. `record` is its own.
-fn table_of(conn: &impl Tracked, record: &Record, time: &Timeline) -> usize {
+fn table_of(conn: &impl Tracked, record: &Record) -> usize {
     match () {
-        _ if conn.is_stray() || may_be_established(record, time.rules()) => STRAYS,
+        _ if conn.is_stray() || may_be_established(record) => STRAYS,
         _ if conn.is_half_open() => ATTEMPTS,
         _ => ESTABLISHED,
     }
@@ -365,9 +366,7 @@ fn table_of(conn: &impl Tracked, record: &Record, time: &Timeline) -> usize {
 #[inline]
 fn can_resume(conn: &impl Tracked, record: &Record, time: &Timeline) -> bool {
     let known_since = time.forgotten_before(record.last_seen);
-    (!conn.is_half_open()
-        || is_retry_due(record, known_since, time.rules())
-        || may_be_established(record, time.rules()))
+    (!conn.is_half_open() || is_retry_due(record, known_since, time.rules()) || may_be_established(record))
         && conn.read(time.rules(), Connection::may_go_on)
 }
 

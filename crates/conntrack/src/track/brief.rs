@@ -120,7 +120,7 @@ impl<const N: usize> ConnectionStore<N> {
         let is_brief = closes_unswept(first.time, half_open.last_seen(), &state.time)
             && !state.early.has_exported(first.time)
             && first.time >= state.early.brief_count().0
-            && !state.dormant.concerns(key, hash, first)
+            && !state.dormant.concerns(key, hash)
             && !state.follows_eviction(hash, first, None);
         state.marks.note_exposure(first.time);
         is_brief && self.brief.push(key, hash, half_open, &state.hasher)

@@ -333,7 +333,7 @@ impl<'a, 'b, const N: usize> SiblingSet<'a, 'b, N> {
         }
         marks.note_exposure(segment.time);
         let (key, mut bound) = (*self.key, Bound { packets: flood::until_review(1), ..period });
-        let may_be_compact = resumed.is_none() && exposed_since.is_none();
+        let may_be_compact = resumed.is_none() && exposed_since.is_none() && !is_in_doubt;
         let mut conn = match HalfOpen::open(tap, segment, rules).filter(|_| may_be_compact) {
             Some(mut half_open) => {
                 bound.packets -=

@@ -122,23 +122,30 @@ fn a_connection_that_is_closed_early_for_a_65th_is_marked_in_both_pieces() {
     assert_eq!((records.len(), marked), (66, vec![Some(7), Some(1 << 25), None]));
 }
 
-/// The first tap's record has closed before the second tap's copies come, so neither can contradict the other.
-/// See journal/connections-that-contradict-clocks.md.
+/// The whole first pieces of a connection that a second tap shows `error` later than the first.
+fn whole_records_with_a_clock_error(error: Micros, closes: bool) -> usize {
+    let mut shard = Shard::new();
+    for (tap, start) in [(0, START), (1, START + error)] {
+        let mut ends = Endpoints::new(1, 7);
+        shard.feed(&ends.establish(start, SECOND / 100).map(|packet| (tap, packet)));
+        if closes {
+            shard.feed(&ends.close(start + SECOND / 2).map(|packet| (tap, packet)));
+        }
+    }
+    let records = shard.finish(START + error + 2 * IDLE);
+    let first_pieces = records.iter().filter(|record| record.resumed_from.is_none());
+    first_pieces.filter(|record| record.partial_reasons.is_empty()).count()
+}
+
+/// The first tap's record has left before the second tap's copies come, so only the second can be marked.
+#[test]
+fn a_tap_in_series_whose_clock_errs_by_over_the_timeout_gives_no_second_whole_record() {
+    assert_eq!(whole_records_with_a_clock_error(IDLE / 2, false), 0);
+    assert_eq!(whole_records_with_a_clock_error(2 * IDLE, false), 1, "one connection has two whole records");
+}
+
 #[test]
 #[should_panic(expected = "one connection has two whole records")]
-fn a_tap_in_series_whose_clock_errs_by_over_the_timeout_gives_no_second_whole_record() {
-    let whole_records = |error: Micros| {
-        let seen_from = |tap, start| {
-            let mut ends = Endpoints::new(1, 7);
-            ends.establish(start, SECOND / 100).map(|packet| (tap, packet))
-        };
-        let mut shard = Shard::new();
-        shard.feed(&seen_from(0, START));
-        shard.feed(&seen_from(1, START + error));
-        let records = shard.finish(START + error + 2 * IDLE);
-        let first_pieces = records.iter().filter(|record| record.resumed_from.is_none());
-        first_pieces.filter(|record| record.partial_reasons.is_empty()).count()
-    };
-    assert_eq!(whole_records(IDLE / 2), 0);
-    assert!(whole_records(2 * IDLE) <= 1, "one connection has two whole records");
+fn a_clock_that_errs_by_over_the_timeout_doubles_no_closed_connection() {
+    assert_eq!(whole_records_with_a_clock_error(2 * IDLE, true), 1, "one connection has two whole records");
 }

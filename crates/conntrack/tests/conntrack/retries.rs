@@ -232,7 +232,6 @@ fn a_connection_whose_client_is_unseen_may_wait_after_its_handshake() {
 }
 
 #[test]
-#[should_panic(expected = "it is one connection")]
 fn it_may_wait_for_minutes_also_if_its_syn_ack_was_retried() {
     let mut ends = Endpoints::new(1, 7);
     let [_, answer, ..] = ends.establish(START, MS);

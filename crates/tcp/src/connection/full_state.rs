@@ -3,7 +3,7 @@
 use crosstap_packet::{Flags, Marks, Segment, Side, TapId};
 use crosstap_timing::{CaptureTime, ShortMicros, SignedShortMicros};
 
-use super::{HalfConnection, SeenFlags};
+use super::{HalfConnection, Payloads, SeenFlags, is_segment};
 use crate::Rules;
 use crate::dormant::Resumed;
 use crate::rtt::{BACK_TO_BACK, PriorState, Rtt};
@@ -20,6 +20,7 @@ pub struct FullState {
     pub last: CaptureTime,
     /// Indexed by [`Side`].
     pub halves: [HalfConnection; 2],
+    pub payloads: [Payloads; 2],
     pub rtt: Rtt,
     pub first: CaptureTime,
     /// Present in a later piece. Its halves then have positions before they have sightings.
@@ -63,6 +64,23 @@ impl FullState {
     /// The general path, which takes any segment: corrects it, has the sender's half analyse it, and times it.
     #[inline(never)]
     pub(super) fn observe_general(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
+        let (side, is_syn) = (segment.sender as usize, segment.flags.any(Flags::SYN));
+        let repeats_before = is_syn.then(|| self.halves[side].stream.counters().repeats);
+        self.analyse(tap, segment, rules);
+        let (sender, payloads) = (&mut self.halves[side], &mut self.payloads[side]);
+        payloads.note(segment.len, (sender.vantages.is_none() && is_segment(segment)).into());
+        if let Some(before) = repeats_before {
+            payloads.add_syn_repeats(sender.stream.counters().repeats.saturating_sub(before));
+        }
+        if let Some(vantages) = &mut sender.vantages {
+            // A second tap that comes any later is on a new route, which the earlier segments have not taken.
+            let is_from_start = is_syn || segment.time.saturating_since(self.first) <= rules.lag();
+            vantages.count_segments(payloads.take_unshared().min(if is_from_start { u32::MAX } else { 1 }));
+        }
+    }
+
+    #[inline(always)]
+    fn analyse(&mut self, tap: TapId, segment: &Segment, rules: &Rules) {
         let opens = self.halves.iter().all(|sender| sender.sightings == 0);
         let misfits = segment.flags.any(Flags::SYN | Flags::RST)
             && !opens
@@ -72,6 +90,10 @@ impl FullState {
         let (rtt, outruns) = (self.rtt_estimate_for(segment), self.outruns_peer(segment));
         let is_resumed = self.resumed.as_ref().is_some_and(|resumed| resumed.continues(segment.sender));
         let (sender, peer) = self.pair(segment.sender);
+        let payloads = self.payloads[segment.sender as usize];
+        let is_of_earlier_piece = self.resumed.as_ref().is_some_and(|resumed| resumed.had_sent(segment));
+        let is_rest =
+            sender.sends_rest(segment, peer, Some(payloads.longest()).filter(|_| !is_of_earlier_piece));
         let peer_silence = segment.short_time() - peer.last;
         if sender.sightings == 0
             && sender.tap != tap
@@ -91,7 +113,13 @@ impl FullState {
             let is_late = pair.was_answered_long_ago(tap, segment, first, rules);
             pair.sender.seen |= SeenFlags::AMBIGUOUS.only_if(is_late && !misfits);
         }
-        let mut context = SegmentContext { rtt, is_resumed, ..pair.context(tap, segment, first, rules) };
+        let mut context = SegmentContext {
+            rtt,
+            is_resumed,
+            is_rest,
+            syn_repeats: payloads.syn_repeats(),
+            ..pair.context(tap, segment, first, rules)
+        };
         context.ack_is_timely |= peer_silence > longest_lead;
         if misfits {
             return pair.count_only(tap, segment, &context);
@@ -228,7 +256,8 @@ impl PairMut<'_> {
             peer_repeats_ack: peer.has(SeenFlags::DUPLICATE_ACK),
             peer_has_asked: peer.has(SeenFlags::SACK | SeenFlags::PLAIN_DUPLICATE),
             was_resent: segment.seq_len() > 0 && sender.stream.has_resent(segment),
-            is_rest: sender.sends_rest(segment, peer),
+            is_rest: false,
+            syn_repeats: 0,
             retries_byte: sender.fingerprint.is_retried_byte(segment, ts_val, silence),
             may_be_copy: false,
             peer_proves_series: peer.vantages.as_ref().is_some_and(|own| own.proves_series(tap, sender.tap)),

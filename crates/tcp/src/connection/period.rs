@@ -16,6 +16,7 @@ impl Connection {
     pub fn begin_period(&mut self) {
         if let Some(full) = self.full_mut() {
             full.rtt.period = NO_SAMPLES;
+            full.payloads.iter_mut().for_each(|payloads| _ = payloads.take_unshared());
             full.halves.iter_mut().flat_map(|sender| &mut sender.vantages).for_each(|all| all.begin_period());
         }
     }

@@ -34,8 +34,9 @@ impl FullState {
         let (sender, _) = self.pair(segment.sender);
         let (is_attempt, acks) = (self.is_half_open(), segment.flags.any(Flags::ACK));
         let is_syn = segment.flags.any(Flags::SYN) && !segment.flags.any(Flags::RST);
+        let may_be_open = !is_attempt || (self.shows_only_answers() && !is_refusal(segment));
         // A refusal answers a SYN, so it is not an established connection's.
-        if ((is_attempt || is_syn) && silence > MAX_RETRY_SILENCE) || (is_refusal(segment) && !is_attempt) {
+        if ((!may_be_open || is_syn) && silence > MAX_RETRY_SILENCE) || (is_refusal(segment) && !is_attempt) {
             return false;
         }
         if is_syn {
@@ -55,6 +56,20 @@ impl FullState {
             || (matches.contains(&Match::Exact)
                 && !matches.contains(&Match::Far)
                 && !self.has_older_timestamp(segment))
+    }
+
+    /// Whether no tap has seen the client of a handshake, which may then have succeeded unseen.
+    fn shows_only_answers(&self) -> bool {
+        self.halves.iter().all(|sender| sender.has(SeenFlags::SYN_ACK) || !sender.has(SeenFlags::POSITION))
+    }
+
+    /// Whether a new tap shows the SYN with which this connection was established. Its clock may be wrong by over the idle timeout.
+    pub(super) fn began_with(&self, tap: TapId, segment: &Segment) -> bool {
+        let Some(Resumed { origin, earlier_taps, .. }) = self.resumed.as_deref() else { return false };
+        (segment.flags.any(Flags::SYN) && !segment.flags.any(Flags::ACK))
+            && (origin.client, origin.client_isn) == (segment.sender, Some(segment.seq))
+            && self.pair(segment.sender).0.has(SeenFlags::PLAIN_ACK)
+            && !earlier_taps.contains(&tap)
     }
 
     /// Of a segment's sequence number and its acknowledgement.

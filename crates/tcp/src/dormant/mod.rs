@@ -68,7 +68,7 @@ impl DormantState<'_> {
         let numbers = self.wake(segment.time, Detail::Numbers)?;
         let full = numbers.full().ok()?;
         let translated = numbers.translate(tap, &full.without_void_ack(segment));
-        *is_in_doubt |= full.may_have_reached(&translated);
+        *is_in_doubt |= full.may_have_reached(&translated) || full.began_with(tap, segment);
         full.is_resumed_by(tap, &translated, rules).then_some(())
     }
 
@@ -130,7 +130,11 @@ impl Connection {
                 }
                 RttEstimate::Unknown => 0u32.put(out),
             }
-            full.put_dormant_halves(SeenFlags::PLAIN_ACK.only_if(may_be_established(record, rules)), out);
+            full.put_dormant_halves(
+                SeenFlags::PLAIN_ACK
+                    .only_if(may_be_established(record) && !is_retry_due(record, record.first_seen, rules)),
+                out,
+            );
             [Side::Low, Side::High].map(|side| full.ack_lead(side))
         });
         let mut taps = self.earlier_taps().to_vec();

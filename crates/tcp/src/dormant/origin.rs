@@ -1,6 +1,6 @@
 //! What all pieces of a connection share, and what a later piece knows of the earlier ones.
 
-use crosstap_packet::{FlowKey, Side, TapId};
+use crosstap_packet::{FlowKey, Segment, Side, TapId};
 use crosstap_record::{PartialReasons, Record};
 use crosstap_timing::{CaptureTime, Micros, ShortMicros, SignedShortMicros};
 
@@ -70,6 +70,11 @@ impl Resumed {
     /// Whether a side's stream began before this piece.
     pub fn continues(&self, side: Side) -> bool {
         self.positions[side as usize].is_some()
+    }
+
+    /// Whether a segment begins with bytes that were first sent before this piece.
+    pub fn had_sent(&self, segment: &Segment) -> bool {
+        self.positions[segment.sender as usize].is_some_and(|next| next.is_after(SeqNumber(segment.seq)))
     }
 
     pub fn heap_bytes(&self) -> usize {

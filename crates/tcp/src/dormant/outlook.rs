@@ -90,10 +90,9 @@ pub fn is_retry_due(record: &Record, known_since: CaptureTime, rules: &Rules) ->
     longest_wait.min(MAX_RETRY_SILENCE) >= rules.idle_timeout
 }
 
-/// Whether a handshake may well have succeeded, although its record is `half_open`: no tap saw the client, and the server
-/// has stopped repeating its answer. It is remembered as an established connection is.
+/// Whether a handshake may have succeeded, although its record is `half_open`: no tap saw the client. It is remembered for as
+/// long as an established connection is.
 #[inline]
-pub fn may_be_established(record: &Record, rules: &Rules) -> bool {
+pub fn may_be_established(record: &Record) -> bool {
     (record.handshake, record.c2s.sightings) == (Handshake::HalfOpen, 0)
-        && !is_retry_due(record, record.first_seen, rules)
 }

@@ -33,7 +33,7 @@ impl Pieces {
         let can_resume = piece.may_go_on()
             && (!piece.is_half_open()
                 || is_retry_due(&record, known_since, rules)
-                || may_be_established(&record, rules));
+                || may_be_established(&record));
         (can_resume && !is_resumed && closed_for < rules.resume_window).then(|| {
             let mut bytes = Vec::new();
             piece.encode_dormant(&self.key, &record, None, rules, &mut bytes);

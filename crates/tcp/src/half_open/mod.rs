@@ -20,7 +20,7 @@ use self::packing::{
     TAP_BITS, TIME_BITS, TTL_BITS,
 };
 use crate::dedup::same_tap::{COPY_DELAY, LATE_COPY_DELAY, lacks_id_and_timestamp};
-use crate::segment_kinds::{is_linux_syn, is_ordinary, is_refusal};
+use crate::segment_kinds::{is_linux_syn, is_next_probe, is_ordinary, is_refusal};
 use crate::seq::{SegmentExt, SeqNumber};
 use crate::sequence::Mss;
 use crate::stored::{StateReader, Stored, get_array};
@@ -278,7 +278,8 @@ impl HalfOpen {
         let differs = is_known && half.header_hash() != HeaderHash::of(segment);
         // A router lowers the TTL of a copy, and a traceroute raises that of its next probe.
         let is_no_further = same_ttl || u64::from(segment.ttl) % (1 << TTL_BITS) > half.ttl();
-        if at == CLIENT && is_no_further && differs && repeat <= LATE_COPY_DELAY.widen() {
+        let is_probe = lacks_id_and_timestamp(segment) && is_next_probe(segment, half.ttl() as u8);
+        if at == CLIENT && is_no_further && (differs || is_probe) && repeat <= LATE_COPY_DELAY.widen() {
             return Repeat::Queued;
         }
         if repeat <= (if same_ttl { COPY_DELAY } else { LATE_COPY_DELAY }).widen() {

@@ -35,6 +35,8 @@ pub struct SegmentContext {
     pub was_resent: bool,
     /// It is the [rest](super::rests) of a packet whose start has been retransmitted.
     pub is_rest: bool,
+    /// How many of the direction's repeats were SYNs.
+    pub syn_repeats: u32,
     /// It is the sender's latest packet, a single byte, over again, and too soon for a keep-alive.
     pub retries_byte: bool,
     /// It repeats bytes with headers as old as a copy's.

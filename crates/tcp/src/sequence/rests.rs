@@ -19,21 +19,27 @@ const WORD_BYTES: u32 = 4;
 const ETHERNET_MSS: [u32; 2] = [1_460, 1_440];
 
 impl HalfConnection {
-    /// Whether a segment is the rest of a packet whose start has been retransmitted.
+    /// Whether a segment is the rest of a packet whose start has been retransmitted. `longest` is the sender's longest
+    /// payload since it first sent these bytes, if that is known.
     #[inline]
-    pub fn sends_rest(&self, segment: &Segment, peer: &HalfConnection) -> bool {
+    pub fn sends_rest(&self, segment: &Segment, peer: &HalfConnection, longest: Option<u32>) -> bool {
         (segment.len > 0 && self.stream.next.is_after(segment.seq()))
-            && (self.sends_rest_of_run(segment, self.mss_towards(peer))
+            && (self.sends_rest_of_run(segment, self.mss_towards(peer), longest)
                 || self.sends_rest_of_syn(segment, peer))
     }
 
     /// Linux cuts several segments anew together if it had sent them together. They then have one rest.
-    fn sends_rest_of_run(&self, segment: &Segment, mss: Mss) -> bool {
+    fn sends_rest_of_run(&self, segment: &Segment, mss: Mss, longest: Option<u32>) -> bool {
         let options = if segment.marks.any(Marks::TIMESTAMPS) { TIMESTAMP_OPTION_BYTES } else { 0 };
         let announced = Some(u32::from(mss.bytes())).filter(|&bytes| bytes > 0);
         let full = announced.unwrap_or(u32::MAX).min(MAX_UNMERGED_BYTES) - options;
         let run = (segment.len < full).then(|| self.stream.loss.resent_up_to(segment.seq())).flatten();
         let Some((count, len)) = run else { return false };
+        // If the original was seen, the sender's longest packet was at least as long.
+        let is_seen = self.stream.first_hole_in(segment.seq(), segment.end()).is_none()
+            && !self.stream.start.is_after(segment.seq() - len);
+        let longest = longest
+            .filter(|_| is_seen && !(self.stream.has_resent(segment) && self.stream.counters().rests > 0));
         // The MSS is rounded up, so the first part may be a full segment itself. SACK blocks or exact sizes must deny that.
         // A short snap length may hide the timestamps.
         let fills_frame = |bytes: u32| {
@@ -47,11 +53,13 @@ impl HalfConnection {
                 && (full.saturating_sub(Mss::UNIT.into())..=full).contains(&(len + segment.len / parts))
                 && is_trimmed(len, segment.len / parts)
                 && has_less_room(len + segment.len / parts)
+                && longest.is_none_or(|longest| longest >= len + segment.len / parts)
         };
         // A message's short last segment can still fit. A tap further on judges as the first did.
         let may_be_last = segment.end() == self.stream.next || self.stream.has_resent(segment);
         let was_whole = segment.ip_id == 0 && len + options == IPV6_MSS;
-        (!may_be_last || self.stream.counters().rests > 0)
+        let completes_longest = [1, count].iter().any(|parts| longest == Some(len + segment.len / parts));
+        (!may_be_last || completes_longest || self.stream.counters().rests > 0)
             && !was_whole
             && segment.len < len
             && (is_rest_of(1) || is_rest_of(count))

@@ -9,7 +9,7 @@ use crosstap_timing::{CaptureTime, Micros};
 
 use super::flat::{COMMON_GROUPS, FlatReader, FlatState, LaneGroup, join, split};
 use super::{unzigzag, unzigzag_micros, zigzag, zigzag_micros};
-use crate::connection::{FullState, HalfConnection, SeenFlags, Traits};
+use crate::connection::{FullState, HalfConnection, Payloads, SeenFlags, Traits};
 use crate::dedup::same_tap::Fingerprint;
 use crate::dedup::vantages::Vantages;
 use crate::dormant::Resumed;
@@ -23,6 +23,8 @@ const USUAL_KIND: u32 = 1;
 const IS_RESUMED: u32 = 1 << 2;
 /// Beside an IP ID less the packets, which stays the same if the sender counts its packets.
 const HAS_IP_ID: u32 = 1 << 16;
+/// The lanes of a direction's fixed group that have its TTL and its MSS in their lowest bytes, and its [`Payloads`] above.
+const SHARED_LANES: [usize; 2] = [5, 6];
 /// A SYN and a FIN take a sequence number each, and carry no bytes.
 const MOST_PHANTOM_BYTES: u32 = 2;
 
@@ -66,6 +68,12 @@ impl FullState {
         *start = [span_high, sum_high, first_low, first_high, handshake, low_side, high_side, kind];
         low.put_groups([low_packets, low_loss, low_fixed], now, &high.stream, &mut flat.rare);
         high.put_groups([high_packets, high_loss, high_fixed], now, &low.stream, &mut flat.rare);
+        for (fixed, payloads) in [low_fixed, high_fixed].into_iter().zip(self.payloads) {
+            SHARED_LANES
+                .into_iter()
+                .zip(payloads.lanes())
+                .for_each(|(lane, part)| fixed[lane] |= part << u8::BITS);
+        }
         if low.vantages.is_some() | high.vantages.is_some() {
             Vantages::flatten_both(&self.halves, flat);
         }
@@ -73,9 +81,14 @@ impl FullState {
     }
 
     pub fn unflatten(input: &mut FlatReader) -> Option<FullState> {
-        let [busy, low_packets, low_loss, high_packets, high_loss, fixed, low_fixed, high_fixed] =
+        let [busy, low_packets, low_loss, high_packets, high_loss, fixed, mut low_fixed, mut high_fixed] =
             std::array::from_fn(|_| input.group());
         let [span_low, sum, count, highest, lowest, min, max, _] = busy;
+        let payloads = [&mut low_fixed, &mut high_fixed].map(|fixed| {
+            let parts = SHARED_LANES.map(|lane| fixed[lane] >> u8::BITS);
+            SHARED_LANES.into_iter().for_each(|lane| fixed[lane] %= 1 << u8::BITS);
+            Payloads::from_lanes(parts)
+        });
         let [span_high, sum_high, first_low, first_high, handshake, low_side, high_side, kind] = fixed;
         let first = CaptureTime::from_micros(join(first_low, first_high));
         let last = first.wrapping_add(Micros::from_micros(join(span_low, span_high)));
@@ -97,7 +110,7 @@ impl FullState {
             0 => None,
             _ => Some(Box::new(Resumed::get_before(first, &mut input.rare)?)),
         };
-        Some(FullState { first, last, rtt, resumed, halves })
+        Some(FullState { first, last, rtt, resumed, halves, payloads })
     }
 }
 

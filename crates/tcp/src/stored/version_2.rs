@@ -20,7 +20,7 @@ impl FullState {
         let low = HalfConnection::get(ShortTime::of(last), low, high_ends, input)?;
         let high = HalfConnection::get(ShortTime::of(last), high, low_ends, input)?;
         let resumed = if input.since(2)? { Some(Box::new(Resumed::get_before(first, input)?)) } else { None };
-        Some(FullState { first, last, rtt, resumed, halves: [low, high] })
+        Some(FullState { first, last, rtt, resumed, halves: [low, high], payloads: Default::default() })
     }
 }
 

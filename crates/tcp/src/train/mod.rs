@@ -193,6 +193,12 @@ impl FullState {
             return 0;
         }
 
+        for ((sender, payloads), way) in self.halves.iter().zip(&mut self.payloads).zip(&ways) {
+            for &part in way.parts() {
+                let (longest, segments) = train.payloads(part.start, part.end);
+                payloads.note(longest, if sender.vantages.is_none() { segments } else { 0 });
+            }
+        }
         let bytes_before = [self.halves[0].sighted_bytes, self.halves[1].sighted_bytes];
         self.time_train(train, &ways, rules);
         for ((sender, way), bytes_before) in self.halves.iter_mut().zip(&ways).zip(bytes_before) {
@@ -337,6 +343,13 @@ impl<S: Simd> Train<'_, S> {
     #[inline(always)]
     pub fn bytes(&self, start: usize, end: usize) -> u32 {
         self.get(Column::End, end - 1).wrapping_sub(self.get(Column::End, start - 1))
+    }
+
+    /// The longest payload in these slots, and how many have one.
+    #[inline(always)]
+    pub fn payloads(&self, start: usize, end: usize) -> (u32, u32) {
+        let lengths = (start..end).map(|slot| self.get(Column::Len, slot));
+        lengths.fold((0, 0), |(longest, count), len| (longest.max(len), count + u32::from(len > 0)))
     }
 
     /// The lane that has this vantage's next packet at its front.

@@ -1,7 +1,7 @@
 //! One connection has one answer, wherever the taps stand, wherever it pauses and whichever sighting a mirror drops.
 //!
 //! Each story is laid at one tap, at one tap each way and at two in series, with every [`Stack`]. As it is, its counts must
-//! be exact. With a pause or a drop, they must be the same, null or marked, and no link may lose what it did not.
+//! be exact. With a pause, a drop or a clock offset, they must be the same, null or marked, and no link may lose what it did not.
 
 use crosstap_packet::{Flags, Marks, Segment, Side, TapId};
 use crosstap_record::{Direction, Handshake, Path, Record};
@@ -131,6 +131,12 @@ fn concerns_repeat(story: &Story, index: usize) -> bool {
 
 #[track_caller]
 fn assert_one_answer(story: &Story) {
+    assert_one_answer_within(story, 480.0);
+}
+
+/// The clock of the server's tap is early by up to `longest_lead_ms`.
+#[track_caller]
+fn assert_one_answer_within(story: &Story, longest_lead_ms: f64) {
     let last_with = |flag| story.packets.iter().rposition(|own| own.segment.flags.any(flag));
     let first_fin = |side| {
         story.packets.iter().position(|own| own.segment.sender == side && own.segment.flags.any(Flags::FIN))
@@ -150,6 +156,12 @@ fn assert_one_answer(story: &Story) {
             };
             let plain = lay(story, layout, stack, usize::MAX);
             check(String::new(), &plain);
+            for offset_ms in [-longest_lead_ms, -120.0, -20.0, 20.0, 120.0, 480.0]
+                .into_iter()
+                .filter(|_| layout == Layout::InSeries)
+            {
+                check(format!("offset of {offset_ms} ms"), &[shifted(&plain.concat(), B, offset_ms)]);
+            }
             pauses.clone().for_each(|at| check(format!("pause at {at}"), &lay(story, layout, stack, at)));
             for (index, hop) in (0..plain.len()).flat_map(|index| [(index, 0), (index, 1)]) {
                 let mut shown = plain.clone();
@@ -256,7 +268,26 @@ fn a_syn_that_is_answered_at_its_fourth_try() {
 }
 
 #[test]
+fn a_loss_behind_the_taps_just_after_a_syn_that_is_answered_at_its_fourth_try() {
+    let tries = [-7_000.0, -6_000.0, -4_000.0].map(|ms| handshake()[0].later(ms));
+    let sent = |ms, index: u32| server(ms, "A", 7_000 + 1_000 * index, 1_100, 1_000);
+    let asked = client(112.0, "A", 1_100, 7_000, 0).sacking(8_000, 9_000, Marks::SACK);
+    let lossy = [sent(82.0, 0), sent(82.1, 1), asked, sent(123.0, 0), client(153.0, "A", 1_100, 9_000, 0)];
+    assert_one_answer(&story(&[&tries, &opening(), &lossy], [[3, 0], [1, 0]]));
+}
+
+#[test]
 fn probes_of_a_closed_window_and_single_bytes_that_are_lost_once_it_is_open() {
+    assert_one_answer_within(&probes_and_lost_bytes(), 120.0);
+}
+
+#[test]
+#[should_panic(expected = "offset of -480 ms")]
+fn a_window_probe_is_no_loss_although_an_early_clock_shows_the_window_open() {
+    assert_one_answer(&probes_and_lost_bytes());
+}
+
+fn probes_and_lost_bytes() -> Story {
     let byte = |ms, index: u32| client(ms, "A", 1_100 + index, 7_000, 1);
     let acked = |ms, count: u32| server(ms, "A", 7_000, 1_100 + count, 0);
     let closed = |ms, count| acked(ms, count).with(|segment| segment.window = 0);
@@ -273,7 +304,7 @@ fn probes_of_a_closed_window_and_single_bytes_that_are_lost_once_it_is_open() {
         &lost(2_000.0, 2),
         &closing(3_000.0, [1_103, 7_000]),
     ];
-    assert_one_answer(&story(&parts, [[2, 0], [0; 2]]));
+    story(&parts, [[2, 0], [0; 2]])
 }
 
 #[test]
@@ -428,7 +459,6 @@ fn each_probe_of_a_traceroute_is_a_packet() {
 }
 
 #[test]
-#[should_panic(expected = "has_ids: false, has_timestamps: false")]
 fn each_probe_of_a_traceroute_is_a_packet_if_only_its_ttl_differs() {
     assert_probes_are_packets(false);
 }

@@ -380,3 +380,11 @@ fn a_retransmission_that_a_fast_tap_joins_with_is_no_repeat_at_the_slow_one() {
     let c2s = record(&shifted(&all, C, -41.5)).c2s;
     assert_eq!((c2s.bytes, c2s.lost_between_taps), (4_000, Some(0)));
 }
+
+#[test]
+fn the_segments_that_a_fast_tap_shows_before_the_other_begins_have_crossed_the_link() {
+    for offset_ms in [0.0, -400.0, 400.0] {
+        let (passages, _) = book(Side::Low, &[shifted(&start(&[C]), C, offset_ms)]);
+        assert_eq!(passages[0][0].segments, 10, "{offset_ms}");
+    }
+}

@@ -113,7 +113,6 @@ fn a_full_segment_and_a_short_one_are_two_also_under_a_lower_mss_and_before_more
 }
 
 #[test]
-#[should_panic(expected = "left: [2, 0, 0, 1]")]
 fn a_full_segment_and_a_short_one_are_two_also_if_together_they_would_fill_an_ethernet_frame() {
     assert_two_losses(1_452, 8);
 }
@@ -169,7 +168,6 @@ fn a_flight_that_is_cut_anew_for_a_lower_mtu_is_no_copy_although_its_timestamps_
 }
 
 #[test]
-#[should_panic(expected = "left: (9, Some(3), Some(3))")]
 fn a_streams_first_rest_is_no_loss_also_if_nothing_follows_it() {
     assert_cut_anew(&[(1, 1_420)]);
 }

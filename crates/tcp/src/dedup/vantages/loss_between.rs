@@ -15,7 +15,7 @@ use super::extras::{Link, LinkLoss};
 use super::repeat_tally::RepeatTally;
 use super::route::{Hop, UNSEEN_FLIGHT, order_by_round_trip};
 use super::vantage::Vantage;
-use crate::connection::HalfConnection;
+use crate::connection::{HalfConnection, SeenFlags};
 use crate::seq::{SegmentExt, SeqNumber, ShortTime};
 use crate::sequence::{CaptureLoss, SegmentContext, SequenceCounters, Stream};
 
@@ -174,16 +174,16 @@ impl Vantages {
                 }
             }
         });
-        self.count_anew();
+        self.count_anew(u32::MAX);
     }
 
-    /// Leaves all repeats so far out of the links' loss.
-    pub(super) fn count_anew(&mut self) {
+    /// Leaves each vantage's repeats so far out of the links' loss, up to `most`.
+    pub(super) fn count_anew(&mut self, most: u32) {
         self.list.iter_mut().for_each(|vantage| vantage.missed_repeats = 0);
         let repeats: SmallVec<[_; 4]> = self.list.iter().map(Vantage::repeats).collect();
         self.edit_extras(|extras| {
             extras.repeats.clear();
-            repeats.iter().enumerate().for_each(|(at, &own)| extras.leave_out(at, own));
+            repeats.iter().enumerate().for_each(|(at, &own)| extras.leave_out(at, own.min(most)));
         });
     }
 
@@ -220,15 +220,18 @@ impl Vantages {
         if !self.is_late(sender, segment, context) {
             return;
         }
+        // One that joins with the SYN will show all data, however much of it a fast clock has shown already.
+        let has_data_repeats = segment.flags.any(Flags::SYN) && sender.has(SeenFlags::PLAIN_ACK);
+        let most = if has_data_repeats { context.syn_repeats } else { u32::MAX };
         if segment.flags.any(Flags::SYN) {
             // The earlier tries were lost behind the first tap. But nothing shows that they took this route.
-            let repeats = self.on_route().map(|(_, vantage)| vantage.repeats());
+            let repeats = self.on_route().map(|(_, vantage)| vantage.repeats().min(most));
             let lost = repeats.clone().max().unwrap_or(0) - repeats.min().unwrap_or(0);
             if self.on_route().count() == self.active().count() {
                 self.edit_extras(|extras| extras.lost_syns = extras.lost_syns.max(lost));
             }
         }
-        self.count_anew();
+        self.count_anew(most);
     }
 
     /// Takes in a segment of which vantage `at` has just counted `repeats`. It `is_first` to show the packet,

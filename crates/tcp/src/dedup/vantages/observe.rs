@@ -53,7 +53,9 @@ impl HalfConnection {
     ) -> (Observation, bool) {
         let mut vantages = self.take_vantages();
         let was_timing = (self.tap, self.ttl) == (tap, segment.ttl) || self.ttl == 0;
+        let is_probe = vantages.is_next_bare_probe(tap, segment);
         let (mut observed, counted) = match vantages.find(tap, segment, self, context) {
+            Some(at) if is_probe => self.observe_in_vantage(&mut vantages, at, segment, fingerprint, context),
             Some(at) => match vantages.filter_duplicates(at, segment, self, context) {
                 Copied::Nothing => self.observe_in_vantage(&mut vantages, at, segment, fingerprint, context),
                 Copied::Head(head) if head < segment.seq_len() => {

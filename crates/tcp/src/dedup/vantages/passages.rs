@@ -1,6 +1,6 @@
 //! Works out a direction's packets, loss, delay and stalls on each of its links since it was last booked.
 
-use crosstap_packet::{Flags, Segment, Side};
+use crosstap_packet::{Segment, Side};
 use crosstap_record::{Fate, Passage, Passages};
 use crosstap_timing::{BOOKING_PERIOD, CaptureTime, ShortMicros, SignedShortMicros};
 
@@ -8,8 +8,8 @@ use super::Vantages;
 use super::extras::Link;
 use super::route::Hop;
 use super::vantage::Vantage;
-use crate::connection::HalfConnection;
-use crate::seq::{SegmentExt, SeqNumber, ShortTime};
+use crate::connection::{HalfConnection, is_segment};
+use crate::seq::{SeqNumber, ShortTime};
 use crate::sequence::LONGEST_TIMER;
 use crate::{Connection, Rules};
 
@@ -123,13 +123,11 @@ impl Vantages {
     /// Takes in a packet that is no copy.
     #[inline(always)]
     pub fn count_segment(&mut self, segment: &Segment) {
-        // Lost SYNs are booked on no link.
-        let is_segment = segment.seq_len() > 0 && !segment.flags.any(Flags::SYN);
-        self.count_segments(is_segment.into());
+        self.count_segments(is_segment(segment).into());
     }
 
     #[inline(always)]
-    pub(super) fn count_segments(&mut self, count: u32) {
+    pub fn count_segments(&mut self, count: u32) {
         self.segments = self.segments.saturating_add(count);
     }
 

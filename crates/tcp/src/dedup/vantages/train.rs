@@ -186,12 +186,7 @@ impl Vantages {
     /// Counts the new packets that have data, but for the last, which the direction counts as it takes it.
     #[inline(always)]
     pub fn count_train<S: Simd>(&mut self, train: &Train<S>, lead: LanePackets) {
-        for slot in (lead.start..lead.end - 1).step_by(WIDTH) {
-            let inside = (1 << WIDTH.min(lead.end - 1 - slot)) - 1;
-            self.count_segments(
-                (train.load(Column::Len, slot).simd_ne(0).to_bitmask() & inside).count_ones(),
-            );
-        }
+        self.count_segments(train.payloads(lead.start, lead.end - 1).1);
     }
 
     /// Returns whether a copy has come later than clocks explain.

@@ -9,7 +9,8 @@ use crosstap_packet::{Flags, Segment, TapId};
 use super::Vantages;
 use super::vantage::Vantage;
 use crate::connection::{HalfConnection, SeenFlags};
-use crate::dedup::same_tap::{Fingerprint, LATE_COPY_DELAY};
+use crate::dedup::same_tap::{Fingerprint, LATE_COPY_DELAY, lacks_id_and_timestamp};
+use crate::segment_kinds::is_next_probe;
 use crate::seq::SegmentExt;
 use crate::sequence::{SegmentContext, fits_timer};
 
@@ -56,6 +57,14 @@ impl Vantages {
         Some(at)
     }
 
+    /// Whether only its TTL tells a traceroute's probe from the earlier ones at a tap.
+    pub(super) fn is_next_bare_probe(&self, tap: TapId, segment: &Segment) -> bool {
+        let highest = || self.active().filter(|own| own.tap == tap).map(|own| own.ttl).max();
+        lacks_id_and_timestamp(segment)
+            && is_next_probe(segment, 0)
+            && highest().is_some_and(|ttl| is_next_probe(segment, ttl))
+    }
+
     fn had_ttl(&self, tap: TapId, ttl: u8) -> bool {
         self.extras.as_ref().is_some_and(|extras| extras.former_ttls.contains(&(tap, ttl)))
     }
@@ -72,7 +81,8 @@ impl Vantages {
         let silence = segment.short_time() - own.latest;
         if segment.flags.any(Flags::SYN) {
             // A traceroute raises the TTL with each probe.
-            return segment.ttl > own.ttl && latest.is_older_than(segment);
+            return (segment.ttl > own.ttl && latest.is_older_than(segment))
+                || self.is_next_bare_probe(own.tap, segment);
         }
         if Fingerprint::of(segment) == own.fingerprint && silence <= LATE_COPY_DELAY {
             return false;
