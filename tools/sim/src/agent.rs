@@ -79,6 +79,7 @@ impl World<'_> {
             clocks: self.agent_clocks(tap),
             finished: false,
             narrow_until: SteadyTime::ZERO,
+            narrow_to: None,
             stalled_until: SteadyTime::ZERO,
             losing_until,
             lines: Vec::new(),
@@ -272,7 +273,8 @@ impl World<'_> {
             }
             buffer.handle_message(slot, message, self.now);
         }
-        let is_narrow = current_time < self.agents[index].narrow_until;
+        let is_narrow = current_time < self.agents[index].narrow_until
+            && self.agents[index].narrow_to.is_none_or(|to| to == connection.peer.node);
         let (stream, inbound) = (Stream::Tap(connection.link), &self.hosts[connection.peer.node].inbound);
         let room = match inbound.bytes_per_second {
             Some(_) => 2 * usize::from(!inbound.is_carrying(stream)),

@@ -143,3 +143,20 @@ fn a_tap_that_most_nodes_go_on_without_is_missing_to_the_leader_that_hears_it() 
     world.network.cuts.clear();
     assert_eq!(states_at(world, at(70)), [(TapState::Live, TapState::Live); 3]);
 }
+
+/// See journal/bugs/congested-link-between-two-sites.md.
+#[test]
+#[should_panic(expected = "records are partial")]
+fn a_congested_link_between_two_sites_marks_nothing_while_the_third_is_idle() {
+    let profile = "carrier,packets=20,data=30%,taps=3,pps=600,duration=90s".into();
+    let scenario = Scenario { sites: 3, profile, ..Scenario::calm(1, 3, 3, 12) };
+    let workload = Workload::new(&scenario);
+    let world = &mut World::new(&scenario, &workload, false);
+    world.run_until(FAULT).unwrap();
+    for agent in world.agents.iter_mut().filter(|agent| agent.tap < 2) {
+        (agent.narrow_until, agent.narrow_to) = (END, Some(1 - agent.tap));
+    }
+    world.run().unwrap();
+    let totals = world.raft.cluster.totals;
+    assert_eq!(totals.partial_records, 0, "records are partial, and {} late", totals.late_records);
+}

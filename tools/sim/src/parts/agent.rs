@@ -22,6 +22,8 @@ pub struct Agent {
     pub clocks: AgentClocks,
     pub finished: bool,
     pub narrow_until: SteadyTime,
+    /// If set, only its link to this node is narrow.
+    pub narrow_to: Option<usize>,
     pub stalled_until: SteadyTime,
     /// Batches before this time lose their packets to the capture.
     pub losing_until: CaptureTime,
