@@ -374,6 +374,7 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [One disk with slow reads held up the failover of sound nodes](bugs/slow-reads-hold-up-sound-nodes.md)
 - [Paused shards never returned beside a late tap](bugs/late-tap-keeps-shards-paused.md)
 - [A storm of repeats in an old connection was analysed in full](bugs/storm-in-an-old-connection.md)
+- [A congested link between two sites makes records partial or late](bugs/congested-link-between-two-sites.md) (open)
 - [A second cut soon after a first made records late](bugs/second-cut-makes-records-late.md)
 - [A sink that was unmounted for a moment gave short answers with status 0](bugs/short-answers-from-an-unmounted-sink.md)
 - [A blackout of 6 to 9 s was a dead spell only at some times](bugs/short-blackouts.md)

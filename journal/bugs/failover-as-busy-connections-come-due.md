@@ -16,10 +16,20 @@ That second was taken from the failover's time, also where `max-lag` is too long
 | `max-lag` 60 s | 3.65 s | 40 | 0 | 29.9 s |
 | the default, and the stall that is given up on latest | 2.4 s, a split vote | 36 | 0 | 29.7 s |
 
-**What is left.** With the default `max-lag`, an election of 3.65 s is still up to 0.7 s too long. That takes a tap that stalls in the second half of a batch, the leader's death within
+**What was left.** With the default `max-lag`, an election of 3.65 s was still up to 0.7 s too long. That takes a tap that stalls in the second half of a batch, the leader's death within
 a second of the give-up, and two split votes in a row: the budget adds `failure-timeout` to an election, but a new leader has counted the silence already.
-What is not committed by 25.5 s can always be late then, so the only cure is to cut all busy connections just before most give-ups. That would add a burst of records to one
-fault, to spare three that coincide, and was not done.
+What is not committed by 25.5 s can always be late then, so the only cure is to cut all busy connections just before most give-ups. We feared that its burst of records would make more late than it saved.
 
-**Tests.** `a_failover_may_take_all_its_time_just_as_busy_connections_come_due` and `a_split_vote_may_come_just_as_a_wait_ends_…` in `tools/sim/src/waiting.rs`.
-`two_split_votes_may_come_…` shows what is left, and is expected to fail.
+**That guess was wrong, so the extra second is gone.** With the default `max-lag`, 4,000 established connections, and the cut 1.5 s into a batch:
+
+    recover site-cut --cut-ms 60000 --headroom 2 --sites 7 --shards 42 --pps 30000 --packets 1000 --cutting 0.2 --analysing 0.4 --upload-ms 500
+
+| Seeds 0 to 2 | Late | Partial | Worst delay, s |
+|---|---|---|---|
+| With the extra second | 172, 154, 663 | 5,400, 6,696, 9,563 | 30.6, 31.4, 37.3 |
+| Without | 29, 0, 361 | 6,933, 8,101, 11,000 | 32.6, 28.4, 34.6 |
+
+[The patch](../experiments/spread-and-busy-second.patch) has both. Most give-ups of a stalled tap now cut every open connection in two. Those were partial anyway. The burst was not measured at full load.
+
+**Tests.** `a_failover_may_take_all_its_time_just_as_busy_connections_come_due` and `a_split_vote_may_come_just_as_a_wait_ends` in `tools/sim/src/waiting.rs`.
+`two_split_votes_may_come_…` fails with the extra second.

@@ -154,7 +154,7 @@ pub const PROMPT_CLOSE: Micros = Micros::from_secs(3);
 /// nodes learn of that with a heartbeat and judge it with their next report.
 pub const MAX_LAG_MARGIN: Micros = HEARTBEAT.times(2);
 /// The wait ends before the packets come due that a moved shard lacks because its last owner had not committed them.
-pub const DEFAULT_MAX_LAG: Micros = DEFAULT_IDLE_TIMEOUT.plus(BUSY_DUE_AFTER).minus(DEFAULT_COMMIT_INTERVAL);
+pub const DEFAULT_MAX_LAG: Micros = DEFAULT_IDLE_TIMEOUT.plus(DUE_AFTER).minus(SECOND);
 /// By how much a tap's default buffer outlasts `max-lag`.
 pub const BUFFER_MARGIN: Micros = Micros::from_secs(20);
 /// How long after a heartbeat is due an agent's idle link sends it at the latest.
@@ -166,8 +166,8 @@ const _: () = {
     relation!(DEFAULT_BATCH <= DEFAULT_COMMIT_INTERVAL, "or answers are rarer than the relations assume");
     relation!(DEFAULT_BATCH - RUN_ON + HEARTBEAT <= SECOND, "`max-lag` is kept to within a second");
     relation!(
-        DEFAULT_MAX_LAG + RUN_ON + 2 * HEARTBEAT < DEFAULT_IDLE_TIMEOUT + BUSY_DUE_AFTER,
-        "a wait ends before a busy connection looks silent only because of it"
+        DEFAULT_MAX_LAG + RUN_ON + 2 * HEARTBEAT + FAILOVER < DEFAULT_IDLE_TIMEOUT + EXPORT_ALLOWANCE,
+        "what a moved shard lacks of a silent tap is given up in time, even if the leader dies then"
     );
     relation!(SILENT > 2 * (HEARTBEAT + TRANSMIT_POLL), "one late heartbeat is not silence");
     relation!(CALM_CLOCKS + TICK <= SILENT, "or a tap takes a calm node for silent");
@@ -216,8 +216,6 @@ pub const EXPORT_LEAD: Micros = Micros::from_secs(5);
 pub const DUE_AFTER: Micros = EXPORT_ALLOWANCE.minus(EXPORT_LEAD);
 /// How much sooner than that a record may go, if its node is too far behind to close it by then.
 pub const FORESIGHT: Micros = Micros::from_secs(4);
-/// As [`DUE_AFTER`], for a connection that was busy when its shard came to a stand, and may only look silent.
-pub const BUSY_DUE_AFTER: Micros = DUE_AFTER.plus(SECOND);
 /// A tap whose next batch is this much overdue is named as the reason for early records. The deadline has room for a
 /// shorter wait.
 pub const LONG_WAIT: Micros = RECONNECT.plus(SILENT).plus(HEARTBEAT);

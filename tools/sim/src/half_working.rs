@@ -149,7 +149,9 @@ fn a_tap_that_most_nodes_go_on_without_is_missing_to_the_leader_that_hears_it() 
 #[should_panic(expected = "records are partial")]
 fn a_congested_link_between_two_sites_marks_nothing_while_the_third_is_idle() {
     let profile = "carrier,packets=20,data=30%,taps=3,pps=600,duration=90s".into();
-    let scenario = Scenario { sites: 3, profile, ..Scenario::calm(1, 3, 3, 12) };
+    let mut scenario = Scenario { sites: 3, profile, ..Scenario::calm(1, 3, 3, 12) };
+    // With long batches, the model's narrow link is silent for so long that it passes for a cut one.
+    scenario.layout.step = 250 * MILLISECOND;
     let workload = Workload::new(&scenario);
     let world = &mut World::new(&scenario, &workload, false);
     world.run_until(FAULT).unwrap();

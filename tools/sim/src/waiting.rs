@@ -214,13 +214,12 @@ fn late_records_as_the_default_wait_ends(election: Micros) -> u64 {
 }
 
 #[test]
-fn a_split_vote_may_come_just_as_a_wait_ends_that_has_spared_the_busy_connections() {
+fn a_split_vote_may_come_just_as_a_wait_ends() {
     assert_eq!(late_records_as_the_default_wait_ends(3 * ELECTION_MAX), 0);
 }
 
 #[test]
-#[should_panic(expected = "the election made records late")]
-fn two_split_votes_may_come_just_as_a_wait_ends_that_has_spared_the_busy_connections() {
+fn two_split_votes_may_come_just_as_a_wait_ends() {
     assert_eq!(
         late_records_as_the_default_wait_ends(3650 * MILLISECOND),
         0,

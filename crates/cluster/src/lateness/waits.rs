@@ -5,8 +5,8 @@ use std::collections::BTreeSet;
 use crosstap_conntrack::Due;
 use crosstap_packet::TapId;
 use crosstap_timing::{
-    BUSY_DUE_AFTER, CATCH_UP, CaptureTime, DAY, DEFAULT_COMMIT_INTERVAL, DEFAULT_IDLE_TIMEOUT, DUE_AFTER,
-    EARLY_EXPORT_INTERVAL, FORESIGHT, LONG_WAIT, MICROSECOND, Micros, SteadyTime, WallTime,
+    CATCH_UP, CaptureTime, DAY, DEFAULT_IDLE_TIMEOUT, DUE_AFTER, EARLY_EXPORT_INTERVAL, FORESIGHT, LONG_WAIT,
+    MICROSECOND, Micros, SteadyTime, WallTime,
 };
 
 use super::LagTracker;
@@ -16,8 +16,8 @@ use crate::worker::{Wait, WaitReport, WorkerProgress};
 #[derive(Default)]
 pub(crate) struct Waits {
     next_review: SteadyTime,
-    /// While a shard waits or catches up: what was due at the last review, as records, busy ones and bookings.
-    due: Option<[CaptureTime; 3]>,
+    /// While a shard waits or catches up: what was due at the last review, as records and bookings.
+    due: Option<[CaptureTime; 2]>,
     /// When the taps that were waited for came back, or were given up on.
     ended_at: Option<SteadyTime>,
     /// The taps of every wait from which some shard of this node has not caught up.
@@ -156,17 +156,10 @@ impl Moment<'_> {
         [FORESIGHT, FORESIGHT / 2].into_iter().find_map(due_within).unwrap_or(CaptureTime::ZERO)
     }
 
-    /// The capture times before which records, those of busy connections, and bookings are due.
-    fn due(&self, present: CaptureTime) -> [CaptureTime; 3] {
-        // Busy connections' extra time is taken from a failover's, and is of use only if the wait ends within it.
-        let busy_after = |seen| {
-            let ends_first =
-                self.lags.max_lag() + DEFAULT_COMMIT_INTERVAL <= self.idle(seen) + BUSY_DUE_AFTER;
-            if ends_first { BUSY_DUE_AFTER } else { DUE_AFTER }
-        };
+    /// The capture times before which records and bookings are due.
+    fn due(&self, present: CaptureTime) -> [CaptureTime; 2] {
         [
             first_not(present, |seen| self.held(seen) >= DUE_AFTER),
-            first_not(present, |seen| self.held(seen) >= busy_after(seen)),
             // Unlike a record's, this deadline does not move with the idle timeout.
             first_not(present, |seen| self.used(seen) >= DEFAULT_IDLE_TIMEOUT + DUE_AFTER),
         ]
@@ -175,10 +168,10 @@ impl Moment<'_> {
     fn wait_report(&self, present: CaptureTime, first_present: CaptureTime) -> WaitReport {
         let (cluster, now) = (self.cluster, self.now);
         let schedule = &cluster.settings.schedule;
-        let [records_before, busy_before, bookings_before] = self.due(present);
+        let [records_before, bookings_before] = self.due(present);
         let due = Due { records_before, bookings_before };
         let woke = self.lags.woke(now);
-        let mut report = WaitReport { due, busy_before, present, woke, ..WaitReport::default() };
+        let mut report = WaitReport { due, present, woke, ..WaitReport::default() };
         // Until then a tap's silence may be this node's own fault.
         if self.lags.is_settled(now) {
             // In a new cluster, a tap that has yet to start has been waited for since the first one did.

@@ -18,8 +18,6 @@ pub struct WaitReport {
     /// When the node started, or its last pause ended.
     pub woke: CaptureTime,
     pub due: Due,
-    /// As `due.records_before`, for connections that were busy at their shard's position.
-    pub busy_before: CaptureTime,
     /// Records of before this are not due yet, but the node is too far behind to close them until they are.
     pub foreseen_before: CaptureTime,
 }
@@ -86,7 +84,7 @@ impl Wait {
         let due = report.due.records_before;
         let quiet = due.max(report.foreseen_before).min(position.saturating_sub(EARLY_EXPORT_INTERVAL));
         if stands_still && !self.behind.is_empty() {
-            return Some(Due { records_before: quiet.max(report.busy_before), ..report.due });
+            return Some(Due { records_before: quiet.max(due), ..report.due });
         }
         // A shard that is merely slow must not cut its busy connections at every look, which would slow it further.
         // Nor does it cut any if even their latest packets are late already.
@@ -111,7 +109,6 @@ mod tests {
             present: CaptureTime::from_secs(100),
             woke: CaptureTime::ZERO,
             due,
-            busy_before: CaptureTime::from_secs(due_s - 1),
             foreseen_before: CaptureTime::ZERO,
         }
     }
@@ -130,8 +127,7 @@ mod tests {
     fn a_wait_lasts_until_the_shard_has_caught_up() {
         let wait = &mut Wait::default();
         assert_eq!(due_s(wait, &report(&[3], 69), 70), Some(69));
-        assert_eq!(due_s(wait, &report(&[3], 70), 70), Some(69), "busy connections wait a second longer");
-        assert_eq!(due_s(wait, &report(&[3], 71), 70), Some(70));
+        assert_eq!(due_s(wait, &report(&[3], 70), 70), Some(70), "busy connections are due with the rest");
         assert_eq!(due_s(wait, &report(&[1], 71), 75), Some(71));
         assert_eq!(due_s(wait, &report(&[], 74), 80), Some(74));
         assert_eq!(due_s(wait, &WaitReport { reach: None, ..report(&[], 74) }, 99), Some(74));
