@@ -418,6 +418,22 @@ fn taps_are_answered_within_4_s_of_a_distant_leaders_death() {
 }
 
 #[test]
+fn a_distant_leaders_death_makes_no_record_late() {
+    for at_ms in (30_000..32_000).step_by(500) {
+        let scenario = scenario(DEFAULT_MAX_LAG, Vec::new());
+        let workload = Workload::new(&scenario);
+        let mut world = World::new(&scenario, &workload, false);
+        world.network.distance = 280 * MILLISECOND;
+        world.run_until(SteadyTime::from_millis(at_ms)).unwrap();
+        world.begin(Fault { at: world.now, ..fault(&(Kind::Kill, None, 0, 60)) });
+        // The median that real nodes took at round trips of 300 ms.
+        world.raft.election = Some(world.now + 3700 * MILLISECOND);
+        world.run().unwrap();
+        check::promises(&mut world).unwrap();
+    }
+}
+
+#[test]
 fn a_node_that_restarts_in_a_stall_exports_early_though_that_tap_was_once_given_up_on() {
     for node in [None, Some(2)] {
         let stall = |start, length| fault(&(Kind::TapStall, Some(0), start, length));
