@@ -11,7 +11,7 @@ The fear had been that a long backlog would cut every open connection. A shard t
 Early exports still cap that time by the record's age, and before any tap is heard by the time since the node's start. Without the second cap, an upgrade marked records in the 3 s that new agents need.
 
 ## What we got wrong
-- The search for what is due assumes that older times are more overdue. Time before the taps' first batches is not, if the idle timeout has been shortened since (seed 4,000,020).
+- The search for what is due assumes that older times are more overdue. Time before the taps' first batches is not, if the idle timeout has been shortened since (seed 4,000,020). Nor does it show that a wait has begun (seed 4,002,048).
 - Seed 3,000,899 then showed an older fault. A file was dated by a clock that was an hour ahead, and published after that was outvoted, so its delay read zero. Such a file now counts from its packets.
 
 ## A seed that now meets an open bug

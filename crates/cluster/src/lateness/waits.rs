@@ -181,12 +181,16 @@ impl Moment<'_> {
             let reaches = (0..)
                 .zip(cluster.taps.iter())
                 .filter_map(|(id, tap)| Some((id, self.lags.of(usize::from(id)).reach(tap)?.max(position))));
+            let first = first_not(position, |seen| self.lags.precedes_all_feeds(seen));
             let has_lost_time = |reach: CaptureTime| {
                 // Since it passed the oldest open record, or the oldest packet that is not booked.
                 let oldest = [schedule.silent_before(reach), reach.saturating_sub(DEFAULT_IDLE_TIMEOUT)];
                 // Its next batch should have come as long after the batch of that packet as their starts are apart.
                 let expected = |seen| reach - cluster.layout.floor(seen);
-                oldest.into_iter().any(|seen| self.used(seen) > expected(seen) + LONG_WAIT)
+                oldest
+                    .into_iter()
+                    .map(|seen| seen.max(first))
+                    .any(|seen| self.used(seen) > expected(seen) + LONG_WAIT)
             };
             let slowest = reaches.clone().map(|(_, reach)| reach).min().unwrap_or(present);
             let is_behind = |&(id, reach): &(TapId, CaptureTime)| {

@@ -82,6 +82,22 @@ impl Network {
         self.filter(&format!("add rule ip faults cuts oifname to-{host} tcp dport {PORT} drop"))
     }
 
+    /// Silently drops every packet of a host's present links, as a firewall does that has lost its state. New ones work.
+    pub fn forget_links(&self, host: &str) -> anyhow::Result<()> {
+        let sockets = self.command(host, Path::new("ss")).args(["-Htn", "state", "established"]).output()?;
+        let rules = |line: &str| {
+            let mut ports = line.split_whitespace().filter_map(|word| Some(word.rsplit_once(':')?.1));
+            let (own, other) = (ports.next()?, ports.next()?);
+            let rule = |(way, from, to)| {
+                format!("add rule ip faults cuts {way} to-{host} tcp sport {from} tcp dport {to} drop ; ")
+            };
+            Some([("iifname", own, other), ("oifname", other, own)].map(rule).concat())
+        };
+        let rules: String = String::from_utf8(sockets.stdout)?.lines().filter_map(rules).collect();
+        ensure!(!rules.is_empty(), "{host} has no links");
+        self.filter(&rules)
+    }
+
     /// Silently drops so many percent of the packets from and to a host.
     pub fn lose(&self, host: &str, percent: u8) -> anyhow::Result<()> {
         let rule = |way| {

@@ -144,6 +144,14 @@ pub const ALL: &[Scenario] = &[
     scenario("succession-kill-0ms", HALF, |rig| succession::cut_then_kill(rig, 0)),
     scenario("succession-kill-500ms", HALF, |rig| succession::cut_then_kill(rig, 500)),
     scenario("succession-kill-2000ms", HALF, |rig| succession::cut_then_kill(rig, 2000)),
+    scenario("dead-links-10s-follower", ISOLATED, |rig| {
+        succession::dead_links_in_a_stall(rig, Follower, 10_000)
+    }),
+    scenario("dead-links-11s-follower", ISOLATED, |rig| {
+        succession::dead_links_in_a_stall(rig, Follower, 11_000)
+    }),
+    scenario("dead-links-10s-leader", ISOLATED, |rig| succession::dead_links_in_a_stall(rig, Leader, 10_000)),
+    scenario("dead-links-11s-leader", ISOLATED, |rig| succession::dead_links_in_a_stall(rig, Leader, 11_000)),
     scenario("cut-link", Setup { tap_site: true, ..HALF }, succession::cut_link),
     scenario("all-taps-die", LONG, taps::all_die),
     scenario("pause-owner-60s", LONG, |rig| nodes::pause(rig, Follower, 60)),

@@ -26,6 +26,20 @@ pub fn cut_then_kill(rig: &mut Rig, apart_ms: u64) -> anyhow::Result<()> {
     kill_now(rig, Role::Leader).map(drop)
 }
 
+/// While held-up records come due, all of a node's links die and neither end is told.
+pub fn dead_links_in_a_stall(rig: &mut Rig, role: Role, after_ms: u64) -> anyhow::Result<()> {
+    rig.at(FAULT_AT + 1);
+    let node = pick(rig, role)?;
+    let from = rig.fault("pause a tap for 20 s")?;
+    let pause = rig.pause(TAP)?;
+    sleep(Duration::from_millis(after_ms));
+    rig.fault(&format!("the links of {node} ({role:?}) die"))?;
+    rig.network.forget_links(&node)?;
+    rig.at(FAULT_AT + 21);
+    pause.end()?;
+    rig.note_silent(from)
+}
+
 fn cut_tap(rig: &Rig, seconds: u64) -> anyhow::Result<CaptureTime> {
     let (tap, nodes) = ([TAP.into()], rig.nodes());
     let from = rig.fault(&format!("cut a tap off for {seconds} s"))?;
