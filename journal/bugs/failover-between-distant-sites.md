@@ -16,4 +16,4 @@
 **Tests.** `the_time_that_a_commit_waited_for_a_leader_gets_no_node_fenced` in `crates/cluster`, and `a_new_leader_has_time_to_make_its_links_in_each_term` in `crates/consensus`.
 Both fail with the fix switched off.
 
-**Still open: answers come late.** In a rerun with seven nodes and four deaths, only the dead nodes were fenced and no record was late. But answers took 5 to 11.5 s after their batch, and one step-down was counted, whose cause is not known. In one failover the election ended after 2.5 s, and the fencing then took over 3 s to commit. Resending, loading and the first commit follow, each with its own round trips. Links that voters keep open before they lead might help; that was not tried. `taps_are_answered_within_4_s_of_a_distant_leaders_death` in the simulator is expected to fail, and has a control without the death. It first timed a real replay, which a tester showed to be as slow with no death.
+**Still open: answers come late.** In a rerun with seven nodes and four deaths, only the dead nodes were fenced and no record was late. But answers took 5 to 11.5 s after their batch, and one step-down was counted, whose cause is not known. In one failover the election ended after 2.5 s, and the fencing then took over 3 s to commit. Resending, loading and the first commit follow, each with its own round trips. Links that voters keep open before they lead might help; that was not tried. `taps_are_answered_within_4_s_of_a_distant_leaders_death` in the simulator is expected to fail, and has a control without the death. `a_distant_leaders_death_makes_no_record_late` passes. It first timed a real replay, which a tester showed to be as slow with no death.

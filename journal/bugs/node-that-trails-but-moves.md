@@ -26,3 +26,4 @@ The rule holds in a takeover's cool-down too, once the node has had its shards l
 
 **Tests.** `a_node_that_trails_ever_further_loses_its_shards_although_it_still_moves`, `a_node_that_moves_keeps_its_shards_unless_the_others_would_do_better`,
 `a_leader_steps_down_if_a_pause_follows_another_at_once`, and the seventh family, of whose first 200 seeds 12 failed before.
+The fault test's `degrees-` scenarios slow real nodes, but the three that were run on 0.7.0 passed there too.

@@ -18,6 +18,9 @@ With cuts of 0.6 to 4.5 s, one way or both, at 20 moments each, none of 240 runs
 and `--stores-outlast-cuts` picks the other. With dead links the seed fails as before, by 0.67 s. That takes two faults at once, a tap that falls 8 s behind and all of a node's links dead, which the deadline is
 not promised for. `a_nodes_links_may_all_go_dead_unnoticed_while_a_tap_falls_behind` shows it, and is expected to fail.
 
+On real processes, the fault test's `dead-links-` scenarios kill every link of a node while held-up records come due. In four runs none was late, and the worst took 28.4 s.
+The model is harder, since it kills only the stores' links. Replacing those sooner was not tried.
+
 **Wrong guess.** That the node should try other disks sooner when none answers. That would pass the old model, and gain nothing on real links: answers come in order, so a second
 request waits behind the first. It is also what [sent every commit twice on full links](../recovery-traffic.md).
 
