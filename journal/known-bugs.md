@@ -296,6 +296,7 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [A restarted agent threw its busy mark away](bugs/busy-mark-is-outranked.md)
 - [`check-upgrade` said safe for a new agent that could never take over](bugs/check-upgrade-trusted-any-successor.md)
 - [A ClickHouse user's profile cut searches short, doubled rows or forbade searching](bugs/clickhouse-profile-cuts-or-doubles.md)
+- [The drift of files' clocks passed for a change of the RTT](bugs/clocks-that-drift.md)
 - [Readers did not miss a commit whose files were all gone](bugs/commit-with-no-file-left.md)
 - [A comparison lost a flood's figures, and rows by hour shortened a gap](bugs/compared-prefixes-and-hour-rows.md)
 - [The console took any number of guesses, and fell back on the administrator's key](bugs/console-guesses-and-admin-key.md)
@@ -317,6 +318,7 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [A Fast Open SYN that was lost between two taps counted as two losses](bugs/fast-open-syn-lost-twice.md)
 - [`CrosstapSynFlood` fired because the share that succeeds was unknown](bugs/flood-alert-on-an-unknown-share.md)
 - [After `reset-time`, reports called live taps missing, and `/metrics` stayed in the future](bugs/future-gaps-after-a-reset.md)
+- [A gap that a live tap found late began only then](bugs/gaps-that-are-found-late.md)
 - [The host's connections made the port pass for busy](bugs/hosts-connections-make-the-port-busy.md)
 - [The tap's own host ended or hid a dark mirror's gap](bugs/hosts-frames-hide-darkness.md)
 - [Seen from the server alone, a connection that waited after its handshake counted twice](bugs/idle-after-handshake-one-way.md)
@@ -335,6 +337,7 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [A dead link's loss was booked on the sound link that took over](bugs/loss-on-the-link-that-takes-over.md)
 - [Merged datagrams hid a named tunnel's TCP](bugs/merged-datagrams-hide-tcp.md)
 - [A resend that covered a hole and later bytes moved the loss behind the taps](bugs/merged-resend-moves-the-loss.md)
+- [A mirror that failed just after a pause passed for a quiet link](bugs/mirror-fails-after-a-pause.md)
 - [`move-sink` accepted a running cluster's sink, and retention deleted that cluster's records](bugs/move-into-another-clusters-sink.md)
 - [A new agent waited for tunnels that were only traffic](bugs/new-agent-awaits-tunnels-in-vain.md)
 - [A reload, a move or a retirement ended a dead mirror's gap](bugs/new-agent-forgets-a-busy-mirror.md)
@@ -378,6 +381,7 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [A second cut soon after a first made records late](bugs/second-cut-makes-records-late.md)
 - [A sink that was unmounted for a moment gave short answers with status 0](bugs/short-answers-from-an-unmounted-sink.md)
 - [A blackout of 6 to 9 s was a dead spell only at some times](bugs/short-blackouts.md)
+- [A switch's own frames, a stray frame, a router's interfaces and a bond hid missing traffic](bugs/sources-that-were-not-watched.md)
 - [A lost segment that was resent in two parts counted as two losses](bugs/split-resend-doubles-the-loss.md)
 - [A read-only or hung spool disk held up takeovers and stops](bugs/spool-disk-holds-up-the-agent.md)
 - [A power cut could take whole spool files](bugs/spool-names-were-not-synced.md)

@@ -18,4 +18,7 @@ for stretches that it has passed. `TunnelWatch` and the clipping of late gaps ar
 | Hold packets while a source is silent | Three seconds of a full tap take too much memory. Sealed batches are held |
 
 **The oracle** is `crates/protocol/tests/vouching`. It removes or damages a source's frames, for eleven kinds of mirror, five backgrounds and four kinds of input. All that time must be in
-lossy batches, and no time further than 0.6 s from it. It stops at batches, since other tests show that a gap marks the records.
+lossy batches, and no time further than 0.6 s from it. The same feeds also go through the tracker, with and without a new agent. Every whole record must equal the undamaged feed's in every column, and those from before the fault must stay whole.
+
+**On de92340c** both this oracle and [that of taps' lives](bugs/taps-forgotten-between-runs.md) fail. [The patch](experiments/oracles-on-0.7.0.patch) fits them to that commit, without the new agents and without `replay`'s announcements, which it lacks.
+Of 1,746 damaged feeds, 1,536 had a whole record that differs from the undamaged run's: on every kind of mirror, input and fault. A tap is forgotten after three steps. Now none is.

@@ -21,6 +21,6 @@
 **Fix.** They are backdated by at most four times the longest wait that stamped frames have shown, within 10 ms and 1.125 s. At a capture's start, the reader looks up to 32 buffered records ahead for one.
 The test is `nflog_frames_are_not_backdated_by_a_batch_where_there_are_none`. The cost: a frame that waits much longer than any before it may be sorted behind its answer.
 
-**Still open.** Such frames give no RTT: `unbatched_nflog_frames_are_timed_also_without_the_kernels_timestamp` is the expected failure. Until a stamped frame has been read, they are backdated as before.
-Undoing the mark would bring back wrong RTTs under the kernel's defaults, which is worse than none.
-They are also still early by up to 10 ms: `an_unbatched_nflog_frame_without_the_kernels_time_has_its_records`.
+**The rest of it.** Such frames still gave no RTT, and were early by up to 10 ms. The reader now looks for proof that there are no batches: a group of frames that would not have filled one, and whose first has waited under 2 ms.
+Each such group counts one, and each frame that has waited longer counts two against. While the sum is positive, an unstamped frame keeps its record's time, as in 0.7.0.
+The tests are `unbatched_nflog_frames_are_timed_also_without_the_kernels_timestamp` and `an_unbatched_nflog_frame_without_the_kernels_time_has_its_records`, and for the other case `nflog_batches_that_fill_at_once_do_not_vouch_for_the_time_of_a_later_frame`.

@@ -37,6 +37,8 @@ pub mod link_type {
     pub const IPV4: u16 = 228;
     pub const IPV6: u16 = 229;
     pub const NFLOG: u16 = 239;
+    /// No file has this. A reader gives it to an NFLOG frame that has waited for no batch, so that its time is true.
+    pub const PROMPT_NFLOG: u16 = 0xff00 | NFLOG;
     pub const PKTAP: u16 = 258;
     pub const ETHERNET_WITH_PREAMBLE: u16 = 274;
     pub const LINUX_SLL2: u16 = 276;
@@ -72,7 +74,7 @@ fn other_than_ethernet(link: u16, rest: Rest<'_>) -> NextLayer<'_> {
         FRAME_RELAY => frame_relay(rest)?,
         LINUX_SLL => typed::<16>(rest, 14)?,
         LINUX_SLL2 => typed::<20>(rest, 0)?,
-        NFLOG => (Layer::Ip, nflog_attribute(rest, NFULA_PAYLOAD)?),
+        NFLOG | PROMPT_NFLOG => (Layer::Ip, nflog_attribute(rest, NFULA_PAYLOAD)?),
         JUNIPER_ETHER | JUNIPER_PPPOE => juniper(rest, Layer::Ethernet)?,
         JUNIPER_PPP | JUNIPER_CISCO_HDLC => juniper(rest, Layer::Serial)?,
         PPI => {

@@ -30,12 +30,16 @@ pub enum TrafficSource {
     Tunnels,
     /// One tunnel that is made for mirrors. Where it ends is left out, since the tap may move to another host.
     Mirror { sender: IpAddr, session: u16 },
-    /// Whichever shows a frame first. Releases up to 0.7.0 did not note which source was busy.
+    /// Whichever shows a packet first. Releases up to 0.7.0 did not note which source was busy.
     Any,
     /// One sender's tunnels that are not made for mirrors, while all such lead to one address.
     Tunnel { sender: IpAddr },
     /// One of a live pipe's several interfaces, by its number there.
     Interface(u32),
+    /// The host's own traffic on such an interface.
+    HostInterface(u32),
+    /// The tunnels that end at the tap's host, and so are no traffic on a mirrored link.
+    HostsTunnels,
 }
 
 /// The parser's way through the last frame that it [walked](crate::Parser::walk_into).

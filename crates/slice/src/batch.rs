@@ -25,6 +25,8 @@ pub struct Batch {
     pub to: CaptureTime,
     /// The tap may have missed packets anywhere in the interval.
     pub lossy: bool,
+    /// Time of earlier batches that has since turned out to lack packets.
+    pub earlier_gap: Option<Range<CaptureTime>>,
     /// The [`SkippedTunnels`](crate::SkippedTunnels) within the interval.
     pub tunnels: Vec<Range<CaptureTime>>,
     pub movable: Movable,
@@ -43,6 +45,11 @@ impl Batch {
         let from = std::mem::replace(&mut self.from, line);
         let tunnels = skipped_tunnels::take_before(&mut self.tunnels, line);
         Batch { from, to: line, lossy: self.lossy, tunnels, ..Batch::default() }
+    }
+
+    pub fn add_earlier_gap(&mut self, gap: Range<CaptureTime>) {
+        let known = self.earlier_gap.take().unwrap_or(gap.clone());
+        self.earlier_gap = Some(known.start.min(gap.start)..known.end.max(gap.end));
     }
 
     pub fn packets(&self) -> u64 {

@@ -12,8 +12,8 @@ use crate::activity::Activity;
 /// Traffic is steady once it has gone on for `STEADY` with no pause longer than `PAUSE`.
 pub(crate) const PAUSE: Micros = Micros::from_millis(300);
 const STEADY: Micros = Micros::from_secs(3);
-/// After darkness or a flap this much will do, since a mirror may fail again at once. A flap is an unusual silence that is
-/// too short to be darkness. If steady TCP goes on after either, it keeps that name for `STEADY` in any case.
+/// After darkness or a flap this much will do, since a mirror may fail again at once. A flap is any other pause of a
+/// busy source. If steady TCP goes on after either, it keeps that name for `STEADY` in any case.
 const STEADY_AGAIN: Micros = SECOND;
 /// Steady traffic is busy if so many connections had a packet in so much time before its last frame.
 const BUSY: [(usize, Micros); 2] = [(5, PAUSE), (8, SECOND)];
@@ -46,6 +46,8 @@ pub(crate) struct Darkness {
     longest_pause: Micros,
     /// Until when the traffic counts as steady because it was so before a dropout.
     grace_until: CaptureTime,
+    /// Until when it does so only after a pause that was not unusual. A short silence then proves nothing.
+    uneven_until: CaptureTime,
     suspect: Option<Suspect>,
 }
 
@@ -54,6 +56,8 @@ struct Suspect {
     span: Range<CaptureTime>,
     /// Whether the traffic before it was steady without grace.
     was_steady: bool,
+    /// Otherwise it is at most a flap.
+    is_unusual: bool,
     lasting_from: CaptureTime,
 }
 
@@ -67,6 +71,7 @@ impl Darkness {
             lasting_from: CaptureTime::MAX,
             longest_pause: Micros::ZERO,
             grace_until: CaptureTime::ZERO,
+            uneven_until: CaptureTime::ZERO,
             suspect: None,
         }
     }
@@ -140,8 +145,10 @@ impl Darkness {
         if silence <= PAUSE {
             self.longest_pause = self.longest_pause.max(silence);
         } else {
-            let is_unusual = silence >= UNUSUAL * self.longest_pause;
-            self.suspect = (is_unusual && is_busy(self)).then(|| Suspect {
+            let usual = if self.last_frame < self.uneven_until { PAUSE } else { self.longest_pause };
+            let is_unusual = silence >= UNUSUAL * usual;
+            self.suspect = is_busy(self).then(|| Suspect {
+                is_unusual,
                 span: self.last_frame..time,
                 was_steady: self.has_gone_on(self.steady_from),
                 lasting_from: self.lasting_from,
@@ -150,12 +157,16 @@ impl Darkness {
             self.lasting_from = time.saturating_add(LASTING);
         }
         self.suspect.take_if(|suspect| time > suspect.span.end.saturating_add(PAUSE));
-        let Suspect { span, was_steady, lasting_from } =
+        let Suspect { span, was_steady, is_unusual, lasting_from } =
             self.suspect.take_if(|Suspect { span, .. }| is_packet || span.end - span.start >= DARK)?;
-        self.steady_from = time.saturating_add(STEADY_AGAIN);
         if was_steady && is_packet {
             self.grace_until = time.saturating_add(STEADY);
         }
+        if !is_unusual {
+            self.uneven_until = self.grace_until;
+            return None;
+        }
+        self.steady_from = time.saturating_add(STEADY_AGAIN);
         let is_dark = span.end - span.start >= SHORTEST_DARK;
         self.lasting_from = if is_dark { lasting_from.min(self.steady_from) } else { lasting_from };
         is_dark.then_some(span)
@@ -270,6 +281,7 @@ mod tests {
         let mut bursty = Tap::after_traffic_of(8);
         bursty.traffic(5100..5200, 8);
         bursty.traffic(5700..8000, 8);
+        bursty.traffic(8400..8800, 8);
         for mut tap in [Tap::after_traffic_of(4), bursty] {
             assert_eq!(tap.at(9000), (9000, None));
             tap.traffic(30_000..31_000, 8);
@@ -346,7 +358,7 @@ mod tests {
     }
 
     #[test]
-    fn a_tap_that_was_busy_before_is_busy_at_once_unless_it_pauses() {
+    fn a_tap_that_was_busy_before_is_busy_at_once_unless_it_keeps_pausing() {
         for was_busy in [false, true] {
             let darkness = Darkness { was_busy, ..Darkness::new() };
             let mut tap = Tap { darkness, activity: Activity::default(), dark_ms: Vec::new() };
@@ -354,7 +366,7 @@ mod tests {
             let dark = tap.darkness.at(START + 4 * SECOND, || tap.darkness.is_busy(&tap.activity)).1;
             assert_eq!(dark.map(|time| ms(time.start)), was_busy.then_some(190));
             tap.traffic(300..400, 20);
-            tap.traffic(900..1100, 20);
+            (900..4000).step_by(600).for_each(|ms| tap.traffic(ms..ms + 200, 20));
             assert!(!tap.darkness.is_busy(&tap.activity));
         }
     }

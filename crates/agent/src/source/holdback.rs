@@ -40,7 +40,12 @@ impl Holdback {
 
     /// Takes the next batches, and returns those whose losses are all known.
     pub fn pass(&mut self, batches: Vec<Batch>, reached: CaptureTime) -> Vec<Batch> {
-        self.held.extend(batches);
+        for mut batch in batches {
+            let earlier_gap = batch.earlier_gap.take();
+            self.held.push_back(batch);
+            // The sooner the nodes hear of it, the fewer records have left.
+            earlier_gap.into_iter().for_each(|gap| self.held[0].add_earlier_gap(gap));
+        }
         std::iter::from_fn(|| self.is_due(reached).then(|| self.held.pop_front())?).collect()
     }
 

@@ -190,6 +190,7 @@ impl LivePipe {
                 self.pace.handle_interfaces(self.labels.len());
             }
             Notice::NewCapture => {
+                self.pace.began = self.pace.fresh();
                 self.feed.handle_loss(now);
                 tracing::warn!(
                     tap = self.feed.shared.name,
@@ -199,7 +200,10 @@ impl LivePipe {
             Notice::DropsBeforeFrame(frames) => self.handle_drops(frames, now),
             Notice::Statistics { interface, frames } => {
                 self.handle_drops(frames, now);
-                if !self.pace.handle_statistics(interface as usize, now) && frames > 0 {
+                if let Some(since) =
+                    self.pace.handle_statistics(interface as usize, now).filter(|_| frames > 0)
+                {
+                    self.feed.guard.handle_loss_since(since);
                     tracing::warn!(
                         tap = self.feed.shared.name,
                         "its capture tells of {frames} dropped frames too late; records that have closed may lack \

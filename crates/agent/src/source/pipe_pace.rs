@@ -50,6 +50,8 @@ pub(super) struct PipePace {
     pub max_lag: Micros,
     /// The first is there from the start, since a capture has one before it is described.
     interfaces: Vec<PipeInterface>,
+    /// When the present capture began, or a little earlier.
+    pub began: CaptureTime,
     round: CaptureTime,
     has_frame: bool,
     silent_from: CaptureTime,
@@ -57,9 +59,10 @@ pub(super) struct PipePace {
 
 impl PipePace {
     pub fn new(step: Micros, max_skew: Micros, max_lag: Micros, now: CaptureTime) -> PipePace {
-        let first = PipeInterface { fresh: now.saturating_sub(PIPE_DELAY), ..PipeInterface::default() };
+        let began = now.saturating_sub(PIPE_DELAY);
+        let first = PipeInterface { fresh: began, ..PipeInterface::default() };
         let (interfaces, round, silent_from) = (vec![first], now, now);
-        PipePace { step, max_skew, max_lag, interfaces, round, has_frame: false, silent_from }
+        PipePace { step, max_skew, max_lag, interfaces, began, round, has_frame: false, silent_from }
     }
 
     /// The pipe has described so many interfaces. Each is waited for, since one that drops everything gives no frame.
@@ -76,13 +79,13 @@ impl PipePace {
         (*stamps, self.has_frame) = (Some((oldest.min(stamp), newest.max(stamp))), true);
     }
 
-    /// Returns whether all the time since the interface's last statistics has waited for these.
-    pub fn handle_statistics(&mut self, interface: usize, now: CaptureTime) -> bool {
+    /// Returns the start of the time that they tell of, unless all of it has waited for them.
+    pub fn handle_statistics(&mut self, interface: usize, now: CaptureTime) -> Option<CaptureTime> {
         let (patience, interface) = (self.patience(), &mut self.interfaces[interface]);
         let were_awaited = interface.awaits_statistics_from(now, patience).is_some();
         let last = interface.statistics.replace(interface.fresh);
         interface.has_rare_statistics = last.is_some_and(|time| time.abs_diff(now) > patience);
-        were_awaited
+        (!were_awaited).then(|| last.unwrap_or(self.began).max(self.began))
     }
 
     /// Call it many times a second. The silence of a tap that `is_busy` is a gap in any case, so it is not waited out.

@@ -642,9 +642,8 @@ fn retransmissions_past_another_tap_that_go_on_for_a_minute_are_no_gap() {
 
 /// The round trip takes 20 ms throughout, and the second clock gains 15 ms in the connection's five minutes.
 #[test]
-#[should_panic(expected = "a drift of 50 ppm passes for a shorter path")]
 fn a_clock_that_drifts_leaves_a_long_connections_round_trip_right_or_null() {
-    for ppm in [0, 50] {
+    for ppm in [0, 50, -50, 10, 400] {
         // Another connection keeps it away from the captures' edges.
         let mut frames =
             [download(1, 0, 700, SECOND), download(40_000, 330 * SECOND, 3000, 100_000)].concat();
@@ -653,9 +652,11 @@ fn a_clock_that_drifts_leaves_a_long_connections_round_trip_right_or_null() {
         b.iter_mut().for_each(|frame| frame.time_us += (frame.time_us - START_US) * ppm / SECOND);
         let run = Folder::of(&[("a", pcap(&a)), ("b", pcap(&b))]).run("a b");
         let record = run.records.iter().find(|record| record.client.port() == 40_000).unwrap();
-        let is_right = record.rtt_min_us.is_none_or(|rtt_us| rtt_us.abs_diff(20_000) <= 2_000);
+        let is_right = [record.rtt_min_us, record.rtt_max_us]
+            .iter()
+            .all(|rtt_us| rtt_us.unwrap().abs_diff(20_000) <= 100);
         assert!(
-            is_right || !record.partial_reasons.is_empty(),
+            is_right && record.partial_reasons.is_empty(),
             "a drift of {ppm} ppm passes for a shorter path: {record:?}"
         );
     }

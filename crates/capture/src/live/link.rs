@@ -20,6 +20,8 @@ pub(super) struct InterfaceState {
     pub hardware: u16,
     /// Its counters come from a network card, whose driver may fetch them only now and then.
     pub is_card: bool,
+    /// A bond or team, which keeps its carrier while any member has one.
+    pub is_bundle: bool,
     pub counters: Counters,
 }
 
@@ -48,14 +50,38 @@ impl Links {
         Ok(Links { socket: socket.into(), reply: vec![0; REPLY_BYTES] })
     }
 
+    fn ask(&mut self, flags: c_int, index: c_int, attributes: &[u8]) -> io::Result<()> {
+        let mut request = [&[0; HEADERS_LEN], attributes].concat();
+        request[..4].copy_from_slice(&((HEADERS_LEN + attributes.len()) as u32).to_ne_bytes());
+        request[4..6].copy_from_slice(&libc::RTM_GETLINK.to_ne_bytes());
+        request[6..8].copy_from_slice(&((libc::NLM_F_REQUEST | flags) as u16).to_ne_bytes());
+        request[20..24].copy_from_slice(&index.to_ne_bytes());
+        self.socket.write_all(&request)
+    }
+
+    /// The indexes of the interfaces that this one is the master of.
+    pub fn members(&mut self, index: c_int) -> io::Result<Vec<c_int>> {
+        let master =
+            [&8u16.to_ne_bytes()[..], &libc::IFLA_MASTER.to_ne_bytes(), &index.to_ne_bytes()].concat();
+        self.ask(libc::NLM_F_DUMP, 0, &master)?;
+        let mut members = Vec::new();
+        loop {
+            let len = self.socket.read(&mut self.reply)?;
+            let mut rest = &self.reply[..len];
+            while !rest.is_empty() {
+                if u16::from_ne_bytes(field(rest, 4)?) != libc::RTM_NEWLINK {
+                    return Ok(members);
+                }
+                members.push(c_int::from_ne_bytes(field(rest, 20)?));
+                let len = (u32::from_ne_bytes(field(rest, 0)?) as usize).max(HEADERS_LEN);
+                rest = rest.get(len.next_multiple_of(4)..).unwrap_or_default();
+            }
+        }
+    }
+
     /// `None` if there is no interface with this index.
     pub fn get(&mut self, index: c_int) -> io::Result<Option<InterfaceState>> {
-        let mut request = [0; HEADERS_LEN];
-        request[..4].copy_from_slice(&(HEADERS_LEN as u32).to_ne_bytes());
-        request[4..6].copy_from_slice(&libc::RTM_GETLINK.to_ne_bytes());
-        request[6..8].copy_from_slice(&(libc::NLM_F_REQUEST as u16).to_ne_bytes());
-        request[20..24].copy_from_slice(&index.to_ne_bytes());
-        self.socket.write_all(&request)?;
+        self.ask(0, index, &[])?;
         // The kernel has answered by the time the write returns.
         let len = self.socket.read(&mut self.reply)?;
         let reply = &self.reply[..len];
@@ -69,11 +95,13 @@ impl Links {
         // Only software interfaces have a kind. A bond or team adds up the counters of its cards.
         let kind =
             attribute(rest, libc::IFLA_LINKINFO).and_then(|info| attribute(info, libc::IFLA_INFO_KIND));
+        let is_bundle = matches!(kind, Some(b"bond\0" | b"team\0"));
         Ok(Some(InterfaceState {
             is_enabled: flags & libc::IFF_UP != 0,
             has_carrier: flags & libc::IFF_LOWER_UP != 0,
             hardware,
-            is_card: hardware != libc::ARPHRD_LOOPBACK && matches!(kind, None | Some(b"bond\0" | b"team\0")),
+            is_card: hardware != libc::ARPHRD_LOOPBACK && (kind.is_none() || is_bundle),
+            is_bundle,
             counters: counters(rest)?,
         }))
     }

@@ -8,6 +8,7 @@ mod host_addresses;
 mod job;
 mod link;
 mod losses;
+mod members;
 mod merge;
 mod ring;
 mod round;
@@ -30,6 +31,7 @@ pub use self::job::PollJob;
 use self::job::{RunAll, run_with};
 use self::link::{Counters, Links};
 use self::losses::Losses;
+use self::members::Members;
 use self::merge::RingMerge;
 use self::ring::Ring;
 pub use self::round::PollRound;
@@ -88,6 +90,7 @@ pub struct Interface {
     /// As they were last read.
     counters: Counters,
     is_card: bool,
+    members: Members,
     handlers: Handlers,
     losses: Losses,
     witness: Option<Witness>,
@@ -157,6 +160,7 @@ impl Interface {
             links,
             counters: link.counters,
             is_card: link.is_card,
+            members: Members::default(),
             handlers: Handlers::default(),
             losses: Losses::default(),
             witness: None,
@@ -276,7 +280,9 @@ impl Interface {
         // A driver may reset its counters, which comes with an outage.
         let (before, now) = (std::mem::replace(&mut self.counters, link.counters), link.counters);
         self.losses.handle_reading(now.dropped.saturating_sub(before.dropped), now_ns, wall_clock_ns());
-        let is_up = !had_outage && link.has_carrier && now.carrier_changes == before.carrier_changes;
+        let has_members = !link.is_bundle || self.members.have_stayed_up(&mut self.links, self.index)?;
+        let is_up =
+            has_members && !had_outage && link.has_carrier && now.carrier_changes == before.carrier_changes;
         Ok((dropped + now.missed.saturating_sub(before.missed), is_up))
     }
 

@@ -154,7 +154,7 @@ impl Records {
     #[inline(always)]
     pub fn take(&mut self, record: &PacketRecord) -> &[u8] {
         self.frames += 1;
-        if record.link_type == link_type::NFLOG {
+        if matches!(record.link_type, link_type::NFLOG | link_type::PROMPT_NFLOG) {
             self.nflog.pass(record.time, &self.format, self.input.unread());
         }
         if record.dropped > 0 {
@@ -176,8 +176,7 @@ impl Records {
         let unread = self.input.unread();
         let record = self.format.record(unread)?;
         if record.link_type == link_type::NFLOG {
-            let time = self.nflog.time_of(&record, &self.format, unread);
-            return Ok(PacketRecord { time, ..record });
+            return Ok(self.nflog.date(record, &self.format, unread));
         }
         if record.link_type != erf::LINK_TYPE {
             return Ok(record);

@@ -183,7 +183,7 @@ const UNBATCHED: [(Option<u128>, u32); 4] =
 fn nflog_frames_are_not_backdated_by_a_batch_where_there_are_none() {
     assert_eq!(
         Vec::from_iter(nflog_times(&UNBATCHED).iter().map(|own| own.0)),
-        [99_990, 100_040, 104_990, 104_999]
+        [100_000, 100_040, 104_999, 104_999]
     );
 }
 
@@ -199,13 +199,18 @@ fn the_prompt_end_of_an_nflog_batch_does_not_reorder_the_next() {
 }
 
 #[test]
-#[should_panic(expected = "gives no RTT")]
 fn unbatched_nflog_frames_are_timed_also_without_the_kernels_timestamp() {
     assert!(!nflog_times(&UNBATCHED)[2].1, "a restamped frame gives no RTT");
 }
 
 #[test]
-#[should_panic(expected = "left: 99190")]
 fn an_unbatched_nflog_frame_without_the_kernels_time_has_its_records() {
     assert_eq!(nflog_times(&[(None, 99_200), (Some(99_240), 99_240)])[0].0, 99_200);
+}
+
+#[test]
+fn nflog_batches_that_fill_at_once_do_not_vouch_for_the_time_of_a_later_frame() {
+    let full = (0..4).flat_map(|batch| [(Some(99_000 + 10 * u128::from(batch)), 99_001 + 10 * batch); 100]);
+    let found = nflog_times(&Vec::from_iter(full.chain([(None, 100_040)])));
+    assert!(found[400].1);
 }

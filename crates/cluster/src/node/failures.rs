@@ -35,6 +35,7 @@ impl Failures {
         let length = cx.cluster.layout.step;
         for (tap, slice) in slices {
             let batch = Batch {
+                earlier_gap: None,
                 from: step_start,
                 to: step_start + length,
                 lossy: true,

@@ -13,6 +13,9 @@ use serde::{Deserialize, Serialize};
 
 use super::ClusterState;
 
+/// A tap may report a gap in time that all shards have passed. So many of its gaps there are kept, to count them once.
+const PASSED_GAPS: usize = 16;
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct MissedTime {
     total: Micros,
@@ -45,7 +48,9 @@ impl ClusterState {
         let open = self.lowest_position()..self.highest_position().saturating_add(MICROSECOND);
         for (&tap, gaps) in gaps {
             let missed = self.missed.entry(tap).or_default();
-            missed.recent = missed.recent.clipped(open.clone());
+            let passed = Vec::from_iter(missed.recent.within(CaptureTime::ZERO..open.start));
+            let from = passed.iter().rev().take(PASSED_GAPS).fold(open.start, |_, gap| gap.start);
+            missed.recent = missed.recent.clipped(from..open.end);
             gaps.within(CaptureTime::ZERO..CaptureTime::MAX).for_each(|gap| missed.add(gap));
         }
     }
@@ -71,10 +76,9 @@ mod tests {
         };
         assert_eq!([commit(0, 10..20, 30), commit(1, 15..40, 50), commit(2, 10..20, 30)], [10, 30, 30]);
         assert_eq!([commit(3, 5..12, 60), commit(0, 30..45, 50)], [35, 40]);
-        assert_eq!(
-            cluster.missed[&0].recent.within(at(0)..at(99)).next(),
-            Some(at(30)..at(45)),
-            "older time is forgotten"
-        );
+        assert_eq!([0, 1].map(|shard| commit(shard, 1..46, 60)), [45; 2], "a gap that is reported late");
+        (0..400).for_each(|at| _ = commit(at % 4, u64::from(100 + 2 * at)..u64::from(101 + 2 * at), 999));
+        let kept = cluster.missed[&0].recent.within(at(0)..at(999)).count();
+        assert_eq!(kept, PASSED_GAPS + 1, "older time is forgotten");
     }
 }

@@ -93,6 +93,12 @@ impl Coverage {
         Some(new)
     }
 
+    /// Takes gaps in time that the tap has covered already. The next step names them, even if the shard is past them.
+    pub fn add_earlier_gaps(&mut self, tap: TapId, gaps: &Spans) {
+        self.pending_gaps
+            .extend(gaps.within(CaptureTime::ZERO..self.received[usize::from(tap)]).map(|gap| (tap, gap)));
+    }
+
     /// Refuses the part of `span` that lies outside the time for which the tap is declared, and returns the
     /// rest. Shards do not wait for such slices, so it would be chance which of them were counted, and no gap
     /// would mark the others.

@@ -3,7 +3,7 @@ use crosstap_export::Exporter;
 use crosstap_packet::{Flags, FlowKey, Packet, Segment};
 use crosstap_protocol::admin::Admin;
 use crosstap_protocol::ids::NodeId;
-use crosstap_protocol::messages::{Data, Part};
+use crosstap_protocol::messages::{Data, Gaps, Part};
 use crosstap_slice::{Batcher, Sharding, Slice};
 use crosstap_timing::{MICROSECOND, MINUTE, Micros, SECOND};
 
@@ -269,4 +269,42 @@ fn very_many_records_are_committed_before_the_other_shards_have_closed_theirs() 
     worker.handle(Job::Taps { taps, labels: labels() });
     assert_eq!([(); 2].map(|()| worker.work() && worker.progress.urgent), [false, true]);
     assert!(worker.has_work());
+}
+
+/// After a SYN in the first second, the tap says at `told_s` that it has lacked packets since the second one. Returns
+/// whether the record is partial.
+fn is_partial_by_a_late_gap(told_s: u64) -> bool {
+    let (mut worker, at) = (worker(&[CaptureTime::ZERO]), CaptureTime::from_secs);
+    send_syn(&mut worker, ShardId(0));
+    let mut late = Gaps::default();
+    late.earlier.insert(at(2)..at(told_s));
+    for (from_s, to_s, gaps) in [(1, told_s, Gaps::default()), (told_s, 999, late.clone())] {
+        let parts = vec![Part {
+            shard: ShardId(0),
+            covers: at(to_s) - at(from_s),
+            gaps,
+            slice: Bytes::new(),
+            packets: 0,
+        }];
+        let data = Data { step_start: at(from_s), settled: CaptureTime::ZERO, parts };
+        worker.handle(Job::Data { tap: 0, incarnation: 1, data });
+        while worker.work() {}
+    }
+    worker.cut(COMMIT);
+    let cut = |event| if let WorkerEvent::Cut(cut) = event { Some(cut) } else { None };
+    let cut = worker.done.drain(..).find_map(|done| cut(done.event)).unwrap();
+    assert_eq!((cut.counters.totals.records, &cut.counters.gaps[&0]), (1, &late.earlier));
+    cut.counters.totals.partial_records == 1
+}
+
+#[test]
+fn a_gap_that_is_found_late_counts_in_full_and_marks_the_records_that_are_still_open() {
+    assert!(is_partial_by_a_late_gap(10));
+}
+
+/// It cannot be known in time: see journal/bugs/gaps-that-are-found-late.md.
+#[test]
+#[should_panic(expected = "the record had left")]
+fn a_gap_that_is_found_late_marks_the_records_that_have_closed() {
+    assert!(is_partial_by_a_late_gap(60), "the record had left");
 }

@@ -117,8 +117,8 @@ impl Tracker {
         open.chain(self.state.dormant.keys()).map(flow_key)
     }
 
-    /// Says that `tap` may have missed packets during `interval`. Call it before analysing or advancing
-    /// past the interval's start.
+    /// Says that `tap` may have missed packets during `interval`. It marks no record that has left, so call it
+    /// before analysing or advancing past the interval's start, if that is known by then.
     pub fn declare_gap(&mut self, tap: TapId, interval: Range<CaptureTime>) {
         self.state.marks.declare_outage(Some(tap), interval, &self.state.time);
     }

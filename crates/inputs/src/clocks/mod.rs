@@ -4,11 +4,13 @@
 //! the one upstream. So each delay from tap A to tap B bounds how far B's clock is ahead of A's. A connection that
 //! contradicts the corrected clocks marks itself, as it does in a live feed.
 
+mod drift;
 mod far_ties;
 mod limits;
 mod matching;
 mod network;
 mod pair;
+mod rate;
 mod senders;
 mod step_finder;
 mod steps;
@@ -27,6 +29,7 @@ use self::limits::{
 use self::matching::{compare, for_each_match};
 use self::network::ClockNetwork;
 use self::pair::Comparison;
+pub use self::rate::Drift;
 pub use self::step_finder::StepFinder;
 pub use self::steps::ClockSteps;
 use crate::input::{HEAD_FRAMES, InputFile, SMALL_BYTES};
@@ -110,7 +113,29 @@ pub fn align<R: PrescanReader>(
         );
         [a, b].into_iter().for_each(|at| taps[at].gaps.push(CaptureTime::ZERO..CaptureTime::MAX));
     }
+    let is_long = |tap: &CapturedTap| {
+        let last = tap.files.iter().map(|file| file.contents.order_of(&tap.interfaces).last).max();
+        last.zip(tap.first_stamp)
+            .is_some_and(|(last, first)| last.saturating_since(first) > drift::LEAST_SPAN)
+    };
+    if (0..taps.len()).any(|at| is_long(&taps[at]) && network.neighbours(at).any(|peer| is_long(&taps[peer])))
+    {
+        let are_whole = samples.iter().all(|sample| sample.is_whole);
+        let wholes = are_whole.then_some(samples).or(wholes).unwrap_or_else(|| sample_to_ends(taps));
+        correct_drift(taps, &wholes);
+    }
     prescanned
+}
+
+fn correct_drift(taps: &mut [CapturedTap], wholes: &[Sample]) {
+    let starts = Vec::from_iter(taps.iter().map(|tap| tap.first().unwrap_or(CaptureTime::ZERO)));
+    for (tap, drift) in taps.iter_mut().zip(drift::find(wholes, &starts)) {
+        tap.drift = drift;
+        if drift != Drift::default() {
+            let ppm = drift.parts_per_billion as f64 / 1e3;
+            tracing::warn!("the clock of tap {} drifts by {ppm:+.1} ppm; its times are corrected", tap.name);
+        }
+    }
 }
 
 fn sample_to_ends(taps: &[CapturedTap]) -> Vec<Sample> {

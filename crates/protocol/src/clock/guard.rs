@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use crosstap_packet::{Frame, FrameNotes, LiveFrame, TrafficSource};
-use crosstap_slice::{Batch, FeedBuilder, Grid, ParseCounters, ParsedAhead, Sharding, StepRoom};
+use crosstap_slice::{Batch, Cutter, FeedBuilder, Grid, ParseCounters, ParsedAhead, Sharding, StepRoom};
 
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SignedMicros, SteadyTime};
 
@@ -256,6 +256,11 @@ impl ClockGuard {
     /// The capture has reported a loss late, which may lie in any batch that has yet to be delivered.
     pub fn handle_late_loss(&mut self) {
         self.feed.batcher.doubt_uncollected();
+    }
+
+    /// The same, if it may also lie in delivered ones, from `since` on.
+    pub fn handle_loss_since(&mut self, since: CaptureTime) {
+        self.feed.batcher.add_gap(since.min(self.reached)..self.reached);
     }
 
     /// The capture has shown every frame that it stamped before `time`.

@@ -55,7 +55,9 @@ impl ExpectedSources {
         busy: BTreeSet<TrafficSource>,
     ) {
         let mut first_frames = BTreeMap::from_iter(first_frames);
-        first_frames.extend(first_frames.values().min().map(|&first| (TrafficSource::Any, first)));
+        let first = first_frames.values().copied().fold(CaptureTime::MAX, Ord::min);
+        first_frames.entry(TrafficSource::Any).or_insert(first);
+        first_frames.retain(|_, time| *time < CaptureTime::MAX);
         self.seen = Some(SeenSources { first_frames, busy });
     }
 

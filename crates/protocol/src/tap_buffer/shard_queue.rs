@@ -18,6 +18,8 @@ pub(super) struct ShardQueue {
     /// Slices that wait for an ack, each with the start of its step, oldest first.
     pub held: VecDeque<(CaptureTime, Slice)>,
     pub gaps: Spans,
+    /// See [`Gaps::earlier`]. Each goes with every part, until one that covers time after its key has been committed.
+    earlier_gaps: Vec<(CaptureTime, Range<CaptureTime>)>,
     /// See [`Gaps::unread`].
     pub unread: Spans,
     /// See [`Gaps::tunnels`].
@@ -48,6 +50,14 @@ impl ShardQueue {
         self.held.push_back((step_start, slice));
     }
 
+    pub fn add_earlier_gap(&mut self, gap: Range<CaptureTime>) {
+        self.earlier_gaps.push((self.ever_sent.max(gap.end), gap));
+    }
+
+    pub fn forget_gaps(&mut self) {
+        (self.gaps, self.tunnels, self.earlier_gaps) = Default::default();
+    }
+
     pub fn oldest(&self) -> Option<CaptureTime> {
         self.held.front().map(|&(step_start, _)| step_start)
     }
@@ -60,6 +70,9 @@ impl ShardQueue {
             (self.committed, self.refused) = (committed, refused);
             self.gaps.forget_before(committed);
             self.tunnels.forget_before(committed);
+            if !self.refused.contains(committed.saturating_sub(MICROSECOND)) {
+                self.earlier_gaps.retain(|&(told_from, _)| committed <= told_from);
+            }
         }
         // Any owner is better than none: a cluster that is recovered from an older state counts its versions anew.
         let starts_over = assigned_version > self.assigned_version || self.route.is_none();
@@ -160,11 +173,15 @@ impl ShardQueue {
         let mut gaps = self.gaps.clipped(self.sent..to);
         // The shard has gone back to before an ack, and those slices are gone.
         gaps.insert(self.sent..self.committed.min(to));
+        let mut earlier = Spans::default();
+        let earlier_gaps = self.earlier_gaps.iter().filter(|(_, gap)| gap.start < to && !self.is_paused());
+        earlier_gaps.for_each(|(_, gap)| earlier.insert(gap.start..gap.end.min(to)));
         let part = Part {
             shard,
             covers: to - self.sent,
             gaps: Gaps {
                 missed: gaps,
+                earlier,
                 unread: self.unread.clipped(self.sent + u64::from(slice.is_some()) * MICROSECOND..to),
                 tunnels: self.tunnels.clipped(self.sent..to),
                 is_withheld: self.is_paused(),

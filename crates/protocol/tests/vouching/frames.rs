@@ -47,6 +47,25 @@ pub fn segment(station: u8, port: u8) -> Vec<u8> {
     ethernet(station, [10, 0, 0, station, 10, 0, 1, 1], TCP, &header)
 }
 
+/// The segment that one end of a short download sends in its `turn`, of which each has five.
+pub fn of_download(port: u16, is_clients: bool, turn: u32) -> Vec<u8> {
+    // The sequence and acknowledgement numbers, the flags and the length.
+    const CLIENTS: [(u32, u32, u8, usize); 5] =
+        [(0, 0, 2, 0), (1, 1, 16, 10), (11, 21, 16, 0), (11, 41, 17, 0), (12, 42, 16, 0)];
+    const SERVERS: [(u32, u32, u8, usize); 5] =
+        [(0, 1, 18, 0), (1, 11, 16, 20), (21, 11, 16, 20), (41, 12, 17, 0), (42, 12, 16, 0)];
+    let (seq, ack, flags, len) = if is_clients { CLIENTS } else { SERVERS }[turn as usize];
+    let (mut addresses, mut ports) = ([10, 0, 0, 1, 10, 0, 1, 1], [port, 443]);
+    if !is_clients {
+        addresses.rotate_left(4);
+        ports.reverse();
+    }
+    let (ports, numbers) = (ports.map(u16::to_be_bytes), [seq, ack].map(u32::to_be_bytes));
+    let parts =
+        [ports.as_flattened(), numbers.as_flattened(), &[0x50, flags, 255, 255, 0, 0, 0, 0], &vec![0; len]];
+    ethernet(1, addresses, TCP, &parts.concat())
+}
+
 pub fn datagram(station: u8, port: u16) -> Vec<u8> {
     ethernet(station, [10, 0, 0, station, 10, 0, 1, 1], UDP, &udp(port, &[0; 24]))
 }

@@ -4,6 +4,7 @@
 
 mod frames;
 mod movable;
+mod records;
 mod restarts;
 
 use std::ops::Range;
@@ -115,13 +116,22 @@ impl Case {
         matches!(self.input, Input::Interface | Input::Stretches)
     }
 
-    /// Each sender has a frame every 20 ms, of which every tenth is UDP.
     fn capture(self, fault: Fault, faulty_ms: &Range<u64>) -> Vec<Captured> {
+        self.capture_of(|_, number| segment(ROUTER, (number % 23) as u8), fault, faulty_ms)
+    }
+
+    /// Each sender has a frame every 20 ms, of which every tenth is UDP. `traffic` gives the others by sender and number.
+    fn capture_of(
+        self,
+        traffic: impl Fn(u8, u32) -> Vec<u8>,
+        fault: Fault,
+        faulty_ms: &Range<u64>,
+    ) -> Vec<Captured> {
         let ((_, wrap, senders), mut frames) = (self.mirror, Vec::new());
         for (ms, number) in (0..END_MS).step_by(20).zip(0..) {
             for sender in 1..=senders {
                 let fault = (sender == senders && faulty_ms.contains(&ms)).then_some(fault);
-                let mut data = segment(ROUTER, (number % 23) as u8);
+                let mut data = traffic(sender, number);
                 if fault == Some(Fault::Malformed) {
                     data[46] = 0;
                 }
@@ -185,13 +195,19 @@ impl Case {
         batches
     }
 
-    fn gaps(self, fault: Fault, faulty_ms: &Range<u64>) -> Vec<Range<CaptureTime>> {
+    fn batches(self, frames: &[Captured]) -> Vec<Batch> {
         let mut feed = self.feed();
-        let mut batches = self.play(&mut feed, &self.capture(fault, faulty_ms), 0..END_MS);
+        let mut batches = self.play(&mut feed, frames, 0..END_MS);
         feed.flush();
-        let end = feed.batcher.finish();
+        feed.batcher.finish();
         batches.extend(std::iter::from_fn(|| feed.batcher.poll_batch()));
         assert_eq!(batches.iter().map(Batch::packets).sum::<u64>(), feed.counters().packets);
+        batches
+    }
+
+    fn gaps(self, fault: Fault, faulty_ms: &Range<u64>) -> Vec<Range<CaptureTime>> {
+        let batches = self.batches(&self.capture(fault, faulty_ms));
+        let end = batches.last().unwrap().to;
         let lossy = batches.iter().filter(|batch| batch.lossy).map(|batch| batch.from..batch.to);
         lossy.chain(std::iter::once(end..CaptureTime::MAX)).collect()
     }
@@ -200,7 +216,8 @@ impl Case {
     fn assert_gaps(self, gaps: &[Range<CaptureTime>], faulty_ms: &Range<u64>, what: impl std::fmt::Debug) {
         for ms in (0..END_MS - 1000).step_by(20) {
             let is_gap = gaps.iter().any(|gap| gap.contains(&at(ms)));
-            let is_near = !faulty_ms.is_empty() && (faulty_ms.start - 600..faulty_ms.end + 600).contains(&ms);
+            let is_near = !faulty_ms.is_empty()
+                && (faulty_ms.start.saturating_sub(600)..faulty_ms.end + 600).contains(&ms);
             assert!(
                 is_gap || !faulty_ms.contains(&ms),
                 "it vouches for {ms} ms: {self:?}, {what:?} in {faulty_ms:?}"
@@ -269,9 +286,19 @@ fn one_of_the_tunnels_that_cross_a_link_may_fall_silent() {
     }
 }
 
+#[test]
+fn a_stray_frame_to_another_address_ends_no_senders_watch() {
+    for (stray_ms, input) in [(0, Input::File), (1000, Input::Interface), (5000, Input::Stretches)] {
+        let case = Case { mirror: ("two VXLAN", VXLAN, 2), background: Background::Nothing, input };
+        let mut frames = case.capture(Fault::Absent, &(8000..END_MS));
+        frames.iter_mut().find(|frame| frame.ms == stray_ms).unwrap().data[33] += 1;
+        let batches = case.play(&mut case.feed(), &frames, 0..END_MS);
+        assert!(batches.iter().all(|batch| batch.lossy || batch.from < at(8000)), "{input:?}");
+    }
+}
+
 /// Its numbers show the loss only when it is back, and the batches before that have left.
 #[test]
-#[should_panic(expected = "it vouches for 6000 ms")]
 fn the_lost_frames_of_a_mirror_that_is_not_busy_are_a_gap_from_their_start() {
     let case = Case {
         mirror: ("ERSPAN II", ERSPAN_II, 1),
@@ -285,15 +312,12 @@ fn the_lost_frames_of_a_mirror_that_is_not_busy_are_a_gap_from_their_start() {
         is_hosts: false,
     }));
     let batches = case.play(&mut case.feed(), &frames, 0..END_MS);
-    let is_gap = |ms| batches.iter().any(|batch| batch.lossy && (batch.from..batch.to).contains(&at(ms)));
-    for ms in [16_000, 6000] {
-        assert!(is_gap(ms), "it vouches for {ms} ms");
-    }
+    let lossy = batches.iter().filter(|batch| batch.lossy).map(|batch| batch.from..batch.to);
+    let gaps = Vec::from_iter(lossy.chain(batches.iter().filter_map(|batch| batch.earlier_gap.clone())));
+    case.assert_gaps(&gaps, &(5000..16_001), Fault::Absent);
 }
 
-/// Traffic that has paused is not busy for the next 3 s, and may just as well be over.
 #[test]
-#[should_panic(expected = "its silence passes for a quiet link")]
 fn a_mirror_that_fails_just_after_a_pause_of_its_traffic_is_dark() {
     let case = Case { mirror: MIRRORS[0], background: Background::Nothing, input: Input::Interface };
     let (mut feed, mut frames) = (case.feed(), case.capture(Fault::Absent, &(8000..END_MS)));

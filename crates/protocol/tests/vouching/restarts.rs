@@ -8,13 +8,13 @@ use crosstap_timing::SteadyTime;
 
 use super::*;
 
-/// Runs an agent for this time. Returns the gaps that it sends, and the busy sources of its last heartbeat.
-fn run_agent(
+/// Runs an agent for this time. Returns the gaps that it sends, the busy sources of its last heartbeat, and its batches.
+pub fn run_agent(
     case: Case,
     frames: &[Captured],
     span_ms: Range<u64>,
     mut busy: BusySources,
-) -> (Vec<Range<CaptureTime>>, BusySources) {
+) -> (Vec<Range<CaptureTime>>, BusySources, Vec<Batch>) {
     let (mut feed, now) = (case.feed(), SteadyTime::ZERO);
     let hello = Hello { feed: 1, live: true, shards: 1, step: STEP, max_skew: STEP, span: None };
     let node = NodeAddress { name: "n".into(), address: "n".into() };
@@ -41,11 +41,13 @@ fn run_agent(
         buffer.handle_message(0, message, now);
     }
     feed.advance(at(span_ms.start));
+    let mut all = Vec::new();
     for from_ms in span_ms.step_by(100) {
         feed.set_were_busy(buffer.expected.inherited());
         let batches = case.play(&mut feed, frames, from_ms..from_ms + 100);
         let sources = feed.expected_sources(at(from_ms + 100));
         buffer.expected.handle_seen(feed.first_frames(), sources);
+        all.extend(batches.clone());
         batches.into_iter().for_each(|batch| buffer.push(batch, now));
     }
     let mut gaps = Vec::new();
@@ -63,7 +65,7 @@ fn run_agent(
             _ => {}
         }
     }
-    (gaps, busy)
+    (gaps, busy, all)
 }
 
 #[test]
@@ -77,8 +79,8 @@ fn a_new_agent_goes_on_with_the_gap_of_a_source_that_was_busy_or_dark() {
             (6000, 0..0),
         ] {
             let frames = case.capture(Fault::Absent, &faulty_ms);
-            let (earlier, busy) = run_agent(case, &frames, 0..restart_ms, BusySources::default());
-            let (later, _) = run_agent(case, &frames, restart_ms..END_MS, busy);
+            let (earlier, busy, _) = run_agent(case, &frames, 0..restart_ms, BusySources::default());
+            let (later, _, _) = run_agent(case, &frames, restart_ms..END_MS, busy);
             // The shards had the first agent's batches up to here.
             let had = at(if faulty_ms.is_empty() { restart_ms } else { restart_ms.min(faulty_ms.start) });
             let gaps =
@@ -93,9 +95,9 @@ fn a_busy_source_is_expected_after_short_pauses_and_not_after_it_has_fallen_quie
     let case = Case { mirror: MIRRORS[0], background: Background::Nothing, input: Input::Interface };
     for (last_ms, is_expected) in [(12_000, true), (8000, false)] {
         let mut frames = case.capture(Fault::Absent, &(last_ms..END_MS));
-        let pauses_ms = [3000..3100, last_ms - 1500..last_ms - 1000];
+        let pauses_ms = [3000..3100, last_ms - 4000..last_ms - 3500, last_ms - 1500..last_ms - 1000];
         frames.retain(|frame| !pauses_ms.iter().any(|pause| pause.contains(&frame.ms)));
-        let (_, busy) = run_agent(case, &frames, 0..12_000, BusySources::default());
+        let (_, busy, _) = run_agent(case, &frames, 0..12_000, BusySources::default());
         assert_eq!(!busy.sources.is_empty(), is_expected);
     }
 }
@@ -108,8 +110,38 @@ fn tunnels_that_turn_out_to_be_traffic_or_are_drained_do_not_keep_a_new_agent_da
     for (number, change) in changes.into_iter().enumerate() {
         let mut frames = case.capture(Fault::Absent, &(0..0));
         frames.iter_mut().filter(|frame| frame.ms >= 6000).for_each(change);
-        let (_, busy) = run_agent(case, &frames, 0..6000, BusySources::default());
-        let (gaps, _) = run_agent(case, &frames, 6000..END_MS, busy);
+        let (_, busy, _) = run_agent(case, &frames, 0..6000, BusySources::default());
+        let (gaps, _, _) = run_agent(case, &frames, 6000..END_MS, busy);
         assert!(gaps.iter().all(|gap| gap.end <= at(6000)), "change {number}");
     }
+}
+
+#[test]
+fn a_switchs_own_frames_hide_no_dead_mirror_whose_tunnel_ends_at_the_host() {
+    let bpdu = [&[1, 0x80, 0xc2, 0, 0, 0][..], &[2; 6], &[0, 38, 0x42, 0x42, 3], &[0; 43]].concat();
+    for (wrap, input) in [(VXLAN, Input::Interface), (PLAIN_GRE, Input::Stretches), (VXLAN, Input::Pipe)] {
+        let (case, faulty_ms) =
+            (Case { mirror: ("", wrap, 1), background: Background::Nothing, input }, 6000..18_000);
+        let mut frames = case.capture(Fault::Absent, &faulty_ms);
+        frames.iter_mut().for_each(|frame| frame.is_hosts = case.knows_direction());
+        let hello = |ms| Captured { ms, link_type: link_type::ETHERNET, data: bpdu.clone(), is_hosts: false };
+        frames.extend((1..END_MS).step_by(2000).map(hello));
+        frames.sort_by_key(|frame| frame.ms);
+        for restart_ms in [11_000, END_MS - 1000] {
+            let (earlier, busy, _) = run_agent(case, &frames, 0..restart_ms, BusySources::default());
+            let (later, ..) = run_agent(case, &frames, restart_ms..END_MS, busy);
+            let later = later.into_iter().map(|gap| gap.start.max(at(restart_ms))..gap.end);
+            case.assert_gaps(&Vec::from_iter(later.chain(earlier)), &faulty_ms, restart_ms);
+        }
+    }
+}
+
+#[test]
+fn a_tap_that_an_earlier_release_left_dark_stays_so_until_it_shows_tcp() {
+    let case =
+        Case { mirror: ("ERSPAN II", ERSPAN_II, 1), background: Background::Arp, input: Input::Interface };
+    let busy =
+        BusySources { sources: [crosstap_packet::TrafficSource::Any].into(), ..BusySources::default() };
+    let (gaps, ..) = run_agent(case, &case.capture(Fault::Absent, &(0..9000)), 0..END_MS, busy);
+    case.assert_gaps(&gaps, &(0..9000), "an upgrade");
 }

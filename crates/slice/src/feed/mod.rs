@@ -1,6 +1,7 @@
 //! From frames to packets and batches, with every frame accounted for.
 
 mod ahead;
+mod destinations;
 mod mirror_order;
 mod sources;
 mod switch_clock;
@@ -56,6 +57,8 @@ pub struct FeedBuilder<C = Batcher> {
     mirror_order: MirrorOrder,
     /// The time of the frames with an unknown link type that are no gap yet, because the tap has shown no TCP.
     unknown_link: Option<Range<CaptureTime>>,
+    /// The first time that it was advanced to after it had a packet.
+    first_packet: CaptureTime,
     pub batcher: C,
 }
 
@@ -67,6 +70,9 @@ impl FeedBuilder {
     /// Says that every frame before `now` has been pushed. The batches stop short of a silence that may
     /// yet turn out to be darkness, and of frames that wait to be put in order. Returns whether the tap is dark.
     pub fn advance(&mut self, now: CaptureTime) -> bool {
+        if self.counters.packets > 0 {
+            self.first_packet = self.first_packet.min(now);
+        }
         self.release_due(now);
         let verdict = self.sources.at(now, self.batcher.open_step().sorter.activity());
         self.declare_darkness();
@@ -95,9 +101,9 @@ impl FeedBuilder {
         self.sources.forget_dark(now, self.batcher.open_step().sorter.activity());
     }
 
-    /// For each source, the time of the first frame that showed it to work.
+    /// For each source, the time of the first frame that showed it to work. The end of time stands for none.
     pub fn first_frames(&self) -> impl Iterator<Item = (TrafficSource, CaptureTime)> {
-        self.sources.first_frames()
+        self.sources.first_frames().chain([(TrafficSource::Any, self.first_packet)])
     }
 
     /// The time of the last such frame of any source, or zero.
@@ -114,6 +120,7 @@ impl<C: Cutter> FeedBuilder<C> {
             sources: Sources::new(),
             mirror_order: MirrorOrder::default(),
             unknown_link: None,
+            first_packet: CaptureTime::MAX,
             batcher,
         }
     }
@@ -183,7 +190,7 @@ impl<C: Cutter> FeedBuilder<C> {
                         std::hint::cold_path();
                         let source = if is_tunnelled { TrafficSource::Tunnels } else { TrafficSource::Port };
                         self.sources.stations.note(last_packet.map_or(&[], |addresses| addresses));
-                        self.sources.handle_frame(Frame { ..frame }, source, outcome.map(|()| &*out))
+                        self.sources.handle_frame(Frame { ..frame }, source, false, outcome.map(|()| &*out))
                     }
                     None => {
                         std::hint::cold_path();
@@ -277,9 +284,21 @@ impl<C: Cutter> FeedBuilder<C> {
         let is_hosts = notes.is_hosts || frame.is_marked_as_hosts();
         let plain = if is_hosts { TrafficSource::Host } else { TrafficSource::Port };
         let source = self.parser.way().source().unwrap_or(plain);
-        let vouches = self.sources.handle_frame(*frame, source, outcome.map(|()| &*packet));
-        if let Some(number) = interface.filter(|_| vouches) {
-            self.sources.vouch(TrafficSource::Interface(number), time, outcome.ok().map(|()| &*packet), true);
+        let vouches = self.sources.handle_frame(*frame, source, is_hosts, outcome.map(|()| &*packet));
+        if let Some(number) = interface {
+            let packet = outcome.ok().map(|()| &*packet);
+            let is_hosts = source == TrafficSource::Host && !matches!(outcome, Err(Skip::Malformed));
+            if vouches {
+                self.sources.vouch(TrafficSource::Interface(number), time, packet, true);
+            }
+            if vouches || is_hosts {
+                self.sources.vouch(
+                    TrafficSource::HostInterface(number),
+                    time,
+                    packet.filter(|_| is_hosts),
+                    is_hosts,
+                );
+            }
         }
         match outcome {
             Ok(()) => {

@@ -4,13 +4,13 @@
 //! is not busy vouches by the clock. The tap vouches for a time once all its sources do.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
 use std::ops::Range;
 
-use crosstap_packet::{Frame, Parsed, Skip, Stations, TrafficSource};
+use crosstap_packet::{Frame, Parsed, Skip, Stations, TrafficSource, link_type};
 use crosstap_timing::{CaptureTime, Micros};
 
 use super::PlainStretch;
+use super::destinations::Destinations;
 use crate::activity::Activity;
 use crate::darkness::{DARK, Darkness, PAUSE};
 
@@ -41,15 +41,6 @@ pub(super) struct Sources {
     pub gaps: Vec<Range<CaptureTime>>,
 }
 
-/// Where the tunnels have led that may carry a mirror without being made for it. Mirrors all end at the tap, and traffic
-/// on a link does not.
-#[derive(Clone, Copy, PartialEq)]
-enum Destinations {
-    None,
-    One(IpAddr),
-    Several,
-}
-
 #[derive(Clone, Copy)]
 pub(super) struct Verdict {
     /// No darkness will turn out to have begun before this time.
@@ -65,7 +56,7 @@ impl Sources {
             others: BTreeMap::new(),
             tunnels_may_be_traffic: false,
             unreadable: BTreeMap::new(),
-            destinations: Destinations::None,
+            destinations: Destinations::default(),
             were_busy: BTreeSet::new(),
             expected: BTreeSet::new(),
             review: (CaptureTime::ZERO, Verdict::SOUND),
@@ -82,6 +73,7 @@ impl Sources {
         &mut self,
         frame: Frame,
         source: TrafficSource,
+        is_hosts: bool,
         outcome: Result<&Parsed, Skip>,
     ) -> bool {
         let (time, packet) = (frame.time, outcome.ok());
@@ -101,16 +93,25 @@ impl Sources {
             let is_mirror = source != TrafficSource::Tunnels;
             self.vouch(TrafficSource::Tunnels, time, packet, true);
             self.vouch(TrafficSource::Host, time, None, false);
-            if let Some(source) = if is_mirror { Some(source) } else { self.possible_mirror(&frame) } {
+            if let Some(source) =
+                if is_mirror { Some(source) } else { self.possible_mirror(&frame, packet.is_some()) }
+            {
                 self.vouch(source, time, packet, self.others.len() < MAX_MIRRORS);
             }
+            // The tap's next agent may be unable to tell where they end, so any tunnel's frame will do.
+            self.vouch(
+                TrafficSource::HostsTunnels,
+                time,
+                packet.filter(|_| is_hosts),
+                is_hosts && !is_mirror,
+            );
             if packet.is_some() {
-                self.tunnels_may_be_traffic = !is_mirror;
+                self.tunnels_may_be_traffic = !(is_mirror || is_hosts);
             }
             return true;
         }
         // A control frame shows that a link which carried tunnels is only drained.
-        if packet.is_none() && self.tunnels_may_be_traffic && !frame.may_be_hosts_talk() {
+        if packet.is_none() && self.tunnels_may_be_traffic && !self.may_be_said_to_host(&frame) {
             let known = self.others.keys().chain(&self.were_busy).copied();
             let tunnels = known
                 .filter(|source| matches!(source, TrafficSource::Tunnels | TrafficSource::Tunnel { .. }));
@@ -119,22 +120,34 @@ impl Sources {
         if packet.is_none() && self.may_have_hosts_frames && frame.may_be_hosts_own(&self.stations) {
             return false;
         }
-        let is_hosts = source == TrafficSource::Host;
         // The host's traffic may be what the tap is there for, but is not missed while the port shows any other.
         self.vouch(TrafficSource::Host, time, packet.filter(|_| is_hosts), is_hosts);
         !is_hosts
     }
 
-    fn possible_mirror(&mut self, frame: &Frame) -> Option<TrafficSource> {
-        if self.destinations == Destinations::Several {
+    /// Tunnels that lead to one address may end at the host, whose port also gets its switch's multicasts.
+    fn may_be_said_to_host(&self, frame: &Frame) -> bool {
+        let is_multicast =
+            frame.link_type == link_type::ETHERNET && frame.data.first().is_some_and(|byte| byte & 1 != 0);
+        let mut known = self.others.keys().chain(&self.were_busy);
+        frame.may_be_hosts_talk()
+            || (is_multicast
+                && self.may_have_hosts_frames
+                && !self.destinations.are_several
+                && known.any(|source| matches!(source, TrafficSource::Tunnel { .. })))
+    }
+
+    fn possible_mirror(&mut self, frame: &Frame, is_packet: bool) -> Option<TrafficSource> {
+        if self.destinations.are_several {
             return None;
         }
         let [sender, destination] = frame.ends_of_possible_mirror()?;
-        if [Destinations::None, Destinations::One(destination)].contains(&self.destinations) {
-            self.destinations = Destinations::One(destination);
+        if is_packet {
+            self.destinations.handle_packet(destination, frame.time);
+        }
+        if !self.destinations.are_several {
             return Some(TrafficSource::Tunnel { sender });
         }
-        self.destinations = Destinations::Several;
         self.others.retain(|source, _| !matches!(source, TrafficSource::Tunnel { .. }));
         None
     }
@@ -215,7 +228,8 @@ impl Sources {
         let (first, last) = stretch.span.clone().into_inner();
         let (has_packets, has_others) = (packets.len() > 0, packets.len() < stretch.frames.len());
         let packets = packets.map(|packet| (packet, first + Micros::from_narrow(packet.row.time())));
-        let needs_senders = stretch.is_tunnelled && matches!(self.destinations, Destinations::One(_));
+        let needs_senders = stretch.is_tunnelled
+            && (self.destinations.may_be_one() || self.others.contains_key(&TrafficSource::HostsTunnels));
         if needs_senders || !stretch.is_routine(self.routine()) {
             return false;
         }
@@ -286,7 +300,9 @@ impl Sources {
             self.were_busy = sources.clone();
             if !self.others.contains_key(&TrafficSource::Tunnels) {
                 self.tunnels_may_be_traffic = sources.contains(&TrafficSource::Tunnels)
-                    && !sources.iter().any(|source| matches!(source, TrafficSource::Mirror { .. }));
+                    && !sources.iter().any(|source| {
+                        matches!(source, TrafficSource::Mirror { .. } | TrafficSource::HostsTunnels)
+                    });
             }
             self.port.set_was_busy(sources.contains(&TrafficSource::Port));
             self.others.iter_mut().for_each(|(source, other)| other.0.set_was_busy(sources.contains(source)));
@@ -310,8 +326,7 @@ impl Sources {
 
     /// The starts of those. Senders that are no longer watched by themselves count as a part of all tunnels.
     pub fn first_frames(&self) -> impl Iterator<Item = (TrafficSource, CaptureTime)> {
-        let tunnels =
-            self.others.get(&TrafficSource::Tunnels).filter(|_| self.destinations == Destinations::Several);
+        let tunnels = self.others.get(&TrafficSource::Tunnels).filter(|_| self.destinations.are_several);
         let senders = self.were_busy.iter().filter(|source| matches!(source, TrafficSource::Tunnel { .. }));
         let senders = senders.filter_map(move |&sender| Some((sender, tunnels?.0.darkness.first_frame?)));
         self.spans().map(|(source, span)| (source, span.start)).chain(senders)

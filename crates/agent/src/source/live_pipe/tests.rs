@@ -2,8 +2,11 @@
 
 use crosstap_packet::link_type;
 use crosstap_protocol::clock::{ClockGuard, ClockReading, Estimate};
-use crosstap_protocol::messages::{Heartbeat, Hello, NodeAddress, ToNode, ToTap};
+use crosstap_protocol::ids::ShardId;
+use crosstap_protocol::messages::{Heartbeat, Hello, NodeAddress, ShardAck, ToNode, ToTap};
+use crosstap_protocol::spans::Spans;
 use crosstap_protocol::tap_buffer::{Capacity, TapBuffer};
+use crosstap_protocol::turn::Turn;
 use crosstap_slice::{Sharding, StepRoom};
 use crosstap_timing::{CaptureTime, MILLISECOND, Micros, SECOND, SteadyTime};
 use tempfile::NamedTempFile;
@@ -30,6 +33,19 @@ fn syn(port: u64) -> Vec<u8> {
 
 fn stamped(stamp_ms: u64, data: &[u8]) -> Frame<'_> {
     Frame { time: clocks(stamp_ms).wall.as_capture(), link_type: link_type::RAW, wire_len: 40, data }
+}
+
+fn welcome() -> ToTap {
+    ToTap::Welcome {
+        took_over: false,
+        has_predecessor: false,
+        from: CaptureTime::ZERO,
+        given_up: CaptureTime::ZERO,
+        until: None,
+        nodes: vec![NodeAddress { name: "n1".into(), address: String::new() }],
+        version: 0,
+        max_lag: Micros::ZERO,
+    }
 }
 
 struct Tap {
@@ -120,6 +136,36 @@ impl Tap {
         history::read(self.history.path()).unwrap().into_iter().filter_map(batch).collect()
     }
 
+    /// All that it tells a shard which has committed nothing.
+    fn sent_gaps(&self) -> Spans {
+        let (buffer, now) = (&mut self.pipe.feed.shared.state.lock().buffer, SteadyTime::ZERO);
+        buffer.is_provisional = false;
+        buffer.handle_connected(0);
+        let (committed, refused, tier) = Default::default();
+        let ack = ShardAck { shard: ShardId(0), assigned_version: 1, committed, refused, tier };
+        [welcome(), ToTap::ShardAcks(vec![ack])]
+            .into_iter()
+            .for_each(|message| buffer.handle_message(0, message, now));
+        let mut gaps = Spans::default();
+        while let Some(message) = buffer.poll_transmit(0, crosstap_host::clock::steady()) {
+            match message {
+                ToNode::Ask(ask) => buffer.handle_message(
+                    0,
+                    ToTap::Turn { turn: Turn::new(ask.step_bytes), waited: Micros::ZERO },
+                    now,
+                ),
+                ToNode::Data(data) => {
+                    let told = [&data.parts[0].gaps.missed, &data.parts[0].gaps.earlier];
+                    told.into_iter()
+                        .flat_map(|told| told.within(EPOCH..CaptureTime::MAX))
+                        .for_each(|gap| gaps.insert(gap));
+                }
+                _ => {}
+            }
+        }
+        gaps
+    }
+
     fn gaps_ms(&self) -> Vec<(u64, u64)> {
         let batches = self.batches();
         let runs = batches.chunk_by(|a, b| a.2 == b.2).filter(|run| run[0].2);
@@ -174,17 +220,7 @@ fn the_hosts_frames_give_the_same_tallies_in_bursts_as_one_by_one() {
         });
         assert_eq!(has_bursts, singles < 2000);
         tap.pipe.feed.shared.state.lock().buffer.is_provisional = false;
-        let welcome = ToTap::Welcome {
-            took_over: false,
-            has_predecessor: false,
-            from: CaptureTime::ZERO,
-            given_up: CaptureTime::ZERO,
-            until: None,
-            nodes: Vec::new(),
-            version: 0,
-            max_lag: Micros::ZERO,
-        };
-        tap.heartbeat_after(Some(welcome)).tallies
+        tap.heartbeat_after(Some(welcome())).tallies
     };
     assert!(tallies(false).iter().any(|tally| tally.digest != 0));
     assert_eq!(tallies(true), tallies(false));
@@ -330,6 +366,24 @@ fn a_busy_interface_that_falls_silent_beside_another_is_a_gap() {
 }
 
 #[test]
+fn each_of_a_routers_own_interfaces_is_watched() {
+    let mut tap = Tap::start(2);
+    tap.pipe.host = HostAddresses::of(vec![[4; 6]]);
+    tap.run(30_000, |tap, ms| {
+        for interface in 0..=u32::from(!(11_000..17_000).contains(&ms)) {
+            let data = [&[2; 6][..], &[4; 6], &[8, 0], &syn(ms)].concat();
+            let frame = Frame { link_type: link_type::ETHERNET, wire_len: 54, ..stamped(ms, &data) };
+            tap.pipe.handle_frame(
+                &frame,
+                Repair::default(),
+                FrameOrigin { interface, stamp: Some(frame.time) },
+            );
+        }
+    });
+    assert_eq!(tap.gaps_ms(), [(10_000, 18_000)]);
+}
+
+#[test]
 fn the_time_before_a_tool_has_begun_anew_is_a_gap() {
     for (restarts, gaps_ms) in [(false, vec![]), (true, vec![(10_000, 16_000)])] {
         let mut tap = Tap::start(1);
@@ -419,13 +473,21 @@ fn a_cards_heartbeats_ask_for_the_time_that_its_batches_wait_for_its_counters() 
 
 /// Batches wait for statistics only once the pipe has given some, since most pipes give none before their end.
 #[test]
-#[should_panic(expected = "batches that may lack the dropped frames are whole")]
-fn drops_in_the_first_statistics_reach_back_to_the_start() {
-    let mut tap = Tap::start(1);
-    tap.flow(15_000, 20, 0);
-    tap.notice(Notice::Statistics { interface: 0, frames: 7 });
-    tap.flow(17_000, 20, 0);
-    assert_eq!(tap.gaps_ms(), [(0, 16_000)], "batches that may lack the dropped frames are whole");
+fn drops_in_the_first_statistics_reach_back_to_the_start_and_in_rare_ones_to_those_before() {
+    for (sound_ms, lossy_ms) in [(0, 15_000), (10_000, 70_000)] {
+        let mut tap = Tap::start(1);
+        tap.flow(sound_ms, 20, 0);
+        (sound_ms > 0).then(|| tap.notice(Notice::Statistics { interface: 0, frames: 0 }));
+        tap.flow(lossy_ms, 20, 0);
+        tap.notice(Notice::Statistics { interface: 0, frames: 7 });
+        tap.flow(lossy_ms + 30_000, 20, 0);
+        let gaps = tap.sent_gaps();
+        for ms in (0..lossy_ms + 8000).step_by(500) {
+            let is_gap = gaps.contains(EPOCH + ms * MILLISECOND);
+            assert!(is_gap || !(sound_ms..lossy_ms).contains(&ms), "{ms} ms may lack the dropped frames");
+            assert!(!is_gap || (sound_ms..lossy_ms + 2000).contains(&ms), "{ms} ms is a needless gap");
+        }
+    }
 }
 
 /// A new cluster starts where the batches that it first receives end. So whether it counts a second empty batch as a

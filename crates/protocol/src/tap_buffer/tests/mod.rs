@@ -449,3 +449,22 @@ fn a_node_with_an_older_state_does_not_undo_a_move() {
     assert_eq!(address_after(1, 5, "old"), "new");
     assert_eq!(address_after(1, 12, "old"), "old");
 }
+
+#[test]
+fn a_gap_that_is_found_late_is_repeated_until_the_shard_has_counted_a_part_with_it() {
+    let buffer = &mut tap(true);
+    connect(buffer, 0);
+    push(buffer, 0);
+    buffer.push(
+        Batch { from: at(1), to: at(2), earlier_gap: Some(at(0)..at(1)), ..Batch::default() },
+        SteadyTime::ZERO,
+    );
+    let is_told = [(2, 2), (3, 2)].map(|(committed_s, refused_s)| {
+        push(buffer, committed_s);
+        buffer.hear(0, ack(1, committed_s, Spans::before(at(refused_s))));
+        sent(buffer, 0).iter().any(
+            |message| matches!(message, ToNode::Data(data) if data.parts[0].gaps.earlier.contains(at(0))),
+        )
+    });
+    assert_eq!(is_told, [true, false]);
+}

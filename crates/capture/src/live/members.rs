@@ -1,0 +1,58 @@
+//! Watches the members of a bond or team. Each may bring a part of the mirror that no other does.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use libc::c_int;
+
+use super::link::Links;
+
+/// The members that have had a carrier, each with how often that has changed. A spare that never had one lacks nothing.
+#[derive(Default)]
+pub(super) struct Members(BTreeMap<c_int, u32>);
+
+impl Members {
+    /// Whether all of them have kept their carrier and their place since the last call.
+    pub fn have_stayed_up(&mut self, links: &mut Links, master: c_int) -> io::Result<bool> {
+        let (mut before, mut are_up) = (std::mem::take(&mut self.0), true);
+        for index in links.members(master)? {
+            let Some(link) = links.get(index)? else { continue };
+            let (known, changes) = (before.remove(&index), link.counters.carrier_changes);
+            are_up &= known.is_none_or(|known| link.has_carrier && known == changes);
+            if link.has_carrier || known.is_some() {
+                self.0.insert(index, changes);
+            }
+        }
+        Ok(are_up && before.is_empty())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use crosstap_testkit::{enter_namespace, ip};
+
+    use super::*;
+
+    /// A bridge stands for the bond, which not every kernel has.
+    #[test]
+    fn a_member_is_missed_from_the_loss_of_its_carrier_until_it_is_back_or_taken_out() {
+        if !enter_namespace() {
+            return;
+        }
+        ip("link add name bundle index 77 type bridge");
+        for name in ["one", "two", "spare"] {
+            ip(&format!("link add name {name} master bundle up type veth peer name {name}-far"));
+        }
+        let (mut links, mut members) = (Links::new().unwrap(), Members::default());
+        for (change, are_up) in [
+            ("link set one-far up; link set two-far up", [true, true]),
+            ("link set one-far down", [false, false]),
+            ("link set one-far up", [false, true]),
+            ("link set two-far down; link set two-far up", [false, true]),
+            ("link set two-far down; link set two nomaster", [false, true]),
+        ] {
+            ip(change);
+            assert_eq!([(); 2].map(|()| members.have_stayed_up(&mut links, 77).unwrap()), are_up, "{change}");
+        }
+    }
+}

@@ -1,0 +1,16 @@
+# The drift of files' clocks passed for a change of the RTT
+
+**Found by.** The model that judged [the admitted limits](../admitted-limits.md).
+
+**How it showed.** With the directions in two files whose clocks part by 50 ppm, a connection of five minutes had a least RTT of 5 ms for 20.
+
+**Cause.** A round trip adds one side's present time to the other side's least, which holds only while the clocks' offset stays.
+
+**Fix.** `inputs/src/clocks/drift.rs` follows each long connection's least delays between two taps. If one series changes evenly, and the other direction's just the other way, the rate is taken out of the tap's times, a microsecond at a time.
+Eight generated sets of 140 taps were not corrected at all.
+
+**Not covered.** A download without timestamps that never closes times its other direction only once, so a path that shortens evenly gives the same headers. Live taps are not compared.
+
+**Test.** `a_clock_that_drifts_leaves_a_long_connections_round_trip_right_or_null`, which now demands the right value to 0.1 ms, at four rates.
+
+**Cost.** Large captures of several taps that share traffic are read once more.
