@@ -14,6 +14,22 @@ No test shows these. [The testers of 0.8.0](testers-of-0.8.0.md#leads) left more
 | One `bench --packets 10` on an overloaded machine gave no result. Its log was lost, and four more passed | [profile](flat-profile.md) |
 | `records` once exited with 1 after four runs of `analyze` had raced for one S3 prefix. The message was lost, and it did not recur | [sink](second-look-sink-and-inputs.md) |
 
+## Suspicions about taps and clocks
+
+| Suspected | Outcome |
+|---|---|
+| A bond's member that loses its carrier; one tunnel frame to a second address; a router's interfaces in a pipe | Real by reading, and [fixed](bugs/sources-that-were-not-watched.md) |
+| A hung spool disk blocks the supervisor | Shown, and [fixed](bugs/spool-disk-holds-up-the-agent.md) |
+| The busy mark takes a failed look for "not busy", and is not synced | By reading, no longer: it is a checked, synced file, and a damaged one means busy |
+| A node does not retry its write of dark taps | That file is only read now. The cluster state has the sources |
+| A tap's `max-skew` is not compared with the cluster's | [Fixed](bugs/a-taps-own-max-skew.md) |
+| Files' clocks drift | [Fixed](bugs/clocks-that-drift.md). [The other admitted limits](admitted-limits.md) stand as judged |
+| Steps of 50 to 400 ms in a pipe's timestamps | Read, not run. A step back of over 10 ms is a gap once two frames lie in it. A step forward within `max-skew` looks like a silence after which the tool is quicker, and marks nothing |
+| Link outages that pass for a conflict of clocks; two customers in different VLANs | Not tried |
+
+Two known issues have no cure that keeps the sound case. Another host's TCP in an Ethernet pipe has the same bytes as a mirrored link on which all but one station fall silent.
+A file that holds only a forged tunnel has the same bytes as a mirror's capture, which must be read without `--tunnel-ends`.
+
 ## Limits that are not counted as bugs
 
 | | |

@@ -122,15 +122,16 @@ The same script later tried the rest, on four cores of a busy machine with 2% st
 | rings | lost: one sender, 58% full | four senders, 83% full | M frames/s of four |
 |---|---|---|---|
 | by CPU | 1, 1, 1 | 0, 5, 3 | 2.4, 1.6, 1.7 |
-| **at random** | none | 7, 13, 6 | 2.0, 1.2, 1.3 |
+| **by the flow's hash** | none | 13, 9, 7 | 1.9, 1.1, 1.1 |
+| at random | none | 7, 13, 6 | 2.0, 1.2, 1.3 |
 | at random, without spilling | none | 12, 11, 8 | 1.6, 1.2, 1.7 |
 | in turn, without spilling | none | 0, 2, 1 | 1.4, 1.4, 1.2 |
 | one ring | none | 19, 21, 27 | 1.3, 1.2, 1.3 |
 | `TPACKET_V2`, by CPU, with slots of 208 bytes | none | none | 1.5, 1.4, 1.4 |
 
 One ring loses frames too, so the fanout is not the second cause. The last quarter of a ring of version 3 is simply no room. The fault that remains is that one ring can get there while the others are empty.
-At random they all get there together, so that is the product's fanout now, and the manual's capacity holds for any number of receiving cores.
+By the flow's hash they all get there together, unless one flow is very large. That is the product's fanout now.
 
 Version 2 lost nothing. But the product's slots would need 608 bytes, so 640 MiB would hold at most 1.1 M frames, against about 2.2 M of plain TCP in three quarters of version 3. A pause would lose frames sooner.
 
-Frames of equal timestamps could change places between rings. So where the clock may be that coarse, the fanout goes by the flow's hash.
+At random they fill evenly under any traffic, and we tried that in the product. But [it shuffled a flow's frames](bugs/rings-dropped-frames-with-room.md#the-first-fix-reordered-frames), which is worse than a marked loss.

@@ -6,8 +6,17 @@
 
 **Cause.** Each CPU filled one ring. The kernel can drop frames in a ring's last quarter.
 
-**Fix.** All rings fill evenly. [One ring, and `TPACKET_V2`](../live-cores.md#the-cure), were measured too.
+**Fix.** The flows are spread over all rings. [One ring, and `TPACKET_V2`](../live-cores.md#the-cure), were measured too.
 
-**Tests.** `frames_that_spill_from_a_full_ring_into_the_next_are_all_kept`. `the_default_rings_hold_800_000_frames_of_any_kind` now allows no loss, and `a_flows_frames_keep_their_order_across_the_rings` is the sound case.
+**Tests.** `frames_that_spill_from_a_full_ring_into_the_next_are_all_kept`. `the_default_rings_hold_800_000_frames_of_any_kind` now allows no loss.
 
-**Cost.** The receiving cores took 17 to 25% fewer frames a second, in three noisy runs.
+**Left.** One very large flow still fills its ring first: `small_flows_lose_no_frame_in_a_ring_that_a_large_one_has_filled`.
+
+**Cost.** The receiving cores took 21 to 35% fewer frames a second, in three noisy runs.
+
+## The first fix reordered frames
+**Found by** a tester of the fix, a model. Behind a `tc` mirror, 2,745 of 4,960 flawless packets were `reordered`, in whole records.
+
+**Cause.** That fix spread frames at random, so only their timestamps ordered them. The segments of a frame that the kernel splits late all have one timestamp, and so do frames that are restamped.
+
+**Fix.** A flow keeps to one ring. The test is `a_flows_frames_keep_their_order_if_their_timestamps_are_equal`.

@@ -138,13 +138,13 @@ impl Interface {
         } else {
             (link_type::RAW, filter::RAW_IP)
         };
-        let (mut rings, mut group, may_tie) = (Vec::new(), None, is_clock_coarse());
+        let (mut rings, mut group) = (Vec::new(), None);
         for _ in 0..options.rings {
             let ring = Ring::new(Socket::new(link_headers)?, ring_bytes)?;
             // Between binding and joining the group, a socket would get its own copy of every frame.
             ring.socket.set_filter(filter::NOTHING)?;
             ring.socket.bind(index, libc::ETH_P_ALL as u16)?;
-            group = Some(ring.socket.join_fanout(group, may_tie)?);
+            group = Some(ring.socket.join_fanout(group)?);
             rings.push(ring);
         }
         rings[0].socket.set_promiscuous(index)?;
@@ -342,11 +342,4 @@ impl Interface {
 /// The clock that the kernel stamps frames with.
 fn wall_clock_ns() -> u64 {
     SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_nanos() as u64
-}
-
-/// Whether two frames in a row can get the same timestamp. Other processors' counters may tick only every 40 ns, which a
-/// reading from here can outlast.
-fn is_clock_coarse() -> bool {
-    let readings = [(); 1000].map(|()| SystemTime::now());
-    !cfg!(target_arch = "x86_64") || readings.windows(2).any(|pair| pair[0] == pair[1])
 }

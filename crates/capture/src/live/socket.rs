@@ -112,12 +112,11 @@ impl Socket {
 
     /// Joins a fanout group, or founds one. Returns the group.
     ///
-    /// The kernel can drop frames of a ring that is three quarters full, so all rings must fill evenly. Only their
-    /// timestamps then order a flow's frames. If those `may_tie`, each flow keeps to one ring until that spills.
-    pub fn join_fanout(&self, group: Option<u16>, may_tie: bool) -> io::Result<u16> {
+    /// The kernel can drop frames of a ring that is three quarters full, so the flows are spread over all rings. Each
+    /// keeps to one until that spills, since nothing else orders its frames if their timestamps are equal.
+    pub fn join_fanout(&self, group: Option<u16>) -> io::Result<u16> {
         let founding = if group.is_none() { libc::PACKET_FANOUT_FLAG_UNIQUEID } else { 0 };
-        let spread = if may_tie { libc::PACKET_FANOUT_HASH } else { libc::PACKET_FANOUT_RND };
-        let mode = spread | libc::PACKET_FANOUT_FLAG_ROLLOVER | founding;
+        let mode = libc::PACKET_FANOUT_HASH | libc::PACKET_FANOUT_FLAG_ROLLOVER | founding;
         self.set(libc::SOL_PACKET, libc::PACKET_FANOUT, &(mode << 16 | u32::from(group.unwrap_or(0))))?;
         self.get(libc::SOL_PACKET, libc::PACKET_FANOUT).map(|[group]| group as u16)
     }

@@ -656,19 +656,47 @@ fn a_successor_knows_by_how_much_an_older_capture_may_have_stamped_a_frame_later
 }
 
 #[test]
-fn a_flows_frames_keep_their_order_across_the_rings() {
-    if !enter_namespace() {
+fn a_flows_frames_keep_their_order_if_their_timestamps_are_equal() {
+    if !enter_namespace() || crosstap_testkit::find_program("tc").is_none() {
         return;
     }
-    // The kernel cuts large segments up just before the link, and hands the pieces over in one go.
+    // The kernel cuts a large segment up on its way to the mirror, after it has stamped it.
     let listener = far_listener("link set far up");
-    ip("link add name bridge type bridge; link set near master bridge gso_max_segs 1; addr flush dev near");
-    ip("addr add 10.9.0.1/24 dev bridge; link set dev bridge gso_max_segs 64 up");
-    let mut interface = Interface::open("near", SMALL).unwrap();
+    ip("link add name copy up gso_max_segs 1 type veth peer name mirror; link set dev mirror up");
+    let mirror =
+        "filter add dev near ingress protocol ip u32 match u32 0 0 action mirred egress mirror dev copy";
+    for command in ["qdisc add dev near clsact", mirror] {
+        if !Command::new("tc").args(command.split(' ')).status().unwrap().success() {
+            return crosstap_testkit::skip("this kernel has no tc mirrors");
+        }
+    }
+    let mut interface = Interface::open("mirror", SMALL).unwrap();
     stay_on_this_cpu();
-    transfer(&listener, &["10.9.0.2"]);
+    let mut client = TcpStream::connect(("10.9.0.2", listener.local_addr().unwrap().port())).unwrap();
+    thread::scope(|scope| {
+        scope.spawn(|| listener.accept().unwrap().0.write_all(&[7; PAYLOAD_BYTES]).unwrap());
+        client.read_to_end(&mut Vec::new()).unwrap();
+    });
     let mut packets = catch_up(&mut interface).unwrap().packets;
     let (first, mut known) = (packets[0].segment.seq, std::collections::HashSet::new());
     packets.retain(|packet| packet.segment.len > 0 && known.insert(packet.segment.seq));
-    assert!(packets.len() > 200 && packets.is_sorted_by_key(|packet| packet.segment.seq.wrapping_sub(first)));
+    assert!(packets.len() > 100 && packets.is_sorted_by_key(|packet| packet.segment.seq.wrapping_sub(first)));
+}
+
+/// One flow takes its ring to three quarters, and the kernel spills only that flow. See journal/live-cores.md.
+#[test]
+#[should_panic(expected = "the rings had room")]
+fn small_flows_lose_no_frame_in_a_ring_that_a_large_one_has_filled() {
+    assert!(enter_namespace(), "skipped: only a namespace can show drops while the rings had room");
+    let mut interface = Interface::open("lo", InterfaceOptions { rings: 8, buffer_bytes: 8 << 20 }).unwrap();
+    // The ring's timer may close the last block first, so one try is not enough.
+    for _ in 0..40 {
+        send_on_loopback(1500);
+        (0..5000).for_each(|_| send_on_loopback(1));
+        assert_eq!(
+            catch_up(&mut interface).unwrap().dropped,
+            0,
+            "frames were dropped though the rings had room"
+        );
+    }
 }
