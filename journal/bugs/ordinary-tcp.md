@@ -28,5 +28,5 @@ taps in series compare only their numbers of repeats, and nothing is kept for ea
 **A slip.** A tester, a model, found with real Linux that the first row's fix took the RTT from a connection whose first SYN-ACK was lost: with both SYNs retried, it passed for midstream. Now only a piece without SYNs,
 or one that resumes after the handshake, does. Test: `timing::a_new_connection_is_timed_by_its_first_data_if_both_syns_were_retried`.
 
-The tester also found that a later piece with only small messages has no RTT if both of its sides are long, since the first is dropped before their sum is known. That is not fixed, and a null is better than the
-276 ms. Its expected failure is `a_later_piece_keeps_its_rtt_if_both_sides_are_as_long_as_a_delayed_ack`.
+The tester also found that a later piece with only small messages has no RTT if both of its sides are long, since the first is dropped before their sum is known. A dormant connection now keeps both sides' times, in a few more bytes,
+and a side that takes as long as before is believed. Test: `a_later_piece_keeps_its_rtt_if_both_sides_are_as_long_as_a_delayed_ack`.

@@ -99,7 +99,7 @@ impl FullState {
             && sender.tap != tap
             && let Some(resumed) = &mut self.resumed
         {
-            resumed.ack_leads = [None; 2];
+            resumed.side_rtts = [None; 2];
         }
         // No answer to this segment is stamped further ahead of it.
         // A SYN's side may have been timed to the answer to this very retry.

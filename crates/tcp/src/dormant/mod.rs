@@ -17,7 +17,7 @@ use crosstap_record::{PartialReasons, PartialScope, Record};
 use crosstap_timing::{CaptureTime, ShortMicros};
 
 use self::half::Detail;
-use self::origin::{ConnectionOrigin, get_ack_leads, put_ack_leads};
+use self::origin::{ConnectionOrigin, get_side_rtts, put_side_rtts};
 use crate::connection::{FullState, SeenFlags};
 use crate::rtt::RttEstimate;
 use crate::stored::{StateReader, Stored};
@@ -103,7 +103,7 @@ impl DormantState<'_> {
             origin,
             silence,
             positions,
-            ack_leads: get_ack_leads(input)?,
+            side_rtts: get_side_rtts(input)?,
             earlier_taps,
             attempt,
         }));
@@ -122,7 +122,7 @@ impl Connection {
         rules: &Rules,
         out: &mut Vec<u8>,
     ) {
-        let ack_leads = self.read(rules, |full| {
+        let side_rtts = self.read(rules, |full| {
             ConnectionOrigin::of(key, record).put_before(full.last, out);
             match full.rtt.estimate() {
                 RttEstimate::About(round_trip) | RttEstimate::AtMost(round_trip) => {
@@ -135,7 +135,7 @@ impl Connection {
                     .only_if(may_be_established(record) && !is_retry_due(record, record.first_seen, rules)),
                 out,
             );
-            [Side::Low, Side::High].map(|side| full.ack_lead(side))
+            [Side::Low, Side::High].map(|side| full.known_side_rtt(side))
         });
         let mut taps = self.earlier_taps().to_vec();
         taps.extend(record.c2s.taps.iter().chain(&record.s2c.taps));
@@ -143,7 +143,7 @@ impl Connection {
         taps.dedup();
         taps.put(out);
         Attempt::after(record, self.attempt(), scope).put(out);
-        put_ack_leads(ack_leads, out);
+        put_side_rtts(side_rtts, out);
         self.put_shifts(out);
     }
 

@@ -27,8 +27,8 @@ pub struct Resumed {
     pub(super) silence: Micros,
     /// By side: where its stream stood when this piece began.
     pub(super) positions: [Option<SeqNumber>; 2],
-    /// By side: the earlier pieces' [`FullState::ack_lead`], while the same taps time the connection.
-    pub ack_leads: [Option<ShortMicros>; 2],
+    /// By side: the earlier pieces' [`FullState::known_side_rtt`], while the same taps time the connection.
+    pub side_rtts: [Option<SignedShortMicros>; 2],
     pub(super) earlier_taps: Vec<TapId>,
     pub(super) attempt: Option<Box<Attempt>>,
 }
@@ -89,7 +89,7 @@ impl Resumed {
         self.positions.iter().for_each(|position| position.put(out));
         self.earlier_taps.put(out);
         self.attempt.put(out);
-        put_ack_leads(self.ack_leads, out);
+        put_side_rtts(self.side_rtts, out);
     }
 
     pub fn get_before(now: CaptureTime, input: &mut StateReader) -> Option<Resumed> {
@@ -97,26 +97,31 @@ impl Resumed {
         let silence = Stored::get(input)?;
         let positions = [Stored::get(input)?, Stored::get(input)?];
         let (earlier_taps, attempt) = Stored::get(input)?;
-        Some(Resumed { origin, silence, positions, ack_leads: get_ack_leads(input)?, earlier_taps, attempt })
+        Some(Resumed { origin, silence, positions, side_rtts: get_side_rtts(input)?, earlier_taps, attempt })
     }
 }
 
 impl FullState {
-    /// How long before one of a side's segments its acknowledgement can be stamped, as this piece or an earlier one has shown.
+    /// The shortest time from a side's segment to its acknowledgement, as this piece or an earlier one has shown.
+    pub fn known_side_rtt(&self, side: Side) -> Option<SignedShortMicros> {
+        let earlier = || self.resumed.as_ref()?.side_rtts[side as usize];
+        self.rtt
+            .side_rtt(side)
+            .or_else(earlier)
+            .filter(|_| !self.halves.iter().any(|half| half.has_parallel_taps()))
+    }
+
+    /// How long before one of a side's segments its acknowledgement can be stamped.
     pub fn ack_lead(&self, side: Side) -> Option<ShortMicros> {
-        let own =
-            self.rtt.side_rtt(side).map(|side_rtt| side_rtt.min(SignedShortMicros::ZERO).unsigned_abs());
-        let earlier = || self.resumed.as_ref()?.ack_leads[side as usize];
-        own.or_else(earlier).filter(|_| !self.halves.iter().any(|half| half.has_parallel_taps()))
+        self.known_side_rtt(side).map(|side_rtt| side_rtt.min(SignedShortMicros::ZERO).unsigned_abs())
     }
 }
 
-pub(super) fn put_ack_leads(leads: [Option<ShortMicros>; 2], out: &mut Vec<u8>) {
-    leads.iter().for_each(|lead| lead.map_or(0, |lead| lead.as_micros().saturating_add(1)).put(out));
+pub(super) fn put_side_rtts([low, high]: [Option<SignedShortMicros>; 2], out: &mut Vec<u8>) {
+    (low, high).put(out);
 }
 
 /// They are stored since version 5.
-pub(super) fn get_ack_leads(input: &mut StateReader) -> Option<[Option<ShortMicros>; 2]> {
-    let (low, high): (u32, u32) = input.since(5)?;
-    Some([low, high].map(|lead| lead.checked_sub(1).map(ShortMicros::from_micros)))
+pub(super) fn get_side_rtts(input: &mut StateReader) -> Option<[Option<SignedShortMicros>; 2]> {
+    input.since(5).map(|(low, high)| [low, high])
 }

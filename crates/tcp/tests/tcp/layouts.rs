@@ -355,7 +355,6 @@ fn a_later_piece_keeps_an_rtt_that_is_as_long_as_a_delayed_ack_if_it_was_so_befo
 }
 
 #[test]
-#[should_panic(expected = "the later piece has no RTT")]
 fn a_later_piece_keeps_its_rtt_if_both_sides_are_as_long_as_a_delayed_ack() {
     let slow = [
         client(0.0, "S", 999, 0, 0),

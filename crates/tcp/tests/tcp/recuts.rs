@@ -199,3 +199,29 @@ fn assert_cut_anew(flights: &[(u32, u32)]) {
         }
     }
 }
+
+#[test]
+fn a_byte_whose_resend_draws_a_dsack_was_not_lost() {
+    let reported = acked(380.0, 1).sacking(7_000, 7_001, Marks::SACK | Marks::DSACK);
+    for (layout, stack, shown) in laid_out(&[&opening(), &[sent(100.0, 0, 1), sent(350.0, 0, 1), reported]]) {
+        let s2c = record(&shown).s2c;
+        assert_eq!(
+            [s2c.retransmissions, s2c.spurious_retransmissions, s2c.lost_after_tap],
+            [1, 1, 0].map(Some),
+            "{layout:?} {stack:?}"
+        );
+    }
+}
+
+#[test]
+fn a_resent_byte_that_both_taps_see_is_no_loss_of_their_link_if_no_ack_is_seen() {
+    for (layout, stack, mut shown) in laid_out(&[&opening(), &[sent(100.0, 0, 1), sent(350.0, 0, 1)]]) {
+        shown.retain(|own| own.segment.sender == Side::High);
+        let s2c = record(&shown).s2c;
+        assert_eq!(
+            (s2c.retransmissions, s2c.lost_between_taps.unwrap_or(0)),
+            (Some(1), 0),
+            "{layout:?} {stack:?}"
+        );
+    }
+}

@@ -5,6 +5,7 @@ use crosstap_record::Record;
 use crosstap_tcp::{Connection, Rules};
 use crosstap_timing::SECOND;
 
+use crate::layouts::{Layout, laid_out, opening};
 use crate::script::*;
 
 const ONLY_HANDSHAKE: (Option<u32>, Option<u32>, u32) = (Some(40_000), Some(40_000), 1);
@@ -312,4 +313,35 @@ fn a_rise_on_the_way_from_a_sender_that_pauses_shows_in_full() {
     let record = record(&sent);
     assert_eq!(record.rtt_min_us, Some(40_000));
     assert!(record.rtt_max_us >= Some(85_000), "the rise is missed: {:?}", record.rtt_max_us);
+}
+
+/// Four replies, of which the second is acknowledged 300 ms late and the third follows at once. Gives each split record.
+fn with_a_late_ack(is_resent: bool) -> impl Iterator<Item = ((Stack, f64), Record)> {
+    let reply = |ms, index: u32| server(ms, "A", 7_000 + 900 * index, 1_100, 900);
+    let acked = |ms, count: u32| client(ms, "A", 1_100, 7_000 + 900 * count, 0);
+    let resent = Vec::from_iter(is_resent.then(|| reply(2_300.0, 1)));
+    let times = [(1_000.0, 1_030.0), (2_000.0, 2_330.0), (2_340.0, 2_370.0), (4_000.0, 4_030.0)];
+    let replies =
+        Vec::from_iter((0..).zip(times).flat_map(|(at, ms)| [reply(ms.0, at), acked(ms.1, at + 1)]));
+    let split =
+        Vec::from_iter(laid_out(&[&opening(), &replies, &resent]).filter(|own| own.0 == Layout::Split));
+    split.into_iter().flat_map(|(_, stack, shown)| {
+        [-200.0, -33.0, 0.0, 33.0, 100.0, 200.0].map(|ms| ((stack, ms), record(&shifted(&shown, B, ms))))
+    })
+}
+
+#[test]
+fn an_ack_that_an_early_clock_shows_before_the_retransmission_times_nothing() {
+    for (case, record) in with_a_late_ack(true) {
+        // The opening's two segments share an ACK.
+        assert_eq!(record.rtt_max_us.map(|max_us| max_us.max(40_200)), Some(40_200), "{case:?}");
+        assert!((Some(40_000)..=record.rtt_max_us).contains(&record.rtt_mean_us), "{case:?}");
+    }
+}
+
+#[test]
+fn a_late_ack_with_no_retransmission_is_a_sample_on_any_clock() {
+    for (case, record) in with_a_late_ack(false) {
+        assert_eq!(record.rtt_max_us, Some(340_000), "{case:?}");
+    }
 }

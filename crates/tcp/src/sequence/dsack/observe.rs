@@ -62,7 +62,12 @@ impl PairMut<'_> {
             None => block.min(FULL_SEGMENT_BYTES),
         };
         // A one-byte keep-alive draws a D-SACK too. One of a byte that has yet to be shown may be a FIN's.
-        if bytes <= 1 && !self.peer.has(SeenFlags::FIN) && self.peer.stream.next.is_after(start) {
+        let was_resent = || self.peer.stream.loss.resent_up_to(start + bytes).is_some();
+        if bytes <= 1
+            && !was_resent()
+            && !self.peer.has(SeenFlags::FIN)
+            && self.peer.stream.next.is_after(start)
+        {
             return;
         }
         let run = ResentRun { start, end: start + bytes, count: bytes, kind: RunKind::Report, acked: None };
