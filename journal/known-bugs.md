@@ -30,6 +30,22 @@ No test shows these. [The testers of 0.8.0](testers-of-0.8.0.md#leads) left more
 Two known issues have no cure that keeps the sound case. Another host's TCP in an Ethernet pipe has the same bytes as a mirrored link on which all but one station fall silent.
 A file that holds only a forged tunnel has the same bytes as a mirror's capture, which must be read without `--tunnel-ends`.
 
+## Suspected wrong answers that were tried
+
+| Suspicion | Outcome |
+|---|---|
+| `report --established` after SYN back-offs | [Real, and fixed](bugs/late-handshake-stays-failed.md) |
+| A tiny run reported 260 packets for 180 | Not shown in 0.8.0: in 400 random tiny runs, the packets equal the records', with and without `--established` |
+| A reroute lists links that no packet crossed | [Real, and mostly fixed](bugs/reroute-makes-a-link.md) |
+| `ongoing` 19 s after a return | [Real by reading, and fixed](bugs/gap-ongoing-too-long.md) |
+| An open connection ranked with one of its four losses | Not shown. In one live run, each loss was ranked within three questions, about a second apart |
+| `"64,500"` read as 64 | [Real, and fixed](bugs/as-tables-as-saved.md) |
+| A late file took 101 s to ship | [Real by reading, and fixed](bugs/slow-store-slows-the-sweep.md) |
+| `connections/` or `summaries/` alone unmounted | [Fixed](bugs/one-folder-unmounted.md) |
+| A search of pseudonyms without the key is not refused | True. Those who lack the key search by pseudonym, so it still answers, and now says how it took the address |
+| SeaweedFS's emptied folders | [Fixed](bugs/emptied-cursor-in-a-bucket.md) |
+| Handshakes booked as failed after `abandon` | [The result is lost, and a note says so](bugs/handshakes-before-an-abandon.md) |
+
 ## Limits that are not counted as bugs
 
 | | |

@@ -29,7 +29,6 @@ What is left of these is among the known issues or [the costs](cost-of-the-fixes
 One tester read all unsafe code in `capture`, and found it sound.
 
 Checks that they found weaker, and that are not restored yet:
-- The shipper's tests no longer bound a Kafka request's size, and the test of late and rewritten files in any folder has no full successor.
 - `a_mirror_stays_dark_through_restarts_…` no longer proves that the agent's own file is enough.
 - The slack for frames that two agents stamp differently [fell from 1 ms to 5 µs](bugs/takeovers-counted-movable-frames-twice.md#the-fix-made-an-upgrade-a-gap), and that case became an expected failure.
 - `tools/verify` takes its expectation of late handshakes from the product's own function, and still allows an excess for `ambiguous` pieces.
@@ -49,7 +48,7 @@ All ran beside other work.
 
 ## Leads
 
-None was shown twice.
+None was shown twice. Those of readers and shippers [have been tried](known-bugs.md#suspected-wrong-answers-that-were-tried).
 
 - After `abandon`, two successful handshakes of the minute before were booked as failed. After founding anew, reports lacked 5 to 8% of the packets, and `report gaps` had no row.
 - A leader with a shorter period of retention may sweep by outdated `nodes/*.keep`. SeaweedFS lists emptied folders for 20 s, in which `ship` refuses to start.
