@@ -24,6 +24,7 @@ A few small fixes came after e187e565.
 - With one voter, nothing is published while the other node is dead with the last commit unseen. No search of open connections works while most voters are down.
 - A lone node reads its sink once a second, and starts 3 s later after a reboot. While one of two nodes is down, only admin commands about nodes work.
 - Most give-ups of a stalled tap cut every open connection in two. A tap's narrow link marks records that were late. A node that falls behind is fenced even if its heirs must then evict.
+- A connection's state has 8 bytes more, and a direction with several taps 16. Every new SYN looks among all dormant connections, and trains read each packet's length once more. None of these was timed.
 - The wire has changed, and the Raft log, connection state and summaries have version 5.
 
 ## From 0.5.0 to 0.6.0

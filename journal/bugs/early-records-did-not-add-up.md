@@ -24,3 +24,11 @@ That found one more bug at once: reports took a `midstream` record for a failed 
 two connections. Both histories have given the cluster the same packets by then, and in the second both records must be first pieces.
 
 **Tests.** `copies_that_an_early_record_took_for_packets_are_taken_back`, `early_records_that_prove_to_be_one_connection_are_one_row_with_exact_counts`, `the_views_join_early_halves_as_the_look_up_does`.
+
+## What a tester found in the fix
+A model paused a tap for 17 s on a real cluster.
+
+- `connections` counted a half twice, which the fix had caused. A node's open piece already includes the halves of its own time, so only earlier ones are now read from the sink.
+- A link's ranking kept losses that had been taken back. That piece now names the link, and the ranking and `--joined --link` add it.
+
+Tests: `an_open_piece_is_not_joined_with_the_half_that_it_includes`, `a_loss_that_is_taken_back_is_on_no_link`.

@@ -8,7 +8,7 @@ use std::pin::pin;
 use crosstap_export::layout::minute_start;
 use crosstap_export::summary::PREFIX_BITS;
 use crosstap_export::{Labels, Problem};
-use crosstap_record::{Ending, Record};
+use crosstap_record::{Ending, Inferred, Record};
 use crosstap_sink::{Sink, WalkOrder};
 use crosstap_timing::CaptureTime;
 use futures::TryStreamExt;
@@ -42,9 +42,9 @@ struct AddressLoss {
     records: u64,
     /// How many of the records the nodes still hold, and have not ended.
     open: u64,
-    lost: u64,
+    lost: i64,
     /// The packets of the directions that lost segments.
-    packets: u64,
+    packets: i64,
     last_seen: CaptureTime,
 }
 
@@ -131,21 +131,21 @@ impl Ranking<'_> {
         row.last_seen = row.last_seen.max(record.last_seen);
         for direction in [&record.c2s, &record.s2c] {
             if self.filter.lost_on_link(direction, labels) {
-                row.lost += u64::from(direction.lost_between_taps.unwrap_or(0));
-                row.packets = row.packets.saturating_add(direction.packets);
+                row.lost = row.lost.saturating_add(direction.signed(Inferred::LostBetweenTaps).unwrap_or(0));
+                row.packets = row.packets.saturating_add(direction.signed(Inferred::Packets).unwrap_or(0));
             }
         }
         row
     }
 
     fn into_table(self, limit: usize, open: StillOpen, problems: Vec<Problem>) -> ReportTable {
-        let mut rows = Vec::from_iter(self.rows);
+        let mut rows = Vec::from_iter(self.rows.into_iter().filter(|(_, row)| row.lost > 0));
         rows.sort_unstable_by_key(|(key, row)| (Reverse(row.lost), *key));
         let row = |(key, row): (IpNet, AddressLoss)| {
             vec![
                 Value::Text(if self.by == By::Prefix { key.to_string() } else { key.addr().to_string() }),
-                count(row.lost),
-                count(row.packets),
+                Value::Number(row.lost),
+                Value::Number(row.packets.max(0)),
                 count(row.records),
                 Value::Time(row.last_seen),
                 if open.pieces.is_some() { count(row.open) } else { Value::Null },

@@ -8,7 +8,7 @@ use crosstap_export::layout::{RECORDS, RecordPath, SUMMARIES, minutes_text};
 use crosstap_export::{
     Candidate, CellTest, Condition, FormatError, Labels, Problem, RecordFile, parse_prefix,
 };
-use crosstap_record::{Direction, Handshake, PartialScope, Path, Record, Taps};
+use crosstap_record::{Direction, Handshake, Inferred, PartialScope, Path, Record, Taps};
 use crosstap_sink::{Expired, FileKind, RecordWalk, Sink, SinkError, WalkOrder, audit, off_thread};
 use crosstap_timing::{CaptureTime, Micros};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -158,12 +158,15 @@ impl RecordFilter {
             && self.handshake.is_none_or(|wanted| wanted == handshake)
     }
 
-    /// Whether the filter's link is the one on which the direction lost the most.
+    /// Whether the filter's link is the one on which the direction lost the most, or whose loss it takes back.
     pub(crate) fn lost_on_link(&self, direction: &Direction, labels: &Labels) -> bool {
         // Version 1 names the taps also where nothing was lost.
-        direction.lost_between.filter(|_| direction.lost_between_taps > Some(0)).is_some_and(|(up, down)| {
-            self.link == Some(format!("{}>{}", labels.tap_name(up), labels.tap_name(down)))
-        })
+        direction
+            .lost_between
+            .filter(|_| direction.signed(Inferred::LostBetweenTaps).unwrap_or(0) != 0)
+            .is_some_and(|(up, down)| {
+                self.link == Some(format!("{}>{}", labels.tap_name(up), labels.tap_name(down)))
+            })
     }
 
     /// What the columns of every record that passes must hold. They spare decoding, and [`RecordFilter::passes`] decides.

@@ -139,7 +139,7 @@ fn other_conditions(filter: &RecordFilter) -> Vec<String> {
     let saw = |side: &str, tap: &str| format!("has({side}_taps, {})", text(tap));
     let lost_on = |side: &str, link: &str| {
         format!(
-            "({side}_lost_between_taps > 0 AND arrayStringConcat({side}_lost_between, '>') = {})",
+            "({side}_lost_between_taps != 0 AND arrayStringConcat({side}_lost_between, '>') = {})",
             text(link)
         )
     };

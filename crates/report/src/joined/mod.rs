@@ -16,7 +16,7 @@ use std::time::Duration;
 use combine::combine;
 use crosstap_export::columns::Vocabulary;
 use crosstap_export::{FormatError, Labels, Problem};
-use crosstap_record::Record;
+use crosstap_record::{Inferred, Record};
 use crosstap_sink::SinkError;
 use crosstap_timing::{CaptureTime, Micros};
 use futures::TryStreamExt;
@@ -113,8 +113,22 @@ impl<F: FnMut(JoinedConnection) -> ControlFlow<()>> JoinedOutput<F> {
         }
     }
 
+    /// Whether later pieces take back all the loss that early records have put on the wanted link.
+    fn takes_loss_back(&self, pieces: &[Record], labels: &Labels) -> bool {
+        let [_, of_link, _] = &self.of_a_piece;
+        let on_link = pieces
+            .iter()
+            .flat_map(|piece| [&piece.c2s, &piece.s2c])
+            .filter(|own| of_link.lost_on_link(own, labels));
+        of_link.link.is_some()
+            && on_link.filter_map(|own| own.signed(Inferred::LostBetweenTaps)).fold(0, i64::saturating_add)
+                <= 0
+    }
+
     fn offer(&mut self, pieces: &[Record], labels: &Labels) -> ControlFlow<()> {
-        if self.of_a_piece.iter().all(|filter| pieces.iter().any(|piece| filter.passes(piece, labels))) {
+        if self.of_a_piece.iter().all(|filter| pieces.iter().any(|piece| filter.passes(piece, labels)))
+            && !self.takes_loss_back(pieces, labels)
+        {
             let record = combine(pieces);
             if self.of_the_row.passes(&record, labels) {
                 return (self.each)(JoinedConnection { record, pieces: pieces.len(), labels });

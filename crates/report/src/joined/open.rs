@@ -40,7 +40,7 @@ impl OpenPieces {
     ) -> Vec<String> {
         let OpenPieces { records, labels } = self;
         let (later, first): (Vec<_>, _) =
-            records.into_iter().partition(|record| record.resumed_from.is_some() || halves::is_early(record));
+            records.into_iter().partition(|record| record.resumed_from.is_some());
         let tap_ids: Vec<_> = (0..labels.tap_count() as TapId).collect();
         let mut held = HeldPieces::new(0..=u64::MAX);
         held.labels = labels;
@@ -79,16 +79,19 @@ async fn hold_earlier(
     later: &[Record],
     held: &mut HeldPieces,
 ) -> Result<Option<Vec<Problem>>, SinkError> {
-    // A half can lie within the piece that carries it on.
-    let reach = |record: &Record| if halves::is_early(record) { record.last_seen } else { record.first_seen };
-    let Some(to) = later.iter().map(reach).max() else {
+    let Some(to) = later.iter().map(|record| record.first_seen).max() else {
         return Ok(Some(Vec::new()));
     };
     let sink = &sink.pinned().await?;
     let time = TimeRange { from: later.iter().map(began).min(), to: Some(to) };
     let resumed_at: HashMap<_, _> =
         later.iter().map(|record| ((endpoints(record), Some(began(record))), record.first_seen)).collect();
-    let keys: HashSet<_> = later.iter().map(endpoints).collect();
+    // An open piece includes the halves of its own time.
+    let mut open_since = HashMap::new();
+    for record in later {
+        let since = open_since.entry(endpoints(record)).or_insert(record.first_seen);
+        *since = record.first_seen.min(*since);
+    }
     let mut reader = PieceReader {
         store: sink,
         filter: filter.clone(),
@@ -100,7 +103,8 @@ async fn hold_earlier(
     let choose = |piece: &Piece, _: &HeldPieces, _: &Labels| {
         // The sink may have the open piece too, if it was exported early or has closed meanwhile.
         let resumed_at = resumed_at.get(&(endpoints(&piece.record), piece.began));
-        let may_be_half = halves::may_be_half(&piece.record) && keys.contains(&endpoints(&piece.record));
+        let may_be_half = halves::may_be_half(&piece.record)
+            && open_since.get(&endpoints(&piece.record)).is_some_and(|&since| piece.record.last_seen < since);
         if !resumed_at.map_or(may_be_half, |&at| at > piece.record.last_seen) {
             return Choice::Skip;
         }

@@ -3,9 +3,10 @@
 use std::ops::ControlFlow;
 use std::time::Duration;
 
+use crosstap_export::Labels;
 use crosstap_record::{Direction, Ending, Handshake, Inferred, PartialReason, Path, Record};
 use crosstap_report::text::{RecordPrinter, TextFormat, Value as CellText};
-use crosstap_report::{JoinLimits, JoinedConnection, find_connections};
+use crosstap_report::{JoinLimits, JoinedConnection, OpenPieces, ReportKind, find_connections, report};
 use crosstap_timing::{CaptureTime, MINUTE, SECOND};
 use serde_json::{Value, json};
 
@@ -344,4 +345,41 @@ async fn early_records_that_prove_to_be_one_connection_are_one_row_with_exact_co
         }
     }
     assert_eq!(joined_rows(&early_halves(1).await, "", JoinLimits::default()).await.len(), 6);
+}
+
+#[tokio::test]
+async fn an_open_piece_is_not_joined_with_the_half_that_it_includes() {
+    let fixture = early_halves(0).await;
+    let is_open = |own: &&Record| own.server.port() == 3 && own.path == Path::Symmetric;
+    let records = Vec::from_iter(fixture.records.iter().filter(is_open).cloned());
+    let (open, mut pieces) = (OpenPieces { records, labels: Labels::clone(&fixture.labels) }, Vec::new());
+    let note = |found: JoinedConnection| {
+        pieces.push(found.pieces);
+        ControlFlow::Continue(())
+    };
+    assert_eq!(open.join(&fixture.sink, &options(""), note).await, [""; 0]);
+    assert_eq!(pieces, [1]);
+}
+
+#[tokio::test]
+async fn a_loss_that_is_taken_back_is_on_no_link() {
+    let mut pieces = early_halves(0).await.records[..3].to_vec();
+    for (taken_back, left) in [(-5, vec![]), (-3, vec![2])] {
+        let mut fixture = Fixture::empty();
+        for (piece, lost) in pieces.iter_mut().zip([5, 0, taken_back]) {
+            piece.c2s.set_signed(Inferred::LostBetweenTaps, Some(lost));
+            piece.c2s.lost_between = Some((1, 3)).filter(|_| lost != 0);
+        }
+        fixture.records = pieces.clone();
+        fixture.publish(&fixture.commits().concat()).await;
+        let link = "--link dc2-tap01>dc4-tap01";
+        let rows = joined_rows(&fixture, link, JoinLimits::default()).await;
+        assert_eq!(
+            Value::from_iter(rows.iter().map(|row| row["c2s_lost_between_taps"].clone())),
+            json!(left)
+        );
+        let ranked =
+            report(&fixture.sink, ReportKind::Links, &options(&format!("{link} --by client"))).await.unwrap();
+        assert_eq!(Value::from_iter(ranked.rows.iter().map(|row| json!(row[1]))), json!(left));
+    }
 }

@@ -1,5 +1,6 @@
 //! What a connection has done since it was exported early: its record, less what has been exported.
 
+use crosstap_packet::TapId;
 use crosstap_record::{Direction, Handshake, Inferred, PartialReason, Path, Record, Taps};
 use crosstap_timing::CaptureTime;
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,8 @@ pub(super) struct LaterPiece {
     /// Of the lower endpoint and the higher one, since later packets can swap the roles.
     exported: [Exported; 2],
     rtt_samples: u32,
+    /// In the order of `exported`, the links that its loss was on. They are stored since version 5.
+    links: [Option<(TapId, TapId)>; 2],
 }
 
 /// What a later piece keeps of the first.
@@ -56,6 +59,11 @@ const EVENT_BYTES: [Inferred; 2] = [Inferred::RetransmittedBytes, Inferred::GapB
 const _: () = assert!(TOTALS.len() + EVENTS.len() + EVENT_BYTES.len() == Inferred::ALL.len());
 
 impl LaterPiece {
+    pub fn decode(bytes: &[u8]) -> Option<LaterPiece> {
+        const NO_LINKS: &[u8] = &[0, 0];
+        postcard::from_bytes(bytes).or_else(|_| postcard::from_bytes(&[bytes, NO_LINKS].concat())).ok()
+    }
+
     /// The piece that begins at `now`, after `record` has been exported: as the `previous` piece, if there was one.
     pub fn after(record: &Record, previous: Option<LaterPiece>, taps: &Taps, now: CaptureTime) -> LaterPiece {
         let client_is_lower = record.client < record.server;
@@ -64,13 +72,14 @@ impl LaterPiece {
             client_is_lower,
             client_isn: record.client_isn,
         };
-        let mut exported = [Exported::of(&record.c2s), Exported::of(&record.s2c)];
-        exported.rotate_left(usize::from(!client_is_lower));
+        let mut directions = [&record.c2s, &record.s2c];
+        directions.rotate_left(usize::from(!client_is_lower));
         LaterPiece {
             first_seen: now,
             origin: previous.and_then(|piece| piece.origin).or(Some(own)),
             taps: taps.clone(),
-            exported,
+            exported: directions.map(Exported::of),
+            links: directions.map(|direction| direction.lost_between),
             rtt_samples: record.rtt_samples,
         }
     }
@@ -84,9 +93,9 @@ impl LaterPiece {
     pub fn joined_with(mut self, other: LaterPiece) -> LaterPiece {
         self.first_seen = self.first_seen.min(other.first_seen);
         add_taps(&mut self.taps, &other.taps);
-        for (own, other) in self.exported.iter_mut().zip(other.exported) {
-            if other.sightings > 0 {
-                *own = other;
+        for (sender, exported) in other.exported.into_iter().enumerate() {
+            if exported.sightings > 0 {
+                (self.exported[sender], self.links[sender]) = (exported, other.links[sender]);
             }
         }
         self
@@ -108,6 +117,9 @@ impl LaterPiece {
                 record.partial_reasons.insert(PartialReason::Ambiguous);
             }
             self.exported[sender].take_from(direction);
+            if direction.taken_back.get(Inferred::LostBetweenTaps) > 0 {
+                direction.lost_between = self.links[sender];
+            }
             if direction.sightings == 0 && !direction.taps.is_empty() {
                 direction.taps.clear();
                 record.path = Path::NoReply;

@@ -61,7 +61,7 @@ impl Kept {
     }
 
     fn decode(&self) -> Option<LaterPiece> {
-        postcard::from_bytes(&self.piece).ok()
+        LaterPiece::decode(&self.piece)
     }
 }
 
