@@ -45,6 +45,22 @@ A file that holds only a forged tunnel has the same bytes as a mirror's capture,
 | A search of pseudonyms without the key is not refused | True. Those who lack the key search by pseudonym, so it still answers, and now says how it took the address |
 | SeaweedFS's emptied folders | [Fixed](bugs/emptied-cursor-in-a-bucket.md) |
 | Handshakes booked as failed after `abandon` | [The result is lost, and a note says so](bugs/handshakes-before-an-abandon.md) |
+## Suspected losses and leaks, and what came of them
+
+| Suspicion | Outcome |
+|---|---|
+| 1,760 records lacked after moves of the sink | [`cp` can skip a folder](bugs/copy-of-a-sink-skipped-a-folder.md). The manual uses `rsync` |
+| `retire-tap` while stopped shards trailed | [Fixed](bugs/tap-retired-while-some-shards-trail.md) |
+| A rolling restart cut off a tap with an expired certificate | [Fixed](bugs/safe-steps-that-were-not.md) |
+| `EUCLEAN`; one hung write stopped repairs | [Fixed](bugs/restart-safe-with-an-unreadable-disk.md) |
+| A node on a link of 0.7 Mb/s | [Fixed for entries](bugs/node-on-a-very-slow-link.md). Large snapshots were not tried |
+| A sweep by outdated `nodes/*.keep` | [Fixed](bugs/outdated-note-of-periods.md) |
+| A retired key sends clocks | [Fixed](bugs/expired-key-at-a-lone-node.md) |
+| A retired key sends revocations | No bug, by reading: a revocation is a later certificate, which only the authority can sign |
+| `revoke` counted the file's voters; a hung write of revocations | [Fixed](bugs/revocation-by-an-outdated-file.md) |
+| `add-tap --site` brings back retired taps | No bug, by reading: it is documented to declare all that the file lists there, and names them |
+| Damage to a running node's Raft log goes unnoticed | True, by reading, until the log is next written whole from memory. Not tried |
+| After founding anew, reports lacked 5 to 8% with no gap | Not tried. The lost cluster's open connections go with its disks, and the new one knows nothing of them |
 
 ## Limits that are not counted as bugs
 

@@ -18,6 +18,9 @@ reads the answer from the status, since it has to judge a cluster of another rel
 It also names the sizes of cluster in which the go-ahead must come, so withholding it does not pass.
 It caught the first version of the predicate, which counted disks and not their sites: with four nodes in three sites, one full disk and one node away, records took 41 s.
 
+**On de92340c itself.** The fault test's `reads-fail` and `reads-fail-at-times` were copied into that commit, and run at 20,000 packets a second. Both failed with "status allows a restart that would leave one sound disk".
+The simulator's oracle was not carried over. The [tests that damage small files](../crates/cli/tests/cluster/damaged_files.rs) were: one lost unshipped records without `registered`, and one admitted a revoked key without `revoked.pem`.
+
 **Where a node deletes its own data, or calls it safe.** Each was read for the same mistake.
 
 | Place | Evidence |

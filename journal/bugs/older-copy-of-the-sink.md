@@ -25,4 +25,7 @@ If `nodes/` is removed while all nodes are off, they wait for `admin move-sink`.
 That also covers a note that is behind, for which a node waits at most 0.2 s. Those requests are made at once. Summaries are left out, since the manual lets the operator delete them.
 A sink with no record file at all passes this look, since a lifecycle rule may have emptied it. The test is `nodes_publish_nothing_to_a_copy_that_lacks_only_the_files_of_one_that_is_off`, which was an expected failure.
 
+A tester, also a model, found that this stopped a sound cluster whose loader had deleted those files and left an older one. Now a missing file counts only while its node does not answer, since that node's own number
+tells the two cases apart: `a_node_goes_on_after_a_restart_although_a_loader_has_taken_its_last_records`.
+
 **Tests.** The three `nodes_that_restart_in_…` in `tools/sim/src/marks.rs`, which were expected failures, `a_node_whose_serial_number_has_expired_…` there, and those of `crates/node/src/sink/serial.rs`.

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use crosstap_cluster::node::{Input, LinkId, Node, Output, RequestId};
 use crosstap_cluster::object::Object;
-use crosstap_cluster::publish::{SinkEvent, SinkJob};
+use crosstap_cluster::publish::{MarkOutcome, SinkEvent, SinkJob};
 use crosstap_cluster::state::{ClusterState, StoredCommand};
 use crosstap_cluster::worker::Job;
 use crosstap_protocol::clock::HostClock;
@@ -217,8 +217,18 @@ impl Driver {
         match job {
             SinkJob::Use(using) => self.sink.follow(using),
             SinkJob::Mark { mark } => {
-                let marked = self.sink.leave_mark(mark, self.node.cluster().last_files.clone());
-                self.answer(marked.map(move |outcome| Input::Sink(SinkEvent::Marked { mark, outcome })));
+                let (marked, last) = (self.sink.leave_mark(mark), self.node.cluster().last_files.clone());
+                let (sink, node) = (self.sink.clone(), self.services.node.clone());
+                self.answer(async move {
+                    let mut outcome = marked.await;
+                    if outcome != MarkOutcome::Failed {
+                        match sink.missed_publishers(&last).await {
+                            Some(nodes) => node.input(Input::Sink(SinkEvent::Missed { mark, nodes })),
+                            None => outcome = MarkOutcome::Failed,
+                        }
+                    }
+                    Input::Sink(SinkEvent::Marked { mark, outcome })
+                });
             }
             SinkJob::Ask { mark, node, limit } => {
                 let (peer, limit) = (&self.node.cluster().member(node).spec, limit.to_duration());

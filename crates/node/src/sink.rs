@@ -16,10 +16,12 @@ use anyhow::{Context, Error, anyhow};
 use bytes::Bytes;
 use crosstap_cluster::node::Input;
 use crosstap_cluster::publish::{LONGEST_ANSWER, MarkAnswer, MarkOutcome, SinkEvent, SinkUse};
+use crosstap_cluster::sink_identity::serial::missed_publishers;
 use crosstap_cluster::sink_identity::{marks, owner};
 use crosstap_cluster::state::{LastFiles, SinkId};
 use crosstap_export::layout::{minute_of, summary_minute};
 use crosstap_host::clock::wall_time;
+use crosstap_protocol::ids::NodeId;
 use crosstap_sink::{
     DirectoryId, Progress, SETTLING_MINUTES, ShipperList, Sink, hold_copied_records, withdraw_digests,
 };
@@ -243,15 +245,14 @@ impl NodeSink {
     }
 
     /// Leaves this node's mark for the others to find.
-    pub fn leave_mark(&self, mark: u64, latest: LastFiles) -> impl Future<Output = MarkOutcome> + use<> {
+    pub fn leave_mark(&self, mark: u64) -> impl Future<Output = MarkOutcome> + use<> {
         self.0.mark.store(mark, Relaxed);
         let (sink, place, using) = (self.clone(), self.place(), self.state().using.clone());
         async move {
             let Some(SinkUse { id, .. }) = using else { return MarkOutcome::Failed };
             let write = async {
-                let judge = || {
-                    sink.bounded(&place.files, Duration::ZERO, sink.0.serial.judge(&place.files, id, &latest))
-                };
+                let judge =
+                    || sink.bounded(&place.files, Duration::ZERO, sink.0.serial.judge(&place.files, id));
                 // The others need this node's answer also if its writes hang.
                 if sink.state().shows_loss.is_none() {
                     let age = judge().await?;
@@ -270,6 +271,13 @@ impl NodeSink {
             (state.marked, state.shows_loss) = (directory, Some(age.shows_loss()));
             age.into()
         }
+    }
+
+    /// The nodes whose last record file the sink lacks. `None` if it cannot be read.
+    pub async fn missed_publishers(&self, last: &LastFiles) -> Option<Vec<NodeId>> {
+        let files = self.files();
+        let look = async { missed_publishers(&Requests::retried(&files), last).await.map_err(Error::msg) };
+        self.note(self.bounded(&files, Duration::ZERO, look).await)
     }
 
     /// Returns the directory that has taken it.

@@ -3,6 +3,7 @@
 use crosstap_cluster::node::Input;
 use crosstap_cluster::publish::{MarkAnswer, MarkOutcome, SinkEvent, SinkJob, SinkUse};
 use crosstap_cluster::sink_identity::{founding, marks, moves, serial};
+use crosstap_protocol::ids::NodeId;
 use crosstap_timing::{Micros, SECOND};
 
 use crate::network::Party;
@@ -37,6 +38,10 @@ impl World<'_> {
             }
             SinkJob::Mark { mark } => {
                 let outcome = self.leave_mark(me, mark).unwrap_or(MarkOutcome::Failed);
+                let nodes = self.missed_publishers(me).unwrap_or_default();
+                if let Some(process) = &mut self.hosts[me].process {
+                    process.post(self.now, Input::Sink(SinkEvent::Missed { mark, nodes }));
+                }
                 self.post(from, request, Input::Sink(SinkEvent::Marked { mark, outcome }));
             }
             SinkJob::Ask { mark, node, limit } => {
@@ -59,10 +64,14 @@ impl World<'_> {
         let (name, (using, sink)) = (node.to_string(), self.sink_in_use(node)?);
         at_once(marks::leave(&sink, &name, mark)).ok()?;
         let note = &self.hosts[node].disk.serial_note;
-        let latest = &self.hosts[node].process.as_ref()?.node.cluster().last_files;
-        let age = at_once(serial::judge(&sink, using.id, &name, note, latest)).ok()?;
+        let age = at_once(serial::judge(&sink, using.id, &name, note)).ok()?;
         self.process_mut(node).is_in_older_copy = age.shows_loss();
         Some(age.into())
+    }
+
+    fn missed_publishers(&self, node: usize) -> Option<Vec<NodeId>> {
+        let last = &self.hosts[node].process.as_ref()?.node.cluster().last_files;
+        at_once(serial::missed_publishers(&self.sink_in_use(node)?.1, last)).ok()
     }
 
     fn read_mark(&self, reader: usize, writer: usize, mark: u64) -> Option<MarkAnswer> {

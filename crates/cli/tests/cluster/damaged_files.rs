@@ -236,3 +236,15 @@ fn no_damage_to_an_agents_files_costs_a_packet() {
         run(1);
     }
 }
+
+#[test]
+fn a_node_goes_on_after_a_restart_although_a_loader_has_taken_its_last_records() {
+    let mut rig = finished_run();
+    let note = rig.cluster.config.dir.join("data/n1/sink-serial");
+    let is_raised = |_: &_| !fs::read_to_string(&note).unwrap().contains('/');
+    rig.cluster.wait_for("raise its number", LIMIT, is_raised).unwrap();
+    rig.cluster.nodes[0].kill().unwrap();
+    fs::remove_dir_all(rig.sink().join("connections/2026-01-01/00/04")).unwrap();
+    rig.cluster.nodes[0].start().unwrap();
+    crate::monitoring::await_reply(&rig, 0, "/metrics", "\ncrosstap_node_sink_up 1");
+}

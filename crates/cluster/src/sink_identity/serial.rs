@@ -7,6 +7,7 @@
 
 use bytes::Bytes;
 use crosstap_export::layout::NODES;
+use crosstap_protocol::ids::NodeId;
 use crosstap_timing::{Micros, SECOND};
 use futures::future::try_join_all;
 
@@ -23,7 +24,7 @@ pub enum SinkAge {
     Current,
     /// It is a copy from before the node last published.
     Older,
-    /// It lacks the node's latest files, or the cluster's. It is a copy, unless they have been collected.
+    /// It lacks the node's latest files. It is a copy, unless they have been collected.
     LacksFiles,
     /// It lacks the number, or the note is damaged.
     Unproven,
@@ -87,24 +88,17 @@ pub fn shortest_interval(sink: &impl SinkFiles) -> Micros {
     if sink.is_directory() { SECOND } else { 10 * SECOND }
 }
 
-pub async fn judge(
-    sink: &impl SinkFiles,
-    id: SinkId,
-    node: &str,
-    note: &SerialNote,
-    last: &LastFiles,
-) -> Result<SinkAge, String> {
-    let age = judge_by_note(sink, id, node, note).await?;
-    if age.shows_loss() {
-        return Ok(age);
-    }
-    let looks = Vec::from_iter(last.latest().map(|path| sink.accounts_for(path)));
-    // All the records of a cluster that has long been idle may have been deleted for their age.
-    let lacks_some = try_join_all(looks).await?.contains(&false) && sink.has_records().await?;
-    Ok(if lacks_some { SinkAge::LacksFiles } else { age })
+/// The nodes whose last record file the sink lacks. It may have been collected, which only their own notes can show.
+pub async fn missed_publishers(sink: &impl SinkFiles, last: &LastFiles) -> Result<Vec<NodeId>, String> {
+    let (nodes, looks): (Vec<_>, Vec<_>) =
+        last.latest().map(|(node, path)| (node, sink.accounts_for(path))).unzip();
+    let found = nodes.into_iter().zip(try_join_all(looks).await?);
+    let missed = Vec::from_iter(found.filter_map(|(node, is_there)| (!is_there).then_some(node)));
+    // A loader or a rule by age may have deleted them all.
+    Ok(if missed.is_empty() || sink.has_records().await? { missed } else { Vec::new() })
 }
 
-async fn judge_by_note(
+pub async fn judge(
     sink: &impl SinkFiles,
     id: SinkId,
     node: &str,

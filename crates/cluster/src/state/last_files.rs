@@ -39,10 +39,10 @@ impl LastFiles {
     }
 
     /// The files by which any node can tell an older copy of the sink, also while their publishers are off.
-    pub fn latest(&self) -> impl Iterator<Item = &str> {
-        let lasts = self.0.values().filter_map(|epochs| epochs.values().next_back());
-        let mut paths = Vec::from_iter(lasts.map(|(_, path)| &**path));
-        paths.sort_by_cached_key(|path| RecordPath::parse(path).map(|file| file.minutes.end));
+    pub fn latest(&self) -> impl Iterator<Item = (NodeId, &str)> {
+        let lasts = self.0.iter().filter_map(|(&node, epochs)| Some((node, epochs.values().next_back()?)));
+        let mut paths = Vec::from_iter(lasts.map(|(node, (_, path))| (node, &**path)));
+        paths.sort_by_cached_key(|(_, path)| RecordPath::parse(path).map(|file| file.minutes.end));
         paths.into_iter().rev().take(MOST_LOOKED_FOR)
     }
 

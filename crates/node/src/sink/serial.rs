@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use anyhow::{Error, ensure};
 use crosstap_cluster::sink_identity::serial::{self, SerialNote, SinkAge};
-use crosstap_cluster::state::{LastFiles, SinkId};
+use crosstap_cluster::state::SinkId;
 use crosstap_host::state_file::{StateFile, Stored};
 use crosstap_sink::{DirectoryId, Sink, off_thread};
 use tokio::sync::OnceCell;
@@ -46,14 +46,14 @@ impl SerialWriter {
     }
 
     /// Due before anything is published to that sink.
-    pub async fn judge(&self, files: &Sink, sink: SinkId, latest: &LastFiles) -> anyhow::Result<SinkAge> {
+    pub async fn judge(&self, files: &Sink, sink: SinkId) -> anyhow::Result<SinkAge> {
         if *self.unproven.get_or_init(async || (!self.load().await).then_some(sink)).await == Some(sink)
             && *self.note() == SerialNote::default()
         {
             return Ok(SinkAge::Unproven);
         }
         let note = self.note().clone();
-        serial::judge(&Requests::retried(files), sink, &self.node, &note, latest).await.map_err(Error::msg)
+        serial::judge(&Requests::retried(files), sink, &self.node, &note).await.map_err(Error::msg)
     }
 
     /// False if the note is damaged.
@@ -189,7 +189,7 @@ mod tests {
 
         async fn start(&self, id: SinkId) -> (Arc<SerialWriter>, SinkAge) {
             let writer = SerialWriter::new("n1", self.data.path());
-            let age = writer.judge(&self.files, id, &Default::default()).await.unwrap();
+            let age = writer.judge(&self.files, id).await.unwrap();
             (writer, age)
         }
 
@@ -252,7 +252,7 @@ mod tests {
             let (writer, _) = rig.start(ID).await;
             writer.note_file(ID, "connections/2027-01-05/09/41/a.1m.parquet").await;
             rig.files.put(other, Default::default()).await.unwrap();
-            assert_eq!(writer.judge(&rig.files, ID, &Default::default()).await.unwrap(), age, "{other}");
+            assert_eq!(writer.judge(&rig.files, ID).await.unwrap(), age, "{other}");
         }
     }
 
@@ -271,7 +271,7 @@ mod tests {
         fs::write(spare, "").unwrap();
         let (writer, age) = rig.start(ID).await;
         assert_eq!(
-            (age, writer.judge(&rig.files, ID.next(), &Default::default()).await.unwrap()),
+            (age, writer.judge(&rig.files, ID.next()).await.unwrap()),
             (SinkAge::Unproven, SinkAge::Current)
         );
     }

@@ -19,7 +19,7 @@ async fn start(dir: &TempDir) -> (NodeSink, UnboundedReceiver<DriverEvent>) {
     let sink = NodeSink::open(&address, "n1", [1; 16], dir.path(), logic).unwrap();
     sink.prepare_move(&address, &[]).await.unwrap();
     sink.follow(SinkUse { id: SinkId::FIRST, address, is_shared: true });
-    assert_eq!(sink.leave_mark(7, LastFiles::default()).await, MarkOutcome::Written);
+    assert_eq!(sink.leave_mark(7).await, MarkOutcome::Written);
     (sink, events)
 }
 
@@ -51,7 +51,7 @@ async fn a_sink_that_is_rolled_back_in_place_is_checked_anew_and_vouches_for_no_
     assert!(matches!(event, Some(DriverEvent::Input(Input::Sink(SinkEvent::Swapped)))));
     sink.follow(SinkUse { id: SinkId::FIRST, address: sink.files().address().into(), is_shared: false });
     assert!(sink.answer("n1", 7).await.is_none(), "it vouches before it has looked");
-    assert_eq!(sink.leave_mark(8, LastFiles::default()).await, MarkOutcome::InOlderCopy);
+    assert_eq!(sink.leave_mark(8).await, MarkOutcome::InOlderCopy);
     assert!(sink.answer("n1", 8).await.unwrap().objects && sink.answer("n2", 8).await.is_none());
 }
 
@@ -99,7 +99,7 @@ async fn a_mount_that_is_swapped_for_a_copy_in_a_moment_gets_no_records_until_it
     assert!(!publishes(&sink).await, "it publishes to a copy that no other node has");
     assert!(matches!(events.try_recv(), Ok(DriverEvent::Input(Input::Sink(SinkEvent::Swapped)))));
 
-    assert_eq!(sink.leave_mark(8, LastFiles::default()).await, MarkOutcome::Written);
+    assert_eq!(sink.leave_mark(8).await, MarkOutcome::Written);
     assert!(begun_before_the_check.await.is_none());
     assert!(publishes(&sink).await && events.is_empty());
 }

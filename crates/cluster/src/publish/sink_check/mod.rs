@@ -35,6 +35,11 @@ const QUIET_WAIT: Micros = Micros::from_secs(10);
 pub enum SinkEvent {
     /// The sink in this node's configuration file. Due once, at the start.
     Configured(String),
+    /// The sink lacks the last record files of these nodes. Due before `Marked`.
+    Missed {
+        mark: u64,
+        nodes: Vec<NodeId>,
+    },
     Marked {
         mark: u64,
         outcome: MarkOutcome,
@@ -102,6 +107,8 @@ pub(crate) struct SinkCheck {
     is_on_trial: bool,
     /// Where the last mark went. All nodes may share an older copy, so their answers do not clear one.
     marked: MarkOutcome,
+    /// The nodes whose last record files it lacks. Each must answer, since its own note tells whether they were collected.
+    missed: Vec<NodeId>,
     stage: CheckStage,
     began_at: SteadyTime,
     /// How long the slower of the last write and the last round of questions took.
@@ -142,6 +149,7 @@ impl SinkCheck {
             mark: first_mark,
             is_on_trial: false,
             marked: MarkOutcome::Failed,
+            missed: Vec::new(),
             stage: CheckStage::Idle,
             began_at: SteadyTime::ZERO,
             slowest: Micros::ZERO,
@@ -201,6 +209,7 @@ impl SinkCheck {
                     self.end_round(cluster, now);
                 }
             }
+            (SinkEvent::Missed { mark, nodes }, _) if mark == self.mark => self.missed = nodes,
             (SinkEvent::Swapped, _) => {
                 if let Some(SinkUse { id, address, is_shared: true }) = self.using.clone() {
                     tracing::warn!(
@@ -312,6 +321,8 @@ impl SinkCheck {
         self.is_on_trial &= another_publishes && verdict == Verdict::Foreign;
         let is_doubted =
             self.marked == MarkOutcome::InUnprovenSink || answers.iter().any(|(_, answer)| answer.objects);
+        let is_silent = |node| answers.iter().all(|&(answerer, _)| answerer != node);
+        let unexplained = self.others(cluster).find(|&node| self.missed.contains(&node) && is_silent(node));
         match verdict {
             _ if !(is_marked || self.is_on_trial) => {}
             Verdict::Shared | Verdict::Unknown if self.marked == MarkOutcome::InOlderCopy => self.set_obstacle(format!(
@@ -327,6 +338,11 @@ impl SinkCheck {
             }
             // One that has yet to answer may object.
             Verdict::Shared if !another_publishes && answers.len() < others_up && now - self.began_at < OBJECTION_WAIT => {}
+            Verdict::Shared if !another_publishes && let Some(node) = unexplained => self.set_obstacle(format!(
+                "the sink {address} may be an older copy: it lacks the last records of node {}; start that node, or \
+                 mount the right sink there, or to go on in this one, run `crosstap admin move-sink`",
+                cluster.member(node).spec.name
+            )),
             Verdict::Shared => {
                 if self.marked == MarkOutcome::InUnprovenSink {
                     tracing::warn!(
