@@ -16,7 +16,7 @@ Early exports still cap that time by the record's age, and before any tap is hea
 
 ## A seed that now meets an open bug
 Seed 4,501,049 with batches of 250 ms cuts a site off for 20 s under an `idle-timeout` of 5 s. The site's node last commits 0.4 s before the cut, where it was 0.1 s, and one record ends in between.
-[No other site has that packet](bugs/refused-within-max-lag.md), so the record is late. Its test now allows `LateForASite` with those batches, which is given only once every other check has passed.
+[No other site has that packet](bugs/refused-within-max-lag.md), so the record is late. With those batches it is now an expected failure.
 
 ## Cost
 A tap whose link is too narrow makes records `tap_behind` where it made them late.

@@ -6,9 +6,10 @@
 
 **Cause.** Only the oldest read was timed, so a queue that moved was waited for however long it was.
 
-**Fix.** Each read is timed from when it was asked for, with an allowance for the bytes ahead of it. Then the next holder is asked too, and the slow one comes last for 20 s. One rule now serves the own disk and others'.
+**Fix.** Each read is timed from when it was asked for, with an allowance for the bytes ahead of it. Then the next holder is asked too, and the slow one comes last for 20 s.
 
 **Cost.** On a link of under 20 MB/s, objects can be fetched from both holders.
 
-**Tests.** `a_holder_with_slow_reads_holds_up_no_node_that_could_ask_another`. An older test required that small reads wait their turn without limit, which was the bug.
-`a_read_that_only_waits_behind_a_large_one_is_not_repeated_elsewhere` replaces it.
+A tester, also a model, then showed that reads which only queued on a sound disk made `status` call their shards unreadable for 3 s. That now takes a single read that hangs, as before.
+
+**Tests.** `a_holder_with_slow_reads_holds_up_no_node_that_could_ask_another`, `a_read_far_back_in_a_moving_queue_is_tried_elsewhere_but_is_not_unreadable`.

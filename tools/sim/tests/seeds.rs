@@ -1,6 +1,6 @@
 use crosstap_sim::{
     FIRST_CLOCKS_SEED, FIRST_DEFAULTS_SEED, FIRST_OPERATIONS_SEED, FIRST_SETTINGS_SEED,
-    FIRST_SUCCESSION_SEED, FIRST_WAITING_SEED, Scenario, Violation, run,
+    FIRST_SUCCESSION_SEED, FIRST_WAITING_SEED, Scenario, run,
 };
 use crosstap_timing::{DEFAULT_BATCH, MILLISECOND, Micros};
 
@@ -84,7 +84,7 @@ fn seeds_that_found_bugs_pass() {
     check_both_batches([1_000_073, 1_000_104, 1_000_147, 1_000_217, 1_000_431, 3_001_111].into_iter());
     check([4_000_928, 612, 832_106, 970_486, 1_331_433, 4_005_002, 4_340_618].into_iter());
     check([3_830_371, 3_830_553, 1_860_614, 1_710_092, 1_000_085, 1_720_034, 730_113, 4_640_180].into_iter());
-    check([1_000_996, 1_000_627, 1_100_821, 1_100_985, 4_002_048].into_iter());
+    check([1_000_996, 1_000_627, 1_100_821, 1_100_985, 4_002_048, 4_501_049].into_iter());
     check_both_batches([797, 1122, 1889].into_iter());
     check_both_batches([3_000_088, 3_000_358, 3_000_899].into_iter());
     check_both_batches([4_000_003, 4_000_136, 4_000_339, 4_003_085, 4_003_663, 4_003_699].into_iter());
@@ -100,12 +100,11 @@ fn seeds_that_found_bugs_pass() {
 /// It cuts a site off for 20 s under an `idle-timeout` of 5 s. With short batches, chance decides whether a record ends
 /// in what that site has not committed, which no protocol can export. See journal/one-origin.md.
 #[test]
-fn a_seed_that_cuts_a_site_beside_a_late_tap_passes() {
+#[should_panic(expected = "LateForASite")]
+fn a_seed_with_a_site_cut_beside_a_late_tap_keeps_a_short_deadline() {
     let mut scenario = Scenario::from_seed(4_501_049);
-    check_scenario(&scenario);
     scenario.layout.step = SHORT_BATCH;
-    let outcome = run(&scenario, false);
-    assert!(matches!(outcome, Ok(_) | Err(Violation::LateForASite(_))), "{outcome:?}");
+    check_scenario(&scenario);
 }
 
 #[test]

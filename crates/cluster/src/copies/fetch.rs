@@ -20,6 +20,11 @@ pub(crate) struct Fetcher {
     /// The length of them all.
     reading_bytes: u64,
     slow_holders: SlowDisks,
+    /// How many of the reads are of this node's disk, and since when that has been on the first.
+    own_reads: usize,
+    own_since: SteadyTime,
+    /// Whether that one read has taken too long.
+    is_hung: bool,
 }
 
 /// A pending read. It is never given up, since its holder may have the only copy.
@@ -65,6 +70,10 @@ impl Fetcher {
     ) -> Option<Object> {
         let Read { id, len, holder, awaited_until } = self.reads.remove(&request)?;
         self.reading_bytes -= len;
+        if holder == cx.me {
+            (self.own_reads, self.own_since) = (self.own_reads - 1, cx.now);
+            self.is_hung = false;
+        }
         self.wanted.get_mut(&id)?.overdue.retain(|&node| node != holder);
         let object =
             object.filter(|object| cx.cluster.object(id).is_some_and(|expected| object.matches(expected)));
@@ -77,9 +86,16 @@ impl Fetcher {
     }
 
     pub fn tick(&mut self, cx: &mut Context) {
+        let oldest = self.reads.values().find(|read| read.holder == cx.me);
+        self.is_hung = oldest.is_some_and(|read| {
+            cx.now >= self.own_since + STORE_WAIT + read.len / READ_BYTES_PER_US * MICROSECOND
+        });
         let mut overdue = Vec::new();
         for read in self.reads.values_mut() {
-            if read.awaited_until.take_if(|until| cx.now >= *until).is_some()
+            if read
+                .awaited_until
+                .take_if(|until| cx.now >= *until || (self.is_hung && read.holder == cx.me))
+                .is_some()
                 && let Some(want) = self.wanted.get_mut(&read.id)
             {
                 self.slow_holders.insert(read.holder, cx.now + SLOW_DISK);
@@ -117,14 +133,20 @@ impl Fetcher {
                 self.reading_bytes += len;
                 let queue = self.reading_bytes / READ_BYTES_PER_US * MICROSECOND
                     + self.reads.len() as u64 / READS_PER_MS * MILLISECOND;
-                let awaited_until = Some(cx.now + queue + if node == cx.me { STORE_WAIT } else { NEW_LINK });
+                let awaited_until =
+                    Some(cx.now + queue + if node == cx.me { 2 * STORE_WAIT } else { NEW_LINK });
+                if node == cx.me {
+                    self.own_since = if self.own_reads == 0 { cx.now } else { self.own_since };
+                    self.own_reads += 1;
+                }
                 self.reads.insert(request, Read { id, len, holder: node, awaited_until });
             }
             None => {
                 want.asked.clear();
                 want.due = Some(cx.now + HEARTBEAT);
                 // Another node's read ends with its link at the latest. One of this node's disk may hang for good.
-                want.failed_rounds += u32::from(want.overdue.iter().all(|&node| node == cx.me));
+                want.failed_rounds +=
+                    u32::from(want.overdue.iter().all(|&node| node == cx.me && self.is_hung));
             }
         }
     }
@@ -142,13 +164,9 @@ mod tests {
 
     /// Node 0 wants the first two of three deltas, which it and node 1 hold.
     fn fetching() -> (Fetcher, Context, [Object; 3]) {
-        fetching_bytes(5)
-    }
-
-    fn fetching_bytes(len: usize) -> (Fetcher, Context, [Object; 3]) {
         let objects = [1, 2, 3].map(|sequence| {
             let commit = CommitId { node: NodeId(0), epoch: 0, sequence };
-            Object::new(ObjectId { commit, content: Content::Delta(ShardId(0)) }, vec![0; len].into())
+            Object::new(ObjectId { commit, content: Content::Delta(ShardId(0)) }, "delta".into())
         });
         let mut cluster = cluster("ab");
         Arc::make_mut(&mut cluster.shards[0]).chain = (objects.iter())
@@ -197,13 +215,29 @@ mod tests {
     }
 
     #[test]
-    fn a_read_that_only_waits_behind_a_large_one_is_not_repeated_elsewhere() {
-        for (len, asked) in [(10 << 20, &[][..]), (5, &[1u16])] {
-            let (ref mut fetcher, ref mut cx, objects) = fetching_bytes(len);
-            let (own, _) = asked_after(SECOND - MICROSECOND, fetcher, cx);
-            fetcher.handle_fetched(cx, own[0], Some(objects[0].clone()));
-            assert_eq!(asked_after(SECOND - MICROSECOND, fetcher, cx).1, asked);
+    fn a_read_that_only_waits_its_turn_is_not_repeated_elsewhere() {
+        let (ref mut fetcher, ref mut cx, objects) = fetching();
+        let (own, _) = asked_after(SECOND - MICROSECOND, fetcher, cx);
+        fetcher.handle_fetched(cx, own[0], Some(objects[0].clone()));
+        assert_eq!(asked_after(SECOND - MICROSECOND, fetcher, cx).1, [0u16; 0]);
+    }
+
+    #[test]
+    fn a_read_far_back_in_a_moving_queue_is_tried_elsewhere_but_is_not_unreadable() {
+        let (ref mut fetcher, ref mut cx, objects) = fetching();
+        fetcher.want(cx, objects[2].id);
+        let (own, mut others) = (asked_after(Micros::ZERO, fetcher, cx).0, 0);
+        for tenth in 1..27 {
+            for request in asked_after(SECOND / 10, fetcher, cx).0 {
+                fetcher.handle_fetched(cx, request, None);
+                others += 1;
+            }
+            if tenth % 9 == 0 {
+                fetcher.handle_fetched(cx, own[tenth / 9 - 1], Some(objects[tenth / 9 - 1].clone()));
+            }
         }
+        assert!(others > 1);
+        assert_eq!(fetcher.unreadable().count(), 0);
     }
 
     /// A link's time limit starts afresh with each answer, so it never ends the wait for a slow disk's queue of reads.

@@ -203,6 +203,7 @@ fn a_stall_brings_nothing_due_at_a_node_that_started_in_it() {
     hear(&mut node, START + 21 * SECOND, Micros::ZERO);
     pass_a_second(&mut node);
     let seen = stand + 10 * SECOND;
+    assert!(node.lags.heard_since(seen, node.now()) > 30 * SECOND, "by what it has witnessed, that is due");
     assert!(due(&mut node).bookings_before <= seen);
 }
 

@@ -338,6 +338,11 @@ impl LagTracker {
         running.filter_map(|(lag, _)| lag.watermark())
     }
 
+    /// How long ago the taps passed `seen`, going only by when this node heard their watermarks.
+    pub fn heard_since(&self, seen: CaptureTime, now: SteadyTime) -> Micros {
+        self.delay_since(self.pass_after(seen), self.batch_end(seen) - MICROSECOND, now)
+    }
+
     /// The time from the pass at `index` until `at`. If this node did not witness that pass, it counts from when `sent` was captured.
     fn delay_since(&self, index: usize, sent: CaptureTime, at: SteadyTime) -> Micros {
         let Some(Pass { observation, witnessed }) = self.passes.get(index) else {
@@ -359,7 +364,7 @@ impl LagTracker {
     /// heard or not, or the cluster had gone on without that tap. Early exports and the late count both go by this.
     pub fn used(&self, last_seen: CaptureTime, now: SteadyTime, wall: Option<WallTime>) -> Micros {
         let end = self.batch_end(last_seen);
-        let mut guess = self.delay_since(self.pass_after(last_seen), end - MICROSECOND, now);
+        let mut guess = self.heard_since(last_seen, now);
         if let Some(wall) = wall {
             // An agent that is gone tells nothing to a node that has started since.
             let usual = self

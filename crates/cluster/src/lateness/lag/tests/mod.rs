@@ -294,6 +294,20 @@ fn a_pause_of_the_node_extends_no_deadline() {
 }
 
 #[test]
+fn nor_does_it_extend_that_of_a_batch_whose_time_no_tap_tells() {
+    let mut node = Listener::new();
+    node.now += 40 * SECOND;
+    node.lags.wake(node.now);
+    for _ in 0..5 * SECOND / HEARTBEAT {
+        node.now += HEARTBEAT;
+        let beat = Heartbeat { watermark: node.present(), ..Default::default() };
+        (0..3).for_each(|tap| node.lags.handle_heartbeat(&node.cluster, node.now, tap, beat.clone()));
+        node.lags.review(&node.cluster, node.now, true);
+    }
+    assert_eq!(node.counted(OFFSET + 15 * SECOND - MICROSECOND), 40 * SECOND + MICROSECOND);
+}
+
+#[test]
 fn a_deadline_waits_for_a_silent_tap_only_if_no_shard_has_gone_on() {
     let delay_s = |others_hear_it: bool| {
         let mut listener = Listener { is_cut: others_hear_it, ..Listener::new() };
@@ -521,6 +535,7 @@ fn a_stall_uses_up_none_of_the_time_before_an_early_export_at_a_node_that_restar
     node.listen(20, None);
     node.hear(stand, vec![seal(stand, 40 * SECOND)]);
     node.listen(1, Some(0));
+    assert!(node.lags.heard_since(stand + 10 * SECOND, node.now) > 30 * SECOND, "it has witnessed the end");
     assert!(node.counted(stand + 10 * SECOND) < SECOND);
 }
 
