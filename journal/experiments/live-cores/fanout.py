@@ -42,7 +42,9 @@ def fill(mode: int, count: int, version: int, senders: int, frames: int) -> str:
     rate = subprocess.check_output(send, text=True).split()[-1]
     drops = 0
     for ring in rings:
-        drops += struct.unpack_from("2I", ring.getsockopt(SOL_PACKET, STATISTICS, 12))[1]
+        drops += struct.unpack_from("2I", ring.getsockopt(SOL_PACKET, STATISTICS, 12))[
+            1
+        ]
         ring.close()
     return f"{rate} M/s, {drops} lost"
 
@@ -57,7 +59,5 @@ for senders, frames in [
     (4, 1_152_000),
 ]:
     for _ in range(3):
-        results = {
-            name: fill(*mode, senders, frames) for name, mode in MODES.items()
-        }
+        results = {name: fill(*mode, senders, frames) for name, mode in MODES.items()}
         print(senders, frames, results, flush=True)
