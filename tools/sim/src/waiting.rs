@@ -494,3 +494,15 @@ fn a_node_that_loses_its_taps_just_after_anothers_restart_marks_nothing() {
         assert_eq!(cost.figures.partial_records, 0, "sound taps are blamed");
     }
 }
+
+/// See journal/bugs/slow-reads-hold-up-sound-nodes.md.
+#[test]
+#[should_panic(expected = "records waited for the slow disk")]
+fn a_failover_keeps_the_deadline_although_the_only_copy_left_is_slow_to_read() {
+    let faults = [(Kind::SlowReads(900 * MILLISECOND), Some(2), 10, 80), (Kind::Kill, Some(1), 40, 20)];
+    let cost = play_scenario(&Scenario {
+        nodes: 3,
+        ..scenario(DEFAULT_MAX_LAG, faults.iter().map(fault).collect())
+    });
+    assert_eq!(cost.late_records, 0, "records waited for the slow disk");
+}
