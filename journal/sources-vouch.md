@@ -22,3 +22,6 @@ lossy batches, and no time further than 0.6 s from it. The same feeds also go th
 
 **On de92340c** both this oracle and [that of taps' lives](bugs/taps-forgotten-between-runs.md) fail. [The patch](experiments/oracles-on-0.7.0.patch) fits them to that commit, without the new agents and without `replay`'s announcements, which it lacks.
 Of 1,746 damaged feeds, 1,536 had a whole record that differs from the undamaged run's: on every kind of mirror, input and fault. A tap is forgotten after three steps. Now none is.
+
+**With no fault**, a lightly optimised build had exactly as many partial records as de92340c in each of the 13 lab scenarios, and none of 54,057 in `demo`. `scripts/takeovers.py` ran once with takeovers and once with the upgrade from 0.7.0,
+on a busy machine. Both counted every segment, and none of 42,453 and 30,612 records was partial. That build still spread frames over the rings at random.

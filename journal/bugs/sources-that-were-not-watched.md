@@ -1,6 +1,6 @@
 # A switch's own frames, a stray frame, a router's interfaces and a bond hid missing traffic
 
-**Found by.** Testers of 0.7.0 and of 0.8.0's fixes, which are models. They showed the first two on the real programs, and suspected the others.
+**Found by.** Testers of 0.7.0 and of 0.8.0's fixes, which are models. They showed the first on the real programs, and suspected the others.
 
 | How it showed | Cause | Fix | Test |
 |---|---|---|---|
