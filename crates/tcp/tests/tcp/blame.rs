@@ -128,3 +128,72 @@ fn no_sound_link_is_blamed() {
         assert!(losses.keys().all(|link| talk.lost.get(link) > Some(&0)), "seed {seed}: {losses:?}");
     }
 }
+
+/// Three taps in series. One link is dead from 3 s on, and at `rerouted_ms` [`D`] takes the middle tap's place.
+struct Chain {
+    dead: Link,
+    rerouted_ms: f64,
+}
+
+impl Network for Chain {
+    fn route(&self, sender: Side, ms: f64) -> Vec<TapId> {
+        let middle = if ms < self.rerouted_ms { B } else { D };
+        if sender == Side::Low { vec![A, middle, C] } else { vec![C, middle, A] }
+    }
+
+    fn drops(&mut self, link: Link, sighting: &Sighting) -> bool {
+        link == self.dead && sighting.ms() >= 3e3
+    }
+}
+
+/// Each tap's clock is off by `offset_ms` in turn, both ways.
+fn assert_only_the_dead_link_loses(stacks: &[Stack], offset_ms: f64, is_switched: bool) {
+    let outages = [(A, B), (B, C)].map(|dead| [10e3, 63e3].map(|rerouted_ms| (dead, rerouted_ms))).concat();
+    for (stack, &(dead, rerouted_ms)) in
+        stacks.iter().flat_map(|&stack| outages.iter().map(move |own| (stack, own)))
+    {
+        for pause_ms in [1e3, 25e3] {
+            let mut talk = Talk::new(Chain { dead, rerouted_ms }, stack);
+            talk.open();
+            for _ in 0..6 {
+                talk.burst(Side::Low, 3);
+                talk.burst(Side::High, 3);
+                talk.ms += pause_ms;
+            }
+            talk.sightings.iter_mut().filter(|_| is_switched).for_each(|own| own.segment.ttl = 60);
+            for (tap, ms) in [A, B, C].into_iter().flat_map(|tap| [(tap, offset_ms), (tap, -offset_ms)]) {
+                let (_, losses) = link_losses(&shifted(&talk.sightings, tap, ms));
+                assert!(
+                    losses.keys().all(|&link| link == dead),
+                    "a sound link is blamed: {losses:?} for {dead:?}; {stack:?} {rerouted_ms} {pause_ms}, tap {tap} by {ms}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn only_the_dead_link_of_three_taps_loses() {
+    let stacks = Vec::from_iter(Stack::ALL.into_iter().filter(|stack| stack.has_ids || stack.has_timestamps));
+    [false, true]
+        .into_iter()
+        .for_each(|is_switched| assert_only_the_dead_link_loses(&stacks, 0.0, is_switched));
+}
+
+#[test]
+#[should_panic(expected = "a sound link is blamed")]
+fn only_the_dead_link_of_three_taps_loses_also_without_ids_or_timestamps() {
+    assert_only_the_dead_link_loses(&[Stack { has_ids: false, has_timestamps: false }], 0.0, false);
+}
+
+#[test]
+#[should_panic(expected = "a sound link is blamed")]
+fn only_the_dead_link_of_three_taps_loses_also_if_their_clocks_are_far_apart() {
+    assert_only_the_dead_link_loses(&Stack::ALL, 300.0, false);
+}
+
+#[test]
+#[should_panic(expected = "a sound link is blamed")]
+fn only_the_dead_link_of_three_taps_on_one_switch_loses_also_if_their_clocks_differ() {
+    assert_only_the_dead_link_loses(&Stack::ALL, 20.0, true);
+}
