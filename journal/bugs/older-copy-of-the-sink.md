@@ -27,5 +27,6 @@ A sink with no record file at all passes this look, since a lifecycle rule may h
 
 A tester, also a model, found that this stopped a sound cluster whose loader had deleted those files and left an older one. Now a missing file counts only while its node does not answer, since that node's own number
 tells the two cases apart: `a_node_goes_on_after_a_restart_although_a_loader_has_taken_its_last_records`.
+A rerun of the tester's script still failed by the earlier rule: the loader had deleted a file from a node's last second, for which no number stood yet. A copy that lacks that file has the same bytes.
 
 **Tests.** The three `nodes_that_restart_in_…` in `tools/sim/src/marks.rs`, which were expected failures, `a_node_whose_serial_number_has_expired_…` there, and those of `crates/node/src/sink/serial.rs`.
