@@ -128,6 +128,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [A queue for log lines](log-queue.md) | A thread of its own writes a server's log, so a slow disk or reader stalls no answer. |
 | [Memory through a failover](memory-through-a-failover.md) | Why survivors passed their budget, and what keeps them within it. |
 | [Counting late records](counting-late-records.md) | A commit stores when its records' deadlines began, so any node can count them. |
+| [21 nodes on one machine](21-nodes-on-one-machine.md) | After a wait, the analysis keeps near what has reached the sink, and few taps of a site send at once. |
 | [Turns](turns.md) | A node lets only a few taps send at a time, which leaves room for copies. |
 | [Commits in flight](commits-in-flight.md) | A node has up to four commits under way at once. |
 | [Capacity](capacity.md) | Place shards by how busy each node is. Any thread takes any shard. |

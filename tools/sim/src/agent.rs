@@ -107,7 +107,7 @@ impl World<'_> {
         }
         for line in std::mem::take(&mut agent.lines) {
             if let Line::Up(connection) = line {
-                self.close(&connection);
+                self.close(&connection, true);
             }
         }
     }
@@ -127,12 +127,12 @@ impl World<'_> {
         }
     }
 
-    fn close(&mut self, connection: &Connection) {
+    fn close(&mut self, connection: &Connection, by_agent: bool) {
         self.links.remove(&connection.link);
         self.post(
             connection.peer,
             Micros::ZERO,
-            Input::TapClosed { link: connection.link, by_agent: true, by_peer: true },
+            Input::TapClosed { link: connection.link, by_agent, by_peer: true },
         );
     }
 
@@ -155,7 +155,7 @@ impl World<'_> {
                 Line::Down { .. } => {}
                 Line::Up(connection) => {
                     if !self.exchange(index, slot, connection, &mut buffer) {
-                        self.close(connection);
+                        self.close(connection, false);
                         buffer.handle_disconnected(slot);
                         *line = Line::Down { retry: self.now };
                     }

@@ -420,6 +420,15 @@ mod tests {
         }
     }
 
+    /// See journal/bugs/late-count-after-a-long-cut.md.
+    #[test]
+    fn giving_up_on_a_tap_that_is_cut_off_moves_no_deadline() {
+        let faults = [(Kind::CutSite, 15, 60), (Kind::SinkOutage, 25, 40)];
+        let mut scenario = Scenario { sites: 3, ..scenario(&faults) };
+        scenario.tuning.max_lag = 24 * SECOND;
+        assert!(late_records(&scenario, since_last_batch).0 > 100);
+    }
+
     #[test]
     fn a_restart_of_all_nodes_in_or_after_a_stall_moves_no_deadline() {
         for (start, length) in [(25, 3), (30, 25), (42, 20)] {

@@ -5,6 +5,7 @@
 //! So they are accepted only in order, and whatever voids one voids all.
 
 mod in_flight;
+mod ration;
 #[cfg(test)]
 mod tests;
 mod timer;
@@ -17,6 +18,7 @@ use crosstap_export::layout::RecordPath;
 use crosstap_protocol::ids::{CommitId, CommitRange, ShardId};
 use crosstap_timing::{CaptureTime, Micros, RETRY, SteadyTime, WallTime};
 use in_flight::InFlight;
+pub(crate) use ration::Ration;
 pub(crate) use timer::CommitTimer;
 
 use crate::budget::MAX_COMMITS_IN_FLIGHT;
@@ -64,13 +66,14 @@ impl Commits {
     }
 
     /// Asks the workers for a cut, after which they drop the shards in `release`.
-    pub fn start(&mut self, cx: &mut Context, epoch: u64, release: Vec<ShardId>, dates: Dates) {
+    pub fn start(&mut self, cx: &mut Context, epoch: u64, release: Vec<ShardId>, dates: Dates) -> CommitId {
         let accepted = cx.cluster.member(cx.me).last_commit;
         let last = self.in_flight.back().map_or(accepted, |commit| commit.id.sequence);
         let id = CommitId { node: cx.me, epoch, sequence: last + 1 };
         let long_chains = self.long_chains(cx);
         cx.emit(Output::ToWorker(Job::Cut { commit: id, release: release.clone(), long_chains, dates }));
         self.in_flight.push_back(InFlight::new(cx, id, release));
+        id
     }
 
     /// `assigned_version_of` names the assignment under which a shard was loaded.
@@ -127,6 +130,10 @@ impl Commits {
     /// Forgets them all. Some may still be accepted, so the node must start no other in this epoch.
     pub fn void(&mut self) {
         self.in_flight.clear();
+    }
+
+    pub fn contains(&self, id: CommitId) -> bool {
+        self.in_flight.iter().any(|commit| commit.id == id)
     }
 
     pub fn range(&self) -> Option<CommitRange> {

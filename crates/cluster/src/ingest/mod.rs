@@ -112,7 +112,7 @@ impl Ingest {
 
     /// Call it after a tap's message, and whenever the analysis has moved on. `awaited` is the first slices that it
     /// has yet to take.
-    pub fn give_turns(&mut self, cx: &mut Context, awaited: Awaited, spare: SpareMemory) {
+    pub fn give_turns(&mut self, cx: &mut Context, awaited: Awaited, spare: Option<SpareMemory>) {
         self.turns.set_spare(spare);
         self.turns.handle_progress(awaited);
         while let Some((link, message)) = self.turns.poll(cx.now) {

@@ -7,7 +7,7 @@ use crosstap_packet::{TapId, TrafficSource};
 use super::Arrival;
 use super::succession::{Departure, Successor};
 use super::takeovers::Takeovers;
-use super::turns::Turns;
+use super::turns::{Site, Turns};
 use crate::node::{Context, LinkId, Output, Shards};
 use crate::state::{BusyNote, ClusterState, Command, Tap, TapChange};
 use crosstap_protocol::ids::{ShardId, differ_in_steps, is_replay};
@@ -348,7 +348,8 @@ impl TapSession {
             cx.emit(Output::ToTap { link, message });
         }
         if is_new {
-            cx.emit(Output::ToTap { link, message: review.turns.open(link, cx.now) });
+            let site = Site::named(&tap.spec.site, &cx.cluster);
+            cx.emit(Output::ToTap { link, message: review.turns.open(link, site, cx.now) });
             self.send_acks(cx, link, review.shards, &review.shards.ids());
         }
     }

@@ -32,6 +32,8 @@ pub enum Job {
     },
     /// Export what is due, in the shards that wait for a tap or have not caught up since.
     Wait(WaitReport),
+    /// Take no step once [`Effort::steps`] has reached this.
+    Ration(Option<u64>),
     LoadShard(ShardState),
     Data {
         tap: TapId,

@@ -106,6 +106,8 @@ pub struct Workers {
     progress: WorkerProgress,
     packets: u64,
     effort: Effort,
+    /// See [`Job::Ration`].
+    step_limit: Option<u64>,
     /// Whether a panic has spoilt the work since the last cut.
     has_failed: bool,
     done: VecDeque<Done>,
@@ -142,6 +144,7 @@ impl Workers {
             progress: WorkerProgress::default(),
             packets: 0,
             effort: Effort::default(),
+            step_limit: None,
             has_failed: false,
             done: VecDeque::new(),
         }
@@ -163,6 +166,7 @@ impl Workers {
                 self.unreviewed.splice(..0, self.shards.keys().copied().filter(|id| !left.contains(id)));
                 self.wait_report = report;
             }
+            Job::Ration(limit) => self.step_limit = limit,
             Job::LoadShard(state) => self.loads.push_back(state),
             Job::Data { tap, incarnation, data } => {
                 for part in data.parts {

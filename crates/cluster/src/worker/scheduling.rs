@@ -93,10 +93,17 @@ impl Workers {
         if let Some(id) = self.unreviewed.iter().rfind(|id| self.is_free(id)) {
             return Some(NextTask::Review(*id));
         }
+        if self.is_ration_used_up() {
+            return None;
+        }
         let first_in = |precedence| {
             self.ready.iter().find(|(_, id)| self.tiers.precedence(*id) == precedence && self.is_free(id))
         };
         Precedence::BOTH.into_iter().find_map(first_in).map(|&(position, id)| NextTask::Step(position, id))
+    }
+
+    fn is_ration_used_up(&self) -> bool {
+        self.step_limit.is_some_and(|limit| self.effort.steps >= limit)
     }
 
     fn is_free(&self, id: &ShardId) -> bool {
@@ -284,7 +291,7 @@ impl Workers {
                 let firsts = [&self.ready, &self.stepping]
                     .into_iter()
                     .filter_map(|all| all.iter().find(shares_precedence));
-                firsts.min().is_none_or(|&(position, _)| position > step.from)
+                firsts.min().is_none_or(|&(position, _)| position > step.from) || self.is_ration_used_up()
             }
             Change::Shrink { budget_bytes, .. } => {
                 self.tables.settle(id, table_bytes, budget_bytes);

@@ -7,9 +7,9 @@ use std::collections::BTreeMap;
 
 use crosstap_timing::{LINK_TIMEOUT, MICROSECOND, Micros, SECOND, SteadyTime};
 
-use super::ClusterSize;
 use super::copies_first::CopiesFirst;
 use super::stutter::Stutter;
+use super::{ClusterSize, Site};
 use crate::node::LinkId;
 
 /// Copies come on a stream from each node, and a large one on this many more. As many turns leave them half the link.
@@ -18,6 +18,8 @@ const EXTRA_COPY_STREAMS: u64 = 3;
 const TURNS_PER_TAP: u64 = 2;
 /// A turn begins with an idle round trip. Those of one step may add up to one part in this many of its length.
 const IDLE_ONE_IN: u64 = 4;
+/// A site has at least so many turns, so that one stalled stream holds up little.
+const LEAST_SITE_TURNS: u64 = 3;
 /// The mean round trip is of about so many turns.
 const ROUND_TRIPS_AVERAGED: u64 = 16;
 
@@ -41,6 +43,7 @@ pub(super) struct Inflow {
 }
 
 struct Flight {
+    site: Site,
     began_at: SteadyTime,
     bytes: u64,
 }
@@ -53,8 +56,21 @@ impl Inflow {
         self.turns.len() as u64 >= copies.senders(for_copies.max(for_tap_links).max(for_distance))
     }
 
-    pub fn begin(&mut self, link: LinkId, bytes: u64, now: SteadyTime) {
-        self.turns.insert(link, Flight { began_at: now, bytes });
+    /// The sites whose taps have all the turns that they need. After a cut every node waits for the same site, whose link
+    /// would otherwise carry hundreds of streams, and lose so many packets that sound nodes miss its taps.
+    pub fn full_sites(&self, ClusterSize { nodes, step, .. }: ClusterSize) -> Vec<Site> {
+        let mut turns: BTreeMap<Site, u64> = BTreeMap::new();
+        self.turns.values().for_each(|flight| *turns.entry(flight.site).or_default() += 1);
+        turns.retain(|site, count| {
+            let for_tap_links = (TURNS_PER_TAP * site.taps).div_ceil(nodes.max(1));
+            let for_distance = (IDLE_ONE_IN * self.round_trip * site.taps).div_ceil(step);
+            *count >= LEAST_SITE_TURNS.max(for_tap_links).max(for_distance)
+        });
+        turns.into_keys().collect()
+    }
+
+    pub fn begin(&mut self, link: LinkId, site: Site, bytes: u64, now: SteadyTime) {
+        self.turns.insert(link, Flight { site, began_at: now, bytes });
     }
 
     /// Ends a turn, and learns from how long it took.

@@ -24,7 +24,7 @@ use room::{HeldSlices, SliceRoom};
 
 use crate::node::LinkId;
 use crate::settings::Tuning;
-use crate::state::ClusterState;
+use crate::state::{ClusterState, Tap};
 use crate::worker::Awaited;
 
 /// No step is this large. It keeps sums of what taps claim from overflowing.
@@ -36,10 +36,12 @@ pub(super) struct Turns {
     size: ClusterSize,
     links: BTreeMap<LinkId, LinkTurns>,
     /// The links that have asked, in the order in which they are served.
-    queue: BTreeSet<(Precedence, Place, Rank, LinkId)>,
+    queue: BTreeSet<Request>,
     room: SliceRoom,
     inflow: Inflow,
     copies: CopiesFirst,
+    /// Whether the node waits for a tap, or is catching up afterwards.
+    is_held_up: bool,
 }
 
 #[derive(Clone, Copy)]
@@ -56,12 +58,29 @@ impl ClusterSize {
     }
 }
 
+/// The taps that share a link out of their site.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct Site {
+    first_tap: usize,
+    taps: u64,
+}
+
+impl Site {
+    pub fn named(name: &str, cluster: &ClusterState) -> Site {
+        let is_there = |tap: &Tap| tap.spec.site == name;
+        let taps = cluster.taps.iter().filter(|tap| is_there(tap) && !tap.retired).count() as u64;
+        Site { first_tap: cluster.taps.iter().position(is_there).unwrap_or(0), taps }
+    }
+}
+
 /// Orders the taps that ask for the same slices. It differs from node to node. Otherwise all nodes would call on the
 /// same few taps at once, whose own links would then be the bottleneck.
 type Rank = u64;
+type Request = (Precedence, Place, Rank, LinkId);
 
 struct LinkTurns {
     rank: Rank,
+    site: Site,
     /// The least time in which a turn has been answered.
     round_trip: Micros,
     /// The last step that it has asked for, and that step's size.
@@ -94,6 +113,7 @@ impl Turns {
             room: SliceRoom::new(tuning, size.taps, size.step),
             inflow: Inflow::default(),
             copies: CopiesFirst::default(),
+            is_held_up: false,
         }
     }
 
@@ -112,12 +132,14 @@ impl Turns {
         self.room.handle_progress(awaited);
     }
 
-    pub fn set_spare(&mut self, spare: SpareMemory) {
-        self.room.set_spare(spare);
+    /// There is none except during a wait for a tap, and the catching up after it.
+    pub fn set_spare(&mut self, spare: Option<SpareMemory>) {
+        self.is_held_up = spare.is_some();
+        self.room.set_spare(spare.unwrap_or_default());
     }
 
     /// Returns the empty turn that measures the link's round trip.
-    pub fn open(&mut self, id: LinkId, now: SteadyTime) -> ToTap {
+    pub fn open(&mut self, id: LinkId, site: Site, now: SteadyTime) -> ToTap {
         let (rank, turn) =
             (BuildHasherDefault::<DefaultHasher>::new().hash_one((self.me.0, id)), Turn::new(0));
         let state = TurnState::Sending { turn, since: now };
@@ -125,6 +147,7 @@ impl Turns {
             id,
             LinkTurns {
                 rank,
+                site,
                 round_trip: ROUND_TRIP,
                 step: None,
                 held: HeldSlices::default(),
@@ -213,11 +236,11 @@ impl Turns {
         let next = self.next_in_line();
         let is_link_full = next.is_some() && self.inflow.is_full(self.size, &self.copies);
         self.inflow.set_busy(is_link_full, now);
-        let (id, bytes, since) = next.filter(|_| !is_link_full)?;
+        let (request @ (.., id), bytes, since) = next.filter(|_| !is_link_full)?;
         let (link, turn) = (self.links.get_mut(&id)?, Turn::new(bytes));
-        self.queue.pop_first();
+        self.queue.remove(&request);
         self.room.reserve(bytes);
-        self.inflow.begin(id, bytes, now);
+        self.inflow.begin(id, link.site, bytes, now);
         link.state = TurnState::Sending { turn, since: now };
         Some((id, ToTap::Turn { turn, waited: now - since + link.round_trip }))
     }
@@ -252,15 +275,16 @@ impl Turns {
         self.inflow.busy()
     }
 
-    /// The link with the first request, the size of its turn and when it asked, if there is memory for it.
-    fn next_in_line(&self) -> Option<(LinkId, u64, SteadyTime)> {
-        let &(.., id) = self.queue.first()?;
+    /// The first request whose site has room, the size of its turn and when it was made, if there is memory for it.
+    fn next_in_line(&self) -> Option<(Request, u64, SteadyTime)> {
+        let full = if self.is_held_up { self.inflow.full_sites(self.size) } else { Vec::new() };
+        let request @ (.., id) = *self.queue.iter().find(|(.., id)| !full.contains(&self.links[id].site))?;
         let link = self.links.get(&id)?;
         let (TurnState::Waiting { ask, since, .. }, (_, whole_bytes)) = (link.state, link.step?) else {
             return None;
         };
         // On a full link, one tap's later steps would keep out those of the others that the analysis waits for.
         let ask = Ask { has_more: ask.has_more && !self.copies.is_in_force(), ..ask };
-        Some((id, self.room.turn_bytes(ask, whole_bytes, self.queue.len() == 1)?, since))
+        Some((request, self.room.turn_bytes(ask, whole_bytes, self.queue.len() == 1)?, since))
     }
 }

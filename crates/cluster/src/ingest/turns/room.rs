@@ -123,7 +123,9 @@ impl SliceRoom {
         let wanted_bytes = if ask.has_more { step_bytes.max(least_bytes) } else { step_bytes };
         let limit_bytes = if ask.from.0 <= awaited.0 { self.window_bytes } else { self.queue_bytes };
         let is_near = ask.from.0 <= awaited.0.saturating_add(STEPS_AHEAD * self.step);
-        let spare_bytes = if is_near || self.spare.is_stocking_up { self.spare.bytes } else { 0 };
+        // A tap that is up to date stays so, or a second backlog would fill the link just when the stock has run out.
+        let may_stock = is_near || self.spare.is_stocking_up || !ask.has_more;
+        let spare_bytes = if may_stock { self.spare.bytes } else { 0 };
         let [first_bytes, second_bytes] = self.held.queues.each_ref().map(|queue| queue.bytes);
         // Deferred slices may wait for long. So each precedence has a queue of its own, and both fit in the window.
         let (precedence_bytes, others_bytes) = match precedence {

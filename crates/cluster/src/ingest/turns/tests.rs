@@ -64,7 +64,7 @@ impl Rig {
         let taps =
             Vec::from_iter(slices_kib.iter().map(|kib| Tap { slice_bytes: kib << 10, ..Tap::default() }));
         for (link, tap) in (0..).zip(&taps) {
-            turns.open(link, SteadyTime::ZERO);
+            turns.open(link, Site { first_tap: link as usize, taps: 1 }, SteadyTime::ZERO);
             turns.end_turn(link, now);
             turns.handle_ask(link, tap.ask(), now);
         }
@@ -146,12 +146,12 @@ fn spare_memory_takes_the_backlog_during_a_wait_and_the_awaited_tap_then_has_the
     let mut rig = Rig::new(1024, &[200; 20], 1);
     let steps = |rig: &Rig, tap: usize| rig.taps[tap].sent_slices / SHARDS;
     rig.taps[0].is_cut_off = true;
-    rig.turns.set_spare(SpareMemory { bytes: 640 * MIB, is_stocking_up: true });
+    rig.turns.set_spare(Some(SpareMemory { bytes: 640 * MIB, is_stocking_up: true }));
     rig.run(5000);
     let stock = steps(&rig, 1);
     assert!(stock >= 10 && rig.most_held_bytes <= 640 * MIB + rig.tuning.queue_bytes(), "{stock}");
     rig.taps[0].is_cut_off = false;
-    rig.turns.set_spare(SpareMemory { bytes: 640 * MIB, is_stocking_up: false });
+    rig.turns.set_spare(Some(SpareMemory { bytes: 640 * MIB, is_stocking_up: false }));
     rig.run(80);
     assert!(steps(&rig, 0) >= 5 && steps(&rig, 1) == stock, "{}", steps(&rig, 0));
 }
@@ -275,7 +275,7 @@ fn senders_after(seconds: u64, is_lossy: impl Fn(LinkId, u64) -> bool) -> usize 
         (Turns::new(NodeId(0), &Tuning::with_usable_bytes(1024 * MIB), size), SteadyTime::ZERO);
     turns.handle_progress(awaited(0));
     for link in 0..size.taps {
-        turns.open(link, now);
+        turns.open(link, Site::default(), now);
         turns.end_turn(link, now);
         turns.handle_ask(link, Tap::default().ask(), now);
     }
@@ -291,4 +291,21 @@ fn senders_after(seconds: u64, is_lossy: impl Fn(LinkId, u64) -> bool) -> usize 
 fn fewer_taps_send_while_the_nodes_link_loses_heartbeats() {
     assert_eq!([0, 3, 70].map(|seconds| senders_after(seconds, |_, second| second < 10)), [28, 6, 28]);
     assert_eq!(senders_after(10, |tap, _| tap < 6), 28, "one site's link is not the node's");
+}
+
+#[test]
+fn after_a_wait_a_few_taps_of_each_site_send_and_not_all_of_the_site_that_is_furthest_behind() {
+    let (size, now) = (ClusterSize { taps: 140, nodes: 21, step: 2 * SECOND }, SteadyTime::ZERO);
+    let mut turns = Turns::new(NodeId(0), &Tuning::with_usable_bytes(1024 * MIB), size);
+    turns.handle_progress(awaited(0));
+    turns.set_spare(Some(SpareMemory::default()));
+    for link in 0..size.taps {
+        turns.open(link, Site { first_tap: link as usize / 20, taps: 20 }, now);
+        turns.end_turn(link, now);
+        let from = (CaptureTime::from_secs(if link < 20 { 0 } else { 20 }), ShardId(0));
+        turns.handle_ask(link, Ask { from, step_bytes: 1000, has_more: false }, now);
+    }
+    let mut senders = [0; 7];
+    std::iter::from_fn(|| turns.poll(now)).for_each(|(link, _)| senders[link as usize / 20] += 1);
+    assert_eq!(senders, [3; 7]);
 }

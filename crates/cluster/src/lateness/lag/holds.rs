@@ -34,6 +34,8 @@ pub(super) struct Holds {
     unknown: Range<CaptureTime>,
     /// How far all taps had sealed, as a loaded shard says.
     inherited: CaptureTime,
+    /// Whether its link has ended since its last heartbeat, and not by the agent. That of a stalled agent stays open.
+    pub is_cut_off: bool,
     give_ups: VecDeque<GiveUp>,
     /// Set once the tap is finished or retired, to when that was if this node saw it.
     closed_at: Option<Option<SteadyTime>>,
@@ -73,7 +75,7 @@ impl Holds {
             self.seals.add(Seal { ends, age: age.saturating_add(transit) }, now);
         }
         self.has_ended = beat.end.is_some_and(|end| end.until == beat.watermark);
-        self.last = Some((beat.watermark, now, transit));
+        (self.last, self.is_cut_off) = (Some((beat.watermark, now, transit)), false);
     }
 
     /// How far beyond `position` its agents are known to have sealed without a break. `None` if it is not waited for.
@@ -133,7 +135,9 @@ impl Holds {
         let last = if self.has_ended { seen.min(self.seals.end().saturating_sub(MICROSECOND)) } else { seen };
         let passed = self.seals.age(last, step_end, now).filter(|_| !self.untold.contains(&last));
         let give_up = self.give_ups.iter().rfind(|give_up| give_up.span.contains(&seen));
-        let given_up = give_up.map(|give_up| give_up.at.map_or(guess, |at| guess.min(now - at)));
+        // A tap that is cut off goes on sealing batches unheard, long before it is given up on.
+        let unheard = self.unpassed_since(seen, now).filter(|_| self.is_cut_off).unwrap_or(Micros::ZERO);
+        let given_up = give_up.map(|give_up| give_up.at.map_or(guess, |at| guess.min(unheard.max(now - at))));
         let is_backlog = self.backlog.contains(&seen)
             || (self.seals.end()..self.captured).contains(&seen)
             || (self.unknown.contains(&seen) && seen < self.inherited);

@@ -249,6 +249,7 @@ impl LagTracker {
         // A heartbeat that is read just after a pause may have waited in the socket for any length of time.
         lag.hung_up |= now - lag.heard_at < PROMPT_CLOSE && lag.heard_at >= self.awake_since + SILENT;
         lag.closed_by_agent |= by_agent;
+        lag.holds.is_cut_off = !lag.closed_by_agent;
     }
 
     /// The position to commit for an awaited tap that lets the shards go to `reach`. Zero if it is unknown: a tap that

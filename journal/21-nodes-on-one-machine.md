@@ -1,0 +1,47 @@
+# 21 nodes on one machine
+
+## Method
+`scripts/load/local.py` ran 21 nodes in 7 sites with 140 taps, one of them 3 s late. Builds and other tests shared the machine's 32 cores, at load averages of 30 to 140.
+One machine has no distance between sites, and one sink gateway.
+
+    --nodes 21 --taps 140 --workers 2 --sample 1000 --profile syn-burst,packets=288,...
+    burst:  scale=0.02,burst=100M --memory 184MiB --seconds 120 --kill-leader-at 60
+    cut 20: scale=0.01,burst=0 --memory 512MiB --seconds 140 --cut-site-at 55 --back-after 20 --link-room 2
+    cut 60: the same, with --seconds 170 --back-after 60
+
+## Where the time went
+- A node analysed a backlog of twelve steps in a few seconds. Their commits filled every link, and the due records' uploads fell from ten files a second to one or two. Raft lost so many packets that the leader stepped down.
+- While a node lived on its stock of slices, it fetched no new ones. That second backlog filled the links again 8 s later.
+- All nodes gave turns to all taps of the returning site: 360 streams on one link. Three sound nodes were fenced for missing a tap.
+
+## Choice
+1. While it waits or catches up, a node analyses at most two commit intervals beyond what has reached the sink. It may always go a quarter faster than the traffic.
+2. A tap that is up to date keeps getting turns.
+3. Meanwhile three taps of a site send to a node at once, or more if their links or round trips need that.
+
+In [the simulator's cut](turns.md), rule 1 alone took the worst delays of seeds 0 and 4 from 31.8 and 31.5 s to 28.6 and 28.9 s, with 30% more partial records. None of this has run on separate machines.
+
+## Every run
+In all of them the counters balanced, and the sample was true. "All stock" is rule 2 for every tap, also one with a backlog, which starved the awaited tap in a unit test.
+
+| Build | Fault | Worst delay, s | Late by the sink | By `status` | |
+|---|---|--:|--:|--:|---|
+| dc47410d | burst at scale 0.01 | 20.0 | 0 | 0 | Nothing was evicted, so the load was doubled |
+| dc47410d | burst | 43.3 | 1,343,295 | 213,729 | 108 M of 128 M records evicted |
+| dc47410d | cut 20 | 34.9 | 73,663 | 70,256 | |
+| dc47410d | cut 60 | 42.7 | 245,903 | 89,676 | [`status` counted too few](bugs/late-count-after-a-long-cut.md) |
+| Rule 1 | cut 20 | 38.0 | 99,842 | 99,507 | The second backlog; two sound nodes fenced |
+| Rule 1, all stock | cut 20 | 45.4 | 561,673 | 525,064 | Three sound nodes fenced |
+| Rule 1, all stock | cut 60 | 29.5 | 0 | 0 | |
+| Rules 1 and 3, all stock | cut 20 | 29.3 | 0 | 0 | |
+| Rules 1 and 3, all stock | cut 60 | 35.8 | 79,319 | 79,344 | The leader stepped down twice |
+| All three rules | cut 20 | 35.9 | 58,594 | 36,057 | These four ran two at a time, at load averages over 100 |
+| All three rules | cut 20 | 29.5 | 0 | 0 | |
+| All three rules | cut 60 | 33.8 | 18,836 | 14,916 | |
+| All three rules | cut 60 | 32.9 | 50,194 | 46,790 | |
+
+## What is left
+- Links are still full for seconds, and a leader whose entries are then slow steps down.
+- In the burst, 27 cores were busy, and 871 files waited in the outbox before the leader died. It has not run on an idle machine. A listing of the sink took 2 to 4 s there, which may explain the two counts.
+- A first trial had 7 nodes, 14 taps, 230 packets/s and links of 0.2 MB/s, twice their usual traffic. It never recovered from a cut of 20 s, and the leader changed again and again. That was not traced.
+  Its late count fell from 5 to 2, probably because a file counts as overdue until a leader has heard of its upload.

@@ -1,0 +1,13 @@
+# `status` counted too few late records after a long site cut
+
+**Found by** a model, in the [runs with 21 nodes](../21-nodes-on-one-machine.md).
+
+**How it showed.** After a cut of 60 s, the sink's times made 245,903 records late, and `status` 89,676. The rest had their last packets after the last watermark that was heard from the site.
+
+**Cause.** A silent tap's batches counted as finished on time only until it was given up on. Their deadlines then began afresh, 24 s later, although the tap had gone on capturing. So those records were not exported early either.
+
+**Fix.** If a tap's link has ended, and not by its agent, giving it up moves no deadline. A stalled agent's link stays open, so its deadlines still run from the give-up.
+A tap that has lost power looks like one that is cut off, so there `status` errs towards late. A node that starts in the cut has seen no link end, and still counts from the give-up.
+The next run with late records had 79,319 by the sink and 79,344 by `status`.
+
+**Test.** `giving_up_on_a_tap_that_is_cut_off_moves_no_deadline`, which counted 265 of at least 657. The simulator had told nodes that the agent closed every link, even one that timed out.
