@@ -25,13 +25,32 @@ Without AVX2, under qemu, agents, `records` and `report` gave the same results. 
 | Clocks, deadlines and Kafka | 5 | 5 | Some wrong clocks were no longer corrected |
 | The analysis and links | 6 | 6 | One lost SYN-ACK nulled the RTT |
 
-What is left of these is among the known issues or [the costs](cost-of-the-fixes.md). The fixes of these finds were rerun with the testers' scripts, and one more model read them, but no tester has attacked them.
+What is left of these is among the known issues or [the costs](cost-of-the-fixes.md). The fixes of these finds were rerun with the testers' scripts, and one more model read them. Testers attacked most of them [on dc47410d](#on-dc47410d).
 One tester read all unsafe code in `capture`, and found it sound.
 
-Checks that they found weaker, and that are not restored yet:
-- `a_mirror_stays_dark_through_restarts_…` no longer proves that the agent's own file is enough.
-- The slack for frames that two agents stamp differently [fell from 1 ms to 5 µs](bugs/takeovers-counted-movable-frames-twice.md#the-fix-made-an-upgrade-a-gap), and that case became an expected failure.
-- `tools/verify` takes its expectation of late handshakes from the product's own function, and still allows an excess for `ambiguous` pieces.
+They found five checks weaker than before, which have been restored or replaced since.
+
+## On dc47410d
+
+| Part | Finds | The worst |
+|---|--:|---|
+| Recorded histories, with evictions and overload | 4 | Paused shards never returned beside a late tap |
+| Agents, live capture and real Linux TCP | 8 | A switch's own frames hid a dead VXLAN mirror. A clock offset made 0.94% loss read 14.3% |
+| Reports, alerts, shipping and revoked keys | 5 | A running share sent nothing again to a table that had been emptied |
+
+In 43 histories no acknowledged packet was lost or doubled, and no whole record was wrong. They checked 10 of the 141 promises, and 40 in part.
+Nodes refused a revoked key from the tester's own TLS client on all six services. Whether a retired node's key can propose to Raft was not settled.
+
+## On the fixes after dc47410d
+
+| Fixes | Finds | Caused by a fix | The worst |
+|---|--:|--:|---|
+| Sinks, seats, fencing and deadlines | 2 | 2 | Nodes stopped publishing after a loader had deleted files |
+| Rings, stated progress and negative counts | 3 | 2 | Random fanout reordered frames with equal times |
+| The analysis of links | 2 | 0 | [A sound link was called dead](bugs/three-taps-and-a-dead-link.md). Both are open |
+
+The last had its build for only 12 minutes. In its one live run with real TCP, an outage of 40 s, a reroute and a restarted agent, no sound link was blamed.
+No tester has attacked the mending of these finds, fanout by flow, the memory budget of searches, RTT samples that are taken back, or the rationing of a backlog.
 
 ## Runs after the fixes
 
@@ -59,3 +78,12 @@ None was shown twice. Those of readers and shippers [have been tried](known-bugs
 - A reader does not notice if `connections/` or `summaries/` alone is unmounted. A search of pseudonyms without the key is not refused.
 - Lone SYN-ACKs now stay dormant: 1.5 M of them at 128 MiB marked 371 unrelated records `after_eviction`.
 - With a mirror that drops, zero-window stalls gave an `rtt_max_us` of 340 ms for 40. Seen only from the server, a connection that is reset without data is `half_open`.
+
+From the later testers, and not tried:
+
+- `ship --once` exits with 0 on a sink with `analyze-unfinished`. A registered `--name` may skip a new Kafka topic's check of pseudonyms.
+- Reports may still not miss `analyze`'s summaries once their records have expired. `--explain` may show a negative count as 0. Joined halves can have a wrong `first_seq`.
+- A route change during zero-window probes, in IPv6 without timestamps, gave 153 packets for 162. There a link of 7 ms also read 66 ms.
+- Among three taps, one-way traffic gave a link 29 losses for 12, and a dead second link had 131 for 180. Mirror drops gave 610 first pieces for 606 connections.
+- Damage to a running node's Raft log goes unnoticed, and `status` says `restart safe`. A removed `pieces/` is made again only by a restart.
+- Returning from the deepest pause may take 7.5 minutes, not 5. With a backlog of 58 s, a stall of 8 s marked records that were late already.
