@@ -10,3 +10,4 @@
 
 **Tests.** `records_are_on_time_after_a_site_cut_of_20_s_on_links_that_are_half_full` was an expected failure.
 `after_a_wait_a_few_taps_of_each_site_send_and_not_all_of_the_site_that_is_furthest_behind` checks the turns, since the simulator has no link out of a site.
+The fix is partial: 2 of the first 24 seeds are still up to 0.5 s late, and are the expected failure `records_are_on_time_after_such_a_cut_with_any_seed`. On 919b77ca, one of the first five was late too.
