@@ -241,6 +241,18 @@ mod tests {
     }
 
     #[tokio::test]
+    #[should_panic(expected = "the sink passes for a copy")]
+    async fn a_last_file_that_a_loader_has_taken_is_not_missed() {
+        let rig = Rig::new();
+        let (writer, _) = rig.start(ID).await;
+        rig.files.put("file", Default::default()).await.unwrap();
+        writer.note_file(ID, "file").await;
+        writer.save().await;
+        rig.files.delete("file").await.unwrap();
+        assert_eq!(rig.age(ID).await, SinkAge::Current, "the sink passes for a copy");
+    }
+
+    #[tokio::test]
     async fn a_file_that_has_expired_or_is_older_than_all_others_is_not_missed() {
         for (other, age) in [
             ("connections/2027-01-05/09/40/b.1m.parquet", SinkAge::LacksFiles),
