@@ -41,6 +41,7 @@ In all of them the counters balanced, and the sample was true. "All stock" is ru
 | All three rules | cut 60 | 32.9 | 50,194 | 46,790 | |
 
 ## What is left
+- The last four runs had a least pace of 150%. The code has 125%, which has not run with 21 nodes. On 919b77ca the simulator took 30.1 s with the first and 30.2 s with the second.
 - Links are still full for seconds, and a leader whose entries are then slow steps down.
 - In the burst, 27 cores were busy, and 871 files waited in the outbox before the leader died. It has not run on an idle machine. A listing of the sink took 2 to 4 s there, which may explain the two counts.
 - A first trial had 7 nodes, 14 taps, 230 packets/s and links of 0.2 MB/s, twice their usual traffic. It never recovered from a cut of 20 s, and the leader changed again and again. That was not traced.

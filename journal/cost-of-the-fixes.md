@@ -4,16 +4,16 @@ Each file in [bugs/](known-bugs.md) has its own cost. This is the sum.
 
 ## From 0.7.0 to 0.8.0
 
-`crosstap bench` with its defaults, three times each and in turn, on an idle virtual AMD EPYC of 32 cores, whose processors waited at most 1.1 s in all for their host. The medians' ratio is 0.965.
-A few small fixes came after e187e565.
+`crosstap bench` with its defaults, three times each and in turn, on an idle virtual AMD EPYC of 32 cores, whose processors waited at most 0.9 s in all for their host. The medians' ratio is 0.906.
+At e187e565 it was 0.965.
 
-| | de92340c | e187e565 |
+| | de92340c | 42889f94 |
 |---|--:|--:|
-| M packets per CPU-second | 5.07, 5.41, 5.07 | 4.85, 4.92, 4.90 |
-| nodes' ns a packet | 115, 110, 121 | 128, 127, 127 |
-| agents' ns a packet | 82, 74, 77 | 78, 76, 77 |
-| commit bytes a packet | 1.44 | 1.51 |
-| resident bytes per connection | 426, 413, 420 | 425, 445, 430 |
+| M packets per CPU-second | 4.96, 5.45, 5.20 | 4.84, 4.71, 4.52 |
+| nodes' ns a packet | 119, 110, 116 | 130, 136, 141 |
+| agents' ns a packet | 83, 73, 76 | 77, 77, 80 |
+| commit bytes a packet | 1.44 | 1.59 |
+| resident bytes per connection | 420, 423, 427 | 425, 452, 455 |
 | partial records | 0 | 0 |
 
 - An agent's default rings take 640 MiB, not 256. Mirrors in VXLAN, Geneve or GRE are parsed on one core. Live capture and shipping to Kafka were not timed again.

@@ -375,7 +375,7 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [A joined search of a table of pseudonyms found no customer](bugs/joined-search-of-pseudonyms.md)
 - [The new Kafka client lacked gzip, and trusted fewer authorities](bugs/kafka-client-regressions.md)
 - [Under a Kafka quota every throttled batch was sent again, and three set-ups did not work](bugs/kafka-client-repeats-and-stalls.md)
-- [Catching up after a site cut filled the links, and made records late](bugs/catching-up-fills-the-links.md)
+- [Catching up after a site cut filled the links, and made records late](bugs/catching-up-fills-the-links.md), mended only in part
 - [`status` counted too few late records after a long site cut](bugs/late-count-after-a-long-cut.md)
 - [`status` counted too few late records after an agent was killed on a narrow link](bugs/late-count-of-a-killed-agents-backlog.md)
 - [A handshake that succeeded in a later piece kept its packets among the failed ones](bugs/late-handshake-stays-failed.md)

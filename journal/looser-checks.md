@@ -58,3 +58,5 @@ Another outside review, also by models, named these.
 | `scripts/load/judge.py` | A lost site's records could take 27 s longer | On one machine the clock runs from the sealing of the batch. A cut of 60 s on half-full links then failed at once. The run on separate machines is unchanged |
 | The accuracy gate | Any number of records could be left out as `unwatched` | They may grow by a tenth, like any error |
 | The codec's seeds | 300 and 3,000 | 1,000 and 5,000 again |
+| The bound on a full buffer's gap | 2.25 s more | Unchanged. An independent model found it adequate: the slack is a pipe's lead, and the history bounds the gap too |
+| A flood's largest round | 35,000 frames for 30,000 | Still looser. The round has 30,889, and neither bound measures memory |

@@ -6,7 +6,7 @@
 
 **Cause.** Nodes analysed their backlog faster than the links could carry its commits. The uploads of due records shared those links with hundreds of other streams.
 
-**Fix.** The analysis keeps near what has reached the sink, few taps of a site send at once, and taps that are up to date stay so. [The runs](../21-nodes-on-one-machine.md) say what is left.
+**Attempt, which is not enough.** The analysis keeps near what has reached the sink, few taps of a site send at once, and taps that are up to date stay so. [The runs](../21-nodes-on-one-machine.md) say what is left.
 
 **Tests.** `records_are_on_time_after_a_site_cut_of_20_s_on_links_that_are_half_full` was an expected failure.
 `after_a_wait_a_few_taps_of_each_site_send_and_not_all_of_the_site_that_is_furthest_behind` checks the turns, since the simulator has no link out of a site.
