@@ -50,7 +50,7 @@ Nodes refused a revoked key from the tester's own TLS client on all six services
 | The analysis of links | 2 | 0 | [A sound link was called dead](bugs/three-taps-and-a-dead-link.md). Both are open |
 
 The last had its build for only 12 minutes. In its one live run with real TCP, an outage of 40 s, a reroute and a restarted agent, no sound link was blamed.
-A fourth only read its fixes, and ran nothing. No tester has attacked the correction of drift, late gaps, the newly watched sources, ClickHouse's stated progress, the mending of these finds, fanout by flow, the memory budget of searches, RTT samples that are taken back, or the rationing of a backlog.
+A fourth only read its fixes, and ran nothing. One of its leads [proved true](bugs/clocks-that-drift.md#the-fix-can-move-the-error). No tester has attacked the correction of drift, late gaps, the newly watched sources, ClickHouse's stated progress, the mending of these finds, fanout by flow, the memory budget of searches, RTT samples that are taken back, or the rationing of a backlog.
 
 ## Runs after the fixes
 
@@ -87,5 +87,5 @@ From the later testers, and not tried:
 - Among three taps, one-way traffic gave a link 29 losses for 12, and a dead second link had 131 for 180. Mirror drops gave 610 first pieces for 606 connections.
 - Damage to a running node's Raft log goes unnoticed, and `status` says `restart safe`. A removed `pieces/` is made again only by a restart.
 - Returning from the deepest pause may take 7.5 minutes, not 5. With a backlog of 58 s, a stall of 8 s marked records that were late already.
-- By reading, `drift::find` may correct the sound one of two clocks, and so spoil its RTTs with a third. A restarted agent may take a bond's dead member for a spare.
+- By reading, a restarted agent may take a bond's dead member for a spare.
 - By reading, a finished shipper's statement may outlive a `TRUNCATE`, and a ninth tunnel address ends the watch of each sender.

@@ -14,3 +14,11 @@ Eight generated sets of 140 taps were not corrected at all.
 **Test.** `a_clock_that_drifts_leaves_a_long_connections_round_trip_right_or_null`, which now demands the right value to 0.1 ms, at four rates.
 
 **Cost.** Large captures of several taps that share traffic are read once more.
+
+## The fix can move the error
+
+A tester, a model, read that only pairs of taps with drift are tied, so clocks that agree have no vote, and of two the first wins. Another model showed it with `analyze`.
+With a 50 ppm fast, and traffic between a and b and between b and c, b was corrected. The least RTT between b and c was then 5 ms for 20. Before the fix, that between a and b was as wrong.
+
+It is open. The cure to try is to tie pairs without drift too. The expected failure is `a_clock_that_drifts_changes_no_round_trip_among_three_taps`.
+With its single connection for each pair, that test fails in another way: a's drift is not corrected at all. That was not traced.
