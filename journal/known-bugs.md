@@ -59,7 +59,9 @@ A file that holds only a forged tunnel has the same bytes as a mirror's capture,
 | A retired key sends revocations | No bug, by reading: a revocation is a later certificate, which only the authority can sign |
 | `revoke` counted the file's voters; a hung write of revocations | [Fixed](bugs/revocation-by-an-outdated-file.md) |
 | `add-tap --site` brings back retired taps | No bug, by reading: it is documented to declare all that the file lists there, and names them |
-| Damage to a running node's Raft log goes unnoticed | True, by reading, until the log is next written whole from memory. Not tried |
+| Damage to a running node's Raft log goes unnoticed; a removed `pieces/` | [Fixed](bugs/raft-log-damaged-while-running.md) |
+| `ship --once` on a sink with `analyze-unfinished` | [Fixed](bugs/unfinished-analysis-shipped-as-whole.md) |
+| A registered `--name` skips a topic's check of pseudonyms | [Fixed](bugs/name-vouches-for-another-topic.md) |
 | After founding anew, reports lacked 5 to 8% with no gap | Not tried. The lost cluster's open connections go with its disks, and the new one knows nothing of them |
 
 ## Limits that are not counted as bugs
@@ -321,6 +323,8 @@ with an R. The others say who found them. Bugs that came before this list are in
 ### Found in 0.7.0, or in its fixes
 
 - [An agent went by its own `max-skew`](bugs/a-taps-own-max-skew.md)
+- [A shipper's `--name` vouched for another topic](bugs/name-vouches-for-another-topic.md)
+- [Damage to a running node's Raft log or `pieces/` went unnoticed](bugs/raft-log-damaged-while-running.md)
 - [A link's ranking counted a connection twice if its ports were reused](bugs/ranking-of-reused-ports.md)
 - [Receipts vouched for another table, and a running share missed their withdrawal](bugs/receipts-of-another-table.md)
 - [`CrosstapSynFlood` did not fire for a flood that was all evicted](bugs/evicted-flood-raised-no-alert.md)
@@ -446,6 +450,7 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [`retire-tap` was accepted while some shards trailed by over a minute](bugs/tap-retired-while-some-shards-trail.md)
 - [After `add-tap` or `reset-time`, finished taps were neither waited for nor missing](bugs/taps-forgotten-between-runs.md)
 - [The shipper misread a table's TTL, and called records delivered that it never sent](bugs/ttl-rule-taken-for-retention.md)
+- [An unfinished analysis was shipped as if it were whole](bugs/unfinished-analysis-shipped-as-whole.md)
 - [A node that died in a write left records that never expired](bugs/unfinished-files-never-expired.md)
 - [The shared environment outranked a unit's own, and the package's user has no fixed number](bugs/units-and-the-packages-user.md)
 - [The loss report said 0% where the records said unknown](bugs/unknown-retransmissions-counted-as-zero.md)

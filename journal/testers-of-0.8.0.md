@@ -74,8 +74,6 @@ All ran beside other work.
 None was shown twice. Those of readers and shippers [have been tried](known-bugs.md#suspected-wrong-answers-that-were-tried).
 
 - After `abandon`, two successful handshakes of the minute before were booked as failed. After founding anew, reports lacked 5 to 8% of the packets, and `report gaps` had no row.
-- A leader with a shorter period of retention may sweep by outdated `nodes/*.keep`. SeaweedFS lists emptied folders for 20 s, in which `ship` refuses to start.
-- A retired key may still send revocations and clocks. `revoke` counts the file's voters. `add-tap --site` brings back retired taps.
 - A takeover just as the second of two nodes returns left packets that neither agent called counted. Nothing was lost.
 - A hung spool disk blocks an agent's supervisor, and a hung write of revocations the taking up of certificates.
 - One tunnel frame to a second address ends the watch of each VXLAN sender. A router's own interfaces in a pipe are not watched one by one.
@@ -85,11 +83,9 @@ None was shown twice. Those of readers and shippers [have been tried](known-bugs
 
 From the later testers, and not tried:
 
-- `ship --once` exits with 0 on a sink with `analyze-unfinished`. A registered `--name` may skip a new Kafka topic's check of pseudonyms.
 - Reports may still not miss `analyze`'s summaries once their records have expired. `--explain` may show a negative count as 0. Joined halves can have a wrong `first_seq`.
 - A route change during zero-window probes, in IPv6 without timestamps, gave 153 packets for 162. There a link of 7 ms also read 66 ms.
 - Among three taps, one-way traffic gave a link 29 losses for 12, and a dead second link had 131 for 180. Mirror drops gave 610 first pieces for 606 connections.
-- Damage to a running node's Raft log goes unnoticed, and `status` says `restart safe`. A removed `pieces/` is made again only by a restart.
 - Returning from the deepest pause may take 7.5 minutes, not 5. With a backlog of 58 s, a stall of 8 s marked records that were late already.
 - By reading, a restarted agent may take a bond's dead member for a spare.
 - By reading, a finished shipper's statement may outlive a `TRUNCATE`, and a ninth tunnel address ends the watch of each sender.

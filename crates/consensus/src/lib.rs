@@ -35,7 +35,7 @@ use crate::machine::StateMachine;
 pub use crate::machine::latest_state;
 pub use crate::rpc::RaftMessages;
 use crate::store::LogStore;
-pub use crate::store::is_damage;
+pub use crate::store::{is_damage, remake_directory};
 
 pub struct Options<M> {
     /// Where this node keeps its log. It is created if it is missing.

@@ -20,6 +20,11 @@ impl<M: Machine> Consensus<M> {
         self.local.store.writing_for() > STUCK
     }
 
+    /// Whether the disk returns this node's log as it was written. If not, it is written anew. It blocks.
+    pub fn check_log(&self) -> std::io::Result<bool> {
+        self.local.store.check()
+    }
+
     /// Whether most voters answer a call that is made now. Their links have then brought the revocations that they know.
     pub async fn reaches_most_voters(&self) -> bool {
         let local = &*self.local;

@@ -71,10 +71,15 @@ impl Disk {
     }
 
     /// The store tells of each result. A test that hangs ends the evidence for the disk, and so does a Raft log that hangs.
-    pub async fn keep_testing(self, is_log_stuck: impl Fn() -> bool) {
+    pub async fn keep_testing(
+        self,
+        is_log_stuck: impl Fn() -> bool,
+        check_log: impl Fn() -> io::Result<bool> + Clone + Send + 'static,
+    ) {
         loop {
             if !is_log_stuck() {
-                self.run(&self.writes, PackStore::test).await;
+                let check_log = check_log.clone();
+                self.run(&self.writes, |store| store.test(check_log)).await;
             }
             tokio::time::sleep(DISK_TEST.to_duration()).await;
         }
@@ -155,7 +160,7 @@ mod tests {
         for is_log_stuck in [false, true] {
             let (dir, (sender, inputs)) = (tempfile::tempdir().unwrap(), mpsc::channel());
             let store = PackStore::open(dir.path(), 0, move |input| _ = sender.send(input)).unwrap();
-            Disk::new(store).unwrap().keep_testing(|| is_log_stuck).now_or_never();
+            Disk::new(store).unwrap().keep_testing(|| is_log_stuck, || Ok(true)).now_or_never();
             // The channel closes once the store is dropped.
             assert_eq!(inputs.recv().is_err(), is_log_stuck);
         }

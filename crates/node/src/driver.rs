@@ -63,7 +63,9 @@ impl Driver {
         self.node.recall_dark_taps(dark_taps::read(&self.data_dir));
         held.into_iter().for_each(|input| self.handle(input));
         let Services { disk, consensus, .. } = self.services.clone();
-        let (tests, _while_testing) = disk.keep_testing(move || consensus.is_log_stuck()).remote_handle();
+        let checked = consensus.clone();
+        let (tests, _while_testing) =
+            disk.keep_testing(move || consensus.is_log_stuck(), move || checked.check_log()).remote_handle();
         tokio::spawn(tests);
         let (mut states, mut leaders) = (self.services.consensus.state(), self.services.consensus.leader());
         let mut voters = self.services.consensus.voters();

@@ -1,9 +1,10 @@
 //! The objects on this node's disk. Every call blocks.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, ErrorKind, Read};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::{AtomicBool, AtomicU64, Ordering};
 use std::sync::{Mutex, MutexGuard};
@@ -23,6 +24,7 @@ const TEST_FILE: &str = "test";
 
 pub struct PackStore {
     dir: PathBuf,
+    device: u64,
     reserve_bytes: u64,
     /// The size of the pack files that are being written.
     writing_bytes: AtomicU64,
@@ -58,6 +60,7 @@ impl PackStore {
         fs::create_dir_all(dir)?;
         let store = PackStore {
             dir: dir.into(),
+            device: dir.metadata()?.dev(),
             reserve_bytes,
             writing_bytes: 0.into(),
             next_pack: 0.into(),
@@ -67,7 +70,7 @@ impl PackStore {
         };
         for file in fs::read_dir(dir)? {
             let path = file?.path();
-            let Some(pack) = path.file_stem().and_then(|stem| stem.to_str()?.parse::<PackId>().ok()) else {
+            let Some(pack) = pack_of(&path) else {
                 continue;
             };
             store.next_pack.fetch_max(pack + 1, Ordering::Relaxed);
@@ -121,14 +124,33 @@ impl PackStore {
         Ok(())
     }
 
-    /// Writes a few bytes, reads them back, and tells what came of it.
-    pub fn test(&self) {
+    /// Looks for every pack file, writes a few bytes, reads them and the Raft log back, and tells what came of it.
+    pub fn test(&self, check_log: impl FnOnce() -> io::Result<bool>) {
         let (path, parts) = (self.dir.join(TEST_FILE), [Bytes::from_iter(rand::random::<[u8; 16]>())]);
-        let tested = self.room_after(self.writing_bytes.load(Ordering::Relaxed)).and_then(|room_bytes| {
+        let log = check_log().and_then(|is_intact| self.demand_intact(is_intact));
+        let tested = self.miss_removed_packs().and(log).and_then(|()| {
+            let room_bytes = self.room_after(self.writing_bytes.load(Ordering::Relaxed))?;
             direct_io::write(&path, &parts)?;
             self.read_back(&path, &parts).map(|()| DiskEvent::Passed { room_bytes })
         });
         (self.notify)(Input::Disk(tested.unwrap_or(DiskEvent::Refused)));
+    }
+
+    fn miss_removed_packs(&self) -> io::Result<()> {
+        crosstap_consensus::remake_directory(&self.dir, self.device)?;
+        let mut missed: BTreeSet<PackId> = (self.places().iter())
+            .filter_map(|(&(_, pack), places)| places.iter().any(|place| !place.is_damaged).then_some(pack))
+            .collect();
+        for file in fs::read_dir(&self.dir)? {
+            let path = file?.path();
+            if let Some(pack) = pack_of(&path).filter(|&pack| path == self.path(pack)) {
+                missed.remove(&pack);
+            }
+        }
+        if !missed.is_empty() {
+            self.scrub(|(pack, _)| missed.contains(&pack));
+        }
+        Ok(())
     }
 
     /// The room for copies that would be left after so many more bytes.
@@ -141,7 +163,11 @@ impl PackStore {
     }
 
     fn read_back(&self, path: &Path, parts: &[Bytes]) -> io::Result<()> {
-        if unless_damaged(direct_io::begins_with(path, parts))? == Some(true) {
+        self.demand_intact(unless_damaged(direct_io::begins_with(path, parts))? == Some(true))
+    }
+
+    fn demand_intact(&self, is_intact: bool) -> io::Result<()> {
+        if is_intact {
             return Ok(());
         }
         self.has_damaged.store(true, Ordering::Relaxed);
@@ -257,6 +283,10 @@ impl PackStore {
     }
 }
 
+fn pack_of(path: &Path) -> Option<PackId> {
+    path.file_stem()?.to_str()?.parse().ok()
+}
+
 fn read_index(path: &Path) -> io::Result<(PackHeader, Vec<u8>)> {
     let mut file = File::open(path)?;
     let mut header = [0; HEADER_BYTES];
@@ -329,7 +359,7 @@ mod tests {
         assert_eq!(store.read(object(1).key()).unwrap().bytes, object(1).bytes);
 
         store.write(Pack::of(&[object(2)])).unwrap();
-        store.test();
+        store.test(|| Ok(true));
         assert!(matches!(inputs.try_iter().last(), Some(Input::Disk(DiskEvent::Passed { room_bytes: 1.. }))));
         assert!(store.read_back(&store.path(1), &Pack::of(&[object(3)]).parts).is_err());
         assert!(matches!(inputs.try_iter().last(), Some(Input::Disk(DiskEvent::Damaged))));
@@ -401,5 +431,34 @@ mod tests {
             assert!(!aside.exists(), "it passed for read back");
         });
         assert_eq!(store.read(object(1).key()).unwrap().bytes, object(1).bytes);
+    }
+
+    #[test]
+    fn removed_pieces_are_missed_before_the_disk_is_vouched_for_and_new_ones_are_stored() {
+        for removes_the_folder in [false, true] {
+            let (data, (sender, inputs)) = (tempfile::tempdir().unwrap(), mpsc::channel());
+            let dir = data.path().join("pieces");
+            let store = PackStore::open(&dir, 0, move |input| sender.send(input).unwrap()).unwrap();
+            store.write(Pack::of(&[object(1)])).unwrap();
+            if removes_the_folder { fs::remove_dir_all(&dir) } else { fs::remove_file(store.path(0)) }
+                .unwrap();
+            store.test(|| Ok(true));
+            assert!(matches!(
+                Vec::from_iter(inputs.try_iter())[1..],
+                [Input::Damaged { pack: 0, .. }, Input::Disk(DiskEvent::Passed { .. })]
+            ));
+            store.write(Pack::of(&[object(1)])).unwrap();
+            assert_eq!(store.read(object(1).key()).unwrap().bytes, object(1).bytes);
+        }
+    }
+
+    #[test]
+    fn a_disk_that_has_damaged_the_raft_log_is_not_vouched_for() {
+        let (dir, (sender, inputs)) = (tempfile::tempdir().unwrap(), mpsc::channel());
+        PackStore::open(dir.path(), 0, move |input| sender.send(input).unwrap()).unwrap().test(|| Ok(false));
+        assert!(matches!(
+            Vec::from_iter(inputs.try_iter())[..],
+            [Input::Disk(DiskEvent::Damaged), Input::Disk(DiskEvent::Refused)]
+        ));
     }
 }

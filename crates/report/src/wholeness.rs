@@ -93,6 +93,7 @@ impl Evidence {
         let late = progress.late(kind).within(time.from.unwrap_or(CaptureTime::ZERO)..end);
         if let Some(late) = late.reduce(|first, next| first.start..next.end) {
             let minutes = match late.end {
+                CaptureTime::MAX if late.start == CaptureTime::ZERO => "any time".into(),
                 CaptureTime::MAX => format!("{} and later", time_text(late.start)),
                 end => minutes_text(minute_of(late.start)..minutes_until(end)),
             };

@@ -113,14 +113,24 @@ async fn inspect_kept(
         found: AuditFindings::default(),
     };
     if top.files.iter().any(|path| path == UNFINISHED) {
-        let text = "the run of `crosstap analyze` that writes here has not finished, so records are missing";
-        audit.found.problems.push(sink.problem(UNFINISHED, text));
+        audit.found.problems.push(sink.problem(UNFINISHED, UNFINISHED_TEXT));
         audit.found.doubtful.push(0..u64::MAX);
     }
     if !audit.minutes.is_empty() {
         audit.run().await?;
     }
     Ok(audit.found)
+}
+
+const UNFINISHED_TEXT: &str =
+    "the run of `crosstap analyze` that writes here has not finished, so records are missing";
+
+/// Says so if `analyze` is writing to the sink, or was cut short.
+pub async fn unfinished_analysis(sink: &Sink) -> Result<Option<Problem>, SinkError> {
+    match sink.modified(UNFINISHED).await {
+        Err(error) if error.is_not_found() => Ok(None),
+        found => found.map(|_| Some(sink.problem(UNFINISHED, UNFINISHED_TEXT))),
+    }
 }
 
 struct Audit<'a> {

@@ -2,6 +2,7 @@
 
 use std::fs::{self, File, TryLockError};
 use std::io::{self, ErrorKind, Read, Write};
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 use std::sync::mpsc;
 use std::time::{Duration, Instant};
@@ -12,6 +13,7 @@ use tokio::sync::{oneshot, watch};
 
 use super::format::{self, Loaded};
 use super::image::{Image, LogRecord};
+use super::synced::SyncedBytes;
 use crate::types::Types;
 
 const LOG_FILE: &str = "raft.log";
@@ -26,6 +28,8 @@ pub const LONGEST_WRITE: Duration = Duration::from_secs(60);
 pub enum DiskJob {
     /// If nobody waits for a confirmation, the record goes out with the next write.
     Write(Box<LogRecord>, Option<IOFlushed<Types>>),
+    /// Replaces the file, which no longer holds what was written to it.
+    Rewrite,
     /// Writes what is waiting, and drops the sender once the directory is free.
     Close(oneshot::Sender<()>),
 }
@@ -39,6 +43,7 @@ pub struct LogFile {
     damaged: bool,
     /// What ended the reading of a damaged log, if the disk did.
     pub read_error: Option<String>,
+    pub synced: SyncedBytes,
     image: Image,
     unwritten: Vec<LogRecord>,
     /// After one failed write, what is on the disk is unknown, so every later one fails too.
@@ -49,11 +54,7 @@ impl LogFile {
     /// Locks the directory and reads its log. It changes no file.
     pub fn open(dir: &Path) -> io::Result<(Self, Loaded)> {
         fs::create_dir_all(dir).map_err(naming(dir))?;
-        let handle = File::open(dir).map_err(naming(dir))?;
-        handle.try_lock().map_err(|error| match error {
-            TryLockError::WouldBlock => naming(dir)(io::Error::other("another node is using this directory")),
-            TryLockError::Error(error) => naming(dir)(error),
-        })?;
+        let handle = lock(dir).map_err(naming(dir))?;
         let path = dir.join(LOG_FILE);
         let (mut bytes, mut read_error) = (Vec::new(), None);
         let mut loaded = match File::open(&path).and_then(|mut file| file.read_to_end(&mut bytes)) {
@@ -76,7 +77,17 @@ impl LogFile {
         }
         let (dir, image, damaged) = (dir.to_owned(), loaded.image.clone(), loaded.damaged);
         Ok((
-            Self { dir, handle, log: None, damaged, read_error, image, unwritten: Vec::new(), failure: None },
+            Self {
+                dir,
+                handle,
+                log: None,
+                damaged,
+                read_error,
+                synced: SyncedBytes::of(path),
+                image,
+                unwritten: Vec::new(),
+                failure: None,
+            },
             loaded,
         ))
     }
@@ -86,7 +97,7 @@ impl LogFile {
     pub fn run(mut self, jobs: mpsc::Receiver<DiskJob>, overdue_at: watch::Sender<Option<Instant>>) {
         while let Ok(first) = jobs.recv() {
             let mut waiting = Vec::new();
-            let mut closing = None;
+            let (mut closing, mut rewrites) = (None, false);
             for job in [first].into_iter().chain(jobs.try_iter()) {
                 match job {
                     DiskJob::Write(record, flushed) => {
@@ -94,11 +105,12 @@ impl LogFile {
                         self.unwritten.push(*record);
                         waiting.extend(flushed);
                     }
+                    DiskJob::Rewrite => (self.log, rewrites) = (None, true),
                     DiskJob::Close(closed) => closing = Some(closed),
                 }
             }
             let due = !waiting.is_empty() || closing.is_some();
-            if due && self.failure.is_none() && self.has_to_write() {
+            if self.failure.is_none() && (rewrites || (due && self.has_to_write())) {
                 overdue_at.send_replace(Some(Instant::now() + LONGEST_WRITE));
                 self.failure =
                     self.write().map_err(naming(&self.dir.join(LOG_FILE))).err().map(|e| e.to_string());
@@ -126,16 +138,20 @@ impl LogFile {
         let records = std::mem::take(&mut self.unwritten);
         match &mut self.log {
             Some(log) if !records.iter().any(|record| matches!(record, LogRecord::Purge(_))) => {
-                log.write_all(&format::batch(&records)?)?;
-                log.sync_data()
+                let bytes = format::batch(&records)?;
+                log.write_all(&bytes)?;
+                log.sync_data().map(|()| self.synced.add(&bytes))
             }
             _ => self.replace(),
         }
     }
 
     fn replace(&mut self) -> io::Result<()> {
-        let mut log = File::create(self.dir.join(NEW_FILE))?;
-        log.write_all(&format::whole_file(&self.image)?)?;
+        if remake_directory(&self.dir, self.handle.metadata()?.dev())? {
+            self.handle = lock(&self.dir)?;
+        }
+        let (mut log, bytes) = (File::create(self.dir.join(NEW_FILE))?, format::whole_file(&self.image)?);
+        log.write_all(&bytes)?;
         log.sync_all()?;
         if std::mem::take(&mut self.damaged)
             && let Err(error) = fs::copy(self.dir.join(LOG_FILE), self.dir.join(DAMAGED_FILE))
@@ -143,8 +159,10 @@ impl LogFile {
         {
             return Err(error);
         }
+        self.synced.start_afresh();
         fs::rename(self.dir.join(NEW_FILE), self.dir.join(LOG_FILE))?;
         self.handle.sync_all()?;
+        self.synced.add(&bytes);
         if self.log.replace(log).is_none() {
             _ = fs::remove_file(self.dir.join(TENURES_FILE));
             // The directory itself may be new, and so may those above it.
@@ -154,6 +172,29 @@ impl LogFile {
         }
         Ok(())
     }
+}
+
+fn lock(dir: &Path) -> io::Result<File> {
+    let handle = File::open(dir)?;
+    match handle.try_lock() {
+        Ok(()) => Ok(handle),
+        Err(TryLockError::WouldBlock) => Err(io::Error::other("another node is using this directory")),
+        Err(TryLockError::Error(error)) => Err(error),
+    }
+}
+
+/// Makes a directory again if it has been removed from this `device`, and says whether it had. One that went with its mount
+/// stays away, since the mount's return would hide what is written meanwhile.
+pub fn remake_directory(dir: &Path, device: u64) -> io::Result<bool> {
+    if dir.try_exists()? {
+        return Ok(false);
+    }
+    let parent = File::open(dir.with_file_name("."))?;
+    if parent.metadata()?.dev() != device {
+        return Err(io::Error::new(ErrorKind::NotFound, "its disk has been unmounted"));
+    }
+    fs::create_dir(dir)?;
+    parent.sync_all().map(|()| true)
 }
 
 /// Whether this is how a disk, or a file system with checksums, reports that stored bytes are gone.

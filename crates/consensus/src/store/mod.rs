@@ -6,6 +6,7 @@
 mod disk;
 mod format;
 mod image;
+mod synced;
 #[cfg(test)]
 mod tests;
 
@@ -24,9 +25,10 @@ use tokio::sync::{oneshot, watch};
 
 use self::disk::{DiskJob, LONGEST_WRITE, LogFile};
 pub use self::image::{Image, LogRecord};
+use self::synced::SyncedBytes;
 use crate::types::{LogEntry, LogId, Name, Types, Vote};
 
-pub use disk::is_damage;
+pub use disk::{is_damage, remake_directory};
 
 /// One replication request takes entries until their commands pass this size.
 const REQUEST_BYTES: usize = 1 << 20;
@@ -46,6 +48,7 @@ pub fn read(dir: &Path) -> io::Result<Option<Image>> {
 pub struct LogStore {
     image: Arc<Mutex<Image>>,
     jobs: mpsc::Sender<DiskJob>,
+    synced: SyncedBytes,
     election_until: watch::Sender<Instant>,
     overdue_at: watch::Receiver<Option<Instant>>,
     /// Whose log it is. Only the handle that openraft has knows that.
@@ -60,13 +63,14 @@ impl LogStore {
     /// Blocks while it reads the directory.
     pub fn open(dir: &Path) -> io::Result<Self> {
         let (disk, loaded) = LogFile::open(dir)?;
-        let read_error = disk.read_error.clone();
+        let (read_error, synced) = (disk.read_error.clone(), disk.synced.clone());
         let (jobs, queue) = mpsc::channel();
         let (writing, overdue_at) = watch::channel(None);
         std::thread::Builder::new().name("raft-disk".into()).spawn(move || disk.run(queue, writing))?;
         Ok(Self {
             image: Arc::new(Mutex::new(loaded.image)),
             jobs,
+            synced,
             election_until: watch::Sender::new(Instant::now()),
             overdue_at,
             owner: None,
@@ -103,6 +107,16 @@ impl LogStore {
     /// How long the write that is under way has taken. Zero if there is none.
     pub fn writing_for(&self) -> Duration {
         self.overdue_at.borrow().map_or(Duration::ZERO, |at| Instant::now() + LONGEST_WRITE - at)
+    }
+
+    /// Whether the disk returns all that was written. If not, the file is written anew from memory. It blocks.
+    pub fn check(&self) -> io::Result<bool> {
+        let is_intact = self.synced.are_intact()?;
+        if !is_intact {
+            tracing::warn!("the Raft log on the disk is damaged or gone; writing it anew");
+            self.jobs.send(DiskJob::Rewrite).map_err(|_| closed())?;
+        }
+        Ok(is_intact)
     }
 
     pub async fn write_durably(&self, record: LogRecord) -> io::Result<()> {

@@ -209,7 +209,7 @@ async fn every_vote_is_on_the_disk_when_it_has_been_saved() {
 #[tokio::test]
 async fn a_snapshot_that_the_disk_does_not_take_is_not_shown() {
     use openraft::storage::RaftStateMachine;
-    let store = LogStore::open(TempDir::new().unwrap().path()).unwrap();
+    let store = LogStore::open(TempDir::new().unwrap().path().join("raft").as_path()).unwrap();
     let mut machine = StateMachine::restore(store, Nothing).unwrap();
     let (state, data) = (machine.subscribe(), SnapshotData { cluster: 9, state: Default::default() });
     machine.install_snapshot(&Default::default(), data).await.expect_err("the directory is gone");
@@ -265,4 +265,32 @@ fn an_election_lasts_a_round_trip_however_quick_the_disk_is() {
 fn a_file_systems_damaged_structure_is_damage_and_a_lack_of_descriptors_is_not() {
     use rustix::io::Errno;
     assert_eq!([Errno::UCLEAN, Errno::MFILE].map(|errno| crate::is_damage(&errno.into())), [true, false]);
+}
+
+#[tokio::test]
+async fn a_log_that_is_damaged_or_removed_under_a_running_node_is_written_anew() {
+    let harms: [fn(&Path); 4] = [
+        |log| {
+            let mut bytes = std::fs::read(log).unwrap();
+            *bytes.last_mut().unwrap() ^= 1;
+            std::fs::write(log, bytes).unwrap();
+        },
+        |log| std::fs::write(log, "").unwrap(),
+        |log| std::fs::remove_file(log).unwrap(),
+        |log| std::fs::remove_dir_all(log.parent().unwrap()).unwrap(),
+    ];
+    for harm in harms {
+        let data = TempDir::new().unwrap();
+        let dir = data.path().join("raft");
+        let store = LogStore::open(&dir).unwrap();
+        for index in 0..3 {
+            assert!(store.check().unwrap());
+            store.write_durably(append(index..index + 1)).await.unwrap();
+        }
+        harm(&dir.join("raft.log"));
+        assert!(!store.check().unwrap());
+        store.close().await;
+        assert!(store.check().unwrap());
+        assert_eq!(read(&dir).unwrap().unwrap().entries.len(), 3);
+    }
 }

@@ -46,11 +46,8 @@ impl Kafka {
         let producer: FutureProducer = settings::of_producer(&settings)
             .create()
             .map_err(|error| DeliveryFailure::Lasting(explain(error)))?;
-        let (asked, name, is_registered) = (producer.clone(), topic.name.clone(), needs.is_registered);
-        let held = off_thread(move || {
-            let partitions = partitions(&asked, &name)?;
-            if is_registered { Ok(Vec::new()) } else { latest::addresses(&settings, &name, &partitions) }
-        });
+        let (asked, name) = (producer.clone(), topic.name.clone());
+        let held = off_thread(move || latest::addresses(&settings, &name, &partitions(&asked, &name)?));
         let held = held.await.map_err(|error| DeliveryFailure::Passing(explain(error)))?;
         if let Some(other) = held.iter().find(|&held| *held != needs.addresses) {
             return Err(DeliveryFailure::Lasting(anyhow!(

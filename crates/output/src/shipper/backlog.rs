@@ -8,6 +8,7 @@ use crosstap_export::layout::{LONG_RECORDS, RECORDS, RecordPath, minute_folder, 
 use crosstap_report::Evidence;
 use crosstap_sink::{
     MinuteWalk, Pace, Progress, Registration, ShipperCursor, Sink, SinkError, WalkOrder, folder_of,
+    unfinished_analysis,
 };
 use crosstap_timing::CaptureTime;
 use crosstap_timing::spans::Spans;
@@ -71,10 +72,13 @@ impl<'a> Backlog<'a> {
     /// dropped at any point.
     pub async fn look(&mut self, due: SystemTime, limit: Instant) -> Result<Progress, SinkError> {
         let cluster = Evidence::of_sink(self.sink).await?.progress();
-        let (pace, owed, unwritten) = match cluster {
+        let (pace, mut owed, unwritten) = match cluster {
             Some(cluster) => (cluster.pace, cluster.late_records, Some(cluster.open_from)),
             None => Default::default(),
         };
+        if unfinished_analysis(self.sink).await?.is_some() {
+            owed.insert(CaptureTime::ZERO..CaptureTime::MAX);
+        }
         self.take_in(&owed, unwritten);
         let cursors = ShipperCursor::of_target(self.sink, self.target_name).await?;
         let mut progress = Progress { pace, late_records: owed.clone(), ..Progress::default() };

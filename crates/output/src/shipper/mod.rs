@@ -22,10 +22,10 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
-use anyhow::ensure;
+use anyhow::{bail, ensure};
 use backlog::Backlog;
 use crosstap_export::layout::is_name;
-use crosstap_sink::{Registration, ShipperCursor, Sink, Standing};
+use crosstap_sink::{Registration, ShipperCursor, Sink, Standing, unfinished_analysis};
 use crosstap_timing::CaptureTime;
 use delivery::Delivery;
 pub use metrics::ShipperMetrics;
@@ -100,25 +100,28 @@ impl Shipper {
             is_registered: matches!(standing, Standing::Registered(_)),
             keep: self.options.keep,
         };
+        // Receipts must be for records that this very target has.
+        let register_for = async |id: &str, is_empty| {
+            self.register(cursor, &registration).await?;
+            self.insist_on(sink, async || cursor.keep_to_table(id, is_empty).await).await
+        };
         match destination {
             Destination::ClickHouse(table) => {
                 let target = self.insist(async || Inserter::connect(table, &needs).await).await?;
-                // Receipts must be for rows that this very table has. Without them no row doubles.
                 let is_empty = self.insist(async || target.is_empty().await).await?;
                 let id = self.insist(async || target.table_id().await).await?;
-                self.register(cursor, &registration).await?;
-                self.insist_on(sink, async || cursor.keep_to_table(&id, is_empty).await).await?;
-                self.ship(&target, Some(&target), registration).await
+                register_for(&id, is_empty).await?;
+                self.ship(&target, Some(&target), &registration).await
             }
             Destination::Kafka(topic) => {
-                self.ship(
-                    &self.insist(async || Kafka::connect(topic, &needs).await).await?,
-                    None,
-                    registration,
-                )
-                .await
+                let target = self.insist(async || Kafka::connect(topic, &needs).await).await?;
+                register_for(&format!("topic-{:.230}", topic.name), false).await?;
+                self.ship(&target, None, &registration).await
             }
-            Destination::StandardOutput => self.ship(&StandardOutput, None, registration).await,
+            Destination::StandardOutput => {
+                register_for("stdout", false).await?;
+                self.ship(&StandardOutput, None, &registration).await
+            }
         }
     }
 
@@ -128,11 +131,11 @@ impl Shipper {
         &self,
         target: &impl Target,
         table: Option<&Inserter>,
-        registration: Registration,
+        registration: &Registration,
     ) -> anyhow::Result<()> {
         let mut sink = self.cursor.sink().clone();
         loop {
-            let outcome = self.ship_from(&sink, target, table, &registration).await;
+            let outcome = self.ship_from(&sink, target, table, registration).await;
             tracing::info!(
                 "delivered {} records in {} files",
                 self.metrics.records.get(),
@@ -165,9 +168,15 @@ impl Shipper {
         let sightings = Default::default();
         let steps = Steps { shipper: self, target, sink, cursor, registration, sightings };
         let delivery = async {
+            // An analysis that ends during the pass may have added files behind it.
+            let unfinished = self.insist_on(sink, async || unfinished_analysis(sink).await).await?;
             tokio::select! {
-                outcome = Delivery::new(&steps).run() => outcome,
-                Err(error) = self.stay_registered(cursor, steps.registration.clone()) => Err(error),
+                outcome = Delivery::new(&steps).run() => outcome?,
+                Err(error) = self.stay_registered(cursor, steps.registration.clone()) => return Err(error),
+            }
+            match unfinished {
+                Some(problem) if !self.options.follows => bail!("{}: {}", problem.location, problem.text),
+                _ => Ok(()),
             }
         };
         let Some(table) = table else { return delivery.await };

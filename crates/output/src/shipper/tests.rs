@@ -95,7 +95,7 @@ impl Rig {
     /// Makes a single pass, and calls `meanwhile` each time that it waits. If that breaks, the shipper is killed.
     async fn ship(&self, mut meanwhile: impl FnMut(usize) -> ControlFlow<()>) -> anyhow::Result<()> {
         let (shipper, registration) = self.shipper("1/1", false).await?;
-        let (mut pass, mut waits) = (Box::pin(shipper.ship(&self.target, None, registration)), 0..);
+        let (mut pass, mut waits) = (Box::pin(shipper.ship(&self.target, None, &registration)), 0..);
         std::future::poll_fn(|context| match pass.as_mut().poll(context) {
             Poll::Pending if meanwhile(waits.next().unwrap()).is_break() => {
                 Poll::Ready(Err(anyhow::anyhow!("killed")))
@@ -217,7 +217,7 @@ async fn a_late_file_is_delivered_in_time_from_any_folder_and_a_rewritten_one_is
         }
         shipper.stop();
     };
-    tokio::join!(shipper.ship(&target, None, registration), script).0.unwrap();
+    tokio::join!(shipper.ship(&target, None, &registration), script).0.unwrap();
 }
 
 #[tokio::test]
@@ -229,7 +229,7 @@ async fn shares_divide_the_files_and_their_number_can_change() {
     for share in ["1/2", "1/3", "2/3", "3/3"] {
         let ((shipper, registration), before) =
             (rig.shipper(share, false).await.unwrap(), rig.target.1.get());
-        shipper.ship(&rig.target, None, registration).await.unwrap();
+        shipper.ship(&rig.target, None, &registration).await.unwrap();
         assert!(rig.target.1.get() > before);
     }
     assert!(rig.has_all() && rig.target.1.get() == 60);

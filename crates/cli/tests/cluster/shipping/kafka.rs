@@ -100,3 +100,17 @@ fn requests_fit_a_brokers_limit_even_without_their_compression() {
     }
     assert_eq!(sizes.count(), 0);
 }
+
+#[test]
+fn a_name_that_was_used_for_another_target_vouches_for_neither_pseudonyms_nor_receipts() {
+    let Some(kafka) = Kafka::start() else { return };
+    let source = source_of(3);
+    let key = format!("--pseudonym-key {}", source.write("key", KEY));
+    let (hidden, real) = (format!("--once --name hidden {key}"), "--once --name real");
+    for options in [&hidden, real] {
+        succeed(&mut source.ship(&format!("{options} --to -")));
+    }
+    succeed(&mut source.ship(&format!("{hidden} --to {}", kafka.topic)));
+    wait_for("the records", || (kafka.messages().len() == 3).then_some(()));
+    fail_with(&mut source.ship(&format!("{real} --to {}", kafka.topic)), "ship to a new topic");
+}

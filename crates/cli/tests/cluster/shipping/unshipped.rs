@@ -119,3 +119,18 @@ fn a_running_share_delivers_again_what_another_has_found_gone() {
     ship_share(&source, &table, "2/2");
     wait_for("all rows", || (server.sql("SELECT count() FROM flows.records") == "16").then_some(()));
 }
+
+#[test]
+fn an_unfinished_analysis_passes_for_whole_neither_in_a_single_pass_nor_in_its_table() {
+    let Some(server) = ClickHouse::start() else { return };
+    let (table, mut source) = (server.table("records"), Source::new());
+    source.add("file", 2);
+    let mark = source.sink().join("analyze-unfinished");
+    std::fs::write(&mark, "").unwrap();
+    let ship = || source.ship(&format!("--to {table} --once"));
+    fail_with(&mut ship(), "has not finished");
+    fail_with(&mut crosstap(&format!("records {table}")), "has not been shipped");
+    std::fs::remove_file(mark).unwrap();
+    succeed(&mut ship());
+    assert_eq!(look_up(&table, ""), source.lines());
+}

@@ -1,0 +1,15 @@
+# Damage to a running node's Raft log or `pieces/` went unnoticed
+
+**Found by** a tester, a model that wrote none of the code, as a lead.
+
+**How it showed.** `status` said `restart safe` although a node's `raft.log` was damaged or gone, so that its next start would have forgotten its votes and entries. With `pieces/` removed, the node refused every copy until it was restarted.
+
+**Cause.** The log is read only at the start, and the node appends through its open file, also once that has lost its name. Removed pack files were missed only by the next scrub.
+
+**Fix** (`crates/consensus/src/store/synced.rs`, `crates/node/src/store.rs`). The disk's test, on which `restart safe` rests, now also reads the log past the cache and compares its checksum, and lists `pieces/`.
+A log that differs is written anew from memory, and the disk counts as one that damages. Missing packs are fetched afresh. A removed folder is made again, unless it went with its mount.
+The reading is not done by the log's writer, so slow reads hold up no vote.
+
+**Cost.** Each second, one read of the log and one listing.
+
+**Tests.** `a_log_that_is_damaged_or_removed_under_a_running_node_is_written_anew`, `a_disk_that_has_damaged_the_raft_log_is_not_vouched_for` and `removed_pieces_are_missed_…`.
