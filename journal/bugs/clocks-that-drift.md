@@ -20,5 +20,9 @@ Eight generated sets of 140 taps were not corrected at all.
 A tester, a model, read that only pairs of taps with drift are tied, so clocks that agree have no vote, and of two the first wins. Another model showed it with `analyze`.
 With a 50 ppm fast, and traffic between a and b and between b and c, b was corrected. The least RTT between b and c was then 5 ms for 20. Before the fix, that between a and b was as wrong.
 
-It is open. The cure to try is to tie pairs without drift too. The expected failure is `a_clock_that_drifts_changes_no_round_trip_among_three_taps`.
-With its single connection for each pair, that test fails in another way: a's drift is not corrected at all. That was not traced.
+**Fix.** All taps that share traffic are tied, the surest pairs first. A pair that proves no drift is tied at the same rate, so a correction moves both of its clocks or neither.
+
+The test also showed drift going unnoticed. The client sent only a SYN and a FIN, and the thinned sample lacked a long series in its direction. If a series changes evenly and none goes back,
+the files are now read once more for just its other direction.
+
+**Test.** `a_clock_that_drifts_changes_no_round_trip_among_three_taps`, with the drift at each tap in turn.

@@ -1,5 +1,6 @@
 //! A bounded sample of the start of a tap's traffic, which other taps' samples can be matched with.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use crosstap_capture::Interfaces;
@@ -36,6 +37,13 @@ impl Sample {
     ) -> Sample {
         let (mut attempt, mut sieve) = (<Prescan>::without_feed(), Sieve::new(max_sightings, 0));
         Sample::fill(&mut attempt, &mut sieve, from, files, interfaces, max_frames)
+    }
+
+    /// Samples only the other direction of some [series](crate::sieve::series), to the tap's end.
+    pub fn opposite_of(series: &HashSet<u32>, tap: &CapturedTap, max_sightings: usize) -> Sample {
+        let (mut attempt, mut sieve) = (<Prescan>::without_feed(), Sieve::new(max_sightings, 0));
+        sieve.opposite_of = Some(series.clone());
+        Sample::fill(&mut attempt, &mut sieve, CaptureTime::ZERO, &tap.files, &tap.interfaces, u64::MAX)
     }
 
     /// Samples a tap's start, whose frames also go to `attempt`.

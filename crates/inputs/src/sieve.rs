@@ -1,5 +1,6 @@
 //! Thins a tap's sightings to a bounded number. It chooses by hash, so that every tap keeps the same packets.
 
+use std::collections::HashSet;
 use std::hash::BuildHasher;
 
 use crosstap_packet::{Flags, Marks, SegmentIdentity};
@@ -54,6 +55,8 @@ pub struct Sieve {
     highest_hash: u64,
     is_guessed: bool,
     max_sightings: usize,
+    /// It keeps only the other direction of these [`series`].
+    pub opposite_of: Option<HashSet<u32>>,
     /// Packets that may have a number to keep.
     chosen: [Sighted; CHOSEN_PACKETS],
     chosen_len: usize,
@@ -70,6 +73,7 @@ impl Sieve {
             highest_hash: u64::MAX >> halvings,
             is_guessed: halvings > 0,
             max_sightings,
+            opposite_of: None,
             chosen: Default::default(),
             chosen_len: 0,
         }
@@ -113,7 +117,8 @@ impl Sieve {
         // The kind tells numbers apart that are equal by chance.
         let mut note = |role, kind: u64, number, is_prompt, is_original| {
             let rank = u64::from(rank(name, number)) << 32;
-            if rank <= self.highest_hash {
+            let is_opposite = |all: &HashSet<u32>| all.contains(&series(name, kind ^ 1));
+            if rank <= self.highest_hash && self.opposite_of.as_ref().is_none_or(is_opposite) {
                 let hash = rank | u64::from(series(name, kind));
                 self.note(HashSighting {
                     hash,

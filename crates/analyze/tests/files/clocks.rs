@@ -664,7 +664,6 @@ fn a_clock_that_drifts_leaves_a_long_connections_round_trip_right_or_null() {
 
 /// Tap b shares one connection with a, whose clock drifts, and one with c.
 #[test]
-#[should_panic(expected = "the drift passes for another path")]
 fn a_clock_that_drifts_changes_no_round_trip_among_three_taps() {
     let [first, second] = [40_000, 40_001].map(|port| download(port, 330 * SECOND, 3000, 100_000));
     let ([(mut a, mut b), (more, mut c)], edges) =
@@ -675,14 +674,16 @@ fn a_clock_that_drifts_changes_no_round_trip_among_three_taps() {
     }
     b.extend(edges);
     [&mut a, &mut b, &mut c].into_iter().for_each(|tap| tap.sort_by_key(|frame| frame.time_us));
-    for (ppm, fault) in [(0, "the set-up is wrong"), (50, "the drift passes for another path")] {
-        a.iter_mut().for_each(|frame| frame.time_us += (frame.time_us - START_US) * ppm / SECOND);
-        let run = Folder::of(&[("a", pcap(&a)), ("b", pcap(&b)), ("c", pcap(&c))]).run("a b c");
+    for (tap, ppm) in [(0, 0), (0, 50), (1, 50), (2, -50)] {
+        let mut taps = [a.clone(), b.clone(), c.clone()];
+        taps[tap].iter_mut().for_each(|frame| frame.time_us += (frame.time_us - START_US) * ppm / SECOND);
+        let [a, b, c] = taps.map(|frames| pcap(&frames));
+        let run = Folder::of(&[("a", a), ("b", b), ("c", c)]).run("a b c");
         for port in [40_001, 40_000] {
             let record = run.records.iter().find(|record| record.client.port() == port).unwrap();
             let errors =
                 [record.rtt_min_us, record.rtt_max_us].map(|rtt_us| rtt_us.unwrap().abs_diff(20_000));
-            assert!(errors.iter().all(|&error| error <= 100), "{fault}: {record:?}");
+            assert!(errors.iter().all(|&error| error <= 100), "{ppm} ppm at tap {tap}: {record:?}");
         }
     }
 }

@@ -3,7 +3,7 @@
 //! If a clock gains, the delays to its tap grow evenly, and those from it shrink just as fast. A path or a queue changes
 //! only one of the two, and not evenly.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, HashSet};
 
 use crosstap_timing::{CaptureTime, Micros, SignedMicros};
 
@@ -22,30 +22,34 @@ const LEAST_RISE_US: f64 = 500.0;
 /// Twice what NTP allows a clock.
 const MOST_RATE: f64 = 1e-3;
 
-/// Each tap's drift from its entry in `starts` on, against the median of the clocks that it is tied to.
-pub fn find(wholes: &[Sample], starts: &[CaptureTime]) -> Vec<Drift> {
-    let mut delays = BTreeMap::<_, BTreeMap<u32, Vec<_>>>::new();
-    for_each_match(wholes, |(from, first), (to, second)| {
-        let series = delays.entry((from, to)).or_default().entry(first.hash as u32).or_default();
-        series.push((first.time, second.time.signed_since(first.time)));
-    });
-    let trends = delays
-        .into_iter()
-        .map(|(way, all)| (way, Vec::from_iter(all.values().filter_map(|series| Trend::of(series)))));
-    let trends = BTreeMap::from_iter(trends);
-    let gain = |from, to| common_rate(trends.get(&(from, to))?, trends.get(&(to, from))?);
+/// The delays from one tap to another, by the series of numbers that they were matched by.
+type Delays = BTreeMap<(usize, usize), BTreeMap<u32, Vec<(CaptureTime, SignedMicros)>>>;
+
+/// Each tap's drift from its entry in `starts` on, against the median of the clocks that it is tied to. All taps that
+/// share traffic are tied, the surest pairs first, so a correction does not part two clocks that agree.
+///
+/// `sample_opposite` samples the taps again, for only the other direction of some series.
+pub fn find(
+    wholes: &[Sample],
+    starts: &[CaptureTime],
+    sample_opposite: impl FnOnce(&HashSet<u32>) -> Vec<Sample>,
+) -> Vec<Drift> {
+    let mut delays = delays_in(wholes);
+    let unopposed = unopposed(&delays);
+    if !unopposed.is_empty() {
+        for (way, series) in delays_in(&sample_opposite(&unopposed)) {
+            delays.entry(way).or_default().extend(series);
+        }
+    }
+    let ties = ties(&delays);
     let mut rates = vec![None; wholes.len()];
     while let Some(root) = rates.iter().position(Option::is_none) {
-        let (mut tied, mut next) = (vec![(root, 0.0)], 0);
-        rates[root] = Some(0.0);
-        while let Some(&(from, rate)) = tied.get(next) {
-            for (&(_, to), _) in trends.range((from, 0)..(from + 1, 0)) {
-                if let Some(gain) = gain(from, to).filter(|_| rates[to].is_none()) {
-                    rates[to] = Some(rate + gain);
-                    tied.push((to, rate + gain));
-                }
-            }
-            next += 1;
+        let (mut tied, mut next) = (Vec::new(), Some((root, 0.0)));
+        while let Some((tap, rate)) = next {
+            rates[tap] = Some(rate);
+            tied.push((tap, rate));
+            let mut open = ties.iter().filter(|tie| rates[tie.to].is_none());
+            next = open.find_map(|tie| Some((tie.to, rates[tie.from]? + tie.gain)));
         }
         // Of two clocks, the first is taken for right.
         let usual = median(tied.iter().map(|&(_, rate)| rate).chain((tied.len() % 2 == 0).then_some(0.0)));
@@ -56,6 +60,55 @@ pub fn find(wholes: &[Sample], starts: &[CaptureTime]) -> Vec<Drift> {
         parts_per_billion => Drift { since, parts_per_billion },
     };
     rates.into_iter().zip(starts).map(drift).collect()
+}
+
+fn delays_in(samples: &[Sample]) -> Delays {
+    let mut delays = Delays::new();
+    for_each_match(samples, |(from, first), (to, second)| {
+        let series = delays.entry((from, to)).or_default().entry(first.hash as u32).or_default();
+        series.push((first.time, second.time.signed_since(first.time)));
+    });
+    delays
+}
+
+/// The series that change evenly while none goes back. A download's client may send only at its start and its end, and a
+/// thinned sample seldom has both.
+fn unopposed(delays: &Delays) -> HashSet<u32> {
+    let has_trend =
+        |way| delays.get(&way).is_some_and(|all| all.values().any(|one| Trend::of(one).is_some()));
+    let all = delays.iter().filter(|&(&(from, to), _)| !has_trend((to, from))).flat_map(|(_, all)| all);
+    all.filter(|(_, one)| Trend::of(one).is_some_and(|trend| trend.is_even)).map(|(&name, _)| name).collect()
+}
+
+/// The rate at which one tap's clock gains on another's. It is 0 unless the delays prove more.
+struct Tie {
+    from: usize,
+    to: usize,
+    gain: f64,
+    error: f64,
+}
+
+/// Both ties of each pair of taps that share traffic, the surest first.
+fn ties(delays: &Delays) -> Vec<Tie> {
+    let all = |way| delays.get(&way).into_iter().flat_map(BTreeMap::values);
+    let trends = |way| Vec::from_iter(all(way).filter_map(|series| Trend::of(series)));
+    // Short connections prove no drift, but together they show which clocks agree.
+    let slope = |way, trends: &[Trend]| {
+        let pooled = || Some(Trend::of(&Vec::from_iter(all(way).flatten().copied()))?.rate);
+        median(trends.iter().map(|trend| trend.rate)).or_else(pooled).map(f64::abs)
+    };
+    let mut ties = Vec::new();
+    for &(a, b) in delays.keys().filter(|&&(a, b)| a < b || !delays.contains_key(&(b, a))) {
+        let (forth, back) = (trends((a, b)), trends((b, a)));
+        let slopes = [slope((a, b), &forth), slope((b, a), &back)].into_iter().flatten();
+        let (gain, error) = match common_rate(&forth, &back) {
+            Some(gain) => (gain, TOLERANCE * gain.abs()),
+            None => (0.0, slopes.reduce(f64::max).unwrap_or(f64::INFINITY)),
+        };
+        ties.extend([Tie { from: a, to: b, gain, error }, Tie { from: b, to: a, gain: -gain, error }]);
+    }
+    ties.sort_by(|a, b| a.error.total_cmp(&b.error));
+    ties
 }
 
 /// The rate at which the second tap's clock gains, if the delays `forth` to it and those `back` prove one.

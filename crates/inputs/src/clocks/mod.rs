@@ -129,7 +129,11 @@ pub fn align<R: PrescanReader>(
 
 fn correct_drift(taps: &mut [CapturedTap], wholes: &[Sample]) {
     let starts = Vec::from_iter(taps.iter().map(|tap| tap.first().unwrap_or(CaptureTime::ZERO)));
-    for (tap, drift) in taps.iter_mut().zip(drift::find(wholes, &starts)) {
+    let max_sightings = (SIGHTINGS / taps.len()).max(MIN_SIGHTINGS);
+    let drifts = drift::find(wholes, &starts, |series| {
+        taps.par_iter().map(|tap| Sample::opposite_of(series, tap, max_sightings)).collect()
+    });
+    for (tap, drift) in taps.iter_mut().zip(drifts) {
         tap.drift = drift;
         if drift != Drift::default() {
             let ppm = drift.parts_per_billion as f64 / 1e3;
