@@ -135,3 +135,5 @@ By the flow's hash they all get there together, unless one flow is very large. T
 Version 2 lost nothing. But the product's slots would need 608 bytes, so 640 MiB would hold at most 1.1 M frames, against about 2.2 M of plain TCP in three quarters of version 3. A pause would lose frames sooner.
 
 At random they fill evenly under any traffic, and we tried that in the product. But [it shuffled a flow's frames](bugs/rings-dropped-frames-with-room.md#the-first-fix-reordered-frames), which is worse than a marked loss.
+
+The product [has version 2 now](bugs/rings-dropped-frames-with-room.md#one-large-flow), still by the flow's hash. It holds the promised 800,000 frames.

@@ -10,8 +10,6 @@
 
 **Tests.** `frames_that_spill_from_a_full_ring_into_the_next_are_all_kept`. `the_default_rings_hold_800_000_frames_of_any_kind` now allows no loss.
 
-**Left.** One very large flow still fills its ring first: `small_flows_lose_no_frame_in_a_ring_that_a_large_one_has_filled`.
-
 **Cost.** The receiving cores took 21 to 35% fewer frames a second, in three noisy runs.
 
 ## The first fix reordered frames
@@ -20,3 +18,16 @@
 **Cause.** That fix spread frames at random, so only their timestamps ordered them. The segments of a frame that the kernel splits late all have one timestamp, and so do frames that are restamped.
 
 **Fix.** A flow keeps to one ring. The test is `a_flows_frames_keep_their_order_if_their_timestamps_are_equal`.
+
+## One large flow
+One very large flow still filled its ring first, and small flows then lost frames in it. The rings are now `TPACKET_V2`, which has a slot for each frame and no blocks to close.
+`small_flows_lose_no_frame_in_a_ring_that_a_large_one_has_filled` was an expected failure.
+
+**A hazard of version 2.** In the source of released kernels, `tpacket_rcv` keeps a slot reserved if it cannot describe the frame's offload, so the ring drops all that follows.
+The agent therefore opens the interface again if an empty ring drops frames in two rounds, and that time is a gap. The kernel that we ran does not jam.
+So `a_slot_that_the_kernel_leaves_unwritten_gives_no_frame` shows only that the symptom is noticed.
+
+**Left.** The kernel chooses a ring before it takes that ring's lock, so two cores can both count on its last slot. With four senders in the first test, 2 of 100 tries lost one frame each. We read that cause, and did not trace it.
+Filling one ring after another would avoid it, but all cores then share one lock, which [halved their rate](../live-cores.md#frames-lost-in-rings-that-have-room). A busy tap would lose frames without any pause.
+
+**Cost.** Plain TCP takes as much room as other frames, so the rings hold under half as much of it as version 3 did. The rate was not measured again.

@@ -7,7 +7,7 @@ use libc::{
 /// Ethernet, IPv4 and TCP, each with the most options.
 pub(super) const PLAIN_TCP_BYTES: u32 = 14 + 60 + 60;
 /// Reaches the TCP options inside Geneve with the most options, or inside several nested tunnels.
-const OTHER_BYTES: u32 = 512;
+pub(super) const OTHER_BYTES: u32 = 512;
 
 const fn statement(code: u32, k: u32) -> sock_filter {
     sock_filter { code: code as u16, jt: 0, jf: 0, k }

@@ -42,15 +42,15 @@ use self::socket::Socket;
 use self::witness::Witness;
 use crate::{CaptureError, CaptureFault};
 
-/// Rings are read on a schedule. poll(2) cannot do it: a ring stays readable while the reader holds a block.
+/// Rings are read on a schedule. poll(2) cannot do it: a ring stays readable while the reader holds a slot.
 const ROUND: Duration = Duration::from_millis(5);
 /// How long a frame may take from its timestamp to its ring, and still be put in order.
 const IN_FLIGHT_NS: u64 = 20_000_000;
 /// ixgbe, like other drivers, fetches its card's drop counters every 2 s, and its timer may be late.
 const CARD_COUNTER_DELAY: Micros = Micros::from_millis(2_500);
-/// A round takes at most so many of a ring's blocks, so that the kernel gets the first of a backlog back early.
-const ROUND_BLOCKS: usize = 128;
-/// A ring that has been read this far ahead of another gives one block a round, since its frames would only wait.
+/// A round takes at most so many of a ring's frames, so that the kernel gets the first of a backlog back early.
+const ROUND_FRAMES: usize = 32_768;
+/// A ring that has been read this far ahead of another gives few frames a round, since they would only wait.
 /// That happens once a full ring has spilled into it.
 const FAR_AHEAD_NS: u64 = 100_000_000;
 
@@ -94,7 +94,7 @@ pub struct Interface {
     handlers: Handlers,
     losses: Losses,
     witness: Option<Witness>,
-    /// The frames in held blocks that have yet to be given out.
+    /// The frames in held slots that have yet to be given out.
     waiting: RingMerge,
     /// Those of the rounds that may still be in use, each with its watermark.
     given: VecDeque<(Arc<RingFrames>, u64)>,
@@ -140,7 +140,7 @@ impl Interface {
         };
         let (mut rings, mut group) = (Vec::new(), None);
         for _ in 0..options.rings {
-            let ring = Ring::new(Socket::new(link_headers)?, ring_bytes)?;
+            let ring = Ring::new(Socket::new(link_headers)?, ring_bytes, filter::OTHER_BYTES)?;
             // Between binding and joining the group, a socket would get its own copy of every frame.
             ring.socket.set_filter(filter::NOTHING)?;
             ring.socket.bind(index, libc::ETH_P_ALL as u16)?;
@@ -223,7 +223,7 @@ impl Interface {
         self.waiting.take_before(self.watermark_ns, &mut list, &run_all);
         if let Some(witness) = &self.witness {
             for frame in list.iter_mut().filter(|frame| frame.notes.has_own_stamp) {
-                // SAFETY: the ring has found the frame, and holds its block until this round is dropped.
+                // SAFETY: the ring has found the frame, and holds its slot until this round is dropped.
                 let data = unsafe {
                     self.rings[usize::from(frame.ring)].memory.bytes(frame.offset, frame.len.into())
                 };
@@ -239,10 +239,11 @@ impl Interface {
         let rings = self.rings.iter().map(|ring| Arc::clone(&ring.memory)).collect();
         let frames = Arc::new(RingFrames { list, rings, link_type: self.link_type });
         self.given.push_back((Arc::clone(&frames), self.watermark_ns));
-        Ok(PollRound { gap_until, dropped, is_up, has_lro, moved, frames, watermark })
+        let is_jammed = self.rings.iter().any(Ring::is_jammed);
+        Ok(PollRound { gap_until, dropped, is_up, has_lro, is_jammed, moved, frames, watermark })
     }
 
-    /// Gives the kernel the blocks of the rounds that have been dropped. Returns one's list, for its memory.
+    /// Gives the kernel the slots of the rounds that have been dropped. Returns one's list, for its memory.
     fn release(&mut self) -> Vec<WaitingFrame> {
         let (mut list, mut unused_ns) = (Vec::new(), 0);
         while let Some((frames, watermark_ns)) = self.given.front_mut()
@@ -263,8 +264,7 @@ impl Interface {
         if self.removed_ns.is_some_and(|removed_ns| removed_ns <= self.watermark_ns) {
             return Err(CaptureFault::InterfaceRemoved);
         }
-        let dropped: u64 =
-            self.rings.iter().map(|ring| ring.socket.take_drops().map(u64::from)).sum::<io::Result<_>>()?;
+        let dropped: u64 = self.rings.iter_mut().map(Ring::take_drops).sum::<io::Result<_>>()?;
         let had_outage = self.rings[0].socket.take_outage()?;
         // A removal unbinds the sockets, even if an interface has the same index again by now.
         let is_bound = self.rings[0].socket.bound_index()? == self.index;
@@ -296,10 +296,10 @@ impl Interface {
         let far_ns = backlogs.map(|ring| ring.covered_ns + FAR_AHEAD_NS).min().unwrap_or(u64::MAX);
         let mut scans = Vec::new();
         for (index, (ring, queue)) in (0..).zip(self.rings.iter_mut().zip(self.waiting.queues())) {
-            let most_blocks = match () {
+            let most_frames = match () {
                 _ if has_stepped_back => usize::MAX,
-                _ if ring.covered_ns > far_ns => 1,
-                _ => ROUND_BLOCKS,
+                _ if ring.covered_ns > far_ns => ROUND_FRAMES / 128,
+                _ => ROUND_FRAMES,
             };
             scans.push(RingScan {
                 ring,
@@ -309,7 +309,7 @@ impl Interface {
                 link_type: self.link_type,
                 now_ns,
                 stand_in_ns,
-                most_blocks,
+                most_frames,
                 findings: ScanFindings::default(),
             });
         }

@@ -23,6 +23,8 @@ pub struct PollRound {
     pub is_up: bool,
     /// The card merges segments in a way that cannot be undone (LRO). A round with merged frames is then a gap too.
     pub has_lro: bool,
+    /// A ring may take no more frames until the interface is opened again.
+    pub is_jammed: bool,
     /// The furthest that a frame which this poll has found was moved from its timestamp.
     pub moved: Micros,
     /// No later round has an earlier frame.
@@ -30,7 +32,7 @@ pub struct PollRound {
     pub(super) frames: Arc<RingFrames>,
 }
 
-/// Frames in time order. The interface keeps their blocks from the kernel for as long as a round shares this value.
+/// Frames in time order. The interface keeps their slots from the kernel for as long as a round shares this value.
 pub(super) struct RingFrames {
     pub list: Vec<WaitingFrame>,
     pub rings: Vec<Arc<Mapping>>,
@@ -71,7 +73,7 @@ impl PollRound {
                 let headers_len = if is_plain { USUAL_HEADER_BYTES } else { later.len };
                 rings[usize::from(later.ring)].prefetch(later.offset, headers_len.into());
             }
-            // SAFETY: the ring has found the frame, and its block is held while this round exists.
+            // SAFETY: the ring has found the frame, and its slot is held while this round exists.
             let data = unsafe { rings[usize::from(waiting.ring)].bytes(waiting.offset, waiting.len.into()) };
             let frame = Frame {
                 time: CaptureTime::from_micros(waiting.time_ns / 1000),

@@ -25,7 +25,7 @@ pub(super) struct RingScan<'a> {
     pub(super) now_ns: u64,
     /// A frame that is stamped before this time, or in the future, is moved to it.
     pub(super) stand_in_ns: u64,
-    pub(super) most_blocks: usize,
+    pub(super) most_frames: usize,
     pub(super) findings: ScanFindings,
 }
 
@@ -43,7 +43,7 @@ pub(super) struct ScanFindings {
 
 impl PollJob for RingScan<'_> {
     fn run(&mut self) {
-        self.findings.covered_ns = self.ring.collect(self.now_ns, self.most_blocks, |found| {
+        self.findings.covered_ns = self.ring.collect(self.now_ns, self.most_frames, |found| {
             let (stamp_ns, offset) = (found.stamp_ns, found.offset);
             if let Some(protocol) = found.received_as
                 && !self.handlers.had_handler(protocol, stamp_ns)

@@ -1,14 +1,14 @@
-//! Reads one slot of a ring's block. Each function takes the block's bytes from the slot's start on.
+//! Reads one slot of a ring.
 
 #![deny(unsafe_code)]
 
 use std::mem::offset_of;
 use std::num::NonZeroU16;
 
-use libc::{sockaddr_ll, tpacket3_hdr};
+use libc::{sockaddr_ll, tpacket2_hdr};
 
 /// The kernel puts the frame's address after the slot's header.
-const ADDRESS: usize = size_of::<tpacket3_hdr>().next_multiple_of(libc::TPACKET_ALIGNMENT);
+const ADDRESS: usize = size_of::<tpacket2_hdr>().next_multiple_of(libc::TPACKET_ALIGNMENT);
 const HEADERS_LEN: usize = ADDRESS + size_of::<sockaddr_ll>();
 
 /// A frame in a ring.
@@ -37,31 +37,26 @@ pub(super) enum Merged {
 }
 
 impl Found<'_> {
-    /// `None` if the kernel took the slot and then dropped the frame, as it does if it cannot describe its offload. It
-    /// has then written only the slot's status and the way to the next, and the rest is from the ring's last turn.
     #[inline]
-    pub fn in_slot(slot: &[u8], slot_offset: u32, has_offload_header: bool) -> Option<Found<'_>> {
+    pub fn in_slot(slot: &[u8], slot_offset: u32, has_offload_header: bool) -> Found<'_> {
         let headers = &slot[..HEADERS_LEN];
         let word = |at| u32::from_ne_bytes(field(headers, at));
-        let status = word(offset_of!(tpacket3_hdr, tp_status));
-        if status & libc::TP_STATUS_USER == 0 {
-            return None;
-        }
-        let start = u16::from_ne_bytes(field(headers, offset_of!(tpacket3_hdr, tp_mac)));
+        let status = word(offset_of!(tpacket2_hdr, tp_status));
+        let start = u16::from_ne_bytes(field(headers, offset_of!(tpacket2_hdr, tp_mac)));
         let (before, data) = slot.split_at(start.into());
         let direction = headers[ADDRESS + offset_of!(sockaddr_ll, sll_pkttype)];
         let protocol = u16::from_be_bytes(field(headers, ADDRESS + offset_of!(sockaddr_ll, sll_protocol)));
-        Some(Found {
-            stamp_ns: u64::from(word(offset_of!(tpacket3_hdr, tp_sec))) * 1_000_000_000
-                + u64::from(word(offset_of!(tpacket3_hdr, tp_nsec))),
+        Found {
+            stamp_ns: u64::from(word(offset_of!(tpacket2_hdr, tp_sec))) * 1_000_000_000
+                + u64::from(word(offset_of!(tpacket2_hdr, tp_nsec))),
             offset: slot_offset + u32::from(start),
-            data: &data[..word(offset_of!(tpacket3_hdr, tp_snaplen)) as usize],
-            wire_len: word(offset_of!(tpacket3_hdr, tp_len)),
+            data: &data[..word(offset_of!(tpacket2_hdr, tp_snaplen)) as usize],
+            wire_len: word(offset_of!(tpacket2_hdr, tp_len)),
             merged: before.last_chunk().filter(|_| has_offload_header).map_or(Merged::Nothing, Merged::of),
             received_as: (direction != libc::PACKET_OUTGOING).then_some(protocol),
             is_hosts: matches!(direction, libc::PACKET_OUTGOING | libc::PACKET_HOST),
             has_own_stamp: status & libc::TP_STATUS_TS_SOFTWARE == 0,
-        })
+        }
     }
 }
 
@@ -82,11 +77,6 @@ impl Merged {
 }
 
 #[inline]
-pub(super) fn after_slot(slot: &[u8]) -> &[u8] {
-    &slot[u32::from_ne_bytes(field(slot, offset_of!(tpacket3_hdr, tp_next_offset))) as usize..]
-}
-
-#[inline]
 fn field<const N: usize>(bytes: &[u8], at: usize) -> [u8; N] {
-    *bytes[at..].first_chunk().expect("a slot lies within its block")
+    *bytes[at..].first_chunk().expect("a field lies within its header")
 }

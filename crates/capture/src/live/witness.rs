@@ -27,7 +27,7 @@ pub(super) struct Witness {
 impl Witness {
     pub fn open(index: c_int) -> io::Result<Witness> {
         let open = |protocol: c_int| {
-            let ring = Ring::new(Socket::new(true)?, RING_BYTES)?;
+            let ring = Ring::new(Socket::new(true)?, RING_BYTES, filter::PLAIN_TCP_BYTES)?;
             ring.socket.set_filter(filter::FIRST_HEADERS)?;
             ring.socket.bind(index, protocol as u16).map(|()| ring)
         };

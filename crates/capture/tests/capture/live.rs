@@ -446,17 +446,23 @@ fn a_slot_that_the_kernel_leaves_unwritten_gives_no_frame() {
             [8, 0, 0x45, 0, a, b, 0, 0, 0, 0, 64, 17, 0, 0, 10, 0, 0, 1, 10, 0, 0, 2, 0, 9, 0, 9, c, d, 0, 0];
         [offload.map(u16::to_le_bytes).concat(), frame(&headers, len.into())].concat()
     };
-    // These leave a frame in every block.
+    // These leave a frame in every slot.
     for _ in 0..20 {
-        guest.write_all(&datagram([0; 5], 100)).unwrap();
-        assert_eq!(catch_up(&mut interface).unwrap().frames, 1);
+        (0..100).for_each(|_| guest.write_all(&datagram([0; 5], 100)).unwrap());
+        assert_eq!(catch_up(&mut interface).unwrap().frames, 100);
     }
     // The guest leaves the fragmentation to its host, for which a ring has no description.
     guest.write_all(&datagram([0x0301, 42, 1472, 34, 6], 4000)).unwrap();
     guest.write_all(&datagram([0; 5], 100)).unwrap();
     let seen = catch_up(&mut interface).unwrap();
-    assert!(seen.frames > 0);
-    assert_eq!(seen.frames + seen.dropped, 2);
+    assert!(seen.frames + seen.dropped == 2 && !interface.poll().unwrap().is_jammed);
+    // Other kernels than the newest drop all that follows. This looks the same on any.
+    for _ in 0..3 {
+        guest.write_all(&datagram([0x0301, 42, 1472, 34, 6], 4000)).unwrap();
+        let seen = catch_up(&mut interface).unwrap();
+        assert_eq!((seen.frames, seen.dropped), (0, 1));
+    }
+    assert!(interface.poll().unwrap().is_jammed);
 }
 
 #[test]
@@ -562,7 +568,6 @@ fn frames_that_spill_from_a_full_ring_into_the_next_are_all_kept() {
     }
     let mut interface = Interface::open("lo", InterfaceOptions { rings: 8, buffer_bytes: 8 << 20 }).unwrap();
     stay_on_this_cpu();
-    // The ring's timer may close the last block first, so one try is not enough.
     for _ in 0..20 {
         (0..2000).for_each(|_| send_on_loopback(1));
         assert_eq!(
@@ -685,9 +690,10 @@ fn a_flows_frames_keep_their_order_if_their_timestamps_are_equal() {
 
 /// One flow takes its ring to three quarters, and the kernel spills only that flow. See journal/live-cores.md.
 #[test]
-#[should_panic(expected = "the rings had room")]
 fn small_flows_lose_no_frame_in_a_ring_that_a_large_one_has_filled() {
-    assert!(enter_namespace(), "skipped: only a namespace can show drops while the rings had room");
+    if !enter_namespace() {
+        return;
+    }
     let mut interface = Interface::open("lo", InterfaceOptions { rings: 8, buffer_bytes: 8 << 20 }).unwrap();
     // The ring's timer may close the last block first, so one try is not enough.
     for _ in 0..40 {
