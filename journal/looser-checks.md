@@ -56,6 +56,7 @@ Another outside review, also by models, named these.
 |---|---|---|
 | `scripts/upgrades.py` | 1.9 M packets could be missing from ea96e91's reports | Exact. They were never missing: this release leaves them out for the upgrade's gap, and a minute with summaries of version 1 has a null `left_out_packets`. The script also reads the later summaries by themselves. A first try that ignored the null failed by 1,623,254 |
 | `scripts/load/judge.py` | A lost site's records could take 27 s longer | On one machine the clock runs from the sealing of the batch. A cut of 60 s on half-full links then failed at once. The run on separate machines is unchanged |
+| The simulator's reference | It took each tap's time from the cluster's state, so it could not see a tap that the cluster had forgotten | It follows the operator's orders, and takes only their dates from the cluster. It has not been seen to fail for that bug |
 | The accuracy gate | Any number of records could be left out as `unwatched` | They may grow by a tenth, like any error |
 | The codec's seeds | 300 and 3,000 | 1,000 and 5,000 again |
 | The bound on a full buffer's gap | 2.25 s more | Unchanged. An independent model found it adequate: the slack is a pipe's lead, and the history bounds the gap too |
