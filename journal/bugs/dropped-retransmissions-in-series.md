@@ -18,7 +18,8 @@ A segment that is in order at its tap counts as such a one if it is 9 ms later t
 
 **Cost.** 16 bytes for each direction with vantages, together with [the late probe](clock-error-that-begins-and-ends.md), and a list for one with loss on a link.
 
-**Left.** With neither IP ID nor timestamp, the sightings are those of an original that has queued between the taps. Nothing is credited before a probe has passed all taps. With clocks far apart, that left 22 of 1,500 random uploads short.
+**Left.** With neither IP ID nor timestamp, the sightings are those of an original that has queued between the taps. At first nothing was credited before a probe had passed all taps. With clocks far apart, or a lost probe, that left 22 of 1,500 random uploads short, and the test allowed 2%.
+A retransmission that fills a hole is now also credited if all taps' timestamps or IP IDs are near each other. The test asks for exact counts. Still wrong: 12 of the 1,500, untraced, and kept as the expected failure `nor_do_the_rarest_that_the_first_mirror_drops`.
 
 **Tests.** `a_retransmission_that_a_mirror_drops_after_the_link_lost_its_original`, `retransmissions_that_the_first_mirror_drops_hide_no_loss`.
 The first was an expected failure that also dropped the other sightings, and used bare headers. Those cases have two readings, so it now has clock offsets and exact counts in their place.

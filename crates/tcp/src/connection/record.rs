@@ -45,8 +45,11 @@ impl FullState {
             stats.add(round_trip);
         }
         self.least_parallel_rtt().into_iter().for_each(|round_trip| stats.lower_to(round_trip));
-        let RttStats { sum, count, min, max } = stats;
-        let (server_rtt, client_rtt) = (self.rtt.side_rtt(side), self.rtt.side_rtt(side.other()));
+        let is_coarse = stats.count > 0 && !stats.is_resolved();
+        let RttStats { sum, count, min, max } = if is_coarse { RttStats::default() } else { stats };
+        let handshake_rtt = handshake_rtt.filter(|_| !is_coarse);
+        let [server_rtt, client_rtt] =
+            [side, side.other()].map(|own| self.rtt.side_rtt(own).filter(|_| !is_coarse));
         let rtt_taps = server_rtt.or(client_rtt).map(|_| (client.tap, server.tap));
 
         let mut partial_reasons = PartialReasons::default();

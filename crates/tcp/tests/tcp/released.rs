@@ -1,9 +1,11 @@
-//! States as release 0.3.0 stored them.
+//! States as releases 0.3.0 and 0.6.0 stored them.
 
 use crosstap_packet::Marks;
 use crosstap_tcp::Connection;
 
+use crate::routes::{LAYOUTS, route};
 use crate::script::*;
+use crate::transfer::Upload;
 
 /// What it wrote after [`sightings`].
 const STATE: &[u8] = include_bytes!("version-3.state");
@@ -38,4 +40,22 @@ fn a_state_of_0_3_0_is_read_whole_and_goes_on() {
     assert_eq!(record, own.record(&KEY, &RULES));
     // The merged frame counts by the stored MSS.
     assert_eq!((record.c2s.retransmissions, record.c2s.spurious_retransmissions), (Some(6), Some(2)));
+}
+
+/// An upload with a loss on its link, and how many sightings precede the late tap's copy of the retransmission.
+fn lossy_series() -> (Vec<Sighting>, usize) {
+    let [upload, ..] = Upload::all(&[64]);
+    let shown = upload.packets().into_iter().flat_map(|packet| packet.along(route(LAYOUTS[2], &packet), 1));
+    let mut sent = shifted(&Vec::from_iter(shown), C, 120.0);
+    sent.sort_by_key(|own| (own.segment.time, own.tap));
+    let stored = sent.partition_point(|own| own.ms() < upload.sent_ms(64) + 60.0);
+    (sent, stored)
+}
+
+#[test]
+fn a_retransmission_that_is_between_two_taps_in_an_upgrade_counts_once() {
+    let (sent, stored) = lossy_series();
+    let mut read = Connection::decode(&mut &include_bytes!("version-3-series.state")[..], 3).unwrap();
+    sent[stored..].iter().for_each(|next| read.observe_by_general_path(next.tap, &next.segment, &RULES));
+    assert_eq!(read.record(&KEY, &RULES).c2s, record(&sent).c2s);
 }

@@ -563,3 +563,17 @@ fn the_acks_that_a_sampled_mirror_shows_count_once() {
         assert!(packets.abs_diff(321) <= 8, "{upload:?} {offset_ms} {sampled}: {packets}");
     }
 }
+
+#[test]
+fn a_flight_that_is_resent_after_a_dead_link_is_no_copy_on_any_clock() {
+    for offset_ms in OFFSETS_MS {
+        let flight = |ms: f64| (0..4).map(move |at| data(ms + 0.1 * f64::from(at), at));
+        let sent = after_handshake(flight(1_000.0).chain(flight(2_000.0)).chain([ack(2_200.0, 4)]));
+        let shown = dressed(sent, Headers::Timestamps).into_iter().flat_map(|sighting| {
+            let packet = Packet { sighting, is_lost: (1_000.0..1_001.0).contains(&sighting.ms()) };
+            packet.along(route(SERIES, &packet), 1)
+        });
+        let c2s = record(&shifted(&Vec::from_iter(shown), C, offset_ms)).c2s;
+        assert_eq!((volume(&c2s), losses(&c2s)), ((10, 800, Some(4)), [0, 4, 0].map(Some)), "{offset_ms}");
+    }
+}

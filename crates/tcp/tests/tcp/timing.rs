@@ -345,3 +345,17 @@ fn a_late_ack_with_no_retransmission_is_a_sample_on_any_clock() {
         assert_eq!(record.rtt_max_us, Some(340_000), "{case:?}");
     }
 }
+
+#[test]
+fn a_capture_clock_whose_steps_outlast_the_round_trip_times_nothing() {
+    let with_steps = |step_ms: f64| {
+        let sent = after_handshake((0..9).flat_map(|at| {
+            let ms = 100.0 + 70.0 * f64::from(at);
+            [data(ms, at), ack(ms + 10.0, at + 1)]
+        }));
+        let own = record(&Vec::from_iter(sent.iter().map(|own| own.at(A).later(-(own.ms() % step_ms)))));
+        [own.handshake_rtt_us, own.rtt_min_us, own.rtt_mean_us, own.rtt_max_us]
+    };
+    assert_eq!(with_steps(1.0), [Some(40_000); 4]);
+    assert_eq!(with_steps(62.5), [None; 4]);
+}

@@ -168,7 +168,10 @@ impl LatestPacket<'_> {
     /// then has a newer timestamp.
     fn precedes_any_answer(&self, segment: &Segment) -> bool {
         let RttEstimate::About(round_trip) = self.context.rtt else { return false };
-        segment.marks.any(Marks::TIMESTAMPS)
+        // A tap behind a link that was dead times a retransmission as if it were new.
+        let times_resend =
+            || self.sender.sample.timed_end().is_some_and(|end| self.sender.stream.has_resent_byte(end - 1));
+        (segment.marks.any(Marks::TIMESTAMPS) && !times_resend())
             && self.sender.sample.age_of_earlier(segment).is_some_and(|age| age.max(TICK) < round_trip / 2)
     }
 

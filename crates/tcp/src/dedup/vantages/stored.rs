@@ -11,7 +11,8 @@ use super::set::VantageSet;
 use super::vantage::{SilenceBits, Vantage};
 use crate::connection::HalfConnection;
 use crate::dedup::same_tap::Fingerprint;
-use crate::sequence::{LossLanes, Stream};
+use crate::seq::Timestamp;
+use crate::sequence::{LossLanes, SequenceCounters, Stream};
 use crate::stored::flat::{COMMON_GROUPS, FlatReader, FlatState, LaneGroup, join, split};
 use crate::stored::{StateReader, Stored, unzigzag, unzigzag_micros, zigzag};
 
@@ -139,7 +140,7 @@ impl Vantages {
                 third,
             )
         };
-        Some(Vantages {
+        let vantages = Vantages {
             segments,
             skippers: VantageSet(skippers),
             disordered: VantageSet(if input.rare.version <= 3 { u8::MAX } else { fourth as u8 }),
@@ -154,7 +155,20 @@ impl Vantages {
             series_score: SeriesScore(score.cast_signed()),
             joining_packet: (parts & HAS_JOINING_PACKET != 0)
                 .then(|| Fingerprint::from_lanes([joining >> 16, joining])),
-        })
+        };
+        Some(vantages.upgraded(sender, input.rare.version))
+    }
+
+    /// Makes unknown what an earlier version did not keep.
+    fn upgraded(mut self, sender: &HalfConnection, version: u8) -> Vantages {
+        if version <= 3 {
+            let trailing = self.list.iter_mut().filter(|own| own.fingerprint != sender.fingerprint);
+            trailing.for_each(|own| own.ts_val = Timestamp(0));
+        }
+        if version <= 4 && self.in_series() && sender.stream.counters() != SequenceCounters::default() {
+            self.resends.get_or_insert_default().restart(&mut self.list, sender.stream.next);
+        }
+        self
     }
 
     /// Reads the form that versions 1 and 2 stored.
@@ -164,7 +178,7 @@ impl Vantages {
         let (series_score, joining_packet) = Stored::get(input)?;
         let probe = if input.version == 1 { Probe::default() } else { Probe::get_old(sender.last, input)? };
         let list = (0..u8::get(input)?).map(|_| get_old_vantage(sender, input)).collect::<Option<_>>()?;
-        Some(Vantages {
+        let vantages = Vantages {
             copies,
             copied_bytes,
             list,
@@ -177,7 +191,8 @@ impl Vantages {
             segments: 0,
             skippers: VantageSet::default(),
             disordered: VantageSet(u8::MAX),
-        })
+        };
+        Some(vantages.upgraded(sender, input.version))
     }
 }
 

@@ -10,7 +10,7 @@ use crate::dedup::vantages::set::VantageSet;
 use crate::dedup::vantages::sighting::PlacedSighting;
 use crate::dedup::vantages::vantage::Vantage;
 use crate::seq::SegmentExt;
-use crate::sequence::{LONG_HOLD, MAX_UNMERGED_BYTES, SegmentContext, SeqCoverage, SequenceCounters};
+use crate::sequence::{LONG_HOLD, MAX_UNMERGED_BYTES, SegmentContext, SeqCoverage, SequenceCounters, TICK};
 
 impl HalfConnection {
     /// Whether a segment that continues its own vantage's stream is no copy, but a retransmission that the others have not
@@ -67,7 +67,11 @@ impl Vantages {
         let is_one_whole = (is_repeat || coverage.filled == segment.seq_len())
             && (segment.len <= MAX_UNMERGED_BYTES && !context.is_rest)
             && !segment.flags.any(Flags::SYN);
-        let is_sure = is_resent && is_one_whole && self.has_one_route(sender);
+        let is_sure = is_resent
+            && is_one_whole
+            && self.has_one_route(sender)
+            && (self.is_probed()
+                || (own.repeated == 0 && own.is_old() && self.has_one_numbering(sender, context)));
         let has_passed = |other: &Vantage| {
             // Then the original was lost between the two, or this vantage has missed it and the other will show both.
             let has_original = (is_repeat && own.repeated == 0 && other.ttl == self.list[at].ttl)
@@ -93,13 +97,30 @@ impl Vantages {
             .is_some_and(|resends| resends.find_original(&mut self.list, sighting.at, sighting.segment))
     }
 
-    /// Whether each packet passes all the vantages once, and a probe has arrived at each with its headers unchanged.
+    /// Whether each packet passes all the vantages once.
     fn has_one_route(&self, sender: &HalfConnection) -> bool {
         (self.series_score.is_proof() && self.duplicates.is_none() && self.join().is_none())
             && (self.list.len() <= VantageSet::CAPACITY && !sender.has(SeenFlags::SPRAYED))
             && self.extras.as_ref().is_none_or(|extras| extras.former_ttls.is_empty())
             && !self.active().any(|own| self.has_room_for_layer(own.ttl))
-            && self.active().filter(|own| own.timing.was_first() != Some(false)).count() == 1
+    }
+
+    /// Whether a probe has arrived at each vantage with its headers unchanged.
+    fn is_probed(&self) -> bool {
+        self.active().filter(|own| own.timing.was_first() != Some(false)).count() == 1
+    }
+
+    /// Whether the timestamps at all vantages, or else the IP IDs, are one sender's and no proxy's. That shows sooner than
+    /// a probe, which may also be lost.
+    fn has_one_numbering(&self, sender: &HalfConnection, context: &SegmentContext) -> bool {
+        self.active().all(|own| match sender.has(SeenFlags::TIMESTAMPS) {
+            true => sender.ts_val - own.ts_val <= context.lag / TICK,
+            false => {
+                !sender.traits.ids_may_be_random()
+                    && (own.fingerprint == sender.fingerprint
+                        || sender.fingerprint.is_numbered_after(own.fingerprint))
+            }
+        })
     }
 
     fn edit_resends<T>(&mut self, edit: impl FnOnce(&mut Resends, &mut [Vantage]) -> T) -> T {
