@@ -19,4 +19,4 @@ A model judged each row by reading, without new captures. A limit is a bug if wh
 | The headers allow two readings | Loss before the first tap without a trace. A NAT's other port. Overtaking, spraying, handovers, loops and late mirrors without identifiers. A lost ACK, or no D-SACK. A run without SACK. A miss at the downstream tap before a loss. A proxy that repeats last segments. A SYN proxy before a dead server. A capture that begins between retries. A shift with one SYN-ACK unseen. A delayed ACK, or a spurious retransmission, across clocks that are far apart |
 | Null, or as the column is defined | Merged frames. One direction unseen. Most of sprayed taps behind sprayed taps |
 | Bugs where IP IDs or timestamps tell the packets apart, all for want of matching single packets | Short connections at sprayed taps behind sprayed taps. A sampled mirror's packets that count twice. A TTL that changes by one at a router's two sides. A move to taps whose clocks differ. A handover during a recovery. Shifted timestamps without a handshake |
-| Other bugs | A `one_way` connection that acknowledges more after its FIN and a silence. A rise of the RTT that only echoes show |
+| Other bugs | A `one_way` connection that acknowledges more after its FIN and a silence, which is now marked. A rise of the RTT that only echoes show |

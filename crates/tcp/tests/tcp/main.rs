@@ -29,4 +29,5 @@ mod trains;
 mod transfer;
 mod transmissions;
 mod unclaimed;
+mod unmatched;
 mod variations;
