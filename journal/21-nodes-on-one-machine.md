@@ -39,9 +39,13 @@ In all of them the counters balanced, and the sample was true. "All stock" is ru
 | All three rules | cut 20 | 29.5 | 0 | 0 | |
 | All three rules | cut 60 | 33.8 | 18,836 | 14,916 | |
 | All three rules | cut 60 | 32.9 | 50,194 | 46,790 | |
+| 89f1c2a4 | cut 20 | 65.8 | 1,110,145 | 922,804 | On 8 cores, which builds shared. It fell further behind until the feeds ended |
+| 89f1c2a4 | cut 20 | 30.4 | 181 | 182 | On 8 cores of a nearly idle machine. It had caught up 45 s after the cut ended |
 
 ## What is left
-- The last four runs had a least pace of 150%. The code has 125%, which has not run with 21 nodes. On 919b77ca the simulator took 30.1 s with the first and 30.2 s with the second.
+- The runs of 89f1c2a4 were short of processor time: nodes and taps took 6.5 and 6.0 of the 8 cores, and the sink ran there too. At most 0.1 core was stolen.
+  In the second, the backlog was committed at 1.4 to 1.7 times the traffic's pace, and records were late only 5 to 15 s after the cut ended.
+- The four runs with "all three rules" had a least pace of 150%, and 89f1c2a4 has 125%. On 919b77ca the simulator took 30.1 s with the first and 30.2 s with the second.
 - Links are still full for seconds, and a leader whose entries are then slow steps down.
 - In the burst, 27 cores were busy, and 871 files waited in the outbox before the leader died. It has not run on an idle machine. A listing of the sink took 2 to 4 s there, which may explain the two counts.
 - A first trial had 7 nodes, 14 taps, 230 packets/s and links of 0.2 MB/s, twice their usual traffic. It never recovered from a cut of 20 s, and the leader changed again and again. That was not traced.

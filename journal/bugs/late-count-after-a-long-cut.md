@@ -8,6 +8,10 @@
 
 **Fix.** If a tap's link has ended, and not by its agent, giving it up moves no deadline. A stalled agent's link stays open, so its deadlines still run from the give-up.
 A tap that has lost power looks like one that is cut off, so there `status` errs towards late. A node that starts in the cut has seen no link end, and still counts from the give-up.
-The next run with late records had 79,319 by the sink and 79,344 by `status`. In three later ones `status` had 7 to 38% fewer, which was not traced.
+The next run with late records had 79,319 by the sink and 79,344 by `status`. In three later ones `status` had 7 to 38% fewer.
+
+**The likely cause of that is the judge,** which dates a file by the first listing that shows it. On a crowded machine new files showed up to 3.4 s apart, and `status` had 922,804 late records
+against the judge's 1,110,145. With a limit of 31 s the judge had 995,583, and with 31.5 s, 900,549. On a nearly idle machine `status` had 182, and the judge 181.
+That is no proof: it takes the sink's own time for each file. Both runs had cuts of 20 s, in which no tap is given up on.
 
 **Test.** `giving_up_on_a_tap_that_is_cut_off_moves_no_deadline`, which counted 265 of at least 657. The simulator had told nodes that the agent closed every link, even one that timed out.
