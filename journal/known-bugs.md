@@ -35,7 +35,7 @@ A file that holds only a forged tunnel has the same bytes as a mirror's capture,
 | Suspicion | Outcome |
 |---|---|
 | `report --established` after SYN back-offs | [Real, and fixed](bugs/late-handshake-stays-failed.md) |
-| Keys that are analysed across an upgrade | [Real, and fixed](bugs/counts-across-an-upgrade.md) |
+| Keys that are analysed across an upgrade | [Real, and partly fixed](bugs/counts-across-an-upgrade.md) |
 | RTTs of 0 with a coarse clock | [Real, and fixed](bugs/round-trip-of-zero.md) |
 | 43 retransmissions too many in IPv6 at three taps | Not shown in 405 real IPv4 connections with their IP IDs removed, at four sets of clocks. [Some had too few](bugs/resent-flight-taken-for-copies.md). With clocks 0.2 s apart, up to 13 differed from one tap alone, those looked at by one. They were not traced |
 | Counts change when numbers or timestamps are shifted | Not shown in 29 shifts each of up to 15,812 generated and 3,330 real keys. By reading, a SYN that is retried within 50 ms passes for a copy if a hash of 10 bits collides |

@@ -48,14 +48,6 @@ impl PairMut<'_> {
         self.peer.stream.edit_counters(|counters| counters.dsacks = counters.dsacks.saturating_sub(spurious));
     }
 
-    /// Up to version 3, nothing says which bytes were repeated.
-    pub fn forget_repeats(&mut self) {
-        let (counters, next) = (self.sender.stream.counters(), self.sender.stream.next);
-        if counters.repeats > counters.spurious.saturating_add(self.peer.stream.counters().dsacks) {
-            self.sender.stream.loss.edit_unmatched(|unmatched| unmatched.forgotten = Some(next));
-        }
-    }
-
     /// Takes in one sighting of a segment with a D-SACK.
     #[cold]
     pub fn note_dsack(&mut self, segment: &Segment) {
