@@ -25,7 +25,9 @@ No test shows these. [The testers of 0.8.0](testers-of-0.8.0.md#leads) left more
 | A tap's `max-skew` is not compared with the cluster's | [Fixed](bugs/a-taps-own-max-skew.md) |
 | Files' clocks drift | [Fixed](bugs/clocks-that-drift.md). [The other admitted limits](admitted-limits.md) stand as judged |
 | Steps of 50 to 400 ms in a pipe's timestamps | Read, not run. A step back of over 10 ms is a gap once two frames lie in it. A step forward within `max-skew` looks like a silence after which the tool is quicker, and marks nothing |
-| Link outages that pass for a conflict of clocks; two customers in different VLANs | Not tried |
+| Link outages that pass for a conflict of clocks | Not shown. In 60 runs of two to four generated taps, each with an outage of up to 49 s, no clock was shifted and some records always stayed whole |
+| Two customers in different VLANs | Not tried |
+| A ninth tunnel address ends the watch; a restarted agent takes a bond's dead member for a spare | Shown by tests, and [fixed](bugs/sources-that-were-not-watched.md) |
 
 Two known issues have no cure that keeps the sound case. Another host's TCP in an Ethernet pipe has the same bytes as a mirrored link on which all but one station fall silent.
 A file that holds only a forged tunnel has the same bytes as a mirror's capture, which must be read without `--tunnel-ends`.

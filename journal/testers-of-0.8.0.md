@@ -87,5 +87,4 @@ From the later testers, and not tried:
 - A route change during zero-window probes, in IPv6 without timestamps, gave 153 packets for 162. There a link of 7 ms also read 66 ms.
 - Among three taps, one-way traffic gave a link 29 losses for 12, and a dead second link had 131 for 180. Mirror drops gave 610 first pieces for 606 connections.
 - Returning from the deepest pause may take 7.5 minutes, not 5. With a backlog of 58 s, a stall of 8 s marked records that were late already.
-- By reading, a restarted agent may take a bond's dead member for a spare.
-- By reading, a finished shipper's statement may outlive a `TRUNCATE`, and a ninth tunnel address ends the watch of each sender.
+- By reading, a finished shipper's statement may outlive a `TRUNCATE`.

@@ -18,8 +18,9 @@ impl Members {
         for index in links.members(master)? {
             let Some(link) = links.get(index)? else { continue };
             let (known, changes) = (before.remove(&index), link.counters.carrier_changes);
-            are_up &= known.is_none_or(|known| link.has_carrier && known == changes);
-            if link.has_carrier || known.is_some() {
+            // A driver may begin by turning the carrier off. A second change shows that it was on, also before this agent ran.
+            if link.has_carrier || known.is_some() || changes > 1 {
+                are_up &= link.has_carrier && known.is_none_or(|known| known == changes);
                 self.0.insert(index, changes);
             }
         }
@@ -53,6 +54,8 @@ mod tests {
         ] {
             ip(change);
             assert_eq!([(); 2].map(|()| members.have_stayed_up(&mut links, 77).unwrap()), are_up, "{change}");
+            let after_restart = Members::default().have_stayed_up(&mut links, 77).unwrap();
+            assert_eq!(after_restart, are_up[1], "{change}");
         }
     }
 }

@@ -297,6 +297,18 @@ fn a_stray_frame_to_another_address_ends_no_senders_watch() {
     }
 }
 
+#[test]
+fn nor_do_stray_frames_to_many_addresses() {
+    let case =
+        Case { mirror: ("two VXLAN", VXLAN, 2), background: Background::Nothing, input: Input::Interface };
+    let mut frames = case.capture(Fault::Absent, &(8000..END_MS));
+    for (frame, stray) in frames.iter_mut().filter(|frame| frame.ms >= 3000).step_by(3).zip(1..=12) {
+        frame.data[33] += stray;
+    }
+    let batches = case.play(&mut case.feed(), &frames, 0..END_MS);
+    assert!(batches.iter().all(|batch| batch.lossy || batch.from < at(8000)));
+}
+
 /// Its numbers show the loss only when it is back, and the batches before that have left.
 #[test]
 fn the_lost_frames_of_a_mirror_that_is_not_busy_are_a_gap_from_their_start() {
