@@ -26,3 +26,11 @@ The test also showed drift going unnoticed. The client sent only a SYN and a FIN
 the files are now read once more for just its other direction.
 
 **Test.** `a_clock_that_drifts_changes_no_round_trip_among_three_taps`, with the drift at each tap in turn.
+
+## An offset as well
+
+A tester, a model, gave a clock an offset of 5 s and a drift of -100 ppm for 3,000 s. Whole records had a `server_rtt_us` of 170 ms for 20.
+The offset was fitted to the whole sample, and the drift was then taken out from the start. Now the offset is fitted without the drift.
+The test is `the_offset_of_a_clock_that_also_drifts_is_that_of_its_start`.
+
+A drift that adds up to a second within the sample still passes for a conflict, and makes all records partial. The search for steps does not know of drift, so that mark was left.

@@ -687,3 +687,22 @@ fn a_clock_that_drifts_changes_no_round_trip_among_three_taps() {
         }
     }
 }
+
+#[test]
+fn the_offset_of_a_clock_that_also_drifts_is_that_of_its_start() {
+    let (a, mut b) = split(&download(40_000, 0, 600, 5 * SECOND));
+    b.iter_mut().for_each(|frame| frame.time_us += 5 * SECOND - (frame.time_us - START_US) / 10_000);
+    let run = Folder::of(&[("a", pcap(&a)), ("b", pcap(&b))]).run("a b");
+    assert!(run.offsets_us[1].abs_diff(5 * SECOND) <= 100, "{:?}", run.offsets_us);
+}
+
+#[test]
+#[should_panic(expected = "the drift passes for a conflict")]
+fn a_drift_that_adds_up_to_seconds_marks_nothing() {
+    let short = (1..50).flat_map(|at| download(at, i64::from(at) * 60 * SECOND, 3, 100_000));
+    let (a, mut b) = split(&Vec::from_iter(short.chain(download(40_000, 0, 600, 5 * SECOND))));
+    for (ppm, fault) in [(0, "the set-up is wrong"), (900, "the drift passes for a conflict")] {
+        b.iter_mut().for_each(|frame| frame.time_us += (frame.time_us - START_US) * ppm / SECOND);
+        assert!(run_sorted(&[&a], &[&b]).partial().contains(&false), "{fault}");
+    }
+}

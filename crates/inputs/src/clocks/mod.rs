@@ -70,7 +70,9 @@ pub fn align<R: PrescanReader>(
     }
     let names: Vec<_> = taps.iter().map(|tap| tap.name.clone()).collect();
     let starts: Vec<_> = samples.iter().map(|sample| sample.first.unwrap_or(CaptureTime::ZERO)).collect();
-    let offsets = network.offsets(&starts);
+    let drifts = find_drifts(taps, &network, &samples, wholes.as_deref(), &starts);
+    let at_starts = network.revised_by(compare_without(&drifts, &mut samples, tolerance));
+    let offsets = at_starts.offsets(&starts);
     for ((tap, sample), offset) in taps.iter_mut().zip(&samples).zip(&offsets) {
         tap.first_stamp = sample.first;
         let Some(offset) = offset else { continue };
@@ -92,7 +94,7 @@ pub fn align<R: PrescanReader>(
             tolerance,
         );
     }
-    let mut conflicts = BTreeSet::from_iter(network.conflicts());
+    let mut conflicts = BTreeSet::from_iter(network.conflicts().chain(at_starts.conflicts()));
     if has_long_silence {
         // A thinned sample may have kept nothing of the few frames before a step.
         let first = |tap: &CapturedTap| {
@@ -113,29 +115,60 @@ pub fn align<R: PrescanReader>(
         );
         [a, b].into_iter().for_each(|at| taps[at].gaps.push(CaptureTime::ZERO..CaptureTime::MAX));
     }
-    let is_long = |tap: &CapturedTap| {
-        let last = tap.files.iter().map(|file| file.contents.order_of(&tap.interfaces).last).max();
-        last.zip(tap.first_stamp)
-            .is_some_and(|(last, first)| last.saturating_since(first) > drift::LEAST_SPAN)
-    };
-    if (0..taps.len()).any(|at| is_long(&taps[at]) && network.neighbours(at).any(|peer| is_long(&taps[peer])))
-    {
-        let are_whole = samples.iter().all(|sample| sample.is_whole);
-        let wholes = are_whole.then_some(samples).or(wholes).unwrap_or_else(|| sample_to_ends(taps));
-        correct_drift(taps, &wholes);
-    }
+    correct_drift(taps, drifts);
     prescanned
 }
 
-fn correct_drift(taps: &mut [CapturedTap], wholes: &[Sample]) {
-    let starts = Vec::from_iter(taps.iter().map(|tap| tap.first().unwrap_or(CaptureTime::ZERO)));
+/// Each tap's drift, since its first timestamp. It is empty if no taps share traffic for long enough.
+fn find_drifts(
+    taps: &[CapturedTap],
+    network: &ClockNetwork,
+    samples: &[Sample],
+    wholes: Option<&[Sample]>,
+    starts: &[CaptureTime],
+) -> Vec<Drift> {
+    let is_long = |at: usize| {
+        let last = taps[at].files.iter().map(|file| file.contents.order_of(&taps[at].interfaces).last).max();
+        last.zip(samples[at].first)
+            .is_some_and(|(last, first)| last.saturating_since(first) > drift::LEAST_SPAN)
+    };
+    if !(0..taps.len()).any(|at| is_long(at) && network.neighbours(at).any(is_long)) {
+        return Vec::new();
+    }
     let max_sightings = (SIGHTINGS / taps.len()).max(MIN_SIGHTINGS);
-    let drifts = drift::find(wholes, &starts, |series| {
-        taps.par_iter().map(|tap| Sample::opposite_of(series, tap, max_sightings)).collect()
-    });
+    let find = |wholes: &[Sample]| {
+        drift::find(wholes, starts, |series| {
+            taps.par_iter().map(|tap| Sample::opposite_of(series, tap, max_sightings)).collect()
+        })
+    };
+    let are_whole = samples.iter().all(|sample| sample.is_whole);
+    are_whole.then_some(samples).or(wholes).map_or_else(|| find(&sample_to_ends(taps)), find)
+}
+
+/// Compares the clocks as they stood at their starts, from where their drift is taken out.
+fn compare_without(
+    drifts: &[Drift],
+    samples: &mut [Sample],
+    tolerance: SignedMicros,
+) -> BTreeMap<(usize, usize), Comparison> {
+    if drifts.iter().all(|&drift| drift == Drift::default()) {
+        return BTreeMap::new();
+    }
+    let stamped = Vec::from_iter(samples.iter().map(|sample| sample.sightings.clone()));
+    for (sample, drift) in samples.iter_mut().zip(drifts) {
+        for HashSighting { time, .. } in &mut sample.sightings {
+            *time = time.saturating_add_signed(-drift.gained_by(*time));
+        }
+    }
+    let comparisons = compare(samples, tolerance);
+    samples.iter_mut().zip(stamped).for_each(|(sample, sightings)| sample.sightings = sightings);
+    comparisons
+}
+
+fn correct_drift(taps: &mut [CapturedTap], drifts: Vec<Drift>) {
     for (tap, drift) in taps.iter_mut().zip(drifts) {
-        tap.drift = drift;
         if drift != Drift::default() {
+            tap.drift = Drift { since: tap.first().unwrap_or(CaptureTime::ZERO), ..drift };
             let ppm = drift.parts_per_billion as f64 / 1e3;
             tracing::warn!("the clock of tap {} drifts by {ppm:+.1} ppm; its times are corrected", tap.name);
         }
