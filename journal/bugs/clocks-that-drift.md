@@ -34,3 +34,8 @@ The offset was fitted to the whole sample, and the drift was then taken out from
 The test is `the_offset_of_a_clock_that_also_drifts_is_that_of_its_start`.
 
 A drift that adds up to a second within the sample still passes for a conflict, and makes all records partial. The search for steps does not know of drift, so that mark was left.
+
+## A slew
+
+That tester's script also slews a clock for a part of the capture. Whole records then had a least RTT of 17 µs for 30 ms, as with 0.7.0, since only an even rate is corrected.
+It is open, and no cure was tried. The one to try is a rate for each part of the series. The expected failure is `a_slew_within_max_skew_leaves_a_round_trip_right_or_null`.

@@ -706,3 +706,22 @@ fn a_drift_that_adds_up_to_seconds_marks_nothing() {
         assert!(run_sorted(&[&a], &[&b]).partial().contains(&false), "{fault}");
     }
 }
+
+/// The second clock gains 50 ms in 100 s of the connection's 300, and keeps pace before and after.
+#[test]
+#[should_panic(expected = "the slew passes for another path")]
+fn a_slew_within_max_skew_leaves_a_round_trip_right_or_null() {
+    let mut frames = [download(1, 0, 700, SECOND), download(40_000, 330 * SECOND, 3000, 100_000)].concat();
+    frames.sort_by_key(|frame| frame.time_us);
+    let (a, mut b) = split(&frames);
+    for (ppm, fault) in [(0, "the set-up is wrong"), (500, "the slew passes for another path")] {
+        for frame in &mut b {
+            frame.time_us += (frame.time_us - START_US - 430 * SECOND).clamp(0, 100 * SECOND) * ppm / SECOND;
+        }
+        let run = Folder::of(&[("a", pcap(&a)), ("b", pcap(&b))]).run("a b");
+        let record = run.records.iter().find(|record| record.client.port() == 40_000).unwrap();
+        let mut figures = [record.rtt_min_us, record.rtt_max_us].into_iter().flatten();
+        let is_right = figures.all(|rtt_us| rtt_us.abs_diff(20_000) <= 1000);
+        assert!(is_right || !record.partial_reasons.is_empty(), "{fault}: {record:?}");
+    }
+}
