@@ -52,6 +52,37 @@ Nodes refused a revoked key from the tester's own TLS client on all six services
 The last had its build for only 12 minutes. In its one live run with real TCP, an outage of 40 s, a reroute and a restarted agent, no sound link was blamed.
 A fourth only read its fixes, and ran nothing. One of its leads [proved true](bugs/clocks-that-drift.md#the-fix-can-move-the-error). No tester has attacked the correction of drift, late gaps, the newly watched sources, ClickHouse's stated progress, the mending of these finds, fanout by flow, the memory budget of searches, RTT samples that are taken back, or the rationing of a backlog.
 
+## On 89f1c2a4
+
+| Part | Promises that held | In part | Broken | Not checked |
+|---|--:|--:|--:|--:|
+| 17 recorded histories | 18 | 23 | 0 | 8 |
+| The operator's tools and shipping | 0 | 26 | 1 | 23 |
+| Agents, captures and reports | 1 | 27 | 1 | 15 |
+
+In the 16 histories that finished, no acknowledged packet was lost or doubled. The other stopped: `status` said `restart safe` although the leader's log had been removed.
+709da9dc is meant to mend that, but the history was not run again. In one history a node took 98 MiB of 96. Both promises count as "in part" above.
+
+Three finds are open, and have no test. Each showed twice on chdb, with status 0, and passed without its trigger. The causes are from reading.
+
+| Find | Records | Cause |
+|---|---|---|
+| ClickHouse's disk is restored from a backup | 4,249 of 7,119 | `keep_to_table` drops receipts only for an empty table or another UUID |
+| A table is dropped, and one of two shares is shipped anew under another `--name` | 8,520 of 11,338 | `Backlog::look` counts the receipts of every cursor of the target, whatever its table |
+| A record file is lost before it is shipped | | The backlog looks only at listed files and the cluster's progress |
+
+A fourth showed once, and is fixed: a file's clock with both an offset and a drift gave a server's RTT of 170 ms for 20.
+With no fault, no more records were partial than with 0.7.0: on 13 lab sets, 34 public captures, `demo`, and real TCP with takeovers.
+No tester has attacked any fix after 89f1c2a4.
+
+Their leads:
+- After an upgrade from 0.7.0 under load, `report loss` had 50,329 packets for the records' 70,085. All records were partial.
+- A takeover of a silent tcpdump pipe takes 61 s, and can leave a `doubtful` spool, as with 0.7.0.
+- `CrosstapNoLeader` was not firing 40 s after the quorum was lost, perhaps for the times of the scrapes.
+- One record of `zeek-pppoe-over-qinq.pcap` has other spurious and lost counts than with 0.7.0.
+
+Against 0.6.0, the accuracy gate fails 5, 1 and 4 cells of generated traffic with seeds 9101 to 9103. The worst are `lost_between_taps`, 37 for 19, and spurious ones, 323 for 239, both with late mirrors and a skew of 25 ms. They were not traced.
+
 ## Runs after the fixes
 
 All ran beside other work.
