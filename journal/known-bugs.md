@@ -438,6 +438,7 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [A search of ClickHouse cannot tell that files were never shipped](bugs/search-of-a-table-that-lacks-files.md)
 - [A node that fell ever further behind kept its shards](bugs/node-that-trails-but-moves.md)
 - [Searches, the outbox's list and tables of autonomous systems passed the memory budget](bugs/searches-and-lists-beyond-the-budget.md)
+- [A leader's roll-up took a small node past its memory budget](bugs/roll-ups-beyond-the-budget.md)
 - [One disk with slow reads held up the failover of sound nodes](bugs/slow-reads-hold-up-sound-nodes.md)
 - [Paused shards never returned beside a late tap](bugs/late-tap-keeps-shards-paused.md)
 - [A storm of repeats in an old connection was analysed in full](bugs/storm-in-an-old-connection.md)

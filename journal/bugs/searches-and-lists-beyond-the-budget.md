@@ -9,10 +9,8 @@
 **Fix.** A search keeps only as many rows as fit in what the process does not use at that moment, and says if it left some out. A fixed reserve would have cut every answer and every table short, also on an idle node.
 The outbox's list and the table take their room from the connection tables. A small budget also ends the outbox sooner, and refuses a table that it cannot hold.
 
-**Still open.** With that, nine nodes of 72 MiB still peaked at 81 as the outbox drained, in a development build. A tester, also a model, saw 82 in a release build under eviction alone.
-With a release build of 89f1c2a4, the outside script of the outbox passed its one run. The tester's script, with restarts, peaked at 77 and 79 MiB, and once with 0.7.0 at 73.
-The first guess was the program's code, which has grown by 10 MB since 0.7.0. It explains little: 32 to 33 MiB of files were resident, against 30 to 31. In those two runs, only nodes that had restarted passed the budget.
-Raising the program's reserve from 52 to 64 MiB would cover every peak so far. It was built and not kept: it refuses budgets that 0.7.0 took, among them the fault test's.
+With that, nine nodes of 72 MiB still peaked at 81 as the outbox drained, in a development build. With a release build of 89f1c2a4, the outside script of the outbox passed its one run.
+Peaks under eviction had [another cause](roll-ups-beyond-the-budget.md).
 
 **Cost.** Nine nodes of 72 MiB stop acknowledging at about 900 files each, not 5,120. The table's reserve includes the room for reading its next version.
 

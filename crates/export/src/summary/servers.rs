@@ -134,6 +134,10 @@ impl Servers {
 
     pub(super) fn merge(&mut self, other: &Servers) {
         add(&mut self.dropped, &other.dropped);
+        // Growing in steps would hold the rows twice. Room that is never used takes no memory.
+        if self.rows.len() > WRITTEN_ROWS {
+            self.rows.reserve_exact(MERGED_ROWS + other.rows.len().max(WRITTEN_ROWS) - self.rows.len());
+        }
         for server in &other.rows {
             let index = self
                 .indexes
@@ -149,8 +153,10 @@ impl Servers {
 
     pub(super) fn encode(&self) -> postcard::Result<Vec<u8>> {
         if self.rows.len() > WRITTEN_ROWS {
-            let mut written = self.clone();
-            written.limit(WRITTEN_ROWS);
+            let (leads, dropped) = self.leaders(WRITTEN_ROWS);
+            let rows = self.rows.iter().zip(leads).filter(|(_, leads)| *leads).map(|(row, _)| row.clone());
+            let mut written = Servers { rows: rows.collect(), dropped: self.dropped, ..Servers::default() };
+            written.note_dropped(&dropped);
             return written.encode();
         }
         let table = postcard::to_extend(self, Vec::new())?;
@@ -191,28 +197,33 @@ impl Servers {
         index
     }
 
-    /// If there are over `max_rows`, keeps up to an eighth as many by each measure, and by the mean RTT, which reports
-    /// rank by.
+    /// Whether each row is among an eighth of `max_rows` by some measure, or by the mean RTT, which reports rank by.
+    /// Also the most that one of the others has.
+    fn leaders(&self, max_rows: usize) -> (Vec<bool>, Amounts) {
+        let ranks = Vec::from_iter(self.rows.iter().map(|server| {
+            let [a, b, c, d, e] = amounts(&server.aggregate);
+            let mean_rtt = server.aggregate.rtt_mean_us.get().unwrap_or(0);
+            [a, b, c, d, e, mean_rtt].map(|amount| rank(amount, key(server.address)))
+        }));
+        let bars: [u64; 6] =
+            std::array::from_fn(|at| bar(ranks.iter().map(|ranks| ranks[at]).collect(), max_rows / 8));
+        let leads =
+            Vec::from_iter(ranks.iter().map(|own| own.iter().zip(&bars).any(|(rank, bar)| rank > bar)));
+        let mut dropped = Amounts::default();
+        for (server, _) in self.rows.iter().zip(&leads).filter(|(_, leads)| !**leads) {
+            dropped.iter_mut().zip(amounts(&server.aggregate)).for_each(|(most, own)| *most = own.max(*most));
+        }
+        (leads, dropped)
+    }
+
+    /// If there are over `max_rows`, keeps only the leaders.
     fn limit(&mut self, max_rows: usize) {
         if self.rows.len() <= max_rows {
             return;
         }
-        let all = Vec::from_iter(self.rows.iter().map(|server| {
-            let own @ [a, b, c, d, e] = amounts(&server.aggregate);
-            let mean_rtt = server.aggregate.rtt_mean_us.get().unwrap_or(0);
-            (own, [a, b, c, d, e, mean_rtt].map(|amount| rank(amount, key(server.address))))
-        }));
-        let bars: [u64; 6] =
-            std::array::from_fn(|at| bar(all.iter().map(|(_, ranks)| ranks[at]).collect(), max_rows / 8));
-        let (mut all, mut dropped) = (all.iter(), Amounts::default());
-        self.rows.retain(|_| {
-            let (amounts, ranks) = all.next().expect("one for each row");
-            let leads = ranks.iter().zip(&bars).any(|(rank, bar)| rank > bar);
-            if !leads {
-                dropped.iter_mut().zip(amounts).for_each(|(most, &amount)| *most = amount.max(*most));
-            }
-            leads
-        });
+        let (leads, dropped) = self.leaders(max_rows);
+        let mut leads = leads.into_iter();
+        self.rows.retain(|_| leads.next().expect("one for each row"));
         self.note_dropped(&dropped);
         self.indexes.clear();
         for (server, index) in self.rows.iter().zip(0..) {
@@ -230,6 +241,27 @@ mod tests {
     use std::collections::BTreeMap;
 
     use super::*;
+
+    /// A leader does this for each minute, in the memory that the budget reserves for the program.
+    #[test]
+    fn rolling_up_a_scan_takes_little_more_memory_than_the_rows_that_a_reader_holds() {
+        let files = Vec::from_iter((0..16).chain(0..32).map(|commit| {
+            let mut servers = Servers::default();
+            for number in commit * WRITTEN_ROWS..(commit + 1) * WRITTEN_ROWS {
+                let row = servers.row(Ipv4Addr::from_bits(number as u32).into());
+                row.handshakes[Handshake::Unanswered as usize].add(1);
+            }
+            servers.encode().unwrap()
+        }));
+        for files in [&files[..16], &files] {
+            let used = allocation_counter::measure(|| {
+                let mut all = Servers::default();
+                files.iter().for_each(|file| all.add_encoded(file).unwrap());
+                all.encode().unwrap();
+            });
+            assert!(used.bytes_max < 15 << 20, "a roll-up took {} MiB", used.bytes_max >> 20);
+        }
+    }
 
     /// Server n fails every nth handshake, beside a scan of 30,000 addresses.
     #[test]

@@ -1,0 +1,14 @@
+# A leader's roll-up took a small node past its memory budget
+
+**Found by** a tester, a model that wrote none of the code.
+
+**How it showed.** Under eviction, nodes of 72 MiB peaked at 76 to 82 MiB, and one of 96 MiB at 98.
+
+**Cause.** Two guesses were wrong: the program's code, which has grown by 2 MiB resident since 0.7.0, and restarts. A node's memory was steady near 60 MiB, and rose by up to 18 MiB for under a second.
+An allocator that noted its callers showed the leader's roll-up of a minute with many servers in every node's peak. Their table holds up to 17,408 rows of 616 B. It doubled as it grew, and was copied whole to be cut to a file's 1,024 rows.
+
+**Fix.** The table gets its full room once, and only the rows that are written are copied. Files have the same bytes as before.
+
+Raising the program's reserve from 52 to 64 MiB had been built and not kept: it refuses budgets that 0.7.0 took.
+
+**Test.** `rolling_up_a_scan_takes_little_more_memory_than_the_rows_that_a_reader_holds`.
