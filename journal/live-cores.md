@@ -136,4 +136,4 @@ Version 2 lost nothing. But the product's slots would need 608 bytes, so 640 MiB
 
 At random they fill evenly under any traffic, and we tried that in the product. But [it shuffled a flow's frames](bugs/rings-dropped-frames-with-room.md#the-first-fix-reordered-frames), which is worse than a marked loss.
 
-The product [has version 2 now](bugs/rings-dropped-frames-with-room.md#one-large-flow), still by the flow's hash. It holds the promised 800,000 frames.
+The product [has version 2 now](bugs/rings-dropped-frames-with-room.md#one-large-flow), still by the flow's hash.

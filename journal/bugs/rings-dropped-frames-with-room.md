@@ -17,7 +17,10 @@
 
 **Cause.** That fix spread frames at random, so only their timestamps ordered them. The segments of a frame that the kernel splits late all have one timestamp, and so do frames that are restamped.
 
-**Fix.** A flow keeps to one ring. The test is `a_flows_frames_keep_their_order_if_their_timestamps_are_equal`.
+**Fix.** A flow keeps to one ring.
+
+A model later read that a flow which spills is in two rings again, and showed it with a test. Equal timestamps in several rings are now put in the order of their sequence numbers, if all are pieces of one direction (`live/ties.rs`).
+The first test had used the host's own TCP, whose pieces each get their own time on the kernel that we ran. `a_flows_frames_keep_their_order_if_their_timestamps_are_equal_also_while_it_spills` replaces it, and asserts that they do not.
 
 ## One large flow
 One very large flow still filled its ring first, and small flows then lost frames in it. The rings are now `TPACKET_V2`, which has a slot for each frame and no blocks to close.
@@ -25,9 +28,16 @@ One very large flow still filled its ring first, and small flows then lost frame
 
 **A hazard of version 2.** In the source of released kernels, `tpacket_rcv` keeps a slot reserved if it cannot describe the frame's offload, so the ring drops all that follows.
 The agent therefore opens the interface again if an empty ring drops frames in two rounds, and that time is a gap. The kernel that we ran does not jam.
-So `a_slot_that_the_kernel_leaves_unwritten_gives_no_frame` shows only that the symptom is noticed.
+So `a_slot_that_the_kernel_leaves_unwritten_gives_no_frame` shows only that the symptom is noticed, and `a_jammed_ring_is_opened_again_with_a_gap_and_nothing_counts_twice` what the agent then does.
 
 **Left.** The kernel chooses a ring before it takes that ring's lock, so two cores can both count on its last slot. With four senders in the first test, 2 of 100 tries lost one frame each. We read that cause, and did not trace it.
 Filling one ring after another would avoid it, but all cores then share one lock, which [halved their rate](../live-cores.md#frames-lost-in-rings-that-have-room). A busy tap would lose frames without any pause.
 
-**Cost.** Plain TCP takes as much room as other frames, so the rings hold under half as much of it as version 3 did. The rate was not measured again.
+`two_cores_that_race_for_a_rings_last_slot_lose_no_frame` repeats the try until it loses one.
+
+| Other cures | Why not |
+|---|---|
+| A ring for each core, so that only one core writes its last quarter | The kernel takes long over each ring. A script opened 4 in 0.13 s and closed them in 0.28 s, and 32 in 1.05 s and 1.94 s. A killed agent closes them one by one, so each restart would lose seconds of frames, to save one |
+| Frames at random, without spilling | All rings fill together, but frames that are restamped lose their order, which is an unmarked error. Not built again |
+
+**Cost.** Plain TCP takes as much room as other frames: 608 bytes, for 160 to 232 in version 3. So the default is 1 GiB. Three quarters of that hold 1.3 M frames, and 0.7.0's 256 MiB held at most 1.29 M of two segments to each ACK, by calculation.

@@ -15,7 +15,7 @@ for named in mix=carrier,pps=6250k syns=lone-syns,pps=4M elephant=elephant,pps=1
         echo "behind, $name, $cores: $(taskset -c "$cores" "$built/examples/crew_speed" "$profile")"
     done
 done
-for run in mix:plain:14 mix:plain:14 mix:plain:14 syns:plain:14 elephant:plain:14 mix:vxlan:7 mix:erspan:7; do
+for run in mix:plain:5 mix:plain:5 mix:plain:5 syns:plain:5 elephant:plain:5 mix:vxlan:5 mix:erspan:5; do
     IFS=: read -r name wrap millions <<<"$run"
     for cores in $one $four; do
         echo "veth, $name, $wrap, $cores: $(unshare -n taskset -c "$senders" python3 "$here/drain_rings.py" "$built/crosstap" \

@@ -59,7 +59,7 @@ def main() -> None:
     for name in ["crosstap", "send", "pcap", "cores"]:
         parser.add_argument(name)
     parser.add_argument("--wrap", default="plain")
-    parser.add_argument("--frames", type=int, default=14_000_000)
+    parser.add_argument("--frames", type=int, default=5_000_000)
     parser.add_argument("--rate", default="0")
     parser.add_argument("--steady", action="store_true")
     options = parser.parse_args()

@@ -16,7 +16,7 @@ use std::path::{Path, PathBuf};
 pub use cpu::{cpu_seconds, thread_cpu_time};
 pub use layout::layout;
 #[cfg(target_os = "linux")]
-pub use namespace::{add_tun, enter_namespace, ip};
+pub use namespace::{add_guest, add_tun, enter_namespace, ip};
 pub use programs::{DuckDb, find_program};
 pub use records::{RecordMaker, awkward_records};
 pub use s3::S3Server;

@@ -36,18 +36,28 @@ pub fn ip(commands: &str) {
 /// the IP packets that are sent there, and takes those to be received. Without TUN devices, the test is
 /// [skipped](skip).
 pub fn add_tun(name: &str) -> Option<File> {
+    let file = add_device(name, libc::IFF_TUN)?;
+    ip(&format!("link set dev {name} up txqueuelen 10000"));
+    Some(file)
+}
+
+/// Likewise, but as for a virtual machine: the file takes Ethernet frames, each after a `virtio_net_hdr` of ten bytes.
+pub fn add_guest(name: &str) -> Option<File> {
+    let file = add_device(name, libc::IFF_TAP | libc::IFF_VNET_HDR)?;
+    ip(&format!("link set dev {name} addrgenmode none; link set dev {name} up"));
+    Some(file)
+}
+
+fn add_device(name: &str, flags: libc::c_int) -> Option<File> {
     let opened = File::options().read(true).write(true).custom_flags(libc::O_NONBLOCK).open("/dev/net/tun");
     let file = opened.inspect_err(|error| skip(&format!("/dev/net/tun cannot be opened: {error}"))).ok()?;
     assert!(name.len() < libc::IFNAMSIZ, "{name} is too long");
     let mut request = libc::ifreq {
         ifr_name: std::array::from_fn(|at| name.as_bytes().get(at).map_or(0, |&byte| byte as libc::c_char)),
-        ifr_ifru: libc::__c_anonymous_ifr_ifru {
-            ifru_flags: (libc::IFF_TUN | libc::IFF_NO_PI) as libc::c_short,
-        },
+        ifr_ifru: libc::__c_anonymous_ifr_ifru { ifru_flags: (flags | libc::IFF_NO_PI) as libc::c_short },
     };
     // SAFETY: TUNSETIFF takes an `ifreq`, which outlives the call.
     let result = unsafe { libc::ioctl(file.as_raw_fd(), libc::TUNSETIFF, &raw mut request) };
     assert_eq!(result, 0, "cannot add {name}: {}", std::io::Error::last_os_error());
-    ip(&format!("link set dev {name} up txqueuelen 10000"));
     Some(file)
 }

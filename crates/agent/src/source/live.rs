@@ -261,6 +261,9 @@ pub fn capture(
         {
             return Ok(());
         }
+        if round.is_jammed {
+            tracing::warn!(tap = shared.name, "{name}: a ring takes no frames, so it is opened again");
+        }
         if opens_again {
             interface = Interface::open(name, options)?;
             feed.handle_loss(interface.started());

@@ -15,6 +15,7 @@ mod round;
 mod scan;
 mod slot;
 mod socket;
+mod ties;
 mod witness;
 
 use std::collections::VecDeque;
@@ -22,7 +23,7 @@ use std::io;
 use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
-use crosstap_packet::link_type;
+use crosstap_packet::{Frame, link_type};
 use crosstap_timing::{CaptureTime, Micros};
 
 use self::handlers::Handlers;
@@ -64,7 +65,7 @@ pub struct InterfaceOptions {
 
 impl Default for InterfaceOptions {
     fn default() -> InterfaceOptions {
-        InterfaceOptions { rings: 4, buffer_bytes: 640 << 20 }
+        InterfaceOptions { rings: 4, buffer_bytes: 1 << 30 }
     }
 }
 
@@ -221,13 +222,17 @@ impl Interface {
         let (lost, moved) = self.collect(now_ns, &run_all);
         let dropped = dropped + lost;
         self.waiting.take_before(self.watermark_ns, &mut list, &run_all);
+        // SAFETY: the ring has found the frame, and holds its slot until this round is dropped.
+        let data = |frame: &WaitingFrame| unsafe {
+            self.rings[usize::from(frame.ring)].memory.bytes(frame.offset, frame.len.into())
+        };
+        ties::order_pieces(&mut list, |parser, frame| {
+            let (link_type, wire_len) = (self.link_type, frame.wire_len);
+            parser.parse(&Frame { time: CaptureTime::ZERO, link_type, wire_len, data: data(frame) }).ok()
+        });
         if let Some(witness) = &self.witness {
             for frame in list.iter_mut().filter(|frame| frame.notes.has_own_stamp) {
-                // SAFETY: the ring has found the frame, and holds its slot until this round is dropped.
-                let data = unsafe {
-                    self.rings[usize::from(frame.ring)].memory.bytes(frame.offset, frame.len.into())
-                };
-                frame.notes.stamp_bound_us = witness.bound_us(data, frame.time_ns);
+                frame.notes.stamp_bound_us = witness.bound_us(data(frame), frame.time_ns);
             }
         }
         let watermark = CaptureTime::from_micros(self.watermark_ns.saturating_sub(1) / 1000);

@@ -12,7 +12,7 @@ use std::time::{Duration, Instant, SystemTime};
 
 use crosstap_capture::{CaptureError, CaptureFault, Interface, InterfaceOptions};
 use crosstap_packet::{Flags, FrameNotes, Marks, Packet, Parser};
-use crosstap_testkit::{enter_namespace, ip};
+use crosstap_testkit::{add_guest, enter_namespace, ip};
 use crosstap_timing::{CaptureTime, Micros};
 
 const SMALL: InterfaceOptions = InterfaceOptions { rings: 4, buffer_bytes: 64 << 20 };
@@ -416,30 +416,14 @@ fn merged_frames_are_split_into_segments_of_the_size_on_the_wire() {
     assert!(seen.packets.iter().all(|packet| packet.segment.len <= 1448));
 }
 
-/// Makes the port `vm` of a virtual machine. What is written to the file arrives there, and begins with an offload header.
-fn guest() -> File {
-    let guest = File::options().read(true).write(true).open("/dev/net/tun").unwrap();
-    // SAFETY: an all-zero request is valid, and it outlives the call.
-    unsafe {
-        let mut request: libc::ifreq = std::mem::zeroed();
-        (request.ifr_name[0], request.ifr_name[1]) = (b'v' as _, b'm' as _);
-        request.ifr_ifru.ifru_flags = (libc::IFF_TAP | libc::IFF_NO_PI | libc::IFF_VNET_HDR) as _;
-        assert_eq!(libc::ioctl(guest.as_raw_fd(), libc::TUNSETIFF, &raw mut request), 0);
-    }
-    ip("link set dev vm addrgenmode none; link set dev vm up");
-    guest
-}
-
 #[test]
 fn a_slot_that_the_kernel_leaves_unwritten_gives_no_frame() {
     if !enter_namespace() {
         return;
     }
-    if !std::path::Path::new("/dev/net/tun").exists() {
-        return crosstap_testkit::skip("this host has no tun device");
-    }
-    let mut guest = guest();
-    let mut interface = Interface::open("vm", InterfaceOptions { rings: 1, buffer_bytes: 1 << 20 }).unwrap();
+    let Some(mut guest) = add_guest("vm") else { return };
+    let options = InterfaceOptions { rings: 1, buffer_bytes: 1 << 20 };
+    let mut interface = Interface::open("vm", options).unwrap();
     let datagram = |offload: [u16; 5], len: u16| {
         let ([a, b], [c, d]) = ((28 + len).to_be_bytes(), (8 + len).to_be_bytes());
         let headers =
@@ -456,6 +440,15 @@ fn a_slot_that_the_kernel_leaves_unwritten_gives_no_frame() {
     guest.write_all(&datagram([0; 5], 100)).unwrap();
     let seen = catch_up(&mut interface).unwrap();
     assert!(seen.frames + seen.dropped == 2 && !interface.poll().unwrap().is_jammed);
+    if seen.frames == 0 {
+        // This kernel has jammed the ring, so that must be noticed, and a new ring must work.
+        guest.write_all(&datagram([0; 5], 100)).unwrap();
+        assert!(catch_up(&mut interface).unwrap().dropped == 1 && interface.poll().unwrap().is_jammed);
+        interface = Interface::open("vm", options).unwrap();
+    }
+    guest.write_all(&datagram([0; 5], 100)).unwrap();
+    let seen = catch_up(&mut interface).unwrap();
+    assert_eq!((seen.frames, seen.dropped), (1, 0));
     // Other kernels than the newest drop all that follows. This looks the same on any.
     for _ in 0..3 {
         guest.write_all(&datagram([0x0301, 42, 1472, 34, 6], 4000)).unwrap();
@@ -522,7 +515,7 @@ fn an_interface_that_returns_under_its_index_between_two_rounds_was_removed() {
 }
 
 #[test]
-fn the_default_rings_hold_800_000_frames_of_any_kind() {
+fn the_default_rings_hold_1_300_000_frames_of_any_kind() {
     if !enter_namespace() {
         return;
     }
@@ -530,8 +523,27 @@ fn the_default_rings_hold_800_000_frames_of_any_kind() {
     let default = InterfaceOptions::default();
     let options = InterfaceOptions { buffer_bytes: default.buffer_bytes / 10, ..default };
     let mut interface = Interface::open("lo", options).unwrap();
-    send_on_loopback(80_000);
-    assert_eq!(catch_up(&mut interface).unwrap().frames, 80_000);
+    send_on_loopback(130_000);
+    assert_eq!(catch_up(&mut interface).unwrap().frames, 130_000);
+}
+
+/// A ring of blocks gave up a block every few milliseconds, however empty it was. Here the rings and the pause are
+/// both a 256th of the defaults, and the pause is then made ten times as long.
+#[test]
+fn the_default_rings_hold_light_traffic_for_longer_than_the_default_max_lag() {
+    if !enter_namespace() {
+        return;
+    }
+    let default = InterfaceOptions::default();
+    let options = InterfaceOptions { buffer_bytes: default.buffer_bytes / 256, ..default };
+    let mut interface = Interface::open("lo", options).unwrap();
+    let frames = crosstap_timing::DEFAULT_MAX_LAG.as_micros() / 1000 * 10 / 256;
+    for _ in 0..frames {
+        send_on_loopback(1);
+        thread::sleep(Duration::from_millis(1));
+    }
+    let seen = catch_up(&mut interface).unwrap();
+    assert_eq!((seen.frames, seen.gap_until), (frames, CaptureTime::ZERO));
 }
 
 #[test]
@@ -559,8 +571,7 @@ fn bad_settings_are_named() {
     assert!(error(InterfaceOptions { rings: 0, ..SMALL }).contains("1 to 64 rings"));
 }
 
-/// The kernel spills into the next ring only once a ring's last block is closed, and drops the frame that closes it.
-/// A single flow is spilled sooner, so each frame here is of a flow of its own.
+/// A single flow is spilled before its ring is full, so each frame here is of a flow of its own.
 #[test]
 fn frames_that_spill_from_a_full_ring_into_the_next_are_all_kept() {
     if !enter_namespace() {
@@ -661,31 +672,43 @@ fn a_successor_knows_by_how_much_an_older_capture_may_have_stamped_a_frame_later
 }
 
 #[test]
-fn a_flows_frames_keep_their_order_if_their_timestamps_are_equal() {
+fn a_flows_frames_keep_their_order_if_their_timestamps_are_equal_also_while_it_spills() {
+    const PIECES: u32 = 45;
     if !enter_namespace() || crosstap_testkit::find_program("tc").is_none() {
         return;
     }
     // The kernel cuts a large segment up on its way to the mirror, after it has stamped it.
-    let listener = far_listener("link set far up");
+    let Some(mut guest) = add_guest("vm") else { return };
     ip("link add name copy up gso_max_segs 1 type veth peer name mirror; link set dev mirror up");
     let mirror =
-        "filter add dev near ingress protocol ip u32 match u32 0 0 action mirred egress mirror dev copy";
-    for command in ["qdisc add dev near clsact", mirror] {
+        "filter add dev vm ingress protocol ip u32 match u32 0 0 action mirred egress mirror dev copy";
+    for command in ["qdisc add dev vm clsact", mirror] {
         if !Command::new("tc").args(command.split(' ')).status().unwrap().success() {
             return crosstap_testkit::skip("this kernel has no tc mirrors");
         }
     }
-    let mut interface = Interface::open("mirror", SMALL).unwrap();
+    let mut interface =
+        Interface::open("mirror", InterfaceOptions { rings: 4, buffer_bytes: 4 << 20 }).unwrap();
     stay_on_this_cpu();
-    let mut client = TcpStream::connect(("10.9.0.2", listener.local_addr().unwrap().port())).unwrap();
-    thread::scope(|scope| {
-        scope.spawn(|| listener.accept().unwrap().0.write_all(&[7; PAYLOAD_BYTES]).unwrap());
-        client.read_to_end(&mut Vec::new()).unwrap();
-    });
-    let mut packets = catch_up(&mut interface).unwrap().packets;
-    let (first, mut known) = (packets[0].segment.seq, std::collections::HashSet::new());
-    packets.retain(|packet| packet.segment.len > 0 && known.insert(packet.segment.seq));
-    assert!(packets.len() > 100 && packets.is_sorted_by_key(|packet| packet.segment.seq.wrapping_sub(first)));
+    // Each flow fills three rings to three quarters, so it spills into an earlier ring unless it begins in the first two.
+    for port in 1..=16 {
+        for seq in (0..100).map(|segment| segment * PIECES * 100) {
+            let [a, b] = (40 + 100 * PIECES as u16).to_be_bytes();
+            let ip = [8, 0, 0x45, 0, a, b, 0, 0, 0, 0, 64, 6, 0, 0, 10, 0, 0, 1, 10, 0, 0, 2, 0, port, 0, 9];
+            let headers = [&ip[..], &seq.to_be_bytes(), &[0, 0, 0, 1, 0x50, 0x10, 1, 0, 0, 0, 0, 0]].concat();
+            let offload = [0x0101, 54, 100, 34, 16].map(u16::to_le_bytes).concat();
+            guest.write_all(&[offload, frame(&headers, 100 * PIECES as usize)].concat()).unwrap();
+        }
+        let packets = catch_up(&mut interface).unwrap().packets;
+        assert_eq!(packets.len() as u32, 100 * PIECES);
+        assert!(
+            packets.chunk_by(|a, b| a.segment.time == b.segment.time).count() <= 2000,
+            "they have own times"
+        );
+        assert!(packets.is_sorted_by_key(|packet| packet.segment.seq), "flow {port} is reordered");
+        // This frees their slots.
+        catch_up(&mut interface).unwrap();
+    }
 }
 
 /// One flow takes its ring to three quarters, and the kernel spills only that flow. See journal/live-cores.md.
@@ -695,7 +718,6 @@ fn small_flows_lose_no_frame_in_a_ring_that_a_large_one_has_filled() {
         return;
     }
     let mut interface = Interface::open("lo", InterfaceOptions { rings: 8, buffer_bytes: 8 << 20 }).unwrap();
-    // The ring's timer may close the last block first, so one try is not enough.
     for _ in 0..40 {
         send_on_loopback(1500);
         (0..5000).for_each(|_| send_on_loopback(1));
@@ -704,5 +726,37 @@ fn small_flows_lose_no_frame_in_a_ring_that_a_large_one_has_filled() {
             0,
             "frames were dropped though the rings had room"
         );
+    }
+}
+
+/// The kernel chooses a ring before it takes that ring's lock. Each try fills one ring once, and leaves the others
+/// under three quarters full. About one in fifty loses a frame, and the test ends with the first that does.
+#[test]
+#[should_panic(expected = "the rings had room")]
+fn two_cores_that_race_for_a_rings_last_slot_lose_no_frame() {
+    let has_cores = thread::available_parallelism().is_ok_and(|cores| cores.get() > 1);
+    assert!(
+        enter_namespace() && has_cores,
+        "skipped: it takes root and two cores to show that the rings had room"
+    );
+    let mut interface = Interface::open("lo", InterfaceOptions { rings: 8, buffer_bytes: 8 << 20 }).unwrap();
+    let sockets = Vec::from_iter((0..200).map(|_| UdpSocket::bind("127.0.0.1:0").unwrap()));
+    let barrier = std::sync::Barrier::new(4);
+    for _ in 0..3000 {
+        send_on_loopback(1500);
+        thread::scope(|scope| {
+            for sockets in sockets.chunks(50) {
+                scope.spawn(|| {
+                    barrier.wait();
+                    for socket in sockets.iter().cycle().take(1250) {
+                        socket.send_to(&[0], socket.local_addr().unwrap()).unwrap();
+                    }
+                });
+            }
+        });
+        let dropped = catch_up(&mut interface).unwrap().dropped;
+        assert_eq!(dropped, 0, "frames were dropped though the rings had room");
+        // This frees their slots.
+        interface.poll().unwrap();
     }
 }

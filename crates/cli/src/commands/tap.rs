@@ -60,7 +60,7 @@ pub struct Args {
     /// Deliver generated traffic this much late
     #[arg(long, value_name = "DURATION", value_parser = crosstap_timing::parse_duration, conflicts_with_all = ["read", "interface"])]
     lag: Option<Duration>,
-    /// Kernel memory for the interface's capture rings [default: 640MiB]
+    /// Kernel memory for the interface's capture rings [default: 1GiB]
     #[arg(long, value_name = "SIZE", conflicts_with_all = ["read", "generate"])]
     ring_size: Option<ByteSize>,
     // Restarts an agent without making records partial. Off, since a successor discards what does not fit in its buffer,

@@ -15,6 +15,7 @@ mod founding;
 mod generated;
 mod harness;
 mod holding;
+mod jammed_ring;
 mod lab;
 mod links;
 mod live;
