@@ -10,8 +10,24 @@
 
 No record was partial.
 
-**Cause.** Not traced. Probably taps with one TTL are ordered by their clocks, and taps that join after a reroute are compared by their counts.
+**Causes and fixes.**
 
-**Fix.** None has been tried.
+| Cause | Fix |
+|---|---|
+| Round trips order taps with one TTL, but were not asked when a route changed or a piece resumed. The clocks then decided | Each vantage keeps its place, also while dormant |
+| Where nothing orders such taps, the clocks still chose a link | That loss is in the record's total and on no link, and no link is called dead |
+| The retransmission with which a new tap joined counted as lost before the tap that it replaced | What that tap has just missed is left out |
+| The rest of a dead link's flight was counted only at its upstream tap, which the route may have left | The tap that repeats the most of it decides |
 
-**Tests.** The three expected failures `only_the_dead_link_of_three_taps_…` in `crates/tcp`, beside the sound case.
+The tester's script was run again on one of its recordings and a new one, before the last two small changes. With one TTL and B 20 ms ahead, A>C fell from 195 and 171 losses to none,
+and no sound link was dead. With equal clocks, B>C rose from 316 to 364 of 403, and from 605 to 653 of 689. With C 0.3 s behind, A>B fell from 583 to 552 of 668, and from 361 to 333 of 404.
+
+**Left.** Both need a sender that resends its whole flight within the offset. They were traced, and no fix was tried.
+
+- With A 0.3 s ahead, A>D still gets 25 losses. `review_join` forgets the join once A has shown the first repeat, although it has yet to show the others.
+- With C 0.3 s behind, A>C still gets 31. C's sightings retire B before A and D have shown any, so A and C are neighbours for one packet.
+
+Seen one way only, the first recording still gives C>B 16 losses for 12, and B>A 116 for 137. That was not traced.
+
+**Tests.** `only_the_dead_link_of_three_taps_…` in `crates/tcp`, of which three failed before. The two `nor_does_that_flight_…` are expected failures.
+So is `the_dead_link_of_three_taps_has_all_its_losses`, in which B>C has 6 of its 7.

@@ -78,9 +78,15 @@ impl FullState {
                 (standing.next - standing.start).put(out);
             }
         }
-        for (sender, [own, peer]) in self.halves.iter().zip([standings, [standings[1], standings[0]]]) {
+        for (at, sender) in self.halves.iter().enumerate() {
             if sender.has(SeenFlags::POSITION) {
-                sender.put_dormant(ShortTime::of(self.last), own, peer, out);
+                sender.put_dormant(
+                    &self.halves[1 - at],
+                    ShortTime::of(self.last),
+                    standings[at],
+                    standings[1 - at],
+                    out,
+                );
             }
         }
     }
@@ -130,7 +136,14 @@ impl FullState {
 }
 
 impl HalfConnection {
-    fn put_dormant(&self, now: ShortTime, own: StreamStanding, peer: StreamStanding, out: &mut Vec<u8>) {
+    fn put_dormant(
+        &self,
+        other: &HalfConnection,
+        now: ShortTime,
+        own: StreamStanding,
+        peer: StreamStanding,
+        out: &mut Vec<u8>,
+    ) {
         ((now - self.last).as_micros() >> SILENCE_BITS, (self.tap, self.traits.mss().0)).put(out);
         if self.has(SeenFlags::ACK) {
             (self.first_ack.offset_from(peer.start), self.ack.offset_from(peer.next)).put(out);
@@ -140,7 +153,7 @@ impl HalfConnection {
         }
         let start = out.len();
         self.stream.put_open_holes(own.next, own.ack, out);
-        Vantages::put_dormant(self, own, out);
+        Vantages::put_dormant(self, other, own, out);
         let end = out.len();
         ((end - start) as u32).put(out);
         out[start..].rotate_left(end - start);

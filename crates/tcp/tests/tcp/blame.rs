@@ -146,8 +146,9 @@ impl Network for Chain {
     }
 }
 
-/// Each tap's clock is off by `offset_ms` in turn, both ways.
-fn assert_only_the_dead_link_loses(stacks: &[Stack], offset_ms: f64, is_switched: bool) {
+/// Each tap's clock is off by `offset_ms` in turn, both ways. Returns whether the dead link always has all its losses.
+fn assert_only_the_dead_link_loses(stacks: &[Stack], offset_ms: f64, is_switched: bool) -> bool {
+    let mut is_exact = true;
     let outages = [(A, B), (B, C)].map(|dead| [10e3, 63e3].map(|rerouted_ms| (dead, rerouted_ms))).concat();
     for (stack, &(dead, rerouted_ms)) in
         stacks.iter().flat_map(|&stack| outages.iter().map(move |own| (stack, own)))
@@ -161,39 +162,90 @@ fn assert_only_the_dead_link_loses(stacks: &[Stack], offset_ms: f64, is_switched
                 talk.ms += pause_ms;
             }
             talk.sightings.iter_mut().filter(|_| is_switched).for_each(|own| own.segment.ttl = 60);
-            for (tap, ms) in [A, B, C].into_iter().flat_map(|tap| [(tap, offset_ms), (tap, -offset_ms)]) {
+            for (tap, ms) in [A, B, C, D].into_iter().flat_map(|tap| [(tap, offset_ms), (tap, -offset_ms)]) {
                 let (_, losses) = link_losses(&shifted(&talk.sightings, tap, ms));
                 assert!(
                     losses.keys().all(|&link| link == dead),
                     "a sound link is blamed: {losses:?} for {dead:?}; {stack:?} {rerouted_ms} {pause_ms}, tap {tap} by {ms}"
                 );
+                is_exact &= losses == talk.lost;
             }
         }
     }
+    is_exact
+}
+
+#[test]
+#[should_panic(expected = "the dead link lacks losses")]
+fn the_dead_link_of_three_taps_has_all_its_losses() {
+    assert!(assert_only_the_dead_link_loses(&Stack::ALL, 0.0, false), "the dead link lacks losses");
 }
 
 #[test]
 fn only_the_dead_link_of_three_taps_loses() {
     let stacks = Vec::from_iter(Stack::ALL.into_iter().filter(|stack| stack.has_ids || stack.has_timestamps));
-    [false, true]
-        .into_iter()
-        .for_each(|is_switched| assert_only_the_dead_link_loses(&stacks, 0.0, is_switched));
+    for is_switched in [false, true] {
+        assert_only_the_dead_link_loses(&stacks, 0.0, is_switched);
+    }
 }
 
 #[test]
-#[should_panic(expected = "a sound link is blamed")]
 fn only_the_dead_link_of_three_taps_loses_also_without_ids_or_timestamps() {
     assert_only_the_dead_link_loses(&[Stack { has_ids: false, has_timestamps: false }], 0.0, false);
 }
 
 #[test]
-#[should_panic(expected = "a sound link is blamed")]
 fn only_the_dead_link_of_three_taps_loses_also_if_their_clocks_are_far_apart() {
     assert_only_the_dead_link_loses(&Stack::ALL, 300.0, false);
 }
 
 #[test]
-#[should_panic(expected = "a sound link is blamed")]
 fn only_the_dead_link_of_three_taps_on_one_switch_loses_also_if_their_clocks_differ() {
     assert_only_the_dead_link_loses(&Stack::ALL, 20.0, true);
+}
+
+/// A>B swallows a flight. The sender repeats it through [`D`] in less time than one tap's clock is off.
+fn assert_a_quickly_resent_flight_blames_no_sound_link(tap: TapId, offset_ms: f64) {
+    let index = |first: u32| (first..first + 10).map(|index| (f64::from(index), index));
+    let before = after_handshake([data(1e3, 0), ack(1_010.0, 1), data(2e3, 1), ack(2_010.0, 2)]);
+    let flight = index(2).map(|(ms, index)| data(3e3 + ms, index));
+    let retries = (0..8).map(|tries| data(3e3 + f64::from(250 << tries), 2));
+    let after = index(2)
+        .chain(index(12))
+        .flat_map(|(ms, index)| [data(67e3 + ms, index), ack(67_010.0 + ms, index + 1)]);
+    let sent = dressed(before.into_iter().chain(flight).chain(retries).chain(after).collect(), Headers::Ids);
+    let mut sightings = Vec::new();
+    for mut sighting in sent {
+        let mut route = match sighting.ms() {
+            ..3e3 => vec![A, B, C],
+            ..60e3 => vec![A],
+            _ => vec![A, D, C],
+        };
+        if sighting.segment.sender == Side::High {
+            route.reverse();
+        }
+        for tap in route {
+            sighting = sighting.routed(tap, 0.2);
+            sightings.push(sighting);
+        }
+    }
+    let (_, losses) = link_losses(&shifted(&sightings, tap, offset_ms));
+    assert!(losses.keys().eq([&(A, B)]), "a sound link is blamed: {losses:?}");
+}
+
+#[test]
+fn a_quickly_resent_flight_blames_no_sound_link() {
+    assert_a_quickly_resent_flight_blames_no_sound_link(A, 0.0);
+}
+
+#[test]
+#[should_panic(expected = "a sound link is blamed")]
+fn nor_does_that_flight_if_the_first_taps_clock_is_ahead() {
+    assert_a_quickly_resent_flight_blames_no_sound_link(A, 300.0);
+}
+
+#[test]
+#[should_panic(expected = "a sound link is blamed")]
+fn nor_does_that_flight_if_the_last_taps_clock_is_behind() {
+    assert_a_quickly_resent_flight_blames_no_sound_link(C, -300.0);
 }

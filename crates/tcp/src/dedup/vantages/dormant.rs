@@ -2,7 +2,7 @@
 //! copies its packets. Vantages in parallel have nothing of their own to remember.
 
 use super::Vantages;
-use super::delay::Probe;
+use super::delay::{Probe, Timing};
 use super::series_score::SeriesScore;
 use super::vantage::{SilenceBits, Vantage};
 use crate::connection::HalfConnection;
@@ -12,15 +12,21 @@ use crate::sequence::Stream;
 use crate::stored::{StateReader, Stored};
 
 impl Vantages {
-    pub fn put_dormant(sender: &HalfConnection, standing: StreamStanding, out: &mut Vec<u8>) {
+    pub fn put_dormant(
+        sender: &HalfConnection,
+        peer: &HalfConnection,
+        standing: StreamStanding,
+        out: &mut Vec<u8>,
+    ) {
         let is_needed = |vantages: &&Vantages| {
             vantages.has_duplicates() || (vantages.in_series() && vantages.on_route().count() > 1)
         };
         let Some(vantages) = sender.vantages.as_deref().filter(is_needed) else { return 0u8.put(out) };
         let is_timing = |vantage: &Vantage| (vantage.tap, vantage.ttl) == (sender.tap, sender.ttl);
         let kept = || {
-            let on_route = vantages.on_route().map(|(_, vantage)| vantage).filter(|_| vantages.in_series());
-            on_route.chain(vantages.active().filter(|vantage| !vantages.in_series() && is_timing(vantage)))
+            let on_route = vantages.on_route().filter(|_| vantages.in_series());
+            let all = vantages.list.iter().enumerate();
+            on_route.chain(all.filter(|(_, own)| own.active && !vantages.in_series() && is_timing(own)))
         };
         let count = kept().count() as u8;
         count.put(out);
@@ -28,9 +34,12 @@ impl Vantages {
             return;
         }
         (sender.ttl, (vantages.series_score, vantages.has_duplicates())).put(out);
-        for vantage in kept() {
-            let states =
-                u8::from(vantage.has_position) | u8::from(vantage.has_ack) << 1 | vantage.silence.0 << 2;
+        let places = vantages.places(peer.vantages.as_deref());
+        for (at, vantage) in kept() {
+            let states = u8::from(vantage.has_position)
+                | u8::from(vantage.has_ack) << 1
+                | (vantage.silence.0 & 7) << 2
+                | places[at] << 5;
             (vantage.tap, (vantage.ttl, (vantage.missed, states))).put(out);
             // A vantage that is alone keeps no stream of its own. A new one does not lack what was sent before it came.
             let is_new = vantages.join().is_some_and(|join| join.front == sender.stream.next);
@@ -62,6 +71,7 @@ impl Vantages {
                 has_position: states & 1 != 0,
                 has_ack: states & 2 != 0,
                 silence: SilenceBits(states >> 2 & 7).since_earlier_piece(),
+                timing: Timing::default().with_place(if input.version >= 5 { states >> 5 } else { 0 }),
                 ..Vantage::default()
             })
         };

@@ -17,8 +17,8 @@ pub(super) struct Extras {
     /// By vantage.
     pub(super) repeats: Vec<RepeatTally>,
     pub(super) join: Option<Join>,
-    /// Lost between taps before any packet had crossed a link.
-    pub(super) lost_syns: u32,
+    /// Lost between taps, on no known link: before any packet had crossed one, or among taps whose order is unknown.
+    pub(super) unplaced: u32,
     pub(super) acks: AckEvidence,
     /// It times both directions, and is kept by the first of the two that has vantages.
     pub(super) parallel_rtt: Option<Box<ParallelRtt>>,
@@ -36,14 +36,14 @@ impl Extras {
     /// To compare with the default would call `memcmp` on an empty list's dangling pointer, which is very slow.
     #[inline]
     pub(super) fn parts(&self) -> u8 {
-        let Extras { links, repeats, join, lost_syns, acks, parallel_rtt, former_ttls, overlap } = self;
+        let Extras { links, repeats, join, unplaced, acks, parallel_rtt, former_ttls, overlap } = self;
         let are_present = [
             !links.is_empty(),
             *acks != AckEvidence::default(),
             parallel_rtt.is_some(),
             !repeats.is_empty(),
             join.is_some(),
-            *lost_syns != 0,
+            *unplaced != 0,
             !former_ttls.is_empty(),
             overlap.is_some(),
         ];
@@ -66,6 +66,17 @@ impl Extras {
             let tally = self.tally(at);
             tally.left_out = tally.left_out.saturating_add(repeats);
         }
+    }
+
+    /// Adds a vantage's repeats to the link that holds their originals, if any does. The route may have left that link's own
+    /// upstream tap, so the vantage with the most of them decides.
+    pub(super) fn add_stranded(&mut self, at: usize, repeats: u32) {
+        let Some(dead) = self.links.iter().position(|entry| entry.holds_flight) else { return };
+        let most = self.repeats.iter().map(|tally| tally.stranded).max().unwrap_or(0);
+        let tally = self.tally(at);
+        tally.stranded = tally.stranded.saturating_add(repeats);
+        let more = tally.stranded.saturating_sub(most);
+        self.links[dead].settled = self.links[dead].settled.saturating_add(more);
     }
 
     /// A vantage's tally, which is added if need be.

@@ -73,9 +73,11 @@ impl Vantages {
         // Of equals, the one nearest the sender. The list's own order would depend on when the links were booked.
         let place = |link: Link| hops.iter().position(|hop| hop.link() == link).unwrap_or(usize::MAX);
         let &(worst, most) = losses.iter().min_by_key(|&&(link, lost)| (Reverse(lost), place(link), link))?;
+        let unordered = self.lost_among_unordered(&hops, peer.highest_ack());
         let sees_all = hops.first().is_none_or(|hop| hop.up.lacks(union) == 0);
-        let unnamed = self.extras.as_ref().filter(|_| sees_all).map_or(0, |extras| extras.lost_syns);
-        let lost = losses.iter().fold(unnamed, |sum, &(_, lost)| sum.saturating_add(lost));
+        let unnamed = self.extras.as_ref().filter(|_| sees_all).map_or(0, |extras| extras.unplaced);
+        let lost =
+            losses.iter().fold(unnamed.saturating_add(unordered), |sum, &(_, lost)| sum.saturating_add(lost));
         Some(LossBetweenTaps { lost, worst: (most > 0).then_some(worst) })
     }
 
@@ -139,13 +141,29 @@ impl Vantages {
         let known = self.link_losses().iter().filter(|entry| !entry.is_only_booked);
         let mut losses: SmallVec<[_; 4]> = known.map(|entry| (entry.link, entry.settled)).collect();
         for hop in hops.iter().filter(|hop| !self.has_sampled_end(hop, ack)) {
-            let lost = self.lost_on(hop, ack);
+            let lost = if hop.may_skip_tap { 0 } else { self.lost_on(hop, ack) };
             match losses.iter_mut().find(|(link, _)| *link == hop.link()) {
                 Some((_, sum)) => *sum = sum.saturating_add(lost),
                 None => losses.push((hop.link(), lost)),
             }
         }
         losses
+    }
+
+    /// What [`Self::losses`] leaves out, because it may have been lost on another link.
+    fn lost_among_unordered(&self, hops: &[Hop], ack: Option<SeqNumber>) -> u32 {
+        let unordered = hops.iter().filter(|hop| hop.may_skip_tap && !self.has_sampled_end(hop, ack));
+        unordered.fold(0, |sum, hop| sum.saturating_add(self.lost_on(hop, ack)))
+    }
+
+    /// How much of a link's loss may only be retransmissions that have taken the route of a tap that joins.
+    fn maybe_rerouted(&self, hop @ Hop { up, down, .. }: &Hop, ack: Option<SeqNumber>) -> u32 {
+        if down.is_cut_off() || down.missed <= up.missed || hop.may_skip_tap || self.has_sampled_end(hop, ack)
+        {
+            return 0;
+        }
+        let certain = self.unrepeated(hop).saturating_sub((down.missed - up.missed).into());
+        self.lost_on(hop, ack).saturating_sub(certain.max(filled_behind(up, down)))
     }
 
     /// Whether one of a link's taps keeps skipping bytes that arrive, and that the other shows. Its repeats then say
@@ -162,9 +180,15 @@ impl Vantages {
     pub(super) fn settle_losses(&mut self, ack: Option<SeqNumber>, joined_at: Option<ShortTime>) {
         // What is kept here would outlast a series that only a chance match has made.
         let hops = if self.series_score.is_firm() { self.hops(None) } else { SmallVec::new() };
-        let losses = self.losses(&hops, ack);
+        let mut losses = self.losses(&hops, ack);
+        for (link, lost) in losses.iter_mut().filter(|_| joined_at.is_some()) {
+            let own = hops.iter().filter(|hop| hop.link() == *link);
+            *lost = own.fold(*lost, |rest, hop| rest.saturating_sub(self.maybe_rerouted(hop, ack)));
+        }
+        let unordered = self.lost_among_unordered(&hops, ack);
         let crossed: SmallVec<[_; 4]> = hops.into_iter().map(|hop| (hop.link(), hop.down.since)).collect();
         self.edit_extras(|extras| {
+            extras.unplaced = extras.unplaced.saturating_add(unordered);
             for (link, lost) in losses {
                 let entry = extras.link(link);
                 (entry.settled, entry.is_only_booked) = (lost, false);
@@ -228,7 +252,7 @@ impl Vantages {
             let repeats = self.on_route().map(|(_, vantage)| vantage.repeats().min(most));
             let lost = repeats.clone().max().unwrap_or(0) - repeats.min().unwrap_or(0);
             if self.on_route().count() == self.active().count() {
-                self.edit_extras(|extras| extras.lost_syns = extras.lost_syns.max(lost));
+                self.edit_extras(|extras| extras.unplaced = extras.unplaced.max(lost));
             }
         }
         self.count_anew(most);
@@ -245,7 +269,7 @@ impl Vantages {
         is_first: bool,
         context: &SegmentContext,
     ) {
-        let (tap, next) = (self.list[at].tap, self.list[at].stream.next);
+        let next = self.list[at].stream.next;
         if self.precedes_join(segment) {
             let had_arrived =
                 context.ack_is_timely && context.ack.is_some_and(|ack| !segment.end().is_after(ack));
@@ -259,10 +283,8 @@ impl Vantages {
                 {
                     join.front = join.front.later(next);
                 }
-                let holds_it =
-                    |entry: &&mut LinkLoss| entry.holds_flight && entry.link.0 == tap && !had_arrived;
-                if let Some(entry) = extras.links.iter_mut().find(holds_it) {
-                    entry.settled = entry.settled.saturating_add(repeats);
+                if !had_arrived && extras.join.is_some_and(|join| usize::from(join.vantage) != at) {
+                    extras.add_stranded(at, repeats);
                 }
             });
         }
@@ -273,11 +295,16 @@ impl Vantages {
         }
     }
 
-    /// What a link has lost since the route last changed.
-    fn lost_on(&self, &Hop { up, down, at, .. }: &Hop, ack: Option<SeqNumber>) -> u32 {
+    /// The repeats that only a link's upstream tap has shown since the route last changed.
+    fn unrepeated(&self, &Hop { up, down, at, .. }: &Hop) -> u32 {
         let counted =
             |vantage: &Vantage, at: usize| i64::from(vantage.repeats()) - i64::from(self.tally(at).left_out);
-        let unrepeated = (counted(up, at[0]) - counted(down, at[1])).clamp(0, u32::MAX.into()) as u32;
+        (counted(up, at[0]) - counted(down, at[1])).clamp(0, u32::MAX.into()) as u32
+    }
+
+    /// What a link has lost since the route last changed.
+    fn lost_on(&self, hop @ Hop { up, down, .. }: &Hop, ack: Option<SeqNumber>) -> u32 {
+        let unrepeated = self.unrepeated(hop);
         // With an early clock, the downstream tap only seems to miss the packets that it has shown already.
         let is_level = (up.fingerprint, up.stream.next) == (down.fingerprint, down.stream.next)
             && !down.is_overdue(up.since, LONGEST_LEAD);

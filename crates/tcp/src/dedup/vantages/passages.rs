@@ -32,7 +32,7 @@ pub struct BookedDirection {
 
 impl Connection {
     /// What has happened on a direction's links since they were last booked, in the order that it crosses them.
-    /// Over all bookings, the losses add up to the record's `lost_between_taps`, less its lost SYNs.
+    /// Over all bookings, the losses add up to the record's `lost_between_taps`, less what is on no known link.
     #[inline]
     pub fn passages(&self, direction: BookedDirection, rules: &Rules) -> Passages {
         let Ok(full) = self.full() else { return Passages::new() };

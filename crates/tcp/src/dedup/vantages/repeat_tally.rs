@@ -14,6 +14,8 @@ use crate::stored::{Stored, stored_struct};
 pub(super) struct RepeatTally {
     /// The repeats that say nothing of its links.
     pub(super) left_out: u32,
+    /// Those of them that were in flight when a link died.
+    pub(super) stranded: u32,
     /// A segment counts once, however many tries it takes.
     selective: u32,
     /// Those that may have been selective, but came before there was a tally.
@@ -25,7 +27,7 @@ pub(super) struct RepeatTally {
     hashes: u64,
 }
 
-stored_struct!(RepeatTally { left_out, selective @ 4, unsorted @ 4, run @ 4, run_end @ 4, hashes @ 4 });
+stored_struct!(RepeatTally { left_out, selective @ 4, unsorted @ 4, run @ 4, run_end @ 4, hashes @ 4, stranded @ 5 });
 
 impl RepeatTally {
     /// Takes in what a vantage has counted alone. Of its repeats it is only known whether it `has_selective` ones.

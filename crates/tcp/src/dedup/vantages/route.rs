@@ -10,7 +10,7 @@ use crosstap_timing::SignedMicros;
 use smallvec::SmallVec;
 
 use super::Vantages;
-use super::delay::Probe;
+use super::delay::{LAST_PLACE, Probe};
 use super::extras::Link;
 use super::join::Join;
 use super::loss_between::filled_behind;
@@ -35,6 +35,8 @@ pub(super) struct Hop<'a> {
     pub(super) at: [usize; 2],
     /// Only their clocks order them.
     pub(super) is_guessed: bool,
+    /// Nothing orders one of them and a third, which may therefore stand between the two.
+    pub(super) may_skip_tap: bool,
 }
 
 impl Hop<'_> {
@@ -44,7 +46,7 @@ impl Hop<'_> {
 
     /// Whether the direction gets as far as this link and no further.
     pub(super) fn is_cut(&self) -> bool {
-        self.down.is_cut_off() && !self.up.is_cut_off()
+        self.down.is_cut_off() && !self.up.is_cut_off() && !self.may_skip_tap
     }
 }
 
@@ -79,7 +81,7 @@ impl Vantages {
                 let votes = self.upstream_votes(first, second, peer);
                 let (up, down, at) =
                     if votes < 0 { (second, first, [1, 0]) } else { (first, second, [0, 1]) };
-                hops.push(Hop { up, down, at, is_guessed: votes == 0 });
+                hops.push(Hop { up, down, at, is_guessed: votes == 0, may_skip_tap: false });
             }
             return hops;
         }
@@ -88,14 +90,49 @@ impl Vantages {
             self.on_route().map(|(_, other)| self.upstream_votes(own, other, peer).signum()).sum::<i32>()
         };
         chain.sort_by_key(|&(_, vantage)| Reverse(votes(vantage)));
+        let has_rival = |end: &Vantage, other_end: &Vantage| {
+            chain.iter().any(|&(_, third)| {
+                ![end.tap, other_end.tap].contains(&third.tap)
+                    && end.ttl == third.ttl
+                    && order_by_time(end, third, peer) == 0
+                    && filled_behind(end, third) == 0
+                    && filled_behind(third, end) == 0
+            })
+        };
         let hop = |(&(first, up), &(second, down))| Hop {
             up,
             down,
             at: [first, second],
             is_guessed: self.upstream_votes(up, down, peer) <= 0,
+            may_skip_tap: has_rival(up, down) || has_rival(down, up),
         };
         hops.extend(chain.iter().zip(chain.iter().skip(1)).map(hop).filter(|hop| hop.up.tap != hop.down.tap));
         hops
+    }
+
+    /// Each vantage's [place](super::delay::Timing::place). Only three or more that their TTLs do not order need one.
+    pub(super) fn places(&self, peer: Option<&Vantages>) -> SmallVec<[u8; 8]> {
+        let known = self.list.iter().map(|vantage| vantage.timing.place()).collect();
+        let hops = if self.list.len() > 2 { self.hops(peer) } else { return known };
+        let shares_ttl = |hop: &Hop| hop.up.ttl == hop.down.ttl;
+        let is_ordered = |hop: &Hop| !shares_ttl(hop) || order_by_round_trip(hop.up, hop.down, peer) > 0;
+        if !((2..LAST_PLACE.into()).contains(&hops.len())
+            && hops.iter().any(shares_ttl)
+            && hops.iter().all(is_ordered))
+        {
+            return known;
+        }
+        let mut places = SmallVec::from_elem(0, self.list.len());
+        for (place, hop) in (1..).zip(&hops) {
+            (places[hop.at[0]], places[hop.at[1]]) = (place, place + 1);
+        }
+        places
+    }
+
+    /// Keeps the order for when the route changes. The other direction may have moved on by then.
+    pub(super) fn remember_places(&mut self, peer: Option<&Vantages>) {
+        let places = self.places(peer);
+        self.list.iter_mut().zip(places).for_each(|(own, place)| own.timing = own.timing.with_place(place));
     }
 
     /// The link on which the direction is stopped.
@@ -194,7 +231,7 @@ impl Vantages {
     /// Positive if `own` is upstream of `other`. Any one sign can mislead, so two outweigh the third: a middlebox may
     /// raise the TTL, a proxy may retransmit from between the taps, and a mirror's queue may delay stamps.
     fn upstream_votes(&self, own: &Vantage, other: &Vantage, peer: Option<&Vantages>) -> i32 {
-        let by_time = order_by_round_trip(own, other, peer);
+        let by_time = order_by_time(own, other, peer);
         // A new TTL may have reached only one of the two so far.
         let ttl = |vantage: &Vantage| {
             let formers = self.extras.iter().filter(|_| own.missed != other.missed && own.tap != other.tap);
@@ -208,6 +245,14 @@ impl Vantages {
         // Repeats alone may be those of a proxy, which sets the TTL too.
         let is_borne_out = down.is_cut_off() || filled_behind(up, down) > 0;
         6 * by_time + 4 * by_ttl + if is_borne_out { 3 } else { 1 } * by_loss
+    }
+}
+
+/// As [`order_by_round_trip`], or else as earlier round trips had it.
+fn order_by_time(own: &Vantage, other: &Vantage, peer: Option<&Vantages>) -> i32 {
+    match (order_by_round_trip(own, other, peer), own.timing.place(), other.timing.place()) {
+        (0, own @ 1.., other @ 1..) => other.cmp(&own) as i32,
+        (order, ..) => order,
     }
 }
 

@@ -164,6 +164,10 @@ impl PairMut<'_> {
     /// missed that acknowledgement.
     #[cold]
     pub fn note_retransmission(&mut self, segment: &Segment) {
+        if let (Some(own), Some(peer)) = (&mut self.sender.vantages, &mut self.peer.vantages) {
+            own.remember_places(Some(peer));
+            peer.remember_places(Some(own));
+        }
         let is_acked = self.peer.highest_ack().is_some_and(|ack| !segment.end().is_after(ack));
         let Some(vantages) = self.peer.vantages.as_mut().filter(|own| is_acked && own.in_series()) else {
             return;

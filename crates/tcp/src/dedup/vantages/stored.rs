@@ -35,7 +35,7 @@ impl Stored for Extras {
                 2 => self.parallel_rtt.put(out),
                 3 => self.repeats.put(out),
                 4 => self.join.put(out),
-                5 => self.lost_syns.put(out),
+                5 => self.unplaced.put(out),
                 6 => self.former_ttls.to_vec().put(out),
                 _ => self.overlap.put(out),
             }
@@ -60,7 +60,7 @@ impl Stored for Extras {
             parallel_rtt: part(present, input)?,
             repeats: part(present, input)?,
             join: part(present, input)?,
-            lost_syns: part(present, input)?,
+            unplaced: part(present, input)?,
             former_ttls: part::<Vec<_>>(present, input)?.into(),
             overlap: part(present, input)?,
         })
@@ -215,7 +215,7 @@ impl Vantage {
             | u8::from(self.has_position) << 1
             | u8::from(self.has_ack) << 2
             | self.silence.0 << 3;
-        let states = u32::from_le_bytes([states, self.lag, self.missed_repeats, 0]);
+        let states = u32::from_le_bytes([states, self.lag, self.missed_repeats, self.timing.place()]);
         let (missed, fingerprint) = (
             u32::from(self.timing.shown_seconds()) << 10 | u32::from(self.missed) << 2 | timing_flags,
             self.fingerprint.bits() ^ sender.fingerprint.bits(),
@@ -242,7 +242,7 @@ impl Vantage {
             (..=3, [tap, ttl, start]) => [tap, ttl, start, 0],
             (_, [place, start, ts_val]) => [place >> 8, place & 0xff, start, ts_val],
         };
-        let ([states, lag, missed_repeats, _], fingerprint) =
+        let ([states, lag, missed_repeats, place], fingerprint) =
             (states.to_le_bytes(), fingerprint ^ sender.fingerprint.bits());
         let (start, next) =
             (sender.stream.start.offset_by(unzigzag(start)), sender.stream.next.offset_by(unzigzag(next)));
@@ -269,7 +269,8 @@ impl Vantage {
             timing: Timing::from_lanes(
                 [after, missed],
                 if input.rare.version <= 4 { u16::MAX } else { (missed >> 10) as u16 },
-            ),
+            )
+            .with_place(place),
         })
     }
 }
