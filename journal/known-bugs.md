@@ -330,6 +330,9 @@ with an R. The others say who found them. Bugs that came before this list are in
 ### Found in 0.7.0, or in its fixes
 
 - [An agent went by its own `max-skew`](bugs/a-taps-own-max-skew.md)
+- [A table that was restored from a backup stayed short](bugs/restored-table-stayed-short.md)
+- [A sink that had lost a file became a table that passed for whole](bugs/lost-file-shipped-as-whole.md)
+- [A dropped table's cursor vouched for the new table](bugs/old-cursor-vouched-for-a-new-table.md)
 - [A shipper's `--name` vouched for another topic](bugs/name-vouches-for-another-topic.md)
 - [Damage to a running node's Raft log or `pieces/` went unnoticed](bugs/raft-log-damaged-while-running.md)
 - [A link's ranking counted a connection twice if its ports were reused](bugs/ranking-of-reused-ports.md)

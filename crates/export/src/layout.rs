@@ -12,7 +12,7 @@ pub const RECORDS: &str = "connections";
 /// Holds the record files that span more than [`USUAL_SPAN_MINUTES`], which a look-up by time could not
 /// otherwise find without listing every earlier folder.
 pub const LONG_RECORDS: &str = "connections/long";
-const USUAL_SPAN_MINUTES: u64 = 2;
+pub const USUAL_SPAN_MINUTES: u64 = 2;
 pub const SUMMARIES: &str = "summaries";
 /// Follows a commit's name in its summary of a minute in which none of its records ended.
 pub const WITHOUT_RECORDS: &str = ".open";

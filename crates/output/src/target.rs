@@ -15,7 +15,17 @@ pub trait Target {
     async fn make_durable(&self) -> anyhow::Result<()> {
         Ok(())
     }
+
+    /// Checks that the target still has all that it has confirmed, and gives lines by which it can be asked that again.
+    /// `None` if it cannot be asked. It comes before a file's receipt.
+    async fn vouch(&self) -> Result<Option<String>, DeliveryFailure> {
+        Ok(None)
+    }
 }
+
+#[derive(Debug, thiserror::Error)]
+#[error("the table has lost rows that were shipped to it, as by a restore")]
+pub struct GoneBack;
 
 /// What a shipper needs of its target.
 pub struct Needs {

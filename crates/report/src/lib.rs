@@ -47,4 +47,4 @@ pub use store::RecordStore;
 pub use table::ReportTable;
 pub use time::{TimeRange, parse_time};
 pub use traffic::{LatestTraffic, TrafficRow, latest_traffic};
-pub use wholeness::{Evidence, Verdict, Writer};
+pub use wholeness::{Evidence, Verdict, Writer, spans_text};

@@ -8,6 +8,7 @@ use std::time::Duration;
 use crosstap_export::Problem;
 use crosstap_export::layout::{minute_of, minute_start, minutes_text, minutes_until};
 use crosstap_sink::{FileKind, Pace, Progress, Sink, SinkError, Stated};
+use crosstap_timing::spans::Spans;
 use crosstap_timing::{CaptureTime, DEFAULT_BATCH, EXPORT_ALLOWANCE, SECOND};
 
 use crate::text::Value;
@@ -87,22 +88,23 @@ impl Evidence {
         let progress = match &self.stated {
             Stated::Nothing => return Verdict::default(),
             Stated::Damaged => return problem(DAMAGED.into()),
+            Stated::Outdated => return problem(OUTDATED.into()),
             Stated::Progress { progress, .. } => progress,
         };
         let end = time.to.filter(|_| !reads_on).unwrap_or(CaptureTime::MAX);
-        let late = progress.late(kind).within(time.from.unwrap_or(CaptureTime::ZERO)..end);
-        if let Some(late) = late.reduce(|first, next| first.start..next.end) {
-            let minutes = match late.end {
-                CaptureTime::MAX if late.start == CaptureTime::ZERO => "any time".into(),
-                CaptureTime::MAX => format!("{} and later", time_text(late.start)),
-                end => minutes_text(minute_of(late.start)..minutes_until(end)),
-            };
+        let asked = time.from.unwrap_or(CaptureTime::ZERO)..end;
+        if let Some(minutes) = spans_text(&progress.late(kind).clipped(asked.clone())) {
             return problem(match self.writer {
                 Writer::Cluster => {
                     format!("files of {minutes} are overdue, and wait in the cluster's outbox")
                 }
                 Writer::Shipper => format!("a file with records of {minutes} has not been shipped"),
             });
+        }
+        if let Some(minutes) = spans_text(&progress.lost_records.clipped(asked)) {
+            return problem(format!(
+                "it may lack records of {minutes}, which left the sink before it had them"
+            ));
         }
         let cause = match (self.writer, self.is_silent()) {
             _ if end <= progress.open_from => return Verdict::default(),
@@ -127,6 +129,19 @@ impl Evidence {
 
 const DAMAGED: &str =
     "it is damaged, so nothing shows whether all files have arrived. If its writer no longer runs, delete it";
+
+const OUTDATED: &str =
+    "it has lost rows that were shipped to it, as by a restore. Its shipper delivers them again";
+
+/// From the first of the spans to the last, if there are any.
+pub fn spans_text(spans: &Spans) -> Option<String> {
+    let all = spans.iter().reduce(|first, next| first.start..next.end)?;
+    Some(match all.end {
+        CaptureTime::MAX if all.start == CaptureTime::ZERO => "any time".into(),
+        CaptureTime::MAX => format!("{} and later", time_text(all.start)),
+        end => minutes_text(minute_of(all.start)..minutes_until(end)),
+    })
+}
 
 fn time_text(time: CaptureTime) -> String {
     Value::Time(time.floor(SECOND)).for_table()

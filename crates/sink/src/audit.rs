@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::chains::CommitChains;
 use crate::summaries::Listing;
-use crate::{Expired, MinuteWalk, Progress, Sink, SinkError, Stated, WalkOrder};
+use crate::{Expired, MinuteWalk, Progress, ShipperCursor, Sink, SinkError, Stated, WalkOrder};
 use crosstap_export::layout::{
     LISTED_MINUTES, LONG_RECORDS, RECORDS, RecordPath, SUMMARIES, UNFINISHED, WITHOUT_RECORDS,
 };
@@ -23,7 +23,7 @@ const REQUESTS_AT_ONCE: usize = 16;
 /// The audit stops once it has found this many.
 const MAX_PROBLEMS: usize = 1000;
 /// A node publishes a commit's files one by one, so a young file's counterpart may be on its way.
-const PUBLISHING_TIME: Duration = Duration::from_secs(30);
+pub const PUBLISHING_TIME: Duration = Duration::from_secs(30);
 /// A store's own expiry by age takes the oldest day's record files in no particular order.
 const EXPIRY_TIME: Duration = Duration::from_secs(24 * 60 * 60);
 
@@ -51,6 +51,22 @@ pub struct AuditFindings {
     pub doubtful: Vec<Range<u64>>,
 }
 
+/// What [`find_losses`] finds.
+#[derive(Default)]
+pub(crate) struct Losses {
+    /// Earlier files may have expired, so nothing shows which are missing.
+    pub checked: Range<u64>,
+    pub minutes: BTreeSet<u64>,
+}
+
+/// What an audit looks for.
+#[derive(Clone, Copy)]
+enum Sought<'a> {
+    Problems,
+    /// Only the record files that are missing, and for which this shipper has no receipt.
+    Losses(Option<&'a ShipperCursor>),
+}
+
 /// The problems that [`inspect`] finds.
 pub async fn audit(sink: &Sink, minutes: Range<u64>, source: FileKind) -> Result<Vec<Problem>, SinkError> {
     Ok(inspect(sink, minutes, source).await?.problems)
@@ -60,13 +76,37 @@ pub async fn audit(sink: &Sink, minutes: Range<u64>, source: FileKind) -> Result
 /// may be deleting files. Then what is older than the oldest record file counts as expired, and the same goes for
 /// summaries unless they are the source.
 pub async fn inspect(sink: &Sink, minutes: Range<u64>, source: FileKind) -> Result<AuditFindings, SinkError> {
+    Ok(seek(sink, minutes, source, Sought::Problems).await?.0)
+}
+
+/// The minutes that lack a record file, other than one which the `shipper` has delivered.
+pub(crate) async fn find_losses(
+    sink: &Sink,
+    minutes: Range<u64>,
+    shipper: Option<&ShipperCursor>,
+) -> Result<Losses, SinkError> {
+    // Most sinks lack nothing, and then no receipt need be read.
+    let (_, losses) = seek(sink, minutes.clone(), FileKind::Records, Sought::Losses(None)).await?;
+    if shipper.is_none() || losses.minutes.is_empty() {
+        return Ok(losses);
+    }
+    Ok(seek(sink, minutes, FileKind::Records, Sought::Losses(shipper)).await?.1)
+}
+
+async fn seek(
+    sink: &Sink,
+    minutes: Range<u64>,
+    source: FileKind,
+    sought: Sought<'_>,
+) -> Result<(AuditFindings, Losses), SinkError> {
     let mut expired = Expired::read(sink).await?;
     loop {
-        let found = inspect_kept(sink, minutes.clone(), source, &expired).await?;
+        let (found, losses) = inspect_kept(sink, minutes.clone(), source, sought, &expired).await?;
         // What seems to be missing may have expired meanwhile.
-        if found.problems.is_empty() || std::mem::replace(&mut expired, Expired::read(sink).await?) == expired
+        if (found.problems.is_empty() && losses.minutes.is_empty())
+            || std::mem::replace(&mut expired, Expired::read(sink).await?) == expired
         {
-            return Ok(found);
+            return Ok((found, losses));
         }
     }
 }
@@ -75,8 +115,9 @@ async fn inspect_kept(
     sink: &Sink,
     minutes: Range<u64>,
     source: FileKind,
+    sought: Sought<'_>,
     expired: &Expired,
-) -> Result<AuditFindings, SinkError> {
+) -> Result<(AuditFindings, Losses), SinkError> {
     let walk = |root| MinuteWalk::new(sink, root, 0..u64::MAX, WalkOrder::OldestFirst);
     let first = |root| async move { walk(root).next().await };
     let (top, usual, long, summaries) =
@@ -98,6 +139,7 @@ async fn inspect_kept(
     let mut audit = Audit {
         sink,
         source,
+        sought,
         began: SystemTime::now(),
         expired,
         minutes: minutes.start.max(audited_from.unwrap_or(u64::MAX))..minutes.end,
@@ -111,6 +153,7 @@ async fn inspect_kept(
         listed: BTreeMap::new(),
         chains: CommitChains::default(),
         found: AuditFindings::default(),
+        lost: BTreeSet::new(),
     };
     if top.files.iter().any(|path| path == UNFINISHED) {
         audit.found.problems.push(sink.problem(UNFINISHED, UNFINISHED_TEXT));
@@ -119,7 +162,7 @@ async fn inspect_kept(
     if !audit.minutes.is_empty() {
         audit.run().await?;
     }
-    Ok(audit.found)
+    Ok((audit.found, Losses { checked: audit.minutes, minutes: audit.lost }))
 }
 
 const UNFINISHED_TEXT: &str =
@@ -136,6 +179,7 @@ pub async fn unfinished_analysis(sink: &Sink) -> Result<Option<Problem>, SinkErr
 struct Audit<'a> {
     sink: &'a Sink,
     source: FileKind,
+    sought: Sought<'a>,
     began: SystemTime,
     expired: &'a Expired,
     minutes: Range<u64>,
@@ -156,6 +200,7 @@ struct Audit<'a> {
     listed: BTreeMap<(u64, String), String>,
     chains: CommitChains,
     found: AuditFindings,
+    lost: BTreeSet<u64>,
 }
 
 struct OpenFile {
@@ -188,6 +233,18 @@ enum Unpaired {
     },
 }
 
+impl Unpaired {
+    /// The minute whose records are missing, if that is what it shows.
+    fn lost_minute(&self) -> Option<u64> {
+        match self {
+            Unpaired::Summary { minute, .. } => Some(*minute),
+            Unpaired::Successor(commit, _) => Some(commit.minute),
+            Unpaired::Last(file) => Some(file.minutes.start),
+            Unpaired::Records(_) | Unpaired::Listing { .. } => None,
+        }
+    }
+}
+
 impl Audit<'_> {
     async fn run(&mut self) -> Result<(), SinkError> {
         let sink = self.sink;
@@ -195,27 +252,30 @@ impl Audit<'_> {
             Stated::Progress { progress, .. } => {
                 Vec::from_iter(progress.last_files.iter().filter_map(|path| RecordPath::parse(path)))
             }
-            Stated::Nothing | Stated::Damaged => Vec::new(),
+            Stated::Nothing | Stated::Damaged | Stated::Outdated => Vec::new(),
         };
-        let mut folders = BTreeMap::<u64, Vec<&str>>::new();
+        let shipper = if let Sought::Losses(shipper) = self.sought { shipper } else { None };
+        let mut folders = BTreeMap::<u64, BTreeSet<&str>>::new();
         for root in [RECORDS, LONG_RECORDS, SUMMARIES] {
             let mut minutes = layout::folder_range(root, &self.minutes);
             if root != SUMMARIES && self.source == FileKind::Summaries {
                 minutes.start = minutes.start.min(self.minutes.start.saturating_sub(LISTED_MINUTES));
                 minutes.end = minutes.end.saturating_add(LISTED_MINUTES);
             }
-            let mut walk = MinuteWalk::new(sink, root, minutes, WalkOrder::OldestFirst);
-            while let Some(minute) = walk.next().await? {
-                folders.entry(minute).or_default().push(root);
+            for tree in [root.to_owned()].into_iter().chain(shipper.map(|shipper| shipper.path(root))) {
+                let mut walk = MinuteWalk::new(sink, &tree, minutes.clone(), WalkOrder::OldestFirst);
+                while let Some(minute) = walk.next().await? {
+                    folders.entry(minute).or_default().insert(root);
+                }
             }
         }
-        let listings = folders.into_iter().map(|(minute, roots)| list_minute(sink, minute, roots));
+        let listings = folders.into_iter().map(|(minute, roots)| list_minute(sink, shipper, minute, roots));
         let mut listings = stream::iter(listings.collect::<Vec<_>>()).buffered(REQUESTS_AT_ONCE);
         while let Some((minute, records, summaries)) = listings.try_next().await? {
             let mut unpaired = self.close_before(minute);
             unpaired.extend(self.pair(minute, records, summaries));
             self.judge_all(unpaired).await?;
-            if self.found.problems.len() >= MAX_PROBLEMS {
+            if self.found.problems.len() >= MAX_PROBLEMS && matches!(self.sought, Sought::Problems) {
                 self.found.doubtful.push(minute..u64::MAX);
                 return Ok(());
             }
@@ -325,15 +385,21 @@ impl Audit<'_> {
         })
     }
 
-    async fn judge_all(&mut self, unpaired: Vec<Unpaired>) -> Result<(), SinkError> {
+    async fn judge_all(&mut self, mut unpaired: Vec<Unpaired>) -> Result<(), SinkError> {
+        let seeks_losses = matches!(self.sought, Sought::Losses(_));
+        unpaired.retain(|file| !seeks_losses || file.lost_minute().is_some());
         let judged: Vec<_> = unpaired.iter().map(|file| self.judge(file)).collect();
         let outcomes: Vec<_> = stream::iter(judged).buffered(REQUESTS_AT_ONCE).collect().await;
-        for outcome in outcomes {
+        for (file, outcome) in unpaired.iter().zip(outcomes) {
             // A file that has gone since it was listed needs no counterpart.
             let outcome = outcome.or_else(|error| if error.is_not_found() { Ok(None) } else { Err(error) });
             let Some((problem, doubtful)) = outcome? else { continue };
-            self.found.problems.push(problem);
-            self.found.doubtful.extend(doubtful.into_iter().map(|minute| minute..minute + 1));
+            if seeks_losses {
+                self.lost.extend(file.lost_minute());
+            } else {
+                self.found.problems.push(problem);
+                self.found.doubtful.extend(doubtful.into_iter().map(|minute| minute..minute + 1));
+            }
         }
         Ok(())
     }
@@ -483,17 +549,25 @@ impl Audit<'_> {
     }
 }
 
-/// The paths in the minute's record folders, and its [`Listing::commits`].
+/// The paths in the minute's record folders and in the `shipper`'s receipts for them, and its [`Listing::commits`].
 async fn list_minute(
     sink: &Sink,
+    shipper: Option<&ShipperCursor>,
     minute: u64,
-    roots: Vec<&str>,
+    roots: BTreeSet<&str>,
 ) -> Result<(u64, Vec<String>, BTreeMap<String, String>), SinkError> {
     let (mut records, mut summaries) = (Vec::new(), BTreeMap::new());
     for root in roots {
         match root {
             SUMMARIES => summaries = Listing::of(sink, minute).await?.commits(sink).await?,
-            _ => records.extend(sink.list(&layout::minute_folder(root, minute)).await?),
+            _ => {
+                let folder = layout::minute_folder(root, minute);
+                let mut paths = BTreeSet::from_iter(sink.list(&folder).await?);
+                if let Some(shipper) = shipper {
+                    paths.extend(shipper.delivered(&folder).await?);
+                }
+                records.extend(paths);
+            }
         }
     }
     Ok((minute, records, summaries))

@@ -19,7 +19,7 @@ mod store;
 mod summaries;
 mod walk;
 
-pub use audit::{AuditFindings, FileKind, audit, inspect, unfinished_analysis};
+pub use audit::{AuditFindings, FileKind, PUBLISHING_TIME, audit, inspect, unfinished_analysis};
 pub use digester::{Digester, digest_all};
 pub use digests::{
     MinuteStretch, SETTLING_MINUTES, read_digest, stretches, unchecked_stretches, withdraw_digests,

@@ -23,6 +23,9 @@ pub struct Progress {
     /// The times of the record files that are overdue.
     pub late_records: Spans,
     pub late_summaries: Spans,
+    /// The times of the record files that a shipper can no longer deliver.
+    #[serde(default)]
+    pub lost_records: Spans,
     /// The last record file of each of the nodes' latest epochs. No later file names it.
     pub last_files: Vec<String>,
 }
@@ -43,6 +46,8 @@ pub enum Stated {
     /// As in a sink of `analyze`, or of a release before 0.8.0.
     Nothing,
     Damaged,
+    /// The table has lost rows that it had then.
+    Outdated,
     Progress {
         progress: Progress,
         age: Duration,

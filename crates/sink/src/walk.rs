@@ -18,7 +18,7 @@ pub enum WalkOrder {
 /// Finds the minutes within a range that have a folder, and lists no more than it must.
 pub struct MinuteWalk {
     sink: Sink,
-    root: &'static str,
+    root: String,
     minutes: Range<u64>,
     order: WalkOrder,
     /// Folders with their minutes, the next one last.
@@ -26,8 +26,9 @@ pub struct MinuteWalk {
 }
 
 impl MinuteWalk {
-    pub fn new(sink: &Sink, root: &'static str, minutes: Range<u64>, order: WalkOrder) -> MinuteWalk {
-        MinuteWalk { sink: sink.clone(), root, minutes, order, pending: vec![(root.to_owned(), 0..u64::MAX)] }
+    pub fn new(sink: &Sink, root: &str, minutes: Range<u64>, order: WalkOrder) -> MinuteWalk {
+        let pending = vec![(root.to_owned(), 0..u64::MAX)];
+        MinuteWalk { sink: sink.clone(), root: root.into(), minutes, order, pending }
     }
 
     pub async fn next(&mut self) -> Result<Option<u64>, SinkError> {
@@ -51,7 +52,7 @@ impl MinuteWalk {
     /// Passes over empty folders, which expiry by age leaves behind.
     pub async fn next_with_files(&mut self) -> Result<Option<u64>, SinkError> {
         while let Some(minute) = self.next().await? {
-            if !self.sink.list(&minute_folder(self.root, minute)).await?.is_empty() {
+            if !self.sink.list(&minute_folder(&self.root, minute)).await?.is_empty() {
                 return Ok(Some(minute));
             }
         }
@@ -80,7 +81,7 @@ impl RecordWalk {
             while self.files.is_empty()
                 && let Some(minute) = walk.next().await?
             {
-                let paths = walk.sink.list(&minute_folder(walk.root, minute)).await?;
+                let paths = walk.sink.list(&minute_folder(&walk.root, minute)).await?;
                 let files = paths.iter().filter_map(|path| RecordPath::parse(path));
                 self.files = files.filter(|file| overlap(&file.minutes, &self.minutes)).collect();
                 if walk.order == WalkOrder::OldestFirst {

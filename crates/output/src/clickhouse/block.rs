@@ -20,13 +20,19 @@ use crate::target::Packer;
 const ZSTD_LEVEL: i32 = 1;
 
 pub struct NativeBlock {
+    pub id: BlockId,
+    /// Compressed with zstd.
+    pub bytes: Bytes,
+}
+
+/// What it takes to find a block in a table.
+#[derive(Clone, Copy)]
+pub struct BlockId {
     /// Every row has it in the column [`BATCH`].
-    pub id: u64,
+    pub batch: u64,
     pub witness: Witness,
     /// The earliest `last_seen` of its rows.
     pub earliest: CaptureTime,
-    /// Compressed with zstd.
-    pub bytes: Bytes,
 }
 
 /// The sorting key of a block's latest row. A block is stored whole or not at all, so until this row can
@@ -67,14 +73,10 @@ impl Packer for BlockPacker {
 
     fn finish(self, origin: &str) -> NativeBlock {
         let rows = self.ip_versions.len();
-        let id = SipHasher::new().hash(format!("{origin} {rows}").as_bytes());
-        let bytes = self.compress(id).expect("a vector takes every write").into();
-        NativeBlock {
-            id,
-            witness: self.witness.expect("a batch has a record"),
-            earliest: self.earliest,
-            bytes,
-        }
+        let batch = SipHasher::new().hash(format!("{origin} {rows}").as_bytes());
+        let bytes = self.compress(batch).expect("a vector takes every write").into();
+        let witness = self.witness.expect("a batch has a record");
+        NativeBlock { id: BlockId { batch, witness, earliest: self.earliest }, bytes }
     }
 }
 

@@ -3,20 +3,23 @@
 //! The table itself says whether it has a block, however long ago that was sent. What it cannot show is an insert that is
 //! still on its way, from a shipper that has died or given up. The server's deduplication token covers that.
 
-use std::sync::Once;
+use std::sync::{Mutex, MutexGuard, Once};
 use std::time::Duration;
 
 use anyhow::anyhow;
 use clickhouse::Client;
 use clickhouse::error::Error;
 use crosstap_sink::{Progress, Stated};
+use crosstap_timing::CaptureTime;
 
 use super::block::{BlockPacker, NativeBlock};
 use super::prepare::{is_empty, own_definition, prepare};
+use super::presence::{self, BlockState};
 use super::progress::{self, ServerTime};
 use super::settings::Profile;
+use super::witnesses::Witnesses;
 use super::{TableAddress, explain, query};
-use crate::target::{DeliveryFailure, Needs, Target};
+use crate::target::{DeliveryFailure, GoneBack, Needs, Target};
 
 const REQUEST_TIME: Duration = Duration::from_secs(120);
 /// A server that dies between noting a token and storing its block drops every later insert with that token, and
@@ -40,16 +43,8 @@ pub struct Inserter {
     table: TableAddress,
     addresses: String,
     expiry_warning: Once,
-}
-
-/// What a table shows of a block.
-enum BlockState {
-    Stored,
-    Absent,
-    /// The table would delete all of it at once.
-    Expired,
-    /// It is absent, and the table may delete its rows as they come.
-    MaybeExpired,
+    /// They stand for all that the table has confirmed to this share.
+    witnesses: Mutex<Witnesses>,
 }
 
 impl Inserter {
@@ -63,6 +58,7 @@ impl Inserter {
             table: table.clone(),
             addresses: needs.addresses.clone(),
             expiry_warning: Once::new(),
+            witnesses: Mutex::default(),
         })
     }
 
@@ -78,6 +74,28 @@ impl Inserter {
         ask(&self.table, query.bind(database).bind(name).fetch_one()).await
     }
 
+    /// Whether the table lacks blocks for which these lines of [`Target::vouch`] stand.
+    pub async fn has_gone_back(&self, lines: &str) -> Result<bool, DeliveryFailure> {
+        self.lacks(&Witnesses::from_lines(lines)).await
+    }
+
+    /// Goes on from the lines that an earlier run of this share has left.
+    pub fn resume(&self, lines: &str) {
+        *self.witnesses() = Witnesses::from_lines(lines);
+    }
+
+    pub fn own_witnesses(&self) -> String {
+        self.witnesses().to_lines()
+    }
+
+    /// The `last_seen` of the newest row before `end`.
+    pub async fn newest_before(&self, end: CaptureTime) -> Result<Option<CaptureTime>, DeliveryFailure> {
+        let sql = query::newest_before(&self.table.in_sql(), end);
+        let newest = async { self.exact_client().await?.query_raw(&sql).fetch_one::<i64>().await };
+        let micros = ask(&self.table, newest).await?;
+        Ok(u64::try_from(micros).ok().filter(|&micros| micros > 0).map(CaptureTime::from_micros))
+    }
+
     pub async fn server_time(&self) -> Result<ServerTime, DeliveryFailure> {
         ask(&self.table, async { progress::now(&self.exact_client().await?).await }).await
     }
@@ -86,10 +104,20 @@ impl Inserter {
         ask(&self.table, async { progress::read(&self.exact_client().await?, &self.table).await }).await
     }
 
-    pub async fn state(&self, as_of: ServerTime, own: &Progress) -> Result<(), DeliveryFailure> {
+    pub async fn state(
+        &self,
+        as_of: ServerTime,
+        own: &Progress,
+        witnesses: &str,
+    ) -> Result<(), DeliveryFailure> {
         let client = ask(&self.table, self.exact_client()).await?;
         ask(&self.table, progress::create(&client, &self.table)).await?;
-        ask(&self.table, progress::write(&client, &self.table, as_of, own)).await
+        ask(&self.table, progress::write(&client, &self.table, as_of, own, witnesses)).await
+    }
+
+    async fn lacks(&self, witnesses: &Witnesses) -> Result<bool, DeliveryFailure> {
+        let client = ask(&self.table, self.exact_client()).await?;
+        ask(&self.table, presence::has_gone_back(&client, &self.table, witnesses)).await
     }
 
     /// The user's profile can change at any time.
@@ -99,15 +127,12 @@ impl Inserter {
 
     /// Reads the table's definition each time, since another share or an operator may have changed it.
     async fn state_of(&self, client: &Client, block: &NativeBlock) -> Result<BlockState, Error> {
-        let table = self.table.in_sql();
         let definition = own_definition(client, &self.table, &self.addresses).await?;
-        let any_row = || client.query_raw(&query::any_row_of(&table, block)).fetch_optional::<bool>();
-        Ok(match client.query_raw(&query::block_state(&table, &definition, block)).fetch_one().await? {
-            (true, _, _) => BlockState::Stored,
-            (false, true, _) => BlockState::Expired,
-            (false, false, false) => BlockState::Absent,
-            (false, false, true) => any_row().await?.map_or(BlockState::MaybeExpired, |_| BlockState::Stored),
-        })
+        presence::state_of(client, &self.table, &definition, &block.id).await
+    }
+
+    fn witnesses(&self) -> MutexGuard<'_, Witnesses> {
+        self.witnesses.lock().expect("no panic happens under this lock")
     }
 
     async fn insert(&self, client: &Client, block: &NativeBlock, token: u32) -> Result<(), Error> {
@@ -115,7 +140,7 @@ impl Inserter {
             .insert_formatted_with(format!("INSERT INTO {} FORMAT Native", self.table.in_sql()))
             .with_setting(
                 "insert_deduplication_token",
-                format!("{:016x}-{}-{token}", block.id, block.witness.last_seen.as_micros()),
+                format!("{:016x}-{}-{token}", block.id.batch, block.id.witness.last_seen.as_micros()),
             );
         insert.send(block.bytes.clone()).await?;
         insert.end().await
@@ -127,16 +152,24 @@ impl Target for Inserter {
 
     async fn send(&self, block: &mut NativeBlock) -> Result<(), DeliveryFailure> {
         let (client, mut tokens) = (ask(&self.table, self.exact_client()).await?, 0..TOKENS);
+        let mut follows = 0;
         loop {
+            let confirmed = self.witnesses().count();
             match (ask(&self.table, self.state_of(&client, block)).await?, tokens.next()) {
-                (BlockState::Stored, _) => return Ok(()),
+                (BlockState::Stored, _) => {
+                    self.witnesses().add(block.id, follows);
+                    return Ok(());
+                }
                 (BlockState::Expired, _) | (BlockState::MaybeExpired, None) => {
                     let warn =
                         || tracing::warn!("records that the TTL of {} deletes are left out", self.table);
                     self.expiry_warning.call_once(warn);
                     return Ok(());
                 }
-                (_, Some(token)) => ask(&self.table, self.insert(&client, block, token)).await?,
+                (_, Some(token)) => {
+                    follows = confirmed;
+                    ask(&self.table, self.insert(&client, block, token)).await?;
+                }
                 (BlockState::Absent, None) => {
                     return Err(DeliveryFailure::Lasting(anyhow!(
                         "{} takes rows and then does not show them. The address must lead to one server, and no row \
@@ -146,6 +179,15 @@ impl Target for Inserter {
                 }
             }
         }
+    }
+
+    async fn vouch(&self) -> Result<Option<String>, DeliveryFailure> {
+        let asked = self.witnesses().clone();
+        if self.lacks(&asked).await? {
+            return Err(DeliveryFailure::Lasting(GoneBack.into()));
+        }
+        self.witnesses().thin_out(asked.count());
+        Ok(Some(self.own_witnesses()))
     }
 }
 

@@ -4,6 +4,7 @@ mod block;
 mod definition;
 mod insert;
 mod prepare;
+mod presence;
 mod progress;
 mod query;
 mod rows;
@@ -12,6 +13,7 @@ mod search;
 mod settings;
 mod tls;
 mod ttl;
+mod witnesses;
 
 use std::fmt;
 use std::time::Duration;

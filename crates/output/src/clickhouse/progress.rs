@@ -7,6 +7,8 @@ use clickhouse::error::Error;
 use crosstap_sink::{Progress, Stated};
 
 use super::TableAddress;
+use super::presence::has_gone_back;
+use super::witnesses::Witnesses;
 
 /// One serves all tables of its database.
 const NAME: &str = "crosstap_progress";
@@ -33,7 +35,7 @@ pub async fn create(client: &Client, records: &TableAddress) -> Result<(), Error
         return Ok(());
     }
     let sql = format!(
-        "CREATE TABLE IF NOT EXISTS {} (records String, as_of_us Int64, progress String) \
+        "CREATE TABLE IF NOT EXISTS {} (records String, as_of_us Int64, progress String, witnesses String) \
          ENGINE = ReplacingMergeTree(as_of_us) ORDER BY records",
         beside(records).in_sql()
     );
@@ -50,7 +52,7 @@ pub async fn read(client: &Client, records: &TableAddress) -> Result<Stated, Err
         return Ok(Stated::Nothing);
     }
     let sql = format!(
-        "SELECT toUnixTimestamp64Micro(now64(6)) - as_of_us AS age_us, progress FROM {} \
+        "SELECT toUnixTimestamp64Micro(now64(6)) - as_of_us AS age_us, progress, witnesses FROM {} \
          WHERE records = {KEY} ORDER BY as_of_us DESC LIMIT 1",
         beside(records).in_sql()
     );
@@ -58,10 +60,13 @@ pub async fn read(client: &Client, records: &TableAddress) -> Result<Stated, Err
         .query(&sql)
         .bind(&records.database)
         .bind(&records.name)
-        .fetch_optional::<(i64, String)>()
+        .fetch_optional::<(i64, String, String)>()
         .await
     {
-        Ok(Some((age_us, json))) => {
+        Ok(Some((age_us, json, witnesses))) => {
+            if has_gone_back(client, records, &Witnesses::from_lines(&witnesses)).await? {
+                return Ok(Stated::Outdated);
+            }
             Ok(Stated::of_json(json.as_bytes(), Duration::from_micros(age_us.try_into().unwrap_or(0))))
         }
         Ok(None) => Ok(Stated::Nothing),
@@ -70,12 +75,15 @@ pub async fn read(client: &Client, records: &TableAddress) -> Result<Stated, Err
     }
 }
 
+/// The statement holds for as long as the table has the `witnesses`.
 pub async fn write(
     client: &Client,
     records: &TableAddress,
     as_of: ServerTime,
     progress: &Progress,
+    witnesses: &str,
 ) -> Result<(), Error> {
-    let insert = client.query(&format!("INSERT INTO {} SELECT {KEY}, ?, ?", beside(records).in_sql()));
-    insert.bind(&records.database).bind(&records.name).bind(as_of.0).bind(progress.to_json()).execute().await
+    let insert = client.query(&format!("INSERT INTO {} SELECT {KEY}, ?, ?, ?", beside(records).in_sql()));
+    let keyed = insert.bind(&records.database).bind(&records.name);
+    keyed.bind(as_of.0).bind(progress.to_json()).bind(witnesses).execute().await
 }

@@ -10,7 +10,7 @@ use crosstap_sink::WalkOrder;
 use crosstap_timing::CaptureTime;
 use ipnet::IpNet;
 
-use super::block::NativeBlock;
+use super::block::BlockId;
 use super::definition::Definition;
 use super::schema::{BATCH, IP_VERSION};
 use crate::as_ipv6;
@@ -19,17 +19,13 @@ use crate::as_ipv6;
 const ROW_NUMBER: &str = "_part_starting_offset + _part_offset";
 
 /// Gives whether the table has the block's witness, whether its rules delete that, and whether they may.
-pub fn block_state(
-    table: &str,
-    definition: &Definition,
-    NativeBlock { id, witness, .. }: &NativeBlock,
-) -> String {
+pub fn block_state(table: &str, definition: &Definition, BlockId { batch, witness, .. }: &BlockId) -> String {
     let (client, last_seen) = (address(witness.client), time(witness.last_seen));
     let others =
         Vec::from_iter(definition.columns.iter().map(String::as_str).filter(|&name| name != "last_seen"));
     format!(
         "SELECT toBool(found > 0), toBool({}), toBool({}) FROM (SELECT found, {last_seen} AS last_seen FROM \
-         (SELECT count() AS found FROM {table} WHERE client_ip = {client} AND last_seen = {last_seen} AND {} = {id}))",
+         (SELECT count() AS found FROM {table} WHERE client_ip = {client} AND last_seen = {last_seen} AND {} = {batch}))",
         definition.ttl.surely_expired(&others),
         definition.ttl.maybe_expired(&others),
         BATCH.0
@@ -37,12 +33,25 @@ pub fn block_state(
 }
 
 /// Gives a row if the table has any of the block's. It reads much more than [`block_state`].
-pub fn any_row_of(table: &str, NativeBlock { id, witness, earliest, .. }: &NativeBlock) -> String {
+pub fn any_row_of(table: &str, BlockId { batch, witness, earliest }: &BlockId) -> String {
     let (earliest, latest) = (time(*earliest), time(witness.last_seen));
     format!(
-        "SELECT true FROM {table} WHERE last_seen BETWEEN {earliest} AND {latest} AND {} = {id} LIMIT 1",
+        "SELECT true FROM {table} WHERE last_seen BETWEEN {earliest} AND {latest} AND {} = {batch} LIMIT 1",
         BATCH.0
     )
+}
+
+/// Gives the batches of those of the blocks whose witnesses the table has. There must be some blocks.
+pub fn witnessed(table: &str, blocks: &[&BlockId]) -> String {
+    let keys = blocks.iter().map(|BlockId { witness, .. }| {
+        format!("(client_ip = {} AND last_seen = {})", address(witness.client), time(witness.last_seen))
+    });
+    format!("SELECT DISTINCT {} FROM {table} WHERE {}", BATCH.0, Vec::from_iter(keys).join(" OR "))
+}
+
+/// Gives the `last_seen` of the newest row before `end`, or 0.
+pub fn newest_before(table: &str, end: CaptureTime) -> String {
+    format!("SELECT toUnixTimestamp64Micro(max(last_seen)) FROM {table} WHERE last_seen < {}", time(end))
 }
 
 /// Gives the numbers of the rows whose server is the filter's narrowest address, from the projection alone. It leaves

@@ -1,14 +1,17 @@
 //! Finds the files that no share has delivered, so that any one share can speak for all.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::Mutex;
 use std::time::{Instant, SystemTime};
 
-use crosstap_export::layout::{LONG_RECORDS, RECORDS, RecordPath, minute_folder, minute_of, minute_start};
-use crosstap_report::Evidence;
+use crosstap_export::layout::{
+    LONG_RECORDS, RECORDS, RecordPath, USUAL_SPAN_MINUTES, minute_folder, minute_of, minute_start,
+};
+use crosstap_report::{Evidence, TimeRange};
 use crosstap_sink::{
-    MinuteWalk, Pace, Progress, Registration, ShipperCursor, Sink, SinkError, WalkOrder, folder_of,
-    unfinished_analysis,
+    MinuteWalk, PUBLISHING_TIME, Pace, Progress, Registration, ShipperCursor, Sink, SinkError, WalkOrder,
+    folder_of, unfinished_analysis,
 };
 use crosstap_timing::CaptureTime;
 use crosstap_timing::spans::Spans;
@@ -41,7 +44,7 @@ impl Sightings {
 
 pub struct Backlog<'a> {
     sink: &'a Sink,
-    target_name: &'a str,
+    cursor: &'a ShipperCursor,
     registration: &'a Registration,
     sightings: &'a Sightings,
     /// Earlier minutes have all their receipts, but for the `open` folders.
@@ -50,17 +53,18 @@ pub struct Backlog<'a> {
     open: BTreeMap<Folder, bool>,
     /// What the cluster called late at the last look.
     owed: Spans,
+    /// The minutes in which to seek lost files, each with the time at which a look passed them.
+    passed: Vec<(Instant, Spans)>,
 }
 
 impl<'a> Backlog<'a> {
     pub fn new(
-        sink: &'a Sink,
-        target_name: &'a str,
+        cursor: &'a ShipperCursor,
         registration: &'a Registration,
         sightings: &'a Sightings,
     ) -> Backlog<'a> {
-        let (open, owed) = Default::default();
-        Backlog { sink, target_name, registration, sightings, from_minute: 0, open, owed }
+        let (open, owed, passed) = Default::default();
+        Backlog { sink: cursor.sink(), cursor, registration, sightings, from_minute: 0, open, owed, passed }
     }
 
     /// Leaves to the delivery's sweeps what an earlier run has found delivered.
@@ -80,7 +84,8 @@ impl<'a> Backlog<'a> {
             owed.insert(CaptureTime::ZERO..CaptureTime::MAX);
         }
         self.take_in(&owed, unwritten);
-        let cursors = ShipperCursor::of_target(self.sink, self.target_name).await?;
+        let began_at = self.from_minute;
+        self.passed.push((Instant::now(), Spans::default()));
         let mut progress = Progress { pace, late_records: owed.clone(), ..Progress::default() };
         let (mut late_folders, mut is_through) = (0, true);
         for (folder, is_owed) in self.folders().await? {
@@ -88,6 +93,7 @@ impl<'a> Backlog<'a> {
             let is_out_of_time = minute > self.from_minute && Instant::now() > limit;
             self.from_minute =
                 self.from_minute.max(minute.min(minute_of(unwritten.unwrap_or(CaptureTime::MAX))));
+            self.pass(began_at..minute);
             if late_folders == MOST_LATE_FOLDERS || is_out_of_time {
                 (progress.pace, is_through) = (Pace::Behind, false);
                 if late_folders == MOST_LATE_FOLDERS {
@@ -95,9 +101,10 @@ impl<'a> Backlog<'a> {
                 }
                 break;
             }
-            let files = self.undelivered(&cursors, &folder.1).await?;
+            let files = self.undelivered(&folder.1).await?;
             let Some(end) = files.iter().map(|file| file.minutes.end).max() else {
                 self.open.remove(&folder);
+                self.pass(minute..minute + USUAL_SPAN_MINUTES);
                 continue;
             };
             self.open.insert(folder, is_owed);
@@ -106,13 +113,43 @@ impl<'a> Backlog<'a> {
                 late_folders += 1;
             }
         }
+        if is_through {
+            self.pass(began_at..u64::MAX);
+        }
         self.owed = owed;
+        progress.lost_records = self.seek_losses().await?;
         progress.open_from = unwritten.filter(|_| is_through).unwrap_or(minute_start(self.from_minute));
         if let Some(((minute, _), _)) = self.open.first_key_value() {
             progress.open_from = progress.open_from.min(minute_start(*minute));
             progress.pace = progress.pace.max(Pace::OnTime);
         }
         Ok(progress)
+    }
+
+    fn pass(&mut self, minutes: Range<u64>) {
+        let (_, spans) = self.passed.last_mut().expect("each look adds an entry");
+        spans.insert(
+            minute_start(minutes.start.max(self.registration.from_minute))..minute_start(minutes.end),
+        );
+    }
+
+    /// A folder also has no undelivered file if that has vanished. A young one is missed only after a while, so the
+    /// minutes are checked once more then.
+    async fn seek_losses(&mut self) -> Result<Spans, SinkError> {
+        let ripe = self.passed.partition_point(|(at, _)| at.elapsed() > PUBLISHING_TIME);
+        let mut due = Spans::default();
+        for (_, spans) in self.passed[..ripe].iter().chain(self.passed.last()) {
+            spans.iter().for_each(|span| due.insert(span));
+        }
+        for span in due.iter() {
+            let time = TimeRange {
+                from: Some(span.start),
+                to: Some(span.end).filter(|&end| end < CaptureTime::MAX),
+            };
+            self.cursor.seek_losses(time.minutes()).await?;
+        }
+        self.passed.drain(..ripe);
+        self.cursor.lost().await
     }
 
     /// Goes back to wherever files may have appeared since the last look.
@@ -139,19 +176,13 @@ impl<'a> Backlog<'a> {
         Ok(folders)
     }
 
-    async fn undelivered(
-        &self,
-        cursors: &[ShipperCursor],
-        folder: &str,
-    ) -> Result<Vec<RecordPath>, SinkError> {
+    async fn undelivered(&self, folder: &str) -> Result<Vec<RecordPath>, SinkError> {
         let paths = self.sink.entries(folder).await?.files;
         let mut files = Vec::from_iter(paths.iter().filter_map(|path| RecordPath::parse(path)));
         files.retain(|file| self.registration.covers(file));
-        for cursor in cursors {
-            if !files.is_empty() {
-                let delivered = cursor.delivered(folder).await?;
-                files.retain(|file| !delivered.contains(&file.path));
-            }
+        if !files.is_empty() {
+            let delivered = self.cursor.delivered(folder).await?;
+            files.retain(|file| !delivered.contains(&file.path));
         }
         Ok(files)
     }

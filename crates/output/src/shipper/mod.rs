@@ -14,6 +14,7 @@ mod requests;
 mod share;
 mod stating;
 mod steps;
+mod stock;
 mod sweep;
 #[cfg(test)]
 mod tests;
@@ -37,7 +38,7 @@ use steps::Steps;
 use crate::clickhouse::Inserter;
 use crate::kafka::Kafka;
 use crate::lines::StandardOutput;
-use crate::target::{Needs, Target};
+use crate::target::{GoneBack, Needs, Target};
 use crate::{Destination, Pseudonyms};
 
 pub struct Options {
@@ -101,31 +102,28 @@ impl Shipper {
             keep: self.options.keep,
         };
         // Receipts must be for records that this very target has.
-        let register_for = async |id: &str, is_empty| {
+        let register_for = async |id: &str| {
             self.register(cursor, &registration).await?;
-            self.insist_on(sink, async || cursor.keep_to_table(id, is_empty).await).await
+            self.insist_on(sink, async || cursor.keep_to_table(id, false).await).await
         };
         match destination {
             Destination::ClickHouse(table) => {
                 let target = self.insist(async || Inserter::connect(table, &needs).await).await?;
-                let is_empty = self.insist(async || target.is_empty().await).await?;
-                let id = self.insist(async || target.table_id().await).await?;
-                register_for(&id, is_empty).await?;
                 self.ship(&target, Some(&target), &registration).await
             }
             Destination::Kafka(topic) => {
                 let target = self.insist(async || Kafka::connect(topic, &needs).await).await?;
-                register_for(&format!("topic-{:.230}", topic.name), false).await?;
+                register_for(&format!("topic-{:.230}", topic.name)).await?;
                 self.ship(&target, None, &registration).await
             }
             Destination::StandardOutput => {
-                register_for("stdout", false).await?;
+                register_for("stdout").await?;
                 self.ship(&StandardOutput, None, &registration).await
             }
         }
     }
 
-    /// A follower begins afresh in a sink that has been mounted anew. A single pass cannot know what it would miss there.
+    /// A follower begins afresh in a sink that has been mounted anew, or a table that has gone back. A single pass fails.
     /// A target that is a `table` can be searched, and so is told what it lacks.
     async fn ship(
         &self,
@@ -142,6 +140,7 @@ impl Shipper {
                 self.metrics.files.get()
             );
             match outcome {
+                Err(error) if self.options.follows && error.is::<GoneBack>() => {}
                 Err(error) if self.options.follows => {
                     let replaced: Replaced = error.downcast()?;
                     tracing::warn!("{replaced}. Going on with what it holds now");
@@ -165,24 +164,43 @@ impl Shipper {
             "shipping. Retention spares what is not yet delivered, until you delete {}",
             cursor.location()
         );
-        let sightings = Default::default();
-        let steps = Steps { shipper: self, target, sink, cursor, registration, sightings };
+        let (sightings, vouching) = Default::default();
+        let steps = Steps { shipper: self, target, sink, cursor, registration, sightings, vouching };
         let delivery = async {
-            // An analysis that ends during the pass may have added files behind it.
-            let unfinished = self.insist_on(sink, async || unfinished_analysis(sink).await).await?;
             tokio::select! {
-                outcome = Delivery::new(&steps).run() => outcome?,
-                Err(error) = self.stay_registered(cursor, steps.registration.clone()) => return Err(error),
-            }
-            match unfinished {
-                Some(problem) if !self.options.follows => bail!("{}: {}", problem.location, problem.text),
-                _ => Ok(()),
+                outcome = self.deliver(&steps) => outcome,
+                Err(error) = self.stay_registered(cursor, steps.registration.clone()) => Err(error),
             }
         };
         let Some(table) = table else { return delivery.await };
-        let backlog = Backlog::new(sink, &self.options.target_name, &steps.registration, &steps.sightings);
+        let has_gone_back = self.take_stock(cursor, table).await?;
+        let backlog = Backlog::new(cursor, &steps.registration, &steps.sightings);
         let single_pass = (!self.options.follows).then(SystemTime::now);
-        Stater { table, sink, backlog, single_pass }.accompany(delivery).await
+        let watched = async {
+            tokio::select! {
+                outcome = delivery => outcome,
+                gone_back = self.watch(cursor, table) => Err(gone_back.into()),
+            }
+        };
+        Stater { table, cursor, backlog, single_pass, has_gone_back }.accompany(watched).await
+    }
+
+    /// A single pass succeeds only if the target then has every record.
+    async fn deliver(&self, steps: &Steps<'_, impl Target>) -> anyhow::Result<()> {
+        let Steps { sink, cursor, registration, .. } = steps;
+        if self.options.follows {
+            return tokio::select! {
+                outcome = Delivery::new(steps).run() => outcome,
+                never = self.log_losses(cursor, registration) => match never {},
+            };
+        }
+        // An analysis that ends during the pass may have added files behind it.
+        let unfinished = self.insist_on(sink, async || unfinished_analysis(sink).await).await?;
+        Delivery::new(steps).run().await?;
+        match unfinished {
+            Some(problem) => bail!("{}: {}", problem.location, problem.text),
+            None => self.check_losses(cursor, registration).await,
+        }
     }
 
     fn is_stopping(&self) -> bool {

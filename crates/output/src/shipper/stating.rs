@@ -5,11 +5,12 @@
 use std::convert::Infallible;
 use std::time::{Duration, Instant, SystemTime};
 
-use crosstap_sink::{Pace, Progress, Sink, Stated};
+use crosstap_sink::{Pace, Progress, ShipperCursor, Stated};
 use tokio::time::{sleep, timeout};
 
 use super::backlog::Backlog;
 use super::hangs::{HUNG_AFTER, within};
+use super::stock::all_witnesses;
 use crate::clickhouse::Inserter;
 use crate::target::DeliveryFailure;
 use crate::unshipped::SHIPPING_TIME;
@@ -26,10 +27,12 @@ const LAST_LOOK_TIME: Duration = Duration::from_secs(600);
 
 pub struct Stater<'a> {
     pub table: &'a Inserter,
-    pub sink: &'a Sink,
+    pub cursor: &'a ShipperCursor,
     pub backlog: Backlog<'a>,
     /// The start of a single pass, which answers for all earlier files and no later one.
     pub single_pass: Option<SystemTime>,
+    /// The receipts have just been withdrawn, so no earlier statement holds.
+    pub has_gone_back: bool,
 }
 
 impl Stater<'_> {
@@ -57,11 +60,16 @@ impl Stater<'_> {
     async fn begin(&mut self) -> Result<(), DeliveryFailure> {
         let as_of = self.table.server_time().await?;
         let progress = match self.table.stated().await? {
-            Stated::Progress { progress, .. } if !self.table.is_empty().await? => progress,
+            Stated::Progress { progress, .. } if !self.has_gone_back && !self.table.is_empty().await? => {
+                progress
+            }
             _ => Progress { pace: Pace::Behind, ..Progress::default() },
         };
         self.backlog.resume(&progress);
-        self.table.state(as_of, &Progress { pace: progress.pace.max(Pace::OnTime), ..progress }).await
+        let witnesses = all_witnesses(self.cursor, self.table).await.map_err(DeliveryFailure::passing)?;
+        self.table
+            .state(as_of, &Progress { pace: progress.pace.max(Pace::OnTime), ..progress }, &witnesses)
+            .await
     }
 
     async fn repeat(&mut self) -> Infallible {
@@ -85,9 +93,11 @@ impl Stater<'_> {
         let attempt = async {
             let as_of = self.table.server_time().await?;
             let look = self.backlog.look(due, Instant::now() + time);
-            let progress =
-                within(time + HUNG_AFTER, (self.sink, ""), look).await.map_err(DeliveryFailure::passing)?;
-            self.table.state(as_of, &Progress { pace: progress.pace.max(best), ..progress }).await
+            let progress = within(time + HUNG_AFTER, (self.cursor.sink(), ""), look)
+                .await
+                .map_err(DeliveryFailure::passing)?;
+            let witnesses = all_witnesses(self.cursor, self.table).await.map_err(DeliveryFailure::passing)?;
+            self.table.state(as_of, &Progress { pace: progress.pace.max(best), ..progress }, &witnesses).await
         };
         attempt.await.map_err(|(DeliveryFailure::Passing(error) | DeliveryFailure::Lasting(error))| error)
     }

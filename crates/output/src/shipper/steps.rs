@@ -34,6 +34,8 @@ pub struct Steps<'a, T> {
     pub cursor: &'a ShipperCursor,
     pub registration: Registration,
     pub sightings: Sightings,
+    /// Keeps an earlier list of witnesses from overwriting a later one.
+    pub vouching: tokio::sync::Mutex<()>,
 }
 
 impl<T: Target> Steps<'_, T> {
@@ -100,6 +102,13 @@ impl<T: Target> Steps<'_, T> {
     /// Gives receipts to files of one folder.
     pub async fn note(&self, paths: Vec<String>) -> anyhow::Result<Outcome> {
         let share = self.shipper.options.share.to_string();
+        let turn = self.vouching.lock().await;
+        if let Some(lines) = self.shipper.insist(async || self.target.vouch().await).await? {
+            self.shipper
+                .insist_on(self.sink, async || self.cursor.note_witnesses(&share, &lines).await)
+                .await?;
+        }
+        drop(turn);
         self.shipper.insist_on(self.sink, async || self.cursor.note_delivered(&share, &paths).await).await?;
         Ok(Outcome::Noted(paths))
     }

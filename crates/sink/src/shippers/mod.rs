@@ -5,12 +5,15 @@
 //! shippers/NAME/registered                                      from when it ships, and which addresses
 //! shippers/NAME/from-0.real.registered                          empty: the same once more
 //! shippers/NAME/stdout.target                                   empty: where it ships to
+//! shippers/NAME/2-of-4.witnesses                                rows by which a table shows that it has not gone back
+//! shippers/NAME/lost/29500000-29500001                          empty: the target lacks records of these minutes
 //! shippers/NAME/connections/2027-01-05/09/41/2-of-4.delivered   a receipt: names of that folder's files, one a line
 //! ```
 //!
 //! A file can appear in any minute's folder at any time, so no position in time could say what has been delivered.
 //! Each share of a shipper writes its own receipts and reads everyone's, so the number of shares may change.
 
+mod losses;
 mod registration;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -19,9 +22,11 @@ use crosstap_export::layout::{LONG_RECORDS, RECORDS, RecordPath, folder_minutes}
 use crosstap_host::state_file::{seal, unseal};
 pub use registration::{Registration, Standing};
 
+use crate::audit::find_losses;
 use crate::{MinuteWalk, Sink, SinkError, WalkOrder};
 
 pub(crate) const SHIPPERS: &str = "shippers";
+const WITNESSES: &str = ".witnesses";
 
 /// The shippers that have a folder in a sink. One whose registration is not known awaits every file.
 pub struct Shippers(Vec<(ShipperCursor, Option<Registration>)>);
@@ -130,14 +135,16 @@ impl ShipperCursor {
         Ok(())
     }
 
-    /// Deletes the receipts of the days that have no record file left.
+    /// Deletes the receipts of the days that have no record file left, unless the sink misses those.
     pub async fn forget_expired_days(&self) -> Result<(), SinkError> {
         for root in [RECORDS, LONG_RECORDS] {
             for day in self.sink.folders(&self.path(root)).await? {
                 let Some(minutes) = folder_minutes(last_part(&day)) else { continue };
-                let mut records = MinuteWalk::new(&self.sink, root, minutes, WalkOrder::NewestFirst);
-                if records.next_with_files().await?.is_none() {
-                    self.delete_receipts(&day).await?;
+                let mut records = MinuteWalk::new(&self.sink, root, minutes.clone(), WalkOrder::NewestFirst);
+                if records.next_with_files().await?.is_none()
+                    && find_losses(&self.sink, minutes, None).await?.minutes.is_empty()
+                {
+                    self.delete_under(&day).await?;
                 }
             }
         }
@@ -151,7 +158,8 @@ impl ShipperCursor {
             (self.path(&format!("{id}.table")), self.sink.entries(&self.folder()).await?.files);
         others.retain(|path| path.ends_with(".table") && *path != own);
         if is_empty || !others.is_empty() {
-            self.delete_receipts(&self.path(RECORDS)).await?;
+            self.delete_under(&self.path(RECORDS)).await?;
+            self.forget_losses().await?;
         }
         self.sink.put(&own, Default::default()).await?;
         for path in others {
@@ -160,10 +168,37 @@ impl ShipperCursor {
         Ok(())
     }
 
-    async fn delete_receipts(&self, folder: &str) -> Result<(), SinkError> {
-        for receipts in self.sink.list(folder).await?.chunk_by(|one, next| folder_of(one) == folder_of(next))
-        {
-            self.sink.delete_all(folder_of(&receipts[0]), receipts.to_vec()).await?;
+    /// Keeps the lines by which the target can show that it still has all that `share` has receipts for.
+    pub async fn note_witnesses(&self, share: &str, lines: &str) -> Result<(), SinkError> {
+        self.sink.put(&self.path(&format!("{share}{WITNESSES}")), seal(lines.as_bytes()).into()).await
+    }
+
+    /// The lines that each share has noted. `None` if a file of them is damaged.
+    pub async fn witnesses(&self) -> Result<Option<BTreeMap<String, String>>, SinkError> {
+        let mut by_share = BTreeMap::new();
+        for path in self.sink.entries(&self.folder()).await?.files {
+            let Some(share) = last_part(&path).strip_suffix(WITNESSES) else { continue };
+            let bytes = match self.sink.get(&path).await {
+                Err(error) if error.is_not_found() => continue,
+                bytes => bytes?,
+            };
+            let Some(lines) = unseal(&bytes) else { return Ok(None) };
+            by_share.insert(share.to_owned(), String::from_utf8_lossy(lines).into_owned());
+        }
+        Ok(Some(by_share))
+    }
+
+    /// Deletes all receipts, and then their witnesses.
+    pub async fn withdraw_receipts(&self) -> Result<(), SinkError> {
+        let mut witnesses = self.sink.entries(&self.folder()).await?.files;
+        witnesses.retain(|path| path.ends_with(WITNESSES));
+        self.delete_under(&self.path(RECORDS)).await?;
+        self.sink.delete_all(&self.folder(), witnesses).await
+    }
+
+    async fn delete_under(&self, folder: &str) -> Result<(), SinkError> {
+        for paths in self.sink.list(folder).await?.chunk_by(|one, next| folder_of(one) == folder_of(next)) {
+            self.sink.delete_all(folder_of(&paths[0]), paths.to_vec()).await?;
         }
         Ok(())
     }
@@ -172,7 +207,7 @@ impl ShipperCursor {
         format!("{SHIPPERS}/{}", self.name)
     }
 
-    fn path(&self, rest: &str) -> String {
+    pub(crate) fn path(&self, rest: &str) -> String {
         format!("{}/{rest}", self.folder())
     }
 

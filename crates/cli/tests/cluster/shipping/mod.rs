@@ -7,6 +7,7 @@ mod lines;
 mod profiles;
 mod pseudonyms;
 mod released;
+mod restores;
 pub mod servers;
 mod sink_faults;
 mod source;

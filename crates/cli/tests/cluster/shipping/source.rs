@@ -3,9 +3,12 @@
 use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::sync::Arc;
+use std::time::Duration;
 
+use crosstap_export::layout::{RECORDS, minute_folder, minute_of};
 use crosstap_export::{Exporter, Labels, PrefixGroups, seal};
 use crosstap_record::Record;
+use crosstap_sink::{Expirer, Retention};
 use crosstap_testkit::{PushWhole, RecordMaker};
 use crosstap_timing::CaptureTime;
 use tempfile::TempDir;
@@ -51,6 +54,17 @@ impl Source {
         files.iter().for_each(|path| std::fs::remove_file(self.sink().join(path)).unwrap());
     }
 
+    /// Lets retention delete what it may of the records before that minute.
+    pub fn expire_before(&self, time: CaptureTime) {
+        let retention = Retention { records: Some(Duration::from_secs(60)), summaries: None };
+        // It counts age in folders, and keeps 62 more than the period.
+        let hour = minute_of(time)..minute_of(time) + 63;
+        for minute in hour.clone() {
+            std::fs::create_dir_all(self.sink().join(minute_folder(RECORDS, minute))).unwrap();
+        }
+        block_on(Expirer::new(retention).sweep(&open(&self.sink()), hour.end)).unwrap();
+    }
+
     /// Writes a file beside the sink, and returns its path.
     pub fn write(&self, name: &str, text: &str) -> String {
         let path = self.dir.path().join(name);
@@ -92,7 +106,9 @@ impl Source {
             .into_iter()
             .filter(|path| path.ends_with(".delivered"));
         receipts
-            .map(|path| std::fs::read_to_string(self.sink().join(path)).unwrap().matches(".parquet").count())
+            // A running shipper may withdraw one meanwhile.
+            .filter_map(|path| std::fs::read_to_string(self.sink().join(path)).ok())
+            .map(|names| names.matches(".parquet").count())
             .sum()
     }
 }

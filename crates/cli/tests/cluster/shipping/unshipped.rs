@@ -1,7 +1,9 @@
 //! Searching a table that lacks some of its sink's files.
 
+use std::path::PathBuf;
+
 use crosstap_sink::{Pace, Progress};
-use crosstap_timing::DAY;
+use crosstap_timing::{DAY, MINUTE};
 use serde_json::Value;
 
 use super::servers::ClickHouse;
@@ -133,4 +135,70 @@ fn an_unfinished_analysis_passes_for_whole_neither_in_a_single_pass_nor_in_its_t
     std::fs::remove_file(mark).unwrap();
     succeed(&mut ship());
     assert_eq!(look_up(&table, ""), source.lines());
+}
+
+#[test]
+fn another_cursors_receipts_do_not_vouch_for_a_table() {
+    let Some(server) = ClickHouse::start() else { return };
+    let (table, mut source) = (server.table("records"), Source::new());
+    (0..8).for_each(|number| _ = source.add(&format!("file-{number}"), 2));
+    succeed(&mut source.ship(&format!("--to {table} --once")));
+    server.sql("DROP TABLE flows.records SYNC");
+    ship_share(&source, &table, "1/2");
+    fail_with(&mut crosstap(&format!("records {table}")), "has not been shipped");
+}
+
+/// A sink with a file in each of four minutes.
+fn four_minutes() -> (Source, Vec<PathBuf>) {
+    let mut source = Source::new();
+    let files = Vec::from_iter((0..4).map(|minute| {
+        source.maker.time = START + minute * MINUTE;
+        source.add(&format!("file-{minute}"), 2)
+    }));
+    (source, files)
+}
+
+#[test]
+fn a_file_that_is_lost_before_it_is_shipped_is_missed_until_it_is_back() {
+    let Some(server) = ClickHouse::start() else { return };
+    let (table, (source, files)) = (server.table("records"), four_minutes());
+    let (aside, all) = (source.write("aside", ""), source.lines());
+    std::fs::rename(&files[2], &aside).unwrap();
+    let ship = || source.ship(&format!("--to {table} --once"));
+    let search = |options: &str| crosstap(&format!("records {table} {options}"));
+    fail_with(&mut source.ship("--to - --once"), "records of 2026-01-02 00:01");
+    fail_with(&mut ship(), "records of 2026-01-02 00:01");
+    fail_with(&mut search(""), "records of 2026-01-02 00:01");
+    succeed(&mut search("--to 2026-01-02T00:01:00"));
+    succeed(&mut source.ship("--to - --once --name later --from 2026-01-02T00:02:00"));
+
+    std::fs::rename(&aside, &files[2]).unwrap();
+    succeed(&mut ship());
+    // A loader may take what has been shipped.
+    std::fs::remove_file(&files[1]).unwrap();
+    std::fs::remove_file(&files[2]).unwrap();
+    succeed(&mut ship());
+    assert_eq!(look_up(&table, ""), all);
+}
+
+#[test]
+fn a_table_still_lacks_a_lost_file_when_the_sink_no_longer_misses_it() {
+    let Some(server) = ClickHouse::start() else { return };
+    let (table, (source, files)) = (server.table("records"), four_minutes());
+    std::fs::remove_file(&files[2]).unwrap();
+    let search = || crosstap(&format!("records {table}"));
+    let follower = Job::start(&mut source.ship(&format!("--to {table} --name archive")));
+    wait_for("a doubt", || {
+        let said = String::from_utf8(search().output().unwrap().stderr).unwrap();
+        (said.contains("left the sink") && source.receipts() == 3).then_some(())
+    });
+    drop(follower);
+    source.expire_before(START + 3 * MINUTE);
+    source.lines();
+    let ship = || source.ship(&format!("--to {table} --name archive --once"));
+    fail_with(&mut ship(), "shippers/archive/lost");
+    fail_with(&mut search(), "left the sink");
+    std::fs::remove_dir_all(source.sink().join("shippers/archive/lost")).unwrap();
+    succeed(&mut ship());
+    succeed(&mut search());
 }
