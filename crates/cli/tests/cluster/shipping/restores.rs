@@ -9,7 +9,7 @@ use crate::harness::{Job, crosstap, fail_with, succeed};
 
 fn add_day(source: &mut Source, day: u64) {
     source.maker.time = day_start(day);
-    source.add(&format!("day-{day}"), 3);
+    source.add(&format!("analyze-0-{day}"), 3);
 }
 
 fn day_start(day: u64) -> CaptureTime {
