@@ -5,12 +5,11 @@
 use std::convert::Infallible;
 use std::time::{Duration, Instant, SystemTime};
 
-use crosstap_sink::{Pace, Progress, ShipperCursor, Stated};
+use crosstap_sink::{Pace, Progress, ShipperCursor, SinkError, Stated};
 use tokio::time::{sleep, timeout};
 
 use super::backlog::Backlog;
 use super::hangs::{HUNG_AFTER, within};
-use super::stock::all_witnesses;
 use crate::clickhouse::Inserter;
 use crate::target::DeliveryFailure;
 use crate::unshipped::SHIPPING_TIME;
@@ -101,6 +100,12 @@ impl Stater<'_> {
         };
         attempt.await.map_err(|(DeliveryFailure::Passing(error) | DeliveryFailure::Lasting(error))| error)
     }
+}
+
+/// Those of every share. This one's own stay among them when another has withdrawn the receipts.
+pub async fn all_witnesses(cursor: &ShipperCursor, table: &Inserter) -> Result<String, SinkError> {
+    let noted = within(HUNG_AFTER, (cursor.sink(), ""), cursor.witnesses()).await?;
+    Ok(noted.unwrap_or_default().into_values().chain([table.own_witnesses()]).collect())
 }
 
 fn warn(error: &anyhow::Error) {

@@ -6,11 +6,12 @@ use std::time::Duration;
 use anyhow::bail;
 use crosstap_export::layout::{minute_of, minute_start};
 use crosstap_report::spans_text;
-use crosstap_sink::{Expired, FileKind, RecordWalk, Registration, ShipperCursor, SinkError, WalkOrder};
+use crosstap_sink::{Expired, FileKind, RecordWalk, Registration, ShipperCursor, WalkOrder};
 use tokio::time::sleep;
 
 use super::Shipper;
-use super::hangs::{HUNG_AFTER, within};
+use super::hangs::within;
+use super::stating::all_witnesses;
 use crate::clickhouse::Inserter;
 use crate::target::GoneBack;
 
@@ -98,10 +99,4 @@ impl Shipper {
             sleep(AUDIT_INTERVAL).await;
         }
     }
-}
-
-/// Those of every share. This one's own stay among them when another has withdrawn the receipts.
-pub async fn all_witnesses(cursor: &ShipperCursor, table: &Inserter) -> Result<String, SinkError> {
-    let noted = within(HUNG_AFTER, (cursor.sink(), ""), cursor.witnesses()).await?;
-    Ok(noted.unwrap_or_default().into_values().chain([table.own_witnesses()]).collect())
 }
