@@ -4,6 +4,7 @@ from __future__ import annotations
 
 import argparse
 import contextlib
+import functools
 import json
 import os
 import subprocess
@@ -56,10 +57,10 @@ class Host:
             self.spawn("node", "crosstap", "node", "--name", self.name, "--data=node", listen, *plan.node_options)
         if self.name == plan.watcher:
             (self.out / "start").write_text(str(start))
-            seen: set[str] = set()
+            new_files = functools.partial(watch.new_files, plan.endpoint(self.name), set(), {})
             for job in [
                 (self.out / "status.jsonl", 1, watch.status),
-                (self.out / "arrivals.jsonl", 0.15, lambda: watch.new_files(plan.endpoint(self.name), seen)),
+                (self.out / "arrivals.jsonl", 0.15, new_files),
             ]:
                 threading.Thread(target=watch.keep_noting, args=job, daemon=True).start()
         own = [pid for pid, program in self.pids.items() if program == "crosstap"]

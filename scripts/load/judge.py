@@ -19,6 +19,8 @@ DEADLINE_S = 30
 FLOWING_LIMIT_S = 27
 # From a tap's last watermark: the batch that it was filling, `max-lag`, and a second.
 GIVE_UP_WITHIN_S = 2 + 24 + 1
+# A node learns when a batch was sealed only to within about a heartbeat.
+STATUS_ERROR_S = 0.25
 # These come from the traffic itself, and not from any fault.
 INHERENT_REASONS = {"ambiguous", "overflow"}
 
@@ -77,12 +79,14 @@ def give_up(notes: Path, plan: Plan) -> tuple[float, float]:
     return mark_us, min(at * 1e6, mark_us + GIVE_UP_WITHIN_S * 1e6)
 
 
-def delays(notes: Path, plan: Plan, rows: list[Note]) -> list[tuple[float, float, int]]:
+def delays(notes: Path, plan: Plan, rows: list[Note], time: str = "at") -> list[tuple[float, float, int]]:
     """For each row: its delay from the late tap's watermark to the listing that first showed its file, the time
-    of that listing, and its records. Past a lost tap's last watermark, no deadline begins until that tap is given up."""
+    of that listing, and its records. Past a lost tap's last watermark, no deadline begins until that tap is given up.
+
+    With `time="absent_at"` it goes by the last listing that lacked the file, which gives the least possible delay."""
     watcher, (lost_from_us, given_up_us) = notes / plan.watcher, give_up(notes, plan)
     # A watcher that was started again lists files a second time.
-    arrivals = {Path(note["key"]).name: note["at"] for note in reversed(read_notes(watcher / "arrivals.jsonl"))}
+    arrivals = {Path(note["key"]).name: note[time] for note in reversed(read_notes(watcher / "arrivals.jsonl"))}
     batches = json.loads(next(notes.glob("*/watermarks.json")).read_text())
     ends_us = [to_us for to_us, _ in batches]
     found = []
@@ -123,6 +127,9 @@ def check(notes: Path, plan: Plan, ledger: Note, start: int, end: int, excused: 
         ", ".join(f"{at:.0f}: {worst[at]:.1f}" for at in sorted(worst)),
     )
     print(f"worst delay {max(found)[0]:.2f} s, {late} late; median of files {median_of_files(found):.1f} s")
+    least = delays(notes, plan, rows, "absent_at")
+    surely_late = sum(count for delay, _, count in least if delay > DEADLINE_S + STATUS_ERROR_S)
+    print(f"late by `status`: {ledger['late_records']}; by the listings: {surely_late} to {late}")
     # The end of the feeds closes every open connection at once, which a real cluster never sees.
     flowing = [(delay, count) for delay, arrived, count in found if arrived < end]
     flowing_late = sum(count for delay, count in flowing if delay > DEADLINE_S)
@@ -138,6 +145,7 @@ def check(notes: Path, plan: Plan, ledger: Note, start: int, end: int, excused: 
         "packets were refused or dropped": taps["refused"] + taps["dropped"] > 0,
         "records are late": late > 0,
         "`status` counts late records": plan.strict_clock and ledger["late_records"] > 0,
+        "`status` counts too few late records": plan.strict_clock and ledger["late_records"] < surely_late,
         f"a record took over {flowing_limit_s} s while the feeds ran": worst_flowing > flowing_limit_s,
         "the sample was not found true": not any(text.endswith("exit status 0\n") for text in verdicts),
     }

@@ -82,10 +82,14 @@ def record_files(endpoint: str, prefix: str) -> Iterator[str]:
         query["continuation-token"] = token
 
 
-def new_files(endpoint: str, seen: set[str]) -> Iterator[Note]:
-    """Lists the last minutes' folders. A file that is older than those would be far past its deadline."""
+def new_files(endpoint: str, seen: set[str], listed_at: dict[str, float]) -> Iterator[Note]:
+    """Lists the last minutes' folders. A file that is older than those would be far past its deadline.
+
+    Each note also says when the last listing began that lacked the file, so the file came between its two times."""
     minutes = [time.strftime("%Y-%m-%d/%H/%M/", time.gmtime(time.time() - 60 * back)) for back in range(3)]
     for folder in [*minutes, "long/"]:
+        began, absent_at = time.time(), listed_at.get(folder, 0)
         new = set(record_files(endpoint, f"run/connections/{folder}")) - seen
         seen |= new
-        yield from ({"key": key} for key in new)
+        listed_at[folder] = began
+        yield from ({"key": key, "absent_at": absent_at} for key in new)

@@ -430,6 +430,28 @@ mod tests {
     }
 
     #[test]
+    fn nor_does_it_for_a_node_that_has_started_in_the_cut() {
+        for restart in [Kind::Kill, Kind::PowerCut] {
+            let faults = [(Kind::CutSite, 15, 60), (restart, 20, 1), (Kind::SinkOutage, 25, 40)];
+            let mut scenario = Scenario { sites: 3, nodes: 6, ..scenario(&faults) };
+            (scenario.faults[0].node, scenario.faults[1].node) = (Some(0), Some(4));
+            scenario.tuning.max_lag = 24 * SECOND;
+            assert!(late_records(&scenario, since_last_batch).0 > 100);
+        }
+    }
+
+    #[test]
+    fn a_node_that_has_started_in_a_stall_counts_from_the_give_up() {
+        let mut scenario = scenario(&[(Kind::TapStall, 10, 50), (Kind::Kill, 15, 1)]);
+        scenario.tuning.max_lag = 40 * SECOND;
+        let workload = Workload::new(&scenario);
+        let mut world = World::new(&scenario, &workload, false);
+        world.run().unwrap();
+        assert!(!world.give_ups.is_empty());
+        assert_eq!(world.raft.cluster.totals.late_records, 0);
+    }
+
+    #[test]
     fn a_restart_of_all_nodes_in_or_after_a_stall_moves_no_deadline() {
         for (start, length) in [(25, 3), (30, 25), (42, 20)] {
             let faults =

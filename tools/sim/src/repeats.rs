@@ -67,5 +67,5 @@ impl Repeats {
 }
 
 fn is_give_up(change: &TapChange) -> bool {
-    matches!(change, TapChange::GiveUp { .. })
+    matches!(change, TapChange::GiveUp { .. } | TapChange::GiveUpCutOff { .. })
 }

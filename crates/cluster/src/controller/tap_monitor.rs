@@ -154,8 +154,12 @@ impl TapMonitor {
             let has_votes = (is_most(backers.count()) && (has_owners_vote || !has_owners))
                 || (owners_stay && has_owners_vote);
             let before = cluster.layout.floor(crate::median(votes.map(|(_, lag)| lag.give_up))?);
-            (has_votes && before > cluster.taps[usize::from(tap)].given_up)
-                .then_some((tap, TapChange::GiveUp { before }))
+            let change = if lags.iter().all(|(_, lag)| lag.may_be_cut_off) {
+                TapChange::GiveUpCutOff { before }
+            } else {
+                TapChange::GiveUp { before }
+            };
+            (has_votes && before > cluster.taps[usize::from(tap)].given_up).then_some((tap, change))
         });
         TapFindings { give_ups: give_ups.collect(), cut_off, has_room, excuses }
     }
@@ -171,6 +175,7 @@ mod tests {
         silent: Micros::from_secs(20),
         hung_up: false,
         is_unsure: false,
+        may_be_cut_off: false,
         give_up: CaptureTime::ZERO,
     };
     const OVERDUE: LagReport = LagReport { give_up: CaptureTime::from_secs(50), ..SILENT };

@@ -342,6 +342,7 @@ fn a_silent_tap_excuses_a_shard_that_stands_still_unless_only_its_node_misses_ta
                 silent: SECOND,
                 hung_up: false,
                 is_unsure: false,
+                may_be_cut_off: false,
                 give_up: CaptureTime::ZERO,
             };
             report.lags.extend(misses(node.0, now / SECOND).then_some(silent));
@@ -398,7 +399,14 @@ fn a_leader_that_was_cut_off_does_not_take_that_for_stuttering_links_when_it_lea
     let outcome = play(3, |now, node, _, report| {
         let is_cut = (5 * SECOND..10 * SECOND).contains(&now);
         let silent = now.saturating_sub(if is_cut { 5 * SECOND } else { 20 * SECOND });
-        let lag = LagReport { tap: 0, silent, hung_up: false, is_unsure: false, give_up: CaptureTime::ZERO };
+        let lag = LagReport {
+            tap: 0,
+            silent,
+            hung_up: false,
+            is_unsure: false,
+            may_be_cut_off: false,
+            give_up: CaptureTime::ZERO,
+        };
         report.lags.extend((node.0 == 0 && silent > Micros::ZERO).then_some(lag));
         report
             .lags
@@ -422,6 +430,7 @@ fn a_node_that_misses_a_tap_is_fenced_as_soon_after_a_link_has_stuttered() {
             silent,
             hung_up: false,
             is_unsure: false,
+            may_be_cut_off: false,
             give_up: CaptureTime::ZERO,
         }));
         true
@@ -469,6 +478,7 @@ fn a_node_that_does_not_hear_a_tap_that_is_given_up_gets_no_first_shard() {
         silent: 60 * SECOND,
         hung_up: false,
         is_unsure: false,
+        may_be_cut_off: false,
         give_up: CaptureTime::from_secs(60),
     };
     let report = Report { lags: vec![lag], ..Report::default() };

@@ -248,6 +248,7 @@ impl ClusterState {
                     replayed: None,
                     busy: Default::default(),
                     busy_revision: 0,
+                    is_cut_off: false,
                 }),
             }
         }

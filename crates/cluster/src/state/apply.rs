@@ -249,9 +249,11 @@ impl ClusterState {
                     self.tap_mut(id).span = Some(span);
                 }
             }
-            TapChange::GiveUp { before } => {
+            TapChange::GiveUp { before } | TapChange::GiveUpCutOff { before } => {
                 if before > tap.given_up && tap.feed.is_none_or(|feed| feed.live) {
-                    self.tap_mut(id).given_up = before;
+                    let tap = self.tap_mut(id);
+                    (tap.given_up, tap.is_cut_off) =
+                        (before, matches!(change, TapChange::GiveUpCutOff { .. }));
                 }
             }
         }

@@ -152,4 +152,7 @@ pub enum TapChange {
     /// again too. `is_vacant` says that the tap's present feed has no agent any more, so that the rest of a recording
     /// that has announced its end will not come.
     Join { feed: u64, live: bool, is_vacant: bool },
+    /// As `GiveUp`, but no node knows that the agent has stalled or ended, so it may still seal its batches on time. That tells
+    /// a node which has started since its last heartbeat that the give-up moves no deadline.
+    GiveUpCutOff { before: CaptureTime },
 }

@@ -51,6 +51,8 @@ pub struct Tap {
     pub busy: BusySources,
     /// How often that has changed.
     pub busy_revision: u64,
+    /// Whether its last give-up was a [`GiveUpCutOff`](super::TapChange::GiveUpCutOff).
+    pub is_cut_off: bool,
 }
 
 /// One stream of batches. Agents that send the very same batches, as from one file, share a feed.

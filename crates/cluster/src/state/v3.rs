@@ -109,6 +109,7 @@ impl Tap {
             replayed: None,
             busy: Default::default(),
             busy_revision: 0,
+            is_cut_off: false,
         }
     }
 }

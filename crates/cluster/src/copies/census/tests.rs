@@ -202,6 +202,7 @@ fn restarts_and_retirements_need_the_same_of_the_nodes_that_stay() {
         silent: crosstap_timing::MINUTE,
         hung_up: false,
         is_unsure: false,
+        may_be_cut_off: false,
         give_up: CaptureTime::ZERO,
     };
     type Fault = fn(&mut Case, usize);

@@ -35,6 +35,7 @@ pub(super) struct Holds {
     /// How far all taps had sealed, as a loaded shard says.
     inherited: CaptureTime,
     /// Whether its link has ended since its last heartbeat, and not by the agent. That of a stalled agent stays open.
+    /// Until this process has heard the tap, it goes by the cluster state.
     pub is_cut_off: bool,
     give_ups: VecDeque<GiveUp>,
     /// Set once the tap is finished or retired, to when that was if this node saw it.
@@ -84,6 +85,11 @@ impl Holds {
         Some(if position < self.unknown.end { self.backlog.end.max(self.inherited) } else { self.captured })
     }
 
+    /// Whether nothing that this node has seen says that the agent has stalled or ended.
+    pub fn may_be_cut_off(&self, tap: &Tap) -> bool {
+        tap.feed.is_some() && (self.is_cut_off || self.last.is_none())
+    }
+
     pub fn inherit(&mut self, sealed: CaptureTime) {
         self.inherited = self.inherited.max(sealed);
     }
@@ -101,6 +107,9 @@ impl Holds {
         let (at, is_live) = (is_prompt.then_some(now), tap.feed.is_none_or(|feed| feed.live));
         self.live = is_live.then(|| tap.from..tap.until.unwrap_or(CaptureTime::MAX));
         self.closed_at = tap.until.and(self.closed_at.or(Some(at)));
+        if self.last.is_none() {
+            self.is_cut_off = tap.is_cut_off;
+        }
         let noted = self.give_ups.back().map_or(CaptureTime::ZERO, |last| last.span.end);
         if tap.given_up <= noted {
             return;
@@ -136,7 +145,8 @@ impl Holds {
         let passed = self.seals.age(last, step_end, now).filter(|_| !self.untold.contains(&last));
         let give_up = self.give_ups.iter().rfind(|give_up| give_up.span.contains(&seen));
         // A tap that is cut off goes on sealing batches unheard, long before it is given up on.
-        let unheard = self.unpassed_since(seen, now).filter(|_| self.is_cut_off).unwrap_or(Micros::ZERO);
+        let unheard = if self.last.is_some() { self.unpassed_since(seen, now) } else { Some(guess) };
+        let unheard = unheard.filter(|_| self.is_cut_off).unwrap_or(Micros::ZERO);
         let given_up = give_up.map(|give_up| give_up.at.map_or(guess, |at| guess.min(unheard.max(now - at))));
         let is_backlog = self.backlog.contains(&seen)
             || (self.seals.end()..self.captured).contains(&seen)

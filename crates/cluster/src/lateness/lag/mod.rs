@@ -550,6 +550,7 @@ impl LagTracker {
             silent,
             hung_up: false,
             is_unsure: false,
+            may_be_cut_off: self.taps[id].holds.may_be_cut_off(tap),
             give_up: CaptureTime::ZERO,
         };
         // Recorded traffic can wait, so it is never given up on.

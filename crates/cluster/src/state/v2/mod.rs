@@ -161,6 +161,7 @@ impl Tap {
             replayed: None,
             busy: Default::default(),
             busy_revision: 0,
+            is_cut_off: false,
         }
     }
 }
