@@ -125,7 +125,7 @@ fn run(Cli { command, log_format }: Cli) -> anyhow::Result<()> {
         CliCommand::Connections(args) => connections::run(args),
         CliCommand::Report(args) => report::run(args),
         CliCommand::Ship(args) => ship::run(args),
-        CliCommand::Console(args) => console::run(args),
+        CliCommand::Console(args) => console::run(args, log_format),
         CliCommand::Bench(args) => bench::run(*args),
         CliCommand::Completions { shell } => {
             let mut script = Vec::new();

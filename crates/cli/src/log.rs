@@ -5,11 +5,14 @@
 
 use std::collections::VecDeque;
 use std::io::{self, IsTerminal, Write};
+use std::sync::mpsc;
 
 use clap::ValueEnum;
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use tracing::Dispatch;
 use tracing_subscriber::EnvFilter;
 use tracing_subscriber::fmt::writer::BoxMakeWriter;
+use tracing_subscriber::util::SubscriberInitExt;
 
 /// The most bytes of log lines that may wait. Beyond it the oldest are dropped, since the last ones say why a process
 /// ended.
@@ -38,12 +41,37 @@ pub fn start(format: LogFormat, is_queued: bool) -> io::Result<()> {
     let filter = EnvFilter::try_from_env("CROSSTAP_LOG").unwrap_or_else(|_| {
         "info,openraft=off,object_store=off,rustls=off,librdkafka=warn,rdkafka=off".into()
     });
+    logger(format, filter, writer).init();
+    Ok(())
+}
+
+/// Writes what `event` logs before it returns, whatever the level is set to, and says whether that worked.
+pub fn at_once(format: LogFormat, event: &dyn Fn()) -> io::Result<()> {
+    let (sender, lines) = mpsc::channel();
+    let writer = BoxMakeWriter::new(move || LineSender(sender.clone()));
+    tracing::dispatcher::with_default(&logger(format, "info".into(), writer), event);
+    lines.try_iter().try_for_each(|line| io::stderr().write_all(&line))
+}
+
+fn logger(format: LogFormat, filter: EnvFilter, writer: BoxMakeWriter) -> Dispatch {
     let logger = tracing_subscriber::fmt().with_env_filter(filter).with_writer(writer);
     match format {
-        LogFormat::Text => logger.with_target(false).with_ansi(io::stderr().is_terminal()).init(),
-        LogFormat::Json => logger.json().init(),
+        LogFormat::Text => logger.with_target(false).with_ansi(io::stderr().is_terminal()).into(),
+        LogFormat::Json => logger.json().into(),
     }
-    Ok(())
+}
+
+/// A logger ignores its writer's errors, so this passes lines on to a caller that does not.
+struct LineSender(mpsc::Sender<Vec<u8>>);
+
+impl Write for LineSender {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        self.0.send(line.to_vec()).map(|()| line.len()).map_err(io::Error::other)
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
 }
 
 /// Waits until no line is left to write.

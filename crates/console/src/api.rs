@@ -97,6 +97,10 @@ async fn cluster_status(State(api): State<Arc<Api>>) -> Result<Json<serde_json::
     status().await.map(Json).map_err(|problem| ErrorResponse(StatusCode::BAD_GATEWAY, problem))
 }
 
+fn unlogged(error: std::io::Error) -> ErrorResponse {
+    ErrorResponse(StatusCode::SERVICE_UNAVAILABLE, format!("The console cannot log this look-up: {error}."))
+}
+
 async fn report(
     State(api): State<Arc<Api>>,
     Path(kind): Path<String>,
@@ -106,7 +110,8 @@ async fn report(
     let kind = ReportKind::from_str(&kind, false)
         .map_err(|problem| ErrorResponse(StatusCode::NOT_FOUND, problem))?;
     let query: crosstap_report::Query = options(parameters)?;
-    let ranked = query.ranked_connections().inspect(|_| log_look_up(asker));
+    let ranked = query.ranked_connections();
+    log_look_up(asker.filter(|_| ranked.is_some())).await.map_err(unlogged)?;
     let _turn = api.turns.acquire().await;
     let open = match api.open.as_ref().zip(ranked) {
         Some((ask, filter)) => Some(Survey::for_ranking(ask(filter, Survey::RANKED).await)),
@@ -130,7 +135,7 @@ async fn records(
     asker: Asker,
     parameters: Parameters,
 ) -> Result<Json<serde_json::Value>, ErrorResponse> {
-    log_look_up(asker);
+    log_look_up(asker).await.map_err(unlogged)?;
     let SearchOptions { filter, joined } = options(with_endpoints(parameters))?;
     let _turn = api.turns.acquire().await;
     let sink = if api.table.is_none() { api.sink.pinned().await? } else { api.sink.clone() };
@@ -189,7 +194,7 @@ async fn open_connections(
     asker: Asker,
     parameters: Parameters,
 ) -> Result<Json<serde_json::Value>, ErrorResponse> {
-    log_look_up(asker);
+    log_look_up(asker).await.map_err(unlogged)?;
     let filter: RecordFilter = options(with_endpoints(parameters))?;
     let Some(ask) = &api.open else { return Ok(Json(serde_json::Value::Null)) };
     let _turn = api.turns.acquire().await;

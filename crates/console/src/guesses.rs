@@ -14,7 +14,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 const CHECK_PAUSE: Duration = Duration::from_millis(20);
 const ANSWER_PAUSE: Duration = Duration::from_secs(1);
-/// More lines could push those of look-ups out of the log's queue.
+/// More lines could push all others out of the log's queue.
 const LOG_INTERVAL: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]

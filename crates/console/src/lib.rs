@@ -21,6 +21,7 @@ use crosstap_report::RecordFilter;
 use crosstap_sink::Sink;
 use futures::future::BoxFuture;
 use tokio::net::TcpListener;
+pub use users::LoginProxy;
 
 use crate::access::Secret;
 
@@ -39,8 +40,8 @@ pub struct Options {
     pub listen: SocketAddr,
     /// Without a password, the console's address holds a random token.
     pub password: Option<String>,
-    /// Where a login proxy names the user. It needs a password.
-    pub user_header: Option<HeaderName>,
+    /// It needs a password.
+    pub proxy: Option<LoginProxy>,
     pub status: Option<StatusSource>,
     pub open: Option<OpenSource>,
 }
@@ -70,9 +71,9 @@ pub struct Console {
 
 impl Console {
     pub async fn bind(options: Options) -> Result<Console, ConsoleError> {
-        let Options { sink, search, listen, password, user_header, status, open } = options;
+        let Options { sink, search, listen, password, proxy, status, open } = options;
         match &password {
-            None if user_header.is_some() => return Err(ConsoleError::UnprovenProxy),
+            None if proxy.is_some() => return Err(ConsoleError::UnprovenProxy),
             None if !listen.ip().is_loopback() => return Err(ConsoleError::Exposed(listen)),
             Some(password) if password.chars().count() < MIN_PASSWORD_CHARS => {
                 return Err(ConsoleError::WeakPassword);
@@ -85,8 +86,8 @@ impl Console {
         let secret = password.map_or_else(Secret::random_token, Secret::Password);
         let root = secret.root();
         let mut pages = api::routes(sink.clone(), search, status, open).merge(assets::routes());
-        if let Some(header) = user_header {
-            pages = pages.layer(axum::middleware::from_fn_with_state(header, users::name_user));
+        if let Some(proxy) = proxy {
+            pages = pages.layer(axum::middleware::from_fn_with_state(proxy, users::name_user));
         }
         let mut router = metrics::routes(sink).merge(pages);
         if root != "/" {

@@ -2,11 +2,32 @@
 //!
 //! Anybody can write a header. So this runs only behind the console's password, which the proxy adds to each request.
 
+use std::io;
+use std::sync::Arc;
+
 use axum::Extension;
 use axum::extract::{Query, Request, State};
 use axum::http::{HeaderMap, HeaderName, StatusCode};
 use axum::middleware::Next;
 use axum::response::{IntoResponse, Response};
+use tokio::sync::Mutex;
+
+/// Writes what its argument logs before it returns, whatever the log's level.
+pub type LogAtOnce = dyn Fn(&dyn Fn()) -> io::Result<()> + Send;
+
+#[derive(Clone)]
+pub struct LoginProxy {
+    header: HeaderName,
+    /// One line at a time, so that a log that hangs takes only one thread.
+    log: Arc<Mutex<Box<LogAtOnce>>>,
+}
+
+impl LoginProxy {
+    /// The proxy names the user in `header`.
+    pub fn new(header: HeaderName, log: Box<LogAtOnce>) -> LoginProxy {
+        LoginProxy { header, log: Arc::new(Mutex::new(log)) }
+    }
+}
 
 /// Who has asked what.
 #[derive(Clone)]
@@ -14,25 +35,27 @@ pub struct NamedRequest {
     user: String,
     path: String,
     filters: String,
+    proxy: LoginProxy,
 }
 
 /// `None` if there is no login proxy.
 pub type Asker = Option<Extension<NamedRequest>>;
 
-/// Whatever answers with subscribers' addresses calls this first.
-pub fn log_look_up(asker: Asker) {
-    if let Some(Extension(NamedRequest { user, path, filters })) = asker {
-        tracing::info!(user, path, filters, "look-up");
-    }
+/// Whatever answers with subscribers' addresses calls this first, and gives no answer if it fails.
+pub async fn log_look_up(asker: Asker) -> io::Result<()> {
+    let Some(Extension(NamedRequest { user, path, filters, proxy })) = asker else { return Ok(()) };
+    let log = proxy.log.lock_owned().await;
+    tokio::task::spawn_blocking(move || log(&|| tracing::info!(user, path, filters, "look-up"))).await?
 }
 
 pub async fn name_user(
-    State(header): State<HeaderName>,
+    State(proxy): State<LoginProxy>,
     Query(parameters): Query<Vec<(String, String)>>,
     mut request: Request,
     next: Next,
 ) -> Response {
-    let Some(user) = user(request.headers(), &header) else {
+    let header = &proxy.header;
+    let Some(user) = user(request.headers(), header) else {
         return (
             StatusCode::FORBIDDEN,
             format!("The login proxy must name one user in the header {header}."),
@@ -40,7 +63,7 @@ pub async fn name_user(
             .into_response();
     };
     let filters = Vec::from_iter(parameters.iter().map(|(name, value)| format!("{name}={value}"))).join(" ");
-    let named = NamedRequest { user: user.to_owned(), path: request.uri().path().to_owned(), filters };
+    let named = NamedRequest { user: user.to_owned(), path: request.uri().path().to_owned(), filters, proxy };
     request.extensions_mut().insert(named);
     next.run(request).await
 }

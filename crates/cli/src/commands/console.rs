@@ -8,10 +8,11 @@ use anstream::println;
 use anyhow::Context;
 use crosstap_config::Config;
 use crosstap_connections::Surveyor;
-use crosstap_console::{Console, HeaderName, OpenSource, Options, StatusSource};
+use crosstap_console::{Console, HeaderName, LoginProxy, OpenSource, Options, StatusSource};
 use crosstap_net::{AdminClient, Identity};
 use crosstap_sink::Sink;
 
+use crate::log::{self, LogFormat};
 use crate::pseudonyms::PseudonymArgs;
 
 #[derive(clap::Args)]
@@ -46,7 +47,7 @@ pub struct Args {
 }
 
 #[tokio::main]
-pub async fn run(args: Args) -> anyhow::Result<()> {
+pub async fn run(args: Args, log_format: LogFormat) -> anyhow::Result<()> {
     let config = args.config.map(|path| Config::load(&path)).transpose()?;
     let address = args.sink.as_ref().or(config.as_ref().map(|config| &config.sink)).context("name a sink")?;
     // A cluster's sink may be new or away, and its health is wanted most then. Each view checks the sink itself.
@@ -62,7 +63,9 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     let client = config.as_ref().map(AdminClient::console).transpose()?;
     let console = Console::bind(Options {
         password: args.password_file.map(read_password).transpose()?,
-        user_header: args.user_header,
+        proxy: args
+            .user_header
+            .map(|header| LoginProxy::new(header, Box::new(move |event| log::at_once(log_format, event)))),
         sink,
         search: args.pseudonyms.search(args.search.as_deref())?,
         listen: args.listen,
@@ -89,7 +92,7 @@ pub fn start_in_background(config: &Config) -> anyhow::Result<String> {
         search: None,
         listen,
         password: None,
-        user_header: None,
+        proxy: None,
         status,
         open,
     };

@@ -61,7 +61,7 @@ async fn it_refuses_to_start_exposed() {
             search: None,
             listen,
             password: password.map(String::from),
-            user_header: None,
+            proxy: None,
             status: None,
             open: None,
         })

@@ -44,7 +44,7 @@ impl Server {
             search: None,
             listen,
             password: password.map(String::from),
-            user_header: None,
+            proxy: None,
             status,
             open,
         })

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use crosstap_console::{Console, ConsoleError, HeaderName, Options};
+use crosstap_console::{Console, ConsoleError, HeaderName, LoginProxy, Options};
 use crosstap_sink::Sink;
 
 use crate::server::Server;
@@ -14,14 +14,19 @@ const PASSWORD: &str = "the proxy's own password";
 async fn only_the_proxy_can_name_a_user_and_each_look_up_is_logged() {
     let (dir, log) = (tempfile::tempdir().unwrap(), tempfile::NamedTempFile::new().unwrap());
     let logger = tracing_subscriber::fmt().with_ansi(false).with_writer(Arc::new(log.reopen().unwrap()));
-    let _logging = tracing::subscriber::set_default(logger.finish());
+    let logger = tracing::Dispatch::new(logger.finish());
+    let _logging = tracing::dispatcher::set_default(&logger);
+    let log_at_once = move |event: &dyn Fn()| {
+        tracing::dispatcher::with_default(&logger, event);
+        Ok(())
+    };
     std::fs::create_dir(dir.path().join("nodes")).unwrap();
     let options = |password: Option<&str>| Options {
         sink: Sink::open(dir.path().to_str().unwrap()).unwrap(),
         search: None,
         listen: "127.0.0.1:0".parse().unwrap(),
         password: password.map(String::from),
-        user_header: Some(HeaderName::from_static("x-user")),
+        proxy: Some(LoginProxy::new(HeaderName::from_static("x-user"), Box::new(log_at_once.clone()))),
         status: None,
         open: None,
     };
