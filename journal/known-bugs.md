@@ -442,6 +442,8 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [A node that fell ever further behind kept its shards](bugs/node-that-trails-but-moves.md)
 - [Searches, the outbox's list and tables of autonomous systems passed the memory budget](bugs/searches-and-lists-beyond-the-budget.md)
 - [A leader's roll-up took a small node past its memory budget](bugs/roll-ups-beyond-the-budget.md)
+- [`restart safe` although the nodes that would stay could not store each other's copies](bugs/restart-safe-beside-a-slow-store.md)
+- [The console answered look-ups that it had not logged](bugs/look-ups-that-were-not-logged.md)
 - [One disk with slow reads held up the failover of sound nodes](bugs/slow-reads-hold-up-sound-nodes.md)
 - [Paused shards never returned beside a late tap](bugs/late-tap-keeps-shards-paused.md)
 - [A storm of repeats in an old connection was analysed in full](bugs/storm-in-an-old-connection.md)

@@ -12,7 +12,7 @@ reads the answer from the status, since it has to judge a cluster of another rel
 - Giving such a disk no copies until it has been clean for a while would stop a cluster of one or two after a single flipped bit.
 - A full read at each `status` would close the window of 10 s, but let any console load all disks.
 - Refusing `drain-node` would break adding a node and draining another at once. A drain loses nothing, so only `drained` asks for the others' disks.
-- The others' processors and links are not judged. That is the deployment guide's sizing.
+- The others' processors and links are not judged, beyond [stores that keep being slow](bugs/restart-safe-beside-a-slow-store.md). That is the deployment guide's sizing.
 
 **Oracle.** `wipe_a_node_on_the_go_ahead` in the simulator begins one lasting fault, and wipes each node in turn for 30 s if `status` allows it. Nothing may be lost or late.
 It also names the sizes of cluster in which the go-ahead must come, so withholding it does not pass.

@@ -9,6 +9,9 @@ An allocator that noted its callers showed the leader's roll-up of a minute with
 
 **Fix.** The table gets its full room once, and only the rows that are written are copied. Files have the same bytes as before.
 
+The tester's script was run again on release builds, with 2 to 7% of steal time. Nodes of 72 MiB peaked at 72, 70, 68 and 68, against 82 just before. Those of 96 MiB, with a heavier load, peaked at 86 and 82.
+So the least budget holds, with no margin. The outside script of the outbox passed twice.
+
 Raising the program's reserve from 52 to 64 MiB had been built and not kept: it refuses budgets that 0.7.0 took.
 
 **Test.** `rolling_up_a_scan_takes_little_more_memory_than_the_rows_that_a_reader_holds`.

@@ -15,14 +15,14 @@ use std::collections::{BTreeSet, VecDeque};
 
 use crosstap_export::EarlierCommit;
 use crosstap_export::layout::RecordPath;
-use crosstap_protocol::ids::{CommitId, CommitRange, ShardId};
+use crosstap_protocol::ids::{CommitId, CommitRange, NodeId, ShardId};
 use crosstap_timing::{CaptureTime, Micros, RETRY, SteadyTime, WallTime};
 use in_flight::InFlight;
 pub(crate) use ration::Ration;
 pub(crate) use timer::CommitTimer;
 
 use crate::budget::MAX_COMMITS_IN_FLIGHT;
-use crate::copies::SlowDisks;
+use crate::copies::{Laggards, SlowDisks};
 use crate::node::{Context, Output, RequestId};
 use crate::object::Object;
 use crate::state::{ClusterState, Commit, ShardMode};
@@ -43,6 +43,7 @@ pub(crate) struct Commits {
     /// The latest that was sealed with records, and its epoch.
     with_records: Option<(u64, EarlierCommit)>,
     slow_disks: SlowDisks,
+    laggards: Laggards,
     /// The newest commit that has been proposed, and when that is to be repeated.
     proposed: Option<(CommitId, SteadyTime)>,
 }
@@ -54,6 +55,7 @@ impl Commits {
             in_flight: VecDeque::new(),
             with_records: None,
             slow_disks: SlowDisks::new(),
+            laggards: Laggards::default(),
             proposed: None,
         }
     }
@@ -109,6 +111,7 @@ impl Commits {
         start: impl Fn(&ClusterState, CaptureTime) -> Option<WallTime>,
     ) -> Option<Vec<Commit>> {
         self.in_flight.iter_mut().for_each(|commit| commit.store(cx, &mut self.slow_disks, &start));
+        self.laggards.note(&self.slow_disks);
         let (mut ready, mut deltas) = (Vec::new(), 0);
         for commit in self.in_flight.iter().map_while(InFlight::stored) {
             deltas += commit.shards.len();
@@ -151,6 +154,10 @@ impl Commits {
             .iter()
             .find(|commit| commit.stored().is_none())
             .map_or(Micros::ZERO, |commit| commit.age(now))
+    }
+
+    pub fn laggards(&self, now: SteadyTime) -> Vec<NodeId> {
+        self.laggards.at(now)
     }
 
     fn storing_bytes(&self) -> u64 {

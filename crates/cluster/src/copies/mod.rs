@@ -6,6 +6,7 @@
 pub(crate) mod census;
 mod disk_health;
 mod fetch;
+mod laggards;
 mod repair;
 mod replicate;
 pub(crate) mod rule;
@@ -14,6 +15,7 @@ mod standby;
 
 pub use disk_health::{DISK_TEST, DiskEvent};
 pub(crate) use fetch::Fetcher;
+pub(crate) use laggards::Laggards;
 pub(crate) use repair::Copies;
 pub(crate) use replicate::{Replication, SlowDisks};
 pub(crate) use standby::QUICK_FETCH_BYTES;

@@ -168,7 +168,7 @@ impl Census<'_> {
         let (sound, capacities): (Vec<_>, Vec<_>) = self.staying(leaving).filter_map(with_capacity).unzip();
         let has_room = capacities.iter().sum::<u64>() >= sound.len().min(2) as u64 * bytes.total;
         if has_room && CopyRule::allows_commits(self.cluster, leaving, &sound) {
-            return None;
+            return self.staying(leaving).find_map(|node| self.lacks_quick_disks(node, leaving, &sound));
         }
         let cause = self.staying(leaving).find_map(|node| self.describe_disk(node));
         let cause = cause.as_deref().unwrap_or("too few running nodes have room for them");
@@ -176,6 +176,18 @@ impl Census<'_> {
             reason: format!("commits would lack disks for their copies: {cause}"),
             is_passing: self.staying(leaving).any(|node| self.disk(node) == DiskState::Silent),
         })
+    }
+
+    /// A disk that passes its own node's test may still be too slow for the copies of `node`, or out of their reach.
+    fn lacks_quick_disks(&self, node: NodeId, leaving: NodeId, sound: &[NodeId]) -> Option<Obstacle> {
+        let (slow, quick): (Vec<_>, Vec<_>) =
+            sound.iter().partition(|disk| self.reports[&node].laggards.contains(disk));
+        let slow = slow.first().filter(|_| !CopyRule::allows_commits(self.cluster, leaving, &quick))?;
+        Some(lasting(format!(
+            "commits would wait for node {}, whose disk or link keeps being too slow for the copies of node {}",
+            self.name(*slow),
+            self.name(node)
+        )))
     }
 
     /// Some node that may be given shards must hear every live tap that `leaving` hears.

@@ -80,6 +80,17 @@ fn a_copy_counts_only_on_the_word_of_its_holders_present_process() {
 }
 
 #[test]
+fn no_restart_is_allowed_that_would_leave_commits_only_a_disk_that_they_go_around() {
+    for (sites, is_safe) in [("abc", false), ("abcd", true)] {
+        let mut case = Case::new(sites);
+        case.report(0).laggards.push(NodeId(1));
+        let why = case.restart_obstacle();
+        assert_eq!(why.is_none(), is_safe, "{sites}");
+        assert!(why.is_none_or(|why| why.starts_with("without node n2, commits would wait for node n1")));
+    }
+}
+
+#[test]
 fn no_restart_is_allowed_that_would_lose_the_quorum_or_a_commit_under_way() {
     let mut case = Case::new("abcd");
     case.stop(3);

@@ -1,0 +1,16 @@
+# `restart safe` although the nodes that would stay could not store each other's copies
+
+**Found by** a tester, a model that wrote none of the code.
+
+**How it showed.** One of three nodes had syncs of 1 to 1.5 s, or a path that dropped large frames. Nothing was late, and `status` said `restart safe`. With another node off for 45 s, records took 42 to 67 s.
+
+**Cause.** The evidence for a disk was its own node's small test, and that for a link its heartbeats. Each node knew that its commits went around that peer, and told nobody.
+
+**Fix.** A node reports the peers that were slow again after it had spared them for 20 s. Without a node, each of the others must have enough disks that are quick for it.
+One slow store does not count, or every hiccup and every restart would withhold the go-ahead for half a minute. So the fault shows after about 20 s of commits, and not in an idle cluster or between nodes that exchange no copies.
+
+The tester's script was run again on a development build. Both faults withhold the go-ahead, and with no fault it comes and nothing is late.
+
+**Cost.** The go-ahead comes up to 30 s after such a fault has ended.
+
+**Tests.** `no_restart_is_allowed_that_would_leave_commits_only_a_disk_that_they_go_around`, `a_node_lags_from_its_second_slow_spell_in_a_row_until_it_has_been_quick`.
