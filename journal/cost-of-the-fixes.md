@@ -25,7 +25,7 @@ At e187e565 it was 0.965.
 - With one voter, nothing is published while the other node is dead with the last commit unseen. No search of open connections works while most voters are down.
 - A lone node reads its sink once a second, and starts 3 s later after a reboot. While one of two nodes is down, only admin commands about nodes work.
 - Most give-ups of a stalled tap cut every open connection in two. A tap's narrow link marks records that were late. A node that falls behind is fenced even if its heirs must then evict.
-- A connection's state has 8 bytes more, and a direction with several taps 16. Every new SYN looks among all dormant connections, and trains read each packet's length once more. None of these was timed.
+- A connection's state has 16 bytes more, and a direction with several taps 16. Every new SYN looks among all dormant connections, and trains read each packet's length once more. None of these was timed.
 - Catching up after a wait is slower on full links or with a slow sink, so more records are `tap_behind`: 1.35 to 1.51 M for 0.96 M after [a site cut of 60 s](21-nodes-on-one-machine.md).
 - The wire has changed, and the Raft log, connection state and summaries have version 5.
 

@@ -41,7 +41,6 @@ A file that holds only a forged tunnel has the same bytes as a mirror's capture,
 | RTTs of 0 with a coarse clock | [Real, and fixed](bugs/round-trip-of-zero.md) |
 | 43 retransmissions too many in IPv6 at three taps | Not shown in 405 real IPv4 connections with their IP IDs removed, at four sets of clocks. [Some had too few](bugs/resent-flight-taken-for-copies.md). With clocks 0.2 s apart, up to 13 differed from one tap alone, those looked at by one. They were not traced |
 | Counts change when numbers or timestamps are shifted | Not shown in 29 shifts each of up to 15,812 generated and 3,330 real keys. By reading, a SYN that is retried within 50 ms passes for a copy if a hash of 10 bits collides |
-| A paced sender's rise of the RTT could be measured by its timestamps | [Built](experiments/rise-by-timestamps.patch) on 89f1c2a4, and unfinished. The rise's test passed, and coarse or slow clocks showed none. But six tests of stored states and of trains failed |
 | A tiny run reported 260 packets for 180 | Not shown in 0.8.0: in 400 random tiny runs, the packets equal the records', with and without `--established` |
 | A reroute lists links that no packet crossed | [Real, and mostly fixed](bugs/reroute-makes-a-link.md) |
 | `ongoing` 19 s after a return | [Real by reading, and fixed](bugs/gap-ongoing-too-long.md) |

@@ -137,8 +137,9 @@ SELECT
     arraySort(groupUniqArrayArray(p.missing_taps)) AS missing_taps,
     argMin(p.handshake_rtt_us, p.first_seen) AS handshake_rtt_us,
     min(p.rtt_min_us) AS rtt_min_us,
-    intDiv(sum(p.rtt_mean_us * p.rtt_samples), nullIf(sumIf(p.rtt_samples, p.rtt_mean_us IS NOT NULL), 0)) AS rtt_mean_us,
-    max(p.rtt_max_us) AS rtt_max_us,
+    if(count(p.rtt_max_us) < count(p.rtt_min_us), NULL,
+        intDiv(sum(p.rtt_mean_us * p.rtt_samples), nullIf(sumIf(p.rtt_samples, p.rtt_mean_us IS NOT NULL), 0))) AS rtt_mean_us,
+    if(count(p.rtt_max_us) < count(p.rtt_min_us), NULL, max(p.rtt_max_us)) AS rtt_max_us,
     sum(p.rtt_samples) AS rtt_samples,
     -- A tuple keeps argMin from passing over a null.
     argMinIf(tuple(if(same_roles, p.client_rtt_us, p.server_rtt_us)), slowness, notEmpty(p.rtt_taps)).1 AS client_rtt_us,

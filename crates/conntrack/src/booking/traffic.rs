@@ -3,6 +3,7 @@
 
 use crosstap_packet::Side;
 use crosstap_record::{Booking, PartialScope, Record, RttTerms, Taps, Traffic};
+use crosstap_tcp::Connection;
 
 use super::baseline::Baseline;
 use crate::table::entry::Tracked;
@@ -73,6 +74,9 @@ pub(super) fn period_taps(conn: &impl Tracked, record: &Record) -> [Taps; 2] {
 }
 
 fn rtt_since(conn: &impl Tracked, baseline: &Baseline) -> RttTerms {
+    if conn.connection().is_some_and(Connection::period_may_hide_rise) {
+        return RttTerms::default();
+    }
     let ((sum_us, samples), (old_sum_us, old_samples)) = (conn.rtt_samples(), baseline.rtt_samples);
     let mean_us = sum_us.saturating_sub(old_sum_us).checked_div(samples.saturating_sub(old_samples).into());
     let Some(mean_us) = mean_us.map(|mean_us| mean_us as u32) else { return RttTerms::default() };

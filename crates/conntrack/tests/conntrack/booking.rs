@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 
 use crosstap_conntrack::{Period, Rules, Schedule};
-use crosstap_packet::{Flags, Packet, Segment, Side, TapId};
+use crosstap_packet::{Flags, Marks, Packet, Segment, Side, TapId};
 use crosstap_record::{Ending, PartialScope};
 use crosstap_timing::{CaptureTime, MINUTE, Micros, SECOND};
 use rand::prelude::*;
@@ -284,6 +284,21 @@ fn a_minute_has_its_own_extremes_of_rtt_although_the_connection_has_had_greater_
     let mut shard = Shard::with_rules(DEFAULTS);
     follow(&mut shard, &transfer(rtt, |_| false), 5 * MINUTE, |_, _| {});
     assert_eq!(shard.sums.rtt_extremes_us()[1..], [(21_000, 81_000), (11_000, 21_000), (21_000, 21_000)]);
+}
+
+#[test]
+fn a_minute_in_which_a_sender_that_pauses_may_have_been_delayed_has_no_round_trips() {
+    let mut sightings = transfer(|_| 20 * MS, |_| false);
+    let mut newest = [0; 2];
+    for (_, Packet { segment, .. }) in &mut sightings {
+        let (side, ms) = (segment.sender as usize, (segment.time - START).as_millis() as u32);
+        let is_delayed = segment.len > 0 && (60_000..119_000).contains(&ms);
+        newest[side] = 1 + ms - if is_delayed { 50 } else { 0 };
+        (segment.ts_val, segment.ts_ecr, segment.marks) = (newest[side], newest[1 - side], Marks::TIMESTAMPS);
+    }
+    let mut shard = Shard::with_rules(DEFAULTS);
+    follow(&mut shard, &sightings, 5 * MINUTE, |_, _| {});
+    assert_eq!(shard.sums.rtt_extremes_us().len(), 3, "of four minutes");
 }
 
 /// The gap ends just before a line, and only an acknowledgement after the line shows what it hid.

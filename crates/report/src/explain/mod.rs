@@ -123,6 +123,10 @@ fn round_trips(record: &Record) -> Vec<String> {
         } else {
             format!("{mean} on average, from {least} to {most}.")
         });
+    } else if let Some(least) = record.rtt_min_us {
+        let least = time(Micros::from_narrow(least));
+        sentences
+            .push(format!("At least {least}. A sender's timestamps suggest a rise that could not be timed."));
     }
     for (side_us, end) in [(record.client_rtt_us, "client"), (record.server_rtt_us, "server")] {
         sentences.extend(side_us.map(|side_us| match u32::try_from(side_us).map(Micros::from_narrow) {

@@ -16,6 +16,7 @@ pub fn combine(pieces: &[Record]) -> Record {
     // The two sides' times mean something only together with the taps at which they were read.
     let timed = each().filter(|piece| piece.rtt_taps.is_some());
     let quickest = timed.min_by_key(|piece| piece.rtt_min_us.unwrap_or(u32::MAX));
+    let may_hide_rise = each().any(|piece| piece.rtt_min_us.is_some() && piece.rtt_max_us.is_none());
     Record {
         client: first.client,
         server: first.server,
@@ -30,8 +31,8 @@ pub fn combine(pieces: &[Record]) -> Record {
         missing_taps: union(each().map(|piece| &piece.missing_taps)),
         handshake_rtt_us: each().find_map(|piece| piece.handshake_rtt_us),
         rtt_min_us: each().filter_map(|piece| piece.rtt_min_us).min(),
-        rtt_mean_us: rtt_mean_us(pieces),
-        rtt_max_us: each().filter_map(|piece| piece.rtt_max_us).max(),
+        rtt_mean_us: rtt_mean_us(pieces).filter(|_| !may_hide_rise),
+        rtt_max_us: each().filter_map(|piece| piece.rtt_max_us).max().filter(|_| !may_hide_rise),
         rtt_samples: each().map(|piece| piece.rtt_samples).fold(0, u32::saturating_add),
         client_rtt_us: quickest.and_then(|piece| piece.client_rtt_us),
         server_rtt_us: quickest.and_then(|piece| piece.server_rtt_us),

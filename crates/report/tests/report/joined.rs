@@ -39,6 +39,10 @@ pub async fn sink_with_pieces() -> Fixture {
                 // Its losses were SYNs, which name no link.
                 (piece.c2s.lost_between_taps, piece.c2s.lost_between) = (Some(1000), None);
             }
+            if later % 11 == 0 {
+                // Its samples may hide a rise.
+                (piece.rtt_mean_us, piece.rtt_max_us) = (None, None);
+            }
             if let Some(&reason) = PartialReason::ALL.get(later % 97) {
                 piece.partial_reasons.insert(reason);
             }
@@ -75,7 +79,7 @@ pub async fn joined_rows(fixture: &Fixture, filter: &str, limits: JoinLimits) ->
 }
 
 /// One connection whose SYN went unanswered at 08:00, that carried data at 08:02 and was closed at 08:04.
-async fn three_pieces() -> Fixture {
+async fn three_pieces(edit_last: impl FnOnce(&mut Record)) -> Fixture {
     let mut fixture = Fixture::empty();
     let at = |minute: u64| CaptureTime::from_secs(1_800_000_000) + minute * MINUTE;
     let is_lone_syn =
@@ -102,14 +106,22 @@ async fn three_pieces() -> Fixture {
     second.partial_reasons.insert(PartialReason::TapGap);
     second.missing_taps.push(5);
     third.ending = Ending::Fin;
+    edit_last(&mut third);
     fixture.records = vec![third, first, second];
     fixture.publish(&fixture.commits().concat()).await;
     fixture
 }
 
 #[tokio::test]
+async fn a_piece_that_may_hide_a_rise_leaves_its_connection_only_the_least_round_trip() {
+    let fixture = three_pieces(|last| (last.rtt_mean_us, last.rtt_max_us) = (None, None)).await;
+    let row = &joined_rows(&fixture, "", JoinLimits::default()).await[0];
+    assert_eq!(json!([row["rtt_min_us"], row["rtt_mean_us"], row["rtt_max_us"]]), json!([100, null, null]));
+}
+
+#[tokio::test]
 async fn each_column_follows_its_rule() {
-    let rows = joined_rows(&three_pieces().await, "", JoinLimits::default()).await;
+    let rows = joined_rows(&three_pieces(|_| ()).await, "", JoinLimits::default()).await;
     let expected = json!({
         "pieces": 3, "resumed_from": null,
         "first_seen": "2027-01-15T08:00:00.000000Z", "last_seen": "2027-01-15T08:04:01.000000Z",
@@ -149,7 +161,7 @@ async fn a_piece_after_the_range_is_found_though_the_one_before_ended_as_closed(
 
 #[tokio::test]
 async fn a_connection_is_found_whole_though_only_some_pieces_match() {
-    let fixture = three_pieces().await;
+    let fixture = three_pieces(|_| ()).await;
     let whole = joined_rows(&fixture, "", JoinLimits::default()).await;
     for filter in [
         "--to 2027-01-15T08:01",
@@ -173,7 +185,7 @@ async fn a_connection_is_found_whole_though_only_some_pieces_match() {
 
 #[tokio::test]
 async fn an_active_connection_is_found_by_what_it_did_in_the_range() {
-    let fixture = three_pieces().await;
+    let fixture = three_pieces(|_| ()).await;
     let whole = joined_rows(&fixture, "", JoinLimits::default()).await;
     // Each piece lasts a second, and only the first has retransmissions.
     for (filter, is_found) in [
@@ -220,7 +232,7 @@ async fn version_1_is_found_behind_a_newer_file_of_its_minute() {
 #[tokio::test]
 async fn a_row_whose_beginning_lies_beyond_the_margin_keeps_resumed_from() {
     let limits = JoinLimits { margin: Duration::from_secs(150), ..JoinLimits::default() };
-    let rows = joined_rows(&three_pieces().await, "--from 2027-01-15T08:04", limits).await;
+    let rows = joined_rows(&three_pieces(|_| ()).await, "--from 2027-01-15T08:04", limits).await;
     assert_eq!(
         [&rows[0]["pieces"], &rows[0]["resumed_from"]],
         [&json!(2), &json!("2027-01-15T08:00:00.000000Z")]
@@ -263,7 +275,7 @@ async fn version_1_pieces_are_joined_by_their_numbers_and_get_their_roles_back()
 
 #[tokio::test]
 async fn a_sum_is_null_if_a_piece_in_which_that_side_sent_does_not_know_its_part() {
-    let first = three_pieces().await.records.remove(1);
+    let first = three_pieces(|_| ()).await.records.remove(1);
     let seen = |count| Direction { taps: [0][..].into(), retransmissions: count, ..Direction::default() };
     for (path, s2c, expected) in [
         (Path::Symmetric, seen(Some(2)), json!(5)),

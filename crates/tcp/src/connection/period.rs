@@ -15,7 +15,7 @@ impl Connection {
     #[inline]
     pub fn begin_period(&mut self) {
         if let Some(full) = self.full_mut() {
-            full.rtt.period = NO_SAMPLES;
+            full.rtt.begin_period();
             full.payloads.iter_mut().for_each(|payloads| _ = payloads.take_unshared());
             full.halves.iter_mut().flat_map(|sender| &mut sender.vantages).for_each(|all| all.begin_period());
         }
@@ -34,6 +34,12 @@ impl Connection {
     #[inline]
     pub fn period_rtt(&self) -> (ShortMicros, ShortMicros) {
         self.full().map_or(NO_SAMPLES, |full| full.rtt.period)
+    }
+
+    /// Whether this period's RTT samples may have missed a rise.
+    #[inline]
+    pub fn period_may_hide_rise(&self) -> bool {
+        self.full().is_ok_and(|full| full.rtt.may_hide_recent_rise())
     }
 
     /// A frame with more payload than this was merged from several segments, or may have been if no handshake says

@@ -48,6 +48,7 @@ impl FullState {
         let is_coarse = stats.count > 0 && !stats.is_resolved();
         let RttStats { sum, count, min, max } = if is_coarse { RttStats::default() } else { stats };
         let handshake_rtt = handshake_rtt.filter(|_| !is_coarse);
+        let has_mean = count > 0 && !self.rtt.may_hide_rise();
         let [server_rtt, client_rtt] =
             [side, side.other()].map(|own| self.rtt.side_rtt(own).filter(|_| !is_coarse));
         let rtt_taps = server_rtt.or(client_rtt).map(|_| (client.tap, server.tap));
@@ -76,8 +77,8 @@ impl FullState {
             missing_taps: Taps::new(),
             handshake_rtt_us: handshake_rtt.map(ShortMicros::as_micros),
             rtt_min_us: (count > 0).then_some(min.as_micros()),
-            rtt_mean_us: sum.as_micros().checked_div(count.into()).map(|mean_us| mean_us as u32),
-            rtt_max_us: (count > 0).then_some(max.as_micros()),
+            rtt_mean_us: has_mean.then(|| (sum.as_micros() / u64::from(count)) as u32),
+            rtt_max_us: has_mean.then_some(max.as_micros()),
             rtt_samples: count,
             client_rtt_us: client_rtt.map(SignedShortMicros::as_micros),
             server_rtt_us: server_rtt.map(SignedShortMicros::as_micros),

@@ -8,12 +8,12 @@ use std::hint::select_unpredictable as select;
 use crosstap_timing::{CaptureTime, Micros};
 
 use super::flat::{COMMON_GROUPS, FlatReader, FlatState, LaneGroup, join, split};
-use super::{unzigzag, unzigzag_micros, zigzag, zigzag_micros};
+use super::{Stored, unzigzag, unzigzag_micros, zigzag, zigzag_micros};
 use crate::connection::{FullState, HalfConnection, Payloads, SeenFlags, Traits};
 use crate::dedup::same_tap::Fingerprint;
 use crate::dedup::vantages::Vantages;
 use crate::dormant::Resumed;
-use crate::rtt::{Rtt, RttSample};
+use crate::rtt::{Rtt, RttSample, Transit};
 use crate::seq::{SeqNumber, ShortTime, Timestamp};
 use crate::sequence::{LossLanes, Mss, Stream};
 
@@ -21,6 +21,7 @@ use crate::sequence::{LossLanes, Mss, Stream};
 const KIND: (usize, usize) = (5, 7);
 const USUAL_KIND: u32 = 1;
 const IS_RESUMED: u32 = 1 << 2;
+const HAS_TRANSIT: u32 = 1 << 3;
 /// Beside an IP ID less the packets, which stays the same if the sender counts its packets.
 const HAS_IP_ID: u32 = 1 << 16;
 /// The lanes of a direction's fixed group that have its TTL and its MSS in their lowest bytes, and its [`Payloads`] above.
@@ -60,6 +61,7 @@ impl FullState {
         let ([sum, count, highest, lowest, min, max], [sum_high, handshake, low_side, high_side]) =
             self.rtt.lanes();
         let kind = kind | if self.resumed.is_some() { IS_RESUMED } else { 0 };
+        let kind = kind | if self.rtt.transit != Transit::default() { HAS_TRANSIT } else { 0 };
         // Each group is written in place as soon as it is known, or the compiler would spill them all and copy them.
         flat.groups.resize(COMMON_GROUPS, LaneGroup::default());
         let [timing, low_packets, low_loss, high_packets, high_loss, start, low_fixed, high_fixed] =
@@ -78,6 +80,9 @@ impl FullState {
             Vantages::flatten_both(&self.halves, flat);
         }
         self.resumed.iter().for_each(|resumed| resumed.put_before(self.first, &mut flat.rare));
+        if kind & HAS_TRANSIT != 0 {
+            self.rtt.transit.0.put(&mut flat.rare);
+        }
     }
 
     pub fn unflatten(input: &mut FlatReader) -> Option<FullState> {
@@ -92,7 +97,7 @@ impl FullState {
         let [span_high, sum_high, first_low, first_high, handshake, low_side, high_side, kind] = fixed;
         let first = CaptureTime::from_micros(join(first_low, first_high));
         let last = first.wrapping_add(Micros::from_micros(join(span_low, span_high)));
-        let rtt = Rtt::from_lanes(
+        let mut rtt = Rtt::from_lanes(
             [sum, count, highest, lowest, min, max],
             [sum_high, handshake, low_side, high_side],
         );
@@ -110,6 +115,9 @@ impl FullState {
             0 => None,
             _ => Some(Box::new(Resumed::get_before(first, &mut input.rare)?)),
         };
+        if kind & HAS_TRANSIT != 0 {
+            rtt.transit = Transit(u32::get(&mut input.rare)?);
+        }
         Some(FullState { first, last, rtt, resumed, halves, payloads })
     }
 }

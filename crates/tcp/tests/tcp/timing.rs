@@ -303,16 +303,53 @@ fn a_sender_whose_clock_stands_for_a_moment_gives_the_same_packets_as_a_rise_on_
     }
 }
 
+/// An upload whose client's side becomes slower halfway.
+fn upload_with_rise(gap_ms: u32, queue_ms: u32) -> Vec<Sighting> {
+    let half = handshake().len() + 2_000;
+    let before = stamped_upload(gap_ms, 0).into_iter().take(half);
+    before.chain(stamped_upload(gap_ms, queue_ms).into_iter().skip(half)).collect()
+}
+
+fn round_trips(sightings: &[Sighting]) -> [Option<u32>; 3] {
+    let own = record(sightings);
+    [own.rtt_min_us, own.rtt_mean_us, own.rtt_max_us]
+}
+
 /// The queue makes each segment arrive 50 ms later than its timestamp predicts. So does the clock in the test above.
 #[test]
-#[should_panic(expected = "the rise is missed")]
-fn a_rise_on_the_way_from_a_sender_that_pauses_shows_in_full() {
-    let half = handshake().len() + 2_000;
-    let before = stamped_upload(100, 0).into_iter().take(half);
-    let sent = Vec::from_iter(before.chain(stamped_upload(100, 50).into_iter().skip(half)));
-    let record = record(&sent);
-    assert_eq!(record.rtt_min_us, Some(40_000));
-    assert!(record.rtt_max_us >= Some(85_000), "the rise is missed: {:?}", record.rtt_max_us);
+fn a_rise_on_the_way_from_a_sender_that_pauses_voids_the_mean_and_the_maximum() {
+    for (gap_ms, offset_ms) in [(100, 0.0), (100, -200.0), (400, 200.0), (3_000, 0.0)] {
+        let split = upload_with_rise(gap_ms, 50);
+        let behind = split.iter().map(|own| own.routed(if own.tap == A { B } else { A }, 0.0));
+        let in_series = behind.chain(split.iter().copied()).collect();
+        for sent in [split.iter().map(|own| own.at(A)).collect(), in_series, split] {
+            assert_eq!(round_trips(&shifted(&sent, B, offset_ms)), [Some(40_000), None, None], "{gap_ms}");
+        }
+    }
+}
+
+#[test]
+fn a_rise_that_echoes_or_a_request_show_voids_nothing() {
+    assert_eq!(round_trips(&upload_with_rise(2, 50))[2], Some(88_000));
+    let reply = server(201_000.0, "A", 5_000, 2_001_000, 100).stamped(201_000, 200_850);
+    let acked = client(201_080.0, "A", 2_001_000, 5_100, 0).stamped(201_030, 201_000);
+    assert_eq!(round_trips(&[upload_with_rise(100, 50), vec![reply, acked]].concat())[2], Some(90_000));
+}
+
+#[test]
+fn a_senders_clock_that_is_coarse_or_fast_or_drifts_is_no_rise() {
+    let with_clock = |gap_ms, clock: &dyn Fn(u64) -> u64| {
+        let mut sent = stamped_upload(gap_ms, 0);
+        for Sighting { segment, .. } in &mut sent[handshake().len()..] {
+            let stamp = if segment.len > 0 { &mut segment.ts_val } else { &mut segment.ts_ecr };
+            *stamp = clock((*stamp).into()) as u32;
+        }
+        round_trips(&sent)
+    };
+    for per_million in [1_024_000, 1_000_300, 999_700] {
+        assert_eq!(with_clock(100, &|ms| ms * per_million / 1_000_000), [Some(40_000); 3], "{per_million}");
+    }
+    assert_eq!(with_clock(96, &|ms| ms * 8 / 125 * 125 / 8), [Some(40_000); 3]);
 }
 
 /// Four replies, of which the second is acknowledged 300 ms late and the third follows at once. Gives each split record.
