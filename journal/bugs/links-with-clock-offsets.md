@@ -11,5 +11,11 @@
 
 The [oracle](../one-answer-for-a-connection.md) had no clock offsets. It now lays each story in series with six, up to 480 ms either way.
 
-**Left.** It found one more. If the receiver's tap is 300 or 480 ms early, it shows a closed window open again before the other shows the last probe, which then passes for a resent byte and a loss of the link.
-We tried to count no such byte at a trailing tap after a closed window. That lost real retransmissions at offsets of 20 ms, so it was undone. Test: `a_window_probe_is_no_loss_although_an_early_clock_shows_the_window_open`.
+## A window probe
+
+The oracle found one more. If the receiver's tap is 300 or 480 ms early, it shows a closed window open again before the other shows the last probe, which then passed for a resent byte and a loss of the link.
+The reverse happened too: a lost byte's retransmission passed for a probe of a window that closed only later.
+
+We first tried to count no such byte at a trailing tap after a closed window. That lost real retransmissions at offsets of 20 ms, so it was undone.
+Now a receiver's state keeps the acknowledgement that it last repeated with a closed window. That names the probing byte on any clock. A closed window excuses an acknowledged byte only if it cannot have been shown early.
+Such a connection takes the large form of its counters. Test: `a_window_probe_is_no_loss_although_an_early_clock_shows_the_window_open`, in series and split.

@@ -6,9 +6,9 @@
 
 **Cause.** Unanswered SYNs are booked without the server's tap. A success took them back from the row that has it.
 
-**Fix.** When a first piece's count moves to other taps, its retries move with it.
+**Fix.** When a first piece's count moves to other taps, its retries move with it. So do those that a minute's end had booked before the first count.
+A later piece keeps the earlier ones' retries apart by their taps, and a success takes each back from its own row. The oracle no longer excuses the column.
 
-**Left.** A later piece knows how many retries the earlier ones had, but not the taps of each. `nor_does_a_handshake_whose_taps_change_in_a_piece_between` is the expected failure.
-By reading, the same holds for retries that a minute's end had booked before the first count.
+**Cost.** A dormant handshake stores its taps once more, and again for each other set that saw a piece.
 
-**Test.** `a_handshake_that_succeeds_leaves_no_retries_with_the_taps_that_it_began_with`.
+**Tests.** `a_handshake_that_succeeds_leaves_no_retries_with_the_taps_that_it_began_with`, `nor_does_a_handshake_whose_taps_change_in_a_piece_between`, `nor_does_one_whose_first_retries_fall_into_the_minute_before`.

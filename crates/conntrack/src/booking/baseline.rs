@@ -12,7 +12,7 @@ pub(crate) struct Baseline {
     pub age: Micros,
     /// Later packets can show that the roles are the other way round.
     pub client_is_lower: bool,
-    /// How it is counted, if that may still be replaced.
+    /// How it is counted, if that may still be replaced, or how an attempt stood that is yet to be counted.
     pub attempt: Option<HandshakeOutcome>,
     pub traffic: [Traffic; 2],
     /// The sum of the RTT samples, and their number. The handshake's is not among them.

@@ -90,11 +90,9 @@ pub(super) fn follow(
     // A gap in a later piece takes nothing from what the first one showed.
     let (old_scope, scope) = earlier.map_or((old_scope, whole), |earlier| (earlier.scope, earlier.scope));
     let time = record.resumed_from.unwrap_or(record.first_seen);
-    if let Some(earlier) = earlier.filter(|_| !new.handshake.is_attempt()) {
-        let (taps, traffic) = (
-            earlier.outcome.taps.each_ref().map(|taps| &taps[..]),
-            earlier.tries.map(Traffic::of_late_success),
-        );
+    for tries in earlier.filter(|_| !new.handshake.is_attempt()).iter().flat_map(|earlier| &earlier.tries) {
+        let (taps, traffic) =
+            (tries.taps.each_ref().map(|taps| &taps[..]), tries.counts.map(Traffic::of_late_success));
         out.book(&Booking { time, taps, scope, traffic, ..Booking::blank(record) });
     }
     if earlier.is_some() && scope == Some(PartialScope::OwnTaps) {
@@ -113,6 +111,25 @@ pub(super) fn follow(
         }
     }
     Counted::of(goes_on, scope)
+}
+
+/// Moves the retries that a minute's end had booked before a first piece was counted.
+#[cold]
+pub(super) fn move_early_retries(
+    booking: &Booking,
+    record: &Record,
+    baseline: &Baseline,
+    out: &mut dyn TrackerOutput,
+) {
+    if let Some(old) = baseline.attempt.as_ref().filter(|_| !baseline.is_turned(record)) {
+        let Booking { taps, scope, .. } = *booking;
+        move_retries(
+            &Booking { time: first_time(record), taps, scope, ..Booking::blank(record) },
+            old,
+            baseline,
+            out,
+        );
+    }
 }
 
 /// The retries so far go with the count to the taps of `blank`, since that is where a success takes them back.

@@ -53,7 +53,9 @@ impl<const N: usize, S: Tracked> Entry<N, S> {
 
 /// The baseline of a connection that has booked all of its own `record`.
 pub(crate) fn booked_up_to(conn: &impl Tracked, counted: Counted, record: &Record) -> Baseline {
-    let is_followed = matches!(counted, Counted::AsAttempt(_));
+    let is_uncounted_attempt =
+        counted == Counted::No && record.resumed_from.is_none() && record.handshake.is_attempt();
+    let is_followed = matches!(counted, Counted::AsAttempt(_)) || is_uncounted_attempt;
     let attempt = is_followed.then(|| count::outcome(conn, record)).flatten();
     Baseline::of(
         record,
@@ -235,6 +237,9 @@ impl<'a> Bookkeeper<'a> {
                 traffic::since(conn, record, baseline, taps, scope)
             }
         };
+        if let Some(baseline) = baseline.filter(|_| entry.reasons.counted() == Counted::No) {
+            count::move_early_retries(&booking, record, baseline, self.out);
+        }
         let counted = match entry.reasons.counted() {
             Counted::Finally => Counted::Finally,
             Counted::No if record.resumed_from.is_none() => match can_wait {

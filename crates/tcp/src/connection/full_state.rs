@@ -243,6 +243,7 @@ impl PairMut<'_> {
             mss: sender.mss_towards(peer),
             ack: peer.highest_ack(),
             is_acked_here: peer.ack_at(tap).is_some_and(|ack| !segment.end().is_after(ack)),
+            is_unacked_here: peer.ack_at(tap).is_some_and(|ack| segment.end().is_after(ack)),
             // A peer without sightings can only have acknowledged before a silence.
             ack_is_timely: sender.tap == peer.tap
                 || peer.sightings == 0
@@ -263,6 +264,7 @@ impl PairMut<'_> {
             peer_proves_series: peer.vantages.as_ref().is_some_and(|own| own.proves_series(tap, sender.tap)),
             peer_has_zero_window: peer.has(SeenFlags::ZERO_WINDOW),
             peer_had_zero_window: peer.stream.counters().zero_windows > 0,
+            probed: peer.stream.counters().probed,
             handshake_retried: [sender, peer].iter().any(|side| {
                 side.seen & (SeenFlags::SYN_UNTIMED | SeenFlags::QUICK_RETRY) == SeenFlags::SYN_UNTIMED
             }),

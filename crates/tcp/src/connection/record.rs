@@ -263,6 +263,10 @@ fn direction(full: &FullState, side: Side, established: bool, taps: Taps) -> Dir
         last_seq,
         taken_back: Default::default(),
     };
+    // Only its retransmissions show that a later piece is still an attempt.
+    if !established && full.resumed.is_some() {
+        return counted();
+    }
     if vantages.is_some_and(|vantages| vantages.all_see_part_of(&sender.stream)) {
         return Direction { reordered: None, ..without_loss_counts(counted()) };
     }

@@ -10,8 +10,15 @@ use crate::stored::{StateReader, Stored};
 pub struct Attempt {
     pub scope: Option<PartialScope>,
     pub outcome: HandshakeOutcome,
-    /// The packets and the retries of the earlier pieces: client to server, then server to client.
-    pub tries: [(u32, u32); 2],
+    pub tries: Vec<Tries>,
+}
+
+/// The earlier pieces that the same taps saw. Each array is client to server, then server to client.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Tries {
+    pub taps: [Taps; 2],
+    /// Their packets and their retries.
+    pub counts: [(u32, u32); 2],
 }
 
 impl Attempt {
@@ -22,13 +29,17 @@ impl Attempt {
         scope: Option<PartialScope>,
     ) -> Option<Attempt> {
         let outcome = own.map_or_else(|| HandshakeOutcome::of(record), |own| own.outcome.followed_by(record));
-        let tries = [(0, &record.c2s), (1, &record.s2c)].map(|(at, direction)| {
-            let (packets, retries) = own.map_or((0, 0), |own| own.tries[at]);
-            (
-                packets.saturating_add(direction.packets.try_into().unwrap_or(u32::MAX)),
-                retries.saturating_add(direction.retransmissions.unwrap_or(0)),
-            )
+        let mut tries = own.map(|own| own.tries.clone()).unwrap_or_default();
+        let directions = [&record.c2s, &record.s2c];
+        let taps = directions.map(|direction| direction.taps.clone());
+        let at = tries.iter().position(|earlier| earlier.taps == taps).unwrap_or_else(|| {
+            tries.push(Tries { taps, counts: Default::default() });
+            tries.len() - 1
         });
+        for ((packets, retries), direction) in tries[at].counts.iter_mut().zip(directions) {
+            *packets = packets.saturating_add(direction.packets.try_into().unwrap_or(u32::MAX));
+            *retries = retries.saturating_add(direction.retransmissions.unwrap_or(0));
+        }
         outcome.handshake.is_pending().then(|| Attempt {
             scope: own.map_or(scope, |own| own.scope),
             outcome,
@@ -37,8 +48,15 @@ impl Attempt {
     }
 
     pub(super) fn heap_bytes(&self) -> usize {
-        let spilled = self.outcome.taps.iter().filter(|taps| taps.len() > taps.inline_size());
-        size_of::<Attempt>() + spilled.map(|taps| taps.len() * size_of::<TapId>()).sum::<usize>()
+        let spilled = self
+            .outcome
+            .taps
+            .iter()
+            .chain(self.tries.iter().flat_map(|tries| &tries.taps))
+            .filter(|taps| taps.len() > taps.inline_size());
+        size_of::<Attempt>()
+            + self.tries.len() * size_of::<Tries>()
+            + spilled.map(|taps| taps.len() * size_of::<TapId>()).sum::<usize>()
     }
 }
 
@@ -46,17 +64,32 @@ impl Stored for Attempt {
     fn put(&self, out: &mut Vec<u8>) {
         self.scope.put(out);
         self.outcome.put(out);
-        self.tries.iter().for_each(|tries| tries.put(out));
+        self.tries.put(out);
     }
 
     fn get(input: &mut StateReader) -> Option<Attempt> {
         let (scope, earlier) = Stored::get(input)?;
         // Version 2 kept what the open piece had changed apart.
         let changed: Option<HandshakeOutcome> = if input.version == 2 { Stored::get(input)? } else { None };
-        let tries =
-            if input.version >= 5 { [Stored::get(input)?, Stored::get(input)?] } else { Default::default() };
+        let tries = input.since(5)?;
         Some(Attempt { scope, outcome: changed.unwrap_or(earlier), tries })
     }
+}
+
+impl Stored for Tries {
+    fn put(&self, out: &mut Vec<u8>) {
+        self.taps.iter().for_each(|taps| taps.to_vec().put(out));
+        self.counts.iter().for_each(|counts| counts.put(out));
+    }
+
+    fn get(input: &mut StateReader) -> Option<Tries> {
+        Some(Tries { taps: get_taps(input)?, counts: [Stored::get(input)?, Stored::get(input)?] })
+    }
+}
+
+fn get_taps(input: &mut StateReader) -> Option<[Taps; 2]> {
+    let (c2s, s2c): (Vec<TapId>, Vec<TapId>) = Stored::get(input)?;
+    Some([Taps::from_slice(&c2s), Taps::from_slice(&s2c)])
 }
 
 impl Stored for HandshakeOutcome {
@@ -67,11 +100,10 @@ impl Stored for HandshakeOutcome {
 
     fn get(input: &mut StateReader) -> Option<HandshakeOutcome> {
         let kinds = usize::from(u8::get(input)?);
-        let (c2s, s2c): (Vec<TapId>, Vec<TapId>) = Stored::get(input)?;
         Some(HandshakeOutcome {
             handshake: *Handshake::ALL.get(kinds >> 4)?,
             path: *Path::ALL.get(kinds & 15)?,
-            taps: [Taps::from_slice(&c2s), Taps::from_slice(&s2c)],
+            taps: get_taps(input)?,
         })
     }
 }

@@ -20,6 +20,8 @@ pub struct SegmentContext {
     pub ack_is_timely: bool,
     /// The segment's own tap has shown an acknowledgement of it.
     pub is_acked_here: bool,
+    /// That tap shows acknowledgements, but none of it.
+    pub is_unacked_here: bool,
     /// Neither direction's acknowledgements are stamped before their data.
     pub clocks_agree: bool,
     /// No parallel tap, whose clock may be any other, shows the receiver's acknowledgements.
@@ -45,6 +47,8 @@ pub struct SegmentContext {
     pub peer_proves_series: bool,
     pub peer_has_zero_window: bool,
     pub peer_had_zero_window: bool,
+    /// The receiver's acknowledgement when it last answered a probe of its closed window.
+    pub probed: Option<SeqNumber>,
     /// Either side has retransmitted its SYN after a timeout.
     pub handshake_retried: bool,
     /// The peer has sent a SYN-ACK and gone on, which an early clock shows before the client's own ACK.

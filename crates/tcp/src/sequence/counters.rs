@@ -38,6 +38,11 @@ pub struct SequenceCounters {
     pub maybe_twice: u32,
     /// The retransmissions that are [rests](super::rests). They count neither as repeats nor as filling a hole.
     pub rests: u32,
+    /// The latest acknowledgement that came again with a closed window, as the answer to a probe does.
+    pub probed: Option<SeqNumber>,
+    /// The repeats that a state of version 3 or earlier had counted without their place and that no D-SACK has reported,
+    /// and where its stream stood.
+    pub(super) unplaced: Option<(u32, SeqNumber)>,
 }
 
 stored_struct!(SequenceCounters {
@@ -55,7 +60,9 @@ stored_struct!(SequenceCounters {
     doubtful @ 4,
     doubtful_end @ 4,
     maybe_twice @ 4,
-    rests @ 5
+    rests @ 5,
+    probed @ 5,
+    unplaced @ 5
 });
 
 /// A maximum segment size in four bits, rounded up. It only serves to count the segments in a merged frame.
@@ -250,6 +257,8 @@ impl SequenceCounters {
             doubtful_end: self.doubtful_end,
             maybe_twice: self.maybe_twice,
             rests: self.rests.max(other.rests),
+            probed: self.probed,
+            unplaced: self.unplaced,
         };
     }
 }

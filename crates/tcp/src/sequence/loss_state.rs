@@ -271,6 +271,8 @@ impl LossState {
 fn small(counters: &SequenceCounters) -> Option<Small> {
     if counters.unrequested | counters.doubtful | counters.maybe_twice | counters.rests > 0
         || counters.run.is_some()
+        || counters.probed.is_some()
+        || counters.unplaced.is_some()
     {
         return None;
     }

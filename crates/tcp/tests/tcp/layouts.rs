@@ -131,12 +131,6 @@ fn concerns_repeat(story: &Story, index: usize) -> bool {
 
 #[track_caller]
 fn assert_one_answer(story: &Story) {
-    assert_one_answer_within(story, 480.0);
-}
-
-/// The clock of the server's tap is early by up to `longest_lead_ms`.
-#[track_caller]
-fn assert_one_answer_within(story: &Story, longest_lead_ms: f64) {
     let last_with = |flag| story.packets.iter().rposition(|own| own.segment.flags.any(flag));
     let first_fin = |side| {
         story.packets.iter().position(|own| own.segment.sender == side && own.segment.flags.any(Flags::FIN))
@@ -156,9 +150,8 @@ fn assert_one_answer_within(story: &Story, longest_lead_ms: f64) {
             };
             let plain = lay(story, layout, stack, usize::MAX);
             check(String::new(), &plain);
-            for offset_ms in [-longest_lead_ms, -120.0, -20.0, 20.0, 120.0, 480.0]
-                .into_iter()
-                .filter(|_| layout == Layout::InSeries)
+            for offset_ms in
+                [-480.0, -120.0, -20.0, 20.0, 120.0, 480.0].into_iter().filter(|_| layout == Layout::InSeries)
             {
                 check(format!("offset of {offset_ms} ms"), &[shifted(&plain.concat(), B, offset_ms)]);
             }
@@ -277,14 +270,13 @@ fn a_loss_behind_the_taps_just_after_a_syn_that_is_answered_at_its_fourth_try() 
 }
 
 #[test]
-fn probes_of_a_closed_window_and_single_bytes_that_are_lost_once_it_is_open() {
-    assert_one_answer_within(&probes_and_lost_bytes(), 120.0);
-}
-
-#[test]
-#[should_panic(expected = "offset of -480 ms")]
 fn a_window_probe_is_no_loss_although_an_early_clock_shows_the_window_open() {
-    assert_one_answer(&probes_and_lost_bytes());
+    let story = probes_and_lost_bytes();
+    assert_one_answer(&story);
+    for stack in Stack::ALL {
+        let split = shifted(&lay(&story, Layout::Split, stack, usize::MAX).concat(), B, -480.0);
+        assert_eq!(record(&split).c2s.retransmissions, Some(2), "{stack:?}");
+    }
 }
 
 fn probes_and_lost_bytes() -> Story {

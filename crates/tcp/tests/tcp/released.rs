@@ -61,11 +61,16 @@ fn a_retransmission_that_is_between_two_taps_in_an_upgrade_counts_once() {
 }
 
 #[test]
-#[should_panic(expected = "it counts as lost")]
 fn a_dsack_after_an_upgrade_finds_a_repeat_from_before_it() {
     let report = ack(320.0, 4).sacking(1_000, 1_100, Marks::DSACK);
     assert_eq!(record(&[sightings(), vec![report]].concat()).c2s.spurious_retransmissions, Some(1));
     let mut read = Connection::decode(&mut &*STATE, 3).unwrap();
     read.observe_by_general_path(report.tap, &report.segment, &RULES);
-    assert_eq!(read.record(&KEY, &RULES).c2s.spurious_retransmissions, Some(1), "it counts as lost");
+    assert_eq!(read.record(&KEY, &RULES).c2s.spurious_retransmissions, Some(1));
+
+    // The network has duplicated a segment that was first sent after the upgrade.
+    for next in [data(330.0, 4), ack(340.0, 5).sacking(1_400, 1_500, Marks::DSACK)] {
+        read.observe_by_general_path(next.tap, &next.segment, &RULES);
+    }
+    assert_eq!(read.record(&KEY, &RULES).c2s.spurious_retransmissions, Some(1));
 }

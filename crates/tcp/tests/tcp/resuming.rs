@@ -311,3 +311,20 @@ fn a_stream_of_over_4_gib_resumes_whatever_its_numbers_are_then() {
     let Record { c2s, .. } = last_piece(&sightings);
     assert_eq!((c2s.retransmitted_bytes, c2s.lost_before_tap), (Some(LEN.into()), Some(0)));
 }
+
+#[test]
+fn retries_of_a_syn_stay_an_attempt_whichever_tap_misses_them() {
+    for (headers, case) in ALL_HEADERS.into_iter().flat_map(|own| (0..243).map(move |case| (own, case))) {
+        let sent = dressed(syns(&[0, 4, 12, 31, 45]), headers);
+        let shown = sent.iter().zip(0..).flat_map(|(syn, at)| {
+            let missed = case / 3_usize.pow(at) % 3;
+            [*syn, syn.routed(C, 11.0)]
+                .into_iter()
+                .zip(1..)
+                .filter(move |own| own.1 != missed)
+                .map(|own| own.0)
+        });
+        let last = last_piece(&Vec::from_iter(shown));
+        assert!(last.is_attempt(), "{headers:?} {case}");
+    }
+}

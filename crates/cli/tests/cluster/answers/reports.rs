@@ -73,10 +73,6 @@ struct Member<'a> {
 }
 
 impl Member<'_> {
-    fn may_have_succeeded_late(&self) -> bool {
-        !self.row.has_failed() && periods(self.row) > 1
-    }
-
     fn is_all_in(&self, times: &Range<u64>) -> bool {
         self.is_steady && lies_within(self.row, times)
     }
@@ -279,14 +275,6 @@ impl Question {
                         value as f64 * (error + 0.01) / 100.0
                     }
                     true => f64::MAX,
-                    // An open bug: `nor_does_a_handshake_whose_taps_change_in_a_piece_between`.
-                    false
-                        if self.is_of_taps()
-                            && column == "handshake_retries"
-                            && members.iter().any(Member::may_have_succeeded_late) =>
-                    {
-                        continue;
-                    }
                     false => 0.0,
                 };
                 assert!(

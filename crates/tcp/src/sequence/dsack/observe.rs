@@ -48,6 +48,28 @@ impl PairMut<'_> {
         self.peer.stream.edit_counters(|counters| counters.dsacks = counters.dsacks.saturating_sub(spurious));
     }
 
+    /// Up to version 3, nothing says which bytes were repeated.
+    pub fn note_unplaced_repeats(&mut self) {
+        let (counters, next) = (self.sender.stream.counters(), self.sender.stream.next);
+        let needless = counters.spurious.saturating_add(self.peer.stream.counters().dsacks);
+        if let count @ 1.. = counters.repeats.saturating_sub(needless) {
+            self.sender.stream.edit_counters(|counters| counters.unplaced = Some((count, next)));
+        }
+    }
+
+    /// Matches a report that no listed repeat explains with such an earlier one. Returns how many it stands for.
+    fn take_unplaced_repeats(&mut self, report: &ResentRun) -> u32 {
+        let Some((count, end)) = self.peer.stream.counters().unplaced else { return 0 };
+        let reported = Segment { seq: report.start.0, len: report.count, ..Segment::default() };
+        if report.end.is_after(end) || self.peer.stream.loss.has_resent(&reported) {
+            return 0;
+        }
+        let taken = self.peer.mss_towards(self.sender).segments_in(report.count).min(count);
+        let left = Some((count - taken, end)).filter(|_| taken < count);
+        self.peer.stream.edit_counters(|counters| counters.unplaced = left);
+        taken
+    }
+
     /// Takes in one sighting of a segment with a D-SACK.
     #[cold]
     pub fn note_dsack(&mut self, segment: &Segment) {
@@ -71,7 +93,10 @@ impl PairMut<'_> {
             return;
         }
         let run = ResentRun { start, end: start + bytes, count: bytes, kind: RunKind::Report, acked: None };
-        let (reported, is_unsure) = self.peer.stream.loss.edit_unmatched(|unmatched| unmatched.add(run));
+        let (reported, is_unsure) = match self.take_unplaced_repeats(&run) {
+            0 => self.peer.stream.loss.edit_unmatched(|unmatched| unmatched.add(run)),
+            taken => (taken, false),
+        };
         self.sender
             .stream
             .edit_counters(|counters| counters.dsacks = counters.dsacks.saturating_add(reported));
