@@ -1,5 +1,6 @@
 //! Feeds the node's logic and carries out what it asks for.
 
+mod advances;
 mod dark_taps;
 mod proposals;
 
@@ -12,7 +13,7 @@ use bytes::Bytes;
 use crosstap_cluster::node::{Input, LinkId, Node, Output, RequestId};
 use crosstap_cluster::object::Object;
 use crosstap_cluster::publish::{MarkOutcome, SinkEvent, SinkJob};
-use crosstap_cluster::state::{ClusterState, StoredCommand};
+use crosstap_cluster::state::{ClusterState, Command, StoredCommand};
 use crosstap_cluster::worker::Job;
 use crosstap_protocol::clock::HostClock;
 use crosstap_protocol::ids::{NodeId, ObjectKey};
@@ -23,6 +24,7 @@ use futures::FutureExt;
 use tokio::sync::mpsc;
 use tokio::time::MissedTickBehavior;
 
+pub use self::advances::Advances;
 use self::proposals::Proposals;
 use crate::copies::Peers;
 use crate::handle::DriverEvent;
@@ -50,6 +52,8 @@ pub struct Driver {
     pub refusal: Option<String>,
     pub reporter: Reporter,
     pub taps: HashMap<LinkId, mpsc::Sender<ToTap>>,
+    pub advances: Advances,
+    /// All other commands.
     pub proposals: Proposals,
 }
 
@@ -152,6 +156,9 @@ impl Driver {
                 }
                 Output::CloseTap { link } => drop(self.taps.remove(&link)),
                 Output::Report(report) => self.reporter.send(self.node.cluster(), self.me, &report),
+                Output::Propose(Command::Advance { commits, published }) => {
+                    self.advances.add(commits, published)
+                }
                 Output::Propose(command) => {
                     let consensus = self.services.consensus.clone();
                     self.proposals.start(command, |command| async move {

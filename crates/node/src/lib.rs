@@ -49,7 +49,7 @@ use copies::Peers;
 use crosstap_cluster::node::{Input, Node};
 use crosstap_cluster::publish::SinkEvent;
 use crosstap_cluster::settings::Tuning;
-use crosstap_cluster::state::StoredState;
+use crosstap_cluster::state::{StoredCommand, StoredState};
 use crosstap_cluster::worker::Workers;
 use crosstap_config::Config;
 use crosstap_consensus::{Consensus, Founding, Machine};
@@ -59,7 +59,7 @@ use crosstap_net::{Identity, Tls};
 use crosstap_protocol::clock::HostClock;
 use crosstap_sink::Retention;
 use disk::Disk;
-use driver::Driver;
+use driver::{Advances, Driver};
 pub use founding::mark_existing_sink;
 use founding::{Founder, NewSink};
 use futures::FutureExt;
@@ -220,6 +220,11 @@ async fn join_and_serve(
     let retention =
         Retention { records: options.config.keep_records, summaries: options.config.keep_summaries };
     let upkeep = keep_up(sink.clone(), services.node.clone(), services.consensus.clone(), retention);
+    let proposer = services.consensus.clone();
+    let advances = Advances::start(move |command| {
+        let consensus = proposer.clone();
+        async move { consensus.propose(StoredCommand::from(command)).await.is_ok() }
+    });
     let mut driver = Driver {
         me,
         workers,
@@ -239,6 +244,7 @@ async fn join_and_serve(
         witnesses: Peers::new(tls.clone()),
         sink,
         refusal: None,
+        advances,
         proposals: Default::default(),
         reporter: Reporter::new(tls),
         taps: Default::default(),
