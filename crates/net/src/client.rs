@@ -1,9 +1,11 @@
 //! The calling side of every link: connecting to a node, and connecting again when the link fails.
 
 use std::io;
+use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::select_ok;
+use futures::future::{OptionFuture, select_ok};
+use tokio::sync::Notify;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until, timeout};
 
@@ -11,8 +13,10 @@ use crate::{Service, Tls, TlsLink};
 
 const ON_DEMAND_TIMEOUT: Duration = crosstap_timing::NEW_LINK.to_duration();
 const RETRY_AFTER_FAILURE: Duration = Duration::from_millis(200);
-const RETRY_BESIDE_HUNG: Duration = Duration::from_millis(500);
-/// When a cut heals, every attempt under way makes a TLS handshake, on all links at once.
+/// When a cut heals, all links make their handshakes at once. Those are slow then, and a second one would only add to that.
+const RETRY_BESIDE_HUNG: Duration = crosstap_timing::NEW_LINK.to_duration();
+/// Thousands of links may call all through a cut, and the nodes have to accept each SYN that is under way when it heals.
+const PERSISTENT_SYN_INTERVAL: Duration = crosstap_timing::HEARTBEAT.to_duration();
 const MAX_ATTEMPTS: usize = 2;
 
 /// A node to connect to.
@@ -41,7 +45,7 @@ impl TargetNode {
 pub enum Retry {
     /// One attempt, of bounded length, each time that the session needs a link.
     OnDemand,
-    /// Attempts until one succeeds, with a short pause after each failure. An attempt that hangs goes on,
+    /// Attempts until one succeeds, with a short pause after each failure. An attempt whose handshake hangs goes on,
     /// and one other starts beside it.
     Persistent,
 }
@@ -89,7 +93,8 @@ impl Client {
         while session.wait_for_demand().await {
             match S::RETRY {
                 Retry::OnDemand => {
-                    let attempt = timeout(ON_DEMAND_TIMEOUT, self.timed_connect(session.target())).await;
+                    let target = session.target();
+                    let attempt = timeout(ON_DEMAND_TIMEOUT, timed(self.connect(&target))).await;
                     match attempt.unwrap_or_else(|elapsed| Err(elapsed.into())) {
                         Ok((link, handshake)) => session.use_link(link, handshake).await,
                         Err(error) => session.handle_connect_error(error),
@@ -105,32 +110,47 @@ impl Client {
     }
 
     async fn connect_persistently(&self, session: &mut impl Session) -> (TlsLink, Duration) {
-        let (mut attempts, mut next_attempt) = (JoinSet::new(), Instant::now());
+        let (mut attempts, mut next_attempt) = (JoinSet::new(), Some(Instant::now()));
+        let answered = Arc::new(Notify::new());
         loop {
             tokio::select! {
                 Some(attempt) = attempts.join_next() => match attempt.unwrap_or_else(|error| Err(error.into())) {
                     Ok(connected) => return connected,
                     Err(error) => {
                         session.handle_connect_error(error);
-                        next_attempt = next_attempt.min(Instant::now() + RETRY_AFTER_FAILURE);
+                        next_attempt = next_attempt.into_iter().chain([Instant::now() + RETRY_AFTER_FAILURE]).min();
                     }
                 },
-                () = sleep_until(next_attempt), if attempts.len() < MAX_ATTEMPTS => {
-                    attempts.spawn(self.timed_connect(session.target()));
-                    next_attempt = Instant::now() + RETRY_BESIDE_HUNG;
+                () = answered.notified() => next_attempt = next_attempt.or(Some(Instant::now() + RETRY_BESIDE_HUNG)),
+                Some(()) = OptionFuture::from(next_attempt.map(sleep_until)), if attempts.len() < MAX_ATTEMPTS => {
+                    attempts.spawn(timed(self.clone().persistent_attempt(session.target(), answered.clone())));
+                    next_attempt = None;
                 }
             }
         }
     }
 
-    fn timed_connect(
-        &self,
-        target: TargetNode,
-    ) -> impl Future<Output = io::Result<(TlsLink, Duration)>> + use<> {
-        let client = self.clone();
-        async move {
-            let began = Instant::now();
-            Ok((client.connect(&target).await?, began.elapsed()))
-        }
+    /// Tells `answered` when a handshake begins.
+    async fn persistent_attempt(self, target: TargetNode, answered: Arc<Notify>) -> io::Result<TlsLink> {
+        let (name, on_answer) = (&target.name, || answered.notify_one());
+        let attempts: Vec<_> = target
+            .addresses
+            .iter()
+            .map(|address| {
+                Box::pin(self.tls.connect_at_pace(
+                    address,
+                    name,
+                    self.service,
+                    PERSISTENT_SYN_INTERVAL,
+                    on_answer,
+                ))
+            })
+            .collect();
+        Ok(select_ok(attempts).await?.0)
     }
+}
+
+async fn timed(attempt: impl Future<Output = io::Result<TlsLink>>) -> io::Result<(TlsLink, Duration)> {
+    let began = Instant::now();
+    Ok((attempt.await?, began.elapsed()))
 }

@@ -118,8 +118,20 @@ impl Tls {
 
     /// Opens a link to the node called `node_name`, which listens at `address`.
     pub async fn connect(&self, address: &str, node_name: &str, service: Service) -> io::Result<TlsLink> {
-        let handshake = async {
-            let socket = tune(dial(&self.names, address).await?)?;
+        self.connect_at_pace(address, node_name, service, ATTEMPT_INTERVAL, || {}).await
+    }
+
+    /// Sends a SYN every `interval` until one is answered, and then calls `on_answer`. The handshake's time limit runs from then.
+    pub(crate) async fn connect_at_pace(
+        &self,
+        address: &str,
+        node_name: &str,
+        service: Service,
+        interval: Duration,
+        on_answer: impl FnOnce(),
+    ) -> io::Result<TlsLink> {
+        let handshake = async |socket| {
+            let socket = tune(socket)?;
             let server_name = ServerName::try_from(NODE_SERVER_NAME).map_err(io::Error::other)?;
             let keys = self.trust.keys();
             let connector = TlsConnector::from(keys.client.clone());
@@ -133,9 +145,12 @@ impl Tls {
             let peer = FarEnd::new(self.trust.clone(), End::Listener, node, link_secret);
             Ok(TlsLink::new(stream, Herald::new(&peer, keys, shared), peer))
         };
-        in_time(handshake)
-            .await
-            .map_err(|e| io::Error::new(e.kind(), format!("node {node_name} at {address}: {e}")))
+        let link = async {
+            let socket = in_time(dial(&self.names, address, interval)).await?;
+            on_answer();
+            in_time(handshake(socket)).await
+        };
+        link.await.map_err(|e| io::Error::new(e.kind(), format!("node {node_name} at {address}: {e}")))
     }
 
     /// A retired node's key stays valid, but must not help an expired one in.
@@ -224,12 +239,12 @@ impl Tls {
 
 /// Opens a TCP connection. The kernel repeats an unanswered SYN only after a second or more, so further
 /// attempts start meanwhile, and a path that heals is used at once.
-async fn dial(names: &Names, address: &str) -> io::Result<TcpStream> {
+async fn dial(names: &Names, address: &str, interval: Duration) -> io::Result<TcpStream> {
     let addresses = names.addresses(address).await?;
     let mut attempts = FuturesUnordered::new();
     loop {
         attempts.push(timeout(ATTEMPT_TIMEOUT, connect_to_any(&addresses)));
-        let mut pause = pin!(sleep(ATTEMPT_INTERVAL));
+        let mut pause = pin!(sleep(interval));
         loop {
             tokio::select! {
                 biased;
@@ -309,7 +324,7 @@ mod tests {
         let only_answer = Mutex::new(Some(vec![address]));
         let names = Names::new(move |_| only_answer.lock().unwrap().take().ok_or(ErrorKind::TimedOut.into()));
         for _ in 0..2 {
-            assert_eq!(dial(&names, "a name").await.unwrap().peer_addr().unwrap(), address);
+            assert_eq!(dial(&names, "a name", ATTEMPT_INTERVAL).await.unwrap().peer_addr().unwrap(), address);
         }
     }
 }

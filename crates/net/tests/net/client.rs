@@ -3,11 +3,12 @@
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use crosstap_net::{Client, Pool, Retry, Service, Session, TargetNode, TlsLink};
-use tokio::net::TcpListener;
+use crosstap_timing::NEW_LINK;
+use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 use crate::{Cluster, node, tap};
 
@@ -97,8 +98,34 @@ async fn a_persistent_client_does_not_wait_for_an_attempt_that_hangs() {
 async fn attempts_that_hang_do_not_pile_up() {
     let ((client, target, accepted), mut events) = (serve(&[Treatment::Hang]).await, Vec::new());
     let run = client.run(Recorder::<true> { target, demands: 1, events: &mut events });
-    assert!(tokio::time::timeout(Duration::from_millis(1800), run).await.is_err());
+    assert!(tokio::time::timeout(Duration::from_millis(3800), run).await.is_err());
     assert!(accepted.load(Ordering::Relaxed) <= 2);
+}
+
+#[tokio::test]
+async fn a_cut_that_heals_brings_one_handshake_and_a_second_only_once_that_is_overdue() {
+    let socket = TcpSocket::new_v4().unwrap();
+    socket.bind("127.0.0.1:0".parse().unwrap()).unwrap();
+    let listener = socket.listen(0).unwrap();
+    let address = listener.local_addr().unwrap();
+    // While this one waits to be accepted, the kernel drops further SYNs.
+    let waiting = TcpStream::connect(address).await.unwrap();
+    let client = Client::new(Cluster::new().tls(&tap("tap-A")), Service::Feed);
+    let (target, mut events) = (TargetNode::new("n1", &address.to_string()), Vec::new());
+    let heal = async {
+        tokio::time::sleep(NEW_LINK.to_duration() + Duration::from_millis(200)).await;
+        drop(waiting);
+        let (healed_at, mut handshakes) = (Instant::now(), Vec::new());
+        while handshakes.len() < 2 {
+            let (link, _) = listener.accept().await.unwrap();
+            handshakes.extend(matches!(link.peek(&mut [0]).await, Ok(1)).then_some(link));
+        }
+        healed_at.elapsed()
+    };
+    tokio::select! {
+        () = client.run(Recorder::<true> { target, demands: 1, events: &mut events }) => unreachable!(),
+        second_after = heal => assert!(second_after >= NEW_LINK.to_duration(), "{second_after:?}"),
+    }
 }
 
 #[tokio::test]
