@@ -42,6 +42,18 @@ In all of them the counters balanced, and the sample was true. "All stock" is ru
 | 89f1c2a4 | cut 20 | 65.8 | 1,110,145 | 922,804 | On 8 cores, which builds shared. It fell further behind until the feeds ended |
 | 89f1c2a4 | cut 20 | 30.4 | 181 | 182 | On 8 cores of a nearly idle machine. It had caught up 45 s after the cut ended |
 
+## On eight cores
+At scale 0.01 the nodes, the taps and the sink take 7 of 8 cores before any fault, so nothing can catch up there. These runs have a quarter of that traffic, which was fixed before the first of them, and the same memory.
+Builds and other tests shared the cores, at the load averages shown. Links that are twice their usual rate then have 7 MB/s, so Raft and the heartbeats, which do not shrink with the traffic, are a larger part than before.
+
+| Build | Fault | Load average at the end; cores stolen | Worst delay, s | Late by the listings | By `status` | |
+|---|---|--:|--:|--:|--:|---|
+| 024b28e3 | cut 20, at scale 0.01 | about 100; 0.0 | 85.0 | up to 3,664,925 | not noted | Out of processor time. The taps took 3.6 s to connect, and 33,902 packets were refused |
+| 024b28e3 | cut 20 | over 50; 1.8 | 54.0 | up to 184,456 | 176,384 | Leaders stepped down 8 times |
+| 8a5895f6 | cut 20 | 117; 0.7 | 73.9 | 273,457 to 295,476 | 287,493 | The same, with [Raft's bytes logged](bugs/repeated-proposals-fill-the-leaders-link.md) |
+| Each commit proposed once | cut 20 | 119; 0.0 | 32.3 | 1,210 to 6,262 | 2,561 | Late only just after the cut, [for its handshakes](bugs/handshakes-when-a-cut-heals.md) |
+| Also one handshake a link, and due records sooner | cut 20 | 47; 0.0 | 29.2 | 0 | 0 | |
+
 ## What is left
 - The runs of 89f1c2a4 were short of processor time: nodes and taps took 6.5 and 6.0 of the 8 cores, and the sink ran there too. At most 0.1 core was stolen.
   In the second, the backlog was committed at 1.4 to 1.7 times the traffic's pace, and records were late only 5 to 15 s after the cut ended.

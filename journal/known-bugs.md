@@ -389,6 +389,8 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [The new Kafka client lacked gzip, and trusted fewer authorities](bugs/kafka-client-regressions.md)
 - [Under a Kafka quota every throttled batch was sent again, and three set-ups did not work](bugs/kafka-client-repeats-and-stalls.md)
 - [Catching up after a site cut filled the links, and made records late](bugs/catching-up-fills-the-links.md), mended only in part
+- [After a site cut, repeated proposals filled the leader's link](bugs/repeated-proposals-fill-the-leaders-link.md)
+- [When a site cut healed, its taps took seconds to connect](bugs/handshakes-when-a-cut-heals.md)
 - [`status` counted too few late records after a long site cut](bugs/late-count-after-a-long-cut.md)
 - [`status` counted too few late records after an agent was killed on a narrow link](bugs/late-count-of-a-killed-agents-backlog.md)
 - [A handshake that succeeded in a later piece kept its packets among the failed ones](bugs/late-handshake-stays-failed.md)

@@ -12,9 +12,9 @@ A node that started in the cut had seen no link end, and still counted from the 
 If none does, the give-up says so in the cluster state, and a node that has never heard the tap goes by that. So after a restart of all nodes in a stall, `status` errs towards late.
 The next run with late records had 79,319 by the sink and 79,344 by `status`. In three later ones `status` had 7 to 38% fewer.
 
-**The likely cause of that is the judge,** which dates a file by the first listing that shows it. On a crowded machine new files showed up to 3.4 s apart, and `status` had 922,804 late records
+**The cause of that is the judge,** which dates a file by the first listing that shows it. On a crowded machine new files showed up to 3.4 s apart, and `status` had 922,804 late records
 against the judge's 1,110,145. With a limit of 31 s the judge had 995,583, and with 31.5 s, 900,549. On a nearly idle machine `status` had 182, and the judge 181.
-That is no proof: it takes the sink's own time for each file. Both runs had cuts of 20 s, in which no tap is given up on.
+So the judge now also notes the last listing that lacked each file, which bounds the count from below, and fails a run if `status` has fewer. In [the runs since](../21-nodes-on-one-machine.md#on-eight-cores), its count lay between the two bounds.
 
 **Test.** `giving_up_on_a_tap_that_is_cut_off_moves_no_deadline`, which counted 265 of at least 657. The simulator had told nodes that the agent closed every link, even one that timed out.
 `nor_does_it_for_a_node_that_has_started_in_the_cut` fails without the second fix, and `a_node_that_has_started_in_a_stall_counts_from_the_give_up` is the sound case.
