@@ -152,6 +152,9 @@ impl FullState {
         pair.sender.follow_jumps(segment, ack_jumps && !is_copy, pair.peer);
         let is_retransmission = counted.retransmissions > counted_before.retransmissions;
         let repeats = counted.repeats.saturating_sub(counted_before.repeats);
+        let needless = counted.spurious.saturating_sub(counted_before.spurious);
+        // Behind a lossy link, the first tap to show a repeat may not raise the direction's count of them.
+        let repeats = if is_copy || is_retransmission { repeats } else { repeats.max(needless) };
         if is_retransmission || repeats > 0 {
             // Offload can merge it with a mirror's copy of the segment before.
             let head = copied_bytes(pair.sender).wrapping_sub(copied_bytes_before) as u32;
@@ -163,8 +166,8 @@ impl FullState {
                 repeats.max((!fills_hole && !context.is_rest).into()),
             );
         }
-        if counted.spurious > counted_before.spurious {
-            pair.note_needless(segment, next_before, counted.spurious - counted_before.spurious);
+        if needless > 0 {
+            pair.note_needless(segment, next_before, needless);
         }
         if segment.marks.any(Marks::DSACK)
             && (observed.timed || pair.sender.is_heard_untimed(segment.ttl, is_copy))

@@ -49,8 +49,10 @@ impl FullState {
         let RttStats { sum, count, min, max } = if is_coarse { RttStats::default() } else { stats };
         let handshake_rtt = handshake_rtt.filter(|_| !is_coarse);
         let has_mean = count > 0 && !self.rtt.may_hide_rise();
-        let [server_rtt, client_rtt] =
-            [side, side.other()].map(|own| self.rtt.side_rtt(own).filter(|_| !is_coarse));
+        // On one clock, a side that took no time is shorter than that clock's steps.
+        let is_resolved = |side_rtt: &SignedShortMicros| !side_rtt.is_zero() || client.tap != server.tap;
+        let [server_rtt, client_rtt] = [side, side.other()]
+            .map(|own| self.rtt.side_rtt(own).filter(|own| !is_coarse && is_resolved(own)));
         let rtt_taps = server_rtt.or(client_rtt).map(|_| (client.tap, server.tap));
 
         let mut partial_reasons = PartialReasons::default();

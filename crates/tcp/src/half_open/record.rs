@@ -61,10 +61,11 @@ impl HalfOpen {
         if client.packets() != 1 + head.client_reset() || server.packets() == 0 || reply == UNTIMED {
             return None;
         }
+        let is_one_clock = client.tap(0) == server.tap(0);
         if head.server_first() == 0 {
-            return Some(reply.shorten().cast_signed());
+            return (reply != Micros::ZERO || !is_one_clock).then_some(reply.shorten().cast_signed());
         }
-        let credible = (client.tap(0) != server.tap(0) || reply == Micros::ZERO) && reply <= rules.lag();
+        let credible = !is_one_clock && reply <= rules.lag();
         credible.then_some(-reply.shorten().cast_signed())
     }
 }

@@ -237,6 +237,23 @@ fn a_needed_retransmission_and_a_second_one_after_its_ack_that_draws_a_dsack() {
 }
 
 #[test]
+fn a_needless_retransmission_with_a_dsack_between_two_losses() {
+    let sent = |ms, index: u32| server(ms, "A", 7_000 + 1_000 * index, 1_100, 1_000);
+    let acked = |ms, count: u32| client(ms, "A", 1_100, 7_000 + 1_000 * count, 0);
+    let lost =
+        |ms: f64, index| [sent(ms, index).at(LOST), sent(ms + 250.0, index), acked(ms + 280.0, index + 1)];
+    let needless = [
+        sent(1_000.0, 1),
+        acked(1_030.0, 2),
+        sent(1_800.0, 1),
+        acked(1_830.0, 2).sacking(8_000, 9_000, Marks::DSACK),
+    ];
+    let parts =
+        [&opening()[..], &lost(100.0, 0), &needless, &lost(2_500.0, 2), &closing(3_500.0, [1_100, 10_000])];
+    assert_one_answer(&story(&parts, [[0; 2], [3, 1]]));
+}
+
+#[test]
 fn a_segment_that_is_resent_although_a_server_beside_the_taps_has_acknowledged_it() {
     let tries = [100.0, 350.0, 850.0]
         .map(|ms| [client(ms, "A", 1_100, 7_000, 100), server(ms + 10.0, "A", 7_000, 1_200, 0)]);

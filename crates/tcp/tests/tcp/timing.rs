@@ -396,3 +396,16 @@ fn a_capture_clock_whose_steps_outlast_the_round_trip_times_nothing() {
     assert_eq!(with_steps(1.0), [Some(40_000); 4]);
     assert_eq!(with_steps(62.5), [None; 4]);
 }
+
+#[test]
+fn a_side_that_is_shorter_than_the_steps_of_its_one_clock_is_null() {
+    let sent = after_handshake([data(41.0, 0), ack(51.0, 1)]);
+    let sides = |sent: &[Sighting]| {
+        let own = record(&shifted(sent, B, -10.0));
+        (own.server_rtt_us, own.client_rtt_us, own.rtt_min_us)
+    };
+    assert_eq!(sides(&sent), (Some(0), Some(40_000), Some(40_000)), "two clocks");
+    let at_one_tap = Vec::from_iter(shifted(&sent, B, -10.0).iter().map(|own| own.at(A)));
+    assert_eq!(sides(&at_one_tap), (None, Some(40_000), Some(40_000)));
+    assert_eq!(record(&at_one_tap[..2]).server_rtt_us, None, "in a handshake");
+}
