@@ -23,7 +23,7 @@ No test shows these. [The testers of 0.8.0](testers-of-0.8.0.md#leads) left more
 | The busy mark takes a failed look for "not busy", and is not synced | By reading, no longer: it is a checked, synced file, and a damaged one means busy |
 | A node does not retry its write of dark taps | That file is only read now. The cluster state has the sources |
 | A tap's `max-skew` is not compared with the cluster's | [Fixed](bugs/a-taps-own-max-skew.md) |
-| Files' clocks drift | [Fixed](bugs/clocks-that-drift.md). [The other admitted limits](admitted-limits.md) stand as judged |
+| Files' clocks drift | [Marked, where a long connection shows it](bugs/clocks-that-drift.md). [The other admitted limits](admitted-limits.md) stand as judged |
 | Steps of 50 to 400 ms in a pipe's timestamps | Read, not run. A step back of over 10 ms is a gap once two frames lie in it. A step forward within `max-skew` looks like a silence after which the tool is quicker, and marks nothing |
 | Link outages that pass for a conflict of clocks | Not shown. In 60 runs of two to four generated taps, each with an outage of up to 49 s, no clock was shifted and some records always stayed whole |
 | Two customers in different VLANs | Not tried |

@@ -50,7 +50,7 @@ Nodes refused a revoked key from the tester's own TLS client on all six services
 | The analysis of links | 2 | 0 | [A sound link was called dead](bugs/three-taps-and-a-dead-link.md). Both are open |
 
 The last had its build for only 12 minutes. In its one live run with real TCP, an outage of 40 s, a reroute and a restarted agent, no sound link was blamed.
-A fourth only read its fixes, and ran nothing. One of its leads [proved true](bugs/clocks-that-drift.md#the-fix-can-move-the-error). No tester has attacked the correction of drift, late gaps, the newly watched sources, ClickHouse's stated progress, the mending of these finds, fanout by flow, the memory budget of searches, RTT samples that are taken back, or the rationing of a backlog.
+A fourth only read its fixes, and ran nothing. One of its leads [proved true](bugs/clocks-that-drift.md#the-correction-was-undone). No tester has attacked the correction of drift, late gaps, the newly watched sources, ClickHouse's stated progress, the mending of these finds, fanout by flow, the memory budget of searches, RTT samples that are taken back, or the rationing of a backlog.
 
 ## On 89f1c2a4
 

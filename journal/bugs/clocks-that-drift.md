@@ -6,36 +6,40 @@
 
 **Cause.** A round trip adds one side's present time to the other side's least, which holds only while the clocks' offset stays.
 
-**Fix.** `inputs/src/clocks/drift.rs` follows each long connection's least delays between two taps. If one series changes evenly, and the other direction's just the other way, the rate is taken out of the tap's times, a microsecond at a time.
-Eight generated sets of 140 taps were not corrected at all.
+**Fix.** That time is [a gap](#a-slew). The test is `a_clock_that_drifts_leaves_a_long_connections_round_trip_right_or_null`.
 
-**Not covered.** A download without timestamps that never closes times its other direction only once, so a path that shortens evenly gives the same headers. Live taps are not compared.
+## The correction was undone
 
-**Test.** `a_clock_that_drifts_leaves_a_long_connections_round_trip_right_or_null`, which now demands the right value to 0.1 ms, at four rates.
+The first fix measured a rate from long connections' delays, and took it out of the tap's times from its first frame to its last. Testers, which are models, broke it three times.
 
-**Cost.** Large captures of several taps that share traffic are read once more.
+| Find | Whole records had | Mended by |
+|---|---|---|
+| Of three taps, the sound one in the middle was corrected | A least RTT of 5 ms for 20 | Tying all taps that share traffic |
+| A clock had an offset of 5 s as well | A `server_rtt_us` of 170 ms for 20 | Fitting the offset without the drift |
+| A slew of 40 s passed for a drift of the whole capture | A `server_rtt_us` of -409 ms for 20. In a day's capture, 17,253 connections had two | Undoing the fix |
+| Two applications' timers parted, beside exact clocks | A `server_rtt_us` of -69 ms for 20 | The same. Only bare ACKs now show a clock's course |
 
-## The fix can move the error
+A rate that is applied beyond its evidence can make an error a thousand times the clock's own. A mark cannot, so no time is moved any more.
+The tests of the last two are `a_slew_that_lasts_as_long_as_the_only_long_connection_changes_no_later_record` and `applications_whose_timers_part_are_no_drift`.
 
-A tester, a model, read that only pairs of taps with drift are tied, so clocks that agree have no vote, and of two the first wins. Another model showed it with `analyze`.
-With a 50 ppm fast, and traffic between a and b and between b and c, b was corrected. The least RTT between b and c was then 5 ms for 20. Before the fix, that between a and b was as wrong.
-
-**Fix.** All taps that share traffic are tied, the surest pairs first. A pair that proves no drift is tied at the same rate, so a correction moves both of its clocks or neither.
-
-The test also showed drift going unnoticed. The client sent only a SYN and a FIN, and the thinned sample lacked a long series in its direction. If a series changes evenly and none goes back,
-the files are now read once more for just its other direction.
-
-**Test.** `a_clock_that_drifts_changes_no_round_trip_among_three_taps`, with the drift at each tap in turn.
-
-## An offset as well
-
-A tester, a model, gave a clock an offset of 5 s and a drift of -100 ppm for 3,000 s. Whole records had a `server_rtt_us` of 170 ms for 20.
-The offset was fitted to the whole sample, and the drift was then taken out from the start. Now the offset is fitted without the drift.
-The test is `the_offset_of_a_clock_that_also_drifts_is_that_of_its_start`.
-
-A drift that adds up to a second within the sample still passes for a conflict, and makes all records partial. The search for steps does not know of drift, so that mark was left.
+A drift that adds up to a second within the sample passes for a conflict, and makes all records partial, as in 0.7.0. Comparing the clocks without the drift cured that, and went with the correction.
 
 ## A slew
 
-That tester's script also slews a clock for a part of the capture. Whole records then had a least RTT of 17 µs for 30 ms, as with 0.7.0, since only an even rate is corrected.
-It is open, and no cure was tried. The one to try is a rate for each part of the series. The expected failure is `a_slew_within_max_skew_leaves_a_round_trip_right_or_null`.
+A tester's script slews a clock for a part of the capture. Whole records then had a least RTT of 17 µs for 30 ms, as with 0.7.0.
+
+**Fix.** `inputs/src/clocks/slews.rs` follows each connection's least delays in 32 parts, on the corrected clocks. If they move by ten times their noise, and most series of both directions move with them, the times of the moves are a gap.
+Correcting only that time was not built. A download without timestamps times its way back only at its ends, and the other way's course includes its queues.
+
+| Tried | Result |
+|---|---|
+| Comparing only the lowest and the highest level | Spikes of delayed ACKs agreed by chance, in 2 of 3 generated sets of 140 taps. With a running median, and the whole course compared, none of 10 sets was marked |
+| Sparing connections whose both directions one tap sees | The tester's taps in series still had an RTT of 21 ms for 32 |
+
+**Tests.** `a_slew_within_max_skew_leaves_a_round_trip_right_or_null`, `a_slew_or_a_small_step_marks_the_records_of_its_time_only` and `a_path_that_grows_longer_is_no_slew`.
+
+**Cost.** Large captures of several taps are read once or twice more. The gap also marks short connections of that time, whose round trips are right. In the tester's capture of 300 s, half of it slewed, no record stayed whole.
+
+**Left.** We slewed one tap of five generated sets. 20 ms in 40 s and a step of 100 ms were each found in four, and 5 ms in one. The set that showed nothing had 200 packets a second.
+A cluster compares no clocks. One connection alone cannot always tell: a download without timestamps whose tap's clock gains has the same headers as one whose queue grows, until it ends.
+The expected failure is `a_slew_that_nothing_has_found_leaves_a_round_trip_right_or_null`.

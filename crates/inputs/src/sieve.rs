@@ -46,6 +46,8 @@ pub struct HashSighting {
     /// It follows at once on what it answers or copies. An echo, or a direction's first packet at this
     /// tap, may come after any length of silence.
     pub is_prompt: bool,
+    /// Its packet has no data.
+    pub is_bare: bool,
 }
 
 pub struct Sieve {
@@ -131,6 +133,7 @@ impl Sieve {
                     sending: if has_timestamps { segment.ts_val } else { segment.ip_id().into() },
                     is_original,
                     is_prompt,
+                    is_bare: segment.end == segment.seq(),
                 });
             }
         };

@@ -10,7 +10,7 @@ use crosstap_capture::{Compression, Interfaces, Sorting};
 use crosstap_slice::CaptureSpan;
 use crosstap_timing::{CaptureTime, SignedMicros};
 
-use crate::clocks::{Drift, StepFinder};
+use crate::clocks::StepFinder;
 use crate::input::InputFile;
 
 /// A file is known by its length and this much of its start.
@@ -25,8 +25,6 @@ pub struct CapturedTap {
     pub(crate) interfaces: Interfaces,
     /// How far the tap's clock is ahead. It is taken off every timestamp.
     pub clock_offset: SignedMicros,
-    /// What it gains after its first frame is taken off too.
-    pub(crate) drift: Drift,
     /// See [`Parser::depth`](crosstap_packet::Parser::depth).
     pub tunnel_depth: u8,
     /// What is known beforehand to be missing, on the corrected clock.
@@ -45,7 +43,6 @@ impl CapturedTap {
             files,
             interfaces,
             clock_offset: SignedMicros::ZERO,
-            drift: Drift::default(),
             tunnel_depth: 0,
             gaps: Vec::new(),
             is_complete: false,

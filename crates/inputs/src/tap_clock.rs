@@ -7,13 +7,10 @@ use crosstap_capture::{Burst, CaptureFile, Repair};
 use crosstap_packet::Frame;
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SignedMicros};
 
-use crate::clocks::{Drift, StepFinder};
+use crate::clocks::StepFinder;
 
 pub struct TapClock {
     pub offset: SignedMicros,
-    drift: Drift,
-    /// The part of the offset that makes up for that.
-    gained: SignedMicros,
     /// The time of the last frame.
     last: CaptureTime,
     has_begun: bool,
@@ -32,15 +29,12 @@ pub struct TapClock {
 impl TapClock {
     pub fn new(
         offset: SignedMicros,
-        drift: Drift,
         mut gaps: Vec<Range<CaptureTime>>,
         step_finder: Option<StepFinder>,
     ) -> TapClock {
         gaps.sort_by_key(|gap| gap.start);
         TapClock {
             offset,
-            drift,
-            gained: SignedMicros::ZERO,
             last: CaptureTime::ZERO,
             has_begun: false,
             planned: gaps.into(),
@@ -87,7 +81,6 @@ impl TapClock {
         report: &mut dyn FnMut(Range<CaptureTime>),
     ) -> CaptureTime {
         let has_stepped = self.follow_step(&frame, repair);
-        self.follow_drift(frame.time);
         let time = frame.time.saturating_add_signed(-self.offset);
         let is_after_gap = repair.after_gap || has_stepped;
         self.unplanned_gaps += u64::from(is_after_gap);
@@ -104,17 +97,9 @@ impl TapClock {
         // A negative time wraps round to beyond this.
         let wrapped = CaptureTime::from_micros(i64::MAX as u64);
         self.next_gap = self.planned.front().map_or(wrapped, |gap| gap.start.min(wrapped));
-        self.next_gap = self.next_gap.min(time.saturating_add(self.drift.period()));
         (self.has_begun, self.shift) = (true, repair.shift);
         self.last = time;
         time
-    }
-
-    /// It takes off no more than keeps the frames in order.
-    fn follow_drift(&mut self, stamp: CaptureTime) {
-        let time = stamp.saturating_add_signed(-self.offset);
-        let more = (self.drift.gained_by(time) - self.gained).min(time.saturating_since(self.last).signed());
-        (self.offset, self.gained) = (self.offset + more, self.gained + more);
     }
 
     /// Returns whether the silence before `frame` was a step of the clock, which is now made up for.

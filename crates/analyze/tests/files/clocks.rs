@@ -652,19 +652,21 @@ fn a_clock_that_drifts_leaves_a_long_connections_round_trip_right_or_null() {
         b.iter_mut().for_each(|frame| frame.time_us += (frame.time_us - START_US) * ppm / SECOND);
         let run = Folder::of(&[("a", pcap(&a)), ("b", pcap(&b))]).run("a b");
         let record = run.records.iter().find(|record| record.client.port() == 40_000).unwrap();
-        let is_right = [record.rtt_min_us, record.rtt_max_us]
-            .iter()
-            .all(|rtt_us| rtt_us.unwrap().abs_diff(20_000) <= 100);
-        assert!(
-            is_right && record.partial_reasons.is_empty(),
-            "a drift of {ppm} ppm passes for a shorter path: {record:?}"
-        );
+        assert_right_unless_marked(record, ppm != 0);
     }
+}
+
+#[track_caller]
+fn assert_right_unless_marked(record: &Record, may_be_marked: bool) {
+    let is_right =
+        [record.rtt_min_us, record.rtt_max_us].iter().all(|rtt_us| rtt_us.unwrap().abs_diff(20_000) <= 100);
+    let is_marked = record.partial_scope() == Some(PartialScope::OwnTaps);
+    assert!(if is_marked { may_be_marked } else { is_right }, "{record:?}");
 }
 
 /// Tap b shares one connection with a, whose clock drifts, and one with c.
 #[test]
-fn a_clock_that_drifts_changes_no_round_trip_among_three_taps() {
+fn a_clock_that_drifts_marks_only_its_own_connections_among_three_taps() {
     let [first, second] = [40_000, 40_001].map(|port| download(port, 330 * SECOND, 3000, 100_000));
     let ([(mut a, mut b), (more, mut c)], edges) =
         ([split(&first), split(&second)], download(1, 0, 700, SECOND));
@@ -681,19 +683,26 @@ fn a_clock_that_drifts_changes_no_round_trip_among_three_taps() {
         let run = Folder::of(&[("a", a), ("b", b), ("c", c)]).run("a b c");
         for port in [40_001, 40_000] {
             let record = run.records.iter().find(|record| record.client.port() == port).unwrap();
-            let errors =
-                [record.rtt_min_us, record.rtt_max_us].map(|rtt_us| rtt_us.unwrap().abs_diff(20_000));
-            assert!(errors.iter().all(|&error| error <= 100), "{ppm} ppm at tap {tap}: {record:?}");
+            assert_right_unless_marked(
+                record,
+                ppm != 0 && (tap, port) != (0, 40_001) && (tap, port) != (2, 40_000),
+            );
         }
     }
 }
 
 #[test]
-fn the_offset_of_a_clock_that_also_drifts_is_that_of_its_start() {
-    let (a, mut b) = split(&download(40_000, 0, 600, 5 * SECOND));
+fn a_clock_with_an_offset_and_a_drift_gives_no_whole_record_a_wrong_side() {
+    let short = (1..50).flat_map(|at| download(at, i64::from(at) * 60 * SECOND, 3, 100_000));
+    let (a, mut b) = split(&Vec::from_iter(short.chain(download(40_000, 0, 600, 5 * SECOND))));
     b.iter_mut().for_each(|frame| frame.time_us += 5 * SECOND - (frame.time_us - START_US) / 10_000);
-    let run = Folder::of(&[("a", pcap(&a)), ("b", pcap(&b))]).run("a b");
-    assert!(run.offsets_us[1].abs_diff(5 * SECOND) <= 100, "{:?}", run.offsets_us);
+    let records = run_sorted(&[&a], &[&b]).records;
+    let is_right =
+        |record: &Record| record.server_rtt_us.is_none_or(|rtt_us| rtt_us.abs_diff(10_000) <= 1000);
+    assert_eq!(
+        records.iter().filter(|record| is_right(record) || record.partial_scope().is_some()).count(),
+        50
+    );
 }
 
 #[test]
@@ -709,7 +718,6 @@ fn a_drift_that_adds_up_to_seconds_marks_nothing() {
 
 /// The second clock gains 50 ms in 100 s of the connection's 300, and keeps pace before and after.
 #[test]
-#[should_panic(expected = "the slew passes for another path")]
 fn a_slew_within_max_skew_leaves_a_round_trip_right_or_null() {
     let mut frames = [download(1, 0, 700, SECOND), download(40_000, 330 * SECOND, 3000, 100_000)].concat();
     frames.sort_by_key(|frame| frame.time_us);
@@ -724,4 +732,93 @@ fn a_slew_within_max_skew_leaves_a_round_trip_right_or_null() {
         let is_right = figures.all(|rtt_us| rtt_us.abs_diff(20_000) <= 1000);
         assert!(is_right || !record.partial_reasons.is_empty(), "{fault}: {record:?}");
     }
+}
+
+/// One download lasts from 330 to 630 s, and short ones begin every ten seconds. `change` gets each frame's time since the start.
+/// Returns the partial records' ports, without those that are partial anyway.
+fn marked_by(has_timestamps: bool, change: impl Fn(&mut Frame, i64)) -> Vec<u16> {
+    let short = (1..70).flat_map(|at| download(at, i64::from(at) * 10 * SECOND, 3, 100_000));
+    let frames =
+        short.chain(download(100, 0, 700, SECOND)).chain(download(40_000, 330 * SECOND, 3000, 100_000));
+    let frames = if has_timestamps { with_timestamps(frames.collect()) } else { frames.collect() };
+    let partial = |frames: &[Frame]| {
+        let (a, b) = split(frames);
+        let records = run_sorted(&[&a], &[&b]).records.into_iter();
+        Vec::from_iter(
+            records
+                .filter(|record| record.partial_scope() == Some(PartialScope::OwnTaps))
+                .map(|record| record.client.port()),
+        )
+    };
+    let (anyway, mut frames) = (partial(&frames), frames);
+    frames.iter_mut().for_each(|frame| change(frame, frame.time_us - START_US));
+    let mut ports = Vec::from_iter(partial(&frames).into_iter().filter(|port| !anyway.contains(port)));
+    ports.sort_unstable();
+    ports
+}
+
+#[test]
+fn a_slew_or_a_small_step_marks_the_records_of_its_time_only() {
+    let errors: [fn(i64) -> i64; 4] = [
+        |time_us| (time_us - 430 * SECOND).clamp(0, 20 * SECOND) / 2000,
+        |time_us| -(time_us - 430 * SECOND).clamp(0, 20 * SECOND) / 10_000,
+        |time_us| if time_us < 440 * SECOND { 0 } else { 50_000 },
+        |time_us| if time_us < 440 * SECOND { 0 } else { 400_000 },
+    ];
+    for (at, error_us) in errors.into_iter().enumerate() {
+        for has_timestamps in [false, true] {
+            let ports = marked_by(has_timestamps, |frame, time_us| {
+                frame.time_us += if frame.is_clients { 0 } else { error_us(time_us) };
+            });
+            let is_near = |port: &u16| (36..=52).contains(port) || [100, 40_000].contains(port);
+            assert!(ports.contains(&40_000) && ports.iter().all(is_near), "error {at}: {ports:?}");
+        }
+    }
+}
+
+#[test]
+fn a_path_that_grows_longer_is_no_slew() {
+    for has_timestamps in [false, true] {
+        let ports = marked_by(has_timestamps, |frame, time_us| {
+            let is_later_ack = frame.is_clients && time_us > 440 * SECOND;
+            frame.time_us += if is_later_ack || time_us > 629 * SECOND + 950_000 { 8000 } else { 0 };
+        });
+        assert_eq!(ports, [0; 0]);
+    }
+}
+
+/// Short downloads for a quarter of an hour, of which those far from the `long` one keep their marks and round trips.
+fn assert_short_ones_are_left_alone(long: Vec<Frame>, error_us: impl Fn(i64) -> i64, may_mark: bool) {
+    let short = (1..90).flat_map(|at| download(at, i64::from(at) * 10 * SECOND, 3, 100_000));
+    let (a, mut b) = split(&Vec::from_iter(short));
+    let (more_a, mut more_b) = split(&long);
+    b.iter_mut().chain(&mut more_b).for_each(|frame| frame.time_us += error_us(frame.time_us - START_US));
+    let short = |run: Run| {
+        let far = run.records.into_iter().filter(|record| {
+            let port = record.client.port();
+            port < 90 && !(may_mark && (1..=50).contains(&port))
+        });
+        Vec::from_iter(far.map(|record| (record.client.port(), record.server_rtt_us, record.partial_scope())))
+    };
+    assert_eq!(short(run_sorted(&[&a, &more_a], &[&b, &more_b])), short(run_sorted(&[&a], &[&b])));
+}
+
+#[test]
+fn a_slew_that_lasts_as_long_as_the_only_long_connection_changes_no_later_record() {
+    let error_us = |time_us: i64| (time_us - 25 * SECOND).clamp(0, 40 * SECOND) / 2000;
+    assert_short_ones_are_left_alone(download(40_000, 30 * SECOND, 300, 100_000), error_us, true);
+}
+
+/// Each end sends every 30 ms by its own timer, and each segment carries the ACK of the other's.
+#[test]
+fn applications_whose_timers_part_are_no_drift() {
+    let mut frames = download(40_000, 400 * SECOND, 4000, 30_000)[3..8003].to_vec();
+    for (at, two) in (0..).zip(frames.chunks_mut(2)) {
+        let sent = (1000 + 100 * at as u32).to_be_bytes();
+        two[0].data[42..46].copy_from_slice(&sent);
+        two[1].data[38..42].copy_from_slice(&sent);
+        two[1].data[16..18].copy_from_slice(&140u16.to_be_bytes());
+        (two[1].wire_len, two[1].time_us) = (154, two[1].time_us + 3 * at / 2);
+    }
+    assert_short_ones_are_left_alone(frames, |_| 0, false);
 }

@@ -4,17 +4,18 @@
 //! the one upstream. So each delay from tap A to tap B bounds how far B's clock is ahead of A's. A connection that
 //! contradicts the corrected clocks marks itself, as it does in a live feed.
 
-mod drift;
+mod delays;
 mod far_ties;
 mod limits;
 mod matching;
 mod network;
 mod pair;
-mod rate;
 mod senders;
+mod slews;
 mod step_finder;
 mod steps;
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 
@@ -22,6 +23,7 @@ use crosstap_capture::Interfaces;
 use crosstap_timing::{CaptureTime, Micros, SignedMicros};
 use rayon::prelude::*;
 
+use self::delays::{Delay, Delays};
 use self::limits::{
     ALWAYS_FRAMES, BYTES_PER_FRAME, BYTES_PER_FRAME_IN_DOUBT, FIRST_FRAMES, GROWTH, MAX_SIGHTINGS,
     MIN_SIGHTINGS, SAMPLE_FRAMES, SIGHTINGS,
@@ -29,7 +31,6 @@ use self::limits::{
 use self::matching::{compare, for_each_match};
 use self::network::ClockNetwork;
 use self::pair::Comparison;
-pub use self::rate::Drift;
 pub use self::step_finder::StepFinder;
 pub use self::steps::ClockSteps;
 use crate::input::{HEAD_FRAMES, InputFile, SMALL_BYTES};
@@ -68,11 +69,10 @@ pub fn align<R: PrescanReader>(
         let starts = Vec::from_iter(samples.iter().map(far_ties::span));
         network = network.tied_by(far_ties::find(&starts, wholes, tolerance));
     }
+    let delays = follow_delays(taps, &network, &samples, wholes.as_deref());
     let names: Vec<_> = taps.iter().map(|tap| tap.name.clone()).collect();
     let starts: Vec<_> = samples.iter().map(|sample| sample.first.unwrap_or(CaptureTime::ZERO)).collect();
-    let drifts = find_drifts(taps, &network, &samples, wholes.as_deref(), &starts);
-    let at_starts = network.revised_by(compare_without(&drifts, &mut samples, tolerance));
-    let offsets = at_starts.offsets(&starts);
+    let offsets = network.offsets(&starts);
     for ((tap, sample), offset) in taps.iter_mut().zip(&samples).zip(&offsets) {
         tap.first_stamp = sample.first;
         let Some(offset) = offset else { continue };
@@ -94,7 +94,7 @@ pub fn align<R: PrescanReader>(
             tolerance,
         );
     }
-    let mut conflicts = BTreeSet::from_iter(network.conflicts().chain(at_starts.conflicts()));
+    let mut conflicts = BTreeSet::from_iter(network.conflicts());
     if has_long_silence {
         // A thinned sample may have kept nothing of the few frames before a step.
         let first = |tap: &CapturedTap| {
@@ -115,63 +115,67 @@ pub fn align<R: PrescanReader>(
         );
         [a, b].into_iter().for_each(|at| taps[at].gaps.push(CaptureTime::ZERO..CaptureTime::MAX));
     }
-    correct_drift(taps, drifts);
+    mark_slews(taps, &delays);
     prescanned
 }
 
-/// Each tap's drift, since its first timestamp. It is empty if no taps share traffic for long enough.
-fn find_drifts(
+/// There are none if no taps share traffic for long enough.
+fn follow_delays(
     taps: &[CapturedTap],
     network: &ClockNetwork,
     samples: &[Sample],
     wholes: Option<&[Sample]>,
-    starts: &[CaptureTime],
-) -> Vec<Drift> {
+) -> Delays {
     let is_long = |at: usize| {
         let last = taps[at].files.iter().map(|file| file.contents.order_of(&taps[at].interfaces).last).max();
         last.zip(samples[at].first)
-            .is_some_and(|(last, first)| last.saturating_since(first) > drift::LEAST_SPAN)
+            .is_some_and(|(last, first)| last.saturating_since(first) > slews::LEAST_SPAN)
     };
     if !(0..taps.len()).any(|at| is_long(at) && network.neighbours(at).any(is_long)) {
-        return Vec::new();
+        return Delays::new();
     }
     let max_sightings = (SIGHTINGS / taps.len()).max(MIN_SIGHTINGS);
-    let find = |wholes: &[Sample]| {
-        drift::find(wholes, starts, |series| {
+    let follow = |wholes: &[Sample]| {
+        delays::follow(wholes, slews::moves, |series| {
             taps.par_iter().map(|tap| Sample::opposite_of(series, tap, max_sightings)).collect()
         })
     };
     let are_whole = samples.iter().all(|sample| sample.is_whole);
-    are_whole.then_some(samples).or(wholes).map_or_else(|| find(&sample_to_ends(taps)), find)
+    are_whole.then_some(samples).or(wholes).map_or_else(|| follow(&sample_to_ends(taps)), follow)
 }
 
-/// Compares the clocks as they stood at their starts, from where their drift is taken out.
-fn compare_without(
-    drifts: &[Drift],
-    samples: &mut [Sample],
-    tolerance: SignedMicros,
-) -> BTreeMap<(usize, usize), Comparison> {
-    if drifts.iter().all(|&drift| drift == Drift::default()) {
-        return BTreeMap::new();
+/// Makes a gap of the times at which two corrected clocks still move against each other. A gap at one of the two marks
+/// all that they share, so it goes to the one that disagrees with more taps, or agrees with fewer, or else to the second.
+fn mark_slews(taps: &mut [CapturedTap], delays: &Delays) {
+    // Listing the steps reads the files once more.
+    if slews::find(delays).is_empty() {
+        return;
     }
-    let stamped = Vec::from_iter(samples.iter().map(|sample| sample.sightings.clone()));
-    for (sample, drift) in samples.iter_mut().zip(drifts) {
-        for HashSighting { time, .. } in &mut sample.sightings {
-            *time = time.saturating_add_signed(-drift.gained_by(*time));
+    let steps: Vec<_> = taps.par_iter().map(ClockSteps::of).collect();
+    let correct = |tap: usize, stamp| steps[tap].undo(stamp).saturating_add_signed(-taps[tap].clock_offset);
+    let mut delays = delays.clone();
+    for (&(from, to), all) in &mut delays {
+        for Delay { time, delay, .. } in all.values_mut().flatten() {
+            let second = correct(to, time.saturating_add_signed(*delay));
+            *time = correct(from, *time);
+            *delay = second.signed_since(*time);
         }
     }
-    let comparisons = compare(samples, tolerance);
-    samples.iter_mut().zip(stamped).for_each(|(sample, sightings)| sample.sightings = sightings);
-    comparisons
-}
-
-fn correct_drift(taps: &mut [CapturedTap], drifts: Vec<Drift>) {
-    for (tap, drift) in taps.iter_mut().zip(drifts) {
-        if drift != Drift::default() {
-            tap.drift = Drift { since: tap.first().unwrap_or(CaptureTime::ZERO), ..drift };
-            let ppm = drift.parts_per_billion as f64 / 1e3;
-            tracing::warn!("the clock of tap {} drifts by {ppm:+.1} ppm; its times are corrected", tap.name);
-        }
+    let found = slews::find(&delays);
+    let agreements = |tap| {
+        let pairs = delays.keys().filter(|&&(from, _)| from == tap).map(|&(a, b)| (a.min(b), a.max(b)));
+        pairs.filter(|pair| !found.contains_key(pair)).count()
+    };
+    let pairs_of =
+        |tap| (found.keys().filter(|&&(a, b)| a == tap || b == tap).count(), Reverse(agreements(tap)));
+    for (&(a, b), times) in &found {
+        let (own, other) = if pairs_of(a) > pairs_of(b) { (a, b) } else { (b, a) };
+        tracing::warn!(
+            "the clock of tap {} drifts or steps against that of tap {}; records of that time are partial",
+            taps[own].name,
+            taps[other].name
+        );
+        taps[own].gaps.extend_from_slice(times);
     }
 }
 

@@ -72,12 +72,6 @@ impl ClockNetwork {
         ClockNetwork::new(self.clocks.len(), further, self.tolerance)
     }
 
-    /// The same network, with some pairs compared anew.
-    pub fn revised_by(&self, newer: BTreeMap<(usize, usize), Comparison>) -> ClockNetwork {
-        let comparisons = self.comparisons.clone().into_iter().chain(newer).collect();
-        ClockNetwork::new(self.clocks.len(), comparisons, self.tolerance)
-    }
-
     pub fn ties(&self, a: usize, b: usize) -> bool {
         self.clocks[a].root == self.clocks[b].root
     }

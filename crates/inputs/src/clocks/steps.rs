@@ -4,7 +4,6 @@ use std::hash::{Hash, Hasher};
 
 use crosstap_timing::{CaptureTime, SignedMicros};
 
-use super::Drift;
 use super::step_finder::StepFinder;
 use crate::tap::CapturedTap;
 use crate::tap_clock::TapClock;
@@ -12,7 +11,6 @@ use crate::tap_clock::TapClock;
 /// The steps that reading a tap will correct.
 pub struct ClockSteps {
     first_offset: SignedMicros,
-    drift: Drift,
     /// From which timestamp on, and how far its clock is ahead then.
     steps: Vec<(CaptureTime, SignedMicros)>,
 }
@@ -20,7 +18,7 @@ pub struct ClockSteps {
 impl ClockSteps {
     /// Reads the tap's files, if its clock may step.
     pub fn of(tap: &CapturedTap) -> ClockSteps {
-        ClockSteps { first_offset: tap.clock_offset, drift: tap.drift, steps: foresee(tap) }
+        ClockSteps { first_offset: tap.clock_offset, steps: foresee(tap) }
     }
 
     /// Takes the steps out of a timestamp. One within a step's silence ends up no later than the frame after it.
@@ -31,35 +29,27 @@ impl ClockSteps {
         after.first().map_or(undone, |&(from, offset)| undone.min(undo(from, offset)))
     }
 
-    /// As [`undo`](Self::undo), and takes the drift out too, for a time that has only the tap's first correction. An open end stays open.
+    /// As [`undo`](Self::undo), for a time that has only the tap's first correction. An open end stays open.
     pub fn undo_corrected(&self, time: CaptureTime) -> CaptureTime {
         if [CaptureTime::ZERO, CaptureTime::MAX].contains(&time) {
             return time;
         }
-        let time = self
-            .undo(time.saturating_add_signed(self.first_offset))
-            .saturating_add_signed(-self.first_offset);
-        time.saturating_add_signed(-self.drift.gained_by(time))
+        self.undo(time.saturating_add_signed(self.first_offset)).saturating_add_signed(-self.first_offset)
     }
 }
 
 impl CapturedTap {
-    /// Hashes the steps and drift that reading will correct, and says whether there are any. They are found only beside other taps.
+    /// Hashes the steps that reading will correct, and says whether there are any. They are found only beside other taps.
     pub fn identify_steps(&self, hasher: &mut impl Hasher) -> bool {
         let steps = foresee(self);
         steps.hash(hasher);
-        let drifts = self.drift != Drift::default();
-        if drifts {
-            self.drift.hash(hasher);
-        }
-        drifts || !steps.is_empty()
+        !steps.is_empty()
     }
 }
 
 fn foresee(tap: &CapturedTap) -> Vec<(CaptureTime, SignedMicros)> {
     let Some(finder) = tap.step_finder.as_ref().map(StepFinder::quiet_copy) else { return Vec::new() };
-    let (mut clock, mut steps) =
-        (TapClock::new(tap.clock_offset, Drift::default(), Vec::new(), Some(finder)), Vec::new());
+    let (mut clock, mut steps) = (TapClock::new(tap.clock_offset, Vec::new(), Some(finder)), Vec::new());
     for mut capture in tap.files.iter().filter_map(|file| file.open_preview(&tap.interfaces)) {
         while let Ok(Some((frame, repair))) = capture.next_with_repair() {
             let offset = clock.offset;
