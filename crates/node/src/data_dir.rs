@@ -90,6 +90,17 @@ pub async fn claim(
     Ok(write_note(&dir.join(OWNER_FILE), marker)?)
 }
 
+/// Notes the owner anew if the note has been removed or damaged under a running node.
+pub fn keep_claim(dir: &Path, marker: &str) -> io::Result<()> {
+    let path = dir.join(OWNER_FILE);
+    let owner = read_note(&path)?;
+    if owner == marker.as_bytes() || names_anothers(&owner, marker) {
+        Ok(())
+    } else {
+        write_note(&path, marker)
+    }
+}
+
 /// Empty if there is none, or the disk has lost it.
 fn read_note(path: &Path) -> io::Result<Vec<u8>> {
     match fs::read(path) {

@@ -27,6 +27,7 @@ use tokio::time::MissedTickBehavior;
 pub use self::advances::Advances;
 use self::proposals::Proposals;
 use crate::copies::Peers;
+use crate::data_dir::keep_claim;
 use crate::handle::DriverEvent;
 use crate::listener::Services;
 use crate::pack::Pack;
@@ -40,6 +41,7 @@ pub struct Driver {
     pub me: NodeId,
     pub node: Node,
     pub data_dir: PathBuf,
+    pub marker: String,
 
     pub clock: HostClock,
     pub services: Services,
@@ -67,9 +69,12 @@ impl Driver {
         self.node.recall_dark_taps(dark_taps::read(&self.data_dir));
         held.into_iter().for_each(|input| self.handle(input));
         let Services { disk, consensus, .. } = self.services.clone();
-        let checked = consensus.clone();
+        let (checked, dir, marker) = (consensus.clone(), self.data_dir.clone(), self.marker.clone());
+        // The log's check comes first, since it fails if the disk has been unmounted.
+        let check =
+            move || checked.check_log().and_then(|is_intact| keep_claim(&dir, &marker).map(|()| is_intact));
         let (tests, _while_testing) =
-            disk.keep_testing(move || consensus.is_log_stuck(), move || checked.check_log()).remote_handle();
+            disk.keep_testing(move || consensus.is_log_stuck(), check).remote_handle();
         tokio::spawn(tests);
         let (mut states, mut leaders) = (self.services.consensus.state(), self.services.consensus.leader());
         let mut voters = self.services.consensus.voters();

@@ -237,6 +237,7 @@ async fn join_and_serve(
             crosstap_host::clock::steady(),
         ),
         data_dir: options.data_dir.clone(),
+        marker: marker_name(&hash_key),
 
         clock: HostClock::new(crosstap_host::clock::id(), crosstap_host::clock::now()),
         services,

@@ -205,19 +205,26 @@ impl PackStore {
             .filter_map(|(shard, key, place)| Some((shard, self.read_place(key, place).ok()??.bytes)))
     }
 
-    /// Reads back the chosen objects. It returns only once each has proved intact or damaged.
+    /// Reads back the chosen objects, and the indexes by which the next start would find them. It returns only once each has proved intact or damaged.
     pub fn scrub(&self, is_chosen: impl Fn((PackId, ObjectId)) -> bool) {
         let mut keys: Vec<_> = self.places().keys().copied().collect();
         keys.sort_by_key(|&(_, pack)| pack);
+        let mut last_index = None;
         for key @ (commit, pack) in keys {
             let mut places = self.places().get(&key).cloned().unwrap_or_default();
             places.retain(|place| is_chosen((pack, ObjectId { commit, content: place.content })));
-            if !places.is_empty() {
-                direct_io::forget_cached(&self.path(pack));
+            if places.is_empty() {
+                continue;
             }
+            direct_io::forget_cached(&self.path(pack));
+            let read = || (pack, until_read(|| unless_damaged(read_index(&self.path(pack)))).is_some());
+            let (_, is_indexed) =
+                *last_index.insert(last_index.filter(|&(last, _)| last == pack).unwrap_or_else(read));
             for place in places {
-                while self.read_place(key, place).is_err() {
-                    std::thread::sleep(SCRUB_RETRY);
+                if is_indexed {
+                    until_read(|| self.read_place(key, place));
+                } else {
+                    self.report_damage(pack, ObjectId { commit, content: place.content });
                 }
             }
         }
@@ -229,13 +236,20 @@ impl PackStore {
         let warn = |error: &_| tracing::warn!("cannot read {}: {error}", path.display());
         let read = unless_damaged(read).inspect_err(warn)?;
         let object = read.map(|bytes| Object::new(object_id, bytes)).filter(|b| b.checksum == place.checksum);
+        if object.is_none() {
+            self.report_damage(pack, object_id);
+        }
+        Ok(object)
+    }
+
+    fn report_damage(&self, pack: PackId, object_id: ObjectId) {
         // An object that is already forgotten was deleted meanwhile, which is no damage.
-        if object.is_none() && self.mark_damaged(pack, object_id) {
+        if self.mark_damaged(pack, object_id) {
             self.has_damaged.store(true, Ordering::Relaxed);
+            let path = self.path(pack);
             tracing::warn!("an object in {} cannot be read back; it will be fetched afresh", path.display());
             (self.notify)(Input::Damaged { pack, object_id });
         }
-        Ok(object)
     }
 
     pub fn delete(&self, packs: &[PackId]) {
@@ -280,6 +294,15 @@ impl PackStore {
         places.any(|place| {
             place.content == object_id.content && !std::mem::replace(&mut place.is_damaged, true)
         })
+    }
+}
+
+fn until_read<T>(read: impl Fn() -> io::Result<T>) -> T {
+    loop {
+        match read() {
+            Ok(outcome) => return outcome,
+            Err(_) => std::thread::sleep(SCRUB_RETRY),
+        }
     }
 }
 
@@ -345,6 +368,24 @@ mod tests {
         );
         assert!(!dir.path().join("1.part").exists());
         assert!(Pack::check(vec![bytes.into()]).is_err());
+    }
+
+    #[test]
+    fn a_running_store_notices_every_flipped_bit_that_would_cost_the_next_start_an_object() {
+        let objects = [1, 2].map(|shard| Object::new(object(shard).id, "delta".into()));
+        for at in 0..Pack::of(&objects).parts.concat().len() {
+            let (dir, (sender, inputs)) = (tempfile::tempdir().unwrap(), mpsc::channel());
+            let store = PackStore::open(dir.path(), 0, move |input| sender.send(input).unwrap()).unwrap();
+            store.write(Pack::of(&objects)).unwrap();
+            let mut bytes = fs::read(store.path(0)).unwrap();
+            bytes[at] ^= 1;
+            fs::write(store.path(0), bytes).unwrap();
+            store.scrub(|_| true);
+            let noticed = inputs.try_iter().filter(|input| matches!(input, Input::Damaged { .. })).count();
+            let restarted = PackStore::open(dir.path(), 0, drop).unwrap();
+            let lost = objects.iter().filter(|object| restarted.read(object.key()).is_none()).count();
+            assert!(noticed == lost && lost > 0, "byte {at}: {noticed} noticed, {lost} lost");
+        }
     }
 
     #[test]

@@ -248,3 +248,13 @@ fn a_node_goes_on_after_a_restart_although_a_loader_has_taken_its_last_records()
     rig.cluster.nodes[0].start().unwrap();
     crate::monitoring::await_reply(&rig, 0, "/metrics", "\ncrosstap_node_sink_up 1");
 }
+
+#[test]
+fn a_node_whose_owners_note_is_removed_writes_it_anew() {
+    let mut rig = Rig::start(1, &["a"], Duration::from_secs(1));
+    let note = rig.cluster.config.dir.join("data/n1/cluster");
+    let owner = fs::read(&note).unwrap();
+    fs::remove_file(&note).unwrap();
+    let is_back = |_: &_| fs::read(&note).is_ok_and(|written| written == owner);
+    rig.cluster.wait_for("note its owner anew", LIMIT, is_back).unwrap();
+}
