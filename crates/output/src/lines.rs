@@ -3,6 +3,7 @@
 use std::fs::File;
 use std::io::Write;
 use std::os::fd::AsFd;
+use std::os::unix::fs::FileExt;
 
 use anyhow::Context;
 use bytes::Bytes;
@@ -13,7 +14,28 @@ use crosstap_sink::off_thread;
 
 use crate::target::{DeliveryFailure, Packer, Target};
 
-pub struct StandardOutput;
+pub struct StandardOutput(());
+
+impl StandardOutput {
+    /// Ends the line that an earlier run has left unfinished in a file, or the first record would be lost with it.
+    pub fn open() -> anyhow::Result<StandardOutput> {
+        let mut out = file()?;
+        let metadata = out.metadata()?;
+        if metadata.is_file() && metadata.len() > 0 {
+            // Standard output itself is open only for writing. If the file cannot be read, an empty line costs least.
+            let mut last = [0];
+            _ = File::open("/dev/stdout").and_then(|file| file.read_exact_at(&mut last, metadata.len() - 1));
+            if last != *b"\n" {
+                out.write_all(b"\n").context("cannot deliver to standard output")?;
+            }
+        }
+        Ok(StandardOutput(()))
+    }
+}
+
+fn file() -> std::io::Result<File> {
+    std::io::stdout().as_fd().try_clone_to_owned().map(File::from)
+}
 
 impl Target for StandardOutput {
     type Packer = Lines;
@@ -30,7 +52,7 @@ impl Target for StandardOutput {
 
     async fn make_durable(&self) -> anyhow::Result<()> {
         let synced = off_thread(|| {
-            let out = File::from(std::io::stdout().as_fd().try_clone_to_owned()?);
+            let out = file()?;
             if out.metadata()?.is_file() { out.sync_data() } else { Ok(()) }
         });
         synced.await.context("cannot sync standard output")

@@ -118,7 +118,7 @@ impl Shipper {
             }
             Destination::StandardOutput => {
                 register_for("stdout").await?;
-                self.ship(&StandardOutput, None, &registration).await
+                self.ship(&StandardOutput::open()?, None, &registration).await
             }
         }
     }

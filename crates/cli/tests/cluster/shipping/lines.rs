@@ -159,3 +159,17 @@ fn pseudonyms_change_only_the_subscribers_addresses_and_cannot_be_forgotten() {
         assert!(json_lines(&fail_with(&mut source.ship(options), "began with another")).is_empty());
     }
 }
+
+#[test]
+fn a_line_that_was_cut_short_takes_no_record_of_the_next_run_with_it() {
+    let (mut source, out) = (Source::new(), tempfile::NamedTempFile::new().unwrap());
+    std::fs::write(&out, "cut short").unwrap();
+    for name in ["a", "b"] {
+        source.add(name, 10);
+        let appended = std::fs::File::options().append(true).open(&out).unwrap();
+        assert!(source.ship("--to - --once").stdout(appended).status().unwrap().success());
+    }
+    let written = std::fs::read_to_string(&out).unwrap();
+    assert_same_lines(&json_lines(&written), &source.lines(), "both runs");
+    assert_eq!(written.lines().count(), 21);
+}
