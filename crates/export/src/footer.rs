@@ -20,7 +20,7 @@ use crate::columns::{COLUMN_COUNT, VERSION_1_COLUMN_COUNT};
 use crate::encode::SCHEMA;
 
 const FORMAT_KEY: &str = "crosstap.format";
-const FORMAT_VERSION: &str = "3";
+const FORMAT_VERSION: &str = "4";
 /// The file's own path in the sink, by which a copy is told from the original.
 const PATH_KEY: &str = "crosstap.path";
 /// The minutes in which the file has a summary, as ranges such as `5..8 9..10`.
@@ -69,8 +69,8 @@ impl Footer {
             length: Footer::length(tail),
         };
         match (footer.value(FORMAT_KEY), &footer.checksums) {
-            (Some("1"), None) | (Some("2" | FORMAT_VERSION), Some(_)) => {}
-            (Some("1" | "2" | FORMAT_VERSION), _) => {
+            (Some("1"), None) | (Some("2" | "3" | FORMAT_VERSION), Some(_)) => {}
+            (Some("1" | "2" | "3" | FORMAT_VERSION), _) => {
                 return Err(FormatError::damaged("its checksums are missing"));
             }
             (Some(other), _) => return Err(FormatError::Version(other.to_owned())),
@@ -220,4 +220,16 @@ fn split_last(bytes: &[u8], length: usize) -> Option<(&[u8], &[u8])> {
 
 fn split_last_number(bytes: &[u8]) -> Option<(&[u8], u32)> {
     bytes.split_last_chunk().map(|(rest, &number)| (rest, u32::from_le_bytes(number)))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_new_file_has_no_version_whose_readers_take_a_negative_count_for_null() {
+        let values = key_values("path", &[0], false);
+        let version = values.into_iter().find(|pair| pair.key == FORMAT_KEY).and_then(|pair| pair.value);
+        assert!(version.unwrap().parse::<u8>().unwrap() > 3);
+    }
 }
