@@ -445,6 +445,11 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [A leader's roll-up took a small node past its memory budget](bugs/roll-ups-beyond-the-budget.md)
 - [`restart safe` although the nodes that would stay could not store each other's copies](bugs/restart-safe-beside-a-slow-store.md)
 - [The console answered look-ups that it had not logged](bugs/look-ups-that-were-not-logged.md)
+- [A pack file with a damaged index passed for a copy](bugs/damaged-index-of-a-pack-file.md)
+- [A data directory that was cleared under a running node was only half mended](bugs/cleared-data-directory.md)
+- [A sink that was restored from a backup read as whole after `move-sink`](bugs/restored-sink-read-as-whole.md)
+- [A shipper of 0.7.0 sent the new negative counts as null](bugs/old-shipper-nulls-negative-counts.md)
+- [A record was glued to the line that an earlier run had cut short](bugs/record-after-a-cut-line.md)
 - [One disk with slow reads held up the failover of sound nodes](bugs/slow-reads-hold-up-sound-nodes.md)
 - [Paused shards never returned beside a late tap](bugs/late-tap-keeps-shards-paused.md)
 - [A storm of repeats in an old connection was analysed in full](bugs/storm-in-an-old-connection.md)

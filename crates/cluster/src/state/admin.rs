@@ -114,7 +114,7 @@ impl ClusterState {
         Arc::make_mut(&mut self.admin_log).record(command.id, refusal_reason);
     }
 
-    fn carry_out(&mut self, admin: &Admin) {
+    pub(super) fn carry_out(&mut self, admin: &Admin) {
         match admin {
             Admin::AddNode(spec) => self.add_node(spec.clone()),
             Admin::DrainNode(name) => self.set_membership(name, Membership::Draining),
@@ -156,7 +156,7 @@ impl ClusterState {
                 let addresses =
                     names.map(|name| (name.clone(), own_addresses.get(name).unwrap_or(address).clone()));
                 let addresses = addresses.collect();
-                self.last_files = Default::default();
+                self.last_files.excuse();
                 Arc::make_mut(&mut self.sink).move_to(addresses)
             }
             Admin::Set(change) => self.settings.change(*change, self.version, self.uncommitted_time()),
