@@ -429,6 +429,8 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [After IPv6 path MTU discovery, the resent flight was taken for copies](bugs/resends-after-mtu-discovery-taken-for-copies.md)
 - [A resent single byte whose ACK had passed the tap was taken for a keep-alive](bugs/resent-byte-taken-for-a-keep-alive.md)
 - [A resent single byte passed for a keep-alive in two more places](bugs/resent-single-bytes.md)
+- [Among three taps, a sound link was called dead, and a dead one was not](bugs/sound-link-dead-behind-a-dead-one.md)
+- [A flight that was resent past new taps was not counted](bugs/flight-resent-past-new-taps.md), mended only in part
 - [With three taps in series, a dead link's loss reaches sound links](bugs/three-taps-and-a-dead-link.md), mended only in part
 - [A timeout became an RTT sample](bugs/rtt-across-a-retransmission.md)
 - [`restart safe` beside a disk that failed every read](bugs/restart-safe-with-an-unreadable-disk.md)

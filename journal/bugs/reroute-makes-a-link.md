@@ -8,6 +8,7 @@
 
 **Fix.** The IP ID counts, and no packets are booked between a tap that has just joined and one that has been silent since.
 
-**Left.** 3 of the 300 still have such a row, without loss. Two begin a later piece, and one is within `max-skew`. All come near a booking. `a_reroute_that_begins_a_later_piece_makes_no_link_either` is the expected failure.
+3 of the 300 then still had such a row, without loss. The test for those that begin a later piece, `a_reroute_that_begins_a_later_piece_makes_no_link_either`, passes since
+[a joining tap carries on the flight](flight-resent-past-new-taps.md). The 300 were not run again.
 
 **Test.** `a_reroute_during_a_stall_makes_no_link_of_an_old_tap_and_a_new_one`.

@@ -22,12 +22,27 @@ No record was partial.
 The tester's script was run again on one of its recordings and a new one, before the last two small changes. With one TTL and B 20 ms ahead, A>C fell from 195 and 171 losses to none,
 and no sound link was dead. With equal clocks, B>C rose from 316 to 364 of 403, and from 605 to 653 of 689. With C 0.3 s behind, A>B fell from 583 to 552 of 668, and from 361 to 333 of 404.
 
-**Left.** Both need a sender that resends its whole flight within the offset. They were traced, and no fix was tried.
+## The flight belongs to the link
 
-- With A 0.3 s ahead, A>D still gets 25 losses. `review_join` forgets the join once A has shown the first repeat, although it has yet to show the others.
-- With C 0.3 s behind, A>C still gets 31. C's sightings retire B before A and D have shown any, so A and C are neighbours for one packet.
+Those fixes left 25 and 31 losses on sound links with clocks 0.3 s apart. A random test of outages among three taps then blamed a sound link in 112 of 10,000, and misplaced or missed 24% of the loss.
+The cause was always the same. Loss is a difference between two taps' counts, and while a direction recovers its taps join, leave and change places, each at its own clock's time.
+
+So once a link has stopped a direction, it now holds all that was in flight (`vantages/flight.rs`). Retransmissions of those bytes count on that link and on no other, whichever taps show them.
+Two simpler forms failed. Without taking off what the taps behind the link repeat, a queue that held three retries read as loss. Holding the flight between only two taps as well hid proxies.
+
+| Build | Sound link blamed, of 10,000 | Loss misplaced or missed |
+|---|--:|--:|
+| Before | 112 | 13,367 of 56,109 |
+| With the held flight | 18 | 5,616 |
+
+The test then gained routes that replace both taps, and showed [a wrong count of retransmissions](flight-resent-past-new-taps.md). With that mended, 14 blame a sound link and 3,317 losses are off.
+Most of those are left out because the route changed after fewer than three retries, which do not tell a dead link from a dark mirror.
+
+## What is left
+
+Of the 14, nine are on one switch, with a clock 0.3 s off and a route that drops the middle tap. The others were not traced.
 
 Seen one way only, the first recording still gives C>B 16 losses for 12, and B>A 116 for 137. That was not traced.
 
-**Tests.** `only_the_dead_link_of_three_taps_…` in `crates/tcp`, of which three failed before. The two `nor_does_that_flight_…` are expected failures.
-So is `the_dead_link_of_three_taps_has_all_its_losses`, in which B>C has 6 of its 7.
+**Tests.** `only_the_dead_link_of_three_taps_…` in `crates/tcp`, of which three failed before. So did both `nor_does_that_flight_…`, `the_dead_link_of_three_taps_has_all_its_losses`
+and `no_sound_link_of_three_is_blamed`. `nor_is_one_in_the_rarest_outages` is the expected failure.

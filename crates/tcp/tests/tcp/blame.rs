@@ -176,7 +176,6 @@ fn assert_only_the_dead_link_loses(stacks: &[Stack], offset_ms: f64, is_switched
 }
 
 #[test]
-#[should_panic(expected = "the dead link lacks losses")]
 fn the_dead_link_of_three_taps_has_all_its_losses() {
     assert!(assert_only_the_dead_link_loses(&Stack::ALL, 0.0, false), "the dead link lacks losses");
 }
@@ -239,13 +238,120 @@ fn a_quickly_resent_flight_blames_no_sound_link() {
 }
 
 #[test]
-#[should_panic(expected = "a sound link is blamed")]
 fn nor_does_that_flight_if_the_first_taps_clock_is_ahead() {
     assert_a_quickly_resent_flight_blames_no_sound_link(A, 300.0);
 }
 
 #[test]
-#[should_panic(expected = "a sound link is blamed")]
 fn nor_does_that_flight_if_the_last_taps_clock_is_behind() {
     assert_a_quickly_resent_flight_blames_no_sound_link(C, -300.0);
+}
+
+/// One of the links of [`A`], [`B`] and [`C`] is dead both ways, until the route becomes `later`.
+#[derive(Debug)]
+struct Outage {
+    dead: Link,
+    dead_ms: Range<f64>,
+    later: &'static [TapId],
+}
+
+impl Network for Outage {
+    fn route(&self, sender: Side, ms: f64) -> Vec<TapId> {
+        let taps = if ms < self.dead_ms.end { &[A, B, C] } else { self.later }.iter().copied();
+        if sender == Side::Low { taps.collect() } else { taps.rev().collect() }
+    }
+
+    fn drops(&mut self, (up, down): Link, sighting: &Sighting) -> bool {
+        [(up, down), (down, up)].contains(&self.dead) && self.dead_ms.contains(&sighting.ms())
+    }
+}
+
+/// A connection with pauses meets an outage of up to two minutes among three taps, one of whose clocks is off.
+fn random_outage(seed: u64) -> (Talk<Outage>, Vec<Sighting>, String) {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let died_ms = rng.random_range(1e3..40e3);
+    let dead = *[(A, B), (B, C)].choose(rng).unwrap();
+    let around: &[TapId] = if dead == (A, B) { &[E, B, C] } else { &[A, B, D] };
+    let outage = Outage {
+        dead,
+        dead_ms: died_ms..died_ms + rng.random_range(0.3..1.0) * [5e3, 20e3, 120e3].choose(rng).unwrap(),
+        later: [&[A, B, C][..], &[A, D, C], &[A, C], around, &[E, D]].choose(rng).unwrap(),
+    };
+    let stack = *Stack::ALL.choose(rng).unwrap();
+    let mut talk = Talk::new(outage, stack);
+    talk.resends_flight = rng.random();
+    talk.open();
+    for _ in 0..12 {
+        talk.burst(*[Side::Low, Side::High].choose(rng).unwrap(), *[1, 3, 10].choose(rng).unwrap());
+        talk.ms += *[1.0, 1.0, 500.0, 5e3, 30e3].choose(rng).unwrap();
+    }
+    let is_switched = rng.random_ratio(1, 4);
+    talk.sightings.iter_mut().filter(|_| is_switched).for_each(|own| own.segment.ttl = 60);
+    let tap = *[A, B, C, *talk.network.later.iter().max().unwrap()].choose(rng).unwrap();
+    let ms = *[0.0, -20.0, 20.0, -300.0, 300.0].choose(rng).unwrap();
+    let shown = shifted(&talk.sightings, tap, ms);
+    let (outage, flight) = (&talk.network, talk.resends_flight);
+    let about =
+        format!("seed {seed}: {outage:?} {stack:?} flight {flight} switched {is_switched} tap {tap} by {ms}");
+    (talk, shown, about)
+}
+
+fn assert_no_sound_link_of_three_is_blamed(seeds: impl IntoIterator<Item = u64>) {
+    for seed in seeds {
+        let (talk, shown, about) = random_outage(seed);
+        let (_, losses) = link_losses(&shown);
+        let is_right = losses.keys().all(|link| talk.lost.get(link) > Some(&0));
+        assert!(is_right, "a sound link is blamed: {losses:?}; {about}");
+    }
+}
+
+const RAREST_OUTAGES: [u64; 4] = [35, 212, 486, 907];
+
+#[test]
+fn no_sound_link_of_three_is_blamed() {
+    assert_no_sound_link_of_three_is_blamed((0..2_000).filter(|seed| !RAREST_OUTAGES.contains(seed)));
+}
+
+#[test]
+#[should_panic(expected = "a sound link is blamed")]
+fn nor_is_one_in_the_rarest_outages() {
+    assert_no_sound_link_of_three_is_blamed(RAREST_OUTAGES);
+}
+
+/// The taps that saw the flight's originals are off the new route.
+fn assert_a_flight_on_new_taps_is_counted(offset_ms: f64) {
+    for (stack, rerouted_ms) in Stack::ALL.into_iter().flat_map(|stack| [(stack, 10e3), (stack, 63e3)]) {
+        for later in [&[E, B, C][..], &[E, D]] {
+            let mut talk = Talk::new(Outage { dead: (A, B), dead_ms: 1e3..rerouted_ms, later }, stack);
+            talk.resends_flight = true;
+            talk.open();
+            for _ in 0..3 {
+                talk.burst(Side::Low, 10);
+                talk.ms += 1e3;
+            }
+            for (&tap, ms) in later.iter().flat_map(|tap| [(tap, offset_ms), (tap, -offset_ms)]) {
+                let (records, losses) = link_losses(&shifted(&talk.sightings, tap, ms));
+                assert_eq!(
+                    (sum(&records, |own| own.retransmissions), &losses),
+                    (talk.resent, &talk.lost),
+                    "a flight is miscounted: {stack:?} {rerouted_ms} {later:?}, tap {tap} by {ms}"
+                );
+            }
+        }
+    }
+}
+
+#[test]
+fn a_flight_that_is_resent_past_new_taps_is_retransmitted_and_lost_on_the_dead_link() {
+    [0.0, 20.0, 300.0].into_iter().for_each(assert_a_flight_on_new_taps_is_counted);
+}
+
+#[test]
+#[should_panic(expected = "a flight is miscounted")]
+fn so_is_every_flight_although_clocks_are_far_apart() {
+    for seed in [48, 677] {
+        let (talk, shown, about) = random_outage(seed);
+        let found = sum(&records(&shown), |own| own.retransmissions);
+        assert_eq!(found, talk.resent, "a flight is miscounted: {about}");
+    }
 }

@@ -30,6 +30,10 @@ pub struct Talk<N> {
     pub sightings: Vec<Sighting>,
     /// The segments with data or a SYN that each link dropped.
     pub lost: BTreeMap<Link, u32>,
+    /// The segments with data that were sent again.
+    pub resent: u32,
+    /// Whether the first acknowledgement after a timeout brings the rest of the flight again, at once.
+    pub resends_flight: bool,
     stack: Stack,
     next: [u32; 2],
     ids: [u16; 2],
@@ -39,7 +43,8 @@ pub struct Talk<N> {
 impl<N: Network> Talk<N> {
     pub fn new(network: N, stack: Stack) -> Talk<N> {
         let (next, ids, echoes) = ([1_000, 5_000], [100, 7_000], [0; 2]);
-        Talk { network, ms: 0.0, sightings: Vec::new(), lost: BTreeMap::new(), stack, next, ids, echoes }
+        let (sightings, lost) = Default::default();
+        Talk { network, ms: 0.0, sightings, lost, resent: 0, resends_flight: false, stack, next, ids, echoes }
     }
 
     /// Shakes hands, with back-off, until that succeeds.
@@ -85,6 +90,12 @@ impl<N: Network> Talk<N> {
             if acked == count {
                 return self.next[sender as usize] = number(count);
             }
+            if self.resends_flight && acked > before {
+                (flight, timeout_ms) = (acked..count, TIMEOUT_MS);
+                self.resent += count - acked;
+                continue;
+            }
+            self.resent += 1;
             timeout_ms = if acked > before { TIMEOUT_MS } else { timeout_ms };
             (self.ms, flight, timeout_ms) = (self.ms + timeout_ms, acked..acked + 1, 2.0 * timeout_ms);
         }

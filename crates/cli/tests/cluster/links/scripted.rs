@@ -23,6 +23,7 @@ const SYN: u8 = 2;
 const ACK: u8 = 16;
 
 type Address = ([u8; 4], u16);
+/// An empty name is a hop whose tap shows nothing.
 type Route = &'static [&'static str];
 
 const SERVER: Address = ([10, 0, 0, 1], 443);
@@ -84,7 +85,7 @@ impl Flow<'_> {
         len: u16,
     ) -> &mut Self {
         self.captures.ip_id += 1;
-        for (tap, hops) in route.iter().zip(0..) {
+        for (tap, hops) in route.iter().zip(0..).filter(|(tap, _)| !tap.is_empty()) {
             let sizes = [0x4500, 40 + len, self.captures.ip_id, 0].map(u16::to_be_bytes);
             let (ports, numbers) = ([from.1, to.1].map(u16::to_be_bytes), numbers.map(u32::to_be_bytes));
             let ttl = if self.captures.switched_offset.is_some() { 60 } else { 60 - hops };
@@ -715,6 +716,65 @@ fn of_all_routes_only_those_with_a_delay_are_slow() {
     assert_eq!(Vec::from_iter(slow.map(|route| route.tap)), ["delay-long", "delay-short"]);
 }
 
+const THREE: Routes = Routes { c2s: &["c", "b", "a"], s2c: &["a", "b", "c"] };
+
+#[test]
+fn the_link_behind_a_dead_one_is_not_dead_when_that_is_repaired() {
+    for repaired in [104, 110, 140] {
+        let mut captures = Captures::new();
+        captures.transfers(THREE, |flow| _ = flow.stall(95..103, &["a"], 64).recover(repaired, THREE, 64));
+        let dir = captures.analyze();
+        assert_eq!(dead_links(&dir, ""), [format!("a>b 01:35-{:02}:{:02}", repaired / 60, repaired % 60)]);
+        assert_eq!(losses(&dir), ["a>b 21"]);
+    }
+}
+
+#[test]
+fn the_link_behind_a_dead_one_keeps_the_packets_that_came_before_the_stop() {
+    let mut captures = Captures::new();
+    captures.transfer(30..91, THREE).stall(92..127, &["a"], 61);
+    assert_eq!(links(&captures.analyze(), "loss --link b>c", "segments"), ["b>c 61"]);
+}
+
+/// The last segment before a>b died, or its acknowledgement, was lost between b and c.
+#[test]
+fn a_link_that_lost_the_last_packet_is_not_dead_because_the_retries_stop_before_it() {
+    for (data, ack) in [(&["a", "b"][..], &[][..]), (THREE.s2c, &["c"])] {
+        let mut captures = Captures::new();
+        captures.transfers(THREE, |flow| _ = flow.stall(95..127, &["a"], 64));
+        captures.transfers(THREE, |flow| {
+            flow.at(95).segment(Routes { s2c: data, c2s: ack }, 64).retry([96, 98, 102, 110], &["a"], 64);
+        });
+        let dead = captures.dead_links();
+        assert!(dead.iter().all(|link| link.starts_with("a>b") || link.starts_with("b>a")), "{dead:?}");
+        assert!(dead.iter().any(|link| link.starts_with("a>b")), "{dead:?}");
+    }
+}
+
+#[test]
+fn a_dead_link_is_named_although_a_tap_further_on_had_gone_dark() {
+    let mut captures = Captures::new();
+    for _ in 0..3 {
+        let without_c = Routes { c2s: &["b", "a"], s2c: &["a", "b"] };
+        captures.transfer(30..92, THREE).segments(93..95, without_c, 62).stall(95..127, &["a"], 64);
+    }
+    assert_eq!(captures.dead_links(), ["a>b 01:35-"]);
+}
+
+#[test]
+fn a_link_stays_dead_when_a_tap_before_it_returns() {
+    let mut captures = Captures::new();
+    for _ in 0..3 {
+        let mut flow = captures.transfer(30..60, THREE);
+        flow.segments(61..95, Routes { c2s: &["c", "b"], s2c: &["", "b", "c"] }, 30);
+        flow.stall(95..105, &["", "b"], 64).retry([110, 126, 158], &["a", "b"], 64).recover(190, THREE, 64);
+    }
+    let dir = captures.analyze();
+    assert_eq!(dead_links(&dir, ""), ["b>c 01:35-03:10"]);
+    assert_eq!(losses(&dir), ["b>c 30"]);
+    assert_eq!(links(&dir, "rtt", "missing_taps"), ["a>b ", "b>a ", "b>c ", "c>b "]);
+}
+
 fn reroute_in_a_stall(retries: Range<u32>, moved_ms: u64) {
     let mut captures = Captures::new();
     let mut flow = captures.transfer(30..94, BACK);
@@ -737,7 +797,6 @@ fn a_reroute_during_a_stall_makes_no_link_of_an_old_tap_and_a_new_one() {
 }
 
 #[test]
-#[should_panic(expected = "no packet crossed one")]
 fn a_reroute_that_begins_a_later_piece_makes_no_link_either() {
     reroute_in_a_stall(96..102, 139_500);
 }

@@ -42,7 +42,8 @@ impl Vantages {
                 | places[at] << 5;
             (vantage.tap, (vantage.ttl, (vantage.missed, states))).put(out);
             // A vantage that is alone keeps no stream of its own. A new one does not lack what was sent before it came.
-            let is_new = vantages.join().is_some_and(|join| join.front == sender.stream.next);
+            let is_new =
+                !vantage.is_cut_off() && vantages.join().is_some_and(|join| join.front == sender.stream.next);
             let is_level = count == 1 || is_new || vantage.stream.next == sender.stream.next;
             let next = if is_level { standing.next } else { vantage.stream.next };
             (next.offset_from(standing.next), vantage.ack.offset_from(sender.ack)).put(out);
@@ -80,7 +81,7 @@ impl Vantages {
         sender.ttl = ttl;
         let probe = Probe::over_by(revival.last);
         let mut vantages = Vantages { list, series_score, duplicates, probe, ..Vantages::default() };
-        vantages.resume_stall(revival.last);
+        vantages.resume_stall(revival.last, sender.stream.next);
         sender.vantages = Some(Box::new(vantages));
         Some(())
     }

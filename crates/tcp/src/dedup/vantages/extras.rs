@@ -7,7 +7,7 @@ use super::join::Join;
 use super::overlap::VantageOverlap;
 use super::repeat_tally::RepeatTally;
 use crate::rtt::ParallelRtt;
-use crate::seq::ShortTime;
+use crate::seq::{SeqNumber, ShortTime};
 use crate::stored::{StateReader, Stored, stored_struct};
 
 /// What vantages need only after loss between them, or if they have not been in series from the start.
@@ -68,15 +68,12 @@ impl Extras {
         }
     }
 
-    /// Adds a vantage's repeats to the link that holds their originals, if any does. The route may have left that link's own
-    /// upstream tap, so the vantage with the most of them decides.
-    pub(super) fn add_stranded(&mut self, at: usize, repeats: u32) {
-        let Some(dead) = self.links.iter().position(|entry| entry.holds_flight) else { return };
-        let most = self.repeats.iter().map(|tally| tally.stranded).max().unwrap_or(0);
-        let tally = self.tally(at);
-        tally.stranded = tally.stranded.saturating_add(repeats);
-        let more = tally.stranded.saturating_sub(most);
-        self.links[dead].settled = self.links[dead].settled.saturating_add(more);
+    /// Forgets the tallies, but for their share of a [held flight](super::flight).
+    pub(super) fn clear_tallies(&mut self) {
+        if !self.links.iter().any(|entry| entry.holds_flight) {
+            return self.repeats.clear();
+        }
+        self.repeats.iter_mut().for_each(RepeatTally::clear_but_stranded);
     }
 
     /// A vantage's tally, which is added if need be.
@@ -100,8 +97,9 @@ pub(super) struct LinkLoss {
     pub(super) booked: u32,
     /// Only a booking has made this entry, so the record must not depend on it.
     pub(super) is_only_booked: bool,
-    /// The direction was stopped here when the route changed, so what is retransmitted from before was lost here.
+    /// The direction has been stopped here, so what is retransmitted from before `flight_end` was lost here.
     pub(super) holds_flight: bool,
+    pub(super) flight_end: Option<SeqNumber>,
     /// The route has changed since the last booking.
     pub(super) may_be_left: bool,
     /// When the first packet then took another way.
@@ -118,7 +116,8 @@ stored_struct!(LinkLoss {
     link, settled, booked, is_only_booked @ 3, holds_flight @ 3, may_be_left @ 3, stalled @ 3,
     booked_missed @ 4,
     ended_stall @ 5,
-    left_at @ 5
+    left_at @ 5,
+    flight_end @ 5
 });
 
 impl LinkLoss {

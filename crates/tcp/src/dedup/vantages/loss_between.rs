@@ -178,24 +178,41 @@ impl Vantages {
     /// Keeps the losses so far, before the route changes. The vantages' repeats then count anew. `joined_at` is the time
     /// of a new tap's first packet, if that is the change.
     pub(super) fn settle_losses(&mut self, ack: Option<SeqNumber>, joined_at: Option<ShortTime>) {
-        // What is kept here would outlast a series that only a chance match has made.
-        let hops = if self.series_score.is_firm() { self.hops(None) } else { SmallVec::new() };
+        let crossed: SmallVec<[_; 4]> =
+            self.firm_hops().into_iter().map(|hop| (hop.link(), hop.down.since)).collect();
+        self.keep_losses(ack, joined_at.is_some());
+        self.edit_extras(|extras| {
+            for (link, since) in crossed {
+                if let Some(entry) =
+                    extras.links.iter_mut().find(|own| own.link == link && !own.is_only_booked)
+                {
+                    entry.may_be_left = true;
+                    entry.left_at.get_or_insert(joined_at.unwrap_or(since));
+                }
+            }
+        });
+    }
+
+    /// What is kept of a link would outlast a series that only a chance match has made.
+    fn firm_hops(&self) -> SmallVec<[Hop<'_>; 2]> {
+        if self.series_score.is_firm() { self.hops(None) } else { SmallVec::new() }
+    }
+
+    /// Keeps the losses so far with their links, and lets the vantages' repeats count anew.
+    pub(super) fn keep_losses(&mut self, ack: Option<SeqNumber>, is_joined: bool) {
+        let hops = self.firm_hops();
         let mut losses = self.losses(&hops, ack);
-        for (link, lost) in losses.iter_mut().filter(|_| joined_at.is_some()) {
+        for (link, lost) in losses.iter_mut().filter(|_| is_joined) {
             let own = hops.iter().filter(|hop| hop.link() == *link);
             *lost = own.fold(*lost, |rest, hop| rest.saturating_sub(self.maybe_rerouted(hop, ack)));
         }
         let unordered = self.lost_among_unordered(&hops, ack);
-        let crossed: SmallVec<[_; 4]> = hops.into_iter().map(|hop| (hop.link(), hop.down.since)).collect();
+        drop(hops);
         self.edit_extras(|extras| {
             extras.unplaced = extras.unplaced.saturating_add(unordered);
             for (link, lost) in losses {
                 let entry = extras.link(link);
                 (entry.settled, entry.is_only_booked) = (lost, false);
-                if let Some(&(_, since)) = crossed.iter().find(|(own, _)| *own == link) {
-                    entry.may_be_left = true;
-                    entry.left_at.get_or_insert(joined_at.unwrap_or(since));
-                }
             }
         });
         self.count_anew(u32::MAX);
@@ -206,7 +223,7 @@ impl Vantages {
         self.list.iter_mut().for_each(|vantage| vantage.missed_repeats = 0);
         let repeats: SmallVec<[_; 4]> = self.list.iter().map(Vantage::repeats).collect();
         self.edit_extras(|extras| {
-            extras.repeats.clear();
+            extras.clear_tallies();
             repeats.iter().enumerate().for_each(|(at, &own)| extras.leave_out(at, own.min(most)));
         });
     }
@@ -269,12 +286,16 @@ impl Vantages {
         is_first: bool,
         context: &SegmentContext,
     ) {
-        let next = self.list[at].stream.next;
-        if self.precedes_join(segment) {
-            let had_arrived =
-                context.ack_is_timely && context.ack.is_some_and(|ack| !segment.end().is_after(ack));
+        let (next, precedes_join) = (self.list[at].stream.next, self.precedes_join(segment));
+        let is_stranded = self.is_in_held_flight(segment);
+        if is_stranded {
+            self.add_stranded(at, repeats, context);
+        }
+        if is_stranded || precedes_join {
+            self.edit_extras(|extras| extras.leave_out(at, repeats));
+        }
+        if precedes_join {
             return self.edit_extras(|extras| {
-                extras.leave_out(at, repeats);
                 // An early clock has shown this retransmission as the joining packet, so its whole flight is older.
                 if let Some(join) = extras
                     .join
@@ -283,15 +304,17 @@ impl Vantages {
                 {
                     join.front = join.front.later(next);
                 }
-                if !had_arrived && extras.join.is_some_and(|join| usize::from(join.vantage) != at) {
-                    extras.add_stranded(at, repeats);
-                }
             });
         }
+        // If the receiver waits for bytes that passed a vantage, the stall began further on.
+        let awaited = context.ack.map_or(segment.seq(), |ack| ack.later(segment.seq()));
         for (other, vantage) in self.list.iter_mut().enumerate() {
             if is_first && other != at && vantage.active {
-                vantage.miss_repeats(segment, repeats, context.ack);
+                vantage.miss_repeats(repeats, awaited);
             }
+        }
+        if is_first {
+            self.note_retry(segment, [awaited, next], context);
         }
     }
 

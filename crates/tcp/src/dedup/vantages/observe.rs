@@ -127,10 +127,11 @@ impl HalfConnection {
         let was_in_series = vantages.in_series() && !sighting.joins;
         let overlaps = vantages.update_series_score(&sighting, self, context);
         let counted_before = self.stream.counters();
+        let predecessor = vantages.predecessor(&sighting, self, context.lag);
         let joins_in_front = sighting.joins && sighting.is_newest() && sighting.coverage.repeated == 0;
         let Verdict { mut observed, counted, own_before, credited } =
             if vantages.in_series() && !joins_in_front {
-                self.observe_in_series(vantages, &sighting, context)
+                self.observe_in_series(vantages, &sighting, predecessor, context)
             } else {
                 let own_before = vantages.list[at].stream.counters();
                 let observed = self.observe_in_parallel(&mut vantages.list[at], &sighting, context);
@@ -153,6 +154,10 @@ impl HalfConnection {
             vantages.count_like(at, twin);
         } else if vantages.in_series() && !was_in_series {
             vantages.begin_series(segment, self, context);
+            if predecessor.is_some() && vantages.is_in_held_flight(segment) {
+                let repeats = vantages.list[at].repeats().saturating_sub(own_before.repeats);
+                vantages.carry_on_flight(at, repeats, context);
+            }
         } else if vantages.list[at].stream.counters().has_more_resent_than(&own_before) {
             let repeats = vantages.list[at].repeats().saturating_sub(own_before.repeats);
             if repeats > 0 {
@@ -363,6 +368,7 @@ impl HalfConnection {
         &mut self,
         vantages: &mut Vantages,
         sighting: &PlacedSighting,
+        predecessor: Option<usize>,
         context: &SegmentContext,
     ) -> Verdict {
         let segment = sighting.segment;
@@ -373,8 +379,12 @@ impl HalfConnection {
         let has_newest_headers = self.has_older_timestamp_than(segment)
             || vantages.active().all(|other| sighting.fingerprint.is_numbered_after(other.fingerprint));
 
+        let inherited =
+            predecessor.map(|at| (vantages.list[at].stream.clone(), vantages.list[at].pending_copies));
         let vantage = &mut vantages.list[sighting.at];
-        if sighting.joins {
+        if let Some((stream, pending_copies)) = inherited {
+            (vantage.stream, vantage.has_position, vantage.pending_copies) = (stream, true, pending_copies);
+        } else if sighting.joins {
             // A vantage that joins at the start will see every event itself, so it counts from zero. A later
             // one has missed an unknown part, so it starts from the direction's counts.
             let from_start =

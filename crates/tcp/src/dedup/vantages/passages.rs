@@ -145,7 +145,9 @@ impl Vantages {
         if direction.counts_loss {
             self.add_missed(hops, &moment.sender.stream, moment.ack, &mut passages);
         }
-        let reaches_last_tap = hops.last().is_some_and(|hop| !hop.down.is_cut_off());
+        let goes_round = |hop: &Hop| {
+            hops.last().is_some_and(|last| !last.down.is_cut_off() && last.down.missed < hop.down.missed)
+        };
         let mut counts = [direction.packets, direction.packets.min(self.segments.into())];
         for (passage, hop) in passages.iter_mut().zip(hops) {
             if self.spans_two_routes(hop, moment.lag) {
@@ -153,8 +155,11 @@ impl Vantages {
             }
             [passage.packets, passage.segments] = counts;
             match passage.fate {
-                Fate::Stopped { .. } if reaches_last_tap => passage.fate = Fate::Bypassed,
-                Fate::Stopped { .. } => counts = [0; 2],
+                Fate::Stopped { .. } if goes_round(hop) => passage.fate = Fate::Bypassed,
+                Fate::Stopped { .. } if hop.down.missed == u8::MAX => counts = [0; 2],
+                Fate::Stopped { .. } => {
+                    counts = counts.map(|count| count.saturating_sub(hop.down.missed.into()))
+                }
                 _ => {
                     counts =
                         counts.map(|count| count.saturating_sub(passage.lost.max(0).cast_unsigned().into()))
@@ -250,7 +255,10 @@ impl Vantages {
     }
 
     /// Restores a dormant direction's stall. The earlier piece, which ended at `last`, has booked it.
-    pub(super) fn resume_stall(&mut self, last: ShortTime) {
+    pub(super) fn resume_stall(&mut self, last: ShortTime, next: SeqNumber) {
+        if self.list.len() > 2 {
+            self.hold_flight(|_| true, next, None);
+        }
         if let Some(link) = self.cut_link() {
             self.edit_extras(|extras| extras.link(link).stalled = Some(last));
         }

@@ -16,6 +16,8 @@ pub(super) struct RepeatTally {
     pub(super) left_out: u32,
     /// Those of them that were in flight when a link died.
     pub(super) stranded: u32,
+    /// Its vantage was behind that link.
+    pub(super) is_behind_cut: bool,
     /// A segment counts once, however many tries it takes.
     selective: u32,
     /// Those that may have been selective, but came before there was a tally.
@@ -27,7 +29,7 @@ pub(super) struct RepeatTally {
     hashes: u64,
 }
 
-stored_struct!(RepeatTally { left_out, selective @ 4, unsorted @ 4, run @ 4, run_end @ 4, hashes @ 4, stranded @ 5 });
+stored_struct!(RepeatTally { left_out, selective @ 4, unsorted @ 4, run @ 4, run_end @ 4, hashes @ 4, stranded @ 5, is_behind_cut @ 5 });
 
 impl RepeatTally {
     /// Takes in what a vantage has counted alone. Of its repeats it is only known whether it `has_selective` ones.
@@ -48,6 +50,14 @@ impl RepeatTally {
             (self.selective, self.hashes) = (self.selective.saturating_add(count), self.hashes | hash);
             (self.run, self.run_end) = (earlier.saturating_add(count), Some(segment.end()));
         }
+    }
+
+    pub(super) fn clear_but_stranded(&mut self) {
+        *self = RepeatTally {
+            stranded: self.stranded,
+            is_behind_cut: self.is_behind_cut,
+            ..RepeatTally::default()
+        };
     }
 
     pub(super) fn is_in_run(&self) -> bool {

@@ -46,7 +46,7 @@ impl Hop<'_> {
 
     /// Whether the direction gets as far as this link and no further.
     pub(super) fn is_cut(&self) -> bool {
-        self.down.is_cut_off() && !self.up.is_cut_off() && !self.may_skip_tap
+        self.down.is_cut_off() && self.up.has_shown_retries_before(self.down) && !self.may_skip_tap
     }
 }
 
@@ -65,9 +65,20 @@ impl Vantages {
     pub(super) fn on_route(&self) -> impl Iterator<Item = (usize, &Vantage)> + Clone {
         let join = self.join();
         let is_on_route = move |&(at, vantage): &(usize, &Vantage)| {
-            vantage.active && join.is_none_or(|join| join.includes(at, vantage))
+            vantage.active
+                && join.is_none_or(|join| join.includes(at, vantage) || self.stays_cut_off(vantage, join))
         };
         self.list.iter().enumerate().filter(is_on_route)
+    }
+
+    /// Whether a vantage is silent behind a link that the route still leads to, since the new vantage has joined before it.
+    fn stays_cut_off(&self, vantage: &Vantage, join: Join) -> bool {
+        let Some(((up, _), _)) = self.held_flight().filter(|_| vantage.is_cut_off()) else { return false };
+        let joined_ttl = self.list.get(usize::from(join.vantage)).map_or(0, |own| own.ttl);
+        let is_still_crossed = |(at, own): (usize, &Vantage)| {
+            own.active && own.tap == up && own.ttl < joined_ttl && join.includes(at, own)
+        };
+        self.list.iter().enumerate().any(is_still_crossed)
     }
 
     /// The links of the series, from the sender on. `peer` is the other direction's.
@@ -184,9 +195,10 @@ impl Vantages {
         if is_late && !is_syn {
             // The earlier TTLs do not compare with the new vantage's.
             self.edit_extras(|extras| extras.former_ttls = Box::default());
-            let cut = self.cut_link();
+            if self.held_flight().is_none_or(|(_, end)| segment.seq().is_after(end)) {
+                self.hold_flight(|_| true, sender.stream.next, context.ack);
+            }
             self.settle_losses(context.ack, Some(segment.short_time()));
-            self.edit_extras(|extras| cut.into_iter().for_each(|link| extras.link(link).holds_flight = true));
         }
         if is_late || (is_syn && !self.list.iter().enumerate().all(is_included)) {
             self.edit_extras(|extras| extras.join = Some(join));
@@ -210,9 +222,10 @@ impl Vantages {
 
     /// Forgets a join that no longer matters.
     pub(super) fn review_join(&mut self, sender: &HalfConnection, ack: Option<SeqNumber>) {
+        let arrived = ack.unwrap_or(sender.stream.next - UNSEEN_FLIGHT);
+        self.review_flight(arrived);
         let Some(join) = self.join() else { return };
-        let (active, has_arrived) =
-            (self.active().count(), !join.front.is_after(ack.unwrap_or(sender.stream.next - UNSEEN_FLIGHT)));
+        let (active, has_arrived) = (self.active().count(), !join.front.is_after(arrived));
         // A retransmission from before it that one vantage has left out must be left out by those that trail, too.
         let owes_repeat = |vantage: &Vantage| {
             vantage.pending_copies > 0
@@ -221,10 +234,7 @@ impl Vantages {
         };
         if active < 2 || (has_arrived && self.on_route().count() == active && !self.active().any(owes_repeat))
         {
-            self.edit_extras(|extras| {
-                extras.join = None;
-                extras.links.iter_mut().for_each(|entry| entry.holds_flight = false);
-            });
+            self.edit_extras(|extras| extras.join = None);
         }
     }
 

@@ -12,6 +12,7 @@ use super::Vantages;
 use super::delay::Probe;
 use super::route::Hop;
 use super::series_score::SeriesScore;
+use super::set::VantageSet;
 use super::sighting::PlacedSighting;
 use super::vantage::{SilenceBits, Vantage};
 use crate::connection::{HalfConnection, PairMut};
@@ -79,7 +80,15 @@ impl Vantages {
         let is_over = |hop: &Hop| {
             hop.is_cut() && hop.down.is_overdue(now, lag) && (hop.at[1] == at || !self.list[at].active)
         };
-        let ended = self.hops(None).into_iter().find(is_over).map(|hop| (hop.link(), hop.down.since));
+        let hops = self.hops(None);
+        let ended = hops.iter().find(|hop| is_over(hop)).map(|hop| (hop.link(), hop.down.since));
+        // The retries never reached the links further on, so they say nothing of those.
+        let further = hops.iter().skip_while(|hop| !(hop.at[0] == at && hop.up.is_cut_off()));
+        let further: VantageSet = further.map(|hop| hop.at[1]).collect();
+        drop(hops);
+        for (_, vantage) in self.list.iter_mut().enumerate().filter(|(at, _)| further.contains(*at)) {
+            vantage.silence = vantage.silence.without_retries();
+        }
         if let Some((link, since)) = ended {
             self.edit_extras(|extras| extras.link(link).ended_stall = Some((since, now)));
         }
@@ -155,7 +164,7 @@ impl Vantages {
         } else {
             self.list[at].stream = Stream::default();
         }
-        self.edit_extras(|extras| extras.repeats.clear());
+        self.edit_extras(|extras| extras.clear_tallies());
     }
 }
 
@@ -172,7 +181,13 @@ impl PairMut<'_> {
         let Some(vantages) = self.peer.vantages.as_mut().filter(|own| is_acked && own.in_series()) else {
             return;
         };
-        for vantage in vantages.list.iter_mut().filter(|vantage| vantage.active && vantage.missed > 0) {
+        // If the retries do not come as far as a tap, no new acknowledgement has tried to reach it.
+        let is_reached = |tap| {
+            let mut own = self.sender.vantages.iter().flat_map(|own| own.active());
+            !own.any(|own| own.tap == tap && own.missed_repeats > 1)
+        };
+        let silent = vantages.list.iter_mut().filter(|vantage| vantage.active && vantage.missed > 0);
+        for vantage in silent.filter(|vantage| is_reached(vantage.tap)) {
             vantage.count_vain_retry(segment.end().is_after(vantage.ack));
         }
     }

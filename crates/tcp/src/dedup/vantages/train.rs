@@ -179,6 +179,7 @@ impl Vantages {
         self.series_score.is_proof()
             && self.duplicates.is_none()
             && self.join().is_none()
+            && self.held_flight().is_none()
             && !self.list.iter().any(Vantage::is_cut_off)
             && !self.resends.as_ref().is_some_and(|resends| resends.awaits_original(&self.list))
     }

@@ -96,6 +96,12 @@ impl Vantage {
         self.silence.vain_retries() == VAIN_RETRIES
     }
 
+    /// Whether it has shown retries that cut off `next`. Otherwise they stop earlier, and `next` has only lost one last packet.
+    pub(super) fn has_shown_retries_before(&self, next: &Vantage) -> bool {
+        !self.is_cut_off()
+            && (self.missed < VAIN_RETRIES || next.missed.saturating_sub(self.missed) >= VAIN_RETRIES)
+    }
+
     pub(super) fn has_missed_retry(&self) -> bool {
         self.silence.vain_retries() > 0
     }
@@ -104,13 +110,14 @@ impl Vantage {
         self.silence.0 += u8::from(is_vain && !self.is_cut_off());
     }
 
-    /// Notes a retransmission that was counted at another vantage. `ack` is the receiver's.
-    pub(super) fn miss_repeats(&mut self, segment: &Segment, repeats: u32, ack: Option<SeqNumber>) {
-        // If the receiver waits for bytes that passed here, the stall began further on.
-        let awaited = ack.map_or(segment.seq(), |ack| ack.later(segment.seq()));
-        self.count_vain_retry(
-            awaited == self.stream.next || self.stream.first_hole_in(awaited, awaited + 1).is_some(),
-        );
+    /// Whether a byte is its next, or in one of its holes.
+    pub(super) fn awaits(&self, seq: SeqNumber) -> bool {
+        seq == self.stream.next || self.stream.first_hole_in(seq, seq + 1).is_some()
+    }
+
+    /// Notes a retransmission that was counted at another vantage, while the receiver waits for `awaited`.
+    pub(super) fn miss_repeats(&mut self, repeats: u32, awaited: SeqNumber) {
+        self.count_vain_retry(self.awaits(awaited));
         self.missed_repeats = self.missed_repeats.saturating_add(repeats.try_into().unwrap_or(u8::MAX));
     }
 }
