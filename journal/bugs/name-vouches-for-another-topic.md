@@ -2,7 +2,7 @@
 
 **Found by** a tester, a model that wrote none of the code, as a lead.
 
-**How it showed.** A cursor that was registered with real addresses could ship to a topic that held pseudonyms. And a cursor that was given another topic, or `-`, sent none of the files that its earlier target had.
+**What reading showed.** A cursor that was registered with real addresses could ship to a topic that held pseudonyms. And a cursor that was given another topic, or `-`, sent none of the files that its earlier target had.
 
 **Cause.** Only a new cursor read the topic's latest messages, and receipts were tied to their target only for ClickHouse.
 

@@ -14,3 +14,11 @@ The tester's script was run again on a development build. Both faults withhold t
 **Cost.** The go-ahead comes up to 30 s after such a fault has ended.
 
 **Tests.** `no_restart_is_allowed_that_would_leave_commits_only_a_disk_that_they_go_around`, `a_node_lags_from_its_second_slow_spell_in_a_row_until_it_has_been_quick`.
+
+## Stores that start again
+
+In the same runs, the sound node committed nothing for 40 s and was fenced, while the slow one went on. Its log had a timeout of the copies' link every 5.6 s.
+A node reads no more pack files while its disk has two to write. The kernel ends a link whose window stays shut for 5 s, and all its stores are sent again.
+
+It is open, and no cure was built. Lifting that limit would leave a link in TCP's back-off after a short cut, which is the more ordinary fault. Slow disks are outside the deadline's promise.
+`a_store_waits_for_a_peer_whose_disk_is_busy` is the expected failure.

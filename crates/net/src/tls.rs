@@ -96,6 +96,16 @@ impl Tls {
         self.files.save()
     }
 
+    /// The latest time, in Unix seconds, that this host's clock and another host's have both reached.
+    pub fn passed_s(&self) -> u64 {
+        self.trust.passed_s()
+    }
+
+    /// Takes up what [`Self::passed_s`] was in an earlier process.
+    pub fn recall_passed(&self, passed_s: u64) {
+        self.trust.recall_passed(passed_s);
+    }
+
     /// This party's own certificate, and then those that its callers use.
     pub fn certificates_in_use(&self) -> Vec<CertificateStatus> {
         self.trust.in_use()

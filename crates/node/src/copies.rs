@@ -356,6 +356,7 @@ async fn send_calls(
 mod tests {
     use crosstap_config::{Config, NodeEntry};
     use crosstap_net::Identity;
+    use crosstap_protocol::ids::{CommitId, Content, NodeId, ObjectId};
     use tokio::net::TcpListener;
 
     use super::*;
@@ -377,8 +378,8 @@ mod tests {
         assert!(!is_answered(7, Duration::ZERO).await);
     }
 
-    #[tokio::test]
-    async fn an_abandoned_store_fails_and_its_link_is_closed() {
+    /// A peer on loopback, and the credentials for both ends.
+    async fn peer() -> (NodeSpec, TcpListener, Tls) {
         let (listener, dir) = (TcpListener::bind("127.0.0.1:0").await.unwrap(), tempfile::tempdir().unwrap());
         let (name, site, address) =
             ("n".to_owned(), "s".to_owned(), listener.local_addr().unwrap().to_string());
@@ -387,7 +388,35 @@ mod tests {
         crosstap_config::create(dir.path(), &Config { nodes, ..Config::default() }).unwrap();
         let tls =
             Tls::new(&Config::load(dir.path()).unwrap().credentials(&Identity::Node(name)).unwrap()).unwrap();
+        (peer, listener, tls)
+    }
 
+    #[tokio::test]
+    #[should_panic(expected = "the store fails before its time limit")]
+    async fn a_store_waits_for_a_peer_whose_disk_is_busy() {
+        let (peer, listener, tls) = peer().await;
+        let id = ObjectId {
+            commit: CommitId { node: NodeId(0), epoch: 0, sequence: 1 },
+            content: Content::File(0),
+        };
+        let mut peers = Peers::new(tls.clone());
+        // It is larger than the kernel's buffers, and has a time limit of over 20 s.
+        let stored = peers.store(&peer, &[Object::new(id, vec![0; 128 << 20].into())]);
+        tokio::spawn(async move {
+            let mut unread = Vec::new();
+            loop {
+                unread.push(tls.accept(listener.accept().await.unwrap().0).await);
+            }
+        });
+        assert!(
+            timeout(Duration::from_secs(20), stored).await.is_err(),
+            "the store fails before its time limit"
+        );
+    }
+
+    #[tokio::test]
+    async fn an_abandoned_store_fails_and_its_link_is_closed() {
+        let (peer, listener, tls) = peer().await;
         let mut peers = Peers::new(tls.clone());
         let stored = peers.store(&peer, &[]);
         let (_, _, link) = tls.accept(listener.accept().await.unwrap().0).await.unwrap();

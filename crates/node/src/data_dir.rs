@@ -111,10 +111,10 @@ fn read_note(path: &Path) -> io::Result<Vec<u8>> {
     }
 }
 
-fn write_note(path: &Path, marker: &str) -> io::Result<()> {
+pub fn write_note(path: &Path, text: &str) -> io::Result<()> {
     let unfinished = path.with_extension("new");
     let mut file = File::create(&unfinished)?;
-    file.write_all(marker.as_bytes()).and_then(|()| file.sync_all())?;
+    file.write_all(text.as_bytes()).and_then(|()| file.sync_all())?;
     fs::rename(unfinished, path)?;
     File::open(path.with_file_name("."))?.sync_all()
 }

@@ -19,6 +19,7 @@ mod mark_reads;
 mod marker;
 mod metrics;
 mod pack;
+mod passed_time;
 mod progress;
 mod quota;
 mod replica;
@@ -123,6 +124,8 @@ pub async fn run(options: NodeOptions, stop: impl Future<Output = ()>) -> anyhow
     let fits = || data_dir::fits_key(data_dir, &store, credentials.hash_key(), &genesis);
     data_dir::claim(data_dir, &marker, options.adopt_data, fits).await.with_context(in_data_dir)?;
     certificates::recall_revocations(&tls, name, data_dir, &genesis)?;
+    tls.recall_passed(passed_time::read(data_dir));
+    tokio::spawn(passed_time::keep(tls.clone(), data_dir.clone()));
     let disk = Disk::new(store)?;
     let replica = Replica(StoredState::from(genesis));
     let new_sink = NewSink { address: config.sink.clone(), marker, data_dir: data_dir.clone() };

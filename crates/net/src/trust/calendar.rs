@@ -14,6 +14,8 @@ pub struct Calendar {
     nodes: BTreeMap<Identity, (u64, Instant)>,
     /// The last word of each party on another host, however long ago.
     other_hosts: BTreeMap<Identity, (u64, Instant)>,
+    /// What [`Self::passed_s`] was before this process.
+    pub recalled_s: u64,
     /// Their clocks do not count.
     pub retired: BTreeSet<Identity>,
 }
@@ -32,15 +34,26 @@ impl Calendar {
     /// The time by which to judge `peer`: the latest that this host's clock and those of most other nodes have reached.
     /// If no node is heard, any second clock will do. The peer may lie, so its clock holds no other back.
     pub fn time_s(&self, own_s: u64, peer: &Identity, peers_s: u64, now: Instant) -> u64 {
-        let run_on =
-            |(_, &(clock_s, at)): (&Identity, &(u64, Instant))| clock_s.saturating_add((now - at).as_secs());
-        let counts = |(party, _): &(&Identity, _)| !self.retired.contains(party);
         let others = self.nodes.iter().filter(|&(node, &(_, at))| node != peer && now - at < FORGET_AFTER);
-        let mut clocks_s = Vec::from_iter(others.filter(counts).map(run_on));
+        let mut clocks_s = Vec::from_iter(self.run_on(others, now));
         clocks_s.sort_unstable();
         let lower_median = clocks_s.get(clocks_s.len().saturating_sub(1) / 2).copied();
-        let latest_s = || self.other_hosts.iter().filter(counts).map(run_on).fold(peers_s, u64::max);
-        own_s.min(lower_median.unwrap_or_else(latest_s))
+        own_s.min(lower_median.unwrap_or_else(|| self.passed_s(own_s, now).max(peers_s)))
+    }
+
+    /// The latest time that this host's clock and another host's have both reached.
+    pub fn passed_s(&self, own_s: u64, now: Instant) -> u64 {
+        self.run_on(self.other_hosts.iter(), now).fold(self.recalled_s, u64::max).min(own_s)
+    }
+
+    /// What those of these clocks that count read now.
+    fn run_on<'a>(
+        &self,
+        clocks: impl Iterator<Item = (&'a Identity, &'a (u64, Instant))>,
+        now: Instant,
+    ) -> impl Iterator<Item = u64> {
+        let counted = clocks.filter(|(party, _)| !self.retired.contains(party));
+        counted.map(move |(_, &(clock_s, at))| clock_s.saturating_add((now - at).as_secs()))
     }
 }
 
@@ -85,6 +98,16 @@ mod tests {
         let (mut calendar, then) = (Calendar::default(), Instant::now());
         calendar.handle_other_host(&Identity::Tap("a".into()), RIGHT_S - 900, then);
         let now = then + Duration::from_secs(900);
+        for (own_s, peers_s) in [(RIGHT_S, 0), (u64::MAX, RIGHT_S), (RIGHT_S, u64::MAX)] {
+            assert_eq!(calendar.time_s(own_s, &Identity::Admin, peers_s, now), RIGHT_S);
+        }
+    }
+
+    #[test]
+    fn nor_can_it_after_that_nodes_restart() {
+        let (mut earlier, now) = (Calendar::default(), Instant::now());
+        earlier.handle_other_host(&Identity::Tap("a".into()), u64::MAX, now);
+        let calendar = Calendar { recalled_s: earlier.passed_s(RIGHT_S, now), ..Calendar::default() };
         for (own_s, peers_s) in [(RIGHT_S, 0), (u64::MAX, RIGHT_S), (RIGHT_S, u64::MAX)] {
             assert_eq!(calendar.time_s(own_s, &Identity::Admin, peers_s, now), RIGHT_S);
         }

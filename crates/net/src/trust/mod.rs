@@ -134,6 +134,14 @@ impl Trust {
         Ok(())
     }
 
+    pub fn passed_s(&self) -> u64 {
+        lock(&self.calendar).passed_s(clock_s(), Instant::now())
+    }
+
+    pub fn recall_passed(&self, passed_s: u64) {
+        lock(&self.calendar).recalled_s = passed_s;
+    }
+
     pub fn ignore_clocks_of(&self, retired: BTreeSet<Identity>) {
         lock(&self.calendar).retired = retired;
     }
