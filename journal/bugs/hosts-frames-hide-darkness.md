@@ -11,3 +11,14 @@
 **Test.** `the_time_that_a_busy_source_lacks_is_a_gap_from_its_start_to_its_end` and `a_sound_or_drained_source_has_no_gap`, in `crates/protocol/tests/vouching`.
 
 **Cost.** The host's own frames take the slow path, which matters where a tap captures its own host's traffic. Frames without TCP cost a call more. Neither was measured.
+
+## The host's own tunnel
+
+**Found by** a tester of 024b28e3, a model. The tap's host had one TCP connection over a VXLAN device of its own. A dead mirror then had no gap, or its gap ended, and 686 of 900 records were whole with half their frames.
+
+**Cause.** Those frames vouched for the port and the tunnels. Their peer also counted as a second destination, which ended the watch of each sender.
+
+**Fix.** `feed/overlay.rs` gives the host what it sends in a tunnel, TCP that comes back to those addresses, and its peers' other frames.
+The first frame to an address that has never answered still looks like a mirror's, since a mirror's frames are never answered.
+
+**Test.** `the_hosts_own_tunnel_neither_hides_nor_ends_a_gap_and_makes_none`.

@@ -59,3 +59,15 @@ ERSPAN III keeps its 0.5 s on both sides, since a successor cannot know what del
 
 **Tests.** `a_frame_that_its_capture_has_stamped_can_cross_only_a_line_just_after_it`, and `the_newer_of_two_captures_never_gives_a_frame_the_later_time` on the real kernel.
 The slack of 5 µs has [since been replaced](upgrade-lost-a-packet-on-a-veth.md).
+
+## Frames that reach the rings late
+
+**Found by** a tester of 024b28e3, a model, behind a software mirror with a shaper. In three of five upgrades from 0.7.0, 151 to 205 whole records had a frame twice.
+
+**Cause.** Each agent moves a frame that is over 20 ms late to its own watermark, and such frames did not count as movable.
+
+**Fix.** They do, by 0.5 s either way. The test is `a_frame_that_came_late_to_the_rings_may_lie_on_either_side_of_a_line`.
+
+**Cost.** A takeover behind such a mirror waits for up to a minute, and can be a gap. Waiting `max-skew` for every frame would move none, but at 6.25 M frames/s that is more than the rings hold.
+
+**Suspected.** In an upgrade, a successor that is paused during all the late frames moves none, and so cannot know that the old agent did.

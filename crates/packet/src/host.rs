@@ -47,7 +47,8 @@ impl Frame<'_> {
         matches!(self.direction(), Some(TO_HOST | OUTGOING))
     }
 
-    fn is_outgoing(&self) -> bool {
+    /// Whether its link header says that the capturing host has sent it.
+    pub fn is_outgoing(&self) -> bool {
         self.direction() == Some(OUTGOING)
     }
 

@@ -70,6 +70,8 @@ pub struct FrameNotes {
     pub restamped: bool,
     /// The capturing host sent it, or it is addressed to that host.
     pub is_hosts: bool,
+    /// It is the former.
+    pub is_sent: bool,
     /// It came without a timestamp, so each capture has read the clock for itself.
     pub has_own_stamp: bool,
     /// An older capture then has a time that is later by less than this, if that is known.

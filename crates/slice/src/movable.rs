@@ -1,7 +1,8 @@
 //! The packets that two agents of one tap may put into different batches.
 //!
 //! The kernel gives all captures one timestamp for nearly every frame. But it has none for TCP that comes over a veth from
-//! the same host, and each agent takes the delay off an ERSPAN III frame by what it has itself seen.
+//! the same host, and each agent takes the delay off an ERSPAN III frame by what it has itself seen. A frame that
+//! reaches the rings late is moved to each agent's own watermark.
 
 use std::hash::{Hash, Hasher};
 use std::ops::Range;
@@ -25,6 +26,9 @@ impl Slack {
     /// The kernel hands a frame to the newest ring first. The next reads the clock about a microsecond later, unless the
     /// CPU is interrupted.
     pub(crate) fn of(notes: FrameNotes) -> Slack {
+        if notes.restamped {
+            return Slack { earlier: Slack::UNBOUNDED, later: Slack::UNBOUNDED };
+        }
         let later = match notes.stamp_bound_us {
             _ if !notes.has_own_stamp => return Slack::NONE,
             // It stays movable, since the digests must not depend on which agent has bounds.

@@ -82,8 +82,10 @@ pub fn read(mut pipe: Capture, shared: &Arc<SharedTap>, slicing: &Slicing) -> an
 /// A pipe does not tell which of the host's frames its tool has stamped.
 #[inline]
 fn notes(host: &HostAddresses, frame: &Frame) -> FrameNotes {
+    let is_hosts = host.are_in(frame);
     FrameNotes {
-        is_hosts: host.are_in(frame),
+        is_hosts,
+        is_sent: is_hosts && host.has_sent(frame),
         has_own_stamp: host.may_be_unstamped(frame),
         ..FrameNotes::default()
     }

@@ -63,6 +63,11 @@ impl HostAddresses {
             && frame.data.as_chunks().0.iter().take(2).any(|address| self.all.binary_search(address).is_ok())
     }
 
+    pub fn has_sent(&self, frame: &Frame) -> bool {
+        frame.link_type == link_type::ETHERNET
+            && frame.data.as_chunks().0.get(1).is_some_and(|address| self.all.binary_search(address).is_ok())
+    }
+
     /// Whether the frame may have reached the host over a veth or the like, and so without a timestamp.
     #[inline]
     pub fn may_be_unstamped(&self, frame: &Frame) -> bool {

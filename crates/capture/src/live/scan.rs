@@ -67,12 +67,16 @@ impl PollJob for RingScan<'_> {
             let restamped = stamp_ns < self.stand_in_ns || is_future;
             let time_ns = if restamped { self.stand_in_ns } else { stamp_ns };
             self.findings.moved_ns = self.findings.moved_ns.max(time_ns.abs_diff(stamp_ns));
-            // The host's own LLDP, DHCP or router solicitations would make a dark mirror seem alive.
-            if found.received_as.is_some() || !matches!(skip(), Some(Skip::NotIp | Skip::NotTcp)) {
+            // The host's own LLDP, DHCP or router solicitations would make a dark mirror seem alive. Its tunnels name its peers.
+            if found.received_as.is_some()
+                || !matches!(skip(), Some(Skip::NotIp | Skip::NotTcp))
+                || is_in_named_tunnel(&frame)
+            {
                 let (len, ring) = (data.len() as u16, self.index);
                 let notes = FrameNotes {
                     restamped,
                     is_hosts: found.is_hosts,
+                    is_sent: found.received_as.is_none(),
                     has_own_stamp: found.has_own_stamp,
                     stamp_bound_us: None,
                     segment_len,

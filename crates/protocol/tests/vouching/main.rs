@@ -20,6 +20,8 @@ const END_MS: u64 = 24_000;
 /// The Ethernet addresses of a router on the mirrored link, and of the tap's host.
 const ROUTER: u8 = 1;
 const HOST: u8 = 7;
+/// Where the tunnels end.
+const HOSTS_END: [u8; 4] = [192, 0, 2, 99];
 
 /// How the traffic comes, and from how many senders. The last sender is the one that fails.
 const MIRRORS: [(&str, Wrap, u8); 11] = [
@@ -178,8 +180,13 @@ impl Case {
                 [from_ms, from_ms + 100].map(|ms| frames.partition_point(|frame| frame.ms < ms));
             for run in frames[first..end].chunk_by(|one, next| !one.is_hosts && !next.is_hosts) {
                 match self.input {
-                    _ if run[0].is_hosts => feed
-                        .push_noted(&run[0].frame(), FrameNotes { is_hosts: true, ..FrameNotes::default() }),
+                    _ if run[0].is_hosts => {
+                        let is_sent = run[0].data[26..].starts_with(&HOSTS_END);
+                        feed.push_noted(
+                            &run[0].frame(),
+                            FrameNotes { is_hosts: true, is_sent, ..FrameNotes::default() },
+                        )
+                    }
                     Input::Pipe => {
                         run.iter().for_each(|frame| feed.push_noted(&frame.frame(), FrameNotes::default()))
                     }
@@ -347,5 +354,33 @@ fn the_hosts_connections_neither_make_the_port_busy_nor_go_unwatched_beside_it()
         frames.retain(|frame| frame.ms < hosts_end_ms);
         case.play(&mut feed, &frames, 0..12_000);
         assert_eq!(feed.advance(at(12_000)), is_dark);
+    }
+}
+
+#[test]
+fn the_hosts_own_tunnel_neither_hides_nor_ends_a_gap_and_makes_none() {
+    // The third peer sends no mirror, and the first does.
+    for (mirror, peer) in
+        [(MIRRORS[0], 3), (MIRRORS[2], 3), (MIRRORS[2], 1), (MIRRORS[8], 3), (MIRRORS[8], 2)]
+    {
+        for own_ms in [0..END_MS, 14_000..END_MS, 0..4000] {
+            let (case, faulty_ms) =
+                (Case { mirror, background: Background::Nothing, input: Input::Interface }, 8000..20_000);
+            let mut frames = case.capture(Fault::Absent, &faulty_ms);
+            frames.iter_mut().for_each(|frame| frame.is_hosts = mirror.0 != "port");
+            for (ms, number) in own_ms.clone().step_by(10).zip(0..) {
+                let mut inner =
+                    if number % 8 == 7 { datagram(HOST, 514) } else { segment(HOST, (number % 11) as u8) };
+                inner[26..34].rotate_left(4 * (number as usize % 2));
+                let mut data = VXLAN(peer, number, &inner);
+                data[26..34].rotate_left(4 * (1 - number as usize % 2));
+                frames.push(Captured { ms, link_type: link_type::ETHERNET, data, is_hosts: true });
+            }
+            frames.sort_by_key(|frame| frame.ms);
+            let batches = case.play(&mut case.feed(), &frames, 0..END_MS);
+            let gaps =
+                Vec::from_iter(batches.iter().filter(|batch| batch.lossy).map(|batch| batch.from..batch.to));
+            case.assert_gaps(&gaps, &faulty_ms, (peer, own_ms));
+        }
     }
 }

@@ -64,3 +64,12 @@ fn an_upgrade_is_a_gap_if_the_predecessor_stamped_a_frame_much_later() {
     let reach = movable(4_249_900, true).reach.unwrap();
     assert!(reach.contains(&CaptureTime::from_millis(4250)), "a frame that counts never is no gap");
 }
+
+#[test]
+fn a_frame_that_came_late_to_the_rings_may_lie_on_either_side_of_a_line() {
+    let notes = FrameNotes { restamped: true, ..FrameNotes::default() };
+    let late = batches([(4_130_000, segment(ROUTER, 1), notes)].into_iter()).remove(0).movable;
+    let may_cross =
+        |ms| late.reach.as_ref().is_some_and(|reach| reach.contains(&CaptureTime::from_millis(ms)));
+    assert!(late.digest != 0 && may_cross(4000) && may_cross(4250), "{late:?}");
+}

@@ -3,6 +3,7 @@
 mod ahead;
 mod destinations;
 mod mirror_order;
+mod overlay;
 mod sources;
 mod switch_clock;
 
@@ -18,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 pub use self::ahead::{ParsedAhead, PlainStretch};
 use self::mirror_order::{HeldPacket, MirrorOrder};
+use self::overlay::Overlay;
 use self::sources::Sources;
 use crate::movable::Slack;
 use crate::open_step::Fill;
@@ -54,6 +56,7 @@ pub struct FeedBuilder<C = Batcher> {
     parser: Parser,
     counters: ParseCounters,
     sources: Sources,
+    overlay: Overlay,
     mirror_order: MirrorOrder,
     /// The time of the frames with an unknown link type that are no gap yet, because the tap has shown no TCP.
     unknown_link: Option<Range<CaptureTime>>,
@@ -118,6 +121,7 @@ impl<C: Cutter> FeedBuilder<C> {
             parser: Parser::to_depth(0),
             counters: ParseCounters::default(),
             sources: Sources::new(),
+            overlay: Overlay::default(),
             mirror_order: MirrorOrder::default(),
             unknown_link: None,
             first_packet: CaptureTime::MAX,
@@ -283,7 +287,15 @@ impl<C: Cutter> FeedBuilder<C> {
         let outcome = self.parser.walk_into(frame, packet);
         let is_hosts = notes.is_hosts || frame.is_marked_as_hosts();
         let plain = if is_hosts { TrafficSource::Host } else { TrafficSource::Port };
-        let source = self.parser.way().source().unwrap_or(plain);
+        let mut source = self.parser.way().source().unwrap_or(plain);
+        if is_hosts && source == TrafficSource::Tunnels {
+            let (is_sent, inner) =
+                (notes.is_sent || frame.is_outgoing(), outcome.ok().map(|()| packet.packet(time)));
+            // A damaged frame must count against the tunnels, whoever has sent it.
+            if self.overlay.handle_frame(frame, is_sent, inner) && outcome != Err(Skip::Malformed) {
+                source = TrafficSource::Host;
+            }
+        }
         let vouches = self.sources.handle_frame(*frame, source, is_hosts, outcome.map(|()| &*packet));
         if let Some(number) = interface {
             let packet = outcome.ok().map(|()| &*packet);
