@@ -7,7 +7,7 @@ use super::packing::HeaderHash;
 use super::{CLIENT, HalfOpen, UNTIMED};
 use crate::Rules;
 use crate::connection::{FullState, SeenFlags};
-use crate::seq::SeqNumber;
+use crate::seq::{SeqNumber, ShortTime};
 use crate::sequence::Mss;
 
 impl HalfOpen {
@@ -48,7 +48,8 @@ impl HalfOpen {
                 // Only one TTL was kept, so among several a mirror's copy may have passed for a router's.
                 let had_several_ttls = half.sightings() > 2 * half.packets();
                 sender.seen.set(SeenFlags::SUSPECTED_DUPLICATE, had_several_ttls && half.mirrored() == 0);
-                sender.add_mirror_copies(half.sightings() - sender.sightings, half.mirrored() == 1);
+                let last = ShortTime::of(self.last_seen());
+                sender.add_mirror_copies(half.sightings() - sender.sightings, half.mirrored() == 1, last);
             }
         }
         full.last = self.last_seen();

@@ -12,6 +12,7 @@ use crosstap_record::Record;
 use self::reset::DisputedReset;
 use self::shifts::Shifts;
 use crate::connection::FullState;
+use crate::seq::SegmentExt;
 use crate::stored::{StateReader, Stored};
 use crate::{Fit, Rules};
 
@@ -78,7 +79,7 @@ impl Intercepted {
         let segment = &shifts.as_mut().map_or(*segment, |shifts| shifts.learn(full, tap, segment, rules));
         if is_copy {
             full.advance_to(segment.time);
-            return full.halves[segment.sender as usize].add_mirror_copies(1, false);
+            return full.halves[segment.sender as usize].add_mirror_copies(1, false, segment.short_time());
         }
         DisputedReset::update(reset, full, segment, rules);
         full.mark_if_ambiguous(tap, segment);

@@ -365,3 +365,16 @@ fn a_retransmission_that_is_acknowledged_before_a_late_tap_shows_it_is_not_lost_
 fn a_retransmission_that_is_on_its_way_as_a_second_ttl_joins_is_not_lost() {
     assert_no_link_is_blamed_at_two_ttls(&[ack(65.0, 3)]);
 }
+
+#[test]
+fn the_late_copy_of_a_syn_ack_at_the_second_tap_of_a_series_may_follow_the_clients_ack() {
+    for (headers, late_ms) in
+        [Headers::Ids, Headers::Timestamps].into_iter().flat_map(|own| [20.0, 29.0].map(|ms| (own, ms)))
+    {
+        let sent = dressed(after_handshake([server(90.0, "A", 5_000, 1_000, 100)]), headers);
+        let behind = sent.iter().filter(|own| own.tap == B).map(|own| own.routed(C, 25.0));
+        let shown = Vec::from_iter(sent.iter().copied().chain(behind));
+        let mirrored = Vec::from_iter(shown.iter().flat_map(|own| [*own, own.later(late_ms)]));
+        assert_eq!(counts(&record(&mirrored).s2c), counts(&record(&shown).s2c), "{headers:?} {late_ms}");
+    }
+}

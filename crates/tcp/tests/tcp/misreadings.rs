@@ -203,18 +203,15 @@ fn misread_past_a_dropping_mirror(seeds: impl IntoIterator<Item = u64>) -> Vec<u
     wrong
 }
 
-const STILL_HIDDEN: &[u64] = &[217, 340, 444, 683, 733, 820, 828, 1108, 1216, 1251, 1413, 1456];
-
 #[test]
 fn retransmissions_that_the_first_mirror_drops_hide_no_loss() {
-    assert_eq!(
-        misread_past_a_dropping_mirror((0..UPLOADS).filter(|seed| !STILL_HIDDEN.contains(seed))),
-        [0; 0]
-    );
+    assert_eq!(misread_past_a_dropping_mirror(0..UPLOADS), [0; 0]);
 }
 
+/// These are all that fail of the first 15,000.
 #[test]
 #[should_panic(expected = "a loss is hidden")]
 fn nor_do_the_rarest_that_the_first_mirror_drops() {
-    assert_eq!(misread_past_a_dropping_mirror(STILL_HIDDEN.iter().copied()), [0; 0], "a loss is hidden");
+    let wrong = misread_past_a_dropping_mirror([2_327, 4_673, 10_246, 13_749, 13_766]);
+    assert_eq!(wrong, [0; 0], "a loss is hidden");
 }

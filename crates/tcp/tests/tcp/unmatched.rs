@@ -9,10 +9,17 @@ use crate::transfer::*;
 
 const D: TapId = 3;
 
-/// Unless its record is marked, an upload must have the right packets, and the right retransmissions or none.
+const LOST: [u32; 4] = [26, 29, 37, 50];
+
 #[track_caller]
 fn assert_exact(show: impl Fn(&Upload, &Packet, &mut StdRng) -> Vec<Sighting>) {
-    let [upload, ..] = Upload::all(&[26, 29, 37, 50]);
+    let [upload, ..] = Upload::all(&LOST);
+    assert_exact_of(upload, show);
+}
+
+/// Unless its record is marked, an upload must have the right packets, and the right retransmissions or none.
+#[track_caller]
+fn assert_exact_of(upload: Upload, show: impl Fn(&Upload, &Packet, &mut StdRng) -> Vec<Sighting>) {
     for (seed, offset_ms) in (0..100).zip([0.0, -3.0, 30.0, -120.0, 120.0].into_iter().cycle()) {
         let rng = &mut StdRng::seed_from_u64(seed);
         let (mut sightings, mut packets) = (Vec::new(), 0);
@@ -58,11 +65,33 @@ fn a_move_to_taps_whose_clocks_differ_changes_no_count() {
 
 #[test]
 #[should_panic(expected = "miscounted")]
-fn shifted_timestamps_without_a_handshake_change_no_count() {
-    assert_exact(|_, packet, _| {
-        let mut shown = packet.along(route(LAYOUTS[2], packet), 2);
-        shown[1].segment.ts_val += 1 << 20;
-        shown.retain(|own| !own.segment.flags.any(Flags::SYN));
-        shown
+fn a_handover_during_a_recovery_changes_no_count() {
+    let [_, with_only_ids, ..] = Upload::all(&LOST);
+    assert_exact_of(with_only_ids, |upload, packet, _| {
+        let is_held = index_of(packet).is_some_and(|index| (27..33).contains(&index));
+        packet.delayed_by(if is_held && !packet.is_retry(upload) { &[0.0, 60.0] } else { &[0.0] }, LAYOUTS[0])
     });
+}
+
+#[test]
+#[should_panic(expected = "miscounted")]
+fn two_sprayed_layers_change_no_count_of_a_short_connection() {
+    let [upload, ..] = Upload::all(&[2]);
+    assert_exact_of(Upload { burst: 4, bursts: 2, ..upload }, |_, packet, rng| {
+        let mut taps = [*[A, B].choose(rng).unwrap(), *[C, D].choose(rng).unwrap()];
+        taps.rotate_left(usize::from(!packet.is_clients()));
+        packet.along(&taps, 2)
+    });
+}
+
+#[test]
+fn shifted_timestamps_without_a_handshake_change_no_count() {
+    for shift in [1 << 20, -(1 << 20), 5_000] {
+        assert_exact(|_, packet, _| {
+            let mut shown = packet.along(route(LAYOUTS[2], packet), 2);
+            shown[1].segment.ts_val = shown[1].segment.ts_val.wrapping_add_signed(shift);
+            shown.retain(|own| !own.segment.flags.any(Flags::SYN));
+            shown
+        });
+    }
 }

@@ -15,11 +15,14 @@ use crate::dedup::same_tap::{Copied, Fingerprint, lacks_id_and_timestamp};
 use crate::seq::{MAX_WINDOW, SegmentExt};
 use crate::sequence::{
     AckEffect, DataOrder, MAX_UNMERGED_BYTES, Observation, SegmentContext, SequenceCounters, Stream,
-    StreamFront, fits_timer,
+    StreamFront, TICK, fits_timer,
 };
 
 /// The unit of a vantage's `lag`.
 const LAG_UNIT: ShortMicros = ShortMicros::from_millis(4);
+
+/// A tap that trails by more IP IDs than this may as well show random ones.
+const MOST_IDS_IN_FLIGHT: u16 = 255;
 
 /// What has been made of a sighting.
 struct Verdict {
@@ -277,6 +280,14 @@ impl HalfConnection {
             && own.stream.next - segment.seq() <= MAX_WINDOW
             && segment.end().offset_from(self.stream.next) > MAX_WINDOW.cast_signed();
         self.seen |= SeenFlags::OVERFLOW.only_if(is_lapped);
+        // A handshake shows such a shift by itself.
+        let is_restamped = (!self.has(SeenFlags::ANY_SYN) && self.has_older_timestamp_than(segment))
+            && (segment.ip_id != 0 && !self.traits.ids_may_be_random() && context.silence <= context.lag)
+            && (segment.ts_val() - self.ts_val > context.lag / TICK)
+            && vantages.active().any(|other| {
+                other.tap != own.tap
+                    && other.fingerprint.ip_id.wrapping_sub(segment.ip_id) <= MOST_IDS_IN_FLIGHT
+            });
         PlacedSighting {
             segment,
             fingerprint,
@@ -288,7 +299,10 @@ impl HalfConnection {
             timely: context.silence <= context.lag,
             // A device between taps in series may shift the timestamps.
             has_newer_numbers: AckEffect::of(segment, self.highest_ack()) == AckEffect::Advances
-                || (!vantages.series_score.is_proof() && self.has_older_timestamp_than(segment)),
+                || (!vantages.series_score.is_proof()
+                    && self.has_older_timestamp_than(segment)
+                    && !is_restamped),
+            is_restamped,
             awaited: context.ack.filter(|&ack| context.clocks_agree && segment.end().is_after(ack)),
             ends_timeout: fits_timer(context.silence, context.rtt),
             is_renumbered: vantages.series_score.is_proof() && self.is_renumbered_copy(own, segment),

@@ -62,6 +62,7 @@ impl Vantages {
         self.series_score = SeriesScore(match match_score {
             // A SYN's copy comes sooner than its retransmission would, so this match is proof.
             MATCH if is_syn && !self.may_be_retried_syn(sighting, context) => PROOF,
+            _ if sighting.is_restamped && !sighting.is_new() => PROOF,
             // The ACKs at a sampled mirror look like a share of sprayed ones.
             _ if context.peer_proves_series && segment.seq_len() == 0 && !joins && self.list.len() == 2 => {
                 PROOF

@@ -31,6 +31,8 @@ pub(super) struct PlacedSighting<'a> {
     pub(super) ends_timeout: bool,
     /// It is a copy, although a gateway has given it higher numbers.
     pub(super) is_renumbered: bool,
+    /// Its IP ID is not newer than another tap's latest, but its timestamp is. So a device between the two shifts those.
+    pub(super) is_restamped: bool,
     /// Its place in the union of the vantages.
     pub(super) coverage: SeqCoverage,
 }

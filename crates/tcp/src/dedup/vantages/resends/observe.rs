@@ -70,8 +70,7 @@ impl Vantages {
         let is_sure = is_resent
             && is_one_whole
             && self.has_one_route(sender)
-            && (self.is_probed()
-                || (own.repeated == 0 && own.is_old() && self.has_one_numbering(sender, context)));
+            && (self.is_probed() || (own.is_old() && self.has_one_numbering(sender, context)));
         let has_passed = |other: &Vantage| {
             // Then the original was lost between the two, or this vantage has missed it and the other will show both.
             let has_original = (is_repeat && own.repeated == 0 && other.ttl == self.list[at].ttl)
@@ -118,7 +117,8 @@ impl Vantages {
             false => {
                 !sender.traits.ids_may_be_random()
                     && (own.fingerprint == sender.fingerprint
-                        || sender.fingerprint.is_numbered_after(own.fingerprint))
+                        || sender.fingerprint.is_numbered_after(own.fingerprint)
+                        || own.fingerprint.is_numbered_after(sender.fingerprint))
             }
         })
     }
