@@ -198,6 +198,8 @@ fn misread_past_a_dropping_mirror(seeds: impl IntoIterator<Item = u64>) -> Vec<u
         let lost = [0, 1, 2].map(|reach| Some(reaches.values().filter(|&&own| own == reach).count() as u32));
         let found = ((c2s.packets, c2s.bytes, c2s.retransmissions), losses(&c2s));
         assert!(found.1[1] <= lost[1], "seed {seed}: {offset_ms} {upload:?} {reaches:?}");
+        let is_short = offset_ms.abs() > upload.rtt_ms.min(100.0) && found.0 < upload.volume();
+        assert!(found == (upload.volume(), lost) || is_short, "seed {seed}");
         wrong.extend((found != (upload.volume(), lost)).then_some(seed));
     }
     wrong
