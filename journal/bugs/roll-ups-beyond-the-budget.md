@@ -10,7 +10,12 @@ An allocator that noted its callers showed the leader's roll-up of a minute with
 **Fix.** The table gets its full room once, and only the rows that are written are copied. Files have the same bytes as before.
 
 The tester's script was run again on release builds, with 2 to 7% of steal time. Nodes of 72 MiB peaked at 72, 70, 68 and 68, against 82 just before. Those of 96 MiB, with a heavier load, peaked at 86 and 82.
-So the least budget holds, with no margin. The outside script of the outbox passed twice.
+The outside script of the outbox passed twice.
+
+That was not enough. Another tester's history, which had peaked at 88 MiB, still reached 77 and 78. There 38 MiB of the program's file were resident, not 33.
+So a roll-up's servers now get a sixth of a node's usable memory, and a digest holds no more of them than it can use.
+
+**Cost.** With a budget under about 128 MiB, a minute with thousands of servers loses the smaller ones sooner. `error_pct` and the reports' notes include that.
 
 Raising the program's reserve from 52 to 64 MiB had been built and not kept: it refuses budgets that 0.7.0 took.
 

@@ -147,6 +147,11 @@ impl Tuning {
         self.queue_bytes() + 4 * self.commit_bytes()
     }
 
+    /// For the servers of a roll-up. [`PROGRAM_BYTES`] has room for only a few, and the rest is slack that small budgets lack.
+    pub fn roll_up_bytes(&self) -> u64 {
+        self.usable_bytes / 6
+    }
+
     /// How many files one node's outbox may hold. Every node keeps the list of all.
     pub(crate) fn outbox_files(&self, nodes: usize) -> usize {
         let list_bytes = self.usable_bytes.max(LEAST_USABLE_BYTES) / 2;

@@ -222,7 +222,13 @@ async fn join_and_serve(
     tokio::spawn(free_space::watch(options.data_dir.clone(), services.node.clone()));
     let retention =
         Retention { records: options.config.keep_records, summaries: options.config.keep_summaries };
-    let upkeep = keep_up(sink.clone(), services.node.clone(), services.consensus.clone(), retention);
+    let upkeep = keep_up(
+        sink.clone(),
+        services.node.clone(),
+        services.consensus.clone(),
+        retention,
+        tuning.roll_up_bytes(),
+    );
     let proposer = services.consensus.clone();
     let advances = Advances::start(move |command| {
         let consensus = proposer.clone();
@@ -278,9 +284,10 @@ async fn keep_up(
     node: Handle,
     consensus: Consensus<Replica>,
     retention: Retention,
+    server_bytes: u64,
 ) -> std::io::Result<Infallible> {
     loop {
-        let _upkeep = upkeep::spawn(sink.clone(), node.clone(), consensus.clone(), retention)?;
+        let _upkeep = upkeep::spawn(sink.clone(), node.clone(), consensus.clone(), retention, server_bytes)?;
         sink.fresh_start().await;
     }
 }

@@ -13,7 +13,8 @@ use futures::{Stream, StreamExt, TryStreamExt, stream};
 use crate::time::now;
 
 /// Selects only the small tables. Those include the feeds' health, absences and pauses.
-pub const SMALLEST: Wanted = Wanted { scope: Some(Scope::Total), links: false, servers: false };
+pub const SMALLEST: Wanted =
+    Wanted { scope: Some(Scope::Total), links: false, servers: false, ..Wanted::ALL };
 
 /// How many minutes are read at once. Each holds a table of tap pairs, about 5 MB for 140 taps.
 pub const MINUTES_AT_ONCE: usize = 16;

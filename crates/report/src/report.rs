@@ -74,7 +74,8 @@ async fn tabulate(sink: &Sink, blank: View<'_>, prefixes: &[IpNet]) -> Result<Re
     let is_of_links = by == By::Link || query.link.is_some();
     let names_dead_links = is_of_links || matches!(kind, ReportKind::Loss | ReportKind::Handshakes);
     let links = names_dead_links || kind == ReportKind::Taps;
-    let wanted = Wanted { scope: Some(scope), links, servers: matches!(by, By::Server | By::Prefix) };
+    let wanted =
+        Wanted { scope: Some(scope), links, servers: matches!(by, By::Server | By::Prefix), ..Wanted::ALL };
     let unit = by.unit();
     let evidence = Evidence::of_sink(sink).await?;
     let verdict = evidence.of_minutes(query.time.minutes());

@@ -49,14 +49,16 @@ pub async fn read_minute(sink: &Sink, minute: u64, wanted: Wanted) -> Result<Sum
 ///
 /// Reports are right without it, only slower. A minute that fails does not hold up the others.
 pub async fn roll_up(sink: &Sink) -> Result<usize, SinkError> {
-    roll_up_before(sink, u64::MAX, |_, _| true).await
+    roll_up_before(sink, u64::MAX, u64::MAX, |_, _| true).await
 }
 
 /// [`roll_up`] for a writer that has reached the minute before `end`. What a wrong clock once left in later minutes
 /// is settled, and would end the search. It leaves those minutes to other writers for which `is_own` does not hold.
+/// The servers of a minute may take `server_bytes` of memory.
 pub async fn roll_up_before(
     sink: &Sink,
     end: u64,
+    server_bytes: u64,
     is_own: impl Fn(u64, &Listing) -> bool,
 ) -> Result<usize, SinkError> {
     let mut minutes = crate::MinuteWalk::new(sink, layout::SUMMARIES, 0..end, crate::WalkOrder::NewestFirst);
@@ -75,7 +77,7 @@ pub async fn roll_up_before(
     // Oldest first, so that an interrupted run leaves no hole behind settled minutes.
     let mut outcome = Ok(due.len());
     for &minute in due.iter().rev() {
-        if let Err(error) = roll_up_minute(sink, minute).await
+        if let Err(error) = roll_up_minute(sink, minute, Wanted { server_bytes, ..Wanted::ALL }).await
             && !error.is_not_found()
         {
             outcome = Err(error);
@@ -100,9 +102,9 @@ pub async fn first_unkept_minute(sink: &Sink, last: u64) -> Result<Option<u64>, 
     Ok(Some(first))
 }
 
-async fn roll_up_minute(sink: &Sink, minute: u64) -> Result<(), SinkError> {
+async fn roll_up_minute(sink: &Sink, minute: u64, wanted: Wanted) -> Result<(), SinkError> {
     let listing = Listing::of(sink, minute).await?;
-    let MinuteReading { summary, covers, unreadable } = listing.read(sink, Wanted::ALL).await?;
+    let MinuteReading { summary, covers, unreadable } = listing.read(sink, wanted).await?;
     if let Some((path, cause)) = unreadable.into_iter().next() {
         return Err(sink.unreadable(&path, cause));
     }

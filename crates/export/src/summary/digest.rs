@@ -101,6 +101,8 @@ impl DigestBuilder {
         let tables = &mut summary.tables;
         (tables.health, tables.drops) = Default::default();
         tables.links.rows.iter_mut().for_each(|(_, link)| (link.stops, link.unseen) = Default::default());
+        // Its servers are of no use once there are more than a file has.
+        self.sums.tables.servers.keep_within(0);
         self.sums.merge(&summary);
     }
 

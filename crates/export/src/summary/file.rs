@@ -204,6 +204,7 @@ impl Summary {
             }
         }
         if wanted.servers {
+            self.tables.servers.keep_within(wanted.server_bytes);
             self.tables.servers.add_encoded(contents.servers).map_err(FormatError::damaged)?;
         }
         if wanted.servers && contents.version > 3 {

@@ -80,10 +80,12 @@ pub struct Wanted {
     pub links: bool,
     /// Whether to read the servers and their prefixes.
     pub servers: bool,
+    /// The memory for the servers. With under 10 MiB more are dropped, and their errors say so.
+    pub server_bytes: u64,
 }
 
 impl Wanted {
-    pub const ALL: Wanted = Wanted { scope: None, links: true, servers: true };
+    pub const ALL: Wanted = Wanted { scope: None, links: true, servers: true, server_bytes: u64::MAX };
 }
 
 /// Tables whose keys are numbered names.

@@ -67,6 +67,9 @@ pub struct Servers {
     #[serde(skip)]
     indexes: foldhash::HashMap<ServerKey, u32>,
     rows: Vec<Server>,
+    /// In place of [`MERGED_ROWS`].
+    #[serde(skip)]
+    merged_rows: Option<usize>,
     /// Summed over every time that rows were dropped: the most that one of them had.
     dropped: Amounts,
 }
@@ -132,11 +135,20 @@ impl Servers {
         self.rows.iter_mut().for_each(|server| add(&mut server.survived, most));
     }
 
+    /// Makes merging drop rows sooner, but never while a file could have them all.
+    pub(super) fn keep_within(&mut self, bytes: u64) {
+        let rows = (bytes / size_of::<Server>() as u64).clamp(WRITTEN_ROWS as u64, MERGED_ROWS as u64);
+        self.merged_rows = Some(rows as usize);
+    }
+
     pub(super) fn merge(&mut self, other: &Servers) {
+        let merged_rows = self.merged_rows.unwrap_or(MERGED_ROWS);
         add(&mut self.dropped, &other.dropped);
         // Growing in steps would hold the rows twice. Room that is never used takes no memory.
         if self.rows.len() > WRITTEN_ROWS {
-            self.rows.reserve_exact(MERGED_ROWS + other.rows.len().max(WRITTEN_ROWS) - self.rows.len());
+            self.rows.reserve_exact(
+                (merged_rows + other.rows.len().max(WRITTEN_ROWS)).saturating_sub(self.rows.len()),
+            );
         }
         for server in &other.rows {
             let index = self
@@ -148,7 +160,7 @@ impl Servers {
             own.aggregate.merge(&server.aggregate);
             add(&mut own.survived, &server.survived);
         }
-        self.limit(MERGED_ROWS);
+        self.limit(merged_rows);
     }
 
     pub(super) fn encode(&self) -> postcard::Result<Vec<u8>> {
@@ -253,13 +265,16 @@ mod tests {
             }
             servers.encode().unwrap()
         }));
-        for files in [&files[..16], &files] {
+        for (files, room_bytes, most_mib) in
+            [(&files[..16], u64::MAX, 15), (&files, u64::MAX, 15), (&files, 2 << 20, 5)]
+        {
             let used = allocation_counter::measure(|| {
                 let mut all = Servers::default();
+                all.keep_within(room_bytes);
                 files.iter().for_each(|file| all.add_encoded(file).unwrap());
                 all.encode().unwrap();
             });
-            assert!(used.bytes_max < 15 << 20, "a roll-up took {} MiB", used.bytes_max >> 20);
+            assert!(used.bytes_max < most_mib << 20, "a roll-up took {} MiB", used.bytes_max >> 20);
         }
     }
 

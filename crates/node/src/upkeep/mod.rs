@@ -41,6 +41,7 @@ pub fn spawn(
     node: Handle,
     consensus: Consensus<Replica>,
     retention: Retention,
+    server_bytes: u64,
 ) -> std::io::Result<impl Drop> {
     let runtime =
         tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).enable_all().build()?;
@@ -48,7 +49,7 @@ pub fn spawn(
     std::thread::Builder::new().name("upkeep".into()).spawn(move || {
         runtime.spawn(abandoned::mark_minutes(sink.clone(), node.clone(), consensus.clone()));
         runtime.spawn(retention::delete_expired(sink.clone(), node.clone(), retention));
-        runtime.spawn(keep_up(sink, node, consensus));
+        runtime.spawn(keep_up(sink, node, consensus, server_bytes));
         _ = runtime.block_on(stopped);
         runtime.shutdown_background();
     })?;
@@ -56,7 +57,7 @@ pub fn spawn(
 }
 
 /// Rolls up this node's share of the summaries. While it leads, it also records the taps' health and writes digests.
-async fn keep_up(shared: NodeSink, node: Handle, consensus: Consensus<Replica>) {
+async fn keep_up(shared: NodeSink, node: Handle, consensus: Consensus<Replica>, server_bytes: u64) {
     let (sink, mut held) = (&shared.files(), HeldSamples::default());
     // Only a node that has led since the cluster's first commit knows that the sink has the totals' beginning.
     let (mut is_beginning, mut recorded) =
@@ -78,7 +79,7 @@ async fn keep_up(shared: NodeSink, node: Handle, consensus: Consensus<Replica>) 
                 counting.note(record_drops(sink, &status.node, &sample, &mut drops).await);
             }
             if Rota::of(&status).has_duty() && shared.may_publish() {
-                rolling_up.note(roll_up(sink, &status).await);
+                rolling_up.note(roll_up(sink, &status, server_bytes).await);
                 return_memory().await;
             }
             continue;
@@ -99,16 +100,19 @@ async fn keep_up(shared: NodeSink, node: Handle, consensus: Consensus<Replica>) 
                 (is_beginning, recorded) = (false, Some(sample));
             }
         }
-        rolling_up.note(roll_up(sink, &status).await);
+        rolling_up.note(roll_up(sink, &status, server_bytes).await);
         let Some(unpublished) = node.ask(first_unpublished_minute).await else { continue };
         digesting.note(digester.step(sink, minute.saturating_sub(SETTLING_MINUTES).min(unpublished)).await);
         return_memory().await;
     }
 }
 
-async fn roll_up(sink: &Sink, status: &Status) -> Result<usize, SinkError> {
+async fn roll_up(sink: &Sink, status: &Status, server_bytes: u64) -> Result<usize, SinkError> {
     let (rota, end) = (Rota::of(status), layout::minute_of(status.committed) + 1);
-    roll_up_before(sink, end, |minute, listing| rota.is_own(minute, listing.has_health_sample())).await
+    roll_up_before(sink, end, server_bytes, |minute, listing| {
+        rota.is_own(minute, listing.has_health_sample())
+    })
+    .await
 }
 
 /// Each of the upkeep's two threads has a heap of its own.

@@ -85,12 +85,15 @@ async fn minutes_from_the_future_do_not_stop_the_roll_ups_of_the_present() {
     let future: Vec<_> =
         (100..104).map(|ahead| health_file("n1", minute_start(present + ahead), &[])).collect();
     fixture.publish(&future).await;
-    assert_eq!(roll_up_before(&fixture.sink, present + 1, |_, _| true).await.unwrap(), 6);
+    assert_eq!(roll_up_before(&fixture.sink, present + 1, u64::MAX, |_, _| true).await.unwrap(), 6);
 }
 
 #[tokio::test]
 async fn the_minutes_that_one_writer_leaves_are_found_by_the_next() {
     let fixture = Fixture::full().await;
-    assert_eq!(roll_up_before(&fixture.sink, u64::MAX, |minute, _| minute % 2 == 0).await.unwrap(), 3);
+    assert_eq!(
+        roll_up_before(&fixture.sink, u64::MAX, u64::MAX, |minute, _| minute % 2 == 0).await.unwrap(),
+        3
+    );
     assert_eq!(roll_up(&fixture.sink).await.unwrap(), 3);
 }
