@@ -61,3 +61,29 @@ Another outside review, also by models, named these.
 | The codec's seeds | 300 and 3,000 | 1,000 and 5,000 again |
 | The bound on a full buffer's gap | 2.25 s more | Unchanged. An independent model found it adequate: the slack is a pipe's lead, and the history bounds the gap too |
 | A flood's largest round | 35,000 frames for 30,000 | Still looser. The round has 30,889, and neither bound measures memory |
+
+## The last independent check
+
+A model that wrote none of the code read the tests that 0.8.0 changed, and the proofs that no fix is possible. It ran nothing.
+
+| Test | Verdict |
+|---|---|
+| The rings' two tests, the snapshot that the disk does not take, the simulator's older copy, and three of darkness | As strict, or stricter |
+| The first mirror's 12 uploads | Weaker, since they might count too many. Their error is bounded again |
+| The simulator's excuse for early records | Weaker, since any fault extended it |
+| Seed 4501049 with batches of 250 ms | It passed in 0.7.0 and is an expected failure. The bug is the old one of a long `max-lag` |
+| A flood's largest round | As in 0.7.0, and looser than before that |
+| The guards on the sizes of `Connection` and `Vantages` | Raised by 16 B each, which is a cost of the fixes |
+
+It accepted the proofs for early records, a lone node's lost disk, files that have left before a gap is found, and an expired key at a node that has heard no other host since.
+It did not accept these. Each is among the known issues or the limits, unless its own file says that the cure was built:
+
+| Proof | Its cure |
+|---|---|
+| Silence, or a finished cluster, in [stated progress](stated-progress.md) | A clean stop writes a last statement. A finished cluster takes no feed until the sink says so |
+| A lone node's clone | Acknowledge only after reading the seat, which holds the log's position |
+| A sink that was left | Agents remember the number of moves |
+| Gaps that are found late, for readers | `records` notes the gaps that the summaries have |
+| Another host's TCP | pcapng's direction flag, and the interface's address |
+| A forged tunnel | Demand `--tunnel-ends` for files too, or mark those records |
+| A restored ticket | Always demand `admin found` |
