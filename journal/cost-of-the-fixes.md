@@ -27,6 +27,7 @@ At e187e565 it was 0.965.
 - Most give-ups of a stalled tap cut every open connection in two. A tap's narrow link marks records that were late. A node that falls behind is fenced even if its heirs must then evict.
 - A connection's state has 16 bytes more, and a direction with several taps 16. Every new SYN looks among all dormant connections, and trains read each packet's length once more. None of these was timed.
 - Catching up after a wait is slower on full links or with a slow sink, so more records are `tap_behind`: 1.35 to 1.51 M for 0.96 M after [a site cut of 60 s](21-nodes-on-one-machine.md).
+- On full links, a fifth more records are `tap_behind` after a simulated site cut.
 - A node's commit waits for its last proposal's answer. After a cut, a lone tap is back up to 0.15 s later.
 - The wire has changed, and the Raft log, connection state and summaries have version 5.
 

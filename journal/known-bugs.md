@@ -391,6 +391,7 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [Catching up after a site cut filled the links, and made records late](bugs/catching-up-fills-the-links.md), mended only in part
 - [After a site cut, repeated proposals filled the leader's link](bugs/repeated-proposals-fill-the-leaders-link.md)
 - [When a site cut healed, its taps took seconds to connect](bugs/handshakes-when-a-cut-heals.md)
+- [Records that came due just after a wait waited for a slow node's next step](bugs/due-just-after-a-wait.md)
 - [`status` counted too few late records after a long site cut](bugs/late-count-after-a-long-cut.md)
 - [`status` counted too few late records after an agent was killed on a narrow link](bugs/late-count-of-a-killed-agents-backlog.md)
 - [A handshake that succeeded in a later piece kept its packets among the failed ones](bugs/late-handshake-stays-failed.md)

@@ -116,7 +116,7 @@ All ran beside other work.
 | `scripts/upgrades.py` from 0.6.0 and 0.7.0 | f0ae896e | Every acknowledged packet is in one record. One of four runs failed, because 0.7.0 itself had marked 362 records `unwatched`. The script now gives it `--complete`, and both runs from 0.7.0 pass |
 | The fault test | 2efe07be | 137 of 137 |
 | The outside cases, and the accuracy gate with seed 7101 | 2efe07be | 274 of 274, and it passes |
-| 250 seeds each from 26,000, 1,300,000, 4,300,000 and 6,100,000 | 2efe07be | Two fail, and were not traced. 4300148 has 2,450 `handshake_packets` in summaries for 2,449. In 6100182 a record is 0.08 s late |
+| 250 seeds each from 26,000, 1,300,000, 4,300,000 and 6,100,000 | 2efe07be | Two fail, and were not traced. 4300148 has 2,450 `handshake_packets` in summaries for 2,449. In 6100182 a record is 0.08 s late, which is [since fixed](bugs/due-just-after-a-wait.md) |
 | CI | 919b77ca, 30b15a6e, 2efe07be | The first failed on a Python file's format. The others passed |
 
 ## Leads

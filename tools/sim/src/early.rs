@@ -33,11 +33,12 @@ impl World<'_> {
             .map(|tap| (tap, self.workload.start..self.workload.end));
         let waits = silences.chain(slowed).chain(overloaded).chain(away.map(|gap| (gap.tap, gap.span)));
         let lag = self.tap_lag.iter().max().copied().unwrap_or(Micros::ZERO);
-        // Shards may still stand where a fault that has just ended has left them.
+        // Shards may still stand where a fault that has just ended has left them. Only one family has such faults.
         let stood = |start: CaptureTime| {
             let spans = self
                 .begun
                 .iter()
+                .filter(|_| self.scenario.seed >= crate::FIRST_SUCCESSION_SEED)
                 .map(|fault| [fault.at, fault.at + fault.duration].map(|time| self.capture_time(time)));
             let just_ended = spans.filter(|&[_, end]| (end..end + UNCOMMITTED).contains(&start));
             just_ended.map(|[from, _]| from).fold(start, Ord::min)

@@ -2,7 +2,7 @@ use crosstap_sim::{
     FIRST_CLOCKS_SEED, FIRST_DEFAULTS_SEED, FIRST_OPERATIONS_SEED, FIRST_SETTINGS_SEED,
     FIRST_SUCCESSION_SEED, FIRST_WAITING_SEED, Scenario, run,
 };
-use crosstap_timing::{DEFAULT_BATCH, MILLISECOND, Micros};
+use crosstap_timing::{DEFAULT_BATCH, MILLISECOND, Micros, SECOND};
 
 /// The default of the first two releases, which their clusters keep.
 const SHORT_BATCH: Micros = Micros::from_millis(250);
@@ -75,7 +75,7 @@ fn the_promises_hold_through_long_silences_with_the_default_settings() {
 fn deadlines_hold_through_faults_in_quick_succession_and_nodes_that_are_slow_by_degrees() {
     check(FIRST_SUCCESSION_SEED..FIRST_SUCCESSION_SEED + 45);
     check([6_000_069, 6_000_082, 6_000_083, 6_000_102, 6_000_160, 6_000_192, 6_000_193].into_iter());
-    check([6_001_285, 6_001_348, 6_001_390].into_iter());
+    check([6_001_285, 6_001_348, 6_001_390, 6_100_182].into_iter());
 }
 
 #[test]
@@ -104,6 +104,15 @@ fn seeds_that_found_bugs_pass() {
 fn a_seed_with_a_site_cut_beside_a_late_tap_keeps_a_short_deadline() {
     let mut scenario = Scenario::from_seed(4_501_049);
     scenario.layout.step = SHORT_BATCH;
+    check_scenario(&scenario);
+}
+
+#[test]
+fn it_does_if_max_lag_ends_the_wait_in_time() {
+    let mut scenario = Scenario::from_seed(4_501_049);
+    scenario.layout.step = SHORT_BATCH;
+    scenario.tuning.max_lag = (5 + 6) * SECOND;
+    scenario.changes.iter_mut().for_each(|(_, change)| change.max_lag = None);
     check_scenario(&scenario);
 }
 

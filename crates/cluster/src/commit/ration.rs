@@ -20,8 +20,11 @@ pub(crate) struct Ration {
     step: Micros,
     /// The capture time that one commit is meant to cover.
     interval: Micros,
-    /// The commits that are on their way to the sink, oldest first, each with the steps that were taken before its own.
-    undelivered: VecDeque<(CommitId, u64)>,
+    /// The commits that are on their way to the sink, oldest first, each with the steps that were taken before its own, and
+    /// when it began.
+    undelivered: VecDeque<(CommitId, u64, SteadyTime)>,
+    /// How long the last one took to get there.
+    delivery: Micros,
     /// The steps that had been taken when the latest commit began.
     cut: u64,
     /// The limit in force, and up to when the least pace has been added to it.
@@ -30,15 +33,32 @@ pub(crate) struct Ration {
 
 impl Ration {
     pub fn new(interval: Micros, step: Micros) -> Ration {
-        Ration { step, interval: interval.max(step), undelivered: VecDeque::new(), cut: 0, limit: None }
+        Ration {
+            step,
+            interval: interval.max(step),
+            undelivered: VecDeque::new(),
+            delivery: Micros::ZERO,
+            cut: 0,
+            limit: None,
+        }
     }
 
-    pub fn handle_start(&mut self, commit: CommitId, steps: u64) {
-        self.undelivered.push_back((commit, std::mem::replace(&mut self.cut, steps)));
+    pub fn handle_start(&mut self, commit: CommitId, steps: u64, now: SteadyTime) {
+        self.undelivered.push_back((commit, std::mem::replace(&mut self.cut, steps), now));
     }
 
-    pub fn forget_delivered(&mut self, is_on_its_way: impl Fn(CommitId) -> bool) {
-        while self.undelivered.pop_front_if(|(commit, _)| !is_on_its_way(*commit)).is_some() {}
+    pub fn forget_delivered(&mut self, now: SteadyTime, is_on_its_way: impl Fn(CommitId) -> bool) {
+        while let Some((.., began_at)) = self.undelivered.pop_front_if(|(commit, ..)| !is_on_its_way(*commit))
+        {
+            self.delivery = now - began_at;
+        }
+    }
+
+    /// How long the limit now makes a batch take, as a share of its length.
+    pub fn batch_percent(&self, now: SteadyTime) -> u64 {
+        let oldest = self.undelivered.front().map_or(Micros::ZERO, |&(.., began_at)| now - began_at);
+        (100 * self.delivery.max(oldest) / (INTERVALS_AHEAD * self.interval))
+            .min(100 * 100 / LEAST_PACE_PERCENT)
     }
 
     pub fn limit(&self) -> Option<u64> {
@@ -46,7 +66,7 @@ impl Ration {
     }
 
     pub fn lift(&mut self) {
-        self.limit = None;
+        (self.limit, self.delivery) = (None, Micros::ZERO);
         self.undelivered.clear();
     }
 
@@ -56,7 +76,7 @@ impl Ration {
         let per_step = (self.step * 100 / (LEAST_PACE_PERCENT * shards.max(1))).max(MICROSECOND);
         let (limit, paced_until) = self.limit.unwrap_or((steps + window, now));
         let paced = (now - paced_until) / per_step;
-        let delivered = self.undelivered.front().map_or(steps, |&(_, earlier)| earlier);
+        let delivered = self.undelivered.front().map_or(steps, |&(_, earlier, _)| earlier);
         let limit = (limit + paced).max(delivered + window).min(steps + window);
         self.limit = Some((limit, paced_until + paced * per_step));
     }
@@ -78,10 +98,18 @@ mod tests {
         };
         assert_eq!([limit(ration, 0, 0), limit(ration, 20, 0)], [20, 20]);
         for sequence in [1, 2] {
-            ration.handle_start(CommitId { node: NodeId(0), epoch: 1, sequence }, 10 * sequence);
+            ration.handle_start(
+                CommitId { node: NodeId(0), epoch: 1, sequence },
+                10 * sequence,
+                SteadyTime::from_secs(19),
+            );
         }
         assert_eq!(limit(ration, 20, 20), 20);
-        ration.forget_delivered(|commit| commit.sequence == 2);
+        ration.forget_delivered(SteadyTime::from_secs(20), |commit| commit.sequence == 2);
+        assert_eq!(
+            [20, 21, 30].map(|second| ration.batch_percent(SteadyTime::from_secs(second))),
+            [25, 50, 80]
+        );
         assert_eq!([limit(ration, 20, 20), limit(ration, 22, 30)], [30, 42]);
     }
 }

@@ -38,8 +38,8 @@ pub(crate) struct Moment<'a> {
     pub now: SteadyTime,
     /// By the clock that deadlines go by, if that is known.
     pub wall: Option<WallTime>,
-    /// How long the workers take for a batch, as a share of its length.
-    pub workers_percent: u64,
+    /// How long a batch of the backlog takes, as a share of its length: for the workers, or for their output to reach the sink.
+    pub batch_percent: u64,
 }
 
 #[derive(PartialEq)]
@@ -151,7 +151,7 @@ impl Moment<'_> {
         let due_within = |lead: Micros| {
             let before = first_not(present, |seen| self.held(seen) + lead >= DUE_AFTER);
             let backlog = (before + self.idle(before)).saturating_since(analysed);
-            (backlog * self.workers_percent.min(100) / 100 >= lead).then_some(before)
+            (backlog * self.batch_percent.min(100) / 100 >= lead).then_some(before)
         };
         [FORESIGHT, FORESIGHT / 2].into_iter().find_map(due_within).unwrap_or(CaptureTime::ZERO)
     }

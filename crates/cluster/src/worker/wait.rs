@@ -44,6 +44,9 @@ pub struct Wait {
     pub present: CaptureTime,
     /// The shard's position then.
     position: CaptureTime,
+    /// Whether it has stood there since a tap was behind.
+    #[serde(skip)]
+    is_stuck: bool,
 }
 
 impl Wait {
@@ -83,12 +86,15 @@ impl Wait {
         }
         let due = report.due.records_before;
         let quiet = due.max(report.foreseen_before).min(position.saturating_sub(EARLY_EXPORT_INTERVAL));
-        if stands_still && !self.behind.is_empty() {
+        // The tap may be back, but nothing says that the shard's next step comes in time for what is due.
+        self.is_stuck = stands_still && (self.is_stuck || !self.behind.is_empty());
+        let is_in_time = due <= position + EXPORT_LEAD;
+        if self.is_stuck && (is_in_time || !self.behind.is_empty()) {
             return Some(Due { records_before: quiet.max(due), ..report.due });
         }
         // A shard that is merely slow must not cut its busy connections at every look, which would slow it further.
         // Nor does it cut any if even their latest packets are late already.
-        (due <= position + EXPORT_LEAD).then_some(Due { records_before: quiet, ..report.due })
+        is_in_time.then_some(Due { records_before: quiet, ..report.due })
     }
 }
 
@@ -134,6 +140,18 @@ mod tests {
         assert_eq!(wait.taps, [1, 3]);
         assert_eq!(due_s(wait, &report(&[], 74), 99), None);
         assert_eq!(*wait, Wait::default());
+    }
+
+    #[test]
+    fn busy_connections_stay_due_after_a_wait_until_the_shard_has_taken_a_step() {
+        let wait = &mut Wait::default();
+        for _ in 0..2 {
+            assert_eq!(due_s(wait, &report(&[3], 68), 70), Some(68));
+        }
+        assert_eq!(due_s(wait, &report(&[], 70), 70), Some(70));
+        for _ in 0..2 {
+            assert_eq!(due_s(wait, &report(&[], 72), 72), Some(71));
+        }
     }
 
     #[test]
