@@ -24,13 +24,15 @@ No test shows these. [The testers of 0.8.0](testers-of-0.8.0.md#leads) left more
 | A node does not retry its write of dark taps | That file is only read now. The cluster state has the sources |
 | A tap's `max-skew` is not compared with the cluster's | [Fixed](bugs/a-taps-own-max-skew.md) |
 | Files' clocks drift | [Marked, where a long connection shows it](bugs/clocks-that-drift.md). [The other admitted limits](admitted-limits.md) stand as judged |
-| Steps of 50 to 400 ms in a pipe's timestamps | Read, not run. A step back of over 10 ms is a gap once two frames lie in it. A step forward within `max-skew` looks like a silence after which the tool is quicker, and marks nothing |
+| Steps of 50 to 400 ms in a pipe's timestamps | A step forward was [real, and is mostly a gap now](bugs/small-steps-in-a-pipe.md) |
 | Link outages that pass for a conflict of clocks | Not shown. In 60 runs of two to four generated taps, each with an outage of up to 49 s, no clock was shifted and some records always stayed whole |
-| Two customers in different VLANs | Not tried |
+| Two customers in different VLANs | Tried on 16 made-up pairs with equal addresses and ports. With clients' ISNs 1 to 10⁹ apart, each had its own record, right or `ambiguous`. With equal ones, 5 of 6 pairs shared one whole record with false retransmissions: the manual defines a connection by that ISN, and ignores tags |
+| Five of nDPI's captures in other layouts | Not tried: we did not have them |
 | A ninth tunnel address ends the watch; a restarted agent takes a bond's dead member for a spare | Shown by tests, and [fixed](bugs/sources-that-were-not-watched.md) |
 
 Two known issues have no cure that keeps the sound case. Another host's TCP in an Ethernet pipe has the same bytes as a mirrored link on which all but one station fall silent.
 A file that holds only a forged tunnel has the same bytes as a mirror's capture, which must be read without `--tunnel-ends`.
+An independent check did not accept either as a proof. It names cures that were not tried: pcapng's direction flags and `if_MACaddr`, and demanding `--tunnel-ends` for files, which would end what 0.7.0's manual promises of them.
 
 ## Suspected wrong answers that were tried
 
@@ -357,6 +359,7 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [A restarted agent threw its busy mark away](bugs/busy-mark-is-outranked.md)
 - [`check-upgrade` said safe for a new agent that could never take over](bugs/check-upgrade-trusted-any-successor.md)
 - [A ClickHouse user's profile cut searches short, doubled rows or forbade searching](bugs/clickhouse-profile-cuts-or-doubles.md)
+- [A small step of a pipe's clock marked nothing](bugs/small-steps-in-a-pipe.md)
 - [The drift of files' clocks passed for a change of the RTT](bugs/clocks-that-drift.md)
 - [Readers did not miss a commit whose files were all gone](bugs/commit-with-no-file-left.md)
 - [A comparison lost a flood's figures, and rows by hour shortened a gap](bugs/compared-prefixes-and-hour-rows.md)

@@ -232,10 +232,14 @@ impl LivePipe {
     fn handle_round(&mut self, now: CaptureTime) {
         let LivePipe { feed, pace, .. } = self;
         pace.max_lag = feed.shared.state.lock().max_lag.unwrap_or(pace.max_lag);
-        let PipeProgress { vouched, reached, doubt } =
+        let PipeProgress { vouched, reached, doubt, stepped_to } =
             pace.handle_round(now, !feed.guard.busy_sources().is_empty());
         if doubt.is_some() {
             feed.handle_loss(now);
+        }
+        if let Some(until) = stepped_to {
+            tracing::warn!(tap = feed.shared.name, "its capture's clock has stepped forward, which is a gap");
+            feed.handle_loss(until);
         }
         let is_overdue = matches!(doubt, Some((PipeDoubt::Overdue, _)));
         feed.is_stuck = is_overdue && feed.guard.last_frame() >= pace.fresh();

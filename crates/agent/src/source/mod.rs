@@ -6,6 +6,7 @@ mod holdback;
 mod limit;
 mod live;
 mod live_pipe;
+mod pipe_lead;
 mod pipe_merge;
 mod pipe_pace;
 mod playback;

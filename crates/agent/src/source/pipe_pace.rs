@@ -5,6 +5,8 @@
 
 use crosstap_timing::{CaptureTime, Micros, SECOND};
 
+use super::pipe_lead::PipeLead;
+
 /// How long a capture tool may buffer a frame. libpcap hands frames over at least once a second.
 pub(super) const PIPE_DELAY: Micros = Micros::from_secs(2);
 /// A frame is fresh if it is no older than this and `max-skew`.
@@ -20,6 +22,8 @@ pub(super) struct PipeProgress {
     pub reached: CaptureTime,
     /// An interface that makes a gap of all that has not left, up to the present.
     pub doubt: Option<(PipeDoubt, usize)>,
+    /// An interface's clock has stepped forward, to about this time.
+    pub stepped_to: Option<CaptureTime>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -41,6 +45,7 @@ struct PipeInterface {
     statistics: Option<CaptureTime>,
     /// Its last two statistics were too far apart to be waited for.
     has_rare_statistics: bool,
+    lead: PipeLead,
 }
 
 /// All times are the wall clock's.
@@ -95,7 +100,10 @@ impl PipePace {
             self.silent_from = now;
         }
         let (patience, mut vouched, mut doubt) = (self.patience(), CaptureTime::MAX, None);
+        let mut stepped_to = None;
         for (number, interface) in self.interfaces.iter_mut().enumerate() {
+            let newest = interface.stamps.map(|(_, newest)| newest);
+            stepped_to = stepped_to.max(newest.filter(|&newest| interface.lead.handle_round(newest, now)));
             let own_doubt = interface.review(now, self.max_skew, patience);
             doubt = doubt.max(own_doubt.map(|doubt| (doubt, number)));
             let awaited = interface.awaits_statistics_from(now, patience);
@@ -104,7 +112,7 @@ impl PipePace {
         // A backlog comes in pieces. Passing one would give its frames wrong times.
         let is_silent = now.abs_diff(self.silent_from) >= PIPE_DELAY;
         let wait = if is_silent && (is_busy || doubt.is_some()) { PIPE_DELAY } else { patience };
-        PipeProgress { vouched, reached: vouched.max(now.saturating_sub(wait)), doubt }
+        PipeProgress { vouched, reached: vouched.max(now.saturating_sub(wait)), doubt, stepped_to }
     }
 
     /// The latest stamp for which every interface has given a fresh frame.

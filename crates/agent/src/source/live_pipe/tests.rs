@@ -506,3 +506,24 @@ fn the_time_before_a_pipes_start_leaves_in_one_batch() {
         "the time before the start is in several batches"
     );
 }
+
+#[test]
+fn a_step_forward_within_max_skew_is_a_gap_and_a_clock_that_is_only_ahead_or_slewed_is_none() {
+    let gaps_ms = |every_ms: u64, lead_ms: &dyn Fn(u64) -> u64| {
+        let mut tap = Tap::start(1);
+        tap.run(60_000, |tap, ms| {
+            if ms.is_multiple_of(every_ms) {
+                tap.frame(0, ms + lead_ms(ms));
+            }
+        });
+        tap.gaps_ms()
+    };
+    for every_ms in [20, 1000] {
+        for (before_ms, step_ms) in [(0, 50), (0, 200), (100, 50)] {
+            let gaps = gaps_ms(every_ms, &|ms| before_ms + if ms < 31_000 { 0 } else { step_ms });
+            assert_eq!(gaps, [(30_000, 32_000)], "a step of {step_ms} ms");
+        }
+        assert_eq!(gaps_ms(every_ms, &|_| 200), []);
+        assert_eq!(gaps_ms(every_ms, &|ms| ms / 2000), []);
+    }
+}
