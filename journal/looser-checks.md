@@ -60,7 +60,7 @@ Another outside review, also by models, named these.
 | The accuracy gate | Any number of records could be left out as `unwatched` | They may grow by a tenth, like any error |
 | The codec's seeds | 300 and 3,000 | 1,000 and 5,000 again |
 | The bound on a full buffer's gap | 2.25 s more | Unchanged. An independent model found it adequate: the slack is a pipe's lead, and the history bounds the gap too |
-| A flood's largest round | 35,000 frames for 30,000 | Still looser. The round has 30,889, and neither bound measures memory |
+| A flood's largest round | 35,000 frames for 30,000 | Still looser. The round has 30,889, and neither bound measures memory. In one run of such a flood, `analyze --memory 64MiB` peaked at 60 MiB |
 
 ## The last independent check
 
