@@ -64,6 +64,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [The last misreadings](last-misreadings.md) | Six rules for proxies, handovers and sprayed taps, and seven that failed. |
 | [Doubtful repeats](doubtful-repeats.md) | Counts become null where a repeat may be a copy or a proxy's, and what headers cannot decide. |
 | [Samples, proxies and the gate](samples-proxies-and-the-gate.md) | Each tap tallies its selective retransmissions. What nine sets of captures showed, and which cells still fail. |
+| [The gate against 0.6.0](gate-against-0.6.0.md) | Why cells of generated traffic fail, and the two bugs among the causes. |
 | [Contradicted clocks](connections-that-contradict-clocks.md) | A connection that contradicts the clocks marks itself. |
 | [Joining on evidence](joining-on-evidence.md) | A segment joins a connection on evidence. Nearness alone makes the records ambiguous. |
 | [Shifted sequence numbers](shifted-sequence-numbers.md) | Translate a middlebox's second numbering into the first. |

@@ -347,6 +347,11 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [`ship` refused to start just after its cursor was deleted from SeaweedFS](bugs/emptied-cursor-in-a-bucket.md)
 - [Handshakes from just before `abandon` counted as failed, unmarked](bugs/handshakes-before-an-abandon.md)
 - [A handshake that succeeded left its retries in the row of its first taps](bugs/retries-stay-with-the-first-taps.md)
+- [Retries of a SYN passed for a handshake that succeeded](bugs/retries-pass-for-a-success.md)
+- [A paced download hid a rise of the RTT (N15)](bugs/rise-that-pauses-hide.md)
+- [A needless retransmission counted as two](bugs/needless-retransmission-counted-twice.md)
+- [Copies with shifted timestamps counted as packets](bugs/shifted-timestamps-in-midstream.md)
+- [A mirror's late copy of a SYN-ACK counted as a retransmission at a second tap](bugs/late-copy-of-a-syn-ack-in-series.md)
 - [After a wait, a connection's pieces did not add up](bugs/early-records-did-not-add-up.md)
 - [A retransmission that a mirror dropped cancelled a link's loss](bugs/dropped-retransmissions-in-series.md)
 - [A clock error that began and ended marked nothing](bugs/clock-error-that-begins-and-ends.md)

@@ -80,7 +80,7 @@ Their leads:
 - `CrosstapNoLeader` was not firing 40 s after the quorum was lost, perhaps for the times of the scrapes.
 - One record of `zeek-pppoe-over-qinq.pcap` has other spurious and lost counts than with 0.7.0.
 
-Against 0.6.0, the accuracy gate fails 5, 1 and 4 cells of generated traffic with seeds 9101 to 9103. The worst are `lost_between_taps`, 37 for 19, and spurious ones, 323 for 239, both with late mirrors and a skew of 25 ms. They were not traced.
+Against 0.6.0, the accuracy gate fails 5, 1 and 4 cells of generated traffic with seeds 9101 to 9103. The worst are `lost_between_taps`, 37 for 19, and spurious ones, 323 for 239, both with late mirrors and a skew of 25 ms. They were [traced later](gate-against-0.6.0.md).
 
 ## On 024b28e3
 
