@@ -11,4 +11,4 @@ A later piece keeps the earlier ones' retries apart by their taps, and a success
 
 **Cost.** A dormant handshake stores its taps once more, and again for each other set that saw a piece.
 
-**Tests.** `a_handshake_that_succeeds_leaves_no_retries_with_the_taps_that_it_began_with`, `nor_does_a_handshake_whose_taps_change_in_a_piece_between`, `nor_does_one_whose_first_retries_fall_into_the_minute_before`.
+**Tests.** `a_handshake_that_succeeds_leaves_no_retries_with_the_taps_that_it_began_with`, `nor_does_a_handshake_whose_taps_change_in_a_piece_between`, `retries_that_a_minutes_end_has_booked_follow_a_handshake_that_succeeds`.

@@ -301,6 +301,23 @@ fn a_minute_in_which_a_sender_that_pauses_may_have_been_delayed_has_no_round_tri
     assert_eq!(shard.sums.rtt_extremes_us().len(), 3, "of four minutes");
 }
 
+/// A SYN with data takes the full state, which can book traffic before it is counted.
+#[test]
+fn retries_that_a_minutes_end_has_booked_follow_a_handshake_that_succeeds() {
+    let (mut ends, at) = (Endpoints::new(1, 7), |seconds: u64| START + seconds * SECOND);
+    let syn = ends.send(at(56), Side::Low, Flags::SYN, 10);
+    let tries =
+        [56, 57, 59, 63].map(|second| Packet { segment: Segment { time: at(second), ..syn.segment }, ..syn });
+    let mut sightings = at_one_tap(tries.to_vec());
+    sightings.push((1, ends.send(at(63) + MS, Side::High, Flags::SYN | Flags::ACK, 0)));
+    sightings.push((0, ends.data(at(63) + 2 * MS)));
+    let mut shard = Shard::with_rules(DEFAULTS);
+    follow(&mut shard, &sightings, 2 * MINUTE, |_, _| {});
+    assert_eq!(shard.sums.sum("retransmissions", |_| true), 3);
+    assert_eq!(shard.sums.sum("handshake_retries", |row| row.taps[1].is_empty()), 0);
+    assert_eq!(shard.sums.sum("handshake_retries", |_| true), 0);
+}
+
 /// The gap ends just before a line, and only an acknowledgement after the line shows what it hid.
 #[test]
 fn what_a_gap_hid_is_left_out_also_if_it_shows_in_the_next_period() {

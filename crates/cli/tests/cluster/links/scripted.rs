@@ -828,8 +828,3 @@ fn a_handshake_that_succeeds_leaves_no_retries_with_the_taps_that_it_began_with(
 fn nor_does_a_handshake_whose_taps_change_in_a_piece_between() {
     assert_no_pair_keeps_retries(&[0, 1, 3, 7, 15, 31, 63, 127], 6);
 }
-
-#[test]
-fn nor_does_one_whose_first_retries_fall_into_the_minute_before() {
-    assert_no_pair_keeps_retries(&[56, 57, 60, 63], 3);
-}
