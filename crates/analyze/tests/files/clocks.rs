@@ -822,3 +822,19 @@ fn applications_whose_timers_part_are_no_drift() {
     }
     assert_short_ones_are_left_alone(frames, |_| 0, false);
 }
+
+#[test]
+fn a_drift_is_found_beside_an_offset_that_is_as_long_as_the_connection() {
+    let frames = [
+        download(1, 0, 3, SECOND),
+        download(40_000, 330 * SECOND, 600, 100_000),
+        download(2, 700 * SECOND, 3, SECOND),
+    ];
+    let (a, mut b) = split(&frames.concat());
+    b.iter_mut().for_each(|frame| frame.time_us += (frame.time_us - START_US) / 10_000 - 60 * SECOND);
+    let run = run_sorted(&[&a], &[&b]);
+    assert_right_unless_marked(
+        run.records.iter().find(|record| record.client.port() == 40_000).unwrap(),
+        true,
+    );
+}

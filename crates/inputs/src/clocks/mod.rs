@@ -147,21 +147,24 @@ fn follow_delays(
 /// Makes a gap of the times at which two corrected clocks still move against each other. A gap at one of the two marks
 /// all that they share, so it goes to the one that disagrees with more taps, or agrees with fewer, or else to the second.
 fn mark_slews(taps: &mut [CapturedTap], delays: &Delays) {
+    let find = |undo_steps: &dyn Fn(usize, CaptureTime) -> CaptureTime| {
+        let correct = |tap, stamp| undo_steps(tap, stamp).saturating_add_signed(-taps[tap].clock_offset);
+        let mut delays = delays.clone();
+        for (&(from, to), all) in &mut delays {
+            for Delay { time, delay, .. } in all.values_mut().flatten() {
+                let second = correct(to, time.saturating_add_signed(*delay));
+                *time = correct(from, *time);
+                *delay = second.signed_since(*time);
+            }
+        }
+        slews::find(&delays)
+    };
     // Listing the steps reads the files once more.
-    if slews::find(delays).is_empty() {
+    if find(&|_, stamp| stamp).is_empty() {
         return;
     }
     let steps: Vec<_> = taps.par_iter().map(ClockSteps::of).collect();
-    let correct = |tap: usize, stamp| steps[tap].undo(stamp).saturating_add_signed(-taps[tap].clock_offset);
-    let mut delays = delays.clone();
-    for (&(from, to), all) in &mut delays {
-        for Delay { time, delay, .. } in all.values_mut().flatten() {
-            let second = correct(to, time.saturating_add_signed(*delay));
-            *time = correct(from, *time);
-            *delay = second.signed_since(*time);
-        }
-    }
-    let found = slews::find(&delays);
+    let found = find(&|tap, stamp| steps[tap].undo(stamp));
     let agreements = |tap| {
         let pairs = delays.keys().filter(|&&(from, _)| from == tap).map(|&(a, b)| (a.min(b), a.max(b)));
         pairs.filter(|pair| !found.contains_key(pair)).count()
