@@ -32,7 +32,7 @@ No test shows these. [The testers of 0.8.0](testers-of-0.8.0.md#leads) left more
 
 Two known issues have no cure that keeps the sound case. Another host's TCP in an Ethernet pipe has the same bytes as a mirrored link on which all but one station fall silent.
 A file that holds only a forged tunnel has the same bytes as a mirror's capture, which must be read without `--tunnel-ends`.
-An independent check did not accept either as a proof. It names cures that were not tried: pcapng's direction flags and `if_MACaddr`, and demanding `--tunnel-ends` for files, which would end what 0.7.0's manual promises of them.
+An independent check did not accept either as a proof. A live pipe now heeds pcapng's `if_MACaddr`, which was tested only on made-up bytes. The check's other cures were not tried: the same for files, pcapng's direction flags, an option that names the host, and demanding `--tunnel-ends` for files, which would end what 0.7.0's manual promises of them.
 
 ## Suspected wrong answers that were tried
 

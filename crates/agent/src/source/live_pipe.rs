@@ -191,6 +191,7 @@ impl LivePipe {
                 self.merge.add_interface();
                 self.pace.handle_interfaces(self.labels.len());
             }
+            Notice::HostAddress(address) => self.host.add(address),
             Notice::NewCapture => {
                 self.pace.began = self.pace.fresh();
                 self.feed.handle_loss(now);

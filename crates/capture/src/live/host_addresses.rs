@@ -56,6 +56,15 @@ impl HostAddresses {
         HostAddresses { software: addresses.clone(), all: addresses }
     }
 
+    /// Adds one of the host that runs a pipe's tool. An interface without an address has zeros.
+    pub fn add(&mut self, address: [u8; 6]) {
+        if let Err(at) = self.all.binary_search(&address)
+            && address != [0; 6]
+        {
+            self.all.insert(at, address);
+        }
+    }
+
     /// Whether the host has sent the frame, or is addressed by it.
     #[inline]
     pub fn are_in(&self, frame: &Frame) -> bool {

@@ -13,6 +13,8 @@ const MAX_INTERFACES: usize = 1 << 16;
 pub enum Notice {
     /// It has one more interface, with this label.
     Interface(String),
+    /// The capturing host has an interface with this Ethernet address.
+    HostAddress([u8; 6]),
     /// Another capture begins, so nothing shows that the time since the last frame was captured.
     NewCapture,
     /// So many frames were dropped between the next frame and its interface's last.

@@ -5,7 +5,7 @@ use std::collections::HashMap;
 
 use crosstap_timing::{CaptureTime, SignedMicros};
 
-use super::interfaces::{InterfaceTable, Stated, When};
+use super::interfaces::{InterfaceTable, Notice, Stated, When};
 use super::pcap;
 use super::record::{ByteOrder, MAX_TIME, Other, PacketRecord};
 
@@ -163,6 +163,7 @@ impl Section {
     }
 
     fn describe_interface(&mut self, block: &[u8], interfaces: &mut InterfaceTable) -> Result<(), Other> {
+        const MAC_ADDRESS: u16 = 6;
         const RESOLUTION: u16 = 9;
         const OFFSET: u16 = 14;
 
@@ -183,6 +184,9 @@ impl Section {
                     name = bytes.map(|bytes| {
                         String::from_utf8_lossy(&bytes[..bytes.len().min(MAX_NAME_LEN)]).into_owned()
                     });
+                }
+                (MAC_ADDRESS, value) if let Ok(address) = value.try_into() => {
+                    interfaces.notify(Notice::HostAddress(address));
                 }
                 (RESOLUTION, &[resolution]) => interface.resolution = resolution,
                 (OFFSET, value) if let Ok(seconds) = value.try_into() => {

@@ -3,7 +3,7 @@
 use std::io::{self, Read};
 use std::path::Path;
 
-use crosstap_capture::{CaptureFault, CaptureFile};
+use crosstap_capture::{CaptureFault, CaptureFile, Notice};
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SECOND};
 
 use crate::build::*;
@@ -245,4 +245,16 @@ fn a_bogus_length_is_refused_without_reading_on() {
         assert!(matches!(pipe.next_frame().unwrap_err().fault, CaptureFault::Damaged { frames: 1, .. }));
         assert!(pipe.next_frame().unwrap().is_none());
     }
+}
+
+#[test]
+fn a_pipe_tells_the_address_of_its_hosts_interface() {
+    let interface = LITTLE.fields(&[(1, 4), (0, 4), (6, 2), (6, 2), (0x0605_0403_0201, 8), (0, 4)]);
+    let bytes =
+        [LITTLE.section(), LITTLE.block(1, &interface), LITTLE.packet(0, START.as_micros(), &[0; 60])];
+    let mut pipe = CaptureFile::from_reader("pipe", Box::new(io::Cursor::new(bytes.concat()))).unwrap();
+    let (sender, notices) = std::sync::mpsc::channel();
+    pipe.listen(Box::new(move |notice| sender.send(notice).unwrap()));
+    pipe.next_frame().unwrap();
+    assert!(notices.try_iter().any(|notice| matches!(notice, Notice::HostAddress([1, 2, 3, 4, 5, 6]))));
 }
