@@ -125,8 +125,11 @@ fn replace(path: &Path, text: &str, new_mode: u32) -> io::Result<()> {
     let folder = path.with_file_name(".");
     let mut file = tempfile::NamedTempFile::new_in(&folder)?;
     let former = fs::metadata(path).ok();
-    if let Some(former) = &former {
-        fchown(&file, Some(former.uid()), Some(former.gid()))?;
+    // The units forbid this call, and their services replace only their own files.
+    let owner = |file: &fs::Metadata| (file.uid(), file.gid());
+    let own = owner(&file.as_file().metadata()?);
+    if let Some((user, group)) = former.as_ref().map(owner).filter(|&former| former != own) {
+        fchown(&file, Some(user), Some(group))?;
     }
     file.as_file()
         .set_permissions(fs::Permissions::from_mode(former.map_or(new_mode, |former| former.mode())))?;

@@ -57,3 +57,17 @@ fn a_refused_call_about_huge_pages_stops_nothing() {
     succeed(refusing.args([env!("CARGO_BIN_EXE_crosstap"), "analyze", "captures"]).current_dir(&dir));
     assert!(std::fs::read_to_string(dir.path().join("calls")).unwrap().contains("PR_SET_THP_DISABLE"));
 }
+
+/// The units' filter refuses the call, and nodes and agents replace their lists of revocations as this replaces a key.
+#[test]
+fn replacing_ones_own_file_asks_for_no_change_of_owner() {
+    if Command::new("strace").arg("-V").output().is_err() {
+        return crosstap_testkit::skip("strace is not installed");
+    }
+    let dir = tempfile::tempdir().unwrap();
+    succeed(crosstap("init c --node n1=127.0.0.1:1 --tap a").current_dir(&dir));
+    let renew = crosstap("init c --renew tap-a");
+    let mut refusing = Command::new("strace");
+    refusing.args(["-f", "-e", "trace=fchown", "-e", "inject=fchown:error=EPERM"]);
+    succeed(refusing.arg(renew.get_program()).args(renew.get_args()).current_dir(&dir));
+}
