@@ -61,6 +61,16 @@ struct PrintedStatus {
     /// Releases before 0.7.0 print none, and theirs do not expire.
     #[serde(default)]
     certificates: Vec<CertificateStatus>,
+    /// Releases before 0.7.0 print none.
+    #[serde(default)]
+    outcomes: PrintedOutcomes,
+    #[serde(default)]
+    overdue_records: u64,
+}
+
+#[derive(Default, Deserialize)]
+struct PrintedOutcomes {
+    outbox_wait_us: Option<u64>,
 }
 
 #[derive(Deserialize)]
@@ -76,12 +86,15 @@ impl PrintedStatus {
         // An only voter asks all other nodes whether its disk is current.
         let has_one_voter = self.nodes.iter().filter(|node| node.voter).count() == 1;
         let awaited = self.nodes.iter().filter(|node| !node.up && (node.voter || has_one_voter));
-        let awaited = Vec::from_iter(awaited.map(|node| {
+        let mut awaited = Vec::from_iter(awaited.map(|node| {
             format!(
                 "node {} is down, and the restarted nodes would wait for it; start or retire it",
                 node.name
             )
         }));
+        if has_one_voter && (self.outcomes.outbox_wait_us.is_some() || self.overdue_records > 0) {
+            awaited.push("files wait for the sink, and the only voter would not come back without it".into());
+        }
         // That the cluster stops meanwhile is part of this step. Every release names absent voters and copies before that.
         let other = self.restart_obstacle.clone().filter(|why| !why.contains("fewer than three voters"));
         if awaited.is_empty() {
@@ -245,6 +258,8 @@ mod tests {
                 nodes: (1..=4).map(node).collect(),
                 restart_obstacle: None,
                 certificates: Vec::new(),
+                outcomes: PrintedOutcomes::default(),
+                overdue_records: 0,
             },
             notes: vec![HoldNote {
                 tap: "a".into(),
@@ -298,6 +313,19 @@ mod tests {
             obstacle(|it| it.status.restart_obstacle = Some("with fewer than three voters, it stops".into())),
             ""
         );
+    }
+
+    #[test]
+    fn an_only_voter_may_not_stop_while_its_sink_is_away() {
+        fn lose_sink(it: &mut Upgrade) {
+            it.status.outcomes = serde_json::from_str(r#"{"outbox_wait_us": 16000000}"#).unwrap();
+        }
+        assert_eq!(obstacle(UpgradeStep::StopNodes, lose_sink), "");
+        let with_one_voter = |it: &mut Upgrade| {
+            it.status.nodes.truncate(1);
+            lose_sink(it);
+        };
+        assert!(obstacle(UpgradeStep::StopNodes, with_one_voter).contains("wait for the sink"));
     }
 
     #[test]

@@ -1,0 +1,11 @@
+# `check-upgrade` let an only voter stop while its sink was away
+
+**Found by** a tester, a model that wrote none of the code.
+
+**How it showed.** A cluster of one or two nodes had been without its sink for 17 s. The step was called safe, and the restarted voter waited for the sink.
+
+**Cause.** The check waives `status`'s objection to fewer than three voters, and read nothing about the sink.
+
+**Fix.** With one voter, files that wait too long for the sink are an obstacle. The tester's script passes. An outage that `status` does not show yet is still missed.
+
+**Test.** `an_only_voter_may_not_stop_while_its_sink_is_away`.
