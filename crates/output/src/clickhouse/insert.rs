@@ -66,11 +66,14 @@ impl Inserter {
         ask(&self.table, async { is_empty(&self.exact_client().await?, &self.table.in_sql()).await }).await
     }
 
-    /// A table that is made anew, also on another server, has another.
+    /// A table that is made anew, also on another server, has another. Some kinds of database number no tables, and the
+    /// server's id stands in.
     pub async fn table_id(&self) -> Result<String, DeliveryFailure> {
         let TableAddress { database, name, .. } = &self.table;
         let client = ask(&self.table, self.exact_client()).await?;
-        let query = client.query("SELECT hex(uuid) FROM system.tables WHERE database = ? AND name = ?");
+        let query = client.query(
+            "SELECT hex(if(empty(uuid), serverUUID(), uuid)) FROM system.tables WHERE database = ? AND name = ?",
+        );
         ask(&self.table, query.bind(database).bind(name).fetch_one()).await
     }
 

@@ -10,8 +10,16 @@ use rdkafka::{ClientConfig, Message, Offset, TopicPartitionList};
 
 use super::{ADDRESSES, QUESTION_TIME, settings};
 
-/// Their headers [`ADDRESSES`], or none if the brokers let this user only write. It blocks.
-pub fn addresses(settings: &ClientConfig, topic: &str, partitions: &[i32]) -> KafkaResult<Vec<String>> {
+/// The default is for brokers that let this user only write.
+#[derive(Default)]
+pub struct Held {
+    /// The latest messages' headers [`ADDRESSES`].
+    pub addresses: Vec<String>,
+    pub has_never_had_any: bool,
+}
+
+/// It blocks.
+pub fn held(settings: &ClientConfig, topic: &str, partitions: &[i32]) -> KafkaResult<Held> {
     read(&settings::of_reader(settings).create()?, topic, partitions).or_else(|error| {
         if !matches!(
             error.rdkafka_error_code(),
@@ -22,11 +30,11 @@ pub fn addresses(settings: &ClientConfig, topic: &str, partitions: &[i32]) -> Ka
         tracing::warn!(
             "the brokers do not let {topic} be read, so only the cursor guards its pseudonyms: {error}"
         );
-        Ok(Vec::new())
+        Ok(Held::default())
     })
 }
 
-fn read(reader: &BaseConsumer, topic: &str, partitions: &[i32]) -> KafkaResult<Vec<String>> {
+fn read(reader: &BaseConsumer, topic: &str, partitions: &[i32]) -> KafkaResult<Held> {
     let (mut ends, mut latest) = (TopicPartitionList::new(), TopicPartitionList::new());
     partitions.iter().try_for_each(|&partition| ends.add_partition_offset(topic, partition, Offset::End))?;
     for end in reader.offsets_for_times(ends, QUESTION_TIME)?.elements() {
@@ -57,5 +65,5 @@ fn read(reader: &BaseConsumer, topic: &str, partitions: &[i32]) -> KafkaResult<V
             None => return Err(KafkaError::NoMessageReceived),
         }
     }
-    Ok(words)
+    Ok(Held { addresses: words, has_never_had_any: latest.count() == 0 })
 }

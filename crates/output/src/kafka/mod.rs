@@ -34,6 +34,9 @@ pub struct Topic {
 }
 
 pub struct Kafka {
+    /// It differs for a topic of the same name in another cluster, and fits in a file's name.
+    pub id: String,
+    pub was_empty: bool,
     producer: FutureProducer,
     topic: String,
     addresses: String,
@@ -47,16 +50,22 @@ impl Kafka {
             .create()
             .map_err(|error| DeliveryFailure::Lasting(explain(error)))?;
         let (asked, name) = (producer.clone(), topic.name.clone());
-        let held = off_thread(move || latest::addresses(&settings, &name, &partitions(&asked, &name)?));
-        let held = held.await.map_err(|error| DeliveryFailure::Passing(explain(error)))?;
-        if let Some(other) = held.iter().find(|&held| *held != needs.addresses) {
+        let held = off_thread(move || {
+            let held = latest::held(&settings, &name, &partitions(&asked, &name)?)?;
+            Ok((held, asked.client().fetch_cluster_id(QUESTION_TIME).unwrap_or_default()))
+        });
+        let (held, cluster) = held.await.map_err(|error| DeliveryFailure::Passing(explain(error)))?;
+        if let Some(other) = held.addresses.iter().find(|&held| *held != needs.addresses) {
             return Err(DeliveryFailure::Lasting(anyhow!(
                 "the topic {} began with another --pseudonym-key or other --subscribers: its addresses are {other:?}. \
                  Give the same as then, or ship to a new topic",
                 topic.name
             )));
         }
+        let cluster = cluster.replace(|sign: char| !sign.is_ascii_alphanumeric(), "_");
         Ok(Kafka {
+            id: format!("topic-{cluster:.40}-{:.190}", topic.name),
+            was_empty: held.has_never_had_any,
             producer,
             topic: topic.name.clone(),
             addresses: needs.addresses.clone(),

@@ -6,6 +6,7 @@
 mod agenda;
 mod backlog;
 mod batches;
+mod claim;
 mod delivery;
 mod hangs;
 mod metrics;
@@ -20,6 +21,7 @@ mod sweep;
 mod tests;
 
 use std::sync::Arc;
+use std::sync::Mutex;
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, SystemTime};
 
@@ -63,6 +65,8 @@ pub struct Shipper {
     options: Options,
     metrics: ShipperMetrics,
     is_stopping: AtomicBool,
+    /// The id of the target that the receipts are for.
+    claimed: Mutex<String>,
 }
 
 impl Shipper {
@@ -78,6 +82,7 @@ impl Shipper {
             options,
             metrics: ShipperMetrics::default(),
             is_stopping: AtomicBool::new(false),
+            claimed: Mutex::default(),
         })
     }
 
@@ -102,9 +107,9 @@ impl Shipper {
             keep: self.options.keep,
         };
         // Receipts must be for records that this very target has.
-        let register_for = async |id: &str| {
+        let register_for = async |id: &str, is_empty| {
             self.register(cursor, &registration).await?;
-            self.insist_on(sink, async || cursor.keep_to_table(id, false).await).await
+            self.claim(cursor, id, is_empty).await
         };
         match destination {
             Destination::ClickHouse(table) => {
@@ -113,11 +118,11 @@ impl Shipper {
             }
             Destination::Kafka(topic) => {
                 let target = self.insist(async || Kafka::connect(topic, &needs).await).await?;
-                register_for(&format!("topic-{:.230}", topic.name)).await?;
+                register_for(&target.id, target.was_empty).await?;
                 self.ship(&target, None, &registration).await
             }
             Destination::StandardOutput => {
-                register_for("stdout").await?;
+                register_for("stdout", false).await?;
                 self.ship(&StandardOutput::open()?, None, &registration).await
             }
         }
@@ -141,6 +146,13 @@ impl Shipper {
             );
             match outcome {
                 Err(error) if self.options.follows && error.is::<GoneBack>() => {}
+                Err(error) if self.options.follows && error.is::<claim::Displaced>() => {
+                    // Another share may have been the first to find that the table was made anew.
+                    let Some(table) = table else { return Err(error) };
+                    if self.insist(async || table.table_id().await).await? == *self.claimed() {
+                        return Err(error);
+                    }
+                }
                 Err(error) if self.options.follows => {
                     let replaced: Replaced = error.downcast()?;
                     tracing::warn!("{replaced}. Going on with what it holds now");
@@ -197,6 +209,7 @@ impl Shipper {
         // An analysis that ends during the pass may have added files behind it.
         let unfinished = self.insist_on(sink, async || unfinished_analysis(sink).await).await?;
         Delivery::new(steps).run().await?;
+        self.check_claim(cursor).await?;
         match unfinished {
             Some(problem) => bail!("{}: {}", problem.location, problem.text),
             None => self.check_losses(cursor, registration).await,

@@ -78,6 +78,7 @@ impl Shipper {
             let is_sound = async || cursor.is_registered_as(&registration).await;
             sleep(CHECK_INTERVAL).await;
             while Instant::now() < renewal && self.insist_on(cursor.sink(), &is_sound).await? {
+                self.check_claim(cursor).await?;
                 sleep(CHECK_INTERVAL).await;
             }
             registration = self.register(cursor, &registration).await?;

@@ -8,6 +8,7 @@ use crosstap_export::layout::{RecordPath, minute_of};
 use crosstap_sink::{Registration, ShipperCursor, Sink, SinkError, off_thread};
 
 use super::backlog::Sightings;
+use super::claim::Displaced;
 use super::hangs::{HUNG_AFTER, within};
 use super::sweep::Sweep;
 use super::{Shipper, batches};
@@ -102,6 +103,7 @@ impl<T: Target> Steps<'_, T> {
     /// Gives receipts to files of one folder.
     pub async fn note(&self, paths: Vec<String>) -> anyhow::Result<Outcome> {
         let share = self.shipper.options.share.to_string();
+        self.shipper.check_claim(self.cursor).await?;
         let turn = self.vouching.lock().await;
         if let Some(lines) = self.shipper.insist(async || self.target.vouch().await).await? {
             self.shipper
@@ -110,6 +112,12 @@ impl<T: Target> Steps<'_, T> {
         }
         drop(turn);
         self.shipper.insist_on(self.sink, async || self.cursor.note_delivered(&share, &paths).await).await?;
+        if let Err(error) = self.shipper.check_claim(self.cursor).await {
+            if error.is::<Displaced>() {
+                self.shipper.insist_on(self.sink, async || self.cursor.withdraw_receipts().await).await?;
+            }
+            return Err(error);
+        }
         Ok(Outcome::Noted(paths))
     }
 

@@ -26,7 +26,7 @@ impl Shipper {
         let sink = cursor.sink();
         let is_empty = self.insist(async || table.is_empty().await).await?;
         let id = self.insist(async || table.table_id().await).await?;
-        self.insist_on(sink, async || cursor.keep_to_table(&id, is_empty).await).await?;
+        self.claim(cursor, &id, is_empty).await?;
         if let Some(by_share) = self.insist_on(sink, async || cursor.witnesses().await).await? {
             let all = String::from_iter(by_share.values().map(String::as_str));
             if !self.insist(async || table.has_gone_back(&all).await).await? {

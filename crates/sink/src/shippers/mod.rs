@@ -154,18 +154,29 @@ impl ShipperCursor {
     /// Notes that the receipts are those of the table with this `id`. It deletes them first if they were another's, or if the
     /// table `is_empty`.
     pub async fn keep_to_table(&self, id: &str, is_empty: bool) -> Result<(), SinkError> {
-        let (own, mut others) =
-            (self.path(&format!("{id}.table")), self.sink.entries(&self.folder()).await?.files);
-        others.retain(|path| path.ends_with(".table") && *path != own);
+        // The mark comes first, so that a shipper to the other table finds it after any receipt that outlasts this.
+        self.sink.put(&self.path(&format!("{id}.table")), Default::default()).await?;
+        let others = self.other_tables(id).await?;
         if is_empty || !others.is_empty() {
             self.delete_under(&self.path(RECORDS)).await?;
             self.forget_losses().await?;
         }
-        self.sink.put(&own, Default::default()).await?;
         for path in others {
             self.sink.delete(&path).await?;
         }
         Ok(())
+    }
+
+    /// Whether a shipper to another table than `id` has begun to use this cursor.
+    pub async fn is_taken_from(&self, id: &str) -> Result<bool, SinkError> {
+        Ok(!self.other_tables(id).await?.is_empty())
+    }
+
+    async fn other_tables(&self, id: &str) -> Result<Vec<String>, SinkError> {
+        let (own, mut others) =
+            (self.path(&format!("{id}.table")), self.sink.entries(&self.folder()).await?.files);
+        others.retain(|path| path.ends_with(".table") && *path != own);
+        Ok(others)
     }
 
     /// Keeps the lines by which the target can show that it still has all that `share` has receipts for.

@@ -1,12 +1,13 @@
 //! Shipping to brokers that throttle, stay silent, demand TLS or have many partitions.
 
+use std::collections::BTreeSet;
 use std::net::TcpListener;
 use std::process::Command;
 
 use super::servers::Kafka;
 use super::source::Source;
 use super::{KEY, assert_same_lines, wait_for};
-use crate::harness::{fail_with, succeed};
+use crate::harness::{Job, fail_with, succeed};
 
 fn source_of(records: usize) -> Source {
     let mut source = Source::new();
@@ -113,4 +114,28 @@ fn a_name_that_was_used_for_another_target_vouches_for_neither_pseudonyms_nor_re
     succeed(&mut source.ship(&format!("{hidden} --to {}", kafka.topic)));
     wait_for("the records", || (kafka.messages().len() == 3).then_some(()));
     fail_with(&mut source.ship(&format!("{real} --to {}", kafka.topic)), "ship to a new topic");
+}
+
+#[test]
+fn a_name_carries_no_receipts_to_a_topic_of_the_same_name_in_another_cluster() {
+    let [Some(main), Some(standby)] = [Kafka::start(), Kafka::start()] else { return };
+    let mut source = source_of(3);
+    let ship = |source: &Source, kafka: &Kafka, records: usize| {
+        succeed(&mut source.ship(&format!("--once --name flows --to {}", kafka.topic)));
+        wait_for("the records", || (BTreeSet::from_iter(kafka.messages()).len() == records).then_some(()));
+    };
+    ship(&source, &main, 3);
+    source.add("later", 2);
+    ship(&source, &standby, 5);
+    ship(&source, &main, 5);
+}
+
+#[test]
+fn a_shipper_stops_when_one_to_another_target_takes_its_cursor() {
+    let Some(kafka) = Kafka::start() else { return };
+    let source = source_of(3);
+    let earlier = Job::start(&mut source.ship("--name flows --to -"));
+    wait_for("a receipt", || (source.receipts() == 1).then_some(()));
+    succeed(&mut source.ship(&format!("--once --name flows --to {}", kafka.topic)));
+    assert!(earlier.fails().contains("Give each target its own --name"));
 }
