@@ -18,6 +18,7 @@ At e187e565 it was 0.965.
 
 - An agent's default rings take 1 GiB, not 256 MiB, to hold as many frames of plain TCP as before. Mirrors in VXLAN, Geneve or GRE are parsed on one core. An agent [empties its rings](../docs/performance.md#a-live-tap) about 37% more slowly than 0.7.0, on one core and on four (024b28e3, with seed 55117). Shipping to Kafka was not timed again.
 - The leader writes a small file every 2 s, and each share to ClickHouse a row every 5 s. Shippers read a folder's receipts at each listing, which about triples their requests. None of this was timed.
+- A finished cluster goes on writing its statement. Each insert into ClickHouse takes one more query, each batch of receipts two listings, and each scrub a read of every index. None of these was timed.
 - Each receipt from ClickHouse costs two more queries and a write to the sink. Every 5 s a share makes two more queries, and audits the newest minutes. A search costs one more query. `ship --once` lists the sink a second time, with its summaries, and a follower does so hourly. None of this was timed.
 - In a bucket, a long report lists every summary's name. A tester's day with full load's number of files took 0.22 s, against 0.013 s. Long rankings of servers read every minute on a busy network.
 - The kernel spreads frames over the rings by their flows, which [slows its receiving cores](bugs/rings-dropped-frames-with-room.md) by about a quarter, and by about a third together with the slots of `TPACKET_V2`. A [slew of a file's clock](bugs/clocks-that-drift.md#a-slew) marks short connections too. Large captures of several taps are read once or twice more, [for drift](bugs/clocks-that-drift.md).

@@ -50,9 +50,10 @@ An independent check did not accept either as a proof. A live pipe now heeds pca
 | `"64,500"` read as 64 | [Real, and fixed](bugs/as-tables-as-saved.md) |
 | A late file took 101 s to ship | [Real by reading, and fixed](bugs/slow-store-slows-the-sweep.md) |
 | `connections/` or `summaries/` alone unmounted | [Fixed](bugs/one-folder-unmounted.md) |
-| A search of pseudonyms without the key is not refused | True. Those who lack the key search by pseudonym, so it still answers, and now says how it took the address |
+| A search of pseudonyms without the key is not refused | [It now fails if it finds nothing](bugs/real-address-taken-for-a-pseudonym.md) |
+| A finished statement outlives a `TRUNCATE`, or later input | [Fixed](bugs/finished-statements-never-aged.md) |
 | SeaweedFS's emptied folders | [Fixed](bugs/emptied-cursor-in-a-bucket.md) |
-| Handshakes booked as failed after `abandon` | [The result is lost, and a note says so](bugs/handshakes-before-an-abandon.md) |
+| Handshakes booked as failed after `abandon` | [The result is lost, so the rates are null](bugs/handshakes-before-an-abandon.md) |
 ## Suspected losses and leaks, and what came of them
 
 | Suspicion | Outcome |
@@ -334,6 +335,8 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [A table that was restored from a backup stayed short](bugs/restored-table-stayed-short.md)
 - [A sink that had lost a file became a table that passed for whole](bugs/lost-file-shipped-as-whole.md)
 - [A dropped table's cursor vouched for the new table](bugs/old-cursor-vouched-for-a-new-table.md)
+- [The statement of a finished cluster or shipper held for ever](bugs/finished-statements-never-aged.md)
+- [A search without the key took a real address for a pseudonym](bugs/real-address-taken-for-a-pseudonym.md)
 - [A shipper's `--name` vouched for another topic](bugs/name-vouches-for-another-topic.md)
 - [Damage to a running node's Raft log or `pieces/` went unnoticed](bugs/raft-log-damaged-while-running.md)
 - [A link's ranking counted a connection twice if its ports were reused](bugs/ranking-of-reused-ports.md)
@@ -461,6 +464,11 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [A sink that was restored from a backup read as whole after `move-sink`](bugs/restored-sink-read-as-whole.md)
 - [A shipper of 0.7.0 sent the new negative counts as null](bugs/old-shipper-nulls-negative-counts.md)
 - [A record was glued to the line that an earlier run had cut short](bugs/record-after-a-cut-line.md)
+- [Under the systemd units, only the first revocation was stored](bugs/second-revocation-under-the-units.md)
+- [Two targets shared one cursor's receipts](bugs/one-cursor-for-two-targets.md)
+- [One erased row made a whole block come twice](bugs/erased-row-doubles-a-block.md)
+- [A search of ClickHouse said nothing of a range that had expired](bugs/expired-range-of-a-table.md)
+- [`check-upgrade` let an only voter stop while its sink was away](bugs/upgrade-without-the-sink.md)
 - [One disk with slow reads held up the failover of sound nodes](bugs/slow-reads-hold-up-sound-nodes.md)
 - [Paused shards never returned beside a late tap](bugs/late-tap-keeps-shards-paused.md)
 - [A storm of repeats in an old connection was analysed in full](bugs/storm-in-an-old-connection.md)

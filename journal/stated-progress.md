@@ -14,7 +14,8 @@ The statement has the signs that `/health/data` goes by, so the two agree. `Evid
 **Silence has status 0 if the range has no end.** A cluster that was switched off, a backup, and a sink that the nodes have lost hold the same bytes. Failing would break every program that reads a stopped cluster's sink.
 Such an answer gives the time up to which it holds. A range whose end lies after that time fails, and so does any range with files that are known to be overdue.
 
-**A finished cluster's statement does not age.** Take a cluster that finishes and is switched off, and one that finishes, loses its sink, and is then fed a recording. Their sinks are the same, and nothing is wrong with the first.
-So no reader of the sink can warn of the second alone. `status` waits up to 0.75 s for the statement before it says `finished`, since its caller may stop the nodes at once.
+**A finished cluster's old statement gives the answer a time, and status 0.** Take a cluster that finishes and is switched off, and one that finishes, loses its sink, and is then fed a recording. Their sinks are the same, and nothing is wrong with the first.
+So no reader of the sink can warn of the second alone, and both are told as of when the answer holds. The same goes for a table after its shipper has finished.
+`status` waits up to 0.75 s for the statement before it says `finished`, since its caller may stop the nodes at once.
 
 **Cost.** One write of up to 3 kB for each node every 2 s, and up to four more requests for an answer.

@@ -30,3 +30,6 @@ tells the two cases apart: `a_node_goes_on_after_a_restart_although_a_loader_has
 A rerun of the tester's script still failed by the earlier rule: the loader had deleted a file from a node's last second, for which no number stood yet. A copy that lacks that file has the same bytes.
 
 **Tests.** The three `nodes_that_restart_in_…` in `tools/sim/src/marks.rs`, which were expected failures, `a_node_whose_serial_number_has_expired_…` there, and those of `crates/node/src/sink/serial.rs`.
+
+**A cure for the loader was built and not kept.** `experiments/traces-of-published-files.patch`, on 64a17761, leaves an empty trace of each file until the number stands for it. Its expected failure passed.
+But two tests of swapped sinks failed on its new event, and no tester had tried it. It changes every upload, and a copy that has a trace without its file would pass for current, which is worse than this stop.

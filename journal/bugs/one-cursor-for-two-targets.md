@@ -7,7 +7,7 @@ Two shippers that ran at once to different targets each skipped the other's file
 
 **Cause.** [The earlier fix](name-vouches-for-another-topic.md) tied receipts only to a topic's name, and only at a shipper's start.
 
-**Fix.** A topic's id includes its cluster's, and a topic that has never had a message has no receipts. A starting shipper marks the cursor before it drops receipts.
+**Fix.** A topic's id includes its cluster's, and a topic that has never had a message has no receipts. A table without an id has its server's. A starting shipper marks the cursor before it drops receipts.
 A running one looks for another's mark every 5 s, and before and after each receipt. It then withdraws what it may have written, and stops with an error.
 
 **Cost.** Two listings of the cursor's folder for each batch of receipts.

@@ -159,9 +159,14 @@ async fn records(
     if found.count == 0 && stopped_by.is_none() && api.table.is_none() {
         filter.check_names(&sink).await?;
     }
-    let expired = if api.table.is_none() { filter.expiry_note(&sink).await? } else { None };
-    let keyless = OptionFuture::from(api.table.as_ref().map(|table| table.pseudonym_note(&filter))).await;
-    let unchecked = unchecked.into_iter().chain(keyless.transpose()?.flatten());
+    let expired = match &api.table {
+        Some(table) => table.expiry_note(filter.time).await?,
+        None => filter.expiry_note(&sink).await?,
+    };
+    let keyless = OptionFuture::from(api.table.as_ref().map(|table| table.keyless_doubt(&filter))).await;
+    let mut keyless = keyless.transpose()?.flatten();
+    found.problems.extend(keyless.take_if(|_| found.rows.is_empty()));
+    let unchecked = unchecked.into_iter().chain(keyless.map(|doubt| doubt.text));
     let columns = columns(joined);
     let (rows, words): (Vec<_>, Vec<_>) = found.rows.into_values().rev().unzip();
     Problem::keep_first_of_each_file(&mut found.problems);

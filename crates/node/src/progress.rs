@@ -1,7 +1,7 @@
 //! The leader keeps its statement of the cluster's [`Progress`] in the sink, by which readers judge their answers.
 
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use crosstap_cluster::state::ClusterState;
 use crosstap_export::layout::{RecordPath, minute_start, summary_minute};
@@ -12,7 +12,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
 
 use crate::handle::Handle;
-use crate::sink::{NodeSink, RENEWAL_INTERVAL};
+use crate::sink::NodeSink;
 use crate::unpublished::Unpublished;
 
 /// It leaves the caller time to get its answer.
@@ -30,10 +30,10 @@ impl ProgressWriter {
     pub async fn run(self: Arc<Self>, sink: NodeSink, node: Handle) -> Option<()> {
         // Nothing shows for how long these have waited.
         let inherited = node.ask(|node| Unpublished::of(node.cluster(), |_| true)).await?;
-        let (mut written, mut published) = (None, PublishedTime::default());
+        let mut published = PublishedTime::default();
         loop {
             let (cluster, status) = node.ask(|node| (node.cluster().clone(), node.status())).await?;
-            let (earlier, gaps_before) = (written.take(), published.advance(&cluster));
+            let gaps_before = published.advance(&cluster);
             if status.is_leaders_view() {
                 let is_late = status.overdue_records > 0
                     || status.outcomes.outbox_wait.is_some()
@@ -41,16 +41,7 @@ impl ProgressWriter {
                 let (version, id) = (cluster.version, cluster.sink.id());
                 // After a long outage the outbox has many files.
                 let progress = off_thread(move || progress(&cluster, &status, is_late, gaps_before)).await;
-                let stands = |(old_id, old, at): &(_, Progress, Instant)| {
-                    (*old_id, old) == (id, &progress)
-                        && old.pace == Pace::Finished
-                        && at.elapsed() < RENEWAL_INTERVAL
-                };
-                written = earlier.filter(stands);
-                if written.is_none() && sink.put_progress(id, &progress).await {
-                    written = Some((id, progress, Instant::now()));
-                }
-                if written.is_some() {
+                if sink.put_progress(id, &progress).await {
                     self.stated.send_replace(version);
                 }
             }

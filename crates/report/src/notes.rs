@@ -46,8 +46,8 @@ impl Doubts {
         }
     }
 
-    pub fn has_abandoned(&self) -> bool {
-        !self.abandoned.is_empty()
+    pub fn abandoned(&self) -> &[Range<u64>] {
+        &self.abandoned
     }
 
     pub fn notes(&self, view: View, is_of_links: bool) -> Vec<String> {

@@ -182,10 +182,14 @@ async fn tabulate(sink: &Sink, blank: View<'_>, prefixes: &[IpNet]) -> Result<Re
     let [dead_links, doubted_links] = &finder.finish(query);
     let view = View { summary: &all, missing: &missing, dead_links, doubted_links, ..blank };
     let nothing = Aggregate::default();
+    let unfollowed = match kind {
+        ReportKind::Handshakes => unfollowed_minutes(sink, &range, doubts.abandoned()).await?,
+        _ => Vec::new(),
+    };
     let (mut header, mut rows) = match (kind, by, time_rows) {
         (ReportKind::Gaps, ..) => (MissingTaps::blank_row(), missing.rows(query)),
         (ReportKind::Taps, ..) => (blank.tap_row(NO_NAME, &feeds, None), view.tap_rows(&feeds)),
-        (.., Some(time_rows)) => time_rows.finish(view),
+        (.., Some(time_rows)) => time_rows.finish(view, &unfollowed),
         _ if is_of_links => (blank.link_row([None; 2], None), view.link_rows()),
         (_, By::Server, _) => (blank.server_row(String::new(), &nothing, 0.0), view.server_rows()),
         (_, By::Prefix, _) => view.victim_rows(prefixes),
@@ -195,17 +199,13 @@ async fn tabulate(sink: &Sink, blank: View<'_>, prefixes: &[IpNet]) -> Result<Re
     if let Some(worst) = &worst_minutes {
         rows.iter_mut().chain([&mut header]).for_each(|row| worst.extend(row));
     }
-    if all.is_abandoned {
+    if all.is_abandoned || (unit.is_none() && !unfollowed.is_empty()) {
         rows.iter_mut().for_each(forget_rates);
     }
     if unit.is_none() && kind != ReportKind::Gaps {
         rows.iter_mut().chain([&mut header]).for_each(|row| row.push(pauses::sampled_cell(sample)));
     }
-    let unfollowed = if kind == ReportKind::Handshakes {
-        unfollowed_note(sink, &range, doubts.has_abandoned()).await?
-    } else {
-        None
-    };
+    let unfollowed = (!unfollowed.is_empty()).then(|| UNFOLLOWED.to_owned());
     // More may have expired during the reading.
     let expiry = Expired::read(sink).await?.note(FileKind::Summaries, &query.time.minutes());
     Ok(ReportTable {
@@ -224,21 +224,25 @@ async fn tabulate(sink: &Sink, blank: View<'_>, prefixes: &[IpNet]) -> Result<Re
 }
 
 /// A handshake's result stays in its first minute, so `abandon` can also take that of a minute which it does not mark.
-async fn unfollowed_note(
+async fn unfollowed_minutes(
     sink: &Sink,
     range: &Range<u64>,
-    mut has_abandoned: bool,
-) -> Result<Option<String>, SinkError> {
+    abandoned: &[Range<u64>],
+) -> Result<Vec<Range<u64>>, SinkError> {
+    let mut starts = Vec::from_iter(abandoned.iter().map(|minutes| minutes.start));
     let mut later =
         std::pin::pin!(load::minutes_with_files(sink, range.end..range.end.saturating_add(RETRIED_MINUTES)));
-    while !has_abandoned && let Some(minute) = later.try_next().await? {
-        has_abandoned = match sink.modified(&abandoned_path(minute)).await {
-            Err(error) if error.is_not_found() => false,
-            outcome => outcome.map(|_| true)?,
-        };
+    while let Some(minute) = later.try_next().await? {
+        match sink.modified(&abandoned_path(minute)).await {
+            Err(error) if error.is_not_found() => {}
+            outcome => starts.push(outcome.map(|_| minute)?),
+        }
     }
-    Ok(has_abandoned.then(|| "Handshakes that were still being retried when a shard was abandoned count as failed, though they may have succeeded.".into()))
+    Ok(starts.into_iter().map(|start| start.saturating_sub(RETRIED_MINUTES)..start).collect())
 }
+
+const UNFOLLOWED: &str = "Handshakes that were still being retried when a shard was abandoned count as failed, though \
+    they may have succeeded. So the minutes just before have no rates or means.";
 
 /// Audits the files of the stretches that have no digest. The others were audited when theirs was written.
 async fn inspect_undigested(sink: &Sink, stretches: &[MinuteStretch]) -> Result<AuditFindings, SinkError> {

@@ -91,10 +91,18 @@ impl<'a> TimeRows<'a> {
     }
 
     /// A blank row, and the rows that are shown. `view` has the whole range's dead links and missing taps.
-    pub fn finish(self, view: View) -> (Cells, Vec<Cells>) {
+    /// The `unfollowed` minutes have no rates.
+    pub fn finish(self, view: View, unfollowed: &[Range<u64>]) -> (Cells, Vec<Cells>) {
         let TimeRows { unit, blank, open, rows } = self;
-        let rows =
-            rows.into_iter().chain(open.map(|open| open.close(blank))).map(|row| row.finish(unit, view));
+        let rows = rows.into_iter().chain(open.map(|open| open.close(blank))).map(|mut row| {
+            if unfollowed
+                .iter()
+                .any(|minutes| minutes.start < row.minutes.end && row.minutes.start < minutes.end)
+            {
+                [&mut row.measures, &mut row.last].into_iter().for_each(forget_rates);
+            }
+            row.finish(unit, view)
+        });
         let shown = rows.filter_map(|(cells, is_shown)| is_shown.then_some(cells));
         (OpenRow::default().close(blank).finish(unit, blank).0, shown.collect())
     }

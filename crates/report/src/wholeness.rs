@@ -3,13 +3,13 @@
 //! The writer's own statement is the evidence. What arrived and was then lost or damaged shows while the files are read.
 
 use std::ops::Range;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use crosstap_export::Problem;
 use crosstap_export::layout::{minute_of, minute_start, minutes_text, minutes_until};
 use crosstap_sink::{FileKind, Pace, Progress, Sink, SinkError, Stated};
 use crosstap_timing::spans::Spans;
-use crosstap_timing::{CaptureTime, DEFAULT_BATCH, EXPORT_ALLOWANCE, SECOND};
+use crosstap_timing::{CaptureTime, DEFAULT_BATCH, EXPORT_ALLOWANCE, Micros, SECOND};
 
 use crate::text::Value;
 use crate::{RecordFilter, TimeRange};
@@ -56,11 +56,12 @@ impl Evidence {
         Ok(Evidence { writer: Writer::Cluster, location: sink.location(Progress::PATH), stated })
     }
 
-    /// The statement as it holds now. A writer that has fallen silent is behind.
+    /// The statement as it holds now. A writer that has fallen silent is behind, unless it had finished.
     pub fn progress(&self) -> Option<Progress> {
         let Stated::Progress { progress, .. } = &self.stated else { return None };
         Some(Progress {
             pace: if self.is_silent() { Pace::Behind } else { progress.pace },
+            last_heard: self.last_heard(),
             ..progress.clone()
         })
     }
@@ -79,6 +80,12 @@ impl Evidence {
     fn is_silent(&self) -> bool {
         matches!(&self.stated, Stated::Progress { progress, age }
             if progress.pace != Pace::Finished && *age > self.writer.patience())
+    }
+
+    fn last_heard(&self) -> Option<SystemTime> {
+        let Stated::Progress { progress, age } = &self.stated else { return None };
+        let is_old = progress.pace == Pace::Finished && *age > self.writer.patience();
+        progress.last_heard.or(is_old.then(|| SystemTime::now() - *age))
     }
 
     /// With `reads_on`, the answer also has files from after `time`.
@@ -108,7 +115,9 @@ impl Evidence {
         }
         let cause = match (self.writer, self.is_silent()) {
             _ if end <= progress.open_from => return Verdict::default(),
-            (_, false) if progress.pace != Pace::Behind => return Verdict::default(),
+            (_, false) if progress.pace != Pace::Behind => {
+                return Verdict { problem: None, note: self.last_heard().map(as_of_note) };
+            }
             (Writer::Cluster, false) => "the cluster's commits are behind",
             (Writer::Cluster, true) => "the cluster has stopped, or no longer reaches this sink",
             (Writer::Shipper, false) => "the shipper or its cluster is behind, or that cluster has stopped",
@@ -143,6 +152,12 @@ pub fn spans_text(spans: &Spans) -> Option<String> {
     })
 }
 
+fn as_of_note(last_heard: SystemTime) -> String {
+    let since_epoch = last_heard.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default();
+    let time = time_text(CaptureTime::ZERO + Micros::from_duration(since_epoch));
+    format!("The answer is as of {time}, when all input had been written. It lacks any that came later.")
+}
+
 fn time_text(time: CaptureTime) -> String {
     Value::Time(time.floor(SECOND)).for_table()
 }
@@ -165,8 +180,14 @@ mod tests {
     fn a_cluster_that_is_on_time_or_has_finished_leaves_no_doubt() {
         for minutes in [0..u64::MAX, 0..10, 9..20, 15..u64::MAX] {
             assert_eq!(doubts(Pace::OnTime, 9, 0..0, minutes.clone()), (false, false));
-            assert_eq!(doubts(Pace::Finished, 9999, 0..0, minutes), (false, false));
+            assert_eq!(doubts(Pace::Finished, 9, 0..0, minutes), (false, false));
         }
+    }
+
+    #[test]
+    fn an_answer_gives_the_time_at_which_a_finished_writer_was_last_heard_of() {
+        let answers = [0..10, 0..11, 0..u64::MAX].map(|minutes| doubts(Pace::Finished, 10, 0..0, minutes));
+        assert_eq!(answers, [(false, false), (false, true), (false, true)]);
     }
 
     #[test]

@@ -28,6 +28,9 @@ pub struct Progress {
     pub lost_records: Spans,
     /// The last record file of each of the nodes' latest epochs. No later file names it.
     pub last_files: Vec<String>,
+    /// When a writer that had finished was last heard of, if it has fallen silent. It may have got more input since.
+    #[serde(default)]
+    pub last_heard: Option<SystemTime>,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -56,7 +59,7 @@ pub enum Stated {
 
 impl Progress {
     pub const PATH: &str = "nodes/progress";
-    /// A writer that has not finished repeats its statement this often.
+    /// A cluster repeats its statement this often.
     pub const INTERVAL: Duration = Duration::from_secs(2);
 
     pub fn late(&self, kind: FileKind) -> &Spans {

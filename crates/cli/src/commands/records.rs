@@ -105,7 +105,11 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
             }
         }
         Searched::Table(table) => {
-            notes.extend(table.pseudonym_note(&args.filter).await?);
+            notes.extend(table.expiry_note(args.filter.time).await?);
+            match table.keyless_doubt(&args.filter).await? {
+                Some(doubt) if printed == 0 && limit > 0 => problems.push(doubt),
+                doubt => notes.extend(doubt.map(|doubt| doubt.text)),
+            }
             if printed < limit {
                 notes.extend(evidence.progress().is_none().then(|| NO_STATEMENT.into()));
                 notes.push(NO_PAUSES.into());
@@ -120,10 +124,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
                 args.filter.check_names(sink).await?;
                 output::explain_empty(sink, &args.sink).await?;
             }
-            Searched::Table(table) => eprintln!(
-                "crosstap: nothing in {} matches. If it holds pseudonyms, give their --pseudonym-key and --subscribers",
-                table.address()
-            ),
+            Searched::Table(table) => eprintln!("crosstap: nothing in {} matches", table.address()),
         }
     }
     Ok(())

@@ -16,6 +16,10 @@ use crosstap_export::{
 use crosstap_net::{Service, Tls};
 use crosstap_sink::{Expirer, Retention};
 
+use crosstap_host::state_file::StateFile;
+use crosstap_packet::TrafficSource;
+use crosstap_protocol::tap_buffer::LeftSources;
+
 use crate::harness::{
     LIMIT, Rig, block_on, crosstap, fail_with, open, printed_counter, read, sightings, succeed,
 };
@@ -220,15 +224,20 @@ fn no_damage_to_an_agents_files_costs_a_packet() {
     succeed(&mut rig.command("admin revoke node-n1"));
     let spool = rig.cluster.config.dir.join("spool");
     let run = |seconds: u8| {
-        let tap = format!("tap --name a --live --generate demo,taps=1,pps=2k,duration={seconds}s");
+        let tap =
+            format!("tap --name a --live --take-over --generate demo,taps=1,pps=2k,duration={seconds}s");
         let said = succeed(&mut rig.command(&tap));
         let [read, counted] = ["read", "counted"].map(|word| printed_counter(&said, word));
         assert!(read > 0 && counted == read, "{said}");
     };
     run(3);
+    // Generated traffic has no source that could go dark, so it leaves no such note.
+    let busy = LeftSources { sources: [TrafficSource::Port].into(), revision: 0 };
+    StateFile::at(spool.join(".a.busy")).write(&serde_json::to_vec(&busy).unwrap()).unwrap();
     let files = files_in(&[&spool]);
-    assert!(files.len() >= 2, "{files:?}");
-    println!("{files:?}");
+    for name in [".a.busy", ".a.hold", ".a.running"] {
+        assert!(files.contains(&spool.join(name)), "{files:?}");
+    }
     let damages = Vec::from_iter(files.iter().map(|file| damages(file)));
     // No file stands in for another, so one run tries them all.
     for kind in 0..3 {

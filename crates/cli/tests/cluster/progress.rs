@@ -86,6 +86,30 @@ fn readers_say_that_the_cluster_no_longer_reaches_their_sink() {
     assert_whole_in_the_end(rig, replay);
 }
 
+#[test]
+fn readers_date_their_answer_while_a_finished_cluster_is_fed_in_a_sink_outage() {
+    let mut rig = start();
+    replay(&rig).succeeds();
+    rig.cluster.wait_until_finished().unwrap();
+    // For as long as it reaches its sink, its statement stays young.
+    let (began, path) = (Instant::now(), rig.sink().join("nodes/progress"));
+    let written = || path.metadata().unwrap().modified().unwrap();
+    let mut finished = std::collections::BTreeSet::new();
+    while finished.len() < 2 {
+        assert!(began.elapsed() < LIMIT, "a finished cluster falls silent");
+        finished.extend(fs::read_to_string(&path).unwrap().contains("finished").then(written));
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    let bring_back = take_marker(&rig);
+    let later = "demo,taps=1,pps=1k,duration=2s,start=2026-01-02T00:00:00Z";
+    let replay = Job::start(rig.command("replay").args(["--generate", later]));
+    for words in READERS {
+        await_doubt(&rig, words, "It lacks any that came later");
+    }
+    bring_back();
+    replay.succeeds();
+}
+
 /// The agent has ended, so nobody tells the restarted node of them again.
 #[test]
 fn refusals_in_a_sink_outage_are_reported_though_every_node_restarts_in_it() {

@@ -104,22 +104,15 @@ fn watch(files: &Weak<TrustFiles>, chore: impl Fn(&TrustFiles) -> anyhow::Result
 
 #[cfg(test)]
 mod tests {
-    use crosstap_config::{Config, DEFAULT_VALIDITY, Identity, NodeEntry};
+    use crosstap_config::{DEFAULT_VALIDITY, Identity};
 
     use super::*;
+    use crate::trust::lone_nodes_config;
 
     #[test]
     fn a_renewal_is_taken_up_while_a_write_of_revocations_hangs() {
         let (dir, party) = (tempfile::tempdir().unwrap(), Identity::Admin);
-        let node = NodeEntry {
-            name: "n".into(),
-            site: "s".into(),
-            address: "a:1".into(),
-            voter: true,
-            metrics: None,
-        };
-        crosstap_config::create(dir.path(), &Config { nodes: vec![node], ..Config::default() }).unwrap();
-        let config = Config::load(dir.path()).unwrap();
+        let config = lone_nodes_config(dir.path());
         let files = TrustFiles::new(Trust::new(&config.credentials(&party).unwrap()).unwrap());
         let _hung_write = lock(&files.kept);
         files.follow(config.credentials_path(&party)).unwrap();

@@ -186,3 +186,13 @@ pub fn denied(message: String) -> io::Error {
 fn lock<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
     mutex.lock().expect("no panic happens under this lock")
 }
+
+/// Creates one in `dir`, with all credentials.
+#[cfg(test)]
+fn lone_nodes_config(dir: &std::path::Path) -> crosstap_config::Config {
+    use crosstap_config::{Config, NodeEntry};
+    let node =
+        NodeEntry { name: "n".into(), site: "s".into(), address: "a:1".into(), voter: true, metrics: None };
+    crosstap_config::create(dir, &Config { nodes: vec![node], ..Config::default() }).unwrap();
+    Config::load(dir).unwrap()
+}

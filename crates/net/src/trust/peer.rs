@@ -166,22 +166,15 @@ impl Herald {
 
 #[cfg(test)]
 mod tests {
-    use crosstap_config::{Config, DEFAULT_VALIDITY, NodeEntry};
+    use crosstap_config::DEFAULT_VALIDITY;
 
     use super::*;
+    use crate::trust::lone_nodes_config;
 
     #[test]
     fn a_proof_holds_only_for_its_own_party_link_and_end_and_the_console_revokes_nothing() {
         let dir = tempfile::tempdir().unwrap();
-        let node = NodeEntry {
-            name: "n".into(),
-            site: "s".into(),
-            address: "a:1".into(),
-            voter: true,
-            metrics: None,
-        };
-        crosstap_config::create(dir.path(), &Config { nodes: vec![node], ..Config::default() }).unwrap();
-        let config = Config::load(dir.path()).unwrap();
+        let config = lone_nodes_config(dir.path());
         let trust = Trust::new(&config.credentials(&Identity::Console).unwrap()).unwrap();
         let peer = |end, link| FarEnd::new(trust.clone(), end, trust.keys().certificate.clone(), [link; 32]);
         let [console, admin] = [Identity::Console, Identity::Admin].map(|party| {

@@ -35,8 +35,8 @@ pub struct BlockId {
     pub earliest: CaptureTime,
 }
 
-/// The sorting key of a block's latest row. A block is stored whole or not at all, so until this row can
-/// have expired, a look-up of it tells whether the table has the block.
+/// The sorting key of a block's latest row. A block is stored whole or not at all, so a table
+/// that has this row has the block.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Witness {
     pub last_seen: CaptureTime,

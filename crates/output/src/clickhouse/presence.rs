@@ -28,8 +28,9 @@ pub async fn state_of(
     Ok(match client.query_raw(&query::block_state(&table.in_sql(), definition, block)).fetch_one().await? {
         (true, _, _) => BlockState::Stored,
         (false, true, _) => BlockState::Expired,
+        // A rule or a user may have deleted the witness alone.
+        (false, false, _) if has_any_row(client, table, block).await? => BlockState::Stored,
         (false, false, false) => BlockState::Absent,
-        (false, false, true) if has_any_row(client, table, block).await? => BlockState::Stored,
         (false, false, true) => BlockState::MaybeExpired,
     })
 }
@@ -46,9 +47,7 @@ pub async fn has_gone_back(
         let found = client.query_raw(&query::witnessed(&table.in_sql(), blocks)).fetch_all::<u64>().await?;
         for block in blocks.iter().filter(|block| !found.contains(&block.batch)) {
             let Some(definition) = Definition::read(client, table).await? else { return Ok(true) };
-            if state_of(client, table, &definition, block).await? == BlockState::Absent
-                && !has_any_row(client, table, block).await?
-            {
+            if state_of(client, table, &definition, block).await? == BlockState::Absent {
                 return Ok(true);
             }
         }

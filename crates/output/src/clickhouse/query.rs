@@ -21,8 +21,7 @@ const ROW_NUMBER: &str = "_part_starting_offset + _part_offset";
 /// Gives whether the table has the block's witness, whether its rules delete that, and whether they may.
 pub fn block_state(table: &str, definition: &Definition, BlockId { batch, witness, .. }: &BlockId) -> String {
     let (client, last_seen) = (address(witness.client), time(witness.last_seen));
-    let others =
-        Vec::from_iter(definition.columns.iter().map(String::as_str).filter(|&name| name != "last_seen"));
+    let others = other_columns(definition);
     format!(
         "SELECT toBool(found > 0), toBool({}), toBool({}) FROM (SELECT found, {last_seen} AS last_seen FROM \
          (SELECT count() AS found FROM {table} WHERE client_ip = {client} AND last_seen = {last_seen} AND {} = {batch}))",
@@ -30,6 +29,16 @@ pub fn block_state(table: &str, definition: &Definition, BlockId { batch, witnes
         definition.ttl.maybe_expired(&others),
         BATCH.0
     )
+}
+
+/// Gives whether the table's rules may have deleted a row that was last seen then.
+pub fn may_have_expired(definition: &Definition, last_seen: CaptureTime) -> String {
+    let condition = definition.ttl.maybe_expired(&other_columns(definition));
+    format!("SELECT toBool({condition}) FROM (SELECT {} AS last_seen)", time(last_seen))
+}
+
+fn other_columns(definition: &Definition) -> Vec<&str> {
+    definition.columns.iter().map(String::as_str).filter(|&name| name != "last_seen").collect()
 }
 
 /// Gives a row if the table has any of the block's. It reads much more than [`block_state`].

@@ -7,7 +7,7 @@ use clickhouse::query::BytesCursor;
 use crosstap_export::Problem;
 use crosstap_report::{Evidence, FoundRecords, RecordFilter, RecordStore, TimeRange, Writer};
 use crosstap_sink::{Sink, SinkError, WalkOrder};
-use crosstap_timing::CaptureTime;
+use crosstap_timing::{CaptureTime, DAY};
 use futures::future::{self, BoxFuture};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt};
@@ -93,15 +93,34 @@ impl TableSearch {
         Ok(Profile::read(&self.client).await?.for_searching(&self.client))
     }
 
-    /// What to tell a user who seeks an address among pseudonyms without their key. That may be meant, so it is not refused.
-    pub async fn pseudonym_note(&self, filter: &RecordFilter) -> Result<Option<String>, SinkError> {
+    /// What to tell a user who seeks an address among pseudonyms without their key. That may be meant, so it is a
+    /// problem only if nothing is found.
+    pub async fn keyless_doubt(&self, filter: &RecordFilter) -> Result<Option<Problem>, SinkError> {
         if self.pseudonyms.is_some() || filter.addresses.len() + filter.endpoints.len() == 0 {
             return Ok(None);
         }
         let definition = async { Definition::read(&self.exact_client().await?, &self.table).await };
         let held =
             definition.await.map_err(|error| self.failure(explain(error)))?.and_then(|own| own.addresses);
-        Ok(held.filter(|held| *held != pseudonyms::word_for(None)).map(|_| WITHOUT_KEY.into()))
+        let doubt = || Problem { location: self.address.clone(), text: WITHOUT_KEY.into() };
+        Ok(held.filter(|held| *held != pseudonyms::word_for(None)).map(|_| doubt()))
+    }
+
+    /// What to tell a user whose range reaches back to where the table's TTL deletes rows.
+    pub async fn expiry_note(&self, time: TimeRange) -> Result<Option<String>, SinkError> {
+        // To a rule, a time of zero means never.
+        let from = time.from.unwrap_or_default().max(CaptureTime::ZERO + DAY);
+        let note = async {
+            let client = self.exact_client().await?;
+            let Some(definition) = Definition::read(&client, &self.table).await? else { return Ok(None) };
+            let may_lack =
+                client.query_raw(&query::may_have_expired(&definition, from)).fetch_one::<bool>().await?;
+            let rules = definition.ttl.in_sql();
+            Ok(may_lack.then(|| {
+                format!("The oldest records of this range may have expired. The table has TTL {rules}.")
+            }))
+        };
+        note.await.map_err(|error| self.failure(explain(error)))
     }
 
     async fn ask(

@@ -424,7 +424,9 @@ async fn a_minute_with_abandoned_traffic_is_noted_and_has_counts_but_no_rates() 
     ] {
         let rows = fixture.report(kind, &options("--by minute")).await;
         assert_eq!(column(&rows, "connections"), json!([1, 1, 0]));
-        assert_eq!(Vec::from_iter(rows.iter().map(|row| row[rate].is_null())), [false, true, true]);
+        // The results of the earlier minute's handshakes may have been given up too.
+        let nulls = [kind == ReportKind::Handshakes, true, true];
+        assert_eq!(Vec::from_iter(rows.iter().map(|row| row[rate].is_null())), nulls);
         assert_eq!(column(&fixture.report(kind, &options("")).await, rate), json!([null]));
     }
     for kind in [ReportKind::Loss, ReportKind::Taps, ReportKind::Gaps] {

@@ -422,7 +422,15 @@ async fn handshakes_from_just_before_an_abandoned_minute_may_have_succeeded_unse
     for (end, is_doubted) in [(2, false), (3, true), (7, true), (9, true)] {
         let mut query = crosstap_report::Query::default();
         query.time.to = Some(crosstap_export::layout::minute_start(first + end));
-        let notes = report(&fixture.sink, ReportKind::Handshakes, &query).await.unwrap().notes;
-        assert_eq!(notes.concat().contains("may have succeeded"), is_doubted, "{end}: {notes:?}");
+        let table = report(&fixture.sink, ReportKind::Handshakes, &query).await.unwrap();
+        assert_eq!(
+            table.notes.concat().contains("may have succeeded"),
+            is_doubted,
+            "{end}: {:?}",
+            table.notes
+        );
+        let rate = table.columns.iter().position(|&name| name == "established_pct").unwrap();
+        let is_null = |row: &Vec<_>| matches!(row[rate], crosstap_report::text::Value::Null);
+        assert_eq!(table.rows.iter().all(is_null), is_doubted, "{end}");
     }
 }

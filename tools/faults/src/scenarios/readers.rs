@@ -22,8 +22,8 @@ use crate::rig::network::TAPS;
 
 const ANSWERS: &str = "answers.jsonl";
 const PAUSE: Duration = Duration::from_secs(1);
-/// An answer that says nothing claims all that is older than this: the deadline, and one turn of the leader's.
-const CLAIMED_AGE: Micros = Micros::from_secs(32);
+/// An answer that says nothing claims all that is older than this: the deadline.
+const CLAIMED_AGE: Micros = Micros::from_secs(30);
 const CLAIM: &str = "may not be whole from ";
 
 type Fault = fn(&mut Rig) -> anyhow::Result<()>;
@@ -132,7 +132,7 @@ impl Question {
         match self {
             Question::Report => command.args(["report", "loss", "--by=total"]),
             Question::Records => command.args(["records", "--established"]),
-            Question::OldRecords => command.args(["records", "--established", "--to=32s"]),
+            Question::OldRecords => command.args(["records", "--established", "--to=30s"]),
         };
         command.args([&rig.config.sink, "--format=jsonl"]);
         command

@@ -160,7 +160,9 @@ fn a_table_keeps_its_retention_and_is_searched_through_its_pseudonyms() {
     assert_eq!(add_and_ship(10, ""), "1");
     assert_eq!(add_and_ship(2, ""), "2");
 
-    assert!(look_up(&table, "--address 192.0.2.1").is_empty());
+    let keyless =
+        fail_with(&mut crosstap(&format!("records {table} --address 192.0.2.1")), "--pseudonym-key");
+    assert!(keyless.contains("may not be whole"), "{keyless}");
     let by_pseudonym = look_up(&table, "--address 100.115.72.131");
     assert_eq!(by_pseudonym.len(), 2);
     assert_eq!(

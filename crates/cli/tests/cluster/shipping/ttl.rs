@@ -5,7 +5,7 @@ use crosstap_timing::DAY;
 use super::servers::ClickHouse;
 use super::source::Source;
 use super::wait_for;
-use crate::harness::{Job, capture_now, succeed};
+use crate::harness::{Job, capture_now, crosstap, succeed};
 
 fn add_aged(source: &mut Source, age_days: u64, count: usize) {
     source.maker.time = capture_now() - age_days * DAY;
@@ -66,4 +66,34 @@ fn a_running_shipper_follows_a_longer_keep_which_spares_the_other_rules() {
         engine.contains(&format!("TTL {other}, last_seen + toIntervalSecond(2592000) SETTINGS")),
         "{engine}"
     );
+}
+
+#[test]
+fn a_search_says_so_if_its_range_reaches_back_to_what_has_expired() {
+    let Some(server) = ClickHouse::start() else { return };
+    let mut source = Source::new();
+    add_aged(&mut source, 1, 3);
+    let is_noted = |name: &str, range: &str| {
+        succeed(&mut crosstap(&format!("records {} {range}", server.table(name))))
+            .contains("may have expired")
+    };
+    for (name, keep) in [("kept", ""), ("aged", "--keep 3d")] {
+        succeed(&mut source.ship(&format!("--to {} --once {keep}", server.table(name))));
+    }
+    assert_eq!(["", "--from 4d", "--from 2d"].map(|range| is_noted("aged", range)), [true, true, false]);
+    assert!(!is_noted("kept", ""));
+}
+
+#[test]
+fn a_row_that_a_user_has_deleted_makes_no_other_come_twice() {
+    let Some(server) = ClickHouse::start() else { return };
+    let mut source = Source::new();
+    add_aged(&mut source, 1, 5);
+    let ship =
+        |name: &str| succeed(&mut source.ship(&format!("--to {} --once --name {name}", server.table("t"))));
+    ship("first");
+    let latest = server.sql("SELECT toUnixTimestamp64Micro(max(last_seen)) FROM flows.t");
+    server.sql(&format!("ALTER TABLE flows.t DELETE WHERE toUnixTimestamp64Micro(last_seen) = {latest} SETTINGS mutations_sync = 1"));
+    ship("second");
+    assert_eq!(server.sql("SELECT count() FROM flows.t"), "4");
 }

@@ -202,3 +202,22 @@ fn a_table_still_lacks_a_lost_file_when_the_sink_no_longer_misses_it() {
     succeed(&mut ship());
     succeed(&mut search());
 }
+
+#[test]
+fn a_finished_shippers_statement_grows_old_and_does_not_outlive_its_rows() {
+    let Some(server) = ClickHouse::start() else { return };
+    let (table, mut source) = (server.table("records"), Source::new());
+    source.add("file", 2);
+    let search = || crosstap(&format!("records {table}"));
+    ship_share(&source, &table, "1/1");
+    server.sql("TRUNCATE TABLE flows.records");
+    fail_with(&mut search(), "has lost rows");
+    server.sql("ALTER TABLE flows.records MODIFY TTL last_seen + toIntervalSecond(1)");
+    succeed(&mut search());
+
+    server.sql("RENAME TABLE flows.crosstap_progress TO flows.young");
+    server.sql("CREATE TABLE flows.crosstap_progress AS flows.young");
+    let aged = "SELECT * REPLACE (as_of_us - 31000000 AS as_of_us) FROM flows.young";
+    server.sql(&format!("INSERT INTO flows.crosstap_progress {aged}"));
+    assert!(succeed(&mut search()).contains("The answer is as of"));
+}
