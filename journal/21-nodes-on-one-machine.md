@@ -53,12 +53,19 @@ Builds and other tests shared the cores, at the load averages shown. Links that 
 | 8a5895f6 | cut 20 | 117; 0.7 | 73.9 | 273,457 to 295,476 | 287,493 | The same, with [Raft's bytes logged](bugs/repeated-proposals-fill-the-leaders-link.md) |
 | Each commit proposed once | cut 20 | 119; 0.0 | 32.3 | 1,210 to 6,262 | 2,561 | Late only just after the cut, [for its handshakes](bugs/handshakes-when-a-cut-heals.md) |
 | Also one handshake a link, and due records sooner | cut 20 | 47; 0.0 | 29.2 | 0 | 0 | |
+| 651222e0 | cut 20 | 40; 0.0 | 29.4 | 0 | 0 | |
+| 651222e0 | cut 20 | 162; 0.0 | 29.95 | 0 | 0 | |
+| 651222e0 | cut 60 | 137; 0.0 | 34.7 | 11,700 to 30,425 | 24,809 | After the give-up, links and cores were nearly full, and the leader stepped down |
+| 651222e0 | burst, at scale 0.005 | 161; 0.0 | 66.7 | 22.1 to 24.5 M | 23.5 M | Out of processor time before the leader died. No record was evicted, and two sound nodes were fenced |
+
+A burst with 128MiB did not start, since such a node needs 183MiB. So eight cores cannot carry a burst that outgrows the least memory, and these runs say nothing of that case.
+The builds after 024b28e3 were compiled at level 2, without link-time optimisation. The aim of three runs of each fault without a late record is not met.
 
 ## What is left
 - The runs of 89f1c2a4 were short of processor time: nodes and taps took 6.5 and 6.0 of the 8 cores, and the sink ran there too. At most 0.1 core was stolen.
   In the second, the backlog was committed at 1.4 to 1.7 times the traffic's pace, and records were late only 5 to 15 s after the cut ended.
 - The four runs with "all three rules" had a least pace of 150%, and 89f1c2a4 has 125%. On 919b77ca the simulator took 30.1 s with the first and 30.2 s with the second.
-- Links are still full for seconds, and a leader whose entries are then slow steps down.
+- Links are still full for seconds, and a leader whose entries are then slow steps down, as in the cut of 60 s.
 - In the burst, 27 cores were busy, and 871 files waited in the outbox before the leader died. It has not run on an idle machine. A listing of the sink took 2 to 4 s there, which may explain the two counts.
 - A first trial had 7 nodes, 14 taps, 230 packets/s and links of 0.2 MB/s, twice their usual traffic. It never recovered from a cut of 20 s, and the leader changed again and again. That was not traced.
   Its late count fell from 5 to 2, probably because a file counts as overdue until a leader has heard of its upload.

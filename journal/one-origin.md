@@ -20,3 +20,17 @@ Seed 4,501,049 with batches of 250 ms cuts a site off for 20 s under an `idle-ti
 
 ## Cost
 A tap whose link is too narrow makes records `tap_behind` where it made them late.
+
+## Which checks fail on de92340c
+The simulator's seventh family has faults in quick succession, a cut link between two sites, and disks and processors that are slow by degrees. [12 of its first 100 seeds](restored-checks.md) failed on de92340c.
+The fault test has all three kinds too. Its rig cannot talk to an earlier release, so the scenarios were copied into de92340c's own rig, with that release's checks. Each ran once, on a crowded machine.
+
+| Scenario | de92340c | 651222e0 |
+|---|---|---|
+| `cut-link` | Fails: 2.3 M packets were refused | Passes, with none partial |
+| `succession-cuts-4s` | 9,362 records are late, by up to 6.9 s. Its own check passes that, since it put deadlines off for a cut. Today's does not, but was not run on that evidence | Passes, in 27.2 s |
+| `succession-kill-500ms` | Passes, in 27.4 s | Passes, in 28.2 s |
+| `degrees-crawl-10ms-follower`, `-40ms-follower` | Pass, in 23.3 and 21.4 s | Pass, in 25.1 and 25.4 s |
+| `degrees-disk-900ms-leader`, `-follower` | Pass, in 22.1 and 21.3 s | Pass, in 22.4 and 21.6 s |
+
+So slowness by degrees has been seen to fail on de92340c only in the simulator.
