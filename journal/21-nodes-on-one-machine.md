@@ -55,11 +55,12 @@ Builds and other tests shared the cores, at the load averages shown. Links that 
 | Also one handshake a link, and due records sooner | cut 20 | 47; 0.0 | 29.2 | 0 | 0 | |
 | 651222e0 | cut 20 | 40; 0.0 | 29.4 | 0 | 0 | |
 | 651222e0 | cut 20 | 162; 0.0 | 29.95 | 0 | 0 | |
+| 651222e0 | cut 20 | 263; 0.0 | 29.2 | 0 | 0 | |
 | 651222e0 | cut 60 | 137; 0.0 | 34.7 | 11,700 to 30,425 | 24,809 | After the give-up, links and cores were nearly full, and the leader stepped down |
 | 651222e0 | burst, at scale 0.005 | 161; 0.0 | 66.7 | 22.1 to 24.5 M | 23.5 M | Out of processor time before the leader died. No record was evicted, and two sound nodes were fenced |
 
 A burst with 128MiB did not start, since such a node needs 183MiB. So eight cores cannot carry a burst that outgrows the least memory, and these runs say nothing of that case.
-The builds after 024b28e3 were compiled at level 2, without link-time optimisation. The aim of three runs of each fault without a late record is not met.
+The builds after 024b28e3 were compiled at level 2, without link-time optimisation. Three runs without a late record were had only for the cut of 20 s, and only at this smaller load.
 
 ## What is left
 - The runs of 89f1c2a4 were short of processor time: nodes and taps took 6.5 and 6.0 of the 8 cores, and the sink ran there too. At most 0.1 core was stolen.
