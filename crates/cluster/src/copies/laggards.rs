@@ -17,13 +17,16 @@ const RETRIED_WITHIN: Micros = Micros::from_secs(10);
 pub(crate) struct Laggards(BTreeMap<NodeId, (SteadyTime, SteadyTime)>);
 
 impl Laggards {
-    pub fn note(&mut self, slow_disks: &SlowDisks) {
-        for (&node, &until) in slow_disks {
+    /// A node that `is_spared` gets no copies while others can take them, so it cannot show that it has recovered.
+    pub fn note(&mut self, slow_disks: &SlowDisks, is_spared: impl Fn(NodeId) -> bool, now: SteadyTime) {
+        let spared = self.at(now).into_iter().filter(|&node| is_spared(node));
+        let spared = SlowDisks::from_iter(spared.map(|node| (node, now + SLOW_DISK)));
+        for (&node, &until) in slow_disks.iter().chain(&spared) {
             let (first, latest) = self.0.entry(node).or_insert((until, until));
             if until > *latest + SLOW_DISK + RETRIED_WITHIN {
                 *first = until;
             }
-            *latest = until;
+            *latest = until.max(*latest);
         }
     }
 
@@ -45,10 +48,23 @@ mod tests {
         let lagging = (0..200).filter(|&second| {
             let now = SteadyTime::from_secs(second);
             if [0, 1, 2, 60, 81, 104, 150].contains(&second) {
-                laggards.note(&SlowDisks::from([(NodeId(1), now + SLOW_DISK)]));
+                laggards.note(&SlowDisks::from([(NodeId(1), now + SLOW_DISK)]), |_| false, now);
             }
             laggards.at(now) == [NodeId(1)]
         });
         assert_eq!(Vec::from_iter(lagging), Vec::from_iter(81..134));
+    }
+
+    #[test]
+    fn a_node_that_is_drained_while_it_lags_goes_on_lagging() {
+        for (drained_at, lags) in [(30, true), (60, false)] {
+            let (mut laggards, mut slow_disks) = (Laggards::default(), SlowDisks::new());
+            for second in 0..200 {
+                let now = SteadyTime::from_secs(second);
+                slow_disks.extend([0, 21].contains(&second).then_some((NodeId(1), now + SLOW_DISK)));
+                laggards.note(&slow_disks, |_| second >= drained_at, now);
+            }
+            assert_eq!(laggards.at(SteadyTime::from_secs(200)) == [NodeId(1)], lags, "{drained_at}");
+        }
     }
 }
