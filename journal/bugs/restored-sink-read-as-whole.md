@@ -8,6 +8,10 @@
 
 **Fix.** A move only tells nodes to stop looking for those files. Readers still miss them, unless they are older than all that the sink has. With the tester's script both commands now name the files, and exit with 1.
 
-A range that lies within the hole and ends over a minute before its last file [still passes](../../docs/sink.md), as it does for any lost run of commits.
+Another tester, also a model, showed that this named only the hole's last minute. A minute with 0 of 2,470 records still had status 0.
+Readers now also seek the last files that lie after their range. If one is missing with the commit before it, the hole reaches back to the last earlier minute that has any records.
+A table that is filled from such a sink is still marked only for the last minute.
 
-**Test.** `readers_are_told_of_last_files_after_a_move_although_nodes_no_longer_look_for_them`.
+**Cost.** One request for each last file after a reader's range, up to 32 for each node.
+
+**Tests.** `readers_are_told_of_last_files_after_a_move_although_nodes_no_longer_look_for_them`, `readers_of_any_time_in_a_hole_that_ends_with_a_nodes_last_commit_are_told_of_it`.

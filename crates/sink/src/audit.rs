@@ -12,7 +12,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::chains::CommitChains;
 use crate::summaries::Listing;
-use crate::{Expired, MinuteWalk, Progress, ShipperCursor, Sink, SinkError, Stated, WalkOrder};
+use crate::{Expired, MinuteWalk, Progress, ShipperCursor, Sink, SinkError, Stated, WalkOrder, holes};
 use crosstap_export::layout::{
     LISTED_MINUTES, LONG_RECORDS, RECORDS, RecordPath, SUMMARIES, UNFINISHED, WITHOUT_RECORDS,
 };
@@ -291,7 +291,17 @@ impl Audit<'_> {
         }
         let mut unseen =
             Vec::from_iter(self.chains.unseen().filter(|(commit, _)| self.minutes.contains(&commit.minute)));
-        last_files.retain(|file| self.minutes.contains(&file.minutes.start) && !self.chains.has(&file.name));
+        last_files.retain(|file| self.minutes.start <= file.minutes.start && !self.chains.has(&file.name));
+        let later =
+            Vec::from_iter(last_files.extract_if(.., |file| !self.minutes.contains(&file.minutes.start)));
+        if matches!(self.sought, Sought::Problems) {
+            let look = |file| async move {
+                Ok::<_, SinkError>(holes::lacks_commit(sink, &file).await?.then_some(file))
+            };
+            let missing: Vec<_> =
+                stream::iter(later).map(look).buffered(REQUESTS_AT_ONCE).try_collect().await?;
+            last_files.extend(missing.into_iter().flatten());
+        }
         if self.records_expired_before.is_none() && !(unseen.is_empty() && last_files.is_empty()) {
             let start = self.find_oldest_end().await?;
             unseen.retain(|(commit, _)| commit.minute >= start);
@@ -497,13 +507,17 @@ impl Audit<'_> {
             (None, Some(oldest)) => self.is_in_oldest_day(minute) && self.age(oldest).await? > EXPIRY_TIME,
             (None, None) => true,
         };
+        if may_have_expired || self.has_given_up_summaries(minute) {
+            return Ok(None);
+        }
+        let first = holes::first_minute(self.sink, file).await?;
+        let doubtful = Vec::from_iter(first.max(self.minutes.start)..(minute + 1).min(self.minutes.end));
         let text = format!(
             "every file of its commit is missing, though {} names it. Reports and look-ups lack records of {}",
             Progress::PATH,
-            layout::minutes_text(file.minutes.clone())
+            layout::minutes_text(first..file.minutes.end)
         );
-        let is_missing = !may_have_expired && !self.has_given_up_summaries(minute);
-        Ok(is_missing.then(|| (self.sink.problem(&file.path, text), vec![minute])))
+        Ok((!doubtful.is_empty()).then(|| (self.sink.problem(&file.path, text), doubtful)))
     }
 
     fn has_given_up_summaries(&self, minute: u64) -> bool {

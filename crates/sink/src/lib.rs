@@ -6,6 +6,7 @@ mod chains;
 mod digester;
 mod digests;
 mod expired;
+mod holes;
 mod misdated;
 mod moving;
 mod off_thread;

@@ -50,6 +50,27 @@ fn readers_miss_a_nodes_last_commit_whose_files_are_all_gone() {
     lose_the_last_commit_of("/00/04/", "00:05", "every file of its commit is missing");
 }
 
+/// As after a restore from a backup of the first minute.
+#[test]
+fn readers_of_any_time_in_a_hole_that_ends_with_a_nodes_last_commit_are_told_of_it() {
+    let mut rig = finished_run();
+    rig.cluster.nodes[0].kill().unwrap();
+    let sink = rig.sink();
+    let paths = block_on(open(&sink).list("")).unwrap();
+    for path in paths
+        .iter()
+        .filter(|path| ["/00/02/", "/00/03/", "/00/04/"].iter().any(|minute| path.contains(minute)))
+    {
+        fs::remove_file(sink.join(path)).unwrap();
+    }
+    for reader in ["records", "report loss"] {
+        let ask =
+            |from: &str, to: &str| crosstap(&format!("{reader} {} --from {from} --to {to}", sink.display()));
+        fail_with(&mut ask("2026-01-01T00:02", "2026-01-01T00:03"), "every file of its commit is missing");
+        succeed(&mut ask("2025-12-31T23:00", "2025-12-31T23:30"));
+    }
+}
+
 fn lose_the_last_commit_of(folder: &str, to: &str, complaint: &str) {
     let mut rig = finished_run();
     rig.cluster.nodes[0].kill().unwrap();
