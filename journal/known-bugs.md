@@ -469,6 +469,7 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [One erased row made a whole block come twice](bugs/erased-row-doubles-a-block.md)
 - [A search of ClickHouse said nothing of a range that had expired](bugs/expired-range-of-a-table.md)
 - [`check-upgrade` let an only voter stop while its sink was away](bugs/upgrade-without-the-sink.md)
+- [What the fix for a restored table left, or caused](bugs/after-a-restored-table.md)
 - [One disk with slow reads held up the failover of sound nodes](bugs/slow-reads-hold-up-sound-nodes.md)
 - [Paused shards never returned beside a late tap](bugs/late-tap-keeps-shards-paused.md)
 - [A storm of repeats in an old connection was analysed in full](bugs/storm-in-an-old-connection.md)

@@ -6,6 +6,6 @@
 
 **Cause.** A run assumed that it began at the start of a line.
 
-**Fix.** If standard output is a file whose last byte is no newline, the run begins with one. The tester's script passes.
+**Fix.** If standard output is a file whose last byte is no newline, each batch begins with one. At first only a run did, and another tester lost a record beside a second share.
 
 **Test.** `a_line_that_was_cut_short_takes_no_record_of_the_next_run_with_it`.

@@ -14,23 +14,21 @@ use crosstap_sink::off_thread;
 
 use crate::target::{DeliveryFailure, Packer, Target};
 
-pub struct StandardOutput(());
+pub struct StandardOutput;
 
-impl StandardOutput {
-    /// Ends the line that an earlier run has left unfinished in a file, or the first record would be lost with it.
-    pub fn open() -> anyhow::Result<StandardOutput> {
-        let mut out = file()?;
-        let metadata = out.metadata()?;
-        if metadata.is_file() && metadata.len() > 0 {
-            // Standard output itself is open only for writing. If the file cannot be read, an empty line costs least.
-            let mut last = [0];
-            _ = File::open("/dev/stdout").and_then(|file| file.read_exact_at(&mut last, metadata.len() - 1));
-            if last != *b"\n" {
-                out.write_all(b"\n").context("cannot deliver to standard output")?;
-            }
+/// Ends the line that an earlier run or another share has left unfinished in a file, or the next record would be lost with it.
+fn end_line() -> std::io::Result<()> {
+    let mut out = file()?;
+    let metadata = out.metadata()?;
+    if metadata.is_file() && metadata.len() > 0 {
+        // Standard output itself is open only for writing. If the file cannot be read, an empty line costs least.
+        let mut last = [0];
+        _ = File::open("/dev/stdout").and_then(|file| file.read_exact_at(&mut last, metadata.len() - 1));
+        if last != *b"\n" {
+            out.write_all(b"\n")?;
         }
-        Ok(StandardOutput(()))
     }
+    Ok(())
 }
 
 fn file() -> std::io::Result<File> {
@@ -44,7 +42,7 @@ impl Target for StandardOutput {
         let lines = lines.clone();
         let written = off_thread(move || {
             let mut out = std::io::stdout().lock();
-            out.write_all(&lines).and_then(|()| out.flush())
+            end_line().and_then(|()| out.write_all(&lines)).and_then(|()| out.flush())
         });
         // Part of a line may have been written, so a second try would garble it.
         written.await.context("cannot deliver to standard output").map_err(DeliveryFailure::Lasting)

@@ -66,6 +66,26 @@ impl Inserter {
         ask(&self.table, async { is_empty(&self.exact_client().await?, &self.table.in_sql()).await }).await
     }
 
+    pub async fn rows(&self) -> Result<u64, DeliveryFailure> {
+        let sql = format!("SELECT count() FROM {}", self.table.in_sql());
+        ask(&self.table, async { self.exact_client().await?.query_raw(&sql).fetch_one().await }).await
+    }
+
+    /// Whether it has parts that somebody has detached, or the server runs a restore, as far as the user may see those.
+    pub async fn expects_parts(&self) -> bool {
+        let TableAddress { database, name, .. } = &self.table;
+        let Ok(client) = ask(&self.table, self.exact_client()).await else { return false };
+        let detached =
+            "SELECT count() FROM system.detached_parts WHERE database = ? AND table = ? AND reason = ''";
+        let restoring = "SELECT count() FROM system.backups WHERE status = 'RESTORING'";
+        for query in [client.query(detached).bind(database).bind(name), client.query(restoring)] {
+            if let Ok(1..) = ask(&self.table, query.fetch_one::<u64>()).await {
+                return true;
+            }
+        }
+        false
+    }
+
     /// A table that is made anew, also on another server, has another. Some kinds of database number no tables, and the
     /// server's id stands in.
     pub async fn table_id(&self) -> Result<String, DeliveryFailure> {

@@ -123,7 +123,7 @@ impl Shipper {
             }
             Destination::StandardOutput => {
                 register_for("stdout", false).await?;
-                self.ship(&StandardOutput::open()?, None, &registration).await
+                self.ship(&StandardOutput, None, &registration).await
             }
         }
     }
@@ -145,7 +145,13 @@ impl Shipper {
                 self.metrics.files.get()
             );
             match outcome {
-                Err(error) if self.options.follows && error.is::<GoneBack>() => {}
+                Err(error) if self.options.follows && error.is::<GoneBack>() => {
+                    let cursor = ShipperCursor::new(&sink, &self.options.name);
+                    self.await_restore(&cursor, table.expect("only a table goes back")).await;
+                    if self.is_stopping() {
+                        return Ok(());
+                    }
+                }
                 Err(error) if self.options.follows && error.is::<claim::Displaced>() => {
                     // Another share may have been the first to find that the table was made anew.
                     let Some(table) = table else { return Err(error) };

@@ -7,7 +7,7 @@ use anyhow::bail;
 use crosstap_export::layout::{minute_of, minute_start};
 use crosstap_report::spans_text;
 use crosstap_sink::{Expired, FileKind, RecordWalk, Registration, ShipperCursor, WalkOrder};
-use tokio::time::sleep;
+use tokio::time::{Instant, sleep};
 
 use super::Shipper;
 use super::hangs::within;
@@ -17,6 +17,8 @@ use crate::target::GoneBack;
 
 /// How soon a share that has nothing to deliver notices a restore.
 const WATCH_INTERVAL: Duration = Duration::from_secs(5);
+/// For so long a table that has gone back must show no sign of more parts to come.
+const SETTLING: Duration = Duration::from_secs(30);
 /// How often a follower seeks lost files in the whole sink, and for how long it may.
 const AUDIT_INTERVAL: Duration = Duration::from_secs(3600);
 
@@ -41,19 +43,44 @@ impl Shipper {
         Ok(true)
     }
 
-    /// Marks as lost what retention has deleted since the time to which the table has gone back.
+    /// Marks as lost what the sink has deleted since the time to which the table has gone back.
     async fn note_expired(&self, cursor: &ShipperCursor, table: &Inserter) -> anyhow::Result<()> {
         let sink = cursor.sink();
-        let expired = self.insist_on(sink, async || Expired::read(sink).await).await?;
-        let Some(first_kept) = expired.before(FileKind::Records) else { return Ok(()) };
+        let expired =
+            self.insist_on(sink, async || Expired::read(sink).await).await?.before(FileKind::Records);
         // Later rows than those of the oldest file may have been inserted since the restore.
-        let oldest =
-            async || RecordWalk::new(sink, first_kept..u64::MAX, WalkOrder::OldestFirst).next().await;
-        let end = minute_start(self.insist_on(sink, oldest).await?.map_or(u64::MAX, |file| file.minutes.end));
+        let oldest = async || {
+            RecordWalk::new(sink, expired.unwrap_or(0)..u64::MAX, WalkOrder::OldestFirst).next().await
+        };
+        let oldest = self.insist_on(sink, oldest).await?.map(|file| file.minutes);
+        // An operator who deletes old files leaves no mark.
+        let Some(first_kept) = expired.or(oldest.as_ref().map(|minutes| minutes.start)) else {
+            return Ok(());
+        };
+        let end = minute_start(oldest.map_or(u64::MAX, |minutes| minutes.end));
         let newest = self.insist(async || table.newest_before(end).await).await?;
         match newest.map(minute_of).filter(|&minute| minute < first_kept) {
             Some(minute) => self.insist_on(sink, async || cursor.note_lost(minute..first_kept).await).await,
             None => Ok(()),
+        }
+    }
+
+    /// Ends when the table has its rows again, or has settled without them. Parts that are attached pass no deduplication, so
+    /// whatever is delivered before them would be there twice.
+    pub(super) async fn await_restore(&self, cursor: &ShipperCursor, table: &Inserter) {
+        tracing::warn!("{GoneBack}. Nothing is delivered while it changes or has detached parts");
+        let (mut rows, mut changed_at) = (None, Instant::now());
+        while changed_at.elapsed() < SETTLING && !self.is_stopping() {
+            if let Ok(witnesses) = all_witnesses(cursor, table).await
+                && let Ok(false) = table.has_gone_back(&witnesses).await
+            {
+                return;
+            }
+            let (count, is_filling) = (table.rows().await.ok(), table.expects_parts().await);
+            if is_filling || count != rows {
+                (rows, changed_at) = (count, Instant::now());
+            }
+            sleep(WATCH_INTERVAL / 5).await;
         }
     }
 

@@ -109,3 +109,108 @@ fn rows_that_the_operator_deletes_are_not_taken_for_a_restore() {
     succeed(&mut source.ship(&format!("--to {table} --once")));
     assert_eq!((left.len(), look_up(&table, "")), (5, left));
 }
+
+#[test]
+fn a_running_shipper_doubles_no_part_that_is_detached_for_a_while() {
+    let Some(server) = ClickHouse::start() else { return };
+    let (mut source, table) = (Source::new(), server.table("records"));
+    let follower = Job::start(&mut source.ship(&format!("--to {table}")));
+    add_day(&mut source, 1);
+    wait_for("a receipt", || (source.receipts() == 1).then_some(()));
+    server.sql("ALTER TABLE flows.records DETACH PARTITION '2026-01-02'");
+    wait_for("a warning", || follower.has_printed("has lost rows").then_some(()));
+    // This is longer than a table without detached parts is waited for.
+    std::thread::sleep(std::time::Duration::from_secs(35));
+    server.sql("ALTER TABLE flows.records ATTACH PARTITION '2026-01-02'");
+    add_day(&mut source, 2);
+    wait_for("both receipts", || (source.receipts() == 2).then_some(()));
+    assert_eq!(server.sql("SELECT count() FROM flows.records"), "6");
+}
+
+/// Ships days 1 to 3, with a backup after the first `backed_up`. Then `meanwhile` happens, and the restore.
+/// Returns whether the next pass succeeds although the table lacks rows.
+fn passes_for_whole(
+    server: &ClickHouse,
+    backed_up: u64,
+    meanwhile: impl FnOnce(&ClickHouse, &Source),
+) -> bool {
+    let (mut source, once) = (Source::new(), format!("--to {} --once", server.table("records")));
+    for day in 0..4 {
+        (day > 0).then(|| add_day(&mut source, day));
+        succeed(&mut source.ship(&once));
+        (day == backed_up).then(|| back_up(server));
+    }
+    meanwhile(server, &source);
+    restore(server);
+    source.ship(&once).output().unwrap().status.success()
+        && server.sql("SELECT count() FROM flows.records") != "9"
+}
+
+#[test]
+fn a_restored_table_is_said_to_lack_days_that_the_operator_has_deleted_from_the_sink() {
+    let Some(server) = ClickHouse::start() else { return };
+    assert!(!passes_for_whole(&server, 1, |_, source| {
+        for day in ["2026-01-02", "2026-01-03"] {
+            std::fs::remove_dir_all(source.sink().join("connections").join(day)).unwrap();
+            _ = std::fs::remove_dir_all(source.sink().join("summaries").join(day));
+        }
+    }));
+}
+
+#[test]
+#[should_panic(expected = "the table passes for whole")]
+fn so_is_one_whose_backup_was_empty() {
+    let server =
+        ClickHouse::start().expect("without a server, it is not tested whether the table passes for whole");
+    assert!(
+        !passes_for_whole(&server, 0, |_, source| source.expire_before(day_start(3))),
+        "the table passes for whole"
+    );
+}
+
+#[test]
+#[should_panic(expected = "the table passes for whole")]
+fn a_rule_that_deletes_other_rows_hides_no_restore() {
+    let server =
+        ClickHouse::start().expect("without a server, it is not tested whether the table passes for whole");
+    let rule = "ALTER TABLE flows.records MODIFY TTL last_seen + INTERVAL 1 HOUR WHERE server_port = 7";
+    assert!(!passes_for_whole(&server, 1, |server, _| drop(server.sql(rule))), "the table passes for whole");
+}
+
+#[test]
+#[should_panic(expected = "the dropped day is back")]
+fn a_day_that_was_shipped_in_other_shares_can_be_dropped() {
+    let server =
+        ClickHouse::start().expect("without a server, it is not tested whether the dropped day is back");
+    let (mut source, table) = (Source::new(), server.table("records"));
+    let ship = |source: &Source, share: &str| {
+        succeed(&mut source.ship(&format!("--to {table} --once --share {share}")))
+    };
+    add_day(&mut source, 1);
+    ["1/2", "2/2"].iter().for_each(|share| drop(ship(&source, share)));
+    add_day(&mut source, 2);
+    ship(&source, "1/1");
+    server.sql("ALTER TABLE flows.records DROP PARTITION '2026-01-02'");
+    ship(&source, "1/1");
+    assert!(server.sql("SELECT count() FROM flows.records") == "3", "the dropped day is back");
+}
+
+#[test]
+#[should_panic(expected = "the loss is forgotten")]
+fn a_loss_is_remembered_when_the_table_is_exchanged_for_a_copy() {
+    let server =
+        ClickHouse::start().expect("without a server, it is not tested whether the loss is forgotten");
+    let (mut source, once) = (Source::new(), format!("--to {} --once", server.table("records")));
+    for day in 1..4 {
+        add_day(&mut source, day);
+        succeed(&mut source.ship(&once));
+        (day == 1).then(|| back_up(&server));
+    }
+    source.expire_before(day_start(3));
+    restore(&server);
+    fail_with(&mut source.ship(&once), "left the sink");
+    server.sql("DROP TABLE flows.backup");
+    back_up(&server);
+    server.sql("EXCHANGE TABLES flows.records AND flows.backup");
+    assert!(!source.ship(&once).output().unwrap().status.success(), "the loss is forgotten");
+}
