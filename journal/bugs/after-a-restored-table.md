@@ -22,3 +22,5 @@ No cure was built for these.
 | Expired files are not marked if the backup had no older rows, or was made during a backlog: 10,136 of 13,783 | The table's newest older row vouches for all before it | Keep the receipts' time with the witnesses |
 | A loss is forgotten after `EXCHANGE TABLES`, or when its folder is empty | Another table's id drops the marks, and an empty folder passes the audit | Drop a mark only once its minute has a receipt |
 | Old shares' witnesses stay for good | Nobody renews or removes them | A starting share adopts those of another number of shares |
+| The oldest files are deleted unshipped, and nothing is marked: 4,274 of 5,710. A second tester, also a model, found this and the next | All before the oldest folder counts as expired | Keep in the cursor the minute up to which all was delivered |
+| A cursor of 0.7.0 carries its receipts to another table, or through a restore: 1,400 of 4,293 | It has neither a mark nor witnesses | Withdraw a table's receipts if they have no witnesses |

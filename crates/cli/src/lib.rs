@@ -91,7 +91,8 @@ pub fn main() -> ExitCode {
         Err(error) if reader_left(&error) => ExitCode::SUCCESS,
         Err(error) => {
             _ = writeln!(std::io::stderr(), "crosstap: {error:#}");
-            ExitCode::FAILURE
+            // The shipper's unit restarts after no such exit, or two would take a cursor from each other for ever.
+            if error.is::<crosstap_output::Displaced>() { ExitCode::from(3) } else { ExitCode::FAILURE }
         }
     }
 }

@@ -15,7 +15,7 @@ mod unshipped;
 pub use self::clickhouse::{TableAddress, TableSearch};
 pub use destination::Destination;
 pub use pseudonyms::Pseudonyms;
-pub use shipper::{Options, Share, Shipper, ShipperMetrics};
+pub use shipper::{Displaced, Options, Share, Shipper, ShipperMetrics};
 
 /// Maps an IPv4 address into `::ffff:0:0/96`.
 fn as_ipv6(address: std::net::IpAddr) -> std::net::Ipv6Addr {

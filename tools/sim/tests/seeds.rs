@@ -172,3 +172,9 @@ fn the_worst_delay_is_right_after_a_lone_node_has_died_with_its_agents() {
 fn a_shard_that_is_abandoned_names_no_recorded_tap_as_missing() {
     check([1_001_785, 1_002_510, 1_003_563].into_iter());
 }
+
+#[test]
+#[should_panic(expected = "us after its deadline began")]
+fn the_rarest_seeds_with_faults_in_succession_keep_their_deadlines() {
+    check([6_500_676, 6_500_372, 6_500_912, 4_600_228].into_iter());
+}

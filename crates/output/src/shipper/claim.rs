@@ -8,13 +8,15 @@ use super::Shipper;
 
 #[derive(Debug, thiserror::Error)]
 #[error("a shipper to another target has taken the cursor {0}. Give each target its own --name")]
-pub(super) struct Displaced(String);
+pub struct Displaced(String);
 
 impl Shipper {
     /// Makes the cursor that of the target with this `id`, and drops receipts that the target cannot have.
     pub(super) async fn claim(&self, cursor: &ShipperCursor, id: &str, is_empty: bool) -> anyhow::Result<()> {
-        self.insist_on(cursor.sink(), async || cursor.keep_to_table(id, is_empty).await).await?;
         *self.claimed() = id.to_owned();
+        let is_kept =
+            self.insist_on(cursor.sink(), async || cursor.keep_to_table(id, is_empty).await).await?;
+        anyhow::ensure!(is_kept, Displaced(cursor.location()));
         Ok(())
     }
 

@@ -27,6 +27,7 @@ use std::time::{Duration, SystemTime};
 
 use anyhow::{bail, ensure};
 use backlog::Backlog;
+pub use claim::Displaced;
 use crosstap_export::layout::is_name;
 use crosstap_sink::{Registration, ShipperCursor, Sink, Standing, unfinished_analysis};
 use crosstap_timing::CaptureTime;
@@ -152,7 +153,7 @@ impl Shipper {
                         return Ok(());
                     }
                 }
-                Err(error) if self.options.follows && error.is::<claim::Displaced>() => {
+                Err(error) if self.options.follows && error.is::<Displaced>() => {
                     // Another share may have been the first to find that the table was made anew.
                     let Some(table) = table else { return Err(error) };
                     if self.insist(async || table.table_id().await).await? == *self.claimed() {

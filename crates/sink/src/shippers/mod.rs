@@ -152,31 +152,45 @@ impl ShipperCursor {
     }
 
     /// Notes that the receipts are those of the table with this `id`. It deletes them first if they were another's, or if the
-    /// table `is_empty`.
-    pub async fn keep_to_table(&self, id: &str, is_empty: bool) -> Result<(), SinkError> {
+    /// table `is_empty`. Returns false if a shipper to another table has taken the cursor meanwhile.
+    pub async fn keep_to_table(&self, id: &str, is_empty: bool) -> Result<bool, SinkError> {
         // The mark comes first, so that a shipper to the other table finds it after any receipt that outlasts this.
-        self.sink.put(&self.path(&format!("{id}.table")), Default::default()).await?;
-        let others = self.other_tables(id).await?;
+        self.mark_table(id).await?;
+        let (_, others) = self.table_marks(id).await?;
         if is_empty || !others.is_empty() {
             self.delete_under(&self.path(RECORDS)).await?;
             self.forget_losses().await?;
         }
+        // Two that start together each find the other's mark. The slower must leave the winner's alone.
+        if !self.table_marks(id).await?.0 {
+            return Ok(false);
+        }
         for path in others {
             self.sink.delete(&path).await?;
         }
-        Ok(())
+        Ok(self.table_marks(id).await?.0)
     }
 
-    /// Whether a shipper to another table than `id` has begun to use this cursor.
+    /// Whether a shipper to another table than `id` has begun to use this cursor. If not, a mark that has gone is put back.
     pub async fn is_taken_from(&self, id: &str) -> Result<bool, SinkError> {
-        Ok(!self.other_tables(id).await?.is_empty())
+        let (has_own, others) = self.table_marks(id).await?;
+        if !has_own && others.is_empty() {
+            self.mark_table(id).await?;
+        }
+        Ok(!others.is_empty())
     }
 
-    async fn other_tables(&self, id: &str) -> Result<Vec<String>, SinkError> {
+    async fn mark_table(&self, id: &str) -> Result<(), SinkError> {
+        self.sink.put(&self.path(&format!("{id}.table")), Default::default()).await
+    }
+
+    /// Whether this table has a mark, and the paths of the others'.
+    async fn table_marks(&self, id: &str) -> Result<(bool, Vec<String>), SinkError> {
         let (own, mut others) =
             (self.path(&format!("{id}.table")), self.sink.entries(&self.folder()).await?.files);
+        let has_own = others.contains(&own);
         others.retain(|path| path.ends_with(".table") && *path != own);
-        Ok(others)
+        Ok((has_own, others))
     }
 
     /// Keeps the lines by which the target can show that it still has all that `share` has receipts for.
@@ -354,5 +368,19 @@ mod tests {
         let kept = ["shippers/one/connections/2027-01-05/09/41/1-of-1.delivered"];
         assert_eq!(sink.list(SHIPPERS).await.unwrap(), kept);
         assert!(!dir.path().join("shippers/one/connections/2027-01-04").exists());
+    }
+
+    #[tokio::test]
+    async fn of_two_tables_that_take_a_cursor_at_once_at_most_one_keeps_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let cursor = ShipperCursor::new(&Sink::open(dir.path().to_str().unwrap()).unwrap(), "one");
+        for _ in 0..5 {
+            let paths = (0..60).map(|minute| format!("{RECORDS}/2027-01-05/09/{minute:02}/a.1m.parquet"));
+            cursor.note_delivered("1-of-1", &Vec::from_iter(paths)).await.unwrap();
+            let (a, b) = tokio::join!(cursor.keep_to_table("a", false), cursor.keep_to_table("b", false));
+            let [(_, against_a), (_, against_b)] =
+                [cursor.table_marks("a").await, cursor.table_marks("b").await].map(Result::unwrap);
+            assert!(!(a.unwrap() && against_a.is_empty() && b.unwrap() && against_b.is_empty()));
+        }
     }
 }

@@ -134,8 +134,11 @@ fn a_name_carries_no_receipts_to_a_topic_of_the_same_name_in_another_cluster() {
 fn a_shipper_stops_when_one_to_another_target_takes_its_cursor() {
     let Some(kafka) = Kafka::start() else { return };
     let source = source_of(3);
-    let earlier = Job::start(&mut source.ship("--name flows --to -"));
+    let (mut shell, ship) = (Command::new("sh"), source.ship("--name flows --to -"));
+    let earlier = Job::start(
+        shell.args(["-c", r#""$@"; echo status $?"#, "sh"]).arg(ship.get_program()).args(ship.get_args()),
+    );
     wait_for("a receipt", || (source.receipts() == 1).then_some(()));
     succeed(&mut source.ship(&format!("--once --name flows --to {}", kafka.topic)));
-    assert!(earlier.fails().contains("Give each target its own --name"));
+    assert!(earlier.succeeds().contains("Give each target its own --name\nstatus 3"));
 }

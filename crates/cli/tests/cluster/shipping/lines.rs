@@ -173,3 +173,18 @@ fn a_line_that_was_cut_short_takes_no_record_of_the_next_run_with_it() {
     assert_same_lines(&json_lines(&written), &source.lines(), "both runs");
     assert_eq!(written.lines().count(), 21);
 }
+
+#[test]
+#[should_panic(expected = "the loss goes unnoticed")]
+fn unshipped_files_that_are_deleted_as_the_oldest_are_missed() {
+    let mut source = Source::new();
+    for day in 0..3 {
+        source.maker.time = START + 24 * day * HOUR;
+        source.add(&format!("analyze-0-{day}"), 3);
+        (day == 0).then(|| succeed(&mut source.ship("--to - --once")));
+    }
+    for day in ["2026-01-01", "2026-01-02"] {
+        std::fs::remove_dir_all(source.sink().join("connections").join(day)).unwrap();
+    }
+    assert!(!source.ship("--to - --once").output().unwrap().status.success(), "the loss goes unnoticed");
+}

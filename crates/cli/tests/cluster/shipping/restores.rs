@@ -214,3 +214,18 @@ fn a_loss_is_remembered_when_the_table_is_exchanged_for_a_copy() {
     server.sql("EXCHANGE TABLES flows.records AND flows.backup");
     assert!(!source.ship(&once).output().unwrap().status.success(), "the loss is forgotten");
 }
+
+#[test]
+#[should_panic(expected = "the table passes for whole")]
+fn a_cursor_without_witnesses_as_of_0_7_0_misses_no_restore() {
+    let server =
+        ClickHouse::start().expect("without a server, it is not tested whether the table passes for whole");
+    let forget = |_: &ClickHouse, source: &Source| {
+        succeed(std::process::Command::new("find").arg(source.sink()).args([
+            "-name",
+            "*.witnesses",
+            "-delete",
+        ]));
+    };
+    assert!(!passes_for_whole(&server, 1, forget), "the table passes for whole");
+}
