@@ -9,6 +9,6 @@
 
 **Fix.** A joining tap takes over the stream of a tap that saw the originals, if all such taps have missed its packet. The packet must have newer headers than theirs, or belong to the flight of a dead link.
 
-**Left.** 119 of the 10,000 are still wrong. Of the first 30, 22 have a clock 0.3 s off, and most others neither IP IDs nor timestamps. `so_is_every_flight_although_clocks_are_far_apart` is the expected failure.
+**Left.** 119 of the 10,000 are still wrong. In a run just before the last changes, 24 of the first 30 had a clock 0.3 s off, and five others neither IP IDs nor timestamps. `so_is_every_flight_although_clocks_are_far_apart` is the expected failure.
 
 **Test.** `a_flight_that_is_resent_past_new_taps_is_retransmitted_and_lost_on_the_dead_link`.

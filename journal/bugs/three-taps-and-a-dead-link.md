@@ -28,7 +28,7 @@ Those fixes left 25 and 31 losses on sound links with clocks 0.3 s apart. A rand
 The cause was always the same. Loss is a difference between two taps' counts, and while a direction recovers its taps join, leave and change places, each at its own clock's time.
 
 So once a link has stopped a direction, it now holds all that was in flight (`vantages/flight.rs`). Retransmissions of those bytes count on that link and on no other, whichever taps show them.
-Two simpler forms failed. Without taking off what the taps behind the link repeat, a queue that held three retries read as loss. Holding the flight between only two taps as well hid proxies.
+A simpler form failed the tests of queues and proxies. It held the flight between only two taps as well, and did not take off what the taps behind the link repeat.
 
 | Build | Sound link blamed, of 10,000 | Loss misplaced or missed |
 |---|--:|--:|
@@ -36,11 +36,22 @@ Two simpler forms failed. Without taking off what the taps behind the link repea
 | With the held flight | 18 | 5,616 |
 
 The test then gained routes that replace both taps, and showed [a wrong count of retransmissions](flight-resent-past-new-taps.md). With that mended, 14 blame a sound link and 3,317 losses are off.
-Most of those are left out because the route changed after fewer than three retries, which do not tell a dead link from a dark mirror.
+In the few that were traced, the route changed after fewer than three retries, which do not tell a dead link from a dark mirror.
 
 ## What is left
 
-Of the 14, nine are on one switch, with a clock 0.3 s off and a route that drops the middle tap. The others were not traced.
+Of the 14, eight are on one switch, with a clock 0.3 s off and a route that drops the middle tap. The others were not traced.
+
+Two recordings of real TCP were analysed in seven scenarios each, with twelve settings of clocks and TTLs. With equal clocks no sound link had loss, and no row was false. Over all 168:
+
+| Build | Sound links with loss | Sound links dead | Rows of taps that are no neighbours | Losses off |
+|---|--:|--:|--:|--:|
+| 024b28e3 | 53 | 40 | 87 | 3,752 |
+| 469a4efc | 30 | 0 | 81 | 456 |
+
+The worst needs no outage. With A>B losing 4% and C's clock 20 ms behind, the sound B>C got 22 of 53 losses, and 22 of 49. Those that were read are last segments, resent after a timeout.
+The guess was that B keeps a credit for a retransmission that C has shown first. Taking it back when B shows that very packet changed nothing.
+A SYN that was lost before a reroute can also count on the new link. No test shows these two, or the false rows.
 
 Seen one way only, the first recording still gives C>B 16 losses for 12, and B>A 116 for 137. That was not traced.
 
