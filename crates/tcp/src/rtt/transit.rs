@@ -23,8 +23,10 @@ type Field = (u32, u32);
 const OFFSET: Field = (0, 12);
 /// The era in which that was last updated. It wraps.
 const ERA: Field = (12, 5);
-/// Whose segments those were: zero, or one more than the side.
+/// Whose segments those were: zero, one more than the side, or [`NO_CLOCK`].
 const SENDER: Field = (17, 2);
+/// The timestamps have proved not to tick each millisecond, so they show nothing.
+const NO_CLOCK: u32 = 3;
 /// The highest rise that an echo allowed and did not show.
 const PEAK: Field = (19, 12);
 /// There has been such a rise since the connection was last booked.
@@ -45,15 +47,22 @@ impl Transit {
     /// Takes in new data, whose echo shows that its side took from `shown` to `most` longer than at best.
     #[inline]
     pub(super) fn note(&mut self, segment: &Segment, shown: ShortMicros, most: ShortMicros) {
+        if self.get(SENDER) == NO_CLOCK {
+            return;
+        }
         let (now, sender) = (segment.short_time().0, segment.sender as u32 + 1);
         let offset = now.wrapping_sub(segment.ts_val.wrapping_mul(TICK.as_micros())) >> UNIT_BITS;
         let eras = (now >> ERA_BITS).wrapping_sub(self.get(ERA)) % (1 << ERA.1);
         let spare_bits = u32::BITS - OFFSET.1;
         let units = (offset.wrapping_sub(self.get(OFFSET) + eras) << spare_bits).cast_signed() >> spare_bits;
         let mut rise = ShortMicros::from_micros(units.max(0).cast_unsigned() << UNIT_BITS);
-        // No queue explains more than the echo allows, so then a clock has slipped.
-        if self.get(SENDER) != sender || rise > most.saturating_add(LEAST_RISE) {
+        if self.get(SENDER) != sender {
             rise = ShortMicros::ZERO;
+        }
+        // No queue explains more than the echo allows. So the clock is slow, and the rises before were its doing.
+        if rise > most.saturating_add(LEAST_RISE) {
+            *self = Transit::default();
+            return self.set(SENDER, NO_CLOCK);
         }
         self.set(OFFSET, offset.wrapping_sub(rise.as_micros() >> UNIT_BITS));
         self.set(ERA, now >> ERA_BITS);

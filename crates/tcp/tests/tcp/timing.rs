@@ -329,6 +329,15 @@ fn a_rise_on_the_way_from_a_sender_that_pauses_voids_the_mean_and_the_maximum() 
 }
 
 #[test]
+#[should_panic(expected = "the rise is missed")]
+fn so_does_one_within_a_senders_first_bytes() {
+    let half = handshake().len() + 14;
+    let before = stamped_upload(300, 0).into_iter().take(half);
+    let sent = Vec::from_iter(before.chain(stamped_upload(300, 200).into_iter().skip(half).take(14)));
+    assert!(round_trips(&sent)[2] != Some(40_000), "the rise is missed");
+}
+
+#[test]
 fn a_rise_that_echoes_or_a_request_show_voids_nothing() {
     assert_eq!(round_trips(&upload_with_rise(2, 50))[2], Some(88_000));
     let reply = server(201_000.0, "A", 5_000, 2_001_000, 100).stamped(201_000, 200_850);
@@ -346,7 +355,7 @@ fn a_senders_clock_that_is_coarse_or_fast_or_drifts_is_no_rise() {
         }
         round_trips(&sent)
     };
-    for per_million in [1_024_000, 1_000_300, 999_700] {
+    for per_million in [1_024_000, 1_000_300, 999_700, 250_000, 100_000] {
         assert_eq!(with_clock(100, &|ms| ms * per_million / 1_000_000), [Some(40_000); 3], "{per_million}");
     }
     assert_eq!(with_clock(96, &|ms| ms * 8 / 125 * 125 / 8), [Some(40_000); 3]);
