@@ -1,7 +1,8 @@
 //! The leader keeps its statement of the cluster's [`Progress`] in the sink, by which readers judge their answers.
 
+use std::collections::VecDeque;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use crosstap_cluster::state::ClusterState;
 use crosstap_export::layout::{RecordPath, minute_start, summary_minute};
@@ -31,12 +32,15 @@ impl ProgressWriter {
         // Nothing shows for how long these have waited.
         let inherited = node.ask(|node| Unpublished::of(node.cluster(), |_| true)).await?;
         let mut published = PublishedTime::default();
+        let mut waiting = WaitingFiles::default();
         loop {
             let (cluster, status) = node.ask(|node| (node.cluster().clone(), node.status())).await?;
             let gaps_before = published.advance(&cluster);
+            let has_stuck_file = waiting.have_stuck(&cluster, Instant::now());
             if status.is_leaders_view() {
                 let is_late = status.overdue_records > 0
                     || status.outcomes.outbox_wait.is_some()
+                    || has_stuck_file
                     || !inherited.are_published(&cluster);
                 let (version, id) = (cluster.version, cluster.sink.id());
                 // After a long outage the outbox has many files.
@@ -55,6 +59,24 @@ impl ProgressWriter {
             self.hurry.notify_one();
             _ = timeout(LONGEST_WAIT, self.stated.subscribe().wait_for(|&stated| stated >= version)).await;
         }
+    }
+}
+
+/// What the outbox held at each of the latest turns.
+#[derive(Default)]
+struct WaitingFiles(VecDeque<(Instant, Unpublished)>);
+
+impl WaitingFiles {
+    /// A file enters the outbox up to 21 s into its records' 30, and readers must be told before those are over.
+    const PATIENCE: Duration = Duration::from_secs(5);
+
+    fn have_stuck(&mut self, cluster: &ClusterState, now: Instant) -> bool {
+        self.0.retain(|(_, files)| !files.are_published(cluster));
+        let have_stuck = self.0.front().is_some_and(|(since, _)| now - *since >= Self::PATIENCE);
+        if !have_stuck {
+            self.0.push_back((now, Unpublished::of(cluster, |_| true)));
+        }
+        have_stuck
     }
 }
 
