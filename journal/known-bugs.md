@@ -470,6 +470,8 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [A search of ClickHouse said nothing of a range that had expired](bugs/expired-range-of-a-table.md)
 - [`check-upgrade` let an only voter stop while its sink was away](bugs/upgrade-without-the-sink.md)
 - [What the fix for a restored table left, or caused](bugs/after-a-restored-table.md)
+- [Timestamps that tick slowly voided a steady RTT](bugs/slow-timestamps-voided-a-steady-rtt.md)
+- [Readers learnt of stuck files up to 2 s after their deadline](bugs/stuck-files-were-told-late.md)
 - [One disk with slow reads held up the failover of sound nodes](bugs/slow-reads-hold-up-sound-nodes.md)
 - [Paused shards never returned beside a late tap](bugs/late-tap-keeps-shards-paused.md)
 - [A storm of repeats in an old connection was analysed in full](bugs/storm-in-an-old-connection.md)

@@ -12,7 +12,7 @@ One slow store does not count, or every hiccup and every restart would withhold 
 The tester's script was run again on a development build. Both faults withhold the go-ahead, and with no fault it comes and nothing is late.
 
 Another tester, also a model, drained the slow node. It then got no copies, and was taken for quick 30 s later: records took 37 to 61 s. A node that lags as it is drained now keeps that verdict.
-One that turns slow only after its drain is still missed.
+One that turns slow only after its drain is still missed. So is one that was off for 35 s, for its first 20 s back: records then took 62 s.
 
 **Cost.** The go-ahead comes up to 30 s after such a fault has ended. Beside a drained node that lagged, it comes only once that is retired or active again.
 

@@ -6,6 +6,6 @@
 
 **Cause.** The check waives `status`'s objection to fewer than three voters, and read nothing about the sink.
 
-**Fix.** With one voter, files that wait too long for the sink are an obstacle. The tester's script passes. An outage that `status` does not show yet is still missed.
+**Fix.** With one voter, files that wait too long for the sink are an obstacle. The tester's script passes. An outage that `status` does not show yet is still missed, as another tester, also a model, showed with one of 8 s. A cure to try is to look at the sink itself.
 
 **Test.** `an_only_voter_may_not_stop_while_its_sink_is_away`.

@@ -160,7 +160,9 @@ async fn records(
         filter.check_names(&sink).await?;
     }
     let expired = match &api.table {
-        Some(table) => table.expiry_note(filter.time).await?,
+        Some(table) => timeout(RECEIPTS_TIME, table.expiry_note(filter.time))
+            .await
+            .unwrap_or_else(|_| Ok(Some("The table did not say in time what has expired.".into())))?,
         None => filter.expiry_note(&sink).await?,
     };
     let keyless = OptionFuture::from(api.table.as_ref().map(|table| table.keyless_doubt(&filter))).await;

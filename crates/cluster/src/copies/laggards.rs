@@ -56,6 +56,16 @@ mod tests {
     }
 
     #[test]
+    #[should_panic(expected = "it passes for quick")]
+    fn a_node_that_was_off_for_a_while_lags_until_it_has_shown_otherwise() {
+        let mut laggards = Laggards::default();
+        for now in [0, 21].map(SteadyTime::from_secs) {
+            laggards.note(&SlowDisks::from([(NodeId(1), now + SLOW_DISK)]), |_| false, now);
+        }
+        assert!(laggards.at(SteadyTime::from_secs(60)) == [NodeId(1)], "it passes for quick");
+    }
+
+    #[test]
     fn a_node_that_is_drained_while_it_lags_goes_on_lagging() {
         for (drained_at, lags) in [(30, true), (60, false)] {
             let (mut laggards, mut slow_disks) = (Laggards::default(), SlowDisks::new());
