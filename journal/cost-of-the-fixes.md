@@ -4,16 +4,16 @@ Each file in [bugs/](known-bugs.md) has its own cost. This is the sum.
 
 ## From 0.7.0 to 0.8.0
 
-`crosstap bench` with its defaults, three times each and in turn, on an idle virtual AMD EPYC of 32 cores, whose processors waited at most 0.9 s in all for their host. The medians' ratio is 0.906.
-At e187e565 it was 0.965.
+`crosstap bench` with its defaults, three times each and in turn, on an idle virtual AMD EPYC of 32 cores, whose processors waited 0.1 to 18 s in a run for their host. So the runs differ by a quarter, and the medians' ratio, 0.905, is rough.
+It was 0.965 at e187e565, and 0.906 at 42889f94 on a quiet host.
 
-| | de92340c | 42889f94 |
+| | de92340c | d2e235b7 |
 |---|--:|--:|
-| M packets per CPU-second | 4.96, 5.45, 5.20 | 4.84, 4.71, 4.52 |
-| nodes' ns a packet | 119, 110, 116 | 130, 136, 141 |
-| agents' ns a packet | 83, 73, 76 | 77, 77, 80 |
-| commit bytes a packet | 1.44 | 1.59 |
-| resident bytes per connection | 420, 423, 427 | 425, 452, 455 |
+| M packets per CPU-second | 4.68, 5.71, 4.54 | 4.23, 4.92, 3.96 |
+| nodes' ns a packet | 126, 105, 137 | 152, 129, 162 |
+| agents' ns a packet | 88, 70, 84 | 84, 74, 91 |
+| commit bytes a packet | 1.44 | 1.62 |
+| resident bytes per connection | 421, 434, 437 | 469, 468, 448 |
 | partial records | 0 | 0 |
 
 - An agent's default rings take 1 GiB, not 256 MiB, to hold as many frames of plain TCP as before. Mirrors in VXLAN, Geneve or GRE are parsed on one core. An agent [empties its rings](../docs/performance.md#a-live-tap) about 37% more slowly than 0.7.0, on one core and on four (024b28e3, with seed 55117). Shipping to Kafka was not timed again.
@@ -30,6 +30,7 @@ At e187e565 it was 0.965.
 - Catching up after a wait is slower on full links or with a slow sink, so more records are `tap_behind`: 1.35 to 1.51 M for 0.96 M after [a site cut of 60 s](21-nodes-on-one-machine.md).
 - On full links, a fifth more records are `tap_behind` after a simulated site cut.
 - A node's commit waits for its last proposal's answer. After a cut, a lone tap is back up to 0.15 s later.
+- A direction leaves the fast path while a dead link holds its flight. Earlier releases read no new record file.
 - The wire has changed, and the Raft log, connection state and summaries have version 5.
 
 ## From 0.5.0 to 0.6.0

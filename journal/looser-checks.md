@@ -70,10 +70,16 @@ A model that wrote none of the code read the tests that 0.8.0 changed, and the p
 |---|---|
 | The rings' two tests, the snapshot that the disk does not take, the simulator's older copy, and three of darkness | As strict, or stricter |
 | The first mirror's 12 uploads | Weaker, since they might count too many. Their error is bounded again |
-| The simulator's excuse for early records | Weaker, since any fault extended it |
-| Seed 4501049 with batches of 250 ms | It passed in 0.7.0 and is an expected failure. The bug is the old one of a long `max-lag` |
+| The simulator's excuse for early records | Weaker, since any fault extended it. Narrowed again |
+| Seed 4501049 with batches of 250 ms | It passed in 0.7.0 and is an expected failure. The bug is the old one of a long `max-lag`. It now has a passing twin |
 | A flood's largest round | As in 0.7.0, and looser than before that |
 | The guards on the sizes of `Connection` and `Vantages` | Raised by 16 B each, which is a cost of the fixes |
+
+These changed after that check, and have had none:
+- Two tests of drift accept a mark again, since its correction was removed. The test of a ring's order has equal timestamps.
+- The expected failure of the RTT's rise asks for null. Those of the first mirror and of a site cut have other seeds, or fuller links, since the old ones pass.
+- `no_sound_link_of_three_is_blamed` leaves four seeds to an expected failure. `attempts_that_hang_do_not_pile_up` waits longer.
+- A search without the key that finds nothing has status 1, and the handshakes before an abandoned minute have no rate.
 
 It accepted the proofs for early records, a lone node's lost disk, files that have left before a gap is found, and an expired key at a node that has heard no other host since.
 It did not accept these. Each is among the known issues or the limits, unless its own file says that the cure was built:

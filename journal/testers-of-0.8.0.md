@@ -102,6 +102,20 @@ Their leads, none traced:
 - Frames with a priority tag, a VLAN tag and MPLS counted as drops, once. `report gaps` lacked the gap of a start in three runs.
 - `check-upgrade` does not judge the file's memory, timeouts or sink.
 
+## On the fixes after 024b28e3
+
+All four had d2e235b7, and from 9 to 30 minutes.
+
+| Fixes | Finds | The worst |
+|---|--:|---|
+| Restores, lost files and cut lines | 7 | [A running shipper doubled parts that were attached again](bugs/after-a-restored-table.md), which the fix had caused |
+| Cursors, and the other operator's fixes | 6 | [Two shippers deleted each other's claim](bugs/one-cursor-for-two-targets.md) |
+| Commits, links, safety and disks, in 57 runs | 1 | [The go-ahead came back once a slow node was drained](bugs/restart-safe-beside-a-slow-store.md) |
+| The analysis, without a cluster | 2 | [Slow timestamps voided a steady RTT](bugs/slow-timestamps-voided-a-steady-rtt.md), which the fix had caused |
+
+Seven are mended, and one in part. Their scripts were run again, but for that of the units' restarts, and no tester has attacked those repairs. The rest are among the known issues.
+Nor has a tester attacked the fixes for three taps in series, the default rings, a host's own tunnel, late frames in a takeover, or the time by which keys expire.
+
 ## Runs after the fixes
 
 All ran beside other work.
@@ -116,8 +130,14 @@ All ran beside other work.
 | `scripts/upgrades.py` from 0.6.0 and 0.7.0 | f0ae896e | Every acknowledged packet is in one record. One of four runs failed, because 0.7.0 itself had marked 362 records `unwatched`. The script now gives it `--complete`, and both runs from 0.7.0 pass |
 | The fault test | 2efe07be | 137 of 137 |
 | The outside cases, and the accuracy gate with seed 7101 | 2efe07be | 274 of 274, and it passes |
-| 250 seeds each from 26,000, 1,300,000, 4,300,000 and 6,100,000 | 2efe07be | Two fail, and were not traced. 4300148 has 2,450 `handshake_packets` in summaries for 2,449. In 6100182 a record is 0.08 s late, which is [since fixed](bugs/due-just-after-a-wait.md) |
+| 250 seeds each from 26,000, 1,300,000, 4,300,000 and 6,100,000 | 2efe07be | Two fail, and have been mended since. 4300148 has 2,450 `handshake_packets` in summaries for 2,449. In 6100182 a record is 0.08 s late, which is [since fixed](bugs/due-just-after-a-wait.md) |
 | CI | 919b77ca, 30b15a6e, 2efe07be | The first failed on a Python file's format. The others passed |
+| CI | c48ea7d6, d2e235b7 | The first failed: a simulated site cut made 117 records 0.5 s late, which 651222e0 mended. The second passed |
+| The fault test | d2e235b7 | 132 of 137. `readers-records-stuck` showed [a bug](bugs/stuck-files-were-told-late.md). In four scenarios of stalled taps a pause was cut short, at the moment when the shell that had started the test ended |
+| The fault test | 95e2b9bb | Stopped after 41 scenarios had passed, for a later build |
+| 100 seeds of each of the seven families | d2e235b7 | All pass |
+| 10,000 new seeds | 95e2b9bb | 12 fail, each with a record or summary up to 1.8 s late. Four are `LateForASite`. The other eight are in two families, in which 024b28e3 fails as many of the same 2,000 |
+| The outside cases, the gate, `scripts/upgrades.py` from all four releases, and the demo from the package and from a git URL | 95e2b9bb | All pass |
 
 ## Leads
 

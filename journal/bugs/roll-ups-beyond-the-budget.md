@@ -14,6 +14,7 @@ The outside script of the outbox passed twice.
 
 That was not enough. Another tester's history, which had peaked at 88 MiB, still reached 77 and 78. There 38 MiB of the program's file were resident, not 33.
 So a roll-up's servers now get a sixth of a node's usable memory, and a digest holds no more of them than it can use.
+That history then peaked at 72 and 70 MiB, and a third tester's at 70 of 71. So the least budget holds, with little margin.
 
 **Cost.** With a budget under about 128 MiB, a minute with thousands of servers loses the smaller ones sooner. `error_pct` and the reports' notes include that.
 
