@@ -185,7 +185,10 @@ fn an_answer_is_not_whole_while_a_closed_connection_waits_in_the_outbox() {
 
     std::fs::remove_file(obstacle).unwrap();
     assert!(wait_for_rows(&rig, "--address 10.0.0.0", |_| true).is_empty());
-    assert!(succeed(crosstap("records --format csv").arg(rig.sink())).contains("10.0.0.0"));
+    let ask = || crosstap("records --format csv").arg(rig.sink()).output().unwrap();
+    assert!(String::from_utf8_lossy(&ask().stdout).contains("10.0.0.0"));
+    // If the file was stuck for long, the leader's last statement still says so.
+    crate::shipping::wait_for("a whole answer", || ask().status.success().then_some(()));
 }
 
 #[test]
