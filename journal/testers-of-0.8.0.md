@@ -138,6 +138,9 @@ All ran beside other work.
 | 100 seeds of each of the seven families | d2e235b7 | All pass |
 | 10,000 new seeds | 95e2b9bb | 12 fail, each with a record or summary up to 1.8 s late. Four are `LateForASite`. The other eight are in two families, in which 024b28e3 fails as many of the same 2,000 |
 | The outside cases, the gate, `scripts/upgrades.py` from all four releases, and the demo from the package and from a git URL | 95e2b9bb | All pass |
+| All outside scripts of bugs | 95e2b9bb | 166 of 173. Slow reads and a console that waits for a silent table are known issues. Two expect status 0 from a table that truly lacks files, and pass on d2799e94 once they allow 1. Two have a mock broker that miscounts or times out. One waits in vain for frames that a ring has lost and marked. Those three were not traced further |
+| The outside cases, the gate, and `scripts/upgrades.py` from all four releases | d2799e94 | All pass |
+| CI | d2799e94 | One test failed. It asked for a whole answer while the leader's statement of a stuck file still stood, and now waits for the next |
 
 ## Leads
 

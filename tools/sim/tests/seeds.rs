@@ -178,3 +178,15 @@ fn a_shard_that_is_abandoned_names_no_recorded_tap_as_missing() {
 fn the_rarest_seeds_with_faults_in_succession_keep_their_deadlines() {
     check([6_500_676, 6_500_372, 6_500_912, 4_600_228].into_iter());
 }
+
+#[test]
+#[should_panic(expected = "NeedlesslyPartial")]
+fn the_rarest_seed_marks_no_record_without_need() {
+    check([53_077].into_iter());
+}
+
+#[test]
+#[should_panic(expected = "UncountedLateness")]
+fn the_rarest_seed_has_its_worst_delay_in_the_status() {
+    check([4_700_723].into_iter());
+}
