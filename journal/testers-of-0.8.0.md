@@ -116,6 +116,17 @@ All four had d2e235b7, and from 9 to 30 minutes.
 Seven are mended, and one in part. Their scripts were run again, but for that of the units' restarts, and no tester has attacked those repairs. The rest are among the known issues.
 Nor has a tester attacked the fixes for three taps in series, the default rings, a host's own tunnel, late frames in a takeover, or the time by which keys expire.
 
+## The last check of the promises
+
+A new tester recorded 56 histories, 34 of them on d2799e94, the last change to the programs. No acknowledged packet was lost or doubled, and no whole record was wrong. With single faults the worst delay was 28.7 s.
+The load was only 6,000 to 60,000 packets a second, on crowded cores. Full load, accuracy, the order of evictions and panics were not checked.
+
+- `restart safe` was still said 24 s after a disk had turned slow, and records then took 67 s. It was withheld from 34 s on.
+- With `--established`, asymmetry's minimum was 30.94% for a true 30.88% in the minute before a tap's gap, twice. By reading, handshakes that complete only in a later piece are missing from its denominator. No cure was tried.
+- Once, `status` gave a worst delay 1 s below the checker's.
+
+A soak of 13 minutes on 95e2b9bb, with 40 node faults and 14 takeovers, was exact and shipped every record. Its nodes levelled off at 61 MiB. Two of 30 minutes had not ended when this was written.
+
 ## Runs after the fixes
 
 All ran beside other work.
@@ -140,6 +151,9 @@ All ran beside other work.
 | The outside cases, the gate, `scripts/upgrades.py` from all four releases, and the demo from the package and from a git URL | 95e2b9bb | All pass |
 | All outside scripts of bugs | 95e2b9bb | 166 of 173. Slow reads and a console that waits for a silent table are known issues. Two expect status 0 from a table that truly lacks files, and pass on d2799e94 once they allow 1. Two have a mock broker that miscounts or times out. One waits in vain for frames that a ring has lost and marked. Those three were not traced further |
 | The outside cases, the gate, and `scripts/upgrades.py` from all four releases | d2799e94 | All pass |
+| The demo from the package and from a git URL | d2799e94 | Both run outside the checkout |
+| 10,000 more new seeds | d2799e94 | 7 fail. Four are `LateForASite`. In 53680 a record is 0.7 s late, in 53077 one is partial without need, and in 4700723 `status` understates a delay. Those three fail at 024b28e3 too |
+| The fault test | d2799e94 | 135 of 137. In `tap-stalled-and-short-cuts`, 459 records left as `tap_behind` under a second too soon; it had passed twice on builds with the same rule. In `full-disk` the node exited for want of room for its log, and the records were right. Neither was mended |
 | CI | d2799e94 | One test failed. It asked for a whole answer while the leader's statement of a stuck file still stood, and now waits for the next |
 
 ## Leads
