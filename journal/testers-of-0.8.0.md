@@ -153,7 +153,7 @@ All ran beside other work.
 | The outside cases, the gate, and `scripts/upgrades.py` from all four releases | d2799e94 | All pass |
 | The demo from the package and from a git URL | d2799e94 | Both run outside the checkout |
 | 10,000 more new seeds | d2799e94 | 7 fail. Four are `LateForASite`. In 53680 a record is 0.7 s late, in 53077 one is partial without need, and in 4700723 `status` understates a delay. Those three fail at 024b28e3 too |
-| The fault test | d2799e94 | 135 of 137. In `tap-stalled-and-short-cuts`, 459 records left as `tap_behind` under a second too soon; it had passed twice on builds with the same rule. In `full-disk` the node exited for want of room for its log, and the records were right. Neither was mended |
+| The fault test | d2799e94 | 135 of 137. In `tap-stalled-and-short-cuts`, 459 records left as `tap_behind` under a second too soon; it had passed twice on builds with the same rule. In `full-disk` the node exited as it should, but a warning came after its error, where the scenario reads the last line. Neither was mended |
 | CI | d2799e94 | One test failed. It asked for a whole answer while the leader's statement of a stuck file still stood, and now waits for the next |
 
 ## Leads
