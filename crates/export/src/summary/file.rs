@@ -15,7 +15,7 @@ use super::{
 use crate::{ExportFile, FormatError, Labels, layout};
 
 const MAGIC: &[u8] = b"crosstap summary";
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 
 /// Each table is a series of postcard (key, row) pairs, so a reader skips the ones it does not want.
 /// Keys are positions in `names` plus one, or zero for no name.
@@ -36,6 +36,8 @@ struct FileBody<'a> {
     servers: &'a [u8],
     #[serde(skip)]
     later: LaterTables<'a>,
+    #[serde(skip)]
+    newest: NewestTables,
     /// Says how to read the rows.
     #[serde(skip)]
     version: u8,
@@ -53,24 +55,43 @@ struct LaterTables<'a> {
     pauses: Option<Box<Pauses>>,
 }
 
+/// The tables that follow those since version 6. An earlier file has the defaults.
+#[derive(Default, Serialize, Deserialize)]
+struct NewestTables {}
+
 /// A row that later versions store as version 3 did, with more after it.
 pub(super) trait Extended: Merge + Serialize + DeserializeOwned {
     type More: Serialize + DeserializeOwned;
+    /// What follows `More` since version 6.
+    type Newest: Serialize + DeserializeOwned;
 
-    fn more(&self) -> Self::More;
+    fn more(&self) -> (Self::More, Self::Newest);
 
-    /// Completes the row with what is stored after it. `more` is `None` for a row of an earlier version.
-    fn with(self, more: Option<Self::More>) -> Self;
+    /// Completes the row with what is stored after it. `more` and `newest` are `None` for a row of an earlier version.
+    fn with(self, more: Option<Self::More>, newest: Option<Self::Newest>) -> Self;
+
+    /// Reads what follows the row in a file of `version`. Returns the whole row, and the rest of the bytes.
+    fn completed(self, bytes: &[u8], version: u8) -> postcard::Result<(Self, &[u8])> {
+        Ok(match version {
+            6.. => postcard::take_from_bytes(bytes)
+                .map(|((more, newest), rest)| (self.with(Some(more), Some(newest)), rest))?,
+            4.. => {
+                postcard::take_from_bytes(bytes).map(|(more, rest)| (self.with(Some(more), None), rest))?
+            }
+            _ => (self.with(None, None), bytes),
+        })
+    }
 }
 
 impl Extended for Aggregate {
     type More = (Count, Established);
+    type Newest = ();
 
-    fn more(&self) -> Self::More {
-        (self.may_be_two_way, self.established)
+    fn more(&self) -> (Self::More, Self::Newest) {
+        ((self.may_be_two_way, self.established), ())
     }
 
-    fn with(self, more: Option<Self::More>) -> Aggregate {
+    fn with(self, more: Option<Self::More>, _: Option<Self::Newest>) -> Aggregate {
         let (may_be_two_way, established) = more.unwrap_or((Count(0), Established::unknown()));
         Aggregate { may_be_two_way, established, ..self }
     }
@@ -78,12 +99,13 @@ impl Extended for Aggregate {
 
 impl Extended for LinkStats {
     type More = (Segments, BTreeMap<u8, u32>, Option<i32>);
+    type Newest = ();
 
-    fn more(&self) -> Self::More {
-        (self.segments, self.unseen.clone(), self.least_known_delay_us)
+    fn more(&self) -> (Self::More, Self::Newest) {
+        ((self.segments, self.unseen.clone(), self.least_known_delay_us), ())
     }
 
-    fn with(self, more: Option<Self::More>) -> LinkStats {
+    fn with(self, more: Option<Self::More>, _: Option<Self::Newest>) -> LinkStats {
         let packets =
             Segments { all: self.packets, guessed: self.guessed_packets, has_acks: self.packets.0 > 0 };
         let (segments, unseen, least_known_delay_us) = more.unwrap_or((packets, BTreeMap::new(), None));
@@ -173,7 +195,9 @@ impl Summary {
             let (table, rows) = (&mut self.tables.links, contents.links);
             match contents.version {
                 1 => add_rows_as(table, rows, &ids, <LinkStatsV1>::into)?,
-                2 => add_rows_as(table, rows, &ids, |old: LinkStatsV2| LinkStats::from(old).with(None))?,
+                2 => {
+                    add_rows_as(table, rows, &ids, |old: LinkStatsV2| LinkStats::from(old).with(None, None))?
+                }
                 4 => add_rows_as(table, rows, &ids, |(row, segments)| LinkStats { segments, ..row })?,
                 version => add_extended_rows(table, rows, &ids, version)?,
             }
@@ -190,7 +214,7 @@ impl Summary {
             }
         }
         if is_wanted(Scope::System as usize) {
-            add_systems(&mut self.tables.systems, contents.later.systems)?;
+            add_systems(&mut self.tables.systems, contents.later.systems, contents.version)?;
         }
         if contents.version > 2 {
             add_rows(&mut self.tables.absences, contents.absences, &ids)?;
@@ -258,6 +282,7 @@ pub(super) fn encode(
             systems: &encode_systems(&tables.systems),
             pauses: (tables.pauses != Pauses::default()).then(|| tables.pauses.clone().into()),
         },
+        newest: NewestTables {},
         version: VERSION,
     };
     contents.encode()
@@ -265,7 +290,7 @@ pub(super) fn encode(
 
 impl FileBody<'_> {
     fn encode(&self) -> Vec<u8> {
-        frame(MAGIC, &(self, &self.later))
+        frame(MAGIC, &(self, &self.later, &self.newest))
     }
 }
 
@@ -305,15 +330,20 @@ fn encode_systems(table: &SummaryTable<Aggregate>) -> Vec<u8> {
         .expect("any bytes can be compressed")
 }
 
-fn add_systems(table: &mut SummaryTable<Aggregate>, compressed: &[u8]) -> Result<(), FormatError> {
+fn add_systems(
+    table: &mut SummaryTable<Aggregate>,
+    compressed: &[u8],
+    version: u8,
+) -> Result<(), FormatError> {
     if compressed.is_empty() {
         return Ok(());
     }
     let mut rows = &zstd::decode_all(compressed).map_err(FormatError::damaged)?[..];
     while !rows.is_empty() {
-        let ((number, row, more), rest): ((_, Aggregate, _), _) =
+        let ((number, row), rest): ((_, Aggregate), _) =
             postcard::take_from_bytes(rows).map_err(FormatError::damaged)?;
-        table.row((number, NO_NAME)).merge(&row.with(Some(more)));
+        let (row, rest) = row.completed(rest, version).map_err(FormatError::damaged)?;
+        table.row((number, NO_NAME)).merge(&row);
         rows = rest;
     }
     Ok(())
@@ -353,7 +383,11 @@ fn encode_rows<V: Serialize, M: Serialize>(
 
 fn decode(file: &[u8]) -> Result<FileBody<'_>, FormatError> {
     match unframe(MAGIC, file)? {
-        (version @ 4.., contents) => {
+        (version @ 6.., contents) => {
+            let (body, later, newest) = postcard::from_bytes(contents).map_err(FormatError::damaged)?;
+            Ok(FileBody { later, newest, version, ..body })
+        }
+        (version @ (4 | 5), contents) => {
             let (body, later) = postcard::from_bytes(contents).map_err(FormatError::damaged)?;
             Ok(FileBody { later, version, ..body })
         }
@@ -374,6 +408,7 @@ fn decode(file: &[u8]) -> Result<FileBody<'_>, FormatError> {
                 absences: &[],
                 servers: &[],
                 later: LaterTables::default(),
+                newest: NewestTables::default(),
                 version: 1,
             })
         }
@@ -389,14 +424,18 @@ where
 
 fn add_extended_rows<V: Extended>(
     table: &mut SummaryTable<V>,
-    rows: &[u8],
+    mut rows: &[u8],
     ids: &[NameId],
     version: u8,
 ) -> Result<(), FormatError> {
-    match version {
-        4.. => add_rows_as(table, rows, ids, |(row, more): (V, _)| row.with(Some(more))),
-        _ => add_rows_as(table, rows, ids, |row: V| row.with(None)),
+    while !rows.is_empty() {
+        let ((key, row), rest) =
+            postcard::take_from_bytes::<(RowKey, V)>(rows).map_err(FormatError::damaged)?;
+        let (row, rest) = row.completed(rest, version).map_err(FormatError::damaged)?;
+        table.row(own_key(key, ids)?).merge(&row);
+        rows = rest;
     }
+    Ok(())
 }
 
 /// Adds rows that are stored as `S`, and converts each.
