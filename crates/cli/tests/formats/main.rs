@@ -1,6 +1,6 @@
 //! What an earlier release stored must open whole. `make-samples` and `make-ahead-sample` made
-//! `v1/` with commit ea96e91. `make-samples` made `v2/` with commit 0209a84, `v3/` with 80ce08a3 and `v4/` with
-//! de92340c, all with `silent=1,silence=90s`.
+//! `v1/` with commit ea96e91. `make-samples` made `v2/` with commit 0209a84, `v3/` with 80ce08a3, `v4/` with
+//! de92340c and `v5/` with 167ff947, all with `silent=1,silence=90s`.
 //!
 //! The samples are never changed. Later releases may add columns and infer differently, so stored values are compared
 //! in the columns that the sample has, and connections that are analysed anew in those that state plain facts.
@@ -20,7 +20,7 @@ use harness::{Job, LIMIT, crosstap, fail_with, printed_counter, succeed};
 use tempfile::TempDir;
 
 const SAMPLES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/tests/formats");
-const RELEASED: [&str; 4] = ["v1", "v2", "v3", "v4"];
+const RELEASED: [&str; 5] = ["v1", "v2", "v3", "v4", "v5"];
 const FACTS: &str = "client_ip,client_port,server_ip,server_port,first_seen,last_seen,\
                      c2s_sightings,s2c_sightings,c2s_bytes,s2c_bytes,c2s_taps,s2c_taps";
 
@@ -44,6 +44,20 @@ impl Samples {
     fn print(&self, words: &str) -> Table {
         let output = self.command(&format!("{words} --format csv")).output().unwrap();
         assert!(output.status.success(), "{words}: {}", String::from_utf8_lossy(&output.stderr));
+        Table::parse(&output.stdout)
+    }
+
+    /// Asks the sink as the killed cluster left it. From version 5 on, that says that the outbox has more.
+    #[track_caller]
+    fn print_stored(&self, words: &str) -> Table {
+        let output = self.command(&format!("{words} --format csv")).output().unwrap();
+        let said = String::from_utf8_lossy(&output.stderr);
+        let states_progress = self.0.path().join("cluster/records/nodes/progress").exists();
+        assert_eq!(output.status.code(), Some(states_progress.into()), "{words}: {said}");
+        assert!(
+            !states_progress || said.contains("outbox") && said.contains("of the 1 file named"),
+            "{said}"
+        );
         Table::parse(&output.stdout)
     }
 
@@ -111,7 +125,7 @@ fn facts() -> Vec<&'static str> {
 fn records_keep_every_value() {
     for samples in RELEASED.map(Samples::copy) {
         let expected = samples.answer("records.csv.gz");
-        samples.print("records cluster/records").assert_equals(&expected, &expected.columns());
+        samples.print_stored("records cluster/records").assert_equals(&expected, &expected.columns());
     }
 }
 
@@ -120,7 +134,7 @@ fn summaries_and_roll_ups_give_the_same_reports() {
     for samples in RELEASED.map(Samples::copy) {
         for report in ["handshakes", "loss", "rtt"] {
             let expected = samples.answer(&format!("report-{report}.csv"));
-            let found = samples.print(&format!("report {report} cluster/records --by tap"));
+            let found = samples.print_stored(&format!("report {report} cluster/records --by tap"));
             found.assert_equals(&expected, &expected.columns());
         }
     }
@@ -288,6 +302,9 @@ fn carry_on(samples: &Samples, max_lag: Micros) -> Table {
     let status = samples.wait_for("cluster", |status| status["finished"] == true);
     let settings = ["idle_timeout_us", "resume_window_us", "max_lag_us"].map(|key| &status["settings"][key]);
     assert_eq!(settings, [20_000_000, 600_000_000, max_lag.as_micros()]);
+    // The killed leader's word that files are overdue stands until the new one replaces it.
+    let is_restated = || samples.command("records cluster/records").output().unwrap().status.success();
+    samples.wait_for("cluster", |_| is_restated());
 
     let (found, expected) = (samples.print("records cluster/records"), samples.answer("whole-run.csv.gz"));
     found.assert_equals(&expected, &facts());
@@ -316,6 +333,11 @@ fn a_killed_cluster_of_version_3_knows_its_dormant_connections_and_books_nothing
 #[test]
 fn a_killed_cluster_of_version_4_knows_its_dormant_connections_and_books_nothing_twice() {
     assert_dormant_connections_carry_on(Samples::copy("v4"), 24 * SECOND);
+}
+
+#[test]
+fn a_killed_cluster_of_version_5_knows_its_dormant_connections_and_books_nothing_twice() {
+    assert_dormant_connections_carry_on(Samples::copy("v5"), 24 * SECOND);
 }
 
 fn assert_dormant_connections_carry_on(samples: Samples, max_lag: Micros) {
