@@ -1,4 +1,4 @@
-//! Deltas as release 0.6.0 stored them.
+//! Deltas as releases 0.6.0 and 0.8.0 stored them.
 
 use crosstap_conntrack::{Rules, Tracker};
 use crosstap_packet::{Flags, Packet, Segment};
@@ -15,19 +15,23 @@ const DELTAS: &[u8] = include_bytes!("version-3.deltas");
 const END: CaptureTime = CaptureTime::from_secs(1_767_225_614);
 const RULES: Rules = Rules { max_skew: Micros::from_millis(250), ..DEFAULTS };
 
-fn restored() -> Shard {
-    let (mut input, mut deltas) = (DELTAS, Vec::new());
+/// The same traffic under [`SHORT_RULES`], so that they also have dormant connections.
+const DELTAS_OF_0_8_0: &[u8] = include_bytes!("version-5.deltas");
+const SHORT_RULES: Rules = Rules { idle_timeout: Micros::from_secs(6), ..RULES };
+
+fn restored(mut input: &[u8], rules: Rules) -> Shard {
+    let mut deltas = Vec::new();
     while let Some(len) = input.split_off(..size_of::<u32>()) {
         deltas.push(input.split_off(..u32::from_le_bytes(len.try_into().unwrap()) as usize).unwrap());
     }
-    let mut shard = Shard::with_rules(RULES);
-    shard.tracker = Tracker::restore(RULES, *b"benchmark secret", &deltas).unwrap();
+    let mut shard = Shard::with_rules(rules);
+    shard.tracker = Tracker::restore(rules, *b"benchmark secret", &deltas).unwrap();
     shard
 }
 
 #[test]
 fn deltas_of_0_6_0_give_the_sums_that_it_restored_itself() {
-    let mut shard = restored();
+    let mut shard = restored(DELTAS, RULES);
     let records = shard.finish(END);
     let sum = |of: fn(&Direction) -> u64| {
         records.iter().map(|record| of(&record.c2s) + of(&record.s2c)).sum::<u64>()
@@ -47,7 +51,7 @@ fn deltas_of_0_6_0_give_the_sums_that_it_restored_itself() {
 /// A patch is read in the version of its whole entry.
 #[test]
 fn a_connection_that_an_earlier_release_stored_takes_no_patch() {
-    let mut shard = restored();
+    let mut shard = restored(DELTAS, RULES);
     let keys = Vec::from_iter(shard.tracker.some_keys());
     let have_patches = [END, END + 500 * MS].map(|time| {
         let segment = Segment { time, flags: Flags::ACK, window: 1, ttl: 60, ..Segment::default() };
@@ -57,4 +61,28 @@ fn a_connection_that_an_earlier_release_stored_takes_no_patch() {
         shard.deltas.back().unwrap().1[2 + 8 * 8..][..8] != [0; 8]
     });
     assert_eq!(have_patches, [false, true]);
+}
+
+#[test]
+fn deltas_of_0_8_0_give_the_sums_that_it_restored_itself() {
+    let mut shard = restored(DELTAS_OF_0_8_0, SHORT_RULES);
+    let dormant = shard.tracker.stats().dormant;
+    let records = shard.finish(END);
+    let sum = |of: fn(&Direction) -> u64| {
+        records.iter().map(|record| of(&record.c2s) + of(&record.s2c)).sum::<u64>()
+    };
+    let found = [
+        dormant,
+        records.len() as u64,
+        sum(|own| own.sightings),
+        sum(|own| own.packets),
+        sum(|own| own.sighted_bytes),
+        sum(|own| own.bytes),
+        sum(|own| own.taps.iter().copied().map(u64::from).sum()),
+        sum(|own| own.retransmissions.unwrap_or(0).into()),
+        sum(|own| own.lost_between_taps.unwrap_or(0).into()),
+        sum(|own| own.last_seq.unwrap_or(0).into()),
+        records.iter().map(|record| u64::from(record.rtt_samples)).sum(),
+    ];
+    assert_eq!(found, [20, 108, 14_427, 12_526, 8_380_141, 7_793_584, 584, 151, 1, 370_657_546_443, 366]);
 }

@@ -1,6 +1,7 @@
-//! States as releases 0.3.0 and 0.6.0 stored them.
+//! States as releases 0.3.0, 0.6.0 and 0.8.0 stored them.
 
 use crosstap_packet::Marks;
+use crosstap_record::Direction;
 use crosstap_tcp::Connection;
 
 use crate::routes::{LAYOUTS, route};
@@ -73,4 +74,44 @@ fn a_dsack_after_an_upgrade_finds_a_repeat_from_before_it() {
         read.observe_by_general_path(next.tap, &next.segment, &RULES);
     }
     assert_eq!(read.record(&KEY, &RULES).c2s.spurious_retransmissions, Some(1));
+}
+
+/// What 0.8.0 wrote after [`crate::random::sightings`] of 120 seeds, end to end, but for the largest states.
+const STATES_OF_0_8_0: &[u8] = include_bytes!("version-5.states");
+
+#[test]
+fn states_of_0_8_0_give_the_sums_that_it_read_itself() {
+    let (mut input, mut records) = (STATES_OF_0_8_0, Vec::new());
+    while !input.is_empty() {
+        let (read, mut written) = (Connection::decode(&mut input, 5).unwrap(), Vec::new());
+        read.encode(&mut written);
+        assert_eq!(Connection::decode(&mut &written[..], crosstap_tcp::STATE_VERSION).as_ref(), Some(&read));
+        records.push(read.record(&KEY, &RULES));
+    }
+    let sum = |of: fn(&Direction) -> u64| {
+        records.iter().map(|record| of(&record.c2s) + of(&record.s2c)).sum::<u64>()
+    };
+    let found = [
+        records.len() as u64,
+        sum(|own| own.sightings),
+        sum(|own| own.packets),
+        sum(|own| own.sighted_bytes),
+        sum(|own| own.bytes),
+        sum(|own| own.taps.iter().copied().map(u64::from).sum()),
+        sum(|own| own.retransmissions.unwrap_or(0).into()),
+        sum(|own| own.last_seq.unwrap_or(0).into()),
+        records.iter().map(|record| u64::from(record.rtt_samples)).sum(),
+    ];
+    assert_eq!(
+        found,
+        [73, 6_296, 4_636, 889_314_317_354, 812_529_327_499, 3_757, 101_396, 167_278_065_179, 14]
+    );
+}
+
+#[test]
+fn a_retransmission_that_0_8_0_left_between_two_taps_counts_once() {
+    let (sent, stored) = lossy_series();
+    let mut read = Connection::decode(&mut &include_bytes!("version-5-series.state")[..], 5).unwrap();
+    sent[stored..].iter().for_each(|next| read.observe_by_general_path(next.tap, &next.segment, &RULES));
+    assert_eq!(read.record(&KEY, &RULES).c2s, record(&sent).c2s);
 }
