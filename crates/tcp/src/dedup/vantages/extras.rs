@@ -35,7 +35,7 @@ impl Extras {
     ///
     /// To compare with the default would call `memcmp` on an empty list's dangling pointer, which is very slow.
     #[inline]
-    pub(super) fn parts(&self) -> u8 {
+    pub(super) fn parts(&self) -> u32 {
         let Extras { links, repeats, join, unplaced, acks, parallel_rtt, former_ttls, overlap } = self;
         let are_present = [
             !links.is_empty(),
@@ -47,7 +47,7 @@ impl Extras {
             !former_ttls.is_empty(),
             overlap.is_some(),
         ];
-        are_present.iter().rev().fold(0, |bits, &is_present| bits << 1 | u8::from(is_present))
+        are_present.iter().rev().fold(0, |bits, &is_present| bits << 1 | u32::from(is_present))
     }
 
     /// A link's entry, which is added if need be.

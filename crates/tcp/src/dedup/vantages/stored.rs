@@ -25,9 +25,9 @@ const HAS_RESENDS: u8 = 16;
 const HAS_EARLIER_PROBE: u8 = 32;
 
 impl Stored for Extras {
-    /// A byte says which parts follow, since few have more than one.
+    /// A number's bits say which parts follow, since few have more than one.
     fn put(&self, out: &mut Vec<u8>) {
-        out.push(self.parts());
+        self.parts().put(out);
         for part in set_bits(self.parts().into()) {
             match part {
                 0 => self.links.put(out),
@@ -43,7 +43,7 @@ impl Stored for Extras {
     }
 
     fn get(input: &mut StateReader) -> Option<Extras> {
-        fn part<T: Stored + Default>(present: &mut u8, input: &mut StateReader) -> Option<T> {
+        fn part<T: Stored + Default>(present: &mut u32, input: &mut StateReader) -> Option<T> {
             let is_present = std::mem::replace(present, *present >> 1) & 1 != 0;
             if is_present { T::get(input) } else { Some(T::default()) }
         }
@@ -52,7 +52,8 @@ impl Stored for Extras {
             1 => return Some(Extras { links: vec![LinkLoss::get_v1(input)?], ..Extras::default() }),
             2 => 0b111,
             3 => 0b11_1111,
-            _ => u8::get(input)?,
+            4 | 5 => u8::get(input)?.into(),
+            _ => u32::get(input)?,
         };
         Some(Extras {
             links: part(present, input)?,
