@@ -1,7 +1,8 @@
 // Searches the open connections and the records, and shows any one of them in full.
 
 import { bytes, card, errorCard, exact, html, millis, table } from "./dom.js";
-import { ask, go, linkTo, objects, problems, state } from "./query.js";
+import { applyForms } from "./filters.js";
+import { Refusal, ask, objects, patience, problems, state } from "./query.js";
 
 // [parameter, label, kind], where the kind is a text box's width, a list of choices, or "flag".
 const FIELDS = [
@@ -33,76 +34,90 @@ function chosenFilters() {
 }
 
 export async function connections(sink, draw) {
-  const time = (await sink).period;
   const form = html("section", {}, searchForm());
-  let wanted;
+  let filters;
   try {
-    const { address, peer, ...filters } = chosenFilters();
+    const { address, peer, ...others } = chosenFilters();
     // Reports count what happened in a range, so their links must find all that was open in it.
-    wanted = { from: time?.from, to: state().to ? time.to : null, active: "", ...filters, address: [address, peer].filter(Boolean) };
+    filters = { active: "", ...others, address: [address, peer].filter(Boolean) };
   } catch (error) {
     return [form, errorCard("The search failed", error)];
   }
+  const inRange = sink.then(({ period }) => ({ from: period?.from, to: state().to ? period.to : null, ...filters }));
+  // The nodes can be asked without the sink, which only says where a range without an end begins.
+  const asTyped = { from: state().from || null, to: state().to || null, ...filters };
+  const ofNodes = await Promise.race([inRange.catch((error) => (error instanceof Refusal ? Promise.reject(error) : asTyped)), patience(asTyped)]);
+
   // Either search may take seconds, so the first to answer is shown at once.
-  const cards = [[card("Open connections", "Asking the nodes…")], [card("Exported connections", "Searching the records…")]];
-  await Promise.all([openCards, exportedCards].map(async (search, place) => {
-    cards[place] = await search(wanted);
-    draw([form, ...cards.flat()]);
+  const found = {};
+  const cards = () => [form, ...openCards(found.open), ...exportedCards(found.exported, found.open?.records ?? [], filters)];
+  const searches = { open: ask("connections", ofNodes).then(withRecords), exported: inRange.then(searchExported) };
+  await Promise.all(Object.entries(searches).map(async ([name, search]) => {
+    found[name] = await search.catch((error) => ({ error }));
+    draw(cards());
   }));
-  return [form, ...cards.flat()];
+  return cards();
 }
 
-const withWords = (answer) => objects(answer).map((record, at) => ({ ...record, words: answer.words[at] }));
+const withRecords = (answer) => answer && { ...answer, records: objects(answer).map((record, at) => ({ ...record, words: answer.words[at] })) };
 
-async function openCards(wanted) {
-  try {
-    const answer = await ask("connections", wanted);
-    if (!answer) return [];
-    const records = withWords(answer);
-    const note = [
-      "Those that the nodes hold now and that overlap the range, each with all its pieces.",
-      answer.as_of ? `Packets up to ${answer.as_of.slice(0, 19).replace("T", " ")} UTC are counted.` : "",
-      "Click a time for that connection in plain words. One that has ended stays here until its record is exported.",
-      answer.stopped_by ? "More match than are shown. Narrow the search, or use crosstap connections." : "",
-    ].join(" ");
-    const isWhole = !answer.doubts.length && !answer.stopped_by;
-    const open = records.filter((record) => record.ending === "open").length;
-    const ended = open < records.length ? `, and ${records.length - open} that just ended` : "";
-    const title = `${isWhole ? "" : "At least "}${open} open connection${open === 1 ? "" : "s"}${ended}`;
-    const doubts = answer.doubts.map((doubt) => html("p", { class: "bad" }, doubt));
-    return [card(title, note, doubts, recordTable(records, isWhole ? "No open connection matches." : "Unknown: not everything was searched."))];
-  } catch (error) {
-    return [errorCard("The open connections are unknown", error)];
-  }
+// `answer` is undefined while it is awaited, and null if the console has no cluster.
+function openCards(answer) {
+  if (answer === undefined) return [card("Open connections", "Asking the nodes…")];
+  if (answer === null) return [];
+  if (answer.error) return [errorCard("The open connections are unknown", answer.error)];
+  const { records } = answer;
+  const note = [
+    "Those that the nodes hold now and that overlap the range, each with all its pieces.",
+    answer.as_of ? `Packets up to ${answer.as_of.slice(0, 19).replace("T", " ")} UTC are counted.` : "",
+    "Click a time for that connection in plain words. One that has ended stays here until its record is exported.",
+    answer.stopped_by ? "More match than are shown. Narrow the search, or use crosstap connections." : "",
+  ].join(" ");
+  const isWhole = !answer.doubts.length && !answer.stopped_by;
+  const open = records.filter((record) => record.ending === "open").length;
+  const ended = open < records.length ? `, and ${records.length - open} that just ended` : "";
+  const title = `${isWhole ? "" : "At least "}${open} open connection${open === 1 ? "" : "s"}${ended}`;
+  const doubts = answer.doubts.map((doubt) => html("p", { class: "bad" }, doubt));
+  return [card(title, note, doubts, recordTable(records, isWhole ? "No open connection matches." : "Unknown: not everything was searched."))];
 }
 
-async function exportedCards(wanted) {
-  try {
-    const joined = await ask("records", { ...wanted, joined: "" });
-    const answer = joined.stopped_by === "time" ? await ask("records", wanted) : joined;
-    const note = [
-      answer === joined ? "Those that were open in the range, each with the totals of all its pieces that have been exported."
-        : "There is too much to join here, so a connection that fell silent may have several records, each with its own counts. They need not be the latest.",
-      "Click a time for that connection in plain words.",
-      answer.table ? `They come from ${answer.table}, which has only what was shipped, and may hold pseudonyms for addresses.` : "",
-      "retransmitted" in wanted ? "A record does not say when it retransmitted, so some may have done so only before or after the range." : "",
-      "path" in wanted ? "Reports count only those that began in the range, by the path that they had shown then, so their number can differ." : "",
-      "link" in wanted ? "A record names only its worst link, and not when it lost there, so these need not be the ones that a report counts." : "",
-      "A piece is exported only once its connection has ended or fallen silent. One that was not seen to end may have gone on, so its figures are the least that they can be.",
-      {
-        count: "More match than are shown. Narrow the search, or use crosstap records --joined --active.",
-        time: "The search ran out of time before it had covered the range. Narrow the range, or use crosstap records.",
-      }[answer.stopped_by],
-      answer.expired,
-    ].join(" ");
-    const records = withWords(answer);
-    const title = `${records.length} ${answer === joined ? "connection" : "record"}${records.length === 1 ? "" : "s"}`;
-    const isWhole = answer.stopped_by !== "time" && !answer.expired && !answer.notes.length && !problems.size;
-    const empty = isWhole ? "None matches." : "Unknown: not everything was searched.";
-    return [card(isWhole && !answer.stopped_by ? title : `At least ${title}`, note, recordTable(records, empty))];
-  } catch (error) {
-    return [errorCard("The search failed", error)];
-  }
+async function searchExported(wanted) {
+  const joined = await ask("records", { ...wanted, joined: "" });
+  return joined.stopped_by === "time" ? withRecords(await ask("records", wanted)) : { ...withRecords(joined), isJoined: true };
+}
+
+// Whether a row of the nodes' includes an exported one. A table may hold pseudonyms for the addresses.
+function includes(open, exported, isFromTable) {
+  const ends = ["client_port", "server_port", ...(isFromTable ? [] : ["client_ip", "server_ip"])];
+  const began = (record) => record.resumed_from ?? record.first_seen;
+  return ends.every((column) => open[column] === exported[column]) && began(open) === began(exported) && open.first_seen <= exported.first_seen;
+}
+
+// `open` are the rows that are shown above it.
+function exportedCards(answer, open, filters) {
+  if (!answer) return [card("Exported connections", "Searching the records…")];
+  if (answer.error) return [errorCard(answer.error instanceof Refusal ? "The search failed" : "The exported connections are unknown", answer.error)];
+  const note = [
+    answer.isJoined ? "Those that were open in the range, each with the totals of all its pieces that have been exported."
+      : "There is too much to join here, so a connection that fell silent may have several records, each with its own counts. They need not be the latest.",
+    "Click a time for that connection in plain words.",
+    answer.table ? `They come from ${answer.table}, which has only what was shipped, and may hold pseudonyms for addresses.` : "",
+    "retransmitted" in filters ? "A record does not say when it retransmitted, so some may have done so only before or after the range." : "",
+    "path" in filters ? "Reports count only those that began in the range, by the path that they had shown then, so their number can differ." : "",
+    "link" in filters ? "A record names only its worst link, and not when it lost there, so these need not be the ones that a report counts." : "",
+    "A piece is exported only once its connection has ended or fallen silent. One that was not seen to end may have gone on, so its figures are the least that they can be.",
+    {
+      count: "More match than are shown. Narrow the search, or use crosstap records --joined --active.",
+      time: "The search ran out of time before it had covered the range. Narrow the range, or use crosstap records.",
+    }[answer.stopped_by],
+    answer.expired,
+  ].join(" ");
+  const records = answer.records.filter((record) => !open.some((row) => includes(row, record, answer.table)));
+  const other = records.length < answer.records.length ? "other " : "";
+  const title = `${records.length} ${other}${answer.isJoined ? "connection" : "record"}${records.length === 1 ? "" : "s"}`;
+  const isWhole = answer.stopped_by !== "time" && !answer.expired && !answer.notes.length && !problems.size;
+  const empty = !isWhole ? "Unknown: not everything was searched." : other ? "Only those above match." : "None matches.";
+  return [card(isWhole && !answer.stopped_by ? title : `At least ${title}`, note, recordTable(records, empty))];
 }
 
 function searchForm() {
@@ -113,11 +128,7 @@ function searchForm() {
     return html("label", {}, label,
       Array.isArray(kind) ? html("select", { name }, ["", ...kind].map(option)) : html("input", { name, value, size: Math.max(kind, value.length) }));
   };
-  const submit = (event) => {
-    event.preventDefault();
-    go(linkTo("connections", Object.fromEntries([...new FormData(event.target)].map(([name, value]) => [name, value.trim() || null]))));
-  };
-  return html("form", { submit }, FIELDS.map(field), html("button", { type: "submit" }, "Search"));
+  return html("form", { submit: applyForms }, FIELDS.map(field), html("button", { type: "submit" }, "Search"));
 }
 
 const endpoint = (address, port) => (address.includes(":") ? `[${address}]:${port}` : `${address}:${port}`);

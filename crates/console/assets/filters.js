@@ -10,18 +10,22 @@ const COMPARE = ["compare", "Compare with earlier", "such as 1d"];
 // A longer value, such as a link between two long names, gets a line of its own.
 const SHORT_VALUE = 24;
 
+// Applies what was typed in every form of the page, whichever of them was submitted.
+export function applyForms(event) {
+  event.preventDefault();
+  const valueOf = (field) => ((field.type !== "checkbox" || field.checked) && field.value.trim()) || null;
+  const fields = [...document.querySelectorAll("#filters [name], main form [name]")];
+  go(changed(Object.fromEntries(fields.map((field) => [field.name, valueOf(field)]))));
+}
+
 // `names` are the filters that the view takes from this form.
 export function showFilters(names) {
   const taken = (fields) => fields.filter(([name]) => names.includes(name));
   const fields = [...taken(FILTERS), ...TIMES, ...taken([COMPARE])];
   const field = ([name, label, placeholder]) =>
     html("label", { class: state()[name]?.length > SHORT_VALUE ? "long" : "" }, label, html("input", { name, placeholder, value: state()[name] ?? "", spellcheck: "false" }));
-  const submit = (event) => {
-    event.preventDefault();
-    go(changed(Object.fromEntries([...new FormData(event.target)].map(([name, value]) => [name, value.trim() || null]))));
-  };
   document.getElementById("filters").replaceChildren(
-    html("form", { submit, "aria-label": "Filters" }, fields.map(field), html("button", { type: "submit" }, "Apply")));
+    html("form", { submit: applyForms, "aria-label": "Filters" }, fields.map(field), html("button", { type: "submit" }, "Apply")));
 }
 
 // The filters in the address, as reports take them. An empty one is none.

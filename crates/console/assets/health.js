@@ -2,12 +2,11 @@
 
 import { bytes, card, compact, errorCard, exact, html, millis, percent, share, table, tile } from "./dom.js";
 import { onlyTap } from "./overview.js";
-import { ask, linkTo, problems, report, state } from "./query.js";
+import { ask, linkTo, patience, problems, report, state } from "./query.js";
 
 const TAP_TONES = { live: "good", file: "good", silent: "warn", awaited: "warn", missing: "bad" };
 
 const GAPS_LISTED = 10;
-const PATIENCE_MS = 3000;
 const UNANSWERED = { error: new Error("There is no answer yet.") };
 
 const stateOf = (text, tone = "") => html("span", { class: `state ${tone}` }, text);
@@ -21,7 +20,7 @@ export async function health(sink, draw) {
   const answers = [ask("status"), reports].map((asked) => asked.then((value) => ({ value }), (error) => ({ error })));
   const known = [];
   const both = Promise.all(answers.map(async (answer, index) => (known[index] = await answer)));
-  await Promise.race([both, new Promise((resolve) => setTimeout(resolve, PATIENCE_MS))]);
+  await Promise.race([both, patience()]);
   if (known.filter(Boolean).length === 1) draw(cards(known, tap));
   return cards(await both, tap);
 }

@@ -14,7 +14,8 @@ function colour(level) {
   return `rgb(${RAMP[low].map((from, channel) => from + (RAMP[low + 1][channel] - from) * (place - low))})`;
 }
 
-function legend(most, isShaded, only) {
+function legend(most, isShaded, { tap, site }) {
+  const only = tap ?? (site && `each tap of ${site}`);
   const canvas = html("canvas", { width: 64, height: 1 });
   const pen = canvas.getContext("2d");
   for (let at = 0; at < 64; at++) {
@@ -40,9 +41,11 @@ function bands(taps) {
 export const pairLink = ({ c2s_tap, s2c_tap }, established) =>
   linkTo("connections", { "c2s-tap": c2s_tap, "s2c-tap": s2c_tap, path: "asymmetric", established });
 
-// `absent` holds the names of the taps that were missing or retired. With `only`, just the pairs of that tap are known.
+// `absent` holds the names of the taps that were missing or retired. Only the pairs with a tap that `filter` lets through are known.
 // `linkOfPair` gives the address that a cell opens.
-export function heatmap(allTaps, pairs, absent, only, linkOfPair) {
+export function heatmap(allTaps, pairs, absent, filter, linkOfPair) {
+  const only = filter.tap ?? filter.site;
+  const isLookedAt = ({ tap, site }) => (filter.tap ?? tap) === tap && (filter.site ?? site) === site;
   const byName = new Intl.Collator("en", { numeric: true }).compare;
   const taps = allTaps.toSorted((a, b) => byName(a.site ?? "", b.site ?? "") || byName(a.tap, b.tap));
   const places = new Map(taps.map(({ tap }, index) => [tap, index]));
@@ -98,7 +101,7 @@ export function heatmap(allTaps, pairs, absent, only, linkOfPair) {
     const part = pair.connections ? ` of ${exact(pair.connections)} (${percent(share(pair.asymmetric, pair.connections))})` : "";
     const away = [...new Set([pair.c2s_tap, pair.s2c_tap])].filter((tap) => absent.has(tap));
     const doubt = away.length ? [`unknown while ${away.join(" or ")} was away`] : [];
-    const isKnown = !only || [pair.c2s_tap, pair.s2c_tap].includes(only);
+    const isKnown = [taps[row], taps[column]].some(isLookedAt);
     const count = isKnown ? `${exact(pair.asymmetric)} seen asymmetric${part}` : `not looked at: this view is of ${only}`;
     showTip(event, [`out at ${pair.c2s_tap}, back at ${pair.s2c_tap}`, count, ...doubt]);
   };
@@ -113,5 +116,5 @@ export function heatmap(allTaps, pairs, absent, only, linkOfPair) {
     svg("svg", { viewBox, role: "img", "aria-label": `Heat map of ${taps.length} taps` },
       svg("foreignObject", { width: SIZE, height: SIZE }, canvas),
       shades, frame, svg("rect", { class: "grid", width: SIZE, height: SIZE }), cursor),
-    legend(most, shades.length, only));
+    legend(most, shades.length, filter));
 }

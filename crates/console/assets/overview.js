@@ -87,7 +87,7 @@ export async function overview(asked) {
     ...top,
     html("div", { class: "columns" },
       card("Asymmetric routes", "Rows saw the client's packets and columns the server's. Click a cell for its connections.",
-        heatmap(taps, pairs, absent, tap, linkOfPair)),
+        heatmap(taps, pairs, absent, { tap, site }, linkOfPair)),
       html("div", { class: "stack" }, charts)),
     html("div", { class: "columns" },
       worstPairs(pairs, linkOfPair, routes?.asymmetric_pct == null ? "Unknown." : empty), worstLinks(links, empty)),

@@ -68,6 +68,11 @@ export async function ask(path, parameters = {}, deadline = null) {
   return answer;
 }
 
+const PATIENCE_MS = 3000;
+
+// Gives `value` once an answer has taken so long that a view should go on without it.
+export const patience = (value) => new Promise((resolve) => setTimeout(resolve, PATIENCE_MS, value));
+
 export const objects = ({ columns, rows }) =>
   rows.map((row) => Object.fromEntries(columns.map((name, index) => [name, row[index]])));
 

@@ -23,8 +23,8 @@ use crate::{
 /// This many rows take about 200 MB.
 const MOST_ROWS: usize = 1_000_000;
 
-const NOTE: &str = "These rows are from the records that overlap the range. A record names only its worst link, and not \
-                    when it lost there, so they need not add up to the link's loss.";
+const NOTE: &str = "These rows are from the records that overlap the range, which count whole, also what they lost before \
+                    or after it. A record names only its worst link, so they need not add up to the link's loss.";
 const NOT_ASKED: &str = "The nodes were not asked, so connections that are still open are not in these rows. \
                          Start crosstap with the cluster's configuration file to add them.";
 
@@ -43,6 +43,8 @@ struct AddressLoss {
     /// How many of the records the nodes still hold, and have not ended.
     open: u64,
     lost: i64,
+    /// The part of that in records which lie wholly within the range.
+    lost_within: i64,
     /// The packets of the directions that lost segments.
     packets: i64,
     last_seen: CaptureTime,
@@ -129,9 +131,13 @@ impl Ranking<'_> {
         let row = self.rows.entry(key).or_default();
         row.records += 1;
         row.last_seen = row.last_seen.max(record.last_seen);
+        let TimeRange { from, to } = self.filter.time;
+        let is_within = from <= Some(record.first_seen) && to.is_none_or(|to| record.last_seen < to);
         for direction in [&record.c2s, &record.s2c] {
             if self.filter.lost_on_link(direction, labels) {
-                row.lost = row.lost.saturating_add(direction.signed(Inferred::LostBetweenTaps).unwrap_or(0));
+                let lost = direction.signed(Inferred::LostBetweenTaps).unwrap_or(0);
+                row.lost = row.lost.saturating_add(lost);
+                row.lost_within = row.lost_within.saturating_add(if is_within { lost } else { 0 });
                 row.packets = row.packets.saturating_add(direction.signed(Inferred::Packets).unwrap_or(0));
             }
         }
@@ -149,6 +155,7 @@ impl Ranking<'_> {
                 count(row.records),
                 Value::Time(row.last_seen),
                 if open.pieces.is_some() { count(row.open) } else { Value::Null },
+                Value::Number(row.lost_within.clamp(0, row.lost)),
             ]
         };
         let key = match self.by {
@@ -157,7 +164,15 @@ impl Ranking<'_> {
             _ => "client",
         };
         ReportTable {
-            columns: vec![key, "lost_between_taps", "packets", "records", "last_seen", "open"],
+            columns: vec![
+                key,
+                "lost_between_taps",
+                "packets",
+                "records",
+                "last_seen",
+                "open",
+                "lost_in_range_min",
+            ],
             rows: rows.into_iter().take(limit).map(row).collect(),
             notes: [vec![NOTE.into()], open.doubts].concat(),
             problems,

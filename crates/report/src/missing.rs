@@ -38,7 +38,7 @@ pub struct MissingTaps {
     range: Range<CaptureTime>,
     latest_minute: CaptureTime,
     /// How far the cluster had come at the leader's latest sample.
-    sampled: Option<CaptureTime>,
+    sampled: CaptureTime,
     /// The leader has stated that the sink has all gaps before this time.
     pub written_before: CaptureTime,
 }
@@ -102,8 +102,10 @@ impl MissingTaps {
             }
         }
         let samples = summary.tables.health.rows().iter().flat_map(|(_, samples)| samples);
-        self.sampled =
-            samples.filter(|sample| !sample.is_opening()).map(|sample| sample.time).max().or(self.sampled);
+        self.sampled = samples
+            .filter(|sample| !sample.is_opening())
+            .map(|sample| sample.time)
+            .fold(self.sampled, Ord::max);
         self.latest_minute = start;
     }
 
@@ -153,13 +155,12 @@ impl MissingTaps {
     /// Whether a spell lasts as far as the range shows: to its end, or to where the cluster has come. A sample can
     /// reach the sink before the commit that it follows, and without a recent one the run may have gone on unseen.
     fn is_ongoing(&self, (cause, spell): &AbsenceSpell) -> bool {
-        let is_present = |sampled| {
-            spell.start <= sampled + TapHealth::INTERVAL
-                && self.written_before.max(sampled) <= spell.end + DEFAULT_COMMIT_INTERVAL
-                && self.latest_minute <= spell.end
-        };
-        *cause != AbsenceKind::Untimed
-            && (self.range.end == spell.end || self.sampled.is_some_and(is_present))
+        let reached = self.written_before.max(self.sampled);
+        let is_present = reached > CaptureTime::ZERO
+            && spell.start <= reached + TapHealth::INTERVAL
+            && reached <= spell.end + DEFAULT_COMMIT_INTERVAL
+            && self.latest_minute <= spell.end;
+        *cause != AbsenceKind::Untimed && (self.range.end == spell.end || is_present)
     }
 
     fn extend(

@@ -12,7 +12,7 @@ use crosstap_report::parse_time;
 use crosstap_testkit::{PushWhole, RecordMaker, find_program};
 use crosstap_timing::CaptureTime;
 
-use crate::browser::{link_with, render};
+use crate::browser::{act, link_with, render};
 use crate::server::Server;
 
 /// Three downloads after 10:00. Two lose segments on the way from `east` to `west`.
@@ -164,6 +164,45 @@ async fn a_links_page_ranks_a_download_that_is_still_open_and_names_silent_shard
     let ask = move || std::future::ready(Ok(Survey::of(2, vec![Ok(answer.clone())])));
     let server = incident(Some(Box::new(move |_, _| Box::pin(ask())))).await;
     let page = render(&chromium, &server, "?link=east%3Ewest").await;
-    let row = ">192.0.2.77</a></td><td class=\"number\">9,000</td><td class=\"number\">1</td>";
+    let row = ">9,000</td><td class=\"number\">01-15 10:03:40</td><td class=\"number\">1</td>";
     assert!(page.contains(row) && page.contains("1 of 2 shards did not answer"), "{page}");
+}
+
+#[tokio::test]
+async fn the_map_of_one_site_claims_nothing_of_pairs_outside_it() {
+    let Some(chromium) = find_program("chromium") else { return };
+    let server = incident(None).await;
+    // The rows are north, east and west.
+    let script = "const map = await find('canvas.pairs');
+        const box = map.getBoundingClientRect();
+        return [[1, 2], [0, 2]].map(([row, column]) => {
+            const [clientX, clientY] = [box.left + box.width * (column + 0.5) / 3, box.top + box.height * (row + 0.5) / 3];
+            map.dispatchEvent(new MouseEvent('mousemove', { clientX, clientY }));
+            return document.getElementById('tip').textContent;
+        });";
+    let tips = act(&chromium, &server, "?range=15m&site=bergen", script).await;
+    assert_eq!(tips[0], "out at east, back at west\nnot looked at: this view is of bergen");
+    assert!(tips[1].as_str().unwrap().starts_with("out at north, back at west\n0 seen asymmetric"), "{tips}");
+}
+
+#[tokio::test]
+async fn a_links_page_does_not_give_a_long_connections_loss_as_that_of_the_range() {
+    let Some(chromium) = find_program("chromium") else { return };
+    let at = |time| parse_time(&format!("2027-01-15 {time}")).unwrap();
+    let mut record = RecordMaker::new(5, 2).next().unwrap();
+    (record.first_seen, record.last_seen) = (at("10:00:10"), at("10:09:40"));
+    record.client = "192.0.2.77:1000".parse().unwrap();
+    (record.s2c.lost_between, record.s2c.lost_between_taps) = (Some((0, 1)), Some(249));
+    let shards = vec![ShardAnswer { shard: ShardId(0), position: at("10:09:42"), records: vec![record] }];
+    let answer = NodeAnswer { taps: vec!["east".into(), "west".into()], shards, ..NodeAnswer::default() };
+    let ask = move || std::future::ready(Ok(Survey::of(1, vec![Ok(answer.clone())])));
+    let server = incident(Some(Box::new(move |_, _| Box::pin(ask())))).await;
+    let page =
+        render(&chromium, &server, "?link=east%3Ewest&from=2027-01-15T10:03&to=2027-01-15T10:04").await;
+    let cells = |address: &str| {
+        let row = page.split_once(&format!(">{address}</a></td>")).unwrap().1.split("</tr>").next().unwrap();
+        Vec::from_iter(row.split("</td>").filter_map(|cell| Some(cell.rsplit_once('>')?.1)).take(3))
+    };
+    assert_eq!(cells("192.0.2.77"), ["0 to 9", "249", "01-15 10:09:40"], "{page}");
+    assert_eq!(cells("2001:db8:2::7"), ["9", "9", "01-15 10:03:30"], "{page}");
 }

@@ -61,6 +61,8 @@ async fn an_open_piece_is_joined_with_the_sinks_and_has_no_ending() {
     let Some(chromium) = find_program("chromium") else { return };
     let page = render(&chromium, &server, &format!("?view=connections&address={}", first.client.ip())).await;
     assert!(page.contains("<h2>1 open connection</h2>") && page.contains("<td>open</td>"), "{page}");
+    let row_start = format!(">{}<", first.client);
+    assert_eq!(page.matches(&row_start).count(), 1, "its exported piece has no row of its own: {page}");
 
     let ended = Record {
         client: (first.client.ip(), 1).into(),
@@ -86,5 +88,18 @@ async fn shards_that_did_not_answer_are_not_shown_as_no_match() {
         let page = render(&chromium, &server, "?view=connections&port=443").await;
         assert!(page.contains(expected) && page.contains("<tbody>"), "{page}");
         assert_eq!(page.contains("No open connection matches"), is_whole, "{page}");
+    }
+}
+
+#[tokio::test]
+async fn open_connections_can_be_searched_while_the_sink_is_away() {
+    let Some(chromium) = find_program("chromium") else { return };
+    let (server, answers) = start().await;
+    let open = Record { resumed_from: None, ending: Ending::Idle, ..server.records[0].clone() };
+    *answers.lock().unwrap() = vec![answer(0, vec![open]), answer(1, vec![])];
+    std::fs::remove_dir_all(server.dir.path()).unwrap();
+    let page = render(&chromium, &server, "?view=connections").await;
+    for truth in ["name=\"address\"", "1 open connection</h2>", "The exported connections are unknown"] {
+        assert!(page.contains(truth), "{truth}: {page}");
     }
 }

@@ -9,7 +9,7 @@ use crosstap_testkit::{PushWhole, find_program};
 use crosstap_timing::{MICROSECOND, SECOND};
 use serde_json::json;
 
-use crate::browser::{link_with, render};
+use crate::browser::{act, link_with, render};
 use crate::server::Server;
 
 #[tokio::test]
@@ -213,4 +213,23 @@ async fn a_missing_tap_is_named_and_what_it_hides_is_unknown() {
     server.publish("n3", exporter).await;
     let health = render(&chromium, &server, "?view=health&range=15m").await;
     assert!(health.contains(">not back by 2027-01-15 10:01:00<"), "{health}");
+}
+
+#[tokio::test]
+async fn either_button_applies_the_range_and_the_search_that_were_typed() {
+    let Some(chromium) = find_program("chromium") else { return };
+    let server = Server::start(None, None).await;
+    for button in ["#filters button", "main form button"] {
+        let script = format!(
+            "(await find('[name=address]')).value = '192.0.2.7';
+            (await find('[name=range]')).value = '3h';
+            (await find('[name=partial]')).checked = false;
+            (await find('{button}')).click();
+            return Object.fromEntries(new URLSearchParams(location.search));"
+        );
+        assert_eq!(
+            act(&chromium, &server, "?view=connections&partial=on&port=443", &script).await,
+            json!({"view": "connections", "address": "192.0.2.7", "range": "3h", "port": "443"})
+        );
+    }
 }

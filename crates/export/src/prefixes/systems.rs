@@ -8,7 +8,7 @@ use maxminddb::{MaxMindDbError, Reader};
 use serde::Deserialize;
 
 use super::PrefixError;
-use super::line::{AddressRange, next_field, parse_prefix, plain_lines};
+use super::line::{AddressRange, is_padding, next_field, parse_prefix, plain_lines};
 use super::ranges::{AddressBlock, AddressMap};
 
 /// Tables give this number to addresses that nobody announces.
@@ -63,19 +63,22 @@ impl AutonomousSystems {
 
 fn text_entries(text: &str) -> Result<Vec<AddressBlock>, PrefixError> {
     let text = plain_lines(text);
-    let lines = text.lines().map(str::trim).zip(1..);
-    let is_titles = |text: &str, line| line == 1 && !next_field(text).0.contains(['.', ':']);
+    let is_entry = |text: &str| !(text.starts_with(['#', ';']) || text.chars().all(is_padding));
+    let mut lines = text.lines().map(str::trim).zip(1..).filter(|(text, _)| is_entry(text)).peekable();
+    let _titles = lines.next_if(|(text, _)| !next_field(text).0.contains(['.', ':']));
+    // Some routing tables join several origins with commas, and then `701,702` is two of them.
+    let joins_origins = |text| split_line(text).is_ok_and(|(_, origins)| origins.is_plainly_several());
+    let has_lists = lines.clone().any(|(text, _)| joins_origins(text));
+    let parse = |text| split_line(text).and_then(|(block, origins)| Ok((block, origins.first(has_lists)?)));
     lines
-        .filter(|&(text, line)| !(text.is_empty() || text.starts_with(['#', ';']) || is_titles(text, line)))
-        .map(|(text, line)| match parse_line(text) {
+        .map(|(text, line)| match parse(text) {
             Ok((block, value)) => Ok(AddressBlock { block, value, line }),
             Err(problem) => Err(PrefixError { line, problem: format!("{problem} ({FORMS})") }),
         })
         .collect()
 }
 
-/// What follows the number, such as the system's name, is ignored.
-fn parse_line(text: &str) -> Result<(AddressRange, u32), String> {
+fn split_line(text: &str) -> Result<(AddressRange, Origins<'_>), String> {
     let (first, after_first) = next_field(text);
     let (second, after_second) = next_field(after_first);
     let (block, rest) = match (first.parse::<IpAddr>(), second.parse::<IpAddr>()) {
@@ -85,18 +88,51 @@ fn parse_line(text: &str) -> Result<(AddressRange, u32), String> {
         (Ok(_), _) => (parse_prefix(&format!("{first}/{second}"))?.into(), after_second),
         (Err(_), _) => (parse_prefix(first)?.into(), after_first),
     };
-    let (origins, after) = next_field(rest);
-    let is_quoted = rest[..rest.len() - after.len() - origins.len()].ends_with('"');
-    let is_thousands = |digits: &str| digits.len() == 3 && digits.bytes().all(|byte| byte.is_ascii_digit());
-    let is_set_off = after.starts_with(['\u{a0}', '\u{202f}']) || is_quoted && after.starts_with([',', ' ']);
-    if origins.len() <= 3 && is_set_off && is_thousands(next_field(after).0) {
-        return Err(format!(
-            "the number that begins with {origins} seems to have separators of thousands; leave them out"
-        ));
+    let (field, after) = next_field(rest);
+    let before = &rest[..rest.len() - after.len() - field.len()];
+    // What sets the columns apart ends the number, unless that is in quotes.
+    let is_inside =
+        |mark: char| !matches!(mark, '\t' | ';' | '"') && (before.ends_with('"') || !before.contains(mark));
+    let more = after.chars().next().filter(|&mark| is_inside(mark)).and_then(|mark| {
+        let digits = next_field(after).0;
+        let is_next = after[mark.len_utf8()..].starts_with(|c: char| c.is_ascii_digit());
+        (is_next && digits.bytes().all(|byte| byte.is_ascii_digit())).then_some((mark, digits))
+    });
+    Ok((block, Origins { field, more }))
+}
+
+/// The column of a line that has its number. Later columns, such as the system's name, are ignored.
+struct Origins<'a> {
+    field: &'a str,
+    /// A comma or a space within the column, and the digits after it.
+    more: Option<(char, &'a str)>,
+}
+
+impl Origins<'_> {
+    fn may_have_thousands(&self) -> bool {
+        let digits = self.field.trim_start_matches(['A', 'S', 'a', 's']);
+        digits.len() <= 3 && !digits.starts_with('{') && self.more.is_some_and(|(_, more)| more.len() == 3)
     }
-    // Several origins are written `64500_64501` or `{64500,64501}`.
-    let origin = origins.trim_start_matches('{').split(['_', '}']).next().unwrap_or_default();
-    Ok((block, AutonomousSystems::parse_number(origin)?))
+
+    fn has_comma(&self) -> bool {
+        self.more.is_some_and(|(mark, _)| mark == ',')
+    }
+
+    fn is_plainly_several(&self) -> bool {
+        self.has_comma() && !self.may_have_thousands()
+    }
+
+    fn first(&self, has_lists: bool) -> Result<u32, String> {
+        if self.may_have_thousands() && !(has_lists && self.has_comma()) {
+            return Err(format!(
+                "the number that begins with {} seems to have separators of thousands; leave them out",
+                self.field
+            ));
+        }
+        // Several origins are written `64500_64501` or `{64500,64501}`.
+        let first = self.field.trim_start_matches('{').split(['_', '}']).next().unwrap_or_default();
+        AutonomousSystems::parse_number(first)
+    }
 }
 
 /// The two ways in which MMDB files give the number.

@@ -16,6 +16,9 @@ fn every_form_gives_the_same_numbers() {
         "192.0.2.0\t24\t64500_9\r\n2001:db8::\t32\t{4200000000,9}\r\n",
         "192.0.2.0\t192.0.2.255\t64500\tNO\n192.0.3.0\t192.0.3.9\t0\tNone\n2001:db8::\t2001:db8::ffff\t4200000000",
         "network,autonomous_system_number,name\n192.0.2.0/24,64500,\"A, Inc.\"\n2001:db8::/32,4200000000,B",
+        ",,\nnetwork,number,\n192.0.2.0/24,64500,\n,,\n2001:db8::/32,4200000000,\n,,\n\"\",\"\"\n",
+        "192.0.2.0\t24\t64500,64501\n2001:db8::\t32\t4200000000\n198.51.100.0\t24\t701,702",
+        "192.0.2.0/24 64500\n2001:db8::/32 4200000000\n198.51.100.0/24 714 360 Networks\n10.0.0.0/8,714,360",
     ];
     for file in texts.map(str::as_bytes).into_iter().chain([MMDB, OTHER_TYPES]) {
         let systems = AutonomousSystems::parse(file).unwrap();
@@ -38,6 +41,10 @@ fn a_table_that_makes_no_sense_is_refused_with_its_cause() {
         (b"10.0.0.1/8 64500", "10.0.0.0/8? (write"),
         (b"192.0.2.0/24,\"64,500\"", "separators of thousands"),
         ("192.0.2.0/24;64\u{a0}500".as_bytes(), "separators of thousands"),
+        (b"10.0.0.0/8\t64501\n192.0.2.0/24\t64,500", "line 2: the number that begins with 64 seems"),
+        (b"192.0.2.0/24;64,500;Example", "separators of thousands"),
+        (b"192.0.2.0/24\t64 500", "separators of thousands"),
+        (b"192.0.2.0/24 AS64,500", "separators of thousands"),
         (b"", "no prefix"),
         (&MMDB[..MMDB.len() / 2], "nor a sound MMDB file"),
     ] {

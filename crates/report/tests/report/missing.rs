@@ -6,7 +6,7 @@ use crosstap_export::{Exporter, TapHealth, health_file, seal};
 use crosstap_record::{Direction, Handshake, PartialReason, Path, Record};
 use crosstap_report::text::TextFormat;
 use crosstap_report::{ReportKind, parse_time, report};
-use crosstap_sink::read_minute;
+use crosstap_sink::{Pace, Progress, read_minute};
 use crosstap_testkit::PushWhole;
 use crosstap_timing::{CaptureTime, MINUTE};
 use serde_json::{Value, json};
@@ -235,6 +235,17 @@ async fn a_gap_has_no_end_until_the_cluster_is_past_it() {
     sample("08:03:08").await;
     assert!(!is_ongoing("").await);
     assert!(is_ongoing("--to 2027-01-15T08:02").await, "the range's end is not the gap's");
+}
+
+#[tokio::test]
+async fn a_gap_has_no_end_in_a_minute_that_has_no_sample_yet() {
+    let fixture = with_a_tap_down().await;
+    for (gaps_before, is_ongoing) in [("08:03:04", true), ("08:03:09", false)] {
+        let progress = Progress { pace: Pace::OnTime, gaps_before: at(gaps_before), ..Progress::default() };
+        progress.write(&fixture.sink).await.unwrap();
+        let gaps = fixture.report(ReportKind::Gaps, &options("--from 2027-01-15T08:03")).await;
+        assert_eq!(gaps[0]["ongoing"], is_ongoing, "{gaps:?}");
+    }
 }
 
 #[tokio::test]
