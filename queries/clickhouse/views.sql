@@ -1,27 +1,52 @@
--- The views that the other queries use. First say where the records are:
+-- The views that the other queries use. First say where the sink's late gaps and records are:
+--   CREATE VIEW late_gaps AS SELECT * FROM file('/var/lib/crosstap/records/late-gaps/**/*.json', LineAsString, 'line String');
 --   CREATE VIEW records AS SELECT * FROM file('/var/lib/crosstap/records/**/*.parquet');
--- or s3('https://HOST/BUCKET/PREFIX/**/*.parquet') in place of file(). ClickHouse takes the columns from one file, so
--- while a sink holds files of both version 1 and version 2, say this instead:
+-- or s3('https://HOST/BUCKET/PREFIX/...') in place of file(). ClickHouse takes the columns from one file, so
+-- while a sink holds files of both version 1 and version 2, define the records so:
 --   CREATE VIEW records AS SELECT *, _path IN (
 --       SELECT _path FROM file('/var/lib/crosstap/records/**/*.parquet', ParquetMetadata) WHERE num_columns = 63
 --   ) AS version_1 FROM file('/var/lib/crosstap/records/**/*.parquet') SETTINGS schema_inference_mode = 'union';
--- In a database that `crosstap ship` fills, its table `records` serves as it is.
+-- A database that `crosstap ship` fills needs neither, if its table is named `records`.
 
--- The records, where those of version 1 get the two columns that they lack.
+-- The gaps that were found after some of their records had left, by the minutes in which those were last seen.
+CREATE OR REPLACE VIEW late_gaps_by_minute AS
+WITH name -> parseDateTime64BestEffort(JSONExtractString(text, name), 6, 'UTC') AS time_of
+SELECT arrayJoin(range(intDiv(toUnixTimestamp64Micro(time_of('last_seen_from')), 60000000),
+        intDiv(toUnixTimestamp64Micro(time_of('last_seen_to')), 60000000) + 1)) AS minute,
+    groupUniqArray((JSONExtractString(text, 'tap'), time_of('last_seen_from'), time_of('last_seen_to'), time_of('began_before'),
+        time_of('picked_up_before'), time_of('retried_before'))) AS gaps
+FROM (
+    -- COLUMNS() stands for nothing where the table lacks the column.
+    SELECT coalesce(COLUMNS('^(line|progress)$')) AS text, coalesce(COLUMNS('^records$'), 'records gaps ') AS key
+    FROM merge('^(late_gaps|crosstap_progress)$')
+) WHERE startsWith(key, 'records gaps ') GROUP BY minute;
+
+-- The records with the marks of late gaps, in place of `records`. Those of version 1 get the two columns that they lack.
 CREATE OR REPLACE VIEW versioned_records AS
-SELECT * EXCEPT (resumes, is_old), resumes AS resumed_from,
-    multiIf(NOT partial, NULL,
-        NOT hasAll(['tap_gap', 'tap_behind', 'after_gap', 'unwatched', 'skipped_tunnel'], partial_reasons) OR (hasAny(missing_taps, arrayConcat(c2s_taps, s2c_taps))
-            AND (hasAny(['tap_gap', 'tap_behind'], partial_reasons) OR coalesce(c2s_gap_bytes > 0 OR s2c_gap_bytes > 0, 0))),
-        'own_taps', has(partial_reasons, 'after_gap'), 'origin', 'other_taps') AS partial_scope,
+WITH
+    arrayFilter(gap -> coalesce(gap.2 <= last_seen AND last_seen < gap.3, 0)
+        AND NOT (has(stored.partial_reasons, 'tap_gap') AND has(stored.missing_taps, gap.1)), gaps) AS near,
+    assumeNotNull(coalesce(resumes, first_seen)) AS began,
+    arrayMap(gap -> gap.1, arrayFilter(gap -> began < if(coalesce(roles_guessed, 0), gap.5, gap.4), near)) AS late_taps,
+    [if(notEmpty(late_taps), 'tap_gap', ''),
+        if(resumes IS NOT NULL AND NOT hasAll(arrayConcat(c2s_taps, s2c_taps), late_taps), 'earlier_tap_gap', ''),
+        if(arrayExists(gap -> began < gap.6 AND NOT has(late_taps, gap.1), near), 'after_gap', '')] AS late_reasons,
+    arrayFilter(reason -> has(stored.partial_reasons, reason) OR has(late_reasons, reason),
+        ['tap_gap', 'evicted', 'after_eviction', 'overflow', 'state_lost', 'ambiguous', 'earlier_tap_gap', 'tap_behind', 'after_gap', 'unwatched', 'skipped_tunnel']) AS reasons,
+    arraySort(arrayDistinct(arrayConcat(stored.missing_taps, late_taps))) AS missing
+SELECT stored.* EXCEPT (resumes, is_old) REPLACE (toBool(notEmpty(reasons)) AS partial, reasons AS partial_reasons, missing AS missing_taps),
+    resumes AS resumed_from,
+    multiIf(empty(reasons), NULL,
+        NOT hasAll(['tap_gap', 'tap_behind', 'after_gap', 'unwatched', 'skipped_tunnel'], reasons) OR (hasAny(missing, arrayConcat(c2s_taps, s2c_taps))
+            AND (hasAny(['tap_gap', 'tap_behind'], reasons) OR coalesce(c2s_gap_bytes > 0 OR s2c_gap_bytes > 0, 0))),
+        'own_taps', has(reasons, 'after_gap'), 'origin', 'other_taps') AS partial_scope,
     is_old AS version_1
 FROM (
-    -- COLUMNS() stands for nothing where `records` lacks the column.
     SELECT * EXCEPT '^(resumed_from|partial_scope|version_1|ip_version|batch)$',
         coalesce(COLUMNS('^resumed_from$'), NULL::Nullable(DateTime64(6, 'UTC'))) AS resumes,
         coalesce(COLUMNS('^version_1$'), empty([COLUMNS('^resumed_from$')])) AS is_old
     FROM records
-);
+) AS stored LEFT JOIN late_gaps_by_minute ON minute = intDiv(toUnixTimestamp64Micro(assumeNotNull(stored.last_seen)), 60000000);
 
 -- A later piece of version 1 only guesses which end is the client, so order the ends by address.
 CREATE OR REPLACE VIEW keyed_records AS
@@ -131,8 +156,10 @@ SELECT
     argMax(p.ending, p.last_seen) AS ending,
     if(empty(c2s_taps) OR empty(s2c_taps), if(max(p.path != 'no_reply'), 'one_way', 'no_reply'),
        if(c2s_taps = s2c_taps, 'symmetric', 'asymmetric')) AS path,
-    max(p.partial) AS partial,
-    arrayFilter(reason -> has(groupUniqArrayArray(p.partial_reasons), reason),
+    toBool(notEmpty(partial_reasons)) AS partial,
+    -- A late gap gives earlier_tap_gap to every later piece that its tap did not see. All pieces together show if it holds.
+    arrayFilter(reason -> has(groupUniqArrayArray(p.partial_reasons), reason)
+            AND (reason != 'earlier_tap_gap' OR resumed_from IS NOT NULL OR hasAny(missing_taps, arrayConcat(c2s_taps, s2c_taps))),
         ['tap_gap', 'evicted', 'after_eviction', 'overflow', 'state_lost', 'ambiguous', 'earlier_tap_gap', 'tap_behind', 'after_gap', 'unwatched', 'skipped_tunnel']) AS partial_reasons,
     arraySort(groupUniqArrayArray(p.missing_taps)) AS missing_taps,
     argMin(p.handshake_rtt_us, p.first_seen) AS handshake_rtt_us,
@@ -189,7 +216,8 @@ SELECT
     argMin(if(same_roles, p.s2c_first_seq, p.c2s_first_seq), p.first_seen) AS s2c_first_seq,
     argMax(if(same_roles, p.s2c_last_seq, p.c2s_last_seq), p.last_seen) AS s2c_last_seq,
     argMin(tuple(p.resumed_from), assumeNotNull(p.first_seen)).1 AS resumed_from,
-    multiIf(NOT partial, NULL, countIf(p.partial_scope = 'own_taps') OR (hasAny(missing_taps, arrayConcat(c2s_taps, s2c_taps))
+    multiIf(NOT partial, NULL, NOT hasAll(['tap_gap', 'tap_behind', 'after_gap', 'unwatched', 'skipped_tunnel'], partial_reasons)
+        OR (hasAny(missing_taps, arrayConcat(c2s_taps, s2c_taps))
             AND (hasAny(['tap_gap', 'tap_behind'], partial_reasons) OR coalesce(c2s_gap_bytes > 0 OR s2c_gap_bytes > 0, 0))),
         'own_taps', has(partial_reasons, 'after_gap'), 'origin', 'other_taps') AS partial_scope,
     count() AS pieces

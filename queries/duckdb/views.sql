@@ -8,16 +8,46 @@ CREATE OR REPLACE MACRO scope_of(reasons, missing_taps, own_taps, lacks_bytes) A
     WHEN list_contains(reasons, 'after_gap') THEN 'origin'
     ELSE 'other_taps' END;
 
--- The files' rows. Those of version 1 get the two columns that they lack.
+CREATE OR REPLACE MACRO ordered_reasons(reasons) AS list_filter(
+    ['tap_gap', 'evicted', 'after_eviction', 'overflow', 'state_lost', 'ambiguous', 'earlier_tap_gap', 'tap_behind', 'after_gap', 'unwatched', 'skipped_tunnel'],
+    lambda reason: reason IN reasons);
+
+-- The gaps that were found after some of their records had left. They lie beside the sink's connections/.
+CREATE OR REPLACE VIEW late_gaps AS
+SELECT unnest(json_transform_strict(content, '{"tap": "VARCHAR", "missing_from": "TIMESTAMPTZ", "missing_to": "TIMESTAMPTZ",
+    "last_seen_from": "TIMESTAMPTZ", "last_seen_to": "TIMESTAMPTZ", "began_before": "TIMESTAMPTZ",
+    "picked_up_before": "TIMESTAMPTZ", "retried_before": "TIMESTAMPTZ"}'))
+FROM read_text(regexp_replace(getvariable('records'), '(connections/(long/)?[0-9*]|\*).*', '') || 'late-gaps/**/*.json');
+
+-- The files' rows, with the marks of late gaps. Those of version 1 get the two columns that they lack.
 CREATE OR REPLACE VIEW versioned_records AS
-SELECT * EXCLUDE (filename)
-        REPLACE (scope_of(partial_reasons, missing_taps, c2s_taps || s2c_taps, c2s_gap_bytes > 0 OR s2c_gap_bytes > 0) AS partial_scope),
+WITH gaps_by_minute AS (
+    SELECT minute, list(gap) AS gaps
+    FROM late_gaps AS gap, generate_series(epoch_us(last_seen_from) // 60000000, epoch_us(last_seen_to) // 60000000) AS minutes(minute)
+    GROUP BY minute
+), with_gaps AS NOT MATERIALIZED (
+    SELECT * EXCLUDE (minute, gaps), coalesce(resumed_from, first_seen) AS began,
+        list_filter(coalesce(gaps, []), lambda gap: gap.last_seen_from <= last_seen AND last_seen < gap.last_seen_to
+            AND NOT ('tap_gap' IN partial_reasons AND gap.tap IN missing_taps)) AS near,
+        [gap.tap FOR gap IN near IF began < if(roles_guessed, gap.picked_up_before, gap.began_before)] AS late_taps,
+        [if(late_taps != [], 'tap_gap', ''),
+            if(resumed_from IS NOT NULL AND NOT list_has_all(c2s_taps || s2c_taps, late_taps), 'earlier_tap_gap', ''),
+            if([1 FOR gap IN near IF began < gap.retried_before AND gap.tap NOT IN late_taps] != [], 'after_gap', '')] AS late_reasons
+    FROM (
+        FROM read_parquet(getvariable('records'), union_by_name = true, filename = true)
+        UNION ALL BY NAME SELECT NULL::TIMESTAMPTZ AS resumed_from, NULL::VARCHAR AS partial_scope WHERE false
+    ) LEFT JOIN gaps_by_minute ON minute = epoch_us(last_seen) // 60000000
+), marked AS NOT MATERIALIZED (
+    SELECT * EXCLUDE (began, near, late_taps, late_reasons) REPLACE (
+        if(near = [], partial_reasons, ordered_reasons(partial_reasons || late_reasons)) AS partial_reasons,
+        if(near = [], missing_taps, list_sort(list_distinct(missing_taps || late_taps))) AS missing_taps)
+    FROM with_gaps
+)
+SELECT * EXCLUDE (filename) REPLACE (partial_reasons != [] AS partial,
+        scope_of(partial_reasons, missing_taps, c2s_taps || s2c_taps, c2s_gap_bytes > 0 OR s2c_gap_bytes > 0) AS partial_scope),
     filename IN (SELECT file_name FROM parquet_schema(getvariable('records'))
         GROUP BY file_name HAVING NOT bool_or(name = 'resumed_from')) AS version_1
-FROM (
-    FROM read_parquet(getvariable('records'), union_by_name = true, filename = true)
-    UNION ALL BY NAME SELECT NULL::TIMESTAMPTZ AS resumed_from, NULL::VARCHAR AS partial_scope WHERE false
-);
+FROM marked;
 
 CREATE OR REPLACE VIEW records AS SELECT * EXCLUDE (version_1) FROM versioned_records;
 
@@ -121,9 +151,11 @@ WITH resumed AS MATERIALIZED (
         coalesce(arg_max(handshake, first_seen) FILTER (handshake != 'midstream'), 'midstream') AS handshake,
         arg_max(ending, last_seen) AS ending,
         if(bool_or(path != 'no_reply'), 'one_way', 'no_reply') AS path,
-        bool_or(partial) AS partial,
-        list_filter(['tap_gap', 'evicted', 'after_eviction', 'overflow', 'state_lost', 'ambiguous', 'earlier_tap_gap', 'tap_behind', 'after_gap', 'unwatched', 'skipped_tunnel'],
-            lambda reason: reason IN flatten(list(partial_reasons))) AS partial_reasons,
+        NULL AS partial,
+        -- A late gap gives earlier_tap_gap to every later piece that its tap did not see. All pieces together show if it holds.
+        list_filter(ordered_reasons(flatten(list(partial_reasons))), lambda reason: reason != 'earlier_tap_gap'
+            OR arg_min_null(resumed_from, first_seen) IS NOT NULL
+            OR list_has_any(union_of(missing_taps), union_of(c2s_taps || s2c_taps))) AS partial_reasons,
         union_of(missing_taps) AS missing_taps,
         arg_min(handshake_rtt_us, first_seen) AS handshake_rtt_us,
         min(rtt_min_us) AS rtt_min_us,
@@ -163,7 +195,7 @@ WITH resumed AS MATERIALIZED (
 -- Each scan lists the files anew. A later piece that `resumed` lacks has come since the query began.
 SELECT * EXCLUDE (began, is_piece), 1::BIGINT AS pieces FROM version_2 WHERE NOT is_piece AND resumed_from IS NULL
 UNION ALL BY NAME
-SELECT * EXCLUDE (late_answer) REPLACE (
+SELECT * EXCLUDE (late_answer) REPLACE (partial_reasons != [] AS partial,
     if(handshake IN ('unanswered', 'half_open'), coalesce(late_answer, handshake), handshake) AS handshake,
     CASE WHEN c2s_taps = [] OR s2c_taps = [] THEN path WHEN c2s_taps = s2c_taps THEN 'symmetric' ELSE 'asymmetric' END
         AS path,

@@ -5,14 +5,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crosstap_packet::TapId;
-use crosstap_record::{Bare, Booking, LinkBooking, Record, RecordBatch, Taps, TrackerOutput};
+use crosstap_record::{Bare, Booking, LateGap, LinkBooking, Record, RecordBatch, Taps, TrackerOutput};
 use crosstap_timing::CaptureTime;
 
 use crate::batches::{BareBatches, Taker};
 use crate::encode::{LevelBuffers, RowGroup, RowGroupBuilder, write_file};
 use crate::layout::DAY_MINUTES;
 use crate::summary::{GapMinutes, PausedMinutes, PausedShard, Summariser, commit_file};
-use crate::{ExportFile, Labels, layout};
+use crate::{ExportFile, Labels, late_gaps, layout};
 
 /// Encodes one worker's records as they come.
 pub struct Exporter {
@@ -81,6 +81,12 @@ impl Exporter {
     /// Notes for the reports that the feed of `tap`, which must be in the labels, was missing.
     pub fn note_gap(&mut self, tap: TapId, gap: Range<CaptureTime>) {
         self.writer.gaps.note(tap, gap);
+    }
+
+    /// Notes a gap for the readers of the records that have left. Its tap must be in the labels.
+    pub fn note_late_gap(&mut self, gap: &LateGap) {
+        let file = late_gaps::file(&gap.at(self.writer.labels.tap_name(gap.tap).to_owned()));
+        self.writer.chunk.late_gaps.insert(file.path.clone(), file);
     }
 
     /// Notes for the reports that a shard was paused.
@@ -198,6 +204,8 @@ pub struct ExportChunk {
     gaps: Vec<(u64, Vec<u8>)>,
     /// Each minute's summary file of only the shards' pauses.
     pauses: Vec<(u64, Vec<u8>)>,
+    /// By their paths, since many shards find the same.
+    late_gaps: BTreeMap<String, ExportFile>,
 }
 
 impl ExportChunk {
@@ -241,8 +249,11 @@ pub fn seal_in_parts(name: &str, mut chunks: Vec<ExportChunk>, part_bytes: usize
     }
     let pause_file = |(minute, files)| commit_file(minute, &format!("{name}{}", layout::PAUSED), files);
     let part_name = |index| if index == 0 { name.to_owned() } else { format!("{name}-{index}") };
+    let late_gaps =
+        BTreeMap::from_iter(chunks.iter_mut().flat_map(|chunk| std::mem::take(&mut chunk.late_gaps)));
     (in_parts(chunks, part_bytes).into_iter().enumerate())
         .flat_map(|(index, chunks)| seal_counted(&part_name(index), chunks))
+        .chain(late_gaps.into_values())
         .chain(health.into_iter().map(health_file))
         .chain(pauses.into_iter().map(pause_file))
         .collect()

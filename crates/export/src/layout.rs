@@ -13,6 +13,8 @@ pub const RECORDS: &str = "connections";
 /// otherwise find without listing every earlier folder.
 pub const LONG_RECORDS: &str = "connections/long";
 pub const USUAL_SPAN_MINUTES: u64 = 2;
+/// Holds the gaps that were found after some of their records had left.
+pub const LATE_GAPS: &str = "late-gaps";
 pub const SUMMARIES: &str = "summaries";
 /// Follows a commit's name in its summary of a minute in which none of its records ended.
 pub const WITHOUT_RECORDS: &str = ".open";

@@ -13,6 +13,7 @@ mod export_file;
 mod exporter;
 mod footer;
 mod labels;
+pub mod late_gaps;
 pub mod layout;
 mod prefixes;
 mod problem;

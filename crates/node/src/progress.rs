@@ -5,6 +5,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use crosstap_cluster::state::ClusterState;
+use crosstap_export::late_gaps;
 use crosstap_export::layout::{RecordPath, minute_start, summary_minute};
 use crosstap_protocol::status::Status;
 use crosstap_sink::{Pace, Progress, off_thread};
@@ -122,16 +123,21 @@ fn progress(
     let frozen = status.stopped_shards.iter().filter(|shard| shard.frozen).map(|shard| shard.since);
     progress.open_from = frozen.fold(status.committed, Ord::min).saturating_sub(unexported);
     for file in cluster.outbox() {
-        let (late, minutes) = match (RecordPath::parse(&file.path), summary_minute(&file.path)) {
-            (Some(records), _) => (&mut progress.late_records, records.minutes),
-            (None, Some(minute)) => (&mut progress.late_summaries, minute..minute + 1),
-            (None, None) => continue,
-        };
-        let times = minute_start(minutes.start)..minute_start(minutes.end);
-        if is_outbox_late {
-            late.insert(times);
-        } else {
-            progress.open_from = progress.open_from.min(times.start);
+        let of_gap = late_gaps::minutes_of_path(&file.path);
+        let records = RecordPath::parse(&file.path).map(|file| file.minutes).or(of_gap.clone());
+        let summaries = summary_minute(&file.path).map(|minute| minute..minute + 1).or(of_gap);
+        for (late, minutes) in
+            [(&mut progress.late_records, records), (&mut progress.late_summaries, summaries)]
+        {
+            let Some(times) = minutes.map(|minutes| minute_start(minutes.start)..minute_start(minutes.end))
+            else {
+                continue;
+            };
+            if is_outbox_late {
+                late.insert(times);
+            } else {
+                progress.open_from = progress.open_from.min(times.start);
+            }
         }
     }
     progress

@@ -4,6 +4,7 @@ mod bare;
 mod batch;
 mod booking;
 mod inferred;
+mod late_gap;
 mod outcome;
 mod passage;
 
@@ -18,6 +19,7 @@ pub use bare::{Bare, BareShape, BareSide};
 pub use batch::{Closing, RecordBatch, TrackerOutput};
 pub use booking::{Booking, Opening, RttTerms, Sides, Traffic};
 pub use inferred::{Inferred, TakenBack};
+pub use late_gap::LateGap;
 pub use outcome::HandshakeOutcome;
 pub use passage::{Fate, LinkBooking, Passage, Passages};
 

@@ -10,6 +10,7 @@ mod error;
 mod explain;
 mod health;
 mod joined;
+mod late;
 mod links;
 mod load;
 mod lookup;

@@ -10,6 +10,7 @@ use crosstap_sink::{
 use crosstap_timing::{CaptureTime, MINUTE};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
 
+use crate::late::LateMinutes;
 use crate::time::now;
 
 /// Selects only the small tables. Those include the feeds' health, absences and pauses.
@@ -53,12 +54,13 @@ impl LoadedMinutes {
 }
 
 /// All that the stretches hold, in order. Of a digest's sums it reads `summed` in place of `wanted`.
-pub fn each_part(
-    sink: &Sink,
+pub fn each_part<'a>(
+    sink: &'a Sink,
     stretches: Vec<MinuteStretch>,
+    late: &'a LateMinutes,
     wanted: Wanted,
     summed: Wanted,
-) -> impl Stream<Item = Result<LoadedMinutes, SinkError>> {
+) -> impl Stream<Item = Result<LoadedMinutes, SinkError>> + 'a {
     let read = move |MinuteStretch { minutes, digest }| async move {
         let digest = match digest {
             Some(path) => read_digest(sink, path, summed).await?,
@@ -74,7 +76,11 @@ pub fn each_part(
                 events: Some(events),
             })])
             .boxed(),
-            None => each_minute(sink, minutes, wanted)
+            None => minutes_with_files(sink, minutes)
+                .map_ok(
+                    move |minute| async move { Ok((minute, late.read_minute(sink, minute, wanted).await?)) },
+                )
+                .try_buffered(MINUTES_AT_ONCE)
                 .map_ok(|(minute, sums)| LoadedMinutes {
                     minutes: minute..minute + 1,
                     sample: SampledShare::of_minute(minute, &sums),

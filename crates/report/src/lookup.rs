@@ -4,14 +4,17 @@ use std::net::{IpAddr, SocketAddr};
 use std::sync::Arc;
 
 use clap::builder::{PossibleValuesParser, TypedValueParser};
+use crosstap_export::late_gaps::LateGaps;
 use crosstap_export::layout::{RECORDS, RecordPath, SUMMARIES, minutes_text};
 use crosstap_export::{
     Candidate, CellTest, Condition, FormatError, Labels, Problem, RecordFile, parse_prefix,
 };
 use crosstap_record::{Direction, Handshake, Inferred, PartialScope, Path, Record, Taps};
-use crosstap_sink::{Expired, FileKind, RecordWalk, Sink, SinkError, WalkOrder, audit, off_thread};
+use crosstap_sink::{
+    Expired, FileKind, RecordWalk, Sink, SinkError, WalkOrder, audit, off_thread, read_late_gaps,
+};
 use crosstap_timing::{CaptureTime, Micros};
-use futures::{Stream, StreamExt, TryStreamExt, stream};
+use futures::{Stream, StreamExt, TryFutureExt, TryStreamExt, stream};
 use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
@@ -170,14 +173,14 @@ impl RecordFilter {
     }
 
     /// What the columns of every record that passes must hold. They spare decoding, and [`RecordFilter::passes`] decides.
-    /// Those that are cheap to test come first.
-    fn conditions(&self) -> Vec<Condition> {
+    /// Those that are cheap to test come first. The columns lack the marks of `late` gaps.
+    fn conditions(&self, late: &LateGaps) -> Vec<Condition> {
         let mut all = Vec::new();
         let mut require = |columns: &[&str], test| all.push(Condition::new(columns, test));
         let word = |word: &str| CellTest::Among(vec![word.to_owned()]);
         let positive = || CellTest::Between(1..=i64::MAX);
         let signed = |time: CaptureTime| i64::try_from(time.as_micros()).unwrap_or(i64::MAX);
-        if self.partial || self.partial_scope.is_some() {
+        if (self.partial || self.partial_scope.is_some()) && late.0.is_empty() {
             require(&["partial"], positive());
         }
         if self.established || self.handshake.is_some() {
@@ -224,11 +227,18 @@ impl RecordFilter {
         all
     }
 
-    fn search(&self, file: &RecordFile, candidate: &Candidate) -> Result<FoundRecords, FormatError> {
+    fn search(
+        &self,
+        file: &RecordFile,
+        candidate: &Candidate,
+        late: &LateGaps,
+    ) -> Result<FoundRecords, FormatError> {
         let mut found =
             FoundRecords { is_version_1: file.footer().is_version_1(), ..FoundRecords::default() };
         found.records.reserve_exact(file.certain_rows(candidate));
-        file.search(candidate, &mut found.labels, |record, labels| {
+        let late = late.numbered(&mut found.labels)?;
+        file.search(candidate, &mut found.labels, |mut record, labels| {
+            record.mark_late(&late);
             if self.passes(&record, labels) {
                 found.records.push(record);
             }
@@ -277,16 +287,32 @@ pub fn find_records(
     Ok(search_files(sink, filter, order).chain(stream::once(missing)))
 }
 
-/// Searches the files that are there.
+/// Searches the files that are there. The records have the marks of the gaps that were found late.
 pub(crate) fn search_files(
     sink: &Sink,
     filter: RecordFilter,
     order: WalkOrder,
 ) -> impl Stream<Item = Result<FoundRecords, SinkError>> {
+    let search = async move {
+        let (late, problems) = read_late_gaps(sink, filter.last_seen(Micros::MAX).minutes()).await?;
+        let unread = (!problems.is_empty()).then(|| Ok(FoundRecords { problems, ..FoundRecords::default() }));
+        Ok(stream::iter(unread).chain(search_with(sink, filter, order, late)))
+    };
+    search.try_flatten_stream()
+}
+
+fn search_with(
+    sink: &Sink,
+    filter: RecordFilter,
+    order: WalkOrder,
+    late: LateGaps,
+) -> impl Stream<Item = Result<FoundRecords, SinkError>> {
     let walk = RecordWalk::new(sink, filter.last_seen(Micros::MAX).minutes(), order);
-    let (conditions, filter) = (Arc::new(filter.conditions()), Arc::new(filter));
+    let filter = Arc::new(filter);
+    let of_files = filter.clone();
     let open = move |file: RecordPath| {
-        let (source, path, conditions) = (sink.clone(), file.path.clone(), conditions.clone());
+        let late = late.within(&file.minutes);
+        let (source, path, conditions) = (sink.clone(), file.path.clone(), of_files.conditions(&late));
         let parts = off_thread(move || {
             let records = Arc::new(source.record_file_in_parts(&path)?);
             let candidates = records.candidates(&conditions)?.into_iter();
@@ -294,15 +320,17 @@ pub(crate) fn search_files(
         });
         async move {
             let parts: Vec<RowGroupToSearch> = parts.await.unwrap_or_else(|cause| vec![Err(cause)]);
-            let file = Arc::new(file);
+            let file = Arc::new((file, late));
             Ok(stream::iter(parts).map(move |part| Ok((file.clone(), part))))
         }
     };
-    let search = move |(file, part): (Arc<RecordPath>, RowGroupToSearch)| {
-        let filter = filter.clone();
-        let found =
-            off_thread(move || part.and_then(|(records, candidate)| filter.search(&records, &candidate)));
+    let search = move |(file, part): (Arc<(RecordPath, LateGaps)>, RowGroupToSearch)| {
+        let (filter, searched) = (filter.clone(), file.clone());
+        let found = off_thread(move || {
+            part.and_then(|(records, candidate)| filter.search(&records, &candidate, &searched.1))
+        });
         async move {
+            let (file, _) = &*file;
             match found.await.map_err(|cause| sink.unreadable(&file.path, cause)) {
                 Err(SinkError::Unreadable { cause, .. }) => {
                     let minutes = minutes_text(file.minutes.clone());

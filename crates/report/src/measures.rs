@@ -1,5 +1,6 @@
 //! The columns that each report works out from an aggregate.
 
+pub use crosstap_export::summary::is_much;
 use crosstap_export::summary::{Aggregate, Mean, RoundTrips, Undetermined};
 use crosstap_record::{Handshake, Path};
 use crosstap_timing::Micros;
@@ -11,9 +12,6 @@ pub type Cells = Vec<(&'static str, Value)>;
 
 /// `asymmetric_pct` is unknown once there is an open `one_way` connection for this many asymmetric ones.
 const ASYMMETRIC_PER_OPEN: u64 = 4;
-/// A gap hits certain routes and the longer connections, so what it leaves is no fair sample. Rates are unknown once
-/// more than one in this many connections or packets is left out.
-const MOST_LEFT_OUT: u64 = 10;
 
 /// The rates and means, which say nothing once an unknown share of the traffic is gone.
 const RATES: [&str; 11] = [
@@ -67,10 +65,6 @@ pub fn measures(kind: ReportKind, aggregate: &Aggregate, has_retired: bool) -> C
     }
     cells.push(("partial", count(aggregate.left_out.get())));
     cells
-}
-
-pub fn is_much(left_out: u64, used: u64) -> bool {
-    left_out.saturating_mul(MOST_LEFT_OUT - 1) > used
 }
 
 /// Whether what is left out keeps the row from speaking for the whole.

@@ -12,6 +12,7 @@ use crate::{By, ReportKind};
 #[derive(Default)]
 pub struct Doubts {
     has_left_out: bool,
+    has_late_gap: bool,
     has_unjudged: bool,
     has_version_1: bool,
     precedes_version_4: bool,
@@ -30,6 +31,7 @@ impl Doubts {
     pub fn add(&mut self, minute: u64, summary: &Summary) {
         self.has_acks |=
             summary.tables.links.rows().iter().any(|(_, link)| link.segments.has_acks && link.lost.get() > 0);
+        self.has_late_gap |= summary.tables.absences.rows().iter().any(|(_, absence)| absence.is_late);
         if summary.is_abandoned {
             let start = self.abandoned.pop_if(|last| last.end == minute).map_or(minute, |last| last.start);
             self.abandoned.push(start..minute + 1);
@@ -75,6 +77,10 @@ impl Doubts {
             _ => "What passed only missing taps is in no row.",
         };
         note(missing.has_missing(), open);
+        note(
+            self.has_late_gap,
+            "A gap was found only after its time had been summed up. So all that its tap saw in the minutes around it is left out.",
+        );
         note(
             kind == ReportKind::Asymmetry && self.has_open_path && !missing.has_missing(),
             "A direction that no tap saw is undetermined if it may have passed unwatched, as near the ends of a capture \

@@ -16,6 +16,7 @@ use ipnet::IpNet;
 use crate::compare::Earlier;
 use crate::dead_links::{DeadLinkFinder, LOOK_BACK_MINUTES};
 use crate::health::FeedHealth;
+use crate::late::LateMinutes;
 use crate::load::SMALLEST;
 use crate::measures::forget_rates;
 use crate::missing::MissingTaps;
@@ -108,10 +109,13 @@ async fn tabulate(sink: &Sink, blank: View<'_>, prefixes: &[IpNet]) -> Result<Re
     missing.written_before = evidence.progress().unwrap_or_default().gaps_before;
     let (mut ends_with_traffic, mut last_minute) = (false, 0);
     let mut time_rows = unit.map(|unit| TimeRows::new(unit, blank));
-    let stretches = stretches(sink, range.clone(), unit.map_or(u64::MAX, |unit| unit.minutes)).await?;
+    let late = LateMinutes::read(sink, &range).await?;
+    let longest = unit.map_or(u64::MAX, |unit| unit.minutes);
+    let stretches = stretches(sink, range.clone(), longest, |minutes| !late.touch(minutes)).await?;
     // A digest has what shows dead links apart from the links' sums, which are many.
     let sums_links = is_of_links || (unit.is_none() && matches!(kind, ReportKind::Loss | ReportKind::Taps));
-    let parts = load::each_part(sink, stretches.clone(), wanted, Wanted { links: sums_links, ..wanted });
+    let parts =
+        load::each_part(sink, stretches.clone(), &late, wanted, Wanted { links: sums_links, ..wanted });
     let read = parts.err_into().try_for_each(|mut part| {
         // Links have only ever held established connections.
         if query.established && !is_of_links && !part.sums.keep_established() {
@@ -177,6 +181,7 @@ async fn tabulate(sink: &Sink, blank: View<'_>, prefixes: &[IpNet]) -> Result<Re
         .into_iter()
         .chain(problems)
         .chain(found.problems)
+        .chain(late.problems)
         .chain(verdict.problem)
         .collect();
     let [dead_links, doubted_links] = &finder.finish(query);

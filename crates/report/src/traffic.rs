@@ -7,9 +7,10 @@ use crosstap_export::TapHealth;
 use crosstap_export::layout::{minute_of, minute_start};
 use crosstap_export::summary::{Aggregate, LinkStats, RowKey, SampledShare, Scope, Summary, Wanted};
 use crosstap_sink::{FileKind, Sink, SinkError, inspect, read_minute};
-use crosstap_timing::{CaptureTime, DEFAULT_IDLE_TIMEOUT, MINUTE, Micros, SECOND};
+use crosstap_timing::{CaptureTime, MINUTE};
 
 use crate::dead_links::{DeadLink, DeadLinkFinder, LOOK_BACK_MINUTES};
+use crate::late::{COUNTED_WITHIN, LateMinutes};
 use crate::load::SMALLEST;
 use crate::measures::{
     Cells, Hidden, answered, count, failed_handshakes, forget_rates, leaves_out_much, left_out_packets,
@@ -21,8 +22,6 @@ use crate::text::Value;
 use crate::view::View;
 use crate::{By, Evidence, Query, ReportKind, load};
 
-/// A minute's last connections are counted this long after its end.
-const COUNTED_WITHIN: Micros = DEFAULT_IDLE_TIMEOUT.plus(SECOND);
 /// A sink whose latest minute is older than this is taken to have all that it will get.
 const FINISHED_AFTER_MINUTES: u64 = 5;
 
@@ -92,8 +91,9 @@ pub async fn latest_traffic(sink: &Sink, now: CaptureTime) -> Result<Option<Late
     let Some((number, is_last)) = finished_minute(sink, now).await? else { return Ok(None) };
     let looked_back = number.saturating_sub(LOOK_BACK_MINUTES)..number;
     let mut finder = DeadLinkFinder::at(now);
+    let late = LateMinutes::read(sink, &(number..number + 1)).await?;
     let (summary, before, found, ()) = futures::try_join!(
-        read_minute(sink, number, Wanted { servers: false, ..Wanted::ALL }),
+        late.read_minute(sink, number, Wanted { servers: false, ..Wanted::ALL }),
         load::latest_before(sink, number, SMALLEST),
         inspect(sink, looked_back.start..number + 1, FileKind::Summaries),
         look_back(sink, looked_back, &mut finder),
@@ -103,7 +103,7 @@ pub async fn latest_traffic(sink: &Sink, now: CaptureTime) -> Result<Option<Late
     let minute = FinishedMinute {
         start: minute_start(number),
         sample: SampledShare::of_minute(number, &summary),
-        lacks_files: finder.first_doubtful(&(number..number + 1)).is_some(),
+        lacks_files: finder.first_doubtful(&(number..number + 1)).is_some() || !late.problems.is_empty(),
         awaits_files: evidence.of_minutes(number..number + 1).problem.is_some(),
         is_at_an_end: is_last || before.is_none_or(|(before, _)| before + 1 < number),
     };

@@ -200,6 +200,13 @@ impl<'a> View<'a> {
         let name = self.name(tap).unwrap_or_default();
         let mut cells = vec![("tap", self.text(tap)), ("site", self.text(self.site_of(tap)))];
         cells.extend(measures(ReportKind::Taps, &aggregate, false));
+        // Nobody has counted the records that a late gap marks.
+        if self.summary.tables.absences.get((tap, NO_NAME)).is_some_and(|absence| absence.is_late) {
+            cells
+                .iter_mut()
+                .filter(|(column, _)| *column == "made_partial")
+                .for_each(|cell| cell.1 = Value::Null);
+        }
         cells.extend(feeds.cells(name));
         cells.push((
             "clock_offset_us",

@@ -117,13 +117,15 @@ pub struct MinuteStretch {
 }
 
 /// Divides `minutes` among as few digests as can be, of up to `longest` minutes each, and the stretches between them. It
-/// takes only digests that were made of the files which are there now.
+/// takes only digests that were made of the files which are there now, and whose minutes pass `is_usable`.
 pub async fn stretches(
     sink: &Sink,
     minutes: Range<u64>,
     longest: u64,
+    is_usable: impl Fn(&Range<u64>) -> bool,
 ) -> Result<Vec<MinuteStretch>, SinkError> {
     let mut digests = digests_within(sink, &minutes, longest).await?;
+    digests.retain(|span, _| is_usable(&span.minutes()));
     let current = current_paths(sink, digests.keys().copied().collect()).await?;
     digests.retain(|span, path| current.get(span) == Some(path));
     Ok(divide(minutes, digests))

@@ -7,6 +7,7 @@ mod digester;
 mod digests;
 mod expired;
 mod holes;
+mod late_gaps;
 mod misdated;
 mod moving;
 mod off_thread;
@@ -26,6 +27,7 @@ pub use digests::{
     MinuteStretch, SETTLING_MINUTES, read_digest, stretches, unchecked_stretches, withdraw_digests,
 };
 pub use expired::{Expired, has_records, is_outlived};
+pub use late_gaps::{list_late_gaps, read_late_gaps};
 pub use misdated::{is_only_misdated, note_misdated};
 pub use moving::{ShipperList, hold_copied_records};
 pub use off_thread::off_thread;

@@ -7,7 +7,7 @@ use crosstap_conntrack::Schedule;
 use crosstap_export::summary::PausedShard;
 use crosstap_export::{ExportChunk, Exporter, Labels};
 use crosstap_packet::TapId;
-use crosstap_record::{Booking, LinkBooking, PartialScope, RecordBatch};
+use crosstap_record::{Booking, LateGap, LinkBooking, PartialScope, RecordBatch};
 use crosstap_timing::{CaptureTime, Micros};
 
 use super::WorkCounters;
@@ -53,6 +53,10 @@ impl ThreadOutput {
             self.counters.gaps.entry(tap).or_default().insert(gap.clone());
             self.exporter.note_gap(tap, gap);
         }
+    }
+
+    pub fn note_late_gap(&mut self, gap: &LateGap) {
+        self.exporter.note_late_gap(gap);
     }
 
     pub fn note_pause(&mut self, shard: PausedShard, span: Range<CaptureTime>) {

@@ -178,7 +178,7 @@ impl ShardTables {
         let &Step { from, start, to, .. } = step;
         for (tap, gap) in &step.gaps {
             out.note_gap(*tap, gap.clone());
-            self.tracker.declare_gap(*tap, gap.clone());
+            self.tracker.declare_gap(*tap, gap.clone()).inspect(|late| out.note_late_gap(late));
         }
         if step.is_refused {
             self.tracker.declare_state_lost(from..to);

@@ -1,5 +1,6 @@
 use bytes::Bytes;
 use crosstap_export::Exporter;
+use crosstap_export::late_gaps::{self, LateGaps};
 use crosstap_packet::{Flags, FlowKey, Packet, Segment};
 use crosstap_protocol::admin::Admin;
 use crosstap_protocol::ids::NodeId;
@@ -272,7 +273,7 @@ fn very_many_records_are_committed_before_the_other_shards_have_closed_theirs() 
 }
 
 /// After a SYN in the first second, the tap says at `told_s` that it has lacked packets since the second one. Returns
-/// whether the record is partial.
+/// whether a reader finds the record partial.
 fn is_partial_by_a_late_gap(told_s: u64) -> bool {
     let (mut worker, at) = (worker(&[CaptureTime::ZERO]), CaptureTime::from_secs);
     send_syn(&mut worker, ShardId(0));
@@ -294,7 +295,14 @@ fn is_partial_by_a_late_gap(told_s: u64) -> bool {
     let cut = |event| if let WorkerEvent::Cut(cut) = event { Some(cut) } else { None };
     let cut = worker.done.drain(..).find_map(|done| cut(done.event)).unwrap();
     assert_eq!((cut.counters.totals.records, &cut.counters.gaps[&0]), (1, &late.earlier));
-    cut.counters.totals.partial_records == 1
+    let files = crosstap_export::seal("n1", cut.chunks);
+    let late = files.iter().filter_map(|file| late_gaps::decode(&file.bytes, &file.path).ok());
+    let (mut labels, mut records) = (Labels::default(), Vec::new());
+    let late = LateGaps(late.collect()).numbered(&mut labels).unwrap();
+    crosstap_export::decode_records(files[0].bytes.clone(), &mut labels, |record| records.push(record))
+        .unwrap();
+    records[0].mark_late(&late);
+    !records[0].partial_reasons.is_empty()
 }
 
 #[test]
@@ -302,9 +310,7 @@ fn a_gap_that_is_found_late_counts_in_full_and_marks_the_records_that_are_still_
     assert!(is_partial_by_a_late_gap(10));
 }
 
-/// It cannot be known in time: see journal/bugs/gaps-that-are-found-late.md.
 #[test]
-#[should_panic(expected = "the record had left")]
 fn a_gap_that_is_found_late_marks_the_records_that_have_closed() {
     assert!(is_partial_by_a_late_gap(60), "the record had left");
 }

@@ -5,6 +5,7 @@
 
 pub(crate) mod early;
 pub(crate) mod exposure;
+pub(crate) mod late;
 mod outages;
 mod skipped_tunnels;
 pub(crate) mod unwatched;

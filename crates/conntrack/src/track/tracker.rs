@@ -3,10 +3,12 @@
 use std::ops::Range;
 
 use crosstap_packet::{FlowKey, TapId};
+use crosstap_record::LateGap;
 use crosstap_tcp::Rules;
 use crosstap_timing::CaptureTime;
 
 use super::state::TrackerState;
+use crate::marks::late::late_gap;
 use crate::marks::unwatched::CaptureSpans;
 use crate::schedule::Schedule;
 use crate::schedule::timeline::Timeline;
@@ -117,10 +119,11 @@ impl Tracker {
         open.chain(self.state.dormant.keys()).map(flow_key)
     }
 
-    /// Says that `tap` may have missed packets during `interval`. It marks no record that has left, so call it
-    /// before analysing or advancing past the interval's start, if that is known by then.
-    pub fn declare_gap(&mut self, tap: TapId, interval: Range<CaptureTime>) {
-        self.state.marks.declare_outage(Some(tap), interval, &self.state.time);
+    /// Says that `tap` may have missed packets during `interval`. That marks no record that has left. If any can have, it
+    /// returns what their readers must [join to them](crosstap_record::Record::mark_late).
+    pub fn declare_gap(&mut self, tap: TapId, interval: Range<CaptureTime>) -> Option<LateGap> {
+        self.state.marks.declare_outage(Some(tap), interval.clone(), &self.state.time);
+        late_gap(tap, interval, &self.state.time)
     }
 
     /// Says what time each tap's capture covers. A capture's start must be given before any packet is analysed, and its

@@ -42,7 +42,7 @@ fn looking_changes_no_record_booking_delta_or_memory_and_shows_what_would_close(
         for (step, sightings) in steps(&sightings, 100 * MS) {
             for shard in [&mut watched, &mut unwatched] {
                 // More taps than a list holds without allocating.
-                (20..40).for_each(|tap| shard.tracker.declare_gap(tap, START..START + SECOND));
+                (20..40).for_each(|tap| _ = shard.tracker.declare_gap(tap, START..START + SECOND));
                 shard.analyse(step.clone(), sightings);
                 shard.advance(step.end);
             }

@@ -86,6 +86,51 @@ fn compare_with_nothing_missing(rules: Rules) {
     assert!(whole * 10 > clear * 8, "{whole} of {clear} records clear of every outage are whole");
 }
 
+/// Each connection has a key of its own here. A reader cannot see what a gap does to later ones on the same ports.
+#[test]
+fn gaps_that_are_found_late_give_readers_the_marks_of_gaps_that_are_known_in_time() {
+    let (mut marked_late, mut whole) = (0, 0);
+    for seed in seeds(40) {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let mut packets = Vec::new();
+        for number in 0..200 {
+            let (mut ends, mut now) = (Endpoints::new(number, 7), START + MS * rng.random_range(0..30_000));
+            let handshake = ends.establish(now, MS);
+            packets.extend(handshake.into_iter().take(*[0, 1, 3, 3].choose(&mut rng).unwrap()));
+            for _ in 0..rng.random_range(0..4) {
+                now += MS * rng.random_range(5..5000);
+                packets.push(ends.data(now));
+            }
+        }
+        packets.sort_by_key(|packet| packet.segment.time);
+        let (sightings, outages) = (at_one_tap(packets), &random_outages(&mut rng)[..1]);
+        let found = outages[0].1.end + MS * rng.random_range(0..20_000);
+        let [in_time, late] = [CaptureTime::ZERO, found].map(|found| {
+            let (mut shard, (tap, gap)) = (Shard::new(), outages[0].clone());
+            let before = sightings.partition_point(|(_, packet)| packet.segment.time < found.floor(100 * MS));
+            shard.feed(&sightings[..before]);
+            shard.advance(found.floor(100 * MS));
+            let late = shard.tracker.declare_gap(tap, gap);
+            shard.feed(&sightings[before..]);
+            let mut records = sorted(shard.finish(START + 90 * SECOND));
+            let exported = records.clone();
+            records.iter_mut().for_each(|record| record.mark_late(late.as_slice()));
+            marked_late += records.iter().zip(&exported).filter(|(read, exported)| read != exported).count();
+            records
+        });
+        assert_eq!(late.len(), in_time.len());
+        for (mut late, in_time) in late.into_iter().zip(in_time) {
+            if late.resumed_from.is_some() && !in_time.partial_reasons.contains(PartialReason::EarlierTapGap)
+            {
+                late.partial_reasons.0 &= !(1 << PartialReason::EarlierTapGap as u8);
+            }
+            assert_eq!(late, in_time, "seed {seed}: {outages:?}, found at {found:?}");
+            whole += usize::from(late.partial_reasons.is_empty());
+        }
+    }
+    assert!(marked_late > 1000 && whole > 1000, "{marked_late} and {whole}");
+}
+
 #[test]
 fn an_outage_counts_from_one_timeout_before_the_first_packet_to_one_after_the_last() {
     let (first, last) = (START, START + 3 * MS);
@@ -173,7 +218,7 @@ fn flapping_taps_cost_a_fixed_amount_and_nothing_once_they_are_back() {
     let mut ends = Endpoints::new(1, 7);
     for second in 0..300 {
         let now = START + second * SECOND;
-        (0..140).for_each(|tap| shard.tracker.declare_gap(tap, now..now + 50 * MS));
+        (0..140).for_each(|tap| _ = shard.tracker.declare_gap(tap, now..now + 50 * MS));
         shard.feed(&at_one_tap([ends.data(now)]));
         assert!(shard.tracker.memory_bytes() < empty_bytes + 20_000);
     }

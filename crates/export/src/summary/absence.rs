@@ -1,5 +1,8 @@
 //! When in a minute a tap was not there. It is a set, so any number of shards may note the same gap.
 
+use std::ops::Range;
+
+use crosstap_timing::{CaptureTime, MINUTE, SECOND};
 use serde::{Deserialize, Serialize};
 
 use super::Merge;
@@ -16,11 +19,20 @@ pub struct Absence {
     /// For how many whole minutes just before this one the tap was also missing, at least. Those minutes may have no
     /// file.
     pub earlier_minutes: u64,
+    /// A gap that was found late bears on this minute. Only a reader sets this.
+    #[serde(skip)]
+    pub is_late: bool,
 }
 
 impl Absence {
     /// If no tap saw a packet during a gap, only its first minute and this many last ones get a file.
     pub const LAST_MINUTES: u64 = 61;
+
+    /// The `missing_seconds` of a time within one minute.
+    pub(super) fn seconds_of(time: Range<CaptureTime>) -> u64 {
+        let start = time.start.floor(MINUTE);
+        (1 << (time.end - start).div_ceil(SECOND)) - (1 << ((time.start - start) / SECOND))
+    }
 }
 
 /// Converts an absence as version 2 stored it.
@@ -34,6 +46,7 @@ impl Merge for Absence {
     fn merge(&mut self, other: &Absence) {
         self.missing_seconds |= other.missing_seconds;
         self.retired |= other.retired;
+        self.is_late |= other.is_late;
         self.has_untimed_gap |= other.has_untimed_gap;
         self.earlier_minutes = self.earlier_minutes.max(other.earlier_minutes);
     }

@@ -24,6 +24,15 @@ pub struct Established {
     pub is_unknown: bool,
 }
 
+/// Counts handshakes that were not seen to succeed, and may have.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Undecided {
+    /// Those that are left out, or whose answer a missing tap may have seen.
+    pub partial: Count,
+    /// The others that were not refused. A retired tap may have seen their answer.
+    pub pending: Count,
+}
+
 impl Established {
     pub(super) fn unknown() -> Established {
         Established { is_unknown: true, ..Established::default() }
@@ -64,6 +73,27 @@ impl Established {
     }
 }
 
+impl Established {
+    /// Moves what is used of `part` to what is left out.
+    pub(super) fn leave_out(&mut self, part: &Established) {
+        for (own, part) in self.paths.iter_mut().zip(part.paths) {
+            own.add(part.0.saturating_neg());
+            self.left_out.merge(&part);
+        }
+        self.left_out_packets.merge(&part.packets);
+        self.packets.add(part.packets.0.saturating_neg());
+        self.bytes.add(part.bytes.0.saturating_neg());
+    }
+
+    /// Makes all that is used partial because of other taps.
+    pub(super) fn doubt_all(&mut self) {
+        self.undetermined_one_way = self.paths[Path::OneWay as usize];
+        self.undetermined_no_reply = self.paths[Path::NoReply as usize];
+        self.partial = self.left_out;
+        self.paths.iter().for_each(|count| self.partial.merge(count));
+    }
+}
+
 impl Merge for Established {
     fn merge(&mut self, other: &Established) {
         self.paths.iter_mut().zip(&other.paths).for_each(|(own, other)| own.merge(other));
@@ -83,6 +113,13 @@ impl Aggregate {
     /// Takes out the handshakes that failed or were refused. The result is wrong if [`Established::is_unknown`].
     pub fn keep_established(&mut self) {
         let own = self.established;
+        let open = self.undetermined.unanswered.0.saturating_add(self.undetermined.half_open.0);
+        let pending =
+            [Handshake::Unanswered, Handshake::HalfOpen].map(|kind| self.handshakes[kind as usize].0);
+        self.undecided = Undecided {
+            partial: Count(self.left_out.0.saturating_sub(own.left_out.0).saturating_add(open)),
+            pending: Count(pending[0].saturating_add(pending[1]).saturating_sub(open)),
+        };
         for &handshake in Handshake::ALL.iter().filter(|handshake| handshake.is_attempt()) {
             self.handshakes[handshake as usize] = Count(0);
         }

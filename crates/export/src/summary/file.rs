@@ -10,7 +10,7 @@ use super::version_1::{AggregateV1, LinkStatsV1};
 use super::version_2::LinkStatsV2;
 use super::{
     Aggregate, Count, Established, HealthSample, LinkStats, Merge, NO_NAME, NameId, NameTable, Pauses,
-    RowKey, SCOPES, Scope, Segments, Summary, SummaryTable, SummaryTables, Wanted,
+    RowKey, SCOPES, Scope, Segments, Summary, SummaryTable, SummaryTables, Unsure, Wanted,
 };
 use crate::{ExportFile, FormatError, Labels, layout};
 
@@ -85,15 +85,15 @@ pub(super) trait Extended: Merge + Serialize + DeserializeOwned {
 
 impl Extended for Aggregate {
     type More = (Count, Established);
-    type Newest = ();
+    type Newest = Unsure;
 
     fn more(&self) -> (Self::More, Self::Newest) {
-        ((self.may_be_two_way, self.established), ())
+        ((self.may_be_two_way, self.established), self.unsure)
     }
 
-    fn with(self, more: Option<Self::More>, _: Option<Self::Newest>) -> Aggregate {
+    fn with(self, more: Option<Self::More>, unsure: Option<Self::Newest>) -> Aggregate {
         let (may_be_two_way, established) = more.unwrap_or((Count(0), Established::unknown()));
-        Aggregate { may_be_two_way, established, ..self }
+        Aggregate { may_be_two_way, established, unsure: unsure.unwrap_or_default(), ..self }
     }
 }
 

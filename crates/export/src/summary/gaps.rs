@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crosstap_packet::TapId;
-use crosstap_timing::{CaptureTime, MINUTE, SECOND};
+use crosstap_timing::{CaptureTime, MINUTE};
 
 use super::{Absence, Merge, NO_NAME, SummaryTables, file};
 use crate::Labels;
@@ -27,10 +27,12 @@ impl GapMinutes {
         while from < gap.end {
             let (minute, start) = (minute_of(from), from.floor(MINUTE));
             let to = gap.end.min(start.saturating_add(MINUTE));
-            let (first, end) = ((from - start) / SECOND, (to - start).div_ceil(SECOND));
             let earlier_minutes = start.saturating_since(since) / MINUTE;
-            let absence =
-                Absence { missing_seconds: (1 << end) - (1 << first), earlier_minutes, ..Absence::default() };
+            let absence = Absence {
+                missing_seconds: Absence::seconds_of(from..to),
+                earlier_minutes,
+                ..Absence::default()
+            };
             self.minutes.entry(minute).or_default().entry(tap).or_default().merge(&absence);
             from = to.max(last_minutes);
         }

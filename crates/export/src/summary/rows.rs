@@ -7,7 +7,7 @@ use serde::de::{SeqAccess, Visitor};
 use serde::ser::SerializeTuple;
 use serde::{Deserialize, Deserializer, Serialize, Serializer};
 
-use super::Established;
+use super::{Established, Undecided};
 
 /// Merging is commutative and associative, so files can be combined in any grouping.
 pub trait Merge: Default {
@@ -105,6 +105,26 @@ pub struct Aggregate {
     /// The established connections' part of the row. It is stored after the row too.
     #[serde(skip)]
     pub established: Established,
+    /// Stored after the row since version 6, and not for servers.
+    #[serde(skip)]
+    pub unsure: Unsure,
+    /// The handshakes that [`Aggregate::keep_established`] has taken out, although a missing tap may have hidden their
+    /// success. It is not stored.
+    #[serde(skip)]
+    pub undecided: Undecided,
+}
+
+/// Counts the connections in `paths` whose path is in doubt, although they were whole when they were counted.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unsure {
+    pub asymmetric: Count,
+    pub others: Count,
+}
+
+/// A gap hits certain routes and the longer connections, so what it leaves is no fair sample. Rates are unknown once
+/// more than one in ten connections or packets is left out.
+pub fn is_much(left_out: u64, used: u64) -> bool {
+    left_out.saturating_mul(9) > used
 }
 
 /// Counts the connections in `handshakes` and `paths` whose packets a missing tap may have hidden.
@@ -221,6 +241,10 @@ impl Merge for Aggregate {
         self.has_version_1 |= other.has_version_1;
         self.may_be_two_way.merge(&other.may_be_two_way);
         self.established.merge(&other.established);
+        self.unsure.asymmetric.merge(&other.unsure.asymmetric);
+        self.unsure.others.merge(&other.unsure.others);
+        self.undecided.partial.merge(&other.undecided.partial);
+        self.undecided.pending.merge(&other.undecided.pending);
     }
 }
 

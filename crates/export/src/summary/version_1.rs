@@ -53,6 +53,8 @@ impl From<AggregateV1> for Aggregate {
             rtt_min_us: old.rtt_min_us,
             rtt_max_us: old.rtt_max_us,
             has_version_1: true,
+            unsure: Default::default(),
+            undecided: Default::default(),
             may_be_two_way: Count(0),
             established: super::Established::unknown(),
         }

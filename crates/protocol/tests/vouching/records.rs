@@ -28,7 +28,7 @@ fn whole_records(batches: &[Batch], gaps: &[Range<CaptureTime>]) -> Vec<Record> 
         &mut |record: &Record| records.extend(record.partial_reasons.is_empty().then(|| record.clone()));
     let lossy = batches.iter().filter(|batch| batch.lossy).map(|batch| batch.from..batch.to);
     let after = std::iter::once(batches.last().unwrap().to..CaptureTime::MAX);
-    lossy.chain(after).chain(gaps.iter().cloned()).for_each(|gap| tracker.declare_gap(0, gap));
+    lossy.chain(after).chain(gaps.iter().cloned()).for_each(|gap| _ = tracker.declare_gap(0, gap));
     for batch in batches {
         if let Some(slice) = batch.slices.first() {
             tracker.analyse(&mut scratch, batch.step(STEP), &[(0, &slice.bytes)], out);

@@ -3,7 +3,9 @@
 
 use std::cmp::Reverse;
 
-use crosstap_record::{Direction, HandshakeOutcome, Inferred, PartialReasons, Path, Record, Taps};
+use crosstap_record::{
+    Direction, HandshakeOutcome, Inferred, PartialReason, PartialReasons, Path, Record, Taps,
+};
 
 /// One connection as a single record. `pieces` are in time order, have the same roles, and are at least one.
 pub fn combine(pieces: &[Record]) -> Record {
@@ -17,7 +19,7 @@ pub fn combine(pieces: &[Record]) -> Record {
     let timed = each().filter(|piece| piece.rtt_taps.is_some());
     let quickest = timed.min_by_key(|piece| piece.rtt_min_us.unwrap_or(u32::MAX));
     let may_hide_rise = each().any(|piece| piece.rtt_min_us.is_some() && piece.rtt_max_us.is_none());
-    Record {
+    let mut whole = Record {
         client: first.client,
         server: first.server,
         roles_guessed: first.roles_guessed,
@@ -41,7 +43,13 @@ pub fn combine(pieces: &[Record]) -> Record {
         c2s,
         s2c,
         resumed_from: first.resumed_from,
+    };
+    // A late gap gives this reason to every later piece that its tap did not see. All pieces together show if it holds.
+    let mut own_taps = whole.c2s.taps.iter().chain(&whole.s2c.taps);
+    if whole.resumed_from.is_none() && !own_taps.any(|tap| whole.missing_taps.contains(tap)) {
+        whole.partial_reasons.0 &= !(1 << PartialReason::EarlierTapGap as u8);
     }
+    whole
 }
 
 fn combine_direction(pieces: &[Record], side: fn(&Record) -> &Direction) -> Direction {

@@ -232,7 +232,7 @@ async fn a_long_report_reads_just_the_digests_whose_files_are_unchanged() {
     let (fixture, start) = (morning().await, minute_of(START));
     digest_all(&fixture.sink, u64::MAX).await.unwrap();
     let digested = async || {
-        let all = stretches(&fixture.sink, 0..u64::MAX, u64::MAX).await.unwrap().into_iter();
+        let all = stretches(&fixture.sink, 0..u64::MAX, u64::MAX, |_| true).await.unwrap().into_iter();
         Vec::from_iter(all.filter(|stretch| stretch.digest.is_some()).map(|stretch| stretch.minutes.count()))
     };
     assert_eq!(digested().await, [1440]);
@@ -256,7 +256,7 @@ async fn a_long_report_lists_just_the_hours_whose_folders_have_changed_even_if_t
         return crosstap_testkit::skip("this file system gives no stamps");
     }
     let digested = async || {
-        let all = stretches(&fixture.sink, 0..u64::MAX, u64::MAX).await.unwrap().into_iter();
+        let all = stretches(&fixture.sink, 0..u64::MAX, u64::MAX, |_| true).await.unwrap().into_iter();
         Vec::from_iter(all.filter(|stretch| stretch.digest.is_some()).map(|stretch| stretch.minutes.count()))
     };
     std::fs::write(stray.join("file"), "").unwrap();

@@ -12,6 +12,7 @@ use serde_json::Value;
 
 use crate::fixture::{Fixture, TAPS};
 use crate::joined::{add_version_1_files, early_halves, joined_rows, sink_with_pieces};
+use crate::late_gaps;
 
 const QUERIES: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../queries");
 
@@ -30,12 +31,13 @@ enum Versions {
     Both,
 }
 
-/// Defines `records` as the comment at the top of the views says.
+/// Defines `late_gaps` and `records` as the comment at the top of the views says.
 fn ask_clickhouse(fixture: &Fixture, versions: Versions, query: &str) -> Option<Vec<Value>> {
     let views = sql("clickhouse", "views.sql");
     let examples: String = views.lines().filter_map(|line| line.strip_prefix("--   ")).collect();
-    let records = examples.split_inclusive(';').nth(versions as usize).unwrap();
-    let records = records.replace("/var/lib/crosstap/records/**/*.parquet", &fixture.glob());
+    let examples = Vec::from_iter(examples.split_inclusive(';'));
+    let records = [examples[0], examples[1 + versions as usize]].concat();
+    let records = records.replace("/var/lib/crosstap/records", fixture.dir.path().to_str().unwrap());
     let settings =
         "SET max_threads = 2, date_time_output_format = 'iso', output_format_json_quote_64bit_integers = 0;";
     let all = format!("{settings}{records}\n{views}{query}");
@@ -59,6 +61,21 @@ async fn check_connections(fixture: &Fixture, versions: Versions) {
 #[tokio::test]
 async fn the_views_join_version_2_as_the_look_up_does() {
     check_connections(&sink_with_pieces().await, Versions::One).await;
+}
+
+#[tokio::test]
+async fn the_views_mark_records_with_late_gaps_as_the_look_up_does() {
+    let fixture = sink_with_pieces().await;
+    let partial = async || joined_rows(&fixture, "--partial", JoinLimits::default()).await.len();
+    let before = partial().await;
+    late_gaps::publish(&fixture, &late_gaps::several()).await;
+    assert!(partial().await > before + 1000);
+    check_connections(&fixture, Versions::One).await;
+    // A pattern that is narrowed to some folders finds the gaps too.
+    let count = "SELECT count(*) AS count FROM records WHERE partial";
+    let narrowed = fixture.glob().replace("**/", "connections/2027-01-15/08/**/");
+    let all = ask_duckdb(&fixture, &format!("{count} AND client_port % 10 != 0"));
+    assert_eq!(ask_duckdb(&fixture, &format!("SET VARIABLE records = '{narrowed}'; {count}")), all);
 }
 
 #[tokio::test]

@@ -8,7 +8,9 @@ mod reopening;
 
 use std::collections::BTreeSet;
 
-use crosstap_export::layout::{RecordPath, SUMMARIES, abandoned_path, folder_minutes, minute_folder};
+use crosstap_export::layout::{
+    LATE_GAPS, RecordPath, SUMMARIES, abandoned_path, folder_minutes, minute_folder,
+};
 
 use self::age::PassedMinutes;
 pub use self::periods::Retention;
@@ -17,7 +19,9 @@ use crate::digests::{list_day, list_notes};
 use crate::misdated::misdated_path;
 use crate::own_names::{SummaryFile, is_commit};
 use crate::store::DELETES_AT_ONCE;
-use crate::{Expired, FileKind, MinuteWalk, Shippers, Sink, SinkError, WalkOrder};
+use crate::{
+    Expired, FileKind, MinuteWalk, RecordWalk, Shippers, Sink, SinkError, WalkOrder, list_late_gaps,
+};
 
 /// Applies a [`Retention`] to one sink, again and again.
 pub struct Expirer {
@@ -49,7 +53,8 @@ impl Expirer {
         let renewal = async { Shippers::registered(sink).await?.renew().await }.await;
         // If one kind fails, the other must still make room.
         let records = self.delete_records(sink, present, &mut swept).await;
-        records.and(self.delete_summaries(sink, present, &mut swept).await).and(renewal).map(|()| swept)
+        let summaries = self.delete_summaries(sink, present, &mut swept).await;
+        records.and(summaries).and(delete_late_gaps(sink, &mut swept).await).and(renewal).map(|()| swept)
     }
 
     async fn delete_records(
@@ -121,6 +126,20 @@ impl Expirer {
         }
         Ok(())
     }
+}
+
+/// Deletes the late gaps whose minutes have neither records nor summaries left.
+async fn delete_late_gaps(sink: &Sink, swept: &mut Swept) -> Result<(), SinkError> {
+    let expired = Expired::read(sink).await?;
+    let first_kept = expired.before(FileKind::Records).min(expired.before(FileKind::Summaries)).unwrap_or(0);
+    for (path, minutes) in list_late_gaps(sink, 0..first_kept).await? {
+        let mut records = RecordWalk::new(sink, minutes.clone(), WalkOrder::OldestFirst);
+        if minutes.end <= first_kept && records.next().await?.is_none() {
+            swept.deleted_files += 1;
+            sink.delete_all(&minute_folder(LATE_GAPS, minutes.end - 1), vec![path]).await?;
+        }
+    }
+    Ok(())
 }
 
 /// Deletes those of a folder's `files` that no shipper awaits. One may register at any time, so it looks before each few.
