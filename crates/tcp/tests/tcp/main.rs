@@ -11,6 +11,7 @@ mod layouts;
 mod links;
 mod lookalikes;
 mod loss;
+mod merges;
 mod middleboxes;
 mod misreadings;
 mod network;

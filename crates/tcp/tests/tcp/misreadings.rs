@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use crosstap_packet::TapId;
+use crosstap_packet::{Flags, TapId};
 use crosstap_record::Direction;
 use rand::prelude::*;
 
@@ -14,7 +14,7 @@ use crate::transfer::*;
 const UPLOADS: u64 = 1_500;
 
 /// An upload whose last segment arrives, and the offset of tap C's clock.
-fn upload(rng: &mut StdRng, loss: f64) -> (Upload, f64) {
+pub fn upload(rng: &mut StdRng, loss: f64) -> (Upload, f64) {
     let (burst, bursts) = (rng.random_range(4..24), rng.random_range(3..12));
     let upload = Upload {
         has_ids: rng.random(),
@@ -210,10 +210,45 @@ fn retransmissions_that_the_first_mirror_drops_hide_no_loss() {
     assert_eq!(misread_past_a_dropping_mirror(0..UPLOADS), [0; 0]);
 }
 
-/// These are all that fail of the first 15,000.
+/// In these, a tap shows a segment although it seems to owe no copy.
 #[test]
-#[should_panic(expected = "a loss is hidden")]
 fn nor_do_the_rarest_that_the_first_mirror_drops() {
     let wrong = misread_past_a_dropping_mirror([2_327, 4_673, 10_246, 13_749, 13_766]);
     assert_eq!(wrong, [0; 0], "a loss is hidden");
+}
+
+/// The optimiser stands behind tap A, acknowledges at once, paces the segments out with timestamps and IP IDs of its own, and resends those that
+/// are lost behind tap C.
+#[test]
+fn segments_that_an_optimiser_holds_back_and_restamps_are_no_retransmissions() {
+    for seed in 0..UPLOADS {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let (mut upload, _) = upload(rng, 0.03);
+        let (bursts_at_once, rtt_ms) = (rng.random_range(2..5), upload.rtt_ms);
+        upload.has_ids |= !upload.has_timestamps;
+        let stack = Stack { has_ids: upload.has_ids, has_timestamps: upload.has_timestamps };
+        let c2s = seen(&upload, 0.0, |packet| {
+            let mut sightings = packet.along(route(LAYOUTS[2], packet), 2);
+            let Some(index) = index_of(packet) else {
+                sightings
+                    .retain(|own| own.tap == C || packet.is_clients() || own.segment.flags.any(Flags::SYN));
+                return sightings;
+            };
+            let held_ms = rtt_ms * f64::from(index / upload.burst % bursts_at_once);
+            let original = &mut sightings[0];
+            *original = original.later(-held_ms + held_ms / rtt_ms * 0.2 * f64::from(upload.burst));
+            original.segment.ts_val = if upload.has_timestamps { 1_000 + original.ms() as u32 } else { 0 };
+            original.segment.ip_id = if upload.has_ids { 103 + index as u16 } else { 0 };
+            let answer = server(original.ms() + 0.1, "A", 5_000, original.segment.seq + SEGMENT_BYTES, 0);
+            let stamps = [original.segment.ts_val; 2];
+            sightings.insert(0, stack.dress(answer.at(A), 7_002 + index as u16, stamps));
+            sightings.split_off(if packet.is_retry(&upload) { 2 } else { 0 })
+        })
+        .c2s;
+        let (_, bytes, retransmissions) = upload.volume();
+        assert_eq!(c2s.lost_between, None, "seed {seed}");
+        let found = (c2s.bytes, c2s.retransmissions);
+        // Without an IP ID, the optimiser's own retransmission can pass for a copy.
+        assert!(found == (bytes, retransmissions) || (!upload.has_ids && found.0 < bytes), "seed {seed}");
+    }
 }

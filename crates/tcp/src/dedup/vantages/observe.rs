@@ -29,6 +29,8 @@ struct Verdict {
     observed: Observation,
     /// It is a packet, and no copy.
     counted: bool,
+    /// Nor is it a part of a retransmission that another vantage has shown in a merged frame.
+    is_first: bool,
     /// Its vantage's counts without it.
     own_before: SequenceCounters,
     /// The vantages that [seem to have missed it](super::resends), and so owe no copy.
@@ -132,14 +134,15 @@ impl HalfConnection {
         let counted_before = self.stream.counters();
         let predecessor = vantages.predecessor(&sighting, self, context.lag);
         let joins_in_front = sighting.joins && sighting.is_newest() && sighting.coverage.repeated == 0;
-        let Verdict { mut observed, counted, own_before, credited } =
-            if vantages.in_series() && !joins_in_front {
-                self.observe_in_series(vantages, &sighting, predecessor, context)
-            } else {
-                let own_before = vantages.list[at].stream.counters();
-                let observed = self.observe_in_parallel(&mut vantages.list[at], &sighting, context);
-                Verdict { observed, counted: true, own_before, credited: VantageSet::default() }
-            };
+        let Verdict { mut observed, counted, is_first, own_before, credited } = if vantages.in_series()
+            && !joins_in_front
+        {
+            self.observe_in_series(vantages, &sighting, predecessor, context)
+        } else {
+            let own_before = vantages.list[at].stream.counters();
+            let observed = self.observe_in_parallel(&mut vantages.list[at], &sighting, context);
+            Verdict { observed, counted: true, is_first: true, own_before, credited: VantageSet::default() }
+        };
         if let Some(overlap) =
             vantages.extras.as_mut().and_then(|extras| extras.overlap.as_mut()).filter(|_| overlaps)
         {
@@ -164,7 +167,7 @@ impl HalfConnection {
         } else if vantages.list[at].stream.counters().has_more_resent_than(&own_before) {
             let repeats = vantages.list[at].repeats().saturating_sub(own_before.repeats);
             if repeats > 0 {
-                vantages.note_repeats(at, segment, repeats, counted, context);
+                vantages.note_repeats(at, segment, repeats, is_first, context);
             }
             if was_in_series && !vantages.precedes_join(segment) {
                 vantages.tally_retransmission(at, segment, context);
@@ -447,19 +450,20 @@ impl HalfConnection {
             }),
             ..*context
         };
+        // Bytes that are acknowledged before they pass here were not lost on the way, but held by a proxy.
+        let is_held = context.clocks_agree && context.ack.is_some_and(|ack| !segment.end().is_after(ack));
+        let is_anew = sighting.coverage.repeated > 0 && !is_held && self.is_sent_anew(vantage, segment);
         vantage.stream.follow_jump_of(&self.stream, segment);
         let own = vantage.stream.mark_seen(segment, vantage.fingerprint.ip_id, false, &context);
         self.seen |= SeenFlags::OVERFLOW.only_if(own.unsure);
         let mut new_bytes = segment.len - sighting.coverage.repeated_bytes(segment);
         let mut is_new = sighting.is_new() && !sighting.is_renumbered;
-        let vantage = &vantages.list[sighting.at];
-        let is_unawaited = sighting.coverage.repeated > 0
-            && (vantage.pending_copies == 0 || self.is_sent_anew(vantage, segment));
         let is_original = !own.is_old() && vantages.follow_original(sighting);
-        let credited = match own.is_old() || (is_unawaited && !is_original) {
+        let followed = match own.is_old() || (is_anew && !is_original) {
             true => vantages.follow_resend(sighting, &own, self, &context),
-            false => VantageSet::default(),
+            false => Some(VantageSet::default()),
         };
+        let credited = followed.unwrap_or_default();
         let is_resend = credited != VantageSet::default();
         let is_credited = is_original || is_resend;
         let own_before = vantages.list[sighting.at].stream.counters();
@@ -505,6 +509,12 @@ impl HalfConnection {
         // The timing tap's whole layer is timed in pairs.
         let is_of_use = timed || (vantages.list[sighting.at].ttl == self.ttl && vantages.has_layer(self.ttl));
         let observed = if is_of_use { observed } else { Observation::default() };
-        Verdict { observed, counted: copies == 0, own_before, credited }
+        Verdict {
+            observed,
+            counted: copies == 0,
+            is_first: copies == 0 && (is_new || followed.is_some()),
+            own_before,
+            credited,
+        }
     }
 }

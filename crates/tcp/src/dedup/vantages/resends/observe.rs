@@ -17,14 +17,19 @@ impl HalfConnection {
     /// shown. It comes later than a copy would, and has newer headers than any of their packets.
     #[inline(always)]
     pub(in crate::dedup::vantages) fn is_sent_anew(&self, own: &Vantage, segment: &Segment) -> bool {
-        let has_newer_id = || {
-            skips_id(own.fingerprint.ip_id, segment)
-                && !self.traits.ids_may_be_random()
-                && Fingerprint::of(segment).is_numbered_after(self.fingerprint)
+        let has_newer_headers = || match segment.ip_id == 0 || self.traits.ids_may_be_random() {
+            // A vantage whose copies have had newer timestamps is behind a device that sets those.
+            true => self.has_older_timestamp_than(segment) && !own.ts_val.is_after(self.ts_val),
+            // The original has had an ID, and so has each segment that the vantage skips.
+            false => {
+                let skipped = (segment.seq() - own.stream.next) / segment.len.max(1);
+                skips_id(own.fingerprint.ip_id.wrapping_add(skipped as u16), segment)
+                    && Fingerprint::of(segment).is_numbered_after(self.fingerprint)
+            }
         };
         segment.short_time() - self.last > own.timing.trails_by().saturating_add(LONG_HOLD)
             && segment.seq_len() > 0
-            && (self.has_older_timestamp_than(segment) || has_newer_id())
+            && has_newer_headers()
     }
 }
 
@@ -44,8 +49,8 @@ impl Vantages {
         }
     }
 
-    /// Takes in a sighting that may be a retransmission, before its vantage counts it. `own` is its place at that vantage.
-    /// Returns the vantages that have missed it, and are credited with it.
+    /// Takes in a sighting that is old at its vantage or was sent anew, before that vantage counts it. `own` is its place there.
+    /// Returns the vantages that have missed it, and are credited with it, or `None` if another has shown it.
     #[cold]
     pub(in crate::dedup::vantages) fn follow_resend(
         &mut self,
@@ -53,16 +58,12 @@ impl Vantages {
         own: &SeqCoverage,
         sender: &HalfConnection,
         context: &SegmentContext,
-    ) -> VantageSet {
+    ) -> Option<VantageSet> {
         let PlacedSighting { segment, at, coverage, .. } = *sighting;
-        let is_resent = match own.is_old() {
-            true => {
-                own.shows_retransmission(segment)
-                    && !context.may_be_copy
-                    && context.newest.is_some_and(|newest| newest.precedes(segment))
-            }
-            false => sender.is_sent_anew(&self.list[at], segment),
-        };
+        let is_resent = !own.is_old()
+            || (own.shows_retransmission(segment)
+                && !context.may_be_copy
+                && context.newest.is_some_and(|newest| newest.precedes(segment)));
         let is_repeat = coverage.repeated == segment.seq_len();
         let is_one_whole = (is_repeat || coverage.filled == segment.seq_len())
             && (segment.len <= MAX_UNMERGED_BYTES && !context.is_rest)
@@ -84,7 +85,7 @@ impl Vantages {
         self.edit_resends(|resends, list| {
             let is_copy = resends.follow(list, at, segment);
             resends.expire(sender.stream.next, segment.short_time(), context.lag);
-            if is_copy { VantageSet::default() } else { resends.add(list, at, segment, is_repeat, passed) }
+            (!is_copy).then(|| resends.add(list, at, segment, is_repeat, passed))
         })
     }
 

@@ -1,0 +1,72 @@
+//! Taps in series, of which some show merged frames (GRO, TSO) and the others single segments.
+
+use std::collections::BTreeMap;
+
+use crosstap_packet::{Flags, TapId};
+use crosstap_record::Direction;
+use rand::prelude::*;
+
+use crate::misreadings::upload;
+use crate::routes::losses;
+use crate::script::*;
+use crate::transfer::*;
+
+/// Joins runs of a tap's segments into frames, which keep the first one's headers.
+fn merge_at(sightings: &mut Vec<Sighting>, tap: TapId, most: u32) {
+    let (mut frames, mut latest) = (Vec::<Sighting>::new(), None);
+    for own in sightings.drain(..) {
+        let (segment, is_here) = (own.segment, own.tap == tap && own.segment.len > 0);
+        if let Some(frame) = latest.filter(|_| is_here).map(|at: usize| &mut frames[at])
+            && (frame.segment.seq + frame.segment.len, frame.segment.ts_val) == (segment.seq, segment.ts_val)
+            && frame.segment.len < most * SEGMENT_BYTES
+            && own.ms() - frame.ms() < 2.0
+        {
+            frame.segment.len += segment.len;
+            continue;
+        }
+        latest = if is_here { Some(frames.len()) } else { latest };
+        frames.push(own);
+    }
+    *sightings = frames;
+}
+
+/// An upload that loses segments on each link and behind the taps, and what is counted of it.
+fn merged_upload(rng: &mut StdRng) -> (Upload, [Option<u32>; 3], Direction) {
+    let (mut upload, offset_ms) = upload(rng, 0.04);
+    let taps = *[&[A, C][..], &[A, B, C]].choose(rng).unwrap();
+    let back = Vec::from_iter(taps.iter().rev().copied());
+    // Runs of losses make merged retransmissions.
+    let runs = Vec::from_iter(upload.lost.iter().filter(|_| rng.random_ratio(1, 3)).map(|at| at.max(&1) - 1));
+    upload.lost.extend(runs);
+    upload.lost.remove(&0);
+    let reaches = BTreeMap::from_iter(upload.lost.iter().map(|&at| (at, rng.random_range(1..=taps.len()))));
+    let hop_ms = *[0.0, 4.0, 15.0].choose(rng).unwrap();
+    let series_ms = hop_ms * (taps.len() - 1) as f64;
+    upload.rtt_ms += 2.0 * series_ms;
+    let show = |packet: &Packet| {
+        let reach = index_of(packet).and_then(|index| reaches.get(&index)).copied().unwrap_or(0);
+        let (route, start_ms) = if packet.is_clients() { (taps, 0.0) } else { (&back[..], series_ms) };
+        let shown = packet.along(route, reach).into_iter().zip(0..);
+        shown.map(move |(own, hops)| own.later(start_ms + hop_ms * f64::from(hops)))
+    };
+    let mut shown = Vec::from_iter(upload.packets().iter().flat_map(show));
+    shown.iter_mut().filter(|own| own.segment.flags.any(Flags::SYN)).for_each(|own| own.segment.mss = 1_000);
+    let merging = rng.random_range(1..taps.len());
+    for &tap in Vec::from_iter(taps.choose_multiple(rng, merging)) {
+        merge_at(&mut shown, tap, rng.random_range(2..10));
+    }
+    let after = reaches.values().filter(|&&reach| reach == taps.len()).count() as u32;
+    let lost = [0, reaches.len() as u32 - after, after].map(Some);
+    (upload, lost, record(&shifted(&shown, C, offset_ms)).c2s)
+}
+
+#[test]
+fn frames_that_only_some_taps_merge_add_no_retransmission_and_no_loss() {
+    for seed in 0..3_000 {
+        let (upload, lost, c2s) = merged_upload(&mut StdRng::seed_from_u64(seed));
+        let (packets, bytes, retransmissions) = upload.volume();
+        assert_eq!((c2s.bytes, c2s.retransmissions, losses(&c2s)), (bytes, retransmissions, lost), "{seed}");
+        // A segment that was lost on a link may have shown only within a frame.
+        assert!((packets - u64::from(lost[1].unwrap())..=packets).contains(&c2s.packets), "{seed}");
+    }
+}
