@@ -10,6 +10,7 @@ from pathlib import Path
 
 # These do no I/O, so that the simulator and the fuzzers can drive them.
 LOGIC = [
+    "clocks",
     "packet",
     "slice",
     "tcp",

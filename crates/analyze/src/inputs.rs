@@ -48,6 +48,7 @@ impl PrescanReader for IntoBlocks {
 
 fn open_captured(captured: CapturedTap, prescanned: Prescanned<Inlet>) -> TapInput {
     let (clock_correction, span, depth) = (captured.clock_offset, captured.span(), captured.tunnel_depth);
+    let clock_moves = captured.clock_moves.clone().into();
     let (mut inlet, end) = prescanned.unzip();
     let block_bytes = inlet.as_mut().map_or(0, |inlet| inlet.queue().held_bytes());
     let (name, buffer_bytes) = (captured.name.clone(), READER_BYTES.max(block_bytes) + captured.held_bytes());
@@ -80,6 +81,7 @@ fn open_captured(captured: CapturedTap, prescanned: Prescanned<Inlet>) -> TapInp
         )
     });
     (tap.buffer_bytes, tap.clock_correction, tap.span) = (buffer_bytes, clock_correction, span);
+    tap.clock_moves = clock_moves;
     tap.inlet.feed.set_tunnel_depth(depth);
     if let Some(inlet) = inlet {
         tap.take_over(inlet);

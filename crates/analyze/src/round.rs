@@ -5,7 +5,7 @@ use std::ops::{Range, RangeInclusive};
 use crosstap_conntrack::CaptureSpans;
 use crosstap_packet::TapId;
 use crosstap_slice::WINDOW;
-use crosstap_timing::{CaptureTime, MICROSECOND};
+use crosstap_timing::{CaptureTime, ClockMove, MICROSECOND};
 
 use crate::TapInput;
 use crate::portion::Portion;
@@ -28,6 +28,7 @@ pub struct Round {
     pub gaps: Vec<(TapId, Range<CaptureTime>)>,
     /// See [`SkippedTunnels`](crosstap_slice::SkippedTunnels).
     pub tunnels: Vec<Range<CaptureTime>>,
+    pub clock_moves: Vec<(TapId, ClockMove)>,
     /// No later round has an item before this time. In the last round, the end of the feeds.
     pub horizon: CaptureTime,
     pub is_last: bool,
@@ -61,6 +62,8 @@ impl Round {
             portions
                 .extend(taken.into_iter().map(|portion| (steps.at(portion.span.start).start, id, portion)));
             round.tunnels.extend(tap.inlet.queue().skipped_tunnels.take_before(CaptureTime::MAX));
+            let begun = std::iter::from_fn(|| tap.clock_moves.pop_front_if(|own| own.span.start <= horizon));
+            round.clock_moves.extend(begun.map(|own| (id, own)));
             round.gaps.extend(tap.inlet.gaps().drain(..).map(|gap| (id, gap)));
         }
         portions.sort_by_key(|&(step, ..)| step);

@@ -34,6 +34,9 @@ impl ShardTracker {
             self.tracker.declare_gap(*tap, gap.clone());
         }
         round.tunnels.iter().for_each(|span| self.tracker.declare_skipped_tunnels(span.clone()));
+        for (tap, clock_move) in &round.clock_moves {
+            self.tracker.declare_clock_move(*tap, clock_move.clone(), clock_move.span.start);
+        }
         for step in &round.steps {
             scratch.rooms.resize_with(
                 step.portions.iter().filter(|(_, portion)| portion.is_unsorted()).count(),

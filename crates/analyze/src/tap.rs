@@ -1,10 +1,11 @@
 //! A tap's source, and where it puts what it reads.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 
 use crosstap_packet::{Frame, Marks, Packet};
 use crosstap_slice::{CaptureSpan, FeedBuilder, ParseCounters};
-use crosstap_timing::{CaptureTime, MICROSECOND, SignedMicros};
+use crosstap_timing::{CaptureTime, ClockMove, MICROSECOND, SignedMicros};
 
 use crate::queue::{ReadQuota, TapQueue};
 
@@ -16,6 +17,8 @@ pub struct TapInput {
     /// What the source holds while it is open.
     pub(crate) buffer_bytes: usize,
     pub(crate) clock_correction: SignedMicros,
+    /// Those that no round has had yet, in order.
+    pub(crate) clock_moves: VecDeque<ClockMove>,
     /// The time that the capture covers. The end is found while reading, and kept in the inlet.
     pub(crate) span: CaptureSpan,
     source: Option<TapSource>,
@@ -30,6 +33,7 @@ impl TapInput {
             name: name.into(),
             buffer_bytes: 0,
             clock_correction: SignedMicros::ZERO,
+            clock_moves: VecDeque::new(),
             span: CaptureSpan::complete(CaptureTime::ZERO),
             source: Some(Box::new(source)),
             inlet: Inlet::with(FeedBuilder::with(TapQueue::new())),

@@ -91,7 +91,7 @@ function gapList(gaps) {
 function tapHealth(reported, present) {
   const taps = new Map(reported.map((row) => [row.tap, row]));
   for (const now of present ?? []) taps.set(now.name, { tap: now.name, site: now.site, ...taps.get(now.name), now });
-  const wrongClock = (tap) => tap.clock_error_us != null && Math.abs(tap.clock_offset_us) > tap.clock_error_us;
+  const wrongClock = (tap) => Math.abs(tap.clock_offset_us ?? 0) > (tap.clock_error_us ?? 0);
   const trouble = (tap) =>
     2 * (tap.now?.state === "missing") + Boolean(tap.made_partial || tap.feed_gap_ms || tap.dropped || wrongClock(tap) || TAP_TONES[tap.now?.state] === "warn");
   const fromMillis = (value) => millis(value == null ? null : value * 1000);

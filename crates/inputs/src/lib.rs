@@ -5,7 +5,6 @@
 
 mod arguments;
 mod clocks;
-mod flows;
 mod grouping;
 mod input;
 mod missing_file;
@@ -16,7 +15,6 @@ mod pipe;
 mod prescan;
 mod reader;
 mod sample;
-mod sieve;
 mod tap;
 mod tap_clock;
 mod temp_copy;

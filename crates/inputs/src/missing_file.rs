@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use crosstap_capture::Interfaces;
+use crosstap_capture::{Interfaces, STEADY};
+use crosstap_clocks::flows::{Flows, ahead};
 use crosstap_packet::{Parsed, Parser};
 use crosstap_timing::{CaptureTime, Micros};
 
-use crate::flows::{Flows, ahead};
 use crate::input::{HEAD_FRAMES, InputFile};
 use crate::names;
 
@@ -90,7 +90,7 @@ pub fn is_missing_between(
                 longest_step > 0 && u64::from(ahead(first, highest)) > UNUSUAL * longest_step
             });
     }
-    let is_steady = before.improbable_silence().is_some_and(|improbable| silence > improbable);
+    let is_steady = before.improbable_silence(STEADY).is_some_and(|improbable| silence > improbable);
     // One connection in a few may skip bytes that the network has just lost.
     (skipped > 0 && 2 * skipped >= carried_on) || (is_unusual && (unexplained || (is_steady && !is_next)))
 }

@@ -4,26 +4,31 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use crosstap_capture::Interfaces;
+use crosstap_clocks::TapSample;
+use crosstap_clocks::sieve::Sieve;
 use crosstap_packet::Frame;
 use crosstap_slice::Cutter;
 use crosstap_timing::{CaptureTime, Micros};
 
-use crate::flows::{FlowName, Flows, Known};
 use crate::input::InputFile;
 use crate::prescan::Prescan;
-use crate::sieve::{HashSighting, Sieve, Sighted};
 use crate::tap::CapturedTap;
 
 #[derive(Default)]
 pub struct Sample {
-    pub sightings: Vec<HashSighting>,
-    pub flows: Flows,
+    pub traffic: TapSample,
     /// The first frame of any kind.
     pub first: Option<CaptureTime>,
     pub longest_silence: Micros,
     /// There are no more frames to look at, and whether that is because the tap has none.
     pub is_exhausted: bool,
     pub is_whole: bool,
+}
+
+impl AsRef<TapSample> for Sample {
+    fn as_ref(&self) -> &TapSample {
+        &self.traffic
+    }
 }
 
 impl Sample {
@@ -39,7 +44,7 @@ impl Sample {
         Sample::fill(&mut attempt, &mut sieve, from, files, interfaces, max_frames)
     }
 
-    /// Samples only the other direction of some [series](crate::sieve::series), to the tap's end.
+    /// Samples only the other direction of some [series](crosstap_clocks::sieve::series), to the tap's end.
     pub fn opposite_of(series: &HashSet<u32>, tap: &CapturedTap, max_sightings: usize) -> Sample {
         let (mut attempt, mut sieve) = (<Prescan>::without_feed(), Sieve::new(max_sightings, 0));
         sieve.opposite_of = Some(series.clone());
@@ -102,10 +107,12 @@ impl Sample {
                 last = capture.last();
             }
             if frames == max_frames {
-                return Sample { sightings: sieve.finish(), ..sample };
+                sample.traffic.sightings = sieve.finish();
+                return sample;
             }
         }
-        Sample { sightings: sieve.finish(), is_exhausted: true, is_whole: true, ..sample }
+        sample.traffic.sightings = sieve.finish();
+        Sample { is_exhausted: true, is_whole: true, ..sample }
     }
 
     /// Returns how many frames there were.
@@ -119,24 +126,7 @@ impl Sample {
         attempt.parse(
             frames,
             #[inline(always)]
-            |packet, time| {
-                let known = self.flows.add(packet, time);
-                if let Some(sieve) = &mut sieve {
-                    let Known { name, is_stale, is_original } = if let Some(known) = known {
-                        known
-                    } else {
-                        Known { name: FlowName::of(&packet.flow), is_stale: false, is_original: false }
-                    };
-                    sieve.add(Sighted {
-                        segment: packet.identity(),
-                        time,
-                        name,
-                        is_known: known.is_some(),
-                        is_stale,
-                        is_original,
-                    });
-                }
-            },
+            |packet, time| self.traffic.add(packet, time, sieve.as_deref_mut()),
         )
     }
 }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use crosstap_capture::{Compression, Interfaces, Sorting};
 use crosstap_slice::CaptureSpan;
-use crosstap_timing::{CaptureTime, SignedMicros};
+use crosstap_timing::{CaptureTime, ClockMove, SignedMicros};
 
 use crate::clocks::StepFinder;
 use crate::input::InputFile;
@@ -25,6 +25,8 @@ pub struct CapturedTap {
     pub(crate) interfaces: Interfaces,
     /// How far the tap's clock is ahead. It is taken off every timestamp.
     pub clock_offset: SignedMicros,
+    /// When the corrected clock still moves against the others, in order.
+    pub clock_moves: Vec<ClockMove>,
     /// See [`Parser::depth`](crosstap_packet::Parser::depth).
     pub tunnel_depth: u8,
     /// What is known beforehand to be missing, on the corrected clock.
@@ -43,6 +45,7 @@ impl CapturedTap {
             files,
             interfaces,
             clock_offset: SignedMicros::ZERO,
+            clock_moves: Vec::new(),
             tunnel_depth: 0,
             gaps: Vec::new(),
             is_complete: false,

@@ -1,7 +1,7 @@
 //! Answers operators' questions from a sink: [`report()`] from its summaries, [`find_records`] from its records.
 
 mod affected;
-mod clocks;
+mod clock_offsets;
 mod community_id;
 mod compare;
 mod dead_links;

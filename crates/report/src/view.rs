@@ -4,7 +4,6 @@ use std::cmp::Reverse;
 use std::collections::BTreeSet;
 
 use crosstap_export::summary::{Aggregate, Measure, NO_NAME, NameId, RowKey, Scope, Server, Summary};
-use crosstap_timing::SignedMicros;
 
 use crate::dead_links::DeadLink;
 use crate::health::FeedHealth;
@@ -13,7 +12,7 @@ use crate::measures::{
 };
 use crate::missing::MissingTaps;
 use crate::text::Value;
-use crate::{By, Query, ReportKind, clocks};
+use crate::{By, Query, ReportKind, clock_offsets};
 
 /// How many of a row's lossiest links the loss report names.
 const LINKS_NAMED: usize = 3;
@@ -190,11 +189,11 @@ impl<'a> View<'a> {
         let taps =
             self.aggregates().map(|(key, _)| key.0).chain(noted.filter(|&tap| self.is_wanted_tap(tap)));
         let taps: BTreeSet<_> = taps.map(|tap| (self.name(tap), tap)).collect();
-        let offsets = clocks::offsets(self.summary);
+        let offsets = clock_offsets::offsets(self.summary);
         taps.into_iter().map(|(_, tap)| self.tap_row(tap, feeds, offsets.get(&tap))).collect()
     }
 
-    pub fn tap_row(self, tap: NameId, feeds: &FeedHealth, offset: Option<&clocks::ClockOffset>) -> Cells {
+    pub fn tap_row(self, tap: NameId, feeds: &FeedHealth, offset: Option<&crosstap_clocks::Offset>) -> Cells {
         let aggregate =
             self.summary.tables.aggregates(Scope::Tap).get((tap, NO_NAME)).cloned().unwrap_or_default();
         let name = self.name(tap).unwrap_or_default();
@@ -216,7 +215,7 @@ impl<'a> View<'a> {
             "clock_error_us",
             offset
                 .and_then(|offset| offset.error)
-                .map(SignedMicros::as_micros)
+                .map(|error| error.signed().as_micros())
                 .map_or(Value::Null, Value::Number),
         ));
         cells.extend(later_measures(ReportKind::Taps, &aggregate, false, Hidden::Nothing));

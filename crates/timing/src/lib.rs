@@ -3,6 +3,7 @@
 #[macro_use]
 mod operators;
 
+mod clock_move;
 mod constants;
 mod instants;
 mod micros;
@@ -11,6 +12,7 @@ mod parse;
 mod relation;
 pub mod spans;
 
+pub use clock_move::ClockMove;
 pub use constants::*;
 pub use instants::{CaptureTime, SteadyTime, WallTime};
 pub use micros::{Micros, ShortMicros, SignedMicros, SignedShortMicros};

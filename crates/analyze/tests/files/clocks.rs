@@ -652,21 +652,20 @@ fn a_clock_that_drifts_leaves_a_long_connections_round_trip_right_or_null() {
         b.iter_mut().for_each(|frame| frame.time_us += (frame.time_us - START_US) * ppm / SECOND);
         let run = Folder::of(&[("a", pcap(&a)), ("b", pcap(&b))]).run("a b");
         let record = run.records.iter().find(|record| record.client.port() == 40_000).unwrap();
-        assert_right_unless_marked(record, ppm != 0);
+        assert_right_unless_null(record, ppm != 0);
     }
 }
 
 #[track_caller]
-fn assert_right_unless_marked(record: &Record, may_be_marked: bool) {
-    let is_right =
-        [record.rtt_min_us, record.rtt_max_us].iter().all(|rtt_us| rtt_us.unwrap().abs_diff(20_000) <= 100);
-    let is_marked = record.partial_scope() == Some(PartialScope::OwnTaps);
-    assert!(if is_marked { may_be_marked } else { is_right }, "{record:?}");
+fn assert_right_unless_null(record: &Record, may_be_null: bool) {
+    let is_right = |rtt_us: Option<u32>| rtt_us.map_or(may_be_null, |rtt_us| rtt_us.abs_diff(20_000) <= 100);
+    assert!(is_right(record.rtt_min_us) && is_right(record.rtt_max_us), "{record:?}");
+    assert_ne!(record.partial_scope(), Some(PartialScope::OwnTaps));
 }
 
 /// Tap b shares one connection with a, whose clock drifts, and one with c.
 #[test]
-fn a_clock_that_drifts_marks_only_its_own_connections_among_three_taps() {
+fn a_clock_that_drifts_voids_only_its_own_connections_among_three_taps() {
     let [first, second] = [40_000, 40_001].map(|port| download(port, 330 * SECOND, 3000, 100_000));
     let ([(mut a, mut b), (more, mut c)], edges) =
         ([split(&first), split(&second)], download(1, 0, 700, SECOND));
@@ -683,7 +682,7 @@ fn a_clock_that_drifts_marks_only_its_own_connections_among_three_taps() {
         let run = Folder::of(&[("a", a), ("b", b), ("c", c)]).run("a b c");
         for port in [40_001, 40_000] {
             let record = run.records.iter().find(|record| record.client.port() == port).unwrap();
-            assert_right_unless_marked(
+            assert_right_unless_null(
                 record,
                 ppm != 0 && (tap, port) != (0, 40_001) && (tap, port) != (2, 40_000),
             );
@@ -735,7 +734,7 @@ fn a_slew_within_max_skew_leaves_a_round_trip_right_or_null() {
 }
 
 /// One download lasts from 330 to 630 s, and short ones begin every ten seconds. `change` gets each frame's time since the start.
-/// Returns the partial records' ports, without those that are partial anyway.
+/// Returns the ports of the records that are partial or lack a round trip, without those that do anyway.
 fn marked_by(has_timestamps: bool, change: impl Fn(&mut Frame, i64)) -> Vec<u16> {
     let short = (1..70).flat_map(|at| download(at, i64::from(at) * 10 * SECOND, 3, 100_000));
     let frames =
@@ -746,7 +745,9 @@ fn marked_by(has_timestamps: bool, change: impl Fn(&mut Frame, i64)) -> Vec<u16>
         let records = run_sorted(&[&a], &[&b]).records.into_iter();
         Vec::from_iter(
             records
-                .filter(|record| record.partial_scope() == Some(PartialScope::OwnTaps))
+                .filter(|record| {
+                    record.partial_scope() == Some(PartialScope::OwnTaps) || record.rtt_min_us.is_none()
+                })
                 .map(|record| record.client.port()),
         )
     };
@@ -758,7 +759,7 @@ fn marked_by(has_timestamps: bool, change: impl Fn(&mut Frame, i64)) -> Vec<u16>
 }
 
 #[test]
-fn a_slew_or_a_small_step_marks_the_records_of_its_time_only() {
+fn a_slew_or_a_small_step_voids_the_round_trips_of_its_time_only() {
     let errors: [fn(i64) -> i64; 4] = [
         |time_us| (time_us - 430 * SECOND).clamp(0, 20 * SECOND) / 2000,
         |time_us| -(time_us - 430 * SECOND).clamp(0, 20 * SECOND) / 10_000,
@@ -833,8 +834,38 @@ fn a_drift_is_found_beside_an_offset_that_is_as_long_as_the_connection() {
     let (a, mut b) = split(&frames.concat());
     b.iter_mut().for_each(|frame| frame.time_us += (frame.time_us - START_US) / 10_000 - 60 * SECOND);
     let run = run_sorted(&[&a], &[&b]);
-    assert_right_unless_marked(
-        run.records.iter().find(|record| record.client.port() == 40_000).unwrap(),
-        true,
-    );
+    assert_right_unless_null(run.records.iter().find(|record| record.client.port() == 40_000).unwrap(), true);
+}
+
+#[test]
+fn a_steady_drift_leaves_short_connections_whole_and_their_round_trips_right() {
+    let ports =
+        marked_by(true, |frame, time_us| frame.time_us += i64::from(!frame.is_clients) * time_us / 20_000);
+    assert_eq!(ports, [100, 40_000]);
+}
+
+/// Forty downloads past three taps in series that are `hop_us` apart, with these clock errors.
+fn three_in_series(hop_us: i64, errors_us: [i64; 3]) -> Run {
+    let files = ["a", "b", "c"].into_iter().zip(0..).map(|(name, place)| {
+        let mut frames = short_downloads(4, 3);
+        for frame in &mut frames {
+            let hops = if frame.is_clients { place } else { 2 - place };
+            frame.time_us += hops * hop_us + errors_us[place as usize];
+            frame.data[22] -= hops as u8;
+        }
+        frames.sort_by_key(|frame| frame.time_us);
+        (name, pcap(&frames))
+    });
+    Folder::of(&Vec::from_iter(files)).run("a b c")
+}
+
+#[test]
+fn many_connections_in_series_move_the_one_clock_that_puts_effects_before_causes() {
+    for (hop_us, tap) in [50, 300].into_iter().flat_map(|hop_us| (0..3).map(move |tap| (hop_us, tap))) {
+        for error_us in [0, 1000, -5000, 20_000, -200_000, 3600 * SECOND] {
+            let errors_us = [0, 1, 2].map(|own| if own == tap { error_us } else { 0 });
+            assert_eq!(three_in_series(hop_us, errors_us).offsets_us, errors_us, "{hop_us} us apart");
+        }
+    }
+    assert_eq!(three_in_series(300, [0, 250, 0]).offsets_us, [0; 3]);
 }

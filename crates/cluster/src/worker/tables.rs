@@ -9,7 +9,7 @@ use crosstap_export::summary::PausedShard;
 use crosstap_packet::TapId;
 use crosstap_protocol::ids::ShardId;
 use crosstap_slice::Slice;
-use crosstap_timing::{BOOKING_PERIOD, CaptureTime, DEFAULT_IDLE_TIMEOUT, Micros};
+use crosstap_timing::{BOOKING_PERIOD, CaptureTime, ClockMove, DEFAULT_IDLE_TIMEOUT, Micros};
 
 use super::ShardState;
 use super::envelope::EnvelopeHeader;
@@ -49,6 +49,7 @@ pub struct Loan {
     pub tables: Box<ShardTables>,
     /// The times of skipped tunnels that the shard has heard of since its last loan.
     pub tunnels: Vec<Range<CaptureTime>>,
+    pub clock_moves: Vec<(TapId, CaptureTime, ClockMove)>,
 }
 
 /// Work that may close connections.
@@ -218,6 +219,9 @@ impl Loan {
     pub fn catch_up(&mut self, schedule: &Arc<Schedule>) -> &mut ShardTables {
         let tables = &mut *self.tables;
         self.tunnels.drain(..).for_each(|span| tables.tracker.declare_skipped_tunnels(span));
+        for (tap, from, clock_move) in self.clock_moves.drain(..) {
+            tables.tracker.declare_clock_move(tap, clock_move, from);
+        }
         if !Arc::ptr_eq(schedule, &tables.schedule) {
             tables.schedule = schedule.clone();
             tables.tracker.set_schedule(Schedule::clone(schedule));

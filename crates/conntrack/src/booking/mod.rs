@@ -237,6 +237,9 @@ impl<'a> Bookkeeper<'a> {
                 traffic::since(conn, record, baseline, taps, scope)
             }
         };
+        if self.marks.clock_moves.spoil_round_trips(record, now) {
+            booking.rtt = Default::default();
+        }
         if let Some(baseline) = baseline.filter(|_| entry.reasons.counted() == Counted::No) {
             count::move_early_retries(&booking, record, baseline, self.out);
         }

@@ -7,6 +7,7 @@
 //! | patches | from version 3 on: see `patches` |
 //! | outages | all of them |
 //! | skipped tunnels | from version 4 on: all their spans |
+//! | clock moves | from version 5 on: all that are kept |
 //! | filter | the generations that changed |
 //! | IPv4 | the other changed compact and full entries, whole; from version 3 on the new blocks of `brief`; then key and sibling id of those that left early |
 //! | IPv6 | the same |
@@ -35,7 +36,7 @@ use crate::track::state::TrackerState;
 use crate::track::tracker::Tracker;
 
 /// A restore reads every version from 1 on.
-const VERSION: u8 = 4;
+const VERSION: u8 = 5;
 
 impl Tracker {
     /// Switches on the change tracking that [`Tracker::take_delta`] needs. Call it before the first delta.
@@ -54,7 +55,7 @@ impl Tracker {
             table.changed() * (2 + N + S::TYPICAL_BYTES)
         }
         let TrackerState { time, marks, filter, removals, patches, .. } = &self.state;
-        168 + marks.delta_bytes_estimate()
+        176 + marks.delta_bytes_estimate()
             + patches.log_bytes()
             + filter.changed_bytes()
             + self.state.dormant.delta_bytes_estimate(removals.start(), time)

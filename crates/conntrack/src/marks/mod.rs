@@ -3,6 +3,7 @@
 //! A connection's record has only the reasons that its own packets give. [`FeedMarks`] adds those of a window of time. The
 //! exported record is marked for its whole life, and each booking only for its period.
 
+mod clock_moves;
 pub(crate) mod early;
 pub(crate) mod exposure;
 pub(crate) mod late;
@@ -17,6 +18,7 @@ use crosstap_packet::TapId;
 use crosstap_record::{Bare, PartialReason, PartialReasons, PartialScope, Path, Record, Taps};
 use crosstap_timing::{CaptureTime, MICROSECOND};
 
+use self::clock_moves::ClockMoves;
 use self::outages::{FeedOutages, Outage};
 use self::skipped_tunnels::TunnelTimes;
 use self::unwatched::{CaptureSpans, Exposure, Unwatched};
@@ -30,6 +32,7 @@ pub(crate) struct FeedMarks {
     outages: FeedOutages,
     tunnels: TunnelTimes,
     unwatched: Unwatched,
+    pub clock_moves: ClockMoves,
 }
 
 impl FeedMarks {
@@ -121,6 +124,9 @@ impl FeedMarks {
         window: Range<CaptureTime>,
         time: &Timeline,
     ) {
+        if conn.connection().is_some() {
+            self.clock_moves.clear_round_trips(record, window.end);
+        }
         let mut reasons = record.partial_reasons;
         // The summaries count it all the same, so only the exported record has this reason.
         if self.may_hide_tries(began(record), window.clone(), time) {
@@ -204,13 +210,14 @@ impl FeedMarks {
     }
 
     pub fn delta_bytes_estimate(&self) -> usize {
-        self.outages.stored_bytes() + self.tunnels.stored_bytes()
+        self.outages.stored_bytes() + self.tunnels.stored_bytes() + self.clock_moves.stored_bytes()
     }
 
     /// Appends its part of a delta. The captures' spans are not stored.
     pub fn put(&self, out: &mut Vec<u8>) {
         self.outages.put(out);
         self.tunnels.put(out);
+        self.clock_moves.put(out);
     }
 
     /// Reads its part of a delta of `version`.
@@ -220,6 +227,9 @@ impl FeedMarks {
         marks.outages.begin_round(time.clock());
         if version >= 4 {
             marks.tunnels = TunnelTimes::take(input, time.horizon())?;
+        }
+        if version >= 5 {
+            marks.clock_moves = ClockMoves::take(input)?;
         }
         Some(marks)
     }

@@ -5,7 +5,7 @@ use std::ops::Range;
 use crosstap_packet::{FlowKey, TapId};
 use crosstap_record::LateGap;
 use crosstap_tcp::Rules;
-use crosstap_timing::CaptureTime;
+use crosstap_timing::{CaptureTime, ClockMove};
 
 use super::state::TrackerState;
 use crate::marks::late::late_gap;
@@ -135,6 +135,12 @@ impl Tracker {
     /// Says that some tap skipped TCP in tunnels that may be real, throughout `interval`.
     pub fn declare_skipped_tunnels(&mut self, interval: Range<CaptureTime>) {
         self.state.marks.declare_skipped_tunnels(interval, &self.state.time);
+    }
+
+    /// Says that the clock of `tap` has moved. That counts for the records which close after `from`, so call it before
+    /// advancing past that time.
+    pub fn declare_clock_move(&mut self, tap: TapId, clock_move: ClockMove, from: CaptureTime) {
+        self.state.marks.clock_moves.declare(tap, clock_move, from, &self.state.time);
     }
 
     /// Says that what the shard knew of `interval` is lost.

@@ -95,7 +95,7 @@ pub struct Summary {
     pub names: NameTable,
     /// Each tap's site.
     pub sites: BTreeMap<NameId, NameId>,
-    /// What was taken off the timestamps of the taps whose clocks were corrected.
+    /// How far ahead the clocks were that were found to be wrong.
     pub clock_corrections: BTreeMap<NameId, SignedMicros>,
     pub tables: SummaryTables,
     /// The files that it should hold and does not.

@@ -6,12 +6,12 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use crosstap_clocks::far::{self, Comparison, Comparisons, PairDelays, QUICK};
+use crosstap_clocks::for_each_match;
+use crosstap_clocks::sieve::HashRole;
 use crosstap_timing::SignedMicros;
 
-use super::matching::for_each_match;
-use super::pair::{self, Comparison, PairDelays, QUICK};
 use crate::sample::Sample;
-use crate::sieve::HashRole;
 
 /// The common time is cut into so many parts, of at least this length. Each must show the same on its own.
 const PARTS: usize = 8;
@@ -19,11 +19,7 @@ const MIN_PART: SignedMicros = SignedMicros::from_secs(1);
 
 /// Compares the samples of whole captures, and returns the comparisons that can be trusted, given the time that the
 /// first samples cover.
-pub fn find(
-    starts: &[Range<SignedMicros>],
-    wholes: &[Sample],
-    tolerance: SignedMicros,
-) -> BTreeMap<(usize, usize), Comparison> {
+pub fn find(starts: &[Range<SignedMicros>], wholes: &[Sample], tolerance: SignedMicros) -> Comparisons {
     let mut answers = BTreeMap::<_, Vec<_>>::new();
     for_each_match(wholes, |(from, first), (to, second)| {
         if second.role == HashRole::Answer {
@@ -36,7 +32,7 @@ pub fn find(
         }
     });
     let whole_ranges = Vec::from_iter(wholes.iter().map(span));
-    let mut comparisons = super::compare(wholes, tolerance);
+    let mut comparisons = far::compare(wholes, tolerance);
     comparisons.retain(|&(a, b), comparison| {
         let (Some(ahead), Some(answers)) = (ahead(*comparison), answers.get(&(a, b))) else {
             return false;
@@ -79,7 +75,7 @@ fn holds_throughout(
         delays.prompt += usize::from(answer.is_prompt);
     }
     parts.into_iter().all(|delays| {
-        let found = pair::compare(delays, tolerance).and_then(ahead);
+        let found = far::compare_pair(delays, tolerance).and_then(ahead);
         found.is_some_and(|found| (found - expected).abs() <= tolerance.max(QUICK))
     })
 }
@@ -92,7 +88,7 @@ fn ahead(comparison: Comparison) -> Option<SignedMicros> {
 }
 
 pub fn span(sample: &Sample) -> Range<SignedMicros> {
-    let times = || sample.sightings.iter().map(|sighting| sighting.time.since_zero().signed());
+    let times = || sample.traffic.sightings.iter().map(|sighting| sighting.time.since_zero().signed());
     times().min().unwrap_or(SignedMicros::ZERO)..times().max().unwrap_or(SignedMicros::ZERO)
 }
 

@@ -3,12 +3,11 @@
 use std::sync::Arc;
 
 use crosstap_capture::{Interfaces, PAUSE, STEADY};
+use crosstap_clocks::far::{Comparison, compare};
 use crosstap_packet::Frame;
 use crosstap_timing::{CaptureTime, Micros, SignedMicros};
 
 use super::limits::{ALWAYS_FRAMES, MAX_SIGHTINGS};
-use super::matching::compare;
-use super::pair::Comparison;
 use super::senders::Senders;
 use crate::input::InputFile;
 use crate::sample::Sample;

@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use crosstap_slice::Slice;
-use crosstap_timing::{CaptureTime, MICROSECOND};
+use crosstap_timing::{CaptureTime, ClockMove, MICROSECOND};
 
 use super::{Ack, AckStatus};
 use crate::ids::ShardId;
@@ -24,6 +24,8 @@ pub(super) struct ShardQueue {
     pub unread: Spans,
     /// See [`Gaps::tunnels`].
     pub tunnels: Spans,
+    /// See [`Gaps::clock_moves`]. Each goes with the part that covers its time.
+    pub clock_moves: Vec<(CaptureTime, ClockMove)>,
     /// The node that owns the shard, while it is connected.
     pub route: Option<usize>,
     /// The same, also while it is not.
@@ -55,7 +57,7 @@ impl ShardQueue {
     }
 
     pub fn forget_gaps(&mut self) {
-        (self.gaps, self.tunnels, self.earlier_gaps) = Default::default();
+        (self.gaps, self.tunnels, self.earlier_gaps, self.clock_moves) = Default::default();
     }
 
     pub fn oldest(&self) -> Option<CaptureTime> {
@@ -70,6 +72,7 @@ impl ShardQueue {
             (self.committed, self.refused) = (committed, refused);
             self.gaps.forget_before(committed);
             self.tunnels.forget_before(committed);
+            self.clock_moves.retain(|&(from, _)| from >= committed);
             if !self.refused.contains(committed.saturating_sub(MICROSECOND)) {
                 self.earlier_gaps.retain(|&(told_from, _)| committed <= told_from);
             }
@@ -184,6 +187,12 @@ impl ShardQueue {
                 earlier,
                 unread: self.unread.clipped(self.sent + u64::from(slice.is_some()) * MICROSECOND..to),
                 tunnels: self.tunnels.clipped(self.sent..to),
+                clock_moves: self
+                    .clock_moves
+                    .iter()
+                    .filter(|own| (self.sent..to).contains(&own.0))
+                    .cloned()
+                    .collect(),
                 is_withheld: self.is_paused(),
             },
             slice: slice.map(|slice| slice.bytes.clone()).unwrap_or_default(),

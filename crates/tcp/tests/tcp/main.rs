@@ -3,6 +3,7 @@ mod bounds;
 mod bursts;
 mod clocks;
 mod copies;
+mod corrected;
 mod fast_path;
 mod handshakes;
 mod joining;

@@ -34,6 +34,8 @@ pub struct Talk<N> {
     pub resent: u32,
     /// Whether the first acknowledgement after a timeout brings the rest of the flight again, at once.
     pub resends_flight: bool,
+    /// From one tap to the next.
+    pub hop_ms: f64,
     stack: Stack,
     next: [u32; 2],
     ids: [u16; 2],
@@ -44,7 +46,19 @@ impl<N: Network> Talk<N> {
     pub fn new(network: N, stack: Stack) -> Talk<N> {
         let (next, ids, echoes) = ([1_000, 5_000], [100, 7_000], [0; 2]);
         let (sightings, lost) = Default::default();
-        Talk { network, ms: 0.0, sightings, lost, resent: 0, resends_flight: false, stack, next, ids, echoes }
+        Talk {
+            network,
+            ms: 0.0,
+            sightings,
+            lost,
+            resent: 0,
+            resends_flight: false,
+            hop_ms: 1.0,
+            stack,
+            next,
+            ids,
+            echoes,
+        }
     }
 
     /// Shakes hands, with back-off, until that succeeds.
@@ -114,7 +128,7 @@ impl<N: Network> Talk<N> {
                 *self.lost.entry((sighting.tap, tap)).or_default() += u32::from(counts);
                 return None;
             }
-            sighting = sighting.routed(tap, 1.0);
+            sighting = sighting.routed(tap, self.hop_ms);
             self.sightings.push(sighting);
         }
         self.echoes[1 - at] = stamp;

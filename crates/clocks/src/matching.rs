@@ -1,41 +1,71 @@
-//! Finds the packets that two taps' samples share, and compares the taps' clocks by their delays.
+//! Finds the packets that taps' samples share.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{HashMap, HashSet};
 
-use crosstap_timing::SignedMicros;
+use crosstap_packet::Parsed;
+use crosstap_timing::CaptureTime;
 
-use super::pair::{self, Comparison, PairDelays};
-use crate::sample::Sample;
-use crate::sieve::{HashRole, HashSighting, series};
+use crate::flows::{FlowName, Flows, Known};
+use crate::sieve::{HashRole, HashSighting, Sieve, Sighted, series};
 
-/// Compares the clocks of each pair of taps that share traffic. A pair has the lower tap's number first.
-pub fn compare(samples: &[Sample], tolerance: SignedMicros) -> BTreeMap<(usize, usize), Comparison> {
-    let mut pairs = BTreeMap::<_, [PairDelays; 2]>::new();
-    for_each_match(samples, |(from, first), (to, second)| {
-        let delays = &mut pairs.entry((from.min(to), from.max(to))).or_default()[usize::from(from > to)];
-        delays.all.push(second.time.signed_since(first.time));
-        delays.prompt += usize::from(second.is_prompt);
-    });
-    let compared = pairs.into_iter().map(|(pair, delays)| Some((pair, pair::compare(delays, tolerance)?)));
-    compared.flatten().collect()
+/// Some of one tap's packets.
+#[derive(Default)]
+pub struct TapSample {
+    pub sightings: Vec<HashSighting>,
+    pub flows: Flows,
+}
+
+impl AsRef<TapSample> for TapSample {
+    fn as_ref(&self) -> &TapSample {
+        self
+    }
+}
+
+impl TapSample {
+    /// Follows a packet's direction, and offers it to the `sieve`, whose sightings the sample takes in the end.
+    #[inline(always)]
+    pub fn add(&mut self, packet: &Parsed, time: CaptureTime, sieve: Option<&mut Sieve>) {
+        let known = self.flows.add(packet, time);
+        if let Some(sieve) = sieve {
+            let Known { name, is_stale, is_original } = if let Some(known) = known {
+                known
+            } else {
+                Known { name: FlowName::of(&packet.flow), is_stale: false, is_original: false }
+            };
+            let (segment, is_known) = (packet.identity(), known.is_some());
+            sieve.add(Sighted { segment, time, name, is_known, is_stale, is_original });
+        }
+    }
+}
+
+/// All samples' sightings, in the order of their hashes.
+pub(crate) struct Groups<'a>(Vec<Located<'a>>);
+
+impl<'a> Groups<'a> {
+    pub fn of(samples: &'a [impl AsRef<TapSample>]) -> Groups<'a> {
+        let located =
+            |(tap, sample): (usize, &'a TapSample)| sample.sightings.iter().map(move |own| (tap, own));
+        let all = samples.iter().map(AsRef::as_ref).enumerate().flat_map(located);
+        let mut all = Vec::from_iter(all.map(|own| (own.1.hash, own)));
+        all.sort_unstable_by_key(|&(hash, (tap, _))| (hash, tap));
+        Groups(all.into_iter().map(|(_, own)| own).collect())
+    }
+
+    /// The sightings of each hash that has several.
+    pub fn iter(&self) -> impl Iterator<Item = impl Iterator<Item = Located<'a>> + Clone> + Clone {
+        let groups = self.0.chunk_by(|a, b| a.1.hash == b.1.hash).filter(|alike| alike.len() > 1);
+        groups.map(|alike| alike.iter().copied())
+    }
 }
 
 /// Gives `each` a sighting and its tap, and then one at another tap that cannot have come before it. Nothing that a
 /// retransmission could explain is given, or called prompt.
 pub fn for_each_match(
-    samples: &[Sample],
+    samples: &[impl AsRef<TapSample>],
     mut each: impl FnMut((usize, &HashSighting), (usize, &HashSighting)),
 ) {
-    let mut sightings = Vec::with_capacity(samples.iter().map(|sample| sample.sightings.len()).sum());
-    for (sample, tap) in samples.iter().zip(0u32..) {
-        sightings.extend(sample.sightings.iter().zip(0u32..).map(|(sighting, at)| (sighting.hash, tap, at)));
-    }
-    sightings.sort_unstable_by_key(|&(hash, ..)| hash);
-    let find =
-        |&(_, tap, at): &(u64, u32, u32)| (tap as usize, &samples[tap as usize].sightings[at as usize]);
-    let groups = sightings.chunk_by(|a, b| a.0 == b.0).filter(|alike| alike.len() > 1);
-    let groups = groups.map(|alike| alike.iter().map(find));
-
+    let (groups, samples) = (Groups::of(samples), &Vec::from_iter(samples.iter().map(AsRef::as_ref)));
+    let groups = groups.iter();
     let in_series = taps_in_series(samples, groups.clone());
     let stalls = samples.iter().enumerate().flat_map(|(tap, sample)| {
         sample.flows.stalls().map(move |(name, times)| ((tap, series(name, name.sender as u64)), times))
@@ -77,12 +107,12 @@ pub fn for_each_match(
 }
 
 /// A sighting, after its tap's number.
-type Located<'a> = (usize, &'a HashSighting);
+pub(crate) type Located<'a> = (usize, &'a HashSighting);
 
 /// The pairs of taps, in both orders, of which one sees little that the other does not. After a change of path, a tap
 /// shares only what is resent.
 fn taps_in_series<'a>(
-    samples: &[Sample],
+    samples: &[&TapSample],
     groups: impl Iterator<Item = impl Iterator<Item = Located<'a>> + Clone>,
 ) -> HashSet<(usize, usize)> {
     let is_question = |sighting: &HashSighting| sighting.role == HashRole::Question && !sighting.is_distinct;

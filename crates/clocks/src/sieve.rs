@@ -48,6 +48,11 @@ pub struct HashSighting {
     pub is_prompt: bool,
     /// Its packet has no data.
     pub is_bare: bool,
+    /// Its packet acknowledges, and is no SYN or reset. So its connection is established.
+    pub is_plain_ack: bool,
+    /// The hash stands for a TCP timestamp, which many packets may share.
+    pub is_timestamp: bool,
+    pub connection: u32,
 }
 
 pub struct Sieve {
@@ -134,6 +139,9 @@ impl Sieve {
                     is_original,
                     is_prompt,
                     is_bare: segment.end == segment.seq(),
+                    is_plain_ack: flags.any(Flags::ACK) && !flags.any(Flags::SYN | Flags::RST),
+                    is_timestamp: role != HashRole::Itself && kind > 1,
+                    connection: (name.key_hash >> 32) as u32,
                 });
             }
         };

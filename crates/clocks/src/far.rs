@@ -1,6 +1,11 @@
-//! What the delays between two taps say about their clocks.
+//! Bounds the clocks of files, which may be hours apart. No proxy or path explains that much, so a few packets prove it.
+
+use std::collections::BTreeMap;
 
 use crosstap_timing::SignedMicros;
+
+use crate::bounds::Bounds;
+use crate::matching::{TapSample, for_each_match};
 
 /// Traffic that goes one way only shows an offset if it has so many prompt answers, and all take longer
 /// than any path does.
@@ -17,6 +22,52 @@ pub enum Comparison {
     Offset { ahead: SignedMicros, error: SignedMicros, is_proved: bool },
     /// No one offset fits.
     Conflict,
+}
+
+/// By pair of taps, with the lower number first.
+pub type Comparisons = BTreeMap<(usize, usize), Comparison>;
+
+/// Compares the clocks of each pair of taps that share traffic.
+pub fn compare(samples: &[impl AsRef<TapSample>], tolerance: SignedMicros) -> Comparisons {
+    let mut pairs = BTreeMap::<_, [PairDelays; 2]>::new();
+    for_each_match(samples, |(from, first), (to, second)| {
+        let delays = &mut pairs.entry((from.min(to), from.max(to))).or_default()[usize::from(from > to)];
+        delays.all.push(second.time.signed_since(first.time));
+        delays.prompt += usize::from(second.is_prompt);
+    });
+    let compared = pairs.into_iter().map(|(pair, delays)| Some((pair, compare_pair(delays, tolerance)?)));
+    compared.flatten().collect()
+}
+
+/// Close clocks may stay as they are. The middle of each pair's bounds is its estimate.
+pub fn bounds(taps: usize, comparisons: &Comparisons, tolerance: SignedMicros) -> Bounds {
+    let mut bounds = Bounds::none(taps);
+    for (&(a, b), comparison) in comparisons {
+        let (ahead, error) = match *comparison {
+            Comparison::Close { ahead, .. } => (ahead, tolerance),
+            Comparison::Offset { ahead, error, .. } => (ahead, error),
+            Comparison::Conflict => continue,
+        };
+        bounds.add(a, b, error + ahead);
+        bounds.add(b, a, error - ahead);
+    }
+    bounds
+}
+
+/// The pairs of taps that the corrections do not reconcile.
+pub fn conflicts(
+    comparisons: &Comparisons,
+    corrections: &[SignedMicros],
+    tolerance: SignedMicros,
+) -> impl Iterator<Item = (usize, usize)> {
+    let is_conflict = move |&(&(a, b), comparison): &(&(usize, usize), &Comparison)| match *comparison {
+        Comparison::Conflict => true,
+        Comparison::Close { .. } => false,
+        Comparison::Offset { ahead, error, .. } => {
+            (corrections[b] - corrections[a] - ahead).abs() > tolerance + error
+        }
+    };
+    comparisons.iter().filter(is_conflict).map(|(&pair, _)| pair)
 }
 
 /// The times from packets at one tap to their answers or copies at another.
@@ -52,7 +103,7 @@ impl OneWayDelays {
 }
 
 /// Takes the delays from the first tap to the second, and back. `None` if they are too few to tell.
-pub fn compare(delays: [PairDelays; 2], tolerance: SignedMicros) -> Option<Comparison> {
+pub fn compare_pair(delays: [PairDelays; 2], tolerance: SignedMicros) -> Option<Comparison> {
     let (way, sign) = match delays.map(|delays| OneWayDelays::new(delays, tolerance)) {
         [Some(forth), Some(back)] => return both_ways(forth, back, tolerance),
         [Some(forth), None] => (forth, 1),

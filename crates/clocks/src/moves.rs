@@ -3,12 +3,16 @@
 //! A round trip adds times that were taken at different moments, so it is wrong by as much as the clocks have moved in
 //! between. The delays one way then grow by what those back shrink, whereas a path or a queue changes only one of the two.
 
+use std::cmp::Reverse;
 use std::collections::BTreeMap;
-use std::ops::Range;
 
-use crosstap_timing::{CaptureTime, Micros, SignedMicros};
+use crosstap_timing::spans::Spans;
+use crosstap_timing::{CaptureTime, ClockMove, Micros, SignedMicros};
+use serde::{Deserialize, Serialize};
 
-use super::delays::{Delay, Delays};
+use crate::evidence::{Precedence, Proof};
+use crate::matching::{TapSample, for_each_match};
+use crate::sieve::HashRole;
 
 /// Shorter captures are not searched.
 pub const LEAST_SPAN: Micros = Micros::from_secs(20);
@@ -16,29 +20,100 @@ pub const LEAST_SPAN: Micros = Micros::from_secs(20);
 const PARTS: usize = 32;
 /// Fewer of those do not show how noisy they are.
 const LEAST_LEVELS: usize = 5;
-const LEAST_MOVE: SignedMicros = SignedMicros::from_millis(1);
+const LEAST_MOVE: SignedMicros = ClockMove::HARMLESS.signed();
 /// A move must be so many times the noise.
 const ABOVE_NOISE: i64 = 10;
 /// Another series agrees if its move differs by at most one part in so many.
 const AGREEMENT: i64 = 5;
+
+/// The series of all connections' copies, which take the same time.
+pub(crate) const COPIES: u32 = 0;
+
+/// From one tap to another, by the [series](crate::sieve::series) of numbers that they were matched by.
+#[derive(Clone, Default)]
+pub struct Delays(pub BTreeMap<(usize, usize), BTreeMap<u32, Vec<Delay>>>);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delay {
+    /// When a packet passed the first tap.
+    pub time: CaptureTime,
+    /// How much later its answer or its copy passed the second.
+    pub delay: SignedMicros,
+    /// It is no answer with data, so it has not waited for an application.
+    pub is_bare: bool,
+}
 
 /// Whether the series moves as it would if a clock did.
 pub fn moves(series: &[Delay]) -> bool {
     Course::of(series).is_some()
 }
 
-/// The times at which each pair's clocks moved, by the lower tap's number and the higher one's.
-pub fn find(delays: &Delays) -> BTreeMap<(usize, usize), Vec<Range<CaptureTime>>> {
-    let mut found = BTreeMap::<_, Vec<Range<CaptureTime>>>::new();
-    for (&(from, to), forth) in delays {
-        let Some(back) = delays.get(&(to, from)) else { continue };
-        for course in forth.values().filter_map(|series| Course::of(series)) {
-            if course.is_shared_by(back.values(), -1) && course.is_shared_by(forth.values(), 1) {
-                found.entry((from.min(to), from.max(to))).or_default().extend(course.times_of_moves());
+impl Delays {
+    /// `precedences` are all that the samples have.
+    pub fn of(samples: &[impl AsRef<TapSample>], precedences: &[Precedence]) -> Delays {
+        let mut delays = Delays::default();
+        for_each_match(samples, |(from, first), (to, second)| {
+            if second.role == HashRole::Answer {
+                let (time, delay) = (first.time, second.time.signed_since(first.time));
+                delays.series(from, to, first.hash as u32).push(Delay {
+                    time,
+                    delay,
+                    is_bare: second.is_bare,
+                });
+            }
+        });
+        for &Precedence { from, to, time, delay, .. } in
+            precedences.iter().filter(|own| own.proof != Proof::Answer)
+        {
+            delays.series(from.into(), to.into(), COPIES).push(Delay { time, delay, is_bare: true });
+        }
+        delays
+    }
+
+    pub(crate) fn series(&mut self, from: usize, to: usize, series: u32) -> &mut Vec<Delay> {
+        self.0.entry((from, to)).or_default().entry(series).or_default()
+    }
+
+    /// When which tap's clock moved. A move at one of two taps spoils all that they share, so it goes to the one that
+    /// disagrees with more taps, or agrees with fewer, or else to the second.
+    pub fn find_moves(&self) -> BTreeMap<usize, Vec<ClockMove>> {
+        let mut found = BTreeMap::<_, Vec<ClockMove>>::new();
+        for (&(from, to), forth) in &self.0 {
+            let Some(back) = self.0.get(&(to, from)) else { continue };
+            for course in forth.values().filter_map(|series| Course::of(series)) {
+                if course.is_shared_by(back.values(), -1) && course.is_shared_by(forth.values(), 1) {
+                    found.entry((from.min(to), from.max(to))).or_default().extend(course.moves());
+                }
             }
         }
+        let agreements = |tap| {
+            let ways = self.0.range((tap, 0)..(tap + 1, 0));
+            ways.filter(|&(&(a, b), _)| !found.contains_key(&(a.min(b), a.max(b)))).count()
+        };
+        let pairs_of =
+            |tap| (found.keys().filter(|&&(a, b)| a == tap || b == tap).count(), Reverse(agreements(tap)));
+        let mut by_tap = BTreeMap::<_, Vec<_>>::new();
+        for (&(a, b), moves) in &found {
+            by_tap.entry(if pairs_of(a) > pairs_of(b) { a } else { b }).or_default().extend_from_slice(moves);
+        }
+        by_tap.into_iter().map(|(tap, moves)| (tap, without_overlaps(moves))).collect()
     }
-    found
+}
+
+/// Several series show one move. Where they overlap, the fastest counts. The result is in order.
+fn without_overlaps(mut moves: Vec<ClockMove>) -> Vec<ClockMove> {
+    moves.sort_unstable_by_key(|own| (own.grace, own.span.start));
+    let (mut taken, mut apart) = (Spans::default(), Vec::new());
+    for ClockMove { span, grace } in moves {
+        let mut start = span.start;
+        for other in taken.within(span.clone()).chain([span.end..span.end]) {
+            apart.extend((start < other.start).then_some(ClockMove { span: start..other.start, grace }));
+            start = other.end;
+        }
+        taken.insert(span);
+    }
+    apart.sort_unstable_by_key(|own| own.span.start);
+    apart
 }
 
 /// Each part's least delay, and its time.
@@ -127,18 +202,29 @@ impl Course {
     }
 
     /// Between two of these, it has moved by less than counts.
-    fn times_of_moves(&self) -> Vec<Range<CaptureTime>> {
+    fn moves(&self) -> Vec<ClockMove> {
         let known = Vec::from_iter(self.levels.into_iter().flatten());
-        let (least, mut marked, mut times) = (LEAST_MOVE.max(self.noise * 3), known[0].0, Vec::new());
-        for &[(_, start), (level, end)] in known.array_windows() {
-            if (level - marked).abs() >= least {
-                marked = level;
-                // The outermost levels are not heeded, so a move beside one may go on through it.
-                let start = if start == known[1].1 { self.first } else { start };
-                let is_last = end == known[known.len() - 2].1;
-                times.push(start..if is_last { self.first + PARTS as u64 * self.part } else { end });
+        let rates = Vec::from_iter(known.array_windows().map(|&[(before, start), (level, end)]| {
+            (level - before).as_secs_f64() / (end - start).as_secs_f64()
+        }));
+        let (least, mut marked, mut moves) = (LEAST_MOVE.max(self.noise * 3), known[0].0, Vec::new());
+        for (at, &[(_, start), (level, end)]) in known.array_windows().enumerate() {
+            let by = (level - marked).abs();
+            if by < least {
+                continue;
             }
+            marked = level;
+            // A move may have taken an instant, unless those around it show that it is part of a drift.
+            let around = &rates[at.saturating_sub(2)..rates.len().min(at + 3)];
+            let is_steady = around.iter().filter(|&&rate| rate / rates[at] >= 0.5).count() > 2;
+            let share = if is_steady { LEAST_MOVE.as_secs_f64() / by.as_secs_f64() } else { 0.0 };
+            let grace = Micros::from_micros(((end - start).as_micros() as f64 * share) as u64);
+            // The outermost levels are not heeded, so a move beside one may go on through it.
+            let start = if start == known[1].1 { self.first } else { start };
+            let is_last = end == known[known.len() - 2].1;
+            let end = if is_last { self.first + PARTS as u64 * self.part } else { end };
+            moves.push(ClockMove { span: start..end, grace });
         }
-        times
+        moves
     }
 }

@@ -3,7 +3,6 @@
 use std::hash::BuildHasher;
 use std::ops::Range;
 
-use crosstap_capture::STEADY;
 use crosstap_packet::{Flags, Flow, Parsed, SegmentIdentity, Side};
 use crosstap_timing::{CaptureTime, Micros};
 use foldhash::HashMap;
@@ -189,13 +188,13 @@ impl Flows {
         self.span.map(|(_, last)| last)
     }
 
-    /// The shortest silence that cannot be chance, if traffic is steady.
-    pub fn improbable_silence(&self) -> Option<Micros> {
+    /// The shortest silence that cannot be chance, if traffic is steady. It is a mere burst if it lasts less than `steady`.
+    pub fn improbable_silence(&self, steady: Micros) -> Option<Micros> {
         let (first, last) = self.span?;
         let connections = self.openings[0].max(self.openings[1]).max(self.directions.len() as u64 / 2);
         let span = last.saturating_since(first);
         // An idle spell is left out, unless the rest is a mere burst.
-        let busy = Some(span.saturating_sub(self.longest_silence)).filter(|&duration| duration >= STEADY);
+        let busy = Some(span.saturating_sub(self.longest_silence)).filter(|&duration| duration >= steady);
         let interval = busy.unwrap_or(span) / connections.max(1);
         (connections >= STEADY_CONNECTIONS).then_some(interval * STEADY_CONNECTIONS)
     }

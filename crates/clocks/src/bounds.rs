@@ -1,0 +1,97 @@
+//! For each two taps, the most that the second's clock can be ahead of the first's.
+
+use std::collections::BTreeMap;
+
+use crosstap_timing::SignedMicros;
+
+use crate::evidence::{Precedence, Proof};
+
+/// Fewer connections bound no clock.
+const MANY_CONNECTIONS: usize = 10;
+/// Stands for no bound. Two of these can be added.
+pub(crate) const UNBOUND: i64 = 1 << 60;
+
+#[derive(Clone)]
+pub struct Bounds {
+    /// In microseconds, by the first tap and then the second.
+    pub(crate) most: Vec<Vec<i64>>,
+}
+
+impl Bounds {
+    pub fn none(taps: usize) -> Bounds {
+        let row = |from| (0..taps).map(|to| if from == to { 0 } else { UNBOUND }).collect();
+        Bounds { most: (0..taps).map(row).collect() }
+    }
+
+    /// Takes one precedence for each connection and way.
+    ///
+    /// Copies take the same time in every connection, so their median counts. Answers take as long as their hosts are
+    /// away, so the bound is the least that an eighth of them, and two more, reach. No few forgers can set either.
+    pub fn of(taps: usize, precedences: impl IntoIterator<Item = Precedence>) -> Bounds {
+        let mut ways = BTreeMap::<_, Vec<_>>::new();
+        for Precedence { from, to, proof, delay, .. } in precedences {
+            ways.entry((usize::from(from), usize::from(to), proof)).or_default().push(delay);
+        }
+        ways.retain(|_, delays| delays.len() >= MANY_CONNECTIONS);
+        let mut bounds = Bounds::none(taps);
+        for (&(from, to, proof), delays) in &ways {
+            // A firewall may raise the TTL.
+            if proof == Proof::Ttl && ways.contains_key(&(from, to, Proof::RoundTrip)) {
+                continue;
+            }
+            let at = if proof == Proof::Answer { delays.len() / 8 + 2 } else { delays.len() / 2 };
+            bounds.add(from, to, *delays.clone().select_nth_unstable(at).1);
+        }
+        bounds
+    }
+
+    /// Says that the clock of tap `to` is at most so far ahead of that of tap `from`.
+    pub fn add(&mut self, from: usize, to: usize, most: SignedMicros) {
+        let known = &mut self.most[from][to];
+        *known = most.as_micros().clamp(-UNBOUND / 4, UNBOUND).min(*known);
+    }
+
+    /// The bounds that are left once these offsets have been taken off the clocks.
+    pub(crate) fn less(mut self, offsets: &[i64]) -> Bounds {
+        for (from, row) in self.most.iter_mut().enumerate() {
+            for (to, most) in row.iter_mut().enumerate().filter(|(_, most)| **most < UNBOUND) {
+                *most += offsets[from] - offsets[to];
+            }
+        }
+        self
+    }
+
+    /// Adds the bounds that follow through other taps.
+    ///
+    /// A broken bound may contradict the sound ones, as after a drift or behind a proxy. It is then loosened by twice as
+    /// much. So it still moves a clock that is off by far more than the contradiction, and no other.
+    pub(crate) fn closed(mut self) -> Bounds {
+        let mut sound = self.clone();
+        sound.most.iter_mut().flatten().for_each(|most| *most = (*most).max(0));
+        sound.close();
+        for (from, row) in self.most.iter_mut().enumerate() {
+            for (to, most) in row.iter_mut().enumerate().filter(|(_, most)| **most < 0) {
+                *most -= 2 * (*most + sound.most[to][from]).min(0);
+            }
+        }
+        self.close();
+        self
+    }
+
+    /// Floyd and Warshall's shortest paths. No bound is tightened beyond its opposite.
+    fn close(&mut self) {
+        let (taps, most) = (self.most.len(), &mut self.most);
+        for via in 0..taps {
+            let onward = Vec::from_iter((0..taps).filter(|&to| most[via][to] < UNBOUND));
+            for from in 0..taps {
+                let first = most[from][via];
+                for &to in onward.iter().filter(|&&to| first < UNBOUND && to != from) {
+                    let through = first + most[via][to];
+                    if through < most[from][to] {
+                        most[from][to] = through.max(-most[to][from]).max(-UNBOUND / 4).min(most[from][to]);
+                    }
+                }
+            }
+        }
+    }
+}

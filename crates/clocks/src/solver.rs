@@ -1,0 +1,129 @@
+//! Decides which clocks to move. The most that agree with each other stay, and each other goes to the middle of its bounds.
+
+use crosstap_timing::{Micros, SignedMicros};
+use serde::{Deserialize, Serialize};
+
+use crate::bounds::{Bounds, UNBOUND};
+
+/// Stamps are rounded, so a bound may be broken by so many microseconds.
+const ROUNDING: i64 = 2;
+/// A clock that is bounded from one side only goes so far beyond that bound, since half of the delays are shorter.
+const MARGIN: i64 = 250;
+
+/// What is known of a clock beside its bounds.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Clock {
+    /// What is taken off its stamps so far.
+    pub correction: SignedMicros,
+    /// It is wrong, however many agree with it.
+    pub is_unset: bool,
+    /// Of two clocks that contradict as many others, the one with more of this is moved, or else the later one.
+    pub doubt: u64,
+}
+
+/// How far a clock is ahead of the others, once those are corrected.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Offset {
+    #[serde(rename = "ahead_us")]
+    pub ahead: SignedMicros,
+    /// How far its bounds lie from that. `None` if it has only one.
+    #[serde(rename = "error_us")]
+    pub error: Option<Micros>,
+}
+
+impl std::fmt::Display for Offset {
+    fn fmt(&self, out: &mut std::fmt::Formatter) -> std::fmt::Result {
+        let way = if self.ahead > SignedMicros::ZERO { "ahead of" } else { "behind" };
+        write!(out, "{:.6} s {way} the other taps'", self.ahead.abs().as_secs_f64())?;
+        self.error.map_or(Ok(()), |error| write!(out, ", give or take {:.6} s", error.as_secs_f64()))
+    }
+}
+
+impl Bounds {
+    /// What to take off each clock's stamps. The bounds are those of the uncorrected clocks.
+    pub fn solve(&self, clocks: &[Clock]) -> Vec<SignedMicros> {
+        let current = Vec::from_iter(clocks.iter().map(|clock| clock.correction.as_micros()));
+        let left = self.clone().less(&current);
+        if current.iter().all(|&own| own == 0) && left.most.iter().flatten().all(|&most| most >= -ROUNDING) {
+            return vec![SignedMicros::ZERO; clocks.len()];
+        }
+        let left = left.closed();
+        let faults = |a: usize| {
+            (0..clocks.len()).filter(|&b| left.most[a][b].min(left.most[b][a]) < -ROUNDING).count()
+        };
+        let mut order = Vec::from_iter(0..clocks.len());
+        order.sort_by_cached_key(|&tap| {
+            (clocks[tap].is_unset, faults(tap), current[tap] != 0, clocks[tap].doubt)
+        });
+
+        let mut moves = vec![None; clocks.len()];
+        for &tap in &order {
+            moves[tap] = left.room(tap, &moves).allows(0).then_some(0);
+        }
+        for &tap in &order {
+            moves[tap] = moves[tap].or_else(|| left.room(tap, &moves).middle());
+        }
+        // A clock that has been set right needs its correction no more.
+        for &tap in order.iter().rev().filter(|&&tap| current[tap] != 0) {
+            let (room, undone, own) = (left.room(tap, &moves), -current[tap], moves[tap].unwrap_or(0));
+            let is_better = |middle: i64| match own {
+                0 => middle.abs_diff(undone) < middle.unsigned_abs(),
+                _ => true,
+            };
+            if room.allows(undone) && room.middle().is_some_and(is_better) {
+                moves[tap] = Some(undone);
+            }
+        }
+        current.iter().zip(moves).map(|(own, by)| SignedMicros::from_micros(own + by.unwrap_or(0))).collect()
+    }
+
+    /// Each clock's offset, given what [`solve`](Self::solve) has returned. A sound clock has one only if it is bounded
+    /// both ways.
+    pub fn offsets(&self, corrections: &[SignedMicros]) -> Vec<Option<Offset>> {
+        let current = Vec::from_iter(corrections.iter().map(|own| own.as_micros()));
+        let (left, stay) = (self.clone().less(&current).closed(), vec![Some(0); current.len()]);
+        // The middle that a moved clock was put in says nothing of a sound one.
+        let sound = Vec::from_iter(current.iter().map(|&own| (own == 0).then_some(0)));
+        let offset = |(tap, &own): (usize, &SignedMicros)| {
+            let rooms = [&sound, &stay].map(|others| left.room(tap, others));
+            match rooms.into_iter().find_map(|room| room.low.zip(room.high)) {
+                Some((low, high)) => Some(Offset {
+                    ahead: own + SignedMicros::from_micros(low.midpoint(high)),
+                    error: Some(Micros::from_micros(high.abs_diff(low).div_ceil(2) + ROUNDING as u64)),
+                }),
+                None => (!own.is_zero()).then_some(Offset { ahead: own, error: None }),
+            }
+        };
+        corrections.iter().enumerate().map(offset).collect()
+    }
+
+    /// How far a clock may be moved beside the others, as far as those have been placed.
+    fn room(&self, tap: usize, moves: &[Option<i64>]) -> Room {
+        let placed = || moves.iter().enumerate().filter_map(|(at, by)| Some((at, by.filter(|_| at != tap)?)));
+        let bound = |most: i64| (most < UNBOUND).then_some(most);
+        Room {
+            low: placed().filter_map(|(other, by)| Some(by - bound(self.most[tap][other])?)).max(),
+            high: placed().filter_map(|(other, by)| Some(by + bound(self.most[other][tap])?)).min(),
+        }
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Room {
+    low: Option<i64>,
+    high: Option<i64>,
+}
+
+impl Room {
+    fn allows(self, by: i64) -> bool {
+        self.low.is_none_or(|low| low - ROUNDING <= by) && self.high.is_none_or(|high| by <= high + ROUNDING)
+    }
+
+    /// As in NTP (RFC 5905 section 8).
+    fn middle(self) -> Option<i64> {
+        match (self.low, self.high) {
+            (Some(low), Some(high)) => Some(low.midpoint(high)),
+            (low, high) => low.map(|low| low + MARGIN).or(high.map(|high| high - MARGIN)),
+        }
+    }
+}

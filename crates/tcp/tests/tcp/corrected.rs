@@ -1,0 +1,118 @@
+//! Connections past taps whose clocks the estimator has corrected.
+
+use std::collections::BTreeMap;
+use std::net::SocketAddr;
+
+use crosstap_clocks::sieve::Sieve;
+use crosstap_clocks::{Bounds, Clock, Evidence, TapSample};
+use crosstap_packet::{FlowKey, Packet, Side, TapId};
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
+
+use crate::network::{Link, Network, Talk, link_losses};
+use crate::script::*;
+
+const TAPS: usize = 5;
+
+/// What the estimator takes off each tap's stamps, in milliseconds, once it has seen these connections.
+fn corrections_ms(connections: &[Vec<Sighting>]) -> Vec<f64> {
+    let mut evidence = Evidence::default();
+    for (sightings, port) in connections.iter().zip(1..) {
+        let ends = [([10, 0, 0, 1], port), ([10, 0, 0, 2], 80)].map(SocketAddr::from);
+        let (key, _) = FlowKey::of(ends[0], ends[1]).unwrap();
+        let (mut samples, mut sightings) = (BTreeMap::new(), sightings.clone());
+        sightings.sort_by_key(|own| own.segment.time);
+        for Sighting { tap, segment } in sightings {
+            let (sample, sieve): &mut (TapSample, _) =
+                samples.entry(tap).or_insert_with(|| (TapSample::default(), Sieve::new(1024, 0)));
+            sample.add(&(&Packet { key, segment }).into(), segment.time, Some(sieve));
+        }
+        let finish = |(tap, (sample, mut sieve)): (_, (_, Sieve))| {
+            (tap, TapSample { sightings: sieve.finish(), ..sample })
+        };
+        evidence.add(samples.into_iter().map(finish).collect());
+    }
+    let corrections = Bounds::of(TAPS, evidence.precedences).solve(&[Clock::default(); TAPS]);
+    corrections.iter().map(|own| own.as_secs_f64() * 1e3).collect()
+}
+
+fn with_errors(sightings: &[Sighting], errors_ms: &[f64]) -> Vec<Sighting> {
+    sightings.iter().map(|own| own.later(errors_ms[usize::from(own.tap)])).collect()
+}
+
+/// Three taps in series, one of whose links drops 4% of the data.
+struct Lossy(Link, StdRng);
+
+impl Network for Lossy {
+    fn route(&self, sender: Side, _: f64) -> Vec<TapId> {
+        if sender == Side::Low { vec![A, B, C] } else { vec![C, B, A] }
+    }
+
+    fn drops(&mut self, link: Link, sighting: &Sighting) -> bool {
+        link == self.0 && sighting.segment.len > 0 && self.1.random_bool(0.04)
+    }
+}
+
+/// A connection with pauses, past taps that are `hop_ms` apart. A quarter have one TTL at all of them.
+fn lossy_talk(seed: u64, hop_ms: f64) -> Talk<Lossy> {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let link = *[(A, B), (B, C)].choose(rng).unwrap();
+    let mut talk = Talk::new(Lossy(link, StdRng::seed_from_u64(!seed)), *Stack::ALL.choose(rng).unwrap());
+    talk.hop_ms = hop_ms;
+    talk.open();
+    for _ in 0..12 {
+        talk.burst(
+            *[Side::Low, Side::Low, Side::High].choose(rng).unwrap(),
+            *[1, 3, 10].choose(rng).unwrap(),
+        );
+        talk.ms += *[1.0, 1.0, 500.0, 5e3, 30e3].choose(rng).unwrap();
+    }
+    let is_switched = rng.random_ratio(1, 4);
+    talk.sightings.iter_mut().filter(|_| is_switched).for_each(|own| own.segment.ttl = 60);
+    talk
+}
+
+/// How many of 3,000 connections blame a sound link, without and with the corrections. Each hundred have clocks of their
+/// own, which are off by up to `each_ms` and one by `one_ms` more. The estimator sees twenty other connections.
+fn blamed(hop_ms: f64, each_ms: f64, one_ms: f64) -> [usize; 2] {
+    let mut blamed = [0; 2];
+    for first in (0..30).map(|round| 2_000_000 + 120 * round) {
+        let rng = &mut StdRng::seed_from_u64(first);
+        let mut errors_ms = [(); TAPS].map(|()| rng.random_range(-1.0..1.0) * each_ms);
+        errors_ms[rng.random_range(0..3)] += if rng.random() { one_ms } else { -one_ms };
+        let earlier =
+            (first..first + 20).map(|seed| with_errors(&lossy_talk(seed, hop_ms).sightings, &errors_ms));
+        let corrections_ms = corrections_ms(&Vec::from_iter(earlier));
+        let left_ms =
+            Vec::from_iter(errors_ms.iter().zip(corrections_ms).map(|(error, taken)| error - taken));
+        for talk in (first + 20..first + 120).map(|seed| lossy_talk(seed, hop_ms)) {
+            for (blamed, errors_ms) in blamed.iter_mut().zip([&errors_ms[..], &left_ms]) {
+                let (_, losses) = link_losses(&with_errors(&talk.sightings, errors_ms));
+                *blamed += usize::from(losses.keys().any(|&link| link != talk.network.0));
+            }
+        }
+    }
+    blamed
+}
+
+#[test]
+fn no_sound_link_is_blamed_once_the_clocks_of_close_taps_are_corrected() {
+    for hop_ms in [0.05, 1.0] {
+        for (each_ms, one_ms) in [(0.1, 0.0), (1.0, 0.0), (5.0, 0.0), (0.1, 20.0), (0.1, 200.0)] {
+            let [before, after] = blamed(hop_ms, each_ms, one_ms);
+            println!(
+                "{hop_ms} ms apart, each {each_ms} ms off and one {one_ms}: {before} blame a sound link, then {after}"
+            );
+            assert_eq!(after, 0, "a sound link is blamed");
+        }
+    }
+}
+
+#[test]
+fn true_clocks_are_not_moved_by_loss_or_pauses() {
+    for (hop_ms, first) in [0.05, 1.0].into_iter().flat_map(|ms| (0..10).map(move |round| (ms, 20 * round))) {
+        let connections = Vec::from_iter((first..first + 20).map(|seed| lossy_talk(seed, hop_ms).sightings));
+        assert_eq!(corrections_ms(&connections), [0.0; TAPS]);
+    }
+}
