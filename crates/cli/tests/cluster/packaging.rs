@@ -1,6 +1,6 @@
 //! What can be checked of the package's files without systemd.
 
-use std::process::Command;
+use std::process::{Command, Stdio};
 
 use crate::harness::{crosstap, succeed};
 
@@ -19,6 +19,30 @@ fn a_units_own_variables_outrank_the_shared_ones() {
             "{files:?}"
         );
     }
+}
+
+/// systemd looks at each of these paths before it runs the program, and a dead mount hangs or fails that.
+#[test]
+fn a_unit_may_write_to_the_sink_without_naming_its_mount() {
+    for unit in ["node@", "ship@"] {
+        let text = read(&format!("systemd/crosstap-{unit}.service")) + &read("systemd/hardening.conf");
+        let paths = Vec::from_iter(text.lines().filter_map(|line| line.strip_prefix("ReadWritePaths=")));
+        assert_eq!(paths, ["-/srv"]);
+    }
+}
+
+#[test]
+fn a_reload_fails_if_the_new_agent_ends_at_once() {
+    let unit = read("systemd/crosstap-tap@.service");
+    let line = unit.lines().find_map(|line| line.strip_prefix("ExecReload=/bin/sh -c '")).unwrap();
+    let script = line.split_once("' sh /usr/bin/crosstap tap ").unwrap().0.replace("$$", "$");
+    let reloads = |agent: &str| {
+        let mut reload = Command::new("sh");
+        reload.args(["-c", &script, "sh", "sh", "-c", agent]).stdout(Stdio::null()).stderr(Stdio::null());
+        reload.status().unwrap().success()
+    };
+    // The second lives for as long as the reload does.
+    assert_eq!(["exit 2", "while kill -0 $PPID; do sleep 1; done"].map(reloads), [false, true]);
 }
 
 #[test]
