@@ -89,8 +89,10 @@ impl World<'_> {
         }
         let before = self.hosts[node].disk.serial_note.clone();
         let (&SinkUse { id, .. }, sink) = self.sink_in_use(node).expect("it has published");
-        let (raised, pause) =
-            (at_once(serial::raise(&sink, id, &node.to_string(), &before)), serial::shortest_interval(&sink));
+        let (raised, pause) = (
+            at_once(serial::raise(&sink, id, &node.to_string(), &before, true)),
+            serial::shortest_interval(&sink),
+        );
         let process = self.process_mut(node);
         (process.owes_serial, process.next_serial) = (false, now + pause);
         match raised {
@@ -132,12 +134,14 @@ pub mod tests {
     use std::sync::Arc;
 
     use crosstap_cluster::sink_identity::SinkFiles;
+    use crosstap_cluster::sink_identity::serial::SerialNote;
+    use crosstap_cluster::state::SinkId;
     use crosstap_protocol::admin::Admin;
     use crosstap_timing::{MILLISECOND, SteadyTime};
 
     use super::*;
     use crate::check;
-    use crate::parts::sink::{FIRST_SINK, Mount};
+    use crate::parts::sink::{FIRST_SINK, Mount, Places};
     use crate::scenario::{Fault, Kind, Scenario};
     use crate::time::{QUANTUM, at};
     use crate::workload::Workload;
@@ -314,6 +318,28 @@ pub mod tests {
             world.places.are_buckets = true;
             copy_and_go_on(world)
         });
+    }
+
+    #[test]
+    fn serial_numbers_in_a_bucket_keep_their_names_and_no_late_write_lowers_one() {
+        let places = Places { are_buckets: true, ..Places::default() };
+        let sink =
+            ReachedSink { places: &places, address: FIRST_SINK.into(), place: Some(FIRST_SINK.into()) };
+        let mut note = SerialNote::default();
+        let mut raise = |is_settled| {
+            let before = note.clone();
+            let count = at_once(serial::raise(&sink, SinkId::FIRST, "n", &before, is_settled)).unwrap();
+            note.set_count(SinkId::FIRST, count.expect("the sink passes for a copy"), &before);
+            (count.unwrap(), at_once(sink.node_files()).unwrap().join(" "))
+        };
+        let names = [false, false, true, true, true].map(&mut raise);
+        assert_eq!(names[1..], [2, 3, 4, 5].map(|count| (count, "nodes/n.0-2.serial".to_owned())));
+        // The write of 6 hangs, is repeated, and arrives after that of 8.
+        assert_eq!([false, false, true].map(&mut raise)[2], (8, "nodes/n.0-7.serial".into()));
+        for (path, text) in [("nodes/n.0-2.serial", "0 6\n"), ("nodes/n.0-6.serial", "")] {
+            at_once(sink.put(path, text.into())).unwrap();
+        }
+        assert_eq!(raise(true), (9, "nodes/n.0-7.serial".into()));
     }
 
     #[test]

@@ -2,10 +2,12 @@
 //!
 //! It keeps a [`SerialNote`] in its data directory, which gets each file's path before that file counts as published. Soon
 //! after, the node raises its serial number in the sink, and notes that in place of the paths, since files may be collected or
-//! expire. The number is in the name of the empty file `nodes/NAME.MOVES-COUNT.serial`. The highest counts, so a write that
-//! arrives late does no harm. For the files of nodes that are off, it goes by the cluster's [`LastFiles`].
+//! expire. The number is in the name of the file `nodes/NAME.MOVES-COUNT.serial`. The highest counts, so a write that
+//! arrives late does no harm. A bucket may keep a marker of each deleted name, so there the file stays and its content has
+//! the later numbers. For the files of nodes that are off, a node goes by the cluster's [`LastFiles`].
 
-use bytes::Bytes;
+use std::collections::BTreeMap;
+
 use crosstap_export::layout::NODES;
 use crosstap_protocol::ids::NodeId;
 use crosstap_timing::{Micros, SECOND};
@@ -125,11 +127,15 @@ pub async fn judge(
 
 /// Raises the number in a sink that has passed the node's check. Returns the new count, or `None` if the sink has been
 /// rolled back since.
+///
+/// A write that failed may yet arrive, and must not replace a higher number. `is_settled` says that this process's last two
+/// raises succeeded, so that no such write has the name of the newest file.
 pub async fn raise(
     sink: &impl SinkFiles,
     id: SinkId,
     node: &str,
     note: &SerialNote,
+    is_settled: bool,
 ) -> Result<Option<u64>, String> {
     let (noted, (found, paths)) = (note.number.count_in(id), find(sink, id, node).await?);
     let count = found.unwrap_or(noted);
@@ -137,9 +143,14 @@ pub async fn raise(
         return Ok(None);
     }
     let count = count.saturating_add(1);
-    let new = format!("{NODES}/{node}.{}-{count}.serial", id.moves());
-    sink.put(&new, Bytes::new()).await?;
-    for path in paths.iter().filter(|&path| *path != new) {
+    let named = |count| format!("{NODES}/{node}.{}-{count}.serial", id.moves());
+    let newest = paths.keys().next_back().filter(|&&count| count > 0 && is_settled && !sink.is_directory());
+    let (new, content) = match newest {
+        Some(&first) => (named(first), format!("{} {count}\n", id.moves())),
+        None => (named(count), String::new()),
+    };
+    sink.put(&new, content.into()).await?;
+    for path in paths.values().flatten().filter(|&path| *path != new) {
         // The next raise tries again.
         if sink.delete(path).await.is_err() {
             break;
@@ -148,17 +159,25 @@ pub async fn raise(
     Ok(Some(count))
 }
 
-/// The node's count in the sink, if it has any, and the paths of its numbers.
-async fn find(sink: &impl SinkFiles, id: SinkId, node: &str) -> Result<(Option<u64>, Vec<String>), String> {
-    let (prefix, mut highest, mut paths) = (format!("{NODES}/{node}."), None, Vec::new());
+/// A node's files, by the count in their names. That is 0 for those from before a move.
+type SerialFiles = BTreeMap<u64, Vec<String>>;
+
+/// The node's count in the sink, if it has any, and its files.
+async fn find(sink: &impl SinkFiles, id: SinkId, node: &str) -> Result<(Option<u64>, SerialFiles), String> {
+    let (prefix, mut highest, mut paths) = (format!("{NODES}/{node}."), None, SerialFiles::new());
     for path in sink.node_files().await? {
-        let number = match path.strip_prefix(&prefix) {
-            // Up to 0.7.0 the number was the file's content.
-            Some("serial") => sink.get(&path).await?.and_then(|text| Some(SerialNote::parse(&text)?.number)),
-            name => name.and_then(|name| Number::parse(name.strip_suffix(".serial")?, '-')),
+        let Some(name) = path.strip_prefix(&prefix) else { continue };
+        let named = name.strip_suffix(".serial").and_then(|number| Number::parse(number, '-'));
+        // Up to 0.7.0 the name had no number.
+        let has_content = name == "serial" || (named.is_some() && !sink.is_directory());
+        let content = if has_content { sink.get(&path).await? } else { None };
+        let Some(number) = content.and_then(|text| Some(SerialNote::parse(&text)?.number)).or(named) else {
+            continue;
         };
-        highest = highest.max(number.map(|number| number.count_in(id)));
-        paths.extend(number.filter(|number| number.moves <= id.moves()).map(|_| path));
+        highest = highest.max(Some(number.count_in(id)));
+        if number.moves <= id.moves() {
+            paths.entry(named.map_or(0, |named| named.count_in(id))).or_default().push(path);
+        }
     }
     Ok((highest, paths))
 }

@@ -1,8 +1,8 @@
 //! Keeps a node's [serial number](crosstap_cluster::sink_identity::serial) in the sink, and its note in the data directory.
 
 use std::path::Path;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::Duration;
 
@@ -31,6 +31,8 @@ pub(super) struct SerialWriter {
     unproven: OnceCell<Option<SinkId>>,
     saves: Turns,
     raises: Turns,
+    /// How many raises in a row have succeeded.
+    sound_raises: AtomicU64,
 }
 
 impl SerialWriter {
@@ -42,6 +44,7 @@ impl SerialWriter {
             unproven: OnceCell::new(),
             saves: Turns::default(),
             raises: Turns::default(),
+            sound_raises: AtomicU64::default(),
         })
     }
 
@@ -130,9 +133,11 @@ impl SerialWriter {
         };
         let before = self.note().clone();
         check_directory().await?;
+        let sound_raises = self.sound_raises.swap(0, SeqCst);
         let raised =
-            serial::raise(&Requests::once(files), sink, &self.node, &before).await.map_err(Error::msg)?;
-        let Some(count) = raised else { return Ok(false) };
+            serial::raise(&Requests::once(files), sink, &self.node, &before, sound_raises >= 2).await;
+        let Some(count) = raised.map_err(Error::msg)? else { return Ok(false) };
+        self.sound_raises.store(sound_raises + 1, SeqCst);
         check_directory().await?;
         self.note().set_count(sink, count, &before);
         tokio::spawn(self.clone().save()).await?;
