@@ -74,6 +74,7 @@ impl SeatKeeper {
                 }
             }
         }
+        self.sink.publish_from(self.own.filter(|_| self.is_needed()));
         Ok(())
     }
 

@@ -12,12 +12,13 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
-use anyhow::{Context, Error, anyhow};
+use anyhow::{Context, Error, anyhow, ensure};
 use bytes::Bytes;
 use crosstap_cluster::node::Input;
 use crosstap_cluster::publish::{LONGEST_ANSWER, MarkAnswer, MarkOutcome, SinkEvent, SinkUse};
+use crosstap_cluster::sink_identity::seat::Seat;
 use crosstap_cluster::sink_identity::serial::missed_publishers;
-use crosstap_cluster::sink_identity::{marks, owner};
+use crosstap_cluster::sink_identity::{SinkFiles, marks, owner};
 use crosstap_cluster::state::{LastFiles, SinkId};
 use crosstap_export::layout::{minute_of, summary_minute};
 use crosstap_host::clock::wall_time;
@@ -73,6 +74,8 @@ struct SinkState {
     failed_to_publish: Option<Instant>,
     /// The cluster's time when this node last had a file to publish.
     present: Option<CaptureTime>,
+    /// Only a cluster's only node has one.
+    seat: Option<Seat>,
 }
 
 /// The sink at one address. A request stays with the place at which it began, also if the sink is moved meanwhile.
@@ -118,6 +121,7 @@ impl NodeSink {
             is_down: false,
             failed_to_publish: None,
             present: None,
+            seat: None,
         };
         Ok(NodeSink(Arc::new(SharedSink {
             node: node.into(),
@@ -176,6 +180,23 @@ impl NodeSink {
         (state.using, state.is_down, state.failed_to_publish) = (Some(using), false, None);
     }
 
+    /// From now on, each upload first makes sure that no copy of this node has taken this seat.
+    pub fn publish_from(&self, seat: Option<Seat>) {
+        self.state().seat = seat;
+    }
+
+    /// A node that wakes, or gets its sink back, has files whose packets its successor may have counted too.
+    async fn check_seat(&self, place: &OpenSink) -> anyhow::Result<()> {
+        let Some(own) = self.state().seat else { return Ok(()) };
+        let found =
+            Requests::once(&place.files).get(&Seat::path(&place.marker.name)).await.map_err(Error::msg)?;
+        ensure!(
+            found.is_none_or(|file| !own.yields_to(Seat::parse(&file))),
+            "a copy of this node has the seat"
+        );
+        Ok(())
+    }
+
     /// `None` unless the present sink has the file durably. For one that `may_be_there`, it says how long the sink had it
     /// before. `present` is the latest time that a shard has committed.
     pub fn publish(
@@ -193,6 +214,7 @@ impl NodeSink {
         async move {
             let (began, len, files) = (Instant::now(), bytes.len(), &place.files);
             let write = async {
+                sink.check_seat(&place).await?;
                 let held = if may_be_there {
                     files.try_put_again(&path, bytes, allowance).await?
                 } else {

@@ -47,6 +47,11 @@ impl Seat {
         sound().unwrap_or(Seat { number: 0, is_held: false, place: 0 })
     }
 
+    /// Whether the process that wrote this seat must end, now that the sink has `found`.
+    pub fn yields_to(self, found: Seat) -> bool {
+        found > self && found.place != self.place && found.is_held >= self.is_held
+    }
+
     pub fn bytes(self) -> Bytes {
         seal(format!("{} {} {}", self.number, self.is_held, self.place).as_bytes()).into()
     }
@@ -61,9 +66,7 @@ pub fn next_step(place: u64, own: Option<Seat>, found: Option<Seat>, clock_s: u6
             let is_held = found.is_none_or(|found| found.is_held && found.place == place);
             SeatStep::Write(Seat { number, is_held, place })
         }
-        (Some(own), Some(found)) if found > own && found.place != place && found.is_held >= own.is_held => {
-            SeatStep::Yield
-        }
+        (Some(own), Some(found)) if own.yields_to(found) => SeatStep::Yield,
         (Some(own), _) if !own.is_held => SeatStep::Write(Seat { is_held: true, ..own }),
         _ if own == found => SeatStep::Stay,
         _ => SeatStep::Write(Seat { number, is_held: true, place }),

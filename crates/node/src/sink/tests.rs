@@ -139,3 +139,19 @@ fn slashes_make_no_other_sink() {
     let addresses = ["/srv//a/./b/", "s3://bucket/prefix/"].map(plain_address);
     assert_eq!(addresses, ["/srv/a/b", "s3://bucket/prefix"]);
 }
+
+#[tokio::test]
+async fn a_lone_node_publishes_beside_a_claim_but_not_once_a_copy_holds_its_seat() {
+    let dir = TempDir::new().unwrap();
+    let (sink, _events) = start(&dir).await;
+    let (files, path) = (sink.files(), Seat::path(&sink.marker_name()));
+    let seat = |text: &str| Seat::parse(&crosstap_host::state_file::seal(text.as_bytes()));
+    sink.publish_from(Some(seat("5 true 1")));
+    assert!(publishes(&sink).await);
+    for (found, goes_on) in [("6 true 1", true), ("4 true 2", true), ("6 false 2", true), ("6 true 2", false)]
+    {
+        files.delete("file").await.unwrap();
+        files.put(&path, seat(found).bytes()).await.unwrap();
+        assert_eq!([publishes(&sink).await, files.get("file").await.is_ok()], [goes_on; 2], "{found}");
+    }
+}
