@@ -89,6 +89,11 @@ impl LinkReader {
         self.peer.certificate().generation
     }
 
+    /// Fails if the peer's certificate is known by now to be revoked.
+    pub async fn check_trust(&self) -> io::Result<()> {
+        unless_revoked(&self.peer, async { Ok(()) }).await
+    }
+
     /// Whether the peer has called [`LinkWriter::finish`]. Nothing on the way can feign that.
     pub fn is_finished(&self) -> bool {
         self.is_finished

@@ -5,7 +5,7 @@ use std::time::Duration;
 use crosstap_cluster::node::Node;
 use crosstap_cluster::state::{Command, StoredCommand};
 use crosstap_consensus::Readiness;
-use crosstap_net::{Identity, MAX_ADMIN_FRAME_BYTES, TlsLink};
+use crosstap_net::{Identity, LinkReader, MAX_ADMIN_FRAME_BYTES, TlsLink};
 use crosstap_protocol::admin::{Admin, AdminCommand, AdminOutcome, AdminReply, AdminRequest};
 use crosstap_protocol::messages;
 use tokio::sync::watch;
@@ -30,7 +30,7 @@ pub async fn serve(caller: &Identity, link: TlsLink, services: &Services) -> any
             }
             AdminRequest::Certificates => AdminReply::Certificates(services.tls.certificates_in_use()),
             AdminRequest::Revoke(successors) => certificates::revoke(successors, services.tls.clone()).await,
-            request => answer_as_member(request, services).await,
+            request => answer_as_member(request, &reader, services).await,
         };
         if let AdminReply::Status(status) = &mut reply
             && status.texts_with_addresses().next().is_some()
@@ -44,7 +44,7 @@ pub async fn serve(caller: &Identity, link: TlsLink, services: &Services) -> any
 }
 
 /// Answers the requests for which the node must have joined the cluster.
-async fn answer_as_member(request: AdminRequest, services: &Services) -> AdminReply {
+async fn answer_as_member(request: AdminRequest, caller: &LinkReader, services: &Services) -> AdminReply {
     let Services { node, consensus, founder, tls, .. } = services;
     let Some(status) = node.status().await else {
         if let AdminRequest::Found = request {
@@ -67,7 +67,14 @@ async fn answer_as_member(request: AdminRequest, services: &Services) -> AdminRe
         AdminRequest::NextSequence => {
             AdminReply::NextSequence(consensus.state().borrow().0.current().admin_log.next_sequence())
         }
-        AdminRequest::Change(change) => make_change(change, services).await,
+        // The change would outlast this node's absence, in which the caller's key may have been revoked.
+        AdminRequest::Change(_) if !consensus.reaches_most_voters().await => {
+            AdminReply::Unavailable("it reaches too few voters".into())
+        }
+        AdminRequest::Change(change) => match caller.check_trust().await {
+            Ok(()) => make_change(change, services).await,
+            Err(error) => AdminReply::Unavailable(error.to_string()),
+        },
         _ => reply_with(status),
     }
 }

@@ -5,9 +5,9 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 use std::time::{Duration, Instant};
 
-use crosstap_config::{Config, FILE_NAME, Identity};
+use crosstap_config::{Certificate, Config, FILE_NAME, Identity};
 use crosstap_net::{MAX_ADMIN_FRAME_BYTES, Service, Tls};
-use crosstap_protocol::admin::{Admin, AdminCommand, AdminOutcome, AdminReply, AdminRequest};
+use crosstap_protocol::admin::{Admin, AdminCommand, AdminOutcome, AdminReply, AdminRequest, TapSpec};
 use crosstap_protocol::messages::{decode, encode};
 use crosstap_protocol::status::{Status, TapState};
 use crosstap_timing::Micros;
@@ -253,4 +253,32 @@ fn a_revocation_needs_most_of_the_present_voters_although_the_file_names_fewer()
     fs::write(office.join(FILE_NAME), &text[..second_node]).unwrap();
     rig.cluster.nodes[1..].iter_mut().for_each(|node| node.kill().unwrap());
     fail_with(&mut command_in(&office, "admin revoke console"), "most voters have not");
+}
+
+#[test]
+fn a_node_that_has_missed_a_revocation_passes_no_order_of_that_key_on_once_it_meets_the_leader() {
+    let mut rig = Rig::start(2, &["a"], IDLE_TIMEOUT);
+    let (config, office) = (rig.cluster.config.clone(), copy_of(&rig, "office", &["admin"]));
+    let old_key = Tls::open(&Config::load(&office).unwrap(), &Identity::Admin).unwrap();
+    renew(&rig, "admin");
+    rig.cluster.nodes[0].kill().unwrap();
+    // The voter has stored the revocation, and has had no time to pass it on.
+    let renewed = Certificate::parse(&config.credentials(&Identity::Admin).unwrap().certificate).unwrap();
+    let list = config.dir.join("data/n1").join(crosstap_config::REVOKED_FILE);
+    crosstap_config::write_revocations(&list, [renewed].iter()).unwrap();
+
+    let change = AdminCommand {
+        sequence: 0,
+        id: 1,
+        change: Admin::AddTaps(vec![TapSpec { name: "b".into(), site: "b".into() }]),
+    };
+    block_on(async {
+        let link = old_key.connect(&config.nodes[1].address, "n2", Service::Admin).await;
+        let (mut reader, mut writer) = link.unwrap().split();
+        writer.send(&[encode(&AdminRequest::Change(change))]).await.unwrap();
+        rig.cluster.nodes[0].start().unwrap();
+        _ = timeout(LIMIT, reader.recv(MAX_ADMIN_FRAME_BYTES)).await.unwrap();
+    });
+    succeed(&mut rig.command("admin set --max-lag 9s"));
+    assert!(!succeed(&mut rig.command("status --json")).contains("\"b\""), "the revoked key has added a tap");
 }
