@@ -6,6 +6,7 @@
 
 mod agent;
 mod busy_mark;
+mod cluster_mark;
 mod company;
 mod fleet;
 pub mod history;

@@ -8,6 +8,7 @@ use crosstap_protocol::tap_buffer::{LeftSources, TapBuffer};
 
 use crate::agent::{Options, ROUND};
 use crate::busy_mark::BusyMark;
+use crate::cluster_mark::ClusterMark;
 use crate::company::{Company, Presence};
 use crate::hold_note::{HoldFile, HoldNote};
 use crate::shared::{PendingWrites, SharedTap, SharedTapState};
@@ -21,6 +22,8 @@ pub struct Scribe<'a> {
     company: Company,
     /// Only a live tap with a spool has one.
     busy_mark: Option<BusyMark>,
+    /// Likewise.
+    cluster_mark: Option<ClusterMark>,
     /// Only a successor with a spool has one, while it holds.
     hold_file: Option<HoldFile>,
 }
@@ -38,7 +41,11 @@ impl<'a> Scribe<'a> {
         if let Some(mark) = &busy_mark {
             shared.state.lock().buffer.expected.recall(mark.stored.clone());
         }
-        Scribe { shared, spool, presence, company: Company::default(), busy_mark, hold_file }
+        let cluster_mark = has_mark.then(|| ClusterMark::open(&options.spool_dir, &shared.name));
+        if let Some(followed) = cluster_mark.as_ref().and_then(|mark| mark.followed.as_ref()) {
+            shared.state.lock().buffer.recall_followed(followed);
+        }
+        Scribe { shared, spool, presence, company: Company::default(), busy_mark, cluster_mark, hold_file }
     }
 
     /// Set `is_over` under the tap's lock, and signal the change.
@@ -57,6 +64,10 @@ impl<'a> Scribe<'a> {
             let spool = self.write(pending_writes);
             shared.state.lock().buffer.spool = spool;
             self.review_hold_note();
+            if let Some(mark) = &mut self.cluster_mark {
+                let followed = shared.state.lock().buffer.followed();
+                followed.into_iter().for_each(|followed| mark.write(followed));
+            }
             if let Some(mark) = self.busy_mark.as_mut().filter(|mark| mark.is_due()) {
                 let left = sources_to_leave(&shared.state.lock().buffer);
                 left.into_iter().for_each(|left| mark.write(left));

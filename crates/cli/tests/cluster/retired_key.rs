@@ -135,3 +135,43 @@ fn a_nodes_key_fetches_nothing_once_it_is_retired_even_on_an_open_link() {
         assert!(!is_answered(&mut client.connect(&target).await.unwrap().split()).await);
     });
 }
+
+#[test]
+fn an_agent_that_restarts_in_an_outage_does_not_feed_a_cluster_that_a_retired_node_has_founded() {
+    let mut rig = Rig::start(2, &["a"], Duration::from_secs(1));
+    succeed(&mut rig.command("admin drain-node n2"));
+    succeed(&mut rig.command("admin retire-node n2"));
+    rig.cluster.nodes[1].kill().unwrap();
+    let start_agent = |rig: &Rig| {
+        Job::start(
+            &mut rig
+                .command("tap --name a --generate demo,taps=1,pps=1k,established=10 --live --spool spool"),
+        )
+    };
+    let agent = start_agent(&rig);
+    rig.cluster.wait_for("hear its tap", LIMIT, |status| status.totals.packets > 0).unwrap();
+    let counted = rig.cluster.status().unwrap().totals.packets;
+    drop(agent);
+    rig.cluster.nodes[0].kill().unwrap();
+
+    let (config, trial) = (&rig.cluster.config, rig.dir.path().join("trial"));
+    let init = format!("--shards {} --tap a --node n2={}", config.shards, config.nodes[1].address);
+    succeed(crosstap(&format!("init {init}")).arg(&trial));
+    succeed(std::process::Command::new("cp").arg("-a").args([&config.dir.join("credentials"), &trial]));
+    let _stranger = Job::start(crosstap("node --name n2 --workers 1 --memory 256MiB --config").arg(&trial));
+    let agent = start_agent(&rig);
+    let began = std::time::Instant::now();
+    while !agent.has_printed("it is in another cluster than this tap feeds") {
+        let said = agent.process.output();
+        assert!(
+            !said.contains("reached the cluster") && !said.contains("turned"),
+            "it obeys the stranger: {said}"
+        );
+        assert!(began.elapsed() < LIMIT, "{said}");
+        std::thread::sleep(Duration::from_millis(50));
+    }
+    rig.cluster.nodes[0].start().unwrap();
+    rig.cluster
+        .wait_for("hear its tap again", LIMIT, |status| status.totals.packets > counted + 3000)
+        .unwrap();
+}

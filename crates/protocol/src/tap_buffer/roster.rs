@@ -3,9 +3,10 @@
 //! A node's key outlasts its membership, and can found another cluster. So a tap *follows* one cluster at a time, says
 //! nothing to the nodes of any other, and stops calling a node that its cluster has retired.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crosstap_timing::{MINUTE, Micros, NEW_LINK, SteadyTime};
+use serde::{Deserialize, Serialize};
 
 use super::TapBuffer;
 use crate::messages::{Introduction, NodeAddress};
@@ -13,6 +14,13 @@ use crate::messages::{Introduction, NodeAddress};
 /// A cluster that was founded anew on half of the nodes or fewer is followed once the old one has been away for this long.
 /// A reboot of all its nodes fits in that.
 const FOUNDED_ANEW: Micros = MINUTE;
+
+/// What a tap's next agent needs in order to go on following its cluster.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Followed {
+    cluster: u64,
+    members: BTreeSet<String>,
+}
 
 pub(super) struct Roster {
     /// Only ever appended to, like `entries`.
@@ -39,6 +47,8 @@ enum Standing {
     Unconfirmed,
     /// The followed cluster lists it, as of this version of its state.
     Listed(u64),
+    /// That cluster listed it to the tap's previous agent.
+    Recalled,
     Retired,
 }
 
@@ -81,8 +91,13 @@ impl Roster {
             }
         }
         for entry in &mut self.entries {
-            if matches!(entry.standing, Standing::Listed(listed) if listed < version) {
-                *entry = Entry { standing: Standing::Retired, heard: None };
+            match entry.standing {
+                Standing::Listed(listed) if listed < version => {
+                    *entry = Entry { standing: Standing::Retired, heard: None }
+                }
+                // This list may be from before it was added.
+                Standing::Recalled => entry.standing = Standing::Unconfirmed,
+                _ => {}
             }
         }
     }
@@ -119,6 +134,25 @@ impl TapBuffer {
     /// Every node that it has known. The list grows, and addresses change, as the cluster says.
     pub fn nodes(&self) -> &[NodeAddress] {
         &self.roster.nodes
+    }
+
+    /// `None` until a node of the cluster has listed its members.
+    pub fn followed(&self) -> Option<Followed> {
+        let Roster { nodes, entries, followed, .. } = &self.roster;
+        let listed =
+            nodes.iter().zip(entries).filter(|(_, entry)| matches!(entry.standing, Standing::Listed(_)));
+        let members = BTreeSet::from_iter(listed.map(|(node, _)| node.name.clone()));
+        followed.filter(|_| !members.is_empty()).map(|cluster| Followed { cluster, members })
+    }
+
+    /// Goes on as the tap's previous agent would have. Due before any link.
+    pub fn recall_followed(&mut self, Followed { cluster, members }: &Followed) {
+        self.roster.followed = Some(*cluster);
+        for (node, entry) in self.roster.nodes.iter().zip(&mut self.roster.entries) {
+            if members.contains(&node.name) {
+                entry.standing = Standing::Recalled;
+            }
+        }
     }
 
     /// Whether to keep a link to the node. That ends when the cluster retires it.

@@ -105,3 +105,18 @@ fn a_new_agent_goes_by_most_of_its_files_nodes() {
     assert_eq!(wait_s(buffer, &[0, 1, 2], OWN, 10), Some(0));
     assert!(!buffer.is_connected(3));
 }
+
+#[test]
+fn a_new_agent_goes_on_with_the_cluster_that_its_predecessor_followed() {
+    let followed = following("abc").followed().unwrap();
+    let wait_after_restart_s = |nodes, cluster| {
+        let mut buffer = new_tap();
+        buffer.recall_followed(&followed);
+        assert_eq!(buffer.followed(), None, "it would replace what it recalls");
+        wait_s(&mut buffer, nodes, cluster, 0)
+    };
+    assert_eq!(wait_after_restart_s(&[3], OTHER), None, "a retired node wins the tap");
+    assert_eq!([&[0][..], &[3]].map(|nodes| wait_after_restart_s(nodes, OWN)), [Some(0); 2]);
+    // The cluster has been founded anew.
+    assert_eq!([&[0, 1, 2][..], &[0]].map(|nodes| wait_after_restart_s(nodes, OTHER)), [Some(0), Some(60)]);
+}
