@@ -114,10 +114,7 @@ pub enum Admin {
 impl Admin {
     /// Whether it may be what brings a second node back, or ends the need for one.
     pub fn changes_nodes(&self) -> bool {
-        matches!(
-            self,
-            Admin::AddNode(_) | Admin::DrainNode(_) | Admin::RetireNode(_) | Admin::RetireLostNode(_)
-        )
+        matches!(self, Admin::AddNode(_) | Admin::RetireNode(_) | Admin::RetireLostNode(_))
     }
 
     /// The taps that an operator's order retires, before the leader has dated it.

@@ -155,7 +155,9 @@ fn the_only_voter_takes_no_order_that_no_other_log_would_have() {
     assert_exports(&mut rig, 0);
     rig.cluster.nodes[1].kill().unwrap();
     wait(&mut rig, "fence n2", |status| !status.nodes[1].up);
-    fail_with(&mut rig.command("admin set --max-lag 9s"), "only the disk of node n1 would have the change");
+    for order in ["admin set --max-lag 9s", "admin drain-node n2"] {
+        fail_with(&mut rig.command(order), "only the disk of node n1 would have the change");
+    }
     succeed(&mut rig.command("admin retire-node n2"));
     succeed(&mut rig.command("admin set --max-lag 9s"));
 }
