@@ -4,7 +4,7 @@ use std::fs::{DirBuilder, File, OpenOptions};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::{DirBuilderExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use crate::credentials::{Authority, Terms};
 use crate::{Config, ConfigError, DEFAULT_VALIDITY, Identity, render};
@@ -12,8 +12,9 @@ use crate::{Config, ConfigError, DEFAULT_VALIDITY, Identity, render};
 pub const FILE_NAME: &str = "crosstap.toml";
 /// Lets a node whose configuration lies beside it found the cluster, once.
 pub const TICKET_FILE: &str = "founding-ticket";
-const TICKET_TEXT: &str =
-    "The node that founds the cluster removes this file. Without it, run `crosstap admin found`.\n";
+/// Its time follows on a line of its own, since a copy or a backup may not keep the file's.
+const TICKET_TEXT: &str = "For an hour from this time, a node may found the cluster, and then removes this file. \
+                           Otherwise run `crosstap admin found`.\n";
 const AUTHORITY_DIR: &str = "ca";
 const AUTHORITY_FILE: &str = "authority.pem";
 pub(crate) const CREDENTIALS_DIR: &str = "credentials";
@@ -48,7 +49,8 @@ pub fn create_valid_for(dir: &Path, config: &Config, valid_for: Duration) -> Res
         write_new(&path, &text, SECRET_MODE)?;
     }
     let ticket = dir.join(TICKET_FILE);
-    std::fs::write(&ticket, TICKET_TEXT).map_err(ConfigError::io(&ticket))?;
+    let text = format!("{TICKET_TEXT}{}\n", humantime::format_rfc3339_seconds(SystemTime::now()));
+    std::fs::write(&ticket, text).map_err(ConfigError::io(&ticket))?;
     write_new(&dir.join(FILE_NAME), &render::render(config), 0o644)?;
     for folder in [AUTHORITY_DIR, CREDENTIALS_DIR, "."].map(|name| dir.join(name)) {
         File::open(&folder).and_then(|folder| folder.sync_all()).map_err(ConfigError::io(&folder))?;
@@ -56,8 +58,11 @@ pub fn create_valid_for(dir: &Path, config: &Config, valid_for: Duration) -> Res
     Ok(())
 }
 
-pub fn has_ticket(dir: &Path) -> bool {
-    dir.join(TICKET_FILE).exists()
+/// When `init` wrote the ticket, if there is one. One that does not say is as old as can be.
+pub fn ticket_time(dir: &Path) -> Option<SystemTime> {
+    let path = dir.join(TICKET_FILE);
+    let stated = || humantime::parse_rfc3339(std::fs::read_to_string(&path).ok()?.lines().last()?).ok();
+    path.exists().then(|| stated().unwrap_or(SystemTime::UNIX_EPOCH))
 }
 
 /// Once this has succeeded, no crash brings the ticket back. It fails if there is none.

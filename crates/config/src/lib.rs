@@ -19,7 +19,7 @@ use std::time::Duration;
 use bytesize::ByteSize;
 pub use certificate::Certificate;
 pub use credentials::{Credentials, DEFAULT_VALIDITY, EARLIEST_ISSUE};
-pub use directory::{FILE_NAME, TICKET_FILE, create, create_valid_for, has_ticket, remove_ticket};
+pub use directory::{FILE_NAME, TICKET_FILE, create, create_valid_for, remove_ticket, ticket_time};
 pub use names::{Identity, NODE_SERVER_NAME, check_address, check_name, some_of};
 pub use renewal::{
     ALL_PARTIES, REVOKED_FILE, issue, parties_named, read_revocations, renew, revocations_path,

@@ -12,6 +12,7 @@ use anyhow::{Context, Error, ensure};
 use crosstap_cluster::sink_identity::founding::{self, FoundingTicket};
 use crosstap_config::Config;
 use crosstap_sink::{Sink, off_thread};
+use crosstap_timing::Micros;
 
 use crate::sink_files::Requests;
 
@@ -71,8 +72,9 @@ impl Founder {
 }
 
 impl FoundingTicket for Founder {
-    fn exists(&self) -> bool {
-        crosstap_config::has_ticket(&self.config_dir)
+    fn age(&self) -> Option<Micros> {
+        let age = crosstap_config::ticket_time(&self.config_dir)?.elapsed();
+        Some(Micros::from_duration(age.unwrap_or_else(|ahead| ahead.duration())))
     }
 
     fn remove(&self) -> Result<(), String> {
@@ -101,7 +103,16 @@ impl NewSink {
                  {address}/{marker}"
             );
         }
-        Ok(off_thread(move || Sink::open(&address)).await?)
+        off_thread(move || {
+            let is_new = !Path::new(&address).exists();
+            let sink = Sink::open(&address)?;
+            // If this attempt is refused, the next must not take the empty directory for a bare mount point.
+            if is_new && sink.is_directory() {
+                fs::File::create(Path::new(&address).join(SEEN_BY_INIT))?;
+            }
+            Ok(sink)
+        })
+        .await
     }
 
     pub async fn mark(&self, sink: &Sink) -> anyhow::Result<()> {
@@ -207,9 +218,14 @@ mod tests {
         Founder::new(dir, NewSink { address, marker, data_dir: dir.into() }).into()
     }
 
+    fn write_ticket(dir: &Path) {
+        let now = std::process::Command::new("date").args(["-u", "+%FT%TZ"]).output().unwrap();
+        fs::write(dir.join(crosstap_config::TICKET_FILE), now.stdout).unwrap();
+    }
+
     fn init() -> (tempfile::TempDir, PathBuf) {
         let dir = tempfile::tempdir().unwrap();
-        fs::write(dir.path().join(crosstap_config::TICKET_FILE), "").unwrap();
+        write_ticket(dir.path());
         let sink = seen_by_init(dir.path());
         (dir, sink)
     }
@@ -244,6 +260,19 @@ mod tests {
         assert!(founder(&sink).prepare().await.unwrap_err().contains("`crosstap admin found`"));
     }
 
+    /// The founder's ticket, whatever time it states.
+    struct Fresh<'a>(&'a Founder);
+
+    impl FoundingTicket for Fresh<'_> {
+        fn age(&self) -> Option<Micros> {
+            self.0.age().and(Some(Micros::ZERO))
+        }
+
+        fn remove(&self) -> Result<(), String> {
+            self.0.remove()
+        }
+    }
+
     #[tokio::test]
     async fn a_ticket_that_cannot_be_removed_founds_nothing_and_nor_does_an_old_order() {
         let dir = tempfile::tempdir().unwrap();
@@ -251,7 +280,10 @@ mod tests {
         fs::create_dir(dir.path().join(crosstap_config::TICKET_FILE)).unwrap();
         let founder = founder(&seen_by_init(dir.path()));
         *founder.ordered_at.lock().unwrap() = Instant::now().checked_sub(ORDER_LASTS);
-        assert!(founder.clone().prepare().await.unwrap_err().contains("cannot be used up"));
+        assert!(founder.clone().prepare().await.unwrap_err().contains("`crosstap admin found`"));
+        let (sink, ticket) = (founder.sink.open().await.unwrap(), Fresh(&founder));
+        let refusal = founding::prepare(&Requests::once(&sink), &founder.sink.marker, &ticket, false).await;
+        assert!(refusal.unwrap_err().contains("cannot be used up"));
         founder.order();
         founder.prepare().await.unwrap();
     }
@@ -270,7 +302,7 @@ mod tests {
     async fn a_ticket_that_is_restored_from_a_backup_founds_nothing_in_a_sink_without_marks() {
         let (dir, sink) = init();
         founder(&sink).prepare().await.unwrap();
-        fs::write(dir.path().join(crosstap_config::TICKET_FILE), "").unwrap();
+        write_ticket(dir.path());
         assert!(founder(&sink).prepare().await.is_err(), "one ticket has founded two clusters");
         let ordered = founder(&sink);
         ordered.order();

@@ -9,21 +9,22 @@ use crosstap_cluster::sink_identity::founding::{self, FoundingTicket};
 use crosstap_cluster::sink_identity::marks;
 use crosstap_cluster::state::ClusterState;
 use crosstap_protocol::boot::{DiskReport, OnlyVoter, Peer, check_consent};
+use crosstap_timing::Micros;
 
 use crate::Violation;
 use crate::network::Party;
 use crate::parts::sink::{MARKER, Mount, at_once};
 use crate::world::World;
 
-struct TicketFile<'a>(&'a Cell<bool>);
+struct TicketFile<'a>(&'a Cell<Option<Micros>>);
 
 impl FoundingTicket for TicketFile<'_> {
-    fn exists(&self) -> bool {
+    fn age(&self) -> Option<Micros> {
         self.0.get()
     }
 
     fn remove(&self) -> Result<(), String> {
-        self.0.take().then_some(()).ok_or("there is none".into())
+        self.0.take().map(drop).ok_or("there is none".into())
     }
 }
 
@@ -74,7 +75,7 @@ impl World<'_> {
             return Err("the sink may be unmounted".into());
         }
         let sink = self.unchecked_sink(me, self.places.configured_for(me));
-        let ticket = TicketFile(&self.hosts[me].has_ticket);
+        let ticket = TicketFile(&self.hosts[me].ticket);
         at_once(founding::prepare(&sink, MARKER, &ticket, self.raft.founding_is_ordered))?;
         at_once(founding::leave_note(&sink, MARKER))?;
         if self.scenario.voters() == 1 {

@@ -180,7 +180,7 @@ impl<'a> World<'a> {
             .changes
             .iter()
             .for_each(|&(at, change)| world.schedule(at.since_zero(), Event::Order(Admin::Set(change))));
-        world.hosts[0].has_ticket.set(true);
+        world.hosts[0].ticket.set(Some(Micros::ZERO));
         world.step_boots();
         assert!(world.raft.is_founded, "new disks, a new sink and a ticket found no cluster");
         world

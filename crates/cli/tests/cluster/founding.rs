@@ -7,6 +7,7 @@ use std::time::{Duration, Instant};
 use crosstap_export::Labels;
 use crosstap_protocol::status::{Status, TapState};
 
+use crate::clocks::ShiftedClock;
 use crate::harness::{Job, LIMIT, Rig, capture_now, crosstap, fail_with, read, sightings, succeed};
 use crate::live_pipe::LivePipe;
 
@@ -149,4 +150,25 @@ fn nodes_write_nothing_under_a_mount_point_that_was_bare_at_init() {
     let node = start();
     wait_until(&node, &|| node.has_printed("the sink is unmounted") || sink.join("nodes").exists());
     assert!(!sink.join("nodes").exists(), "the node took the bare mount point for its sink");
+}
+
+#[test]
+fn a_ticket_founds_a_cluster_only_within_an_hour_of_init_and_later_that_takes_an_order() {
+    for (init_minutes, is_valid) in [(-55, true), (-65, false), (65, false)] {
+        let (dir, port) = (tempfile::tempdir().unwrap(), crosstap_local::reserve_port().unwrap());
+        let (clock, config) = (ShiftedClock::new(60 * init_minutes), dir.path().join("c"));
+        let init = format!("init c --shards 8 --node n1={}", port.local_addr().unwrap());
+        succeed(clock.give_to(crosstap(&init)).current_dir(&dir));
+        let node = Job::start(crosstap("node --name n1 --memory 256MiB --config").arg(&config));
+        let (began, reason) = (Instant::now(), "its ticket expired an hour after `crosstap init`");
+        let is_founded = || config.join("records/nodes/n1.mark").exists();
+        while !(is_founded() || node.has_printed(reason)) {
+            assert!(began.elapsed() < LIMIT, "{}", node.process.output());
+            std::thread::sleep(Duration::from_millis(50));
+        }
+        assert_eq!(is_founded(), is_valid, "with init at {init_minutes} minutes from now");
+        if !is_valid {
+            assert!(succeed(crosstap("admin found --config").arg(&config)).contains("is founded"));
+        }
+    }
 }

@@ -4,15 +4,19 @@
 
 use bytes::Bytes;
 use crosstap_export::layout::{MARKER_PREFIX, NODES};
+use crosstap_timing::Micros;
 
 use super::SinkFiles;
 
 pub(super) const NOTE_PREFIX: &str = ".founded-";
+/// Once the disks and the sink are empty, only its age tells a ticket that was restored from a new one.
+const TICKET_LASTS: Micros = Micros::from_secs(3600);
 const ADVICE: &str = "If this is a new cluster, run `crosstap admin found`";
 
 /// The file that `init` leaves beside the configuration, as the operator's word for one founding.
 pub trait FoundingTicket {
-    fn exists(&self) -> bool;
+    /// How far the clock is from the time of `init`, in either direction. `None` if there is no ticket.
+    fn age(&self) -> Option<Micros>;
 
     /// Once this has succeeded, no crash brings the ticket back.
     fn remove(&self) -> Result<(), String>;
@@ -34,10 +38,13 @@ pub async fn prepare(
             sink.location(NODES)
         ));
     }
-    if !is_ordered && !ticket.exists() {
-        return Err(format!(
-            "it takes the operator's word. {ADVICE}. If not, start a node that has its data"
-        ));
+    let lack = match ticket.age() {
+        _ if is_ordered => None,
+        None => Some("it takes the operator's word"),
+        Some(age) => (age > TICKET_LASTS).then_some("its ticket expired an hour after `crosstap init`"),
+    };
+    if let Some(lack) = lack {
+        return Err(format!("{lack}. {ADVICE}. If not, start a node that has its data"));
     }
     if !is_ordered && sink.get(&note_path(marker)).await?.is_some() {
         return Err(

@@ -92,20 +92,18 @@ fn a_restored_ticket_founds_no_cluster_in_a_sink_whose_marks_have_expired() {
     after_a_run(|world| {
         wipe_disks(world);
         remove_marks(world);
-        world.hosts[0].has_ticket.set(true);
+        world.hosts[0].ticket.set(Some(Micros::ZERO));
         assert_waits(world, &[1, 2], "its ticket has founded one before");
     });
 }
 
-/// An open bug, which no rule can mend: see journal/last-rows.md.
 #[test]
-#[should_panic(expected = "node 0 founds a second cluster")]
 fn a_restored_ticket_founds_no_cluster_in_an_emptied_sink() {
     after_a_run(|world| {
         wipe_disks(world);
         world.places.files.borrow_mut().clear();
-        world.hosts[0].has_ticket.set(true);
-        _ = start(world, &[1, 2]);
+        world.hosts[0].ticket.set(Some(Micros::from_secs(3601)));
+        assert_waits(world, &[1, 2], "its ticket expired");
     });
 }
 

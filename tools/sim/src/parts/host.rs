@@ -24,7 +24,8 @@ pub struct Host {
     pub powered: bool,
     /// It has passed the checks of its start.
     pub is_in_raft: bool,
-    pub has_ticket: Cell<bool>,
+    /// The age of its founding ticket.
+    pub ticket: Cell<Option<Micros>>,
     /// The nodes in its configuration file, if that is out of date.
     pub old_seeds: Option<Vec<Peer>>,
     pub paused_until: SteadyTime,
