@@ -2,11 +2,12 @@
 
 use std::hash::Hasher;
 use std::ops::Range;
+use std::sync::Mutex;
 
 use anyhow::{Context, ensure};
-use crosstap_export::{ExportChunk, Exporter, layout, seal};
+use crosstap_export::{ExportChunk, Exporter, FileCounts, layout, seal};
 use crosstap_packet::TapId;
-use crosstap_sink::{Claim, MinuteWalk, Sink, WalkOrder, digest_all, roll_up};
+use crosstap_sink::{Claim, MinuteWalk, Sink, WalkOrder, digest_all, forget_counts, open_page, roll_up};
 use crosstap_timing::CaptureTime;
 use siphasher::sip::SipHasher13;
 use tokio::runtime::Runtime;
@@ -21,6 +22,7 @@ pub struct RunSink {
     _claim: Claim,
     /// Whether the analysis has begun, so that records are missing until it is finished.
     is_begun: bool,
+    written: Mutex<FileCounts>,
 }
 
 impl RunSink {
@@ -43,11 +45,12 @@ impl RunSink {
             }
             Ok(claim)
         })?;
-        Ok(RunSink { sink, runtime, _claim: claim, is_begun: false })
+        Ok(RunSink { sink, runtime, _claim: claim, is_begun: false, written: Mutex::default() })
     }
 
     pub(crate) fn begin(&mut self) -> anyhow::Result<()> {
         self.is_begun = true;
+        self.runtime.block_on(forget_counts(&self.sink))?;
         Ok(self.runtime.block_on(self.sink.delete(layout::NOTHING_FOUND))?)
     }
 
@@ -57,7 +60,11 @@ impl RunSink {
 
     async fn close(&self) -> anyhow::Result<()> {
         roll_up(&self.sink).await?;
-        if !self.sink.folders("").await?.iter().any(|folder| is_exported(folder)) {
+        if self.sink.folders("").await?.iter().any(|folder| is_exported(folder)) {
+            let page =
+                open_page("analyze", 0, &self.written.lock().expect("no panic happens under this lock"));
+            self.sink.put_all(vec![page]).await?;
+        } else {
             self.sink.put(layout::NOTHING_FOUND, NOTHING_FOUND_TEXT.into()).await?;
         }
         self.sink.delete(layout::UNFINISHED).await?;
@@ -94,7 +101,11 @@ impl RunSink {
     }
 
     fn put(&self, name: &str, chunks: Vec<ExportChunk>) -> anyhow::Result<()> {
-        Ok(self.runtime.block_on(self.sink.put_all(seal(name, chunks)))?)
+        let files = seal(name, chunks);
+        for file in &files {
+            self.written.lock().expect("no panic happens under this lock").add_file(&file.path);
+        }
+        Ok(self.runtime.block_on(self.sink.put_all(files))?)
     }
 }
 

@@ -26,6 +26,8 @@ const ABANDONED: &str = "abandoned.lost";
 pub const NODES: &str = "nodes";
 /// Holds the marks that say up to when retention has deleted files.
 pub const EXPIRED: &str = "expired";
+/// Holds the numbers of files that writers have given the sink.
+pub const COUNTS: &str = "counts";
 /// A file that is there while `analyze` writes to the sink, and stays if the run is cut short.
 pub const UNFINISHED: &str = "analyze-unfinished";
 /// All that `analyze` leaves if it has nothing to export, so that its sink is no empty folder.

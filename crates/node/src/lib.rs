@@ -214,7 +214,8 @@ async fn join_and_serve(
     let workers = Arc::new(workers::Threads::spawn(tuning.workers, workers, services.node.clone())?);
     services.workers.get_or_init(|| workers.clone());
     tokio::spawn(sink.clone().watch(sink::RENEWAL_INTERVAL));
-    tokio::spawn(services.progress.clone().run(sink.clone(), services.node.clone()));
+    let cluster_id = consensus.cluster().context("the Raft log names no cluster")?;
+    tokio::spawn(services.progress.clone().run(sink.clone(), services.node.clone(), cluster_id));
     tokio::spawn(upkeep::keep_drops(sink.clone(), services.node.clone(), options.data_dir.clone()));
     tokio::spawn(left_sinks::watch(name.clone(), marker_name(&hash_key), consensus.state()));
     let to_node = services.node.clone();

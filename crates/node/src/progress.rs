@@ -1,14 +1,15 @@
-//! The leader keeps its statement of the cluster's [`Progress`] in the sink, by which readers judge their answers.
+//! The leader keeps its statement of the cluster's [`Progress`] in the sink, and its counts of files. By those,
+//! readers judge their answers.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use crosstap_cluster::state::ClusterState;
+use crosstap_cluster::state::{ClusterState, PublishedFiles, SinkId};
 use crosstap_export::late_gaps;
-use crosstap_export::layout::{RecordPath, minute_start, summary_minute};
+use crosstap_export::layout::{COUNTS, RecordPath, minute_start, summary_minute};
 use crosstap_protocol::status::Status;
-use crosstap_sink::{Pace, Progress, off_thread};
+use crosstap_sink::{Pace, Progress, Sink, closed_page, off_thread, open_page};
 use crosstap_timing::{CaptureTime, DEFAULT_IDLE_TIMEOUT, STATUS_TIMEOUT};
 use tokio::sync::{Notify, watch};
 use tokio::time::timeout;
@@ -28,12 +29,13 @@ pub struct ProgressWriter {
 }
 
 impl ProgressWriter {
-    /// Runs until the node stops.
-    pub async fn run(self: Arc<Self>, sink: NodeSink, node: Handle) -> Option<()> {
+    /// Runs until the node stops. `cluster_id` is the number that was drawn at the founding.
+    pub async fn run(self: Arc<Self>, sink: NodeSink, node: Handle, cluster_id: u64) -> Option<()> {
         // Nothing shows for how long these have waited.
         let inherited = node.ask(|node| Unpublished::of(node.cluster(), |_| true)).await?;
         let mut published = PublishedTime::default();
         let mut waiting = WaitingFiles::default();
+        let mut counts = CountsWriter { name: format!("{cluster_id:016x}"), written: None };
         loop {
             let (cluster, status) = node.ask(|node| (node.cluster().clone(), node.status())).await?;
             let gaps_before = published.advance(&cluster);
@@ -43,12 +45,15 @@ impl ProgressWriter {
                     || status.outcomes.outbox_wait.is_some()
                     || has_stuck_file
                     || !inherited.are_published(&cluster);
-                let (version, id) = (cluster.version, cluster.sink.id());
+                let (version, id, files) = (cluster.version, cluster.sink.id(), cluster.published.clone());
                 // After a long outage the outbox has many files.
                 let progress = off_thread(move || progress(&cluster, &status, is_late, gaps_before)).await;
-                if sink.put_progress(id, &progress).await {
+                let write = sink.put_statement(id, async move |sink| progress.write(sink).await);
+                if tokio::join!(write, counts.write(&sink, id, files)).0 {
                     self.stated.send_replace(version);
                 }
+            } else {
+                counts.written = None;
             }
             _ = timeout(Progress::INTERVAL, self.hurry.notified()).await;
         }
@@ -59,6 +64,38 @@ impl ProgressWriter {
         if *self.stated.borrow() < version {
             self.hurry.notify_one();
             _ = timeout(LONGEST_WAIT, self.stated.subscribe().wait_for(|&stated| stated >= version)).await;
+        }
+    }
+}
+
+struct CountsWriter {
+    name: String,
+    /// What that sink has got from this leader.
+    written: Option<(SinkId, Arc<PublishedFiles>)>,
+}
+
+impl CountsWriter {
+    async fn write(&mut self, sink: &NodeSink, id: SinkId, files: Arc<PublishedFiles>) {
+        let before = self.written.clone().filter(|(own, _)| *own == id).map(|(_, before)| before);
+        if before.as_ref().map_or(*files == PublishedFiles::default(), |before| *before == files) {
+            return;
+        }
+        let (name, pages) = (self.name.clone(), files.clone());
+        let write = async move |sink: &Sink| {
+            let ((number, open), mut due) = (pages.open(), Vec::new());
+            if number > before.map_or(0, |before| before.open().0) {
+                let present = sink.list(COUNTS).await?;
+                due.extend(pages.closed().map(|(number, page)| closed_page(&name, number, page)));
+                due.retain(|file| !present.contains(&file.path));
+            }
+            due.push(open_page(&name, number, open));
+            for file in due {
+                sink.try_put(&file.path, file.bytes, Duration::ZERO).await?;
+            }
+            Ok(())
+        };
+        if sink.put_statement(id, write).await {
+            self.written = Some((id, files));
         }
     }
 }

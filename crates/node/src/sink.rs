@@ -24,7 +24,7 @@ use crosstap_export::layout::{minute_of, summary_minute};
 use crosstap_host::clock::wall_time;
 use crosstap_protocol::ids::NodeId;
 use crosstap_sink::{
-    DirectoryId, Progress, SETTLING_MINUTES, ShipperList, Sink, hold_copied_records, withdraw_digests,
+    DirectoryId, SETTLING_MINUTES, ShipperList, Sink, SinkError, hold_copied_records, withdraw_digests,
 };
 use crosstap_timing::CaptureTime;
 use tokio::sync::watch;
@@ -244,11 +244,15 @@ impl NodeSink {
         }
     }
 
-    /// Whether the sink `id` has taken the statement. A failure is not logged, since uploads and probes show it too.
-    pub async fn put_progress(&self, id: SinkId, progress: &Progress) -> bool {
+    /// Whether the sink `id` has taken the leader's statement. A failure is not logged, since uploads and probes show it too.
+    pub async fn put_statement(
+        &self,
+        id: SinkId,
+        write: impl AsyncFnOnce(&Sink) -> Result<(), SinkError>,
+    ) -> bool {
         let place = self.place();
         let is_cleared = self.state().using.as_ref().is_some_and(|using| using.is_shared && using.id == id);
-        let write = async { Ok(progress.write(&place.files).await?) };
+        let write = async { Ok(write(&place.files).await?) };
         is_cleared && !self.is_hanging() && self.bounded(&place.files, Duration::ZERO, write).await.is_ok()
     }
 

@@ -68,9 +68,11 @@ fn the_version_ends_in_a_digest_of_every_message() {
 /// Old snapshots are read with some of today's types, which postcard reads by position.
 #[test]
 fn the_states_of_earlier_releases_keep_their_layout() {
-    for (variants, expected) in
-        [(&["variant 0 V1", "variant 1 V2"][..], 369036991), (&["variant 2 V3"], 4152899610)]
-    {
+    for (variants, expected) in [
+        (&["variant 0 V1", "variant 1 V2"][..], 369036991),
+        (&["variant 2 V3"], 4152899610),
+        (&["variant 3 V4"], 915976092),
+    ] {
         let is_old = |line: &String| variants.iter().any(|variant| line.starts_with(variant));
         let lines = Vec::from_iter(layout::<StoredState>().into_iter().filter(is_old));
         let digest = crc32fast::hash(lines.concat().as_bytes());

@@ -113,7 +113,7 @@ impl RecordFilter {
                  It is unmounted, or its files were deleted."
             )));
         }
-        Ok(expired.note(FileKind::Records, &self.time.minutes()))
+        crosstap_sink::removal_note(sink, FileKind::Records, &self.time.minutes()).await
     }
 
     /// When the records that pass were last seen, if none stayed open for more than `margin` after the range.

@@ -8,7 +8,8 @@ use crosstap_export::summary::{
     Absence, Aggregate, Merge, NO_NAME, Pauses, SampledShare, Scope, Summary, Wanted,
 };
 use crosstap_sink::{
-    AuditFindings, Expired, FileKind, MinuteStretch, Sink, SinkError, inspect, read_minute, stretches,
+    AuditFindings, Expired, FileKind, MinuteStretch, Sink, SinkError, inspect, read_minute, removal_note,
+    stretches,
 };
 use futures::{StreamExt, TryFutureExt, TryStreamExt};
 use ipnet::IpNet;
@@ -212,7 +213,7 @@ async fn tabulate(sink: &Sink, blank: View<'_>, prefixes: &[IpNet]) -> Result<Re
     }
     let unfollowed = (!unfollowed.is_empty()).then(|| UNFOLLOWED.to_owned());
     // More may have expired during the reading.
-    let expiry = Expired::read(sink).await?.note(FileKind::Summaries, &query.time.minutes());
+    let expiry = removal_note(sink, FileKind::Summaries, &query.time.minutes()).await?;
     Ok(ReportTable {
         columns: header.into_iter().map(|(name, _)| name).collect(),
         rows: rows.into_iter().map(|row| row.into_iter().map(|(_, value)| value).collect()).collect(),

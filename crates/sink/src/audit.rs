@@ -2,7 +2,8 @@
 //!
 //! A commit's record file and its summaries share a name, so each shows that the other should be there. The
 //! record file's name also lists the commit's summaries of nearby minutes in which it has no records, and the commit
-//! with records before it. The leader's [`Progress`] names the commits that no later one does.
+//! with records before it. The leader's [`Progress`] names the commits that no later one does. What leaves no such
+//! trace shows in the writers' [counts](crate::counts).
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -11,8 +12,11 @@ use std::time::{Duration, SystemTime};
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::chains::CommitChains;
+use crate::counts::{self, StatedCounts};
 use crate::summaries::Listing;
-use crate::{Expired, MinuteWalk, Progress, ShipperCursor, Sink, SinkError, Stated, WalkOrder, holes};
+use crate::{
+    Expired, FileKind, MinuteWalk, Progress, ShipperCursor, Sink, SinkError, Stated, WalkOrder, holes,
+};
 use crosstap_export::layout::{
     LISTED_MINUTES, LONG_RECORDS, RECORDS, RecordPath, SUMMARIES, UNFINISHED, WITHOUT_RECORDS,
 };
@@ -26,23 +30,8 @@ const MAX_PROBLEMS: usize = 1000;
 pub const PUBLISHING_TIME: Duration = Duration::from_secs(30);
 /// A store's own expiry by age takes the oldest day's record files in no particular order.
 const EXPIRY_TIME: Duration = Duration::from_secs(24 * 60 * 60);
-
-/// The files from which an answer comes.
-#[derive(Clone, Copy, PartialEq, Eq)]
-pub enum FileKind {
-    Records,
-    Summaries,
-}
-
-impl FileKind {
-    /// The folders that hold their minutes.
-    pub(crate) fn roots(self) -> &'static [&'static str] {
-        match self {
-            FileKind::Records => &[RECORDS, LONG_RECORDS],
-            FileKind::Summaries => &[SUMMARIES],
-        }
-    }
-}
+/// A record file that has been counted holds one day at most.
+const MOST_MINUTES: usize = layout::DAY_MINUTES as usize;
 
 #[derive(Default)]
 pub struct AuditFindings {
@@ -118,6 +107,8 @@ async fn inspect_kept(
     sought: Sought<'_>,
     expired: &Expired,
 ) -> Result<(AuditFindings, Losses), SinkError> {
+    let kept = expired.kept(source, &minutes);
+    let stated = StatedCounts::read(sink, &kept).await?;
     let walk = |root| MinuteWalk::new(sink, root, 0..u64::MAX, WalkOrder::OldestFirst);
     let first = |root| async move { walk(root).next().await };
     let (top, usual, long, summaries) =
@@ -154,6 +145,7 @@ async fn inspect_kept(
         chains: CommitChains::default(),
         found: AuditFindings::default(),
         lost: BTreeSet::new(),
+        counted: BTreeMap::new(),
     };
     if top.files.iter().any(|path| path == UNFINISHED) {
         audit.found.problems.push(sink.problem(UNFINISHED, UNFINISHED_TEXT));
@@ -161,6 +153,9 @@ async fn inspect_kept(
     }
     if !audit.minutes.is_empty() {
         audit.run().await?;
+    }
+    if audit.found.problems.len() < MAX_PROBLEMS {
+        audit.compare_counts(&stated).await?;
     }
     Ok((audit.found, Losses { checked: audit.minutes, minutes: audit.lost }))
 }
@@ -200,7 +195,10 @@ struct Audit<'a> {
     listed: BTreeMap<(u64, String), String>,
     chains: CommitChains,
     found: AuditFindings,
+    /// The minutes that are known to lack a record file.
     lost: BTreeSet<u64>,
+    /// How many files of the source each minute has.
+    counted: BTreeMap<u64, u32>,
 }
 
 struct OpenFile {
@@ -312,6 +310,56 @@ impl Audit<'_> {
         self.judge_all(unpaired).await
     }
 
+    /// Finds the minutes that have fewer files than their writers state.
+    async fn compare_counts(&mut self, stated: &StatedCounts) -> Result<(), SinkError> {
+        let (sink, source) = (self.sink, self.source);
+        let is_short = |&(minute, count): &(u64, u32)| {
+            self.counted.get(&minute).is_none_or(|&listed| listed < count)
+                && !self.expired.is_gone(source, minute)
+        };
+        let short = Vec::from_iter(stated.of(source).filter(is_short));
+        let start = match short.first() {
+            Some(&(minute, _)) if self.expired.before(source).is_none() => {
+                counts::removed_before(sink, source, minute).await?.unwrap_or(0)
+            }
+            _ => 0,
+        };
+        let mut runs = Vec::<Range<u64>>::new();
+        for (minute, count) in short.into_iter().filter(|&(minute, _)| minute >= start) {
+            // Summaries that have outlived their records were not listed.
+            if self.minutes.contains(&minute) || counts::listed(sink, source, minute).await? < count {
+                match runs.last_mut() {
+                    Some(run) if run.end == minute => run.end += 1,
+                    _ => runs.push(minute..minute + 1),
+                }
+            }
+        }
+        if matches!(self.sought, Sought::Losses(_)) {
+            self.lost.extend(runs.into_iter().flatten());
+            return Ok(());
+        }
+        let text = "it is damaged, so some missing files would go unnoticed. Delete it";
+        self.found.problems.extend(stated.damaged.iter().map(|path| sink.problem(path, text)));
+        for run in runs.into_iter().take(MAX_PROBLEMS) {
+            let is_named = |minute| {
+                self.lost.contains(&minute) || self.found.doubtful.iter().any(|own| own.contains(&minute))
+            };
+            if !run.clone().all(is_named) {
+                let readers = if source == FileKind::Records { "Look-ups" } else { "Reports" };
+                let text = format!(
+                    "files are missing, by the numbers in {}. {readers} lack part of {}",
+                    layout::COUNTS,
+                    layout::minutes_text(run.clone())
+                );
+                self.found
+                    .problems
+                    .push(sink.problem(&layout::minute_folder(source.roots()[0], run.start), text));
+            }
+            self.found.doubtful.extend((source == FileKind::Summaries).then_some(run));
+        }
+        Ok(())
+    }
+
     /// Notes the first filled minute, and returns the minute after the sink's oldest record files. What came before them may have
     /// been removed by age, or be in a sink that the cluster has left.
     async fn find_oldest_end(&mut self) -> Result<u64, SinkError> {
@@ -339,10 +387,18 @@ impl Audit<'_> {
         records: Vec<String>,
         mut summaries: BTreeMap<String, String>,
     ) -> Vec<Unpaired> {
+        if self.source == FileKind::Summaries {
+            self.counted.insert(minute, summaries.len() as u32);
+        }
         for path in records.into_iter().filter(|path| path.ends_with(".parquet")) {
             match RecordPath::parse(&path) {
                 Some(file) => {
                     self.chains.add(&file.name, &path);
+                    for minute in
+                        file.minutes.clone().take(MOST_MINUTES).filter(|_| self.source == FileKind::Records)
+                    {
+                        *self.counted.entry(minute).or_default() += 1;
+                    }
                     let is_read =
                         |minute: &u64| self.source == FileKind::Summaries && self.minutes.contains(minute);
                     let listed = file.summary_only_minutes().filter(is_read);
@@ -404,9 +460,8 @@ impl Audit<'_> {
             // A file that has gone since it was listed needs no counterpart.
             let outcome = outcome.or_else(|error| if error.is_not_found() { Ok(None) } else { Err(error) });
             let Some((problem, doubtful)) = outcome? else { continue };
-            if seeks_losses {
-                self.lost.extend(file.lost_minute());
-            } else {
+            self.lost.extend(file.lost_minute());
+            if !seeks_losses {
                 self.found.problems.push(problem);
                 self.found.doubtful.extend(doubtful.into_iter().map(|minute| minute..minute + 1));
             }

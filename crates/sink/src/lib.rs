@@ -3,9 +3,11 @@
 
 mod audit;
 mod chains;
+mod counts;
 mod digester;
 mod digests;
 mod expired;
+mod file_kind;
 mod holes;
 mod late_gaps;
 mod misdated;
@@ -21,12 +23,14 @@ mod store;
 mod summaries;
 mod walk;
 
-pub use audit::{AuditFindings, FileKind, PUBLISHING_TIME, audit, inspect, unfinished_analysis};
+pub use audit::{AuditFindings, PUBLISHING_TIME, audit, inspect, unfinished_analysis};
+pub use counts::{closed_page, forget_counts, open_page, removal_note};
 pub use digester::{Digester, digest_all};
 pub use digests::{
     MinuteStretch, SETTLING_MINUTES, read_digest, stretches, unchecked_stretches, withdraw_digests,
 };
 pub use expired::{Expired, has_records, is_outlived};
+pub use file_kind::FileKind;
 pub use late_gaps::{list_late_gaps, read_late_gaps};
 pub use misdated::{is_only_misdated, note_misdated};
 pub use moving::{ShipperList, hold_copied_records};

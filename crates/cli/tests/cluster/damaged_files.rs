@@ -32,6 +32,16 @@ fn finished_run() -> Rig {
     rig
 }
 
+/// The node is off, and its serial number stands for all its files.
+fn stopped_run() -> Rig {
+    let mut rig = finished_run();
+    let note = rig.cluster.config.dir.join("data/n1/sink-serial");
+    let is_raised = |_: &_| !fs::read_to_string(&note).unwrap().contains('/');
+    rig.cluster.wait_for("raise its number", LIMIT, is_raised).unwrap();
+    rig.cluster.nodes[0].kill().unwrap();
+    rig
+}
+
 fn feed(rig: &mut Rig, number: u64) {
     let traffic = format!("demo,taps=1,pps=1k,duration=2s,start={}", 1_767_225_600 + 120 * number);
     succeed(rig.command("replay").args(["--generate", &traffic]));
@@ -48,6 +58,60 @@ fn readers_miss_a_commit_whose_files_are_all_gone() {
 #[test]
 fn readers_miss_a_nodes_last_commit_whose_files_are_all_gone() {
     lose_the_last_commit_of("/00/04/", "00:05", "every file of its commit is missing");
+}
+
+/// The next commit, which names it, lies over a minute after the range.
+#[test]
+fn readers_of_an_older_copy_are_told_of_a_young_commit_that_it_lacks_once_a_leader_runs() {
+    let mut rig = stopped_run();
+    let sink = rig.sink();
+    let readers = || {
+        ["records", "report loss"]
+            .map(|words| crosstap(&format!("{words} {} --to 2026-01-01T00:03", sink.display())))
+    };
+    for mut reader in readers() {
+        assert!(!succeed(&mut reader).contains("may not be whole"));
+    }
+    for folder in ["counts", "connections/2026-01-01/00/02", "summaries/2026-01-01/00/02"] {
+        fs::remove_dir_all(sink.join(folder)).unwrap();
+    }
+    fs::remove_file(sink.join("nodes/progress")).unwrap();
+    rig.cluster.nodes[0].start().unwrap();
+    let began = Instant::now();
+    while block_on(open(&sink).list("counts")).unwrap().is_empty() {
+        assert!(began.elapsed() < LIMIT, "{}", rig.cluster.nodes[0].output());
+        std::thread::sleep(Duration::from_millis(20));
+    }
+    for mut reader in readers() {
+        fail_with(&mut reader, "lack part of 2026-01-01 00:02");
+    }
+}
+
+#[test]
+fn readers_miss_a_commit_of_analyze_whose_files_are_all_gone() {
+    let dir = tempfile::tempdir().unwrap();
+    let run = |words: &str| {
+        let mut command = crosstap(words);
+        command.current_dir(&dir);
+        command
+    };
+    succeed(&mut run("gen lone-syns,taps=1,pps=1k,duration=6m --out captures"));
+    succeed(&mut run("analyze captures --out sink --memory 64MiB --threads 1"));
+    let (sink, readers) =
+        (dir.path().join("sink"), ["records sink --address 192.0.2.1", "report handshakes sink"]);
+    for words in readers {
+        assert!(!succeed(&mut run(words)).contains("may not be whole"));
+    }
+    let paths = block_on(open(&sink).list("")).unwrap();
+    let files = Vec::from_iter(paths.iter().filter_map(|path| RecordPath::parse(path)));
+    let lost = files.iter().max_by_key(|file| file.minutes.start).unwrap();
+    assert!(files.len() > 1, "{paths:?}");
+    for path in paths.iter().filter(|path| path.contains(&lost.name) || path.ends_with(".rollup")) {
+        fs::remove_file(sink.join(path)).unwrap();
+    }
+    for words in readers {
+        fail_with(&mut run(words), "files are missing");
+    }
 }
 
 /// As after a restore from a backup of the first minute.
@@ -269,11 +333,7 @@ fn no_damage_to_an_agents_files_costs_a_packet() {
 
 #[test]
 fn a_node_goes_on_after_a_restart_although_a_loader_has_taken_its_last_records() {
-    let mut rig = finished_run();
-    let note = rig.cluster.config.dir.join("data/n1/sink-serial");
-    let is_raised = |_: &_| !fs::read_to_string(&note).unwrap().contains('/');
-    rig.cluster.wait_for("raise its number", LIMIT, is_raised).unwrap();
-    rig.cluster.nodes[0].kill().unwrap();
+    let mut rig = stopped_run();
     fs::remove_dir_all(rig.sink().join("connections/2026-01-01/00/04")).unwrap();
     rig.cluster.nodes[0].start().unwrap();
     crate::monitoring::await_reply(&rig, 0, "/metrics", "\ncrosstap_node_sink_up 1");

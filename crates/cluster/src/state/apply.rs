@@ -187,6 +187,7 @@ impl ClusterState {
             && let Some(file) = self.member_mut(file.commit.node).outbox.remove(&file)
         {
             self.last_files.note_published(&file);
+            Arc::make_mut(&mut self.published).add(&file.path);
             self.totals.add(&Totals { worst_delay: delay, late_records, ..Totals::default() });
         }
     }

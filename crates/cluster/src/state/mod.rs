@@ -13,6 +13,7 @@ mod gaps;
 mod last_files;
 mod objects;
 mod pause;
+mod published;
 mod runs;
 mod settings;
 mod sink;
@@ -24,6 +25,7 @@ pub(crate) mod tests;
 mod v1;
 mod v2;
 mod v3;
+mod v4;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -41,6 +43,7 @@ pub use gaps::MissedTime;
 pub use last_files::LastFiles;
 pub use objects::{Deadline, Delta, ObjectRef, OutboxFile, Silence};
 pub use pause::Pause;
+pub use published::PublishedFiles;
 use serde::{Deserialize, Serialize};
 pub use settings::Settings;
 pub use sink::{SinkId, StatedSink};
@@ -78,6 +81,7 @@ pub struct ClusterState {
     pub pause: Pause,
     /// Since the sink was last moved, or the time set back.
     pub last_files: LastFiles,
+    pub published: Arc<PublishedFiles>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -141,6 +145,7 @@ impl ClusterState {
             sink: Arc::default(),
             pause: Pause::default(),
             last_files: LastFiles::default(),
+            published: Arc::default(),
         };
         nodes.into_iter().for_each(|spec| cluster.add_node(spec));
         cluster.add_taps(taps);

@@ -81,6 +81,7 @@ impl ClusterState {
             sink: self.sink.clone(),
             pause: self.pause,
             last_files: Default::default(),
+            published: Default::default(),
             taps: Arc::new(self.taps.iter().map(|tap| tap.upgrade(run_from)).collect()),
         }
     }

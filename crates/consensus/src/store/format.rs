@@ -8,7 +8,7 @@
 //! Version 1 did not say which release's rules a command or a snapshot follows. It is upgraded in memory as it is
 //! read, and the first write then replaces the file as a whole, so a crash leaves one version or the other.
 //! Version 3 is laid out like 2. Its name keeps a release that knows only 2 away from newer commands and pieces.
-//! Version 4 adds the tenures, which earlier releases kept in a file of their own, or not at all. Version 5 is laid out like 4.
+//! Version 4 adds the tenures, which earlier releases kept in a file of their own, or not at all. Versions 5 and 6 are laid out like 4.
 
 use std::io;
 
@@ -18,7 +18,8 @@ use openraft::EntryPayload;
 use super::image::{Image, LogRecord};
 use crate::types::{decode, encode};
 
-const FORMAT: &[u8] = b"crosstap raft log, version 5";
+const FORMAT: &[u8] = b"crosstap raft log, version 6";
+const FORMAT_5: &[u8] = b"crosstap raft log, version 5";
 const FORMAT_4: &[u8] = b"crosstap raft log, version 4";
 const FORMAT_3: &[u8] = b"crosstap raft log, version 3";
 const FORMAT_2: &[u8] = b"crosstap raft log, version 2";
@@ -48,7 +49,7 @@ pub fn load(mut bytes: &[u8]) -> io::Result<Loaded> {
             decode::<Vec<LogRecord>>(body)?.into_iter().for_each(|record| image.apply(record));
         } else if body == FORMAT_1 {
             is_version_1 = true;
-        } else if ![FORMAT, FORMAT_4, FORMAT_3, FORMAT_2].contains(&body) {
+        } else if ![FORMAT, FORMAT_5, FORMAT_4, FORMAT_3, FORMAT_2].contains(&body) {
             let [found, known] = [body, FORMAT].map(String::from_utf8_lossy);
             let message =
                 format!("this is {found:?}, and this release reads only up to {known:?}; use a later one");

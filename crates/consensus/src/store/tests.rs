@@ -109,7 +109,7 @@ async fn a_version_1_log_is_upgraded_once_wherever_the_node_stops() {
     // What a crash before the rename leaves.
     std::fs::write(dir.path().join("raft.log.new"), &first_frame(5)[..30]).unwrap();
 
-    for (writes, version) in [(false, 1), (true, 5), (true, 5)] {
+    for (writes, version) in [(false, 1), (true, 6), (true, 6)] {
         let store = LogStore::open(dir.path()).unwrap();
         let image = store.image().clone();
         assert!(!store.damaged && image.committed == Some(log_id(0)));
@@ -133,7 +133,7 @@ async fn a_version_2_log_is_kept_whole_under_a_name_that_its_release_refuses() {
     store.write_durably(LogRecord::Vote(Vote::new(2, "n1".into()))).await.unwrap();
     store.close().await;
 
-    assert!(std::fs::read(&path).unwrap().starts_with(&first_frame(5)));
+    assert!(std::fs::read(&path).unwrap().starts_with(&first_frame(6)));
     let image = LogStore::open(dir.path()).unwrap().image().clone();
     let is_same = |entry: &&LogEntry| matches!(&entry.payload, EntryPayload::Normal(command) if command.0[..] == [7; 20]);
     assert_eq!(image.entries.values().filter(is_same).count(), 3);
@@ -142,9 +142,9 @@ async fn a_version_2_log_is_kept_whole_under_a_name_that_its_release_refuses() {
 #[test]
 fn an_unknown_version_is_refused() {
     let dir = TempDir::new().unwrap();
-    std::fs::write(dir.path().join("raft.log"), first_frame(6)).unwrap();
+    std::fs::write(dir.path().join("raft.log"), first_frame(7)).unwrap();
     let message = LogStore::open(dir.path()).err().unwrap().to_string();
-    assert!(message.contains("raft.log") && message.contains("version 6"), "{message}");
+    assert!(message.contains("raft.log") && message.contains("version 7"), "{message}");
 }
 
 #[tokio::test]

@@ -1,2 +1,3 @@
+mod counts;
 mod s3_faults;
 mod stores;

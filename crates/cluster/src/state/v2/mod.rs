@@ -110,6 +110,7 @@ impl ClusterState {
             sink: Arc::default(),
             pause: Default::default(),
             last_files: Default::default(),
+            published: Default::default(),
         }
     }
 }
