@@ -16,6 +16,7 @@ use crate::counts::{self, StatedCounts};
 use crate::summaries::Listing;
 use crate::{
     Expired, FileKind, MinuteWalk, Progress, ShipperCursor, Sink, SinkError, Stated, WalkOrder, holes,
+    list_late_gaps,
 };
 use crosstap_export::layout::{
     LISTED_MINUTES, LONG_RECORDS, RECORDS, RecordPath, SUMMARIES, UNFINISHED, WITHOUT_RECORDS,
@@ -338,6 +339,7 @@ impl Audit<'_> {
             self.lost.extend(runs.into_iter().flatten());
             return Ok(());
         }
+        self.seek_late_gaps(stated).await?;
         let text = "it is damaged, so some missing files would go unnoticed. Delete it";
         self.found.problems.extend(stated.damaged.iter().map(|path| sink.problem(path, text)));
         for run in runs.into_iter().take(MAX_PROBLEMS) {
@@ -356,6 +358,23 @@ impl Audit<'_> {
                     .push(sink.problem(&layout::minute_folder(source.roots()[0], run.start), text));
             }
             self.found.doubtful.extend((source == FileKind::Summaries).then_some(run));
+        }
+        Ok(())
+    }
+
+    /// Finds those that are missing, unless the files of their minutes are gone too.
+    async fn seek_late_gaps(&mut self, stated: &StatedCounts) -> Result<(), SinkError> {
+        let Some(start) = stated.counts.late_gaps().map(|(_, minutes)| minutes.start).min() else {
+            return Ok(());
+        };
+        let present = BTreeMap::from_iter(list_late_gaps(self.sink, start..u64::MAX).await?);
+        for (path, minutes) in stated.counts.late_gaps().filter(|(path, _)| !present.contains_key(*path)) {
+            let has_files = self.counted.range(minutes.clone()).any(|(_, &files)| files > 0);
+            if has_files && !self.expired.is_gone(self.source, minutes.start) {
+                let minutes = layout::minutes_text(minutes);
+                let text = format!("it is missing. Records of {minutes} may be partial without saying so");
+                self.found.problems.push(self.sink.problem(path, text));
+            }
         }
         Ok(())
     }

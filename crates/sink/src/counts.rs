@@ -3,7 +3,7 @@
 //! | Name | Holds |
 //! |---|---|
 //! | `WRITER.open` | The writer's latest page, which grows |
-//! | `WRITER.PAGE.FIRST-LAST` | An earlier page, whose minutes lie between these |
+//! | `WRITER.PAGE.START-END` | An earlier page, whose minutes lie in this range |
 //!
 //! A file is counted only once the sink has it. So read the counts before listing, and a page that is absent or behind raises no alarm.
 
@@ -30,10 +30,9 @@ pub fn open_page(writer: &str, number: u64, counts: &FileCounts) -> ExportFile {
 }
 
 pub fn closed_page(writer: &str, number: u64, counts: &FileCounts) -> ExportFile {
-    let [first, last] =
-        [counts.iter().next(), counts.iter().next_back()].map(|end| end.unwrap_or_default().0);
+    let Range { start, end } = counts.span();
     ExportFile {
-        path: format!("{COUNTS}/{writer}.{number}.{first}-{last}"),
+        path: format!("{COUNTS}/{writer}.{number}.{start}-{end}"),
         ..open_page(writer, number, counts)
     }
 }
@@ -46,7 +45,7 @@ pub async fn forget_counts(sink: &Sink) -> Result<(), SinkError> {
 /// What all writers have stated of some minutes.
 #[derive(Default)]
 pub(crate) struct StatedCounts {
-    counts: FileCounts,
+    pub counts: FileCounts,
     /// The paths of pages that make no sense.
     pub damaged: Vec<String>,
 }
@@ -92,8 +91,8 @@ impl StatedCounts {
 
 /// The minutes in a closed page's name.
 fn span_of(path: &str) -> Option<Range<u64>> {
-    let (first, last) = path.rsplit_once('.')?.1.split_once('-')?;
-    Some(first.parse().ok()?..last.parse::<u64>().ok()?.saturating_add(1))
+    let (start, end) = path.rsplit_once('.')?.1.split_once('-')?;
+    Some(start.parse().ok()?..end.parse().ok()?)
 }
 
 /// How many files of this kind the sink has for the minute.

@@ -10,7 +10,7 @@ use crosstap_export::FileCounts;
 use serde::{Deserialize, Serialize};
 
 /// Live traffic fills four pages a day.
-const PAGE_MINUTES: usize = 360;
+const PAGE_ENTRIES: usize = 360;
 /// The leader has until so many more have closed to write one.
 const KEPT_PAGES: usize = 32;
 
@@ -25,7 +25,7 @@ pub struct PublishedFiles {
 impl PublishedFiles {
     pub(super) fn add(&mut self, path: &str) {
         Arc::make_mut(&mut self.open).add_file(path);
-        if self.open.iter().len() >= PAGE_MINUTES {
+        if self.open.entries() >= PAGE_ENTRIES {
             self.closed.push_back(std::mem::take(&mut self.open));
             self.closed.drain(..self.closed.len().saturating_sub(KEPT_PAGES));
             self.open_number += 1;

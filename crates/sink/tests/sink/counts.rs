@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use crosstap_export::FileCounts;
-use crosstap_export::layout::{RECORDS, SUMMARIES, minute_folder};
+use crosstap_export::layout::{LATE_GAPS, RECORDS, SUMMARIES, minute_folder};
 use crosstap_sink::FileKind::{self, Records, Summaries};
 use crosstap_sink::{Sink, audit, closed_page, open_page, removal_note};
 use tempfile::TempDir;
@@ -109,4 +109,22 @@ async fn a_page_that_is_both_open_and_closed_counts_once_and_a_damaged_one_is_na
     assert_whole(&sink, ALL).await;
     sink.put(&open.path, open.bytes.slice(1..)).await.unwrap();
     assert!(matches!(&said(&sink, Records, ALL).await[..], [text] if text.contains("damaged")));
+}
+
+#[tokio::test]
+async fn a_late_gap_is_missed_while_its_minutes_have_files() {
+    let (_dir, sink) = whole_sink().await;
+    let paths =
+        [5, 14].map(|minute| format!("{}/00000000000000ab.2m.json", minute_folder(LATE_GAPS, minute)));
+    let mut page = FileCounts::default();
+    // Two nodes have found each.
+    paths.iter().chain(&paths).for_each(|path| page.add_file(path));
+    sink.put_all(vec![closed_page("d", 0, &page)]).await.unwrap();
+    sink.put(&paths[1], Default::default()).await.unwrap();
+    assert_whole(&sink, ALL).await;
+    sink.delete(&paths[1]).await.unwrap();
+    for kind in [Records, Summaries] {
+        assert!(matches!(&said(&sink, kind, 13..14).await[..], [text] if text.starts_with("it is missing")));
+    }
+    assert_whole(&sink, 15..20).await;
 }
