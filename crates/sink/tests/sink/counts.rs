@@ -124,7 +124,7 @@ async fn a_late_gap_is_missed_while_its_minutes_have_files() {
     assert_whole(&sink, ALL).await;
     sink.delete(&paths[1]).await.unwrap();
     for kind in [Records, Summaries] {
-        assert!(matches!(&said(&sink, kind, 13..14).await[..], [text] if text.starts_with("it is missing")));
+        assert!(matches!(&said(&sink, kind, 14..15).await[..], [text] if text.starts_with("it is missing")));
     }
     assert_whole(&sink, 15..20).await;
 }
