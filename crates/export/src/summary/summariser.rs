@@ -333,8 +333,11 @@ fn add_places(
 
 fn add_clock_bounds(links: &mut SummaryTable<LinkStats>, record: &Record, name: impl Fn(TapId) -> NameId) {
     if let Some((out, back)) = record.rtt_taps.filter(|(out, back)| out != back) {
-        for (from, to, delay_us) in [(out, back, record.server_rtt_us), (back, out, record.client_rtt_us)] {
-            if delay_us.is_some() {
+        let sides =
+            [(out, back, record.server_rtt_us, &record.c2s), (back, out, record.client_rtt_us, &record.s2c)];
+        for (from, to, delay_us, direction) in sides {
+            // With more taps, the side may have been timed from a later one.
+            if delay_us.is_some() && direction.taps.len() == 1 {
                 links
                     .row((name(from), name(to)))
                     .merge(&LinkStats { least_delay_us: delay_us, ..LinkStats::default() });

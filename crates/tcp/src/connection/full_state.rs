@@ -146,6 +146,7 @@ impl FullState {
         let (copies_before, copied_bytes_before) = (pair.sender.copies(), copied_bytes(pair.sender));
         let fills_hole = pair.sender.stream.first_hole_in(segment.seq(), segment.end()).is_some()
             || pair.sender.stream.start.is_after(segment.seq());
+        let is_new_tap = segment.flags.any(Flags::SYN) && !pair.sender.taps().contains(&tap);
         let mut observed = pair.sender.observe(tap, segment, peer_next, &context);
         let (counted, is_copy) = (pair.sender.stream.counters(), pair.sender.copies() != copies_before);
         // The copy from a tap that trails far behind has an old acknowledgement, which has not jumped.
@@ -175,17 +176,21 @@ impl FullState {
             pair.note_dsack(segment);
         }
         observed.timed &= !segment.marks.any(Marks::RESTAMPED);
+        // The tap that missed the first try leads now. At one that trails, answers may be stamped before their data.
+        if is_new_tap && is_retransmission && !pair.sender.has(SeenFlags::PLAIN_ACK) {
+            (pair.sender.tap, pair.sender.ttl, observed.moved) = (tap, segment.ttl, true);
+        }
         // Times on the old tap's clock cannot be combined with times on the new one's.
         if observed.moved {
-            pair.rtt.forget(Side::Low);
-            pair.rtt.forget(Side::High);
+            pair.forget_side(Side::Low);
+            pair.forget_side(Side::High);
         }
         if observed.moved || (segment.marks.any(Marks::RESTAMPED) && pair.sender.has(SeenFlags::PLAIN_ACK)) {
             (pair.sender.sample, pair.peer.sample) = Default::default();
         }
         if had_refused && !pair.sender.has(SeenFlags::REFUSAL) {
             // The server has answered after all, so the reset was someone else's.
-            pair.rtt.forget(pair.side.other());
+            pair.forget_side(pair.side.other());
         }
         if is_retransmission {
             pair.note_retransmission(segment);
@@ -193,12 +198,13 @@ impl FullState {
         // Karn's algorithm (RFC 6298, section 3), applied to the SYN.
         if segment.flags.any(Flags::SYN) && (is_retransmission || segment.marks.any(Marks::RESTAMPED)) {
             pair.sender.seen.insert(SeenFlags::SYN_UNTIMED);
-            pair.rtt.forget(pair.side);
+            pair.forget_side(pair.side);
             observed.data = DataOrder::OutOfOrder;
         }
         if let Some(handshake) = handshake.filter(|_| observed.timed) {
             pair.rtt.note_handshake(handshake, pair.sender.has(SeenFlags::SYN));
         }
+        pair.sender.note_passage(tap, segment);
         pair.time(segment, observed, timed_silence, rules);
         if pair.sender.has(SeenFlags::TIMING_PARALLEL) || pair.sender.needs_parallel_timing() {
             self.time_parallel(tap, segment, observed, before, rules);

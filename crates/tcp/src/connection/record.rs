@@ -6,7 +6,7 @@ use crosstap_timing::{ShortMicros, SignedShortMicros};
 
 use crate::connection::handshake::handshake;
 use crate::connection::{FullState, HalfConnection, SeenFlags};
-use crate::rtt::RttStats;
+use crate::rtt::{RttStats, SideColumns};
 use crate::seq::MAX_JUMP;
 use crate::sequence::{CaptureLoss, Hole};
 
@@ -49,11 +49,7 @@ impl FullState {
         let RttStats { sum, count, min, max } = if is_coarse { RttStats::default() } else { stats };
         let handshake_rtt = handshake_rtt.filter(|_| !is_coarse);
         let has_mean = count > 0 && !self.rtt.may_hide_rise();
-        // On one clock, a side that took no time is shorter than that clock's steps.
-        let is_resolved = |side_rtt: &SignedShortMicros| !side_rtt.is_zero() || client.tap != server.tap;
-        let [server_rtt, client_rtt] = [side, side.other()]
-            .map(|own| self.rtt.side_rtt(own).filter(|own| !is_coarse && is_resolved(own)));
-        let rtt_taps = server_rtt.or(client_rtt).map(|_| (client.tap, server.tap));
+        let sides = if is_coarse { SideColumns::default() } else { self.side_columns(side) };
 
         let mut partial_reasons = PartialReasons::default();
         if has_overflowed(client) || has_overflowed(server) || count == u32::MAX {
@@ -82,10 +78,10 @@ impl FullState {
             rtt_mean_us: has_mean.then(|| (sum.as_micros() / u64::from(count)) as u32),
             rtt_max_us: has_mean.then_some(max.as_micros()),
             rtt_samples: count,
-            client_rtt_us: client_rtt.map(SignedShortMicros::as_micros),
-            server_rtt_us: server_rtt.map(SignedShortMicros::as_micros),
-            rtt_mixes_clocks: rtt_taps.map(|(c2s, s2c)| c2s != s2c),
-            rtt_taps,
+            client_rtt_us: sides.client.map(SignedShortMicros::as_micros),
+            server_rtt_us: sides.server.map(SignedShortMicros::as_micros),
+            rtt_mixes_clocks: sides.mixes_clocks,
+            rtt_taps: sides.taps,
             resumed_from: None,
             c2s: direction(self, side, established, c2s_taps),
             s2c: direction(self, side.other(), established, s2c_taps),

@@ -24,6 +24,7 @@ impl HalfOpen {
         let first = head.server_first() as usize;
         let reply_at = self.reply_time();
         self.replay_round::<SHORT_CUT>(&mut full, first, 0, self.first_seen(), rules);
+        full.halves[self.client() as usize].adopt_passage(self.passage_of_syn());
         let mut replayed = [1; 2];
         if self.answers_a_retry() {
             replayed[CLIENT] = halves[CLIENT].packets().saturating_sub(head.client_reset()).max(1);
@@ -52,6 +53,7 @@ impl HalfOpen {
                 sender.add_mirror_copies(half.sightings() - sender.sightings, half.mirrored() == 1, last);
             }
         }
+        full.halves[self.client().other() as usize].adopt_passage(self.passage_of_reply());
         full.last = self.last_seen();
         full
     }

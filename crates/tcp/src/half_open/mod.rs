@@ -1,4 +1,4 @@
-//! A handshake without data, in 40 bytes, so that a SYN flood takes little memory.
+//! A handshake without data, in 44 bytes, so that a SYN flood takes little memory.
 //!
 //! It holds the regular patterns only: a SYN, a SYN-ACK or refusal, retries of them and the client's reset,
 //! with each direction at up to three taps in series. Anything else needs the full state.
@@ -13,13 +13,14 @@ mod record;
 mod single;
 
 use crosstap_packet::{Flags, Marks, Segment, Side, TapId};
-use crosstap_timing::{CaptureTime, Micros};
+use crosstap_timing::{CaptureTime, Micros, ShortMicros};
 
 use self::packing::{
     HeaderHash, MAX_PACKETS, MAX_SIGHTINGS, MAX_TAPS, PackedHalf, PackedHead, REPLY_BITS, SPAN_BITS,
     TAP_BITS, TIME_BITS, TTL_BITS,
 };
 use crate::dedup::same_tap::{COPY_DELAY, LATE_COPY_DELAY, lacks_id_and_timestamp};
+use crate::dedup::vantages::TimedPassage;
 use crate::segment_kinds::{is_linux_syn, is_next_probe, is_ordinary, is_refusal};
 use crate::seq::{SegmentExt, SeqNumber};
 use crate::sequence::Mss;
@@ -32,6 +33,8 @@ const CLIENT: usize = 0;
 const SERVER: usize = 1;
 /// Set in the stored length if the high bits of the taps follow. Stored since version 3.
 const HAS_HIGH_TAPS: u8 = 0x80;
+/// Set in the stored length if the SYN's passage follows. Stored since version 6.
+const HAS_PASSAGE: u8 = 0x40;
 const SPAN_MASK: u32 = (1 << SPAN_BITS) - 1;
 /// Stands for any later reply. Its time is then known only as the last packet's, so no packet may follow it.
 const UNTIMED: Micros = Micros::from_micros((1 << REPLY_BITS) - 1);
@@ -47,9 +50,11 @@ pub struct HalfOpen {
     /// The low [`SPAN_BITS`] are the time from the first packet to the last. The rest is a part of
     /// `reply`.
     span: u32,
+    /// The low [`SPAN_BITS`] are the time that the first SYN took to its last tap, and the rest is that tap's index.
+    passage: u32,
 }
 
-const _: () = assert!(size_of::<HalfOpen>() == 40);
+const _: () = assert!(size_of::<HalfOpen>() == 44);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum HandshakeStep {
@@ -127,7 +132,7 @@ impl HalfOpen {
         let mut halves = [PackedHalf::default(); 2];
         halves[step.half()] = first_round(tap, segment);
         let isns = [step.client_isn(segment), if from_server { segment.seq() } else { SeqNumber(0) }];
-        Some(HalfOpen { head, halves, isns, span: 0 })
+        Some(HalfOpen { head, halves, isns, span: 0, passage: 0 })
     }
 
     /// Takes in a segment if it can. If not, nothing changes: promote the connection, and ask that one.
@@ -191,22 +196,29 @@ impl HalfOpen {
             21
         };
         let has_high_taps = client.1 | server.1 != 0;
-        bytes[0] = len | if has_high_taps { HAS_HIGH_TAPS } else { 0 };
+        bytes[0] = len
+            | if has_high_taps { HAS_HIGH_TAPS } else { 0 }
+            | if self.passage != 0 { HAS_PASSAGE } else { 0 };
         let end = out.len() + usize::from(len);
         out.extend_from_slice(&bytes);
         out.truncate(end);
         if has_high_taps {
             (client.1, server.1).put(out);
         }
+        if self.passage != 0 {
+            self.passage.rotate_left(u32::BITS - SPAN_BITS).put(out);
+        }
     }
 
     /// Reads what [`HalfOpen::encode`] wrote in `version`, and moves `input` past it.
     pub fn decode(input: &mut &[u8], version: u8) -> Option<HalfOpen> {
         let first = *input.first()?;
-        let len = Some(first & !HAS_HIGH_TAPS).filter(|len| [21, 25, 37].contains(len))?;
+        let len = Some(first & !(HAS_HIGH_TAPS | HAS_PASSAGE)).filter(|len| [21, 25, 37].contains(len))?;
         let (stored, rest) = input.split_at_checked(len.into())?;
         let rest = &mut StateReader { bytes: rest, version };
         let (client_high, server_high) = if first & HAS_HIGH_TAPS == 0 { (0, 0) } else { Stored::get(rest)? };
+        let passage =
+            if first & HAS_PASSAGE == 0 { 0 } else { u32::get(rest)?.rotate_right(u32::BITS - SPAN_BITS) };
         *input = rest.bytes;
         let mut bytes = [0; 37];
         bytes[..stored.len()].copy_from_slice(stored);
@@ -221,7 +233,13 @@ impl HalfOpen {
             // In version 1, this bit was the highest of the TTL.
             halves.iter_mut().for_each(|half| half.set_is_linux(0));
         }
-        Some(HalfOpen { head: PackedHead(head), halves, isns: [client_isn, server_isn].map(SeqNumber), span })
+        Some(HalfOpen {
+            head: PackedHead(head),
+            halves,
+            isns: [client_isn, server_isn].map(SeqNumber),
+            span,
+            passage,
+        })
     }
 
     #[inline]
@@ -249,6 +267,28 @@ impl HalfOpen {
     #[inline]
     fn reply_time(&self) -> CaptureTime {
         if self.reply() == UNTIMED { self.last_seen() } else { self.first_seen() + self.reply() }
+    }
+
+    /// How long the first SYN took to its last tap. The TTLs are not kept.
+    #[inline]
+    fn passage_of_syn(&self) -> Option<TimedPassage> {
+        let took = ShortMicros::from_micros(self.passage & SPAN_MASK);
+        let tap = self.halves[CLIENT].tap(u64::from(self.passage >> SPAN_BITS) % MAX_TAPS);
+        // A copy that is stamped after the answer comes too late to be taken off.
+        let is_in_time = self.halves[SERVER].packets() == 0 || took.widen() <= self.reply();
+        (!took.is_zero() && is_in_time).then_some(TimedPassage { took, tap, ttl: u8::MAX })
+    }
+
+    /// The same of the answer, if its last copy is the last packet so far.
+    fn passage_of_reply(&self) -> Option<TimedPassage> {
+        let (head, server) = (self.head, self.halves[SERVER]);
+        let is_known = (server.packets(), server.sightings()) == (1, server.tap_count())
+            && (server.tap_count() > 1 && head.server_last() == 1);
+        let first = if head.server_first() == 1 { self.first_seen() } else { self.reply_time() };
+        is_known.then(|| {
+            let took = (self.last_seen() - first).shorten();
+            TimedPassage { took, tap: server.tap(server.tap_count() - 1), ttl: u8::MAX }
+        })
     }
 
     #[inline(always)]
@@ -357,6 +397,13 @@ impl HalfOpen {
             let repeat =
                 || if abandons { Repeat::Differs } else { self.judge_repeat(at, segment, round_age) };
             self.halves[at] = next_sighting(half, tap, segment, abandons, repeat, waited <= rules.lag())?;
+            let is_further = u64::from(segment.ttl) % (1 << TTL_BITS) <= half.ttl();
+            if (at, head.server_first()) == (CLIENT, 0)
+                && self.halves[at].tap_count() > half.tap_count()
+                && is_further
+            {
+                self.passage = span.as_narrow() | (half.tap_count() as u32) << SPAN_BITS;
+            }
             head.set_client_reset(head.client_reset() | u64::from(abandons));
         }
         head.set_server_last(at as u64);

@@ -4,11 +4,12 @@ use std::hint::select_unpredictable as select;
 
 use crosstap_packet::{FlowKey, TapId};
 use crosstap_record::{Bare, BareShape, BareSide, Ending, Handshake, PartialReasons, Path, Record, Taps};
-use crosstap_timing::{Micros, SignedShortMicros};
+use crosstap_timing::SignedShortMicros;
 
 use super::packing::PackedHalf;
 use super::{HalfOpen, UNTIMED};
 use crate::Rules;
+use crate::dedup::vantages::NearSide;
 
 impl HalfOpen {
     /// The same as [`crate::Connection::record`] of the promoted connection.
@@ -35,7 +36,7 @@ impl HalfOpen {
             },
             ending: if self.is_closed() { Ending::Reset } else { Ending::Idle },
             path: Path::seen(client.tap_count() > 0 && server.tap_count() > 0, has_same_taps, answered),
-            rtt_mixes_clocks: server_rtt.map(|_| client.tap(0) != server.tap(0)),
+            rtt_mixes_clocks: server_rtt.map(|(_, mixes_clocks)| mixes_clocks),
             partial_reasons: PartialReasons::default(),
             is_only_booking: false,
             is_booked: false,
@@ -49,24 +50,27 @@ impl HalfOpen {
             isns: isns.map(|isn| isn.0),
             first_seen: self.first_seen(),
             span_us: (self.last_seen() - self.first_seen()).as_narrow(),
-            server_rtt_us: server_rtt.map_or(0, SignedShortMicros::as_micros),
+            server_rtt_us: server_rtt.map_or(0, |(time, _)| time.as_micros()),
             rtt_taps: [client.tap(0), server.tap(0)],
             taps,
         }
     }
 
+    /// With whether two clocks gave it.
     #[inline]
-    fn server_rtt(&self, rules: &Rules) -> Option<SignedShortMicros> {
+    fn server_rtt(&self, rules: &Rules) -> Option<(SignedShortMicros, bool)> {
         let (head, [client, server], reply) = (self.head, self.halves, self.reply());
         if client.packets() != 1 + head.client_reset() || server.packets() == 0 || reply == UNTIMED {
             return None;
         }
-        let is_one_clock = client.tap(0) == server.tap(0);
+        let (time, answer_tap) = (reply.shorten().cast_signed(), server.tap(0));
         if head.server_first() == 0 {
-            return (reply != Micros::ZERO || !is_one_clock).then_some(reply.shorten().cast_signed());
+            let passes = || (0..client.tap_count()).any(|index| client.tap(index) == answer_tap);
+            let near = self.passage_of_syn().and_then(|passage| passage.rest_of(time, answer_tap, passes));
+            return near.unwrap_or(NearSide { time, tap: client.tap(0) }).read_at(answer_tap);
         }
-        let credible = !is_one_clock && reply <= rules.lag();
-        credible.then_some(-reply.shorten().cast_signed())
+        let credible = client.tap(0) != answer_tap && reply <= rules.lag();
+        credible.then_some((-time, true))
     }
 }
 

@@ -49,6 +49,6 @@ impl SingleSyn {
         client.set_ttl(bits.ttl());
         client.set_is_linux(bits.is_linux());
         let isns = [SeqNumber(u32::from_le_bytes(isn)), SeqNumber(0)];
-        HalfOpen { head, halves: [client, PackedHalf::default()], isns, span: 0 }
+        HalfOpen { head, halves: [client, PackedHalf::default()], isns, span: 0, passage: 0 }
     }
 }

@@ -22,7 +22,7 @@ pub struct Wake {
 
 impl HalfConnection {
     #[inline(always)]
-    pub fn wake(&self, peer: &HalfConnection, peer_is_bulk: bool) -> Wake {
+    pub fn wake(&self, peer: &HalfConnection) -> Wake {
         let (own, peers) = (self.sample.awaits, peer.sample.awaits);
         let may_ack_unseen = peer.has(SeenFlags::POSITION) | self.has(SeenFlags::ANY_SYN);
         let changes_flags = select(
@@ -35,7 +35,7 @@ impl HalfConnection {
             | only_if(own == Awaits::Data, DATA_PAST)
             | only_if(peers == Awaits::Ack, ACK_PAST | DUPLICATE)
             | only_if(peer.sample.is_free() & may_ack_unseen, ACK_PAST)
-            | only_if(matches!(own, Awaits::Nothing | Awaits::NextAck) & peer_is_bulk, ECHOABLE)
+            | only_if(matches!(own, Awaits::Nothing | Awaits::NextAck), ECHOABLE)
             | changes_flags;
         let unseen = select(peer.has(SeenFlags::POSITION), peer.stream.next + 1, self.ack - NEAR);
         Wake {

@@ -199,10 +199,8 @@ impl FullState {
                 payloads.note(longest, if sender.vantages.is_none() { segments } else { 0 });
             }
         }
-        let bytes_before = [self.halves[0].sighted_bytes, self.halves[1].sighted_bytes];
         self.time_train(train, &ways, rules);
-        for ((sender, way), bytes_before) in self.halves.iter_mut().zip(&ways).zip(bytes_before) {
-            sender.sighted_bytes = bytes_before;
+        for (sender, way) in self.halves.iter_mut().zip(&ways) {
             for part in way.parts() {
                 sender.count_sightings(part.len() as u32, train.bytes(part.start, part.end));
             }

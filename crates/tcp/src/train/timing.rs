@@ -14,11 +14,12 @@ use fearless_simd::u32x16;
 use super::{DirectionPackets, LanePackets, Train, class};
 use crate::Rules;
 use crate::connection::{FullState, HalfConnection, PairMut, SeenFlags};
-use crate::rtt::{BULK_BYTES, Wake};
+use crate::rtt::Wake;
+use crate::seq::SeqNumber;
 use crate::sequence::SWEEP_BITS;
 
 impl FullState {
-    /// Times a train's packets. That leaves each direction's numbers, bytes and time at some moment of the train.
+    /// Times a train's packets. That leaves each direction's numbers and time at some moment of the train.
     #[inline(always)]
     pub(super) fn time_train<S: Simd, const PARTS: usize>(
         &mut self,
@@ -30,8 +31,7 @@ impl FullState {
         // Of a connection that is seen one way, the lane of ACKs must not be cast as data.
         let is_high = (sent(high), low.lead().len()) > (sent(low), high.lead().len());
         let side = select(is_high, Side::High, Side::Low);
-        let (low, high) =
-            (&mut PeerView::of(train, low, &self.halves[0]), &mut PeerView::of(train, high, &self.halves[1]));
+        let (low, high) = (&mut PeerView::of(low), &mut PeerView::of(high));
         let views = if is_high { [high, low] } else { [low, high] };
         time_roles(
             Train { columns: train.columns, lanes: &mut [], ..*train },
@@ -65,6 +65,7 @@ fn time_roles<S: Simd>(
             } else {
                 roles.time_next_waking(train, rules)
             } {}
+            roles.show_copies(train, train.limit);
         },
     );
 }
@@ -80,14 +81,14 @@ struct Roles<'a, 'b> {
     is_midstream: bool,
 }
 
-/// Each method shows the timing one packet, or returns false at the train's end.
+/// Each `time_` method shows the timing one packet, or returns false at the train's end.
 impl Roles<'_, '_> {
     /// The next data will start a sample, so only the ACKs before it need a search.
     #[inline(always)]
     fn time_next_data<S: Simd>(&mut self, train: &Train<S>, rules: &Rules) -> bool {
         let data_order = train.order(self.data_at).min(train.limit);
         if train.order(self.ack_at) < data_order {
-            let wake = self.pair.peer.wake(self.pair.sender, self.data_view.is_bulk);
+            let wake = self.pair.peer.wake(self.pair.sender);
             self.ack_at = train.next_waking_ack(self.ack_at, data_order, wake);
             if train.order(self.ack_at) < data_order {
                 return self.time_ack(train, rules);
@@ -99,11 +100,9 @@ impl Roles<'_, '_> {
     #[inline(always)]
     fn time_next_waking<S: Simd>(&mut self, train: &Train<S>, rules: &Rules) -> bool {
         let (data, acks) = (&*self.pair.sender, &*self.pair.peer);
-        let ack_next =
-            train.next_waking_ack(self.ack_at, train.limit, acks.wake(data, self.data_view.is_bulk));
+        let ack_next = train.next_waking_ack(self.ack_at, train.limit, acks.wake(data));
         let ack_order = train.order(ack_next).min(train.limit);
-        self.data_at =
-            train.next_waking_data(self.data_at, ack_order, data.wake(acks, self.ack_view.is_bulk));
+        self.data_at = train.next_waking_data(self.data_at, ack_order, data.wake(acks));
         if train.order(self.data_at) < ack_order {
             self.ack_at = train.seek(self.ack_at, train.order(self.data_at));
             return self.time_data(train, rules);
@@ -113,7 +112,16 @@ impl Roles<'_, '_> {
     }
 
     #[inline(always)]
+    fn show_copies<S: Simd>(&mut self, train: &Train<S>, order: u32) {
+        if self.data_view.series.len() | self.ack_view.series.len() != 0 {
+            self.data_view.show_copies(train, self.pair.sender, order);
+            self.ack_view.show_copies(train, self.pair.peer, order);
+        }
+    }
+
+    #[inline(always)]
     fn time_data<S: Simd>(&mut self, train: &Train<S>, rules: &Rules) -> bool {
+        self.show_copies(train, train.order(self.data_at));
         self.ack_view.show(train, self.pair.peer, self.ack_at, self.data_at, self.is_midstream);
         self.pair.time_slot(train, self.data_at, rules);
         self.data_at += 1;
@@ -122,6 +130,7 @@ impl Roles<'_, '_> {
 
     #[inline(always)]
     fn time_ack<S: Simd>(&mut self, train: &Train<S>, rules: &Rules) -> bool {
+        self.show_copies(train, train.order(self.ack_at));
         let PairMut { side, sender: data, peer: acks, rtt, resumed } = &mut self.pair;
         self.data_view.show(train, data, self.data_at, self.ack_at, self.is_midstream);
         PairMut { side: side.other(), sender: acks, peer: data, rtt, resumed: *resumed }.time_slot(
@@ -136,37 +145,36 @@ impl Roles<'_, '_> {
 
 /// Makes a direction look as it did at some moment of a train, in every field that the timing reads of a peer.
 struct PeerView<'a> {
+    /// The lanes of its vantages, if it has several.
+    series: &'a [LanePackets],
     /// See [`DirectionPackets::timed`].
     timed: usize,
-    /// It sends in bulk by the train's end.
-    is_bulk: bool,
-    /// The timing asks only whether its bytes exceed [`BULK_BYTES`]. Until they do, those of the copies count too.
-    counted_copies: &'a [LanePackets],
     /// The place in its timed lane does not tell all.
     needs_search: bool,
     /// Where the last search of the leading lane ended.
     lead_next: usize,
-    /// Its bytes, less its position.
-    bytes: u64,
 }
 
 impl<'a> PeerView<'a> {
     #[inline(always)]
-    fn of<S: Simd, const PARTS: usize>(
-        train: &Train<S>,
-        way: &'a DirectionPackets<PARTS>,
-        sender: &HalfConnection,
-    ) -> PeerView<'a> {
-        let bytes: u32 = way.parts().iter().map(|part| train.bytes(part.start, part.end)).sum();
-        let is_bulk = sender.sighted_bytes.saturating_add(bytes.into()) > BULK_BYTES;
-        let counts_copies = is_bulk & (sender.sighted_bytes <= BULK_BYTES) & !way.followers().is_empty();
-        PeerView {
-            timed: way.timed,
-            is_bulk,
-            counted_copies: if counts_copies { way.followers() } else { &[] },
-            needs_search: counts_copies | (way.timed != way.lead().start),
-            lead_next: way.lead().start,
-            bytes: sender.sighted_bytes.wrapping_sub(train.get(Column::End, way.lead().start - 1).into()),
+    fn of<const PARTS: usize>(way: &'a DirectionPackets<PARTS>) -> PeerView<'a> {
+        let (lead_next, series) =
+            (way.lead().start, if way.followers().is_empty() { &[] } else { way.parts() });
+        PeerView { series, timed: way.timed, needs_search: way.timed != lead_next, lead_next }
+    }
+
+    /// Shows `sender` those copies of its timed segment that come before `order`.
+    #[inline(always)]
+    fn show_copies<S: Simd>(&self, train: &Train<S>, sender: &mut HalfConnection, order: u32) {
+        let Some(end) = sender.sample.timed_end() else { return };
+        for part in self.series.iter().filter(|part| part.start != self.timed) {
+            let slot = train.seek_end(part.start, part.end, end);
+            if slot < part.end
+                && train.order(slot) < order
+                && let Some(vantages) = &sender.vantages
+            {
+                sender.note_passage(vantages.tap_of(part.vantage), &train.segment(slot));
+            }
         }
     }
 
@@ -180,19 +188,13 @@ impl<'a> PeerView<'a> {
         slot: usize,
         is_midstream: bool,
     ) {
-        let mut bytes = self.bytes;
         if self.needs_search {
             std::hint::cold_path();
-            let order = train.order(slot);
-            next = train.seek(self.lead_next, order);
+            next = train.seek(self.lead_next, train.order(slot));
             self.lead_next = next;
-            for part in self.counted_copies {
-                bytes = bytes.wrapping_add(train.bytes(part.start, train.seek(part.start, order)).into());
-            }
         }
         peer.stream.next.0 = train.get(Column::End, next - 1);
         peer.ack.0 = train.get(Column::Ack, next - 1);
-        peer.sighted_bytes = bytes.wrapping_add(peer.stream.next.0.into());
         if is_midstream {
             peer.last = train.time(next - 1);
             peer.ts_val.0 =
@@ -227,6 +229,19 @@ impl PairMut<'_> {
 }
 
 impl<S: Simd> Train<'_, S> {
+    /// The first slot from `slot` on whose segment reaches `number`, or else one from `end` on.
+    #[inline(always)]
+    fn seek_end(&self, mut slot: usize, end: usize, number: SeqNumber) -> usize {
+        while slot < end {
+            let found = (self.load(Column::End, slot) - number.0).simd_lt(1 << 31).to_bitmask();
+            if found != 0 {
+                return slot + found.trailing_zeros() as usize;
+            }
+            slot += WIDTH;
+        }
+        slot
+    }
+
     /// The first slot from `slot` on that `wake` names or that reaches `limit`, in a lane that mostly has pure ACKs.
     #[inline(always)]
     fn next_waking_ack(&self, mut slot: usize, limit: u32, wake: Wake) -> usize {

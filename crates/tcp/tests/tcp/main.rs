@@ -25,6 +25,7 @@ mod resuming;
 mod reuse;
 mod routes;
 mod script;
+mod sides;
 mod taps;
 mod timing;
 mod trains;

@@ -329,8 +329,7 @@ fn a_rise_on_the_way_from_a_sender_that_pauses_voids_the_mean_and_the_maximum() 
 }
 
 #[test]
-#[should_panic(expected = "the rise is missed")]
-fn so_does_one_within_a_senders_first_bytes() {
+fn a_rise_within_a_senders_first_bytes_is_not_missed() {
     let half = handshake().len() + 14;
     let before = stamped_upload(300, 0).into_iter().take(half);
     let sent = Vec::from_iter(before.chain(stamped_upload(300, 200).into_iter().skip(half).take(14)));

@@ -6,6 +6,7 @@ use crosstap_packet::set_bits;
 use super::Vantages;
 use super::delay::{Probe, Timing};
 use super::extras::{Extras, LinkLoss};
+use super::near::NearTiming;
 use super::series_score::SeriesScore;
 use super::set::VantageSet;
 use super::vantage::{SilenceBits, Vantage};
@@ -23,6 +24,7 @@ const HAS_JOINING_PACKET: u8 = 4;
 const HAS_HIGH_HALVES: u8 = 8;
 const HAS_RESENDS: u8 = 16;
 const HAS_EARLIER_PROBE: u8 = 32;
+const HAS_NEAR_TIMING: u8 = 64;
 
 impl Stored for Extras {
     /// A number's bits say which parts follow, since few have more than one.
@@ -94,7 +96,8 @@ impl Vantages {
             | (u8::from(self.joining_packet.is_some()) * HAS_JOINING_PACKET)
             | (u8::from(is_large) * HAS_HIGH_HALVES)
             | (u8::from(self.resends.is_some()) * HAS_RESENDS)
-            | (u8::from(self.probe.earlier().is_some()) * HAS_EARLIER_PROBE);
+            | (u8::from(self.probe.earlier().is_some()) * HAS_EARLIER_PROBE)
+            | (u8::from(self.near != NearTiming::default()) * HAS_NEAR_TIMING);
         let shape = u32::from_le_bytes([
             self.list.len() as u8,
             self.series_score.0.cast_unsigned(),
@@ -106,6 +109,7 @@ impl Vantages {
         self.extras.iter().for_each(|extras| extras.put(rare));
         self.resends.iter().for_each(|resends| resends.put(rare));
         self.probe.earlier().iter().for_each(|earlier| earlier.put(rare));
+        (parts & HAS_NEAR_TIMING != 0).then(|| self.near.put(rare));
         [
             copies,
             bytes,
@@ -152,6 +156,7 @@ impl Vantages {
             resends: input.rare_if(parts & HAS_RESENDS != 0)?,
             probe: Probe::from_lanes([mark, age], sender.last)
                 .with_earlier(input.rare_if(parts & HAS_EARLIER_PROBE != 0)?.unwrap_or_default()),
+            near: input.rare_if(parts & HAS_NEAR_TIMING != 0)?.unwrap_or_default(),
             list: (0..count).map(|_| Vantage::unflatten(sender, input)).collect::<Option<_>>()?,
             series_score: SeriesScore(score.cast_signed()),
             joining_packet: (parts & HAS_JOINING_PACKET != 0)
@@ -189,6 +194,7 @@ impl Vantages {
             series_score,
             joining_packet,
             probe,
+            near: NearTiming::default(),
             segments: 0,
             skippers: VantageSet::default(),
             disordered: VantageSet(u8::MAX),
