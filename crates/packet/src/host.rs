@@ -1,11 +1,13 @@
-//! Frames that a capturing host may have sent itself, on a port that only listens.
+//! Frames that a port shows without any mirror: what its host says, and what its switch floods.
 
 use crate::layer::{Layer, Rest};
 use crate::tag::{ether_type, is_vlan};
 use crate::{Frame, link, link_type};
 
-/// Two of Linux's packet types.
+/// Linux's packet types.
 const TO_HOST: u8 = 0;
+const BROADCAST: u8 = 1;
+const MULTICAST: u8 = 2;
 const OUTGOING: u8 = 4;
 
 /// The Ethernet addresses of a frame that held TCP.
@@ -23,6 +25,15 @@ impl Stations {
 }
 
 impl Frame<'_> {
+    /// Whether its link header addresses a group, so that a switch may send it to any port.
+    #[inline]
+    pub fn is_flooded(&self) -> bool {
+        match self.link_type {
+            link_type::ETHERNET => self.data.first().is_some_and(|byte| byte & 1 != 0),
+            _ => matches!(self.direction(), Some(BROADCAST | MULTICAST)),
+        }
+    }
+
     /// For a frame without TCP. Linux's own link types tell the direction. Ethernet does not, so there it goes by
     /// what any host sends on an interface that is merely up. Its programs may send any other ICMP or UDP, but not from
     /// the address of one of the `stations`.

@@ -30,7 +30,7 @@ pub enum TrafficSource {
     Tunnels,
     /// One tunnel that is made for mirrors. Where it ends is left out, since the tap may move to another host.
     Mirror { sender: IpAddr, session: u16 },
-    /// Whichever shows a packet first. Releases up to 0.7.0 did not note which source was busy.
+    /// Among a tap's busy sources, it says that one was dark. Releases up to 0.7.0 noted nothing else.
     Any,
     /// One sender's tunnels that are not made for mirrors, while all such lead to one address.
     Tunnel { sender: IpAddr },

@@ -72,6 +72,12 @@ impl Activity {
         notes.map(|&[other, ack, syn, _]| (time_of(other.max(ack).max(syn)), other.max(syn) & 1 != 0))
     }
 
+    /// How many connections have had packets of several kinds after this time.
+    pub fn gone_on_since(&self, time: CaptureTime) -> usize {
+        let kinds = |notes: &[u64; 4]| notes.iter().filter(|&&note| time_of(note) > time).count();
+        self.0.as_chunks().0.iter().filter(|notes| kinds(notes) > 1).count()
+    }
+
     /// When each connection began.
     pub fn starts(&self) -> impl Iterator<Item = CaptureTime> {
         self.0.as_chunks().0.iter().map(|&[_, _, syn, _]| time_of(syn))

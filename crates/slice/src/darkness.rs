@@ -1,373 +1,367 @@
 //! Tells a mirror that has gone dark from a link that has fallen quiet, by the frames of that one source.
 //!
-//! Many connections do not all fall silent at once, in mid-flight. A link that is drained goes on carrying
-//! control frames, and on one that is merely quiet the traffic has pauses, or its connections end.
+//! Many connections do not all fall silent at once, in mid-flight. A source whose TCP is *cut* like that owes it from
+//! then on. While other mirrored frames keep coming, its link is only drained. Once they fail too, it is *dark*, and
+//! stays so until TCP is back and stays. No other frame ends that.
+
+#[cfg(test)]
+mod tests;
 
 use std::ops::Range;
 
 use crosstap_timing::{CaptureTime, Micros, SECOND};
 
 use crate::activity::Activity;
+use crate::{Grid, WINDOW};
 
 /// Traffic is steady once it has gone on for `STEADY` with no pause longer than `PAUSE`.
 pub(crate) const PAUSE: Micros = Micros::from_millis(300);
 const STEADY: Micros = Micros::from_secs(3);
-/// After darkness or a flap this much will do, since a mirror may fail again at once. A flap is any other pause of a
-/// busy source. If steady TCP goes on after either, it keeps that name for `STEADY` in any case.
-const STEADY_AGAIN: Micros = SECOND;
-/// Steady traffic is busy if so many connections had a packet in so much time before its last frame.
-const BUSY: [(usize, Micros); 2] = [(5, PAUSE), (8, SECOND)];
+/// So many connections are a crowd if they had a packet in so much time before the last one.
+const CROWD: [(usize, Micros); 2] = [(FEW, PAUSE), (8, SECOND)];
+const FEW: usize = 5;
 /// One of them must be open, or else the traffic may simply be over. But short connections are often all closed. So it is
 /// enough that this many began in the last second, if the traffic has been steady for longer than a burst.
 const ARRIVALS: usize = 16;
 const LASTING: Micros = Micros::from_secs(20);
-/// A busy tap is dark if it shows no frame for this long. Its watermark waits for the answer, so this is
+/// A source that owes TCP is dark if it shows no frame for this long. Its watermark waits for the answer, so this is
 /// as long as a drained link's control frames can be waited for.
-pub(crate) const DARK: Micros = Micros::from_secs(3);
+const DARK: Micros = Micros::from_secs(3);
 /// A shorter silence is darkness if TCP goes on after it, and it is `UNUSUAL` times as long as any pause.
 const SHORTEST_DARK: Micros = SECOND;
 const UNUSUAL: u64 = 10;
+/// A crowd is back once it has gone on for this long without a pause. The watermark waits for that answer too. Thinner
+/// traffic must be `LASTING`.
+const STAYS: Micros = Micros::from_millis(2500);
 
 const _: () = {
     assert!(!PAUSE.times(UNUSUAL).exceeds(DARK), "darkness is unusual on every steady tap");
     assert!(SHORTEST_DARK.exceeds(PAUSE.times(3)), "connections that all wait for one timeout are not dark");
+    assert!(DARK.as_micros() >= STAYS.as_micros() + PAUSE.as_micros(), "no wait is longer than DARK");
 };
 
-/// Takes every frame of a source in time order, and names the times in which it was dark.
+/// Takes every mirrored frame of a source in time order, and names the times in which it was dark.
 pub(crate) struct Darkness {
+    state: State,
     pub first_frame: Option<CaptureTime>,
     pub last_frame: CaptureTime,
-    /// Whether the tap was busy before these frames began, so that they are steady until their first pause.
-    pub was_busy: bool,
-    /// From when the traffic counts as steady, unless it pauses first.
+    /// When its frames began to be steady. Only a pause that owes nothing starts that anew.
     steady_from: CaptureTime,
-    /// Likewise, as lasting.
-    lasting_from: CaptureTime,
+    /// Since then, of those up to `PAUSE`.
     longest_pause: Micros,
-    /// Until when the traffic counts as steady because it was so before a dropout.
-    grace_until: CaptureTime,
-    /// Until when it does so only after a pause that was not unusual. A short silence then proves nothing.
-    uneven_until: CaptureTime,
-    suspect: Option<Suspect>,
+    /// Since when a crowd may have been there without a pause.
+    crowd_from: CaptureTime,
+    /// When it was last cut, or came out of a long silence.
+    cut_at: CaptureTime,
+    /// A silence that was darkness if TCP follows it at once.
+    dropout: Option<Range<CaptureTime>>,
+    /// The connections are looked at after every pause, and once in each window, where the fast paths stop anyway.
+    next_look: CaptureTime,
+    /// From when a crowd first stayed, and whether a long silence lay between the first frame and that.
+    first_stay: Option<CaptureTime>,
+    has_been_silent: bool,
+    /// What [`owes`](Self::owes) first said after the last frame.
+    owes: Option<bool>,
 }
 
-/// A silence that was darkness or a flap if TCP follows it at once.
-struct Suspect {
-    span: Range<CaptureTime>,
-    /// Whether the traffic before it was steady without grace.
-    was_steady: bool,
-    /// Otherwise it is at most a flap.
-    is_unusual: bool,
-    lasting_from: CaptureTime,
+#[derive(Clone, Copy, PartialEq)]
+enum State {
+    Sound,
+    Cut,
+    /// The darkness before this time has been told.
+    Dark {
+        from: CaptureTime,
+    },
+}
+
+/// What is known of one source, or of several, once every frame before some time is in.
+#[derive(Clone, Copy)]
+pub(crate) struct Verdict {
+    /// No darkness will turn out to have begun or ended before this time.
+    pub settled: CaptureTime,
+    pub is_dark: bool,
+}
+
+/// The frames that need no judging: those before `until` that come within `pause` of the `last`.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Routine {
+    pub last: CaptureTime,
+    pub pause: Micros,
+    pub until: CaptureTime,
 }
 
 impl Darkness {
     pub fn new() -> Darkness {
         Darkness {
+            state: State::Sound,
             first_frame: None,
             last_frame: CaptureTime::ZERO,
-            was_busy: false,
             steady_from: CaptureTime::MAX,
-            lasting_from: CaptureTime::MAX,
             longest_pause: Micros::ZERO,
-            grace_until: CaptureTime::ZERO,
-            uneven_until: CaptureTime::ZERO,
-            suspect: None,
+            crowd_from: CaptureTime::MAX,
+            cut_at: CaptureTime::ZERO,
+            dropout: None,
+            next_look: CaptureTime::ZERO,
+            first_stay: None,
+            has_been_silent: false,
+            owes: None,
         }
     }
 
-    /// The last frame's time, and the longest silence that is not worth judging, unless any is.
+    /// Says that the source owed TCP when the feed `began`, and whether it `was_dark`. That may be learnt late, so it
+    /// returns the darkness that has ended since.
+    pub fn inherit(&mut self, began: CaptureTime, was_dark: bool) -> Option<Range<CaptureTime>> {
+        let is_late = self.first_frame.is_some_and(|first| first.saturating_since(began) >= DARK);
+        let is_dark = was_dark || is_late || self.has_been_silent;
+        if let Some(back) = self.first_stay {
+            return (is_dark && began < back).then_some(began..back);
+        }
+        self.state = if is_dark { State::Dark { from: began } } else { State::Cut };
+        (self.steady_from, self.cut_at) = (CaptureTime::ZERO, began);
+        (self.last_frame, self.owes) = (self.last_frame.max(began), None);
+        None
+    }
+
+    /// Takes the source for one that never was busy, unless it is sound at this time.
+    pub fn forgive(&mut self, now: CaptureTime, activity: &Activity) {
+        if self.state != State::Sound || self.verdict(now, || activity).is_dark {
+            let Darkness { first_frame, last_frame, first_stay, .. } = *self;
+            *self = Darkness {
+                first_frame,
+                last_frame,
+                first_stay,
+                steady_from: now.max(last_frame),
+                ..Darkness::new()
+            };
+        }
+    }
+
     #[inline(always)]
-    pub fn routine(&self) -> Option<(CaptureTime, Micros)> {
-        self.suspect.is_none().then_some((self.last_frame, self.longest_pause))
+    pub fn routine(&self) -> Option<Routine> {
+        let routine = Routine { last: self.last_frame, pause: self.longest_pause, until: self.next_look };
+        self.dropout.is_none().then_some(routine)
     }
 
     /// Takes frames up to this time, which all kept to the [`routine`](Self::routine).
     #[inline(always)]
     pub fn pass_frames(&mut self, last: CaptureTime) {
-        self.last_frame = last;
+        (self.last_frame, self.owes) = (self.last_frame.max(last), None);
     }
 
-    /// Takes a frame if it ends no silence worth judging, as nearly all do. Otherwise call `handle_frame`.
+    /// Returns the darkness that this frame ends. `activity` has the source's packets before it.
     #[inline(always)]
-    pub fn pass_frame(&mut self, time: CaptureTime) -> bool {
-        let passes = time <= self.last_frame.wrapping_add(self.longest_pause) && self.suspect.is_none();
-        if passes {
-            self.last_frame = self.last_frame.max(time);
-        }
-        passes
-    }
-
-    /// Returns the darkness that this frame proves. `is_busy` is [`Self::is_busy`], by the packets before it.
-    #[inline(always)]
-    pub fn handle_frame(
+    pub fn handle_frame<'a>(
         &mut self,
         time: CaptureTime,
         is_packet: bool,
-        is_busy: impl FnOnce(&Darkness) -> bool,
+        activity: impl FnOnce() -> &'a Activity,
     ) -> Option<Range<CaptureTime>> {
-        if self.pass_frame(time) {
-            return None;
-        }
-        let dark = self.judge_silence(time, is_packet, is_busy);
-        self.last_frame = self.last_frame.max(time);
+        let is_routine = self.routine().is_some_and(|routine| routine.holds(time));
+        let dark = if is_routine { None } else { self.judge(time, is_packet, activity()) };
+        self.pass_frames(time);
         dark
     }
 
-    /// Says what is known once every frame before `now` is in: the time before which no darkness will
-    /// turn out to have begun, and the darkness that goes on at that time. `is_busy` is [`Self::is_busy`].
-    pub fn at(
-        &self,
+    /// Says what is known once every frame before `now` is in, and gives any darkness that has gone on since the last call.
+    #[inline]
+    pub fn at<'a>(
+        &mut self,
         now: CaptureTime,
-        is_busy: impl FnOnce() -> bool,
-    ) -> (CaptureTime, Option<Range<CaptureTime>>) {
-        if let Some(Suspect { span, .. }) = &self.suspect
-            && now <= span.end + PAUSE
-        {
-            return (span.start.min(now), None);
-        }
-        match now.saturating_since(self.last_frame) {
-            _ if !is_busy() => (now, None),
-            silence if silence < DARK => (self.last_frame.min(now), None),
-            _ => (now, Some(self.last_frame..now)),
-        }
+        activity: impl FnOnce() -> &'a Activity,
+    ) -> (Verdict, Option<Range<CaptureTime>>) {
+        let verdict = self.verdict(now, activity);
+        let from = match &mut self.state {
+            State::Dark { from } => std::mem::replace(from, verdict.settled.max(*from)),
+            _ => self.last_frame,
+        };
+        (verdict, (verdict.is_dark && from < verdict.settled).then_some(from..verdict.settled))
+    }
+
+    #[inline]
+    pub fn verdict<'a>(&mut self, now: CaptureTime, activity: impl FnOnce() -> &'a Activity) -> Verdict {
+        let silence = now.saturating_since(self.last_frame);
+        let (settled, is_dark) = match (self.state, self.dropout.clone()) {
+            (State::Dark { .. }, _) => (if silence <= PAUSE { self.crowd_from } else { now }, true),
+            (_, Some(dropout)) if now <= dropout.end + PAUSE => (dropout.start, false),
+            _ if !self.owes(activity) => (now, false),
+            _ if silence < DARK => (self.last_frame, false),
+            _ => (now, true),
+        };
+        Verdict { settled: settled.min(now), is_dark }
+    }
+
+    /// A verdict that needs no look at the connections, if the source is in a usual pause.
+    #[inline(always)]
+    pub fn in_routine(&self, now: CaptureTime) -> Option<Verdict> {
+        let is_routine =
+            self.state == State::Sound && self.routine().is_some_and(|routine| routine.holds(now));
+        is_routine.then_some(Verdict { settled: self.last_frame, is_dark: false })
+    }
+
+    /// The darkness that no frame has ended, if no more will come.
+    pub fn unended(&self) -> Option<Range<CaptureTime>> {
+        let State::Dark { from } = self.state else { return None };
+        (from < self.last_frame).then_some(from..self.last_frame)
+    }
+
+    /// Whether a silence after the last frame is darkness.
+    pub fn owes<'a>(&mut self, activity: impl FnOnce() -> &'a Activity) -> bool {
+        let owes = self.owes.unwrap_or_else(|| match self.state {
+            State::Sound => {
+                self.has_lasted(STEADY, self.last_frame) && self.is_in_flight(&Census::of(activity()))
+            }
+            State::Cut => !self.has_thinned(activity()),
+            State::Dark { .. } => true,
+        });
+        *self.owes.insert(owes)
+    }
+
+    /// Whether a crowd has been there for long enough to be back.
+    pub fn has_crowd(&self, now: CaptureTime) -> bool {
+        self.last_frame.saturating_since(self.crowd_from) >= STAYS
+            && now.saturating_since(self.last_frame) <= PAUSE
     }
 
     #[cold]
-    fn judge_silence(
+    fn judge(
         &mut self,
         time: CaptureTime,
         is_packet: bool,
-        is_busy: impl FnOnce(&Darkness) -> bool,
+        activity: &Activity,
     ) -> Option<Range<CaptureTime>> {
-        self.first_frame.get_or_insert(time);
         let silence = time.saturating_since(self.last_frame);
-        if silence <= PAUSE {
+        let is_first = self.first_frame.is_none();
+        self.first_frame.get_or_insert(time);
+        if silence <= PAUSE && !is_first {
             self.longest_pause = self.longest_pause.max(silence);
-        } else {
-            let usual = if self.last_frame < self.uneven_until { PAUSE } else { self.longest_pause };
-            let is_unusual = silence >= UNUSUAL * usual;
-            self.suspect = is_busy(self).then(|| Suspect {
-                is_unusual,
-                span: self.last_frame..time,
-                was_steady: self.has_gone_on(self.steady_from),
-                lasting_from: self.lasting_from,
-            });
-            (self.steady_from, self.longest_pause) = (time.saturating_add(STEADY), Micros::ZERO);
-            self.lasting_from = time.saturating_add(LASTING);
         }
-        self.suspect.take_if(|suspect| time > suspect.span.end.saturating_add(PAUSE));
-        let Suspect { span, was_steady, is_unusual, lasting_from } =
-            self.suspect.take_if(|Suspect { span, .. }| is_packet || span.end - span.start >= DARK)?;
-        if was_steady && is_packet {
-            self.grace_until = time.saturating_add(STEADY);
+        let mut dark = None;
+        if silence > PAUSE || time >= self.next_look {
+            self.next_look = Grid::new(WINDOW).step_at(time).end;
+            dark = self.look(time, activity);
         }
-        if !is_unusual {
-            self.uneven_until = self.grace_until;
+        if silence >= DARK {
+            self.has_been_silent |= !is_first && self.first_stay.is_none();
+            self.cut_at = time;
+        }
+        match self.state {
+            State::Sound if silence > PAUSE => (self.steady_from, self.longest_pause) = (time, Micros::ZERO),
+            State::Cut if silence >= DARK => self.darken(self.last_frame),
+            // A drained link's silences lie between its control frames.
+            State::Cut
+                if silence >= SHORTEST_DARK.max(UNUSUAL * self.longest_pause)
+                    && self.last_frame.saturating_since(Census::of(activity).last_packet) <= PAUSE =>
+            {
+                self.dropout = Some(self.last_frame..time)
+            }
+            _ => {}
+        }
+        self.dropout.take_if(|dropout| time > dropout.end.saturating_add(PAUSE));
+        if let Some(dropout) = self.dropout.take_if(|_| is_packet) {
+            self.darken(dropout.start);
+        }
+        dark
+    }
+
+    fn darken(&mut self, from: CaptureTime) {
+        // A mirror that has failed once needs no proof that its short connections are more than a burst.
+        (self.state, self.steady_from) = (State::Dark { from }, CaptureTime::ZERO);
+    }
+
+    /// Moves on by what TCP has done up to this time. Returns the darkness that has ended.
+    fn look(&mut self, time: CaptureTime, activity: &Activity) -> Option<Range<CaptureTime>> {
+        let is_idle = self.state == State::Sound && !self.has_lasted(STEADY, self.last_frame);
+        if is_idle && time.saturating_since(self.last_frame) > PAUSE {
+            self.crowd_from = time;
             return None;
         }
-        self.steady_from = time.saturating_add(STEADY_AGAIN);
-        let is_dark = span.end - span.start >= SHORTEST_DARK;
-        self.lasting_from = if is_dark { lasting_from.min(self.steady_from) } else { lasting_from };
-        is_dark.then_some(span)
-    }
-
-    fn has_gone_on(&self, from: CaptureTime) -> bool {
-        let never_paused =
-            self.first_frame.is_some_and(|time| time.saturating_add(STEADY) == self.steady_from);
-        from <= self.last_frame || (self.was_busy && never_paused)
-    }
-
-    /// Whether steady traffic of many connections was in mid-flight at the last frame, or new ones kept coming.
-    pub fn is_busy(&self, activity: &Activity) -> bool {
-        let within = |span: Micros| {
-            activity.connections().filter(move |(last, _)| last.saturating_add(span) >= self.last_frame)
+        let census = Census::of(activity);
+        let has_paused = time.saturating_since(census.last_packet) > PAUSE;
+        // A crowd takes a second to show.
+        if has_paused || (time.saturating_since(self.crowd_from) >= SECOND && !census.is_crowd) {
+            self.crowd_from = time;
+        }
+        let has_stayed = time.saturating_since(self.crowd_from) >= STAYS;
+        if has_stayed {
+            self.first_stay.get_or_insert(self.crowd_from);
+        }
+        if has_paused && self.is_in_flight(&census) {
+            self.cut_at = self.cut_at.max(census.last_packet);
+            self.state = if self.state == State::Sound { State::Cut } else { self.state };
+            return None;
+        }
+        let (back, dark) = match self.state {
+            State::Sound => return None,
+            State::Cut => (has_stayed || self.has_thinned(activity), None),
+            State::Dark { from } if has_stayed => (true, Some(from..self.crowd_from)),
+            State::Dark { from } => {
+                let has_lasted = census.last_packet.saturating_since(self.cut_at) >= LASTING
+                    && time.saturating_since(census.last_packet) < DARK;
+                (has_lasted && self.has_thinned(activity), Some(from..time))
+            }
         };
-        let arrivals = || activity.starts().filter(|time| time.saturating_add(SECOND) >= self.last_frame);
-        (self.has_gone_on(self.steady_from) || self.last_frame < self.grace_until)
-            && BUSY.into_iter().any(|(connections, span)| within(span).count() >= connections)
-            && (within(PAUSE).any(|(_, is_closed)| !is_closed)
-                || (self.has_gone_on(self.lasting_from) && arrivals().count() >= ARRIVALS))
+        self.state = if back { State::Sound } else { self.state };
+        dark.filter(|dark| back && !dark.is_empty())
+    }
+
+    fn has_lasted(&self, span: Micros, until: CaptureTime) -> bool {
+        until.saturating_since(self.steady_from) >= span
+    }
+
+    /// Whether a steady crowd was in mid-flight at the last packet, or new connections kept coming.
+    fn is_in_flight(&self, census: &Census) -> bool {
+        let has_lasted = |span| self.has_lasted(span, census.last_packet);
+        has_lasted(STEADY)
+            && census.is_crowd
+            && (census.has_open || (has_lasted(LASTING) && census.arrivals >= ARRIVALS))
+    }
+
+    /// Whether real traffic has come since the cut, and is no longer in mid-flight. Stray packets do not go on.
+    fn has_thinned(&self, activity: &Activity) -> bool {
+        activity.gone_on_since(self.cut_at) >= FEW && !self.is_in_flight(&Census::of(activity))
     }
 }
 
-#[cfg(test)]
-mod tests {
-    use crosstap_packet::{Flags, FlowKey, Packet, Parsed, Segment};
-    use crosstap_timing::MILLISECOND;
+/// A source's connections as its last packet left them.
+struct Census {
+    last_packet: CaptureTime,
+    is_crowd: bool,
+    has_open: bool,
+    arrivals: usize,
+}
 
-    use super::*;
-
-    /// A tap, with times in milliseconds.
-    struct Tap {
-        darkness: Darkness,
-        activity: Activity,
-        dark_ms: Vec<(u64, u64)>,
-    }
-
-    const START: CaptureTime = CaptureTime::from_secs(1_800_000_000);
-
-    fn ms(time: CaptureTime) -> u64 {
-        (time - START) / MILLISECOND
-    }
-
-    impl Tap {
-        /// A packet every 10 ms up to 5,000, of each of the connections in turn.
-        fn after_traffic_of(connections: u16) -> Tap {
-            let mut tap =
-                Tap { darkness: Darkness::new(), activity: Activity::default(), dark_ms: Vec::new() };
-            tap.traffic(0..5001, connections);
-            tap
-        }
-
-        fn traffic(&mut self, span_ms: Range<u64>, connections: u16) {
-            let ports = (0..connections).cycle();
-            span_ms.step_by(10).zip(ports).for_each(|(ms, port)| self.frame(ms, Some((port, Flags::ACK))));
-        }
-
-        fn frame(&mut self, time_ms: u64, tcp: Option<(u16, Flags)>) {
-            let time = START + time_ms * MILLISECOND;
-            let dark =
-                self.darkness.handle_frame(time, tcp.is_some(), |darkness| darkness.is_busy(&self.activity));
-            if let Some((port, flags)) = tcp {
-                let key = FlowKey::of(([10, 0, 0, 1], port).into(), ([10, 0, 0, 2], 80).into()).unwrap().0;
-                let packet = Packet { key, segment: Segment { flags, ..Segment::default() } };
-                self.activity.handle_packet(&Parsed::from(&packet), time);
-            }
-            self.dark_ms.extend(dark.map(|instant| (ms(instant.start), ms(instant.end))));
-        }
-
-        /// The watermark, and since when the tap is dark.
-        fn at(&self, now_ms: u64) -> (u64, Option<u64>) {
-            let (watermark, dark) =
-                self.darkness.at(START + now_ms * MILLISECOND, || self.darkness.is_busy(&self.activity));
-            (ms(watermark), dark.map(|time| ms(time.start)))
+impl Census {
+    fn of(activity: &Activity) -> Census {
+        let last_packet = activity.connections().fold(CaptureTime::ZERO, |last, (time, _)| last.max(time));
+        let is_within = move |span, time| time > CaptureTime::ZERO && last_packet - time <= span;
+        let within = |span: Micros| activity.connections().filter(move |&(last, _)| is_within(span, last));
+        Census {
+            last_packet,
+            is_crowd: CROWD.into_iter().any(|(connections, span)| within(span).count() >= connections),
+            has_open: within(PAUSE).any(|(_, is_closed)| !is_closed),
+            arrivals: activity.starts().filter(|&time| is_within(SECOND, time)).count(),
         }
     }
+}
 
-    #[test]
-    fn a_busy_tap_holds_its_watermark_until_it_knows_that_it_is_dark() {
-        let mut tap = Tap::after_traffic_of(8);
-        assert_eq!([5100, 7999].map(|ms| tap.at(ms)), [(5000, None); 2]);
-        assert_eq!([8000, 60_000].map(|ms| tap.at(ms)), [(8000, Some(5000)), (60_000, Some(5000))]);
-        tap.frame(61_000, None);
-        assert_eq!((tap.at(99_000), &tap.dark_ms[..]), ((99_000, None), &[(5000, 61_000)][..]));
+impl Routine {
+    #[inline(always)]
+    pub fn holds(self, time: CaptureTime) -> bool {
+        time <= self.last.wrapping_add(self.pause) && time < self.until
     }
+}
 
-    #[test]
-    fn a_short_silence_is_darkness_if_the_traffic_goes_on_after_it() {
-        let mut tap = Tap::after_traffic_of(8);
-        tap.frame(6500, None);
-        assert_eq!(tap.at(6505), (5000, None));
-        tap.traffic(6510..8001, 8);
-        tap.traffic(9500..14_001, 8);
-        tap.traffic(14_900..15_000, 8);
-        assert_eq!(tap.dark_ms, [(5000, 6500), (8000, 9500)]);
-    }
+impl Verdict {
+    pub const SOUND: Verdict = Verdict { settled: CaptureTime::MAX, is_dark: false };
 
-    #[test]
-    fn a_drained_link_with_control_frames_is_not_dark() {
-        for every_ms in [50, 1000, 2500] {
-            let mut tap = Tap::after_traffic_of(8);
-            (5000 + every_ms..20_000).step_by(every_ms as usize).for_each(|ms| tap.frame(ms, None));
-            assert_eq!(tap.at(30_000), (30_000, None));
-            tap.traffic(30_000..31_000, 8);
-            assert_eq!(tap.dark_ms, []);
-        }
-    }
-
-    #[test]
-    fn a_tap_with_few_connections_or_with_pauses_is_quiet() {
-        let mut bursty = Tap::after_traffic_of(8);
-        bursty.traffic(5100..5200, 8);
-        bursty.traffic(5700..8000, 8);
-        bursty.traffic(8400..8800, 8);
-        for mut tap in [Tap::after_traffic_of(4), bursty] {
-            assert_eq!(tap.at(9000), (9000, None));
-            tap.traffic(30_000..31_000, 8);
-            assert_eq!(tap.dark_ms, []);
-        }
-    }
-
-    #[test]
-    fn a_mirror_that_flaps_and_then_fails_is_dark() {
-        for (down_ms, up_ms, flaps) in [(500, 2000, 1), (500, 100, 4), (900, 1100, 20), (1500, 200, 1)] {
-            let (mut tap, mut end_ms) = (Tap::after_traffic_of(8), 5000);
-            for _ in 0..flaps {
-                tap.frame(end_ms + down_ms, None);
-                tap.traffic(end_ms + down_ms..end_ms + down_ms + up_ms + 1, 8);
-                end_ms += down_ms + up_ms;
-            }
-            assert_eq!(tap.at(90_000), (90_000, Some(end_ms)), "down for {down_ms}, up for {up_ms}");
-            assert_eq!(tap.dark_ms.is_empty(), down_ms < 1000);
-        }
-        let mut tap = Tap::after_traffic_of(8);
-        short_connections(&mut tap, 5010..25_000);
-        short_connections(&mut tap, 25_500..26_000);
-        assert_eq!(tap.at(30_000), (30_000, Some(25_991)));
-    }
-
-    #[test]
-    fn a_busy_tap_that_goes_over_to_bursts_or_is_drained_is_quiet() {
-        let mut polled = Tap::after_traffic_of(8);
-        (5500..10_000).step_by(500).for_each(|ms| polled.traffic(ms..ms + 80, 8));
-        let mut drained = Tap::after_traffic_of(8);
-        short_connections(&mut drained, 5010..25_000);
-        drained.frame(25_400, None);
-        for tap in [polled, drained] {
-            assert_eq!((tap.at(30_000), tap.dark_ms.len()), ((30_000, None), 0));
-        }
-    }
-
-    #[test]
-    fn a_tap_whose_connections_have_all_ended_is_quiet() {
-        let mut tap = Tap::after_traffic_of(8);
-        for flags in [Flags::FIN, Flags::ACK] {
-            (0..8).for_each(|port| tap.frame(5010, Some((port, flags))));
-        }
-        assert_eq!(tap.at(9000), (9000, None));
-    }
-
-    /// A connection of a millisecond every 10 ms.
-    fn short_connections(tap: &mut Tap, span_ms: Range<u64>) {
-        for ms in span_ms.step_by(10) {
-            for (after_ms, flags) in [(0, Flags::SYN), (0, Flags::ACK), (1, Flags::FIN), (1, Flags::ACK)] {
-                tap.frame(ms + after_ms, Some(((ms / 10) as u16, flags)));
-            }
-        }
-    }
-
-    #[test]
-    fn a_lasting_stream_of_short_connections_is_busy_though_none_is_open() {
-        let mut tap = Tap::after_traffic_of(8);
-        short_connections(&mut tap, 5010..25_000);
-        assert_eq!(tap.at(30_000), (30_000, Some(24_991)));
-        short_connections(&mut tap, 40_000..42_000);
-        assert_eq!(tap.at(50_000), (50_000, Some(41_991)), "it fails again");
-    }
-
-    #[test]
-    fn a_burst_of_short_connections_ends_quietly_and_so_do_many_long_ones() {
-        let mut tap = Tap::after_traffic_of(1);
-        short_connections(&mut tap, 6000..20_000);
-        assert_eq!(tap.at(30_000), (30_000, None));
-        (0..100).for_each(|port| tap.frame(30_000, Some((port, Flags::SYN))));
-        tap.traffic(30_010..90_000, 100);
-        (0..100).for_each(|port| tap.frame(90_000, Some((port, Flags::FIN))));
-        assert_eq!((tap.at(99_000), tap.dark_ms.len()), ((99_000, None), 0));
-    }
-
-    #[test]
-    fn a_tap_that_was_busy_before_is_busy_at_once_unless_it_keeps_pausing() {
-        for was_busy in [false, true] {
-            let darkness = Darkness { was_busy, ..Darkness::new() };
-            let mut tap = Tap { darkness, activity: Activity::default(), dark_ms: Vec::new() };
-            tap.traffic(0..200, 20);
-            let dark = tap.darkness.at(START + 4 * SECOND, || tap.darkness.is_busy(&tap.activity)).1;
-            assert_eq!(dark.map(|time| ms(time.start)), was_busy.then_some(190));
-            tap.traffic(300..400, 20);
-            (900..4000).step_by(600).for_each(|ms| tap.traffic(ms..ms + 200, 20));
-            assert!(!tap.darkness.is_busy(&tap.activity));
-        }
+    /// Adds what [`Darkness::at`] says of one more source.
+    #[inline(always)]
+    pub fn and(
+        self,
+        (other, dark): (Verdict, Option<Range<CaptureTime>>),
+        gaps: &mut Vec<Range<CaptureTime>>,
+    ) -> Verdict {
+        gaps.extend(dark);
+        Verdict { settled: self.settled.min(other.settled), is_dark: self.is_dark || other.is_dark }
     }
 }

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
 
 use crosstap_capture::{Interface, InterfaceOptions, PollRound};
 use crosstap_host::clock::wall_time;
@@ -14,9 +13,6 @@ use super::Slicing;
 use super::crew::Crew;
 use super::holdback::Holdback;
 use crate::shared::{Delivery, SharedTap};
-
-/// A new agent of a tap that was busy logs that it is dark after this long without a frame.
-const FIRST_FRAME_WAIT: Duration = Duration::from_secs(3);
 
 /// A round of this many frames gets the crew's help. That is 3 M frames a second, or a backlog.
 const CREW_FRAMES: usize = 16_384;
@@ -34,7 +30,6 @@ pub(super) struct LiveFeed {
     /// Whether its pipe carried the mirror's traffic until it stopped giving fresh frames. Other frames do not count,
     /// since the next agent of a dark tap waits for that traffic.
     pub is_stuck: bool,
-    began: Instant,
 }
 
 impl LiveFeed {
@@ -53,7 +48,6 @@ impl LiveFeed {
             search: TcpSearch::default(),
             said_cluster_is_ahead: false,
             is_stuck: false,
-            began: Instant::now(),
         };
         feed.report_skew(None);
         feed
@@ -158,24 +152,29 @@ impl LiveFeed {
         }
     }
 
-    fn report_darkness(&mut self) {
-        let (tap, mut state) = (&self.shared.name, self.shared.state.lock());
-        let expected = &mut state.buffer.expected;
+    fn inherit_sources(&mut self) {
+        let expected = &mut self.shared.state.lock().buffer.expected;
         if expected.poll_forget() {
             self.guard.forget_dark_sources();
         }
-        self.guard.set_were_busy(expected.inherited());
-        let busy = self.guard.expected_sources();
+        self.guard.inherit_sources(expected.inherited());
+    }
+
+    fn report_darkness(&mut self) {
+        let (tap, mut state) = (&self.shared.name, self.shared.state.lock());
+        let expected = &mut state.buffer.expected;
+        let busy = self.guard.owing_sources();
         expected.handle_seen(self.guard.first_frames(), busy);
-        let awaits_frame = expected.awaits_frame();
-        let is_dark = self.guard.is_dark()
-            || self.is_stuck
-            || (awaits_frame && self.began.elapsed() > FIRST_FRAME_WAIT);
+        let is_dark = self.guard.is_dark() || self.is_stuck;
         let was_dark = std::mem::replace(&mut state.buffer.is_dark, is_dark);
         drop(state);
         match (was_dark, is_dark) {
             (false, true) if !self.is_stuck => {
-                tracing::warn!(tap, "a source that was busy shows no frame; is its mirror down?");
+                tracing::warn!(
+                    tap,
+                    "a source that was busy shows no mirrored frame; is its mirror down? If it is gone for good, \
+                     run `crosstap admin forget-mirrors {tap}`"
+                );
             }
             (true, false) => tracing::info!(tap, "it is no longer dark"),
             _ => {}
@@ -184,6 +183,7 @@ impl LiveFeed {
 
     /// The capture has shown every frame that it stamped before `time`.
     pub fn advance(&mut self, time: CaptureTime) {
+        self.inherit_sources();
         self.guard.advance(time);
         self.report_darkness();
         let reached = self.guard.reached();

@@ -104,7 +104,7 @@ fn a_dark_mirror_is_missing_and_marks_records_that_close_before_the_tap_can_know
     // The last 100 would have been open for another packet when the darkness began.
     assert!(!has_gap[100..130].contains(&true) && !has_gap[150..].contains(&false), "{has_gap:?}");
 
-    pipe.write_all(&pcap_syn(capture_now(), 255)).unwrap();
+    write_busy_traffic(&mut pipe);
     rig.cluster.wait_for("see the tap again", LIMIT, is(TapState::Live)).unwrap();
 }
 
@@ -154,7 +154,7 @@ fn a_mirror_stays_dark_through_restarts_of_its_agent_and_its_node() {
     second.process.kill().unwrap();
     let (_third, mut pipe, state) = start(&mut rig, "elsewhere");
     assert_eq!(state, TapState::Missing, "the cluster remembers");
-    pipe.write_all(&pcap_syn(capture_now(), 255)).unwrap();
+    write_busy_traffic(&mut pipe);
     rig.cluster.wait_for("see the tap again", LIMIT, is(TapState::Live)).unwrap();
 }
 

@@ -44,6 +44,7 @@ pub struct ClockGuard {
     /// The same, not rounded down to the grid.
     reached: CaptureTime,
     newest: CaptureTime,
+    began: CaptureTime,
     is_dark: bool,
     trusts_all_frames: bool,
 }
@@ -72,6 +73,7 @@ impl ClockGuard {
             watermark: CaptureTime::ZERO,
             reached: CaptureTime::ZERO,
             newest: CaptureTime::ZERO,
+            began: began.min(clocks.cluster()),
             is_dark: false,
             trusts_all_frames: false,
         };
@@ -108,24 +110,19 @@ impl ClockGuard {
         self.reached
     }
 
-    /// Whether the tap was busy, and has shown no frame for seconds.
+    /// Whether a source that was busy has fallen silent, and its TCP is not back.
     pub fn is_dark(&self) -> bool {
         self.is_dark
     }
 
-    /// See [`FeedBuilder::set_were_busy`].
-    pub fn set_were_busy(&mut self, sources: &BTreeSet<TrafficSource>) {
-        self.feed.set_were_busy(sources);
+    /// See [`FeedBuilder::inherit_sources`].
+    pub fn inherit_sources(&mut self, sources: &BTreeSet<TrafficSource>) {
+        self.feed.inherit_sources(sources, self.began);
     }
 
-    /// See [`FeedBuilder::busy_sources`].
-    pub fn busy_sources(&mut self) -> BTreeSet<TrafficSource> {
-        self.feed.busy_sources()
-    }
-
-    /// See [`FeedBuilder::expected_sources`].
-    pub fn expected_sources(&mut self) -> BTreeSet<TrafficSource> {
-        self.feed.expected_sources(self.reached)
+    /// See [`FeedBuilder::owing_sources`].
+    pub fn owing_sources(&mut self) -> BTreeSet<TrafficSource> {
+        self.feed.owing_sources(self.reached)
     }
 
     /// See [`FeedBuilder::forget_dark_sources`].
@@ -426,37 +423,6 @@ mod tests {
             }
         }
         run
-    }
-
-    #[test]
-    fn lldp_shows_that_a_mirror_works_only_if_it_cannot_be_the_hosts_own() {
-        let cluster = Estimate { offset: EPOCH.since_zero().signed(), transit: MILLISECOND };
-        let clocks = |duration: Micros| ClockReading {
-            steady: SteadyTime::ZERO + duration,
-            wall: EPOCH.as_wall() + duration,
-            has_stepped: false,
-            cluster,
-        };
-        let lldp = [&[2; 12][..], &[0x88, 0xcc], &[0; 26]].concat();
-        for trusts in [false, true] {
-            let mut guard = guard(clocks(Micros::ZERO));
-            trusts.then(|| guard.trust_all_frames());
-            for (port, duration) in (0..).zip(rounds(12)) {
-                let mut syn = SYN;
-                syn[21] = port;
-                let (link_type, data) = if duration < 6 * SECOND {
-                    (link_type::RAW, &syn[..])
-                } else {
-                    (link_type::ETHERNET, &lldp[..])
-                };
-                guard.handle_clocks(clocks(duration));
-                if duration < 6 * SECOND || duration % SECOND == Micros::ZERO {
-                    guard.push(&Frame { time: EPOCH + duration, link_type, wire_len: 40, data }, false);
-                }
-                guard.advance(EPOCH + duration);
-            }
-            assert_eq!(guard.is_dark(), !trusts);
-        }
     }
 
     fn during(seconds: std::ops::Range<u64>, error_ms: i64) -> impl Fn(u64) -> i64 + Clone {

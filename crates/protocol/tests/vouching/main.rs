@@ -260,6 +260,42 @@ fn the_time_that_a_busy_source_lacks_is_a_gap_from_its_start_to_its_end() {
     }
 }
 
+/// Captures in which the mirror is dead in this time, and which show something all the same.
+fn with_false_returns(case: Case, faulty_ms: &Range<u64>) -> Vec<Vec<Captured>> {
+    let beside = |data: &[u8], from_ms: u64, every_ms: usize| {
+        let mut frames = case.capture(Fault::Absent, faulty_ms);
+        let stray =
+            |ms| Captured { ms, link_type: link_type::ETHERNET, data: data.to_vec(), is_hosts: false };
+        frames.extend((from_ms..END_MS).step_by(every_ms).map(stray));
+        frames.sort_by_key(|frame| frame.ms);
+        frames
+    };
+    let lldp = [&[1, 0x80, 0xc2, 0, 0, 14][..], &[2; 6], &[0x88, 0xcc], &[0; 46]].concat();
+    let hsrp = [&[1, 0, 0x5e, 0, 0, 2], &datagram(ROUTER, 1985)[6..]].concat();
+    let late_ms = faulty_ms.start + 3500;
+    let mut flapping = case.capture(Fault::Absent, &(0..0));
+    flapping.retain(|frame| !faulty_ms.contains(&frame.ms) || (frame.ms - faulty_ms.start) % 4000 >= 3500);
+    vec![
+        beside(&lldp, late_ms, 30_000),
+        beside(&lldp, 1, 1000),
+        beside(&hsrp, 1, 10),
+        beside(&datagram(ROUTER, 3784), late_ms, 100),
+        beside(&segment(ROUTER, 1), late_ms, 500),
+        flapping,
+    ]
+}
+
+#[test]
+fn stray_frames_and_short_returns_neither_hide_nor_end_darkness() {
+    for case in Case::all().filter(|case| case.background == Background::Nothing) {
+        let faulty_ms = 6000..20_000;
+        for (number, frames) in with_false_returns(case, &faulty_ms).iter().enumerate() {
+            let lossy = case.batches(frames).into_iter().filter(|batch| batch.lossy);
+            case.assert_gaps(&Vec::from_iter(lossy.map(|batch| batch.from..batch.to)), &faulty_ms, number);
+        }
+    }
+}
+
 #[test]
 fn a_sound_or_drained_source_has_no_gap() {
     for case in Case::all() {

@@ -41,11 +41,11 @@ pub fn run_agent(
         buffer.handle_message(0, message, now);
     }
     feed.advance(at(span_ms.start));
-    let mut all = Vec::new();
+    let (mut all, began) = (Vec::new(), at(span_ms.start));
     for from_ms in span_ms.step_by(100) {
-        feed.set_were_busy(buffer.expected.inherited());
+        feed.inherit_sources(buffer.expected.inherited(), began);
         let batches = case.play(&mut feed, frames, from_ms..from_ms + 100);
-        let sources = feed.expected_sources(at(from_ms + 100));
+        let sources = feed.owing_sources(at(from_ms + 100));
         buffer.expected.handle_seen(feed.first_frames(), sources);
         all.extend(batches.clone());
         batches.into_iter().for_each(|batch| buffer.push(batch, now));
@@ -91,14 +91,36 @@ fn a_new_agent_goes_on_with_the_gap_of_a_source_that_was_busy_or_dark() {
 }
 
 #[test]
-fn a_busy_source_is_expected_after_short_pauses_and_not_after_it_has_fallen_quiet() {
+fn a_busy_source_is_expected_after_short_pauses_and_not_after_its_connections_have_ended() {
     let case = Case { mirror: MIRRORS[0], background: Background::Nothing, input: Input::Interface };
     for (last_ms, is_expected) in [(12_000, true), (8000, false)] {
         let mut frames = case.capture(Fault::Absent, &(last_ms..END_MS));
         let pauses_ms = [3000..3100, last_ms - 4000..last_ms - 3500, last_ms - 1500..last_ms - 1000];
         frames.retain(|frame| !pauses_ms.iter().any(|pause| pause.contains(&frame.ms)));
+        const FLAGS_AT: usize = 47;
+        frames
+            .iter_mut()
+            .filter(|frame| frame.ms >= 7400 && !is_expected)
+            .for_each(|fin| fin.data[FLAGS_AT] |= 1);
         let (_, busy, _) = run_agent(case, &frames, 0..12_000, BusySources::default());
         assert_eq!(!busy.sources.is_empty(), is_expected);
+    }
+}
+
+#[test]
+fn stray_frames_and_short_returns_end_no_darkness_in_a_new_agent() {
+    for case in Case::all().filter(|case| case.input != Input::File && case.background == Background::Nothing)
+    {
+        // The mirror fails before the restart, or with it.
+        for (restart_ms, faulty_ms) in [(11_000, 6000..20_000), (13_100, 6000..20_000), (6000, 6000..20_000)]
+        {
+            for frames in with_false_returns(case, &faulty_ms) {
+                let (earlier, busy, _) = run_agent(case, &frames, 0..restart_ms, BusySources::default());
+                let (later, ..) = run_agent(case, &frames, restart_ms..END_MS, busy);
+                let later = later.into_iter().map(|gap| gap.start.max(at(faulty_ms.start))..gap.end);
+                case.assert_gaps(&Vec::from_iter(later.chain(earlier)), &faulty_ms, restart_ms);
+            }
+        }
     }
 }
 

@@ -10,6 +10,7 @@ use crosstap_timing::{CaptureTime, Micros};
 use fearless_simd::{Level, Simd, dispatch};
 
 use super::FeedBuilder;
+use crate::darkness::Routine;
 use crate::step::{GROUP_PACKETS, Parcel, ParcelPacker};
 use crate::{Cutter, WINDOW};
 
@@ -26,6 +27,8 @@ pub struct PlainStretch {
     pub frames: Range<usize>,
     /// From the first frame to the last. The packets count their times from its start.
     pub span: RangeInclusive<CaptureTime>,
+    /// The first frame is mirrored, and so is the one at this time. No pause after such a frame is longer.
+    pub(super) last_mirrored: CaptureTime,
     longest_pause: Micros,
     pub(super) is_tunnelled: bool,
     /// The other frames hold no TCP.
@@ -58,13 +61,20 @@ impl ParsedAhead {
             else {
                 continue;
             };
+            let is_mirrored = outcome.is_ok() || is_tunnelled || !frame.is_flooded();
             if !stretch.goes_on_with(place, time, is_tunnelled) {
                 std::hint::cold_path();
+                if !is_mirrored {
+                    continue;
+                }
                 let next = PlainStretch::empty(place, stretch.packets.end, time, is_tunnelled);
                 self.stretches.push(std::mem::replace(&mut stretch, next));
                 packet.row.set_time(0);
             }
-            stretch.longest_pause = stretch.longest_pause.max(time - *stretch.span.end());
+            stretch.longest_pause = stretch.longest_pause.max(time - stretch.last_mirrored);
+            if is_mirrored {
+                stretch.last_mirrored = time;
+            }
             (stretch.frames.end, stretch.span) = (place + 1, *stretch.span.start()..=time);
             if outcome.is_ok() {
                 stretch.stations.note(frame.data);
@@ -95,6 +105,7 @@ impl PlainStretch {
         PlainStretch {
             frames: frame..frame,
             span: time..=time,
+            last_mirrored: time,
             longest_pause: Micros::ZERO,
             is_tunnelled,
             packets: packet..packet,
@@ -111,9 +122,10 @@ impl PlainStretch {
     }
 
     /// Whether it follows a source's last frame, and neither ends nor holds a silence worth judging.
-    pub(super) fn is_routine(&self, routine: Option<(CaptureTime, Micros)>) -> bool {
-        routine.is_some_and(|(last, pause)| {
+    pub(super) fn is_routine(&self, routine: Option<Routine>) -> bool {
+        routine.is_some_and(|Routine { last, pause, until }| {
             self.span.start().wrapping_since(last).max(self.longest_pause) <= pause
+                && *self.span.end() < until
         })
     }
 }

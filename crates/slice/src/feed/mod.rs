@@ -21,6 +21,7 @@ pub use self::ahead::{ParsedAhead, PlainStretch};
 use self::mirror_order::{HeldPacket, MirrorOrder};
 use self::overlay::Overlay;
 use self::sources::Sources;
+use crate::darkness::Routine;
 use crate::movable::Slack;
 use crate::open_step::Fill;
 use crate::{Batcher, Cutter, Sharding};
@@ -60,8 +61,6 @@ pub struct FeedBuilder<C = Batcher> {
     mirror_order: MirrorOrder,
     /// The time of the frames with an unknown link type that are no gap yet, because the tap has shown no TCP.
     unknown_link: Option<Range<CaptureTime>>,
-    /// The first time that it was advanced to after it had a packet.
-    first_packet: CaptureTime,
     pub batcher: C,
 }
 
@@ -73,9 +72,6 @@ impl FeedBuilder {
     /// Says that every frame before `now` has been pushed. The batches stop short of a silence that may
     /// yet turn out to be darkness, and of frames that wait to be put in order. Returns whether the tap is dark.
     pub fn advance(&mut self, now: CaptureTime) -> bool {
-        if self.counters.packets > 0 {
-            self.first_packet = self.first_packet.min(now);
-        }
         self.release_due(now);
         let verdict = self.sources.at(now, self.batcher.open_step().sorter.activity());
         self.declare_darkness();
@@ -84,29 +80,24 @@ impl FeedBuilder {
         verdict.is_dark
     }
 
-    /// Says which sources were busy before this feed began. Their first traffic then need not last to be busy.
-    pub fn set_were_busy(&mut self, sources: &BTreeSet<TrafficSource>) {
-        self.sources.set_were_busy(sources);
+    /// Takes the [owing sources](Self::owing_sources) of the feed before this one, which `began` at this time.
+    pub fn inherit_sources(&mut self, sources: &BTreeSet<TrafficSource>, began: CaptureTime) {
+        self.sources.inherit(sources, began, self.batcher.open_step().sorter.activity());
     }
 
-    /// The sources whose silence after their last frame is darkness.
-    pub fn busy_sources(&mut self) -> BTreeSet<TrafficSource> {
-        self.sources.busy(self.batcher.open_step().sorter.activity())
+    /// The sources whose silence is darkness, and [`TrafficSource::Any`] if one is dark at this time.
+    pub fn owing_sources(&mut self, now: CaptureTime) -> BTreeSet<TrafficSource> {
+        self.sources.owing(now, self.batcher.open_step().sorter.activity())
     }
 
-    /// The sources that the tap's next agent must wait for: any that has been busy, until it is seen to fall quiet.
-    pub fn expected_sources(&mut self, now: CaptureTime) -> BTreeSet<TrafficSource> {
-        self.sources.expected(now, self.batcher.open_step().sorter.activity())
-    }
-
-    /// Stops expecting the sources that are dark at this time.
+    /// Stops expecting the sources that are dark or drained at this time.
     pub fn forget_dark_sources(&mut self, now: CaptureTime) {
-        self.sources.forget_dark(now, self.batcher.open_step().sorter.activity());
+        self.sources.forgive(now, self.batcher.open_step().sorter.activity());
     }
 
-    /// For each source, the time of the first frame that showed it to work. The end of time stands for none.
+    /// For each source that has shown a frame, the time of the first.
     pub fn first_frames(&self) -> impl Iterator<Item = (TrafficSource, CaptureTime)> {
-        self.sources.first_frames().chain([(TrafficSource::Any, self.first_packet)])
+        self.sources.first_frames()
     }
 
     /// The time of the last such frame of any source, or zero.
@@ -124,7 +115,6 @@ impl<C: Cutter> FeedBuilder<C> {
             overlay: Overlay::default(),
             mirror_order: MirrorOrder::default(),
             unknown_link: None,
-            first_packet: CaptureTime::MAX,
             batcher,
         }
     }
@@ -134,7 +124,7 @@ impl<C: Cutter> FeedBuilder<C> {
         self.parser.depth = depth;
     }
 
-    /// Says that the capture tells which frames are its own host's, so that any other shows the mirror to work.
+    /// Says that the capture tells which frames are its own host's, so that any other unicast IP is mirrored.
     pub fn trust_all_frames(&mut self) {
         self.sources.may_have_hosts_frames = false;
     }
@@ -177,10 +167,9 @@ impl<C: Cutter> FeedBuilder<C> {
         loop {
             let (open, origin, places) = self.batcher.open_step().free_places();
             let is_plain = self.mirror_order.released().is_none();
-            let routine =
-                self.sources.routine().filter(|&(last_time, _)| is_plain && last_time >= open.start);
-            let (mut last_time, pause, end) =
-                routine.map_or(Default::default(), |(last_time, pause)| (last_time, pause, open.end));
+            let routine = self.sources.routine().filter(|routine| is_plain && routine.last >= open.start);
+            let Routine { last: mut last_time, pause, until } = routine.unwrap_or_default();
+            let end = until.min(open.end);
             let (first, mut free, mut last_packet) = (last_time, &mut *places, None::<&[u8; 12]>);
             let interruption = loop {
                 let Some(out) = free.first_mut() else { break None };
@@ -331,12 +320,13 @@ impl<C: Cutter> FeedBuilder<C> {
     fn judge_time(&mut self, time: CaptureTime, vouches: bool, is_packet: bool) {
         // A look at the activity, and a gap, may both move the next place.
         let packet = *self.batcher.next_place();
+        if is_packet && (!vouches || self.parser.way().erspan.is_some()) {
+            self.sources.part_from_sorter(|| self.batcher.open_step().sorter.activity());
+        }
         if vouches {
             self.sources.handle_port_frame(time, is_packet.then_some(&packet), || {
                 self.batcher.open_step().sorter.activity()
             });
-        } else if is_packet {
-            self.sources.handle_hosts_packet(|| self.batcher.open_step().sorter.activity());
         }
         let verdict = self.sources.at_frame(time, || self.batcher.open_step().sorter.activity());
         let unknown = self.unknown_link.take_if(|_| self.counters.packets > 0);
@@ -393,6 +383,8 @@ impl<C: Cutter> FeedBuilder<C> {
     pub fn flush(&mut self) {
         let frames = self.mirror_order.flush();
         self.release(frames);
+        self.sources.flush();
+        self.declare_darkness();
         self.batcher.settle(CaptureTime::MAX);
     }
 

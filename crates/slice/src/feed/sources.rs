@@ -6,13 +6,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use crosstap_packet::{Frame, Parsed, Skip, Stations, TrafficSource, link_type};
+use crosstap_packet::{Frame, Parsed, Skip, Stations, TrafficSource};
 use crosstap_timing::{CaptureTime, Micros};
 
 use super::PlainStretch;
 use super::destinations::Destinations;
 use crate::activity::Activity;
-use crate::darkness::{DARK, Darkness, PAUSE};
+use crate::darkness::{Darkness, PAUSE, Routine, Verdict};
 
 /// Each takes 8 KiB. Any further mirrors are watched only as a part of all tunnels.
 const MAX_MIRRORS: usize = 256;
@@ -20,17 +20,18 @@ const MAX_MIRRORS: usize = 256;
 const REVIEW: Micros = Micros::from_millis(10);
 
 pub(super) struct Sources {
-    port: Watch,
-    /// The tap's sorter notes every packet anyway. So the port needs its own activity only once the host has had a packet.
+    port: Darkness,
+    /// The tap's sorter notes every packet anyway. So the port needs its own activity only once the host has had a packet,
+    /// or a packet has been held back.
     port_activity: Option<Box<Activity>>,
-    others: BTreeMap<TrafficSource, Box<(Watch, Activity)>>,
+    others: BTreeMap<TrafficSource, Box<(Darkness, Activity)>>,
     /// The last tunnelled packet came in a tunnel that may be traffic on the mirrored link.
     tunnels_may_be_traffic: bool,
     /// The sources that have had no packet since an unreadable frame, and until when their other frames show nothing.
     unreadable: BTreeMap<TrafficSource, CaptureTime>,
     destinations: Destinations,
-    were_busy: BTreeSet<TrafficSource>,
-    expected: BTreeSet<TrafficSource>,
+    /// Those that owed TCP before the feed began.
+    inherited: BTreeSet<TrafficSource>,
     /// When the sources other than the port were last looked at, and what they said.
     review: (CaptureTime, Verdict),
     /// Those of the port's last packet.
@@ -41,24 +42,16 @@ pub(super) struct Sources {
     pub gaps: Vec<Range<CaptureTime>>,
 }
 
-#[derive(Clone, Copy)]
-pub(super) struct Verdict {
-    /// No darkness will turn out to have begun before this time.
-    pub settled: CaptureTime,
-    pub is_dark: bool,
-}
-
 impl Sources {
     pub fn new() -> Sources {
         Sources {
-            port: Watch::new(false),
+            port: Darkness::new(),
             port_activity: None,
             others: BTreeMap::new(),
             tunnels_may_be_traffic: false,
             unreadable: BTreeMap::new(),
             destinations: Destinations::default(),
-            were_busy: BTreeSet::new(),
-            expected: BTreeSet::new(),
+            inherited: BTreeSet::new(),
             review: (CaptureTime::ZERO, Verdict::SOUND),
             stations: Stations::default(),
             may_have_hosts_frames: true,
@@ -99,20 +92,18 @@ impl Sources {
                 self.vouch(source, time, packet, self.others.len() < MAX_MIRRORS);
             }
             // The tap's next agent may be unable to tell where they end, so any tunnel's frame will do.
-            self.vouch(
-                TrafficSource::HostsTunnels,
-                time,
-                packet.filter(|_| is_hosts),
-                is_hosts && !is_mirror,
-            );
+            self.vouch(TrafficSource::HostsTunnels, time, packet, is_hosts && !is_mirror);
             if packet.is_some() {
                 self.tunnels_may_be_traffic = !(is_mirror || is_hosts);
             }
             return true;
         }
+        if packet.is_none() && !is_hosts && (outcome.err() == Some(Skip::NotIp) || frame.is_flooded()) {
+            return false;
+        }
         // A control frame shows that a link which carried tunnels is only drained.
-        if packet.is_none() && self.tunnels_may_be_traffic && !self.may_be_said_to_host(&frame) {
-            let known = self.others.keys().chain(&self.were_busy).copied();
+        if packet.is_none() && self.tunnels_may_be_traffic && !frame.may_be_hosts_talk() {
+            let known = self.others.keys().copied();
             let tunnels = known
                 .filter(|source| matches!(source, TrafficSource::Tunnels | TrafficSource::Tunnel { .. }));
             Vec::from_iter(tunnels).into_iter().for_each(|source| self.vouch(source, time, None, false));
@@ -123,18 +114,6 @@ impl Sources {
         // The host's traffic may be what the tap is there for, but is not missed while the port shows any other.
         self.vouch(TrafficSource::Host, time, packet.filter(|_| is_hosts), is_hosts);
         !is_hosts
-    }
-
-    /// Tunnels that lead to one address may end at the host, whose port also gets its switch's multicasts.
-    fn may_be_said_to_host(&self, frame: &Frame) -> bool {
-        let is_multicast =
-            frame.link_type == link_type::ETHERNET && frame.data.first().is_some_and(|byte| byte & 1 != 0);
-        let mut known = self.others.keys().chain(&self.were_busy);
-        frame.may_be_hosts_talk()
-            || (is_multicast
-                && self.may_have_hosts_frames
-                && !self.destinations.are_several
-                && known.any(|source| matches!(source, TrafficSource::Tunnel { .. })))
     }
 
     fn possible_mirror(&mut self, frame: &Frame, is_packet: bool) -> Option<TrafficSource> {
@@ -160,15 +139,16 @@ impl Sources {
         packet: Option<&Parsed>,
         may_add: bool,
     ) {
-        let new = || Box::new((Watch::new(self.were_busy.contains(&source)), Activity::default()));
-        let found = if may_add || self.were_busy.contains(&source) {
-            Some(self.others.entry(source).or_insert_with(new))
-        } else {
-            self.others.get_mut(&source)
-        };
-        let Some((watch, activity)) = found.map(Box::as_mut) else { return };
-        self.gaps.extend(watch.handle_frame(time, packet.is_some(), activity));
+        let found =
+            if may_add { Some(self.watch(source)) } else { self.others.get_mut(&source).map(Box::as_mut) };
+        let Some((darkness, activity)) = found else { return };
+        let dark = darkness.handle_frame(time, packet.is_some(), || activity);
         packet.into_iter().for_each(|packet| activity.handle_packet(packet, time));
+        self.gaps.extend(dark);
+    }
+
+    fn watch(&mut self, source: TrafficSource) -> &mut (Darkness, Activity) {
+        self.others.entry(source).or_insert_with(|| Box::new((Darkness::new(), Activity::default())))
     }
 
     /// Takes a frame that vouches for the port. `activity` holds the tap's packets before it.
@@ -179,16 +159,14 @@ impl Sources {
         packet: Option<&Parsed>,
         activity: impl FnOnce() -> &'a Activity,
     ) {
-        self.port.is_busy = None;
-        if !self.port.darkness.pass_frame(time) {
-            let activity = self.port_activity.as_deref().unwrap_or(activity());
-            self.gaps.extend(self.port.handle_frame(time, packet.is_some(), activity));
-        }
+        let activity = || self.port_activity.as_deref().unwrap_or_else(|| activity());
+        self.gaps.extend(self.port.handle_frame(time, packet.is_some(), activity));
         self.note_port_packets(packet.into_iter().map(|packet| (*packet, time)));
     }
 
-    /// Call it for a packet that does not vouch for the port. `activity` holds the tap's packets before it.
-    pub fn handle_hosts_packet<'a>(&mut self, activity: impl FnOnce() -> &'a Activity) {
+    /// Call it for a packet that does not vouch for the port, or reaches the sorter late. `activity` holds the tap's
+    /// packets before it.
+    pub fn part_from_sorter<'a>(&mut self, activity: impl FnOnce() -> &'a Activity) {
         self.port_activity.get_or_insert_with(|| Box::new(activity().clone()));
     }
 
@@ -201,8 +179,8 @@ impl Sources {
 
     /// See [`Darkness::routine`], for the port.
     #[inline(always)]
-    pub fn routine(&self) -> Option<(CaptureTime, Micros)> {
-        self.port.darkness.routine().filter(|_| self.unreadable.is_empty())
+    pub fn routine(&self) -> Option<Routine> {
+        self.port.routine().filter(|_| self.unreadable.is_empty())
     }
 
     /// Takes frames up to `last` that vouch for the port, and all kept to the [`routine`](Self::routine).
@@ -225,7 +203,7 @@ impl Sources {
         stretch: &PlainStretch,
         packets: impl ExactSizeIterator<Item = Parsed> + Clone,
     ) -> bool {
-        let (first, last) = stretch.span.clone().into_inner();
+        let (first, last) = (*stretch.span.start(), stretch.last_mirrored);
         let (has_packets, has_others) = (packets.len() > 0, packets.len() < stretch.frames.len());
         let packets = packets.map(|packet| (packet, first + Micros::from_narrow(packet.row.time())));
         let needs_senders = stretch.is_tunnelled
@@ -235,8 +213,7 @@ impl Sources {
         }
         if stretch.is_tunnelled {
             let tunnels = self.others.get_mut(&TrafficSource::Tunnels).map(Box::as_mut);
-            let Some((watch, activity)) =
-                tunnels.filter(|(watch, _)| stretch.is_routine(watch.darkness.routine()))
+            let Some((watch, activity)) = tunnels.filter(|(watch, _)| stretch.is_routine(watch.routine()))
             else {
                 return false;
             };
@@ -256,10 +233,9 @@ impl Sources {
         if !self.others.is_empty() && now.saturating_since(self.review.0) >= REVIEW {
             return self.at(now, activity());
         }
-        let port = match (self.port.darkness.routine(), self.port.is_busy) {
-            (Some((last, pause)), _) if now.saturating_since(last) <= pause => (last, None),
-            (_, Some(is_busy)) => self.port.darkness.at(now, || is_busy),
-            _ => return self.at(now, activity()),
+        let port = match self.port.in_routine(now) {
+            Some(verdict) => (verdict, None),
+            None => self.port.at(now, || self.port_activity.as_deref().unwrap_or_else(|| activity())),
         };
         self.review.1.and(port, &mut self.gaps)
     }
@@ -267,129 +243,99 @@ impl Sources {
     /// Says what is known once every frame before `now` is in.
     #[inline(never)]
     pub fn at(&mut self, now: CaptureTime, activity: &Activity) -> Verdict {
+        self.excuse_host(now);
         let (activity, mut others) = (self.port_activity.as_deref().unwrap_or(activity), Verdict::SOUND);
-        for other in self.others.values_mut() {
-            others = others.and(other.0.at(now, &other.1), &mut self.gaps);
+        for (darkness, activity) in self.others.values_mut().map(Box::as_mut) {
+            others = others.and(darkness.at(now, || activity), &mut self.gaps);
         }
         self.review = (now, others);
-        others.and(self.port.at(now, activity), &mut self.gaps)
+        others.and(self.port.at(now, || activity), &mut self.gaps)
     }
 
-    /// The sources whose silence is darkness, be they dark already or not.
-    pub fn busy(&mut self, activity: &Activity) -> BTreeSet<TrafficSource> {
-        let activity = self.port_activity.as_deref().unwrap_or(activity);
-        let mut busy = BTreeSet::from_iter(self.port.is_busy(activity).then_some(TrafficSource::Port));
-        busy.extend(
-            self.others.iter_mut().filter_map(|(&source, other)| other.0.is_busy(&other.1).then_some(source)),
-        );
-        busy
-    }
-
-    /// Those, and the ones that were busy at an earlier call and have not been seen to fall quiet since.
-    pub fn expected(&mut self, now: CaptureTime, activity: &Activity) -> BTreeSet<TrafficSource> {
-        let mut expected = self.busy(activity);
-        let going_on = self.spans().filter(|(_, span)| now.saturating_since(span.end) < DARK);
-        expected.extend(going_on.map(|(source, _)| source).filter(|source| self.expected.contains(source)));
-        self.expected.clone_from(&expected);
-        expected
-    }
-
-    /// These were busy before the feed began. Their first traffic then need not last to be busy.
-    pub fn set_were_busy(&mut self, sources: &BTreeSet<TrafficSource>) {
-        if self.were_busy != *sources {
-            self.were_busy = sources.clone();
-            if !self.others.contains_key(&TrafficSource::Tunnels) {
-                self.tunnels_may_be_traffic = sources.contains(&TrafficSource::Tunnels)
-                    && !sources.iter().any(|source| {
-                        matches!(source, TrafficSource::Mirror { .. } | TrafficSource::HostsTunnels)
-                    });
+    /// The host owes no TCP while the link beside it has a crowd.
+    fn excuse_host(&mut self, now: CaptureTime) {
+        let has_crowd = |source: &TrafficSource| match *source {
+            TrafficSource::Host => self.port.has_crowd(now),
+            TrafficSource::HostInterface(number) => {
+                self.others.get(&TrafficSource::Interface(number)).is_some_and(|other| other.0.has_crowd(now))
             }
-            self.port.set_was_busy(sources.contains(&TrafficSource::Port));
-            self.others.iter_mut().for_each(|(source, other)| other.0.set_was_busy(sources.contains(source)));
+            _ => false,
+        };
+        for source in Vec::from_iter(self.others.keys().copied().filter(has_crowd)) {
+            let (darkness, activity) = self.watch(source);
+            darkness.forgive(now, activity);
         }
     }
 
-    /// Takes the sources that are dark at this time for ones that never were busy.
-    pub fn forget_dark(&mut self, now: CaptureTime, activity: &Activity) {
-        self.others.retain(|_, other| other.0.at(now, &other.1).1.is_none());
-        if self.port.at(now, self.port_activity.as_deref().unwrap_or(activity)).1.is_some() {
-            self.port = Watch::new(false);
+    fn all<'a>(
+        &'a mut self,
+        activity: &'a Activity,
+    ) -> impl Iterator<Item = (TrafficSource, &'a mut Darkness, &'a Activity)> {
+        let port = (TrafficSource::Port, &mut self.port, self.port_activity.as_deref().unwrap_or(activity));
+        self.others.iter_mut().map(|(&source, other)| (source, &mut other.0, &other.1)).chain([port])
+    }
+
+    /// The sources whose silence is darkness, and [`TrafficSource::Any`] if one is dark at this time.
+    pub fn owing(&mut self, now: CaptureTime, activity: &Activity) -> BTreeSet<TrafficSource> {
+        let mut owing = BTreeSet::new();
+        for (source, darkness, activity) in self.all(activity) {
+            owing.extend(darkness.owes(|| activity).then_some(source));
+            owing.extend(darkness.verdict(now, || activity).is_dark.then_some(TrafficSource::Any));
         }
+        owing
+    }
+
+    /// Takes what was [`owing`](Self::owing) before the feed `began`. A later call corrects an earlier one.
+    pub fn inherit(&mut self, sources: &BTreeSet<TrafficSource>, began: CaptureTime, activity: &Activity) {
+        if self.inherited == *sources {
+            return;
+        }
+        let earlier = std::mem::replace(&mut self.inherited, sources.clone());
+        if !earlier.is_subset(sources) {
+            self.forgive(self.review.0, activity);
+        }
+        if self.others.get(&TrafficSource::Tunnels).is_none_or(|tunnels| tunnels.0.first_frame.is_none()) {
+            self.tunnels_may_be_traffic = sources.contains(&TrafficSource::Tunnels)
+                && !sources.iter().any(|source| {
+                    matches!(source, TrafficSource::Mirror { .. } | TrafficSource::HostsTunnels)
+                });
+        }
+        let was_dark = sources.contains(&TrafficSource::Any);
+        for &source in sources {
+            let darkness = match source {
+                TrafficSource::Any if sources.len() > 1 => continue,
+                TrafficSource::Tunnel { .. } if self.destinations.are_several => continue,
+                TrafficSource::Port | TrafficSource::Any => &mut self.port,
+                _ => &mut self.watch(source).0,
+            };
+            let dark = darkness.inherit(began, was_dark);
+            self.gaps.extend(dark);
+        }
+    }
+
+    /// Takes the sources that are dark or drained at this time for ones that never were busy.
+    pub fn forgive(&mut self, now: CaptureTime, activity: &Activity) {
+        self.all(activity).for_each(|(_, darkness, activity)| darkness.forgive(now, activity));
+    }
+
+    /// Says that no frame will come to show that a source's return has lasted.
+    pub fn flush(&mut self) {
+        let others = self.others.values().map(|other| &other.0);
+        self.gaps.extend(others.chain([&self.port]).filter_map(Darkness::unended));
     }
 
     /// For each source that a frame has vouched for, the time from the first such frame to the last.
     pub fn spans(&self) -> impl Iterator<Item = (TrafficSource, Range<CaptureTime>)> {
-        let others = self.others.iter().map(|(&source, other)| (source, &other.0.darkness));
-        let all = others.chain([(TrafficSource::Port, &self.port.darkness)]);
+        let others = self.others.iter().map(|(&source, other)| (source, &other.0));
+        let all = others.chain([(TrafficSource::Port, &self.port)]);
         all.filter_map(|(source, darkness)| Some((source, darkness.first_frame?..darkness.last_frame)))
     }
 
     /// The starts of those. Senders that are no longer watched by themselves count as a part of all tunnels.
     pub fn first_frames(&self) -> impl Iterator<Item = (TrafficSource, CaptureTime)> {
         let tunnels = self.others.get(&TrafficSource::Tunnels).filter(|_| self.destinations.are_several);
-        let senders = self.were_busy.iter().filter(|source| matches!(source, TrafficSource::Tunnel { .. }));
-        let senders = senders.filter_map(move |&sender| Some((sender, tunnels?.0.darkness.first_frame?)));
+        let senders = self.inherited.iter().filter(|source| matches!(source, TrafficSource::Tunnel { .. }));
+        let senders = senders.filter_map(move |&sender| Some((sender, tunnels?.0.first_frame?)));
         self.spans().map(|(source, span)| (source, span.start)).chain(senders)
-    }
-}
-
-impl Verdict {
-    const SOUND: Verdict = Verdict { settled: CaptureTime::MAX, is_dark: false };
-
-    /// Adds what [`Darkness::at`] says of one more source.
-    #[inline(always)]
-    fn and(
-        self,
-        (settled, dark): (CaptureTime, Option<Range<CaptureTime>>),
-        gaps: &mut Vec<Range<CaptureTime>>,
-    ) -> Verdict {
-        let is_dark = self.is_dark || dark.is_some();
-        gaps.extend(dark);
-        Verdict { settled: self.settled.min(settled), is_dark }
-    }
-}
-
-/// One source's darkness.
-struct Watch {
-    darkness: Darkness,
-    /// What [`Darkness::is_busy`] first said after the last frame. Other sources' later packets must not change that.
-    is_busy: Option<bool>,
-}
-
-impl Watch {
-    fn new(was_busy: bool) -> Watch {
-        let mut watch = Watch { darkness: Darkness::new(), is_busy: None };
-        watch.set_was_busy(was_busy);
-        watch
-    }
-
-    fn set_was_busy(&mut self, was_busy: bool) {
-        (self.darkness.was_busy, self.is_busy) = (was_busy, None);
-    }
-
-    fn handle_frame(
-        &mut self,
-        time: CaptureTime,
-        is_packet: bool,
-        activity: &Activity,
-    ) -> Option<Range<CaptureTime>> {
-        let known = self.is_busy.take();
-        self.darkness
-            .handle_frame(time, is_packet, |darkness| known.unwrap_or_else(|| darkness.is_busy(activity)))
-    }
-
-    #[inline(always)]
-    fn pass_frames(&mut self, last: CaptureTime) {
-        self.darkness.pass_frames(last);
-        self.is_busy = None;
-    }
-
-    fn at(&mut self, now: CaptureTime, activity: &Activity) -> (CaptureTime, Option<Range<CaptureTime>>) {
-        let is_busy = self.is_busy(activity);
-        self.darkness.at(now, || is_busy)
-    }
-
-    fn is_busy(&mut self, activity: &Activity) -> bool {
-        *self.is_busy.get_or_insert_with(|| self.darkness.is_busy(activity))
     }
 }
