@@ -6,7 +6,7 @@ use std::sync::Mutex;
 use std::sync::atomic::Ordering;
 
 use anyhow::Context;
-use crosstap_conntrack::TrackerOutput;
+use crosstap_conntrack::{LostDirections, TrackerOutput};
 use crosstap_packet::TapId;
 use crosstap_record::{PartialReason, RecordBatch};
 use crosstap_slice::ParseCounters;
@@ -66,7 +66,7 @@ pub fn run<W: TrackerOutput + Send>(
     taps.iter_mut().for_each(|tap| tap.inlet.queue().steps = Some(steps.clone()));
     let written = Mutex::new(Written::default());
     let mut round = Round::default();
-    let mut stopped = false;
+    let (mut stopped, mut lost_directions) = (false, LostDirections::default());
     let (mut gaps, mut start) = (Vec::new(), CaptureTime::MAX);
     loop {
         start = round.steps.first().map_or(start, |step| step.span.start.min(start));
@@ -128,7 +128,8 @@ pub fn run<W: TrackerOutput + Send>(
             stopped = true;
             taps.iter_mut().for_each(TapInput::abandon);
         }
-        round = Round::cut(&mut taps, &steps);
+        shards.iter_mut().for_each(|shard| shard.answer(&mut lost_directions, round.horizon));
+        round = Round::cut(&mut taps, &steps, &mut lost_directions, round.horizon);
         if round.is_last {
             mark_loss_after_last_packet(&mut round, &gaps, &taps, settings.rules.idle_timeout);
         }

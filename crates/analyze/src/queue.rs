@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use crosstap_packet::Packet;
-use crosstap_slice::{ClosedStep, Cutter, Grid, OpenStep, SkippedTunnels, StepSize, WINDOW};
+use crosstap_slice::{ClosedStep, Cutter, Grid, LostDirection, OpenStep, SkippedTunnels, StepSize, WINDOW};
 use crosstap_timing::{CaptureTime, MICROSECOND, SECOND};
 
 use crate::block::{TapBlock, sharding};
@@ -66,6 +66,7 @@ pub struct TapQueue {
     pub has_shown_gap: bool,
     pub gaps: Vec<Range<CaptureTime>>,
     pub skipped_tunnels: SkippedTunnels,
+    pub lost_directions: Vec<LostDirection>,
 }
 
 impl TapQueue {
@@ -89,6 +90,7 @@ impl TapQueue {
             has_shown_gap: false,
             gaps: Vec::new(),
             skipped_tunnels: SkippedTunnels::default(),
+            lost_directions: Vec::new(),
         }
     }
 
@@ -222,6 +224,10 @@ impl Cutter for TapQueue {
     #[inline(always)]
     fn settle(&mut self, until: CaptureTime) {
         (self.released, self.settled) = (self.watermark(), until);
+    }
+
+    fn add_lost_direction(&mut self, lost: LostDirection) {
+        lost.add_to(&mut self.lost_directions);
     }
 
     fn add_skipped_tunnel(&mut self, time: CaptureTime) {

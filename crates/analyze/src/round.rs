@@ -2,7 +2,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use crosstap_conntrack::CaptureSpans;
+use crosstap_conntrack::{CaptureSpans, LostDirections};
 use crosstap_packet::TapId;
 use crosstap_slice::WINDOW;
 use crosstap_timing::{CaptureTime, ClockMove, MICROSECOND};
@@ -43,14 +43,28 @@ pub struct RoundStep {
 }
 
 impl Round {
-    /// Takes from the taps every item that no unread one can precede.
-    pub fn cut(taps: &mut [TapInput], steps: &Steps) -> Round {
+    /// Takes from the taps every item that no unread one can precede. It stops where the shards have a question to
+    /// answer, but not before the `previous` horizon.
+    pub fn cut(
+        taps: &mut [TapInput],
+        steps: &Steps,
+        lost_directions: &mut LostDirections,
+        previous: CaptureTime,
+    ) -> Round {
+        for (id, tap) in (0..).zip(&mut *taps) {
+            for lost in tap.inlet.queue().lost_directions.drain(..) {
+                lost_directions.handle_loss(id, &lost, lost.span.start);
+            }
+        }
         let slowest = (0..).zip(&*taps).filter_map(|(id, tap)| Some((tap.watermark()?, id))).min();
         let end = taps
             .iter()
             .map(|tap| tap.inlet.end().max(tap.inlet.feed.batcher.skipped_tunnels.end()))
             .max()
             .unwrap_or(CaptureTime::ZERO);
+        let due = lost_directions.next_due().map(|due| due.max(previous));
+        let due = due.filter(|&due| due < slowest.map_or(end, |(time, _)| time));
+        let slowest = due.map(|due| (due, TapId::MAX)).or(slowest);
         let (horizon, last_id) = slowest.unwrap_or((end, TapId::MAX));
         let spans = (0..).zip(taps.iter().map(TapInput::span)).collect();
         let mut round = Round { horizon, is_last: slowest.is_none(), spans, ..Round::default() };
@@ -66,6 +80,7 @@ impl Round {
             round.clock_moves.extend(begun.map(|own| (id, own)));
             round.gaps.extend(tap.inlet.gaps().drain(..).map(|gap| (id, gap)));
         }
+        round.gaps.extend(lost_directions.gaps(0, horizon));
         portions.sort_by_key(|&(step, ..)| step);
         let mut latest = None;
         for (step, id, portion) in portions {

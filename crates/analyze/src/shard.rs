@@ -1,7 +1,11 @@
 //! One shard's work in a round.
 
-use crosstap_conntrack::{KeyUniqueness, RunScratch, Schedule, Stats, Tracker, TrackerOutput};
+use crosstap_conntrack::{
+    KeyUniqueness, LostDirections, RunScratch, Schedule, Stats, Tracker, TrackerOutput,
+};
+use crosstap_timing::CaptureTime;
 
+use crate::block::SHARDS;
 use crate::portion::SortRoom;
 use crate::round::Round;
 
@@ -26,6 +30,16 @@ impl ShardTracker {
 
     pub fn stats(&self) -> Stats {
         self.tracker.stats()
+    }
+
+    pub fn answer(&mut self, lost_directions: &mut LostDirections, horizon: CaptureTime) {
+        for question in lost_directions.questions(self.index as u16, horizon) {
+            lost_directions.handle_answer(
+                self.tracker.answer(question),
+                (self.index as u16, SHARDS),
+                horizon,
+            );
+        }
     }
 
     pub fn run(&mut self, round: &Round, scratch: &mut ThreadScratch, out: &mut impl TrackerOutput) {

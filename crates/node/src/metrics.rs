@@ -104,7 +104,10 @@ fn report_health(status: Result<Status, String>, with_harm: StatusCode) -> (Stat
         Ok(status) => {
             let warnings: String =
                 status.warnings().iter().map(|text| format!("warning: {text}\n")).collect();
-            (if status.harms().is_empty() { StatusCode::OK } else { with_harm }, format!("ready\n{warnings}"))
+            match status.harms().is_empty() {
+                true => (StatusCode::OK, format!("ready\n{warnings}")),
+                false => (with_harm, format!("degraded\n{warnings}")),
+            }
         }
         Err(reason) => (StatusCode::SERVICE_UNAVAILABLE, format!("not ready: {reason}\n")),
     }

@@ -40,6 +40,8 @@ pub enum TrafficSource {
     HostInterface(u32),
     /// The tunnels that end at the tap's host, and so are no traffic on a mirrored link.
     HostsTunnels,
+    /// Both directions of the port's connections. It has shown them for so many in a hundred.
+    BothWays(u8),
 }
 
 /// The parser's way through the last frame that it [walked](crate::Parser::walk_into).

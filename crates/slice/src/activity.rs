@@ -5,18 +5,24 @@ use crosstap_timing::CaptureTime;
 use fearless_simd::prelude::*;
 use fearless_simd::u32x8;
 
+use crate::both_ways::BothWays;
+use crate::step::direction_hash;
+
 /// When connections last had a packet, and whether they are closed. Those that share a place count as one.
 ///
 /// A connection has three notes: of its last bare ACK, of its last SYN, and of its last other packet. So a packet costs
 /// one store. A note is a time, above a bit for a FIN or RST.
 #[derive(Clone)]
-pub(crate) struct Activity([u64; 4 * CONNECTIONS]);
+pub(crate) struct Activity {
+    notes: [u64; 4 * CONNECTIONS],
+    pub both_ways: BothWays,
+}
 
-const CONNECTIONS: usize = 256;
+pub(crate) const CONNECTIONS: usize = 256;
 
 impl Default for Activity {
     fn default() -> Activity {
-        Activity([0; _])
+        Activity { notes: [0; _], both_ways: BothWays::default() }
     }
 }
 
@@ -24,7 +30,10 @@ impl Activity {
     #[inline(always)]
     pub fn handle_packet(&mut self, packet: &Parsed, time: CaptureTime) {
         let [kind, closes] = Activity::kind(packet);
-        self.note(Activity::connection(&packet.flow), kind.into(), time.as_micros() << 1 | u64::from(closes));
+        let place = Activity::connection(&packet.flow);
+        self.note(place, kind.into(), time.as_micros() << 1 | u64::from(closes));
+        self.both_ways.advance(time);
+        self.both_ways.note(place, direction_hash(packet), || *packet);
     }
 
     /// The place of a flow's connection, which is the same for both directions.
@@ -63,24 +72,24 @@ impl Activity {
 
     #[inline(always)]
     pub fn note(&mut self, connection: u8, kind: u32, note: u64) {
-        self.0[(4 * usize::from(connection) + kind as usize) % self.0.len()] = note;
+        self.notes[(4 * usize::from(connection) + kind as usize) % self.notes.len()] = note;
     }
 
     /// Each connection's last time, and whether it is closed.
     pub fn connections(&self) -> impl Iterator<Item = (CaptureTime, bool)> {
-        let notes = self.0.as_chunks().0.iter();
+        let notes = self.notes.as_chunks().0.iter();
         notes.map(|&[other, ack, syn, _]| (time_of(other.max(ack).max(syn)), other.max(syn) & 1 != 0))
     }
 
     /// How many connections have had packets of several kinds after this time.
     pub fn gone_on_since(&self, time: CaptureTime) -> usize {
         let kinds = |notes: &[u64; 4]| notes.iter().filter(|&&note| time_of(note) > time).count();
-        self.0.as_chunks().0.iter().filter(|notes| kinds(notes) > 1).count()
+        self.notes.as_chunks().0.iter().filter(|notes| kinds(notes) > 1).count()
     }
 
     /// When each connection began.
     pub fn starts(&self) -> impl Iterator<Item = CaptureTime> {
-        self.0.as_chunks().0.iter().map(|&[_, _, syn, _]| time_of(syn))
+        self.notes.as_chunks().0.iter().map(|&[_, _, syn, _]| time_of(syn))
     }
 }
 

@@ -5,7 +5,7 @@ use std::ops::Range;
 use bytes::Bytes;
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
-use crate::{Grid, Movable, skipped_tunnels};
+use crate::{Grid, LostDirection, Movable, skipped_tunnels};
 
 /// One shard's part of a batch.
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -29,6 +29,8 @@ pub struct Batch {
     pub earlier_gap: Option<Range<CaptureTime>>,
     /// The [`SkippedTunnels`](crate::SkippedTunnels) within the interval.
     pub tunnels: Vec<Range<CaptureTime>>,
+    /// Those that have been found since the batch before, or have gone on. They may lie outside the interval.
+    pub lost_directions: Vec<LostDirection>,
     pub movable: Movable,
     /// The slices that hold packets, in shard order.
     pub slices: Vec<Slice>,
@@ -44,7 +46,8 @@ impl Batch {
     pub fn split_off_quiet(&mut self, line: CaptureTime) -> Batch {
         let from = std::mem::replace(&mut self.from, line);
         let tunnels = skipped_tunnels::take_before(&mut self.tunnels, line);
-        Batch { from, to: line, lossy: self.lossy, tunnels, ..Batch::default() }
+        let lost_directions = self.lost_directions.clone();
+        Batch { from, to: line, lossy: self.lossy, tunnels, lost_directions, ..Batch::default() }
     }
 
     pub fn add_earlier_gap(&mut self, gap: Range<CaptureTime>) {

@@ -5,9 +5,9 @@ use std::ops::{Range, RangeInclusive};
 use crosstap_packet::Parsed;
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
-use crate::Slack;
 use crate::step::Parcel;
 use crate::{ClosedStep, Grid, Sharding, SortedRuns, StepSize, StepSorter};
+use crate::{LostDirection, Slack};
 
 /// A [`Cutter`] is asked at least once in each *window*: the capture time between two multiples of this.
 pub const WINDOW: Micros = Micros::from_millis(250);
@@ -34,6 +34,9 @@ pub trait Cutter {
 
     /// TCP has been skipped at this time, in a tunnel that may be real.
     fn add_skipped_tunnel(&mut self, time: CaptureTime);
+
+    /// It may begin before the last packet, and is told again as it goes on.
+    fn add_lost_direction(&mut self, lost: LostDirection);
 
     /// The packet that was just taken is [movable](crate::Movable) by up to `slack`. Only a live tap's batches need that.
     fn note_movable(&mut self, _packet: &Parsed, _time: CaptureTime, _slack: Slack) {}

@@ -167,7 +167,17 @@ impl LiveFeed {
         expected.handle_seen(self.guard.first_frames(), busy);
         let is_dark = self.guard.is_dark() || self.is_stuck;
         let was_dark = std::mem::replace(&mut state.buffer.is_dark, is_dark);
+        let is_one_sided = self.guard.is_one_sided();
+        let was_one_sided = std::mem::replace(&mut state.buffer.is_one_sided, is_one_sided);
         drop(state);
+        match (was_one_sided, is_one_sided) {
+            (false, true) => tracing::warn!(
+                tap,
+                "its connections now show only one direction, which is a gap unless other taps show the other"
+            ),
+            (true, false) => tracing::info!(tap, "it no longer lacks a direction"),
+            _ => {}
+        }
         match (was_dark, is_dark) {
             (false, true) if !self.is_stuck => {
                 tracing::warn!(

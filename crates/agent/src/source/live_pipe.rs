@@ -234,7 +234,7 @@ impl LivePipe {
         let LivePipe { feed, pace, .. } = self;
         pace.max_lag = feed.shared.state.lock().max_lag.unwrap_or(pace.max_lag);
         let PipeProgress { vouched, reached, doubt, stepped_to } =
-            pace.handle_round(now, !feed.guard.owing_sources().is_empty());
+            pace.handle_round(now, feed.guard.is_owing());
         if doubt.is_some() {
             feed.handle_loss(now);
         }

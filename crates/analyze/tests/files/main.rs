@@ -2,6 +2,7 @@
 
 mod build;
 mod clocks;
+mod directions;
 mod ends;
 mod gaps;
 mod grouping;

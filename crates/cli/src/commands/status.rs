@@ -120,7 +120,7 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
     print_taps(
         "DARK",
         |tap| tap.dark,
-        "a busy mirror has fallen silent. If it is gone for good, run `crosstap admin forget-mirrors TAP`",
+        "a busy mirror has fallen silent, or lost a direction. If it is gone for good, run `crosstap admin forget-mirrors TAP`",
     )?;
     print_taps("spool full", TapStatus::has_full_spool, "packets that are not counted are lost")?;
     print_tunnels(out, &status.taps)?;

@@ -10,6 +10,7 @@ mod commands;
 mod connections;
 mod cut_off;
 mod damaged_files;
+mod directions;
 mod distance;
 mod founding;
 mod generated;

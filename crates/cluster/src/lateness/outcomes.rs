@@ -142,6 +142,10 @@ impl OutcomeWatch {
         self.files = sight.outbox.map(|id| (id, *self.files.get(&id).unwrap_or(&now))).collect();
     }
 
+    pub fn has_new_gap(&self, tap: TapId, now: SteadyTime) -> bool {
+        self.gaps.get(&tap).is_some_and(|(_, gaps)| gaps.is_rising(now))
+    }
+
     pub fn outcomes(&self, now: SteadyTime) -> Outcomes {
         Outcomes {
             taps_losing_packets: self.losses.values().filter(|losses| losses.is_rising(now)).count(),

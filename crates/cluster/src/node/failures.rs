@@ -34,15 +34,8 @@ impl Failures {
         tracing::error!("shard {shard} is being stopped, because its analysis panicked: {reason}");
         let length = cx.cluster.layout.step;
         for (tap, slice) in slices {
-            let batch = Batch {
-                earlier_gap: None,
-                from: step_start,
-                to: step_start + length,
-                lossy: true,
-                tunnels: Vec::new(),
-                movable: Default::default(),
-                slices: vec![slice],
-            };
+            let (from, to) = (step_start, step_start + length);
+            let batch = Batch { from, to, lossy: true, slices: vec![slice], ..Batch::default() };
             let mut bytes = Vec::new();
             SpoolWriter::new(&mut bytes, length)
                 .and_then(|mut spool| spool.append(&batch))

@@ -106,7 +106,10 @@ impl Node {
         let taps = cluster.taps.iter().enumerate().map(|(id, tap)| {
             let lag = self.lags.of(id);
             let state = tap_state(tap, self.lags.silence(id, now), lag.watermark(), highest);
-            let dark = state == TapState::Live && lag.last_heartbeat().is_some_and(|beat| beat.is_dark);
+            let dark = state == TapState::Live
+                && lag.last_heartbeat().is_some_and(|beat| {
+                    beat.is_dark || (beat.is_one_sided && self.outcomes.has_new_gap(id as u16, now))
+                });
             TapStatus {
                 name: tap.spec.name.clone(),
                 site: tap.spec.site.clone(),

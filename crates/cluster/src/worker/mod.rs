@@ -31,7 +31,7 @@ pub use awaited::Awaited;
 pub use counters::WorkCounters;
 pub use coverage::AckState;
 pub use crosstap_conntrack::TrackerScratch;
-use crosstap_conntrack::{CaptureSpans, Schedule};
+use crosstap_conntrack::{CaptureSpans, LostDirections, Schedule};
 use crosstap_export::Labels;
 use crosstap_protocol::ids::{CommitId, ShardId};
 use crosstap_protocol::messages::Load;
@@ -78,6 +78,7 @@ pub struct Workers {
     taps: Arc<Vec<Tap>>,
     /// Follows from `taps`.
     spans: CaptureSpans,
+    lost_directions: LostDirections,
     labels: Arc<Labels>,
     shards: BTreeMap<ShardId, LoadedShard>,
     tiers: Tiers,
@@ -126,6 +127,7 @@ impl Workers {
             boot_nonce: 0,
             taps: Arc::default(),
             spans: CaptureSpans::default(),
+            lost_directions: LostDirections::default(),
             labels: Arc::default(),
             shards: BTreeMap::new(),
             tiers: cluster.tiers(),
@@ -172,6 +174,9 @@ impl Workers {
                 for part in data.parts {
                     let id = part.shard;
                     let Some(shard) = self.shards.get_mut(&id) else { continue };
+                    for lost in &part.gaps.lost_directions {
+                        self.lost_directions.handle_loss(tap, lost, data.step_start);
+                    }
                     shard.receive(&self.taps, tap, incarnation, data.step_start, part);
                     shard.coverage.forget_refusals(tap, incarnation, data.settled);
                     if shard.is_ready(&self.taps) {
@@ -200,6 +205,7 @@ impl Workers {
         self.chores.retain(|chore| matches!(chore, Work::Free(_)));
         self.chores.push_back(Work::Free(std::mem::take(&mut self.shards).into_values().collect()));
         self.tables.clear();
+        self.lost_directions = LostDirections::default();
         (self.ready, self.stepping, self.loads, self.unreviewed, self.exporting) = Default::default();
         (self.has_due, self.minutes, self.gathered, self.cutting, self.delta_bytes) = Default::default();
         (self.boot_nonce, self.has_failed) = (boot_nonce, false);

@@ -141,13 +141,15 @@ impl Workers {
         self.ready.remove(&(position, id));
         self.stepping.insert((position, id));
         let shard = self.shards.get_mut(&id).expect("ready shards are loaded");
-        let step = shard.plan_step(&self.taps, id >= self.tiers.first_paused);
+        let mut step = shard.plan_step(&self.taps, id >= self.tiers.first_paused);
+        step.gaps.extend(self.lost_directions.gaps(id.0, step.to));
+        let questions = self.lost_directions.questions(id.0, step.to);
         self.minutes.extend((step.to > position).then_some(minute_of(step.to)));
         if shard.is_ready(&self.taps) {
             self.ready.insert((step.to, id));
         }
         let budget_bytes = self.tables.allow(id);
-        self.track(id, Change::Step { step, budget_bytes, spans: self.spans.clone() })
+        self.track(id, Change::Step { step, budget_bytes, spans: self.spans.clone(), questions })
     }
 
     fn review(&mut self, id: ShardId) -> Option<Work> {
@@ -284,6 +286,9 @@ impl Workers {
             Change::Step { step, budget_bytes, .. } => {
                 self.tables.settle(id, table_bytes, budget_bytes);
                 self.effort.busy += took;
+                for answer in tracked.answers {
+                    self.lost_directions.handle_answer(answer, (id.0, self.shards.len()), step.to);
+                }
                 self.effort.steps += u64::from(step.paused.is_none());
                 self.stepping.remove(&(step.from, id));
                 let shares_precedence =

@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use crosstap_conntrack::{CaptureSpans, Due, Schedule, Stats, Tracker, TrackerScratch};
+use crosstap_conntrack::{CaptureSpans, Due, Question, Schedule, Stats, Tracker, TrackerScratch};
 use crosstap_export::summary::PausedShard;
 use crosstap_packet::TapId;
 use crosstap_protocol::ids::ShardId;
@@ -58,17 +58,13 @@ pub enum Change {
         step: Step,
         budget_bytes: usize,
         spans: CaptureSpans,
+        /// To be answered after the step.
+        questions: Vec<Question>,
     },
     /// Evicts what does not fit, without waiting for the next step.
-    Shrink {
-        position: CaptureTime,
-        budget_bytes: usize,
-    },
+    Shrink { position: CaptureTime, budget_bytes: usize },
     /// Exports and books what is due although these taps have held the shard up.
-    ExportDue {
-        due: Due,
-        taps: Vec<TapId>,
-    },
+    ExportDue { due: Due, taps: Vec<TapId> },
 }
 
 /// Takes a shard from one position to the next.
@@ -138,7 +134,7 @@ impl ShardTables {
         }
         out.is_near_pause = self.is_near_pause;
         let has_changed = match change {
-            Change::Step { step, budget_bytes, spans } => {
+            Change::Step { step, budget_bytes, spans, .. } => {
                 self.tracker.set_budget(*budget_bytes);
                 self.tracker.set_spans(spans);
                 self.step(step, scratch, out)

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use crosstap_conntrack::{Schedule, TrackerScratch};
+use crosstap_conntrack::{Question, Schedule, TrackerScratch, Whereabouts};
 use crosstap_export::{ExportChunk, Labels};
 use crosstap_protocol::ids::{CommitId, Content, ObjectId, ShardId};
 use crosstap_timing::CaptureTime;
@@ -83,6 +83,7 @@ pub(super) struct TrackingResult {
     /// A step has no slices any more.
     pub change: Change,
     pub has_changed: bool,
+    pub answers: Vec<(Question, Whereabouts)>,
     pub packets: u64,
     pub records: u64,
     pub output: Box<ThreadOutput>,
@@ -136,7 +137,12 @@ impl Task {
                         Change::Step { step, .. } if step.packets() > 0 => observe(loan.shard, step.start),
                         _ => {}
                     }
-                    has_changed
+                    let questions =
+                        if let Change::Step { questions, .. } = &change { &questions[..] } else { &[] };
+                    (
+                        has_changed,
+                        Vec::from_iter(questions.iter().map(|&asked| loan.tables.tracker.answer(asked))),
+                    )
                 });
                 let (step_start, packets, slices) = match &mut change {
                     Change::Step { step, .. } => {
@@ -145,12 +151,13 @@ impl Task {
                     _ => Default::default(),
                 };
                 match result {
-                    Ok(has_changed) => {
+                    Ok((has_changed, answers)) => {
                         let output_bytes = output.bytes() as isize - before_bytes as isize;
                         Ok(Product::Tracked(TrackingResult {
                             loan,
                             change,
                             has_changed,
+                            answers,
                             packets,
                             records: output.counters.totals.records - records_before,
                             output,

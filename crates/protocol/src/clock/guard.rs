@@ -125,6 +125,16 @@ impl ClockGuard {
         self.feed.owing_sources(self.reached)
     }
 
+    /// See [`FeedBuilder::is_owing`].
+    pub fn is_owing(&mut self) -> bool {
+        self.feed.is_owing(self.reached)
+    }
+
+    /// See [`FeedBuilder::is_one_sided`].
+    pub fn is_one_sided(&self) -> bool {
+        self.feed.is_one_sided()
+    }
+
     /// See [`FeedBuilder::forget_dark_sources`].
     pub fn forget_dark_sources(&mut self) {
         self.feed.forget_dark_sources(self.reached);

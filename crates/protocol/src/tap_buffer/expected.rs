@@ -44,7 +44,7 @@ impl ExpectedSources {
 
     pub fn for_next_agent(&self) -> Option<LeftSources> {
         let seen = self.seen.as_ref().filter(|_| !self.must_forget)?;
-        let awaited = self.inherited.sources.iter().filter(|source| !seen.first_frames.contains_key(source));
+        let awaited = self.with_frames().filter(|source| !seen.first_frames.contains_key(source));
         Some(LeftSources { sources: awaited.chain(&seen.busy).copied().collect(), revision: self.revision })
     }
 
@@ -76,12 +76,12 @@ impl ExpectedSources {
 
     /// When the last of the inherited sources showed its first frame.
     pub(super) fn lacks_until(&self) -> CaptureTime {
-        self.inherited
-            .sources
-            .iter()
-            .map(|source| self.first_frame(source))
-            .max()
-            .unwrap_or(CaptureTime::ZERO)
+        self.with_frames().map(|source| self.first_frame(source)).max().unwrap_or(CaptureTime::ZERO)
+    }
+
+    /// The inherited sources that a single frame can show.
+    fn with_frames(&self) -> impl Iterator<Item = &TrafficSource> {
+        self.inherited.sources.iter().filter(|source| !matches!(source, TrafficSource::BothWays(_)))
     }
 
     fn first_frame(&self, source: &TrafficSource) -> CaptureTime {

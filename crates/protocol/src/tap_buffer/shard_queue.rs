@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use crosstap_slice::Slice;
+use crosstap_slice::{LostDirection, Slice};
 use crosstap_timing::{CaptureTime, ClockMove, MICROSECOND};
 
 use super::{Ack, AckStatus};
@@ -20,6 +20,8 @@ pub(super) struct ShardQueue {
     pub gaps: Spans,
     /// See [`Gaps::earlier`]. Each goes with every part, until one that covers time after its key has been committed.
     earlier_gaps: Vec<(CaptureTime, Range<CaptureTime>)>,
+    /// See [`Gaps::lost_directions`]. Each is kept until the shard has committed some time.
+    lost_directions: Vec<(CaptureTime, LostDirection)>,
     /// See [`Gaps::unread`].
     pub unread: Spans,
     /// See [`Gaps::tunnels`].
@@ -56,8 +58,15 @@ impl ShardQueue {
         self.earlier_gaps.push((self.ever_sent.max(gap.end), gap));
     }
 
+    /// Takes it from the batch that ends at `told_by`.
+    pub fn add_lost_direction(&mut self, lost: LostDirection, told_by: CaptureTime) {
+        self.lost_directions.pop_if(|(_, last)| last.span.start == lost.span.start);
+        self.lost_directions.push((told_by.max(lost.span.end), lost));
+    }
+
     pub fn forget_gaps(&mut self) {
-        (self.gaps, self.tunnels, self.earlier_gaps, self.clock_moves) = Default::default();
+        (self.gaps, self.tunnels, self.earlier_gaps, self.clock_moves, self.lost_directions) =
+            Default::default();
     }
 
     pub fn oldest(&self) -> Option<CaptureTime> {
@@ -73,6 +82,7 @@ impl ShardQueue {
             self.gaps.forget_before(committed);
             self.tunnels.forget_before(committed);
             self.clock_moves.retain(|&(from, _)| from >= committed);
+            self.lost_directions.retain(|&(until, _)| committed <= until);
             if !self.refused.contains(committed.saturating_sub(MICROSECOND)) {
                 self.earlier_gaps.retain(|&(told_from, _)| committed <= told_from);
             }
@@ -179,6 +189,7 @@ impl ShardQueue {
         let mut earlier = Spans::default();
         let earlier_gaps = self.earlier_gaps.iter().filter(|(_, gap)| gap.start < to && !self.is_paused());
         earlier_gaps.for_each(|(_, gap)| earlier.insert(gap.start..gap.end.min(to)));
+        let lost_directions = self.lost_directions.iter().map(|(_, lost)| lost);
         let part = Part {
             shard,
             covers: to - self.sent,
@@ -193,6 +204,7 @@ impl ShardQueue {
                     .filter(|own| (self.sent..to).contains(&own.0))
                     .cloned()
                     .collect(),
+                lost_directions: lost_directions.filter(|lost| lost.span.start < to).cloned().collect(),
                 is_withheld: self.is_paused(),
             },
             slice: slice.map(|slice| slice.bytes.clone()).unwrap_or_default(),

@@ -24,7 +24,7 @@ use self::sources::Sources;
 use crate::darkness::Routine;
 use crate::movable::Slack;
 use crate::open_step::Fill;
-use crate::{Batcher, Cutter, Sharding};
+use crate::{Batcher, Cutter, Grid, Sharding, WINDOW};
 
 /// What became of a tap's frames.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -61,6 +61,9 @@ pub struct FeedBuilder<C = Batcher> {
     mirror_order: MirrorOrder,
     /// The time of the frames with an unknown link type that are no gap yet, because the tap has shown no TCP.
     unknown_link: Option<Range<CaptureTime>>,
+    /// Up to here the batcher knows whether a direction is lost.
+    told_until: CaptureTime,
+    is_one_sided: bool,
     pub batcher: C,
 }
 
@@ -75,6 +78,7 @@ impl FeedBuilder {
         self.release_due(now);
         let verdict = self.sources.at(now, self.batcher.open_step().sorter.activity());
         self.declare_darkness();
+        self.tell_lost_direction(now);
         self.batcher.settle(verdict.settled);
         self.batcher.advance(verdict.settled.min(self.mirror_order.released().unwrap_or(now)));
         verdict.is_dark
@@ -88,6 +92,11 @@ impl FeedBuilder {
     /// The sources whose silence is darkness, and [`TrafficSource::Any`] if one is dark at this time.
     pub fn owing_sources(&mut self, now: CaptureTime) -> BTreeSet<TrafficSource> {
         self.sources.owing(now, self.batcher.open_step().sorter.activity())
+    }
+
+    /// Whether any source's silence is darkness.
+    pub fn is_owing(&mut self, now: CaptureTime) -> bool {
+        self.owing_sources(now).iter().any(|source| !matches!(source, TrafficSource::BothWays(_)))
     }
 
     /// Stops expecting the sources that are dark or drained at this time.
@@ -115,6 +124,8 @@ impl<C: Cutter> FeedBuilder<C> {
             overlay: Overlay::default(),
             mirror_order: MirrorOrder::default(),
             unknown_link: None,
+            told_until: CaptureTime::ZERO,
+            is_one_sided: false,
             batcher,
         }
     }
@@ -332,8 +343,26 @@ impl<C: Cutter> FeedBuilder<C> {
         let unknown = self.unknown_link.take_if(|_| self.counters.packets > 0);
         self.sources.gaps.extend(unknown);
         self.declare_darkness();
+        self.tell_lost_direction(time);
         self.batcher.settle(verdict.settled);
         *self.batcher.next_place() = packet;
+    }
+
+    /// It does so once in each window, for the whole window.
+    #[inline(always)]
+    fn tell_lost_direction(&mut self, time: CaptureTime) {
+        if time >= self.told_until {
+            self.told_until = Grid::new(WINDOW).step_at(time).end;
+            let both_ways = self.sources.both_ways(self.batcher.open_step().sorter.activity());
+            let lost = both_ways.lost_until(self.told_until);
+            self.is_one_sided = lost.is_some();
+            lost.into_iter().for_each(|lost| self.batcher.add_lost_direction(lost));
+        }
+    }
+
+    /// Whether it has [lost a direction](crate::LostDirection).
+    pub fn is_one_sided(&self) -> bool {
+        self.is_one_sided
     }
 
     #[inline(always)]

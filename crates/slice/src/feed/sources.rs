@@ -12,6 +12,7 @@ use crosstap_timing::{CaptureTime, Micros};
 use super::PlainStretch;
 use super::destinations::Destinations;
 use crate::activity::Activity;
+use crate::both_ways::BothWays;
 use crate::darkness::{Darkness, PAUSE, Routine, Verdict};
 
 /// Each takes 8 KiB. Any further mirrors are watched only as a part of all tunnels.
@@ -277,7 +278,8 @@ impl Sources {
 
     /// The sources whose silence is darkness, and [`TrafficSource::Any`] if one is dark at this time.
     pub fn owing(&mut self, now: CaptureTime, activity: &Activity) -> BTreeSet<TrafficSource> {
-        let mut owing = BTreeSet::new();
+        let both_ways = &self.port_activity.as_deref().unwrap_or(activity).both_ways;
+        let mut owing = BTreeSet::from_iter(both_ways.percent().map(TrafficSource::BothWays));
         for (source, darkness, activity) in self.all(activity) {
             owing.extend(darkness.owes(|| activity).then_some(source));
             owing.extend(darkness.verdict(now, || activity).is_dark.then_some(TrafficSource::Any));
@@ -286,7 +288,12 @@ impl Sources {
     }
 
     /// Takes what was [`owing`](Self::owing) before the feed `began`. A later call corrects an earlier one.
-    pub fn inherit(&mut self, sources: &BTreeSet<TrafficSource>, began: CaptureTime, activity: &Activity) {
+    pub fn inherit(
+        &mut self,
+        sources: &BTreeSet<TrafficSource>,
+        began: CaptureTime,
+        activity: &mut Activity,
+    ) {
         if self.inherited == *sources {
             return;
         }
@@ -303,6 +310,10 @@ impl Sources {
         let was_dark = sources.contains(&TrafficSource::Any);
         for &source in sources {
             let darkness = match source {
+                TrafficSource::BothWays(percent) => {
+                    self.both_ways(activity).inherit(percent, began);
+                    continue;
+                }
                 TrafficSource::Any if sources.len() > 1 => continue,
                 TrafficSource::Tunnel { .. } if self.destinations.are_several => continue,
                 TrafficSource::Port | TrafficSource::Any => &mut self.port,
@@ -313,8 +324,15 @@ impl Sources {
         }
     }
 
+    /// The port's.
+    #[inline]
+    pub fn both_ways<'a>(&'a mut self, activity: &'a mut Activity) -> &'a mut BothWays {
+        &mut self.port_activity.as_deref_mut().unwrap_or(activity).both_ways
+    }
+
     /// Takes the sources that are dark or drained at this time for ones that never were busy.
-    pub fn forgive(&mut self, now: CaptureTime, activity: &Activity) {
+    pub fn forgive(&mut self, now: CaptureTime, activity: &mut Activity) {
+        self.both_ways(activity).forgive();
         self.all(activity).for_each(|(_, darkness, activity)| darkness.forgive(now, activity));
     }
 

@@ -14,6 +14,12 @@ pub trait GroupPackets {
     fn rows(&self) -> impl Iterator<Item = &Row>;
     fn extra(&self, at: usize) -> &Extra;
     fn form(&self) -> GroupSource<'_>;
+
+    #[cold]
+    fn packet(&self, at: usize) -> Parsed {
+        let row = *self.rows().nth(at).expect("the group has that many");
+        Parsed { row, flow: *self.flow(at), extra: *self.extra(at) }
+    }
 }
 
 #[derive(Clone, Copy)]

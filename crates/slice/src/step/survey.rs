@@ -6,7 +6,7 @@ use fearless_simd::prelude::*;
 use fearless_simd::u32x8;
 
 use super::group::{Each, GROUP_PACKETS, PacketGroup, places};
-use super::packets::GroupSource;
+use super::packets::{GroupPackets, GroupSource};
 use crate::activity::Activity;
 use crate::codec::vectors::{WIDTH, four_columns};
 use crate::unrolled::for_each_place;
@@ -56,8 +56,18 @@ impl GroupSurvey {
     /// Notes the group's packets, which have their routes now. The rows of the `huge` ones had only part of their lengths.
     /// No parcel has such a packet.
     #[inline(always)]
-    pub fn note(&mut self, packets: GroupSource, group: &PacketGroup, huge: u64, activity: &mut Activity) {
-        if let GroupSource::Parsed(packets) = packets {
+    pub fn note(
+        &mut self,
+        packets: &impl GroupPackets,
+        group: &PacketGroup,
+        huge: u64,
+        activity: &mut Activity,
+    ) {
+        if group.len > 0 {
+            // No group reaches across a window's end.
+            activity.both_ways.advance(CaptureTime::from_micros(self.notes[0] >> 1));
+        }
+        if let GroupSource::Parsed(packets) = packets.form() {
             for at in places(huge) {
                 self.kinds[at] = Activity::kind(&packets[at])[0].into();
             }
@@ -65,7 +75,11 @@ impl GroupSurvey {
         for_each_place(
             group.len,
             #[inline(always)]
-            |at| activity.note(group.routes[at].connection as u8, self.kinds[at], self.notes[at]),
+            |at| {
+                let place = group.routes[at].connection as u8;
+                activity.note(place, self.kinds[at], self.notes[at]);
+                activity.both_ways.note(place, group.hashes[at], || packets.packet(at));
+            },
         );
     }
 }

@@ -1,0 +1,111 @@
+//! A tap stops showing one direction. That is a gap unless another tap shows it.
+
+use crosstap_record::PartialReason;
+
+use crate::build::*;
+
+const CHANGE_S: i64 = 40;
+
+fn sorted(parts: &[&[Frame]]) -> Vec<Frame> {
+    let mut frames = parts.concat();
+    frames.sort_by_key(|frame| frame.time_us);
+    frames
+}
+
+fn run(taps: &[&[Frame]]) -> Run {
+    let files = Vec::from_iter(["a", "b", "c", "d"].into_iter().zip(taps.iter().map(|frames| pcap(frames))));
+    let names = Vec::from_iter(files.iter().map(|(name, _)| *name));
+    Folder::of(&files).run(&format!("--complete {}", names.join(" ")))
+}
+
+fn has_gap(run: &Run) -> bool {
+    run.records.iter().any(|record| record.partial_reasons.contains(PartialReason::TapGap))
+}
+
+/// Short downloads, long ones, and few short ones, each for 80 s.
+fn loads() -> [Vec<Frame>; 3] {
+    let load = |count: u16, every_us: i64, segments, segment_us| {
+        let one = |at: u16| download(20_000 + at, i64::from(at) * every_us, segments, segment_us);
+        sorted(&[&Vec::from_iter((0..count).flat_map(one))])
+    };
+    [load(4000, 20_000, 3, 1000), load(12, 1000, 800, 100_000), load(560, 140_000, 3, 100_000)]
+}
+
+/// A tap's frames without one direction after the change, and the frames that it lacks.
+fn lose(frames: &[Frame], is_lost: impl Fn(&Frame) -> bool) -> (Vec<Frame>, Vec<Frame>) {
+    frames.iter().cloned().partition(|frame| frame.time_us < START_US + CHANGE_S * SECOND || !is_lost(frame))
+}
+
+/// One direction of a generated link, which has clients on both sides.
+fn goes_up(frame: &Frame) -> bool {
+    let (at, len) = if frame.data[12] == 8 { (26, 4) } else { (22, 16) };
+    frame.data[at..][..len] < frame.data[at + len..][..len]
+}
+
+#[test]
+fn a_mirror_that_loses_a_direction_has_a_gap_alone_and_in_series() {
+    for frames in loads() {
+        for is_clients in [false, true] {
+            let (kept, in_series) =
+                (lose(&frames, |frame| frame.is_clients == is_clients).0, shifted(&frames, 50));
+            for others in [&[][..], &[&in_series[..]]] {
+                let [found, whole] = [&kept, &frames].map(|tap| run(&[&[&tap[..]], others].concat()));
+                let is_wrong = |record| !whole.records.contains(record);
+                let wrong = Vec::from_iter(found.records.iter().filter(|record| is_wrong(*record)));
+                assert!(wrong.len() >= 12 && wrong.iter().all(|record| record.missing_taps[..] == [0]));
+                let ends_early = |record: &&crosstap_record::Record| {
+                    (record.last_seen.as_micros() as i64) < START_US + (CHANGE_S - 20) * SECOND
+                };
+                assert!(!found.records.iter().filter(ends_early).any(is_wrong), "the gap begins too soon");
+            }
+        }
+    }
+}
+
+#[test]
+fn a_direction_that_moves_to_another_tap_is_no_gap() {
+    for frames in loads() {
+        for is_clients in [false, true] {
+            let (kept, moved) = lose(&frames, |frame| frame.is_clients == is_clients);
+            assert!(!has_gap(&run(&[&kept, &moved])));
+            assert!(!has_gap(&run(&[&kept, &moved, &shifted(&frames, 50)])));
+        }
+    }
+}
+
+#[test]
+fn a_lost_direction_is_told_from_a_moved_one_among_asymmetric_and_unanswered_connections() {
+    for seed in 1..=3 {
+        let taps =
+            generated(&format!("carrier,taps=3,pps=6k,packets=30,elephant=0,duration=70s,seed={seed}"));
+        let (kept, moved) = lose(&taps[0], goes_up);
+        run(&[&kept, &taps[1], &taps[2]]).assert_right_or_partial(&run(&[&taps[0], &taps[1], &taps[2]]));
+        assert!(!has_gap(&run(&[&kept, &taps[1], &taps[2], &moved])), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_tap_that_only_ever_had_one_direction_has_no_gap() {
+    for frames in loads() {
+        assert!(!has_gap(&run(&[&split(&frames).0])));
+    }
+}
+
+#[test]
+fn the_gap_of_a_lost_direction_outlasts_short_returns_and_ends_when_it_is_back() {
+    let [frames, ..] = loads();
+    let second = |frame: &Frame| (frame.time_us - START_US) / SECOND;
+    let is_lost =
+        |frame: &Frame| frame.is_clients && (10..35).contains(&second(frame)) && second(frame) % 5 != 4;
+    let kept = Vec::from_iter(frames.iter().filter(|frame| !is_lost(frame)).cloned());
+    run(&[&kept]).assert_right_or_partial(&run(&[&frames]));
+}
+
+#[test]
+fn senders_that_repeat_themselves_before_a_dead_link_make_no_gap() {
+    let [_, frames, _] = loads();
+    let before = during(&frames, 0..CHANGE_S);
+    let last_segments = Vec::from_iter(split(&before).1.into_iter().rev().take(12));
+    let repeats = Vec::from_iter((1..100).flat_map(|count| shifted(&last_segments, count * 200_000)));
+    assert!(!has_gap(&run(&[&sorted(&[&before, &repeats])])));
+}

@@ -1,0 +1,180 @@
+//! Notices that a source which showed its connections both ways now shows them one way only.
+//!
+//! Its mirror may have lost a direction, or that direction may have taken another route. Only the other taps can tell,
+//! so this is no gap yet.
+//!
+//! In each second, each place of the [`Activity`](crate::activity::Activity) follows the first direction that comes to
+//! it. A reply shows both ways. A direction that moves on without one has replies that pass elsewhere. One that only
+//! repeats itself, as before a dead link, shows nothing, and neither does a flood of single packets.
+
+use std::ops::Range;
+
+use crosstap_packet::Parsed;
+use crosstap_timing::{CaptureTime, SECOND};
+use serde::{Deserialize, Serialize};
+
+use crate::activity::CONNECTIONS;
+use crate::step::direction_hash;
+
+/// A second counts if so many connections show something in it.
+const FEW: u32 = 5;
+/// Both ways are there once they have shown in so many seconds in a row.
+const STAYS: u32 = 3;
+/// A direction is lost once so many replies that were to be expected have not come.
+const MISSED: u32 = 16;
+/// No direction has this hash, or hardly any.
+const DONE: u32 = 1;
+
+/// A time in which a tap showed no connection both ways, although it had before.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LostDirection {
+    pub span: Range<CaptureTime>,
+    /// Of its connections, before that time.
+    pub both_ways_percent: u8,
+}
+
+impl LostDirection {
+    /// Adds it to a list, in which it may go on from the last.
+    pub fn add_to(self, list: &mut Vec<LostDirection>) {
+        match list.last_mut().filter(|last| last.span.start == self.span.start) {
+            Some(last) => last.span.end = last.span.end.max(self.span.end),
+            None => list.push(self),
+        }
+    }
+}
+
+#[derive(Clone)]
+pub(crate) struct BothWays {
+    /// For each place, the hashes of the direction that it follows and of the reply. Zeros while it follows none.
+    awaited: [[u32; 2]; CONNECTIONS],
+    /// The sum of that direction's sequence and acknowledgement numbers.
+    positions: [u32; CONNECTIONS],
+    second: Range<CaptureTime>,
+    answered: u32,
+    unanswered: u32,
+    /// The seconds in a row that had replies, and those that had at least `FEW`.
+    streaks: [u32; 2],
+    usual: Option<Usual>,
+    /// The start of the last second that had replies, unless they have been lost since.
+    last_answered: CaptureTime,
+    missed: u32,
+}
+
+#[derive(Clone, Copy)]
+struct Usual {
+    answered: u32,
+    percent: u32,
+}
+
+impl Default for BothWays {
+    fn default() -> BothWays {
+        BothWays {
+            awaited: [[0; 2]; _],
+            positions: [0; _],
+            second: Range::default(),
+            answered: 0,
+            unanswered: 0,
+            streaks: [0; 2],
+            usual: None,
+            last_answered: CaptureTime::ZERO,
+            missed: 0,
+        }
+    }
+}
+
+impl BothWays {
+    /// Call it before the packets of this time.
+    #[inline(always)]
+    pub fn advance(&mut self, time: CaptureTime) {
+        if time >= self.second.end {
+            self.begin_second(time);
+        }
+    }
+
+    /// Takes a packet by its connection's place and its [`direction_hash`]. Few need more than that.
+    #[inline(always)]
+    pub fn note(&mut self, place: u8, hash: u32, packet: impl FnOnce() -> Parsed) {
+        let [own, reply] = self.awaited[usize::from(place)];
+        if (hash == own) | (hash == reply) | (reply == 0) {
+            std::hint::cold_path();
+            if hash != 0 {
+                self.follow(place.into(), hash, &packet());
+            }
+        }
+    }
+
+    #[inline(never)]
+    fn follow(&mut self, place: usize, hash: u32, packet: &Parsed) {
+        let position = packet.identity().seq().wrapping_add(packet.identity().ack);
+        match self.awaited[place] {
+            [_, 0] => {
+                let reply = direction_hash(&Parsed { flow: packet.flow.reversed(), ..*packet });
+                (self.awaited[place], self.positions[place]) = ([hash, reply], position);
+            }
+            [own, reply] if hash == reply && reply != DONE => {
+                self.answered += 1;
+                self.unanswered -= u32::from(own == DONE);
+                self.awaited[place] = [DONE; 2];
+            }
+            [_, reply] if hash != DONE && position != self.positions[place] => {
+                self.unanswered += 1;
+                self.awaited[place] = [DONE, reply];
+            }
+            _ => {}
+        }
+    }
+
+    #[cold]
+    fn begin_second(&mut self, time: CaptureTime) {
+        let (answered, unanswered) =
+            (std::mem::take(&mut self.answered), std::mem::take(&mut self.unanswered));
+        let start = time.floor(SECOND);
+        let last = std::mem::replace(&mut self.second, start..start.saturating_add(SECOND));
+        if answered > 0 {
+            self.streaks = [self.streaks[0] + 1, if answered >= FEW { self.streaks[1] + 1 } else { 0 }];
+            if self.missed < MISSED || self.streaks[0] >= STAYS {
+                (self.missed, self.last_answered) = (0, last.start);
+            }
+            if self.streaks[1] >= STAYS {
+                let percent = 100 * answered / (answered + unanswered);
+                let earlier = self.usual.map_or(percent, |usual| usual.percent);
+                // The cluster notes the share, so it follows only a clear change, and slowly.
+                let is_clear = earlier.abs_diff(percent) > earlier / 2 || percent > earlier + 25;
+                let percent = if is_clear { (3 * earlier + percent).div_ceil(4) } else { earlier };
+                self.usual = Some(Usual { answered, percent });
+            }
+        } else if unanswered >= FEW {
+            self.streaks = [0; 2];
+            let expected = self.usual.map_or(0, |usual| usual.answered.max(FEW).min(unanswered));
+            self.missed = self.missed.saturating_add(expected.min(MISSED / 2));
+        } else {
+            self.streaks[1] = 0;
+        }
+        self.awaited = [[0; 2]; _];
+    }
+
+    /// The loss that goes on at this time.
+    #[inline]
+    pub fn lost_until(&self, until: CaptureTime) -> Option<LostDirection> {
+        let both_ways_percent = self.percent().filter(|_| self.missed >= MISSED)?;
+        Some(LostDirection { span: self.last_answered..until, both_ways_percent })
+    }
+
+    /// The usual share of connections that show both ways, if there has been one.
+    pub fn percent(&self) -> Option<u8> {
+        self.usual.map(|usual| usual.percent as u8)
+    }
+
+    /// Takes the [`percent`](Self::percent) of the feed before this one, which `began` at this time.
+    pub fn inherit(&mut self, percent: u8, began: CaptureTime) {
+        self.usual.get_or_insert(Usual { answered: MISSED, percent: percent.into() });
+        self.last_answered = self.last_answered.max(began);
+    }
+
+    /// Takes the source for one that never showed both ways, unless it does so now.
+    pub fn forgive(&mut self) {
+        if self.streaks[0] < STAYS {
+            (self.usual, self.missed) = (None, 0);
+        }
+    }
+}
