@@ -14,7 +14,7 @@ The test is `a_restored_table_is_said_to_lack_days_that_the_operator_has_deleted
 
 ## Still open
 
-No cure was built for these.
+These were open in 0.8.0. [Asking the table](../asking-the-table.md) replaced the witnesses.
 
 | What | Cause | A cure to try |
 |---|---|---|

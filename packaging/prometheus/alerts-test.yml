@@ -397,6 +397,20 @@ tests:
           - exp_labels: {job: crosstap-ship, instance: a, severity: warning}
             exp_annotations: {summary: "The shipper at a is down or cannot deliver some files, which retention therefore spares."}
 
+  - name: a table that has lost rows alerts until they are back
+    interval: 1m
+    input_series:
+      - series: 'crosstap_ship_missing_blocks{job="crosstap-ship", instance="a"}'
+        values: 0x2 3x9 0x5
+    alert_rule_test:
+      - alertname: CrosstapTableLostRows
+        eval_time: 10m
+        exp_alerts:
+          - exp_labels: {job: crosstap-ship, instance: a, severity: warning}
+            exp_annotations: {summary: "The table of the shipper at a has lost rows. Run that once with --refill or --accept-missing."}
+      - alertname: CrosstapTableLostRows
+        eval_time: 15m
+
   - name: an alert lasts while no leader is scraped, and ends with its cause
     interval: 15s
     input_series:

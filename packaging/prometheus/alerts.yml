@@ -222,6 +222,13 @@ groups:
         annotations:
           summary: The shipper at {{ $labels.instance }} is down or cannot deliver some files, which retention therefore spares.
 
+      - alert: CrosstapTableLostRows
+        expr: crosstap_ship_missing_blocks > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The table of the shipper at {{ $labels.instance }} has lost rows. Run that once with --refill or --accept-missing.
+
   # The network's own figures, from the console. Each is of one finished minute, and is absent if it is unknown.
   # Most alerts compare it with the usual one: the median of the last hour's whole minutes.
   - name: crosstap-traffic

@@ -2,7 +2,7 @@
 SELECT c2s_taps, s2c_taps, count(*) AS connections,
     sum(c2s_bytes + s2c_bytes) AS bytes
 FROM connections
-WHERE partial_scope IS DISTINCT FROM 'own_taps' AND path = 'asymmetric'
+WHERE ifNull(partial_scope, '') != 'own_taps' AND path = 'asymmetric'
 GROUP BY c2s_taps, s2c_taps
 ORDER BY connections DESC, bytes DESC
 LIMIT 20;

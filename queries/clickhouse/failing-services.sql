@@ -6,7 +6,7 @@ SELECT server_ip, server_port, count(*) AS attempts,
     countIf(handshake = 'half_open' AND NOT partial) AS half_open,
     countIf(handshake IN ('unanswered', 'half_open') AND partial) AS undetermined
 FROM connections
-WHERE partial_scope IS DISTINCT FROM 'own_taps' AND handshake != 'midstream'
+WHERE ifNull(partial_scope, '') != 'own_taps' AND handshake != 'midstream'
 GROUP BY server_ip, server_port
 ORDER BY refused + unanswered + half_open DESC, undetermined DESC, server_ip, server_port
 LIMIT 20;

@@ -5,7 +5,7 @@ SELECT server_ip, server_port, count(*) AS connections,
     sum(s2c_lost_before_tap) AS lost_on_server_side,
     sum(s2c_lost_after_tap) AS lost_on_client_side
 FROM connections
-WHERE partial_scope IS DISTINCT FROM 'own_taps' AND s2c_retransmissions IS NOT NULL
+WHERE ifNull(partial_scope, '') != 'own_taps' AND s2c_retransmissions IS NOT NULL
 GROUP BY server_ip, server_port
 ORDER BY retransmissions DESC, server_ip, server_port
 LIMIT 20;

@@ -140,7 +140,7 @@ async fn records(
     let _turn = api.turns.acquire().await;
     let sink = if api.table.is_none() { api.sink.pinned().await? } else { api.sink.clone() };
     let store = api.table.as_ref().map_or(&sink as &dyn RecordStore, |table| table);
-    let verdict = store.evidence().await?.of_search(&filter, joined);
+    let verdict = in_search_time(store, store.verdict(filter.clone(), joined)).await?;
     let mut found = Latest::default();
     let search = async {
         match joined {
@@ -165,7 +165,10 @@ async fn records(
             .unwrap_or_else(|_| Ok(Some("The table did not say in time what has expired.".into())))?,
         None => filter.expiry_note(&sink).await?,
     };
-    let keyless = OptionFuture::from(api.table.as_ref().map(|table| table.keyless_doubt(&filter))).await;
+    let keyless = OptionFuture::from(
+        api.table.as_ref().map(|table| in_search_time(table, table.keyless_doubt(&filter))),
+    )
+    .await;
     let mut keyless = keyless.transpose()?.flatten();
     found.problems.extend(keyless.take_if(|_| found.rows.is_empty()));
     let unchecked = unchecked.into_iter().chain(keyless.map(|doubt| doubt.text));
@@ -182,6 +185,16 @@ async fn records(
         "expired": expired,
         "table": api.table.as_ref().map(RecordStore::address),
     })))
+}
+
+/// Gives up on a store that has stopped answering.
+async fn in_search_time<T>(
+    store: &dyn RecordStore,
+    question: impl Future<Output = Result<T, crosstap_sink::SinkError>>,
+) -> Result<T, ErrorResponse> {
+    let silence =
+        |_| ErrorResponse(StatusCode::GATEWAY_TIMEOUT, format!("{} does not answer.", store.address()));
+    Ok(timeout(SEARCH_TIME, question).await.map_err(silence)??)
 }
 
 /// A file that the searched table lacks, or else a note if that is not known.

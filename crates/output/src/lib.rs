@@ -15,7 +15,7 @@ mod unshipped;
 pub use self::clickhouse::{TableAddress, TableSearch};
 pub use destination::Destination;
 pub use pseudonyms::Pseudonyms;
-pub use shipper::{Displaced, Options, Share, Shipper, ShipperMetrics};
+pub use shipper::{Cure, Displaced, Options, Share, Shipper, ShipperMetrics};
 
 /// Maps an IPv4 address into `::ffff:0:0/96`.
 fn as_ipv6(address: std::net::IpAddr) -> std::net::Ipv6Addr {
@@ -23,4 +23,8 @@ fn as_ipv6(address: std::net::IpAddr) -> std::net::Ipv6Addr {
         std::net::IpAddr::V4(address) => address.to_ipv6_mapped(),
         std::net::IpAddr::V6(address) => address,
     }
+}
+
+fn lock<T>(shared: &std::sync::Mutex<T>) -> std::sync::MutexGuard<'_, T> {
+    shared.lock().expect("no panic happens under this lock")
 }

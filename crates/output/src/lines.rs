@@ -10,7 +10,7 @@ use bytes::Bytes;
 use crosstap_export::Labels;
 use crosstap_record::Record;
 use crosstap_report::text::write_json;
-use crosstap_sink::off_thread;
+use crosstap_sink::{Block, off_thread};
 
 use crate::target::{DeliveryFailure, Packer, Target};
 
@@ -38,14 +38,18 @@ fn file() -> std::io::Result<File> {
 impl Target for StandardOutput {
     type Packer = Lines;
 
-    async fn send(&self, lines: &mut Bytes) -> Result<(), DeliveryFailure> {
+    async fn send(&self, lines: &mut Bytes) -> Result<Option<Block>, DeliveryFailure> {
         let lines = lines.clone();
         let written = off_thread(move || {
             let mut out = std::io::stdout().lock();
             end_line().and_then(|()| out.write_all(&lines)).and_then(|()| out.flush())
         });
         // Part of a line may have been written, so a second try would garble it.
-        written.await.context("cannot deliver to standard output").map_err(DeliveryFailure::Lasting)
+        written
+            .await
+            .map(|()| None)
+            .context("cannot deliver to standard output")
+            .map_err(DeliveryFailure::Lasting)
     }
 
     async fn make_durable(&self) -> anyhow::Result<()> {

@@ -4,28 +4,25 @@ use std::time::Duration;
 
 use crosstap_export::Labels;
 use crosstap_record::Record;
+use crosstap_sink::Block;
 
 pub trait Target {
     type Packer: Packer;
+    /// Whether it can be asked later for what it has confirmed.
+    const HAS_BLOCKS: bool = false;
 
-    /// Returns once the target has the whole batch. It may have been given the batch before.
-    async fn send(&self, batch: &mut <Self::Packer as Packer>::Batch) -> Result<(), DeliveryFailure>;
+    /// Returns once the target has the whole batch. It may have been given the batch before. One that has blocks returns
+    /// the batch's, unless it does not keep that.
+    async fn send(
+        &self,
+        batch: &mut <Self::Packer as Packer>::Batch,
+    ) -> Result<Option<Block>, DeliveryFailure>;
 
     /// Lets what was sent outlast a loss of power, if sending alone does not. It comes before a file's receipt.
     async fn make_durable(&self) -> anyhow::Result<()> {
         Ok(())
     }
-
-    /// Checks that the target still has all that it has confirmed, and gives lines by which it can be asked that again.
-    /// `None` if it cannot be asked. It comes before a file's receipt.
-    async fn vouch(&self) -> Result<Option<String>, DeliveryFailure> {
-        Ok(None)
-    }
 }
-
-#[derive(Debug, thiserror::Error)]
-#[error("the table has lost rows that were shipped to it, as by a restore")]
-pub struct GoneBack;
 
 /// What a shipper needs of its target.
 pub struct Needs {
@@ -59,5 +56,10 @@ pub enum DeliveryFailure {
 impl DeliveryFailure {
     pub fn passing(error: impl Into<anyhow::Error>) -> DeliveryFailure {
         DeliveryFailure::Passing(error.into())
+    }
+
+    pub fn cause(&self) -> &anyhow::Error {
+        let (DeliveryFailure::Passing(error) | DeliveryFailure::Lasting(error)) = self;
+        error
     }
 }

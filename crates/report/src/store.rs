@@ -9,12 +9,12 @@ use futures::{FutureExt, StreamExt};
 
 use crate::joined::version_1;
 use crate::lookup::search_files;
-use crate::{Evidence, FoundRecords, RecordFilter, TimeRange};
+use crate::{Evidence, FoundRecords, RecordFilter, TimeRange, Verdict};
 
 /// A sink, or a database that one was shipped to.
 pub trait RecordStore: Sync {
-    /// What its writer has stated.
-    fn evidence(&self) -> BoxFuture<'_, Result<Evidence, SinkError>>;
+    /// What its writers' statements say of a search. Ask before the search.
+    fn verdict(&self, filter: RecordFilter, is_joined: bool) -> BoxFuture<'_, Result<Verdict, SinkError>>;
 
     /// The records that pass `filter`, in any order.
     fn search(&self, filter: RecordFilter) -> BoxStream<'_, Result<FoundRecords, SinkError>>;
@@ -30,8 +30,8 @@ pub trait RecordStore: Sync {
 }
 
 impl RecordStore for Sink {
-    fn evidence(&self) -> BoxFuture<'_, Result<Evidence, SinkError>> {
-        Evidence::of_sink(self).boxed()
+    fn verdict(&self, filter: RecordFilter, is_joined: bool) -> BoxFuture<'_, Result<Verdict, SinkError>> {
+        async move { Ok(Evidence::of_sink(self).await?.of_search(&filter, is_joined)) }.boxed()
     }
 
     fn search(&self, filter: RecordFilter) -> BoxStream<'_, Result<FoundRecords, SinkError>> {

@@ -50,6 +50,20 @@ impl Writer {
     }
 }
 
+impl RecordFilter {
+    /// The times of the files from which a search's answer comes.
+    pub fn covered(&self, is_joined: bool) -> Range<CaptureTime> {
+        self.time.covered(is_joined || self.active)
+    }
+}
+
+impl TimeRange {
+    /// With `reads_on`, an answer also has files from after this time.
+    fn covered(self, reads_on: bool) -> Range<CaptureTime> {
+        self.from.unwrap_or(CaptureTime::ZERO)..self.to.filter(|_| !reads_on).unwrap_or(CaptureTime::MAX)
+    }
+}
+
 impl Evidence {
     pub async fn of_sink(sink: &Sink) -> Result<Evidence, SinkError> {
         let stated = Stated::read(sink).await?;
@@ -95,11 +109,10 @@ impl Evidence {
         let progress = match &self.stated {
             Stated::Nothing => return Verdict::default(),
             Stated::Damaged => return problem(DAMAGED.into()),
-            Stated::Outdated => return problem(OUTDATED.into()),
             Stated::Progress { progress, .. } => progress,
         };
-        let end = time.to.filter(|_| !reads_on).unwrap_or(CaptureTime::MAX);
-        let asked = time.from.unwrap_or(CaptureTime::ZERO)..end;
+        let asked = time.covered(reads_on);
+        let end = asked.end;
         if let Some(minutes) = spans_text(&progress.late(kind).clipped(asked.clone())) {
             return problem(match self.writer {
                 Writer::Cluster => {
@@ -138,9 +151,6 @@ impl Evidence {
 
 const DAMAGED: &str =
     "it is damaged, so nothing shows whether all files have arrived. If its writer no longer runs, delete it";
-
-const OUTDATED: &str =
-    "it has lost rows that were shipped to it, as by a restore. Its shipper delivers them again";
 
 /// From the first of the spans to the last, if there are any.
 pub fn spans_text(spans: &Spans) -> Option<String> {

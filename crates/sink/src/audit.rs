@@ -251,7 +251,7 @@ impl Audit<'_> {
             Stated::Progress { progress, .. } => {
                 Vec::from_iter(progress.last_files.iter().filter_map(|path| RecordPath::parse(path)))
             }
-            Stated::Nothing | Stated::Damaged | Stated::Outdated => Vec::new(),
+            Stated::Nothing | Stated::Damaged => Vec::new(),
         };
         let shipper = if let Sought::Losses(shipper) = self.sought { shipper } else { None };
         let mut folders = BTreeMap::<u64, BTreeSet<&str>>::new();

@@ -49,8 +49,6 @@ pub enum Stated {
     /// As in a sink of `analyze`, or of a release before 0.8.0.
     Nothing,
     Damaged,
-    /// The table has lost rows that it had then.
-    Outdated,
     Progress {
         progress: Progress,
         age: Duration,
@@ -69,7 +67,7 @@ impl Progress {
         }
     }
 
-    pub fn to_json(&self) -> String {
+    fn to_json(&self) -> String {
         serde_json::to_string(self).expect("it has no map, and no number that JSON lacks")
     }
 
@@ -79,7 +77,7 @@ impl Progress {
 }
 
 impl Stated {
-    pub fn of_json(json: &[u8], age: Duration) -> Stated {
+    fn of_json(json: &[u8], age: Duration) -> Stated {
         serde_json::from_slice(json).map_or(Stated::Damaged, |progress| Stated::Progress { progress, age })
     }
 

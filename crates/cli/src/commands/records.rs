@@ -22,8 +22,6 @@ use crate::pseudonyms::PseudonymArgs;
 /// Only summaries record pauses.
 const NO_PAUSES: &str = "A table does not show when shards were paused for overload, which leaves packets in no record. \
     The same search in the sink names the pauses.";
-const NO_STATEMENT: &str = "It is not known whether all files have been shipped. No shipper has said so in the table \
-    crosstap_progress, or this user may not read that.";
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -77,7 +75,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Searched::Sink(sink) => sink,
         Searched::Table(table) => &**table,
     };
-    let evidence = store.evidence().await?;
+    let verdict = store.verdict(args.filter.clone(), args.joined).await?;
     let mut rows = args.listing.start(RowKind { is_joined: args.joined, is_held: false })?;
     let limit = args.listing.limit();
     let mut problems = if limit == 0 {
@@ -92,7 +90,6 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     };
     let printed = rows.finish()?;
     if printed < limit {
-        let verdict = evidence.of_search(&args.filter, args.joined);
         verdict.note.iter().for_each(|note| eprintln!("crosstap: {note}"));
         problems.extend(verdict.problem);
     }
@@ -111,7 +108,6 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
                 doubt => notes.extend(doubt.map(|doubt| doubt.text)),
             }
             if printed < limit {
-                notes.extend(evidence.progress().is_none().then(|| NO_STATEMENT.into()));
                 notes.push(NO_PAUSES.into());
             }
         }

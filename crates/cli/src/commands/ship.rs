@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
-use crosstap_output::{Destination, Options, Share, Shipper};
+use crosstap_output::{Cure, Destination, Options, Share, Shipper};
 use crosstap_sink::{Sink, off_thread};
 use crosstap_timing::CaptureTime;
 use tokio::net::TcpListener;
@@ -47,6 +47,16 @@ pub struct Args {
     /// Let ClickHouse delete records at this age, such as 7d [default: as the table has it, at first for ever]
     #[arg(long, value_name = "DURATION", value_parser = crosstap_timing::parse_duration)]
     keep: Option<Duration>,
+    // These two answer what a table cannot tell: why it lacks rows. Off, since a refill would undo an erasure, and acceptance
+    // would hide a restore. Give one when the shipper reports lost rows. See journal/asking-the-table.md.
+    /// After a restore of ClickHouse: deliver again what the table has lost, then go on as --once
+    #[arg(long)]
+    refill: bool,
+    /// After dropping or erasing rows in ClickHouse: no longer expect what the table has lost, or only what of that ends
+    /// before TIME. Then go on as --once
+    #[arg(long, value_name = "TIME", num_args = 0..=1, require_equals = true, conflicts_with = "refill")]
+    #[arg(value_parser = crosstap_report::parse_time)]
+    accept_missing: Option<Option<CaptureTime>>,
     #[command(flatten)]
     pseudonyms: PseudonymArgs,
     /// How many files to deliver at once
@@ -70,10 +80,13 @@ pub fn run(args: Args) -> anyhow::Result<()> {
 async fn ship(args: Args) -> anyhow::Result<()> {
     let destination: Destination = args.to.parse().context("--to")?;
     let keep = args.keep.map(|keep| Duration::from_secs(keep.as_secs()));
-    ensure!(
-        keep.is_none() || matches!(destination, Destination::ClickHouse(_)),
-        "--keep is only for ClickHouse"
-    );
+    let acceptance = args.accept_missing.map(|end| Cure::Accept(end.unwrap_or(CaptureTime::MAX)));
+    let cure = acceptance.or(args.refill.then_some(Cure::Refill));
+    let follows = !args.once && cure.is_none();
+    if !matches!(destination, Destination::ClickHouse(_)) {
+        ensure!(keep.is_none(), "--keep is only for ClickHouse");
+        ensure!(cure.is_none(), "--refill and --accept-missing are only for ClickHouse");
+    }
     ensure!(
         keep.is_none_or(|keep| !keep.is_zero() && keep <= LONGEST_KEEP),
         "--keep must be from 1s to 3660d"
@@ -83,10 +96,11 @@ async fn ship(args: Args) -> anyhow::Result<()> {
         target_name: destination.shipper_name(),
         share: args.share,
         from: args.from,
-        follows: !args.once,
+        follows,
         files_at_once: args.workers.get().into(),
         pseudonyms: args.pseudonyms.load()?.map(Arc::new),
         keep,
+        cure,
     };
     let shipper = Shipper::new(open_sink(&args.sink).await?, options)?;
     if let Some(address) = args.metrics {
@@ -105,7 +119,7 @@ async fn ship(args: Args) -> anyhow::Result<()> {
     };
     tokio::select! {
         outcome = shipper.run(&destination) => outcome,
-        () = stopping => if args.once { Err(anyhow!("it was stopped")) } else { Ok(()) },
+        () = stopping => if follows { Ok(()) } else { Err(anyhow!("it was stopped")) },
     }
 }
 

@@ -4,13 +4,13 @@
 //! no row of a request that was cut short.
 
 use std::io::Write;
-use std::net::IpAddr;
 
 use bytes::Bytes;
 use crosstap_export::Labels;
 use crosstap_export::columns::{self, COLUMN_COUNT, COLUMNS, Cell, Visitor};
 use crosstap_record::Record;
-use crosstap_timing::CaptureTime;
+use crosstap_sink::Block;
+use crosstap_timing::{CaptureTime, SECOND};
 use siphasher::sip::SipHasher;
 
 use super::schema::{BATCH, IP_VERSION, sent_type};
@@ -20,63 +20,76 @@ use crate::target::Packer;
 const ZSTD_LEVEL: i32 = 1;
 
 pub struct NativeBlock {
-    pub id: BlockId,
+    /// Every row has its id in the column [`BATCH`].
+    pub block: Block,
+    /// The latest `last_seen` of its rows.
+    pub latest: CaptureTime,
     /// Compressed with zstd.
     pub bytes: Bytes,
 }
 
-/// What it takes to find a block in a table.
-#[derive(Clone, Copy)]
-pub struct BlockId {
-    /// Every row has it in the column [`BATCH`].
-    pub batch: u64,
-    pub witness: Witness,
-    /// The earliest `last_seen` of its rows.
-    pub earliest: CaptureTime,
+/// Finds the blocks of a file without encoding them.
+pub struct BlockNamer {
+    rows: usize,
+    earliest: CaptureTime,
+    latest: CaptureTime,
 }
 
-/// The sorting key of a block's latest row. A block is stored whole or not at all, so a table
-/// that has this row has the block.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-pub struct Witness {
-    pub last_seen: CaptureTime,
-    pub client: IpAddr,
+impl Default for BlockNamer {
+    fn default() -> BlockNamer {
+        BlockNamer { rows: 0, earliest: CaptureTime::MAX, latest: CaptureTime::ZERO }
+    }
+}
+
+impl Packer for BlockNamer {
+    type Batch = Block;
+    /// The server stores up to a million rows of one partition atomically. Changing this would change the blocks of
+    /// a file that an earlier release has shipped in part, and so double its records.
+    const MOST_RECORDS: usize = 1 << 18;
+
+    fn push(&mut self, record: &Record, _: &Labels) {
+        self.rows += 1;
+        self.earliest = self.earliest.min(record.last_seen);
+        self.latest = self.latest.max(record.last_seen);
+    }
+
+    fn finish(self, origin: &str) -> Block {
+        let id = SipHasher::new().hash(format!("{origin} {}", self.rows).as_bytes());
+        let [first, last] = [self.earliest, self.latest].map(|time| time.since_zero() / SECOND);
+        Block { id, first, last, kept_until: None }
+    }
 }
 
 pub struct BlockPacker {
     columns: Box<[ColumnData; COLUMN_COUNT]>,
     ip_versions: Vec<u8>,
-    witness: Option<Witness>,
-    earliest: CaptureTime,
+    namer: BlockNamer,
 }
 
 impl Default for BlockPacker {
     fn default() -> BlockPacker {
         let columns = Box::new(std::array::from_fn(|_| ColumnData::default()));
-        BlockPacker { columns, ip_versions: Vec::new(), witness: None, earliest: CaptureTime::MAX }
+        BlockPacker { columns, ip_versions: Vec::new(), namer: BlockNamer::default() }
     }
 }
 
 impl Packer for BlockPacker {
     type Batch = NativeBlock;
-    /// The server stores up to a million rows of one partition atomically. Changing this would change the blocks of
-    /// a file that an earlier release has shipped in part, and so double its records.
-    const MOST_RECORDS: usize = 1 << 18;
+    const MOST_RECORDS: usize = BlockNamer::MOST_RECORDS;
 
     fn push(&mut self, record: &Record, labels: &Labels) {
         columns::visit(record, &mut RowWriter { columns: self.columns.iter_mut(), labels });
         self.ip_versions.push(if record.client.is_ipv4() { 4 } else { 6 });
-        self.earliest = self.earliest.min(record.last_seen);
-        self.witness =
-            self.witness.max(Some(Witness { last_seen: record.last_seen, client: record.client.ip() }));
+        self.namer.push(record, labels);
     }
 
-    fn finish(self, origin: &str) -> NativeBlock {
-        let rows = self.ip_versions.len();
-        let batch = SipHasher::new().hash(format!("{origin} {rows}").as_bytes());
-        let bytes = self.compress(batch).expect("a vector takes every write").into();
-        let witness = self.witness.expect("a batch has a record");
-        NativeBlock { id: BlockId { batch, witness, earliest: self.earliest }, bytes }
+    fn finish(mut self, origin: &str) -> NativeBlock {
+        let (latest, block) = (self.namer.latest, std::mem::take(&mut self.namer).finish(origin));
+        NativeBlock {
+            block,
+            latest,
+            bytes: self.compress(block.id).expect("a vector takes every write").into(),
+        }
     }
 }
 
@@ -164,7 +177,7 @@ impl Visitor for RowWriter<'_> {
     }
 }
 
-fn put_text(out: &mut Vec<u8>, text: &str) {
+pub fn put_text(out: &mut Vec<u8>, text: &str) {
     put_length(out, text.len());
     out.extend_from_slice(text.as_bytes());
 }

@@ -3,27 +3,33 @@
 //! The table itself says whether it has a block, however long ago that was sent. What it cannot show is an insert that is
 //! still on its way, from a shipper that has died or given up. The server's deduplication token covers that.
 
-use std::sync::{Mutex, MutexGuard, Once};
+use std::collections::HashMap;
+use std::sync::atomic::{AtomicU32, Ordering};
+use std::sync::{Mutex, Once};
 use std::time::Duration;
 
 use anyhow::anyhow;
 use clickhouse::Client;
 use clickhouse::error::Error;
-use crosstap_sink::{Progress, Stated};
-use crosstap_timing::CaptureTime;
+use crosstap_report::spans_text;
+use crosstap_sink::{Block, TABLE_ID_PREFIX};
+use siphasher::sip::SipHasher;
 
 use super::block::{BlockPacker, NativeBlock};
-use super::prepare::{is_empty, own_definition, prepare};
-use super::presence::{self, BlockState};
-use super::progress::{self, ServerTime};
+use super::definition::Definition;
+use super::prepare::{Prepared, own_definition, prepare};
+use super::presence::{self, BlockState, Comparison, Tallies, times_of};
+use super::progress::{self, BlockList, ServerTime, Statement};
 use super::settings::Profile;
-use super::witnesses::Witnesses;
-use super::{TableAddress, explain, query};
-use crate::target::{DeliveryFailure, GoneBack, Needs, Target};
+use super::ttl::TtlRules;
+use super::{TableAddress, explain, insert_compressed, is_denied};
+use crate::lock;
+use crate::target::{DeliveryFailure, Needs, Target};
 
 const REQUEST_TIME: Duration = Duration::from_secs(120);
 /// A server that dies between noting a token and storing its block drops every later insert with that token, and
-/// reports success. So a block has a series of tokens, which all shippers try in the same order.
+/// reports success. So a block has a series of tokens, which all shippers try in the same order. Rows that are deleted
+/// leave their token spent too, so each refill adds one.
 const TOKENS: u32 = 4;
 /// The server's errors that waiting does not mend.
 const REFUSALS: [&str; 9] = [
@@ -43,8 +49,11 @@ pub struct Inserter {
     table: TableAddress,
     addresses: String,
     expiry_warning: Once,
-    /// They stand for all that the table has confirmed to this share.
-    witnesses: Mutex<Witnesses>,
+    /// Whether this process has created it, so that it cannot be waiting for a backup's parts.
+    pub is_new: bool,
+    /// The rules that this process has replaced. They excuse the blocks that they had deleted.
+    earlier_rules: Mutex<Option<TtlRules>>,
+    refills: AtomicU32,
 }
 
 impl Inserter {
@@ -52,165 +61,201 @@ impl Inserter {
     pub async fn connect(table: &TableAddress, needs: &Needs) -> Result<Inserter, DeliveryFailure> {
         let client = table.client().map_err(DeliveryFailure::Lasting)?;
         let profile = ask(table, Profile::read(&client)).await?;
-        ask(table, prepare(&profile.for_shipping(&client), table, needs)).await?;
+        let Prepared { is_new, earlier_rules } =
+            ask(table, prepare(&profile.for_shipping(&client), table, needs)).await?;
         Ok(Inserter {
             client,
             table: table.clone(),
             addresses: needs.addresses.clone(),
             expiry_warning: Once::new(),
-            witnesses: Mutex::default(),
+            is_new,
+            earlier_rules: earlier_rules.into(),
+            refills: 0.into(),
         })
     }
 
-    pub async fn is_empty(&self) -> Result<bool, DeliveryFailure> {
-        ask(&self.table, async { is_empty(&self.exact_client().await?, &self.table.in_sql()).await }).await
+    /// Names the table and its server, so that two shippers to different ones do not use one cursor at once.
+    pub async fn id(&self) -> Result<String, DeliveryFailure> {
+        let server =
+            async |client: &Client| client.query("SELECT hex(serverUUID())").fetch_one::<String>().await;
+        let name = format!("{}.{}", self.table.database, self.table.name);
+        Ok(format!("{TABLE_ID_PREFIX}{name:.200}@{}", self.ask(server).await?))
     }
 
-    pub async fn rows(&self) -> Result<u64, DeliveryFailure> {
-        let sql = format!("SELECT count() FROM {}", self.table.in_sql());
-        ask(&self.table, async { self.exact_client().await?.query_raw(&sql).fetch_one().await }).await
+    pub fn allow_for_refills(&self, refills: u32) {
+        self.refills.store(refills, Ordering::Relaxed);
     }
 
-    /// Whether it has parts that somebody has detached, or the server runs a restore, as far as the user may see those.
-    pub async fn expects_parts(&self) -> bool {
-        let TableAddress { database, name, .. } = &self.table;
-        let Ok(client) = ask(&self.table, self.exact_client()).await else { return false };
-        let detached =
-            "SELECT count() FROM system.detached_parts WHERE database = ? AND table = ? AND reason = ''";
-        let restoring = "SELECT count() FROM system.backups WHERE status = 'RESTORING'";
-        for query in [client.query(detached).bind(database).bind(name), client.query(restoring)] {
-            if let Ok(1..) = ask(&self.table, query.fetch_one::<u64>()).await {
-                return true;
+    pub fn forget_earlier_rules(&self) {
+        *lock(&self.earlier_rules) = None;
+    }
+
+    pub async fn tallies(&self) -> Result<Tallies, DeliveryFailure> {
+        self.ask(async |client| Tallies::read(client, &self.table, 0..=u64::MAX).await).await
+    }
+
+    pub async fn compare(&self, blocks: &[Block]) -> Result<Comparison, DeliveryFailure> {
+        self.ask(async |client| {
+            let (definition, earlier_rules) =
+                (self.definition(client).await?, lock(&self.earlier_rules).clone());
+            let mut found = Comparison::make(client, &self.table, &definition, blocks).await?;
+            if let Some(ttl) = earlier_rules {
+                let missing = Vec::from_iter(found.missing.values().copied());
+                let earlier = Definition { ttl, ..definition };
+                found
+                    .expired
+                    .extend(Comparison::make(client, &self.table, &earlier, &missing).await?.expired);
+                found.missing.retain(|id, _| !found.expired.contains(id));
+            }
+            Ok(found)
+        })
+        .await
+    }
+
+    pub async fn lifetimes(&self, blocks: &[Block]) -> Result<HashMap<u64, u64>, DeliveryFailure> {
+        self.ask(async |client| {
+            presence::lifetimes(client, &self.table, &self.definition(client).await?, blocks).await
+        })
+        .await
+    }
+
+    /// Fails if the table may yet get one of the blocks from a backup or from detached parts, or does not say.
+    pub async fn check_settled(&self, blocks: &[Block]) -> Result<(), DeliveryFailure> {
+        let refusal = |cause| Err(DeliveryFailure::Lasting(cause));
+        for blocks in presence::by_day(blocks).into_values() {
+            if self
+                .ask(async |client| presence::may_be_detached(client, &self.table, blocks[0]).await)
+                .await?
+            {
+                return refusal(self.detached(blocks[0]));
             }
         }
-        false
-    }
-
-    /// A table that is made anew, also on another server, has another. Some kinds of database number no tables, and the
-    /// server's id stands in.
-    pub async fn table_id(&self) -> Result<String, DeliveryFailure> {
-        let TableAddress { database, name, .. } = &self.table;
-        let client = ask(&self.table, self.exact_client()).await?;
-        let query = client.query(
-            "SELECT hex(if(empty(uuid), serverUUID(), uuid)) FROM system.tables WHERE database = ? AND name = ?",
-        );
-        ask(&self.table, query.bind(database).bind(name).fetch_one()).await
-    }
-
-    /// Whether the table lacks blocks for which these lines of [`Target::vouch`] stand.
-    pub async fn has_gone_back(&self, lines: &str) -> Result<bool, DeliveryFailure> {
-        self.lacks(&Witnesses::from_lines(lines)).await
-    }
-
-    /// Goes on from the lines that an earlier run of this share has left.
-    pub fn resume(&self, lines: &str) {
-        *self.witnesses() = Witnesses::from_lines(lines);
-    }
-
-    pub fn own_witnesses(&self) -> String {
-        self.witnesses().to_lines()
-    }
-
-    /// The `last_seen` of the newest row before `end`.
-    pub async fn newest_before(&self, end: CaptureTime) -> Result<Option<CaptureTime>, DeliveryFailure> {
-        let sql = query::newest_before(&self.table.in_sql(), end);
-        let newest = async { self.exact_client().await?.query_raw(&sql).fetch_one::<i64>().await };
-        let micros = ask(&self.table, newest).await?;
-        Ok(u64::try_from(micros).ok().filter(|&micros| micros > 0).map(CaptureTime::from_micros))
+        match self.ask(presence::is_restoring).await? {
+            true => {
+                refusal(anyhow!("{}: its server runs a RESTORE. Refill once that is complete", self.table))
+            }
+            false => Ok(()),
+        }
     }
 
     pub async fn server_time(&self) -> Result<ServerTime, DeliveryFailure> {
-        ask(&self.table, async { progress::now(&self.exact_client().await?).await }).await
+        self.ask(progress::now).await
     }
 
-    pub async fn stated(&self) -> Result<Stated, DeliveryFailure> {
-        ask(&self.table, async { progress::read(&self.exact_client().await?, &self.table).await }).await
+    pub async fn stated(&self, sink_id: &str) -> Result<Option<Statement>, DeliveryFailure> {
+        let found = self.ask(async |client| progress::statements(client, &self.table).await).await?;
+        Ok(found.into_iter().find(|found| found.sink_id == sink_id).and_then(|found| found.statement))
     }
 
     pub async fn state(
         &self,
+        sink_id: &str,
         as_of: ServerTime,
-        own: &Progress,
-        witnesses: &str,
+        own: &Statement,
     ) -> Result<(), DeliveryFailure> {
-        let client = ask(&self.table, self.exact_client()).await?;
-        ask(&self.table, progress::create(&client, &self.table)).await?;
-        ask(&self.table, progress::write(&client, &self.table, as_of, own, witnesses)).await
+        let json = serde_json::to_string(own).expect("its keys are numbers, and JSON has all its values");
+        let key = progress::statement_key(&self.table, sink_id);
+        self.ask(async |client| progress::put(client, &self.table, &key, as_of, &json).await).await
     }
 
-    async fn lacks(&self, witnesses: &Witnesses) -> Result<bool, DeliveryFailure> {
-        let client = ask(&self.table, self.exact_client()).await?;
-        ask(&self.table, presence::has_gone_back(&client, &self.table, witnesses)).await
+    /// Tells searches which blocks the table should have of a sink's day, unless the `earlier` list has the same. Returns the
+    /// list's time and checksum. A user who may not write it can make no statement either.
+    pub async fn list_blocks(
+        &self,
+        (sink_id, day): (&str, u64),
+        as_of: ServerTime,
+        blocks: &[Block],
+        earlier: Option<BlockList>,
+    ) -> Result<(ServerTime, u64), DeliveryFailure> {
+        let (key, text) = (progress::list_key(&self.table, sink_id, day), progress::list_text(blocks));
+        let checksum = SipHasher::new().hash(text.as_bytes());
+        if let Some(earlier) = earlier.filter(|earlier| earlier.checksum == checksum) {
+            return Ok((earlier.written, checksum));
+        }
+        match self.ask(async |client| progress::put(client, &self.table, &key, as_of, &text).await).await {
+            Ok(()) | Err(DeliveryFailure::Lasting(_)) => Ok((as_of, checksum)),
+            Err(failure) => Err(failure),
+        }
     }
 
     /// The user's profile can change at any time.
-    async fn exact_client(&self) -> Result<Client, Error> {
-        Ok(Profile::read(&self.client).await?.for_shipping(&self.client))
+    async fn exact_client(&self) -> Result<Client, DeliveryFailure> {
+        Ok(ask(&self.table, Profile::read(&self.client)).await?.for_shipping(&self.client))
     }
 
-    /// Reads the table's definition each time, since another share or an operator may have changed it.
-    async fn state_of(&self, client: &Client, block: &NativeBlock) -> Result<BlockState, Error> {
-        let definition = own_definition(client, &self.table, &self.addresses).await?;
-        presence::state_of(client, &self.table, &definition, &block.id).await
+    async fn ask<T>(
+        &self,
+        request: impl AsyncFnOnce(&Client) -> Result<T, Error>,
+    ) -> Result<T, DeliveryFailure> {
+        ask(&self.table, request(&self.exact_client().await?)).await
     }
 
-    fn witnesses(&self) -> MutexGuard<'_, Witnesses> {
-        self.witnesses.lock().expect("no panic happens under this lock")
+    /// It is read each time, since another share or an operator may have changed it.
+    async fn definition(&self, client: &Client) -> Result<Definition, Error> {
+        own_definition(client, &self.table, &self.addresses).await
     }
 
-    async fn insert(&self, client: &Client, block: &NativeBlock, token: u32) -> Result<(), Error> {
-        let mut insert = (client.clone().with_header("Content-Encoding", "zstd"))
-            .insert_formatted_with(format!("INSERT INTO {} FORMAT Native", self.table.in_sql()))
-            .with_setting(
-                "insert_deduplication_token",
-                format!("{:016x}-{}-{token}", block.id.batch, block.id.witness.last_seen.as_micros()),
-            );
-        insert.send(block.bytes.clone()).await?;
-        insert.end().await
+    fn detached(&self, block: &Block) -> anyhow::Error {
+        anyhow!(
+            "{}: it has detached parts that may hold the rows of {}, which would then come twice. Attach or drop them",
+            self.table,
+            spans_text(&times_of([block])).unwrap_or_default()
+        )
+    }
+
+    /// A shipper that was killed may have sent the block before its day was detached. For a user who may not see detached
+    /// parts, only a block's first token is safe enough.
+    async fn insert(&self, client: &Client, native: &NativeBlock, token: u32) -> Result<(), DeliveryFailure> {
+        let detached = async {
+            match presence::may_be_detached(client, &self.table, &native.block).await {
+                Err(error) if is_denied(&error) && token == 0 => Ok(false),
+                answer => answer,
+            }
+        };
+        if ask(&self.table, detached).await? {
+            return Err(DeliveryFailure::Passing(self.detached(&native.block)));
+        }
+        let token = format!("{:016x}-{}-{token}", native.block.id, native.latest.as_micros());
+        let client = client.clone().with_setting("insert_deduplication_token", token);
+        let sql = format!("INSERT INTO {} FORMAT Native", self.table.in_sql());
+        ask(&self.table, insert_compressed(&client, &sql, native.bytes.clone())).await
     }
 }
 
 impl Target for Inserter {
     type Packer = BlockPacker;
+    const HAS_BLOCKS: bool = true;
 
-    async fn send(&self, block: &mut NativeBlock) -> Result<(), DeliveryFailure> {
-        let (client, mut tokens) = (ask(&self.table, self.exact_client()).await?, 0..TOKENS);
-        let mut follows = 0;
+    async fn send(&self, native: &mut NativeBlock) -> Result<Option<Block>, DeliveryFailure> {
+        let (table, client, block) = (&self.table, &self.exact_client().await?, native.block);
+        let mut tokens = 0..TOKENS.saturating_add(self.refills.load(Ordering::Relaxed));
         loop {
-            let confirmed = self.witnesses().count();
-            match (ask(&self.table, self.state_of(&client, block)).await?, tokens.next()) {
+            let definition = ask(table, self.definition(client)).await?;
+            match (ask(table, presence::state_of(client, table, &definition, &block)).await?, tokens.next()) {
                 (BlockState::Stored, _) => {
-                    self.witnesses().add(block.id, follows);
-                    return Ok(());
+                    let lifetimes =
+                        ask(table, presence::lifetimes(client, table, &definition, &[block])).await?;
+                    // A rule may have deleted all its rows just now.
+                    let gone = definition.ttl.selects_rows(&definition.other_columns()).then_some(0);
+                    return Ok(Some(Block {
+                        kept_until: lifetimes.get(&block.id).copied().or(gone),
+                        ..block
+                    }));
                 }
                 (BlockState::Expired, _) | (BlockState::MaybeExpired, None) => {
-                    let warn =
-                        || tracing::warn!("records that the TTL of {} deletes are left out", self.table);
+                    let warn = || tracing::warn!("records that the TTL of {table} deletes are left out");
                     self.expiry_warning.call_once(warn);
-                    return Ok(());
+                    return Ok(None);
                 }
-                (_, Some(token)) => {
-                    follows = confirmed;
-                    ask(&self.table, self.insert(&client, block, token)).await?;
-                }
+                (_, Some(token)) => self.insert(client, native, token).await?,
                 (BlockState::Absent, None) => {
                     return Err(DeliveryFailure::Lasting(anyhow!(
-                        "{} takes rows and then does not show them. The address must lead to one server, and no row \
-                         policy may hide them",
-                        self.table
+                        "{table} takes rows and then does not show them. The address must lead to one server, and no row \
+                         policy may hide them"
                     )));
                 }
             }
         }
-    }
-
-    async fn vouch(&self) -> Result<Option<String>, DeliveryFailure> {
-        let asked = self.witnesses().clone();
-        if self.lacks(&asked).await? {
-            return Err(DeliveryFailure::Lasting(GoneBack.into()));
-        }
-        self.witnesses().thin_out(asked.count());
-        Ok(Some(self.own_witnesses()))
     }
 }
 

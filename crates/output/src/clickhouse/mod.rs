@@ -13,14 +13,18 @@ mod search;
 mod settings;
 mod tls;
 mod ttl;
-mod witnesses;
+mod verdict;
 
 use std::fmt;
 use std::time::Duration;
 
+pub use block::BlockNamer;
+use clickhouse::error::Error;
 use hyper_util::client::legacy::connect::HttpConnector;
 use hyper_util::rt::TokioExecutor;
 pub use insert::Inserter;
+pub use presence::times_of;
+pub use progress::{BlockList, ServerTime, Statement};
 pub use search::TableSearch;
 
 /// Less than the time for which a server keeps an idle connection.
@@ -74,12 +78,21 @@ impl fmt::Display for TableAddress {
     }
 }
 
+/// Runs an `INSERT` whose data is compressed with zstd.
+async fn insert_compressed(client: &clickhouse::Client, sql: &str, data: bytes::Bytes) -> Result<(), Error> {
+    let mut insert = client.clone().with_header("Content-Encoding", "zstd").insert_formatted_with(sql);
+    insert.send(data).await?;
+    insert.end().await
+}
+
+fn is_denied(error: &Error) -> bool {
+    matches!(error, Error::BadResponse(text) if text.contains("(ACCESS_DENIED)"))
+}
+
 /// The server's own words, or the deepest cause of a failure to reach it.
-fn explain(error: clickhouse::error::Error) -> String {
+fn explain(error: Error) -> String {
     match error {
-        clickhouse::error::Error::BadResponse(answer) | clickhouse::error::Error::SchemaMismatch(answer) => {
-            answer
-        }
+        Error::BadResponse(answer) | Error::SchemaMismatch(answer) => answer,
         other => anyhow::Error::new(other).root_cause().to_string(),
     }
 }

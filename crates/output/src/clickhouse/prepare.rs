@@ -5,15 +5,29 @@ use clickhouse::Client;
 use clickhouse::error::Error;
 
 use super::definition::Definition;
-use super::{TableAddress, schema};
+use super::ttl::TtlRules;
+use super::{TableAddress, is_denied, progress, schema};
 use crate::target::Needs;
 
 const CURE: &str = "Give the same as then, or ship to a new table";
 
-pub async fn prepare(client: &Client, table: &TableAddress, needs: &Needs) -> Result<(), Error> {
+pub struct Prepared {
+    /// Whether there was no such table.
+    pub is_new: bool,
+    /// Its rules until now, if they have been changed.
+    pub earlier_rules: Option<TtlRules>,
+}
+
+pub async fn prepare(client: &Client, table: &TableAddress, needs: &Needs) -> Result<Prepared, Error> {
     let (name, run) = (table.in_sql(), async |sql: &str| client.query_raw(sql).execute().await);
-    match Definition::read(client, table).await? {
-        Some(found) => update(client, &name, &found, needs).await?,
+    if let Some(sql) = progress::purge_addresses(client, table).await? {
+        tracing::error!(
+            "searchers can read clients' addresses in crosstap_progress until an administrator runs: {sql}"
+        );
+    }
+    let found = Definition::read(client, table).await?;
+    match &found {
+        Some(found) => update(client, &name, found, needs).await?,
         None => {
             let database =
                 client.query("SELECT count() FROM system.databases WHERE name = ?").bind(&table.database);
@@ -24,7 +38,7 @@ pub async fn prepare(client: &Client, table: &TableAddress, needs: &Needs) -> Re
         }
     }
     // Another shipper may have been first to create or update it.
-    let Definition { ttl: present, forgets_tokens, .. } =
+    let Definition { ttl: present, forgets_tokens, has_blocks_projection, .. } =
         own_definition(client, table, &needs.addresses).await?;
     if forgets_tokens {
         run(&format!(
@@ -34,10 +48,20 @@ pub async fn prepare(client: &Client, table: &TableAddress, needs: &Needs) -> Re
         ))
         .await?;
     }
-    match needs.keep.map(|keep| present.keeping(keep)).filter(|wanted| *wanted != present) {
-        Some(wanted) => run(&format!("ALTER TABLE {name} MODIFY TTL {}", wanted.in_sql())).await,
-        None => Ok(()),
+    if !has_blocks_projection {
+        let sql = schema::add_blocks_projection(&name);
+        match run(&sql).await {
+            Err(error) if is_denied(&error) => {
+                tracing::warn!("shipping is slow until an administrator runs: {sql}")
+            }
+            outcome => outcome?,
+        }
     }
+    let wanted = needs.keep.map(|keep| present.keeping(keep)).filter(|wanted| *wanted != present);
+    if let Some(wanted) = &wanted {
+        run(&format!("ALTER TABLE {name} MODIFY TTL {}", wanted.in_sql())).await?;
+    }
+    Ok(Prepared { is_new: found.is_none(), earlier_rules: wanted.map(|_| present) })
 }
 
 /// Fails unless the table says that it holds these `addresses`.
@@ -49,10 +73,11 @@ pub async fn own_definition(
     let found = Definition::read(client, table).await?.filter(|found| found.addresses.is_some());
     let found =
         found.ok_or_else(|| Error::SchemaMismatch("the table has been dropped or replaced".into()))?;
+    found.check_engine()?;
     found.check_addresses(addresses, CURE).map(|()| found)
 }
 
-pub async fn is_empty(client: &Client, table: &str) -> Result<bool, Error> {
+async fn is_empty(client: &Client, table: &str) -> Result<bool, Error> {
     Ok(client
         .query_raw(&format!("SELECT true FROM {table} LIMIT 1"))
         .fetch_optional::<bool>()
@@ -70,6 +95,7 @@ async fn update(client: &Client, table: &str, found: &Definition, needs: &Needs)
             "this table is not one of crosstap's records; name another".into(),
         ));
     }
+    found.check_engine()?;
     found.check_addresses(&needs.addresses, CURE)?;
     let Some(sql) = schema::add_columns(table, &found.columns, &needs.addresses) else { return Ok(()) };
     if found.addresses.is_none() && !needs.is_registered && !is_empty(client, table).await? {

@@ -1,12 +1,20 @@
-//! Asks a table whether it has blocks.
+//! Asks a table which blocks it has. Its projection of the column `batch` answers without reading the rows.
+
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
+use std::ops::RangeInclusive;
 
 use clickhouse::Client;
 use clickhouse::error::Error;
+use crosstap_sink::Block;
+use crosstap_timing::spans::Spans;
+use crosstap_timing::{CaptureTime, DAY, SECOND};
+use serde::{Deserialize, Serialize};
 
-use super::block::BlockId;
 use super::definition::Definition;
-use super::witnesses::Witnesses;
 use super::{TableAddress, query};
+
+/// A server takes no query of over 256 KiB.
+const TIMES_IN_A_QUERY: usize = 10_000;
 
 /// What a table shows of a block.
 #[derive(PartialEq)]
@@ -19,42 +27,140 @@ pub enum BlockState {
     MaybeExpired,
 }
 
+/// How many blocks some days have, and the exclusive or of their ids. While that stays the same, so do the blocks.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Tally(u64, u64);
+
+impl Tally {
+    fn and(self, other: Tally) -> Tally {
+        Tally(self.0 + other.0, self.1 ^ other.1)
+    }
+}
+
+/// Those of the days that have rows, counted from the Unix epoch.
+pub struct Tallies(BTreeMap<u64, Tally>);
+
+impl Tallies {
+    pub async fn read(
+        client: &Client,
+        table: &TableAddress,
+        days: RangeInclusive<u64>,
+    ) -> Result<Tallies, Error> {
+        let rows =
+            client.query_raw(&query::tallies(&table.in_sql(), days)).fetch_all::<(u64, u64, u64)>().await?;
+        Ok(Tallies(rows.into_iter().map(|(day, count, ids)| (day, Tally(count, ids))).collect()))
+    }
+
+    pub fn of(&self, days: &[u64]) -> Tally {
+        days.iter().filter_map(|day| self.0.get(day).copied()).fold(Tally::default(), Tally::and)
+    }
+}
+
+/// What a table lacks of the blocks that it should have.
+#[derive(Default)]
+pub struct Comparison {
+    /// The days of those blocks.
+    pub days: Vec<u64>,
+    /// Of all that the table had in those days.
+    pub tally: Tally,
+    /// The ids of those that its TTL rules have deleted.
+    pub expired: HashSet<u64>,
+    /// The others, by id.
+    pub missing: HashMap<u64, Block>,
+}
+
+impl Comparison {
+    pub async fn make(
+        client: &Client,
+        table: &TableAddress,
+        definition: &Definition,
+        blocks: &[Block],
+    ) -> Result<Comparison, Error> {
+        let (mut found, mut absent) = (Comparison::default(), Vec::<&Block>::new());
+        for (day, blocks) in by_day(blocks) {
+            let sql = query::blocks_of_day(&table.in_sql(), blocks[0]);
+            let present = HashSet::<u64>::from_iter(client.query_raw(&sql).fetch_all::<u64>().await?);
+            found.days.push(day);
+            found.tally = present.iter().map(|&id| Tally(1, id)).fold(found.tally, Tally::and);
+            absent.extend(blocks.into_iter().filter(|block| !present.contains(&block.id)));
+        }
+        let ends = Vec::from_iter(BTreeSet::from_iter(absent.iter().map(|block| block.last)));
+        let mut expiry = HashMap::new();
+        for ends in ends.chunks(TIMES_IN_A_QUERY) {
+            let rows =
+                client.query_raw(&query::expiry(definition, ends)).fetch_all::<(u64, bool, bool, u64)>();
+            expiry.extend(
+                rows.await?.into_iter().map(|(last, surely, maybe, now)| (last, (surely, maybe, now))),
+            );
+        }
+        for block in absent {
+            let (surely, maybe, now) = expiry.get(&block.last).copied().unwrap_or_default();
+            if surely || maybe && block.kept_until.is_some_and(|end| end <= now) {
+                found.expired.insert(block.id);
+            } else {
+                found.missing.insert(block.id, *block);
+            }
+        }
+        Ok(found)
+    }
+}
+
+/// The times of the blocks' rows.
+pub fn times_of<'a>(blocks: impl IntoIterator<Item = &'a Block>) -> Spans {
+    let mut spans = Spans::default();
+    for block in blocks {
+        spans.insert(CaptureTime::from_secs(block.first)..CaptureTime::from_secs(block.last) + SECOND);
+    }
+    spans
+}
+
 pub async fn state_of(
     client: &Client,
     table: &TableAddress,
     definition: &Definition,
-    block: &BlockId,
+    block: &Block,
 ) -> Result<BlockState, Error> {
     Ok(match client.query_raw(&query::block_state(&table.in_sql(), definition, block)).fetch_one().await? {
         (true, _, _) => BlockState::Stored,
         (false, true, _) => BlockState::Expired,
-        // A rule or a user may have deleted the witness alone.
-        (false, false, _) if has_any_row(client, table, block).await? => BlockState::Stored,
         (false, false, false) => BlockState::Absent,
         (false, false, true) => BlockState::MaybeExpired,
     })
 }
 
-/// Whether the table lacks all rows of one of the blocks, although its TTL keeps them.
-pub async fn has_gone_back(
+/// The [`Block::kept_until`] of those of the blocks that the table has, by id. It reads their rows, and so is asked only of a
+/// table with rules that look at more than `last_seen`. Once such a block is gone, nothing else could tell why.
+pub async fn lifetimes(
     client: &Client,
     table: &TableAddress,
-    witnesses: &Witnesses,
-) -> Result<bool, Error> {
-    let blocks = Vec::from_iter(witnesses.blocks());
-    // A server takes no query of over 256 KiB.
-    for blocks in blocks.chunks(64) {
-        let found = client.query_raw(&query::witnessed(&table.in_sql(), blocks)).fetch_all::<u64>().await?;
-        for block in blocks.iter().filter(|block| !found.contains(&block.batch)) {
-            let Some(definition) = Definition::read(client, table).await? else { return Ok(true) };
-            if state_of(client, table, &definition, block).await? == BlockState::Absent {
-                return Ok(true);
-            }
+    definition: &Definition,
+    blocks: &[Block],
+) -> Result<HashMap<u64, u64>, Error> {
+    let mut lifetimes = HashMap::new();
+    if definition.ttl.selects_rows(&definition.other_columns()) {
+        for blocks in by_day(blocks).into_values() {
+            let sql = query::lifetimes(&table.in_sql(), definition, &blocks);
+            lifetimes.extend(client.query_raw(&sql).fetch_all::<(u64, u64)>().await?);
         }
     }
-    Ok(false)
+    Ok(lifetimes)
 }
 
-async fn has_any_row(client: &Client, table: &TableAddress, block: &BlockId) -> Result<bool, Error> {
-    Ok(client.query_raw(&query::any_row_of(&table.in_sql(), block)).fetch_optional::<bool>().await?.is_some())
+/// Whether somebody has detached parts that may hold the block. Parts that are attached pass no deduplication.
+pub async fn may_be_detached(client: &Client, table: &TableAddress, block: &Block) -> Result<bool, Error> {
+    let parts = client.query(&query::detached_parts(block)).bind(&table.database).bind(&table.name);
+    Ok(parts.fetch_one::<u64>().await? > 0)
+}
+
+pub async fn is_restoring(client: &Client) -> Result<bool, Error> {
+    let restores = client.query("SELECT count() FROM system.backups WHERE status = 'RESTORING'");
+    Ok(restores.fetch_one::<u64>().await? > 0)
+}
+
+pub fn by_day<'a>(blocks: impl IntoIterator<Item = &'a Block>) -> BTreeMap<u64, Vec<&'a Block>> {
+    let mut days = BTreeMap::<_, Vec<_>>::new();
+    for block in blocks {
+        days.entry(CaptureTime::from_secs(block.last).since_zero() / DAY).or_default().push(block);
+    }
+    days
 }

@@ -2,65 +2,103 @@
 //! digits, so nothing that a user types can become SQL.
 
 use std::net::IpAddr;
+use std::ops::RangeInclusive;
 
 use crosstap_export::columns::COLUMNS;
 use crosstap_record::Handshake;
 use crosstap_report::{RecordFilter, TimeRange};
-use crosstap_sink::WalkOrder;
+use crosstap_sink::{Block, WalkOrder};
 use crosstap_timing::CaptureTime;
 use ipnet::IpNet;
 
-use super::block::BlockId;
 use super::definition::Definition;
-use super::schema::{BATCH, IP_VERSION};
+use super::schema::{BATCH, DAY, IP_VERSION};
 use crate::as_ipv6;
 
 /// A row's place in the whole table.
 const ROW_NUMBER: &str = "_part_starting_offset + _part_offset";
 
-/// Gives whether the table has the block's witness, whether its rules delete that, and whether they may.
-pub fn block_state(table: &str, definition: &Definition, BlockId { batch, witness, .. }: &BlockId) -> String {
-    let (client, last_seen) = (address(witness.client), time(witness.last_seen));
-    let others = other_columns(definition);
+/// Gives whether the table has any row of the block, whether its rules delete the block's last row, and whether they may.
+pub fn block_state(table: &str, definition: &Definition, block: &Block) -> String {
     format!(
-        "SELECT toBool(found > 0), toBool({}), toBool({}) FROM (SELECT found, {last_seen} AS last_seen FROM \
-         (SELECT count() AS found FROM {table} WHERE client_ip = {client} AND last_seen = {last_seen} AND {} = {batch}))",
-        definition.ttl.surely_expired(&others),
-        definition.ttl.maybe_expired(&others),
+        "SELECT toBool(found > 0), {} FROM (SELECT found, {} AS last_seen FROM \
+         (SELECT count() AS found FROM {table} WHERE {} AND {} = {}))",
+        expiry_conditions(definition),
+        second(block.last),
+        in_day_of(block),
+        BATCH.0,
+        block.id
+    )
+}
+
+/// Gives the ids of all blocks in the day of this one.
+pub fn blocks_of_day(table: &str, block: &Block) -> String {
+    format!("SELECT {0} FROM {table} WHERE {1} GROUP BY {0}", BATCH.0, in_day_of(block))
+}
+
+/// Gives each day's number, its number of blocks, and the exclusive or of their ids.
+pub fn tallies(table: &str, days: RangeInclusive<u64>) -> String {
+    let [first, last] = [days.start(), days.end()].map(|&day| u16::try_from(day).unwrap_or(u16::MAX));
+    format!(
+        "SELECT toUInt64(toUInt16(day)), count(), groupBitXor({0}) FROM (SELECT {DAY} AS day, {0} FROM {table} \
+         WHERE {DAY} BETWEEN toDate(0) + {first} AND toDate(0) + {last} GROUP BY day, {0}) GROUP BY day",
         BATCH.0
+    )
+}
+
+/// Gives each of the `seconds`, whether the table's rules delete a row that was last seen then, whether they may, and the
+/// present second.
+pub fn expiry(definition: &Definition, seconds: &[u64]) -> String {
+    format!(
+        "SELECT second, {}, toUInt64(now()) FROM (SELECT toUInt64(arrayJoin({seconds:?})) AS second, \
+         fromUnixTimestamp64Micro(toInt64(second) * 1000000, 'UTC') AS last_seen)",
+        expiry_conditions(definition)
     )
 }
 
 /// Gives whether the table's rules may have deleted a row that was last seen then.
 pub fn may_have_expired(definition: &Definition, last_seen: CaptureTime) -> String {
-    let condition = definition.ttl.maybe_expired(&other_columns(definition));
+    let condition = definition.ttl.maybe_expired(&definition.other_columns());
     format!("SELECT toBool({condition}) FROM (SELECT {} AS last_seen)", time(last_seen))
 }
 
-fn other_columns(definition: &Definition) -> Vec<&str> {
-    definition.columns.iter().map(String::as_str).filter(|&name| name != "last_seen").collect()
+fn expiry_conditions(definition: &Definition) -> String {
+    let (rules, others) = (&definition.ttl, definition.other_columns());
+    format!("toBool({}), toBool({})", rules.surely_expired(&others), rules.maybe_expired(&others))
 }
 
-/// Gives a row if the table has any of the block's. It reads much more than [`block_state`].
-pub fn any_row_of(table: &str, BlockId { batch, witness, earliest }: &BlockId) -> String {
-    let (earliest, latest) = (time(*earliest), time(witness.last_seen));
+/// Gives the ids of these `blocks` of one day, and perhaps of others, each with the second at which the table's rules delete
+/// the last of its rows.
+pub fn lifetimes(table: &str, definition: &Definition, blocks: &[&Block]) -> String {
+    let first = blocks.iter().map(|block| block.first).min().unwrap_or(0);
+    let end = blocks.iter().map(|block| block.last + 1).max().unwrap_or(0);
+    // A block that begins or ends elsewhere would be judged by some of its rows. It is none of these, and is passed over.
+    let own = if let [block] = blocks { format!("{} = {}", BATCH.0, block.id) } else { "true".into() };
     format!(
-        "SELECT true FROM {table} WHERE last_seen BETWEEN {earliest} AND {latest} AND {} = {batch} LIMIT 1",
-        BATCH.0
+        "SELECT {0}, toUInt64(max({1})) FROM {table} WHERE last_seen >= {2} AND last_seen < {3} AND {own} GROUP BY {0}",
+        BATCH.0,
+        definition.ttl.deletion_time(),
+        second(first),
+        second(end)
     )
 }
 
-/// Gives the batches of those of the blocks whose witnesses the table has. There must be some blocks.
-pub fn witnessed(table: &str, blocks: &[&BlockId]) -> String {
-    let keys = blocks.iter().map(|BlockId { witness, .. }| {
-        format!("(client_ip = {} AND last_seen = {})", address(witness.client), time(witness.last_seen))
-    });
-    format!("SELECT DISTINCT {} FROM {table} WHERE {}", BATCH.0, Vec::from_iter(keys).join(" OR "))
+/// Counts the parts that a user has detached, unless they are of another day than the block's. It takes the table's database
+/// and name.
+pub fn detached_parts(block: &Block) -> String {
+    format!(
+        "SELECT count() FROM system.detached_parts WHERE database = ? AND table = ? AND reason = '' \
+         AND (length(partition_id) != 8 OR partition_id = toString(toYYYYMMDD(toDate({}))))",
+        second(block.last)
+    )
 }
 
-/// Gives the `last_seen` of the newest row before `end`, or 0.
-pub fn newest_before(table: &str, end: CaptureTime) -> String {
-    format!("SELECT toUnixTimestamp64Micro(max(last_seen)) FROM {table} WHERE last_seen < {}", time(end))
+fn in_day_of(block: &Block) -> String {
+    format!("{DAY} = toDate({})", second(block.last))
+}
+
+fn second(second: u64) -> String {
+    time(CaptureTime::from_secs(second))
 }
 
 /// Gives the numbers of the rows whose server is the filter's narrowest address, from the projection alone. It leaves

@@ -6,6 +6,10 @@ use crosstap_export::columns::{COLUMNS, ColumnKind, RecordColumn};
 pub const IP_VERSION: (&str, &str) = ("ip_version", "UInt8");
 /// Identifies the insert that brought the row.
 pub const BATCH: (&str, &str) = ("batch", "UInt64");
+/// A row's partition. All rows of a block have the same.
+pub const DAY: &str = "toDate(last_seen)";
+/// The projection that lists each day's blocks.
+pub const BLOCKS: &str = "by_batch";
 /// Says whether the table holds real addresses, or which pseudonyms. It is a constant, and takes no room. Unlike a
 /// comment, a column can be added on the condition that nobody else has.
 pub const ADDRESSES: &str = "addresses";
@@ -51,15 +55,28 @@ fn definitions(addresses: &str) -> impl Iterator<Item = (&'static str, String)> 
 pub fn create_table(table: &str, addresses: &str) -> String {
     let columns: String =
         definitions(addresses).map(|(_, definition)| format!("    {definition},\n")).collect();
-    let (window, tokens) = TOKEN_WINDOW;
+    let ((window, tokens), blocks) = (TOKEN_WINDOW, blocks_projection());
     format!(
         "CREATE TABLE IF NOT EXISTS {table} (
-{columns}    PROJECTION by_server (SELECT _part_offset ORDER BY server_ip)
-) ENGINE = MergeTree PARTITION BY toDate(last_seen) ORDER BY (client_ip, last_seen)
+{columns}    PROJECTION by_server (SELECT _part_offset ORDER BY server_ip),
+    PROJECTION {blocks}
+) ENGINE = MergeTree PARTITION BY {DAY} ORDER BY (client_ip, last_seen)
 SETTINGS index_granularity = 1024, min_compress_block_size = 16384, min_rows_for_wide_part = 32000000,
     ttl_only_drop_parts = 1, materialize_ttl_recalculate_only = 1, {window} = {tokens},
     fsync_after_insert = 1, fsync_part_directory = 1, min_rows_to_fsync_after_merge = 1"
     )
+}
+
+/// For a table of an earlier release. The server fills it in the background, and meanwhile answers from the rows.
+pub fn add_blocks_projection(table: &str) -> String {
+    format!(
+        "ALTER TABLE {table} ADD PROJECTION IF NOT EXISTS {}, MATERIALIZE PROJECTION {BLOCKS}",
+        blocks_projection()
+    )
+}
+
+fn blocks_projection() -> String {
+    format!("{BLOCKS} (SELECT {DAY}, {0}, count() GROUP BY {DAY}, {0})", BATCH.0)
 }
 
 /// Brings a table of an earlier release up to date. `None` if it lacks nothing.

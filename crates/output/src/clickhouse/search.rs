@@ -5,7 +5,7 @@ use std::io;
 use clickhouse::Client;
 use clickhouse::query::BytesCursor;
 use crosstap_export::Problem;
-use crosstap_report::{Evidence, FoundRecords, RecordFilter, RecordStore, TimeRange, Writer};
+use crosstap_report::{FoundRecords, RecordFilter, RecordStore, TimeRange, Verdict};
 use crosstap_sink::{Sink, SinkError, WalkOrder};
 use crosstap_timing::{CaptureTime, DAY};
 use futures::future::{self, BoxFuture};
@@ -15,7 +15,7 @@ use futures::{FutureExt, StreamExt, TryFutureExt};
 use super::definition::Definition;
 use super::rows::RowReader;
 use super::settings::Profile;
-use super::{TableAddress, explain, progress, query};
+use super::{TableAddress, explain, query, verdict};
 use crate::{Destination, Pseudonyms, pseudonyms};
 
 /// A server with more rows has some in most granules, so that a list of them would only take memory.
@@ -152,21 +152,18 @@ impl TableSearch {
 }
 
 impl RecordStore for TableSearch {
-    fn evidence(&self) -> BoxFuture<'_, Result<Evidence, SinkError>> {
-        let stated = async { progress::read(&self.exact_client().await?, &self.table).await };
-        let evidence = stated.map_ok(|stated| Evidence {
-            writer: Writer::Shipper,
-            location: self.address.clone(),
-            stated,
-        });
-        evidence.map_err(|error| self.failure(explain(error))).boxed()
+    fn verdict(&self, filter: RecordFilter, is_joined: bool) -> BoxFuture<'_, Result<Verdict, SinkError>> {
+        let verdict = async move {
+            verdict::of_search(&self.exact_client().await?, &self.table, &filter, is_joined).await
+        };
+        verdict.map_err(|error| self.failure(explain(error))).boxed()
     }
 
     fn search(&self, filter: RecordFilter) -> BoxStream<'_, Result<FoundRecords, SinkError>> {
         self.select(filter, None, None)
     }
 
-    /// Only its evidence shows that.
+    /// Only its verdict shows that.
     fn missing(&self, _: TimeRange) -> BoxFuture<'_, Result<Vec<Problem>, SinkError>> {
         future::ok(Vec::new()).boxed()
     }

@@ -6,8 +6,10 @@ use std::time::Duration;
 const KEEPING: [&str; 3] = [" RECOMPRESS ", " TO DISK ", " TO VOLUME "];
 /// The same, if it removes only some of them.
 const SELECTING: [&str; 2] = [" WHERE ", " GROUP BY "];
+/// A server notes when rows expire in 32 bits.
+const NEVER: u32 = u32::MAX;
 
-#[derive(Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct TtlRules(Vec<String>);
 
 impl TtlRules {
@@ -45,10 +47,27 @@ impl TtlRules {
 
     /// A condition on `last_seen` alone, without which the table keeps a row, whatever its `other_columns` hold.
     pub fn maybe_expired(&self, other_columns: &[&str]) -> String {
-        let removing = self.0.iter().filter(|rule| before(rule, &KEEPING) == *rule);
-        removing.fold("false".into(), |others, rule| {
+        self.removing().fold("false".into(), |others, rule| {
             others + " OR " + has_come(before(rule, &SELECTING), other_columns).as_deref().unwrap_or("true")
         })
+    }
+
+    /// Whether it takes one of the `other_columns` to know when the table deletes a row.
+    pub fn selects_rows(&self, other_columns: &[&str]) -> bool {
+        self.removing().any(|rule| !deletes_all(rule) || has_come(rule, other_columns).is_none())
+    }
+
+    /// The second at which the table deletes a row, as an expression of its columns.
+    pub fn deletion_time(&self) -> String {
+        self.removing().fold(format!("toInt64({NEVER})"), |others, rule| {
+            let time = format!("toInt64(toDateTime64({}, 0))", before(rule, &SELECTING));
+            let condition = split(rule, " WHERE ").map_or("true", |(_, rest)| before(rest, &SELECTING));
+            format!("least({others}, if(ifNull(({condition}) AND {time} > 0, false), {time}, {NEVER}))")
+        })
+    }
+
+    fn removing(&self) -> impl Iterator<Item = &String> {
+        self.0.iter().filter(|rule| before(rule, &KEEPING) == *rule)
     }
 }
 

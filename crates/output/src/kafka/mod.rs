@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::anyhow;
-use crosstap_sink::off_thread;
+use crosstap_sink::{Block, off_thread};
 use futures::{FutureExt, StreamExt};
 use messages::Messages;
 use rdkafka::error::{KafkaError, KafkaResult, RDKafkaErrorCode};
@@ -97,12 +97,14 @@ impl Target for Kafka {
     type Packer = Messages;
 
     /// Another try sends only the messages that were refused, and waits on for the others.
-    async fn send(&self, messages: &mut Messages) -> Result<(), DeliveryFailure> {
+    async fn send(&self, messages: &mut Messages) -> Result<Option<Block>, DeliveryFailure> {
         let mut outcome = self.enqueue(messages);
         loop {
             let before = self.acknowledged.load(Ordering::Relaxed);
             match timeout(SILENCE, messages.under_way.next()).await {
-                Ok(None) => return outcome.map_err(|error| DeliveryFailure::Passing(explain(error))),
+                Ok(None) => {
+                    return outcome.map(|()| None).map_err(|error| DeliveryFailure::Passing(explain(error)));
+                }
                 Ok(Some(Ok(()))) => _ = self.acknowledged.fetch_add(1, Ordering::Relaxed),
                 Ok(Some(Err((place, error)))) => {
                     messages.unsent.push_back(place);

@@ -16,6 +16,7 @@ use crosstap_sink::{
 use crosstap_timing::CaptureTime;
 use crosstap_timing::spans::Spans;
 
+use crate::lock;
 use crate::unshipped::is_older;
 
 /// Once so many folders have overdue files, all later minutes count as late without a look.
@@ -30,7 +31,7 @@ pub struct Sightings(Mutex<BTreeMap<Folder, bool>>);
 
 impl Sightings {
     pub fn add(&self, file: &RecordPath) {
-        let mut folders = self.0.lock().expect("no panic happens under this lock");
+        let mut folders = lock(&self.0);
         folders.insert((file.minutes.start, folder_of(&file.path).into()), false);
         if folders.len() > MOST_LATE_FOLDERS {
             folders.pop_last();
@@ -38,7 +39,7 @@ impl Sightings {
     }
 
     fn take(&self) -> BTreeMap<Folder, bool> {
-        std::mem::take(&mut self.0.lock().expect("no panic happens under this lock"))
+        std::mem::take(&mut lock(&self.0))
     }
 }
 

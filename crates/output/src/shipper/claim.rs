@@ -15,7 +15,7 @@ impl Shipper {
     pub(super) async fn claim(&self, cursor: &ShipperCursor, id: &str, is_empty: bool) -> anyhow::Result<()> {
         *self.claimed() = id.to_owned();
         let is_kept =
-            self.insist_on(cursor.sink(), async || cursor.keep_to_table(id, is_empty).await).await?;
+            self.insist_on(cursor.sink(), async || cursor.keep_to_target(id, is_empty).await).await?;
         anyhow::ensure!(is_kept, Displaced(cursor.location()));
         Ok(())
     }
@@ -30,6 +30,6 @@ impl Shipper {
     }
 
     pub(super) fn claimed(&self) -> MutexGuard<'_, String> {
-        self.claimed.lock().expect("no panic happens under this lock")
+        crate::lock(&self.claimed)
     }
 }

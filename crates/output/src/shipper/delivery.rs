@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::ensure;
 use crosstap_export::RecordFile;
-use crosstap_sink::{SinkError, folder_of};
+use crosstap_sink::{Receipt, SinkError, folder_of};
 use futures::future::LocalBoxFuture;
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
@@ -34,7 +34,7 @@ pub struct Delivery<'a, T> {
     read: VecDeque<(String, Box<RecordFile>)>,
     sending: usize,
     /// The files that wait for their receipts, by folder.
-    sent: BTreeMap<String, Vec<String>>,
+    sent: BTreeMap<String, Vec<Receipt>>,
     /// The folders whose receipts are being written.
     noting: HashSet<String>,
     /// `None` until the whole sink has been swept.
@@ -95,8 +95,8 @@ impl<'a, T: Target> Delivery<'a, T> {
             self.sending += 1;
             self.under_way.push(self.steps.send(path, file).boxed_local());
         }
-        for (_, paths) in self.sent.extract_if(.., |folder, _| self.noting.insert(folder.clone())) {
-            self.under_way.push(self.steps.note(paths).boxed_local());
+        for (_, receipts) in self.sent.extract_if(.., |folder, _| self.noting.insert(folder.clone())) {
+            self.under_way.push(self.steps.note(receipts).boxed_local());
         }
     }
 
@@ -157,7 +157,7 @@ impl<'a, T: Target> Delivery<'a, T> {
             Outcome::Sent(path, decoded) => {
                 self.sending -= 1;
                 match decoded {
-                    Ok(()) => self.sent.entry(folder_of(&path).into()).or_default().push(path),
+                    Ok(receipt) => self.sent.entry(folder_of(&path).into()).or_default().push(receipt),
                     Err(error) => self.put_off(Item::File(path), &error, now),
                 }
             }

@@ -21,6 +21,7 @@ pub struct ShipperMetrics {
     pub(super) failures: Counter,
     pub(super) waiting_files: Gauge,
     pub(super) unreadable_files: Gauge,
+    pub(super) missing_blocks: Gauge,
 }
 
 impl ShipperMetrics {
@@ -39,6 +40,11 @@ impl ShipperMetrics {
             "unreadable_files",
             "Files that are passed over because they cannot be read",
             self.unreadable_files,
+        );
+        registry.register(
+            "missing_blocks",
+            "Blocks that were shipped, and that the table lacks",
+            self.missing_blocks,
         );
         let registry = Arc::new(registry);
         let answer = move || async move {

@@ -9,6 +9,7 @@ mod batches;
 mod claim;
 mod delivery;
 mod hangs;
+mod losses;
 mod metrics;
 mod registering;
 mod requests;
@@ -37,12 +38,17 @@ use requests::Replaced;
 pub use share::Share;
 use stating::Stater;
 use steps::Steps;
+pub use stock::Cure;
+use stock::Stock;
 
 use crate::clickhouse::Inserter;
 use crate::kafka::Kafka;
 use crate::lines::StandardOutput;
-use crate::target::{GoneBack, Needs, Target};
+use crate::target::{Needs, Target};
 use crate::{Destination, Pseudonyms};
+
+/// A shipper that stops or fails has so long to compare its last blocks.
+const LAST_ROUND_TIME: Duration = Duration::from_secs(3);
 
 pub struct Options {
     /// Names the cursor.
@@ -58,6 +64,8 @@ pub struct Options {
     pub pseudonyms: Option<Arc<Pseudonyms>>,
     /// The retention to give a table in ClickHouse.
     pub keep: Option<Duration>,
+    /// It is applied before a single pass, to what a table lacks then.
+    pub cure: Option<Cure>,
 }
 
 pub struct Shipper {
@@ -115,6 +123,7 @@ impl Shipper {
         match destination {
             Destination::ClickHouse(table) => {
                 let target = self.insist(async || Inserter::connect(table, &needs).await).await?;
+                register_for(&self.insist(async || target.id().await).await?, false).await?;
                 self.ship(&target, Some(&target), &registration).await
             }
             Destination::Kafka(topic) => {
@@ -129,7 +138,7 @@ impl Shipper {
         }
     }
 
-    /// A follower begins afresh in a sink that has been mounted anew, or a table that has gone back. A single pass fails.
+    /// A follower begins afresh in a sink that has been mounted anew. A single pass fails.
     /// A target that is a `table` can be searched, and so is told what it lacks.
     async fn ship(
         &self,
@@ -138,27 +147,24 @@ impl Shipper {
         registration: &Registration,
     ) -> anyhow::Result<()> {
         let mut sink = self.cursor.sink().clone();
+        let mut is_new_table = table.is_some_and(|table| table.is_new);
         loop {
-            let outcome = self.ship_from(&sink, target, table, registration).await;
+            let outcome =
+                self.ship_from(&sink, target, table, registration, std::mem::take(&mut is_new_table)).await;
             tracing::info!(
                 "delivered {} records in {} files",
                 self.metrics.records.get(),
                 self.metrics.files.get()
             );
             match outcome {
-                Err(error) if self.options.follows && error.is::<GoneBack>() => {
-                    let cursor = ShipperCursor::new(&sink, &self.options.name);
-                    self.await_restore(&cursor, table.expect("only a table goes back")).await;
-                    if self.is_stopping() {
-                        return Ok(());
-                    }
-                }
                 Err(error) if self.options.follows && error.is::<Displaced>() => {
-                    // Another share may have been the first to find that the table was made anew.
+                    // Another share may have been the first to find that the address leads to a new server.
                     let Some(table) = table else { return Err(error) };
-                    if self.insist(async || table.table_id().await).await? == *self.claimed() {
+                    let id = self.insist(async || table.id().await).await?;
+                    if id == *self.claimed() {
                         return Err(error);
                     }
+                    self.claim(&ShipperCursor::new(&sink, &self.options.name), &id, false).await?;
                 }
                 Err(error) if self.options.follows => {
                     let replaced: Replaced = error.downcast()?;
@@ -176,6 +182,7 @@ impl Shipper {
         target: &impl Target,
         table: Option<&Inserter>,
         wanted: &Registration,
+        is_new_table: bool,
     ) -> anyhow::Result<()> {
         let cursor = &ShipperCursor::new(sink, &self.options.name);
         let registration = self.register(cursor, wanted).await?;
@@ -183,8 +190,8 @@ impl Shipper {
             "shipping. Retention spares what is not yet delivered, until you delete {}",
             cursor.location()
         );
-        let (sightings, vouching) = Default::default();
-        let steps = Steps { shipper: self, target, sink, cursor, registration, sightings, vouching };
+        let (sightings, written) = Default::default();
+        let steps = Steps { shipper: self, target, sink, cursor, registration, sightings, written };
         let delivery = async {
             tokio::select! {
                 outcome = self.deliver(&steps) => outcome,
@@ -192,16 +199,36 @@ impl Shipper {
             }
         };
         let Some(table) = table else { return delivery.await };
-        let has_gone_back = self.take_stock(cursor, table).await?;
-        let backlog = Backlog::new(cursor, &steps.registration, &steps.sightings);
-        let single_pass = (!self.options.follows).then(SystemTime::now);
+        let sink_id = self.insist_on(sink, async || cursor.sink_id().await).await?;
+        let stock = &Stock::new(&self.metrics, table, (cursor, sink_id), &steps.written);
+        match self.options.cure {
+            _ if is_new_table => self.insist(async || stock.round(Some(Cure::Refill)).await).await?,
+            Some(cure) => self.insist(async || stock.apply(cure).await).await?,
+            None => {}
+        }
         let watched = async {
-            tokio::select! {
+            let outcome = tokio::select! {
                 outcome = delivery => outcome,
-                gone_back = self.watch(cursor, table) => Err(gone_back.into()),
+                never = stock.watch(self.options.follows) => match never {},
+            };
+            // The last statement should list the last blocks.
+            if outcome.is_err() || self.options.follows {
+                _ = tokio::time::timeout(LAST_ROUND_TIME, stock.round(None)).await;
+                return outcome;
             }
+            self.insist(async || stock.round(None).await).await?;
+            stock.check_whole()
         };
-        Stater { table, cursor, backlog, single_pass, has_gone_back }.accompany(watched).await
+        let stater = Stater {
+            table,
+            cursor,
+            name: &self.options.name,
+            stock,
+            backlog: Backlog::new(cursor, &steps.registration, &steps.sightings),
+            single_pass: (!self.options.follows).then(SystemTime::now),
+            is_refilling: is_new_table || self.options.cure == Some(Cure::Refill),
+        };
+        stater.accompany(watched).await
     }
 
     /// A single pass succeeds only if the target then has every record.

@@ -5,20 +5,18 @@
 use std::convert::Infallible;
 use std::time::{Duration, Instant, SystemTime};
 
-use crosstap_sink::{Pace, Progress, ShipperCursor, SinkError, Stated};
+use crosstap_sink::{Pace, Progress, ShipperCursor};
 use tokio::time::{sleep, timeout};
 
 use super::backlog::Backlog;
-use super::hangs::{HUNG_AFTER, within};
-use crate::clickhouse::Inserter;
+use super::hangs::{HUNG_AFTER, Pauses, within};
+use super::stock::Stock;
+use crate::clickhouse::{Inserter, ServerTime, Statement};
 use crate::target::DeliveryFailure;
 use crate::unshipped::SHIPPING_TIME;
 
-const INTERVAL: Duration = Duration::from_secs(5);
-/// A request to a dead mount keeps its thread, so the pauses after failures grow to this.
-const LONGEST_PAUSE: Duration = Duration::from_secs(3600);
-/// A failure adds this share of the time for which all tries have failed to the next pause.
-const SHARE_OF_FAILURE: u32 = 8;
+/// A shipper that stops has so long for its last look, and as long again to state what it saw.
+const PARTING_TIME: Duration = Duration::from_millis(2500);
 /// A look at a large sink is interrupted after this long, so that the statement stays young.
 const LOOK_TIME: Duration = Duration::from_secs(10);
 /// The last statement of a pass that has succeeded stands until the next, so its look should get through.
@@ -27,11 +25,14 @@ const LAST_LOOK_TIME: Duration = Duration::from_secs(600);
 pub struct Stater<'a> {
     pub table: &'a Inserter,
     pub cursor: &'a ShipperCursor,
+    /// The cursor's name.
+    pub name: &'a str,
+    pub stock: &'a Stock<'a>,
     pub backlog: Backlog<'a>,
     /// The start of a single pass, which answers for all earlier files and no later one.
     pub single_pass: Option<SystemTime>,
-    /// The receipts have just been withdrawn, so no earlier statement holds.
-    pub has_gone_back: bool,
+    /// Receipts have just been withdrawn, so an earlier statement's progress does not hold.
+    pub is_refilling: bool,
 }
 
 impl Stater<'_> {
@@ -48,9 +49,9 @@ impl Stater<'_> {
             never = self.repeat() => match never {},
         };
         let due = self.single_pass.unwrap_or_else(|| SystemTime::now() - SHIPPING_TIME);
-        let time = if outcome.is_ok() && self.single_pass.is_some() { LAST_LOOK_TIME } else { INTERVAL / 2 };
-        if let Ok(Err(error)) = timeout(time + INTERVAL / 2, self.state(due, Pace::Finished, time)).await {
-            warn(&error);
+        let time = if outcome.is_ok() && self.single_pass.is_some() { LAST_LOOK_TIME } else { PARTING_TIME };
+        if let Ok(Err(failure)) = timeout(time + PARTING_TIME, self.state(due, Pace::Finished, time)).await {
+            warn(failure.cause());
         }
         outcome
     }
@@ -58,54 +59,51 @@ impl Stater<'_> {
     /// From now on the statement ages, so a shipper that is killed does not pass for finished.
     async fn begin(&mut self) -> Result<(), DeliveryFailure> {
         let as_of = self.table.server_time().await?;
-        let progress = match self.table.stated().await? {
-            Stated::Progress { progress, .. } if !self.has_gone_back && !self.table.is_empty().await? => {
-                progress
+        let days = within(HUNG_AFTER, (self.cursor.sink(), ""), self.cursor.receipt_days()).await;
+        let has_receipts = !days.map_err(DeliveryFailure::passing)?.is_empty();
+        let mut progress = Progress { pace: Pace::Behind, ..Progress::default() };
+        if let Some(earlier) = self.table.stated(&self.stock.sink_id).await?
+            && earlier.shipper == self.name
+            && has_receipts
+        {
+            self.stock.resume(earlier.lists);
+            if !self.is_refilling {
+                progress = earlier.progress;
             }
-            _ => Progress { pace: Pace::Behind, ..Progress::default() },
-        };
+        }
         self.backlog.resume(&progress);
-        let witnesses = all_witnesses(self.cursor, self.table).await.map_err(DeliveryFailure::passing)?;
-        self.table
-            .state(as_of, &Progress { pace: progress.pace.max(Pace::OnTime), ..progress }, &witnesses)
-            .await
+        self.write(as_of, progress, Pace::OnTime).await
     }
 
     async fn repeat(&mut self) -> Infallible {
-        let mut failing_since = None;
+        let mut pauses = Pauses::default();
         loop {
-            match self.state(SystemTime::now() - SHIPPING_TIME, Pace::OnTime, LOOK_TIME).await {
-                Ok(()) => failing_since = None,
-                Err(error) if failing_since.is_none() => {
-                    warn(&error);
-                    failing_since = Some(Instant::now());
-                }
-                Err(_) => {}
+            let outcome = self.state(SystemTime::now() - SHIPPING_TIME, Pace::OnTime, LOOK_TIME).await;
+            outcome.as_ref().err().filter(|_| !pauses.is_failing()).inspect(|failure| warn(failure.cause()));
+            match pauses.after(outcome.is_ok()) {
+                pause if outcome.is_ok() => _ = timeout(2 * pause, self.stock.compared.notified()).await,
+                pause => sleep(pause).await,
             }
-            let more = failing_since.map_or(Duration::ZERO, |since| since.elapsed() / SHARE_OF_FAILURE);
-            sleep(LONGEST_PAUSE.min(INTERVAL + more)).await;
         }
     }
 
     /// The statement is dated before the look. So of several shares' statements, the latest has seen the most receipts.
-    async fn state(&mut self, due: SystemTime, best: Pace, time: Duration) -> anyhow::Result<()> {
-        let attempt = async {
-            let as_of = self.table.server_time().await?;
-            let look = self.backlog.look(due, Instant::now() + time);
-            let progress = within(time + HUNG_AFTER, (self.cursor.sink(), ""), look)
-                .await
-                .map_err(DeliveryFailure::passing)?;
-            let witnesses = all_witnesses(self.cursor, self.table).await.map_err(DeliveryFailure::passing)?;
-            self.table.state(as_of, &Progress { pace: progress.pace.max(best), ..progress }, &witnesses).await
-        };
-        attempt.await.map_err(|(DeliveryFailure::Passing(error) | DeliveryFailure::Lasting(error))| error)
+    async fn state(&mut self, due: SystemTime, best: Pace, time: Duration) -> Result<(), DeliveryFailure> {
+        let as_of = self.table.server_time().await?;
+        let look = self.backlog.look(due, Instant::now() + time);
+        let progress = within(time + HUNG_AFTER, (self.cursor.sink(), ""), look).await;
+        self.write(as_of, progress.map_err(DeliveryFailure::passing)?, best).await
     }
-}
 
-/// Those of every share. This one's own stay among them when another has withdrawn the receipts.
-pub async fn all_witnesses(cursor: &ShipperCursor, table: &Inserter) -> Result<String, SinkError> {
-    let noted = within(HUNG_AFTER, (cursor.sink(), ""), cursor.witnesses()).await?;
-    Ok(noted.unwrap_or_default().into_values().chain([table.own_witnesses()]).collect())
+    async fn write(&self, as_of: ServerTime, progress: Progress, best: Pace) -> Result<(), DeliveryFailure> {
+        let statement = Statement {
+            shipper: self.name.into(),
+            sink: self.cursor.sink().address().into(),
+            progress: Progress { pace: progress.pace.max(best), ..progress },
+            lists: self.stock.lists(),
+        };
+        self.table.state(&self.stock.sink_id, as_of, &statement).await
+    }
 }
 
 fn warn(error: &anyhow::Error) {

@@ -1,17 +1,20 @@
 //! The steps of a delivery, each of which waits for the sink or the target.
 
+use std::collections::BTreeSet;
 use std::ops::ControlFlow;
+use std::sync::Mutex;
 use std::time::Duration;
 
 use crosstap_export::RecordFile;
-use crosstap_export::layout::{RecordPath, minute_of};
-use crosstap_sink::{Registration, ShipperCursor, Sink, SinkError, off_thread};
+use crosstap_export::layout::{DAY_MINUTES, RecordPath, minute_of};
+use crosstap_sink::{Receipt, Registration, ShipperCursor, Sink, SinkError, off_thread};
 
 use super::backlog::Sightings;
 use super::claim::Displaced;
 use super::hangs::{HUNG_AFTER, within};
 use super::sweep::Sweep;
 use super::{Shipper, batches};
+use crate::lock;
 use crate::target::{DeliveryFailure, Target};
 
 /// The least time for reading a record file from a directory.
@@ -22,7 +25,7 @@ pub enum Outcome {
     Swept(Sweep, Vec<String>),
     Listed(String, Result<Vec<String>, SinkError>),
     Read(String, Result<Box<RecordFile>, SinkError>),
-    Sent(String, Result<(), SinkError>),
+    Sent(String, Result<Receipt, SinkError>),
     Noted(Vec<String>),
     Tidied,
 }
@@ -35,8 +38,8 @@ pub struct Steps<'a, T> {
     pub cursor: &'a ShipperCursor,
     pub registration: Registration,
     pub sightings: Sightings,
-    /// Keeps an earlier list of witnesses from overwriting a later one.
-    pub vouching: tokio::sync::Mutex<()>,
+    /// The days in which it has written receipts, until somebody takes them.
+    pub written: Mutex<BTreeSet<u64>>,
 }
 
 impl<T: Target> Steps<'_, T> {
@@ -88,37 +91,39 @@ impl<T: Target> Steps<'_, T> {
             };
             anyhow::Ok(batches::pack::<T::Packer>(&own_path, &file, pseudonyms.as_deref(), emit))
         });
+        let mut blocks = Vec::new();
         let sending = async {
             while let Some((mut batch, records)) = packed.recv().await {
-                shipper.insist(async || target.send(&mut batch).await).await?;
+                blocks.extend(shipper.insist(async || target.send(&mut batch).await).await?);
                 shipper.metrics.records.inc_by(records as u64);
             }
             target.make_durable().await
         };
         let (decoded, ()) = futures::try_join!(packing, sending)?;
-        let decoded = decoded.map_err(|cause| self.sink.unreadable(&path, cause));
+        let receipt = Receipt { blocks: T::HAS_BLOCKS.then_some(blocks), ..Receipt::plain(&path) };
+        let decoded = decoded.map(|()| receipt).map_err(|cause| self.sink.unreadable(&path, cause));
         Ok(Outcome::Sent(path, decoded))
     }
 
     /// Gives receipts to files of one folder.
-    pub async fn note(&self, paths: Vec<String>) -> anyhow::Result<Outcome> {
+    pub async fn note(&self, receipts: Vec<Receipt>) -> anyhow::Result<Outcome> {
         let share = self.shipper.options.share.to_string();
         self.shipper.check_claim(self.cursor).await?;
-        let turn = self.vouching.lock().await;
-        if let Some(lines) = self.shipper.insist(async || self.target.vouch().await).await? {
-            self.shipper
-                .insist_on(self.sink, async || self.cursor.note_witnesses(&share, &lines).await)
-                .await?;
-        }
-        drop(turn);
-        self.shipper.insist_on(self.sink, async || self.cursor.note_delivered(&share, &paths).await).await?;
+        self.shipper
+            .insist_on(self.sink, async || self.cursor.note_delivered(&share, &receipts).await)
+            .await?;
+        lock(&self.written)
+            .extend(RecordPath::parse(&receipts[0].file).map(|file| file.minutes.start / DAY_MINUTES));
         if let Err(error) = self.shipper.check_claim(self.cursor).await {
             if error.is::<Displaced>() {
-                self.shipper.insist_on(self.sink, async || self.cursor.withdraw_receipts().await).await?;
+                let id = self.shipper.claimed().clone();
+                self.shipper
+                    .insist_on(self.sink, async || self.cursor.leave_to_other_target(&id).await)
+                    .await?;
             }
             return Err(error);
         }
-        Ok(Outcome::Noted(paths))
+        Ok(Outcome::Noted(receipts.into_iter().map(|receipt| receipt.file).collect()))
     }
 
     pub async fn tidy(&self) -> anyhow::Result<Outcome> {

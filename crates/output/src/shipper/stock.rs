@@ -1,129 +1,272 @@
-//! Keeps a cursor true to what its target has: receipts go if a table has gone back, and lost files are marked.
+//! Compares the blocks in a cursor's receipts with those that its table has.
+//!
+//! A block that is gone may have been lost in a restore, or dropped or erased on purpose, or it may be about to come back.
+//! Nothing in the table tells which. So it is reported and its file is spared, until the operator chooses a [`Cure`].
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
-use std::time::Duration;
+use std::ops::ControlFlow;
+use std::sync::Mutex;
+use std::time::{Duration, Instant};
 
 use anyhow::bail;
-use crosstap_export::layout::{minute_of, minute_start};
 use crosstap_report::spans_text;
-use crosstap_sink::{Expired, FileKind, RecordWalk, Registration, ShipperCursor, WalkOrder};
-use tokio::time::{Instant, sleep};
+use crosstap_sink::{Block, Receipt, ReceiptList, ShipperCursor, SinkError, off_thread};
+use crosstap_timing::CaptureTime;
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::Notify;
+use tokio::time::sleep;
 
-use super::Shipper;
-use super::hangs::within;
-use super::stating::all_witnesses;
-use crate::clickhouse::Inserter;
-use crate::target::GoneBack;
+use super::batches;
+use super::hangs::{HUNG_AFTER, Pauses, within};
+use super::metrics::ShipperMetrics;
+use crate::clickhouse::{BlockList, BlockNamer, Inserter, times_of};
+use crate::lock;
+use crate::target::DeliveryFailure;
 
-/// How soon a share that has nothing to deliver notices a restore.
-const WATCH_INTERVAL: Duration = Duration::from_secs(5);
-/// For so long a table that has gone back must show no sign of more parts to come.
-const SETTLING: Duration = Duration::from_secs(30);
-/// How often a follower seeks lost files in the whole sink, and for how long it may.
-const AUDIT_INTERVAL: Duration = Duration::from_secs(3600);
+/// A round is followed by a pause of at least so many times its length, since a busy day has thousands of receipts.
+const PAUSE_PER_WORK: u32 = 4;
+/// The least time for a request that reads a day's receipts, or a record file.
+const READ_TIME: Duration = Duration::from_secs(120);
+/// For so many receipts of an earlier release, the files are read at once.
+const FILES_AT_ONCE: usize = 2;
 
-impl Shipper {
-    /// Leaves only receipts for records that this very table has. Returns whether it had gone back.
-    pub(super) async fn take_stock(&self, cursor: &ShipperCursor, table: &Inserter) -> anyhow::Result<bool> {
-        let sink = cursor.sink();
-        let is_empty = self.insist(async || table.is_empty().await).await?;
-        let id = self.insist(async || table.table_id().await).await?;
-        self.claim(cursor, &id, is_empty).await?;
-        if let Some(by_share) = self.insist_on(sink, async || cursor.witnesses().await).await? {
-            let all = String::from_iter(by_share.values().map(String::as_str));
-            if !self.insist(async || table.has_gone_back(&all).await).await? {
-                table.resume(by_share.get(&self.options.share.to_string()).map_or("", String::as_str));
-                return Ok(false);
-            }
-            tracing::warn!("{GoneBack}. Every file is delivered again");
-            self.note_expired(cursor, table).await?;
-        }
-        self.insist_on(sink, async || cursor.withdraw_receipts().await).await?;
-        table.resume("");
-        Ok(true)
+/// What to do about the blocks that a table lacks.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Cure {
+    /// Deliver their files again, as far as the sink has them.
+    Refill,
+    /// Expect those no more that end before this time.
+    Accept(CaptureTime),
+}
+
+pub struct Stock<'a> {
+    metrics: &'a ShipperMetrics,
+    table: &'a Inserter,
+    cursor: &'a ShipperCursor,
+    pub sink_id: String,
+    /// The days in which this share has written receipts since the last round began.
+    written: &'a Mutex<BTreeSet<u64>>,
+    days: Mutex<BTreeMap<u64, Day>>,
+    /// Told of each round's end, so that a statement can name its lists at once.
+    pub compared: Notify,
+}
+
+#[derive(Default)]
+struct Day {
+    /// Its list in the table, which may be an earlier run's.
+    list: Option<BlockList>,
+    /// Whether this run has compared it before.
+    was_compared: bool,
+    /// Whether that has covered all of this share's receipts.
+    is_current: bool,
+    missing: Vec<Block>,
+}
+
+impl<'a> Stock<'a> {
+    pub fn new(
+        metrics: &'a ShipperMetrics,
+        table: &'a Inserter,
+        (cursor, sink_id): (&'a ShipperCursor, String),
+        written: &'a Mutex<BTreeSet<u64>>,
+    ) -> Stock<'a> {
+        Stock { metrics, table, cursor, sink_id, written, days: Mutex::default(), compared: Notify::new() }
     }
 
-    /// Marks as lost what the sink has deleted since the time to which the table has gone back.
-    async fn note_expired(&self, cursor: &ShipperCursor, table: &Inserter) -> anyhow::Result<()> {
-        let sink = cursor.sink();
-        let expired =
-            self.insist_on(sink, async || Expired::read(sink).await).await?.before(FileKind::Records);
-        // Later rows than those of the oldest file may have been inserted since the restore.
-        let oldest = async || {
-            RecordWalk::new(sink, expired.unwrap_or(0)..u64::MAX, WalkOrder::OldestFirst).next().await
-        };
-        let oldest = self.insist_on(sink, oldest).await?.map(|file| file.minutes);
-        // An operator who deletes old files leaves no mark.
-        let Some(first_kept) = expired.or(oldest.as_ref().map(|minutes| minutes.start)) else {
-            return Ok(());
-        };
-        let end = minute_start(oldest.map_or(u64::MAX, |minutes| minutes.end));
-        let newest = self.insist(async || table.newest_before(end).await).await?;
-        match newest.map(minute_of).filter(|&minute| minute < first_kept) {
-            Some(minute) => self.insist_on(sink, async || cursor.note_lost(minute..first_kept).await).await,
-            None => Ok(()),
-        }
-    }
-
-    /// Ends when the table has its rows again, or has settled without them. Parts that are attached pass no deduplication, so
-    /// whatever is delivered before them would be there twice.
-    pub(super) async fn await_restore(&self, cursor: &ShipperCursor, table: &Inserter) {
-        tracing::warn!("{GoneBack}. Nothing is delivered while it changes or has detached parts");
-        let (mut rows, mut changed_at) = (None, Instant::now());
-        while changed_at.elapsed() < SETTLING && !self.is_stopping() {
-            if let Ok(witnesses) = all_witnesses(cursor, table).await
-                && let Ok(false) = table.has_gone_back(&witnesses).await
-            {
-                return;
-            }
-            let (count, is_filling) = (table.rows().await.ok(), table.expects_parts().await);
-            if is_filling || count != rows {
-                (rows, changed_at) = (count, Instant::now());
-            }
-            sleep(WATCH_INTERVAL / 5).await;
+    /// An earlier run's lists stand until their days have been compared.
+    pub fn resume(&self, lists: BTreeMap<u64, BlockList>) {
+        for (day, list) in lists {
+            lock(&self.days).entry(day).or_default().list.get_or_insert(list);
         }
     }
 
-    /// Ends when the table has gone back. A look that fails is left to the next, and the delivery has its own.
-    pub(super) async fn watch(&self, cursor: &ShipperCursor, table: &Inserter) -> GoneBack {
+    pub fn lists(&self) -> BTreeMap<u64, BlockList> {
+        let lists = lock(&self.days)
+            .iter()
+            .filter_map(|(&day, own)| Some((day, own.list.clone()?)))
+            .collect::<Vec<_>>();
+        lists.into_iter().filter(|(_, list)| !list.days.is_empty()).collect()
+    }
+
+    /// A round that fails is left to the next, and holds up no delivery.
+    pub async fn watch(&self, logs_losses: bool) -> Infallible {
+        let (mut pauses, mut reported) = (Pauses::default(), None);
         loop {
-            sleep(WATCH_INTERVAL).await;
-            if let Ok(witnesses) = all_witnesses(cursor, table).await
-                && let Ok(true) = table.has_gone_back(&witnesses).await
-            {
-                return GoneBack;
+            let began = Instant::now();
+            let outcome = self.round(None).await;
+            if let Err(failure) = &outcome {
+                self.metrics.failures.inc();
+                if !pauses.is_failing() {
+                    tracing::warn!(
+                        "it is not known whether the table has all that was shipped: {:#}",
+                        failure.cause()
+                    );
+                }
             }
+            self.compared.notify_one();
+            let lack = self.check_whole().err().map(|error| error.to_string());
+            match &lack {
+                _ if lack == reported || !logs_losses => {}
+                Some(text) => tracing::error!("{text}"),
+                None => tracing::info!("the table lacks no block any more"),
+            }
+            reported = lack;
+            sleep(pauses.after(outcome.is_ok()).max(PAUSE_PER_WORK * began.elapsed())).await;
         }
     }
 
-    /// Fails if the target lacks records that the sink no longer has.
-    pub(super) async fn check_losses(
-        &self,
-        cursor: &ShipperCursor,
-        registration: &Registration,
-    ) -> anyhow::Result<()> {
-        let sink = cursor.sink();
-        let audit = cursor.seek_losses(registration.from_minute..u64::MAX);
-        if let Err(error) = within(AUDIT_INTERVAL, (sink, ""), audit).await {
-            self.insist_on(sink, async || sink.top().await).await?;
-            return Err(error.into());
-        }
-        if let Some(minutes) = spans_text(&self.insist_on(sink, async || cursor.lost().await).await?) {
+    /// Fails if the table lacked blocks in the last round.
+    pub fn check_whole(&self) -> anyhow::Result<()> {
+        if let Some(minutes) = spans_text(&times_of(&self.missing())) {
             bail!(
-                "the target may lack records of {minutes}, which left the sink before it had them. Put the files back. \
-                 To accept the loss once `crosstap records` no longer misses them, delete {}",
-                cursor.losses_location()
+                "the table has lost rows of {minutes} that were shipped to it. Retention spares their files. Once a restore \
+                 is complete, run this shipper with --refill. If the rows were deleted on purpose, or their files have left \
+                 the sink, run it with --accept-missing. Detached parts need only be attached"
             );
         }
         Ok(())
     }
 
-    pub(super) async fn log_losses(&self, cursor: &ShipperCursor, registration: &Registration) -> Infallible {
-        loop {
-            if let Err(error) = self.check_losses(cursor, registration).await {
-                tracing::error!("{error:#}");
-            }
-            sleep(AUDIT_INTERVAL).await;
+    /// Orders nothing again while the table may yet get the blocks in another way, or will not say.
+    pub async fn apply(&self, cure: Cure) -> Result<(), DeliveryFailure> {
+        self.round(None).await?;
+        let missing = self.missing();
+        if cure == Cure::Refill && !missing.is_empty() {
+            self.table.check_settled(&missing).await?;
+            self.ask(self.cursor.note_refill()).await?;
         }
+        self.round(Some(cure)).await
     }
+
+    /// Compares the days in which anything has changed or is missing.
+    pub async fn round(&self, cure: Option<Cure>) -> Result<(), DeliveryFailure> {
+        let mut changed = std::mem::take(&mut *lock(self.written));
+        changed.iter().for_each(|&day| lock(&self.days).entry(day).or_default().is_current = false);
+        let days = self.ask(self.cursor.receipt_days()).await?;
+        changed.extend(self.ask(self.cursor.missing_days()).await?);
+        lock(&self.days).retain(|day, _| days.contains(day));
+        self.table.allow_for_refills(self.ask(self.cursor.refills()).await?);
+        let tallies = self.table.tallies().await?;
+        let is_whole = |list: &BlockList| list.whole_at == Some(tallies.of(&list.days));
+        for day in (&days | &changed).into_iter().rev() {
+            let is_known = |own: &Day| own.is_current && own.list.as_ref().is_some_and(is_whole);
+            if changed.contains(&day) || !lock(&self.days).get(&day).is_some_and(is_known) {
+                self.compare(day, cure).await?;
+            }
+        }
+        self.table.forget_earlier_rules();
+        self.metrics.missing_blocks.set(self.missing().len() as i64);
+        Ok(())
+    }
+
+    fn missing(&self) -> Vec<Block> {
+        lock(&self.days).values().flat_map(|day| day.missing.clone()).collect()
+    }
+
+    /// The receipts are read before the table is asked, so it has had each of their blocks.
+    async fn compare(&self, day: u64, cure: Option<Cure>) -> Result<(), DeliveryFailure> {
+        let as_of = self.table.server_time().await?;
+        let mut lists = self.read(self.cursor.receipts_of_day(day)).await?;
+        for list in &mut lists {
+            self.name_blocks(list).await?;
+        }
+        let found = self.table.compare(&expected(&lists)).await?;
+        let unasked = |block: &Block| {
+            block.kept_until.is_none()
+                && !found.expired.contains(&block.id)
+                && !found.missing.contains_key(&block.id)
+        };
+        let lifetimes =
+            self.table.lifetimes(&Vec::from_iter(expected(&lists).into_iter().filter(unasked))).await?;
+        let is_missing = |block: &Block| found.missing.contains_key(&block.id);
+        let is_accepted = |block: &Block| matches!(cure, Some(Cure::Accept(end)) if is_missing(block) && CaptureTime::from_secs(block.last) < end);
+        for list in &mut lists {
+            let mut amended = list.receipts.clone();
+            for Receipt { blocks, is_withdrawn, .. } in &mut amended {
+                let Some(blocks) = blocks else { continue };
+                *is_withdrawn &= !blocks.iter().any(is_accepted);
+                blocks.retain(|block| !found.expired.contains(&block.id) && !is_accepted(block));
+                *is_withdrawn |= cure == Some(Cure::Refill) && blocks.iter().any(is_missing);
+                for block in blocks {
+                    block.kept_until = block.kept_until.or(lifetimes.get(&block.id).copied());
+                }
+            }
+            self.ask(self.cursor.amend(list, amended)).await?;
+        }
+        let lacks = |receipt: &&Receipt| receipt.blocks.iter().flatten().any(is_missing);
+        let files = in_force(&lists).filter(lacks).map(|receipt| receipt.file.clone()).collect();
+        self.ask(self.cursor.note_missing(day, &files)).await?;
+
+        let blocks = expected(&lists);
+        let missing = Vec::from_iter(blocks.iter().copied().filter(is_missing));
+        // Later in a run, the table's copy may have gone back together with the records.
+        let earlier =
+            lock(&self.days).get(&day).filter(|own| !own.was_compared).and_then(|own| own.list.clone());
+        let (written, checksum) =
+            self.table.list_blocks((&self.sink_id, day), as_of, &blocks, earlier).await?;
+        let whole_at = missing.is_empty().then_some(found.tally);
+        let list = Some(BlockList { written, checksum, days: found.days, whole_at });
+        lock(&self.days).insert(day, Day { list, was_compared: true, is_current: true, missing });
+        Ok(())
+    }
+
+    /// Receipts of releases before 0.9.0 name no blocks. Their files do, for as long as they can be read.
+    async fn name_blocks(&self, list: &mut ReceiptList) -> Result<(), DeliveryFailure> {
+        let name = async |mut receipt: Receipt| {
+            if receipt.blocks.is_none() {
+                receipt.blocks = match self.read(async { Ok(self.blocks_of(&receipt.file).await) }).await? {
+                    Ok(blocks) => Some(blocks),
+                    Err(error) if error.is_not_found() => Some(Vec::new()),
+                    Err(error @ SinkError::Unreadable { .. }) => {
+                        tracing::warn!("{error}. So it is not known whether the table still has its rows");
+                        None
+                    }
+                    Err(error) => return Err(DeliveryFailure::passing(error)),
+                };
+            }
+            Ok(receipt)
+        };
+        let named = stream::iter(list.receipts.clone()).map(name).buffered(FILES_AT_ONCE);
+        let named = named.try_collect().await?;
+        self.ask(self.cursor.amend(list, named)).await
+    }
+
+    async fn blocks_of(&self, path: &str) -> Result<Vec<Block>, SinkError> {
+        let (file, own_path) = (self.cursor.sink().record_file(path).await?, path.to_owned());
+        let named = off_thread(move || {
+            let mut blocks = Vec::new();
+            let add = |block, _| {
+                blocks.push(block);
+                ControlFlow::Continue(())
+            };
+            batches::pack::<BlockNamer>(&own_path, &file, None, add).map(|()| blocks)
+        });
+        named.await.map_err(|cause| self.cursor.sink().unreadable(path, cause))
+    }
+
+    async fn ask<T>(
+        &self,
+        request: impl Future<Output = Result<T, SinkError>>,
+    ) -> Result<T, DeliveryFailure> {
+        within(HUNG_AFTER, (self.cursor.sink(), ""), request).await.map_err(DeliveryFailure::passing)
+    }
+
+    async fn read<T>(
+        &self,
+        request: impl Future<Output = Result<T, SinkError>>,
+    ) -> Result<T, DeliveryFailure> {
+        within(READ_TIME, (self.cursor.sink(), ""), request).await.map_err(DeliveryFailure::passing)
+    }
+}
+
+/// Leaves out the withdrawn receipts of files that another share has delivered since.
+fn in_force(lists: &[ReceiptList]) -> impl Iterator<Item = &Receipt> {
+    let all = lists.iter().flat_map(|list| &list.receipts);
+    let delivered = BTreeSet::from_iter(all.clone().filter(|own| !own.is_withdrawn).map(|own| &own.file));
+    all.filter(move |own| !own.is_withdrawn || !delivered.contains(&own.file))
+}
+
+fn expected(lists: &[ReceiptList]) -> Vec<Block> {
+    let blocks = in_force(lists).flat_map(|receipt| receipt.blocks.iter().flatten());
+    BTreeMap::from_iter(blocks.map(|block| (block.id, *block))).into_values().collect()
 }

@@ -10,7 +10,7 @@ use std::task::Poll;
 use bytes::Bytes;
 use crosstap_export::layout::{RECORDS, minute_of, minute_start};
 use crosstap_export::{Exporter, Labels, seal};
-use crosstap_sink::{Expirer, Retention};
+use crosstap_sink::{Block, Expirer, Retention};
 use crosstap_testkit::{PushWhole, RecordMaker};
 use rand::prelude::*;
 
@@ -27,10 +27,10 @@ struct Kept(RefCell<BTreeSet<Bytes>>, Cell<usize>);
 impl Target for Kept {
     type Packer = Lines;
 
-    async fn send(&self, lines: &mut Bytes) -> Result<(), DeliveryFailure> {
+    async fn send(&self, lines: &mut Bytes) -> Result<Option<Block>, DeliveryFailure> {
         self.0.borrow_mut().insert(lines.clone());
         self.1.update(|count| count + 1);
-        Ok(())
+        Ok(None)
     }
 }
 
@@ -85,6 +85,7 @@ impl Rig {
             files_at_once: 1,
             pseudonyms: None,
             keep: None,
+            cure: None,
         };
         let shipper = Shipper::new(self.sink.pinned().await?, options)?;
         let registration =

@@ -9,8 +9,8 @@ use crosstap_export::{CommitName, EarlierCommit, ExportFile, Exporter, Labels, P
 use crosstap_record::Record;
 use crosstap_report::{RecordFilter, ReportKind, find_records, report};
 use crosstap_sink::{
-    Expirer, MinuteWalk, Registration, Retention, ShipperCursor, ShipperList, Sink, Swept, WalkOrder,
-    digest_all, hold_copied_records, reopen_expired_minutes,
+    Expirer, MinuteWalk, Receipt, Registration, Retention, ShipperCursor, ShipperList, Sink, Swept,
+    WalkOrder, digest_all, hold_copied_records, reopen_expired_minutes,
 };
 use crosstap_testkit::{PushWhole, RecordMaker, S3Fault, S3Mock};
 use futures::TryStreamExt;
@@ -139,6 +139,7 @@ async fn what_is_unshipped_or_partly_young_or_not_crosstaps_is_spared() {
     shipper.register(&Registration { from_minute: 0, addresses: "real".into() }).await.unwrap();
     let mut delivered = sink.list(RECORDS).await.unwrap();
     delivered.retain(|path| *path != old[0].path);
+    let delivered = Vec::from_iter(delivered.iter().map(|path| Receipt::plain(path)));
     shipper.note_delivered("1-of-1", &delivered).await.unwrap();
 
     let swept = expirer.sweep(&sink, START + 130).await.unwrap();
@@ -146,7 +147,7 @@ async fn what_is_unshipped_or_partly_young_or_not_crosstaps_is_spared() {
     for path in [&old[0].path, &long[0].path].into_iter().chain(&strays) {
         sink.get(path).await.unwrap();
     }
-    shipper.note_delivered("1-of-1", std::slice::from_ref(&old[0].path)).await.unwrap();
+    shipper.note_delivered("1-of-1", &[Receipt::plain(&old[0].path)]).await.unwrap();
     assert_eq!(
         expirer.sweep(&sink, START + 130).await.unwrap(),
         Swept { deleted_files: 1, ..Swept::default() }

@@ -5,28 +5,35 @@
 //! shippers/NAME/registered                                      from when it ships, and which addresses
 //! shippers/NAME/from-0.real.registered                          empty: the same once more
 //! shippers/NAME/stdout.target                                   empty: where it ships to
-//! shippers/NAME/2-of-4.witnesses                                rows by which a table shows that it has not gone back
+//! shippers/NAME/stdout.table                                    empty: the target that gave the receipts
+//! shippers/NAME/sink-id                                         how a table knows this sink
+//! shippers/NAME/missing/2027-01-05                              that day's files of which the table has lost blocks
+//! shippers/NAME/refills                                         how often such were ordered again
 //! shippers/NAME/lost/29500000-29500001                          empty: the target lacks records of these minutes
-//! shippers/NAME/connections/2027-01-05/09/41/2-of-4.delivered   a receipt: names of that folder's files, one a line
+//! shippers/NAME/connections/2027-01-05/09/41/2-of-4.delivered   receipts for that folder's files, one a line
 //! ```
 //!
 //! A file can appear in any minute's folder at any time, so no position in time could say what has been delivered.
 //! Each share of a shipper writes its own receipts and reads everyone's, so the number of shares may change.
 
 mod losses;
+mod missing;
+mod receipts;
 mod registration;
+mod targets;
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
-use crosstap_export::layout::{LONG_RECORDS, RECORDS, RecordPath, folder_minutes};
-use crosstap_host::state_file::{seal, unseal};
+use crosstap_export::layout::{DAY_MINUTES, LONG_RECORDS, RECORDS, RecordPath, folder_minutes};
+use crosstap_host::state_file::unseal;
+pub use receipts::{Block, Receipt, ReceiptList};
 pub use registration::{Registration, Standing};
+pub use targets::TABLE_ID_PREFIX;
 
 use crate::audit::find_losses;
 use crate::{MinuteWalk, Sink, SinkError, WalkOrder};
 
 pub(crate) const SHIPPERS: &str = "shippers";
-const WITNESSES: &str = ".witnesses";
 
 /// The shippers that have a folder in a sink. One whose registration is not known awaits every file.
 pub struct Shippers(Vec<(ShipperCursor, Option<Registration>)>);
@@ -52,14 +59,16 @@ impl Shippers {
         futures::future::join_all(marks).await.into_iter().collect()
     }
 
-    /// The paths of those `files` that a shipper has yet to deliver, each with the name of one such shipper.
+    /// The paths of those `files` that a shipper has yet to deliver, or whose rows its table has lost, each with the name of one such shipper.
     pub async fn awaited(&self, files: &[RecordPath]) -> Result<BTreeMap<String, String>, SinkError> {
         let mut awaited = BTreeMap::new();
         for (cursor, registration) in &self.0 {
             for files in files.chunk_by(|one, next| folder_of(&one.path) == folder_of(&next.path)) {
                 let delivered = cursor.delivered(folder_of(&files[0].path)).await?;
+                let missing = cursor.missing(files[0].minutes.start / DAY_MINUTES).await?;
                 let covered = files.iter().filter(|file| registration.iter().all(|known| known.covers(file)));
-                let lacked = covered.filter(|file| !delivered.contains(&file.path));
+                let lacked =
+                    covered.filter(|file| !delivered.contains(&file.path) || missing.contains(&file.path));
                 awaited.extend(lacked.map(|file| (file.path.clone(), cursor.name.clone())));
             }
         }
@@ -110,119 +119,28 @@ impl ShipperCursor {
         self.sink.location(&self.path(""))
     }
 
-    /// The paths of the files in a minute's folder that any share has delivered. A damaged receipt counts for none.
-    pub async fn delivered(&self, folder: &str) -> Result<BTreeSet<String>, SinkError> {
-        let mut paths = BTreeSet::new();
-        for receipt in self.sink.list(&self.path(folder)).await? {
-            let names = self.sound_lines(&receipt).await?.unwrap_or_default();
-            paths.extend(names.lines().map(|name| format!("{folder}/{name}")));
-        }
-        Ok(paths)
-    }
-
-    /// Adds files to the receipts of `share`. If two processes do so at once for one share, a file can drop out of its
-    /// receipt, and is then delivered again.
-    pub async fn note_delivered(&self, share: &str, paths: &[String]) -> Result<(), SinkError> {
-        let mut added = BTreeMap::<&str, String>::new();
-        for path in paths {
-            added.entry(folder_of(path)).or_default().extend([last_part(path), "\n"]);
-        }
-        for (folder, names) in added {
-            let receipt = self.path(&format!("{folder}/{share}.delivered"));
-            let earlier = self.sound_lines(&receipt).await?.unwrap_or_default();
-            self.sink.put(&receipt, seal((earlier + &names).as_bytes()).into()).await?;
-        }
-        Ok(())
-    }
-
-    /// Deletes the receipts of the days that have no record file left, unless the sink misses those.
+    /// Keeps only the blocks of the days that have no record file left, unless the sink misses those.
     pub async fn forget_expired_days(&self) -> Result<(), SinkError> {
         for root in [RECORDS, LONG_RECORDS] {
             for day in self.sink.folders(&self.path(root)).await? {
                 let Some(minutes) = folder_minutes(last_part(&day)) else { continue };
                 let mut records = MinuteWalk::new(&self.sink, root, minutes.clone(), WalkOrder::NewestFirst);
                 if records.next_with_files().await?.is_none()
-                    && find_losses(&self.sink, minutes, None).await?.minutes.is_empty()
+                    && find_losses(&self.sink, minutes.clone(), None).await?.minutes.is_empty()
                 {
-                    self.delete_under(&day).await?;
+                    self.condense(root, minutes.start / DAY_MINUTES).await?;
                 }
             }
         }
         Ok(())
     }
 
-    /// Notes that the receipts are those of the table with this `id`. It deletes them first if they were another's, or if the
-    /// table `is_empty`. Returns false if a shipper to another table has taken the cursor meanwhile.
-    pub async fn keep_to_table(&self, id: &str, is_empty: bool) -> Result<bool, SinkError> {
-        // The mark comes first, so that a shipper to the other table finds it after any receipt that outlasts this.
-        self.mark_table(id).await?;
-        let (_, others) = self.table_marks(id).await?;
-        if is_empty || !others.is_empty() {
-            self.delete_under(&self.path(RECORDS)).await?;
-            self.forget_losses().await?;
-        }
-        // Two that start together each find the other's mark. The slower must leave the winner's alone.
-        if !self.table_marks(id).await?.0 {
-            return Ok(false);
-        }
-        for path in others {
-            self.sink.delete(&path).await?;
-        }
-        Ok(self.table_marks(id).await?.0)
-    }
-
-    /// Whether a shipper to another table than `id` has begun to use this cursor. If not, a mark that has gone is put back.
-    pub async fn is_taken_from(&self, id: &str) -> Result<bool, SinkError> {
-        let (has_own, others) = self.table_marks(id).await?;
-        if !has_own && others.is_empty() {
-            self.mark_table(id).await?;
-        }
-        Ok(!others.is_empty())
-    }
-
-    async fn mark_table(&self, id: &str) -> Result<(), SinkError> {
-        self.sink.put(&self.path(&format!("{id}.table")), Default::default()).await
-    }
-
-    /// Whether this table has a mark, and the paths of the others'.
-    async fn table_marks(&self, id: &str) -> Result<(bool, Vec<String>), SinkError> {
-        let (own, mut others) =
-            (self.path(&format!("{id}.table")), self.sink.entries(&self.folder()).await?.files);
-        let has_own = others.contains(&own);
-        others.retain(|path| path.ends_with(".table") && *path != own);
-        Ok((has_own, others))
-    }
-
-    /// Keeps the lines by which the target can show that it still has all that `share` has receipts for.
-    pub async fn note_witnesses(&self, share: &str, lines: &str) -> Result<(), SinkError> {
-        self.sink.put(&self.path(&format!("{share}{WITNESSES}")), seal(lines.as_bytes()).into()).await
-    }
-
-    /// The lines that each share has noted. `None` if a file of them is damaged.
-    pub async fn witnesses(&self) -> Result<Option<BTreeMap<String, String>>, SinkError> {
-        let mut by_share = BTreeMap::new();
-        for path in self.sink.entries(&self.folder()).await?.files {
-            let Some(share) = last_part(&path).strip_suffix(WITNESSES) else { continue };
-            let bytes = match self.sink.get(&path).await {
-                Err(error) if error.is_not_found() => continue,
-                bytes => bytes?,
-            };
-            let Some(lines) = unseal(&bytes) else { return Ok(None) };
-            by_share.insert(share.to_owned(), String::from_utf8_lossy(lines).into_owned());
-        }
-        Ok(Some(by_share))
-    }
-
-    /// Deletes all receipts, and then their witnesses.
-    pub async fn withdraw_receipts(&self) -> Result<(), SinkError> {
-        let mut witnesses = self.sink.entries(&self.folder()).await?.files;
-        witnesses.retain(|path| path.ends_with(WITNESSES));
-        self.delete_under(&self.path(RECORDS)).await?;
-        self.sink.delete_all(&self.folder(), witnesses).await
-    }
-
     async fn delete_under(&self, folder: &str) -> Result<(), SinkError> {
-        for paths in self.sink.list(folder).await?.chunk_by(|one, next| folder_of(one) == folder_of(next)) {
+        self.delete_paths(&self.sink.list(folder).await?).await
+    }
+
+    async fn delete_paths(&self, paths: &[String]) -> Result<(), SinkError> {
+        for paths in paths.chunk_by(|one, next| folder_of(one) == folder_of(next)) {
             self.sink.delete_all(folder_of(&paths[0]), paths.to_vec()).await?;
         }
         Ok(())
@@ -280,13 +198,13 @@ mod tests {
         let (one, other) = (ShipperCursor::new(&sink, "one"), ShipperCursor::new(&sink, "other"));
         let from_minute = folder_minutes("2027-01-05").unwrap().start;
         one.register(&Registration { from_minute, addresses: "real".into() }).await.unwrap();
-        one.note_delivered("1-of-2", &[FILES[1].into()]).await.unwrap();
-        one.note_delivered("2-of-2", &[FILES[3].into()]).await.unwrap();
+        one.note_delivered("1-of-2", &[Receipt::plain(FILES[1])]).await.unwrap();
+        one.note_delivered("2-of-2", &[Receipt::plain(FILES[3])]).await.unwrap();
         assert_eq!(awaited(&sink).await, [(2, "one".into())]);
 
-        one.note_delivered("1-of-2", &[FILES[2].into()]).await.unwrap();
+        one.note_delivered("1-of-2", &[Receipt::plain(FILES[2])]).await.unwrap();
         other.register(&Registration { from_minute: 0, addresses: "real".into() }).await.unwrap();
-        other.note_delivered("1-of-1", &FILES.map(String::from)[1..]).await.unwrap();
+        other.note_delivered("1-of-1", &FILES.map(Receipt::plain)[1..]).await.unwrap();
         assert_eq!(awaited(&sink).await, [(0, "other".into())]);
 
         std::fs::remove_dir_all(dir.path().join("shippers/other")).unwrap();
@@ -300,7 +218,7 @@ mod tests {
         let (cursor, from_minute) =
             (ShipperCursor::new(&sink, "one"), folder_minutes("2027-01-05").unwrap().start);
         cursor.register(&Registration { from_minute, addresses: "real".into() }).await.unwrap();
-        cursor.note_delivered("1-of-1", &[FILES[1].into()]).await.unwrap();
+        cursor.note_delivered("1-of-1", &[Receipt::plain(FILES[1])]).await.unwrap();
         (dir, sink)
     }
 
@@ -362,25 +280,11 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let sink = Sink::open(dir.path().to_str().unwrap()).unwrap();
         let cursor = ShipperCursor::new(&sink, "one");
-        cursor.note_delivered("1-of-1", &FILES.map(String::from)).await.unwrap();
+        cursor.note_delivered("1-of-1", &FILES.map(Receipt::plain)).await.unwrap();
         sink.put(FILES[2], "".into()).await.unwrap();
         cursor.forget_expired_days().await.unwrap();
         let kept = ["shippers/one/connections/2027-01-05/09/41/1-of-1.delivered"];
         assert_eq!(sink.list(SHIPPERS).await.unwrap(), kept);
         assert!(!dir.path().join("shippers/one/connections/2027-01-04").exists());
-    }
-
-    #[tokio::test]
-    async fn of_two_tables_that_take_a_cursor_at_once_at_most_one_keeps_it() {
-        let dir = tempfile::tempdir().unwrap();
-        let cursor = ShipperCursor::new(&Sink::open(dir.path().to_str().unwrap()).unwrap(), "one");
-        for _ in 0..5 {
-            let paths = (0..60).map(|minute| format!("{RECORDS}/2027-01-05/09/{minute:02}/a.1m.parquet"));
-            cursor.note_delivered("1-of-1", &Vec::from_iter(paths)).await.unwrap();
-            let (a, b) = tokio::join!(cursor.keep_to_table("a", false), cursor.keep_to_table("b", false));
-            let [(_, against_a), (_, against_b)] =
-                [cursor.table_marks("a").await, cursor.table_marks("b").await].map(Result::unwrap);
-            assert!(!(a.unwrap() && against_a.is_empty() && b.unwrap() && against_b.is_empty()));
-        }
     }
 }

@@ -127,7 +127,7 @@ impl ShipperCursor {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Sink;
+    use crate::{Receipt, Sink};
 
     fn registration(from_minute: u64, addresses: &str) -> Registration {
         Registration { from_minute, addresses: addresses.into() }
@@ -151,7 +151,10 @@ mod tests {
         let sink = Sink::open_s3(&format!("s3://{}/sink", S3Server::BUCKET), server.settings()).unwrap();
         let cursor = ShipperCursor::new(&sink, "one");
         cursor.register(&registration(0, "real")).await.unwrap();
-        cursor.note_delivered("1-of-1", &["connections/2027-01-05/09/41/a.1m.parquet".into()]).await.unwrap();
+        cursor
+            .note_delivered("1-of-1", &[Receipt::plain("connections/2027-01-05/09/41/a.1m.parquet")])
+            .await
+            .unwrap();
         for path in sink.list("shippers").await.unwrap() {
             sink.delete(&path).await.unwrap();
         }

@@ -11,6 +11,7 @@ mod restores;
 pub mod servers;
 mod sink_faults;
 mod source;
+mod tables;
 mod ttl;
 mod unshipped;
 
@@ -53,6 +54,7 @@ fn fetch(job: &crate::harness::Job, rest: &str) -> String {
     });
     let (server, path) = url.split_once('/').unwrap();
     let mut stream = std::net::TcpStream::connect(server).unwrap();
+    stream.set_read_timeout(Some(LIMIT)).unwrap();
     write!(stream, "GET /{path}{rest} HTTP/1.1\r\nHost: {server}\r\nConnection: close\r\n\r\n").unwrap();
     std::io::read_to_string(stream).unwrap().split_once("\r\n\r\n").unwrap().1.to_owned()
 }

@@ -1,231 +1,275 @@
-//! Shipping to a table that has been restored from a backup.
+//! Shipping to a table that loses rows: by a restore, a detached part, a dropped day or an erasure.
 
 use crosstap_timing::{CaptureTime, DAY};
 
 use super::servers::ClickHouse;
 use super::source::{START, Source, look_up};
-use super::wait_for;
+use super::{fetch, wait_for};
 use crate::harness::{Job, crosstap, fail_with, succeed};
 
-fn add_day(source: &mut Source, day: u64) {
-    source.maker.time = day_start(day);
-    source.add(&format!("analyze-0-{day}"), 3);
+const LOST: &str = "has lost rows";
+
+/// A sink that gets a file of three records for each day, and its table.
+pub struct Rig {
+    pub server: ClickHouse,
+    pub source: Source,
+    pub table: String,
+}
+
+impl Rig {
+    pub fn start() -> Option<Rig> {
+        let server = ClickHouse::start()?;
+        Some(Rig { table: server.table("records"), server, source: Source::new() })
+    }
+
+    /// Day 1 is 2026-01-02.
+    pub fn add_day(&mut self, day: u64) {
+        self.source.maker.time = day_start(day);
+        self.source.add(&format!("analyze-0-{day}"), 3);
+    }
+
+    pub fn ship(&self, options: &str) -> std::process::Command {
+        self.source.ship(&format!("--to {} --name archive {options}", self.table))
+    }
+
+    pub fn search(&self, options: &str) -> std::process::Command {
+        crosstap(&format!("records {} {options}", self.table))
+    }
+
+    pub fn rows(&self) -> usize {
+        self.server.sql("SELECT count() FROM flows.records").parse().unwrap()
+    }
+
+    pub fn alter(&self, action: &str) {
+        self.server.sql(&format!("ALTER TABLE flows.records {action} SETTINGS mutations_sync = 1"));
+    }
+
+    /// Ships days 1 to 3, with a backup after the first `backed_up`.
+    pub fn ship_three_days(&mut self, backed_up: u64) {
+        for day in 0..4 {
+            (day > 0).then(|| self.add_day(day));
+            succeed(&mut self.ship("--once"));
+            (day == backed_up).then(|| self.back_up());
+        }
+    }
+
+    fn back_up(&self) {
+        self.server.sql("CREATE OR REPLACE TABLE flows.backup AS flows.records");
+        self.server.sql("ALTER TABLE flows.backup ATTACH PARTITION ALL FROM flows.records");
+    }
+
+    /// The table keeps its UUID, and `crosstap_progress` stays as it is.
+    pub fn restore(&self) {
+        let later = "SELECT DISTINCT partition FROM system.parts WHERE table = 'records' AND partition NOT IN \
+                     (SELECT partition FROM system.parts WHERE table = 'backup')";
+        let drops =
+            Vec::from_iter(self.server.sql(later).lines().map(|day| format!("DROP PARTITION '{day}'")));
+        self.alter(&drops.join(", "));
+    }
+
+    /// A search and a single pass both fail, and the pass changes nothing.
+    #[track_caller]
+    pub fn assert_reported(&self) {
+        let rows = self.rows();
+        fail_with(&mut self.search(""), LOST);
+        fail_with(&mut self.ship("--once"), LOST);
+        fail_with(&mut self.search(""), LOST);
+        assert_eq!(self.rows(), rows);
+    }
+
+    #[track_caller]
+    pub fn assert_whole(&self) {
+        succeed(&mut self.ship("--once"));
+        assert_eq!(look_up(&self.table, ""), self.source.lines());
+    }
 }
 
 fn day_start(day: u64) -> CaptureTime {
     START + day * DAY
 }
 
-fn back_up(server: &ClickHouse) {
-    server.sql("CREATE TABLE flows.backup AS flows.records");
-    server.sql("ALTER TABLE flows.backup ATTACH PARTITION ALL FROM flows.records");
-}
-
-/// The table keeps its UUID, and `crosstap_progress` stays as it is.
-fn restore(server: &ClickHouse) {
-    let later = "SELECT DISTINCT partition FROM system.parts WHERE table = 'records' AND partition NOT IN \
-                 (SELECT partition FROM system.parts WHERE table = 'backup')";
-    let drops = Vec::from_iter(server.sql(later).lines().map(|day| format!("DROP PARTITION '{day}'")));
-    server.sql(&format!("ALTER TABLE flows.records {}", drops.join(", ")));
-}
-
 #[test]
-fn a_restored_table_is_not_searched_as_whole_and_is_filled_again() {
-    let Some(server) = ClickHouse::start() else { return };
-    let (mut source, table) = (Source::new(), server.table("records"));
-    let ship = |source: &Source, share: &str| {
-        succeed(&mut source.ship(&format!("--to {table} --once --share {share}")))
-    };
-    add_day(&mut source, 20);
-    ship(&source, "1/1");
-    back_up(&server);
+fn a_restored_table_is_not_searched_as_whole_until_it_is_refilled() {
+    let Some(mut rig) = Rig::start() else { return };
+    rig.add_day(20);
+    succeed(&mut rig.ship("--once"));
     // Later records, and earlier ones. The share that delivered them need not be the one that starts next.
     for days in [21..23, 10..12] {
-        days.for_each(|day| add_day(&mut source, day));
-        ship(&source, "1/2");
-        ship(&source, "2/2");
-        restore(&server);
-        fail_with(&mut crosstap(&format!("records {table}")), "has lost rows");
-        ship(&source, "1/1");
-        assert_eq!(look_up(&table, ""), source.lines());
-        server.sql("DROP TABLE flows.backup");
-        back_up(&server);
+        rig.back_up();
+        days.for_each(|day| rig.add_day(day));
+        ["1/2", "2/2"]
+            .iter()
+            .for_each(|share| _ = succeed(&mut rig.ship(&format!("--once --share {share}"))));
+        rig.restore();
+        rig.assert_reported();
+        assert_eq!(look_up(&rig.table, "--from 2026-01-21 --to 2026-01-22").len(), 3);
+        succeed(&mut rig.ship("--refill"));
+        rig.assert_whole();
     }
 }
 
 #[test]
-fn a_running_shipper_fills_a_restored_table_again_whether_or_not_more_comes() {
-    let Some(server) = ClickHouse::start() else { return };
-    let (mut source, table) = (Source::new(), server.table("records"));
-    let _follower = Job::start(&mut source.ship(&format!("--to {table}")));
-    let await_files = |source: &Source, files: usize| {
-        let has_rows = || server.sql("SELECT count() FROM flows.records") == (3 * files).to_string();
-        wait_for("all rows", || (source.receipts() == files && has_rows()).then_some(()));
+fn later_rows_of_the_same_day_hide_no_restore() {
+    let Some(mut rig) = Rig::start() else { return };
+    rig.ship_three_days(2);
+    rig.restore();
+    let mut other = Source::new();
+    other.maker.time = day_start(3);
+    other.add("other", 3);
+    succeed(&mut other.ship(&format!("--to {} --once", rig.table)));
+    rig.assert_reported();
+}
+
+#[test]
+fn a_running_shipper_reports_a_restore_goes_on_and_holds_retention_until_the_refill() {
+    let Some(mut rig) = Rig::start() else { return };
+    rig.ship_three_days(1);
+    let follower = Job::start(rig.ship("--metrics 127.0.0.1:0").env("CROSSTAP_LOG", "info"));
+    let await_missing = |count: usize| {
+        let line = format!("crosstap_ship_missing_blocks {count}\n");
+        wait_for(&line, || fetch(&follower, "").contains(&line).then_some(()));
     };
-    add_day(&mut source, 1);
-    await_files(&source, 1);
-    back_up(&server);
-    add_day(&mut source, 2);
-    await_files(&source, 2);
-    restore(&server);
-    add_day(&mut source, 3);
-    await_files(&source, 3);
-    restore(&server);
-    await_files(&source, 3);
+    rig.add_day(4);
+    wait_for("the new day", || (rig.source.receipts() == 4).then_some(()));
+    rig.restore();
+    rig.add_day(5);
+    await_missing(3);
+    wait_for("the next day", || (rig.rows() == 6 && follower.has_printed(LOST)).then_some(()));
+    let all = rig.source.lines();
+    rig.source.expire_before(day_start(5));
+    succeed(&mut rig.ship("--refill"));
+    await_missing(0);
+    assert_eq!(look_up(&rig.table, ""), all);
+    rig.source.expire_before(day_start(5));
+    assert_eq!(rig.source.lines().len(), 3);
 }
 
 #[test]
-fn a_restored_table_is_said_to_lack_what_the_sink_has_deleted_since() {
-    let Some(server) = ClickHouse::start() else { return };
-    let (mut source, table) = (Source::new(), server.table("records"));
-    for day in 1..4 {
-        add_day(&mut source, day);
-        succeed(&mut source.ship(&format!("--to {table} --once")));
-        if day == 1 {
-            back_up(&server);
-        }
+fn a_restored_table_lacks_what_has_left_the_sink_until_that_is_accepted_whatever_its_backup_had() {
+    for backed_up in [0, 1] {
+        let Some(mut rig) = Rig::start() else { return };
+        rig.ship_three_days(backed_up);
+        rig.source.expire_before(day_start(3));
+        // This pass tidies the receipts of the expired days.
+        succeed(&mut rig.ship("--once"));
+        rig.restore();
+        fail_with(&mut rig.ship("--refill"), "2026-01-03 23:59 that were shipped");
+        assert_eq!(look_up(&rig.table, "--from 2026-01-04T23:59:00"), rig.source.lines());
+        rig.assert_reported();
+        succeed(&mut rig.ship("--accept-missing"));
+        assert_eq!(look_up(&rig.table, "").len(), 3 + 3 * backed_up as usize);
     }
-    source.expire_before(day_start(3));
-    restore(&server);
-    fail_with(&mut source.ship(&format!("--to {table} --once")), "left the sink");
-    fail_with(&mut crosstap(&format!("records {table}")), "left the sink");
-    assert_eq!(look_up(&table, "--from 2026-01-04T23:59:00"), source.lines());
-}
-
-#[test]
-fn rows_that_the_operator_deletes_are_not_taken_for_a_restore() {
-    let Some(server) = ClickHouse::start() else { return };
-    let (mut source, table) = (Source::new(), server.table("records"));
-    for day in 1..4 {
-        add_day(&mut source, day);
-        succeed(&mut source.ship(&format!("--to {table} --once")));
-    }
-    server.sql("ALTER TABLE flows.records DROP PARTITION '2026-01-02'");
-    let newest = server.sql("SELECT max(last_seen) FROM flows.records");
-    server.sql(&format!(
-        "ALTER TABLE flows.records DELETE WHERE last_seen = '{newest}' SETTINGS mutations_sync = 1"
-    ));
-    let left = look_up(&table, "");
-    succeed(&mut source.ship(&format!("--to {table} --once")));
-    assert_eq!((left.len(), look_up(&table, "")), (5, left));
-}
-
-#[test]
-fn a_running_shipper_doubles_no_part_that_is_detached_for_a_while() {
-    let Some(server) = ClickHouse::start() else { return };
-    let (mut source, table) = (Source::new(), server.table("records"));
-    let follower = Job::start(&mut source.ship(&format!("--to {table}")));
-    add_day(&mut source, 1);
-    wait_for("a receipt", || (source.receipts() == 1).then_some(()));
-    server.sql("ALTER TABLE flows.records DETACH PARTITION '2026-01-02'");
-    wait_for("a warning", || follower.has_printed("has lost rows").then_some(()));
-    // This is longer than a table without detached parts is waited for.
-    std::thread::sleep(std::time::Duration::from_secs(35));
-    server.sql("ALTER TABLE flows.records ATTACH PARTITION '2026-01-02'");
-    add_day(&mut source, 2);
-    wait_for("both receipts", || (source.receipts() == 2).then_some(()));
-    assert_eq!(server.sql("SELECT count() FROM flows.records"), "6");
-}
-
-/// Ships days 1 to 3, with a backup after the first `backed_up`. Then `meanwhile` happens, and the restore.
-/// Returns whether the next pass succeeds although the table lacks rows.
-fn passes_for_whole(
-    server: &ClickHouse,
-    backed_up: u64,
-    meanwhile: impl FnOnce(&ClickHouse, &Source),
-) -> bool {
-    let (mut source, once) = (Source::new(), format!("--to {} --once", server.table("records")));
-    for day in 0..4 {
-        (day > 0).then(|| add_day(&mut source, day));
-        succeed(&mut source.ship(&once));
-        (day == backed_up).then(|| back_up(server));
-    }
-    meanwhile(server, &source);
-    restore(server);
-    source.ship(&once).output().unwrap().status.success()
-        && server.sql("SELECT count() FROM flows.records") != "9"
 }
 
 #[test]
 fn a_restored_table_is_said_to_lack_days_that_the_operator_has_deleted_from_the_sink() {
-    let Some(server) = ClickHouse::start() else { return };
-    assert!(!passes_for_whole(&server, 1, |_, source| {
-        for day in ["2026-01-02", "2026-01-03"] {
-            std::fs::remove_dir_all(source.sink().join("connections").join(day)).unwrap();
-            _ = std::fs::remove_dir_all(source.sink().join("summaries").join(day));
-        }
-    }));
-}
-
-#[test]
-#[should_panic(expected = "the table passes for whole")]
-fn so_is_one_whose_backup_was_empty() {
-    let server =
-        ClickHouse::start().expect("without a server, it is not tested whether the table passes for whole");
-    assert!(
-        !passes_for_whole(&server, 0, |_, source| source.expire_before(day_start(3))),
-        "the table passes for whole"
-    );
-}
-
-#[test]
-#[should_panic(expected = "the table passes for whole")]
-fn a_rule_that_deletes_other_rows_hides_no_restore() {
-    let server =
-        ClickHouse::start().expect("without a server, it is not tested whether the table passes for whole");
-    let rule = "ALTER TABLE flows.records MODIFY TTL last_seen + INTERVAL 1 HOUR WHERE server_port = 7";
-    assert!(!passes_for_whole(&server, 1, |server, _| drop(server.sql(rule))), "the table passes for whole");
-}
-
-#[test]
-#[should_panic(expected = "the dropped day is back")]
-fn a_day_that_was_shipped_in_other_shares_can_be_dropped() {
-    let server =
-        ClickHouse::start().expect("without a server, it is not tested whether the dropped day is back");
-    let (mut source, table) = (Source::new(), server.table("records"));
-    let ship = |source: &Source, share: &str| {
-        succeed(&mut source.ship(&format!("--to {table} --once --share {share}")))
-    };
-    add_day(&mut source, 1);
-    ["1/2", "2/2"].iter().for_each(|share| drop(ship(&source, share)));
-    add_day(&mut source, 2);
-    ship(&source, "1/1");
-    server.sql("ALTER TABLE flows.records DROP PARTITION '2026-01-02'");
-    ship(&source, "1/1");
-    assert!(server.sql("SELECT count() FROM flows.records") == "3", "the dropped day is back");
-}
-
-#[test]
-#[should_panic(expected = "the loss is forgotten")]
-fn a_loss_is_remembered_when_the_table_is_exchanged_for_a_copy() {
-    let server =
-        ClickHouse::start().expect("without a server, it is not tested whether the loss is forgotten");
-    let (mut source, once) = (Source::new(), format!("--to {} --once", server.table("records")));
-    for day in 1..4 {
-        add_day(&mut source, day);
-        succeed(&mut source.ship(&once));
-        (day == 1).then(|| back_up(&server));
+    let Some(mut rig) = Rig::start() else { return };
+    rig.ship_three_days(1);
+    for folder in
+        ["connections/2026-01-02", "connections/2026-01-03", "summaries/2026-01-02", "summaries/2026-01-03"]
+    {
+        std::fs::remove_dir_all(rig.source.sink().join(folder)).unwrap();
     }
-    source.expire_before(day_start(3));
-    restore(&server);
-    fail_with(&mut source.ship(&once), "left the sink");
-    server.sql("DROP TABLE flows.backup");
-    back_up(&server);
-    server.sql("EXCHANGE TABLES flows.records AND flows.backup");
-    assert!(!source.ship(&once).output().unwrap().status.success(), "the loss is forgotten");
+    rig.restore();
+    fail_with(&mut rig.ship("--refill"), "rows of 2026-01-03 23:59 that");
+    rig.assert_reported();
 }
 
 #[test]
-#[should_panic(expected = "the table passes for whole")]
-fn a_cursor_without_witnesses_as_of_0_7_0_misses_no_restore() {
-    let server =
-        ClickHouse::start().expect("without a server, it is not tested whether the table passes for whole");
-    let forget = |_: &ClickHouse, source: &Source| {
-        succeed(std::process::Command::new("find").arg(source.sink()).args([
-            "-name",
-            "*.witnesses",
-            "-delete",
-        ]));
-    };
-    assert!(!passes_for_whole(&server, 1, forget), "the table passes for whole");
+fn a_loss_is_remembered_when_the_table_is_exchanged_for_a_copy() {
+    let Some(mut rig) = Rig::start() else { return };
+    rig.ship_three_days(1);
+    let exchange = |rig: &Rig| rig.server.sql("EXCHANGE TABLES flows.records AND flows.backup");
+    rig.source.expire_before(day_start(3));
+    exchange(&rig);
+    fail_with(&mut rig.ship("--refill"), LOST);
+    rig.back_up();
+    exchange(&rig);
+    rig.assert_reported();
+}
+
+#[test]
+fn neither_a_dropped_day_nor_an_erasure_comes_back_even_with_a_later_refill() {
+    let Some(mut rig) = Rig::start() else { return };
+    rig.add_day(1);
+    ["1/2", "2/2"].iter().for_each(|share| _ = succeed(&mut rig.ship(&format!("--once --share {share}"))));
+    (2..5).for_each(|day| rig.add_day(day));
+    succeed(&mut rig.ship("--once"));
+    // A block that keeps a row needs no word from the operator.
+    let newest = rig.server.sql("SELECT max(last_seen) FROM flows.records");
+    rig.alter(&format!("DELETE WHERE last_seen = '{newest}'"));
+    succeed(&mut rig.ship("--once"));
+    assert_eq!(look_up(&rig.table, "").len(), 11);
+
+    rig.alter("DROP PARTITION '2026-01-02'");
+    rig.alter("DELETE WHERE toDate(last_seen) = '2026-01-03'");
+    let left = look_up(&rig.table, "--from 2026-01-04");
+    rig.alter("DROP PARTITION '2026-01-04'");
+    rig.assert_reported();
+    fail_with(&mut rig.ship("--accept-missing=2026-01-04"), "rows of 2026-01-04 23:59 that");
+    succeed(&mut rig.ship("--refill"));
+    assert_eq!((left.len(), look_up(&rig.table, "")), (5, left));
+}
+
+#[test]
+fn a_block_can_be_refilled_however_often_its_rows_are_deleted() {
+    let Some(mut rig) = Rig::start() else { return };
+    rig.add_day(1);
+    succeed(&mut rig.ship("--once"));
+    for _ in 0..5 {
+        rig.alter("DELETE WHERE client_port >= 0");
+        succeed(&mut rig.ship("--refill"));
+    }
+    rig.assert_whole();
+}
+
+#[test]
+fn a_detached_day_comes_twice_by_no_running_shipper_start_refill_or_lost_cursor() {
+    let Some(mut rig) = Rig::start() else { return };
+    let mut follower = Job::start(&mut rig.ship(""));
+    rig.add_day(1);
+    wait_for("a receipt", || (rig.source.receipts() == 1).then_some(()));
+    rig.alter("DETACH PARTITION '2026-01-02'");
+    wait_for("an error", || follower.has_printed(LOST).then_some(()));
+    rig.add_day(2);
+    wait_for("the next day", || (rig.source.receipts() == 2).then_some(()));
+    follower.terminate();
+    follower.succeeds();
+    rig.assert_reported();
+    fail_with(&mut rig.ship("--refill"), "has detached parts");
+    // A question that is denied has no answer.
+    rig.server.deny(r"system\.detached_parts");
+    fail_with(&mut rig.ship("--refill"), "system.detached_parts");
+    rig.assert_reported();
+    rig.server.deny("");
+
+    let anew = Job::start(&mut rig.source.ship(&format!("--to {} --name anew", rig.table)));
+    wait_for("a warning", || anew.has_printed("has detached parts").then_some(()));
+    rig.alter("ATTACH PARTITION '2026-01-02'");
+    wait_for("its receipts", || (rig.source.receipts() == 4).then_some(()));
+    drop(anew);
+    rig.assert_whole();
+}
+
+#[test]
+fn a_backup_whose_parts_come_late_doubles_no_row() {
+    let Some(mut rig) = Rig::start() else { return };
+    rig.ship_three_days(2);
+    rig.server.sql("TRUNCATE TABLE flows.records");
+    rig.assert_reported();
+    rig.alter("ATTACH PARTITION ALL FROM flows.backup");
+    succeed(&mut rig.ship("--refill"));
+    rig.assert_whole();
+}
+
+#[test]
+fn a_rule_that_deletes_other_rows_hides_no_restore() {
+    let Some(mut rig) = Rig::start() else { return };
+    rig.ship_three_days(1);
+    rig.alter("MODIFY TTL last_seen + INTERVAL 1 HOUR WHERE server_port = 7");
+    succeed(&mut rig.ship("--once"));
+    rig.restore();
+    rig.assert_reported();
+    succeed(&mut rig.ship("--refill"));
+    rig.assert_whole();
 }

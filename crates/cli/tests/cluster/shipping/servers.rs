@@ -71,6 +71,11 @@ impl ClickHouse {
         std::fs::write(self.dir.path().join("profile"), settings).unwrap();
     }
 
+    /// Denies the statements in which this Python pattern is found. An empty one denies none.
+    pub fn deny(&self, pattern: &str) {
+        std::fs::write(self.dir.path().join("denied"), pattern).unwrap();
+    }
+
     pub fn kill_and_restart(&mut self) {
         self.job.process.kill().unwrap();
         self.job = Job::start(&mut self.command);

@@ -1,6 +1,6 @@
 //! Shipping to a table that has TTL rules.
 
-use crosstap_timing::DAY;
+use crosstap_timing::{DAY, SECOND};
 
 use super::servers::ClickHouse;
 use super::source::Source;
@@ -96,4 +96,38 @@ fn a_row_that_a_user_has_deleted_makes_no_other_come_twice() {
     server.sql(&format!("ALTER TABLE flows.t DELETE WHERE toUnixTimestamp64Micro(last_seen) = {latest} SETTINGS mutations_sync = 1"));
     ship("second");
     assert_eq!(server.sql("SELECT count() FROM flows.t"), "4");
+}
+
+#[test]
+fn what_a_rule_has_deleted_is_neither_missed_nor_refilled() {
+    let Some(server) = ClickHouse::start() else { return };
+    for (name, rule) in [
+        ("all", "last_seen + INTERVAL 2 DAY"),
+        ("begun", "first_seen + INTERVAL 2 DAY"),
+        ("some", "last_seen + INTERVAL 2 DAY WHERE client_port >= 0"),
+    ] {
+        let (mut source, table) = (Source::new(), server.table(name));
+        let ship =
+            |source: &Source, options: &str| succeed(&mut source.ship(&format!("--to {table} {options}")));
+        ship(&source, "--once");
+        server.sql(&format!("ALTER TABLE flows.{name} MODIFY TTL {rule}"));
+        // The rules act only once the blocks have their receipts.
+        server.sql(&format!("SYSTEM STOP MERGES flows.{name}"));
+        add_aged(&mut source, 1, 2);
+        source.maker.time = capture_now() - 2 * DAY + 4 * SECOND;
+        source.add("expiring", 3);
+        ship(&source, "--once");
+        server.sql(&format!("SYSTEM START MERGES flows.{name}"));
+        let rows = || server.sql(&format!("SELECT count() FROM flows.{name}"));
+        wait_for("the rule", || {
+            server.sql(&format!("OPTIMIZE TABLE flows.{name} FINAL"));
+            (rows() == "2").then_some(())
+        });
+        succeed(&mut crosstap(&format!("records {table}")));
+        // A longer period does not make the old one's deletions losses.
+        ship(&source, if name == "all" { "--once --keep 9d" } else { "--once" });
+        server.sql(&format!("SYSTEM STOP MERGES flows.{name}"));
+        ship(&source, "--refill");
+        assert_eq!(rows(), "2", "{rule}");
+    }
 }

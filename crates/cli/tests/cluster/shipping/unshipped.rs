@@ -106,7 +106,7 @@ fn a_named_cursors_receipts_count_only_for_the_table_that_gave_them() {
 }
 
 #[test]
-fn a_running_share_delivers_again_what_another_has_found_gone() {
+fn a_running_share_delivers_again_what_another_has_ordered_again() {
     let Some(server) = ClickHouse::start() else { return };
     let table = server.table("records");
     let source = half_shipped(&table);
@@ -118,7 +118,7 @@ fn a_running_share_delivers_again_what_another_has_found_gone() {
         (statements.len() > 3).then_some(())
     });
     server.sql("TRUNCATE TABLE flows.records");
-    ship_share(&source, &table, "2/2");
+    _ = source.ship(&format!("--to {table} --name archive --share 2/2 --refill")).output().unwrap();
     wait_for("all rows", || (server.sql("SELECT count() FROM flows.records") == "16").then_some(()));
 }
 
@@ -217,7 +217,8 @@ fn a_finished_shippers_statement_grows_old_and_does_not_outlive_its_rows() {
 
     server.sql("RENAME TABLE flows.crosstap_progress TO flows.young");
     server.sql("CREATE TABLE flows.crosstap_progress AS flows.young");
-    let aged = "SELECT * REPLACE (as_of_us - 31000000 AS as_of_us) FROM flows.young";
+    let aged =
+        "SELECT * REPLACE (as_of_us - 31000000 * (records LIKE '% sink %') AS as_of_us) FROM flows.young";
     server.sql(&format!("INSERT INTO flows.crosstap_progress {aged}"));
     assert!(succeed(&mut search()).contains("The answer is as of"));
 }

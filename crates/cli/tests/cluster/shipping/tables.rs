@@ -1,0 +1,82 @@
+//! Tables that cannot be shipped to, and tables that several sinks share.
+
+use super::fetch;
+use super::restores::Rig;
+use super::source::{Source, look_up};
+use crate::harness::{Job, crosstap, fail_with, succeed};
+
+#[test]
+fn a_table_that_cannot_hold_each_record_once_is_refused_with_the_reason() {
+    let Some(mut rig) = Rig::start() else { return };
+    rig.add_day(1);
+    succeed(&mut rig.ship("--once"));
+    for (name, engine, reason) in [
+        ("merging", "ReplacingMergeTree ORDER BY client_ip", "merges different records"),
+        ("buffered", "Buffer(flows, records, 1, 9, 9, 9, 9, 9, 9)", "whole and only once"),
+    ] {
+        rig.server.sql(&format!(
+            "CREATE TABLE flows.{name} ENGINE = {engine} EMPTY AS SELECT * FROM flows.records"
+        ));
+        fail_with(&mut rig.source.ship(&format!("--to {} --once", rig.server.table(name))), reason);
+    }
+    assert_eq!((rig.rows(), rig.server.sql("SELECT count() FROM flows.merging")), (3, "0".into()));
+}
+
+#[test]
+fn a_table_is_whole_only_if_it_has_all_of_each_sink() {
+    let Some(mut rig) = Rig::start() else { return };
+    let mut other = Source::new();
+    other.add("other", 2);
+    rig.add_day(1);
+    let damaged = rig.source.add("damaged", 4);
+    let (bytes, mut all) = (std::fs::read(&damaged).unwrap(), [rig.source.lines(), other.lines()].concat());
+    std::fs::write(&damaged, &bytes[..bytes.len() / 2]).unwrap();
+    fail_with(&mut rig.ship("--once"), "were not delivered");
+    succeed(&mut other.ship(&format!("--to {} --once", rig.table)));
+    let said = fail_with(&mut rig.search(""), "has not been shipped");
+    assert!(said.contains(rig.source.sink().to_str().unwrap()), "{said}");
+
+    // A new cursor speaks for the same sink, and so ends the old one's doubt.
+    std::fs::write(&damaged, bytes).unwrap();
+    std::fs::remove_dir_all(rig.source.sink().join("shippers")).unwrap();
+    succeed(&mut rig.source.ship(&format!("--to {} --once", rig.table)));
+    all.sort_unstable();
+    assert_eq!(look_up(&rig.table, ""), all);
+}
+
+#[test]
+fn a_share_that_finds_the_table_empty_leaves_the_others_receipts() {
+    let Some(mut rig) = Rig::start() else { return };
+    (1..9).for_each(|day| rig.add_day(day));
+    // All of these records are too old for the table.
+    ["1/2", "2/2"]
+        .iter()
+        .for_each(|share| _ = succeed(&mut rig.ship(&format!("--once --keep 1d --share {share}"))));
+    assert_eq!((rig.rows(), rig.source.receipts()), (0, 8));
+    succeed(&mut rig.search(""));
+}
+
+#[test]
+fn a_shipper_with_few_rights_delivers_and_reports_but_refills_nothing() {
+    let Some(mut rig) = Rig::start() else { return };
+    succeed(&mut rig.ship("--once"));
+    rig.server.deny(r"system\.(detached_parts|backups)|^(ALTER|CREATE)");
+    (1..3).for_each(|day| rig.add_day(day));
+    rig.assert_whole();
+    rig.server.sql("TRUNCATE TABLE flows.records");
+    fail_with(&mut rig.ship("--refill"), "system.detached_parts");
+    rig.assert_reported();
+    rig.server.deny(r"system\.backups");
+    fail_with(&mut rig.ship("--refill"), "system.backups");
+    assert_eq!(rig.rows(), 0);
+}
+
+#[test]
+fn the_console_gives_up_on_a_server_that_has_stopped_answering() {
+    let source = Source::new();
+    let silent = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let options =
+        format!("console --listen 127.0.0.1:0 --search clickhouse://{}", silent.local_addr().unwrap());
+    let console = Job::start(crosstap(&options).arg(source.sink()));
+    assert!(fetch(&console, "api/records").contains("does not answer"));
+}

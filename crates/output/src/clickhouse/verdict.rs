@@ -1,0 +1,78 @@
+//! Decides whether a table has all that a search covers, from what each of its sinks' shippers has stated.
+
+use clickhouse::Client;
+use clickhouse::error::Error;
+use crosstap_export::Problem;
+use crosstap_report::{Evidence, RecordFilter, Verdict, Writer, spans_text};
+use crosstap_sink::Stated;
+use crosstap_timing::{CaptureTime, DAY};
+
+use super::TableAddress;
+use super::definition::Definition;
+use super::presence::{Comparison, Tallies, times_of};
+use super::progress::{self, FoundStatement, Statement};
+
+const NO_STATEMENT: &str = "It is not known whether all files have been shipped. No shipper has said so in the table \
+    crosstap_progress, or this user may not read that.";
+
+/// Each sink can spoil the answer.
+pub async fn of_search(
+    client: &Client,
+    table: &TableAddress,
+    filter: &RecordFilter,
+    is_joined: bool,
+) -> Result<Verdict, Error> {
+    let statements = progress::statements(client, table).await?;
+    let (has_several, mut problem) = (statements.len() > 1, None);
+    let mut notes = Vec::from_iter(statements.is_empty().then(|| NO_STATEMENT.to_owned()));
+    for FoundStatement { sink_id, age, statement } in statements {
+        let (mut location, mut lead) = (table.to_string(), String::new());
+        if has_several {
+            let sink = statement.as_ref().map_or("", |statement| &statement.sink);
+            location += &format!(", for the sink {sink} (id {sink_id})");
+            lead = format!("The sink {sink} (id {sink_id}): ");
+        }
+        let mut stated = Stated::Damaged;
+        if let Some(statement) = statement {
+            if problem.is_none() {
+                let lack = lack(client, table, (&sink_id, &statement), filter.covered(is_joined)).await?;
+                problem = lack.map(|text| Problem { location: location.clone(), text });
+            }
+            stated = Stated::Progress { progress: statement.progress, age };
+        }
+        let verdict = Evidence { writer: Writer::Shipper, location, stated }.of_search(filter, is_joined);
+        problem = problem.or(verdict.problem);
+        notes.extend(verdict.note.map(|note| lead + &note));
+    }
+    Ok(Verdict { problem, note: (!notes.is_empty()).then(|| notes.join(" ")) })
+}
+
+/// Says so if the table no longer has all blocks of the `asked` time that a sink's shipper has listed.
+async fn lack(
+    client: &Client,
+    table: &TableAddress,
+    (sink_id, statement): (&str, &Statement),
+    asked: std::ops::Range<CaptureTime>,
+) -> Result<Option<String>, Error> {
+    let days = asked.start.since_zero() / DAY..=asked.end.since_zero() / DAY;
+    let lists = statement.lists.iter().filter(|(_, list)| list.days.iter().any(|day| days.contains(day)));
+    let all_days = lists.clone().flat_map(|(_, list)| list.days.iter().copied());
+    let Some((first, last)) = all_days.clone().min().zip(all_days.max()) else { return Ok(None) };
+    let (tallies, mut missing) = (Tallies::read(client, table, first..=last).await?, Vec::new());
+    for (&day, list) in lists.filter(|(_, list)| list.whole_at != Some(tallies.of(&list.days))) {
+        let key = progress::list_key(table, sink_id, day);
+        let Some(blocks) = progress::listed_blocks(client, table, &key, list).await? else {
+            return Ok(Some(
+                "crosstap_progress has lost rows, as by a restore. Start the shipper again".into(),
+            ));
+        };
+        let definition = Definition::of_existing(client, table).await?;
+        missing.extend(Comparison::make(client, table, &definition, &blocks).await?.missing.into_values());
+    }
+    Ok(spans_text(&times_of(&missing).clipped(asked)).map(|minutes| {
+        format!(
+            "it has lost rows of {minutes} that were shipped to it. After a restore, run its shipper once with --refill. \
+             If they were deleted on purpose, run it with --accept-missing"
+        )
+    }))
+}

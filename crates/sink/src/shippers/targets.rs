@@ -1,0 +1,123 @@
+//! Which target a cursor's receipts are for, and which sink the cursor is of.
+
+use crosstap_export::layout::{MARKER_PREFIX, RECORDS};
+use crosstap_host::state_file::seal;
+use siphasher::sip::SipHasher;
+
+use super::{ShipperCursor, last_part};
+use crate::SinkError;
+
+const MARK: &str = ".table";
+const SINK_ID: &str = "sink-id";
+/// Begins the id of a table, which ends with `@` and its server's.
+pub const TABLE_ID_PREFIX: &str = "table-";
+
+impl ShipperCursor {
+    /// Notes that the receipts are those of the target with this `id`. It deletes them first if they were another's, or if the
+    /// target `is_empty`. Returns false if a shipper to another target has taken the cursor meanwhile.
+    pub async fn keep_to_target(&self, id: &str, is_empty: bool) -> Result<bool, SinkError> {
+        // The mark comes first, so that a shipper to the other target finds it after any receipt that outlasts this.
+        self.mark_target(id).await?;
+        let (_, others) = self.target_marks(id).await?;
+        if is_empty || others.iter().any(|other| !shares_receipts(id, other)) {
+            self.delete_under(&self.path(RECORDS)).await?;
+            self.forget_missing().await?;
+            self.forget_losses().await?;
+        }
+        // Two that start together each find the other's mark. The slower must leave the winner's alone.
+        if !self.target_marks(id).await?.0 {
+            return Ok(false);
+        }
+        for other in others {
+            self.sink.delete(&self.mark_path(&other)).await?;
+        }
+        // Release 0.8.0 kept addresses in these.
+        let mut witnesses = self.sink.entries(&self.folder()).await?.files;
+        witnesses.retain(|path| path.ends_with(".witnesses"));
+        self.delete_paths(&witnesses).await?;
+        Ok(self.target_marks(id).await?.0)
+    }
+
+    /// Whether a shipper to another target than `id` has begun to use this cursor. If not, a mark that has gone is put back.
+    pub async fn is_taken_from(&self, id: &str) -> Result<bool, SinkError> {
+        let (has_own, others) = self.target_marks(id).await?;
+        if !has_own && others.is_empty() {
+            self.mark_target(id).await?;
+        }
+        Ok(!others.is_empty())
+    }
+
+    /// Deletes all receipts, since some may have been written for the target `id` after another had taken the cursor.
+    pub async fn leave_to_other_target(&self, id: &str) -> Result<(), SinkError> {
+        if self.target_marks(id).await?.1.iter().all(|other| shares_receipts(id, other)) {
+            return Ok(());
+        }
+        self.delete_under(&self.path(RECORDS)).await
+    }
+
+    /// A word that tells this sink from others that are shipped to the same table. The cursor keeps it, so that it moves with
+    /// the sink. A new cursor of the same sink comes to the same word: from its cluster's marker, or else from its place.
+    pub async fn sink_id(&self) -> Result<String, SinkError> {
+        let is_word = |id: &String| u64::from_str_radix(id, 16).is_ok();
+        if let Some(id) = self.sound_lines(&self.path(SINK_ID)).await?.filter(is_word) {
+            return Ok(id);
+        }
+        let markers = self.sink.hidden_names().await?.into_iter();
+        let origin = match markers.filter(|name| name.starts_with(MARKER_PREFIX)).min() {
+            Some(marker) => marker,
+            None if self.sink.is_directory() => {
+                let path = std::path::absolute(self.sink.address()).unwrap_or_default();
+                let path = std::path::PathBuf::from_iter(path.components());
+                format!("{}:{}", rustix::system::uname().nodename().to_string_lossy(), path.display())
+            }
+            None => self.sink.location(""),
+        };
+        let id = format!("{:016x}", SipHasher::new().hash(origin.as_bytes()));
+        self.sink.put(&self.path(SINK_ID), seal(id.as_bytes()).into()).await?;
+        Ok(id)
+    }
+
+    async fn mark_target(&self, id: &str) -> Result<(), SinkError> {
+        self.sink.put(&self.mark_path(id), Default::default()).await
+    }
+
+    fn mark_path(&self, id: &str) -> String {
+        self.path(&format!("{id}{MARK}"))
+    }
+
+    /// Whether this target has a mark, and the ids of the others that have one.
+    async fn target_marks(&self, id: &str) -> Result<(bool, Vec<String>), SinkError> {
+        let files = self.sink.entries(&self.folder()).await?.files;
+        let ids = files.iter().filter_map(|path| last_part(path).strip_suffix(MARK)).map(String::from);
+        let (own, others): (Vec<_>, _) = ids.partition(|other| other == id);
+        Ok((!own.is_empty(), others))
+    }
+}
+
+/// A table is asked for the blocks in its receipts, so those may follow its name to another server. Release 0.8.0 knew a table
+/// only by 32 digits.
+fn shares_receipts(id: &str, other: &str) -> bool {
+    let is_number = other.len() == 32 && u128::from_str_radix(other, 16).is_ok();
+    id.starts_with(TABLE_ID_PREFIX) && (is_number || id.split('@').next() == other.split('@').next())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{Receipt, Sink};
+
+    #[tokio::test]
+    async fn of_two_tables_that_take_a_cursor_at_once_at_most_one_keeps_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let cursor = ShipperCursor::new(&Sink::open(dir.path().to_str().unwrap()).unwrap(), "one");
+        for _ in 0..5 {
+            let paths = (0..60).map(|minute| format!("{RECORDS}/2027-01-05/09/{minute:02}/a.1m.parquet"));
+            let receipts = Vec::from_iter(paths.map(|path| Receipt::plain(&path)));
+            cursor.note_delivered("1-of-1", &receipts).await.unwrap();
+            let (a, b) = tokio::join!(cursor.keep_to_target("a", false), cursor.keep_to_target("b", false));
+            let [(_, against_a), (_, against_b)] =
+                [cursor.target_marks("a").await, cursor.target_marks("b").await].map(Result::unwrap);
+            assert!(!(a.unwrap() && against_a.is_empty() && b.unwrap() && against_b.is_empty()));
+        }
+    }
+}

@@ -1,0 +1,49 @@
+# Asking the table which blocks it has
+
+**Problem.** Release 0.8.0 guessed from a few *witnesses*, one row of each of the latest blocks, whether a table had gone back, and then shipped everything again. Testers, which were models, broke that in both directions.
+
+| Fault | Seen |
+|---|---|
+| A shipper that started while a day was detached shipped it again | 5,732 rows for 4,293 |
+| So did a running one that was denied `system.detached_parts` | 2,000 for 1,000 |
+| Replicas behind one address, and a `Distributed` table, both imitated | 1,036 for 828; up to 4,000 for 1,000 |
+| A TTL rule with `WHERE` hid a restore | 2,840 of 5,710, with status 0 |
+| Witnesses are rows' keys, so real addresses stood in `crosstap_progress` | beside a table with pseudonyms |
+
+[More of the kind](bugs/after-a-restored-table.md) had each got a detector of its own.
+
+## What is missing
+
+Receipts now name their blocks, and the projection `by_batch` lists those of the table. A prototype listed the 200 blocks of 40 M rows in 25 ms, and stayed right through a `WHERE` rule, an erasure and an exchange.
+Presence is compared, since rules and erasures change counts. Each day has a *tally*, its number of blocks and the exclusive or of their ids. A day whose tally has not changed is not read again.
+
+A block that a `WHERE` rule has wiped out looks like one that a restore has taken. So while the block is there, the shipper asks when the rules will delete its last row, and notes that.
+
+## What to do about it
+
+| Option | Outcome, by reasoning |
+|---|---|
+| Send a missing block again, unless parts are detached; drop days by a command | It was the plan. It undoes each erasure that takes a whole block, and doubles rows if a restore pauses for longer than the shipper waits. Both were known faults |
+| Tell a restore from a drop by the order of insertion | A restore takes the last blocks. So does dropping the newest day, and a shipper that goes on puts later blocks behind the hole. It is the witnesses' guess again |
+| Read `system.mutations` and `system.part_log` | They need more rights, are bounded or optional, and are restored with the server |
+| Report it, spare its file, and let the operator say which it was | Chosen. Neither mistake can be undone, and waiting costs only room in the sink |
+
+The cost is that a restore no longer heals by itself, and that dropping days by hand takes a command. The one case that needs no word is a table that the shipper has just created.
+
+## What a search knows
+
+| Option | Outcome, by reasoning |
+|---|---|
+| Each day's number of blocks in the statement | Another sink's later inserts hide a restore |
+| A table of receipts | Needs new rights for every searcher |
+| Each day's list of blocks, as a row of `crosstap_progress` | Chosen. The search makes the shipper's own comparison, and reads a list only if its day's tally has changed |
+
+Statements are keyed by sink, and a search judges each. A sink's id comes from its cluster's marker or its place, so that a new cursor replaces the old one's statement.
+
+## What stays
+
+Replicated tables are refused. `select_sequential_consistency` might make them exact, but the engine that the tests run has no replicas, so that could not be shown.
+
+The cursor still notes its target, with the server's id, but only so that two shippers to different targets do not use it at once. The marks in `lost/` stay for files that left the sink before any block of them was sent, which no table can know of.
+
+**Tests.** `restores.rs`, `tables.rs`, `ttl.rs` and `released/` in `crates/cli/tests/cluster/shipping`.
