@@ -46,4 +46,10 @@ Replicated tables are refused. `select_sequential_consistency` might make them e
 
 The cursor still notes its target, with the server's id, but only so that two shippers to different targets do not use it at once. The marks in `lost/` stay for files that left the sink before any block of them was sent, which no table can know of.
 
-**Tests.** `restores.rs`, `tables.rs`, `ttl.rs` and `released/` in `crates/cli/tests/cluster/shipping`.
+## The oldest files
+
+Readers take all before the oldest file for expired, so 4,274 of 5,710 records passed for whole once unshipped days had been deleted. The plan was to note the minute up to which all was delivered, and to doubt all between that and the oldest file.
+That would fail every sink whose delivered files are deleted during a quiet time. The cursor instead notes up to where all is accounted for, and audits the later minutes as if none could have expired. Summaries, and the commits that files name as the one before them, then show exactly which lack a receipt.
+Only where neither is left, as before a file of `analyze`, is the whole stretch doubted.
+
+**Tests.** `oldest.rs`, `restores.rs`, `tables.rs`, `ttl.rs` and `released/` in `crates/cli/tests/cluster/shipping`.

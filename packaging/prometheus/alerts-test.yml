@@ -397,6 +397,20 @@ tests:
           - exp_labels: {job: crosstap-ship, instance: a, severity: warning}
             exp_annotations: {summary: "The shipper at a is down or cannot deliver some files, which retention therefore spares."}
 
+  - name: retention that keeps failing alerts, and a short failure does not
+    interval: 1m
+    input_series:
+      - series: 'crosstap_cluster_retention_failing{job="crosstap", instance="a"}'
+        values: 1x5 0x5 1x20
+    alert_rule_test:
+      - alertname: CrosstapRetentionFailing
+        eval_time: 20m
+      - alertname: CrosstapRetentionFailing
+        eval_time: 30m
+        exp_alerts:
+          - exp_labels: {job: crosstap, severity: warning}
+            exp_annotations: {summary: "The leader cannot delete expired files, so the sink grows. Its log says why."}
+
   - name: a table that has lost rows alerts until they are back
     interval: 1m
     input_series:

@@ -213,6 +213,13 @@ groups:
 
   - name: crosstap-ship
     rules:
+      - alert: CrosstapRetentionFailing
+        expr: max by (job) (crosstap_cluster_retention_failing) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: The leader cannot delete expired files, so the sink grows. Its log says why.
+
       - alert: CrosstapShipperStuck
         expr: >
           up{job=~"crosstap.*ship.*"} == 0 or crosstap_ship_unreadable_files > 0

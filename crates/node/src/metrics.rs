@@ -141,6 +141,12 @@ async fn metrics(State(source): State<MetricsSource>) -> impl IntoResponse {
         page.add_node(status);
     }
     if let Some(status) = leads {
+        let is_failing = source.sink.is_retention_failing();
+        page.gauge(
+            "cluster_retention_failing",
+            "Whether the leader cannot delete expired files",
+            is_failing.into(),
+        );
         page.add_cluster(status);
         page.add_taps(&status.taps);
         page.add_certificates(&status.certificates);

@@ -7,8 +7,8 @@ mod serial;
 
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
 use std::sync::{Arc, Mutex};
 use std::time::{Duration, Instant};
 
@@ -57,6 +57,7 @@ struct SharedSink {
     data_dir: PathBuf,
     logic: Handle,
     mark: AtomicU64,
+    is_retention_failing: AtomicBool,
     serial: Arc<SerialWriter>,
     state: Mutex<SinkState>,
     hangs: watch::Sender<Hangs>,
@@ -129,6 +130,7 @@ impl NodeSink {
             data_dir: data_dir.into(),
             logic,
             mark: AtomicU64::default(),
+            is_retention_failing: AtomicBool::default(),
             serial: SerialWriter::new(node, data_dir),
             state: state.into(),
             hangs: watch::Sender::default(),
@@ -158,6 +160,15 @@ impl NodeSink {
 
     pub fn is_up(&self) -> bool {
         self.may_publish() && !self.state().is_down
+    }
+
+    /// Whether this node's last try to delete expired files has failed.
+    pub fn is_retention_failing(&self) -> bool {
+        self.0.is_retention_failing.load(Relaxed)
+    }
+
+    pub fn note_retention(&self, is_failing: bool) {
+        self.0.is_retention_failing.store(is_failing, Relaxed);
     }
 
     pub fn may_publish(&self) -> bool {

@@ -83,6 +83,16 @@ pub(crate) async fn find_losses(
     Ok(seek(sink, minutes, FileKind::Records, Sought::Losses(shipper)).await?.1)
 }
 
+/// The same, but no file of these `minutes` passes for expired.
+pub(crate) async fn find_losses_without_expiry(
+    sink: &Sink,
+    minutes: Range<u64>,
+    shipper: &ShipperCursor,
+) -> Result<Losses, SinkError> {
+    let expired = Expired::read(sink).await?.as_if_before(minutes.start);
+    Ok(inspect_kept(sink, minutes, FileKind::Records, Sought::Losses(Some(shipper)), &expired).await?.1)
+}
+
 async fn seek(
     sink: &Sink,
     minutes: Range<u64>,

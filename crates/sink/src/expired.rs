@@ -100,6 +100,13 @@ impl Expired {
         sink.delete_all(EXPIRED, spent).await
     }
 
+    /// The same notes, but with the mark of records at `minute`.
+    pub(crate) fn as_if_before(mut self, minute: u64) -> Expired {
+        self.paths.retain(|path| !path.starts_with(&prefix(FileKind::Records, BEFORE)));
+        self.paths.push(note_path(FileKind::Records, BEFORE, [minute]));
+        self
+    }
+
     /// Moves the mark back to `minute`.
     pub(crate) async fn lower(&self, sink: &Sink, source: FileKind, minute: u64) -> Result<(), SinkError> {
         put_note(sink, source, BEFORE, [minute]).await?;
@@ -149,8 +156,11 @@ async fn put_note<const N: usize>(
     sort: &str,
     minutes: [u64; N],
 ) -> Result<(), SinkError> {
-    let minutes = minutes.map(|minute| minute_folder("", minute)[1..].replace('/', "_"));
-    sink.put(&(prefix(source, sort) + &minutes.join(".")), Default::default()).await
+    sink.put(&note_path(source, sort, minutes), Default::default()).await
+}
+
+fn note_path<const N: usize>(source: FileKind, sort: &str, minutes: [u64; N]) -> String {
+    prefix(source, sort) + &minutes.map(|minute| minute_folder("", minute)[1..].replace('/', "_")).join(".")
 }
 
 fn prefix(source: FileKind, sort: &str) -> String {

@@ -2,10 +2,13 @@
 
 use std::net::SocketAddr;
 use std::num::NonZero;
+use std::os::unix::fs::MetadataExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, anyhow, ensure};
+use crosstap_export::layout::{NODES, RECORDS, SUMMARIES};
 use crosstap_output::{Cure, Destination, Options, Share, Shipper};
 use crosstap_sink::{Sink, off_thread};
 use crosstap_timing::CaptureTime;
@@ -126,7 +129,24 @@ async fn ship(args: Args) -> anyhow::Result<()> {
 /// Gives up on a dead mount.
 async fn open_sink(address: &str) -> anyhow::Result<Sink> {
     let owned = address.to_owned();
-    let opening = async { off_thread(move || Sink::open_existing(&owned)).await?.pinned().await };
+    let opening = async {
+        let sink =
+            off_thread(move || check_user(&owned).and_then(|()| Ok(Sink::open_existing(&owned)?))).await?;
+        anyhow::Ok(sink.pinned().await?)
+    };
     let opened = tokio::time::timeout(OPENING_TIME, opening).await.ok();
-    Ok(opened.with_context(|| format!("the sink {address} does not answer"))??)
+    opened.with_context(|| format!("the sink {address} does not answer"))?
+}
+
+/// Root's cursor would be closed to the cluster, which then deletes no records, and to the other shippers.
+fn check_user(address: &str) -> anyhow::Result<()> {
+    let written =
+        [RECORDS, SUMMARIES, NODES].iter().find_map(|folder| Path::new(address).join(folder).metadata().ok());
+    let owner = written.map_or(0, |folder| folder.uid());
+    ensure!(
+        owner == 0 || !rustix::process::geteuid().is_root(),
+        "the sink {address} belongs to the user {owner}, who could not read a cursor of root's. Run this with \
+         sudo -u '#{owner}'"
+    );
+    Ok(())
 }

@@ -179,6 +179,18 @@ fn a_new_clusters_sink_can_be_read_before_it_has_records() {
 }
 
 #[test]
+fn the_leader_shows_that_retention_fails_while_it_cannot_read_the_shippers() {
+    let settings =
+        crosstap_config::Config { keep_records: Some(Duration::from_secs(3600)), ..Default::default() };
+    let rig = Rig::with_settings(1, &["edge"], settings);
+    // Root may read any folder, but no link that leads to itself. The first sweep comes after 10 s.
+    std::os::unix::fs::symlink("shippers", rig.sink().join("shippers")).unwrap();
+    await_reply(&rig, 0, "/metrics", "\ncrosstap_cluster_retention_failing 1");
+    std::fs::remove_file(rig.sink().join("shippers")).unwrap();
+    await_reply(&rig, 0, "/metrics", "\ncrosstap_cluster_retention_failing 0");
+}
+
+#[test]
 fn data_health_fails_while_files_wait_or_nothing_commits_and_passes_again() {
     let mut rig = Rig::start(1, &["a", "b"], Duration::from_secs(18));
     await_reply(&rig, 0, "/health/data", "200 OK");

@@ -85,6 +85,7 @@ async fn lead(shared: NodeSink, node: Handle, own: Retention) {
             {
                 next_sweep = Instant::now() + SWEEP_INTERVAL;
             }
+            shared.note_retention(deleting.failing && own != Retention::default());
         };
         tokio::select! {
             biased;

@@ -190,6 +190,7 @@ impl Shipper {
             "shipping. Retention spares what is not yet delivered, until you delete {}",
             cursor.location()
         );
+        self.look_at_oldest(cursor, &registration).await;
         let (sightings, written) = Default::default();
         let steps = Steps { shipper: self, target, sink, cursor, registration, sightings, written };
         let delivery = async {

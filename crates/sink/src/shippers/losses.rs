@@ -8,13 +8,13 @@ use crosstap_export::layout::minute_start;
 use crosstap_timing::spans::Spans;
 
 use super::{ShipperCursor, last_part};
-use crate::SinkError;
 use crate::audit::find_losses;
+use crate::{RecordWalk, SinkError, WalkOrder};
 
 const LOST: &str = "lost";
 
 impl ShipperCursor {
-    /// Marks those of `minutes` that lack a file without a receipt, and takes the marks from those that no longer do.
+    /// Marks those of `minutes` that lack a file without a receipt, and takes the marks from those that have it back.
     pub async fn seek_losses(&self, mut minutes: Range<u64>) -> Result<(), SinkError> {
         let marks = self.loss_marks().await?;
         if marks.iter().any(|(_, marked)| minutes.contains(&marked.start)) {
@@ -24,7 +24,7 @@ impl ShipperCursor {
         let mut found = find_losses(&self.sink, minutes, Some(self)).await?;
         for (path, marked) in marks {
             let is_checked = found.checked.start <= marked.start && marked.end <= found.checked.end;
-            if is_checked && !found.minutes.remove(&marked.start) {
+            if is_checked && !found.minutes.remove(&marked.start) && self.is_back(marked).await? {
                 self.sink.delete(&path).await?;
             }
         }
@@ -34,7 +34,15 @@ impl ShipperCursor {
         Ok(())
     }
 
-    pub async fn note_lost(&self, Range { start, end }: Range<u64>) -> Result<(), SinkError> {
+    /// A file is also no longer missed once all that showed it has been deleted, or once it passes for expired.
+    async fn is_back(&self, minutes: Range<u64>) -> Result<bool, SinkError> {
+        let unaccounted = minutes.start.max(self.accounted().await?.unwrap_or(u64::MAX))..u64::MAX;
+        Ok(RecordWalk::new(&self.sink, minutes.clone(), WalkOrder::OldestFirst).next().await?.is_some()
+            && (!unaccounted.contains(&minutes.start)
+                || !self.lost_within(unaccounted).await?.contains(&minutes.start)))
+    }
+
+    pub(super) async fn note_lost(&self, Range { start, end }: Range<u64>) -> Result<(), SinkError> {
         self.sink.put(&self.path(&format!("{LOST}/{start}-{end}")), Default::default()).await
     }
 
@@ -52,6 +60,7 @@ impl ShipperCursor {
     }
 
     pub(super) async fn forget_losses(&self) -> Result<(), SinkError> {
+        self.forget_accounted().await?;
         self.delete_under(&self.path(LOST)).await
     }
 

@@ -9,6 +9,7 @@
 //! shippers/NAME/sink-id                                         how a table knows this sink
 //! shippers/NAME/missing/2027-01-05                              that day's files of which the table has lost blocks
 //! shippers/NAME/refills                                         how often such were ordered again
+//! shippers/NAME/accounted                                       the minute before which all is delivered or marked as lost
 //! shippers/NAME/lost/29500000-29500001                          empty: the target lacks records of these minutes
 //! shippers/NAME/connections/2027-01-05/09/41/2-of-4.delivered   receipts for that folder's files, one a line
 //! ```
@@ -18,6 +19,7 @@
 
 mod losses;
 mod missing;
+mod oldest;
 mod receipts;
 mod registration;
 mod targets;
@@ -119,11 +121,14 @@ impl ShipperCursor {
         self.sink.location(&self.path(""))
     }
 
-    /// Keeps only the blocks of the days that have no record file left, unless the sink misses those.
+    /// Keeps only the blocks of the days that have no record file left and are accounted for, unless the sink misses those.
     pub async fn forget_expired_days(&self) -> Result<(), SinkError> {
+        let accounted = self.accounted().await?.unwrap_or(0);
         for root in [RECORDS, LONG_RECORDS] {
             for day in self.sink.folders(&self.path(root)).await? {
-                let Some(minutes) = folder_minutes(last_part(&day)) else { continue };
+                let Some(minutes) = folder_minutes(last_part(&day)).filter(|day| day.end <= accounted) else {
+                    continue;
+                };
                 let mut records = MinuteWalk::new(&self.sink, root, minutes.clone(), WalkOrder::NewestFirst);
                 if records.next_with_files().await?.is_none()
                     && find_losses(&self.sink, minutes.clone(), None).await?.minutes.is_empty()
@@ -283,8 +288,12 @@ mod tests {
         cursor.note_delivered("1-of-1", &FILES.map(Receipt::plain)).await.unwrap();
         sink.put(FILES[2], "".into()).await.unwrap();
         cursor.forget_expired_days().await.unwrap();
-        let kept = ["shippers/one/connections/2027-01-05/09/41/1-of-1.delivered"];
-        assert_eq!(sink.list(SHIPPERS).await.unwrap(), kept);
+        assert_eq!(sink.list(SHIPPERS).await.unwrap().len(), 3, "nothing is accounted for yet");
+        cursor.account_for_oldest(0, 1).await.unwrap();
+        cursor.forget_expired_days().await.unwrap();
+        let kept = ["", "/long"]
+            .map(|root| format!("shippers/one/connections{root}/2027-01-05/09/41/1-of-1.delivered"));
+        assert_eq!(sink.list("shippers/one/connections").await.unwrap(), kept);
         assert!(!dir.path().join("shippers/one/connections/2027-01-04").exists());
     }
 }

@@ -20,9 +20,9 @@ impl ShipperCursor {
         self.mark_target(id).await?;
         let (_, others) = self.target_marks(id).await?;
         if is_empty || others.iter().any(|other| !shares_receipts(id, other)) {
+            self.forget_losses().await?;
             self.delete_under(&self.path(RECORDS)).await?;
             self.forget_missing().await?;
-            self.forget_losses().await?;
         }
         // Two that start together each find the other's mark. The slower must leave the winner's alone.
         if !self.target_marks(id).await?.0 {
@@ -52,6 +52,7 @@ impl ShipperCursor {
         if self.target_marks(id).await?.1.iter().all(|other| shares_receipts(id, other)) {
             return Ok(());
         }
+        self.forget_accounted().await?;
         self.delete_under(&self.path(RECORDS)).await
     }
 

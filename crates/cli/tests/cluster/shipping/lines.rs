@@ -175,16 +175,17 @@ fn a_line_that_was_cut_short_takes_no_record_of_the_next_run_with_it() {
 }
 
 #[test]
-#[should_panic(expected = "the loss goes unnoticed")]
-fn unshipped_files_that_are_deleted_as_the_oldest_are_missed() {
+fn root_leaves_no_cursor_in_another_users_sink() {
+    if !rustix::process::geteuid().is_root() {
+        return crosstap_testkit::skip("it needs root");
+    }
     let mut source = Source::new();
-    for day in 0..3 {
-        source.maker.time = START + 24 * day * HOUR;
-        source.add(&format!("analyze-0-{day}"), 3);
-        (day == 0).then(|| succeed(&mut source.ship("--to - --once")));
-    }
-    for day in ["2026-01-01", "2026-01-02"] {
-        std::fs::remove_dir_all(source.sink().join("connections").join(day)).unwrap();
-    }
-    assert!(!source.ship("--to - --once").output().unwrap().status.success(), "the loss goes unnoticed");
+    source.add("a", 3);
+    let give_to =
+        |user: &str| succeed(std::process::Command::new("chown").args(["-R", user]).arg(source.sink()));
+    give_to("7400");
+    fail_with(&mut source.ship("--to - --once"), "sudo -u '#7400'");
+    assert!(!source.sink().join("shippers").exists());
+    give_to("0");
+    assert_eq!(json_lines(&succeed(&mut source.ship("--to - --once"))), source.lines());
 }

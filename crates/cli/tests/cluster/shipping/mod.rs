@@ -4,6 +4,7 @@ mod clickhouse;
 mod crashes;
 mod kafka;
 mod lines;
+mod oldest;
 mod profiles;
 mod pseudonyms;
 mod released;

@@ -1,0 +1,93 @@
+//! Finds the files that were deleted undelivered as the sink's oldest.
+//!
+//! Readers take whatever is older than the oldest file for expired. A shipper knows better, since retention spares what it has
+//! not delivered. So its cursor notes the minute before which all is *accounted for*: delivered, or marked as lost. It keeps the
+//! receipts from there on, and audits those minutes as if nothing could have expired.
+
+use std::collections::BTreeSet;
+use std::ops::Range;
+
+use crosstap_export::layout::{
+    LONG_RECORDS, RECORDS, RecordPath, SUMMARIES, folder_range, is_nodes_commit, minute_folder,
+};
+use crosstap_host::state_file::seal;
+
+use super::{ShipperCursor, folder_of};
+use crate::audit::find_losses_without_expiry;
+use crate::{Expired, FileKind, MinuteWalk, RecordWalk, SinkError, WalkOrder};
+
+const ACCOUNTED: &str = "accounted";
+
+impl ShipperCursor {
+    /// Marks what has been lost from `from_minute` on, up to `reach` minutes after the sink's oldest file.
+    pub async fn account_for_oldest(&self, from_minute: u64, reach: u64) -> Result<(), SinkError> {
+        let oldest = self.oldest_file().await?;
+        let end = oldest.as_ref().map_or(u64::MAX, |file| file.minutes.start + reach);
+        let (noted, first_kept) =
+            (self.accounted().await?, Expired::read(&self.sink).await?.before(FileKind::Records));
+        let start = match (noted, self.receipt_minute(0..u64::MAX, WalkOrder::OldestFirst).await?, &oldest) {
+            (Some(minute), ..) => minute,
+            // Files of its first minute may have gone before the shipper began.
+            (None, Some(first), _) => (first + 1).max(first_kept.unwrap_or(0)),
+            (None, None, Some(file)) => {
+                let start = file.minutes.start.max(first_kept.unwrap_or(0));
+                self.lost_within(start..end).await?.last().map_or(start, |minute| minute + 1)
+            }
+            (None, None, None) => return Ok(()),
+        };
+        let lost = self.lost_within(start.max(from_minute)..end).await?;
+        for &minute in &lost {
+            self.note_lost(minute..minute + 1).await?;
+        }
+        if let Some(file) = &oldest {
+            let stretch = self.traceless(start.max(from_minute)..file.minutes.start).await?;
+            // A node's file names the commit before it. Nothing shows what came before one of `analyze`.
+            let may_follow_others = !is_nodes_commit(&file.name)
+                && first_kept.is_none()
+                && !self.delivered(folder_of(&file.path)).await?.contains(&file.path);
+            if !stretch.is_empty() && (may_follow_others || lost.range(stretch.start..).next().is_some()) {
+                self.note_lost(stretch).await?;
+            }
+        }
+        let accounted = start.max(oldest.map_or(0, |file| file.minutes.start));
+        if noted != Some(accounted) {
+            self.sink.put(&self.path(ACCOUNTED), seal(accounted.to_string().as_bytes()).into()).await?;
+        }
+        Ok(())
+    }
+
+    pub(super) async fn accounted(&self) -> Result<Option<u64>, SinkError> {
+        Ok(self.sound_lines(&self.path(ACCOUNTED)).await?.and_then(|minute| minute.parse().ok()))
+    }
+
+    pub(super) async fn forget_accounted(&self) -> Result<(), SinkError> {
+        self.sink.delete(&self.path(ACCOUNTED)).await
+    }
+
+    /// Those of `minutes` that lack a file without a receipt. They must not be accounted for yet.
+    pub(super) async fn lost_within(&self, minutes: Range<u64>) -> Result<BTreeSet<u64>, SinkError> {
+        Ok(find_losses_without_expiry(&self.sink, minutes, self).await?.minutes)
+    }
+
+    /// Those of the `minutes` that lie after the last receipt and before the first summary, so that nothing shows their files.
+    async fn traceless(&self, minutes: Range<u64>) -> Result<Range<u64>, SinkError> {
+        let last = self.receipt_minute(folder_range(RECORDS, &minutes), WalkOrder::NewestFirst).await?;
+        let mut summaries = MinuteWalk::new(&self.sink, SUMMARIES, 0..minutes.end, WalkOrder::OldestFirst);
+        let end = summaries.next_with_files().await?.unwrap_or(minutes.end);
+        Ok(last.map_or(minutes.start, |minute| minutes.start.max(minute + 1))..end)
+    }
+
+    /// The first of these `minutes`, in this `order`, whose folder has receipts.
+    async fn receipt_minute(&self, minutes: Range<u64>, order: WalkOrder) -> Result<Option<u64>, SinkError> {
+        MinuteWalk::new(&self.sink, &self.path(RECORDS), minutes, order).next_with_files().await
+    }
+
+    async fn oldest_file(&self) -> Result<Option<RecordPath>, SinkError> {
+        let usual = RecordWalk::new(&self.sink, 0..u64::MAX, WalkOrder::OldestFirst).next().await?;
+        let end = usual.as_ref().map_or(u64::MAX, |file| file.minutes.start);
+        let mut long = MinuteWalk::new(&self.sink, LONG_RECORDS, 0..end, WalkOrder::OldestFirst);
+        let Some(minute) = long.next_with_files().await? else { return Ok(usual) };
+        let paths = self.sink.list(&minute_folder(LONG_RECORDS, minute)).await?;
+        Ok(paths.iter().find_map(|path| RecordPath::parse(path)).or(usual))
+    }
+}
