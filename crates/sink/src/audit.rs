@@ -89,7 +89,7 @@ pub(crate) async fn find_losses_without_expiry(
     minutes: Range<u64>,
     shipper: &ShipperCursor,
 ) -> Result<Losses, SinkError> {
-    let expired = Expired::read(sink).await?.as_if_before(minutes.start);
+    let expired = Expired::read(sink).await?.with_records_mark(minutes.start);
     Ok(inspect_kept(sink, minutes, FileKind::Records, Sought::Losses(Some(shipper)), &expired).await?.1)
 }
 

@@ -101,7 +101,7 @@ impl Expired {
     }
 
     /// The same notes, but with the mark of records at `minute`.
-    pub(crate) fn as_if_before(mut self, minute: u64) -> Expired {
+    pub(crate) fn with_records_mark(mut self, minute: u64) -> Expired {
         self.paths.retain(|path| !path.starts_with(&prefix(FileKind::Records, BEFORE)));
         self.paths.push(note_path(FileKind::Records, BEFORE, [minute]));
         self

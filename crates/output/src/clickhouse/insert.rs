@@ -12,7 +12,7 @@ use anyhow::anyhow;
 use clickhouse::Client;
 use clickhouse::error::Error;
 use crosstap_report::spans_text;
-use crosstap_sink::{Block, TABLE_ID_PREFIX};
+use crosstap_sink::{Block, Lifetime, TABLE_ID_PREFIX};
 use siphasher::sip::SipHasher;
 
 use super::block::{BlockPacker, NativeBlock};
@@ -90,6 +90,11 @@ impl Inserter {
         *lock(&self.earlier_rules) = None;
     }
 
+    /// A checksum of the table's TTL rules.
+    pub async fn rules(&self) -> Result<u64, DeliveryFailure> {
+        self.ask(async |client| Ok(self.definition(client).await?.ttl.checksum())).await
+    }
+
     pub async fn tallies(&self) -> Result<Tallies, DeliveryFailure> {
         self.ask(async |client| Tallies::read(client, &self.table, 0..=u64::MAX).await).await
     }
@@ -112,7 +117,7 @@ impl Inserter {
         .await
     }
 
-    pub async fn lifetimes(&self, blocks: &[Block]) -> Result<HashMap<u64, u64>, DeliveryFailure> {
+    pub async fn lifetimes(&self, blocks: &[Block]) -> Result<HashMap<u64, Lifetime>, DeliveryFailure> {
         self.ask(async |client| {
             presence::lifetimes(client, &self.table, &self.definition(client).await?, blocks).await
         })
@@ -236,11 +241,9 @@ impl Target for Inserter {
                     let lifetimes =
                         ask(table, presence::lifetimes(client, table, &definition, &[block])).await?;
                     // A rule may have deleted all its rows just now.
-                    let gone = definition.ttl.selects_rows(&definition.other_columns()).then_some(0);
-                    return Ok(Some(Block {
-                        kept_until: lifetimes.get(&block.id).copied().or(gone),
-                        ..block
-                    }));
+                    let selects_rows = definition.ttl.selects_rows(&definition.other_columns());
+                    let lifetime = lifetimes.get(&block.id).copied();
+                    return Ok((lifetime.is_some() || !selects_rows).then_some(Block { lifetime, ..block }));
                 }
                 (BlockState::Expired, _) | (BlockState::MaybeExpired, None) => {
                     let warn = || tracing::warn!("records that the TTL of {table} deletes are left out");

@@ -5,7 +5,7 @@ use std::ops::RangeInclusive;
 
 use clickhouse::Client;
 use clickhouse::error::Error;
-use crosstap_sink::Block;
+use crosstap_sink::{Block, Lifetime};
 use crosstap_timing::spans::Spans;
 use crosstap_timing::{CaptureTime, DAY, SECOND};
 use serde::{Deserialize, Serialize};
@@ -87,15 +87,13 @@ impl Comparison {
         let ends = Vec::from_iter(BTreeSet::from_iter(absent.iter().map(|block| block.last)));
         let mut expiry = HashMap::new();
         for ends in ends.chunks(TIMES_IN_A_QUERY) {
-            let rows =
-                client.query_raw(&query::expiry(definition, ends)).fetch_all::<(u64, bool, bool, u64)>();
-            expiry.extend(
-                rows.await?.into_iter().map(|(last, surely, maybe, now)| (last, (surely, maybe, now))),
-            );
+            let rows = client.query_raw(&query::expiry(definition, ends)).fetch_all::<(u64, bool, u64)>();
+            expiry.extend(rows.await?.into_iter().map(|(last, is_sure, now)| (last, (is_sure, now))));
         }
+        let rules = definition.ttl.checksum();
         for block in absent {
-            let (surely, maybe, now) = expiry.get(&block.last).copied().unwrap_or_default();
-            if surely || maybe && block.kept_until.is_some_and(|end| end <= now) {
+            let (is_sure, now) = expiry.get(&block.last).copied().unwrap_or_default();
+            if is_sure || block.lifetime.is_some_and(|own| own.rules == rules && own.end <= now) {
                 found.expired.insert(block.id);
             } else {
                 found.missing.insert(block.id, *block);
@@ -128,20 +126,27 @@ pub async fn state_of(
     })
 }
 
-/// The [`Block::kept_until`] of those of the blocks that the table has, by id. It reads their rows, and so is asked only of a
-/// table with rules that look at more than `last_seen`. Once such a block is gone, nothing else could tell why.
+/// The lifetimes, by id, of those of the blocks that the table has and that have none under its present rules. This reads their
+/// rows, and so is asked only if a rule looks at more than `last_seen`. Once such a block is gone, nothing else could tell why.
 pub async fn lifetimes(
     client: &Client,
     table: &TableAddress,
     definition: &Definition,
     blocks: &[Block],
-) -> Result<HashMap<u64, u64>, Error> {
-    let mut lifetimes = HashMap::new();
-    if definition.ttl.selects_rows(&definition.other_columns()) {
-        for blocks in by_day(blocks).into_values() {
-            let sql = query::lifetimes(&table.in_sql(), definition, &blocks);
-            lifetimes.extend(client.query_raw(&sql).fetch_all::<(u64, u64)>().await?);
-        }
+) -> Result<HashMap<u64, Lifetime>, Error> {
+    let (mut lifetimes, rules) = (HashMap::new(), definition.ttl.checksum());
+    if !definition.ttl.selects_rows(&definition.other_columns()) {
+        return Ok(lifetimes);
+    }
+    let unasked = blocks.iter().filter(|block| block.lifetime.is_none_or(|own| own.rules != rules));
+    for blocks in by_day(unasked).into_values() {
+        let ends = client
+            .query_raw(&query::lifetimes(&table.in_sql(), definition, &blocks))
+            .fetch_all::<(u64, u64)>();
+        let ends = HashMap::<u64, u64>::from_iter(ends.await?);
+        lifetimes.extend(
+            blocks.iter().filter_map(|own| Some((own.id, Lifetime { end: *ends.get(&own.id)?, rules }))),
+        );
     }
     Ok(lifetimes)
 }

@@ -20,10 +20,12 @@ const ROW_NUMBER: &str = "_part_starting_offset + _part_offset";
 
 /// Gives whether the table has any row of the block, whether its rules delete the block's last row, and whether they may.
 pub fn block_state(table: &str, definition: &Definition, block: &Block) -> String {
+    let others = definition.other_columns();
     format!(
-        "SELECT toBool(found > 0), {} FROM (SELECT found, {} AS last_seen FROM \
+        "SELECT toBool(found > 0), toBool({}), toBool({}) FROM (SELECT found, {} AS last_seen FROM \
          (SELECT count() AS found FROM {table} WHERE {} AND {} = {}))",
-        expiry_conditions(definition),
+        definition.ttl.surely_expired(&others),
+        definition.ttl.maybe_expired(&others),
         second(block.last),
         in_day_of(block),
         BATCH.0,
@@ -46,13 +48,12 @@ pub fn tallies(table: &str, days: RangeInclusive<u64>) -> String {
     )
 }
 
-/// Gives each of the `seconds`, whether the table's rules delete a row that was last seen then, whether they may, and the
-/// present second.
+/// Gives each of the `seconds`, whether the table's rules delete every row that was last seen then, and the present second.
 pub fn expiry(definition: &Definition, seconds: &[u64]) -> String {
     format!(
-        "SELECT second, {}, toUInt64(now()) FROM (SELECT toUInt64(arrayJoin({seconds:?})) AS second, \
+        "SELECT second, toBool({}), toUInt64(now()) FROM (SELECT toUInt64(arrayJoin({seconds:?})) AS second, \
          fromUnixTimestamp64Micro(toInt64(second) * 1000000, 'UTC') AS last_seen)",
-        expiry_conditions(definition)
+        definition.ttl.surely_expired(&definition.other_columns())
     )
 }
 
@@ -62,17 +63,11 @@ pub fn may_have_expired(definition: &Definition, last_seen: CaptureTime) -> Stri
     format!("SELECT toBool({condition}) FROM (SELECT {} AS last_seen)", time(last_seen))
 }
 
-fn expiry_conditions(definition: &Definition) -> String {
-    let (rules, others) = (&definition.ttl, definition.other_columns());
-    format!("toBool({}), toBool({})", rules.surely_expired(&others), rules.maybe_expired(&others))
-}
-
-/// Gives the ids of these `blocks` of one day, and perhaps of others, each with the second at which the table's rules delete
-/// the last of its rows.
+/// Gives the ids of these `blocks` of one day, each with the second at which the table's rules delete the last of its rows. It
+/// may give others too, of which it has seen only some rows.
 pub fn lifetimes(table: &str, definition: &Definition, blocks: &[&Block]) -> String {
     let first = blocks.iter().map(|block| block.first).min().unwrap_or(0);
     let end = blocks.iter().map(|block| block.last + 1).max().unwrap_or(0);
-    // A block that begins or ends elsewhere would be judged by some of its rows. It is none of these, and is passed over.
     let own = if let [block] = blocks { format!("{} = {}", BATCH.0, block.id) } else { "true".into() };
     format!(
         "SELECT {0}, toUInt64(max({1})) FROM {table} WHERE last_seen >= {2} AND last_seen < {3} AND {own} GROUP BY {0}",

@@ -2,6 +2,8 @@
 
 use std::time::Duration;
 
+use siphasher::sip::SipHasher;
+
 /// What follows a rule's time if the rule keeps the rows.
 const KEEPING: [&str; 3] = [" RECOMPRESS ", " TO DISK ", " TO VOLUME "];
 /// The same, if it removes only some of them.
@@ -37,6 +39,10 @@ impl TtlRules {
 
     pub fn in_sql(&self) -> String {
         self.0.join(", ")
+    }
+
+    pub fn checksum(&self) -> u64 {
+        SipHasher::new().hash(self.in_sql().as_bytes()) & 0xffff_ffff
     }
 
     /// A condition on `last_seen` alone, under which the table deletes a row, whatever its `other_columns` hold.

@@ -6,6 +6,7 @@ use std::convert::Infallible;
 use std::time::{Duration, Instant, SystemTime};
 
 use crosstap_sink::{Pace, Progress, ShipperCursor};
+use crosstap_timing::CaptureTime;
 use tokio::time::{sleep, timeout};
 
 use super::backlog::Backlog;
@@ -95,12 +96,21 @@ impl Stater<'_> {
         self.write(as_of, progress.map_err(DeliveryFailure::passing)?, best).await
     }
 
-    async fn write(&self, as_of: ServerTime, progress: Progress, best: Pace) -> Result<(), DeliveryFailure> {
+    async fn write(
+        &self,
+        as_of: ServerTime,
+        mut progress: Progress,
+        best: Pace,
+    ) -> Result<(), DeliveryFailure> {
+        let lists = self.stock.lists();
+        if lists.is_none() {
+            (progress.pace, progress.open_from) = (Pace::Behind, CaptureTime::ZERO);
+        }
         let statement = Statement {
             shipper: self.name.into(),
             sink: self.cursor.sink().address().into(),
             progress: Progress { pace: progress.pace.max(best), ..progress },
-            lists: self.stock.lists(),
+            lists: lists.unwrap_or_default(),
         };
         self.table.state(&self.stock.sink_id, as_of, &statement).await
     }

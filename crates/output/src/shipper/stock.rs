@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::ops::ControlFlow;
 use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
 
 use anyhow::bail;
@@ -48,6 +49,8 @@ pub struct Stock<'a> {
     /// The days in which this share has written receipts since the last round began.
     written: &'a Mutex<BTreeSet<u64>>,
     days: Mutex<BTreeMap<u64, Day>>,
+    /// Whether a round has ended, or an earlier run has left its lists.
+    has_lists: AtomicBool,
     /// Told of each round's end, so that a statement can name its lists at once.
     pub compared: Notify,
 }
@@ -58,8 +61,8 @@ struct Day {
     list: Option<BlockList>,
     /// Whether this run has compared it before.
     was_compared: bool,
-    /// Whether that has covered all of this share's receipts.
-    is_current: bool,
+    /// The table's rules at that time. `None` if this share has written receipts since.
+    rules: Option<u64>,
     missing: Vec<Block>,
 }
 
@@ -70,22 +73,33 @@ impl<'a> Stock<'a> {
         (cursor, sink_id): (&'a ShipperCursor, String),
         written: &'a Mutex<BTreeSet<u64>>,
     ) -> Stock<'a> {
-        Stock { metrics, table, cursor, sink_id, written, days: Mutex::default(), compared: Notify::new() }
+        Stock {
+            metrics,
+            table,
+            cursor,
+            sink_id,
+            written,
+            days: Mutex::default(),
+            has_lists: false.into(),
+            compared: Notify::new(),
+        }
     }
 
     /// An earlier run's lists stand until their days have been compared.
     pub fn resume(&self, lists: BTreeMap<u64, BlockList>) {
+        self.has_lists.fetch_or(!lists.is_empty(), Ordering::Relaxed);
         for (day, list) in lists {
             lock(&self.days).entry(day).or_default().list.get_or_insert(list);
         }
     }
 
-    pub fn lists(&self) -> BTreeMap<u64, BlockList> {
-        let lists = lock(&self.days)
+    /// `None` while nothing shows which blocks the table should have.
+    pub fn lists(&self) -> Option<BTreeMap<u64, BlockList>> {
+        let days = lock(&self.days);
+        let lists = days
             .iter()
-            .filter_map(|(&day, own)| Some((day, own.list.clone()?)))
-            .collect::<Vec<_>>();
-        lists.into_iter().filter(|(_, list)| !list.days.is_empty()).collect()
+            .filter_map(|(&day, own)| Some((day, own.list.clone().filter(|list| !list.days.is_empty())?)));
+        self.has_lists.load(Ordering::Relaxed).then(|| lists.collect())
     }
 
     /// A round that fails is left to the next, and holds up no delivery.
@@ -141,19 +155,20 @@ impl<'a> Stock<'a> {
     /// Compares the days in which anything has changed or is missing.
     pub async fn round(&self, cure: Option<Cure>) -> Result<(), DeliveryFailure> {
         let mut changed = std::mem::take(&mut *lock(self.written));
-        changed.iter().for_each(|&day| lock(&self.days).entry(day).or_default().is_current = false);
+        changed.iter().for_each(|&day| lock(&self.days).entry(day).or_default().rules = None);
         let days = self.ask(self.cursor.receipt_days()).await?;
         changed.extend(self.ask(self.cursor.missing_days()).await?);
         lock(&self.days).retain(|day, _| days.contains(day));
         self.table.allow_for_refills(self.ask(self.cursor.refills()).await?);
-        let tallies = self.table.tallies().await?;
+        let (rules, tallies) = (self.table.rules().await?, self.table.tallies().await?);
         let is_whole = |list: &BlockList| list.whole_at == Some(tallies.of(&list.days));
         for day in (&days | &changed).into_iter().rev() {
-            let is_known = |own: &Day| own.is_current && own.list.as_ref().is_some_and(is_whole);
+            let is_known = |own: &Day| own.rules == Some(rules) && own.list.as_ref().is_some_and(is_whole);
             if changed.contains(&day) || !lock(&self.days).get(&day).is_some_and(is_known) {
-                self.compare(day, cure).await?;
+                self.compare(day, rules, cure).await?;
             }
         }
+        self.has_lists.store(true, Ordering::Relaxed);
         self.table.forget_earlier_rules();
         self.metrics.missing_blocks.set(self.missing().len() as i64);
         Ok(())
@@ -164,20 +179,17 @@ impl<'a> Stock<'a> {
     }
 
     /// The receipts are read before the table is asked, so it has had each of their blocks.
-    async fn compare(&self, day: u64, cure: Option<Cure>) -> Result<(), DeliveryFailure> {
+    async fn compare(&self, day: u64, rules: u64, cure: Option<Cure>) -> Result<(), DeliveryFailure> {
         let as_of = self.table.server_time().await?;
         let mut lists = self.read(self.cursor.receipts_of_day(day)).await?;
         for list in &mut lists {
             self.name_blocks(list).await?;
         }
         let found = self.table.compare(&expected(&lists)).await?;
-        let unasked = |block: &Block| {
-            block.kept_until.is_none()
-                && !found.expired.contains(&block.id)
-                && !found.missing.contains_key(&block.id)
-        };
+        let is_present =
+            |block: &Block| !found.expired.contains(&block.id) && !found.missing.contains_key(&block.id);
         let lifetimes =
-            self.table.lifetimes(&Vec::from_iter(expected(&lists).into_iter().filter(unasked))).await?;
+            self.table.lifetimes(&Vec::from_iter(expected(&lists).into_iter().filter(is_present))).await?;
         let is_missing = |block: &Block| found.missing.contains_key(&block.id);
         let is_accepted = |block: &Block| matches!(cure, Some(Cure::Accept(end)) if is_missing(block) && CaptureTime::from_secs(block.last) < end);
         for list in &mut lists {
@@ -188,7 +200,7 @@ impl<'a> Stock<'a> {
                 blocks.retain(|block| !found.expired.contains(&block.id) && !is_accepted(block));
                 *is_withdrawn |= cure == Some(Cure::Refill) && blocks.iter().any(is_missing);
                 for block in blocks {
-                    block.kept_until = block.kept_until.or(lifetimes.get(&block.id).copied());
+                    block.lifetime = lifetimes.get(&block.id).copied().or(block.lifetime);
                 }
             }
             self.ask(self.cursor.amend(list, amended)).await?;
@@ -206,7 +218,7 @@ impl<'a> Stock<'a> {
             self.table.list_blocks((&self.sink_id, day), as_of, &blocks, earlier).await?;
         let whole_at = missing.is_empty().then_some(found.tally);
         let list = Some(BlockList { written, checksum, days: found.days, whole_at });
-        lock(&self.days).insert(day, Day { list, was_compared: true, is_current: true, missing });
+        lock(&self.days).insert(day, Day { list, was_compared: true, rules: Some(rules), missing });
         Ok(())
     }
 

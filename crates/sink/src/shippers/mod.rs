@@ -28,7 +28,7 @@ use std::collections::BTreeMap;
 
 use crosstap_export::layout::{DAY_MINUTES, LONG_RECORDS, RECORDS, RecordPath, folder_minutes};
 use crosstap_host::state_file::unseal;
-pub use receipts::{Block, Receipt, ReceiptList};
+pub use receipts::{Block, Lifetime, Receipt, ReceiptList};
 pub use registration::{Registration, Standing};
 pub use targets::TABLE_ID_PREFIX;
 

@@ -32,22 +32,35 @@ pub struct Block {
     /// The earliest `last_seen` of its rows.
     pub first: u64,
     pub last: u64,
-    /// When the table's rules will have deleted its last row. It is asked only if `last` does not tell that.
-    pub kept_until: Option<u64>,
+    /// It is asked only if `last` does not tell it.
+    pub lifetime: Option<Lifetime>,
+}
+
+/// When a table's TTL rules delete a block's last row.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Lifetime {
+    pub end: u64,
+    /// A checksum of those rules.
+    pub rules: u64,
 }
 
 impl Block {
     pub fn parse(word: &str) -> Option<Block> {
         let mut numbers = word.split(':').map(|number| u64::from_str_radix(number, 16).ok());
         let (id, first, length) = (numbers.next()??, numbers.next()??, numbers.next()??);
-        Some(Block { id, first, last: first.checked_add(length)?, kept_until: numbers.next().flatten() })
+        let lifetime = numbers
+            .next()
+            .flatten()
+            .zip(numbers.next().flatten())
+            .map(|(end, rules)| Lifetime { end, rules });
+        Some(Block { id, first, last: first.checked_add(length)?, lifetime })
     }
 }
 
 impl fmt::Display for Block {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
         write!(out, "{:x}:{:x}:{:x}", self.id, self.first, self.last - self.first)?;
-        self.kept_until.iter().try_for_each(|time| write!(out, ":{time:x}"))
+        self.lifetime.iter().try_for_each(|Lifetime { end, rules }| write!(out, ":{end:x}:{rules:x}"))
     }
 }
 
@@ -220,7 +233,12 @@ mod tests {
     const DAY: u64 = 20_823;
 
     fn receipt(name: &str, ids: &[u64]) -> Receipt {
-        let blocks = ids.iter().map(|&id| Block { id, first: 7, last: 9, kept_until: id.checked_sub(2) });
+        let blocks = ids.iter().map(|&id| Block {
+            id,
+            first: 7,
+            last: 9,
+            lifetime: id.checked_sub(2).map(|end| Lifetime { end, rules: 5 }),
+        });
         let file = format!("connections/2027-01-05/09/41/{name}.1m.parquet");
         Receipt { file, blocks: Some(blocks.collect()), is_withdrawn: false }
     }

@@ -273,3 +273,17 @@ fn a_rule_that_deletes_other_rows_hides_no_restore() {
     succeed(&mut rig.ship("--refill"));
     rig.assert_whole();
 }
+
+#[test]
+fn a_rule_that_no_longer_deletes_a_block_does_not_excuse_its_loss() {
+    let Some(mut rig) = Rig::start() else { return };
+    succeed(&mut rig.ship("--once"));
+    rig.alter("MODIFY TTL last_seen + INTERVAL 1 HOUR WHERE client_port >= 0");
+    rig.server.sql("SYSTEM STOP TTL MERGES flows.records");
+    rig.add_day(1);
+    succeed(&mut rig.ship("--once"));
+    rig.alter("MODIFY TTL last_seen + INTERVAL 1 HOUR WHERE server_port = 7");
+    assert_eq!(rig.rows(), 3);
+    rig.server.sql("TRUNCATE TABLE flows.records");
+    rig.assert_reported();
+}
