@@ -13,6 +13,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | Entry | Decided |
 |---|---|
 | [The main job](main-job.md) | Steer by acknowledged packets per CPU-second of the whole system. The target is 7 M; the baseline is f8d0d2a. |
+| [Where the time goes](where-the-time-goes.md) | Each phase of a batch at full load, beside the hardware's limit. |
 | [Layout](layout.md) | The crates and the vocabulary, with the old words that these entries use. |
 | [Installing from Git](installing.md) | The tools' manifests lie in hidden folders, so that Cargo finds only the product's binary. |
 | [Benchmark method](benchmark-method.md) | `bench` runs a hundredth of full load, paced, because running flat out flatters it. |

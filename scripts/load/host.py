@@ -12,7 +12,7 @@ import sys
 import threading
 import time
 import urllib.request
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -43,6 +43,10 @@ class Host:
             words = [str(word) for word in command]
             self.pids[subprocess.Popen(words, stdout=file, stderr=file, cwd=self.data).pid] = words[0]
 
+    def keep_noting(self, name: str, pause_s: float, look: Callable[[], Iterator[watch.Note]]) -> None:
+        job = (self.out / f"{name}.jsonl", pause_s, look)
+        threading.Thread(target=watch.keep_noting, args=job, daemon=True).start()
+
     def run(self, start: int) -> None:
         """Starts this machine's programs, and watches them until it is stopped. Repeat it to restart a node."""
         plan = self.plan
@@ -55,14 +59,13 @@ class Host:
             # No cluster is founded without its bucket.
             request(f"{plan.endpoint(self.name)}/{BUCKET}?max-keys=1")
             self.spawn("node", "crosstap", "node", "--name", self.name, "--data=node", listen, *plan.node_options)
+            threads = functools.partial(watch.node_threads, [*self.pids][-1], {})
+            self.keep_noting("threads", 0.05, threads)
         if self.name == plan.watcher:
             (self.out / "start").write_text(str(start))
             new_files = functools.partial(watch.new_files, plan.endpoint(self.name), set(), {})
-            for job in [
-                (self.out / "status.jsonl", 1, watch.status),
-                (self.out / "arrivals.jsonl", 0.15, new_files),
-            ]:
-                threading.Thread(target=watch.keep_noting, args=job, daemon=True).start()
+            self.keep_noting("status", 1, watch.status)
+            self.keep_noting("arrivals", 0.15, new_files)
         own = [pid for pid, program in self.pids.items() if program == "crosstap"]
         watch.keep_noting(self.out / "machine.jsonl", 1, lambda: watch.machine(own))
 
@@ -76,6 +79,8 @@ class Host:
         if self.name == plan.tap_hosts[-1]:
             lines = (json.loads(line) for line in (self.data / "history.jsonl").open() if '"pushed"' in line)
             (self.out / "watermarks.json").write_text(json.dumps([[line["to_us"], line["wall_us"]] for line in lines]))
+        if self.name in plan.tap_hosts:
+            self.note_batches()
         if self.name in plan.readers():
             self.read_back()
             request(f"{self.filer}/read/{self.name}", b"yes", "PUT")
@@ -83,6 +88,15 @@ class Host:
             for reader in plan.readers():
                 request(f"{self.filer}/read/{reader}")
             self.verify(start)
+
+    def note_batches(self) -> None:
+        """Keeps when each tap sealed each batch, and when the late one had its answers."""
+        with (self.out / "batches.jsonl").open("w") as file:
+            for history in self.data.glob("*.jsonl"):
+                wanted = ('"pushed"', '"answer"') if history.name == "history.jsonl" else ('"pushed"',)
+                for line in (line for line in history.open() if any(event in line for event in wanted)):
+                    note = {key: value for key, value in json.loads(line).items() if key != "slices"}
+                    file.write(json.dumps(note) + "\n")
 
     def start_sink(self) -> None:
         """Each machine is a data centre to SeaweedFS, so that its gateway writes to its own disk."""
@@ -154,7 +168,7 @@ class Host:
                 "--history=history.jsonl",
             )
         if taps:
-            self.spawn("taps", *agent, "--name", ",".join(map(self.plan.tap_name, taps)))
+            self.spawn("taps", *agent, "--name", ",".join(map(self.plan.tap_name, taps)), "--history=others.jsonl")
 
     def read_back(self) -> None:
         """Sums up the files on this machine's disk, and puts their sampled records in the sink."""

@@ -174,7 +174,7 @@ def main() -> int:
         for host in plan.addresses:
             machine.step("run", host)
         hit = inject_faults(machine, plan, links, args)
-        for finishing in [machine.step("finish", host) for host in (WATCHER, plan.tap_hosts[-1])]:
+        for finishing in [machine.step("finish", host) for host in (WATCHER, *plan.tap_hosts)]:
             finishing.wait()
     finally:
         for name in list(machine.groups):

@@ -1,5 +1,6 @@
 """What is noted during a run: each machine's load, the cluster's status, and when files appear in the sink."""
 
+import contextlib
 import json
 import os
 import subprocess
@@ -14,6 +15,7 @@ from xml.etree import ElementTree
 from plan import BUCKET
 
 Note = dict[str, Any]
+TICKS_PER_S = os.sysconf("SC_CLK_TCK")
 
 
 def keep_noting(path: Path, pause: float, look: Callable[[], Iterator[Note]]) -> None:
@@ -31,22 +33,38 @@ def read_notes(path: Path) -> list[Note]:
     return [json.loads(line) for line in path.read_text().splitlines() if line.endswith("}")]
 
 
-def machine(pids: list[int]) -> Iterator[Note]:
-    """CPU seconds and bytes so far, of the machine and of the run's programs on it."""
-    tick = os.sysconf("SC_CLK_TCK")
-    cpu = [int(field) / tick for field in Path("/proc/stat").read_text().split()[1:9]]
+def machine_totals() -> Note:
+    cpu = [int(field) / TICKS_PER_S for field in Path("/proc/stat").read_text().split()[1:9]]
     links = [line.replace(":", " ").split() for line in Path("/proc/net/dev").read_text().splitlines()[2:]]
     # A tunnel's bytes show on two interfaces.
-    received = max(int(link[1]) for link in links if link[0] != "lo")
+    received, sent = (max(int(link[column]) for link in links if link[0] != "lo") for column in (1, 9))
+    busy = round(sum(cpu[:3] + cpu[5:7]), 2)
+    return {"busy": busy, "idle": cpu[3], "iowait": cpu[4], "stolen": cpu[7], "received": received, "sent": sent}
+
+
+def node_threads(pid: int, known: dict[str, tuple[str, float, float]]) -> Iterator[Note]:
+    """The seconds that each kind of a node's threads has run, and has waited for a core. `known` keeps ended ones."""
+    for task in Path(f"/proc/{pid}/task").iterdir():
+        with contextlib.suppress(OSError):
+            name, (ran_ns, waited_ns, _) = (task / "comm").read_text(), (task / "schedstat").read_text().split()
+            kind = "workers" if name.startswith("worker-") else "disk" if name.startswith("disk-") else "others"
+            known[task.name] = (kind, int(ran_ns) / 1e9, int(waited_ns) / 1e9)
+    totals = dict.fromkeys(("workers", "disk", "others", "workers_waiting"), 0.0)
+    for kind, ran, waited in known.values():
+        totals[kind] += ran
+        totals["workers_waiting"] += waited if kind == "workers" else 0
+    yield {key: round(total, 3) for key, total in totals.items()} | machine_totals()
+
+
+def machine(pids: list[int]) -> Iterator[Note]:
+    """CPU seconds and bytes so far, of the machine and of the run's programs on it."""
     paths = [Path(f"/proc/{pid}/stat") for pid in pids]
     stats = [path.read_text().rpartition(")")[2].split() for path in paths if path.exists()]
     names, counts = (line.split() for line in Path("/proc/net/snmp").read_text().splitlines() if line[:4] == "Tcp:")
     yield {
-        "busy": round(sum(cpu[:3] + cpu[5:7]), 2),
-        "stolen": cpu[7],
-        "received": received,
+        **machine_totals(),
         "resent": int(counts[names.index("RetransSegs")]),
-        "own": sum(int(stat[11]) + int(stat[12]) for stat in stats) / tick,
+        "own": sum(int(stat[11]) + int(stat[12]) for stat in stats) / TICKS_PER_S,
         "resident": sum(int(stat[21]) for stat in stats) * os.sysconf("SC_PAGE_SIZE"),
     }
 
