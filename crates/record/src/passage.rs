@@ -41,6 +41,14 @@ pub struct Passage {
     pub segments: u64,
     /// Negative if an earlier count is revised.
     pub lost: i32,
+    /// Segments lost among taps whose order is unknown, and so perhaps on this link.
+    pub maybe_lost: i32,
+    /// Loss that the link does not get, since a gap hides whether it lies further on. Negative if it is in `lost` after all.
+    pub set_aside: i32,
+    /// All the loss that a gap has kept from the link, and that it gets if a stall is proven.
+    pub unproven: u32,
+    /// Whether such a gap still hides where the direction has stopped.
+    pub is_blind: bool,
     /// 1 with the direction's first loss here, and -1 if all of it is revised away.
     pub lossy_directions: i8,
     /// When the direction was last seen stopped on this link, if it was stopped at the last booking. What the
@@ -58,6 +66,8 @@ pub struct Passage {
     /// Bytes that arrived and that another tap showed, but the upstream tap did not, and the same for the downstream
     /// one. A tap between two links has them on the first.
     pub missed_bytes: [u64; 2],
+    /// The receiver's latest TCP timestamp. Its clock tells hosts apart that share an address.
+    pub receiver_timestamp: Option<u32>,
 }
 
 /// What became of the latest packets that passed the upstream tap.
@@ -80,7 +90,11 @@ impl Passage {
 
     /// Whether booking the passage would change any sum.
     pub fn is_news(&self) -> bool {
-        self.packets > 0 || self.lost != 0 || self.fate != Fate::Unknown || self.missed_bytes != [0; 2]
+        self.packets > 0
+            || self.lost != 0
+            || self.maybe_lost != 0
+            || self.fate != Fate::Unknown
+            || self.missed_bytes != [0; 2]
     }
 
     pub fn is_stopped(&self) -> bool {

@@ -26,7 +26,7 @@ impl<'a> View<'a> {
     /// The links that pass the filters. Other pairs of taps are in the table only for their clocks.
     pub fn links(self) -> impl Iterator<Item = &'a (RowKey, LinkStats)> {
         self.summary.tables.links.rows().iter().filter(move |&&(key @ (up, down), ref link)| {
-            (self.link_packets(key, link) != Some(0) || link.lost.get() > 0)
+            (self.link_packets(key, link) != Some(0) || may_have_lost(link))
                 && (self.is_wanted_tap(up) || self.is_wanted_tap(down))
                 && self.query.link.as_ref().is_none_or(|name| *name == self.link_name(key))
         })
@@ -82,7 +82,7 @@ impl<'a> View<'a> {
     /// nothing, unless one was asked for by name.
     pub fn link_rows(self) -> Vec<Cells> {
         let lists_all = self.query.link.is_some() || self.kind != ReportKind::Loss;
-        let listed = self.links().filter(|(_, link)| lists_all || link.lost.get() > 0);
+        let listed = self.links().filter(|(_, link)| lists_all || may_have_lost(link));
         let mut links: BTreeMap<_, _> = listed.map(|row| (self.names(row.0), Some(row))).collect();
         for dead in self.dead_links.iter().filter(|_| self.kind.has_loss()) {
             let ends = [Some(&*dead.up), Some(&*dead.down)];
@@ -132,7 +132,10 @@ impl<'a> View<'a> {
         }
         let segments = self.link_segments(row);
         // Around a line or a route change, a loss and its segment can be booked apart.
-        let lost = link.zip(segments).map(|(link, segments)| link.lost.get().min(segments));
+        let lost = link
+            .filter(|link| knows_loss(link))
+            .zip(segments)
+            .map(|(link, segments)| link.lost.get().min(segments));
         let is_doubted = |&(key, _): &(RowKey, _)| {
             self.doubted_links.iter().any(|dead| dead.name() == self.link_name(key))
         };
@@ -143,8 +146,8 @@ impl<'a> View<'a> {
         let lost = lost
             .filter(|_| !link.is_some_and(|link| is_much(link.left_out_packets.get(), link.packets.get())));
         let losses = vec![
-            ("lost_between_taps", known(|link| Some(link.lost.0.max(0)))),
-            ("directions", known(|link| Some(link.lossy_directions.0.max(0)))),
+            ("lost_between_taps", known(|link| knows_loss(link).then_some(link.lost.0.max(0)))),
+            ("directions", known(|link| knows_loss(link).then_some(link.lossy_directions.0.max(0)))),
             packets_cell,
             ("lost_pct", percent(lost, segments.unwrap_or(0))),
         ];
@@ -208,6 +211,14 @@ impl<'a> View<'a> {
             _ => Vec::new(),
         }
     }
+}
+
+fn may_have_lost(link: &LinkStats) -> bool {
+    link.lost.get() > 0 || link.maybe_lost.get() > 0
+}
+
+fn knows_loss(link: &LinkStats) -> bool {
+    !is_much(link.maybe_lost.get(), link.lost.get())
 }
 
 fn delay_mean_us(link: &LinkStats) -> Option<i64> {

@@ -22,6 +22,8 @@ pub struct Doubts {
     has_open_handshake: bool,
     /// A link that lost something has bare ACKs among its segments.
     has_acks: bool,
+    /// Segments were lost among taps whose order is unknown.
+    has_unordered: bool,
     /// Runs of minutes.
     abandoned: Vec<Range<u64>>,
 }
@@ -31,6 +33,7 @@ impl Doubts {
     pub fn add(&mut self, minute: u64, summary: &Summary) {
         self.has_acks |=
             summary.tables.links.rows().iter().any(|(_, link)| link.segments.has_acks && link.lost.get() > 0);
+        self.has_unordered |= summary.tables.links.rows().iter().any(|(_, link)| link.maybe_lost.get() > 0);
         self.has_late_gap |= summary.tables.absences.rows().iter().any(|(_, absence)| absence.is_late);
         if summary.is_abandoned {
             let start = self.abandoned.pop_if(|last| last.end == minute).map_or(minute, |last| last.start);
@@ -98,6 +101,11 @@ impl Doubts {
             self.has_left_out && kind != ReportKind::Taps,
             "Traffic is left out where one of its own taps had a gap, or it is partial for another reason. Where that is \
              over a tenth, the rest gives no rate or mean.",
+        );
+        note(
+            self.has_unordered && kind.has_loss() && is_of_links,
+            "Some segments were lost among taps whose order nothing shows, and are on no link. A link's loss is null where \
+             that may be over a tenth of it.",
         );
         note(
             self.has_unjudged && kind.has_loss() && !is_of_links,

@@ -8,6 +8,8 @@ use crosstap_record::{
 use crosstap_tcp::{BookedDirection, Connection, Rules};
 use crosstap_timing::CaptureTime;
 
+use crate::marks::FeedMarks;
+
 /// What a connection has booked for its links in one period. It is large, so it is filled in place.
 #[derive(Default)]
 pub(super) struct BookedLinks {
@@ -26,16 +28,16 @@ impl BookedLinks {
         record: &Record,
         period: &mut Booking,
         [line, now]: [CaptureTime; 2],
-        rules: &Rules,
+        (rules, marks): (&Rules, &FeedMarks),
         out: &mut dyn TrackerOutput,
     ) {
         let client = if record.client < record.server { Side::Low } else { Side::High };
-        // Loss that waited would be booked with the next period, which may not be left out.
         let is_left_out = period.scope == Some(PartialScope::OwnTaps);
-        let open_after = if is_left_out { CaptureTime::MAX } else { line };
+        let had_gap = &|tap, since| marks.has_gap(tap, since..now);
         let direction = |sender, own: &Direction, traffic: &Traffic| {
             let packets = if record.is_attempt() { 0 } else { traffic.packets().max(0).cast_unsigned() };
-            BookedDirection { sender, packets, counts_loss: own.lost_between_taps.is_some(), open_after, now }
+            let counts_loss = own.lost_between_taps.is_some();
+            BookedDirection { sender, packets, counts_loss, is_left_out, had_gap, open_after: line, now }
         };
         let booking = LinkBooking {
             record,
@@ -75,13 +77,26 @@ impl BookedLinks {
 fn book_stalls(passages: &[Passages; 2], period: &mut Booking, out: &mut dyn TrackerOutput) {
     for (at, passages) in passages.iter().enumerate() {
         for passage in passages.iter().filter(|passage| passage.is_of_stall() && passage.lost != 0) {
-            let mut traffic = [Traffic::default(); 2];
-            traffic[at].known = 1 << Traffic::LOST_BETWEEN_TAPS;
-            traffic[at].counts[Traffic::LOST_BETWEEN_TAPS] = passage.lost.into();
-            period.traffic[at].counts[Traffic::LOST_BETWEEN_TAPS] -= i64::from(passage.lost);
+            period.traffic[at].counts[Traffic::LOST_BETWEEN_TAPS] -=
+                i64::from(passage.lost + passage.set_aside);
             let time = passage.lost_earlier().unwrap_or(period.time);
-            let scope = period.scope.map(|_| PartialScope::OtherTaps);
-            out.book(&Booking { time, scope, traffic, counted: None, rtt: RttTerms::default(), ..*period });
+            // What a gap had kept from the link was left out of the totals too.
+            let scopes = [period.scope.map(|_| PartialScope::OtherTaps), Some(PartialScope::OwnTaps)];
+            for (scope, lost) in
+                scopes.into_iter().zip([passage.lost, passage.set_aside]).filter(|own| own.1 != 0)
+            {
+                let mut traffic = [Traffic::default(); 2];
+                traffic[at].known = 1 << Traffic::LOST_BETWEEN_TAPS;
+                traffic[at].counts[Traffic::LOST_BETWEEN_TAPS] = lost.into();
+                out.book(&Booking {
+                    time,
+                    scope,
+                    traffic,
+                    counted: None,
+                    rtt: RttTerms::default(),
+                    ..*period
+                });
+            }
         }
     }
 }

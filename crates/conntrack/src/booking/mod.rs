@@ -203,7 +203,7 @@ impl<'a> Bookkeeper<'a> {
                     record,
                     &mut period,
                     [CaptureTime::MAX, closed_at],
-                    self.time.rules(),
+                    (self.time.rules(), self.marks),
                     self.out,
                 );
             }
@@ -263,7 +263,14 @@ impl<'a> Bookkeeper<'a> {
             ),
         };
         if let Some(connection) = conn.connection().filter(|connection| connection.has_links()) {
-            links.book(connection, record, &mut booking, [line, now], self.time.rules(), self.out);
+            links.book(
+                connection,
+                record,
+                &mut booking,
+                [line, now],
+                (self.time.rules(), self.marks),
+                self.out,
+            );
         }
         let is_followed = |_: &CaptureTime| conn.connection().and_then(Connection::attempt).is_some();
         let time = record.resumed_from.filter(is_followed).unwrap_or_else(|| count::first_time(record));

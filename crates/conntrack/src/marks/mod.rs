@@ -71,6 +71,10 @@ impl FeedMarks {
         self.outages.overlap(window)
     }
 
+    pub fn has_gap(&self, tap: TapId, window: Range<CaptureTime>) -> bool {
+        self.outages.has_gap(tap, window)
+    }
+
     /// Whether a gap at `tap` marks a connection that it picks up at `now`.
     pub fn may_hide_earlier_piece(&mut self, tap: TapId, now: CaptureTime, time: &Timeline) -> bool {
         self.outages.during(time.resumable_since(now)..now).1.contains(&tap)

@@ -133,6 +133,13 @@ impl FeedOutages {
         (self.round_start, self.round_exposure) = (clock, CaptureTime::MAX);
     }
 
+    /// Whether one tap's feed had a gap in `window`, which ends at or after the horizon.
+    pub fn has_gap(&self, tap: TapId, window: Range<CaptureTime>) -> bool {
+        self.outages
+            .iter()
+            .any(|own| own.tap == Some(tap) && own.start < window.end && own.end > window.start)
+    }
+
     /// Whether any outage overlaps `window`, which ends at or after the horizon.
     #[inline]
     pub fn overlap(&mut self, window: Range<CaptureTime>) -> bool {

@@ -99,17 +99,23 @@ impl Extended for Aggregate {
 
 impl Extended for LinkStats {
     type More = (Segments, BTreeMap<u8, u32>, Option<i32>);
-    type Newest = ();
+    type Newest = Count;
 
     fn more(&self) -> (Self::More, Self::Newest) {
-        ((self.segments, self.unseen.clone(), self.least_known_delay_us), ())
+        ((self.segments, self.unseen.clone(), self.least_known_delay_us), self.maybe_lost)
     }
 
-    fn with(self, more: Option<Self::More>, _: Option<Self::Newest>) -> LinkStats {
+    fn with(self, more: Option<Self::More>, maybe_lost: Option<Self::Newest>) -> LinkStats {
         let packets =
             Segments { all: self.packets, guessed: self.guessed_packets, has_acks: self.packets.0 > 0 };
         let (segments, unseen, least_known_delay_us) = more.unwrap_or((packets, BTreeMap::new(), None));
-        LinkStats { segments, unseen, least_known_delay_us, ..self }
+        LinkStats {
+            segments,
+            unseen,
+            least_known_delay_us,
+            maybe_lost: maybe_lost.unwrap_or_default(),
+            ..self
+        }
     }
 }
 

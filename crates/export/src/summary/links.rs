@@ -3,10 +3,9 @@
 //! A field that is named `seconds` has bit n set if that happened in second n of the minute.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
 
 use crosstap_packet::TapId;
-use crosstap_record::{Fate, LinkBooking, PartialScope, Passage};
+use crosstap_record::{Fate, LinkBooking, PartialScope, Passage, Record};
 use crosstap_timing::{BOOKING_PERIOD, CaptureTime, MINUTE, SECOND};
 use serde::{Deserialize, Serialize};
 
@@ -15,6 +14,8 @@ use super::{Count, Mean, Merge};
 
 /// This many receivers do not vanish together by chance.
 const SEVERAL: usize = 3;
+/// Without these low bits, one clock's TCP timestamps have at most two values among connections that stall together.
+const CLOCK_BITS: u32 = 20;
 
 /// The way from one tap to another.
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -56,6 +57,9 @@ pub struct LinkStats {
     /// The shortest delay of a direction whose way was not guessed.
     #[serde(skip)]
     pub least_known_delay_us: Option<i32>,
+    /// Segments lost among taps whose order is unknown, and so perhaps here. They are not in `lost`.
+    #[serde(skip)]
+    pub maybe_lost: Count,
 }
 
 /// Counts the packets that entered a link and whose loss would show: those with data or a FIN.
@@ -78,6 +82,7 @@ impl Merge for LinkStats {
         self.guessed_packets.merge(&other.guessed_packets);
         self.left_out_packets.merge(&other.left_out_packets);
         self.lost.merge(&other.lost);
+        self.maybe_lost.merge(&other.maybe_lost);
         self.lossy_directions.merge(&other.lossy_directions);
         self.has_version_1 |= other.has_version_1;
         self.least_delay_us = least(self.least_delay_us, other.least_delay_us);
@@ -98,13 +103,13 @@ impl Merge for LinkStats {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Stops {
     pub directions: u32,
-    /// The lowest hashes of their receivers' addresses. Which those are does not depend on the order of merging.
+    /// The lowest hashes of their [receivers](receiver). Which those are does not depend on the order of merging.
     receivers: BTreeSet<u32>,
 }
 
 impl Stops {
-    fn of(receiver: IpAddr) -> Stops {
-        Stops { directions: 1, receivers: [crc32fast::hash(receiver.to_string().as_bytes())].into() }
+    fn of(receiver: &str) -> Stops {
+        Stops { directions: 1, receivers: [crc32fast::hash(receiver.as_bytes())].into() }
     }
 
     /// Stops from a summary that was written before receivers were kept, when any stop could make a link dead.
@@ -124,6 +129,17 @@ impl Merge for Stops {
     }
 }
 
+/// Names the host that a direction goes to. Subscribers behind a NAT share an address, and one host has many ports. So
+/// a client's ports count apart only if their timestamps come from different clocks or, without any, their servers differ.
+fn receiver(record: &Record, is_client: bool, passage: &Passage) -> String {
+    let (client, server) = (record.client.ip(), record.server.ip());
+    match passage.receiver_timestamp {
+        _ if !is_client => server.to_string(),
+        Some(timestamp) => format!("{client} {}", timestamp >> CLOCK_BITS),
+        None => format!("{client} {server}"),
+    }
+}
+
 /// `edit` applies a change to the row of the link from one tap to another, in the minute of a time.
 ///
 /// What became of packets stays true if others were missed, so it is always added. Counts need the connection's own
@@ -134,7 +150,7 @@ pub(super) fn book(
 ) {
     let (record, last) = (booking.record, booking.record.last_seen);
     let first = record.first_seen.max(last.floor(BOOKING_PERIOD));
-    for (passages, receiver) in booking.passages.iter().zip([record.server, record.client]) {
+    for (passages, is_to_client) in booking.passages.iter().zip([false, true]) {
         for passage @ &Passage { up, down, .. } in passages {
             let counts = booking.scope != Some(PartialScope::OwnTaps) || passage.is_of_stall();
             edit(last, up, down, &|link| {
@@ -159,8 +175,9 @@ pub(super) fn book(
                 edit(last, down, up, &|link| link.add_fate(passage, first, last));
             }
             if let Some(since) = passage.new_stop() {
+                let stop = Stops::of(&receiver(record, is_to_client, passage));
                 edit(since, up, down, &|link| {
-                    link.stops.entry(second_of(since)).or_default().merge(&Stops::of(receiver.ip()));
+                    link.stops.entry(second_of(since)).or_default().merge(&stop);
                     // In earlier periods it had too few retries to be known as stopped.
                     let minutes_end = since.floor(MINUTE) + MINUTE - SECOND;
                     link.stopped_seconds |=
@@ -203,6 +220,7 @@ impl LinkStats {
 
     fn add_traffic(&mut self, passage: &Passage, booking: &LinkBooking) {
         self.packets.add(passage.packets.cast_signed());
+        self.maybe_lost.add(passage.maybe_lost.into());
         self.guessed_packets.add(if passage.is_guessed { passage.packets.cast_signed() } else { 0 });
         self.segments.all.add(passage.segments.cast_signed());
         self.segments.guessed.add(if passage.is_guessed { passage.segments.cast_signed() } else { 0 });

@@ -74,10 +74,35 @@ impl DirectionView<'_> {
             _ if self.record.is_attempt() => {}
             (true, None, _) => sentences.push("Loss cannot be told.".into()),
             (_, _, None) => sentences.push(format!("Loss after {last} cannot be told.")),
-            (true, ..) => sentences.push("No loss seen.".into()),
+            (true, ..) => sentences.push(self.without_counted_loss(first)),
             (false, ..) => {}
         }
         sentences
+    }
+
+    /// Loss shows only once a later segment or a retransmission reaches a tap, so counts of zero do not rule it out.
+    fn without_counted_loss(&self, first: &str) -> String {
+        match (self.unshown_bytes(), self.own.unclassified) {
+            (unshown @ 1.., _) => format!(
+                "{} were sent that no tap showed, and were not seen to arrive. They may have been lost before {first}.",
+                bytes(unshown.into())
+            ),
+            (_, Some(count @ 1..)) => format!("Loss cannot be told for {}.", counted(count, "segment")),
+            _ if self.record.ending == Ending::Fin => "No loss seen.".into(),
+            _ => format!(
+                "No loss up to the last packet seen. Whether later ones were lost before {first} cannot be told without an \
+                 orderly close."
+            ),
+        }
+    }
+
+    /// What the sequence numbers span beyond the payload that was shown or acknowledged.
+    fn unshown_bytes(&self) -> u32 {
+        const SYN_AND_FIN: u32 = 2;
+        let span = self.own.first_seq.zip(self.own.last_seq).map(|(first, last)| last.wrapping_sub(first));
+        let unshown = span.map_or(0, |span| span.wrapping_sub(self.data_bytes() as u32).cast_signed());
+        let has_syn = self.record.handshake != Handshake::Midstream;
+        u32::try_from(unshown).ok().filter(|&own| own > SYN_AND_FIN).map_or(0, |own| own - u32::from(has_syn))
     }
 
     /// The payload without retransmissions, with what only the taps missed.

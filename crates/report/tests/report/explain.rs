@@ -68,7 +68,7 @@ fn an_open_download_is_told_with_its_loss_its_path_its_rate_and_its_window() {
                  1 MB in 1,010 packets, at 2 Mbit/s on average.
                  The client's window held the sender back: it had no room for more data, as it said in 3 packets.
                  Seen at core, then at access.
-  To the server: No loss seen.
+  To the server: No loss up to the last packet seen. Whether later ones were lost before access cannot be told without an orderly close.
                  500 packets without data.
                  Seen at access, then at core.
   Round trip:    25.5 ms on average, from 20 ms to 1.2 s.
@@ -77,6 +77,25 @@ fn an_open_download_is_told_with_its_loss_its_path_its_rate_and_its_window() {
                  The client sent little to time, so a rise on the server's side shows only while the server sends without pauses.
 ";
     assert_eq!(words(&download(), true), expected);
+}
+
+#[test]
+fn no_loss_is_claimed_only_of_a_direction_that_was_seen_whole_to_its_close() {
+    for (ending, last_seq, unclassified, told) in [
+        (Ending::Fin, 2, 0, "No loss seen."),
+        (Ending::Idle, 1, 0, "No loss up to the last packet seen."),
+        (Ending::EndOfFeed, 1, 0, "No loss up to the last packet seen."),
+        (Ending::Reset, 1, 0, "No loss up to the last packet seen."),
+        (Ending::Idle, 15_001, 0, "15 kB were sent that no tap showed, and were not seen to arrive."),
+        (Ending::Fin, 15_002, 0, "15 kB were sent that no tap showed, and were not seen to arrive."),
+        (Ending::Fin, 2, 3, "Loss cannot be told for 3 segments."),
+    ] {
+        let mut record = Record { ending, ..download() };
+        (record.c2s.first_seq, record.c2s.last_seq) = (Some(0), Some(last_seq));
+        record.c2s.unclassified = Some(unclassified);
+        let text = words(&record, false);
+        assert!(text.contains(&format!("To the server: {told}")), "{text}");
+    }
 }
 
 #[test]

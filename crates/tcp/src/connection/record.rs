@@ -235,7 +235,7 @@ fn direction(full: &FullState, side: Side, established: bool, taps: Taps) -> Dir
     // spuriously.
     let lost_after = Some(counters.repeats.saturating_sub(explained)).filter(|&lost| lost == 0 || acks_seen);
     let unexplained = unrequested.saturating_sub(spurious.unwrap_or(0));
-    let samples = vantages.map_or(0, |vantages| vantages.possible_samples(sender));
+    let samples = vantages.map_or(0, |vantages| vantages.possible_samples(sender, peer.highest_ack()));
     let doubtful = counters.doubtful.saturating_add(samples).min(counters.retransmissions);
     // Between parallel taps, reordering looks just like a longer route or a later clock.
     let is_sprayed = sender.has(SeenFlags::SPRAYED) && !vantages.is_some_and(|vantages| vantages.in_series());

@@ -268,6 +268,10 @@ impl Network for Outage {
 
 /// A connection with pauses meets an outage of up to two minutes among three taps, one of whose clocks is off.
 fn random_outage(seed: u64) -> (Talk<Outage>, Vec<Sighting>, String) {
+    random_outage_with(seed, 1.0)
+}
+
+fn random_outage_with(seed: u64, hop_ms: f64) -> (Talk<Outage>, Vec<Sighting>, String) {
     let rng = &mut StdRng::seed_from_u64(seed);
     let died_ms = rng.random_range(1e3..40e3);
     let dead = *[(A, B), (B, C)].choose(rng).unwrap();
@@ -279,7 +283,7 @@ fn random_outage(seed: u64) -> (Talk<Outage>, Vec<Sighting>, String) {
     };
     let stack = *Stack::ALL.choose(rng).unwrap();
     let mut talk = Talk::new(outage, stack);
-    talk.resends_flight = rng.random();
+    (talk.resends_flight, talk.hop_ms) = (rng.random(), hop_ms);
     talk.open();
     for _ in 0..12 {
         talk.burst(*[Side::Low, Side::High].choose(rng).unwrap(), *[1, 3, 10].choose(rng).unwrap());
@@ -305,17 +309,41 @@ fn assert_no_sound_link_of_three_is_blamed(seeds: impl IntoIterator<Item = u64>)
     }
 }
 
-const RAREST_OUTAGES: [u64; 4] = [35, 212, 486, 907];
-
 #[test]
 fn no_sound_link_of_three_is_blamed() {
-    assert_no_sound_link_of_three_is_blamed((0..2_000).filter(|seed| !RAREST_OUTAGES.contains(seed)));
+    assert_no_sound_link_of_three_is_blamed(0..2_000);
 }
 
 #[test]
-#[should_panic(expected = "a sound link is blamed")]
-fn nor_is_one_in_the_rarest_outages() {
-    assert_no_sound_link_of_three_is_blamed(RAREST_OUTAGES);
+fn with_true_clocks_the_dead_link_has_all_its_loss_however_short_the_outage_and_the_hops() {
+    for (seed, hop_ms) in (2_000_000..2_001_000).flat_map(|seed| [(seed, 1.0), (seed, 0.05)]) {
+        let (mut talk, _, about) = random_outage_with(seed, hop_ms);
+        let (records, losses) = link_losses(&talk.sightings);
+        talk.lost.retain(|_, lost| *lost > 0);
+        let found =
+            (losses, sum(&records, |own| own.retransmissions), sum(&records, |own| own.lost_after_tap));
+        assert_eq!(found, (talk.lost, talk.resent, 0), "{hop_ms} ms a hop; {about}");
+    }
+}
+
+#[test]
+fn what_is_lost_in_or_just_after_a_handshake_is_on_no_other_link_once_the_route_changes() {
+    let routes = [&[A, D, C][..], &[A, C], &[E, B, C], &[A, B, D], &[E, D]];
+    let stacks = Stack::ALL.into_iter().filter(|stack| stack.has_ids || stack.has_timestamps);
+    for (stack, later) in stacks.flat_map(|stack| routes.map(|later| (stack, later))) {
+        for (dead, hop_ms) in [(A, B), (B, C)].into_iter().flat_map(|dead| [(dead, 1.0), (dead, 5.0)]) {
+            for dead_ms in [0.0, 20.0, 40.0].into_iter().flat_map(|ms| [ms..500.0, ms..2e3]) {
+                let mut talk = Talk::new(Outage { dead, dead_ms, later }, stack);
+                talk.hop_ms = hop_ms;
+                talk.open();
+                talk.burst(Side::Low, 3);
+                talk.burst(Side::High, 3);
+                let (_, losses) = link_losses(&talk.sightings);
+                let is_right = losses.keys().all(|link| talk.lost.get(link) > Some(&0));
+                assert!(is_right, "{losses:?}: {:?} {stack:?} {hop_ms}", talk.network);
+            }
+        }
+    }
 }
 
 /// The taps that saw the flight's originals are off the new route.

@@ -59,7 +59,15 @@ fn book(sender: Side, periods: &[Vec<Sighting>]) -> (Vec<Passages>, Record) {
         let open_after = if number == periods.len() { CaptureTime::MAX } else { connections[0].last_seen() };
         let counts_loss = direction.lost_between_taps.is_some();
         let passages = connections[0].passages(
-            BookedDirection { sender, packets, counts_loss, open_after, now: CaptureTime::MAX },
+            BookedDirection {
+                sender,
+                packets,
+                counts_loss,
+                is_left_out: false,
+                had_gap: &|_, _| false,
+                open_after,
+                now: CaptureTime::MAX,
+            },
             &RULES,
         );
         connections[0].mark_booked(sender, &passages);
@@ -386,5 +394,32 @@ fn the_segments_that_a_fast_tap_shows_before_the_other_begins_have_crossed_the_l
     for offset_ms in [0.0, -400.0, 400.0] {
         let (passages, _) = book(Side::Low, &[shifted(&start(&[C]), C, offset_ms)]);
         assert_eq!(passages[0][0].segments, 10, "{offset_ms}");
+    }
+}
+
+#[test]
+fn no_link_skips_a_tap_wherever_a_booking_falls_in_a_connections_start() {
+    let neighbours = [[(A, C), (C, D)], [(D, C), (C, A)]];
+    for hops_ms in [[0.02, 10.0], [10.0, 0.02], [1.0, 1.0]] {
+        let along_route = |packet: Sighting| {
+            let ([first, middle, last], [near, far]) = match packet.segment.sender {
+                Side::Low => ([A, C, D], hops_ms),
+                Side::High => ([D, C, A], [hops_ms[1], hops_ms[0]]),
+            };
+            [packet.at(first), packet.routed(middle, near), packet.routed(middle, near).routed(last, far)]
+        };
+        let opening = [client(0.0, "S", 999, 0, 0), server(15.0, "SA", 4_999, 1_000, 0)];
+        let sent = opening.into_iter().chain([data(40.0, 0), data(40.01, 1), ack(55.0, 2), data(80.0, 2)]);
+        let mut all = Vec::from_iter(dressed(sent.collect(), Headers::Ids).into_iter().flat_map(along_route));
+        all.sort_by_key(|sighting| sighting.segment.time);
+        for (line, sender) in (1..all.len()).flat_map(|line| [(line, Side::Low), (line, Side::High)]) {
+            let (booked, _) = book(sender, &[all[..line].to_vec(), all[line..].to_vec()]);
+            let links = Vec::from_iter(losses(&booked).into_iter().map(|(link, _)| link));
+            let expected = neighbours[sender as usize];
+            assert!(
+                links.len() == 2 && expected.iter().all(|link| links.contains(link)),
+                "{line}: {links:?}"
+            );
+        }
     }
 }

@@ -1,3 +1,4 @@
+mod black_holes;
 mod blame;
 mod bounds;
 mod bursts;

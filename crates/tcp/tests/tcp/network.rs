@@ -146,6 +146,8 @@ pub fn link_losses(sightings: &[Sighting]) -> (Vec<Record>, BTreeMap<Link, u32>)
                 sender,
                 packets: own.packets,
                 counts_loss: own.lost_between_taps.is_some(),
+                is_left_out: false,
+                had_gap: &|_, _| false,
                 open_after: CaptureTime::MAX,
                 now: CaptureTime::MAX,
             };

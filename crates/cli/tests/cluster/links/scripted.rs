@@ -46,11 +46,17 @@ struct Captures {
     packets: BTreeMap<&'static str, Vec<(CaptureTime, Vec<u8>)>>,
     /// This tap's file is cut short at this time.
     cut: Option<(&'static str, CaptureTime)>,
+    /// The rotated file with these seconds is missing.
+    gap_of_b: Range<u64>,
     /// The taps are on one switch, and b's clock is ahead by this.
     switched_offset: Option<SignedMicros>,
+    /// From one tap to the next, if not 2 ms.
+    hop: Option<Micros>,
     /// From this time on, packets take longer to reach b.
     slow_from: Option<CaptureTime>,
     has_one_client: bool,
+    /// Packets have TCP timestamps, and each client's clock is this many hours ahead of the one before.
+    clock_step_hours: Option<u32>,
     clients: u16,
     ip_id: u16,
 }
@@ -59,6 +65,8 @@ struct Captures {
 struct Flow<'a> {
     captures: &'a mut Captures,
     ends: [Address; 2],
+    /// Where both ends' timestamps begin.
+    clock_ms: Option<u32>,
     now: CaptureTime,
 }
 
@@ -85,17 +93,21 @@ impl Flow<'_> {
         len: u16,
     ) -> &mut Self {
         self.captures.ip_id += 1;
+        let sent_ms = self.now.since_zero().as_millis() as u32;
         for (tap, hops) in route.iter().zip(0..).filter(|(tap, _)| !tap.is_empty()) {
-            let sizes = [0x4500, 40 + len, self.captures.ip_id, 0].map(u16::to_be_bytes);
+            let timestamp = self.clock_ms.map(|ms| [0x0101_080a, ms + sent_ms, 0].map(u32::to_be_bytes));
+            let options = timestamp.as_ref().map_or(&[][..], |words| words.as_flattened());
+            let sizes =
+                [0x4500, 40 + options.len() as u16 + len, self.captures.ip_id, 0].map(u16::to_be_bytes);
             let (ports, numbers) = ([from.1, to.1].map(u16::to_be_bytes), numbers.map(u32::to_be_bytes));
             let ttl = if self.captures.switched_offset.is_some() { 60 } else { 60 - hops };
             let ip = [sizes.as_flattened(), &[ttl, 6, 0, 0], &from.0, &to.0].concat();
-            let tcp =
-                [ports.as_flattened(), numbers.as_flattened(), &[0x50, flags, 1, 0, 0, 0, 0, 0]].concat();
+            let rest = [0x50 + 4 * options.len() as u8, flags, 1, 0, 0, 0, 0, 0];
+            let tcp = [ports.as_flattened(), numbers.as_flattened(), &rest, options].concat();
             let is_slow =
                 *tap == "b" && self.captures.slow_from.is_some_and(|from_time| self.now >= from_time);
-            self.now +=
-                2 * MILLISECOND + if is_slow { Micros::from_duration(EXTRA_DELAY) } else { Micros::ZERO };
+            self.now += self.captures.hop.unwrap_or(2 * MILLISECOND)
+                + if is_slow { Micros::from_duration(EXTRA_DELAY) } else { Micros::ZERO };
             let offset = self.captures.switched_offset.filter(|_| *tap == "b").unwrap_or_default();
             let time = self.now.saturating_add_signed(offset);
             self.captures.packets.entry(tap).or_default().push((time, [ip, tcp].concat()));
@@ -162,6 +174,7 @@ impl Captures {
         let [high, low] = if self.has_one_client { [0, 1] } else { self.clients.to_be_bytes() };
         let mut flow = Flow {
             ends: [([10, 1, high, low], 10_000 + self.clients), server],
+            clock_ms: self.clock_step_hours.map(|hours| u32::from(self.clients % 256) * hours * 3_600_000),
             captures: self,
             now: CaptureTime::ZERO,
         };
@@ -211,7 +224,19 @@ impl Captures {
 
     fn analyze(&mut self) -> TempDir {
         let dir = TempDir::new().unwrap();
-        for (tap, packets) in &mut self.packets {
+        let mut files = BTreeMap::<_, Vec<_>>::new();
+        for (&tap, packets) in &self.packets {
+            for packet in packets {
+                let name = match packet.0.since_zero().as_secs() {
+                    _ if tap != "b" || self.gap_of_b.is_empty() => format!("{tap}.pcap"),
+                    second if second < self.gap_of_b.start => "b_00001_20270115080000.pcap".into(),
+                    second if second >= self.gap_of_b.end => "b_00003_20270115080100.pcap".into(),
+                    _ => continue,
+                };
+                files.entry((name, tap)).or_default().push(packet);
+            }
+        }
+        for ((name, tap), packets) in &mut files {
             packets.sort();
             let mut bytes = PCAP_HEADER.map(u32::to_le_bytes).concat();
             for (time, packet) in packets {
@@ -219,18 +244,18 @@ impl Captures {
                 let head = [
                     START_S + time.since_zero().as_secs() as u32,
                     (time.since_zero() % SECOND).as_narrow(),
-                    40,
+                    packet.len() as u32,
                     len,
                 ];
-                bytes.extend(head.map(u32::to_le_bytes).as_flattened().iter().chain(&*packet));
+                bytes.extend(head.map(u32::to_le_bytes).as_flattened().iter().chain(packet));
                 if self.cut.is_some_and(|cut| cut.0 == *tap && cut.1 <= *time) {
                     bytes.pop();
                     break;
                 }
             }
-            std::fs::write(dir.path().join(format!("{tap}.pcap")), bytes).unwrap();
+            std::fs::write(dir.path().join(name), bytes).unwrap();
         }
-        let files = TAPS.map(|tap| format!("{tap}.pcap"));
+        let files = files.keys().map(|(name, _)| name);
         let job = Job::start(crosstap("analyze --out sink").args(files).current_dir(&dir));
         _ = if self.cut.is_some() { job.fails() } else { job.succeeds() };
         dir
@@ -378,6 +403,25 @@ fn stalls_that_are_few_or_apart_or_of_one_receiver_are_loss_and_no_death() {
         let dir = captures.analyze();
         assert_eq!(losses(&dir), [format!("a>b {}", 5 * starts.len())], "{starts:?}");
         assert_eq!(dead_links(&dir, ""), NONE, "{starts:?}");
+    }
+}
+
+#[test]
+fn a_link_is_dead_under_subscribers_who_share_an_address_and_not_under_one_host() {
+    let dead = &["a>b 01:35-"][..];
+    for (clock_step_hours, servers, reached, expected) in [
+        (Some(1), [1, 1, 1], &["a"][..], dead),
+        (Some(1), [1, 2, 3], &["a"], dead),
+        (None, [1, 2, 3], &["a"], dead),
+        (Some(0), [1, 2, 3], &["a"], &NONE),
+        (Some(1), [1, 2, 3], BACK.s2c, &NONE),
+    ] {
+        let mut captures = Captures { has_one_client: true, clock_step_hours, ..Captures::new() };
+        for server in servers {
+            let mut flow = captures.flow(30, ([10, 0, 0, server], 443));
+            flow.handshake(BACK).segments(31..95, BACK, 0).stall(95..END_S, reached, 64);
+        }
+        assert_eq!(captures.dead_links(), expected, "{clock_step_hours:?} {servers:?} {reached:?}");
     }
 }
 
@@ -773,6 +817,56 @@ fn a_link_stays_dead_when_a_tap_before_it_returns() {
     assert_eq!(dead_links(&dir, ""), ["b>c 01:35-03:10"]);
     assert_eq!(losses(&dir), ["b>c 30"]);
     assert_eq!(links(&dir, "rtt", "missing_taps"), ["a>b ", "b>a ", "b>c ", "c>b "]);
+}
+
+/// Three connections have paused when b's feed fails, and stall while it is away.
+#[test]
+fn a_stall_in_a_gap_of_the_middle_tap_names_only_the_link_that_later_retries_show() {
+    for (reached, dead) in [(&["a", "b"][..], "b>c"), (&["a"], "a>b")] {
+        // In the last, the connections fall dormant before the tap is back.
+        for (gap, is_shown) in [(92..104, true), (92..200, false), (92..165, false)] {
+            let mut captures = Captures::new();
+            for _ in 0..3 {
+                let mut flow = captures.transfer(30..88, THREE);
+                flow.stall(96..END_S, reached, 58).retry(if is_shown { 128..140 } else { 0..0 }, reached, 58);
+                flow.recover(170, THREE, 58);
+            }
+            captures.gap_of_b = gap.clone();
+            let dir = captures.analyze();
+            let (named, lossy) = (dead_links(&dir, ""), losses(&dir));
+            let is_right = named.iter().chain(&lossy).all(|link| link.starts_with(dead));
+            assert!(is_right && named.len() == usize::from(is_shown), "{dead} {gap:?}: {named:?} {lossy:?}");
+            assert!(!is_shown || dead != "a>b" || lossy == ["a>b 63"], "{lossy:?}");
+        }
+    }
+}
+
+#[test]
+fn a_link_that_dies_under_running_transfers_is_named_although_it_darkens_the_middle_tap() {
+    let mut captures = Captures::new();
+    captures.transfers(THREE, |flow| _ = flow.stall(95..127, &["a"], 64).recover(158, THREE, 64));
+    captures.gap_of_b = 95..158;
+    let dir = captures.analyze();
+    assert_eq!((dead_links(&dir, ""), losses(&dir)), (vec!["a>b 01:35-02:38".into()], vec!["a>b 27".into()]));
+}
+
+#[test]
+fn loss_among_taps_with_one_ttl_is_on_its_link_or_null_where_nothing_orders_them() {
+    for (hop_us, c2s, expected) in [
+        (50, THREE.c2s, &["b>c 24"][..]),
+        (2, THREE.c2s, &["a>b ", "b>c "]),
+        (2_000, BACK.c2s, &["a>b ", "b>c "]),
+    ] {
+        let (hop, routes) = (Some(Micros::from_micros(hop_us)), Routes { c2s, ..THREE });
+        let mut captures = Captures { switched_offset: Some(SignedMicros::ZERO), hop, ..Captures::new() };
+        captures.transfers(routes, |flow| _ = flow.stall(95..120, &["a", "b"], 64).recover(120, routes, 64));
+        let dir = captures.analyze();
+        assert_eq!(losses(&dir), expected, "{hop_us}");
+        assert_eq!(
+            by_minute(&dir, "", "lost_between_taps").iter().flat_map(|own| own.parse::<u32>()).sum::<u32>(),
+            24
+        );
+    }
 }
 
 fn reroute_in_a_stall(retries: Range<u32>, moved_ms: u64) {

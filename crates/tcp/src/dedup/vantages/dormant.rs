@@ -49,6 +49,9 @@ impl Vantages {
             (next.offset_from(standing.next), vantage.ack.offset_from(sender.ack)).put(out);
             vantage.stream.put_open_holes(next, standing.ack, out);
         }
+        if count > 2 {
+            vantages.blind_link().put(out);
+        }
     }
 
     pub fn get_dormant(sender: &mut HalfConnection, revival: Revival, input: &mut StateReader) -> Option<()> {
@@ -77,11 +80,12 @@ impl Vantages {
             })
         };
         let list = (0..count).map(&mut get_vantage).collect::<Option<_>>()?;
+        let blind = if count > 2 { input.since(6)? } else { None };
         let duplicates = is_mirrored.then(|| Box::new(DuplicateFilter::with_multiplicity(2)));
         sender.ttl = ttl;
         let probe = Probe::over_by(revival.last);
         let mut vantages = Vantages { list, series_score, duplicates, probe, ..Vantages::default() };
-        vantages.resume_stall(revival.last, sender.stream.next);
+        vantages.resume_stall(revival.last, sender.stream.next, blind);
         sender.vantages = Some(Box::new(vantages));
         Some(())
     }

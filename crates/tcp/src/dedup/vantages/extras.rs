@@ -110,6 +110,17 @@ pub(super) struct LinkLoss {
     pub(super) ended_stall: Option<(ShortTime, ShortTime)>,
     /// The sums of [`crosstap_record::Passage::missed_bytes`] so far.
     pub(super) booked_missed: (u64, u64),
+    /// Lost before the route last changed, among taps whose order is unknown, and so perhaps here.
+    pub(super) maybe_settled: u32,
+    pub(super) maybe_booked: u32,
+    /// The held flight has stopped among such taps, and this link is one of theirs.
+    pub(super) may_hold_flight: bool,
+    /// See [`crosstap_record::Passage::unproven`].
+    pub(super) unproven: u32,
+    /// See [`super::unproven`].
+    pub(super) is_blind: bool,
+    /// [`super::route::Hop::may_hide_later_stop`] held when `ended_stall` ended.
+    pub(super) may_hide_later_stop: bool,
 }
 
 stored_struct!(LinkLoss {
@@ -117,7 +128,8 @@ stored_struct!(LinkLoss {
     booked_missed @ 4,
     ended_stall @ 5,
     left_at @ 5,
-    flight_end @ 5
+    flight_end @ 5,
+    maybe_settled @ 6, maybe_booked @ 6, may_hold_flight @ 6, unproven @ 6, is_blind @ 6, may_hide_later_stop @ 6
 });
 
 impl LinkLoss {

@@ -13,7 +13,7 @@ use smallvec::SmallVec;
 use super::Vantages;
 use super::extras::{Link, LinkLoss};
 use super::repeat_tally::RepeatTally;
-use super::route::{Hop, UNSEEN_FLIGHT, order_by_round_trip};
+use super::route::{Hop, UNSEEN_FLIGHT, order_by_round_trip, unordered_links};
 use super::vantage::Vantage;
 use crate::connection::{HalfConnection, SeenFlags};
 use crate::seq::{SegmentExt, SeqNumber, ShortTime};
@@ -151,7 +151,7 @@ impl Vantages {
     }
 
     /// What [`Self::losses`] leaves out, because it may have been lost on another link.
-    fn lost_among_unordered(&self, hops: &[Hop], ack: Option<SeqNumber>) -> u32 {
+    pub(super) fn lost_among_unordered(&self, hops: &[Hop], ack: Option<SeqNumber>) -> u32 {
         let unordered = hops.iter().filter(|hop| hop.may_skip_tap && !self.has_sampled_end(hop, ack));
         unordered.fold(0, |sum, hop| sum.saturating_add(self.lost_on(hop, ack)))
     }
@@ -194,7 +194,7 @@ impl Vantages {
     }
 
     /// What is kept of a link would outlast a series that only a chance match has made.
-    fn firm_hops(&self) -> SmallVec<[Hop<'_>; 2]> {
+    pub(super) fn firm_hops(&self) -> SmallVec<[Hop<'_>; 2]> {
         if self.series_score.is_firm() { self.hops(None) } else { SmallVec::new() }
     }
 
@@ -207,12 +207,16 @@ impl Vantages {
             *lost = own.fold(*lost, |rest, hop| rest.saturating_sub(self.maybe_rerouted(hop, ack)));
         }
         let unordered = self.lost_among_unordered(&hops, ack);
+        let suspects = unordered_links(&hops);
         drop(hops);
         self.edit_extras(|extras| {
             extras.unplaced = extras.unplaced.saturating_add(unordered);
             for (link, lost) in losses {
                 let entry = extras.link(link);
                 (entry.settled, entry.is_only_booked) = (lost, false);
+                if suspects.contains(&link) {
+                    entry.maybe_settled = entry.maybe_settled.saturating_add(unordered);
+                }
             }
         });
         self.count_anew(u32::MAX);
@@ -331,7 +335,7 @@ impl Vantages {
         // With an early clock, the downstream tap only seems to miss the packets that it has shown already.
         let is_level = (up.fingerprint, up.stream.next) == (down.fingerprint, down.stream.next)
             && !down.is_overdue(up.since, LONGEST_LEAD);
-        if unrepeated == 0 || is_level || down.is_cut_off() {
+        if unrepeated == 0 || is_level || down.is_cut_off() || hop.holds_up(ack) {
             return unrepeated;
         }
         // What a silent tap misses is not loss, since it may have left the route. If that is certain, only the holes
@@ -350,11 +354,27 @@ impl Vantages {
     pub(super) fn maybe_in_flight(&self, hop @ Hop { up, down, .. }: &Hop, ack: Option<SeqNumber>) -> u32 {
         const MOST: u32 = 3;
         let is_behind = down.pending_copies > 0 && !down.is_cut_off();
-        if is_behind { self.lost_on(hop, ack).saturating_sub(filled_behind(up, down)).min(MOST) } else { 0 }
+        let most = MOST + hop.retries_so_far(ack);
+        if is_behind { self.lost_on(hop, ack).saturating_sub(filled_behind(up, down)).min(most) } else { 0 }
     }
 }
 
 impl Hop<'_> {
+    /// Whether the receiver waits for bytes that entered the link and never came out. Then nothing has gone round the
+    /// downstream tap. With the receiver's `ack` unseen, a retransmission of those bytes says so.
+    pub(super) fn holds_up(&self, ack: Option<SeqNumber>) -> bool {
+        let Hop { up, down, .. } = self;
+        match ack {
+            Some(ack) => down.awaits(ack) && up.stream.next.is_after(ack) && !up.awaits(ack),
+            None => down.has_missed_retry(),
+        }
+    }
+
+    /// What it has lost of a direction that it [holds up](Self::holds_up), and has not yet been seen to stop.
+    pub(super) fn retries_so_far(&self, ack: Option<SeqNumber>) -> u32 {
+        if self.holds_up(ack) && !self.down.is_cut_off() { self.down.missed_repeats.into() } else { 0 }
+    }
+
     /// Whether the tap that seems downstream has repeats, and the other more holes. So it is if segments are lost on
     /// the way to a proxy. The holes that a lossy mirror makes prove nothing.
     fn loses_backwards(&self, union: &Stream) -> bool {

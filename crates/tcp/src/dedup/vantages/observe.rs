@@ -118,6 +118,7 @@ impl HalfConnection {
         self.seen |= SeenFlags::AMBIGUOUS.only_if(self.contradicts_clocks(vantages, &sighting, context));
         vantages.note_end_of_stall(at, segment.short_time(), context.lag);
         vantages.note_end_of_gap(at, segment, context);
+        vantages.note_skipped_tap(at, segment, self.stream.next, context);
         let twin = sighting.joins.then(|| vantages.twin_of(&sighting)).flatten();
         if sighting.joins {
             vantages.restart_resends(self, segment, context);
@@ -132,7 +133,7 @@ impl HalfConnection {
         let was_in_series = vantages.in_series() && !sighting.joins;
         let overlaps = vantages.update_series_score(&sighting, self, context);
         let counted_before = self.stream.counters();
-        let predecessor = vantages.predecessor(&sighting, self, context.lag);
+        let predecessor = vantages.predecessor(&sighting, self, context);
         let joins_in_front = sighting.joins && sighting.is_newest() && sighting.coverage.repeated == 0;
         let Verdict { mut observed, counted, is_first, own_before, credited } = if vantages.in_series()
             && !joins_in_front
@@ -162,7 +163,11 @@ impl HalfConnection {
             vantages.begin_series(segment, self, context);
             if predecessor.is_some() && vantages.is_in_held_flight(segment) {
                 let repeats = vantages.list[at].repeats().saturating_sub(own_before.repeats);
-                vantages.carry_on_flight(at, repeats, context);
+                vantages.carry_on_flight(
+                    at,
+                    if vantages.had_crossed(segment) { 0 } else { repeats },
+                    context,
+                );
             }
         } else if vantages.list[at].stream.counters().has_more_resent_than(&own_before) {
             let repeats = vantages.list[at].repeats().saturating_sub(own_before.repeats);

@@ -1,14 +1,14 @@
 //! Works out a direction's packets, loss, delay and stalls on each of its links since it was last booked.
 
-use crosstap_packet::{Segment, Side};
+use crosstap_packet::{Segment, Side, TapId};
 use crosstap_record::{Fate, Passage, Passages};
 use crosstap_timing::{BOOKING_PERIOD, CaptureTime, ShortMicros, SignedShortMicros};
 
 use super::Vantages;
-use super::extras::Link;
+use super::extras::{Link, LinkLoss};
 use super::route::Hop;
 use super::vantage::Vantage;
-use crate::connection::{HalfConnection, is_segment};
+use crate::connection::{HalfConnection, SeenFlags, is_segment};
 use crate::seq::{SeqNumber, ShortTime};
 use crate::sequence::LONGEST_TIMER;
 use crate::{Connection, Rules};
@@ -17,13 +17,17 @@ use crate::{Connection, Rules};
 const MISSES_TO_BYPASS: u8 = 3;
 
 /// What the caller knows of a direction that it books.
-#[derive(Clone, Copy, Debug)]
-pub struct BookedDirection {
+#[derive(Clone, Copy)]
+pub struct BookedDirection<'a> {
     pub sender: Side,
     /// Its packets since the last booking.
     pub packets: u64,
     /// Whether its record has a count of the loss between taps.
     pub counts_loss: bool,
+    /// Whether reports leave the period out, since one of its taps had a gap.
+    pub is_left_out: bool,
+    /// Whether a tap has had a gap since a time.
+    pub had_gap: &'a dyn Fn(TapId, CaptureTime) -> bool,
     /// Packets after this time may follow. `CaptureTime::MAX` if none will.
     pub open_after: CaptureTime,
     /// All of its packets before this time have been shown.
@@ -45,7 +49,11 @@ impl Connection {
                 last: full.last,
                 lag: rules.short_lag(),
             };
-            vantages.passages(&vantages.hops(peer.vantages.as_deref()), &moment, direction)
+            let mut passages =
+                vantages.passages(&vantages.hops(peer.vantages.as_deref()), &moment, direction);
+            let timestamp = peer.has(SeenFlags::TIMESTAMPS).then_some(peer.ts_val.0);
+            passages.iter_mut().for_each(|passage| passage.receiver_timestamp = timestamp);
+            passages
         })
     }
 
@@ -74,17 +82,17 @@ impl Connection {
 }
 
 /// A direction as it stands when it is booked.
-struct BookingMoment<'a> {
+pub(super) struct BookingMoment<'a> {
     sender: &'a HalfConnection,
-    ack: Option<SeqNumber>,
+    pub(super) ack: Option<SeqNumber>,
     sees_peer: bool,
     /// The connection's latest packet.
     last: CaptureTime,
-    lag: ShortMicros,
+    pub(super) lag: ShortMicros,
 }
 
 impl BookingMoment<'_> {
-    fn full_time(&self, time: ShortTime) -> CaptureTime {
+    pub(super) fn full_time(&self, time: ShortTime) -> CaptureTime {
         let age = ShortTime::of(self.last).offset_from(time).max(SignedShortMicros::ZERO);
         self.last.saturating_sub(age.cast_unsigned().widen())
     }
@@ -181,6 +189,7 @@ impl Vantages {
                 passage_on(&mut passages, entry.link).stalled = Some(moment.full_time(stalled));
             }
         }
+        passages.iter_mut().for_each(|passage| self.weigh_gaps(passage, hops, moment, &direction));
         passages
     }
 
@@ -214,7 +223,10 @@ impl Vantages {
         if self.link_losses().is_empty() && self.active().all(|vantage| vantage.repeats() == 0) {
             return;
         }
-        let is_flowing = direction.open_after.saturating_since(moment.last) <= moment.lag.widen();
+        // Loss that waited would be booked with the next period, which may not be left out.
+        let is_flowing = !direction.is_left_out
+            && direction.open_after.saturating_since(moment.last) <= moment.lag.widen();
+        let unordered = self.lost_among_unordered(hops, moment.ack);
         let mut losses = self.losses(hops, moment.ack);
         for entry in self.link_losses() {
             if losses.iter().all(|&(link, _)| link != entry.link) {
@@ -223,8 +235,13 @@ impl Vantages {
         }
         for (link, lost) in losses {
             let lost = if direction.counts_loss { lost } else { 0 };
-            let booked =
-                self.link_losses().iter().find(|entry| entry.link == link).map_or(0, |entry| entry.booked);
+            let LinkLoss { booked, maybe_settled, maybe_booked, .. } =
+                self.link_losses().iter().find(|entry| entry.link == link).copied().unwrap_or_default();
+            let is_unordered = hops.iter().any(|hop| hop.may_skip_tap && hop.link() == link);
+            let maybe_lost = maybe_settled.saturating_add(if is_unordered { unordered } else { 0 });
+            if direction.counts_loss && maybe_lost != maybe_booked {
+                passage_on(passages, link).maybe_lost = maybe_lost.wrapping_sub(maybe_booked).cast_signed();
+            }
             let flowing = hops.iter().filter(|hop| is_flowing && hop.link() == link);
             let held_back = flowing.map(|hop| self.maybe_in_flight(hop, moment.ack)).sum();
             let lost = lost.saturating_sub(held_back).max(lost.min(booked));
@@ -240,26 +257,33 @@ impl Vantages {
         self.segments = 0;
         self.mark_missed_booked(passages);
         self.list.iter_mut().for_each(|vantage| vantage.timing.mark_booked());
-        for passage in passages.iter().filter(|passage| passage.lost != 0 || passage.is_of_stall()) {
+        let changes_entry = |own: &&Passage| {
+            [own.lost, own.maybe_lost, own.set_aside] != [0; 3] || own.is_of_stall() || own.is_blind
+        };
+        for passage in passages.iter().filter(changes_entry) {
             let is_cut_off = self.on_route().any(|(_, own)| own.tap == passage.down && own.is_cut_off());
             self.edit_extras(|extras| {
                 let entry = extras.link((passage.up, passage.down));
-                entry.booked = entry.booked.wrapping_add_signed(passage.lost);
+                entry.booked = entry.booked.wrapping_add_signed(passage.lost.wrapping_add(passage.set_aside));
+                entry.maybe_booked = entry.maybe_booked.wrapping_add_signed(passage.maybe_lost);
                 entry.stalled = passage.is_stopped().then_some(last).or(entry.stalled.filter(|_| is_cut_off));
             });
         }
-        self.extras
-            .iter_mut()
-            .flat_map(|extras| &mut extras.links)
-            .for_each(|entry| (entry.may_be_left, entry.left_at, entry.ended_stall) = (false, None, None));
+        for entry in self.extras.iter_mut().flat_map(|extras| &mut extras.links) {
+            (entry.may_be_left, entry.left_at, entry.ended_stall) = (false, None, None);
+            entry.mark_gaps_booked(passages.iter().find(|own| (own.up, own.down) == entry.link));
+        }
     }
 
-    /// Restores a dormant direction's stall. The earlier piece, which ended at `last`, has booked it.
-    pub(super) fn resume_stall(&mut self, last: ShortTime, next: SeqNumber) {
+    /// Restores a dormant direction's stall. The earlier piece, which ended at `last`, has booked it, unless it was `blind`.
+    pub(super) fn resume_stall(&mut self, last: ShortTime, next: SeqNumber, blind: Option<Link>) {
         if self.list.len() > 2 {
-            self.hold_flight(|_| true, next, None);
+            self.hold_flight(|hop| hop.stops() || Some(hop.link()) == blind, next, None);
         }
-        if let Some(link) = self.cut_link() {
+        if let Some(link) = blind {
+            self.edit_extras(|extras| extras.link(link).is_blind = true);
+        }
+        if let Some(link) = self.cut_link().filter(|&link| Some(link) != blind) {
             self.edit_extras(|extras| extras.link(link).stalled = Some(last));
         }
     }

@@ -4,13 +4,14 @@
 //! the one that replaced it, since no packet has crossed both.
 
 use std::cmp::Reverse;
+use std::ops::Range;
 
 use crosstap_packet::{Flags, Segment};
 use crosstap_timing::SignedMicros;
 use smallvec::SmallVec;
 
 use super::Vantages;
-use super::delay::{LAST_PLACE, Probe};
+use super::delay::{LAST_PLACE, Probe, STEADY};
 use super::extras::Link;
 use super::join::Join;
 use super::loss_between::filled_behind;
@@ -23,6 +24,10 @@ use crate::sequence::SegmentContext;
 
 /// A shorter round trip between two taps may be the jitter of their stamps.
 const LEAST_ROUND_TRIP: SignedMicros = SignedMicros::from_micros(200);
+/// Stamps that are [steady](super::delay::STEADY) have too little jitter to explain even this.
+const LEAST_STEADY_ROUND_TRIP: SignedMicros = SignedMicros::from_micros(4 * STEADY.as_micros() as i64);
+/// Stamps in whole microseconds can put two equal delays this far apart.
+const ROUNDING: SignedMicros = SignedMicros::from_micros(2);
 /// With the acknowledgements unseen, bytes this far behind the newest are taken to have arrived.
 pub(super) const UNSEEN_FLIGHT: u32 = 1 << 20;
 
@@ -44,10 +49,20 @@ impl Hop<'_> {
         (self.up.tap, self.down.tap)
     }
 
-    /// Whether the direction gets as far as this link and no further.
-    pub(super) fn is_cut(&self) -> bool {
-        self.down.is_cut_off() && self.up.has_shown_retries_before(self.down) && !self.may_skip_tap
+    /// Whether the direction gets as far as its upstream vantage and no further.
+    pub(super) fn stops(&self) -> bool {
+        self.down.is_cut_off() && self.up.has_shown_retries_before(self.down)
     }
+
+    /// Whether it is sure to be the link on which the direction has stopped.
+    pub(super) fn is_cut(&self) -> bool {
+        self.stops() && !self.may_skip_tap
+    }
+}
+
+/// The links among taps whose order is unknown.
+pub(super) fn unordered_links(hops: &[Hop]) -> SmallVec<[Link; 2]> {
+    hops.iter().filter(|hop| hop.may_skip_tap).map(Hop::link).collect()
 }
 
 impl Vantages {
@@ -97,25 +112,33 @@ impl Vantages {
             return hops;
         }
         let mut chain: SmallVec<[_; 4]> = self.on_route().filter(|_| self.in_series()).collect();
-        let votes = |own| {
-            self.on_route().map(|(_, other)| self.upstream_votes(own, other, peer).signum()).sum::<i32>()
+        // Where nothing orders two, the one that joined first is upstream. A tie would put a tap whose TTL is still
+        // unknown between two others.
+        let precedes = |(at, own), (other_at, other)| match self.upstream_votes(own, other, peer) {
+            0 => at < other_at,
+            votes => votes > 0,
         };
-        chain.sort_by_key(|&(_, vantage)| Reverse(votes(vantage)));
+        chain.sort_by_key(|&own| Reverse(self.on_route().filter(|&other| precedes(own, other)).count()));
         let has_rival = |end: &Vantage, other_end: &Vantage| {
             chain.iter().any(|&(_, third)| {
                 ![end.tap, other_end.tap].contains(&third.tap)
                     && end.ttl == third.ttl
+                    && self.order_by_ttl(end, third) == 0
                     && order_by_time(end, third, peer) == 0
                     && filled_behind(end, third) == 0
                     && filled_behind(third, end) == 0
             })
+        };
+        // It showed the handshake between the two, and has shown nothing since.
+        let skips_handshakes_tap = |ends: Range<usize>| {
+            chain.iter().any(|&(at, own)| own.ttl == 0 && at > ends.start && at < ends.end)
         };
         let hop = |(&(first, up), &(second, down))| Hop {
             up,
             down,
             at: [first, second],
             is_guessed: self.upstream_votes(up, down, peer) <= 0,
-            may_skip_tap: has_rival(up, down) || has_rival(down, up),
+            may_skip_tap: has_rival(up, down) || has_rival(down, up) || skips_handshakes_tap(first..second),
         };
         hops.extend(chain.iter().zip(chain.iter().skip(1)).map(hop).filter(|hop| hop.up.tap != hop.down.tap));
         hops
@@ -172,12 +195,11 @@ impl Vantages {
     ) {
         let segment = sighting.segment;
         // After a retransmission, the rest of its flight may follow.
-        let is_numbered_last = sighting.fingerprint.counts_up_from(sender.fingerprint);
-        let may_be_retry = !segment.flags.any(Flags::SYN)
-            && (sighting.is_newest()
-                || is_numbered_last
-                || !sighting.timely
-                || sender.stream.counters().retransmissions > 0);
+        let is_sent_anew = sighting.is_newest()
+            || sighting.fingerprint.counts_up_from(sender.fingerprint)
+            || !sighting.timely;
+        let may_be_retry =
+            !segment.flags.any(Flags::SYN) && (is_sent_anew || sender.stream.counters().retransmissions > 0);
         let join = Join {
             vantage: sighting.at as u8,
             end: segment.end(),
@@ -196,7 +218,22 @@ impl Vantages {
             // The earlier TTLs do not compare with the new vantage's.
             self.edit_extras(|extras| extras.former_ttls = Box::default());
             if self.held_flight().is_none_or(|(_, end)| segment.seq().is_after(end)) {
-                self.hold_flight(|_| true, sender.stream.next, context.ack);
+                // A slow clock shows an original late, but with its own headers.
+                let is_resent = |hop: &Hop| {
+                    sighting.coverage.repeated > 0
+                        && (is_sent_anew
+                            || sender.has_older_timestamp_than(segment)
+                            || hop.down.has_missed_retry())
+                };
+                let is_stop =
+                    |hop: &Hop| hop.stops() || (is_resent(hop) && hop.has_swallowed(segment, context));
+                self.hold_flight(is_stop, sender.stream.next, context.ack);
+            }
+            if self.join().is_none()
+                && self.had_crossed(segment)
+                && self.predecessor(sighting, sender, context).is_none()
+            {
+                self.take_back_retry();
             }
             self.settle_losses(context.ack, Some(segment.short_time()));
         }
@@ -215,7 +252,8 @@ impl Vantages {
     ) -> bool {
         let is_old = context.is_resumed || segment.short_time() - context.origin.time > context.lag;
         match segment.flags.any(Flags::SYN) {
-            true => is_old && sender.has(SeenFlags::SYN_UNTIMED),
+            // It may be the first to show the first retry.
+            true => is_old && (sender.has(SeenFlags::SYN_UNTIMED) || !sender.has(SeenFlags::PLAIN_ACK)),
             false => is_old || sender.has(SeenFlags::ANY_SYN),
         }
     }
@@ -242,19 +280,25 @@ impl Vantages {
     /// raise the TTL, a proxy may retransmit from between the taps, and a mirror's queue may delay stamps.
     fn upstream_votes(&self, own: &Vantage, other: &Vantage, peer: Option<&Vantages>) -> i32 {
         let by_time = order_by_time(own, other, peer);
-        // A new TTL may have reached only one of the two so far.
-        let ttl = |vantage: &Vantage| {
-            let formers = self.extras.iter().filter(|_| own.missed != other.missed && own.tap != other.tap);
-            let first = formers.flat_map(|extras| &extras.former_ttls).rfind(|(tap, _)| *tap == vantage.tap);
-            first.map_or(vantage.ttl, |&(_, ttl)| ttl)
-        };
-        let by_ttl = if own.ttl == 0 || other.ttl == 0 { 0 } else { ttl(own).cmp(&ttl(other)) as i32 };
+        let by_ttl = self.order_by_ttl(own, other);
         let shown = |vantage: &Vantage| (vantage.repeats(), !vantage.is_cut_off());
         let by_loss = shown(own).cmp(&shown(other)) as i32;
         let (up, down) = if by_loss > 0 { (own, other) } else { (other, own) };
         // Repeats alone may be those of a proxy, which sets the TTL too.
         let is_borne_out = down.is_cut_off() || filled_behind(up, down) > 0;
         6 * by_time + 4 * by_ttl + if is_borne_out { 3 } else { 1 } * by_loss
+    }
+
+    /// 1 if `own` has the higher TTL, -1 if `other` has, and 0 if they are equal or unknown.
+    fn order_by_ttl(&self, own: &Vantage, other: &Vantage) -> i32 {
+        // A new TTL may have reached only one of the two so far.
+        let ttl = |vantage: &Vantage| {
+            let formers =
+                self.extras.iter().filter(|_| own.missed.max(other.missed) > 0 && own.tap != other.tap);
+            let first = formers.flat_map(|extras| &extras.former_ttls).rfind(|(tap, _)| *tap == vantage.tap);
+            first.map_or(vantage.ttl, |&(_, ttl)| ttl)
+        };
+        if own.ttl == 0 || other.ttl == 0 { 0 } else { ttl(own).cmp(&ttl(other)) as i32 }
     }
 }
 
@@ -271,10 +315,14 @@ pub(super) fn order_by_round_trip(own: &Vantage, other: &Vantage, peer: Option<&
     // The offset between two clocks is in both directions' delays, and so not in their difference.
     let round_trip = peer.and_then(|peer| {
         let timing = |tap| peer.active().find(|vantage| vantage.tap == tap).map(|vantage| vantage.timing);
-        let back = timing(own.tap)?.after(timing(other.tap)?)?;
-        Some(other.timing.after(own.timing)?.signed() + back.signed())
+        let [own_back, other_back] = [timing(own.tap)?, timing(other.tap)?];
+        let [out, back] = [other.timing.after(own.timing)?.signed(), own_back.after(other_back)?.signed()];
+        // With equal clocks, the way back is a second sample of the delay.
+        let is_steady = [own.timing, other.timing, own_back, other_back].iter().all(|own| own.is_steady())
+            || (out - back).abs() <= ROUNDING;
+        let duration = out + back;
+        (duration.abs() >= if is_steady { LEAST_STEADY_ROUND_TRIP } else { LEAST_ROUND_TRIP })
+            .then_some(duration)
     });
-    round_trip
-        .filter(|duration| duration.abs() >= LEAST_ROUND_TRIP)
-        .map_or(0, |duration| duration.as_micros().signum()) as i32
+    round_trip.map_or(0, |duration| duration.as_micros().signum()) as i32
 }

@@ -6,27 +6,29 @@
 use crosstap_packet::Marks;
 
 use super::Vantages;
-use super::loss_between::PARTIAL_SHARE;
+use super::loss_between::{PARTIAL_SHARE, skipped};
 use super::sighting::PlacedSighting;
 use super::vantage::Vantage;
 use crate::connection::{HalfConnection, SeenFlags};
-use crate::seq::SegmentExt;
+use crate::seq::{SegmentExt, SeqNumber};
 use crate::sequence::{SegmentContext, SequenceCounters, Stream};
 
 impl Vantages {
-    /// How many of the direction's retransmissions may be a sampled mirror's copies.
-    pub fn possible_samples(&self, sender: &HalfConnection) -> u32 {
+    /// How many of the direction's retransmissions may be a sampled mirror's copies. `ack` is the receiver's.
+    pub fn possible_samples(&self, sender: &HalfConnection, ack: Option<SeqNumber>) -> u32 {
         let twice = sender.stream.counters().maybe_twice;
-        if twice > 0 && self.may_have_sampled_mirror(sender) { twice } else { 0 }
+        if twice > 0 && self.may_have_sampled_mirror(sender, ack) { twice } else { 0 }
     }
 
-    fn may_have_sampled_mirror(&self, sender: &HalfConnection) -> bool {
+    fn may_have_sampled_mirror(&self, sender: &HalfConnection, ack: Option<SeqNumber>) -> bool {
         let union = &sender.stream;
         let shows_all = |(at, Vantage { stream, .. }): (usize, &Vantage)| {
             (stream.start, stream.next) == (union.start, union.next) && !self.shows_part(at, union)
         };
+        // What the receiver lacks too was lost by the network.
+        let lacks_what_arrived = |own: &Vantage| ack.is_none() || skipped(&own.stream, ack).count > 0;
         let shows_less = |(at, own): (usize, &Vantage)| match self.series_score.is_firm() {
-            true => self.shows_part(at, union),
+            true => self.shows_part(at, union) && (self.skippers.contains(at) || lacks_what_arrived(own)),
             false => union.next.is_after(own.stream.next),
         };
         let active = || self.list.iter().enumerate().filter(|(_, vantage)| vantage.active);
@@ -91,6 +93,7 @@ impl Vantages {
         let PlacedSighting { segment, fingerprint, .. } = *sighting;
         let may_have_shown = |(at, other): (usize, &Vantage)| {
             (at != sighting.at && other.active)
+                && !(self.in_series() && other.has_yet_to_show(segment.seq()))
                 && segment.short_time() - other.latest <= context.lag
                 && !(segment.marks.any(Marks::TIMESTAMPS) && segment.ts_val().is_after(other.ts_val))
                 && (sender.traits.ids_may_be_random() || !fingerprint.is_numbered_after(other.fingerprint))
@@ -112,8 +115,8 @@ impl Vantages {
     }
 
     /// Decides which retransmissions so far are doubtful, before a vantage is retired with its evidence.
-    pub(super) fn settle_samples(&self, sender: &mut HalfConnection) {
-        let samples = self.possible_samples(sender);
+    pub(super) fn settle_samples(&self, sender: &mut HalfConnection, ack: Option<SeqNumber>) {
+        let samples = self.possible_samples(sender, ack);
         sender.stream.edit_counters(|counters| {
             (counters.doubtful, counters.maybe_twice) = (counters.doubtful.saturating_add(samples), 0);
         });

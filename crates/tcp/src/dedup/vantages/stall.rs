@@ -81,7 +81,8 @@ impl Vantages {
             hop.is_cut() && hop.down.is_overdue(now, lag) && (hop.at[1] == at || !self.list[at].active)
         };
         let hops = self.hops(None);
-        let ended = hops.iter().find(|hop| is_over(hop)).map(|hop| (hop.link(), hop.down.since));
+        let ended = hops.iter().find(|hop| is_over(hop));
+        let ended = ended.map(|hop| (hop.link(), hop.down.since, hop.may_hide_later_stop(&hops)));
         // The retries never reached the links further on, so they say nothing of those.
         let further = hops.iter().skip_while(|hop| !(hop.at[0] == at && hop.up.is_cut_off()));
         let further: VantageSet = further.map(|hop| hop.at[1]).collect();
@@ -89,8 +90,11 @@ impl Vantages {
         for (_, vantage) in self.list.iter_mut().enumerate().filter(|(at, _)| further.contains(*at)) {
             vantage.silence = vantage.silence.without_retries();
         }
-        if let Some((link, since)) = ended {
-            self.edit_extras(|extras| extras.link(link).ended_stall = Some((since, now)));
+        if let Some((link, since, may_hide_later_stop)) = ended {
+            self.edit_extras(|extras| {
+                let entry = extras.link(link);
+                (entry.ended_stall, entry.may_hide_later_stop) = (Some((since, now)), may_hide_later_stop);
+            });
         }
     }
 
@@ -143,8 +147,12 @@ impl Vantages {
         if !self.list.iter().any(is_gone) {
             return;
         }
+        // The direction has gone on without them, so the retries that they missed were not in vain.
+        for vantage in self.list.iter_mut().filter(|vantage| is_gone(vantage) && !vantage.is_cut_off()) {
+            vantage.silence = vantage.silence.without_retries();
+        }
         self.settle_losses(progress.ack, None);
-        self.settle_samples(sender);
+        self.settle_samples(sender, progress.ack);
         self.resends.iter_mut().for_each(|resends| resends.restart(&mut self.list, sender.stream.next));
         self.edit_extras(|extras| (extras.acks, extras.overlap) = Default::default());
         for vantage in self.list.iter_mut().filter(|vantage| is_gone(vantage)) {

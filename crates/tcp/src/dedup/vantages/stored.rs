@@ -222,7 +222,7 @@ impl Vantage {
             | u8::from(self.has_position) << 1
             | u8::from(self.has_ack) << 2
             | self.silence.0 << 3;
-        let states = u32::from_le_bytes([states, self.lag, self.missed_repeats, self.timing.place()]);
+        let states = u32::from_le_bytes([states, self.lag, self.missed_repeats, self.timing.order_bits()]);
         let (missed, fingerprint) = (
             u32::from(self.timing.shown_seconds()) << 10 | u32::from(self.missed) << 2 | timing_flags,
             self.fingerprint.bits() ^ sender.fingerprint.bits(),
@@ -249,7 +249,7 @@ impl Vantage {
             (..=3, [tap, ttl, start]) => [tap, ttl, start, 0],
             (_, [place, start, ts_val]) => [place >> 8, place & 0xff, start, ts_val],
         };
-        let ([states, lag, missed_repeats, place], fingerprint) =
+        let ([states, lag, missed_repeats, order], fingerprint) =
             (states.to_le_bytes(), fingerprint ^ sender.fingerprint.bits());
         let (start, next) =
             (sender.stream.start.offset_by(unzigzag(start)), sender.stream.next.offset_by(unzigzag(next)));
@@ -277,7 +277,7 @@ impl Vantage {
                 [after, missed],
                 if input.rare.version <= 4 { u16::MAX } else { (missed >> 10) as u16 },
             )
-            .with_place(place),
+            .with_order_bits(order),
         })
     }
 }

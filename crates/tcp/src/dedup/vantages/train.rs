@@ -173,14 +173,17 @@ impl Vantage {
 }
 
 impl Vantages {
-    /// Whether the vantages have always been in series, and none is a mirror or cut off.
+    /// Whether the vantages have always been in series, and none is a mirror, cut off, or awaits what may [skip a tap](Self::note_skipped_tap).
     #[inline(always)]
     pub(super) fn is_plain_series(&self) -> bool {
         self.series_score.is_proof()
             && self.duplicates.is_none()
             && self.join().is_none()
             && self.held_flight().is_none()
-            && !self.list.iter().any(Vantage::is_cut_off)
+            && !self
+                .list
+                .iter()
+                .any(|own| own.is_cut_off() || (self.list.len() > 2 && own.has_missed_retry()))
             && !self.resends.as_ref().is_some_and(|resends| resends.awaits_original(&self.list))
     }
 

@@ -115,6 +115,11 @@ impl Vantage {
         seq == self.stream.next || self.stream.first_hole_in(seq, seq + 1).is_some()
     }
 
+    /// Whether a byte lies ahead of it, or in one of its holes.
+    pub(super) fn has_yet_to_show(&self, seq: SeqNumber) -> bool {
+        seq.is_after(self.stream.next) || self.awaits(seq)
+    }
+
     /// Notes a retransmission that was counted at another vantage, while the receiver waits for `awaited`.
     pub(super) fn miss_repeats(&mut self, repeats: u32, awaited: SeqNumber) {
         self.count_vain_retry(self.awaits(awaited));
