@@ -3,7 +3,7 @@
 use std::net::SocketAddr;
 
 use crosstap_packet::TapId;
-use crosstap_timing::CaptureTime;
+use crosstap_timing::{CaptureTime, MINUTE, Micros};
 
 use crate::{Direction, Handshake, Inferred, PartialScope, Path, Record};
 
@@ -12,6 +12,8 @@ use crate::{Direction, Handshake, Inferred, PartialScope, Path, Record};
 pub struct Booking<'a> {
     /// A time in the minute.
     pub time: CaptureTime,
+    /// For a count that is replaced after [`Booking::REVISED_IN_PLACE`], a time in the minute whose summary holds that.
+    pub revised_at: Option<CaptureTime>,
     pub client: SocketAddr,
     pub server: SocketAddr,
     /// Client to server, then server to client, as in `traffic`.
@@ -23,13 +25,16 @@ pub struct Booking<'a> {
     pub is_attempt: bool,
     /// Counts the connection.
     pub counted: Option<Opening>,
-    /// Takes back the count of an attempt that has got further, in the minute and the rows in which it was made.
+    /// Takes back the count of a connection that has shown more, in the minute and the rows in which it was made.
     pub replaced: Option<Opening>,
     pub traffic: [Traffic; 2],
     pub rtt: RttTerms,
 }
 
 impl<'a> Booking<'a> {
+    /// An established connection of up to this age has its count replaced in its first minute's files.
+    pub const REVISED_IN_PLACE: Micros = MINUTE.times(10);
+
     /// All of a record at once, in the minute of its last packet.
     #[inline(always)]
     pub fn of(record: &'a Record) -> Booking<'a> {
@@ -48,6 +53,7 @@ impl<'a> Booking<'a> {
     pub fn blank(record: &'a Record) -> Booking<'a> {
         Booking {
             time: record.last_seen,
+            revised_at: None,
             client: record.client,
             server: record.server,
             taps: [&record.c2s.taps, &record.s2c.taps],
@@ -71,6 +77,36 @@ pub struct Opening {
     pub sides: Sides,
     /// The connection is `one_way` so far, but the taps may yet see its other side, which may only have been silent.
     pub may_be_two_way: bool,
+    /// See [`Standing::is_unsure`].
+    pub is_unsure: bool,
+}
+
+/// How a connection is counted, apart from its handshake, path and taps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Standing {
+    pub scope: Option<PartialScope>,
+    /// It has become partial since it got that scope, so a change of its path may have gone unseen.
+    pub is_unsure: bool,
+    /// It was picked up midway and is `one_way`, and has shown that its unseen side was not merely silent.
+    pub is_surely_one_way: bool,
+}
+
+impl Standing {
+    #[inline]
+    pub const fn of(scope: Option<PartialScope>) -> Standing {
+        Standing { scope, is_unsure: false, is_surely_one_way: false }
+    }
+
+    /// `opening`, with the doubts that this gives it.
+    #[inline]
+    pub fn apply(self, opening: Opening) -> Opening {
+        let is_picked_up_one_way = (opening.handshake, opening.path) == (Handshake::Midstream, Path::OneWay);
+        Opening {
+            may_be_two_way: is_picked_up_one_way && !self.is_surely_one_way,
+            is_unsure: self.is_unsure,
+            ..opening
+        }
+    }
 }
 
 /// The shortest round trips from the taps to each endpoint, as in the record.
@@ -102,21 +138,29 @@ impl Opening {
     pub fn of(record: &Record) -> Option<Opening> {
         let Record { handshake, path, handshake_rtt_us, rtt_min_us, .. } = *record;
         let sides = Sides::of(record);
-        let opening = Opening { handshake, path, handshake_rtt_us, rtt_min_us, sides, may_be_two_way: false };
+        let opening = Opening {
+            handshake,
+            path,
+            handshake_rtt_us,
+            rtt_min_us,
+            sides,
+            may_be_two_way: false,
+            is_unsure: false,
+        };
         record.resumed_from.is_none().then_some(opening)
     }
 
-    /// An opening without round-trip times, for a count that may be replaced.
+    /// An opening without round-trip times. Those are added once, and never taken back.
     #[inline]
     pub fn untimed(handshake: Handshake, path: Path) -> Opening {
-        let may_be_two_way = (handshake, path) == (Handshake::Midstream, Path::OneWay);
         Opening {
             handshake,
             path,
             handshake_rtt_us: None,
             rtt_min_us: None,
             sides: Sides::default(),
-            may_be_two_way,
+            may_be_two_way: false,
+            is_unsure: false,
         }
     }
 }

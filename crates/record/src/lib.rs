@@ -17,7 +17,7 @@ use smallvec::SmallVec;
 
 pub use bare::{Bare, BareShape, BareSide};
 pub use batch::{Closing, RecordBatch, TrackerOutput};
-pub use booking::{Booking, Opening, RttTerms, Sides, Traffic};
+pub use booking::{Booking, Opening, RttTerms, Sides, Standing, Traffic};
 pub use inferred::{Inferred, TakenBack};
 pub use late_gap::LateGap;
 pub use outcome::HandshakeOutcome;

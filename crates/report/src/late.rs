@@ -5,9 +5,8 @@ use std::ops::Range;
 use crosstap_export::Problem;
 use crosstap_export::late_gaps::marked_minutes;
 use crosstap_export::layout::minute_of;
-use crosstap_export::summary::{Summary, Wanted};
 use crosstap_record::LateGap;
-use crosstap_sink::{Sink, SinkError, read_late_gaps, read_minute};
+use crosstap_sink::{Sink, SinkError, read_late_gaps};
 use crosstap_timing::{DEFAULT_IDLE_TIMEOUT, Micros, SECOND};
 
 /// A connection is counted within this time of its first packet, also if its record takes less.
@@ -37,13 +36,7 @@ impl LateMinutes {
         self.gaps.iter().any(|(own, _)| own.start < minutes.end && minutes.start < own.end)
     }
 
-    /// A minute's summary, as it would be had its gaps been known in time.
-    pub async fn read_minute(&self, sink: &Sink, minute: u64, wanted: Wanted) -> Result<Summary, SinkError> {
-        let is_late = self.touch(&(minute..minute + 1));
-        let wanted = if is_late { Wanted { scope: None, links: true, ..wanted } } else { wanted };
-        let mut summary = read_minute(sink, minute, wanted).await?;
-        let gaps = self.gaps.iter().filter(|(own, _)| own.contains(&minute));
-        summary.apply_late_gaps(minute, gaps.map(|(_, gap)| gap));
-        Ok(summary)
+    pub fn of(&self, minute: u64) -> impl Iterator<Item = &LateGap<String>> {
+        self.gaps.iter().filter(move |(own, _)| own.contains(&minute)).map(|(_, gap)| gap)
     }
 }

@@ -23,6 +23,7 @@ mod pauses;
 mod prefix_list;
 mod query;
 mod report;
+mod revisions;
 mod store;
 mod table;
 pub mod text;

@@ -146,7 +146,7 @@ impl<'a> View<'a> {
         let lost = lost
             .filter(|_| !link.is_some_and(|link| is_much(link.left_out_packets.get(), link.packets.get())));
         let losses = vec![
-            ("lost_between_taps", known(|link| knows_loss(link).then_some(link.lost.0.max(0)))),
+            ("lost_between_taps", known(|link| knows_loss(link).then_some(link.lost.0))),
             ("directions", known(|link| knows_loss(link).then_some(link.lossy_directions.0.max(0)))),
             packets_cell,
             ("lost_pct", percent(lost, segments.unwrap_or(0))),

@@ -15,7 +15,7 @@ use crate::time::now;
 
 /// Selects only the small tables. Those include the feeds' health, absences and pauses.
 pub const SMALLEST: Wanted =
-    Wanted { scope: Some(Scope::Total), links: false, servers: false, ..Wanted::ALL };
+    Wanted { scope: Some(Scope::Total), links: false, servers: false, revisions: false, ..Wanted::ALL };
 
 /// How many minutes are read at once. Each holds a table of tap pairs, about 5 MB for 140 taps.
 pub const MINUTES_AT_ONCE: usize = 16;
@@ -53,11 +53,31 @@ impl LoadedMinutes {
     }
 }
 
+/// What became known of some minutes after they were summed up.
+#[derive(Default)]
+pub struct Amendments {
+    pub late: LateMinutes,
+    /// Holds what [`crate::revisions::gather`] found.
+    pub revisions: Summary,
+}
+
+impl Amendments {
+    pub async fn read_minute(&self, sink: &Sink, minute: u64, wanted: Wanted) -> Result<Summary, SinkError> {
+        let minutes = minute..minute + 1;
+        let wanted =
+            if self.late.touch(&minutes) { Wanted { scope: None, links: true, ..wanted } } else { wanted };
+        let mut summary = read_minute(sink, minute, wanted).await?;
+        summary.revise(&self.revisions, &minutes);
+        summary.apply_late_gaps(minute, self.late.of(minute));
+        Ok(summary)
+    }
+}
+
 /// All that the stretches hold, in order. Of a digest's sums it reads `summed` in place of `wanted`.
 pub fn each_part<'a>(
     sink: &'a Sink,
     stretches: Vec<MinuteStretch>,
-    late: &'a LateMinutes,
+    amendments: &'a Amendments,
     wanted: Wanted,
     summed: Wanted,
 ) -> impl Stream<Item = Result<LoadedMinutes, SinkError>> + 'a {
@@ -69,17 +89,15 @@ pub fn each_part<'a>(
         // A digest has room for only as many servers as one minute, so its minutes may hold some that it lacks.
         let digest = digest.filter(|digest| !summed.servers || digest.sums.tables.has_every_server());
         Ok::<_, SinkError>(match digest {
-            Some(Digest { sums, events }) => stream::iter([Ok(LoadedMinutes {
-                minutes,
-                sample: SampledShare::of_digest(&sums),
-                sums,
-                events: Some(events),
-            })])
-            .boxed(),
+            Some(Digest { mut sums, events }) => {
+                sums.revise(&amendments.revisions, &minutes);
+                let sample = SampledShare::of_digest(&sums);
+                stream::iter([Ok(LoadedMinutes { minutes, sample, sums, events: Some(events) })]).boxed()
+            }
             None => minutes_with_files(sink, minutes)
-                .map_ok(
-                    move |minute| async move { Ok((minute, late.read_minute(sink, minute, wanted).await?)) },
-                )
+                .map_ok(move |minute| async move {
+                    Ok((minute, amendments.read_minute(sink, minute, wanted).await?))
+                })
                 .try_buffered(MINUTES_AT_ONCE)
                 .map_ok(|(minute, sums)| LoadedMinutes {
                     minutes: minute..minute + 1,

@@ -1,7 +1,7 @@
 //! The columns that each report works out from an aggregate.
 
 pub use crosstap_export::summary::is_much;
-use crosstap_export::summary::{Aggregate, Mean, RoundTrips, Undetermined};
+use crosstap_export::summary::{Aggregate, Mean, RoundTrips, Undetermined, Unsure};
 use crosstap_record::{Handshake, Path};
 use crosstap_timing::Micros;
 
@@ -40,6 +40,8 @@ const PERCENTILES: [[&str; 3]; 3] = [
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Hidden {
     Nothing,
+    /// Up to so many are in no row, because a pause in a later minute has cut them.
+    Cut(u64),
     /// Only connections that one tap alone would have seen may be hidden, so none of them is asymmetric.
     AtOneTap,
     Anything,
@@ -106,8 +108,7 @@ pub fn later_measures(kind: ReportKind, aggregate: &Aggregate, has_retired: bool
     let Undetermined { unanswered, half_open, no_reply, .. } = aggregate.undetermined;
     let mut cells = match kind {
         ReportKind::Asymmetry => {
-            let [least, most] =
-                PathCounts::of(aggregate, has_retired).bounds(aggregate.left_out.get(), hidden);
+            let [least, most] = PathCounts::of(aggregate, has_retired).bounds(aggregate, hidden);
             vec![
                 ("undetermined", count(maybe_one_way(aggregate) + no_reply.get())),
                 ("maybe_one_way", count(maybe_one_way(aggregate))),
@@ -188,6 +189,8 @@ struct PathCounts {
     /// The one-way connections that are asymmetric if such a tap saw their other direction.
     open_one_way: u64,
     open_no_reply: u64,
+    /// The failed handshakes that are not in the row, and may have succeeded unseen.
+    open_attempts: u64,
 }
 
 impl PathCounts {
@@ -204,19 +207,27 @@ impl PathCounts {
             open_others: open(Path::Symmetric, partial_others + aggregate.may_be_two_way.get()).min(others),
             open_one_way,
             open_no_reply: open(Path::NoReply, no_reply.get()),
+            open_attempts: aggregate.undecided.partial.get()
+                + u64::from(has_retired) * aggregate.undecided.pending.get(),
         }
     }
 
-    /// The least and the most that the share can be. Those that are `left_out` may all have been answered, by any route.
-    fn bounds(&self, left_out: u64, hidden: Hidden) -> [Value; 2] {
-        let (answered, may_be_answered) =
-            (self.answered + left_out, self.answered + left_out + self.open_no_reply);
-        let least = if hidden == Hidden::Nothing { self.asymmetric } else { 0 };
-        let most = match hidden {
-            Hidden::Anything => may_be_answered,
-            _ => self.asymmetric + self.open_others + self.open_one_way + self.open_no_reply + left_out,
+    /// The least and the most that the share can be.
+    fn bounds(&self, aggregate: &Aggregate, hidden: Hidden) -> [Value; 2] {
+        let (Unsure { asymmetric, others, unanswered }, cut) =
+            (aggregate.unsure, if let Hidden::Cut(connections) = hidden { connections } else { 0 });
+        // These are not in `answered`, and may all have been answered, by any route.
+        let further = aggregate.left_out.get() + self.open_no_reply + self.open_attempts + cut;
+        let all = self.answered + further;
+        let least = match hidden {
+            Hidden::Nothing | Hidden::Cut(_) => self.asymmetric.saturating_sub(asymmetric.get()),
+            Hidden::AtOneTap | Hidden::Anything => 0,
         };
-        [percent(Some(least), answered), percent(Some(most), may_be_answered)]
+        let most = match hidden {
+            Hidden::Anything => all,
+            _ => all.min(self.asymmetric + self.open_others + self.open_one_way + others.get() + further),
+        };
+        [percent(Some(least), all + unanswered.get()), percent(Some(most), all)]
     }
 
     /// A lone SYN is usually just that, so open `no_reply` connections only keep the share from being zero.
@@ -251,9 +262,10 @@ fn asymmetry(aggregate: &Aggregate, has_retired: bool) -> Cells {
 fn loss(aggregate: &Aggregate) -> Cells {
     let (traffic, unjudged) = (&aggregate.traffic, aggregate.traffic.unjudged_packets);
     let judged = traffic.sum("packets").unwrap_or(0).saturating_add_signed(unjudged.0.saturating_neg());
-    let of_judged = |column| traffic.sum(column).filter(|_| !is_much(unjudged.get(), judged));
-    let judged_sum = |column| of_judged(column).map_or(Value::Null, count);
-    let comparable = of_judged("retransmissions").filter(|_| !traffic.has_merged_frames());
+    let of_judged = |column| traffic.signed_sum(column).filter(|_| !is_much(unjudged.get(), judged));
+    let judged_sum = |column| of_judged(column).map_or(Value::Null, |sum| Value::Number(sum.0));
+    let comparable = of_judged("retransmissions").and_then(|sum| sum.0.try_into().ok());
+    let comparable = comparable.filter(|_| !traffic.has_merged_frames());
     vec![
         ("packets", sum(aggregate, "packets")),
         ("retransmissions", judged_sum("retransmissions")),
@@ -323,8 +335,9 @@ pub fn count(count: u64) -> Value {
     Value::Number(count.try_into().unwrap_or(i64::MAX))
 }
 
+/// It is below zero in a range that holds only the correction of an earlier count.
 fn sum(aggregate: &Aggregate, column: &str) -> Value {
-    aggregate.traffic.sum(column).map_or(Value::Null, count)
+    aggregate.traffic.signed_sum(column).map_or(Value::Null, |sum| Value::Number(sum.0))
 }
 
 fn mean(mean: Mean) -> Value {

@@ -7,7 +7,6 @@ use crosstap_export::summary::{Scope, Summary, Wanted};
 use crosstap_sink::{Sink, unchecked_stretches};
 use futures::TryStreamExt;
 
-use crate::late::LateMinutes;
 use crate::{Query, RecordFilter, ReportError, TimeRange, load};
 
 const NAMES_LISTED: usize = 8;
@@ -58,8 +57,8 @@ async fn check(sink: &Sink, time: TimeRange, taps: &[&str], site: Option<&str>) 
     }
     load::latest_before(sink, u64::MAX, NAMES_ONLY).await?.iter().for_each(|(_, latest)| known.add(latest));
     let stretches = unchecked_stretches(sink, time.minutes()).await?;
-    let late = LateMinutes::default();
-    let mut parts = pin!(load::each_part(sink, stretches, &late, NAMES_ONLY, NAMES_ONLY));
+    let none = load::Amendments::default();
+    let mut parts = pin!(load::each_part(sink, stretches, &none, NAMES_ONLY, NAMES_ONLY));
     while known.check(taps, site).is_err()
         && let Some(part) = parts.try_next().await?
     {

@@ -16,6 +16,7 @@ pub struct Doubts {
     has_unjudged: bool,
     has_version_1: bool,
     precedes_version_4: bool,
+    precedes_version_5: bool,
     /// Some connection lacks a direction that a tap may have missed, or may yet see.
     has_open_path: bool,
     /// Some handshake lacks an answer that a tap may have missed.
@@ -35,6 +36,7 @@ impl Doubts {
             summary.tables.links.rows().iter().any(|(_, link)| link.segments.has_acks && link.lost.get() > 0);
         self.has_unordered |= summary.tables.links.rows().iter().any(|(_, link)| link.maybe_lost.get() > 0);
         self.has_late_gap |= summary.tables.absences.rows().iter().any(|(_, absence)| absence.is_late);
+        self.precedes_version_5 |= summary.tables.precedes_version_5;
         if summary.is_abandoned {
             let start = self.abandoned.pop_if(|last| last.end == minute).map_or(minute, |last| last.start);
             self.abandoned.push(start..minute + 1);
@@ -111,6 +113,11 @@ impl Doubts {
             self.has_unjudged && kind.has_loss() && !is_of_links,
             "Some records cannot tell their retransmissions from copies, so the loss is that of the others. Where they have \
              over a tenth of the packets, it is null.",
+        );
+        note(
+            self.precedes_version_5 && kind.has_loss() && !is_of_links,
+            "Some minutes have summaries from before version 5. They count a direction that cannot tell its retransmissions \
+             from copies as free of loss, so their loss can be too low. The records have null there.",
         );
         note(
             self.has_acks && is_of_links && kind.has_loss(),

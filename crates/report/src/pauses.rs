@@ -8,7 +8,6 @@ use crosstap_sink::{Expired, FileKind, MinuteStretch, Sink, SinkError, unchecked
 use crosstap_timing::CaptureTime;
 use futures::TryStreamExt;
 
-use crate::late::LateMinutes;
 use crate::load::SMALLEST;
 use crate::text::Value;
 use crate::{TimeRange, load};
@@ -22,9 +21,9 @@ const UNKNOWN: &str =
 /// The sentences for a look-up of records in this time. They are of all shards, unless the wanted connection's
 /// `shard` is known.
 pub async fn pause_notes(sink: &Sink, time: TimeRange, shard: Option<u16>) -> Result<Vec<String>, SinkError> {
-    let late = LateMinutes::default();
+    let none = load::Amendments::default();
     let parts =
-        load::each_part(sink, stretches_to_read(sink, time.minutes()).await?, &late, SMALLEST, SMALLEST);
+        load::each_part(sink, stretches_to_read(sink, time.minutes()).await?, &none, SMALLEST, SMALLEST);
     let (mut parts, mut pauses) = (std::pin::pin!(parts), Pauses::default());
     let expired = Expired::read(sink).await?;
     let first_with_records = expired.before(FileKind::Records).unwrap_or(0).max(time.minutes().start);

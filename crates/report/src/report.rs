@@ -18,7 +18,7 @@ use crate::compare::Earlier;
 use crate::dead_links::{DeadLinkFinder, LOOK_BACK_MINUTES};
 use crate::health::FeedHealth;
 use crate::late::LateMinutes;
-use crate::load::SMALLEST;
+use crate::load::{Amendments, SMALLEST};
 use crate::measures::forget_rates;
 use crate::missing::MissingTaps;
 use crate::moves::SiteMoves;
@@ -28,7 +28,9 @@ use crate::time_rows::TimeRows;
 use crate::victims::prefixes_of;
 use crate::view::{NO_KEY, View};
 use crate::worst_minutes::WorstMinutes;
-use crate::{By, Evidence, Query, ReportError, ReportKind, ReportTable, StillOpen, affected, load, pauses};
+use crate::{
+    By, Evidence, Query, ReportError, ReportKind, ReportTable, StillOpen, affected, load, pauses, revisions,
+};
 
 /// The most minutes that are read to learn when gaps began.
 const TRACED_MINUTES: usize = 30;
@@ -77,7 +79,7 @@ async fn tabulate(sink: &Sink, blank: View<'_>, prefixes: &[IpNet]) -> Result<Re
     let names_dead_links = is_of_links || matches!(kind, ReportKind::Loss | ReportKind::Handshakes);
     let links = names_dead_links || kind == ReportKind::Taps;
     let wanted =
-        Wanted { scope: Some(scope), links, servers: matches!(by, By::Server | By::Prefix), ..Wanted::ALL };
+        Wanted { scope: Some(scope), links, servers: matches!(by, By::Server | By::Prefix), ..SMALLEST };
     let unit = by.unit();
     let evidence = Evidence::of_sink(sink).await?;
     let verdict = evidence.of_minutes(query.time.minutes());
@@ -111,12 +113,18 @@ async fn tabulate(sink: &Sink, blank: View<'_>, prefixes: &[IpNet]) -> Result<Re
     let (mut ends_with_traffic, mut last_minute) = (false, 0);
     let mut time_rows = unit.map(|unit| TimeRows::new(unit, blank));
     let late = LateMinutes::read(sink, &range).await?;
+    let revisions = match kind {
+        ReportKind::Asymmetry => revisions::gather(sink, &range, scope).await?,
+        _ => Summary::default(),
+    };
+    let amendments = Amendments { late, revisions };
     let longest = unit.map_or(u64::MAX, |unit| unit.minutes);
-    let stretches = stretches(sink, range.clone(), longest, |minutes| !late.touch(minutes)).await?;
+    let stretches =
+        stretches(sink, range.clone(), longest, |minutes| !amendments.late.touch(minutes)).await?;
     // A digest has what shows dead links apart from the links' sums, which are many.
     let sums_links = is_of_links || (unit.is_none() && matches!(kind, ReportKind::Loss | ReportKind::Taps));
     let parts =
-        load::each_part(sink, stretches.clone(), &late, wanted, Wanted { links: sums_links, ..wanted });
+        load::each_part(sink, stretches.clone(), &amendments, wanted, Wanted { links: sums_links, ..wanted });
     let read = parts.err_into().try_for_each(|mut part| {
         // Links have only ever held established connections.
         if query.established && !is_of_links && !part.sums.keep_established() {
@@ -182,7 +190,7 @@ async fn tabulate(sink: &Sink, blank: View<'_>, prefixes: &[IpNet]) -> Result<Re
         .into_iter()
         .chain(problems)
         .chain(found.problems)
-        .chain(late.problems)
+        .chain(amendments.late.problems)
         .chain(verdict.problem)
         .collect();
     let [dead_links, doubted_links] = &finder.finish(query);

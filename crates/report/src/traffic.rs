@@ -92,8 +92,9 @@ pub async fn latest_traffic(sink: &Sink, now: CaptureTime) -> Result<Option<Late
     let looked_back = number.saturating_sub(LOOK_BACK_MINUTES)..number;
     let mut finder = DeadLinkFinder::at(now);
     let late = LateMinutes::read(sink, &(number..number + 1)).await?;
+    let amendments = load::Amendments { late, ..Default::default() };
     let (summary, before, found, ()) = futures::try_join!(
-        late.read_minute(sink, number, Wanted { servers: false, ..Wanted::ALL }),
+        amendments.read_minute(sink, number, Wanted { servers: false, ..Wanted::ALL }),
         load::latest_before(sink, number, SMALLEST),
         inspect(sink, looked_back.start..number + 1, FileKind::Summaries),
         look_back(sink, looked_back, &mut finder),
@@ -103,7 +104,8 @@ pub async fn latest_traffic(sink: &Sink, now: CaptureTime) -> Result<Option<Late
     let minute = FinishedMinute {
         start: minute_start(number),
         sample: SampledShare::of_minute(number, &summary),
-        lacks_files: finder.first_doubtful(&(number..number + 1)).is_some() || !late.problems.is_empty(),
+        lacks_files: finder.first_doubtful(&(number..number + 1)).is_some()
+            || !amendments.late.problems.is_empty(),
         awaits_files: evidence.of_minutes(number..number + 1).problem.is_some(),
         is_at_an_end: is_last || before.is_none_or(|(before, _)| before + 1 < number),
     };

@@ -125,9 +125,20 @@ impl<'a> View<'a> {
             self.kind,
             aggregate,
             self.missing.has_retired(),
-            self.hidden((first, second)),
+            self.hidden_or_paused((first, second)),
         ));
         cells
+    }
+
+    /// Paused shards may have had any connections. The others are a fair sample, but only give an estimate.
+    fn hidden_or_paused(self, key: RowKey) -> Hidden {
+        let pauses = &self.summary.tables.pauses;
+        match (self.hidden(key), pauses.cut.left_out.get()) {
+            _ if pauses.has_spans() => Hidden::Anything,
+            (hidden, 0) => hidden,
+            (Hidden::Nothing, cut) => Hidden::Cut(cut),
+            _ => Hidden::Anything,
+        }
     }
 
     /// What missing taps may have kept out of a row. A minute's row has no key, and stands for what the query names.

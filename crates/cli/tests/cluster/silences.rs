@@ -28,16 +28,15 @@ fn each_connection_is_counted_once_and_is_one_joined_row() {
         let joined = rows.iter().filter(|row| row["handshake"] == handshake && row["partial"] == false);
         assert_eq!(total[handshake], joined.count(), "{handshake}");
     }
-    // A connection is counted long before a side that was silent may speak.
     let printed = succeed(crosstap("report asymmetry --by total --format jsonl").arg(rig.sink()));
     let total: Value = serde_json::from_str(printed.lines().next().unwrap()).unwrap();
     let [one_way, maybe, least, most] =
         ["one_way", "maybe_one_way", "asymmetric_min_pct", "asymmetric_max_pct"]
             .map(|name| total[name].as_f64().unwrap());
     let joined = |path: &str| rows.iter().filter(|row| row["path"] == path).count() as f64;
-    assert!((one_way..one_way + maybe).contains(&joined("one_way")) && one_way > maybe, "{total}");
+    assert!(one_way + maybe == joined("one_way") && one_way > maybe, "{total}");
     let share = 100.0 * joined("asymmetric") / (rows.len() as f64 - joined("no_reply"));
-    assert!((least..=most).contains(&share), "{share}: {total}");
+    assert!((least - share).abs() < 1e-9 && most < least + 1.0, "{share}: {total}");
 
     let by_isn: BTreeMap<_, _> =
         rows.iter().map(|row| ((row["client_port"].as_u64(), row["client_isn"].as_u64()), row)).collect();

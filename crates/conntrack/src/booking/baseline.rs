@@ -13,7 +13,7 @@ pub(crate) struct Baseline {
     /// Later packets can show that the roles are the other way round.
     pub client_is_lower: bool,
     /// How it is counted, if that may still be replaced, or how an attempt stood that is yet to be counted.
-    pub attempt: Option<HandshakeOutcome>,
+    pub outcome: Option<HandshakeOutcome>,
     pub traffic: [Traffic; 2],
     /// The sum of the RTT samples, and their number. The handshake's is not among them.
     pub rtt_samples: (u64, u32),
@@ -21,11 +21,11 @@ pub(crate) struct Baseline {
 }
 
 impl Baseline {
-    pub fn of(record: &Record, rtt_samples: (u64, u32), attempt: Option<HandshakeOutcome>) -> Baseline {
+    pub fn of(record: &Record, rtt_samples: (u64, u32), outcome: Option<HandshakeOutcome>) -> Baseline {
         Baseline {
             age: record.last_seen.saturating_since(record.first_seen),
             client_is_lower: record.client < record.server,
-            attempt,
+            outcome,
             traffic: Traffic::of(record),
             rtt_samples,
             has_rtt: record.rtt_min_us.is_some(),
@@ -60,10 +60,10 @@ impl Baseline {
             *pair = [0, 1].map(|direction| self.traffic[direction].counts[column].cast_unsigned());
         }
         let nonzero = numbers.iter().rev().fold(0, |bits, &number| bits << 1 | u32::from(number != 0));
-        let (kinds, taps) = self.attempt.as_ref().map_or_else(Default::default, |attempt| {
+        let (kinds, taps) = self.outcome.as_ref().map_or_else(Default::default, |outcome| {
             (
-                2 | (attempt.path as u8) << 2 | (attempt.handshake as u8) << 4,
-                [&attempt.taps[0][..], &attempt.taps[1]],
+                2 | (outcome.path as u8) << 2 | (outcome.handshake as u8) << 4,
+                [&outcome.taps[0][..], &outcome.taps[1]],
             )
         });
         let head =
@@ -111,9 +111,7 @@ impl Baseline {
         rest.is_empty().then(|| Baseline {
             age,
             client_is_lower: flags & 1 != 0,
-            // Version 2 kept every connection's outcome.
-            attempt: (flags & 2 != 0 && super::count::is_followed(handshake, outcome.path, true))
-                .then_some(outcome),
+            outcome: (flags & 2 != 0).then_some(outcome),
             traffic: [traffic(0), traffic(1)],
             rtt_samples: (numbers[0], numbers[1] as u32),
             has_rtt: numbers[2] & 1 != 0,
@@ -137,7 +135,7 @@ const HEAD_NUMBERS: usize = 5;
 /// The start of a coded baseline. The numbers that are not zero follow.
 #[derive(Serialize, Deserialize)]
 struct BaselineHead<T> {
-    /// From the lowest bit: `client_is_lower`, whether there is an attempt, its path and its handshake.
+    /// From the lowest bit: `client_is_lower`, whether there is an outcome, its path and its handshake.
     flags: u8,
     age: Micros,
     taps: [T; 2],

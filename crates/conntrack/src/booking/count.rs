@@ -1,13 +1,10 @@
 //! Counts each connection once, in the minute in which it began.
 //!
-//! The count is final, unless the handshake had not yet succeeded. A client can retry for longer than a report may
-//! wait, so such an attempt is counted as it stands, and the count is replaced when the handshake gets further. The
-//! count and its replacement go into the same minute, so no range of minutes holds the one without the other.
-//!
-//! A wait for a tap can force a count before the second direction has shown. That count is replaced in the same way.
+//! Whenever it shows another handshake, path or taps, in any of its pieces, that count is replaced. The count and its
+//! replacement belong to the same minute, so no range of minutes holds the one without the other.
 
 use crosstap_record::{
-    Booking, Direction, Ending, Handshake, HandshakeOutcome, Opening, PartialScope, Path, Record,
+    Booking, Direction, Ending, Handshake, HandshakeOutcome, Opening, PartialScope, Path, Record, Standing,
     TrackerOutput, Traffic,
 };
 use crosstap_tcp::Connection;
@@ -22,35 +19,38 @@ const OLDEST: Micros = MINUTE.times(2);
 
 const UNSCALED_WINDOW_BYTES: u32 = u16::MAX as u32;
 
-/// Whether a count may yet be replaced. It `is_early` until the connection has a packet past its line.
-#[inline]
-pub(super) fn is_followed(handshake: Handshake, path: Path, is_early: bool) -> bool {
-    handshake.is_attempt() || (is_early && (handshake, path) == (Handshake::Midstream, Path::OneWay))
-}
-
 /// The first count of a connection's first piece. It rides on `traffic` if that is all of the record, and of the
 /// same minute.
 #[inline(always)]
 pub(super) fn first(
     record: &Record,
-    (scope, is_early): (Option<PartialScope>, bool),
+    scope: Option<PartialScope>,
     traffic: Option<&mut Booking>,
     out: &mut dyn TrackerOutput,
 ) -> Counted {
-    let counted = Counted::of(is_followed(record.handshake, record.path, is_early), scope);
-    let mut opening = Opening::of(record);
-    if counted != Counted::Finally {
-        // What may be replaced has no times, so none need be kept.
-        opening = opening.map(|opening| Opening::untimed(opening.handshake, opening.path));
-    } else if (record.handshake, record.path) == (Handshake::Midstream, Path::OneWay) {
-        opening = opening.map(|opening| Opening { may_be_two_way: may_be_two_way(record), ..opening });
-    }
+    let is_surely_one_way = is_picked_up_one_way(record.handshake, record.path)
+        && scope != Some(PartialScope::OwnTaps)
+        && !may_be_two_way(record);
+    let standing = Standing { is_surely_one_way, ..Standing::of(scope) };
+    let timed = Opening::of(record).filter(|_| !record.handshake.is_attempt());
+    let opening = Some(standing.apply(timed.unwrap_or(Opening::untimed(record.handshake, record.path))));
     let time = first_time(record);
     match traffic.filter(|traffic| traffic.time.floor(MINUTE) == time.floor(MINUTE)) {
         Some(traffic) => traffic.counted = opening,
         None => out.book(&Booking { time, scope, counted: opening, ..Booking::blank(record) }),
     }
-    counted
+    if time == record.first_seen { Counted::As(standing) } else { Counted::Finally }
+}
+
+#[inline]
+fn is_picked_up_one_way(handshake: Handshake, path: Path) -> bool {
+    (handshake, path) == (Handshake::Midstream, Path::OneWay)
+}
+
+/// Whether a count has the connection's round trips. They are added only once.
+fn is_timed(outcome: &HandshakeOutcome) -> bool {
+    let is_two_way = matches!(outcome.path, Path::Symmetric | Path::Asymmetric);
+    !outcome.handshake.is_attempt() && (outcome.handshake != Handshake::Midstream || is_two_way)
 }
 
 /// Whether the unseen side of a `one_way` record may merely have been silent, and can yet speak. Picked up midway, a
@@ -67,50 +67,78 @@ fn may_be_two_way(record: &Record) -> bool {
         && is_still(&record.s2c)
 }
 
-/// Replaces the count of an attempt, if `record` shows more. `counted` is the entry's state, and `whole` the scope of
+/// Replaces a connection's count, if `record` shows more. `counted` is the entry's state, and `whole` the scope of
 /// its record.
 #[inline(never)]
 pub(super) fn follow(
     conn: &impl Tracked,
     record: &Record,
     (counted, baseline): (Counted, Option<&Baseline>),
-    (whole, is_early): (Option<PartialScope>, bool),
+    whole: Option<PartialScope>,
     out: &mut dyn TrackerOutput,
 ) -> Counted {
-    let earlier = conn.connection().and_then(Connection::attempt);
-    let (old, old_scope) = match (counted, earlier) {
-        (Counted::AsAttempt(scope), _) => (baseline.and_then(|baseline| baseline.attempt.as_ref()), scope),
-        (_, earlier) => (earlier.map(|earlier| &earlier.outcome), None),
+    let earlier = conn.connection().and_then(Connection::count);
+    let (old, stood) = match (counted, earlier) {
+        // Earlier releases kept a later piece's scope only with the pieces before it.
+        (Counted::As(standing), _) => (
+            baseline.and_then(|baseline| baseline.outcome.as_ref()),
+            Standing { scope: earlier.map_or(standing.scope, |earlier| earlier.standing.scope), ..standing },
+        ),
+        (_, Some(earlier)) => (Some(&earlier.outcome), earlier.standing),
+        (_, None) => return Counted::Finally,
     };
     let (Some(old), Some(new)) = (old, outcome(conn, record)) else { return Counted::Finally };
-    if !is_followed(old.handshake, old.path, is_early) {
-        return Counted::Finally;
-    }
-    let goes_on = is_followed(new.handshake, new.path, !old.handshake.is_attempt());
-    // A gap in a later piece takes nothing from what the first one showed.
-    let (old_scope, scope) = earlier.map_or((old_scope, whole), |earlier| (earlier.scope, earlier.scope));
-    let time = record.resumed_from.unwrap_or(record.first_seen);
-    for tries in earlier.filter(|_| !new.handshake.is_attempt()).iter().flat_map(|earlier| &earlier.tries) {
+    let (standing, time) = (restated(stood, [old, &new], record, whole), began(record));
+    let (scope, has_succeeded) = (standing.scope, old.handshake.is_attempt() && !new.handshake.is_attempt());
+    for tries in earlier.filter(|_| has_succeeded).iter().flat_map(|earlier| &earlier.tries) {
         let (taps, traffic) =
             (tries.taps.each_ref().map(|taps| &taps[..]), tries.counts.map(Traffic::of_late_success));
         out.book(&Booking { time, taps, scope, traffic, ..Booking::blank(record) });
     }
-    if earlier.is_some() && scope == Some(PartialScope::OwnTaps) {
-        // A count that is left out is final. The handshake is followed only for its traffic.
-        return Counted::of(goes_on, None);
-    }
-    if (old, old_scope) != (&new, scope) {
+    if (old, stood) != (&new, standing) {
         let is_turned = baseline.is_some_and(|baseline| baseline.is_turned(record));
-        take_back(record, old, (time, old_scope, is_turned), out);
-        let timed = Opening::of(record).filter(|_| !goes_on);
-        let counted = timed.or(Some(Opening::untimed(new.handshake, new.path)));
-        let taps = [&new.taps[0][..], &new.taps[1]];
-        out.book(&Booking { time, taps, scope, counted, ..Booking::blank(record) });
-        if let Some(baseline) = baseline.filter(|_| earlier.is_none() && old_scope == scope && !is_turned) {
-            move_retries(&Booking { time, taps, scope, ..Booking::blank(record) }, old, baseline, out);
+        let revised_at = (is_old(record) && !old.handshake.is_attempt()).then_some(record.last_seen);
+        let blank = Booking { time, revised_at, ..Booking::blank(record) };
+        take_back(&blank, old, (stood, is_turned), out);
+        let timed = Opening::of(record).filter(|_| !is_timed(old) && is_timed(&new));
+        let counted = Some(standing.apply(timed.unwrap_or(Opening::untimed(new.handshake, new.path))));
+        let blank = Booking { taps: [&new.taps[0][..], &new.taps[1]], scope, ..blank };
+        out.book(&Booking { counted, ..blank });
+        if let Some(baseline) = baseline.filter(|_| earlier.is_none() && stood.scope == scope && !is_turned) {
+            move_retries(&blank, old, baseline, out);
         }
     }
-    Counted::of(goes_on, scope)
+    Counted::As(standing)
+}
+
+/// The standing of a count whose outcome goes from `old` to `new`.
+fn restated(
+    stood: Standing,
+    [old, new]: [&HandshakeOutcome; 2],
+    record: &Record,
+    whole: Option<PartialScope>,
+) -> Standing {
+    let is_open = old.handshake.is_attempt() && record.resumed_from.is_none();
+    let scope = if is_open { whole } else { stood.scope };
+    if scope == Some(PartialScope::OwnTaps) {
+        return Standing::of(scope);
+    }
+    let has_spoken = || stood.is_surely_one_way || (record.path == Path::OneWay && !may_be_two_way(record));
+    let is_surely_one_way = is_picked_up_one_way(new.handshake, new.path) && has_spoken();
+    // A later gap takes nothing from what the connection has shown. A tap that saw none of it cannot make it symmetric.
+    let is_in_doubt = whole == Some(PartialScope::OwnTaps)
+        || (whole.is_some() && scope.is_none() && new.path != Path::Asymmetric);
+    // Every gap would otherwise revise all old connections, which are millions.
+    let is_unsure = stood.is_unsure || (is_in_doubt && (!is_old(record) || record.lacks_bytes()));
+    Standing { scope, is_unsure, is_surely_one_way }
+}
+
+fn began(record: &Record) -> CaptureTime {
+    record.resumed_from.unwrap_or(record.first_seen)
+}
+
+fn is_old(record: &Record) -> bool {
+    record.last_seen.saturating_since(began(record)) > Booking::REVISED_IN_PLACE
 }
 
 /// Moves the retries that a minute's end had booked before a first piece was counted.
@@ -121,7 +149,7 @@ pub(super) fn move_early_retries(
     baseline: &Baseline,
     out: &mut dyn TrackerOutput,
 ) {
-    if let Some(old) = baseline.attempt.as_ref().filter(|_| !baseline.is_turned(record)) {
+    if let Some(old) = baseline.outcome.as_ref().filter(|_| !baseline.is_turned(record)) {
         let Booking { taps, scope, .. } = *booking;
         move_retries(
             &Booking { time: first_time(record), taps, scope, ..Booking::blank(record) },
@@ -154,18 +182,24 @@ fn move_retries(blank: &Booking, old: &HandshakeOutcome, baseline: &Baseline, ou
 pub(super) fn withdraw(
     record: &Record,
     baseline: &Baseline,
-    scope: Option<PartialScope>,
+    standing: Standing,
     out: &mut dyn TrackerOutput,
 ) {
-    let counted = baseline.attempt.clone().unwrap_or_else(|| HandshakeOutcome::of(record));
-    take_back(record, &counted, (first_time(record), scope, baseline.is_turned(record)), out);
+    let counted = baseline.outcome.clone().unwrap_or_else(|| HandshakeOutcome::of(record));
+    let time = if baseline.outcome.is_some() { record.first_seen } else { first_time(record) };
+    take_back(
+        &Booking { time, ..Booking::blank(record) },
+        &counted,
+        (standing, baseline.is_turned(record)),
+        out,
+    );
 }
 
 /// Over all its pieces. `None` for a later piece of a connection whose count is final.
 pub(super) fn outcome(conn: &impl Tracked, record: &Record) -> Option<HandshakeOutcome> {
     match record.resumed_from {
         None => Some(HandshakeOutcome::of(record)),
-        Some(_) => Some(conn.connection()?.attempt()?.outcome.followed_by(record)),
+        Some(_) => Some(conn.connection()?.count()?.outcome.followed_by(record)),
     }
 }
 
@@ -176,14 +210,14 @@ pub(super) fn first_time(record: &Record) -> CaptureTime {
 }
 
 fn take_back(
-    record: &Record,
+    blank: &Booking,
     old: &HandshakeOutcome,
-    (time, scope, is_turned): (CaptureTime, Option<PartialScope>, bool),
+    (standing, is_turned): (Standing, bool),
     out: &mut dyn TrackerOutput,
 ) {
     let (client, server) =
-        if is_turned { (record.server, record.client) } else { (record.client, record.server) };
+        if is_turned { (blank.server, blank.client) } else { (blank.client, blank.server) };
     let (taps, replaced) =
-        ([&old.taps[0][..], &old.taps[1]], Some(Opening::untimed(old.handshake, old.path)));
-    out.book(&Booking { time, client, server, taps, scope, replaced, ..Booking::blank(record) });
+        ([&old.taps[0][..], &old.taps[1]], Some(standing.apply(Opening::untimed(old.handshake, old.path))));
+    out.book(&Booking { client, server, taps, scope: standing.scope, replaced, ..*blank });
 }

@@ -16,7 +16,7 @@ pub(crate) mod lines;
 mod links;
 mod traffic;
 
-use crosstap_record::{Booking, PartialScope, Record, TrackerOutput};
+use crosstap_record::{Booking, PartialScope, Path, Record, Standing, TrackerOutput};
 use crosstap_tcp::{Connection, Rules};
 use crosstap_timing::{CaptureTime, MICROSECOND, MINUTE, Micros, SECOND};
 
@@ -55,13 +55,8 @@ impl<const N: usize, S: Tracked> Entry<N, S> {
 pub(crate) fn booked_up_to(conn: &impl Tracked, counted: Counted, record: &Record) -> Baseline {
     let is_uncounted_attempt =
         counted == Counted::No && record.resumed_from.is_none() && record.handshake.is_attempt();
-    let is_followed = matches!(counted, Counted::AsAttempt(_)) || is_uncounted_attempt;
-    let attempt = is_followed.then(|| count::outcome(conn, record)).flatten();
-    Baseline::of(
-        record,
-        conn.rtt_samples(),
-        attempt.filter(|attempt| count::is_followed(attempt.handshake, attempt.path, true)),
-    )
+    let is_followed = matches!(counted, Counted::As(_)) || is_uncounted_attempt;
+    Baseline::of(record, conn.rtt_samples(), is_followed.then(|| count::outcome(conn, record)).flatten())
 }
 
 /// The circumstances of a booking.
@@ -181,18 +176,13 @@ impl<'a> Bookkeeper<'a> {
         entry.conn.set_baseline(kept);
     }
 
-    /// Books the rest of a connection. Returns the scope under which it is counted if a later piece may replace that
-    /// count, and else [`PartialScope::OwnTaps`].
+    /// Books the rest of a connection. Returns how it is counted. `None` if no later piece may replace that count.
     #[inline]
-    pub fn handle_closed<const N: usize, S: Tracked>(
-        &mut self,
-        closed: &Closed<N, S>,
-    ) -> Option<PartialScope> {
+    pub fn handle_closed<const N: usize, S: Tracked>(&mut self, closed: &Closed<N, S>) -> Option<Standing> {
         let (entry, record, closed_at) = (closed.entry, closed.record, closed.window.end);
         let whole = self.whole_scope(&entry.conn, record, closed_at);
         let counted = entry.reasons.counted();
-        let is_settled = [Counted::Finally, Counted::AsAttempt(whole)].contains(&counted);
-        let counted = if is_settled && !entry.has_unbooked() {
+        let counted = if !entry.has_unbooked() {
             // Loss that was held back at the last line is all that can be left.
             let has_loss = record.c2s.lost_between.or(record.s2c.lost_between).is_some();
             if let Some(connection) = entry.conn.connection().filter(|_| has_loss) {
@@ -207,15 +197,22 @@ impl<'a> Bookkeeper<'a> {
                     self.out,
                 );
             }
-            counted
+            // Its count can change only by a gap, or because a side that has been silent can speak no more.
+            match counted {
+                Counted::As(standing) if whole != standing.scope || record.path == Path::OneWay => {
+                    let baseline = entry.booked(record, self.baselines);
+                    count::follow(&entry.conn, record, (counted, baseline.as_ref()), whole, self.out)
+                }
+                _ => counted,
+            }
         } else {
             let baseline = entry.booked(record, self.baselines);
             let occasion = Occasion { now: closed_at, whole, can_wait: false, line: CaptureTime::MAX };
             self.book_record(entry, record, baseline.as_ref(), occasion, &mut BookedLinks::default())
         };
         match counted {
-            Counted::AsAttempt(scope) => scope,
-            Counted::No | Counted::Finally => Some(PartialScope::OwnTaps),
+            Counted::As(standing) => Some(standing),
+            Counted::No | Counted::Finally => None,
         }
     }
 
@@ -247,20 +244,9 @@ impl<'a> Bookkeeper<'a> {
             Counted::Finally => Counted::Finally,
             Counted::No if record.resumed_from.is_none() => match can_wait {
                 true => Counted::No,
-                false => count::first(
-                    record,
-                    (whole, now < entry.count_line() && line != CaptureTime::MAX),
-                    baseline.is_none().then_some(&mut booking),
-                    self.out,
-                ),
+                false => count::first(record, whole, baseline.is_none().then_some(&mut booking), self.out),
             },
-            counted => count::follow(
-                conn,
-                record,
-                (counted, baseline),
-                (whole, record.last_seen < entry.count_line()),
-                self.out,
-            ),
+            counted => count::follow(conn, record, (counted, baseline), whole, self.out),
         };
         if let Some(connection) = conn.connection().filter(|connection| connection.has_links()) {
             links.book(
@@ -323,12 +309,12 @@ impl<'a> Bookkeeper<'a> {
     ) -> Option<Baseline> {
         let record = entry.record(self.time.rules());
         let baseline = entry.booked(&record, self.baselines)?;
-        let scope = match entry.reasons.counted() {
+        let standing = match entry.reasons.counted() {
             Counted::No => return Some(baseline),
-            Counted::AsAttempt(scope) => scope,
-            Counted::Finally => self.whole_scope(&entry.conn, &record, now + MICROSECOND),
+            Counted::As(standing) => standing,
+            Counted::Finally => Standing::of(self.whole_scope(&entry.conn, &record, now + MICROSECOND)),
         };
-        count::withdraw(&record, &baseline, scope, self.out);
+        count::withdraw(&record, &baseline, standing, self.out);
         Some(baseline)
     }
 }

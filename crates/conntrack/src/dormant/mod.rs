@@ -9,7 +9,7 @@ pub(crate) mod stored;
 use std::ops::Range;
 
 use crosstap_packet::{Flags, Segment, TapId};
-use crosstap_record::{Ending, PartialReason, PartialScope, Record};
+use crosstap_record::{Ending, PartialReason, Record, Standing};
 use crosstap_tcp::{Connection, MAX_RETRY_SILENCE, is_retry_due, may_be_established};
 use crosstap_timing::{CaptureTime, Micros};
 
@@ -107,33 +107,33 @@ impl Dormant {
         entries.map(|entry| entry.exposed_since()).min().unwrap_or(CaptureTime::MAX)
     }
 
-    /// Remembers a connection if it may resume. Its record is counted under `scope`.
+    /// Remembers a connection if it may resume. Its record is counted with `standing`.
     #[inline]
     pub fn handle_closed<const N: usize, S: Tracked>(
         &mut self,
         closed: &Closed<N, S>,
-        scope: Option<PartialScope>,
+        standing: Option<Standing>,
         marks: &mut FeedMarks,
         time: &Timeline,
     ) {
         if can_resume(&closed.entry.conn, closed.record, time) {
-            self.fall_silent(closed, scope, time);
+            self.fall_silent(closed, standing, time);
         } else if matches!(closed.cause, CloseCause::Idle | CloseCause::Evicted) {
             self.leave_trace(closed, marks, time);
         }
     }
 
-    /// Takes a connection that can resume, and whose `record` has just closed and is counted under `scope`.
+    /// Takes a connection that can resume, and whose `record` has just closed and is counted with `standing`.
     #[inline(never)]
     fn fall_silent<const N: usize, S: Tracked>(
         &mut self,
         closed: &Closed<N, S>,
-        scope: Option<PartialScope>,
+        standing: Option<Standing>,
         time: &Timeline,
     ) {
         let Closed { entry, hash, cause, record, .. } = *closed;
         match cause {
-            CloseCause::Idle => self.remember(closed, scope, time),
+            CloseCause::Idle => self.remember(closed, standing, time),
             CloseCause::Evicted => {
                 if entry.conn.read(time.rules(), Connection::may_retry_handshake) {
                     self.note_evicted_attempt(hash, record.last_seen);
@@ -152,7 +152,7 @@ impl Dormant {
     fn remember<const N: usize, S: Tracked>(
         &mut self,
         closed: &Closed<N, S>,
-        scope: Option<PartialScope>,
+        standing: Option<Standing>,
         time: &Timeline,
     ) {
         let Closed { entry, record, .. } = *closed;
@@ -160,7 +160,7 @@ impl Dormant {
         let rules = time.rules();
         self.keep(closed, kind, time, |out| {
             let key = flow_key(&entry.key);
-            entry.conn.read(rules, |connection| connection.encode_dormant(&key, record, scope, rules, out))
+            entry.conn.read(rules, |connection| connection.encode_dormant(&key, record, standing, rules, out))
         });
     }
 

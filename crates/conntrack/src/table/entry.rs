@@ -3,7 +3,7 @@
 use std::num::NonZeroU32;
 
 use crosstap_packet::FlowKey;
-use crosstap_record::{Bare, PartialReason, PartialReasons, PartialScope, Record};
+use crosstap_record::{Bare, PartialReason, PartialReasons, PartialScope, Record, Standing};
 use crosstap_tcp::{Connection, HalfOpen, Rules};
 use crosstap_timing::CaptureTime;
 
@@ -46,8 +46,7 @@ impl<const N: usize> Entry<N, Compact> {
 }
 
 /// Reasons for `partial` that are known before the record closes. They are among the first eight, so that an
-/// entry spends only a byte on them. The two lowest bits, whose reasons arise only as it closes, say instead
-/// how it is counted.
+/// entry spends only a byte on them. The four bits whose reasons arise only as it closes say instead how it is counted.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) struct EntryReasons(pub u8);
 
@@ -55,41 +54,49 @@ pub(crate) struct EntryReasons(pub u8);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Counted {
     No,
-    /// In this scope, until its handshake gets further, or an early count lacks a direction no more.
-    AsAttempt(Option<PartialScope>),
+    /// With the handshake, path and taps that it had at its last booking.
+    As(Standing),
+    /// By an earlier release, which kept too little to replace that count.
     Finally,
 }
 
-impl Counted {
-    /// What is left out has no handshake in the summaries, so it need not be followed.
-    #[inline]
-    pub fn of(is_followed: bool, scope: Option<PartialScope>) -> Counted {
-        if is_followed && scope != Some(PartialScope::OwnTaps) {
-            Counted::AsAttempt(scope)
-        } else {
-            Counted::Finally
-        }
-    }
-}
-
 impl EntryReasons {
-    const BOOKED: u8 = 1 << PartialReason::TapGap as u8 | 1 << PartialReason::Evicted as u8;
-    /// Version 2 has its three scopes in the last three places, whatever the handshake.
-    const COUNTED: [Counted; Self::BOOKED as usize + 1] = [
-        Counted::No,
-        Counted::AsAttempt(None),
-        Counted::Finally,
-        Counted::AsAttempt(Some(PartialScope::OtherTaps)),
-    ];
+    const KIND: u8 = 1 << PartialReason::TapGap as u8 | 1 << PartialReason::Evicted as u8;
+    const IS_UNSURE: u8 = 1 << PartialReason::EarlierTapGap as u8;
+    const IS_SURELY_ONE_WAY: u8 = 1 << PartialReason::TapBehind as u8;
+    const BOOKED: u8 = Self::KIND | Self::IS_UNSURE | Self::IS_SURELY_ONE_WAY;
+    /// What is left out has no doubts.
+    const LEFT_OUT: u8 = 2 | Self::IS_UNSURE;
 
+    /// Version 2 has its three scopes in the last three kinds, whatever the handshake.
     #[inline]
     pub fn counted(self) -> Counted {
-        Self::COUNTED[usize::from(self.0 & Self::BOOKED)]
+        let scope = match self.0 & Self::KIND {
+            0 => return Counted::No,
+            1 => None,
+            _ if self.0 & Self::BOOKED == Self::LEFT_OUT => {
+                return Counted::As(Standing::of(Some(PartialScope::OwnTaps)));
+            }
+            2 => return Counted::Finally,
+            _ => Some(PartialScope::OtherTaps),
+        };
+        let [is_unsure, is_surely_one_way] =
+            [Self::IS_UNSURE, Self::IS_SURELY_ONE_WAY].map(|bit| self.0 & bit != 0);
+        Counted::As(Standing { scope, is_unsure, is_surely_one_way })
     }
 
     pub fn set_counted(&mut self, counted: Counted) {
-        let bits = Self::COUNTED.iter().position(|&known| known == counted).expect("all are listed");
-        self.0 = self.0 & !Self::BOOKED | bits as u8;
+        let bits = match counted {
+            Counted::No => 0,
+            Counted::Finally => 2,
+            Counted::As(Standing { scope: Some(PartialScope::OwnTaps), .. }) => Self::LEFT_OUT,
+            Counted::As(Standing { scope, is_unsure, is_surely_one_way }) => {
+                (if scope.is_none() { 1 } else { 3 })
+                    | (u8::from(is_unsure) * Self::IS_UNSURE)
+                    | (u8::from(is_surely_one_way) * Self::IS_SURELY_ONE_WAY)
+            }
+        };
+        self.0 = self.0 & !Self::BOOKED | bits;
     }
 
     #[inline]

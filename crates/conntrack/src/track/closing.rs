@@ -4,7 +4,7 @@
 //! applies only where [`TrackerState::close`] would do no more than export the whole record or none, book all of it or
 //! none, and note an eviction.
 
-use crosstap_record::{Handshake, PartialReason};
+use crosstap_record::{Handshake, PartialReason, Standing};
 use crosstap_tcp::{HalfOpen, may_retry_late};
 use crosstap_timing::{CaptureTime, Micros};
 
@@ -152,8 +152,8 @@ impl TrackerState {
         let Some(missing_taps) = marks.mark_bare(&mut bare, cause.closed(last, time), time) else {
             return false;
         };
-        let is_booked =
-            [Counted::Finally, Counted::AsAttempt(bare.shape.scope)].contains(&entry.reasons.counted());
+        let is_booked = [Counted::Finally, Counted::As(Standing::of(bare.shape.scope))]
+            .contains(&entry.reasons.counted());
         if !is_booked && !entry.books_all_at_once() {
             return false;
         }

@@ -1,7 +1,7 @@
 //! Exports and books the connections that can wait no longer for a tap. See [`crate::marks::early`].
 
 use crosstap_packet::TapId;
-use crosstap_record::{BareShape, PartialReason, PartialReasons, PartialScope, TrackerOutput};
+use crosstap_record::{BareShape, PartialReason, PartialReasons, PartialScope, Standing, TrackerOutput};
 use crosstap_timing::CaptureTime;
 
 use super::outlet::{Emit, RecordOutlet};
@@ -40,7 +40,7 @@ impl Tracker {
             self.v4.move_brief(counted_before, state);
             self.v6.move_brief(counted_before, state);
         }
-        let usual = Counted::AsAttempt(is_partial.then_some(PartialScope::OtherTaps));
+        let usual = Counted::As(Standing::of(is_partial.then_some(PartialScope::OtherTaps)));
         let has_news = RecordOutlet::with(out, |out| {
             self.v4.export_due(due, usual, state, out) | self.v6.export_due(due, usual, state, out)
         });
@@ -181,10 +181,6 @@ impl TrackerState {
         bare.shape =
             BareShape { partial_reasons, is_only_booking: !exports, is_booked: !books, ..bare.shape };
         out.push_narrow(bare, early.missing_taps(gaps));
-        Some(if books {
-            Counted::of(bare.shape.handshake.is_attempt(), bare.shape.scope)
-        } else {
-            entry.reasons.counted()
-        })
+        Some(if books { Counted::As(Standing::of(bare.shape.scope)) } else { entry.reasons.counted() })
     }
 }

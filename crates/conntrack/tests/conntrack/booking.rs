@@ -269,7 +269,7 @@ fn a_tap_gets_the_traffic_of_the_periods_in_which_it_saw_the_connection() {
     };
     assert_eq!([at(0, "packets"), at(1, "packets")], [[1201, 1200, 0, 0], [0, 200, 1200, 1260]]);
     assert_eq!([at(0, "retransmissions"), at(1, "retransmissions")], [[0; 4], [0, 0, 0, 60]]);
-    assert_eq!([at(0, "connections"), at(1, "connections")], [[1, 0, 0, 0], [0; 4]]);
+    assert_eq!([at(0, "connections"), at(1, "connections")], [[1, 0, 0, 0]; 2]);
 }
 
 #[test]
@@ -536,7 +536,6 @@ fn a_late_answer_is_corrected_in_the_scope_in_which_the_attempt_was_counted() {
 }
 
 #[test]
-#[should_panic(expected = "it is counted with its early path")]
 fn a_connection_whose_route_changes_is_counted_with_the_path_of_its_record() {
     let mut ends = Endpoints::new(1, 7);
     let mut sightings = at_one_tap(ends.establish(START, MS));

@@ -66,7 +66,7 @@ fn the_answer_to_an_exported_syn_makes_a_later_piece() {
 
 #[test]
 fn an_early_count_is_not_left_one_way_for_want_of_the_packets_that_are_waited_for() {
-    for (answer_s, path) in [(5, "symmetric"), (12, "symmetric"), (16, "one_way")] {
+    for answer_s in [5, 12, 16] {
         let [plain, waiting] = [false, true].map(|waits| {
             let (mut shard, mut ends) = (Shard::with_rules(DEFAULTS), Endpoints::new(1, 7));
             let first = START + 5 * SECOND;
@@ -78,9 +78,33 @@ fn an_early_count_is_not_left_one_way_for_want_of_the_packets_that_are_waited_fo
             shard.finish(START + 60 * SECOND);
             shard.sums.counts()
         });
-        assert_eq!(plain.sum(path, |_| true), 1);
+        assert_eq!(plain.sum("symmetric", |_| true), 1);
         waiting.assert_same(&plain, answer_s);
     }
+}
+
+#[test]
+fn the_mean_rtt_of_a_later_piece_is_that_of_its_own_samples() {
+    let [plain, waiting] = [false, true].map(|waits| {
+        let (mut shard, mut ends) = (Shard::with_rules(DEFAULTS), Endpoints::new(1, 7));
+        shard.feed(&at_one_tap(ends.establish(START, 10 * MS).into_iter().take(4)));
+        for turn in 1..=12 {
+            let (now, half) = (START + turn * SECOND, if turn <= 4 { 10 * MS } else { 100 * MS });
+            let (request, ack) = (ends.data(now), ends.send(now + half, Side::High, Flags::ACK, 0));
+            let answer = ends.send(now + half + MS, Side::High, Flags::ACK, 100);
+            let last = ends.send(now + 2 * half + MS, Side::Low, Flags::ACK, 0);
+            shard.feed(&at_one_tap([request, ack, answer, last]));
+            if waits && turn % 4 == 0 {
+                shard.export_due(all_before(CaptureTime::MAX), &[3]);
+            }
+            shard.commit(now + SECOND);
+            shard.fail_over();
+        }
+        shard.finish(START + 60 * SECOND)
+    });
+    let weighted = waiting.iter().map(|piece| piece.rtt_mean_us.unwrap() * piece.rtt_samples).sum::<u32>();
+    assert_eq!((waiting.len(), waiting[2].rtt_mean_us), (3, plain[0].rtt_max_us));
+    assert!((weighted / plain[0].rtt_samples).abs_diff(plain[0].rtt_mean_us.unwrap()) <= 1);
 }
 
 #[test]

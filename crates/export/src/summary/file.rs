@@ -10,7 +10,7 @@ use super::version_1::{AggregateV1, LinkStatsV1};
 use super::version_2::LinkStatsV2;
 use super::{
     Aggregate, Count, Established, HealthSample, LinkStats, Merge, NO_NAME, NameId, NameTable, Pauses,
-    RowKey, SCOPES, Scope, Segments, Summary, SummaryTable, SummaryTables, Unsure, Wanted,
+    Revisions, RowKey, SCOPES, Scope, Segments, Summary, SummaryTable, SummaryTables, Unsure, Wanted,
 };
 use crate::{ExportFile, FormatError, Labels, layout};
 
@@ -37,7 +37,7 @@ struct FileBody<'a> {
     #[serde(skip)]
     later: LaterTables<'a>,
     #[serde(skip)]
-    newest: NewestTables,
+    newest: NewestTables<'a>,
     /// Says how to read the rows.
     #[serde(skip)]
     version: u8,
@@ -57,7 +57,10 @@ struct LaterTables<'a> {
 
 /// The tables that follow those since version 6. An earlier file has the defaults.
 #[derive(Default, Serialize, Deserialize)]
-struct NewestTables {}
+struct NewestTables<'a> {
+    precedes_version_5: bool,
+    revisions: &'a [u8],
+}
 
 /// A row that later versions store as version 3 did, with more after it.
 pub(super) trait Extended: Merge + Serialize + DeserializeOwned {
@@ -233,6 +236,13 @@ impl Summary {
                 self.tables.absences.row(*tap).has_untimed_gap = true;
             }
         }
+        let has_traffic = !contents.aggregates[Scope::Tap as usize].is_empty();
+        self.tables.precedes_version_5 |=
+            contents.newest.precedes_version_5 || (contents.version < 5 && has_traffic);
+        if wanted.revisions && contents.version > 5 {
+            let revisions = postcard::from_bytes(contents.newest.revisions).map_err(FormatError::damaged)?;
+            self.tables.revisions.merge(&revisions, |key| own_key(key, &ids).unwrap_or((NO_NAME, NO_NAME)));
+        }
         if wanted.servers {
             self.tables.servers.keep_within(wanted.server_bytes);
             self.tables.servers.add_encoded(contents.servers).map_err(FormatError::damaged)?;
@@ -266,6 +276,9 @@ pub(super) fn encode(
     let drops = encode_rows(&tables.drops, &mut used, |_| ());
     let missed_bytes = encode_rows(&tables.missed_bytes, &mut used, |_| ());
     let round_trips = tables.round_trips.each_ref().map(|table| encode_rows(table, &mut used, |_| ()));
+    let mut revisions = Revisions::default();
+    revisions.merge(&tables.revisions, |key| used.key(key));
+    let revisions = postcard::to_stdvec(&revisions).expect(PLAIN_DATA);
     let taps: Vec<RowKey> = used.ids.iter().filter_map(|&tap| Some((tap, site_of(tap)?))).collect();
     let contents = FileBody {
         covers: covers.to_vec(),
@@ -288,7 +301,7 @@ pub(super) fn encode(
             systems: &encode_systems(&tables.systems),
             pauses: (tables.pauses != Pauses::default()).then(|| tables.pauses.clone().into()),
         },
-        newest: NewestTables {},
+        newest: NewestTables { precedes_version_5: tables.precedes_version_5, revisions: &revisions },
         version: VERSION,
     };
     contents.encode()

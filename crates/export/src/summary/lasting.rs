@@ -73,7 +73,7 @@ impl Lasting {
 
 /// Visits the total, and once each tap, site and group of the booking.
 #[inline]
-fn each_place(booking: &Booking, labels: &Labels, mut visit: impl FnMut(Scope, NameId)) {
+pub(super) fn each_place(booking: &Booking, labels: &Labels, mut visit: impl FnMut(Scope, NameId)) {
     visit(Scope::Total, NO_NAME);
     let ([c2s, s2c], mut sites) = (booking.taps, SmallVec::<[NameId; 8]>::new());
     for &tap in c2s.iter().chain(s2c.iter().filter(|tap| !c2s.contains(tap))) {

@@ -17,6 +17,7 @@ mod links;
 mod names;
 mod paused_minutes;
 mod pauses;
+mod revisions;
 mod round_trips;
 mod routes;
 mod rows;
@@ -44,6 +45,7 @@ pub use links::{LinkStats, Segments, Stops};
 pub use names::{NO_NAME, NameId, NameTable, RowKey};
 pub(crate) use paused_minutes::PausedMinutes;
 pub use pauses::{PausedShard, PausedSpell, Pauses};
+pub use revisions::Revisions;
 pub use round_trips::{Histogram, RoundTrips};
 pub use rows::{Aggregate, Count, HealthSample, Mean, Merge, TrafficSums, Undetermined, Unsure, is_much};
 pub use sampled_share::SampledShare;
@@ -55,7 +57,7 @@ pub use victims::{PREFIX_BITS, Victim, Victims};
 use crate::Problem;
 
 /// What the rows of a table of [`Aggregate`]s stand for.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, serde::Serialize, serde::Deserialize)]
 pub enum Scope {
     Total,
     /// The connections that a tap saw; of their traffic, only the directions that it saw.
@@ -83,10 +85,12 @@ pub struct Wanted {
     pub servers: bool,
     /// The memory for the servers. With under 10 MiB more are dropped, and their errors say so.
     pub server_bytes: u64,
+    pub revisions: bool,
 }
 
 impl Wanted {
-    pub const ALL: Wanted = Wanted { scope: None, links: true, servers: true, server_bytes: u64::MAX };
+    pub const ALL: Wanted =
+        Wanted { scope: None, links: true, servers: true, server_bytes: u64::MAX, revisions: true };
 }
 
 /// Tables whose keys are numbered names.
@@ -123,6 +127,10 @@ pub struct SummaryTables {
     /// What each tap's agents lost. The counts mean something only within one minute.
     pub drops: SummaryTable<FeedDrops>,
     pub pauses: Pauses,
+    /// They are no part of this summary's own sums.
+    revisions: Revisions,
+    /// Some of its traffic is from before version 5, which had no [`TrafficSums::unjudged_packets`].
+    pub precedes_version_5: bool,
 }
 
 impl SummaryTables {
@@ -148,7 +156,9 @@ impl SummaryTables {
     }
 
     fn memory_bytes(&self) -> usize {
-        self.aggregates.iter().map(SummaryTable::memory_bytes).sum::<usize>() + self.links.memory_bytes()
+        self.aggregates.iter().map(SummaryTable::memory_bytes).sum::<usize>()
+            + self.links.memory_bytes()
+            + self.revisions.memory_bytes()
     }
 }
 
@@ -188,5 +198,7 @@ impl Summary {
         self.tables.drops.merge(&other.tables.drops, own);
         self.tables.servers.merge(&other.tables.servers);
         self.tables.pauses.merge(&other.tables.pauses);
+        self.tables.revisions.merge(&other.tables.revisions, |(first, second)| (own(first), own(second)));
+        self.tables.precedes_version_5 |= other.tables.precedes_version_5;
     }
 }

@@ -41,6 +41,10 @@ impl Pauses {
         self.spans.entry(shard).or_default().insert(span);
     }
 
+    pub fn has_spans(&self) -> bool {
+        !self.spans.is_empty()
+    }
+
     pub fn keep_only(&mut self, shard: u16) {
         self.spans.retain(|&other, _| other == shard);
     }

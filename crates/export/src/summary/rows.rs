@@ -19,7 +19,7 @@ pub trait Merge: Default {
 pub struct Count(pub i64);
 
 impl Count {
-    /// The sum, or zero where more was taken back than booked, as in a range that holds only the correction.
+    /// The sum, or zero where more was taken back than booked.
     pub fn get(self) -> u64 {
         self.0.max(0).cast_unsigned()
     }
@@ -114,11 +114,22 @@ pub struct Aggregate {
     pub undecided: Undecided,
 }
 
-/// Counts the connections in `paths` whose path is in doubt, although they were whole when they were counted.
+/// Counts the connections in `paths` that [may have changed their path unseen](crosstap_record::Standing::is_unsure).
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Unsure {
     pub asymmetric: Count,
     pub others: Count,
+    /// Those of both kinds that may also have been answered or established unseen.
+    pub unanswered: Count,
+}
+
+impl Unsure {
+    #[cold]
+    fn count(&mut self, opening: &Opening, sign: i64) {
+        if opening.path == Path::Asymmetric { &mut self.asymmetric } else { &mut self.others }.add(sign);
+        self.unanswered
+            .add(sign * i64::from(opening.path == Path::NoReply || opening.handshake.is_attempt()));
+    }
 }
 
 /// A gap hits certain routes and the longer connections, so what it leaves is no fair sample. Rates are unknown once
@@ -203,7 +214,7 @@ impl Aggregate {
     }
 
     #[inline(always)]
-    fn count(&mut self, opening: &Opening, scope: Option<PartialScope>, sign: i64) {
+    pub(super) fn count(&mut self, opening: &Opening, scope: Option<PartialScope>, sign: i64) {
         self.established.count(opening, scope, sign);
         if let Some(scope) = scope {
             self.partial.add(sign);
@@ -215,6 +226,9 @@ impl Aggregate {
         }
         if opening.may_be_two_way && scope != Some(PartialScope::OtherTaps) {
             self.may_be_two_way.add(sign);
+        }
+        if opening.is_unsure {
+            self.unsure.count(opening, sign);
         }
         self.handshakes[opening.handshake as usize].add(sign);
         self.paths[opening.path as usize].add(sign);
@@ -243,6 +257,7 @@ impl Merge for Aggregate {
         self.established.merge(&other.established);
         self.unsure.asymmetric.merge(&other.unsure.asymmetric);
         self.unsure.others.merge(&other.unsure.others);
+        self.unsure.unanswered.merge(&other.unsure.unanswered);
         self.undecided.partial.merge(&other.undecided.partial);
         self.undecided.pending.merge(&other.undecided.pending);
     }

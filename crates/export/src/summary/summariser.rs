@@ -49,6 +49,10 @@ impl Summariser {
     }
 
     pub fn book(&mut self, booking: &Booking, labels: &Labels) {
+        if let Some(now) = booking.revised_at {
+            self.minutes.entry(minute_of(now)).or_default().tables.revisions.book(booking, labels);
+            return self.count_booking(labels);
+        }
         let minute = minute_of(booking.time);
         self.lasting.entry(minute).or_default().book(booking, labels, || {
             let tables = self.minutes.entry(minute).or_default();

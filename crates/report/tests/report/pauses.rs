@@ -49,6 +49,20 @@ async fn a_report_keeps_its_rates_and_says_what_share_they_rest_on() {
 }
 
 #[tokio::test]
+async fn the_bounds_of_asymmetry_allow_for_any_connections_in_paused_shards() {
+    let by_minute = &options("--by minute --from 2027-01-15T08:00");
+    let rows = paused().await.report(ReportKind::Asymmetry, by_minute).await;
+    for (row, unpaused) in
+        rows.iter().zip(Fixture::full().await.report(ReportKind::Asymmetry, by_minute).await)
+    {
+        let bounds =
+            |row: &serde_json::Value| ["min", "max"].map(|end| row[format!("asymmetric_{end}_pct")].as_f64());
+        let expected = if row["sampled_pct"] == 100.0 { bounds(&unpaused) } else { [Some(0.0), Some(100.0)] };
+        assert_eq!((bounds(row), &row["asymmetric_pct"]), (expected, &unpaused["asymmetric_pct"]));
+    }
+}
+
+#[tokio::test]
 async fn the_traffic_metrics_have_the_share_of_their_minute() {
     let traffic = latest_traffic(&paused().await.sink, START + 60 * MINUTE).await.unwrap().unwrap();
     assert_eq!((traffic.end, traffic.sampled_ratio), (START + 6 * MINUTE, 0.75));

@@ -63,10 +63,14 @@ fn measures(kind: ReportKind) -> String {
                 );
                 vec![
                     percent(only_if(&is_known, asymmetric.clone()), answered.clone(), "asymmetric_pct"),
-                    percent(asymmetric.clone(), format!("{answered} + {left_out}"), "asymmetric_min_pct"),
                     percent(
-                        format!("({asymmetric} + {symmetric} + {one_way} + {no_reply} + {left_out})"),
-                        format!("{answered} + {no_reply} + {left_out}"),
+                        asymmetric.clone(),
+                        format!("{answered} + {no_reply} + {left_out} + max(undecided)"),
+                        "asymmetric_min_pct",
+                    ),
+                    percent(
+                        format!("({asymmetric} + {symmetric} + {one_way} + {no_reply} + {left_out} + max(undecided))"),
+                        format!("{answered} + {no_reply} + {left_out} + max(undecided)"),
                         "asymmetric_max_pct",
                     ),
                 ]
@@ -223,8 +227,16 @@ async fn every_report_equals_duckdb_on_the_records() {
     let asked: Vec<_> =
         kinds.iter().flat_map(|&kind| questions.iter().map(move |question| (kind, question))).collect();
     let select = |&(kind, (_, rows, keys, condition)): &(ReportKind, &(&str, &str, &str, &str))| {
-        let select =
-            format!("SELECT {keys} {} FROM ({rows}) r WHERE {condition} GROUP BY ALL", measures(kind));
+        // The attempts that `--established` takes out of a row, and that may have succeeded unseen.
+        let undecided = format!(
+            "count(*) FILTER ({} AND NOT {ESTABLISHED} AND (NOT whole OR partial AND handshake != 'refused'))
+             OVER (PARTITION BY {keys} 1) AS undecided",
+            *condition == ESTABLISHED
+        );
+        let select = format!(
+            "SELECT {keys} {} FROM (SELECT *, {undecided} FROM ({rows})) r WHERE {condition} GROUP BY ALL",
+            measures(kind)
+        );
         format!("SELECT list(answer) AS rows FROM ({select}) answer;")
     };
     // All of them would be too long for one command line.

@@ -1,15 +1,16 @@
-//! Remembers how a connection with a pending handshake was counted, so that a later piece can replace that count.
+//! Remembers how a connection was counted, so that a later piece can replace that count.
 
 use crosstap_packet::TapId;
-use crosstap_record::{Handshake, HandshakeOutcome, PartialScope, Path, Record, Taps};
+use crosstap_record::{Handshake, HandshakeOutcome, PartialScope, Path, Record, Standing, Taps};
 
 use crate::stored::{StateReader, Stored};
 
-/// The count that a later piece replaces if the handshake gets further.
+/// The count that a later piece replaces if the handshake gets further, or the connection shows at other taps.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Attempt {
-    pub scope: Option<PartialScope>,
+    pub standing: Standing,
     pub outcome: HandshakeOutcome,
+    /// Empty unless the handshake is pending.
     pub tries: Vec<Tries>,
 }
 
@@ -22,13 +23,16 @@ pub struct Tries {
 }
 
 impl Attempt {
-    /// For the piece after `record`, whose `own` attempt is given. The count has `scope`.
+    /// For the piece after `record`, whose `own` count is given. `None` if the count is final.
     pub(super) fn after(
         record: &Record,
         own: Option<&Attempt>,
-        scope: Option<PartialScope>,
+        standing: Option<Standing>,
     ) -> Option<Attempt> {
         let outcome = own.map_or_else(|| HandshakeOutcome::of(record), |own| own.outcome.followed_by(record));
+        if !outcome.handshake.is_pending() {
+            return Some(Attempt { standing: standing?, outcome, tries: Vec::new() });
+        }
         let mut tries = own.map(|own| own.tries.clone()).unwrap_or_default();
         let directions = [&record.c2s, &record.s2c];
         let taps = directions.map(|direction| direction.taps.clone());
@@ -40,8 +44,9 @@ impl Attempt {
             *packets = packets.saturating_add(direction.packets.try_into().unwrap_or(u32::MAX));
             *retries = retries.saturating_add(direction.retransmissions.unwrap_or(0));
         }
-        outcome.handshake.is_pending().then(|| Attempt {
-            scope: own.map_or(scope, |own| own.scope),
+        // Earlier releases made the count of a pending handshake final only if they left it out.
+        Some(Attempt {
+            standing: standing.unwrap_or(Standing::of(Some(PartialScope::OwnTaps))),
             outcome,
             tries,
         })
@@ -62,9 +67,10 @@ impl Attempt {
 
 impl Stored for Attempt {
     fn put(&self, out: &mut Vec<u8>) {
-        self.scope.put(out);
+        self.standing.scope.put(out);
         self.outcome.put(out);
         self.tries.put(out);
+        out.push(u8::from(self.standing.is_unsure) | u8::from(self.standing.is_surely_one_way) << 1);
     }
 
     fn get(input: &mut StateReader) -> Option<Attempt> {
@@ -72,7 +78,9 @@ impl Stored for Attempt {
         // Version 2 kept what the open piece had changed apart.
         let changed: Option<HandshakeOutcome> = if input.version == 2 { Stored::get(input)? } else { None };
         let tries = input.since(5)?;
-        Some(Attempt { scope, outcome: changed.unwrap_or(earlier), tries })
+        let flags: u8 = input.since(6)?;
+        let standing = Standing { scope, is_unsure: flags & 1 != 0, is_surely_one_way: flags & 2 != 0 };
+        Some(Attempt { standing, outcome: changed.unwrap_or(earlier), tries })
     }
 }
 

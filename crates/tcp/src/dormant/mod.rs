@@ -13,7 +13,7 @@ mod pieces;
 mod record;
 
 use crosstap_packet::{FlowKey, Segment, Side, TapId};
-use crosstap_record::{PartialReasons, PartialScope, Record};
+use crosstap_record::{PartialReasons, Record, Standing};
 use crosstap_timing::{CaptureTime, ShortMicros};
 
 use self::half::Detail;
@@ -98,13 +98,14 @@ impl DormantState<'_> {
         let silence = now.saturating_since(self.last_seen);
         full.get_dormant_halves(silence, detail, input)?;
         let positions = [Side::Low, Side::High].map(|side| full.position(side));
-        let (earlier_taps, attempt) = Stored::get(input)?;
+        let (mut earlier_taps, attempt): (Vec<TapId>, Option<Box<Attempt>>) = Stored::get(input)?;
+        earlier_taps.extend(attempt.iter().flat_map(|count| count.outcome.taps.iter().flatten()));
         full.resumed = Some(Box::new(Resumed {
             origin,
             silence,
             positions,
             side_rtts: get_side_rtts(input)?,
-            earlier_taps,
+            earlier_taps: distinct(earlier_taps),
             attempt,
         }));
         Connection::with_shifts(full, input)
@@ -113,12 +114,12 @@ impl DormantState<'_> {
 
 impl Connection {
     /// Appends its dormant form, in the format of [`crate::STATE_VERSION`]. `record` is its own, and was
-    /// counted under `scope`.
+    /// counted with `standing`, or else for good.
     pub fn encode_dormant(
         &self,
         key: &FlowKey,
         record: &Record,
-        scope: Option<PartialScope>,
+        standing: Option<Standing>,
         rules: &Rules,
         out: &mut Vec<u8>,
     ) {
@@ -137,12 +138,14 @@ impl Connection {
             );
             [Side::Low, Side::High].map(|side| full.known_side_rtt(side))
         });
-        let mut taps = self.earlier_taps().to_vec();
-        taps.extend(record.c2s.taps.iter().chain(&record.s2c.taps));
-        taps.sort_unstable();
-        taps.dedup();
-        taps.put(out);
-        Attempt::after(record, self.attempt(), scope).put(out);
+        let count = Attempt::after(record, self.count(), standing);
+        // A count names the taps already.
+        let mut taps = Vec::new();
+        if count.is_none() {
+            taps.extend(self.earlier_taps().iter().chain(&record.c2s.taps).chain(&record.s2c.taps));
+        }
+        distinct(taps).put(out);
+        count.put(out);
         put_side_rtts(side_rtts, out);
         self.put_shifts(out);
     }
@@ -173,6 +176,12 @@ impl Connection {
     /// Present in a later piece, if those before it left the handshake pending.
     #[inline]
     pub fn attempt(&self) -> Option<&Attempt> {
+        self.count().filter(|count| count.outcome.handshake.is_pending())
+    }
+
+    /// Present in a later piece, unless the count that those before it left is final.
+    #[inline]
+    pub fn count(&self) -> Option<&Attempt> {
         self.resumed()?.attempt.as_deref()
     }
 
@@ -180,4 +189,10 @@ impl Connection {
     fn resumed(&self) -> Option<&Resumed> {
         self.full().ok()?.resumed.as_deref()
     }
+}
+
+fn distinct(mut taps: Vec<TapId>) -> Vec<TapId> {
+    taps.sort_unstable();
+    taps.dedup();
+    taps
 }

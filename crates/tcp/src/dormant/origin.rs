@@ -64,7 +64,7 @@ impl Resumed {
     /// Whether the earlier pieces have ended the handshake.
     #[inline]
     pub fn follows_handshake(&self) -> bool {
-        self.attempt.is_none()
+        self.attempt.as_ref().is_none_or(|count| !count.outcome.handshake.is_pending())
     }
 
     /// Whether a side's stream began before this piece.

@@ -36,7 +36,7 @@ impl Pieces {
                 || may_be_established(&record));
         (can_resume && !is_resumed && closed_for < rules.resume_window).then(|| {
             let mut bytes = Vec::new();
-            piece.encode_dormant(&self.key, &record, None, rules, &mut bytes);
+            piece.encode_dormant(&self.key, &record, Some(Default::default()), rules, &mut bytes);
             bytes
         })
     }

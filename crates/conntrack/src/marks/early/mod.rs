@@ -8,7 +8,7 @@ mod piece;
 mod stored;
 
 use crosstap_packet::TapId;
-use crosstap_record::{PartialReason, PartialScope, Record, Taps};
+use crosstap_record::{PartialReason, PartialScope, Record, Standing, Taps};
 use crosstap_tcp::{HalfOpen, Rules};
 use crosstap_timing::CaptureTime;
 
@@ -66,9 +66,9 @@ impl EarlyExports {
         let mut entry =
             Entry { key: *key, sibling_id: 0, reasons: EntryReasons::default(), conn: Compact(half_open) };
         if half_open.first_seen() < self.brief_before {
-            entry
-                .reasons
-                .set_counted(Counted::AsAttempt(self.is_brief_partial.then_some(PartialScope::OtherTaps)));
+            entry.reasons.set_counted(Counted::As(Standing::of(
+                self.is_brief_partial.then_some(PartialScope::OtherTaps),
+            )));
         }
         entry
     }
@@ -76,7 +76,7 @@ impl EarlyExports {
     /// Turns an open entry's record so far into the one that is exported early.
     pub fn export<const N: usize, S: Tracked>(&self, entry: &Entry<N, S>, record: &mut Record) {
         if let Some(piece) = self.pieces.get(&ConnectionName::of(entry)) {
-            piece.cut_from(record);
+            piece.cut_from(&entry.conn, record);
         }
         mark(record, &self.taps);
     }
@@ -91,7 +91,7 @@ impl EarlyExports {
     ) {
         if self.has_exported(entry.conn.last_seen()) {
             let (name, record) = (ConnectionName::of(entry), entry.record(rules));
-            let piece = LaterPiece::after(&record, self.pieces.get(&name), &self.taps, now);
+            let piece = LaterPiece::after(&entry.conn, &record, self.pieces.get(&name), &self.taps, now);
             self.pieces.insert(name, &piece);
         }
     }
@@ -162,7 +162,7 @@ impl EarlyExports {
         if !self.pieces.is_empty()
             && let Some(piece) = self.pieces.remove(&ConnectionName::of(entry))
         {
-            piece.cut_from(record);
+            piece.cut_from(&entry.conn, record);
         }
         !self.has_exported(record.last_seen)
     }

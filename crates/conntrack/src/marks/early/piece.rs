@@ -6,6 +6,7 @@ use crosstap_timing::CaptureTime;
 use serde::{Deserialize, Serialize};
 
 use super::{add_taps, mark};
+use crate::table::entry::Tracked;
 
 /// Deltas hold it in postcard encoding.
 #[derive(Default, Serialize, Deserialize)]
@@ -20,6 +21,8 @@ pub(super) struct LaterPiece {
     rtt_samples: u32,
     /// In the order of `exported`, the links that its loss was on. They are stored since version 5.
     links: [Option<(TapId, TapId)>; 2],
+    /// The sum of the `rtt_samples`. Earlier states lack it.
+    rtt_sum_us: Option<u64>,
 }
 
 /// What a later piece keeps of the first.
@@ -60,12 +63,18 @@ const _: () = assert!(TOTALS.len() + EVENTS.len() + EVENT_BYTES.len() == Inferre
 
 impl LaterPiece {
     pub fn decode(bytes: &[u8]) -> Option<LaterPiece> {
-        const NO_LINKS: &[u8] = &[0, 0];
-        postcard::from_bytes(bytes).or_else(|_| postcard::from_bytes(&[bytes, NO_LINKS].concat())).ok()
+        const NONES: &[u8] = &[0, 0, 0];
+        postcard::from_bytes(bytes).or_else(|_| postcard::from_bytes(&[bytes, NONES].concat())).ok()
     }
 
     /// The piece that begins at `now`, after `record` has been exported: as the `previous` piece, if there was one.
-    pub fn after(record: &Record, previous: Option<LaterPiece>, taps: &Taps, now: CaptureTime) -> LaterPiece {
+    pub fn after(
+        conn: &impl Tracked,
+        record: &Record,
+        previous: Option<LaterPiece>,
+        taps: &Taps,
+        now: CaptureTime,
+    ) -> LaterPiece {
         let client_is_lower = record.client < record.server;
         let own = FirstPiece {
             first_seen: record.resumed_from.unwrap_or(record.first_seen),
@@ -81,6 +90,7 @@ impl LaterPiece {
             exported: directions.map(Exported::of),
             links: directions.map(|direction| direction.lost_between),
             rtt_samples: record.rtt_samples,
+            rtt_sum_us: Some(rtt_sum_us(conn, record)),
         }
     }
 
@@ -102,7 +112,8 @@ impl LaterPiece {
     }
 
     /// Turns the record of the whole connection into that of this piece.
-    pub fn cut_from(&self, record: &mut Record) {
+    pub fn cut_from(&self, conn: &impl Tracked, record: &mut Record) {
+        self.cut_round_trips(conn, record);
         if let Some(FirstPiece { first_seen, client_is_lower, client_isn }) = self.origin {
             if client_is_lower != (record.client < record.server) {
                 swap_roles(record);
@@ -125,12 +136,31 @@ impl LaterPiece {
                 record.path = Path::NoReply;
             }
         }
+        mark(record, &self.taps);
+    }
+
+    /// The mean is of the piece's own samples, so that readers can weigh it by their number. The extremes stay those of all.
+    fn cut_round_trips(&self, conn: &impl Tracked, record: &mut Record) {
+        let own_sum_us = self.rtt_sum_us.map(|exported| rtt_sum_us(conn, record).saturating_sub(exported));
         record.rtt_samples = record.rtt_samples.saturating_sub(self.rtt_samples);
         if record.rtt_samples == 0 {
             (record.rtt_min_us, record.rtt_mean_us, record.rtt_max_us) = (None, None, None);
+        } else if self.rtt_samples > 0 {
+            let mean = |(sum_us, (min_us, max_us)): (u64, (u32, u32))| {
+                (sum_us / u64::from(record.rtt_samples)).min(max_us.into()).max(min_us.into()) as u32
+            };
+            record.rtt_mean_us = own_sum_us.zip(record.rtt_min_us.zip(record.rtt_max_us)).map(mean);
+            record.rtt_max_us.take_if(|_| record.rtt_mean_us.is_none());
         }
-        mark(record, &self.taps);
     }
+}
+
+/// The sum of the samples of a connection's whole `record`. Beside those of its data, that can have one of its handshake, or
+/// one that stands in for all.
+fn rtt_sum_us(conn: &impl Tracked, record: &Record) -> u64 {
+    let (sum_us, samples) = conn.rtt_samples();
+    let further = record.handshake_rtt_us.or(record.rtt_mean_us).filter(|_| record.rtt_samples > samples);
+    sum_us.saturating_add(further.unwrap_or(0).into())
 }
 
 impl Exported {

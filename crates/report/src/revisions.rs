@@ -1,0 +1,24 @@
+//! Finds what later minutes say of the paths of a range's connections.
+
+use std::ops::Range;
+
+use crosstap_export::summary::{Scope, Summary, Wanted};
+use crosstap_record::Booking;
+use crosstap_sink::{Sink, SinkError, unchecked_stretches};
+use crosstap_timing::MINUTE;
+use futures::TryStreamExt;
+
+use crate::load::{self, Amendments, SMALLEST};
+
+/// Reads on to the end of the sink, since a connection can last for any time. What is wrong with those files is no problem
+/// of the range's.
+pub async fn gather(sink: &Sink, minutes: &Range<u64>, scope: Scope) -> Result<Summary, SinkError> {
+    let later = minutes.start.saturating_add(Booking::REVISED_IN_PLACE / MINUTE)..u64::MAX;
+    let (wanted, none) = (Wanted { revisions: true, ..SMALLEST }, Amendments::default());
+    let parts = load::each_part(sink, unchecked_stretches(sink, later).await?, &none, wanted, wanted);
+    let add = |mut gathered: Summary, part: load::LoadedMinutes| {
+        gathered.gather_revisions(part.sums, minutes, scope);
+        std::future::ready(Ok(gathered))
+    };
+    parts.try_fold(Summary::default(), add).await
+}
