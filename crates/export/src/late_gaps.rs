@@ -53,6 +53,11 @@ pub fn marked_minutes(gap: &LateGap<String>) -> Range<u64> {
 }
 
 pub fn file(gap: &LateGap<String>) -> ExportFile {
+    let bytes = (line(gap) + "\n").into_bytes();
+    ExportFile { path: path(marked_minutes(gap), &bytes), bytes: bytes.into() }
+}
+
+pub fn line(gap: &LateGap<String>) -> String {
     let text = |time: CaptureTime| {
         let time = DateTime::from_timestamp_micros(time.as_micros().min(LATEST_US).cast_signed());
         time.expect("the time is limited").to_rfc3339_opts(SecondsFormat::Micros, true)
@@ -67,8 +72,7 @@ pub fn file(gap: &LateGap<String>) -> ExportFile {
         picked_up_before: text(gap.picked_up_before),
         retried_before: text(gap.retried_before),
     };
-    let bytes = (serde_json::to_string(&line).expect("strings always serialise") + "\n").into_bytes();
-    ExportFile { path: path(marked_minutes(gap), &bytes), bytes: bytes.into() }
+    serde_json::to_string(&line).expect("strings always serialise")
 }
 
 fn path(minutes: Range<u64>, bytes: &[u8]) -> String {

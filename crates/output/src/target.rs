@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use crosstap_export::Labels;
-use crosstap_record::Record;
+use crosstap_record::{LateGap, Record};
 use crosstap_sink::Block;
 
 pub trait Target {
@@ -17,6 +17,11 @@ pub trait Target {
         &self,
         batch: &mut <Self::Packer as Packer>::Batch,
     ) -> Result<Option<Block>, DeliveryFailure>;
+
+    /// Tells of a gap that may mark records which were sent without it. A table gets them with its statements instead.
+    async fn send_late_gap(&self, _: &LateGap<String>) -> Result<(), DeliveryFailure> {
+        Ok(())
+    }
 
     /// Lets what was sent outlast a loss of power, if sending alone does not. It comes before a file's receipt.
     async fn make_durable(&self) -> anyhow::Result<()> {

@@ -117,7 +117,7 @@ impl RecordFilter {
     }
 
     /// When the records that pass were last seen, if none stayed open for more than `margin` after the range.
-    pub(crate) fn last_seen(&self, margin: Micros) -> TimeRange {
+    pub fn last_seen(&self, margin: Micros) -> TimeRange {
         let margin = if self.active { margin } else { Micros::ZERO };
         TimeRange { to: self.time.to.and_then(|to| to.checked_add(margin)), ..self.time }
     }
@@ -152,7 +152,12 @@ impl RecordFilter {
             && !(self.established && record.is_attempt())
             && self.path.is_none_or(|path| path == record.path)
             && (!self.retransmitted || record.c2s.retransmissions.max(record.s2c.retransmissions) > Some(0))
-            && (!self.partial || !record.partial_reasons.is_empty())
+            && self.passes_marks(record)
+    }
+
+    /// Judges only by whether and how the record is partial.
+    pub fn passes_marks(&self, record: &Record) -> bool {
+        (!self.partial || !record.partial_reasons.is_empty())
             && (self.partial_scope.is_none() || self.partial_scope == record.partial_scope())
     }
 

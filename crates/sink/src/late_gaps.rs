@@ -5,6 +5,7 @@ use std::ops::Range;
 use crosstap_export::Problem;
 use crosstap_export::late_gaps::{self, LateGaps};
 use crosstap_export::layout::{LATE_GAPS, folder_minutes, minutes_text};
+use crosstap_record::LateGap;
 use futures::{StreamExt, TryStreamExt, stream};
 
 use crate::{Sink, SinkError};
@@ -27,18 +28,23 @@ pub async fn list_late_gaps(
     Ok(found)
 }
 
+/// Reads a gap that was listed. `None` if it has expired since, and a problem if it is damaged.
+pub async fn read_late_gap(
+    sink: &Sink,
+    path: &str,
+) -> Result<Option<Result<LateGap<String>, Problem>>, SinkError> {
+    match sink.get(path).await {
+        Err(error) if error.is_not_found() => Ok(None),
+        bytes => Ok(Some(late_gaps::decode(&bytes?, path).map_err(|cause| {
+            let minutes = late_gaps::minutes_of_path(path).map(minutes_text).unwrap_or_default();
+            sink.problem(path, format!("{cause}. Records of {minutes} may be partial without saying so"))
+        }))),
+    }
+}
+
 /// Reads what [`list_late_gaps`] finds. A damaged file is passed over as a problem.
 pub async fn read_late_gaps(sink: &Sink, minutes: Range<u64>) -> Result<(LateGaps, Vec<Problem>), SinkError> {
-    let read = |(path, minutes): (String, Range<u64>)| async move {
-        match sink.get(&path).await {
-            // It has expired since it was listed.
-            Err(error) if error.is_not_found() => Ok(None),
-            bytes => Ok(Some(late_gaps::decode(&bytes?, &path).map_err(|cause| {
-                let minutes = minutes_text(minutes);
-                sink.problem(&path, format!("{cause}. Records of {minutes} may be partial without saying so"))
-            }))),
-        }
-    };
+    let read = |(path, _): (String, _)| async move { read_late_gap(sink, &path).await };
     let files = stream::iter(list_late_gaps(sink, minutes).await?).map(read).buffered(READS_AT_ONCE);
     let files: Result<Vec<_>, SinkError> = files.try_collect().await;
     let (mut gaps, mut problems) = (LateGaps::default(), Vec::new());

@@ -31,7 +31,7 @@ pub use digests::{
 };
 pub use expired::{Expired, has_records, is_outlived};
 pub use file_kind::FileKind;
-pub use late_gaps::{list_late_gaps, read_late_gaps};
+pub use late_gaps::{list_late_gaps, read_late_gap, read_late_gaps};
 pub use misdated::{is_only_misdated, note_misdated};
 pub use moving::{ShipperList, hold_copied_records};
 pub use off_thread::off_thread;

@@ -62,9 +62,7 @@ impl Summary {
             .chain(tables.servers.rows_mut().map(|(_, row)| row))
             .for_each(|row| row.doubt(Overlap::AtMost(&seen)));
         for (_, link) in tables.links.rows.iter_mut().filter(|(key, _)| is_late(*key)) {
-            let LinkStats { mut left_out_packets, least_delay_us, crossed_seconds, .. } = *link;
-            left_out_packets.merge(&link.packets);
-            *link = LinkStats { left_out_packets, least_delay_us, crossed_seconds, ..LinkStats::default() };
+            link.leave_out();
         }
         tables
             .missed_bytes
@@ -72,6 +70,20 @@ impl Summary {
             .iter_mut()
             .filter(|(key, _)| is_late(*key))
             .for_each(|(_, bytes)| *bytes = Count(0));
+    }
+}
+
+impl LinkStats {
+    /// Keeps what a link shows while one of its taps is missing: what became of packets, and the loss of stalls.
+    fn leave_out(&mut self) {
+        let old = std::mem::take(self);
+        (self.crossed_seconds, self.stopped_seconds, self.bypassed) =
+            (old.crossed_seconds, old.stopped_seconds, old.bypassed);
+        (self.stops, self.unseen, self.least_delay_us) = (old.stops, old.unseen, old.least_delay_us);
+        [old.left_out_packets, old.packets].iter().for_each(|packets| self.left_out_packets.merge(packets));
+        if old.stopped_seconds != 0 {
+            (self.lost, self.lossy_directions) = (old.lost, old.lossy_directions);
+        }
     }
 }
 

@@ -163,6 +163,30 @@ impl Inserter {
         self.ask(async |client| progress::put(client, &self.table, &key, as_of, &json).await).await
     }
 
+    /// Those of a sink's late gaps, given by their paths, that the table lacks.
+    pub async fn lacking_late_gaps<T>(
+        &self,
+        sink_id: &str,
+        mut gaps: Vec<(String, T)>,
+    ) -> Result<Vec<(String, T)>, DeliveryFailure> {
+        if !gaps.is_empty() {
+            let keys = self.ask(async |client| super::late_gaps::keys(client, &self.table).await).await?;
+            gaps.retain(|(path, _)| !keys.contains(&super::late_gaps::key(&self.table, sink_id, path)));
+        }
+        Ok(gaps)
+    }
+
+    pub async fn put_late_gap(
+        &self,
+        (sink_id, path): (&str, &str),
+        as_of: ServerTime,
+        gap: &crosstap_record::LateGap<String>,
+    ) -> Result<(), DeliveryFailure> {
+        let (key, line) =
+            (super::late_gaps::key(&self.table, sink_id, path), crosstap_export::late_gaps::line(gap));
+        self.ask(async |client| progress::put(client, &self.table, &key, as_of, &line).await).await
+    }
+
     /// Tells searches which blocks the table should have of a sink's day, unless the `earlier` list has the same. Returns the
     /// list's time and checksum. A user who may not write it can make no statement either.
     pub async fn list_blocks(

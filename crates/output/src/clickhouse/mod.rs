@@ -3,6 +3,7 @@
 mod block;
 mod definition;
 mod insert;
+mod late_gaps;
 mod prepare;
 mod presence;
 mod progress;

@@ -4,6 +4,7 @@
 //! |---|---|
 //! | `TABLE sink ID` | The [`Statement`] of the sink with that id |
 //! | `TABLE blocks ID DAY` | The blocks that the table should have of that sink's files of that day |
+//! | `TABLE gaps PATH ID` | The line of that sink's [late gap](super::late_gaps) |
 //!
 //! Of a key's rows, the latest counts. Searchers of all the database's tables read them, so none may hold an address.
 
@@ -71,7 +72,7 @@ pub fn list_key(records: &TableAddress, sink_id: &str, day: u64) -> String {
 }
 
 /// It is empty if the table is not there, or if the user has no rights to it.
-async fn columns(client: &Client, records: &TableAddress) -> Result<Vec<String>, Error> {
+pub async fn columns(client: &Client, records: &TableAddress) -> Result<Vec<String>, Error> {
     let names = client.query("SELECT name FROM system.columns WHERE database = ? AND table = ?");
     names.bind(&records.database).bind(NAME).fetch_all().await
 }

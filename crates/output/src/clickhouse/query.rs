@@ -5,6 +5,7 @@ use std::net::IpAddr;
 use std::ops::RangeInclusive;
 
 use crosstap_export::columns::COLUMNS;
+use crosstap_export::late_gaps::LateGaps;
 use crosstap_record::Handshake;
 use crosstap_report::{RecordFilter, TimeRange};
 use crosstap_sink::{Block, WalkOrder};
@@ -100,8 +101,10 @@ fn second(second: u64) -> String {
 /// out the parts of the table that lie outside the time range.
 pub fn server_rows(table: &str, filter: &RecordFilter) -> Option<String> {
     let server = within("server", wanted_ends(filter).first()?.0);
-    let time =
-        other_conditions(&RecordFilter { time: filter.time, active: filter.active, ..Default::default() });
+    let time = other_conditions(
+        &RecordFilter { time: filter.time, active: filter.active, ..Default::default() },
+        &LateGaps::default(),
+    );
     Some(format!("SELECT {ROW_NUMBER} FROM {table} WHERE {server} AND indexHint({})", all(time)))
 }
 
@@ -110,13 +113,13 @@ pub fn server_rows(table: &str, filter: &RecordFilter) -> Option<String> {
 /// Without the query for its [`server_rows`], ClickHouse steps through every granule to find those.
 pub fn select(
     table: &str,
-    filter: &RecordFilter,
+    (filter, late): (&RecordFilter, &LateGaps),
     server_rows: Option<&str>,
     order: Option<WalkOrder>,
     limit: Option<usize>,
 ) -> String {
     let columns = COLUMNS.iter().fold(IP_VERSION.0.to_owned(), |list, column| list + ", " + &column.name);
-    let mut sql = format!("SELECT {columns} FROM {table} WHERE {}", all(other_conditions(filter)));
+    let mut sql = format!("SELECT {columns} FROM {table} WHERE {}", all(other_conditions(filter, late)));
     if names_an_address(filter) {
         // With an OR between the two ends, ClickHouse could use neither's index.
         let (as_client, as_server) = (ends(filter, ["client", "server"]), ends(filter, ["server", "client"]));
@@ -166,7 +169,8 @@ fn within(role: &str, prefix: IpNet) -> String {
     format!("{role}_ip BETWEEN {} AND {}", address(prefix.network()), address(prefix.broadcast()))
 }
 
-fn other_conditions(filter: &RecordFilter) -> Vec<String> {
+/// Rows that a `late` gap may mark pass the filters on marks.
+fn other_conditions(filter: &RecordFilter, late: &LateGaps) -> Vec<String> {
     // Every field is named, so that a new filter does not compile until it is translated.
     let RecordFilter {
         addresses: _,
@@ -194,6 +198,14 @@ fn other_conditions(filter: &RecordFilter) -> Vec<String> {
             text(link)
         )
     };
+    let marked =
+        late.0.iter().map(|gap| gap.last_seen.clone()).reduce(|a, b| a.start.min(b.start)..a.end.max(b.end));
+    let or_marked = |condition: String| match &marked {
+        Some(seen) => {
+            format!("({condition} OR last_seen BETWEEN {} AND {})", time(seen.start), time(seen.end))
+        }
+        None => condition,
+    };
     let failed = Handshake::ALL.iter().filter(|&&kind| kind.is_pending() || kind == Handshake::Refused);
     let conditions = [
         port.map(|port| format!("(client_port = {port} OR server_port = {port})")),
@@ -214,8 +226,8 @@ fn other_conditions(filter: &RecordFilter) -> Vec<String> {
         path.map(|path| format!("path = '{}'", path.as_str())),
         link.as_ref().map(|link| either(&|side| lost_on(side, link))),
         retransmitted.then(|| either(&|side| format!("{side}_retransmissions > 0"))),
-        partial.then(|| "partial".to_owned()),
-        partial_scope.map(|scope| format!("partial_scope = '{}'", scope.as_str())),
+        partial.then(|| "partial".to_owned()).map(or_marked),
+        partial_scope.map(|scope| format!("partial_scope = '{}'", scope.as_str())).map(or_marked),
     ];
     conditions.into_iter().flatten().collect()
 }

@@ -5,9 +5,10 @@ use std::io;
 use clickhouse::Client;
 use clickhouse::query::BytesCursor;
 use crosstap_export::Problem;
+use crosstap_export::late_gaps::LateGaps;
 use crosstap_report::{FoundRecords, RecordFilter, RecordStore, TimeRange, Verdict};
 use crosstap_sink::{Sink, SinkError, WalkOrder};
-use crosstap_timing::{CaptureTime, DAY};
+use crosstap_timing::{CaptureTime, DAY, Micros};
 use futures::future::{self, BoxFuture};
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryFutureExt};
@@ -15,7 +16,7 @@ use futures::{FutureExt, StreamExt, TryFutureExt};
 use super::definition::Definition;
 use super::rows::RowReader;
 use super::settings::Profile;
-use super::{TableAddress, explain, query, verdict};
+use super::{TableAddress, explain, late_gaps, query, verdict};
 use crate::{Destination, Pseudonyms, pseudonyms};
 
 /// A server with more rows has some in most granules, so that a list of them would only take memory.
@@ -65,19 +66,25 @@ impl TableSearch {
         if let Some(pseudonyms) = &self.pseudonyms {
             pseudonyms.translate(&mut filter);
         }
-        let read = |answer| {
-            stream::try_unfold(
-                (answer, RowReader::default()),
-                |(mut answer, mut rows): (BytesCursor, _)| async move {
+        let read = |(answer, late, filter): (BytesCursor, LateGaps, RecordFilter)| {
+            let chunks =
+                stream::try_unfold((answer, RowReader::default()), |(mut answer, mut rows)| async move {
                     match answer.next().await.map_err(explain)? {
                         Some(chunk) => Ok(Some((rows.read(&chunk)?, (answer, rows)))),
                         None => rows.finish().map(|()| None),
                     }
-                },
-            )
+                });
+            chunks.map(move |found: Result<FoundRecords, String>| {
+                let mut found = found?;
+                let late = late.numbered(&mut found.labels).map_err(|cause| cause.to_string())?;
+                found.records.iter_mut().for_each(|record| record.mark_late(&late));
+                found.records.retain(|record| filter.passes_marks(record));
+                Ok(found)
+            })
         };
-        let found = async move { self.ask(&filter, order, limit).await.map(read).map_err(explain) }
-            .try_flatten_stream();
+        let asked =
+            async move { self.ask(&filter, order, limit).await.map(|(answer, late)| (answer, late, filter)) };
+        let found = asked.map_ok(read).map_err(explain).try_flatten_stream();
         found.map(move |found| found.map_err(|problem| self.failure(problem))).boxed()
     }
 
@@ -128,7 +135,7 @@ impl TableSearch {
         filter: &RecordFilter,
         order: Option<WalkOrder>,
         limit: Option<usize>,
-    ) -> clickhouse::error::Result<BytesCursor> {
+    ) -> clickhouse::error::Result<(BytesCursor, LateGaps)> {
         let profile = Profile::read(&self.client).await?;
         let client = profile.for_searching(&self.client);
         if self.pseudonyms.is_some()
@@ -146,8 +153,12 @@ impl TableSearch {
                 server_rows = None;
             }
         }
-        let sql = query::select(&table, filter, server_rows.as_deref(), order, limit);
-        client.query_raw(&sql).fetch_bytes("RowBinary")
+        let late = late_gaps::read(&client, &self.table, filter.last_seen(Micros::MAX)).await?;
+        // The server cannot count the rows that pass once they are marked.
+        let limit =
+            limit.filter(|_| late.0.is_empty() || !(filter.partial || filter.partial_scope.is_some()));
+        let sql = query::select(&table, (filter, &late), server_rows.as_deref(), order, limit);
+        Ok((client.query_raw(&sql).fetch_bytes("RowBinary")?, late))
     }
 }
 

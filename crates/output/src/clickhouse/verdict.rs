@@ -13,7 +13,7 @@ use super::presence::{Comparison, Tallies, times_of};
 use super::progress::{self, FoundStatement, Statement};
 
 const NO_STATEMENT: &str = "It is not known whether all files have been shipped. No shipper has said so in the table \
-    crosstap_progress, or this user may not read that.";
+    crosstap_progress, or this user may not read that. So gaps that were found late may be unmarked too.";
 
 /// Each sink can spoil the answer.
 pub async fn of_search(

@@ -8,6 +8,8 @@ use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
 use anyhow::anyhow;
+use crosstap_export::late_gaps;
+use crosstap_record::LateGap;
 use crosstap_sink::{Block, off_thread};
 use futures::{FutureExt, StreamExt};
 use messages::Messages;
@@ -20,6 +22,8 @@ use crate::target::{DeliveryFailure, Needs, Target};
 
 /// The header that says whether a message has real addresses, or which pseudonyms.
 const ADDRESSES: &str = "addresses";
+/// Follows the records' topic in the name of the one for late gaps. Consumers of the first expect only records.
+const LATE_GAPS: &str = ".late-gaps";
 /// The time limit of each question at the start.
 const QUESTION_TIME: Duration = Duration::from_secs(10);
 /// Sending fails if no message is acknowledged for so long. It exceeds the 30 s for which a broker may wait for its replicas.
@@ -119,6 +123,18 @@ impl Target for Kafka {
                 }
             }
         }
+    }
+
+    async fn send_late_gap(&self, gap: &LateGap<String>) -> Result<(), DeliveryFailure> {
+        let (topic, path, line) =
+            (format!("{}{LATE_GAPS}", self.topic), late_gaps::file(gap).path, late_gaps::line(gap));
+        let sent = self.producer.send(FutureRecord::to(&topic).key(&path).payload(&line), Duration::ZERO);
+        let cause = match timeout(SILENCE, sent).await {
+            Ok(Ok(_)) => return Ok(()),
+            Ok(Err((error, _))) => explain(error),
+            Err(_) => anyhow!("it was not acknowledged in time"),
+        };
+        Err(DeliveryFailure::Passing(cause.context(format!("cannot put a late gap in the topic {topic}"))))
     }
 }
 

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::ControlFlow;
 
+use crosstap_export::late_gaps::LateGaps;
 use crosstap_export::layout::{DAY_MINUTES, minute_of};
 use crosstap_export::{FormatError, Labels, RecordFile};
 
@@ -13,7 +14,7 @@ use crate::target::Packer;
 pub fn pack<P: Packer>(
     path: &str,
     file: &RecordFile,
-    pseudonyms: Option<&Pseudonyms>,
+    (pseudonyms, late): (Option<&Pseudonyms>, &LateGaps),
     mut emit: impl FnMut(P::Batch, usize) -> ControlFlow<()>,
 ) -> Result<(), FormatError> {
     let (mut labels, mut batches, mut flow) = (Labels::default(), 0, ControlFlow::Continue(()));
@@ -23,8 +24,10 @@ pub fn pack<P: Packer>(
     };
     // Only files of format versions 1 and 2 can have several days.
     let mut by_day = BTreeMap::<u64, (P, usize)>::new();
+    let late = late.numbered(&mut labels)?;
     for row_group in 0..file.row_groups() {
         file.decode(row_group, &mut labels, |mut record, labels| {
+            record.mark_late(&late);
             if let Some(pseudonyms) = pseudonyms {
                 pseudonyms.hide(&mut record);
             }

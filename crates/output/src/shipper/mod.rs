@@ -9,6 +9,7 @@ mod batches;
 mod claim;
 mod delivery;
 mod hangs;
+mod late_gaps;
 mod losses;
 mod metrics;
 mod registering;
@@ -239,11 +240,13 @@ impl Shipper {
             return tokio::select! {
                 outcome = Delivery::new(steps).run() => outcome,
                 never = self.log_losses(cursor, registration) => match never {},
+                never = steps.follow_late_gaps() => match never {},
             };
         }
         // An analysis that ends during the pass may have added files behind it.
         let unfinished = self.insist_on(sink, async || unfinished_analysis(sink).await).await?;
         Delivery::new(steps).run().await?;
+        steps.tell_late_gaps(&mut Default::default()).await?;
         self.check_claim(cursor).await?;
         match unfinished {
             Some(problem) => bail!("{}: {}", problem.location, problem.text),

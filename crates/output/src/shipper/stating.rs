@@ -5,7 +5,8 @@
 use std::convert::Infallible;
 use std::time::{Duration, Instant, SystemTime};
 
-use crosstap_sink::{Pace, Progress, ShipperCursor};
+use crosstap_export::layout::minute_start;
+use crosstap_sink::{Pace, Progress, ShipperCursor, list_late_gaps, read_late_gap};
 use crosstap_timing::CaptureTime;
 use tokio::time::{sleep, timeout};
 
@@ -93,7 +94,28 @@ impl Stater<'_> {
         let as_of = self.table.server_time().await?;
         let look = self.backlog.look(due, Instant::now() + time);
         let progress = within(time + HUNG_AFTER, (self.cursor.sink(), ""), look).await;
-        self.write(as_of, progress.map_err(DeliveryFailure::passing)?, best).await
+        let mut progress = progress.map_err(DeliveryFailure::passing)?;
+        self.put_late_gaps(as_of, &mut progress).await?;
+        self.write(as_of, progress, best).await
+    }
+
+    /// Gives the table the sink's late gaps that it lacks. The minutes of a damaged one count as undelivered.
+    async fn put_late_gaps(&self, as_of: ServerTime, progress: &mut Progress) -> Result<(), DeliveryFailure> {
+        let (sink, sink_id) = (self.cursor.sink(), &self.stock.sink_id);
+        let listed = within(HUNG_AFTER, (sink, ""), list_late_gaps(sink, 0..u64::MAX)).await;
+        for (path, minutes) in
+            self.table.lacking_late_gaps(sink_id, listed.map_err(DeliveryFailure::passing)?).await?
+        {
+            let gap = within(HUNG_AFTER, (sink, &path), read_late_gap(sink, &path)).await;
+            match gap.map_err(DeliveryFailure::passing)? {
+                Some(Ok(gap)) => self.table.put_late_gap((sink_id, &path), as_of, &gap).await?,
+                Some(Err(_)) => {
+                    progress.late_records.insert(minute_start(minutes.start)..minute_start(minutes.end))
+                }
+                None => {}
+            }
+        }
+        Ok(())
     }
 
     async fn write(

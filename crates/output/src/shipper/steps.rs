@@ -82,6 +82,14 @@ impl<T: Target> Steps<'_, T> {
     /// Packs one batch while the one before is sent.
     pub async fn send(&self, path: String, file: Box<RecordFile>) -> anyhow::Result<Outcome> {
         let Steps { shipper, target, .. } = *self;
+        // A table's rows stay as the file has them, since its readers join the gaps.
+        let late = match RecordPath::parse(&path).filter(|_| !T::HAS_BLOCKS) {
+            Some(file) => {
+                let read = async || crosstap_sink::read_late_gaps(self.sink, file.minutes.clone()).await;
+                shipper.insist_on(self.sink, read).await?.0
+            }
+            None => Default::default(),
+        };
         let (sender, mut packed) = tokio::sync::mpsc::channel(1);
         let (own_path, pseudonyms) = (path.clone(), shipper.options.pseudonyms.clone());
         let packing = off_thread(move || {
@@ -89,7 +97,7 @@ impl<T: Target> Steps<'_, T> {
                 Ok(()) => ControlFlow::Continue(()),
                 Err(_) => ControlFlow::Break(()),
             };
-            anyhow::Ok(batches::pack::<T::Packer>(&own_path, &file, pseudonyms.as_deref(), emit))
+            anyhow::Ok(batches::pack::<T::Packer>(&own_path, &file, (pseudonyms.as_deref(), &late), emit))
         });
         let mut blocks = Vec::new();
         let sending = async {

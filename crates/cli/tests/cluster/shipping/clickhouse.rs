@@ -75,10 +75,7 @@ fn records_and_the_console_find_in_a_table_what_they_find_in_its_sink() {
     let oldest: Value = look_up(&table, "--limit 1")[0].parse().unwrap();
     assert_eq!(Some(text(&oldest["last_seen"])), all.iter().map(|row| text(&row["last_seen"])).min());
 
-    for view in include_str!("../../../../../queries/clickhouse/views.sql").split("CREATE OR REPLACE").skip(1)
-    {
-        server.sql(&format!("USE flows; CREATE {}", view.rsplit_once(";\n").unwrap().0));
-    }
+    server.load_views();
     assert_eq!(server.sql("SELECT sum(pieces) FROM flows.connections"), all.len().to_string());
 
     let connections = look_up(source.sink(), &format!("--address {client} --joined")).len();

@@ -1,4 +1,4 @@
-"""Runs librdkafka's mock cluster, and reads its topic `records` with librdkafka's consumer.
+"""Runs librdkafka's mock cluster, and reads its topics `records` and `records.late-gaps` with librdkafka's consumer.
 
     kafka_mock.py [FILE]
 
@@ -37,6 +37,7 @@ def consume(brokers: str, path: str) -> None:
     consumer = confluent_kafka.Consumer(settings)
     consumer.assign(
         [confluent_kafka.TopicPartition("records", n, 0) for n in range(PARTITIONS)]
+        + [confluent_kafka.TopicPartition("records.late-gaps", 0, 0)]
     )
     with open(path, "ab") as file:
         while True:
@@ -55,6 +56,7 @@ def main() -> None:
     owner = ctypes.c_void_p(library.rd_kafka_new(0, None, None, 0))
     cluster = ctypes.c_void_p(library.rd_kafka_mock_cluster_new(owner, BROKERS))
     library.rd_kafka_mock_topic_create(cluster, b"records", PARTITIONS, BROKERS)
+    library.rd_kafka_mock_topic_create(cluster, b"records.late-gaps", 1, BROKERS)
     brokers = library.rd_kafka_mock_cluster_bootstraps(cluster).decode()
     if PROXY is not None:
         host, port = kafka_proxy.start(int(brokers.split(":")[1]), PROXY)

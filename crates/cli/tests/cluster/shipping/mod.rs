@@ -3,6 +3,7 @@
 mod clickhouse;
 mod crashes;
 mod kafka;
+mod late_gaps;
 mod lines;
 mod oldest;
 mod profiles;

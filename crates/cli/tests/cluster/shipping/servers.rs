@@ -90,6 +90,14 @@ impl ClickHouse {
         assert!(answer.starts_with("HTTP/1.1 200"), "{answer}");
         answer.split_once("\r\n\r\n").unwrap().1.trim().to_owned()
     }
+
+    pub fn load_views(&self) {
+        for view in
+            include_str!("../../../../../queries/clickhouse/views.sql").split("CREATE OR REPLACE").skip(1)
+        {
+            self.sql(&format!("USE flows; CREATE {}", view.rsplit_once(";\n").unwrap().0));
+        }
+    }
 }
 
 pub struct Kafka {
