@@ -92,6 +92,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [Slow retries](slow-retries.md) | Follow a SYN's retries for 280 s, and mark connections that begin that soon after a gap as `after_gap`. |
 | [The scope of partial](scope-of-partial.md) | Reports use what whole taps saw, give no rate from a biased remainder, and bound what a missing tap leaves open. |
 | [Booking](booking.md) | Every 10 s, add what a connection has done since to the summaries. Count it once, at least 8 s after it began. |
+| [Late facts](late-facts.md) | Write a late gap or a changed path where it is found, and let readers join it. |
 | [Commit deltas](commit-deltas.md) | Every 2 s, write the numbers that changed in each connection. Shards take turns at writing them whole, every 16 s. |
 | [Resident memory](resident-memory.md) | Even out the commits, give the allocator smaller pages, hold less in flight, and let shards lend each other memory. Packing silent connections lost. |
 | [The nodes' CPU time](node-cpu-time.md) | Decode by table, and sort keys by shape. The aim of 70 ns a packet is missed, with no hot spot left. |

@@ -188,7 +188,7 @@ into its baseline and its dormant entry, and would write into the first minutes 
 
 Few of these are changes of route. In a later run on that seed the report had 11,288 `one_way` and the joined rows 9,676. Of the 1,612
 between them, 1,355 began before the run, and their first piece is typically one packet that nothing answers. When the count is due, that is
-all that an untapped direction would show too. So it stays the report's definition, and its error is in the manual's accuracy page.
+all that an untapped direction would show too. So it stayed the report's definition, until [counts came to follow the path](late-facts.md#the-final-path).
 
 ## How it is tested
 

@@ -292,3 +292,17 @@ async fn gaps_that_a_wrong_clock_dated_ahead_are_forgotten_and_later_ones_in_tho
         assert_eq!(gaps().await, 1);
     }
 }
+
+#[tokio::test]
+async fn a_late_gap_gives_the_same_answers_beside_digests_and_hides_no_dead_link() {
+    let (plain, digested) = (morning().await, morning().await);
+    digest_all(&digested.sink, u64::MAX).await.unwrap();
+    let before = answers(&plain).await;
+    for fixture in [&plain, &digested] {
+        crate::late_gaps::publish(fixture, &[crate::late_gaps::late_gap(1, 1030..1200, 21)]).await;
+    }
+    let after = answers(&plain).await;
+    assert!(after != before && after == answers(&digested).await);
+    let notes = Vec::from_iter(after.iter().flat_map(|table| &table.notes).cloned()).concat();
+    assert!(notes.contains("was dead from 2027-01-15T08:17"), "{notes}");
+}

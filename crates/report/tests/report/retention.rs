@@ -5,12 +5,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use crosstap_export::layout::{DAY_MINUTES, RECORDS, SUMMARIES, minute_folder, minute_start};
-use crosstap_export::{CommitName, EarlierCommit, ExportFile, Exporter, Labels, PrefixGroups, seal};
-use crosstap_record::Record;
+use crosstap_export::{
+    CommitName, EarlierCommit, ExportFile, Exporter, Labels, PrefixGroups, late_gaps, seal,
+};
+use crosstap_record::{LateGap, Record};
 use crosstap_report::{RecordFilter, ReportKind, find_records, report};
 use crosstap_sink::{
     Expirer, MinuteWalk, Receipt, Registration, Retention, ShipperCursor, ShipperList, Sink, Swept,
-    WalkOrder, digest_all, hold_copied_records, reopen_expired_minutes,
+    WalkOrder, digest_all, hold_copied_records, list_late_gaps, reopen_expired_minutes,
 };
 use crosstap_testkit::{PushWhole, RecordMaker, S3Fault, S3Mock};
 use futures::TryStreamExt;
@@ -416,5 +418,19 @@ async fn a_commits_summaries_are_missed_also_once_its_records_have_expired() {
             sink.delete(&file.path).await.unwrap();
         }
         assert_eq!((look_up(&sink).await.1, by_minute(&sink, "").await.2), (0, problems));
+    }
+}
+
+#[tokio::test]
+async fn a_late_gap_stays_until_its_minutes_have_neither_records_nor_summaries() {
+    let gap = |minute| {
+        let (from, to) = (minute_start(START + minute), minute_start(START + minute + 2));
+        let gap = crate::late_gaps::late_gap(0, 0..1, 1).at("t".to_owned());
+        late_gaps::file(&LateGap { missing: from..to, last_seen: from..to, ..gap })
+    };
+    let (_dir, sink) = directory([commits(0..300), vec![gap(10), gap(177), gap(250)]].concat());
+    for (summary_hours, kept) in [(0, 3), (9, 3), (1, 2)] {
+        keeping(1, summary_hours).sweep(&sink, START + 300).await.unwrap();
+        assert_eq!(list_late_gaps(&sink, 0..u64::MAX).await.unwrap().len(), kept, "{summary_hours}");
     }
 }
