@@ -31,8 +31,15 @@ pub enum CaptureFault {
     WrongUnit,
     #[error("no such network interface")]
     NoSuchInterface,
-    #[error("capturing needs root or the CAP_NET_RAW capability")]
+    #[error("capturing needs root, or the capabilities CAP_NET_RAW and CAP_BPF")]
     NotPermitted,
+    #[error("the kernel does not take the capture's filter, which needs Linux 5.11 or later: {0}")]
+    NoFilter(io::Error),
+    #[error(
+        "the interface is stacked on one in another network namespace, whose drops can be counted only with \
+         CAP_NET_ADMIN; add that, or capture the card itself"
+    )]
+    HiddenParent,
     #[error("the interface is down; bring it up with `ip link set`")]
     InterfaceDown,
     #[error("the interface is in monitor mode, and its link type (802.11) is not supported")]

@@ -1,4 +1,4 @@
-//! The options that say which tunnels are read.
+//! The options that say how frames are read: which tunnels, and which frames are the capturing host's.
 
 use anyhow::bail;
 use crosstap_packet::UdpTunnel;
@@ -15,6 +15,10 @@ pub struct Tunnels {
     /// need no naming
     #[arg(long, value_name = "KIND=PORT,...", value_delimiter = ',', value_parser = tunnel_port)]
     tunnel_port: Vec<(UdpTunnel, u16)>,
+    /// The Ethernet addresses of the hosts that made a file or feed a pipe, so that their own TCP does not pass for a
+    /// working mirror. It is still counted
+    #[arg(long, value_name = "MAC,...", value_delimiter = ',', value_parser = ethernet_address)]
+    capture_host: Vec<[u8; 6]>,
 }
 
 /// A prefix that may hold a tunnel's outer address. `None` stands for the word `none`.
@@ -32,6 +36,17 @@ fn tunnel_port(text: &str) -> Result<(UdpTunnel, u16), String> {
     Ok((named.ok_or_else(kinds)?.1, port?))
 }
 
+fn ethernet_address(text: &str) -> Result<[u8; 6], &'static str> {
+    let byte = |pair: &str| {
+        let is_pair = pair.len() == 2 && pair.bytes().all(|digit| digit.is_ascii_hexdigit());
+        u8::from_str_radix(pair, 16).ok().filter(|_| is_pair)
+    };
+    let bytes = text.trim().split([':', '-']).map(byte).collect::<Option<Vec<_>>>();
+    let address =
+        bytes.and_then(|bytes| <[u8; 6]>::try_from(bytes).ok()).filter(|address| address[0] & 1 == 0);
+    address.ok_or("write a host's Ethernet address, such as 52:54:00:12:34:56")
+}
+
 impl Tunnels {
     /// Makes them hold for every frame that this process reads.
     pub fn apply(&self) -> anyhow::Result<()> {
@@ -44,6 +59,9 @@ impl Tunnels {
         }
         if !self.tunnel_ends.is_empty() {
             crosstap_packet::name_tunnel_ends(self.tunnel_ends.iter().flatten().copied().collect());
+        }
+        if !self.capture_host.is_empty() {
+            crosstap_packet::name_capture_hosts(self.capture_host.clone());
         }
         Ok(())
     }

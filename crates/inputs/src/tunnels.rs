@@ -32,8 +32,9 @@ pub fn choose_depths(taps: &mut [CapturedTap]) -> anyhow::Result<()> {
         }
         if tap.tunnel_depth > 0 {
             let option = depths.tunnels.option();
-            tracing::info!(
-                "tap {name}: all its TCP is in tunnels, so the outermost are read. A live tap needs {option}"
+            tracing::warn!(
+                "tap {name}: all its TCP is in tunnels, so the outermost are read, as with `{option}`. Check that these \
+                 ends are yours, since anyone can send what looks like a tunnel. A live tap needs that option"
             );
         }
     }

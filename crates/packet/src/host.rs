@@ -1,5 +1,7 @@
 //! Frames that a port shows without any mirror: what its host says, and what its switch floods.
 
+use std::sync::OnceLock;
+
 use crate::layer::{Layer, Rest};
 use crate::tag::{ether_type, is_vlan};
 use crate::{Frame, link, link_type};
@@ -9,6 +11,20 @@ const TO_HOST: u8 = 0;
 const BROADCAST: u8 = 1;
 const MULTICAST: u8 = 2;
 const OUTGOING: u8 = 4;
+
+static CAPTURE_HOSTS: OnceLock<Vec<[u8; 6]>> = OnceLock::new();
+
+/// From now on, Ethernet frames from or to these addresses are the capturing host's own. Call it at most once, and
+/// before any frame is parsed.
+pub fn name_capture_hosts(addresses: Vec<[u8; 6]>) {
+    CAPTURE_HOSTS.set(addresses).expect("a process has one list of capturing hosts");
+}
+
+/// Empty if the operator has named none.
+#[inline]
+pub fn capture_hosts() -> &'static [[u8; 6]] {
+    CAPTURE_HOSTS.get().map_or(&[], Vec::as_slice)
+}
 
 /// The Ethernet addresses of a frame that held TCP.
 #[derive(Clone, Copy, Default)]
@@ -65,7 +81,11 @@ impl Frame<'_> {
 
     #[inline]
     fn direction(&self) -> Option<u8> {
+        let is_named =
+            |at| self.data.as_chunks().0.get(at).is_some_and(|address| capture_hosts().contains(address));
         match self.link_type {
+            link_type::ETHERNET if is_named(1) => Some(OUTGOING),
+            link_type::ETHERNET if is_named(0) => Some(TO_HOST),
             link_type::LINUX_SLL => self.data.get(1).copied(),
             link_type::LINUX_SLL2 => self.data.get(10).copied(),
             _ => None,

@@ -32,7 +32,7 @@ use crosstap_timing::CaptureTime;
 
 pub use bits::set_bits;
 pub use depths::{DepthFinder, TcpDepths};
-pub use host::Stations;
+pub use host::{Stations, capture_hosts, name_capture_hosts};
 pub use key::{FlowKey, KeyWords, Side};
 pub use link::{link_type, nflog_time};
 pub use mirror::{Erspan, Granularity, MirrorSession};

@@ -247,8 +247,7 @@ pub fn capture(
         let round = next_round.take().unwrap_or_else(|| interface.poll())?;
         // The interface's own watermark cannot follow a clock that has been set back.
         let is_set_back = round.watermark > wall_time().as_capture() + slicing.max_skew;
-        let opens_again = is_set_back || round.is_jammed;
-        match crew.as_ref().filter(|_| round.frame_count() >= CREW_FRAMES && !opens_again) {
+        match crew.as_ref().filter(|_| round.frame_count() >= CREW_FRAMES && !is_set_back) {
             Some(crew) => {
                 let poll = || interface.poll_with(|jobs| crew.for_each(jobs, |job| job.run()));
                 next_round = Some(crew.beside(|| feed.handle_round(&round, Some(crew)), poll));
@@ -271,10 +270,7 @@ pub fn capture(
         {
             return Ok(());
         }
-        if round.is_jammed {
-            tracing::warn!(tap = shared.name, "{name}: a ring takes no frames, so it is opened again");
-        }
-        if opens_again {
+        if is_set_back {
             interface = Interface::open(name, options)?;
             feed.handle_loss(interface.started());
         }

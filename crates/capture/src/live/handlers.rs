@@ -29,6 +29,11 @@ impl Handlers {
             || self.protocols.iter().any(|&(known, from_ns)| known == protocol && from_ns <= stamp_ns)
     }
 
+    /// The protocols that have one, or will after the next [`bind`](Self::bind).
+    pub fn handled(&self) -> impl Iterator<Item = u16> {
+        std::iter::once(libc::ETH_P_IP as u16).chain(self.protocols.iter().map(|&(protocol, _)| protocol))
+    }
+
     /// Notes a protocol for the next [`bind`](Self::bind).
     pub fn add(&mut self, protocol: u16) {
         if self.protocols.iter().all(|&(known, _)| known != protocol) && self.protocols.len() < MAX_HANDLERS {

@@ -4,7 +4,7 @@ use std::io;
 
 use crosstap_packet::{Frame, link_type};
 
-use super::link::Links;
+use super::link::{LinkId, Links};
 
 /// Both lists are sorted.
 #[derive(Default)]
@@ -44,7 +44,7 @@ impl HostAddresses {
         let (mut host, mut links) =
             (HostAddresses::of(addresses.iter().map(|&(bytes, _)| bytes).collect()), Links::new()?);
         for (bytes, index) in addresses {
-            if links.get(index)?.is_some_and(|link| link.is_card) {
+            if links.get(LinkId::here(index))?.is_some_and(|link| link.is_card) {
                 host.software.retain(|other| *other != bytes);
             }
         }

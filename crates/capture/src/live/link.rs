@@ -12,8 +12,25 @@ use super::socket::new_socket;
 const REPLY_BYTES: usize = 32 << 10;
 const HEADERS_LEN: usize = size_of::<nlmsghdr>() + size_of::<ifinfomsg>();
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) struct LinkId {
+    /// The number by which this namespace knows the interface's, if that is another.
+    pub namespace: Option<c_int>,
+    pub index: c_int,
+}
+
+impl LinkId {
+    pub fn here(index: c_int) -> LinkId {
+        LinkId { namespace: None, index }
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct InterfaceState {
+    pub id: LinkId,
+    /// The interface on which it is stacked.
+    parent: Option<LinkId>,
+    is_bridge: bool,
     pub is_enabled: bool,
     pub has_carrier: bool,
     /// An `ARPHRD_` number.
@@ -50,20 +67,25 @@ impl Links {
         Ok(Links { socket: socket.into(), reply: vec![0; REPLY_BYTES] })
     }
 
-    fn ask(&mut self, flags: c_int, index: c_int, attributes: &[u8]) -> io::Result<()> {
-        let mut request = [&[0; HEADERS_LEN], attributes].concat();
-        request[..4].copy_from_slice(&((HEADERS_LEN + attributes.len()) as u32).to_ne_bytes());
+    /// Each of the `attributes` is a number.
+    fn ask(&mut self, flags: c_int, id: LinkId, attributes: &[(u16, c_int)]) -> io::Result<()> {
+        let mut request = vec![0; HEADERS_LEN];
+        for &(kind, value) in
+            attributes.iter().chain(&id.namespace.map(|number| (libc::IFLA_TARGET_NETNSID, number)))
+        {
+            request.extend([&8u16.to_ne_bytes()[..], &kind.to_ne_bytes(), &value.to_ne_bytes()].concat());
+        }
+        let len = request.len() as u32;
+        request[..4].copy_from_slice(&len.to_ne_bytes());
         request[4..6].copy_from_slice(&libc::RTM_GETLINK.to_ne_bytes());
         request[6..8].copy_from_slice(&((libc::NLM_F_REQUEST | flags) as u16).to_ne_bytes());
-        request[20..24].copy_from_slice(&index.to_ne_bytes());
+        request[20..24].copy_from_slice(&id.index.to_ne_bytes());
         self.socket.write_all(&request)
     }
 
-    /// The indexes of the interfaces that this one is the master of.
-    pub fn members(&mut self, index: c_int) -> io::Result<Vec<c_int>> {
-        let master =
-            [&8u16.to_ne_bytes()[..], &libc::IFLA_MASTER.to_ne_bytes(), &index.to_ne_bytes()].concat();
-        self.ask(libc::NLM_F_DUMP, 0, &master)?;
+    /// The interfaces that this one is the master of.
+    pub fn members(&mut self, master: LinkId) -> io::Result<Vec<InterfaceState>> {
+        self.ask(libc::NLM_F_DUMP, LinkId { index: 0, ..master }, &[(libc::IFLA_MASTER, master.index)])?;
         let mut members = Vec::new();
         loop {
             let len = self.socket.read(&mut self.reply)?;
@@ -72,16 +94,25 @@ impl Links {
                 if u16::from_ne_bytes(field(rest, 4)?) != libc::RTM_NEWLINK {
                     return Ok(members);
                 }
-                members.push(c_int::from_ne_bytes(field(rest, 20)?));
                 let len = (u32::from_ne_bytes(field(rest, 0)?) as usize).max(HEADERS_LEN);
+                members.push(describe(rest.get(..len).unwrap_or(rest), master.namespace)?);
                 rest = rest.get(len.next_multiple_of(4)..).unwrap_or_default();
             }
         }
     }
 
-    /// `None` if there is no interface with this index.
-    pub fn get(&mut self, index: c_int) -> io::Result<Option<InterfaceState>> {
-        self.ask(0, index, &[])?;
+    /// The interfaces whose frames it gets, and whose drops it does not count.
+    pub fn below(&mut self, link: &InterfaceState) -> io::Result<Vec<InterfaceState>> {
+        match link.parent {
+            Some(parent) => Ok(Vec::from_iter(self.get(parent)?)),
+            None if link.is_bridge => self.members(link.id),
+            None => Ok(Vec::new()),
+        }
+    }
+
+    /// `None` if there is no such interface.
+    pub fn get(&mut self, id: LinkId) -> io::Result<Option<InterfaceState>> {
+        self.ask(0, id, &[])?;
         // The kernel has answered by the time the write returns.
         let len = self.socket.read(&mut self.reply)?;
         let reply = &self.reply[..len];
@@ -89,22 +120,35 @@ impl Links {
             let error = -c_int::from_ne_bytes(field(reply, size_of::<nlmsghdr>())?);
             return if error == libc::ENODEV { Ok(None) } else { Err(io::Error::from_raw_os_error(error)) };
         }
-        let flags = c_int::from_ne_bytes(field(reply, 24)?);
-        let (hardware, rest) =
-            (u16::from_ne_bytes(field(reply, 18)?), reply.get(HEADERS_LEN..).unwrap_or_default());
-        // Only software interfaces have a kind. A bond or team adds up the counters of its cards.
-        let kind =
-            attribute(rest, libc::IFLA_LINKINFO).and_then(|info| attribute(info, libc::IFLA_INFO_KIND));
-        let is_bundle = matches!(kind, Some(b"bond\0" | b"team\0"));
-        Ok(Some(InterfaceState {
-            is_enabled: flags & libc::IFF_UP != 0,
-            has_carrier: flags & libc::IFF_LOWER_UP != 0,
-            hardware,
-            is_card: hardware != libc::ARPHRD_LOOPBACK && (kind.is_none() || is_bundle),
-            is_bundle,
-            counters: counters(rest)?,
-        }))
+        describe(reply, id.namespace).map(Some)
     }
+}
+
+fn describe(message: &[u8], namespace: Option<c_int>) -> io::Result<InterfaceState> {
+    let [index, flags] = [field(message, 20)?, field(message, 24)?].map(c_int::from_ne_bytes);
+    let (hardware, rest) =
+        (u16::from_ne_bytes(field(message, 18)?), message.get(HEADERS_LEN..).unwrap_or_default());
+    let number =
+        |kind| attribute(rest, kind).and_then(<[u8]>::first_chunk).copied().map(c_int::from_ne_bytes);
+    // Only software interfaces have a kind. A bond or team adds up the counters of its cards.
+    let kind = attribute(rest, libc::IFLA_LINKINFO).and_then(|info| attribute(info, libc::IFLA_INFO_KIND));
+    let is_bundle = matches!(kind, Some(b"bond\0" | b"team\0"));
+    // The link of one end of a pair is the other end.
+    let parent =
+        number(libc::IFLA_LINK).filter(|&index| index != 0 && !matches!(kind, Some(b"veth\0" | b"netkit\0")));
+    let parent =
+        parent.map(|index| LinkId { namespace: number(libc::IFLA_LINK_NETNSID).or(namespace), index });
+    Ok(InterfaceState {
+        id: LinkId { namespace, index },
+        parent,
+        is_bridge: matches!(kind, Some(b"bridge\0")),
+        is_enabled: flags & libc::IFF_UP != 0,
+        has_carrier: flags & libc::IFF_LOWER_UP != 0,
+        hardware,
+        is_card: hardware != libc::ARPHRD_LOOPBACK && (kind.is_none() || is_bundle),
+        is_bundle,
+        counters: counters(rest)?,
+    })
 }
 
 fn attribute(mut attributes: &[u8], kind: u16) -> Option<&[u8]> {

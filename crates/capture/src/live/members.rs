@@ -1,30 +1,26 @@
-//! Watches the members of a bond or team. Each may bring a part of the mirror that no other does.
+//! Watches the members of a bond or team, and the cards below an interface. Each may bring a part of the mirror that no other does.
 
 use std::collections::BTreeMap;
-use std::io;
 
-use libc::c_int;
-
-use super::link::Links;
+use super::link::{InterfaceState, LinkId};
 
 /// The members that have had a carrier, each with how often that has changed. A spare that never had one lacks nothing.
 #[derive(Default)]
-pub(super) struct Members(BTreeMap<c_int, u32>);
+pub(super) struct Members(BTreeMap<LinkId, u32>);
 
 impl Members {
     /// Whether all of them have kept their carrier and their place since the last call.
-    pub fn have_stayed_up(&mut self, links: &mut Links, master: c_int) -> io::Result<bool> {
+    pub fn have_stayed_up(&mut self, members: &[InterfaceState]) -> bool {
         let (mut before, mut are_up) = (std::mem::take(&mut self.0), true);
-        for index in links.members(master)? {
-            let Some(link) = links.get(index)? else { continue };
-            let (known, changes) = (before.remove(&index), link.counters.carrier_changes);
+        for link in members {
+            let (known, changes) = (before.remove(&link.id), link.counters.carrier_changes);
             // A driver may begin by turning the carrier off. A second change shows that it was on, also before this agent ran.
             if link.has_carrier || known.is_some() || changes > 1 {
                 are_up &= link.has_carrier && known.is_none_or(|known| known == changes);
-                self.0.insert(index, changes);
+                self.0.insert(link.id, changes);
             }
         }
-        Ok(are_up && before.is_empty())
+        are_up && before.is_empty()
     }
 }
 
@@ -32,6 +28,7 @@ impl Members {
 mod tests {
     use crosstap_testkit::{enter_namespace, ip};
 
+    use super::super::link::Links;
     use super::*;
 
     /// A bridge stands for the bond, which not every kernel has.
@@ -53,8 +50,9 @@ mod tests {
             ("link set two-far down; link set two nomaster", [false, true]),
         ] {
             ip(change);
-            assert_eq!([(); 2].map(|()| members.have_stayed_up(&mut links, 77).unwrap()), are_up, "{change}");
-            let after_restart = Members::default().have_stayed_up(&mut links, 77).unwrap();
+            let found = links.members(LinkId::here(77)).unwrap();
+            assert_eq!([(); 2].map(|()| members.have_stayed_up(&found)), are_up, "{change}");
+            let after_restart = Members::default().have_stayed_up(&found);
             assert_eq!(after_restart, are_up[1], "{change}");
         }
     }

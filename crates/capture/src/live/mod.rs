@@ -2,6 +2,8 @@
 
 #![allow(unsafe_code, reason = "packet sockets and their memory-mapped rings")]
 
+mod below;
+mod bpf;
 mod filter;
 mod handlers;
 mod host_addresses;
@@ -10,6 +12,7 @@ mod link;
 mod losses;
 mod members;
 mod merge;
+mod offload;
 mod ring;
 mod round;
 mod scan;
@@ -26,18 +29,20 @@ use std::time::{Duration, Instant, SystemTime};
 use crosstap_packet::{Frame, link_type};
 use crosstap_timing::{CaptureTime, Micros};
 
+use self::below::{Below, unless_removed};
 use self::handlers::Handlers;
 pub use self::host_addresses::HostAddresses;
 pub use self::job::PollJob;
 use self::job::{RunAll, run_with};
-use self::link::{Counters, Links};
+use self::link::{Counters, LinkId, Links};
 use self::losses::Losses;
 use self::members::Members;
 use self::merge::RingMerge;
+use self::offload::{MERGED_BYTES, SegmentSizes, is_merged};
 use self::ring::Ring;
 pub use self::round::PollRound;
 use self::round::{RingFrames, WaitingFrame};
-use self::scan::{RingScan, ScanFindings};
+use self::scan::{RingScan, ScanFindings, hides_tunnelled_frames};
 pub use self::socket::ArrivalStamps;
 use self::socket::Socket;
 use self::witness::Witness;
@@ -91,7 +96,11 @@ pub struct Interface {
     /// As they were last read.
     counters: Counters,
     is_card: bool,
+    below: Below,
     members: Members,
+    segment_sizes: SegmentSizes,
+    /// How many of the waiting frames are merged ones.
+    waiting_merged: usize,
     handlers: Handlers,
     losses: Losses,
     witness: Option<Witness>,
@@ -119,12 +128,9 @@ impl Interface {
             return Err(CaptureFault::RingSize);
         }
         let index = socket::interface_index(name).ok_or(CaptureFault::NoSuchInterface)?;
-        Socket::new(true).map_err(|error| match error.kind() {
-            io::ErrorKind::PermissionDenied => CaptureFault::NotPermitted,
-            _ => CaptureFault::Io(error),
-        })?;
+        Socket::new(true).map_err(denied_as(CaptureFault::NotPermitted))?;
         let mut links = Links::new()?;
-        let link = links.get(index)?.ok_or(CaptureFault::NoSuchInterface)?;
+        let link = links.get(LinkId::here(index))?.ok_or(CaptureFault::NoSuchInterface)?;
         if !link.is_enabled {
             return Err(CaptureFault::InterfaceDown);
         }
@@ -132,27 +138,30 @@ impl Interface {
             return Err(CaptureFault::Wireless);
         }
         let is_ethernet = matches!(link.hardware, libc::ARPHRD_ETHER | libc::ARPHRD_LOOPBACK);
-        // Only a socket with link headers is told of merged frames, and a tun device has no headers to keep.
-        let link_headers = is_ethernet || link.hardware == libc::ARPHRD_NONE;
-        let (link_type, program) = if is_ethernet {
-            (link_type::ETHERNET, filter::ETHERNET)
-        } else {
-            (link_type::RAW, filter::RAW_IP)
-        };
+        let link_type = if is_ethernet { link_type::ETHERNET } else { link_type::RAW };
         let (mut rings, mut group) = (Vec::new(), None);
         for _ in 0..options.rings {
-            let ring = Ring::new(Socket::new(link_headers)?, ring_bytes, filter::OTHER_BYTES)?;
+            let ring = Ring::new(Socket::new(is_ethernet)?, ring_bytes, filter::OTHER_BYTES)?;
             // Between binding and joining the group, a socket would get its own copy of every frame.
             ring.socket.set_filter(filter::NOTHING)?;
             ring.socket.bind(index, libc::ETH_P_ALL as u16)?;
             group = Some(ring.socket.join_fanout(group)?);
             rings.push(ring);
         }
+        let slots = rings.iter().map(|ring| ring.slots).sum();
+        let (segment_sizes, program) =
+            SegmentSizes::new(slots, link.hardware).map_err(|error| match error.kind() {
+                io::ErrorKind::PermissionDenied => CaptureFault::NotPermitted,
+                _ => CaptureFault::NoFilter(error),
+            })?;
         rings[0].socket.set_promiscuous(index)?;
+        let mut below = Below::default();
+        below.read(&mut links, &link).map_err(denied_as(CaptureFault::HiddenParent))?;
         let opening_ns = wall_clock_ns();
-        rings.iter().try_for_each(|ring| ring.socket.set_filter(program))?;
+        rings.iter().try_for_each(|ring| ring.socket.set_loaded_filter(&program))?;
         // Until now, the kernel counted as dropped every frame of a protocol that the host does not speak.
-        let link = links.get(index)?.ok_or(CaptureFault::NoSuchInterface)?;
+        let link = links.get(LinkId::here(index))?.ok_or(CaptureFault::NoSuchInterface)?;
+        below.read(&mut links, &link)?;
         Ok(Interface {
             name: name.to_owned(),
             index,
@@ -161,7 +170,10 @@ impl Interface {
             links,
             counters: link.counters,
             is_card: link.is_card,
+            below,
             members: Members::default(),
+            segment_sizes,
+            waiting_merged: 0,
             handlers: Handlers::default(),
             losses: Losses::default(),
             witness: None,
@@ -183,7 +195,7 @@ impl Interface {
 
     /// How long after a loss the interface may report it.
     pub fn counter_delay(&self) -> Micros {
-        if self.is_card { CARD_COUNTER_DELAY } else { Micros::ZERO }
+        if self.is_card || self.below.has_card() { CARD_COUNTER_DELAY } else { Micros::ZERO }
     }
 
     /// Says whether frames that come without a timestamp need a [bound](crosstap_packet::FrameNotes::stamp_bound_us).
@@ -219,13 +231,25 @@ impl Interface {
         let now_ns = wall_clock_ns();
         let (dropped, is_up) =
             self.check_link(now_ns).map_err(|fault| CaptureError { name: self.name.clone(), fault })?;
+        let given_ns = self.watermark_ns;
         let (lost, moved) = self.collect(now_ns, &run_all);
-        let dropped = dropped + lost;
+        let mut dropped = dropped + lost;
         self.waiting.take_before(self.watermark_ns, &mut list, &run_all);
+        self.segment_sizes.collect(given_ns, wall_clock_ns);
         // SAFETY: the ring has found the frame, and holds its slot until this round is dropped.
         let data = |frame: &WaitingFrame| unsafe {
             self.rings[usize::from(frame.ring)].memory.bytes(frame.offset, frame.len.into())
         };
+        let merged = list.iter_mut().filter(|frame| is_merged(frame.len.into(), frame.wire_len));
+        for frame in merged.take(self.waiting_merged) {
+            let (link_type, wire_len, data) = (self.link_type, frame.wire_len, data(frame));
+            let found = Frame { time: CaptureTime::ZERO, link_type, wire_len, data };
+            let is_plain = u32::from(frame.len) == MERGED_BYTES[0] && wire_len > MERGED_BYTES[0] + 1;
+            let size = self.segment_sizes.of(data, wire_len);
+            frame.notes.segment_len = size.filter(|&size| is_plain || !hides_tunnelled_frames(&found, size));
+            dropped += u64::from(frame.notes.segment_len.is_none());
+            self.waiting_merged -= 1;
+        }
         ties::order_pieces(&mut list, |parser, frame| {
             let (link_type, wire_len) = (self.link_type, frame.wire_len);
             parser.parse(&Frame { time: CaptureTime::ZERO, link_type, wire_len, data: data(frame) }).ok()
@@ -236,7 +260,7 @@ impl Interface {
             }
         }
         let watermark = CaptureTime::from_micros(self.watermark_ns.saturating_sub(1) / 1000);
-        let has_lro = self.rings[0].socket.has_lro(self.index);
+        let has_lro = self.below.cards().chain([self.index]).any(|index| self.rings[0].socket.has_lro(index));
         let is_inexact = has_lro && list.iter().any(|frame| frame.notes.segment_len.is_some());
         let is_gap = dropped > 0 || !is_up || !self.was_up || is_inexact;
         let gap_until = is_gap.then(|| CaptureTime::from_micros(wall_clock_ns() / 1000 + 1));
@@ -244,8 +268,7 @@ impl Interface {
         let rings = self.rings.iter().map(|ring| Arc::clone(&ring.memory)).collect();
         let frames = Arc::new(RingFrames { list, rings, link_type: self.link_type });
         self.given.push_back((Arc::clone(&frames), self.watermark_ns));
-        let is_jammed = self.rings.iter().any(Ring::is_jammed);
-        Ok(PollRound { gap_until, dropped, is_up, has_lro, is_jammed, moved, frames, watermark })
+        Ok(PollRound { gap_until, dropped, is_up, has_lro, moved, frames, watermark })
     }
 
     /// Gives the kernel the slots of the rounds that have been dropped. Returns one's list, for its memory.
@@ -269,26 +292,29 @@ impl Interface {
         if self.removed_ns.is_some_and(|removed_ns| removed_ns <= self.watermark_ns) {
             return Err(CaptureFault::InterfaceRemoved);
         }
-        let dropped: u64 = self.rings.iter_mut().map(Ring::take_drops).sum::<io::Result<_>>()?;
+        let dropped: u64 =
+            self.rings.iter().map(|ring| ring.socket.take_drops().map(u64::from)).sum::<io::Result<_>>()?;
         let had_outage = self.rings[0].socket.take_outage()?;
         // A removal unbinds the sockets, even if an interface has the same index again by now.
         let is_bound = self.rings[0].socket.bound_index()? == self.index;
-        let Some(link) = self.links.get(self.index)?.filter(|_| is_bound) else {
+        let Some(link) = self.links.get(LinkId::here(self.index))?.filter(|_| is_bound) else {
             self.removed_ns.get_or_insert(now_ns);
             return Ok((dropped, false));
         };
-        // The interface may be removed just now, and the next round will show that.
-        self.handlers.bind(self.index).or_else(|error| match error.raw_os_error() {
-            Some(libc::ENODEV) => Ok(()),
-            _ => Err(error),
-        })?;
+        unless_removed(self.handlers.bind(self.index))?;
+        let below = self.below.read(&mut self.links, &link)?;
         // A driver may reset its counters, which comes with an outage.
         let (before, now) = (std::mem::replace(&mut self.counters, link.counters), link.counters);
-        self.losses.handle_reading(now.dropped.saturating_sub(before.dropped), now_ns, wall_clock_ns());
-        let has_members = !link.is_bundle || self.members.have_stayed_up(&mut self.links, self.index)?;
+        self.losses.handle_reading(
+            now.dropped.saturating_sub(before.dropped) + below.dropped,
+            now_ns,
+            wall_clock_ns(),
+        );
+        (0..below.unhandled).for_each(|_| self.losses.handle_unhandled(now_ns));
+        let has_members = self.members.have_stayed_up(&below.members);
         let is_up =
             has_members && !had_outage && link.has_carrier && now.carrier_changes == before.carrier_changes;
-        Ok((dropped + now.missed.saturating_sub(before.missed), is_up))
+        Ok((dropped + below.missed + now.missed.saturating_sub(before.missed), is_up))
     }
 
     /// Merges the rings' new frames into `waiting`, and moves the watermark over those that are due.
@@ -319,10 +345,10 @@ impl Interface {
             });
         }
         run_with(run_all, &mut scans);
-        let (mut covered_ns, mut lost, mut moved_ns) = (now_ns, 0, 0);
+        let (mut covered_ns, mut moved_ns) = (now_ns, 0);
         for findings in Vec::from_iter(scans.into_iter().map(|scan| scan.findings)) {
             covered_ns = covered_ns.min(findings.covered_ns);
-            lost += findings.lost;
+            self.waiting_merged += findings.merged;
             moved_ns = moved_ns.max(findings.moved_ns);
             for (protocol, stamp_ns) in findings.unhandled {
                 self.handlers.add(protocol);
@@ -332,7 +358,7 @@ impl Interface {
         if let Some(witness) = &mut self.witness {
             covered_ns = covered_ns.min(witness.collect(self.watermark_ns, now_ns));
         }
-        lost += self.losses.settle(if has_stepped_back { u64::MAX } else { covered_ns });
+        let lost = self.losses.settle(if has_stepped_back { u64::MAX } else { covered_ns });
         let due_ns = match has_stepped_back {
             // The clock has stepped back. Waiting for it to catch up would fill the rings.
             true => self.waiting.latest_ns() + 1,
@@ -342,6 +368,10 @@ impl Interface {
         self.watermark_ns = self.watermark_ns.max(due_ns);
         (lost, Micros::from_micros(moved_ns / 1000))
     }
+}
+
+fn denied_as(fault: CaptureFault) -> impl FnOnce(io::Error) -> CaptureFault {
+    |error| if error.kind() == io::ErrorKind::PermissionDenied { fault } else { error.into() }
 }
 
 /// The clock that the kernel stamps frames with.

@@ -4,6 +4,7 @@
 
 use std::collections::VecDeque;
 use std::io;
+use std::os::fd::RawFd;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering};
 
@@ -14,14 +15,14 @@ use super::socket::Socket;
 
 /// The largest page size, of which a block must be a multiple.
 const BLOCK_BYTES: usize = 64 << 10;
-/// The most that the kernel puts before a frame's bytes: the slot's header, an address and the offload header.
+/// The most that the kernel puts before a frame's bytes: the slot's header, an address and padding.
 const SLOT_HEADER_BYTES: usize = 96;
 const PREFETCH_SLOTS: usize = 16;
 
 pub(super) struct Ring {
     pub socket: Socket,
     pub memory: Arc<Mapping>,
-    slots: usize,
+    pub slots: usize,
     slot_bytes: usize,
     block_slots: usize,
     /// The reader owns `held.len()` slots from this one on.
@@ -32,13 +33,11 @@ pub(super) struct Ring {
     pub covered_ns: u64,
     /// Whether [`Ring::collect`] has left frames.
     pub has_backlog: bool,
-    /// How often the kernel has told of drops since the last frame, though no slot was held.
-    drops_while_empty: u32,
 }
 
-/// A ring's memory.
+/// Memory that is shared with the kernel.
 pub(super) struct Mapping {
-    start: *mut u8,
+    pub start: *mut u8,
     len: usize,
 }
 
@@ -48,6 +47,16 @@ unsafe impl Send for Mapping {}
 unsafe impl Sync for Mapping {}
 
 impl Mapping {
+    pub fn new(fd: RawFd, offset: usize, len: usize, access: libc::c_int) -> io::Result<Mapping> {
+        // SAFETY: a new mapping at an address of the kernel's choice touches no existing memory.
+        match unsafe {
+            libc::mmap(std::ptr::null_mut(), len, access, libc::MAP_SHARED, fd, offset as libc::off_t)
+        } {
+            libc::MAP_FAILED => Err(io::Error::last_os_error()),
+            start => Ok(Mapping { start: start.cast(), len }),
+        }
+    }
+
     /// # Safety
     /// They lie in a slot that the reader owns, and that is not released while they are in use.
     #[inline]
@@ -68,7 +77,7 @@ impl Mapping {
 
 impl Drop for Mapping {
     fn drop(&mut self) {
-        // SAFETY: this is the mapping made in `Ring::new`, and nothing borrows from it any more.
+        // SAFETY: this is the mapping made in `new`, and nothing borrows from it any more.
         unsafe { libc::munmap(self.start.cast(), self.len) };
     }
 }
@@ -92,16 +101,10 @@ impl Ring {
             tp_frame_nr: (blocks * block_slots) as u32,
         };
         socket.set(libc::SOL_PACKET, libc::PACKET_RX_RING, &request)?;
-        let (len, access) = (blocks * BLOCK_BYTES, libc::PROT_READ | libc::PROT_WRITE);
-        // SAFETY: a new mapping at an address of the kernel's choice touches no existing memory.
-        let memory =
-            unsafe { libc::mmap(std::ptr::null_mut(), len, access, libc::MAP_SHARED, socket.fd(), 0) };
-        if memory == libc::MAP_FAILED {
-            return Err(io::Error::last_os_error());
-        }
+        let memory = Mapping::new(socket.fd(), 0, blocks * BLOCK_BYTES, libc::PROT_READ | libc::PROT_WRITE)?;
         Ok(Ring {
             socket,
-            memory: Arc::new(Mapping { start: memory.cast(), len }),
+            memory: Arc::new(memory),
             slots: blocks * block_slots,
             slot_bytes,
             block_slots,
@@ -109,7 +112,6 @@ impl Ring {
             held: VecDeque::new(),
             covered_ns: 0,
             has_backlog: false,
-            drops_while_empty: 0,
         })
     }
 
@@ -146,28 +148,15 @@ impl Ring {
             let offset = self.offset(self.held.len()) as u32;
             // SAFETY: the status says that the slot is ours.
             let slot = unsafe { self.memory.bytes(offset, self.slot_bytes) };
-            let time_ns = found(Found::in_slot(slot, offset, self.socket.has_link_headers));
+            let time_ns = found(Found::in_slot(slot, offset));
             self.held.push_back(time_ns);
-            (self.covered_ns, self.drops_while_empty) = (self.covered_ns.max(time_ns), 0);
+            self.covered_ns = self.covered_ns.max(time_ns);
         }
         // A CPU that is held up within a slot keeps the frames behind it waiting.
         if !self.has_backlog && !self.is_written(self.held.len() + 1) {
             self.covered_ns = now_ns;
         }
         self.covered_ns.min(now_ns)
-    }
-
-    /// How many frames the kernel has dropped since the last call.
-    pub fn take_drops(&mut self) -> io::Result<u64> {
-        let drops = self.socket.take_drops()?;
-        self.drops_while_empty += u32::from(drops > 0 && self.held.is_empty());
-        Ok(drops.into())
-    }
-
-    /// Whether the kernel keeps dropping frames although the ring is empty. Many kernels never free the slot of a
-    /// frame whose offload they cannot describe, and then drop all that follow.
-    pub fn is_jammed(&self) -> bool {
-        self.drops_while_empty > 1
     }
 
     /// Gives back the oldest slots, as far as their frames are from before `time_ns`.

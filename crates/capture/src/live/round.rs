@@ -23,8 +23,6 @@ pub struct PollRound {
     pub is_up: bool,
     /// The card merges segments in a way that cannot be undone (LRO). A round with merged frames is then a gap too.
     pub has_lro: bool,
-    /// A ring may take no more frames until the interface is opened again.
-    pub is_jammed: bool,
     /// The furthest that a frame which this poll has found was moved from its timestamp.
     pub moved: Micros,
     /// No later round has an earlier frame.

@@ -1,14 +1,16 @@
 //! The part of a poll that concerns only one ring, so that threads can read the rings side by side.
 
+use std::num::NonZeroU16;
+
 use crosstap_packet::{Frame, FrameNotes, Parsed, Parser, Skip, Wrapping};
 use crosstap_timing::CaptureTime;
 
 use super::handlers::Handlers;
 use super::job::PollJob;
 use super::merge::RingQueue;
+use super::offload::is_merged;
 use super::ring::Ring;
 use super::round::WaitingFrame;
-use super::slot::Merged;
 use super::wall_clock_ns;
 
 /// A frame that is stamped this far ahead of the clock was stamped before the clock was set back.
@@ -34,7 +36,8 @@ pub(super) struct RingScan<'a> {
 pub(super) struct ScanFindings {
     /// No further frame entered the ring before this time.
     pub covered_ns: u64,
-    pub lost: u64,
+    /// How many of those frames are merged ones.
+    pub merged: usize,
     /// The furthest that a frame was moved.
     pub moved_ns: u64,
     /// The protocol and timestamp of each received frame for which the kernel may have found no handler.
@@ -53,15 +56,6 @@ impl PollJob for RingScan<'_> {
             let (link_type, wire_len, data) = (self.link_type, found.wire_len, found.data);
             let frame = Frame { time: CaptureTime::ZERO, link_type, wire_len, data };
             let skip = || Parser::to_depth(0).parse(&frame).err();
-            let segment_len = match found.merged {
-                Merged::Nothing => None,
-                Merged::Segments(len) => Some(len),
-                Merged::UdpDatagrams => {
-                    // If they are a tunnel's, only the first one's inner headers were copied.
-                    self.findings.lost += u64::from(is_in_named_tunnel(&frame));
-                    None
-                }
-            };
             // The reader may have been held up since it read the clock.
             let is_future = stamp_ns >= self.now_ns + FUTURE_NS && stamp_ns >= wall_clock_ns() + FUTURE_NS;
             let restamped = stamp_ns < self.stand_in_ns || is_future;
@@ -79,13 +73,22 @@ impl PollJob for RingScan<'_> {
                     is_sent: found.received_as.is_none(),
                     has_own_stamp: found.has_own_stamp,
                     stamp_bound_us: None,
-                    segment_len,
+                    segment_len: None,
                 };
+                self.findings.merged += usize::from(is_merged(data.len(), wire_len));
                 self.queue.add(WaitingFrame { time_ns, offset, wire_len, len, ring, notes });
             }
             time_ns
         });
     }
+}
+
+/// Whether a merged frame holds a tunnel's datagrams, of which only the first one's inner headers were copied. Merged TCP
+/// has one header for more than `size`.
+pub(super) fn hides_tunnelled_frames(frame: &Frame, size: NonZeroU16) -> bool {
+    let is_merged_tcp =
+        || Parser::to_depth(0).parse(frame).is_ok_and(|packet| packet.segment.len > size.get().into());
+    is_in_named_tunnel(frame) && !is_merged_tcp()
 }
 
 fn is_in_named_tunnel(frame: &Frame) -> bool {

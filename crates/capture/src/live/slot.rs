@@ -3,7 +3,6 @@
 #![deny(unsafe_code)]
 
 use std::mem::offset_of;
-use std::num::NonZeroU16;
 
 use libc::{sockaddr_ll, tpacket2_hdr};
 
@@ -18,7 +17,6 @@ pub(super) struct Found<'a> {
     pub offset: u32,
     pub data: &'a [u8],
     pub wire_len: u32,
-    pub merged: Merged,
     /// The protocol for which the kernel looks for a handler. `None` if the host has sent the frame.
     pub received_as: Option<u16>,
     /// The host has sent it, or it is addressed to the host.
@@ -27,23 +25,14 @@ pub(super) struct Found<'a> {
     pub has_own_stamp: bool,
 }
 
-/// What offload has merged into a frame.
-#[derive(Clone, Copy)]
-pub(super) enum Merged {
-    Nothing,
-    /// TCP segments with this much payload each, the last aside.
-    Segments(NonZeroU16),
-    UdpDatagrams,
-}
-
 impl Found<'_> {
     #[inline]
-    pub fn in_slot(slot: &[u8], slot_offset: u32, has_offload_header: bool) -> Found<'_> {
+    pub fn in_slot(slot: &[u8], slot_offset: u32) -> Found<'_> {
         let headers = &slot[..HEADERS_LEN];
         let word = |at| u32::from_ne_bytes(field(headers, at));
         let status = word(offset_of!(tpacket2_hdr, tp_status));
         let start = u16::from_ne_bytes(field(headers, offset_of!(tpacket2_hdr, tp_mac)));
-        let (before, data) = slot.split_at(start.into());
+        let data = &slot[start.into()..];
         let direction = headers[ADDRESS + offset_of!(sockaddr_ll, sll_pkttype)];
         let protocol = u16::from_be_bytes(field(headers, ADDRESS + offset_of!(sockaddr_ll, sll_protocol)));
         Found {
@@ -52,26 +41,9 @@ impl Found<'_> {
             offset: slot_offset + u32::from(start),
             data: &data[..word(offset_of!(tpacket2_hdr, tp_snaplen)) as usize],
             wire_len: word(offset_of!(tpacket2_hdr, tp_len)),
-            merged: before.last_chunk().filter(|_| has_offload_header).map_or(Merged::Nothing, Merged::of),
             received_as: (direction != libc::PACKET_OUTGOING).then_some(protocol),
             is_hosts: matches!(direction, libc::PACKET_OUTGOING | libc::PACKET_HOST),
             has_own_stamp: status & libc::TP_STATUS_TS_SOFTWARE == 0,
-        }
-    }
-}
-
-impl Merged {
-    /// Takes a `struct virtio_net_hdr`.
-    #[inline]
-    fn of(offload: &[u8; 10]) -> Merged {
-        // Its `gso_type`, without the ECN bit.
-        const TCP_V4: u8 = 1;
-        const TCP_V6: u8 = 4;
-        const UDP: u8 = 5;
-        match (offload[1] & 0x7f, NonZeroU16::new(u16::from_ne_bytes(field(offload, 4)))) {
-            (TCP_V4 | TCP_V6, Some(len)) => Merged::Segments(len),
-            (UDP, _) => Merged::UdpDatagrams,
-            _ => Merged::Nothing,
         }
     }
 }

@@ -7,7 +7,6 @@ use libc::{c_int, socklen_t};
 
 pub(super) struct Socket {
     fd: OwnedFd,
-    pub has_link_headers: bool,
 }
 
 /// While this exists, the kernel stamps each frame once, on arrival, for all captures on the host. Otherwise each would
@@ -19,7 +18,7 @@ pub struct ArrivalStamps {
 
 impl ArrivalStamps {
     pub fn turn_on() -> io::Result<ArrivalStamps> {
-        let socket = Socket { fd: new_socket(libc::AF_INET, libc::SOCK_DGRAM, 0)?, has_link_headers: false };
+        let socket = Socket { fd: new_socket(libc::AF_INET, libc::SOCK_DGRAM, 0)? };
         socket.set(libc::SOL_SOCKET, libc::SO_TIMESTAMPNS, &1)?;
         Ok(ArrivalStamps { _socket: socket })
     }
@@ -38,12 +37,7 @@ impl Socket {
     /// A socket that receives nothing until it is bound. Without `link_headers`, frames start at IP.
     pub fn new(link_headers: bool) -> io::Result<Socket> {
         let kind = if link_headers { libc::SOCK_RAW } else { libc::SOCK_DGRAM };
-        let socket = Socket { fd: new_socket(libc::AF_PACKET, kind, 0)?, has_link_headers: link_headers };
-        if link_headers {
-            // Each frame then comes with the size of the segments that offload merged into it.
-            socket.set(libc::SOL_PACKET, libc::PACKET_VNET_HDR, &1)?;
-        }
-        Ok(socket)
+        Ok(Socket { fd: new_socket(libc::AF_PACKET, kind, 0)? })
     }
 
     /// Fanout stops spilling into a ring that was nearly full, until a poll shows the kernel its room.
@@ -74,6 +68,23 @@ impl Socket {
     pub fn set_filter(&self, program: &[libc::sock_filter]) -> io::Result<()> {
         let program = libc::sock_fprog { len: program.len() as u16, filter: program.as_ptr().cast_mut() };
         self.set(libc::SOL_SOCKET, libc::SO_ATTACH_FILTER, &program)
+    }
+
+    /// Takes an eBPF program.
+    pub fn set_loaded_filter(&self, program: &OwnedFd) -> io::Result<()> {
+        self.set(libc::SOL_SOCKET, libc::SO_ATTACH_BPF, &program.as_raw_fd())
+    }
+
+    /// Takes the next frame that waits in a socket without a ring, and gives its protocol.
+    pub fn take_protocol(&self) -> Option<u16> {
+        // SAFETY: an all-zero address is valid, and the kernel writes at most `len` bytes to it and none elsewhere.
+        unsafe {
+            let mut address: libc::sockaddr_ll = std::mem::zeroed();
+            let (mut len, from) = (size_of_val(&address) as socklen_t, (&raw mut address).cast());
+            let taken =
+                libc::recvfrom(self.fd(), std::ptr::null_mut(), 0, libc::MSG_DONTWAIT, from, &mut len);
+            (taken >= 0).then(|| u16::from_be(address.sll_protocol))
+        }
     }
 
     /// `protocol` is an `ETH_P_` number.

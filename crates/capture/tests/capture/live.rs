@@ -324,6 +324,66 @@ fn frames_that_the_interface_drops_are_a_gap() {
     assert!(seen.gap_until >= sent);
 }
 
+/// Each is some of `ip`'s commands, which stack `upper` on `b`.
+const STACKS: [&str; 4] = [
+    "link add name upper type bridge mcast_snooping 0; link set dev b master upper",
+    "link add link b name upper type macvlan mode passthru",
+    "link add link b name upper type vlan id 5",
+    "link add name between type bridge mcast_snooping 0; link set dev b master between; \
+     link set between addrgenmode none; link set between up; link add link between name upper type macvlan mode passthru",
+];
+
+#[test]
+fn frames_that_are_dropped_below_a_stacked_interface_are_a_gap_and_unhandled_ones_are_none() {
+    for stack in STACKS {
+        if !enter_namespace() {
+            return;
+        }
+        let mut wire = raw_pair();
+        let is_added =
+            |command: &str| Command::new("ip").args(command.split_whitespace()).status().unwrap().success();
+        // Not every kernel has VLAN interfaces.
+        if !stack.split(';').all(is_added) && stack.contains("type vlan") {
+            continue;
+        }
+        ip("link set upper addrgenmode none; link set upper up");
+        let mut interface = Interface::open("upper", SMALL).unwrap();
+        // The kernel tells a bridge of a new carrier up to a second late.
+        while !catch_up(&mut interface).unwrap().is_up {}
+        let lldp = [&[1, 0x80, 0xc2, 0, 0, 14][..], &frame(&[0x88, 0xcc], 100)[6..]].concat();
+        let others = [lldp, frame(&[0x81, 0, 0, 9, 0x88, 0xb5], 100), frame(&[0x88, 0x47], 100)];
+        let mut send_with = |too_long: usize| {
+            others.iter().cycle().take(60).for_each(|frame| wire.write_all(frame).unwrap());
+            let (first, sent) = (catch_up(&mut interface).unwrap(), now());
+            others.iter().for_each(|frame| wire.write_all(frame).unwrap());
+            (0..too_long).for_each(|_| _ = wire.write(&frame(&[0x88, 0x47], 1508)));
+            let seen = catch_up(&mut interface).unwrap();
+            (first.dropped + seen.dropped, seen.gap_until >= sent)
+        };
+        assert_eq!([0, 5].map(&mut send_with), [(0, false), (5, true)], "{stack}");
+    }
+}
+
+#[test]
+fn frames_that_are_dropped_below_an_interface_in_another_namespace_are_a_gap() {
+    if !enter_namespace() {
+        return;
+    }
+    // SAFETY: the call takes no pointers.
+    let this_thread = unsafe { libc::gettid() };
+    let add = || {
+        assert!(enter_namespace());
+        let wire = raw_pair();
+        ip(&format!("link add link b name upper netns {this_thread} type macvlan mode passthru"));
+        wire
+    };
+    let mut wire = thread::scope(|scope| scope.spawn(add).join().unwrap());
+    ip("link set upper addrgenmode none; link set upper up");
+    let mut interface = Interface::open("upper", SMALL).unwrap();
+    (0..5).for_each(|_| _ = wire.write(&frame(&[0x88, 0x47], 1508)));
+    assert_eq!(catch_up(&mut interface).unwrap().dropped, 5);
+}
+
 #[test]
 fn frames_that_only_the_hosts_own_stack_drops_are_no_gap() {
     if !enter_namespace() {
@@ -416,46 +476,54 @@ fn merged_frames_are_split_into_segments_of_the_size_on_the_wire() {
     assert!(seen.packets.iter().all(|packet| packet.segment.len <= 1448));
 }
 
+/// What a guest writes to have its host do this `struct virtio_net_hdr`'s offload on an IPv4 packet.
+fn offloaded(offload: [u16; 5], protocol: u8, rest: &[u8]) -> Vec<u8> {
+    let [high, low] = (20 + rest.len() as u16).to_be_bytes();
+    let ip = [8, 0, 0x45, 0, high, low, 0, 0, 0, 0, 64, protocol, 0, 0, 10, 0, 0, 1, 10, 0, 0, 2];
+    [&offload.map(u16::to_le_bytes).concat(), &frame(&ip, 0), rest].concat()
+}
+
+/// With `PACKET_VNET_HDR`, any kernel drops this frame, and most then drop all that follow.
 #[test]
-fn a_slot_that_the_kernel_leaves_unwritten_gives_no_frame() {
+fn a_frame_whose_fragmentation_is_left_to_the_host_is_captured_like_any_other() {
     if !enter_namespace() {
         return;
     }
     let Some(mut guest) = add_guest("vm") else { return };
-    let options = InterfaceOptions { rings: 1, buffer_bytes: 1 << 20 };
-    let mut interface = Interface::open("vm", options).unwrap();
-    let datagram = |offload: [u16; 5], len: u16| {
-        let ([a, b], [c, d]) = ((28 + len).to_be_bytes(), (8 + len).to_be_bytes());
-        let headers =
-            [8, 0, 0x45, 0, a, b, 0, 0, 0, 0, 64, 17, 0, 0, 10, 0, 0, 1, 10, 0, 0, 2, 0, 9, 0, 9, c, d, 0, 0];
-        [offload.map(u16::to_le_bytes).concat(), frame(&headers, len.into())].concat()
-    };
-    // These leave a frame in every slot.
+    let mut interface = Interface::open("vm", InterfaceOptions { rings: 1, buffer_bytes: 1 << 20 }).unwrap();
+    let datagram = [&[0, 9, 0, 9, 15, 168, 0, 0][..], &[0; 4000]].concat();
     for _ in 0..20 {
-        (0..100).for_each(|_| guest.write_all(&datagram([0; 5], 100)).unwrap());
-        assert_eq!(catch_up(&mut interface).unwrap().frames, 100);
-    }
-    // The guest leaves the fragmentation to its host, for which a ring has no description.
-    guest.write_all(&datagram([0x0301, 42, 1472, 34, 6], 4000)).unwrap();
-    guest.write_all(&datagram([0; 5], 100)).unwrap();
-    let seen = catch_up(&mut interface).unwrap();
-    assert!(seen.frames + seen.dropped == 2 && !interface.poll().unwrap().is_jammed);
-    if seen.frames == 0 {
-        // This kernel has jammed the ring, so that must be noticed, and a new ring must work.
-        guest.write_all(&datagram([0; 5], 100)).unwrap();
-        assert!(catch_up(&mut interface).unwrap().dropped == 1 && interface.poll().unwrap().is_jammed);
-        interface = Interface::open("vm", options).unwrap();
-    }
-    guest.write_all(&datagram([0; 5], 100)).unwrap();
-    let seen = catch_up(&mut interface).unwrap();
-    assert_eq!((seen.frames, seen.dropped), (1, 0));
-    // Other kernels than the newest drop all that follows. This looks the same on any.
-    for _ in 0..3 {
-        guest.write_all(&datagram([0x0301, 42, 1472, 34, 6], 4000)).unwrap();
+        for offload in [[0x0301, 42, 1472, 34, 6], [0; 5]].repeat(100) {
+            guest.write_all(&offloaded(offload, 17, &datagram)).unwrap();
+        }
         let seen = catch_up(&mut interface).unwrap();
-        assert_eq!((seen.frames, seen.dropped), (0, 1));
+        assert_eq!((seen.frames, seen.dropped, seen.gap_until), (200, 0, CaptureTime::ZERO));
     }
-    assert!(interface.poll().unwrap().is_jammed);
+}
+
+#[test]
+fn merged_frames_of_every_length_keep_their_segments_size_also_in_a_backlog() {
+    if !enter_namespace() {
+        return;
+    }
+    let Some(mut guest) = add_guest("vm") else { return };
+    let mut interface = Interface::open("vm", SMALL).unwrap();
+    let mut sent = Vec::new();
+    for number in 0..60_000u32 {
+        // The lengths pass those by which the filter marks a frame.
+        let (len, is_merged) = (16 + number % 601, number % 3 > 0);
+        let size = if is_merged { len - 1 - number % 7 } else { len };
+        let seq = (1000 * number).to_be_bytes();
+        let tcp =
+            [&[0, 9, 0, 9][..], &seq, &[0, 0, 0, 1, 0x50, 0x10, 1, 0, 0, 0, 0, 0], &vec![0; len as usize]];
+        let offload = if is_merged { [0x0101, 54, size as u16, 34, 16] } else { [0; 5] };
+        guest.write_all(&offloaded(offload, 6, &tcp.concat())).unwrap();
+        sent.extend((0..len).step_by(size as usize).map(|at| (1000 * number + at, size.min(len - at))));
+    }
+    let seen = catch_up(&mut interface).unwrap();
+    let found = Vec::from_iter(seen.packets.iter().map(|packet| (packet.segment.seq, packet.segment.len)));
+    assert_eq!(found.iter().zip(&sent).find(|(found, sent)| found != sent), None);
+    assert_eq!((seen.dropped, seen.merged, found.len()), (0, 40_000, sent.len()));
 }
 
 #[test]
@@ -726,37 +794,5 @@ fn small_flows_lose_no_frame_in_a_ring_that_a_large_one_has_filled() {
             0,
             "frames were dropped though the rings had room"
         );
-    }
-}
-
-/// The kernel chooses a ring before it takes that ring's lock. Each try fills one ring once, and leaves the others
-/// under three quarters full. About one in fifty loses a frame, and the test ends with the first that does.
-#[test]
-#[should_panic(expected = "the rings had room")]
-fn two_cores_that_race_for_a_rings_last_slot_lose_no_frame() {
-    let has_cores = thread::available_parallelism().is_ok_and(|cores| cores.get() > 1);
-    assert!(
-        enter_namespace() && has_cores,
-        "skipped: it takes root and two cores to show that the rings had room"
-    );
-    let mut interface = Interface::open("lo", InterfaceOptions { rings: 8, buffer_bytes: 8 << 20 }).unwrap();
-    let sockets = Vec::from_iter((0..200).map(|_| UdpSocket::bind("127.0.0.1:0").unwrap()));
-    let barrier = std::sync::Barrier::new(4);
-    for _ in 0..3000 {
-        send_on_loopback(1500);
-        thread::scope(|scope| {
-            for sockets in sockets.chunks(50) {
-                scope.spawn(|| {
-                    barrier.wait();
-                    for socket in sockets.iter().cycle().take(1250) {
-                        socket.send_to(&[0], socket.local_addr().unwrap()).unwrap();
-                    }
-                });
-            }
-        });
-        let dropped = catch_up(&mut interface).unwrap().dropped;
-        assert_eq!(dropped, 0, "frames were dropped though the rings had room");
-        // This frees their slots.
-        interface.poll().unwrap();
     }
 }

@@ -16,7 +16,6 @@ mod founding;
 mod generated;
 mod harness;
 mod holding;
-mod jammed_ring;
 mod lab;
 mod links;
 mod live;

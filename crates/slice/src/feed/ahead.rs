@@ -5,7 +5,7 @@
 
 use std::ops::{Range, RangeInclusive};
 
-use crosstap_packet::{Frame, Parsed, Parser, Row, Skip, Stations};
+use crosstap_packet::{Frame, Parsed, Parser, Row, Skip, Stations, capture_hosts};
 use crosstap_timing::{CaptureTime, Micros};
 use fearless_simd::{Level, Simd, dispatch};
 
@@ -52,7 +52,9 @@ impl ParsedAhead {
             (Parser::to_depth(0), self.parcel.clear(), [Parsed::default(); GROUP_PACKETS]);
         // It stays out of the list until it ends, so that it can be in registers.
         let mut stretch = PlainStretch::empty(0, 0, CaptureTime::ZERO, false);
+        let has_hosts = !capture_hosts().is_empty();
         for (place, frame) in frames.enumerate() {
+            let frame = frame.filter(|frame| !(has_hosts && frame.is_marked_as_hosts()));
             let Some(frame @ Frame { time, .. }) = frame else { continue };
             let packet = &mut group[stretch.packets.end % GROUP_PACKETS];
             let since_first = time.wrapping_since(*stretch.span.start()).as_micros() as u32 & Row::TIME;

@@ -11,7 +11,8 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use crosstap_packet::{
-    BusiestTunnels, Erspan, Frame, FrameNotes, Parsed, Parser, Skip, SkipCounts, TrafficSource, tunnel_ends,
+    BusiestTunnels, Erspan, Frame, FrameNotes, Parsed, Parser, Skip, SkipCounts, TrafficSource,
+    capture_hosts, tunnel_ends,
 };
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 use fearless_simd::{Simd, dispatch};
@@ -175,6 +176,7 @@ impl<C: Cutter> FeedBuilder<C> {
         mut frames: impl Iterator<Item = Frame<'f>>,
         mut each: impl FnMut(&Parsed, CaptureTime),
     ) {
+        let has_hosts = !capture_hosts().is_empty();
         loop {
             let (open, origin, places) = self.batcher.open_step().free_places();
             let is_plain = self.mirror_order.released().is_none();
@@ -185,7 +187,9 @@ impl<C: Cutter> FeedBuilder<C> {
             let interruption = loop {
                 let Some(out) = free.first_mut() else { break None };
                 let Some(frame) = frames.next() else { break Some(None) };
-                let is_routine = frame.time.wrapping_since(last_time) <= pause && frame.time < end;
+                let is_routine = frame.time.wrapping_since(last_time) <= pause
+                    && frame.time < end
+                    && !(has_hosts && frame.is_marked_as_hosts());
                 let time = frame.time.wrapping_since(origin).as_narrow();
                 let parsed = if is_routine { self.parser.parse_plain(simd, &frame, time, out) } else { None };
                 let vouches = match parsed {

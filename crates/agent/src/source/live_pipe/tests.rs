@@ -396,13 +396,17 @@ fn the_time_before_a_tool_has_begun_anew_is_a_gap() {
 }
 
 /// The mirror fails after 11 s, and the capturing host's own TCP goes on.
-fn gaps_beside_hosts_tcp(known_addresses: Vec<[u8; 6]>, told_address: Option<[u8; 6]>) -> Vec<(u64, u64)> {
+fn gaps_beside_hosts_tcp(
+    host: [u8; 6],
+    known_addresses: Vec<[u8; 6]>,
+    told_address: Option<[u8; 6]>,
+) -> Vec<(u64, u64)> {
     let mut tap = Tap::start(1);
     tap.pipe.host = HostAddresses::of(known_addresses);
     told_address.into_iter().for_each(|address| tap.notice(Notice::HostAddress(address)));
     tap.flow(11_000, 20, 0);
     tap.run(21_000, |tap, ms| {
-        let data = [&[2; 6][..], &[4; 6], &[8, 0], &syn(22)].concat();
+        let data = [&[2; 6][..], &host, &[8, 0], &syn(22)].concat();
         let frame = Frame { link_type: link_type::ETHERNET, wire_len: 54, ..stamped(ms, &data) };
         tap.pipe.handle_frame(
             &frame,
@@ -415,23 +419,19 @@ fn gaps_beside_hosts_tcp(known_addresses: Vec<[u8; 6]>, told_address: Option<[u8
 
 #[test]
 fn this_hosts_tcp_hides_no_dark_mirror() {
-    assert_eq!(gaps_beside_hosts_tcp(vec![[4; 6]], None), [(10_000, 20_000)]);
+    assert_eq!(gaps_beside_hosts_tcp([4; 6], vec![[4; 6]], None), [(10_000, 20_000)]);
 }
 
 #[test]
 fn nor_does_that_of_a_host_whose_address_the_pipe_tells() {
-    assert_eq!(gaps_beside_hosts_tcp(Vec::new(), Some([4; 6])), [(10_000, 20_000)]);
+    assert_eq!(gaps_beside_hosts_tcp([4; 6], Vec::new(), Some([4; 6])), [(10_000, 20_000)]);
 }
 
-/// Ethernet does not say which frames are the capturing host's, and the agent knows only its own host's addresses.
 #[test]
-#[should_panic(expected = "the host's TCP passes for the mirror's")]
-fn the_tcp_of_another_host_that_runs_the_tool_hides_no_dark_mirror() {
-    assert_eq!(
-        gaps_beside_hosts_tcp(Vec::new(), None),
-        [(10_000, 20_000)],
-        "the host's TCP passes for the mirror's"
-    );
+fn the_tcp_of_another_host_that_the_operator_names_hides_no_dark_mirror() {
+    // The list holds for the whole process, so no other test has this address.
+    crosstap_packet::name_capture_hosts(vec![[6; 6]]);
+    assert_eq!(gaps_beside_hosts_tcp([6; 6], Vec::new(), None), [(10_000, 20_000)]);
 }
 
 #[test]

@@ -111,3 +111,21 @@ fn a_busy_tunnel_that_ends_on_a_link_is_a_gap_only_if_it_is_read() {
     let records = Captures::of(&[sorted([crossing, others].concat())]).records("--tunnel-ends none");
     assert!(records.len() == 30 && records.iter().all(|record| record["partial"] == false));
 }
+
+#[test]
+fn a_named_hosts_tcp_hides_no_dark_mirror_in_an_ethernet_file_and_is_counted() {
+    let own = repeated(ssh(SETTING, 2), Micros::ZERO..20 * SECOND, 2 * MILLISECOND);
+    let has_gap = |seconds: &[Range<u64>]| {
+        let captures = Captures::of(&[sorted([link(SETTING, seconds), own.clone()].concat())]);
+        let (path, frame) = (captures.dir.path().join("a.pcap"), ethernet(&own[0].1));
+        let mut file = std::fs::read(&path).unwrap();
+        for at in Vec::from_iter((0..file.len()).filter(|&at| file[at..].starts_with(&frame))) {
+            file[at + 6..at + 12].fill(0xa4);
+        }
+        std::fs::write(path, file).unwrap();
+        let records = captures.records("--capture-host 02:00:00:00:00:01,A4-a4-a4-a4-a4-a4");
+        assert!(records.iter().any(|record| record["server_port"] == 22));
+        records.iter().any(|record| record["missing_taps"][0] == "a")
+    };
+    assert!(has_gap(&[0..4, 9..20]) && !has_gap(&[0..4, 4..20]));
+}

@@ -98,12 +98,16 @@ fn by_default_a_stranger_forges_no_record() {
     assert_eq!(clients(&mirrored, ""), clients(&diluted, ""));
 }
 
-/// It looks just like a mirror's capture, which the test above wants read. See journal/admitted-limits.md.
+/// A stranger's forgery looks just like a mirror's capture, which the test above wants read.
 #[test]
-#[should_panic(expected = "the forgery is believed")]
-fn a_stranger_forges_no_record_in_a_capture_without_plain_tcp() {
-    let output = capture(&[gtp_u(STRANGER, &packet(3))]).command("").output().unwrap();
-    assert!(!String::from_utf8(output.stdout).unwrap().contains("10.0.0.1"), "the forgery is believed");
+fn a_capture_without_plain_tcp_is_read_with_a_warning_that_names_its_tunnels_ends() {
+    let forged = capture(&[gtp_u(STRANGER, &packet(3))]);
+    let [read, refused] = ["", "--tunnel-ends none"].map(|options| forged.command(options).output().unwrap());
+    let [records, said, nothing] =
+        [read.stdout, read.stderr, refused.stdout].map(|bytes| String::from_utf8(bytes).unwrap());
+    assert!(records.contains("10.0.0.1") && !nothing.contains("10.0.0.1"));
+    let warning = said.lines().find(|line| line.contains("Check that these ends are yours"));
+    assert!(warning.is_some_and(|line| line.contains("--tunnel-ends 192.0.2.2,203.0.113.9")), "{said}");
 }
 
 /// At 0 s and 100 s a connection whose answers take a tunnel if `is_hidden`, at 200 s one that really has no answers,
