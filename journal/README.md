@@ -180,6 +180,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 |---|---|
 | [What is safe](what-is-safe.md) | One predicate judges the cluster as a step would leave it. |
 | [Sources vouch](sources-vouch.md) | Only a source's own readable frames vouch for its time. |
+| [Habits of Linux TCP](habits-of-linux-tcp.md) | Flights that are cut anew, cut-off D-SACKs, crossing SYN-ACKs and merged frames without a handshake. |
 | [One answer for a connection](one-answer-for-a-connection.md) | Counts are the same in every layout and across any silence, or null, or marked. |
 | [Asking the table](asking-the-table.md) | Receipts name blocks, and the operator says why some are gone. |
 | [Kafka's client](kafka-client.md) | librdkafka, which takes a throttled write for a success. |

@@ -32,7 +32,8 @@ pub struct Segment {
     pub flags: Flags,
     pub ttl: u8,
     /// The first SACK block. A D-SACK that lies within the second block has that one's end, so that both can be
-    /// checked against what was sent.
+    /// checked against what was sent. If the snap length has cut off its end, that equals its start. If that is cut off
+    /// too, both equal `ack`.
     pub sack_start: u32,
     pub sack_end: u32,
     /// The MSS option of a SYN or SYN-ACK; zero if absent. Other segments keep their [`Segment::dsack_len`] here.
@@ -95,7 +96,8 @@ bit_set! {
         SACK = 0x02,
         /// The first SACK block reports a duplicate (RFC 2883).
         DSACK = 0x04,
-        /// The snap length cut the options off, so an absent option proves nothing.
+        /// The snap length cut the options off, so an absent option proves nothing. With `SACK` and without `DSACK`, the
+        /// block may be a D-SACK all the same.
         OPTIONS_CUT = 0x08,
         /// The capture's clock misbehaved and `time` is a stand-in: take no RTT sample from it.
         RESTAMPED = 0x10,

@@ -7,6 +7,8 @@ use crate::layer::{be16, be32};
 use crate::{Flags, Flow, Marks, Parsed, Segment, Skip};
 
 const FIXED_LEN: usize = 20;
+/// The two edges of a SACK block.
+const BLOCK_BYTES: usize = 8;
 /// No padding or usual trailer is this long, and no segment of a bulk transfer is shorter.
 pub(crate) const MIN_OFFLOADED_LEN: u32 = 128;
 
@@ -129,26 +131,50 @@ fn read_options(captured: &[u8], len: usize, segment: &mut Segment) {
     if captured.len() < len {
         segment.marks = Marks::OPTIONS_CUT;
     }
-    let mut bytes = &captured[..len.min(captured.len())];
+    let (mut bytes, mut left) = (&captured[..len.min(captured.len())], len);
     loop {
         let (kind, option_len) = match *bytes {
             [option::NOP, ref after @ ..] => {
-                bytes = after;
+                (bytes, left) = (after, left - 1);
                 continue;
             }
             [kind, option_len @ 2..=u8::MAX, ..] if kind != option::END => (kind, usize::from(option_len)),
+            [] | [option::SACK | option::TIMESTAMPS] if bytes.len() < left => {
+                let lack_timestamps = bytes == [option::SACK] || segment.marks.any(Marks::TIMESTAMPS);
+                return note_unseen_options(left, lack_timestamps, segment);
+            }
             _ => return,
         };
         let (whole, after) = bytes.split_at(option_len.min(bytes.len()));
-        bytes = after;
+        (bytes, left) = (after, left.saturating_sub(option_len));
         match (kind, option_len, &whole[2..]) {
             (option::MSS, 4, &[high, low]) if segment.flags.any(Flags::SYN) => {
                 segment.mss = u16::from_be_bytes([high, low]);
             }
-            (option::TIMESTAMPS, 10, value) => read_timestamps(value, segment),
-            (option::SACK, 10 | 18 | 26 | 34, value) => read_sack(value, segment),
+            (option::TIMESTAMPS, 10, value) => {
+                read_timestamps(value, segment);
+                if bytes.is_empty() {
+                    return note_unseen_options(left, true, segment);
+                }
+            }
+            (option::SACK, 10 | 18 | 26 | 34, value) => {
+                let is_decided = read_sack(value, option_len / BLOCK_BYTES, segment);
+                if is_decided && (left == 0 || segment.marks.any(Marks::TIMESTAMPS)) {
+                    segment.marks.0 &= !Marks::OPTIONS_CUT.0;
+                }
+            }
             _ => {}
         }
+    }
+}
+
+/// Takes the last `len` bytes of options for a SACK if they have room for one, beside timestamps unless they are known to
+/// `lack_timestamps`.
+fn note_unseen_options(len: usize, lack_timestamps: bool, segment: &mut Segment) {
+    const STAMPS_BYTES: usize = 10;
+    let least = 2 + BLOCK_BYTES + if lack_timestamps { 0 } else { STAMPS_BYTES };
+    if len >= least && !segment.flags.any(Flags::SYN) && !segment.marks.any(Marks::SACK) {
+        read_sack(&[], 1, segment);
     }
 }
 
@@ -160,10 +186,12 @@ fn read_timestamps(value: &[u8], segment: &mut Segment) {
     }
 }
 
-/// The first block is a D-SACK if it starts below the ACK or lies within the second (RFC 2883, 5).
-fn read_sack(value: &[u8], segment: &mut Segment) {
-    let Some((first, others)) = value.split_first_chunk::<8>() else { return };
-    let (start, end) = (be32(first, 0), be32(first, 4));
+/// The first block is a D-SACK if it starts below the ACK or lies within the second (RFC 2883, 5). Returns whether
+/// `value` has enough of its `blocks` to tell that, and to give a D-SACK's length.
+fn read_sack(value: &[u8], blocks: usize, segment: &mut Segment) -> bool {
+    let edge = |at: usize| value.get(at..)?.first_chunk().copied().map(u32::from_be_bytes);
+    let start = edge(0).unwrap_or(segment.ack);
+    let (end, others) = (edge(4).unwrap_or(start), value.get(BLOCK_BYTES..).unwrap_or_default());
     let before = |a: u32, b: u32| (a.wrapping_sub(b) as i32) < 0;
     let below_ack = segment.flags.any(Flags::ACK) && before(start, segment.ack);
     let holder = others
@@ -175,4 +203,12 @@ fn read_sack(value: &[u8], segment: &mut Segment) {
     }
     segment.marks =
         segment.marks | if below_ack || holder.is_some() { Marks::SACK | Marks::DSACK } else { Marks::SACK };
+    value.len()
+        >= if below_ack {
+            BLOCK_BYTES
+        } else if blocks > 1 {
+            2 * BLOCK_BYTES
+        } else {
+            BLOCK_BYTES / 2
+        }
 }

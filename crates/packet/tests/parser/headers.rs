@@ -321,13 +321,32 @@ fn a_short_snap_length_keeps_the_counts_and_marks_the_options_unknown() {
     for snap_len in 0..100 {
         let marks = match snap_len {
             ..50 => None,
-            50..66 => Some(Marks::OPTIONS_CUT),
-            66..78 => Some(Marks::OPTIONS_CUT | Marks::TIMESTAMPS),
-            78..86 => Some(Marks::OPTIONS_CUT | Marks::TIMESTAMPS | Marks::SACK),
+            50..66 => Some(Marks::OPTIONS_CUT | Marks::SACK),
+            66..86 => Some(Marks::OPTIONS_CUT | Marks::TIMESTAMPS | Marks::SACK),
             _ => Some(Marks::TIMESTAMPS | Marks::SACK),
         };
         let seen = parse_first(snap_len, &bytes).map(|packet| (packet.segment.len, packet.segment.marks));
         assert_eq!(seen, marks.map(|marks| (1400, marks)).ok_or(Skip::Truncated), "{snap_len}");
+    }
+}
+
+#[test]
+fn a_cut_sack_option_gives_the_edges_that_were_captured() {
+    let cut = |snap_len: usize, options: &[u8]| {
+        let segment = parse_first(snap_len, &ethernet(IPV4, &ipv4(TCP, &tcp(options, 0)))).unwrap().segment;
+        let marks = [Marks::SACK, Marks::DSACK, Marks::OPTIONS_CUT].map(|mark| segment.marks.any(mark));
+        ([segment.sack_start, segment.sack_end].map(|edge| edge.wrapping_sub(segment.ack) as i32), marks)
+    };
+    let ack = parse_ip(&ipv4(TCP, &tcp(&[], 0))).unwrap().segment.ack;
+    let [below, above] =
+        [(ack - 300, ack), (ack + 300, ack + 600)].map(|block| join(&TIMESTAMPS, &sack(&[block])));
+    assert_eq!(cut(76, &below), ([-300, -300], [true, true, true]));
+    assert_eq!(cut(76, &above), ([300, 300], [true, false, false]));
+    for snap_len in 54..74 {
+        assert_eq!(cut(snap_len, &below), ([0, 0], [true, false, true]), "{snap_len}");
+    }
+    for snap_len in 54..66 {
+        assert_eq!(cut(snap_len, &TIMESTAMPS).1, [false, false, true], "{snap_len}");
     }
 }
 

@@ -9,7 +9,9 @@ use crate::dormant::Resumed;
 use crate::rtt::{BACK_TO_BACK, PriorState, Rtt};
 use crate::segment_kinds::is_ordinary;
 use crate::seq::{MAX_JUMP, MAX_LEAD, SegmentExt, SeqNumber, ShortTime};
-use crate::sequence::{DataOrder, HoleOpener, LONG_HOLD, SegmentContext, StreamFront};
+use crate::sequence::{
+    Cut, DataOrder, HoleOpener, LONG_HOLD, SegmentContext, SegmentSize, StreamFront, may_hide_dsack,
+};
 
 /// Across two taps, a side this long shows that acknowledgements are not stamped before their data.
 const TIMELY_SIDE: SignedShortMicros = SignedShortMicros::from_millis(1);
@@ -68,7 +70,7 @@ impl FullState {
         let repeats_before = is_syn.then(|| self.halves[side].stream.counters().repeats);
         self.analyse(tap, segment, rules);
         let (sender, payloads) = (&mut self.halves[side], &mut self.payloads[side]);
-        payloads.note(segment.len, (sender.vantages.is_none() && is_segment(segment)).into());
+        payloads.note(segment.len, sender.vantages.is_none() && is_segment(segment));
         if let Some(before) = repeats_before {
             payloads.add_syn_repeats(sender.stream.counters().repeats.saturating_sub(before));
         }
@@ -94,6 +96,7 @@ impl FullState {
         let is_of_earlier_piece = self.resumed.as_ref().is_some_and(|resumed| resumed.had_sent(segment));
         let is_rest =
             sender.sends_rest(segment, peer, Some(payloads.longest()).filter(|_| !is_of_earlier_piece));
+        let mss = self.segment_size(segment);
         let peer_silence = segment.short_time() - peer.last;
         if sender.sightings == 0
             && sender.tap != tap
@@ -113,10 +116,13 @@ impl FullState {
             let is_late = pair.was_answered_long_ago(tap, segment, first, rules);
             pair.sender.seen |= SeenFlags::AMBIGUOUS.only_if(is_late && !misfits);
         }
+        let cut = pair.sender.follow_recut(tap, segment, pair.peer, payloads);
         let mut context = SegmentContext {
             rtt,
             is_resumed,
-            is_rest,
+            is_rest: cut == Cut::Rest || (cut == Cut::AsBefore && is_rest),
+            is_recut: cut != Cut::AsBefore,
+            mss,
             syn_repeats: payloads.syn_repeats(),
             ..pair.context(tap, segment, first, rules)
         };
@@ -147,6 +153,10 @@ impl FullState {
         let fills_hole = pair.sender.stream.first_hole_in(segment.seq(), segment.end()).is_some()
             || pair.sender.stream.start.is_after(segment.seq());
         let is_new_tap = segment.flags.any(Flags::SYN) && !pair.sender.taps().contains(&tap);
+        let has_sack = segment.marks.any(Marks::SACK) || may_hide_dsack(segment, pair.sender.ack);
+        if pair.sender.answers_resent_syn_ack(pair.peer) {
+            pair.peer.note_echoed_syn_ack(segment);
+        }
         let mut observed = pair.sender.observe(tap, segment, peer_next, &context);
         let (counted, is_copy) = (pair.sender.stream.counters(), pair.sender.copies() != copies_before);
         // The copy from a tap that trails far behind has an old acknowledgement, which has not jumped.
@@ -170,10 +180,9 @@ impl FullState {
         if needless > 0 {
             pair.note_needless(segment, next_before, needless);
         }
-        if segment.marks.any(Marks::DSACK)
-            && (observed.timed || pair.sender.is_heard_untimed(segment.ttl, is_copy))
-        {
-            pair.note_dsack(segment);
+        if has_sack {
+            let is_heard = observed.timed || pair.sender.is_heard_untimed(segment.ttl, is_copy);
+            pair.note_sack(tap, segment, is_heard, &context);
         }
         observed.timed &= !segment.marks.any(Marks::RESTAMPED);
         // The tap that missed the first try leads now. At one that trails, answers may be stamped before their data.
@@ -249,7 +258,7 @@ impl PairMut<'_> {
         SegmentContext {
             lag: rules.short_lag(),
             rtt: self.rtt.estimate(),
-            mss: sender.mss_towards(peer),
+            mss: SegmentSize::Whole,
             ack: peer.highest_ack(),
             is_acked_here: peer.ack_at(tap).is_some_and(|ack| !segment.end().is_after(ack)),
             is_unacked_here: peer.ack_at(tap).is_some_and(|ack| segment.end().is_after(ack)),
@@ -267,6 +276,8 @@ impl PairMut<'_> {
             peer_has_asked: peer.has(SeenFlags::SACK | SeenFlags::PLAIN_DUPLICATE),
             was_resent: segment.seq_len() > 0 && sender.stream.has_resent(segment),
             is_rest: false,
+            is_recut: false,
+            is_owed_report: peer.is_owed(segment),
             syn_repeats: 0,
             retries_byte: sender.fingerprint.is_retried_byte(segment, ts_val, silence),
             may_be_copy: false,

@@ -234,7 +234,10 @@ fn direction(full: &FullState, side: Side, established: bool, taps: Taps) -> Dir
     // Without the acknowledgements, nothing tells a segment that was lost from one that was retransmitted
     // spuriously.
     let lost_after = Some(counters.repeats.saturating_sub(explained)).filter(|&lost| lost == 0 || acks_seen);
-    let unexplained = unrequested.saturating_sub(spurious.unwrap_or(0));
+    let maybe_needless = lost_after.map_or(0, |lost| lost.min(peer.hidden_dsacks()));
+    let is_need_known = maybe_needless <= counters.retransmissions / RETRANSMISSIONS_PER_DOUBT;
+    let (spurious, lost_after) = (spurious.filter(|_| is_need_known), lost_after.filter(|_| is_need_known));
+    let unexplained = unrequested.saturating_sub(spurious.unwrap_or(0)).max(maybe_needless);
     let samples = vantages.map_or(0, |vantages| vantages.possible_samples(sender, peer.highest_ack()));
     let doubtful = counters.doubtful.saturating_add(samples).min(counters.retransmissions);
     // Between parallel taps, reordering looks just like a longer route or a later clock.

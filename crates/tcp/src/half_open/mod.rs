@@ -39,6 +39,9 @@ const SPAN_MASK: u32 = (1 << SPAN_BITS) - 1;
 /// Stands for any later reply. Its time is then known only as the last packet's, so no packet may follow it.
 const UNTIMED: Micros = Micros::from_micros((1 << REPLY_BITS) - 1);
 
+/// A retry this soon after a resent SYN-ACK has crossed it, since timers wait for a second (RFC 6298, section 2.1).
+const CROSSING_RETRIES: Micros = Micros::from_millis(500);
+
 /// A connection that has shown nothing but a SYN, its answer and their retries.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 #[repr(C, packed(4))]
@@ -347,6 +350,37 @@ impl HalfOpen {
         }
     }
 
+    /// Whether a sighting that makes a direction `next` means two SYN-ACKs in one round of retries. Only the full state
+    /// can tell which of them was needed.
+    #[inline]
+    fn crosses_resent_answer(&self, at: usize, next: PackedHalf, since: Micros) -> bool {
+        let (head, [client, server]) = (self.head, self.halves);
+        if server.packets() < 2 || head.refused() == 1 || server.header_hash() == HeaderHash::QUICK_RETRY {
+            return false;
+        }
+        // The full state would not know the original of a mirror's copy that is still to come.
+        let awaits_copy =
+            |half: PackedHalf| !half.sightings().is_multiple_of(half.packets() * half.tap_count());
+        let has_copies = server.sightings() > server.packets() * server.tap_count();
+        if has_copies && (awaits_copy(client) || awaits_copy(server)) {
+            return false;
+        }
+        let is_new_round = next.packets() > self.halves[at].packets();
+        // Without a sign of a mirror, what seems to be a copy at the same tap is likelier the second answer.
+        let answers_again =
+            at == SERVER && (is_new_round || (next.seen_at() == server.seen_at() && !has_copies));
+        match head.server_last() {
+            1 => (is_new_round || answers_again) && since <= CROSSING_RETRIES,
+            // The SYN was between two taps when the server's timer fired.
+            _ => {
+                answers_again
+                    && client.tap_count() > 1
+                    && server.packets() >= client.packets()
+                    && since <= LATE_COPY_DELAY.widen()
+            }
+        }
+    }
+
     /// Takes in a segment if the pattern stays regular. `None` leaves the state unchanged.
     #[inline]
     fn observe_if_regular(&mut self, tap: TapId, segment: &Segment, rules: &Rules) -> Option<()> {
@@ -396,7 +430,11 @@ impl HalfOpen {
             let round_age = if head.server_last() == at as u64 || is_latest_round { since } else { half_age };
             let repeat =
                 || if abandons { Repeat::Differs } else { self.judge_repeat(at, segment, round_age) };
-            self.halves[at] = next_sighting(half, tap, segment, abandons, repeat, waited <= rules.lag())?;
+            let next = next_sighting(half, tap, segment, abandons, repeat, waited <= rules.lag())?;
+            if !abandons && self.crosses_resent_answer(at, next, since) {
+                return None;
+            }
+            self.halves[at] = next;
             let is_further = u64::from(segment.ttl) % (1 << TTL_BITS) <= half.ttl();
             if (at, head.server_first()) == (CLIENT, 0)
                 && self.halves[at].tap_count() > half.tap_count()

@@ -34,9 +34,10 @@ impl HalfConnection {
         };
         let precedes_syn =
             peer.has(SeenFlags::ANY_SYN) && peer.start_is_comparable() && peer.stream.start.is_after(start);
+        let is_cut = segment.marks.any(Marks::OPTIONS_CUT) && segment.sack_end() == start;
         if precedes_syn
             || ack.distance_to(start) > reach
-            || !segment.sack_end().is_within(start, last_end)
+            || !(is_cut || segment.sack_end().is_within(start, last_end))
             || start.is_after(last_end)
         {
             self.seen.insert(SeenFlags::FALSE_SACK);

@@ -3,8 +3,8 @@
 use crosstap_timing::ShortMicros;
 
 use super::cause::StreamFront;
-use super::counters::Mss;
 use super::holes::HoleOpener;
+use super::segment_size::SegmentSize;
 use crate::rtt::RttEstimate;
 use crate::seq::SeqNumber;
 
@@ -13,7 +13,7 @@ use crate::seq::SeqNumber;
 pub struct SegmentContext {
     pub lag: ShortMicros,
     pub rtt: RttEstimate,
-    pub mss: Mss,
+    pub mss: SegmentSize,
     /// The receiver's highest acknowledgement.
     pub ack: Option<SeqNumber>,
     /// Whether `ack` is free of answers to segments that are yet to be shown.
@@ -37,6 +37,10 @@ pub struct SegmentContext {
     pub was_resent: bool,
     /// It is the [rest](super::rests) of a packet whose start has been retransmitted.
     pub is_rest: bool,
+    /// It is [shorter than the packet](super::recut) that first had its bytes, and so neither that nor its copy.
+    pub is_recut: bool,
+    /// It has the D-SACK of a repeat that has not been reported yet.
+    pub is_owed_report: bool,
     /// How many of the direction's repeats were SYNs.
     pub syn_repeats: u32,
     /// It is the sender's latest packet, a single byte, over again, and too soon for a keep-alive.

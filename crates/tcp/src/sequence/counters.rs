@@ -1,6 +1,6 @@
 //! Counts a direction's retransmissions, reordered segments and zero windows.
 
-use crosstap_packet::{Flags, Segment};
+use crosstap_packet::{Flags, Marks, Segment};
 
 use super::cause::{Cause, Overtaken};
 use super::context::SegmentContext;
@@ -31,7 +31,8 @@ pub struct SequenceCounters {
     pub zero_windows: u32,
     pub retransmitted_bytes: u64,
     pub repeated_bytes: u64,
-    /// The repeats that may as well have been copies, and where the latest of them ended.
+    /// The repeats that may as well have been copies or whose frame has an unknown number of segments, and where the
+    /// latest possible copy ended.
     pub doubtful: u32,
     pub(super) doubtful_end: SeqNumber,
     /// The retransmissions that two taps may each have added, if one of them shows only samples.
@@ -143,7 +144,12 @@ impl SequenceCounters {
                 // TTL of zero marks a round that the compact state plays back.
                 let is_queued =
                     segment.flags.any(Flags::SYN) && segment.ttl != 0 && context.silence <= LATE_COPY_DELAY;
-                let is_spurious = is_queued || is_original || is_acked;
+                // If another tap has shown its answer, that one's [echo](super::syn_acks) has decided.
+                let is_echoed = segment.flags.any(Flags::ACK)
+                    && segment.marks.any(Marks::TIMESTAMPS)
+                    && context.origin.ts_val.is_some_and(|newest| !segment.ts_val().is_after(newest))
+                    && context.ack == Some(segment.end());
+                let is_spurious = (is_queued && !is_echoed) || is_original || is_acked;
                 if is_spurious {
                     add(&mut self.spurious, segments);
                 }
@@ -162,6 +168,7 @@ impl SequenceCounters {
             {
                 return;
             }
+            Some(_) if context.is_recut && coverage.precedes_hole => Cause::Retransmitted,
             Some(opener) => match Cause::by_headers(segment, &opener) {
                 Some(Cause::Retransmitted) => Cause::Retransmitted,
                 // Clocks and path lengths differ between taps, so their relative order proves nothing.
@@ -181,6 +188,7 @@ impl SequenceCounters {
         match cause {
             Cause::Retransmitted => {
                 self.count_retransmissions(segments, old_bytes.into());
+                add(&mut self.doubtful, if context.mss.is_guessed() { segments } else { 0 });
                 let end = segment.end();
                 self.run = (context.peer_lacks_sack && !context.clocks_agree && end != next)
                     .then(|| run_mark(end, next));

@@ -17,6 +17,8 @@ pub struct SeqCoverage {
     pub opener: Option<HoleOpener>,
     /// Its first byte was in a hole.
     pub(super) starts_in_hole: bool,
+    /// The byte after its last is in a hole.
+    pub(super) precedes_hole: bool,
     /// The segment skipped sequence numbers.
     pub jumped: bool,
     /// What is repeated is the byte of a keep-alive or window probe.

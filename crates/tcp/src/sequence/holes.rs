@@ -114,6 +114,10 @@ impl Holes {
             .filter(|&first| end.is_after(first))
     }
 
+    pub(super) fn end_of(&self, start: SeqNumber) -> Option<SeqNumber> {
+        self.list.get(self.first_ending_after(start)).filter(|hole| hole.start == start).map(|hole| hole.end)
+    }
+
     pub(super) fn is_idle(&self) -> bool {
         self.list.is_empty()
             && self.forgotten.is_none()

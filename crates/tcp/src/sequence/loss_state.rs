@@ -1,14 +1,15 @@
 //! Where a stream keeps its counts and holes.
 //!
 //! Most connections meet a little loss, so small counts stay in place, and a few [`Unmatched`] runs take a small box.
-//! The full one is held only while there are holes or many runs, or once there are gaps, large counts or runs of
-//! retransmissions without SACK.
+//! The full one is held only while there are holes or many runs, or once there are gaps, large counts, runs of
+//! retransmissions without SACK, a flight that was cut anew, or SACKs that the capture cuts off.
 
 use crosstap_packet::Segment;
 
 use super::counters::SequenceCounters;
-use super::dsack::{PackedRuns, ResentRun, ResentRuns, Unmatched};
+use super::dsack::{CutSacks, PackedRuns, ResentRun, ResentRuns, Unmatched};
 use super::holes::{CaptureLoss, Holes};
+use super::recut::Recut;
 use crate::seq::SeqNumber;
 use crate::spare::Spares;
 use crate::stored::flat::FlatReader;
@@ -36,6 +37,9 @@ pub struct Boxed {
     pub(super) capture_loss: CaptureLoss,
     counters: SequenceCounters,
     unmatched: Unmatched,
+    pub(super) recut: Option<Recut>,
+    /// Of the acknowledgements that this stream's sender has sent.
+    pub(super) cut_sacks: CutSacks,
 }
 
 /// Seven counts, the retransmitted bytes and the repeated bytes.
@@ -43,7 +47,7 @@ type Small = ([u8; 7], u32, u32);
 
 const _: () = assert!(size_of::<LossState>() == 16);
 
-stored_struct!(Boxed { holes, capture_loss, counters, unmatched @ 4 });
+stored_struct!(Boxed { holes, capture_loss, counters, unmatched @ 4, recut @ 6, cut_sacks @ 6 });
 
 const NONE: LossState = LossState::Inline { counts: [0; 7], retransmitted_bytes: 0, repeated_bytes: 0 };
 
@@ -141,13 +145,22 @@ impl LossState {
         }
     }
 
+    /// Its unmatched runs, newest first.
+    pub(super) fn runs(&self) -> impl Iterator<Item = ResentRun> {
+        let (packed, list) = match self {
+            LossState::Inline { .. } => (None, None),
+            LossState::Resent { rest, .. } => (Some(&rest.runs), None),
+            LossState::Boxed(boxed) => match &boxed.unmatched {
+                Unmatched::Few(packed) => (Some(packed), None),
+                Unmatched::Many(list) => (None, Some(list)),
+            },
+        };
+        packed.into_iter().flat_map(PackedRuns::iter).chain(list.into_iter().flat_map(|list| list.iter()))
+    }
+
     /// The number and length of the segments in the latest run of retransmissions that ends at `seq`.
     pub(super) fn resent_up_to(&self, seq: SeqNumber) -> Option<(u32, u32)> {
-        match self {
-            LossState::Inline { .. } => None,
-            LossState::Resent { rest, .. } => rest.runs.resent_up_to(seq),
-            LossState::Boxed(boxed) => boxed.unmatched.resent_up_to(seq),
-        }
+        self.runs().find_map(|run| run.resent_up_to(seq))
     }
 
     #[inline]
@@ -222,7 +235,7 @@ impl LossState {
     }
 
     #[inline]
-    fn edit<T>(&mut self, edit: impl FnOnce(&mut Boxed) -> T) -> T {
+    pub(super) fn edit<T>(&mut self, edit: impl FnOnce(&mut Boxed) -> T) -> T {
         let boxed = match &mut *self {
             LossState::Boxed(boxed) => boxed,
             small => small.grow(),
@@ -250,6 +263,7 @@ impl LossState {
         boxed.holes.free_list();
         if let (Some(small), Unmatched::Few(runs)) = (small(&boxed.counters), &mut boxed.unmatched)
             && boxed.capture_loss == CaptureLoss::default()
+            && (boxed.recut, boxed.cut_sacks) == Default::default()
         {
             let smaller = LossState::of(small, std::mem::take(runs));
             self.replace(smaller);

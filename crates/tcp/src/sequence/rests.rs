@@ -30,7 +30,7 @@ impl HalfConnection {
 
     /// Linux cuts several segments anew together if it had sent them together. They then have one rest.
     fn sends_rest_of_run(&self, segment: &Segment, mss: Mss, longest: Option<u32>) -> bool {
-        let options = if segment.marks.any(Marks::TIMESTAMPS) { TIMESTAMP_OPTION_BYTES } else { 0 };
+        let options = options_bytes(segment);
         let announced = Some(u32::from(mss.bytes())).filter(|&bytes| bytes > 0);
         let full = announced.unwrap_or(u32::MAX).min(MAX_UNMERGED_BYTES) - options;
         let run = (segment.len < full).then(|| self.stream.loss.resent_up_to(segment.seq())).flatten();
@@ -57,10 +57,9 @@ impl HalfConnection {
         };
         // A message's short last segment can still fit. A tap further on judges as the first did.
         let may_be_last = segment.end() == self.stream.next || self.stream.has_resent(segment);
-        let was_whole = segment.ip_id == 0 && len + options == IPV6_MSS;
         let completes_longest = [1, count].iter().any(|parts| longest == Some(len + segment.len / parts));
         (!may_be_last || completes_longest || self.stream.counters().rests > 0)
-            && !was_whole
+            && !fills_ipv6_frame(segment, len)
             && segment.len < len
             && (is_rest_of(1) || is_rest_of(count))
     }
@@ -77,8 +76,17 @@ impl HalfConnection {
     }
 }
 
+/// Whether `len` bytes with this segment's headers are all that IPv6 on Ethernet has room for.
+pub(super) fn fills_ipv6_frame(segment: &Segment, len: u32) -> bool {
+    segment.ip_id == 0 && len + options_bytes(segment) == IPV6_MSS
+}
+
+pub(super) fn options_bytes(segment: &Segment) -> u32 {
+    if segment.marks.any(Marks::TIMESTAMPS) { TIMESTAMP_OPTION_BYTES } else { 0 }
+}
+
 /// Whether a segment of `len` bytes may be a full one from which lack of room has cut `trimmed` bytes.
-pub fn is_trimmed(len: u32, trimmed: u32) -> bool {
+fn is_trimmed(len: u32, trimmed: u32) -> bool {
     /// What Linux falls back to if the path drops larger segments, less timestamps and SACK blocks.
     const LEAST_BYTES: u32 = 1_024 - 40;
     len >= LEAST_BYTES

@@ -92,7 +92,7 @@ impl FullState {
         let payloads = [&mut low_fixed, &mut high_fixed].map(|fixed| {
             let parts = SHARED_LANES.map(|lane| fixed[lane] >> u8::BITS);
             SHARED_LANES.into_iter().for_each(|lane| fixed[lane] %= 1 << u8::BITS);
-            Payloads::from_lanes(parts)
+            Payloads::from_lanes(parts, input.rare.version)
         });
         let [span_high, sum_high, first_low, first_high, handshake, low_side, high_side, kind] = fixed;
         let first = CaptureTime::from_micros(join(first_low, first_high));

@@ -140,8 +140,10 @@ fn classify(columns: &Columns, slot: usize, earlier: Compared) -> u32 {
     let duplicate =
         select(has(Marks::SACK | Marks::OPTIONS_CUT), class::DUPLICATE_SACK, class::DUPLICATE_PLAIN)
             | only_if(id_step == 0, class::MAY_BE_COPY);
+    let may_hide_dsack =
+        has(Marks::OPTIONS_CUT) & (has(Marks::SACK) | ((acked | len == 0) & !has(Marks::TIMESTAMPS)));
     select(acked != 0, advance, only_if(len == 0, duplicate))
-        | only_if((wrong != 0) | (shape & shape::WINDOW == 0), class::UNUSUAL)
+        | only_if((wrong != 0) | may_hide_dsack | (shape & shape::WINDOW == 0), class::UNUSUAL)
         | only_if((id_step > 1) | (len > MAX_UNMERGED_BYTES), class::SKIPS_IDS)
         | only_if(crossed >> SWEEP_BITS != 0, class::SWEEPS)
         | only_if(len != 0, class::DATA | class::DATA_PAST)

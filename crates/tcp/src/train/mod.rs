@@ -195,8 +195,9 @@ impl FullState {
 
         for ((sender, payloads), way) in self.halves.iter().zip(&mut self.payloads).zip(&ways) {
             for &part in way.parts() {
-                let (longest, segments) = train.payloads(part.start, part.end);
-                payloads.note(longest, if sender.vantages.is_none() { segments } else { 0 });
+                for len in (part.start..part.end).map(|slot| train.get(Column::Len, slot)) {
+                    payloads.note(len, sender.vantages.is_none() & (len > 0));
+                }
             }
         }
         self.time_train(train, &ways, rules);
@@ -343,11 +344,10 @@ impl<S: Simd> Train<'_, S> {
         self.get(Column::End, end - 1).wrapping_sub(self.get(Column::End, start - 1))
     }
 
-    /// The longest payload in these slots, and how many have one.
+    /// How many of these slots have a payload.
     #[inline(always)]
-    pub fn payloads(&self, start: usize, end: usize) -> (u32, u32) {
-        let lengths = (start..end).map(|slot| self.get(Column::Len, slot));
-        lengths.fold((0, 0), |(longest, count), len| (longest.max(len), count + u32::from(len > 0)))
+    pub fn segments(&self, start: usize, end: usize) -> u32 {
+        (start..end).map(|slot| u32::from(self.get(Column::Len, slot) > 0)).sum()
     }
 
     /// The lane that has this vantage's next packet at its front.

@@ -6,11 +6,11 @@ use crate::layouts::*;
 use crate::script::*;
 
 /// The server's bytes from `start` on, counted from the end of the [`opening`].
-fn sent(ms: f64, start: u32, len: u32) -> Sighting {
+pub fn sent(ms: f64, start: u32, len: u32) -> Sighting {
     server(ms, "A", 7_000 + start, 1_100, len)
 }
 
-fn acked(ms: f64, bytes: u32) -> Sighting {
+pub fn acked(ms: f64, bytes: u32) -> Sighting {
     client(ms, "A", 1_100, 7_000 + bytes, 0)
 }
 
@@ -223,5 +223,16 @@ fn a_resent_byte_that_both_taps_see_is_no_loss_of_their_link_if_no_ack_is_seen()
             (Some(1), 0),
             "{layout:?} {stack:?}"
         );
+    }
+}
+
+#[test]
+fn a_dsack_of_most_of_a_segment_does_not_make_it_needless() {
+    let (first, later) = (sent(100.0, 0, 100).at(LOST), sent(101.0, 100, 400));
+    let asked = acked(131.0, 0).sacking(7_100, 7_500, Marks::SACK);
+    let reported = acked(380.0, 500).sacking(7_100, 7_500, Marks::DSACK);
+    let packets = [first, later, asked, sent(350.0, 0, 500), reported];
+    for (layout, stack, shown) in laid_out(&[&opening(), &packets]) {
+        assert_eq!(outcome(&record(&shown).s2c), [1, 0, 1].map(Some), "{layout:?} {stack:?}");
     }
 }

@@ -1,7 +1,7 @@
 //! Writes down what taps saw, and turns it into records.
 
 use crosstap_packet::{Flags, FlowKey, Marks, Segment, Side, TapId};
-use crosstap_record::Record;
+use crosstap_record::{Direction, Record};
 use crosstap_tcp::{Pieces, Rules, Siblings};
 use crosstap_timing::{CaptureTime, Micros, SignedMicros};
 
@@ -180,4 +180,10 @@ pub fn record(sightings: &[Sighting]) -> Record {
     let mut records = records(sightings);
     assert_eq!(records.len(), 1, "{records:#?}");
     records.remove(0)
+}
+
+/// Its retransmissions, the needless ones, and its loss behind the first tap.
+pub fn outcome(own: &Direction) -> [Option<u32>; 3] {
+    let lost = own.lost_after_tap.map(|after| after + own.lost_between_taps.unwrap_or(0));
+    [own.retransmissions, own.spurious_retransmissions, lost]
 }

@@ -5,11 +5,13 @@ use std::collections::BTreeMap;
 use crosstap_capture::CaptureFile;
 use crosstap_packet::batch::{KeyLanes, KeyPackets, SegmentBatch};
 use crosstap_packet::{Flags, FlowKey, Frame, Marks, Parser, Segment, Side, TapId, vector_levels};
+use crosstap_record::Record;
 use crosstap_tcp::{Bound, Connection, Packets, Rules};
 use crosstap_timing::{CaptureTime, Micros};
 use crosstap_traffic::{Block, Profile, Traffic};
 use rand::prelude::*;
 
+use crate::cut_options::{Shown, cut_at};
 use crate::fast_path::{capture, conversation};
 use crate::random::{self, seeds};
 use crate::script::*;
@@ -119,6 +121,29 @@ fn lanes_of<'a>(batch: &'a mut SegmentBatch, sightings: &[Sighting]) -> KeyLanes
     assert!(batch.push_runs_as_lanes(&KEY, &mut runs));
     let KeyPackets::Lanes(lanes) = batch.packets(0).1 else { panic!("it has lanes") };
     lanes
+}
+
+#[test]
+fn both_paths_agree_where_taps_cut_off_sacks() {
+    let (mut comparison, mut nulls) = (Comparison::default(), 0);
+    for seed in 0..300 {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let mut sent = transfer(rng);
+        for own in sent.iter_mut().filter(|own| own.segment.flags == Flags::ACK && own.segment.len == 0) {
+            let (start, marks) = *[(-100, Marks::DSACK), (100, Marks::SACK)].choose(rng).unwrap();
+            let start = own.segment.ack.wrapping_add_signed(start);
+            if rng.random_bool(0.1) {
+                *own = own.sacking(start, start.wrapping_add(100), marks);
+            }
+        }
+        let mut shown = [Side::Low, Side::High].map(|side| in_series(&sent, side, rng)).concat();
+        let taps = Vec::from_iter((0..8).filter(|_| rng.random_bool(0.5)));
+        shown = cut_at(&taps, *[Shown::LeftEdge, Shown::NoEdge].choose(rng).unwrap(), shown);
+        let is_open = |own: &Record| own.s2c.retransmissions.is_some() && own.s2c.lost_after_tap.is_none();
+        nulls += records(&shown).iter().filter(|own| own.c2s.sightings > 0 && is_open(own)).count();
+        comparison.run(shown, &RULES, rng, &format!("seed {seed}"));
+    }
+    assert!(nulls > 10, "{nulls}");
 }
 
 /// Drops, doubles or changes a `share` of the sightings.

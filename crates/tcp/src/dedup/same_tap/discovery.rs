@@ -56,7 +56,8 @@ impl LatestPacket<'_> {
         if fingerprint == self.fingerprint {
             let max_wait = if segment.ip_id == 0 { COPY_DELAY } else { LATE_COPY_DELAY };
             if silence <= max_wait
-                && (is_distinctive(segment) || (self.is_first && !self.sender.has(SeenFlags::ANY_SYN)))
+                && (is_distinctive(segment)
+                    || (self.may_copy_first_ack(segment) && !self.sender.has(SeenFlags::ANY_SYN)))
                 && !self.may_be_late_original(segment)
             {
                 return Some(CopyPattern::Adjacent);
@@ -74,6 +75,12 @@ impl LatestPacket<'_> {
             }
             _ => None,
         }
+    }
+
+    /// Each try of a segment draws its own D-SACK, and without timestamps they are all alike.
+    #[inline]
+    fn may_copy_first_ack(&self, segment: &Segment) -> bool {
+        self.is_first && !(self.context.is_owed_report && lacks_id_and_timestamp(segment))
     }
 
     /// Picked up midway, the vantage has shown three quarters of its bytes twice, and nothing in the headers of this
@@ -210,7 +217,9 @@ impl LatestPacket<'_> {
                 && !outlasts_tick(segment, self.silence(segment));
             return self.has_passed(segment)
                 || self.leads_past(segment)
-                || (self.is_first && !may_be_another && Fingerprint::of(segment) == self.fingerprint);
+                || (self.may_copy_first_ack(segment)
+                    && !may_be_another
+                    && Fingerprint::of(segment) == self.fingerprint);
         }
         // A retransmission's ID would be a little ahead, unless the IDs are random and say nothing.
         let lacks_id =

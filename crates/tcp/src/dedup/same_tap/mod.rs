@@ -98,9 +98,12 @@ impl Fingerprint {
 #[inline(always)]
 fn fields(segment: &Segment) -> [u64; 3] {
     let shape = u32::from(segment.window) << 8 | u32::from(segment.flags.0);
+    // Without an IP ID, the answers to two tries of one segment can differ in their echoes alone.
+    let echo =
+        std::hint::select_unpredictable(u32::from(segment.ip_id) | segment.len == 0, segment.ts_ecr, 0);
     [
         u64::from(segment.seq) << 32 | u64::from(segment.ack),
-        u64::from(segment.ts_val) << 32 | u64::from(segment.sack_end),
+        u64::from(segment.ts_val) << 32 | u64::from(segment.sack_end ^ echo.rotate_left(16)),
         u64::from(segment.len) << 32 | u64::from(shape),
     ]
 }

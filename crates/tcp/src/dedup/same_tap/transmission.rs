@@ -10,12 +10,10 @@ use crosstap_timing::ShortMicros;
 use super::{COPY_DELAY, Fingerprint, LATE_COPY_DELAY, LatestPacket, lacks_id_and_timestamp};
 use crate::rtt::RttEstimate;
 use crate::seq::{SegmentExt, Timestamp};
-use crate::sequence::{LONG_HOLD, LONGEST_TIMER, RETRANSMITTED_AFTER, TICK, is_trimmed};
+use crate::sequence::{LONG_HOLD, LONGEST_TIMER, RETRANSMITTED_AFTER, TICK};
 
 /// So many packets show whether their IP IDs count.
 const TELLING_IDS: u64 = 4;
-/// A flight with a short last segment seldom divides into so many equal ones.
-const TELLING_FLIGHT: u32 = 8;
 /// The newest segments of a stream, however short its flight.
 const FRONT_SEGMENTS: u32 = 8;
 /// A timeout seems shorter at a tap if the packet before it was held up.
@@ -50,21 +48,7 @@ impl LatestPacket<'_> {
             && !self.is_older_than(segment)
             && !self.may_follow_its_retransmission()
             && !self.is_its_probe(segment)
-            && !self.is_cut_anew(segment)
-    }
-
-    /// Whether it is a little shorter than the packet that first had its bytes, and so no copy of that. When the path MTU falls,
-    /// Linux resends its flight so, with the timestamp that it last sent.
-    fn is_cut_anew(&self, segment: &Segment) -> bool {
-        let flight = self.stream.next - segment.seq();
-        let is_oldest = self.context.ack.is_none_or(|ack| ack == segment.seq());
-        let ends_in_timed =
-            self.sender.sample.timed_end().is_some_and(|end| is_trimmed(segment.len, end - segment.end()));
-        let longer = flight / segment.len;
-        let starts_even_flight = longer >= TELLING_FLIGHT
-            && flight.is_multiple_of(longer)
-            && is_trimmed(segment.len, flight / longer - segment.len);
-        self.context.is_rest || (segment.ip_id == 0 && is_oldest && (ends_in_timed || starts_even_flight))
+            && !(self.context.is_rest || (self.context.is_recut && segment.ip_id == 0))
     }
 
     #[cold]

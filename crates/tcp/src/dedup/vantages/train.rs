@@ -190,7 +190,7 @@ impl Vantages {
     /// Counts the new packets that have data, but for the last, which the direction counts as it takes it.
     #[inline(always)]
     pub fn count_train<S: Simd>(&mut self, train: &Train<S>, lead: LanePackets) {
-        self.count_segments(train.payloads(lead.start, lead.end - 1).1);
+        self.count_segments(train.segments(lead.start, lead.end - 1));
     }
 
     /// Returns whether a copy has come later than clocks explain.

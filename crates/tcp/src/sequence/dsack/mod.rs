@@ -5,6 +5,7 @@
 //! It remembers reports too, since a fast clock shows them before their repeats, and retransmissions into holes, whose
 //! originals may yet come.
 
+mod cut;
 mod observe;
 mod packed;
 
@@ -14,6 +15,7 @@ use smallvec::SmallVec;
 
 use crate::seq::{MAX_WINDOW, SegmentExt, SeqNumber, ShortTime};
 
+pub use self::cut::{CutSacks, may_hide_dsack};
 pub use self::packed::{PackedRuns, Unmatched};
 
 /// No search covers more runs than this.
@@ -55,15 +57,24 @@ impl ResentRun {
         (self.end - self.start).into()
     }
 
-    /// How many of its segments lie mostly before `seq`.
+    fn segment_len(&self) -> u32 {
+        (self.end - self.start) / self.count.max(1)
+    }
+
+    /// How many of its segments lie mostly before `seq`. Those of a merged frame may differ in length.
     fn count_before(&self, seq: SeqNumber) -> u32 {
         let bytes = u64::from(seq - self.start).min(self.len());
         ((bytes * u64::from(self.count) + self.len() / 2) / self.len().max(1)) as u32
     }
 
-    /// Its parts before, in and after `start..end`, which lies within it. Any may be empty.
+    /// Its parts before, in and after `start..end`, which lies within it. Any may be empty. A lone segment that is only
+    /// partly in that range stays outside it, since its other bytes may have been needed.
     fn split(self, start: SeqNumber, end: SeqNumber) -> [ResentRun; 3] {
-        let (first, last) = (self.count_before(start), self.count_before(end));
+        let (first, last) = match self.count {
+            1 if start != self.start => (1, 1),
+            1 if end != self.end => (0, 0),
+            _ => (self.count_before(start), self.count_before(end)),
+        };
         [
             ResentRun { end: start, count: first, ..self },
             ResentRun { start, end, count: last.saturating_sub(first), ..self },
@@ -80,9 +91,14 @@ impl ResentRun {
     }
 
     /// The number and length of its segments, if they were retransmitted and end at `seq`.
-    fn resent_up_to(&self, seq: SeqNumber) -> Option<(u32, u32)> {
-        let len = (self.end - self.start).checked_div(self.count);
-        len.filter(|_| self.kind != RunKind::Report && self.end == seq).map(|len| (self.count, len))
+    pub(super) fn resent_up_to(&self, seq: SeqNumber) -> Option<(u32, u32)> {
+        (self.kind != RunKind::Report && self.end == seq).then(|| (self.count, self.segment_len()))
+    }
+
+    /// Its start, if it has retransmitted segments of `len` bytes, and one of them ends at `seq`.
+    pub(super) fn leads_to(&self, seq: SeqNumber, len: u32) -> Option<SeqNumber> {
+        let is_even = self.segment_len() == len && (seq - self.start).is_multiple_of(len);
+        (self.kind != RunKind::Report && is_even && seq.is_within(self.start, self.end)).then_some(self.start)
     }
 
     /// Takes in the `next` run if that continues it.
@@ -97,6 +113,11 @@ impl ResentRun {
 }
 
 impl ResentRuns {
+    /// Newest first.
+    pub(super) fn iter(&self) -> impl Iterator<Item = ResentRun> {
+        self.runs.iter().rev().copied()
+    }
+
     /// Takes in a run. Returns how many repeated segments it has shown to be spurious, and whether a part of
     /// a report may be of repeats that were given up.
     fn add(&mut self, mut new: ResentRun) -> (u32, bool) {

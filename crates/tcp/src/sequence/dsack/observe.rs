@@ -70,19 +70,12 @@ impl PairMut<'_> {
         taken
     }
 
-    /// Takes in one sighting of a segment with a D-SACK.
-    #[cold]
-    pub fn note_dsack(&mut self, segment: &Segment) {
+    /// Takes in the bytes that one sighting of a D-SACK reports.
+    pub(super) fn note_dsack(&mut self, Range { start, end }: Range<SeqNumber>) {
         if self.sender.has(SeenFlags::FALSE_SACK) {
             return;
         }
-        let (start, block) = (segment.sack_start(), segment.sack_end() - segment.sack_start());
-        // Above the acknowledgement, the block ends where the SACK block does that holds the duplicate.
-        let bytes = match segment.dsack_len() {
-            _ if !segment.sack_end().is_after(segment.ack()) => block,
-            Some(bytes) => block.min(bytes),
-            None => block.min(FULL_SEGMENT_BYTES),
-        };
+        let bytes = end - start;
         // A one-byte keep-alive draws a D-SACK too. One of a byte that has yet to be shown may be a FIN's.
         let was_resent = || self.peer.stream.loss.resent_up_to(start + bytes).is_some();
         if bytes <= 1
@@ -92,7 +85,7 @@ impl PairMut<'_> {
         {
             return;
         }
-        let run = ResentRun { start, end: start + bytes, count: bytes, kind: RunKind::Report, acked: None };
+        let run = ResentRun { start, end, count: bytes, kind: RunKind::Report, acked: None };
         let (reported, is_unsure) = match self.take_unplaced_repeats(&run) {
             0 => self.peer.stream.loss.edit_unmatched(|unmatched| unmatched.add(run)),
             taken => (taken, false),
@@ -102,4 +95,15 @@ impl PairMut<'_> {
             .edit_counters(|counters| counters.dsacks = counters.dsacks.saturating_add(reported));
         self.sender.seen |= SeenFlags::OVERFLOW.only_if(is_unsure);
     }
+}
+
+pub(super) fn reported_bytes(segment: &Segment) -> Range<SeqNumber> {
+    let (start, block) = (segment.sack_start(), segment.sack_end() - segment.sack_start());
+    // Above the acknowledgement, the block ends where the SACK block does that holds the duplicate.
+    let bytes = match segment.dsack_len() {
+        _ if !segment.sack_end().is_after(segment.ack()) => block,
+        Some(bytes) => block.min(bytes),
+        None => block.min(FULL_SEGMENT_BYTES),
+    };
+    start..start + bytes
 }

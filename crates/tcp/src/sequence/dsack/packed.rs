@@ -61,13 +61,6 @@ impl Unmatched {
         }
     }
 
-    pub fn resent_up_to(&self, seq: SeqNumber) -> Option<(u32, u32)> {
-        match self {
-            Unmatched::Few(packed) => packed.resent_up_to(seq),
-            Unmatched::Many(list) => list.runs.iter().rev().find_map(|run| run.resent_up_to(seq)),
-        }
-    }
-
     #[inline]
     pub fn edit<T>(&mut self, edit: impl FnOnce(&mut ResentRuns) -> T) -> T {
         let mut unpacked = ResentRuns::default();
@@ -178,7 +171,7 @@ impl PackedRuns {
     }
 
     #[inline(always)]
-    fn iter(&self) -> impl Iterator<Item = ResentRun> {
+    pub fn iter(&self) -> impl Iterator<Item = ResentRun> {
         let (bytes, mut at, mut packing) = (&self.0[..], 1, Packing::default());
         std::iter::from_fn(move || packing.take_own(bytes, &mut at))
     }
@@ -195,10 +188,6 @@ impl PackedRuns {
         let is_passed = |newest: ResentRun| segment.seq() - newest.end < MAX_WINDOW;
         !(self.is_plain() && self.iter().next().is_some_and(is_passed))
             && self.iter().any(|run| run.has_resent(segment))
-    }
-
-    pub fn resent_up_to(&self, seq: SeqNumber) -> Option<(u32, u32)> {
-        self.iter().find_map(|run| run.resent_up_to(seq))
     }
 }
 

@@ -1,0 +1,56 @@
+//! A flight that is resent in smaller segments, because the path MTU has fallen (RFC 1191, section 6.4).
+//!
+//! Linux sends these *parts* with the timestamp that it last used, so they would pass for copies or for late originals.
+//! Their length tells them apart. And they outnumber the packets that were lost, so a part stands for a loss only if a
+//! packet that was too big starts in it. The others are [rests](super::rests).
+
+mod observe;
+
+use crosstap_packet::Segment;
+
+use crate::seq::{SegmentExt, SeqNumber, Timestamp};
+use crate::stored::{Stored, stored_struct};
+
+/// The bytes in `start..end` were sent in segments of `whole` bytes, and are resent in ones of `part`.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Recut {
+    start: SeqNumber,
+    end: SeqNumber,
+    whole: u16,
+    part: u16,
+    /// Where the furthest rest ends that the timing tap has shown, and the furthest that it has shown twice.
+    rested: SeqNumber,
+    rested_twice: SeqNumber,
+    /// The timestamp of the first that came twice. A tap that trails shows older ones for the first time.
+    twice_since: Timestamp,
+}
+
+stored_struct!(Recut { start, end - start, whole, part, rested - start, rested_twice - start, twice_since });
+
+/// How a segment's bounds compare with those that its bytes were first sent in.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Cut {
+    AsBefore,
+    /// It is cut anew, and stands for one earlier packet.
+    Part,
+    /// It only completes an earlier retransmission.
+    Rest,
+}
+
+impl Recut {
+    /// What a segment is that follows `offset` bytes of parts. Those start where a packet did.
+    fn place(&self, segment: &Segment, offset: u32) -> Cut {
+        let (whole, part) = (u32::from(self.whole), u32::from(self.part));
+        let into_packet = offset % whole.max(1);
+        let to_next_packet = if into_packet == 0 { 0 } else { whole - into_packet };
+        // A short part ends what was sent together, and a last packet that is no longer than a part has passed.
+        let stands_for_packet = match segment.len < part {
+            true => into_packet + segment.len <= part,
+            false => to_next_packet < part && self.end - segment.seq() > to_next_packet + part,
+        };
+        // A rest that is resent in its turn was itself lost, or is needless.
+        let is_again =
+            !segment.end().is_after(self.rested_twice) && !self.twice_since.is_after(segment.ts_val());
+        if stands_for_packet || is_again { Cut::Part } else { Cut::Rest }
+    }
+}

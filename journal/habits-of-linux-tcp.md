@@ -1,0 +1,60 @@
+# Habits of Linux TCP
+
+A model that tested 0.8.0 sent real Linux TCP through a modelled path, and found nine kinds of connection with wrong counts and no mark.
+They have five causes.
+
+## How it was measured
+
+Linux 7.3 ran in two namespaces, with a relay between them that logged each packet's fate and sent the ICMP messages. Each scenario had
+200 connections, half of them IPv6, so 400 directions. The rules were developed on one seed, and this table is of a second. The truth is
+model-labelled: it follows from the fates. Each cell gives the wrong directions in the worst column, at one tap.
+Two taps in series and one tap each way gave figures like these.
+
+| Scenario | 0.8.0 | now | What is left |
+|---|--:|--:|---|
+| Path MTU of 1,280 to 1,492 | 91, and 26 null | 4 | A bare ACK opens the hole in the middle of the parts |
+| The same without timestamps | 102 | 4 | The same |
+| The same with 4% loss | 91, and 25 null | 6 | A tail that fits is lost too, and resent with the parts |
+| The same at a tap that merges frames | 147, and 26 null | 153, and 26 null | Merged parts have the bounds of their originals |
+| SYN-ACKs lost | 72 | 0 | |
+| The same without timestamps | 71 | 18 | Nothing says which of two arrived |
+| Late pushes, snap length 96 | 103 | 4 | Needless repeats without a D-SACK, as with whole headers |
+| The same with no edge of a SACK in the capture | 200 | 0, and 200 null | |
+| The same, picked up midway | 33 | 4 | As with whole headers |
+| Loss in merged frames, picked up midway | 6 | 4 | As in frames that are not merged |
+
+## A flight that is cut anew
+
+Four kinds had one cause: each rule guessed anew from a single segment that the size had fallen, with an MSS that is rounded to 100 bytes.
+Now the first part is recognised once, and the direction keeps the old size, the new one and the range. A part is a loss if a packet that
+was too big starts in it. That replaced two rules in the search for copies.
+
+| Option | Result |
+|---|---|
+| Keep the exact MSS | Not built. The compact handshake has four bits for it, and a tap before the link sees the old size anyway |
+| Any short resend without PSH starts a recut, and any shorter one after it is a rest | Four cells of the accuracy gate failed, since generated traffic resends short segments without PSH. A short part must now end a message or an old packet |
+| Any part that fills a hole is a retransmission | One generated connection's counts became null. A part must now leave some of its hole open |
+| A rest is never spurious, as in 0.8.0 | 25 of 400 directions of the first seed lacked a spurious retransmission, since Linux often resends the parts. Now only a rest's first try is exempt |
+| A D-SACK must cover each segment of a run wholly | The error in `lost_after_tap` with merged parts rose from 145 to 165 directions, as a frame's segments differ in length. Only a lone segment must be covered wholly |
+
+## Cut-off D-SACKs
+
+With IPv6 and timestamps, a snap length of 96 ends inside the first SACK block. Nulls for every such connection would have hidden real loss.
+The left edge says whether the block is a D-SACK, and names its first segment. So only a cut option that could have reported an unreported
+repeat raises a doubt. In a series, a tap that shows whole blocks takes over from one that does not.
+
+## Two SYN-ACKs in one round
+
+The compact handshake keeps no times of retries, and has one bit to spare. So it now gives way to the full state when a retry crosses a resent
+SYN-ACK. A flood of single SYNs stays compact. The rule of 50 ms alone is wrong if the first of the two is lost as well, so the client's echo decides.
+Giving way for any packet after a resent SYN-ACK also took ordinary retries at taps with differing clocks out of the compact state.
+
+## Merged frames without a handshake
+
+The longest payload that fits an Ethernet frame is the segment size, unless the direction has shown a full jumbo frame. Without it, the
+frame's own length often leaves only one count. Otherwise the counts are null.
+
+## Two D-SACKs that begin a capture
+
+Without an IP ID they differ only in their echoes, which the fingerprint now covers for such ACKs. Without timestamps too, the second is
+a packet if a repeat still waits for its report.
