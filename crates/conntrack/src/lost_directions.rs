@@ -16,9 +16,11 @@ use crate::{Inspector, ScanCursor, Tracker};
 /// The loss began within this time of its span's start. The count is of the connections that have had a packet since.
 const ONSET: Micros = Micros::from_secs(2);
 const FIRST_COUNT: Micros = ONSET.plus(SECOND);
-/// So many connections decide at once. Fewer do when all shards have counted, and any number after a wait.
+/// A shard counts about so many at most.
 const PLENTY: u32 = 64;
-const ENOUGH: u32 = 16;
+/// The share that lacks a direction is sure if so many do, or were allowed to. A few will do for a gap after a wait.
+const SURE: u32 = 8;
+const FEW: u32 = 3;
 const PATIENCE: Micros = Micros::from_secs(8);
 /// More connections than this lack a direction only if something is wrong.
 const MOST_LACKING_PERCENT: u32 = 25;
@@ -103,15 +105,15 @@ impl LostDirections {
         answers.insert(shard, answer);
         let nowhere: u32 = answers.values().map(|answer| answer.nowhere).sum();
         let all = nowhere + answers.values().map(|answer| answer.elsewhere).sum::<u32>();
-        if all < PLENTY && answers.len() < shards {
-            return;
-        }
-        let age = position.saturating_since(span.start);
-        if all >= ENOUGH || (all > 0 && age >= PATIENCE) {
-            // Some connections always had a direction at no tap. A failure adds all that the tap showed both ways.
-            let is_gap = 100 * nowhere > all * MOST_LACKING_PERCENT.min(*both_ways_percent / 2);
-            *finding = if is_gap { Finding::Gap(BTreeMap::new()) } else { Finding::Rerouted };
-        } else {
+        // Some connections always had a direction at no tap. A failure adds all that the tap showed both ways.
+        let allowed = all * (*both_ways_percent / 2).clamp(1, MOST_LACKING_PERCENT) / 100;
+        let (is_complete, age) = (answers.len() >= shards, position.saturating_since(span.start));
+        let is_clear = nowhere >= SURE || (is_complete && age >= PATIENCE && nowhere >= FEW.min(all));
+        if nowhere > allowed && is_clear && (is_complete || allowed >= SURE) {
+            *finding = Finding::Gap(BTreeMap::new());
+        } else if nowhere <= allowed && allowed >= SURE {
+            *finding = Finding::Rerouted;
+        } else if is_complete {
             *due = position.saturating_add(age / 2);
             answers.clear();
         }
@@ -162,5 +164,50 @@ impl Inspector for Count {
             let is_found = [[0, 1], [1, 0]].into_iter().any(is_elsewhere);
             *if is_found { &mut whereabouts.elsewhere } else { &mut whereabouts.nowhere } += 1;
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const LOST_AT: CaptureTime = CaptureTime::from_secs(1000);
+
+    /// The first gap that two shards get, if each has these counts from so many seconds after the loss on.
+    fn first_gap(counts: &[(u64, u32, u32)]) -> Option<(u64, CaptureTime)> {
+        let mut inquiries = LostDirections::default();
+        inquiries.handle_loss(
+            7,
+            &LostDirection { span: LOST_AT..CaptureTime::MAX, both_ways_percent: 50 },
+            LOST_AT,
+        );
+        (0..100).find_map(|second| {
+            let (position, &(_, elsewhere, nowhere)) =
+                (LOST_AT + second * SECOND, counts.iter().rfind(|count| count.0 <= second)?);
+            for shard in 0..2 {
+                for question in inquiries.questions(shard, position) {
+                    inquiries.handle_answer(
+                        (question, Whereabouts { elsewhere, nowhere }),
+                        (shard, 2),
+                        position,
+                    );
+                }
+            }
+            let [first, second_shards] = [0, 1].map(|shard| inquiries.gaps(shard, position));
+            assert_eq!(first, second_shards);
+            first.first().map(|(_, gap)| (second, gap.start))
+        })
+    }
+
+    #[test]
+    fn many_connections_decide_at_once_and_for_good() {
+        assert_eq!(first_gap(&[(0, 10, 10)]), Some((3, LOST_AT)));
+        assert_eq!(first_gap(&[(0, 18, 2), (10, 0, 20)]), None);
+    }
+
+    #[test]
+    fn a_few_connections_at_another_tap_prove_no_change_of_route() {
+        assert!(matches!(first_gap(&[(0, 2, 0), (20, 1, 2)]), Some((20..=32, LOST_AT))));
+        assert_eq!(first_gap(&[(0, 2, 0)]), None);
     }
 }
