@@ -336,6 +336,26 @@ tests:
           - exp_labels: {job: crosstap, node: n2, severity: warning}
             exp_annotations: {summary: "The clock of node n2 is outvoted. A second wrong clock may not be."}
 
+  - name: one tap's clock is surely behind, and another's may be ahead
+    interval: 15s
+    input_series:
+      - series: 'crosstap_tap_clock_offset_seconds{job="crosstap", instance="a", tap="t1"}'
+        values: 0 -0.2x13
+      - series: 'crosstap_tap_clock_error_seconds{job="crosstap", instance="a", tap="t1"}'
+        values: 0.001x14
+      - series: 'crosstap_tap_clock_offset_seconds{job="crosstap", instance="a", tap="t2"}'
+        values: 0.02x14
+      - series: 'crosstap_tap_clock_error_seconds{job="crosstap", instance="a", tap="t2"}'
+        values: 0.03x14
+    alert_rule_test:
+      - alertname: CrosstapTapClockWrong
+        eval_time: 1m
+      - alertname: CrosstapTapClockWrong
+        eval_time: 3m
+        exp_alerts:
+          - exp_labels: {job: crosstap, tap: t1, severity: warning}
+            exp_annotations: {summary: "The clock of tap t1 is over 10 ms off the others. See crosstap status, and check its NTP or PTP."}
+
   - name: records are overdue for a moment, and then for good
     interval: 15s
     input_series:

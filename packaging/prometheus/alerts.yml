@@ -96,6 +96,15 @@ groups:
         annotations:
           summary: The clock of node {{ $labels.node }} is outvoted. A second wrong clock may not be.
 
+      - alert: CrosstapTapClockWrong
+        expr: >
+          max by (job, tap) (abs(crosstap_tap_clock_offset_seconds) - crosstap_tap_clock_error_seconds) > 0.01
+          or max by (job, tap) (crosstap:held_alerts{alertname="CrosstapTapClockWrong"})
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: The clock of tap {{ $labels.tap }} is over 10 ms off the others. See crosstap status, and check its NTP or PTP.
+
       - alert: CrosstapCopiesMissing
         expr: >
           max by (job) (crosstap_cluster_pieces_short_of_copies) > 0

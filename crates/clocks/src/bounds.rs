@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use crosstap_packet::TapId;
 use crosstap_timing::SignedMicros;
 
 use crate::evidence::{Precedence, Proof};
@@ -17,6 +18,18 @@ pub struct Bounds {
     pub(crate) most: Vec<Vec<i64>>,
 }
 
+/// What the delays of one way's connections bound, if they are many.
+///
+/// Copies take the same time in every connection, so their median counts, with as much added as the stamps scatter below it.
+/// Answers take as long as their hosts are away, so the bound is the least that an eighth of them, and two more, reach. No few
+/// forgers can set either.
+pub(crate) fn bound_of(proof: Proof, mut delays: Vec<SignedMicros>) -> Option<SignedMicros> {
+    delays.get(MANY_CONNECTIONS - 1)?;
+    delays.sort_unstable();
+    let [low, median] = [delays.len() / 8 + 2, delays.len() / 2].map(|at| delays[at]);
+    Some(if proof == Proof::Answer { low } else { median + (median - low) })
+}
+
 impl Bounds {
     pub fn none(taps: usize) -> Bounds {
         let row = |from| (0..taps).map(|to| if from == to { 0 } else { UNBOUND }).collect();
@@ -24,23 +37,22 @@ impl Bounds {
     }
 
     /// Takes one precedence for each connection and way.
-    ///
-    /// Copies take the same time in every connection, so their median counts. Answers take as long as their hosts are
-    /// away, so the bound is the least that an eighth of them, and two more, reach. No few forgers can set either.
     pub fn of(taps: usize, precedences: impl IntoIterator<Item = Precedence>) -> Bounds {
         let mut ways = BTreeMap::<_, Vec<_>>::new();
         for Precedence { from, to, proof, delay, .. } in precedences {
-            ways.entry((usize::from(from), usize::from(to), proof)).or_default().push(delay);
+            ways.entry((from, to, proof)).or_default().push(delay);
         }
-        ways.retain(|_, delays| delays.len() >= MANY_CONNECTIONS);
+        let ways = ways.into_iter().filter_map(|(way, delays)| Some((way, bound_of(way.2, delays)?)));
+        Bounds::of_ways(taps, ways.collect())
+    }
+
+    pub(crate) fn of_ways(taps: usize, ways: BTreeMap<(TapId, TapId, Proof), SignedMicros>) -> Bounds {
         let mut bounds = Bounds::none(taps);
-        for (&(from, to, proof), delays) in &ways {
+        for (&(from, to, proof), &most) in &ways {
             // A firewall may raise the TTL.
-            if proof == Proof::Ttl && ways.contains_key(&(from, to, Proof::RoundTrip)) {
-                continue;
+            if proof != Proof::Ttl || !ways.contains_key(&(from, to, Proof::RoundTrip)) {
+                bounds.add(from.into(), to.into(), most);
             }
-            let at = if proof == Proof::Answer { delays.len() / 8 + 2 } else { delays.len() / 2 };
-            bounds.add(from, to, *delays.clone().select_nth_unstable(at).1);
         }
         bounds
     }

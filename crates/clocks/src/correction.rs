@@ -2,8 +2,10 @@
 
 use std::ops::Range;
 
-use crosstap_timing::{CaptureTime, SignedMicros};
+use crosstap_timing::{CaptureTime, ClockMove, SignedMicros};
 use serde::{Deserialize, Serialize};
+
+use crate::solver::Offset;
 
 /// A correction changes by one part in so many of the time that passes. Times on one clock are wrong by as much meanwhile.
 const SLEW: u64 = 64;
@@ -21,6 +23,9 @@ pub struct Correction {
 impl Correction {
     #[inline]
     pub fn at(self, stamp: CaptureTime) -> SignedMicros {
+        if self.before == self.target {
+            return self.target;
+        }
         let most = (stamp.saturating_since(self.from) / SLEW).signed();
         self.before + (self.target - self.before).min(most).max(-most)
     }
@@ -28,6 +33,19 @@ impl Correction {
     #[inline]
     pub fn apply(self, stamp: CaptureTime) -> CaptureTime {
         stamp.saturating_add_signed(-self.at(stamp))
+    }
+
+    /// What was taken off the stamp that became `time`.
+    pub(crate) fn taken_at(self, time: CaptureTime) -> SignedMicros {
+        (0..4).fold(self.before, |taken, _| self.at(time.saturating_add_signed(taken)))
+    }
+
+    /// Its slew, unless that is harmless.
+    pub fn as_move(self) -> Option<ClockMove> {
+        let Range { start, end } = self.slew();
+        let clock_move =
+            ClockMove { span: self.apply(start)..self.apply(end), grace: SLEW * ClockMove::HARMLESS };
+        (self.target.abs_diff(self.before) >= ClockMove::HARMLESS).then_some(clock_move)
     }
 
     /// The stamps during which it changes.
@@ -38,5 +56,53 @@ impl Correction {
     /// The correction that agrees with this one at `from`, and then goes to `target`.
     pub fn towards(self, target: SignedMicros, from: CaptureTime) -> Correction {
         Correction { before: self.at(from), from, target }
+    }
+}
+
+/// What the evidence says of one tap's clock.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Finding {
+    /// What should be taken off its stamps.
+    pub target: SignedMicros,
+    pub offset: Option<Offset>,
+    /// In order.
+    pub moves: Vec<ClockMove>,
+}
+
+/// What the leader tells a tap of its clock.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct ClockOrder {
+    /// A later order replaces an earlier one.
+    pub made: CaptureTime,
+    pub correction: Correction,
+    /// The latest times in which the corrected clock was found to move, in order.
+    pub moves: Vec<ClockMove>,
+}
+
+impl ClockOrder {
+    /// An agent hears of each order within a moment, and the shards keep what it has told them.
+    const MOVES_KEPT: usize = 8;
+
+    pub fn moved_until(&self) -> CaptureTime {
+        self.moves.last().map_or(CaptureTime::ZERO, |last| last.span.end)
+    }
+
+    /// Takes in what has been found on evidence up to `newest`. The tap has `applied` a correction, which may change `from` a stamp on.
+    pub fn follow(&mut self, applied: Correction, finding: Finding, newest: CaptureTime, from: CaptureTime) {
+        // Until the evidence has passed a slew, some of it is from before.
+        let is_settled = applied.slew().end.max(self.correction.slew().end) < newest;
+        if is_settled && [applied.target, self.correction.target] != [finding.target; 2] {
+            self.correction = applied.towards(finding.target, from);
+        }
+        self.add_moves(finding.moves);
+    }
+
+    /// Adds what lies after the moves that it has. `found` are in order.
+    fn add_moves(&mut self, found: Vec<ClockMove>) {
+        let (old, from) = (self.moves.len(), self.moved_until());
+        let new =
+            found.into_iter().map(|own| ClockMove { span: own.span.start.max(from)..own.span.end, ..own });
+        self.moves.extend(new.filter(|own| !own.span.is_empty()));
+        self.moves.drain(..old.min(self.moves.len().saturating_sub(ClockOrder::MOVES_KEPT)));
     }
 }

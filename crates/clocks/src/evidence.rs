@@ -57,11 +57,13 @@ impl Precedence {
         all
     }
 
-    /// One for each connection and way: that at its lower quartile, since a mirror's drop can make a delay too short.
+    /// One for each connection and way: the median of copies, and the lower quartile of answers. A mirror's drop can make a delay too short.
     pub fn by_connection(mut all: Vec<Precedence>) -> Vec<Precedence> {
         let way = |own: &Precedence| (own.from, own.to, own.proof, own.connection);
         all.sort_unstable_by_key(|own| (way(own), own.delay, own.time));
-        all.chunk_by(|a, b| way(a) == way(b)).map(|alike| alike[alike.len() / 4]).collect()
+        let typical =
+            |alike: &[Precedence]| alike[alike.len() / if alike[0].proof == Proof::Answer { 4 } else { 2 }];
+        all.chunk_by(|a, b| way(a) == way(b)).map(typical).collect()
     }
 }
 
@@ -109,19 +111,32 @@ fn is_one_sending(a: &HashSighting, b: &HashSighting) -> bool {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Evidence {
     pub precedences: Vec<Precedence>,
-    /// The least of each of the [`Delays`]' series.
-    pub levels: Vec<((TapId, TapId), u32, Delay)>,
+    pub levels: Vec<Level>,
+}
+
+/// The least delay in one of the series of [`Delays`].
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Level {
+    pub(crate) from: TapId,
+    pub(crate) to: TapId,
+    pub(crate) connection: u32,
+    pub(crate) series: u32,
+    pub(crate) delay: Delay,
 }
 
 impl Evidence {
-    /// Adds what the samples of some taps show.
-    pub fn add(&mut self, samples: BTreeMap<TapId, TapSample>) {
+    /// Adds what some taps' samples of one connection show.
+    pub(crate) fn add(&mut self, samples: BTreeMap<TapId, TapSample>) {
         let (taps, samples): (Vec<_>, Vec<_>) = samples.into_iter().unzip();
+        let Some(&HashSighting { connection, .. }) = samples.iter().find_map(|own| own.sightings.first())
+        else {
+            return;
+        };
         let precedences = Precedence::all(&samples);
-        for (&(from, to), all) in &Delays::of(&samples, &precedences).0 {
-            for (&series, delays) in all {
-                let least = delays.iter().min_by_key(|own| (!own.is_bare, own.delay, own.time));
-                self.levels.extend(least.map(|&least| ((taps[from], taps[to]), series, least)));
+        for ((from, to), all) in Delays::of(&samples, &precedences).0 {
+            for (series, delays) in all {
+                let level = |delay| Level { from: taps[from], to: taps[to], connection, series, delay };
+                self.levels.extend(delays.into_iter().reduce(Delay::least).map(level));
             }
         }
         self.precedences.extend(Precedence::by_connection(precedences).into_iter().map(|own| {

@@ -11,7 +11,7 @@
 //! | `far` | Does so by few, for files whose clocks are further apart than live ones may be. |
 //! | `solver` | Decides which clocks to move, and how far. |
 //! | `moves` | Finds when two clocks moved against each other, which spoils round trips. |
-//! | `steering`, `correction` | Follow running clocks, and change their stamps without a step. |
+//! | `sampler`, `steering`, `correction` | Follow a cluster's running clocks, and change their stamps without a step. |
 //!
 //! journal/one-clock-estimator.md has the reasons.
 
@@ -22,11 +22,15 @@ pub mod far;
 pub mod flows;
 mod matching;
 pub mod moves;
+mod sampler;
 pub mod sieve;
 mod solver;
+mod steering;
 
 pub use bounds::Bounds;
-pub use correction::Correction;
+pub use correction::{ClockOrder, Correction, Finding};
 pub use evidence::{Evidence, Precedence, Proof};
 pub use matching::{TapSample, for_each_match};
+pub use sampler::KeySampler;
 pub use solver::{Clock, Offset};
+pub use steering::Steering;

@@ -43,6 +43,13 @@ pub struct Delay {
     pub is_bare: bool,
 }
 
+impl Delay {
+    /// The one that has waited least.
+    pub(crate) fn least(self, other: Delay) -> Delay {
+        std::cmp::min_by_key(self, other, |own| (!own.is_bare, own.delay, own.time))
+    }
+}
+
 /// Whether the series moves as it would if a clock did.
 pub fn moves(series: &[Delay]) -> bool {
     Course::of(series).is_some()
@@ -70,7 +77,14 @@ impl Delays {
         delays
     }
 
-    pub(crate) fn series(&mut self, from: usize, to: usize, series: u32) -> &mut Vec<Delay> {
+    /// Those from `time` on. The series are in order.
+    pub(crate) fn since(&self, time: CaptureTime) -> Delays {
+        let recent = |all: &Vec<Delay>| all[all.partition_point(|own| own.time < time)..].to_vec();
+        let of_way = |all: &BTreeMap<u32, _>| all.iter().map(|(&name, all)| (name, recent(all))).collect();
+        Delays(self.0.iter().map(|(&way, all)| (way, of_way(all))).collect())
+    }
+
+    fn series(&mut self, from: usize, to: usize, series: u32) -> &mut Vec<Delay> {
         self.0.entry((from, to)).or_default().entry(series).or_default()
     }
 
@@ -129,6 +143,7 @@ struct Course {
 
 impl Course {
     fn of(series: &[Delay]) -> Option<Course> {
+        series.get(LEAST_LEVELS - 1)?;
         // The timers of two applications can part just as two clocks do.
         let series = &Vec::from_iter(series.iter().copied().filter(|delay| delay.is_bare));
         let times = series.iter().map(|delay| delay.time);

@@ -264,6 +264,17 @@ impl MetricsPage {
         let gaps = taps.iter().map(|tap| (labels(tap), tap.gap.as_secs_f64()));
         self.counters("tap_gap_seconds", "Capture time in which any of the tap's packets are missing", gaps);
 
+        let offsets = || taps.iter().filter_map(|tap| Some((labels(tap), tap.clock_offset?)));
+        let ahead = offsets().map(|(labels, offset)| (labels, offset.ahead.as_secs_f64()));
+        self.gauges(
+            "tap_clock_offset_seconds",
+            "How far the tap's clock is ahead of those that agree",
+            ahead,
+        );
+        let errors =
+            offsets().map(|(labels, offset)| (labels, offset.error.unwrap_or_default().as_secs_f64()));
+        self.gauges("tap_clock_error_seconds", "How far that may be from the truth", errors);
+
         let refused = taps.iter().map(|tap| (labels(tap), tap.all_refused.into()));
         self.gauges("tap_all_refused", "Whether none of the tap's packets is being counted", refused);
         let full = taps.iter().map(|tap| (labels(tap), tap.has_full_spool().into()));

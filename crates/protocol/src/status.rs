@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use crate::certificates::CertificateStatus;
 use crate::ids::{ObjectId, ShardId};
 use crate::messages::{Load, LongStep, SpoolState, TapCounters, Usage};
+pub use crosstap_clocks::Offset;
 use crosstap_timing::{CaptureTime, Micros, SECOND, SignedMicros};
 
 /// The cluster as one node sees it.
@@ -253,9 +254,20 @@ pub struct TapStatus {
     /// Whether its agent runs, and a source that was busy shows no frame.
     #[serde(default)]
     pub dark: bool,
+    /// How far its clock is ahead of those that agree, if it shares enough traffic with them.
+    #[serde(default)]
+    pub clock_offset: Option<Offset>,
+    /// What its agent takes off its stamps, or is slewing towards. Only a capturing one has it.
+    #[serde(default, rename = "clock_correction_us")]
+    pub clock_correction: Option<SignedMicros>,
 }
 
 impl TapStatus {
+    /// Its clock's offset, if that is surely not zero.
+    pub fn wrong_clock(&self) -> Option<Offset> {
+        self.clock_offset.filter(|offset| offset.ahead.unsigned_abs() > offset.error.unwrap_or_default())
+    }
+
     pub fn needs_tunnel_ends(&self) -> bool {
         self.state == TapState::Live && self.books.as_ref().is_some_and(|books| books.needs_tunnel_ends)
     }

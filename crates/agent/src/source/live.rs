@@ -4,8 +4,9 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use crosstap_capture::{Interface, InterfaceOptions, PollRound};
+use crosstap_clocks::Correction;
 use crosstap_host::clock::wall_time;
-use crosstap_packet::{Frame, FrameNotes, TcpSearch};
+use crosstap_packet::{Frame, FrameNotes, LiveFrame, TcpSearch};
 use crosstap_protocol::clock::{ClockGuard, Guarded, describe_time_ahead};
 use crosstap_timing::{CaptureTime, Micros, SignedMicros};
 
@@ -17,9 +18,11 @@ use crate::shared::{Delivery, SharedTap};
 /// A round of this many frames gets the crew's help. That is 3 M frames a second, or a backlog.
 const CREW_FRAMES: usize = 16_384;
 
-/// A [`ClockGuard`] with real clocks, which delivers to the tap's buffer.
+/// A [`ClockGuard`] with real clocks, which delivers to the tap's buffer. Its methods take the capture's own stamps,
+/// and the guard and the holdback corrected ones.
 pub(super) struct LiveFeed {
     pub guard: ClockGuard,
+    pub correction: Correction,
     pub shared: Arc<SharedTap>,
     pub holdback: Holdback,
     /// `None` if the source does not tell.
@@ -42,6 +45,7 @@ impl LiveFeed {
         guard.set_sealing_threads(Crew::spare_cores());
         let feed = LiveFeed {
             guard,
+            correction: Correction::default(),
             shared: Arc::clone(shared),
             holdback: Holdback::new(Micros::ZERO),
             capture_drops: None,
@@ -64,7 +68,12 @@ impl LiveFeed {
         if !self.search.is_done() {
             self.search_for_tcp(*frame);
         }
-        self.guard.push_from(frame, notes, interface);
+        self.guard.push_from(&corrected(self.correction)((*frame, notes)).0, notes, interface);
+    }
+
+    #[inline]
+    pub fn push_all<'f>(&mut self, frames: impl Iterator<Item = LiveFrame<'f>>) {
+        self.guard.push_all(frames.map(corrected(self.correction)));
     }
 
     fn handle_round(&mut self, round: &PollRound, crew: Option<&Crew>) {
@@ -80,9 +89,11 @@ impl LiveFeed {
             }
             self.search_for_tcp(frame);
         }
+        let correct = corrected(self.correction);
         match crew {
-            Some(crew) => crew.push(&mut self.guard, round.frame_count(), |places| round.some_frames(places)),
-            None => self.guard.push_all(round.frames()),
+            Some(crew) => crew
+                .push(&mut self.guard, round.frame_count(), |places| round.some_frames(places).map(correct)),
+            None => self.push_all(round.frames()),
         }
         self.advance(round.watermark);
     }
@@ -107,7 +118,7 @@ impl LiveFeed {
     pub fn handle_loss(&mut self, until: CaptureTime) {
         self.holdback.handle_loss();
         self.guard.handle_late_loss();
-        self.guard.declare_gap(until);
+        self.guard.declare_gap(self.correction.apply(until));
     }
 
     pub fn check_clocks(&mut self) {
@@ -124,6 +135,18 @@ impl LiveFeed {
         }
         self.guard.handle_clocks(clocks);
         self.report_skew(earlier_skew);
+        self.follow_clock_order();
+    }
+
+    fn follow_clock_order(&mut self) {
+        let (reached, latest) = (self.guard.reached(), self.guard.latest());
+        let pending = reached.saturating_add_signed(self.correction.target)..latest;
+        let Some(new) = self.shared.state.lock().buffer.poll_correction(pending) else { return };
+        let old = std::mem::replace(&mut self.correction, new);
+        self.guard.allow_for(new);
+        if old.at(latest) != new.at(latest) {
+            self.handle_loss(CaptureTime::MAX);
+        }
     }
 
     fn report_skew(&self, earlier_skew: Option<SignedMicros>) {
@@ -194,7 +217,7 @@ impl LiveFeed {
     /// The capture has shown every frame that it stamped before `time`.
     pub fn advance(&mut self, time: CaptureTime) {
         self.inherit_sources();
-        self.guard.advance(time);
+        self.guard.advance(self.correction.apply(time));
         self.report_darkness();
         let reached = self.guard.reached();
         let held = |guard: &mut ClockGuard| self.holdback.is_due(reached).then(|| guard.deliver_counters());
@@ -222,6 +245,11 @@ impl LiveFeed {
             end: None,
         });
     }
+}
+
+#[inline]
+fn corrected<'f>(correction: Correction) -> impl Fn(LiveFrame<'f>) -> LiveFrame<'f> + Copy {
+    move |(frame, notes)| (Frame { time: correction.apply(frame.time), ..frame }, notes)
 }
 
 pub fn capture(

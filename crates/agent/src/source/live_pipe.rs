@@ -132,7 +132,7 @@ impl LivePipe {
             feed.check_clocks();
         }
         if repair.after_gap {
-            feed.guard.declare_gap(frame.time.saturating_add(MICROSECOND));
+            feed.guard.declare_gap(feed.correction.apply(frame.time).saturating_add(MICROSECOND));
         }
         if let Some(stamp) = origin.stamp.filter(|&time| !feed.guard.is_ahead(time)) {
             self.pace.handle_frame(origin.interface as usize, stamp);
@@ -173,7 +173,7 @@ impl LivePipe {
             stamps.get_or_insert([frame.time; 2])[1] = frame.time;
             Some((frame, notes(&self.host, &frame)))
         });
-        self.feed.guard.push_all(timely.fuse());
+        self.feed.push_all(timely.fuse());
         stamps.into_iter().flatten().for_each(|stamp| self.pace.handle_frame(0, stamp));
         if let Some(frame) = ahead {
             self.handle_frame(
@@ -206,7 +206,7 @@ impl LivePipe {
                 if let Some(since) =
                     self.pace.handle_statistics(interface as usize, now).filter(|_| frames > 0)
                 {
-                    self.feed.guard.handle_loss_since(since);
+                    self.feed.guard.handle_loss_since(self.feed.correction.apply(since));
                     tracing::warn!(
                         tap = self.feed.shared.name,
                         "its capture tells of {frames} dropped frames too late; records that have closed may lack \
@@ -243,8 +243,8 @@ impl LivePipe {
             feed.handle_loss(until);
         }
         let is_overdue = matches!(doubt, Some((PipeDoubt::Overdue, _)));
-        feed.is_stuck = is_overdue && feed.guard.last_frame() >= pace.fresh();
-        feed.holdback.handle_time(now, vouched);
+        feed.is_stuck = is_overdue && feed.guard.last_frame() >= feed.correction.apply(pace.fresh());
+        feed.holdback.handle_time(feed.correction.apply(now), feed.correction.apply(vouched));
         // The order of frames in a gap is not worth a wait.
         self.release_merged(if doubt.is_some() { now } else { reached });
         self.feed.advance(reached);

@@ -38,7 +38,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     print_summary(&mut out, &status)?;
     let columns = "node site address role state shards half_open established dormant tables budget busy";
     print_table(&mut out, columns, status.nodes.iter().map(|node| node_row(node, &status)))?;
-    let columns = "tap site state lag_ms gaps_ms read skipped counted refused dropped pending capture_drops";
+    let columns =
+        "tap site state lag_ms gaps_ms read skipped counted refused dropped pending capture_drops clock_us";
     Ok(print_table(&mut out, columns, status.taps.iter().map(tap_row))?)
 }
 
@@ -104,6 +105,12 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
     for (node, error) in status.nodes.iter().filter_map(|node| Some((node, node.clock_error?))) {
         let error_s = (error.as_micros() as f64 / 1e5).round() / 10.0;
         writeln!(out, "clock      {} is {error_s:+} s off the other nodes and taps", node.name)?;
+    }
+    for (tap, offset) in status.taps.iter().filter_map(|tap| Some((tap, tap.wrong_clock()?))) {
+        let taken = tap.clock_correction.filter(|taken| !taken.is_zero());
+        let effect = taken
+            .map_or("not corrected".into(), |taken| format!("corrected by {:+.6} s", -taken.as_secs_f64()));
+        writeln!(out, "clock      that of tap {} is {offset}; {effect}", tap.name)?;
     }
     if let Some(ahead) = status.time_ahead {
         writeln!(out, "AHEAD      {}", describe_time_ahead(ahead))?;
@@ -278,6 +285,7 @@ fn tap_row(tap: &TapStatus) -> Vec<Value> {
         books.map(Some).into_iter().chain([b.capture_drops]).collect()
     });
     row.extend(counters.into_iter().map(number));
+    row.push(tap.clock_offset.map_or(Value::Null, |offset| Value::Number(offset.ahead.as_micros())));
     row
 }
 

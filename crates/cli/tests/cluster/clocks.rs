@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use crosstap_protocol::messages::TapCounters;
 use crosstap_protocol::status::{Status, TapState};
-use crosstap_timing::{CaptureTime, MICROSECOND, SECOND};
+use crosstap_timing::{CaptureTime, MICROSECOND, MILLISECOND, SECOND, SignedMicros};
 use tempfile::TempDir;
 
 use crate::harness::capture_now;
@@ -252,4 +252,66 @@ fn a_file_that_was_too_far_ahead_goes_on_once_its_time_has_come() {
     rig.cluster.nodes[0].start().unwrap();
     assert_eq!(printed_counter(&succeed(&mut rig.command(feed)), "counted"), 2);
     assert_eq!(sightings(&rig.wait_for_export(2)), 2);
+}
+
+/// An acknowledgement of the connection on `port`, which has passed so many routers.
+fn pcap_ack(time: CaptureTime, port: u8, from_client: bool, hops: u8) -> Vec<u8> {
+    let mut frame = pcap_syn(time, port);
+    (frame[21], frame[24], frame[47], frame[49]) = (port, 64 - hops, 1, 0x10);
+    if !from_client {
+        frame[28..36].rotate_left(4);
+        frame[36..40].rotate_left(2);
+    }
+    frame
+}
+
+#[test]
+fn a_live_taps_clock_is_corrected_and_named_and_stays_so_when_its_agent_and_the_leader_restart() {
+    let mut rig = Rig::start(3, &["a", "b", "c"], IDLE_TIMEOUT);
+    let start = |rig: &Rig, name: &str| {
+        LivePipe::start(&mut rig.command(&format!("tap --name {name} --read - --live")))
+    };
+    let mut taps = ["a", "b", "c"].map(|name| start(&rig, name));
+    // The taps are 100 µs apart, and the middle one's clock is 20 ms behind. No control frame may overtake a packet.
+    let show = |taps: &mut [(Job, LivePipe); 3], port: u8| {
+        taps.iter().for_each(|(_, pipe)| pipe.set_clock(None));
+        std::thread::sleep(Duration::from_millis(100));
+        let now = capture_now() - 2 * MILLISECOND;
+        for ((_, pipe), place) in taps.iter_mut().zip(0..) {
+            let time = now - u64::from(place == 1) * 20 * MILLISECOND;
+            let frames = [(true, place, 0), (false, 2 - place, 1000)].map(|(from_client, hops, after_us)| {
+                pcap_ack(time + (after_us + 100 * u64::from(hops)) * MICROSECOND, port, from_client, hops)
+            });
+            pipe.write_all(&frames.concat()).unwrap();
+            pipe.set_clock(Some(0));
+        }
+    };
+    let corrections = |status: &Status| Vec::from_iter(status.taps.iter().map(|tap| tap.clock_correction));
+    let expected = [0, -20, 0].map(|ms| Some(SignedMicros::from_millis(ms)));
+    let mut ports = (1..=200).cycle().take(600);
+    while corrections(&wait(&mut rig, "answer", |_| true)) != expected {
+        show(&mut taps, ports.next().expect("the clock is not corrected"));
+    }
+    let text = succeed(&mut rig.command("status"));
+    assert!(
+        text.contains("clock      that of tap b is 0.020000 s behind") && !text.contains("of tap a"),
+        "{text}"
+    );
+    (0..50).for_each(|_| show(&mut taps, ports.next().unwrap()));
+    show(&mut taps, 255);
+    let shown = capture_now();
+    let status =
+        wait(&mut rig, "export", |status| status.committed > shown + 3 * SECOND && status.outbox_files == 0);
+    let records = read(&rig.sink(), &mut Default::default());
+    let last = records.iter().find(|record| record.client.port() == 1024 + 255).unwrap();
+    assert_eq!(last.last_seen - last.first_seen, 1200 * MICROSECOND);
+
+    let leader = status.nodes.iter().position(|node| Some(&node.name) == status.leader.as_ref()).unwrap();
+    rig.cluster.nodes[leader].kill().unwrap();
+    taps[1] = start(&rig, "b");
+    wait(&mut rig, "correct the new agent", |now| {
+        now.taps[1].feed != status.taps[1].feed
+            && now.taps[1].watermark > Some(shown + 5 * SECOND)
+            && corrections(now) == expected
+    });
 }

@@ -151,6 +151,10 @@ impl Ingest {
     }
 
     /// Whether a new agent of this tap is waiting for the cluster state to register its feed.
+    pub fn link_of(&self, tap: TapId) -> Option<LinkId> {
+        self.sessions.link_of(tap)
+    }
+
     pub fn is_registering(&self, tap: &Tap) -> bool {
         self.sessions.is_registering(tap)
     }

@@ -45,6 +45,8 @@ struct TapSession {
     is_queued: bool,
     told_until: Option<CaptureTime>,
     told_busy_revision: u64,
+    /// When the clock order was made that it has been told of.
+    told_clock_order: Option<CaptureTime>,
     watermark: CaptureTime,
     busy: Option<BusySources>,
     /// Since when the cluster state has had other busy sources.
@@ -111,6 +113,10 @@ impl TapSessions {
         self.sessions.get(&link)?.registered
     }
 
+    pub fn link_of(&self, tap: TapId) -> Option<LinkId> {
+        self.links().find(|&link| self.registered(link).is_some_and(|feed| feed.tap == tap))
+    }
+
     pub fn is_registering(&self, tap: &Tap) -> bool {
         self.sessions.values().any(|session| {
             session.hello.is_some() && session.registered.is_none() && session.name == tap.spec.name
@@ -150,6 +156,7 @@ impl TapSessions {
                 cx.emit(Output::ToTap { link: id, message });
             }
             cx.emit(Output::ToTap { link: id, message: busy_sources(&cx.cluster, tap, &self.dark) });
+            session.tell_clock_order(cx, id, tap);
         }
         Some(Arrival::Holding { tap, since: *session.holding_since.get_or_insert(cx.now) })
     }
@@ -333,6 +340,7 @@ impl TapSession {
         if std::mem::replace(&mut self.told_busy_revision, tap.busy_revision) != tap.busy_revision || is_new {
             cx.emit(Output::ToTap { link, message: busy_sources(&cx.cluster, tap_id, review.dark) });
         }
+        self.tell_clock_order(cx, link, tap_id);
         let (took_over, until) = (tap.feed.is_some_and(|feed| feed.took_over), tap.until);
         if std::mem::replace(&mut self.told_until, until) != until || is_new || review.has_news {
             let message = ToTap::Welcome {
@@ -351,6 +359,13 @@ impl TapSession {
             let site = Site::named(&tap.spec.site, &cx.cluster);
             cx.emit(Output::ToTap { link, message: review.turns.open(link, site, cx.now) });
             self.send_acks(cx, link, review.shards, &review.shards.ids());
+        }
+    }
+
+    fn tell_clock_order(&mut self, cx: &mut Context, link: LinkId, tap: TapId) {
+        let made = cx.cluster.clock_orders.get(&tap).map_or(CaptureTime::ZERO, |order| order.made);
+        if self.told_clock_order.replace(made) != Some(made) {
+            cx.emit(Output::ToTap { link, message: ToTap::ClockOrder(cx.cluster.clock_order(tap)) });
         }
     }
 

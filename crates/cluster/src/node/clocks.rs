@@ -142,6 +142,11 @@ impl NodeClocks {
         self.voted.map(|(time, at)| time.saturating_add(now - at))
     }
 
+    /// The clock of the host at a tap's link.
+    pub fn of_tap(&self, link: LinkId, now: SteadyTime) -> Option<WallTime> {
+        Some(self.taps.get(&link)?.sample_at(now).wall)
+    }
+
     /// How far a node's clock is ahead, if that is too far either way.
     pub fn error(&self, cluster: &ClusterState, node: NodeId, now: SteadyTime) -> Option<SignedMicros> {
         let error = self.nodes.get(&node)?.sample_at(now).wall.signed_since(self.time(now)?);

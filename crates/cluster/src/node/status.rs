@@ -130,6 +130,8 @@ impl Node {
                 spool: lag.last_heartbeat().map(|beat| beat.spool),
                 all_refused: self.ingest.loses_all(id as u16, now),
                 dark,
+                clock_offset: self.clock_offset(id).filter(|_| !tap.retired),
+                clock_correction: self.applied_correction(id).map(|own| own.target),
             }
         });
         let lost_shards = cluster.shards().map(|(id, _)| id).filter(|&id| census.is_shard_lost(id));

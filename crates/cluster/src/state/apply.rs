@@ -51,6 +51,7 @@ impl ClusterState {
                 changes.iter().for_each(|&(tap, change)| self.change_tap(tap, *seen_version, change))
             }
             Command::Busy(notes) => notes.iter().for_each(|note| self.tap_mut(note.tap).note_busy(note)),
+            Command::Clocks(changes) => changes.iter().for_each(|change| self.change_clock(change)),
             Command::Marked { minutes } => self.abandoned_minutes.retain(|minute| !minutes.contains(minute)),
             Command::Admit { node, address } => {
                 let member = self.member_mut(*node);

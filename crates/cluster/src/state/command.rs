@@ -8,7 +8,7 @@ use crosstap_slice::CaptureSpan;
 use serde::{Deserialize, Serialize};
 
 use super::tap::BusyNote;
-use super::{Delta, OutboxFile, ShardFailure, SinkId};
+use super::{ClockChange, Delta, OutboxFile, ShardFailure, SinkId};
 use crosstap_protocol::admin::AdminCommand;
 use crosstap_protocol::ids::{CommitId, NodeId, ObjectId, ShardId};
 use crosstap_protocol::spans::Spans;
@@ -76,6 +76,8 @@ pub enum Command {
     },
     /// Live feeds say which of their sources are busy.
     Busy(Vec<BusyNote>),
+    /// The leader corrects taps' clocks, or says when they moved.
+    Clocks(Vec<ClockChange>),
 }
 
 impl Command {

@@ -8,6 +8,7 @@
 mod admin;
 mod admin_log;
 mod apply;
+mod clocks;
 mod command;
 mod gaps;
 mod last_files;
@@ -31,7 +32,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub use admin_log::AdminLog;
+pub use clocks::ClockChange;
 pub use command::{Command, Commit, Placement, Publication, ShardCommit, TapChange};
+use crosstap_clocks::ClockOrder;
 use crosstap_conntrack::Schedule;
 use crosstap_packet::TapId;
 use crosstap_protocol::admin::{NodeSpec, TapSpec};
@@ -82,6 +85,8 @@ pub struct ClusterState {
     /// Since the sink was last moved, or the time set back.
     pub last_files: LastFiles,
     pub published: Arc<PublishedFiles>,
+    /// For each tap whose clock has been corrected, or has moved.
+    pub clock_orders: Arc<BTreeMap<TapId, ClockOrder>>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -145,6 +150,7 @@ impl ClusterState {
             sink: Arc::default(),
             pause: Pause::default(),
             last_files: LastFiles::default(),
+            clock_orders: Arc::default(),
             published: Arc::default(),
         };
         nodes.into_iter().for_each(|spec| cluster.add_node(spec));

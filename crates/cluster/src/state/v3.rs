@@ -82,6 +82,7 @@ impl ClusterState {
             pause: self.pause,
             last_files: Default::default(),
             published: Default::default(),
+            clock_orders: Default::default(),
             taps: Arc::new(self.taps.iter().map(|tap| tap.upgrade(run_from)).collect()),
         }
     }

@@ -62,6 +62,7 @@ impl ClusterState {
             pause: self.pause,
             last_files: self.last_files,
             published: Default::default(),
+            clock_orders: Default::default(),
         }
     }
 }

@@ -3,6 +3,7 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use crosstap_clocks::Evidence;
 use crosstap_conntrack::Schedule;
 use crosstap_packet::TapId;
 use crosstap_record::{Ending, RecordBatch, TrackerOutput};
@@ -28,6 +29,7 @@ pub struct WorkCounters {
     bucket: Micros,
     /// A bucket also ends where a change of the timeout makes the deadlines jump.
     pub schedule: Schedule,
+    pub clock_evidence: Evidence,
 }
 
 impl WorkCounters {
@@ -44,11 +46,13 @@ impl WorkCounters {
             last_seen: Vec::new(),
             bucket,
             schedule: schedule.clone(),
+            clock_evidence: Evidence::default(),
         }
     }
 
     pub fn add(&mut self, other: &WorkCounters) {
         self.totals.add(&other.totals);
+        self.clock_evidence.merge(other.clock_evidence.clone());
         for (&tap, gaps) in &other.gaps {
             gaps.within(CaptureTime::ZERO..CaptureTime::MAX)
                 .for_each(|gap| self.gaps.entry(tap).or_default().insert(gap));

@@ -82,6 +82,8 @@ pub struct Step {
     pub paused: Option<PausedShard>,
     /// The end of the last step that was paused, which may be this one. Zero if none was.
     pub paused_until: CaptureTime,
+    /// About so many keys are to give evidence of the taps' clocks.
+    pub sampled_keys: u32,
 }
 
 impl Step {
@@ -186,7 +188,9 @@ impl ShardTables {
         if !step.slices.is_empty() {
             out.counters.totals.packets += step.packets();
             let slices: Vec<_> = step.slices.iter().map(|(tap, slice)| (*tap, &slice.bytes[..])).collect();
+            self.tracker.clock_sampler.begin_step(step.sampled_keys);
             self.tracker.analyse(scratch, start..to, &slices, out);
+            out.counters.clock_evidence.merge(self.tracker.clock_sampler.take_evidence());
         }
         let mut has_changed = to > from;
         if let Some(end) = step.end {

@@ -1,5 +1,6 @@
 //! Works through a batch's keys, and fetches each one's memory while the keys before it are analysed.
 
+use crosstap_clocks::KeySampler;
 use crosstap_packet::batch::{BatchKey, RunSource, SegmentBatch};
 use crosstap_packet::{Flags, FlowKey};
 use crosstap_slice::{PlainRun, RunReader, StepReader};
@@ -85,6 +86,9 @@ impl Tracker {
                 in_store!(self, is_v6, |store| store.prefetch_heap(look_up.hint));
             }
             let Some(Queued { look_up, at, .. }) = at_stage(3) else { continue };
+            if self.clock_sampler.wants(look_up.hash) {
+                self.sample_key(batch, at as usize);
+            }
             match batch.packets(at as usize) {
                 (FlowKey::V4(key), packets) => {
                     self.v4.with_patch(key, look_up, &mut self.state, |store, state| {
@@ -102,6 +106,13 @@ impl Tracker {
             }
         }
         self.enforce_budget(out);
+    }
+
+    #[cold]
+    fn sample_key(&mut self, batch: &SegmentBatch, at: usize) {
+        if let Some(packets) = batch.shared_packets(at, KeySampler::MOST_PACKETS) {
+            self.clock_sampler.add(&batch.keys()[at].key, packets);
+        }
     }
 
     /// Asks the index about each key. A single SYN on a new key is taken at once, since it has nothing to wait for.

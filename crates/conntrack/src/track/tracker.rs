@@ -2,6 +2,7 @@
 
 use std::ops::Range;
 
+use crosstap_clocks::KeySampler;
 use crosstap_packet::{FlowKey, TapId};
 use crosstap_record::LateGap;
 use crosstap_tcp::Rules;
@@ -30,6 +31,8 @@ pub struct Tracker {
     pub(crate) state: TrackerState,
     pub(crate) budget_bytes: usize,
     pub(crate) keeps_deltas: bool,
+    /// It is shown every key that is analysed. No record depends on it, and no delta holds it.
+    pub clock_sampler: KeySampler,
 }
 
 /// A larger tracker would run out of the 32 bits that its slots and the places of its baselines have.
@@ -64,6 +67,7 @@ impl Tracker {
             state,
             budget_bytes: MAX_BUDGET_BYTES,
             keeps_deltas: false,
+            clock_sampler: KeySampler::default(),
         }
     }
 

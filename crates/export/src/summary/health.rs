@@ -15,7 +15,7 @@ pub struct TapHealth {
     pub lag: Option<Micros>,
     /// The cluster's running total of capture time for which it lacks some of the tap's packets.
     pub gap: Micros,
-    /// What its agent takes off the timestamps of its captures.
+    /// How far its clock is ahead, if that has been found to be wrong.
     pub clock_correction: SignedMicros,
     /// A retired tap has no sample.
     pub retired: bool,

@@ -195,7 +195,8 @@ fn health(status: &Status) -> Vec<TapHealth> {
             site: tap.site.clone(),
             lag: tap.lag,
             gap: tap.gap,
-            clock_correction: counters.map_or(SignedMicros::ZERO, |counters| counters.clock_correction),
+            clock_correction: counters.map_or(SignedMicros::ZERO, |counters| counters.clock_correction)
+                + tap.wrong_clock().map_or(SignedMicros::ZERO, |offset| offset.ahead),
             retired: tap.state == TapState::Retired,
         }
     });

@@ -143,6 +143,24 @@ impl SegmentBatch {
         ((key.packets, key.lanes) == (1, 0)).then(|| &self.segments[key.first as usize])
     }
 
+    /// Up to so many of the first packets in each of a key's lanes, if several taps show it. Ask before any is taken.
+    pub fn shared_packets(&self, at: usize, most: usize) -> Option<impl Iterator<Item = TapSegment>> {
+        let BatchKey { packets, lanes, first, .. } = self.keys[at];
+        let (lanes, segments) = match lanes as usize {
+            0 => (&[][..], &self.segments[first as usize..][..packets as usize]),
+            lanes => (&self.lanes[first as usize..][..lanes], &[][..]),
+        };
+        let mut taps = lanes.iter().map(|lane| lane.tap).chain(segments.iter().map(|own| own.0));
+        let first_tap = taps.next()?;
+        let of_lane = move |&lane: &Lane| {
+            (lane.start()..lane.end())
+                .take(most)
+                .map(move |slot| (lane.tap, self.columns.segment(slot, lane.sender, self.base)))
+        };
+        taps.any(|tap| tap != first_tap)
+            .then(|| lanes.iter().flat_map(of_lane).chain(segments.iter().copied()))
+    }
+
     /// The packets of the key at position `at` that have not been taken yet.
     #[inline(always)]
     pub fn packets(&mut self, at: usize) -> (&FlowKey, KeyPackets<'_>) {

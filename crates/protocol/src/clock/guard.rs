@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::ops::Range;
 
+use crosstap_clocks::Correction;
 use crosstap_packet::{Frame, FrameNotes, LiveFrame, TrafficSource};
 use crosstap_slice::{Batch, Cutter, FeedBuilder, Grid, ParseCounters, ParsedAhead, Sharding, StepRoom};
 
@@ -47,6 +48,8 @@ pub struct ClockGuard {
     began: CaptureTime,
     is_dark: bool,
     trusts_all_frames: bool,
+    /// The most by which their correction puts stamps forward.
+    forward: Micros,
 }
 
 impl ClockGuard {
@@ -76,6 +79,7 @@ impl ClockGuard {
             began: began.min(clocks.cluster()),
             is_dark: false,
             trusts_all_frames: false,
+            forward: Micros::ZERO,
         };
         // Frames that were captured before the guard started may have been stamped before the clock stepped.
         guard.declare_gap(if clocks.has_stepped { CaptureTime::MAX } else { began });
@@ -99,6 +103,11 @@ impl ClockGuard {
     pub fn set_sealing_threads(&mut self, threads: usize) {
         self.sealing_threads = threads;
         self.feed.batcher.set_sealing_threads(threads);
+    }
+
+    /// Says that the times which it is given have had this taken off.
+    pub fn allow_for(&mut self, correction: Correction) {
+        self.forward = (-correction.before.min(correction.target)).positive_part();
     }
 
     pub fn skew(&self) -> Option<SignedMicros> {
@@ -155,9 +164,9 @@ impl ClockGuard {
         let (stepped, was_skewed) = (clocks.wall.abs_diff(expected) > CLOCK_JUMP, self.skew.is_some());
         self.clocks = clocks;
         // If the cluster's clock has been set back, frames would pile up in one step until it reached the watermark.
-        let allowance = clocks.latest(self.max_skew) - clocks.cluster() + self.step;
+        let allowance = self.latest() - clocks.cluster() + self.step;
         let cluster = clocks.cluster().max(self.watermark.saturating_sub(allowance));
-        let trusted = cluster.saturating_sub(self.max_skew)..=self.latest();
+        let trusted = cluster.saturating_sub(self.max_skew)..=clocks.latest(self.max_skew);
         let stamp = clocks.wall.as_capture();
         self.skew = (!trusted.contains(&stamp)).then(|| stamp.signed_since(cluster));
         if stepped || was_skewed || self.skew.is_some() {
@@ -348,7 +357,7 @@ impl ClockGuard {
 
     #[inline]
     pub fn latest(&self) -> CaptureTime {
-        self.clocks.latest(self.max_skew)
+        self.clocks.latest(self.max_skew).saturating_add(self.forward)
     }
 }
 

@@ -1,11 +1,9 @@
 //! Connections past taps whose clocks the estimator has corrected.
 
-use std::collections::BTreeMap;
 use std::net::SocketAddr;
 
-use crosstap_clocks::sieve::Sieve;
-use crosstap_clocks::{Bounds, Clock, Evidence, TapSample};
-use crosstap_packet::{FlowKey, Packet, Side, TapId};
+use crosstap_clocks::{Bounds, Clock, KeySampler};
+use crosstap_packet::{FlowKey, Side, TapId};
 use rand::rngs::StdRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
@@ -17,23 +15,14 @@ const TAPS: usize = 5;
 
 /// What the estimator takes off each tap's stamps, in milliseconds, once it has seen these connections.
 fn corrections_ms(connections: &[Vec<Sighting>]) -> Vec<f64> {
-    let mut evidence = Evidence::default();
+    let mut sampler = KeySampler::default();
+    sampler.begin_step(connections.len() as u32);
     for (sightings, port) in connections.iter().zip(1..) {
         let ends = [([10, 0, 0, 1], port), ([10, 0, 0, 2], 80)].map(SocketAddr::from);
-        let (key, _) = FlowKey::of(ends[0], ends[1]).unwrap();
-        let (mut samples, mut sightings) = (BTreeMap::new(), sightings.clone());
-        sightings.sort_by_key(|own| own.segment.time);
-        for Sighting { tap, segment } in sightings {
-            let (sample, sieve): &mut (TapSample, _) =
-                samples.entry(tap).or_insert_with(|| (TapSample::default(), Sieve::new(1024, 0)));
-            sample.add(&(&Packet { key, segment }).into(), segment.time, Some(sieve));
-        }
-        let finish = |(tap, (sample, mut sieve)): (_, (_, Sieve))| {
-            (tap, TapSample { sightings: sieve.finish(), ..sample })
-        };
-        evidence.add(samples.into_iter().map(finish).collect());
+        let packets = sightings.iter().map(|own| (own.tap, own.segment));
+        sampler.add(&FlowKey::of(ends[0], ends[1]).unwrap().0, packets);
     }
-    let corrections = Bounds::of(TAPS, evidence.precedences).solve(&[Clock::default(); TAPS]);
+    let corrections = Bounds::of(TAPS, sampler.take_evidence().precedences).solve(&[Clock::default(); TAPS]);
     corrections.iter().map(|own| own.as_secs_f64() * 1e3).collect()
 }
 

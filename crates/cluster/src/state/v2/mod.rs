@@ -111,6 +111,7 @@ impl ClusterState {
             pause: Default::default(),
             last_files: Default::default(),
             published: Default::default(),
+            clock_orders: Default::default(),
         }
     }
 }

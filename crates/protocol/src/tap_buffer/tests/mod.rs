@@ -1,3 +1,4 @@
+mod correction;
 mod roster;
 mod takeovers;
 mod turns;

@@ -1,0 +1,69 @@
+//! Takes evidence from a few of the keys that one shard analyses.
+
+use std::collections::BTreeMap;
+
+use crosstap_packet::{FlowKey, Packet, Segment, TapId};
+
+use crate::evidence::Evidence;
+use crate::matching::TapSample;
+use crate::sieve::Sieve;
+
+/// What is kept of one key at one tap in a step.
+const SIGHTINGS: usize = 64;
+
+/// It chooses by a secret hash of the key. So a long connection is chosen step after step, and no stranger's for sure.
+#[derive(Default)]
+pub struct KeySampler {
+    /// It takes the hashes below this.
+    threshold: u64,
+    wanted_keys: u32,
+    /// Those of this step that it has met, and that passed several taps.
+    keys: u32,
+    evidence: Evidence,
+}
+
+impl KeySampler {
+    /// Of each direction at each tap, it needs no more packets in a step.
+    pub const MOST_PACKETS: usize = 512;
+
+    /// Begins a step in which about so many keys are wanted. Until the first, it wants none.
+    pub fn begin_step(&mut self, wanted_keys: u32) {
+        let keys = std::mem::take(&mut self.keys);
+        self.threshold = match self.threshold {
+            _ if wanted_keys == 0 => 0,
+            0 => u64::MAX,
+            old if keys > 2 * wanted_keys => (old >> (keys / wanted_keys).ilog2()).max(1),
+            old if 2 * keys < wanted_keys => old.saturating_mul(2),
+            old => old,
+        };
+        self.wanted_keys = wanted_keys;
+    }
+
+    #[inline(always)]
+    pub fn wants(&self, hash: u64) -> bool {
+        hash < self.threshold
+    }
+
+    /// Takes the packets of a key that it [`wants`](Self::wants) and that several taps show.
+    pub fn add(&mut self, key: &FlowKey, packets: impl Iterator<Item = (TapId, Segment)>) {
+        self.keys = self.keys.saturating_add(1);
+        if self.keys > 4 * self.wanted_keys {
+            return;
+        }
+        let (mut taps, mut packets) = (BTreeMap::new(), Vec::from_iter(packets));
+        packets.sort_by_key(|&(tap, segment)| (tap, segment.time));
+        for (tap, segment) in packets {
+            let (sample, sieve) =
+                taps.entry(tap).or_insert_with(|| (TapSample::default(), Sieve::new(SIGHTINGS, 0)));
+            sample.add(&(&Packet { key: *key, segment }).into(), segment.time, Some(sieve));
+        }
+        let finish = |(tap, (sample, mut sieve)): (_, (_, Sieve))| {
+            (tap, TapSample { sightings: sieve.finish(), ..sample })
+        };
+        self.evidence.add(taps.into_iter().map(finish).collect());
+    }
+
+    pub fn take_evidence(&mut self) -> Evidence {
+        std::mem::take(&mut self.evidence)
+    }
+}

@@ -1,0 +1,3 @@
+mod correction;
+mod steering;
+mod traffic;

@@ -1,0 +1,122 @@
+//! Running clocks that are true, off, set right, drifting or lied about.
+
+use crosstap_packet::TapId;
+use crosstap_timing::{ClockMove, Micros, SECOND};
+
+use crate::traffic::*;
+
+/// Five new connections a second.
+fn short(routes: Routes) -> impl Fn(u64) -> Vec<Talk> {
+    move |second| (0..5).map(|at| talk(1000 + 5 * second as u16 + at, second, routes, [8000, 8000])).collect()
+}
+
+/// Three connections that go on and on.
+fn long(second: u64) -> Vec<Talk> {
+    (0..3).map(|port| talk(port, second, SPLIT, [8000, 3000])).collect()
+}
+
+fn only(bad: TapId, error_us: impl Fn(i64) -> i64) -> impl Fn(TapId, i64) -> i64 {
+    move |tap, time_us| if tap == bad { error_us(time_us) } else { 0 }
+}
+
+/// How far the orders say that any clock has moved in these seconds.
+fn moved(outcome: &Outcome, seconds: std::ops::Range<u64>) -> Micros {
+    let time = START + seconds.start * SECOND..START + seconds.end * SECOND;
+    outcome.orders.iter().flat_map(|order| &order.moves).filter_map(|own| own.within(&time)).sum()
+}
+
+#[test]
+fn true_clocks_get_no_order() {
+    for routes in [SERIES, SPLIT] {
+        let outcome = run(120, |second| [short(routes)(second), long(second)].concat(), |_, _| 0);
+        assert_eq!(outcome.orders, <[_; 3]>::default());
+        let offset = outcome.findings[1].offset.unwrap();
+        assert!(Some(offset.ahead.unsigned_abs()) <= offset.error);
+    }
+}
+
+#[test]
+fn the_one_wrong_clock_of_three_is_corrected_and_named() {
+    for (bad, error_us) in (0..3).flat_map(|bad| [1000, -20_000, 200_000].map(|us| (bad, us))) {
+        let outcome = run(60, short(SERIES), only(bad, |_| error_us));
+        let expected_us = [0, 1, 2].map(|tap| if tap == bad { error_us } else { 0 });
+        assert_eq!(outcome.targets_us(), expected_us);
+        let offsets_us = outcome.findings.iter().map(|own| own.offset.unwrap().ahead.as_micros());
+        assert!(
+            offsets_us.zip(expected_us).all(|(found, us)| found.abs_diff(us) <= 100),
+            "{:?}",
+            outcome.findings
+        );
+    }
+}
+
+#[test]
+fn a_tap_whose_stamps_scatter_moves_no_sound_clock() {
+    let scatter_us = |time_us: i64| time_us.wrapping_mul(0x9e37_79b9_7f4a_7c15_u64 as i64) >> 54;
+    assert_eq!(run(120, short(SERIES), only(1, scatter_us)).orders, <[_; 3]>::default());
+}
+
+#[test]
+fn answers_alone_correct_a_clock_but_not_within_their_own_delay() {
+    assert!(run(40, short(SPLIT), only(1, |_| 50_000)).targets_us()[1].abs_diff(50_000) < 100);
+    assert_eq!(run(40, short(SPLIT), only(1, |_| 5000)).targets_us(), [0; 3]);
+}
+
+#[test]
+fn no_clock_is_moved_by_more_than_max_skew_or_by_a_few_connections() {
+    assert_eq!(run(60, short(SERIES), only(2, |_| 350_000)).targets_us(), [0, 0, 250_000]);
+    assert_eq!(run(60, long, only(1, |_| 50_000)).targets_us(), [0; 3]);
+}
+
+#[test]
+fn a_clock_that_is_set_right_loses_its_correction() {
+    for routes in [SERIES, SPLIT] {
+        let error_us = only(1, |time_us| if time_us < 40_000_000 { -100_000 } else { 0 });
+        assert_ne!(run(40, short(routes), &error_us).targets_us(), [0; 3]);
+        assert_eq!(run(100, short(routes), &error_us).targets_us(), [0; 3]);
+    }
+}
+
+#[test]
+fn hosts_that_acknowledge_before_the_data_move_no_clock_beside_honest_ones() {
+    let forged = |second, count| {
+        (0..count).map(move |at| talk(20_000 + 9 * second as u16 + at, second, SPLIT, [-90_000, 8000]))
+    };
+    for count in [1, 9] {
+        let outcome = run(60, |second| forged(second, count).chain(short(SPLIT)(second)).collect(), |_, _| 0);
+        assert_eq!(outcome.targets_us(), [0; 3]);
+    }
+}
+
+#[test]
+fn a_drift_is_told_to_connections_that_last_long_enough_to_suffer() {
+    for ppm in [20, -50, 300] {
+        let outcome = run(300, long, only(1, |time_us| time_us * ppm / 1_000_000));
+        assert!(moved(&outcome, 100..295) >= ClockMove::HARMLESS, "{ppm}");
+        assert!((260..295).all(|second| moved(&outcome, second..second + 1) < ClockMove::HARMLESS), "{ppm}");
+    }
+}
+
+#[test]
+fn a_slew_or_a_small_step_is_told_before_its_connections_have_closed() {
+    let errors_us: [fn(i64) -> i64; 2] = [
+        |time_us| (time_us - 200_000_000).clamp(0, 5_000_000) / 1000,
+        |time_us| if time_us < 203_000_000 { 0 } else { -3000 },
+    ];
+    for error_us in errors_us {
+        for outcome in [run(214, long, only(1, error_us)), run(214, short(SERIES), only(1, error_us))] {
+            assert!(moved(&outcome, 201..204) >= ClockMove::HARMLESS, "{:?}", outcome.orders);
+            assert_eq!(moved(&outcome, 0..190), Micros::ZERO);
+        }
+    }
+}
+
+#[test]
+fn a_path_that_grows_longer_is_no_move() {
+    let longer = |second| {
+        (0..3)
+            .map(|port| talk(port, second, SPLIT, [if second < 60 { 8000 } else { 20_000 }, 3000]))
+            .collect()
+    };
+    assert_eq!(run(120, longer, |_, _| 0).orders, <[_; 3]>::default());
+}
