@@ -370,7 +370,10 @@ impl HalfOpen {
         let answers_again =
             at == SERVER && (is_new_round || (next.seen_at() == server.seen_at() && !has_copies));
         match head.server_last() {
-            1 => (is_new_round || answers_again) && since <= CROSSING_RETRIES,
+            1 => {
+                (answers_again || (is_new_round && server.packets() > client.packets()))
+                    && since <= CROSSING_RETRIES
+            }
             // The SYN was between two taps when the server's timer fired.
             _ => {
                 answers_again
