@@ -37,6 +37,9 @@ Now 40 µs is believed if two samples agree: two probes within 10 µs, or the tw
 
 What stays on no link is booked as `maybe_lost` on each link that it may belong to, and the report then gives null. In 0.8.0 those links read 0.
 
+A mirror whose stamps jitter by milliseconds reversed round trips, and these outvoted the TTLs, so a link skipped that tap. Among three taps, an unsteady round trip now needs 10 ms to outvote TTLs that fall alike both ways.
+Between two taps that rule lost the right answer for a proxy with its own TTL.
+
 ## A gap of the middle tap
 
 A stall counts whatever the gaps, because a dead link darkens its far tap. So a connection that stalled behind a middle tap, while that tap's agent was down, blamed the link before it.

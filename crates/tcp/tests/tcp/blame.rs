@@ -326,6 +326,38 @@ fn with_true_clocks_the_dead_link_has_all_its_loss_however_short_the_outage_and_
     }
 }
 
+/// Three taps in series, one of whose links drops a tenth of the data.
+struct LossyChain(Link, StdRng);
+
+impl Network for LossyChain {
+    fn route(&self, sender: Side, _: f64) -> Vec<TapId> {
+        if sender == Side::Low { vec![A, B, C] } else { vec![C, B, A] }
+    }
+
+    fn drops(&mut self, link: Link, sighting: &Sighting) -> bool {
+        link == self.0 && sighting.segment.len > 0 && self.1.random_bool(0.1)
+    }
+}
+
+#[test]
+fn routers_order_three_close_taps_although_one_mirrors_stamps_jitter() {
+    for seed in 0..1_000 {
+        let (rng, mut latest_ms) = (&mut StdRng::seed_from_u64(seed), 0.0);
+        let (lossy, tap) = (*[(A, B), (B, C)].choose(rng).unwrap(), *[A, B, C].choose(rng).unwrap());
+        let mut talk = Talk::new(LossyChain(lossy, StdRng::seed_from_u64(!seed)), Stack::ALL[0]);
+        talk.hop_ms = 0.05;
+        talk.open();
+        (0..4).for_each(|_| talk.burst(Side::Low, 3));
+        talk.sightings.sort_by_key(|own| own.segment.time);
+        for own in talk.sightings.iter_mut().filter(|own| own.tap == tap) {
+            latest_ms = f64::max(latest_ms, own.ms() + rng.random_range(0.1..4.0));
+            *own = own.later(latest_ms - own.ms());
+        }
+        let (_, losses) = link_losses(&talk.sightings);
+        assert!(losses.keys().all(|&link| [(A, B), (B, C)].contains(&link)), "seed {seed}: {losses:?}");
+    }
+}
+
 #[test]
 fn what_is_lost_in_or_just_after_a_handshake_is_on_no_other_link_once_the_route_changes() {
     let routes = [&[A, D, C][..], &[A, C], &[E, B, C], &[A, B, D], &[E, D]];

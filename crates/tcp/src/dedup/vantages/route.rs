@@ -24,6 +24,8 @@ use crate::sequence::SegmentContext;
 
 /// A shorter round trip between two taps may be the jitter of their stamps.
 const LEAST_ROUND_TRIP: SignedMicros = SignedMicros::from_micros(200);
+/// A mirror's queue can delay its stamps this much, and so put one of three taps in another's place.
+const LEAST_ROUND_TRIP_AGAINST_ROUTERS: SignedMicros = SignedMicros::from_millis(10);
 /// Stamps that are [steady](super::delay::STEADY) have too little jitter to explain even this.
 const LEAST_STEADY_ROUND_TRIP: SignedMicros = SignedMicros::from_micros(4 * STEADY.as_micros() as i64);
 /// Stamps in whole microseconds can put two equal delays this far apart.
@@ -302,6 +304,13 @@ impl Vantages {
     }
 }
 
+/// How many routers lead from one tap to another, or zero if the TTLs do not show it. Unlike a middlebox that sets the
+/// TTL, routers take the same number off both ways.
+fn routers_between(ttls @ [own, other, own_back, other_back]: [u8; 4]) -> i64 {
+    let [out, back] = [i64::from(own) - i64::from(other), i64::from(other_back) - i64::from(own_back)];
+    if out == back && !ttls.contains(&0) { out } else { 0 }
+}
+
 /// As [`order_by_round_trip`], or else as earlier round trips had it.
 fn order_by_time(own: &Vantage, other: &Vantage, peer: Option<&Vantages>) -> i32 {
     match (order_by_round_trip(own, other, peer), own.timing.place(), other.timing.place()) {
@@ -314,15 +323,19 @@ fn order_by_time(own: &Vantage, other: &Vantage, peer: Option<&Vantages>) -> i32
 pub(super) fn order_by_round_trip(own: &Vantage, other: &Vantage, peer: Option<&Vantages>) -> i32 {
     // The offset between two clocks is in both directions' delays, and so not in their difference.
     let round_trip = peer.and_then(|peer| {
-        let timing = |tap| peer.active().find(|vantage| vantage.tap == tap).map(|vantage| vantage.timing);
-        let [own_back, other_back] = [timing(own.tap)?, timing(other.tap)?];
-        let [out, back] = [other.timing.after(own.timing)?.signed(), own_back.after(other_back)?.signed()];
+        let at_tap = |tap| peer.active().find(|vantage| vantage.tap == tap);
+        let all @ [_, _, own_back, other_back] = [own, other, at_tap(own.tap)?, at_tap(other.tap)?];
+        let [out, back] =
+            [other.timing.after(own.timing)?.signed(), own_back.timing.after(other_back.timing)?.signed()];
         // With equal clocks, the way back is a second sample of the delay.
-        let is_steady = [own.timing, other.timing, own_back, other_back].iter().all(|own| own.is_steady())
-            || (out - back).abs() <= ROUNDING;
+        let is_steady = all.iter().all(|own| own.timing.is_steady()) || (out - back).abs() <= ROUNDING;
         let duration = out + back;
-        (duration.abs() >= if is_steady { LEAST_STEADY_ROUND_TRIP } else { LEAST_ROUND_TRIP })
-            .then_some(duration)
+        let least = match routers_between(all.map(|own| own.ttl)) * duration.as_micros().signum() {
+            _ if is_steady => LEAST_STEADY_ROUND_TRIP,
+            ..0 if peer.list.len() > 2 => LEAST_ROUND_TRIP_AGAINST_ROUTERS,
+            _ => LEAST_ROUND_TRIP,
+        };
+        (duration.abs() >= least).then_some(duration)
     });
     round_trip.map_or(0, |duration| duration.as_micros().signum()) as i32
 }
