@@ -40,9 +40,20 @@ The cost is that a restore no longer heals by itself, and that dropping days by 
 
 Statements are keyed by sink, and a search judges each. A sink's id comes from its cluster's marker or its place, so that a new cursor replaces the old one's statement.
 
-## What stays
+## Replicas
 
-Replicated tables are refused. `select_sequential_consistency` might make them exact, but the engine that the tests run has no replicas, so that could not be shown.
+Replicas share their tokens, so only a block's further tokens can double it: a replica that is behind says that it lacks the block.
+
+| Option | Outcome |
+|---|---|
+| Refuse replicated tables | Built first. It broke sites that ship to one server of several, as the manual allowed |
+| Guard each insert with the server's id, or with an HTTP session | Not needed. It matters only who says that a block is absent |
+| `select_sequential_consistency` | Chosen for `SharedMergeTree`, for which ClickHouse documents it. For `ReplicatedMergeTree` it covers only quorum inserts |
+| Keep to one server's answers, and believe an absence once `system.replicas` shows that it has caught up | Chosen. In the server's source that status reads the queue before the log, so it takes two answers |
+
+The engine that the tests run has no replicas. Both ways were tried only on imitations.
+
+## What stays
 
 The cursor still notes its target, with the server's id, but only so that two shippers to different targets do not use it at once. The marks in `lost/` stay for files that left the sink before any block of them was sent, which no table can know of.
 
@@ -52,4 +63,4 @@ Readers take all before the oldest file for expired, so 4,274 of 5,710 records p
 That would fail every sink whose delivered files are deleted during a quiet time. The cursor instead notes up to where all is accounted for, and audits the later minutes as if none could have expired. Summaries, and the commits that files name as the one before them, then show exactly which lack a receipt.
 Only where neither is left, as before a file of `analyze`, is the whole stretch doubted.
 
-**Tests.** `oldest.rs`, `restores.rs`, `tables.rs`, `ttl.rs` and `released/` in `crates/cli/tests/cluster/shipping`.
+**Tests.** `oldest.rs`, `replicas.rs`, `restores.rs`, `tables.rs`, `ttl.rs` and `released/` in `crates/cli/tests/cluster/shipping`.

@@ -7,8 +7,24 @@ use super::TableAddress;
 use super::schema::{ADDRESSES, BLOCKS, TOKEN_WINDOW};
 use super::ttl::TtlRules;
 
+/// The kinds of table that can hold each record exactly once.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Engine {
+    Plain,
+    Replicated,
+    /// As in ClickHouse Cloud.
+    Shared,
+}
+
+impl Engine {
+    /// The table's setting for how many inserts' tokens it remembers.
+    pub fn token_window(self) -> &'static str {
+        if self == Engine::Plain { TOKEN_WINDOW.0 } else { "replicated_deduplication_window" }
+    }
+}
+
 pub struct Definition {
-    pub engine: String,
+    pub engine_name: String,
     pub has_blocks_projection: bool,
     pub columns: Vec<String>,
     /// What its column [`ADDRESSES`] says.
@@ -37,11 +53,13 @@ impl Definition {
     /// Each column comes with its default.
     fn new(engine: &str, creation: &str, columns: Vec<(String, String)>) -> Definition {
         let addresses = columns.iter().find(|(name, _)| name == ADDRESSES);
-        let window = engine.split_once(&format!("{} = ", TOKEN_WINDOW.0));
+        let is_plain = engine.starts_with("MergeTree");
+        let setting = if is_plain { Engine::Plain } else { Engine::Replicated }.token_window();
+        let window = engine.split_once(&format!(" {setting} = "));
         Definition {
-            engine: engine.chars().take_while(char::is_ascii_alphanumeric).collect(),
+            engine_name: engine.chars().take_while(char::is_ascii_alphanumeric).collect(),
             has_blocks_projection: creation.contains(&format!("PROJECTION {BLOCKS} ")),
-            forgets_tokens: window.is_none_or(|(_, size)| size.starts_with('0')),
+            forgets_tokens: window.map_or(is_plain, |(_, size)| size.starts_with('0')),
             addresses: addresses.map(|(_, word)| word.trim_matches('\'').to_owned()),
             columns: columns.into_iter().map(|(name, _)| name).collect(),
             ttl: TtlRules::parse(engine),
@@ -58,22 +76,20 @@ impl Definition {
         self.columns.iter().map(String::as_str).filter(|&name| name != "last_seen").collect()
     }
 
-    /// Fails unless the table shows each insert at once to every query, and keeps its rows as they are.
-    pub fn check_engine(&self) -> Result<(), Error> {
-        let reason = match self.engine.as_str() {
-            "MergeTree" => return Ok(()),
+    /// Fails unless the table stores each insert whole before it answers, and keeps its rows as they are.
+    pub fn engine(&self) -> Result<Engine, Error> {
+        let reason = match self.engine_name.as_str() {
+            "MergeTree" => return Ok(Engine::Plain),
+            "ReplicatedMergeTree" => return Ok(Engine::Replicated),
+            "SharedMergeTree" => return Ok(Engine::Shared),
             "Distributed" => "it may answer before its shards have the rows, and they take a block in pieces",
-            name if name.starts_with("Replicated") || name.starts_with("Shared") => {
-                "a replica that is behind lacks blocks that another has taken, and an address does not show how many \
-                 replicas it leads to"
-            }
             name if name.ends_with("MergeTree") => "it merges different records into one row",
             _ => "it does not store an insert whole and only once",
         };
         Err(Error::SchemaMismatch(format!(
-            "a table with the engine {} cannot be given each record exactly once: {reason}. Ship to a plain MergeTree \
-             on one server",
-            self.engine
+            "a table with the engine {} cannot be given each record exactly once: {reason}. Ship to a MergeTree, \
+             which may be replicated",
+            self.engine_name
         )))
     }
 
@@ -95,20 +111,31 @@ mod tests {
 
     /// The engine that the other tests run has neither replicas nor shards.
     #[test]
-    fn replicated_and_distributed_tables_are_refused_with_the_reason() {
-        let check = |engine| {
-            Definition::new(engine, "", Vec::new()).check_engine().map_err(|error| error.to_string())
-        };
-        assert_eq!(check("MergeTree PARTITION BY toDate(last_seen) ORDER BY client_ip"), Ok(()));
+    fn an_engine_that_doubles_or_merges_rows_is_refused_with_the_reason() {
         for (engine, reason) in [
             (
-                "ReplicatedMergeTree('/tables/{uuid}', '{replica}') ORDER BY client_ip",
-                "a replica that is behind",
+                "ReplicatedReplacingMergeTree('/tables/{uuid}', '{replica}') ORDER BY a",
+                "merges different records",
             ),
-            ("SharedMergeTree ORDER BY client_ip", "a replica that is behind"),
             ("Distributed('all', 'flows', 'shard', rand())", "before its shards have the rows"),
         ] {
-            assert!(check(engine).unwrap_err().contains(reason), "{engine}");
+            let refusal = Definition::new(engine, "", Vec::new()).engine().unwrap_err();
+            assert!(refusal.to_string().contains(reason), "{engine}");
+        }
+    }
+
+    #[test]
+    fn each_engine_remembers_tokens_by_its_own_setting() {
+        for (engine, forgets) in [
+            ("MergeTree ORDER BY a", true),
+            ("MergeTree ORDER BY a SETTINGS non_replicated_deduplication_window = 9", false),
+            (
+                "ReplicatedMergeTree('/a', 'b') ORDER BY a SETTINGS non_replicated_deduplication_window = 0",
+                false,
+            ),
+            ("SharedMergeTree ORDER BY a SETTINGS replicated_deduplication_window = 0", true),
+        ] {
+            assert_eq!(Definition::new(engine, "", Vec::new()).forgets_tokens, forgets, "{engine}");
         }
     }
 }

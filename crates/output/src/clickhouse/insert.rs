@@ -16,10 +16,11 @@ use crosstap_sink::{Block, Lifetime, TABLE_ID_PREFIX};
 use siphasher::sip::SipHasher;
 
 use super::block::{BlockPacker, NativeBlock};
-use super::definition::Definition;
+use super::definition::{Definition, Engine};
 use super::prepare::{Prepared, own_definition, prepare};
 use super::presence::{self, BlockState, Comparison, Tallies, times_of};
 use super::progress::{self, BlockList, ServerTime, Statement};
+use super::replicas::{LATEST_PARTS, Server};
 use super::settings::Profile;
 use super::ttl::TtlRules;
 use super::{TableAddress, explain, insert_compressed, is_denied};
@@ -48,6 +49,8 @@ pub struct Inserter {
     client: Client,
     table: TableAddress,
     addresses: String,
+    engine: Engine,
+    server: Server,
     expiry_warning: Once,
     /// Whether this process has created it, so that it cannot be waiting for a backup's parts.
     pub is_new: bool,
@@ -59,11 +62,25 @@ pub struct Inserter {
 impl Inserter {
     /// Creates the table or brings it up to date.
     pub async fn connect(table: &TableAddress, needs: &Needs) -> Result<Inserter, DeliveryFailure> {
-        let client = table.client().map_err(DeliveryFailure::Lasting)?;
-        let profile = ask(table, Profile::read(&client)).await?;
-        let Prepared { is_new, earlier_rules } =
-            ask(table, prepare(&profile.for_shipping(&client), table, needs)).await?;
+        let mut client = table.client().map_err(DeliveryFailure::Lasting)?;
+        let exact = ask(table, Profile::read(&client)).await?.for_shipping(&client);
+        let Prepared { engine, is_new, earlier_rules } = ask(table, prepare(&exact, table, needs)).await?;
+        let server = ask(table, Server::ask(&exact)).await?;
+        match engine {
+            Engine::Plain => {}
+            Engine::Shared => client = client.with_setting(LATEST_PARTS.0, LATEST_PARTS.1),
+            // An earlier run may have shipped to another replica. Its latest tokens cover a user who may not ask.
+            Engine::Replicated => {
+                ask(table, async {
+                    let caught_up = server.await_replica(&exact, table, true).await;
+                    caught_up.or_else(|error| if is_denied(&error) { Ok(()) } else { Err(error) })
+                })
+                .await?
+            }
+        }
         Ok(Inserter {
+            engine,
+            server,
             client,
             table: table.clone(),
             addresses: needs.addresses.clone(),
@@ -75,11 +92,17 @@ impl Inserter {
     }
 
     /// Names the table and its server, so that two shippers to different ones do not use one cursor at once.
-    pub async fn id(&self) -> Result<String, DeliveryFailure> {
-        let server =
-            async |client: &Client| client.query("SELECT hex(serverUUID())").fetch_one::<String>().await;
+    pub fn id(&self) -> String {
         let name = format!("{}.{}", self.table.database, self.table.name);
-        Ok(format!("{TABLE_ID_PREFIX}{name:.200}@{}", self.ask(server).await?))
+        format!(
+            "{TABLE_ID_PREFIX}{name:.200}@{}",
+            if self.engine == Engine::Shared { "" } else { &self.server.0 }
+        )
+    }
+
+    /// Fails if the address has come to lead to another server.
+    pub async fn check_server(&self) -> Result<(), DeliveryFailure> {
+        self.ask(async |client| self.trust(&Server::ask(client).await?.0)).await
     }
 
     pub fn allow_for_refills(&self, refills: u32) {
@@ -126,6 +149,7 @@ impl Inserter {
 
     /// Fails if the table may yet get one of the blocks from a backup or from detached parts, or does not say.
     pub async fn check_settled(&self, blocks: &[Block]) -> Result<(), DeliveryFailure> {
+        self.ask(async |client| self.await_replica(client).await).await?;
         let refusal = |cause| Err(DeliveryFailure::Lasting(cause));
         for blocks in presence::by_day(blocks).into_values() {
             if self
@@ -224,6 +248,28 @@ impl Inserter {
         own_definition(client, &self.table, &self.addresses).await
     }
 
+    /// Fails unless the server with this id speaks for the table.
+    fn trust(&self, server: &str) -> Result<(), Error> {
+        if self.engine == Engine::Shared { Ok(()) } else { self.server.check(server) }
+    }
+
+    async fn await_replica(&self, client: &Client) -> Result<(), Error> {
+        match self.engine {
+            Engine::Replicated => self.server.await_replica(client, &self.table, false).await,
+            Engine::Plain | Engine::Shared => Ok(()),
+        }
+    }
+
+    async fn state_of(
+        &self,
+        client: &Client,
+        definition: &Definition,
+        block: &Block,
+    ) -> Result<BlockState, Error> {
+        let (server, state) = presence::state_of(client, &self.table, definition, block).await?;
+        self.trust(&server).map(|()| state)
+    }
+
     fn detached(&self, block: &Block) -> anyhow::Error {
         anyhow!(
             "{}: it has detached parts that may hold the rows of {}, which would then come twice. Attach or drop them",
@@ -260,7 +306,13 @@ impl Target for Inserter {
         let mut tokens = 0..TOKENS.saturating_add(self.refills.load(Ordering::Relaxed));
         loop {
             let definition = ask(table, self.definition(client)).await?;
-            match (ask(table, presence::state_of(client, table, &definition, &block)).await?, tokens.next()) {
+            let mut state = ask(table, self.state_of(client, &definition, &block)).await?;
+            // Another replica may have taken the last insert, or its token.
+            if self.engine == Engine::Replicated && tokens.start > 0 && state != BlockState::Stored {
+                ask(table, self.await_replica(client)).await?;
+                state = ask(table, self.state_of(client, &definition, &block)).await?;
+            }
+            match (state, tokens.next()) {
                 (BlockState::Stored, _) => {
                     let lifetimes =
                         ask(table, presence::lifetimes(client, table, &definition, &[block])).await?;

@@ -8,6 +8,7 @@ mod prepare;
 mod presence;
 mod progress;
 mod query;
+mod replicas;
 mod rows;
 mod schema;
 mod search;

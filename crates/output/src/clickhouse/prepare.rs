@@ -4,7 +4,7 @@
 use clickhouse::Client;
 use clickhouse::error::Error;
 
-use super::definition::Definition;
+use super::definition::{Definition, Engine};
 use super::ttl::TtlRules;
 use super::{TableAddress, is_denied, progress, schema};
 use crate::target::Needs;
@@ -12,6 +12,7 @@ use crate::target::Needs;
 const CURE: &str = "Give the same as then, or ship to a new table";
 
 pub struct Prepared {
+    pub engine: Engine,
     /// Whether there was no such table.
     pub is_new: bool,
     /// Its rules until now, if they have been changed.
@@ -38,12 +39,13 @@ pub async fn prepare(client: &Client, table: &TableAddress, needs: &Needs) -> Re
         }
     }
     // Another shipper may have been first to create or update it.
-    let Definition { ttl: present, forgets_tokens, has_blocks_projection, .. } =
-        own_definition(client, table, &needs.addresses).await?;
+    let definition = own_definition(client, table, &needs.addresses).await?;
+    let engine = definition.engine()?;
+    let Definition { ttl: present, forgets_tokens, has_blocks_projection, .. } = definition;
     if forgets_tokens {
         run(&format!(
             "ALTER TABLE {name} MODIFY SETTING {} = {}",
-            schema::TOKEN_WINDOW.0,
+            engine.token_window(),
             schema::TOKEN_WINDOW.1
         ))
         .await?;
@@ -61,7 +63,7 @@ pub async fn prepare(client: &Client, table: &TableAddress, needs: &Needs) -> Re
     if let Some(wanted) = &wanted {
         run(&format!("ALTER TABLE {name} MODIFY TTL {}", wanted.in_sql())).await?;
     }
-    Ok(Prepared { is_new: found.is_none(), earlier_rules: wanted.map(|_| present) })
+    Ok(Prepared { engine, is_new: found.is_none(), earlier_rules: wanted.map(|_| present) })
 }
 
 /// Fails unless the table says that it holds these `addresses`.
@@ -73,7 +75,7 @@ pub async fn own_definition(
     let found = Definition::read(client, table).await?.filter(|found| found.addresses.is_some());
     let found =
         found.ok_or_else(|| Error::SchemaMismatch("the table has been dropped or replaced".into()))?;
-    found.check_engine()?;
+    found.engine()?;
     found.check_addresses(addresses, CURE).map(|()| found)
 }
 
@@ -95,7 +97,7 @@ async fn update(client: &Client, table: &str, found: &Definition, needs: &Needs)
             "this table is not one of crosstap's records; name another".into(),
         ));
     }
-    found.check_engine()?;
+    found.engine()?;
     found.check_addresses(&needs.addresses, CURE)?;
     let Some(sql) = schema::add_columns(table, &found.columns, &needs.addresses) else { return Ok(()) };
     if found.addresses.is_none() && !needs.is_registered && !is_empty(client, table).await? {

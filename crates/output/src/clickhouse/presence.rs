@@ -112,18 +112,22 @@ pub fn times_of<'a>(blocks: impl IntoIterator<Item = &'a Block>) -> Spans {
     spans
 }
 
+/// It comes with the id of the server that says so.
 pub async fn state_of(
     client: &Client,
     table: &TableAddress,
     definition: &Definition,
     block: &Block,
-) -> Result<BlockState, Error> {
-    Ok(match client.query_raw(&query::block_state(&table.in_sql(), definition, block)).fetch_one().await? {
+) -> Result<(String, BlockState), Error> {
+    let sql = query::block_state(&table.in_sql(), definition, block);
+    let (server, is_stored, has_expired, may_have_expired) = client.query_raw(&sql).fetch_one().await?;
+    let state = match (is_stored, has_expired, may_have_expired) {
         (true, _, _) => BlockState::Stored,
         (false, true, _) => BlockState::Expired,
         (false, false, false) => BlockState::Absent,
         (false, false, true) => BlockState::MaybeExpired,
-    })
+    };
+    Ok((server, state))
 }
 
 /// The lifetimes, by id, of those of the blocks that the table has and that have none under its present rules. This reads their

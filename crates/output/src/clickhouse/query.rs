@@ -13,17 +13,19 @@ use crosstap_timing::CaptureTime;
 use ipnet::IpNet;
 
 use super::definition::Definition;
+use super::replicas::SERVER_ID;
 use super::schema::{BATCH, DAY, IP_VERSION};
 use crate::as_ipv6;
 
 /// A row's place in the whole table.
 const ROW_NUMBER: &str = "_part_starting_offset + _part_offset";
 
-/// Gives whether the table has any row of the block, whether its rules delete the block's last row, and whether they may.
+/// Gives the server's id, whether the table has any row of the block, whether its rules delete the block's last row, and
+/// whether they may.
 pub fn block_state(table: &str, definition: &Definition, block: &Block) -> String {
     let others = definition.other_columns();
     format!(
-        "SELECT toBool(found > 0), toBool({}), toBool({}) FROM (SELECT found, {} AS last_seen FROM \
+        "SELECT {SERVER_ID}, toBool(found > 0), toBool({}), toBool({}) FROM (SELECT found, {} AS last_seen FROM \
          (SELECT count() AS found FROM {table} WHERE {} AND {} = {}))",
         definition.ttl.surely_expired(&others),
         definition.ttl.maybe_expired(&others),

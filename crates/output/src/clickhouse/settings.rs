@@ -6,15 +6,18 @@
 use clickhouse::Client;
 use clickhouse::error::Error;
 
+use super::replicas::LATEST_PARTS;
+
 /// Lets all of a query see the same parts.
 const ONE_SNAPSHOT: (&str, &str) = ("enable_shared_storage_snapshot_in_query", "1");
 /// Ends a query whose client has left. It acts only on a read-only one.
 const END_WITH_CLIENT: (&str, &str) = ("cancel_http_readonly_queries_on_client_close", "1");
 const READ_ONLY: (&str, &str) = ("readonly", "2");
+const IN_CLOUD: (&str, &str) = ("cloud_mode", "1");
 /// Part of the name of each setting that lets a limit end an answer in silence.
 const OVERFLOW_MODE: &str = "overflow_mode";
 
-const FOR_WHOLE_ANSWERS: [(&str, &str); 10] = [
+const FOR_WHOLE_ANSWERS: [(&str, &str); 9] = [
     ("page", "0"),
     ("select", ""),
     ("filter", ""),
@@ -22,7 +25,6 @@ const FOR_WHOLE_ANSWERS: [(&str, &str); 10] = [
     ("sort", ""),
     ("additional_result_filter", ""),
     ("additional_table_filters", "{}"),
-    ("use_query_cache", "0"),
     ("partial_result_on_first_cancel", "0"),
     ("empty_result_for_aggregation_by_empty_set", "0"),
 ];
@@ -38,8 +40,11 @@ pub struct Profile(Vec<(String, String, bool)>);
 
 impl Profile {
     pub async fn read(client: &Client) -> Result<Profile, Error> {
-        let named =
-            [&FOR_WHOLE_ANSWERS[..], &FOR_ONE_WHOLE_INSERT, &[ONE_SNAPSHOT, END_WITH_CLIENT, READ_ONLY]];
+        let named = [
+            &FOR_WHOLE_ANSWERS[..],
+            &FOR_ONE_WHOLE_INSERT,
+            &[ONE_SNAPSHOT, END_WITH_CLIENT, READ_ONLY, IN_CLOUD, LATEST_PARTS],
+        ];
         // The answer is one row, which no limit can cut.
         let query = unlimited(client)
             .query(
@@ -76,6 +81,8 @@ impl Profile {
     fn for_whole_answers(&self, client: &Client) -> Client {
         let modes = self.0.iter().filter(|(name, ..)| name.contains(OVERFLOW_MODE));
         let wanted = modes.map(|(name, ..)| (name.as_str(), "throw")).chain(FOR_WHOLE_ANSWERS);
+        let is_in_cloud = self.0.iter().any(|(name, value, _)| (name.as_str(), value.as_str()) == IN_CLOUD);
+        let wanted = wanted.chain(is_in_cloud.then_some(LATEST_PARTS));
         self.overriding(unlimited(client), &Vec::from_iter(wanted))
     }
 
@@ -90,7 +97,8 @@ impl Profile {
     }
 }
 
-/// A server shows these two as 0 whatever they are. Every one knows them, and any user may leave a setting as it is.
+/// A server shows the first two as 0 whatever they are, and the cache would spoil the question for the others. Every server knows
+/// these, and any user may leave a setting as it is.
 fn unlimited(client: &Client) -> Client {
-    client.clone().with_setting("limit", "0").with_setting("offset", "0")
+    client.clone().with_setting("limit", "0").with_setting("offset", "0").with_setting("use_query_cache", "0")
 }

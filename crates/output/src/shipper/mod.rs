@@ -124,7 +124,7 @@ impl Shipper {
         match destination {
             Destination::ClickHouse(table) => {
                 let target = self.insist(async || Inserter::connect(table, &needs).await).await?;
-                register_for(&self.insist(async || target.id().await).await?, false).await?;
+                register_for(&target.id(), false).await?;
                 self.ship(&target, Some(&target), &registration).await
             }
             Destination::Kafka(topic) => {
@@ -159,13 +159,11 @@ impl Shipper {
             );
             match outcome {
                 Err(error) if self.options.follows && error.is::<Displaced>() => {
-                    // Another share may have been the first to find that the address leads to a new server.
-                    let Some(table) = table else { return Err(error) };
-                    let id = self.insist(async || table.id().await).await?;
-                    if id == *self.claimed() {
-                        return Err(error);
+                    // After a failover, another share may have been first to start again. This one's unit must restart it too.
+                    if let Some(table) = table {
+                        self.insist(async || table.check_server().await).await?;
                     }
-                    self.claim(&ShipperCursor::new(&sink, &self.options.name), &id, false).await?;
+                    return Err(error);
                 }
                 Err(error) if self.options.follows => {
                     let replaced: Replaced = error.downcast()?;

@@ -159,6 +159,7 @@ impl<'a> Stock<'a> {
         let days = self.ask(self.cursor.receipt_days()).await?;
         changed.extend(self.ask(self.cursor.missing_days()).await?);
         lock(&self.days).retain(|day, _| days.contains(day));
+        self.table.check_server().await?;
         self.table.allow_for_refills(self.ask(self.cursor.refills()).await?);
         let (rules, tallies) = (self.table.rules().await?, self.table.tallies().await?);
         let is_whole = |list: &BlockList| list.whole_at == Some(tallies.of(&list.days));

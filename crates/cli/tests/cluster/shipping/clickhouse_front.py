@@ -5,6 +5,7 @@
 It prints its port once it listens. With a file that holds a key and a certificate it speaks TLS.
 If PASSWORD is set, requests must bring it. INSERTS says how often each insert arrives. FOLDER/profile may hold
 the user's settings, as in a URL, and FOLDER/denied a pattern for the statements that the user has no right to.
+FOLDER/rewrites may hold lines of a text, a tab and what to put in its place in each statement.
 """
 
 import os
@@ -22,11 +23,15 @@ FOLDER = sys.argv[1]
 DATABASE = f"{FOLDER}/database"
 PROFILE = Path(FOLDER, "profile")
 DENIED = Path(FOLDER, "denied")
+REWRITES = Path(FOLDER, "rewrites")
 
 
 def run(sql: str, output_format: str, settings: dict[str, str]) -> bytes:
     if DENIED.exists() and (denied := re.search(DENIED.read_text() or "(?!)", sql)):
         raise RuntimeError(f"Code: 497. Not enough privileges for {denied[0]}. (ACCESS_DENIED)")
+    for line in REWRITES.read_text().splitlines() if REWRITES.exists() else []:
+        text, replacement = line.split("\t")
+        sql = sql.replace(text, replacement)
     connection = chdb.connect(DATABASE)
     try:
         profile = parse_qsl(PROFILE.read_text()) if PROFILE.exists() else []

@@ -9,6 +9,7 @@ mod oldest;
 mod profiles;
 mod pseudonyms;
 mod released;
+mod replicas;
 mod restores;
 pub mod servers;
 mod sink_faults;

@@ -76,6 +76,14 @@ impl ClickHouse {
         std::fs::write(self.dir.path().join("denied"), pattern).unwrap();
     }
 
+    /// Imitates what the engine lacks, by replacing these texts in each statement.
+    pub fn rewrite(&self, texts: &[(&str, &str)]) {
+        let lines =
+            String::from_iter(texts.iter().map(|(text, replacement)| format!("{text}\t{replacement}\n")));
+        let [staged, path] = ["staged", "rewrites"].map(|name| self.dir.path().join(name));
+        std::fs::write(&staged, lines).and_then(|()| std::fs::rename(staged, path)).unwrap();
+    }
+
     pub fn kill_and_restart(&mut self) {
         self.job.process.kill().unwrap();
         self.job = Job::start(&mut self.command);
