@@ -123,6 +123,8 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [A stated sink](stated-sink.md) | The founding and the sink are stated once, in the cluster state. |
 | [Stated progress](stated-progress.md) | The writer says what is yet to come, and readers judge their answers by that. |
 | [Simulating the start](simulating-the-start.md) | Founding, the only voter's check and serial numbers are logic over a trait, which the simulator runs. |
+| [Counting the sink's files](counted-files.md) | Writers state how many files each minute has had, so readers miss any that is gone. |
+| [Old disks, clones, strangers and revoked keys](old-disks-clones-and-keys.md) | Six rules, and what no observer can tell. |
 | [The last known losses](last-rows.md) | Four fixes, four proofs that no observer can tell, and five attempts that were not kept. |
 | [Commands apply once](commands-apply-once.md) | Each command names the state that it was made for. |
 | [Copies in two sites](copies-in-two-sites.md) | A commit needs its copies in two sites, not on any two disks. |
