@@ -25,6 +25,8 @@ Now every way to fail counts too few: a page that is absent, stale or deleted on
 A reader reads the counts before it lists, so a young file needs no excuse. Each new leader states its pages again, which is what shows the hole in an older copy.
 Late gaps go by their paths, since several nodes write the same file. The chains of names stay, for the sinks of 0.8.0 and because they can name the commit.
 
+`reset-time` begins a new series of pages. Otherwise files that were stamped in the future and then deleted would be missed for good, since the leader would state them again.
+
 The oldest end gives a note and no error. Deleting there is allowed, and leaves the same bytes as a loss.
 
 ## Cost

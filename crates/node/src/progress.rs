@@ -35,7 +35,7 @@ impl ProgressWriter {
         let inherited = node.ask(|node| Unpublished::of(node.cluster(), |_| true)).await?;
         let mut published = PublishedTime::default();
         let mut waiting = WaitingFiles::default();
-        let mut counts = CountsWriter { name: format!("{cluster_id:016x}"), written: None };
+        let mut counts = CountsWriter { cluster_id, written: None };
         loop {
             let (cluster, status) = node.ask(|node| (node.cluster().clone(), node.status())).await?;
             let gaps_before = published.advance(&cluster);
@@ -69,18 +69,20 @@ impl ProgressWriter {
 }
 
 struct CountsWriter {
-    name: String,
+    cluster_id: u64,
     /// What that sink has got from this leader.
     written: Option<(SinkId, Arc<PublishedFiles>)>,
 }
 
 impl CountsWriter {
     async fn write(&mut self, sink: &NodeSink, id: SinkId, files: Arc<PublishedFiles>) {
-        let before = self.written.clone().filter(|(own, _)| *own == id).map(|(_, before)| before);
-        if before.as_ref().map_or(*files == PublishedFiles::default(), |before| *before == files) {
+        let before =
+            self.written.clone().filter(|(own, before)| *own == id && before.series() == files.series());
+        let before = before.map(|(_, before)| before);
+        if before.as_ref().map_or(files.open() == (0, &Default::default()), |before| *before == files) {
             return;
         }
-        let (name, pages) = (self.name.clone(), files.clone());
+        let (name, pages) = (format!("{:016x}-{}", self.cluster_id, files.series()), files.clone());
         let write = async move |sink: &Sink| {
             let ((number, open), mut due) = (pages.open(), Vec::new());
             if number > before.map_or(0, |before| before.open().0) {

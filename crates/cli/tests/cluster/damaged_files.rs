@@ -18,6 +18,7 @@ use crosstap_sink::{Expirer, Retention};
 
 use crosstap_host::state_file::StateFile;
 use crosstap_packet::TrafficSource;
+use crosstap_protocol::admin::Admin;
 use crosstap_protocol::tap_buffer::LeftSources;
 
 use crate::harness::{
@@ -85,6 +86,25 @@ fn readers_of_an_older_copy_are_told_of_a_young_commit_that_it_lacks_once_a_lead
     for mut reader in readers() {
         fail_with(&mut reader, "lack part of 2026-01-01 00:02");
     }
+}
+
+#[test]
+fn after_a_reset_of_the_time_earlier_files_are_missed_until_their_counts_are_deleted_too() {
+    let mut rig = finished_run();
+    rig.cluster.change(Admin::ResetTime(Vec::new())).unwrap();
+    rig.cluster.wait_for("serve", LIMIT, |status| status.ready).unwrap();
+    feed(&mut rig, 1);
+    let sink = rig.sink();
+    let remove = |folder| fs::remove_dir_all(sink.join(folder)).unwrap();
+    remove("connections/2026-01-01/00/04");
+    remove("summaries/2026-01-01/00/04");
+    fail_with(crosstap("report loss").arg(&sink), "lack part of 2026-01-01 00:04");
+
+    remove("counts");
+    succeed(rig.command("replay").args(["--generate", "demo,taps=1,pps=1k,duration=2s,start=1767226200"]));
+    rig.cluster.wait_until_finished().unwrap();
+    assert_eq!(block_on(open(&sink).list("counts")).unwrap().len(), 1);
+    succeed(crosstap("report loss").arg(&sink));
 }
 
 #[test]

@@ -262,6 +262,7 @@ impl ClusterState {
         }
         self.stopped.clear();
         self.last_files = Default::default();
+        Arc::make_mut(&mut self.published).reset_time();
         self.settings.reset_time();
         let running: Vec<_> = self.nodes().filter(|(_, member)| member.up).map(|(node, _)| node).collect();
         running.into_iter().for_each(|node| self.fence(node));

@@ -20,6 +20,8 @@ pub struct PublishedFiles {
     closed: VecDeque<Arc<FileCounts>>,
     open: Arc<FileCounts>,
     open_number: u64,
+    /// How often the time has been reset.
+    resets: u64,
 }
 
 impl PublishedFiles {
@@ -30,6 +32,17 @@ impl PublishedFiles {
             self.closed.drain(..self.closed.len().saturating_sub(KEPT_PAGES));
             self.open_number += 1;
         }
+    }
+
+    /// Begins anew under another [`series`](Self::series). The earlier pages stay in the sink, but are not stated again, since the
+    /// operator may now delete their files and them.
+    pub(super) fn reset_time(&mut self) {
+        *self = PublishedFiles { resets: self.resets + 1, ..PublishedFiles::default() };
+    }
+
+    /// Pages are numbered within this.
+    pub fn series(&self) -> u64 {
+        self.resets
     }
 
     /// The latest closed pages, with their numbers.
