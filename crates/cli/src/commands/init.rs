@@ -119,7 +119,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     println!("Wrote {}: {}.", args.dir.join(FILE_NAME).display(), super::check::summary(&config));
     println!("Give each machine that file and, beside it, its own file from credentials/. Keep ca/ private.");
     println!("Then run `crosstap node` for each node, and `crosstap admin found`.");
-    println!("Nodes that run from this very directory found the cluster by themselves.");
+    println!("Nodes that run from this very directory within an hour found the cluster by themselves.");
     Ok(())
 }
 
