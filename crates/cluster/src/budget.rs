@@ -14,6 +14,10 @@ const MIB: u64 = 1 << 20;
 
 /// The program's code, its other threads' heaps, the leader's roll-ups, and the links of [`RESERVED_TAPS`] taps.
 const PROGRAM_BYTES: u64 = 52 * MIB;
+/// The resident code has outgrown its part of that by so much. A larger budget has slack for it, so the margin shrinks by
+/// one byte for every [`MARGIN_ONE_IN`] beyond the least budget. See `journal/bugs/code-outgrew-its-reserve.md`.
+const MARGIN_BYTES: u64 = 8 * MIB;
+const MARGIN_ONE_IN: u64 = 4;
 const WORKER_BYTES: u64 = 2 * MIB;
 const BUDGET_BYTES_PER_WORKER: u64 = 64 * MIB;
 /// For each of the cluster's shards: its share of the Raft log, and [`RESERVED_DELTAS`] times [`OBJECT_REF_BYTES`].
@@ -72,7 +76,8 @@ pub fn usable_bytes(
 ) -> Result<u64, TooLittleMemory> {
     let fixed_bytes = PROGRAM_BYTES + workers as u64 * WORKER_BYTES + u64::from(shards) * SHARD_BYTES;
     // The taps take their memory from the tables, which are over 9/16 of what is usable and give up 7/8 at most.
-    let needed_bytes = fixed_bytes + LEAST_USABLE_BYTES + tap_bytes(taps, shards.into()) * 9 / 4;
+    let needed_bytes =
+        fixed_bytes + MARGIN_BYTES + LEAST_USABLE_BYTES + tap_bytes(taps, shards.into()) * 9 / 4;
     let least_bytes = (needed_bytes * FRAGMENTATION_ONE_IN).div_ceil(FRAGMENTATION_ONE_IN - 1);
     if memory_bytes < least_bytes {
         return Err(TooLittleMemory { memory_bytes, least_bytes, shards, taps, workers });
@@ -82,6 +87,7 @@ pub fn usable_bytes(
     Ok(memory_bytes
         - memory_bytes / FRAGMENTATION_ONE_IN
         - fixed_bytes
+        - MARGIN_BYTES.saturating_sub((memory_bytes - least_bytes) / MARGIN_ONE_IN)
         - batch_bytes.min((memory_bytes - least_bytes) / 2))
 }
 
@@ -239,20 +245,33 @@ pub(crate) mod tests {
 
     #[test]
     fn the_least_budget_that_the_error_names_is_accepted() {
-        for (shards, taps, workers, least_mib) in [(96, 4, 1, 71), (1024, 4, 1, 91), (1024, 140, 8, 196)] {
+        for (shards, taps, workers, least_mib) in [(96, 4, 1, 79), (1024, 4, 1, 100), (1024, 140, 8, 204)] {
             let error = usable_bytes((least_mib - 1) * MIB, shards, taps, workers).unwrap_err();
             assert!(error.to_string().ends_with(&format!("at least {least_mib} MiB")), "{error}");
             assert!(usable_bytes(least_mib * MIB, shards, taps, workers).unwrap() >= LEAST_USABLE_BYTES);
         }
     }
 
+    /// Nodes with 16 shards, two workers and 12.5 MiB usable have had up to 78 MiB resident.
+    #[test]
+    fn a_small_budget_has_room_for_the_code_and_a_larger_one_pays_nothing_for_that() {
+        for mib in 64..256 {
+            let Ok(usable) = usable_bytes(mib * MIB, 16, 4, 2) else { continue };
+            assert!(mib >= 78 && usable >= LEAST_USABLE_BYTES, "{mib} MiB are accepted");
+            assert!(usable < usable_bytes((mib + 1) * MIB, 16, 4, 2).unwrap());
+        }
+        let fixed_bytes =
+            PROGRAM_BYTES + 2 * (WORKER_BYTES + SegmentBatch::RESERVED_BYTES as u64) + 16 * SHARD_BYTES;
+        assert_eq!(usable_bytes(128 * MIB, 16, 4, 2).unwrap(), 124 * MIB - fixed_bytes);
+    }
+
     #[test]
     fn a_budget_that_is_enough_for_one_worker_is_not_refused_for_the_default_number() {
         assert_eq!(
-            [181, 184, 512, 4096].map(|mib| affordable_workers(mib * MIB, 1024, 140, 16)),
+            [190, 192, 512, 4096].map(|mib| affordable_workers(mib * MIB, 1024, 140, 16)),
             [1, 2, 8, 16]
         );
-        assert!(usable_bytes(181 * MIB, 1024, 140, 1).is_ok());
+        assert!(usable_bytes(190 * MIB, 1024, 140, 1).is_ok());
     }
 
     /// Its first shard has so many deltas, each of this length.

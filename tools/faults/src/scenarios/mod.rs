@@ -54,7 +54,7 @@ const SERIES: Setup = Setup { seconds: series::SECONDS, ..ISOLATED };
 const SILENCES: Setup = Setup { traffic: ",silent=100,silence=50s", ..LONG };
 /// The budget leaves the tables about 15 MiB.
 const SYN_BURST: Setup =
-    Setup { nodes: 3, memory: "82MiB", traffic: ",burst=60k,burst-at=5s,burst-for=20s", ..USUAL };
+    Setup { nodes: 3, memory: "88MiB", traffic: ",burst=60k,burst-at=5s,burst-for=20s", ..USUAL };
 const ONE_KEY_FLOOD: Setup = Setup { traffic: ",burst=2M,burst-at=22s,burst-for=8s,burst-keys=one", ..USUAL };
 /// The last tap's buffer holds about 90 s.
 const OVERLOAD: Setup = Setup {
