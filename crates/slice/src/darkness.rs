@@ -45,7 +45,7 @@ pub(crate) struct Darkness {
     state: State,
     pub first_frame: Option<CaptureTime>,
     pub last_frame: CaptureTime,
-    /// When its frames began to be steady. Only a pause that owes nothing starts that anew.
+    /// When its frames began to be steady. A pause in mid-flight does not start that anew.
     steady_from: CaptureTime,
     /// Since then, of those up to `PAUSE`.
     longest_pause: Micros,
@@ -245,7 +245,6 @@ impl Darkness {
             self.cut_at = time;
         }
         match self.state {
-            State::Sound if silence > PAUSE => (self.steady_from, self.longest_pause) = (time, Micros::ZERO),
             State::Cut if silence >= DARK => self.darken(self.last_frame),
             // A drained link's silences lie between its control frames.
             State::Cut
@@ -270,13 +269,14 @@ impl Darkness {
 
     /// Moves on by what TCP has done up to this time. Returns the darkness that has ended.
     fn look(&mut self, time: CaptureTime, activity: &Activity) -> Option<Range<CaptureTime>> {
-        let is_idle = self.state == State::Sound && !self.has_lasted(STEADY, self.last_frame);
-        if is_idle && time.saturating_since(self.last_frame) > PAUSE {
-            self.crowd_from = time;
+        let is_silent = time.saturating_since(self.last_frame) > PAUSE;
+        if is_silent && self.state == State::Sound && !self.has_lasted(STEADY, self.last_frame) {
+            self.begin_anew(time);
             return None;
         }
         let census = Census::of(activity);
-        let has_paused = time.saturating_since(census.last_packet) > PAUSE;
+        let pause = time.saturating_since(census.last_packet);
+        let has_paused = pause > PAUSE;
         // A crowd takes a second to show.
         if has_paused || (time.saturating_since(self.crowd_from) >= SECOND && !census.is_crowd) {
             self.crowd_from = time;
@@ -287,11 +287,14 @@ impl Darkness {
         }
         if has_paused && self.is_in_flight(&census) {
             self.cut_at = self.cut_at.max(census.last_packet);
-            self.state = if self.state == State::Sound { State::Cut } else { self.state };
+            // A thin crowd's usual pause is no cut, but its traffic still counts as steady.
+            if self.state == State::Sound && (census.is_dense || pause >= UNUSUAL * self.longest_pause) {
+                self.state = State::Cut;
+            }
             return None;
         }
         let (back, dark) = match self.state {
-            State::Sound => return None,
+            State::Sound => (true, None),
             State::Cut => (has_stayed || self.has_thinned(activity), None),
             State::Dark { from } if has_stayed => (true, Some(from..self.crowd_from)),
             State::Dark { from } => {
@@ -301,7 +304,14 @@ impl Darkness {
             }
         };
         self.state = if back { State::Sound } else { self.state };
+        if back && is_silent {
+            self.begin_anew(time);
+        }
         dark.filter(|dark| back && !dark.is_empty())
+    }
+
+    fn begin_anew(&mut self, time: CaptureTime) {
+        (self.steady_from, self.crowd_from, self.longest_pause) = (time, time, Micros::ZERO);
     }
 
     fn has_lasted(&self, span: Micros, until: CaptureTime) -> bool {
@@ -326,6 +336,7 @@ impl Darkness {
 struct Census {
     last_packet: CaptureTime,
     is_crowd: bool,
+    is_dense: bool,
     has_open: bool,
     arrivals: usize,
 }
@@ -338,6 +349,7 @@ impl Census {
         Census {
             last_packet,
             is_crowd: CROWD.into_iter().any(|(connections, span)| within(span).count() >= connections),
+            is_dense: within(PAUSE).count() >= 2 * FEW,
             has_open: within(PAUSE).any(|(_, is_closed)| !is_closed),
             arrivals: activity.starts().filter(|&time| is_within(SECOND, time)).count(),
         }

@@ -224,3 +224,22 @@ fn a_new_agent_that_learns_late_of_a_busy_source_names_the_time_until_it_was_bac
     assert_eq!(tap.darkness.inherit(START, false), Some(START..START + 9 * SECOND));
     assert_eq!(Tap::after_traffic_of(8).darkness.inherit(START, false), None);
 }
+
+/// As at the end of a load test, whose last connections try again to reach a server that does not answer.
+#[test]
+fn uneven_traffic_that_peters_out_is_quiet_and_a_crowd_that_fails_after_its_usual_pause_is_dark() {
+    let uneven = || {
+        let mut tap = Tap::after_traffic_of(8);
+        tap.traffic(5200..9000, 8);
+        tap
+    };
+    let mut tap = uneven();
+    for (ms, port) in [(9600, 1), (9760, 2), (10_800, 1), (11_800, 3), (15_000, 1)] {
+        tap.frame(ms, Some((port, Flags::SYN)));
+    }
+    assert_eq!((tap.at(30_000), tap.dark_ms.len()), ((30_000, None), 0));
+
+    let mut tap = uneven();
+    (9500..20_000).step_by(1000).for_each(|ms| tap.traffic(ms..ms + 500, 8));
+    assert_eq!(tap.at(30_000), (30_000, Some(19_990)));
+}
