@@ -25,6 +25,9 @@ A reader also cannot see that a gap on one connection taints the next on the sam
 
 The file is named by a hash of its bytes, and its time of discovery is rounded up to a minute. So a thousand shards and the tap's repeats write a few files, and not thousands.
 
+The join costs the views time, also without any gap. `failing-services.sql` on 2.5 M records and four shared cores took 4.0 to 4.9 s in DuckDB for 2.4 to 3.0, and 3.4 to 3.7 s in ClickHouse for 2.1 to 2.6.
+Guarding the marks with a condition gained nothing, and neither did a second scan for the marked minutes alone.
+
 Reports have only sums. They leave out all that the tap saw in the minutes concerned: exactly in its own rows, its site's and the total, and wholesale in other rows where that may be over a tenth.
 My first version also emptied the links of that tap. That would have hidden a dead link, whose death can darken a mirror. Their stalls now stay.
 

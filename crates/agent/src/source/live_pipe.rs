@@ -209,8 +209,8 @@ impl LivePipe {
                     self.feed.guard.handle_loss_since(self.feed.correction.apply(since));
                     tracing::warn!(
                         tap = self.feed.shared.name,
-                        "its capture tells of {frames} dropped frames too late; records that have closed may lack \
-                         packets without being partial"
+                        "its capture tells of {frames} dropped frames late; records that have left get their marks only \
+                         from the readers that join late gaps"
                     );
                 }
             }

@@ -4,7 +4,7 @@
 //! each tap. It has no counts, so the *piece* that resumes it counts from zero, and yet judges its segments
 //! against what came before.
 
-mod attempt;
+mod count;
 mod evidence;
 mod half;
 mod origin;
@@ -23,7 +23,7 @@ use crate::rtt::RttEstimate;
 use crate::stored::{StateReader, Stored};
 use crate::{Connection, Rules};
 
-pub use self::attempt::Attempt;
+pub use self::count::EarlierCount;
 pub use self::half::{Revival, StreamStanding};
 pub use self::origin::Resumed;
 pub use self::outlook::{
@@ -98,15 +98,15 @@ impl DormantState<'_> {
         let silence = now.saturating_since(self.last_seen);
         full.get_dormant_halves(silence, detail, input)?;
         let positions = [Side::Low, Side::High].map(|side| full.position(side));
-        let (mut earlier_taps, attempt): (Vec<TapId>, Option<Box<Attempt>>) = Stored::get(input)?;
-        earlier_taps.extend(attempt.iter().flat_map(|count| count.outcome.taps.iter().flatten()));
+        let (mut earlier_taps, count): (Vec<TapId>, Option<Box<EarlierCount>>) = Stored::get(input)?;
+        earlier_taps.extend(count.iter().flat_map(|count| count.outcome.taps.iter().flatten()));
         full.resumed = Some(Box::new(Resumed {
             origin,
             silence,
             positions,
             side_rtts: get_side_rtts(input)?,
             earlier_taps: distinct(earlier_taps),
-            attempt,
+            count,
         }));
         Connection::with_shifts(full, input)
     }
@@ -138,7 +138,7 @@ impl Connection {
             );
             [Side::Low, Side::High].map(|side| full.known_side_rtt(side))
         });
-        let count = Attempt::after(record, self.count(), standing);
+        let count = EarlierCount::after(record, self.count(), standing);
         // A count names the taps already.
         let mut taps = Vec::new();
         if count.is_none() {
@@ -175,14 +175,14 @@ impl Connection {
 
     /// Present in a later piece, if those before it left the handshake pending.
     #[inline]
-    pub fn attempt(&self) -> Option<&Attempt> {
+    pub fn attempt(&self) -> Option<&EarlierCount> {
         self.count().filter(|count| count.outcome.handshake.is_pending())
     }
 
     /// Present in a later piece, unless the count that those before it left is final.
     #[inline]
-    pub fn count(&self) -> Option<&Attempt> {
-        self.resumed()?.attempt.as_deref()
+    pub fn count(&self) -> Option<&EarlierCount> {
+        self.resumed()?.count.as_deref()
     }
 
     #[inline]

@@ -4,7 +4,7 @@ use crosstap_packet::{FlowKey, Segment, Side, TapId};
 use crosstap_record::{PartialReasons, Record};
 use crosstap_timing::{CaptureTime, Micros, ShortMicros, SignedShortMicros};
 
-use super::Attempt;
+use super::EarlierCount;
 use crate::connection::FullState;
 use crate::seq::SeqNumber;
 use crate::stored::{StateReader, Stored};
@@ -30,7 +30,7 @@ pub struct Resumed {
     /// By side: the earlier pieces' [`FullState::known_side_rtt`], while the same taps time the connection.
     pub side_rtts: [Option<SignedShortMicros>; 2],
     pub(super) earlier_taps: Vec<TapId>,
-    pub(super) attempt: Option<Box<Attempt>>,
+    pub(super) count: Option<Box<EarlierCount>>,
 }
 
 impl ConnectionOrigin {
@@ -64,7 +64,7 @@ impl Resumed {
     /// Whether the earlier pieces have ended the handshake.
     #[inline]
     pub fn follows_handshake(&self) -> bool {
-        self.attempt.as_ref().is_none_or(|count| !count.outcome.handshake.is_pending())
+        self.count.as_ref().is_none_or(|count| !count.outcome.handshake.is_pending())
     }
 
     /// Whether a side's stream began before this piece.
@@ -80,7 +80,7 @@ impl Resumed {
     pub fn heap_bytes(&self) -> usize {
         size_of::<Resumed>()
             + self.earlier_taps.capacity() * size_of::<TapId>()
-            + self.attempt.as_deref().map_or(0, Attempt::heap_bytes)
+            + self.count.as_deref().map_or(0, EarlierCount::heap_bytes)
     }
 
     pub fn put_before(&self, now: CaptureTime, out: &mut Vec<u8>) {
@@ -88,7 +88,7 @@ impl Resumed {
         self.silence.put(out);
         self.positions.iter().for_each(|position| position.put(out));
         self.earlier_taps.put(out);
-        self.attempt.put(out);
+        self.count.put(out);
         put_side_rtts(self.side_rtts, out);
     }
 
@@ -96,8 +96,8 @@ impl Resumed {
         let origin = ConnectionOrigin::get_before(now, input)?;
         let silence = Stored::get(input)?;
         let positions = [Stored::get(input)?, Stored::get(input)?];
-        let (earlier_taps, attempt) = Stored::get(input)?;
-        Some(Resumed { origin, silence, positions, side_rtts: get_side_rtts(input)?, earlier_taps, attempt })
+        let (earlier_taps, count) = Stored::get(input)?;
+        Some(Resumed { origin, silence, positions, side_rtts: get_side_rtts(input)?, earlier_taps, count })
     }
 }
 

@@ -7,7 +7,7 @@ use crate::stored::{StateReader, Stored};
 
 /// The count that a later piece replaces if the handshake gets further, or the connection shows at other taps.
 #[derive(Clone, Debug, PartialEq, Eq)]
-pub struct Attempt {
+pub struct EarlierCount {
     pub standing: Standing,
     pub outcome: HandshakeOutcome,
     /// Empty unless the handshake is pending.
@@ -22,16 +22,16 @@ pub struct Tries {
     pub counts: [(u32, u32); 2],
 }
 
-impl Attempt {
+impl EarlierCount {
     /// For the piece after `record`, whose `own` count is given. `None` if the count is final.
     pub(super) fn after(
         record: &Record,
-        own: Option<&Attempt>,
+        own: Option<&EarlierCount>,
         standing: Option<Standing>,
-    ) -> Option<Attempt> {
+    ) -> Option<EarlierCount> {
         let outcome = own.map_or_else(|| HandshakeOutcome::of(record), |own| own.outcome.followed_by(record));
         if !outcome.handshake.is_pending() {
-            return Some(Attempt { standing: standing?, outcome, tries: Vec::new() });
+            return Some(EarlierCount { standing: standing?, outcome, tries: Vec::new() });
         }
         let mut tries = own.map(|own| own.tries.clone()).unwrap_or_default();
         let directions = [&record.c2s, &record.s2c];
@@ -45,7 +45,7 @@ impl Attempt {
             *retries = retries.saturating_add(direction.retransmissions.unwrap_or(0));
         }
         // Earlier releases made the count of a pending handshake final only if they left it out.
-        Some(Attempt {
+        Some(EarlierCount {
             standing: standing.unwrap_or(Standing::of(Some(PartialScope::OwnTaps))),
             outcome,
             tries,
@@ -59,13 +59,13 @@ impl Attempt {
             .iter()
             .chain(self.tries.iter().flat_map(|tries| &tries.taps))
             .filter(|taps| taps.len() > taps.inline_size());
-        size_of::<Attempt>()
+        size_of::<EarlierCount>()
             + self.tries.len() * size_of::<Tries>()
             + spilled.map(|taps| taps.len() * size_of::<TapId>()).sum::<usize>()
     }
 }
 
-impl Stored for Attempt {
+impl Stored for EarlierCount {
     fn put(&self, out: &mut Vec<u8>) {
         self.standing.scope.put(out);
         self.outcome.put(out);
@@ -73,14 +73,14 @@ impl Stored for Attempt {
         out.push(u8::from(self.standing.is_unsure) | u8::from(self.standing.is_surely_one_way) << 1);
     }
 
-    fn get(input: &mut StateReader) -> Option<Attempt> {
+    fn get(input: &mut StateReader) -> Option<EarlierCount> {
         let (scope, earlier) = Stored::get(input)?;
         // Version 2 kept what the open piece had changed apart.
         let changed: Option<HandshakeOutcome> = if input.version == 2 { Stored::get(input)? } else { None };
         let tries = input.since(5)?;
         let flags: u8 = input.since(6)?;
         let standing = Standing { scope, is_unsure: flags & 1 != 0, is_surely_one_way: flags & 2 != 0 };
-        Some(Attempt { standing, outcome: changed.unwrap_or(earlier), tries })
+        Some(EarlierCount { standing, outcome: changed.unwrap_or(earlier), tries })
     }
 }
 
