@@ -1,21 +1,22 @@
 //! Decides whether a direction that a tap has [lost](LostDirection) has only taken another route.
 //!
 //! Then another tap shows it. If none does, the mirror may have failed, and that time is a gap of the tap. One shard may
-//! have too few of the tap's connections to tell, so all the shards of a process count them together.
+//! have too few of the tap's connections to tell, so all the shards of a process count them together. They count again
+//! at growing intervals, until the direction has shown elsewhere.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crosstap_packet::{FlowKey, TapId};
-use crosstap_record::{Path, Record};
+use crosstap_record::{Direction, Path, Record};
 use crosstap_slice::LostDirection;
-use crosstap_timing::{CaptureTime, MINUTE, Micros, SECOND};
+use crosstap_timing::{CaptureTime, MICROSECOND, MINUTE, Micros, SECOND};
 
 use crate::{Inspector, ScanCursor, Tracker};
 
 /// The loss began within this time of its span's start. The count is of the connections that have had a packet since.
 const ONSET: Micros = Micros::from_secs(2);
-const FIRST_COUNT: Micros = ONSET.plus(SECOND);
+const FIRST_COUNT: Micros = SECOND;
 /// A shard counts about so many at most.
 const PLENTY: u32 = 64;
 /// The share that lacks a direction is sure if so many do, or were allowed to. A few will do for a gap after a wait.
@@ -33,64 +34,75 @@ const KEPT: Micros = MINUTE.times(10);
 /// Give it what the taps say. Before a shard moves on, give it that shard's [`Whereabouts`] for each of its
 /// [`questions`](Self::questions), and declare its [`gaps`](Self::gaps).
 #[derive(Default)]
-pub struct LostDirections(BTreeMap<Question, Inquiry>);
+pub struct LostDirections(BTreeMap<(TapId, CaptureTime), Inquiry>);
 
-/// Where do the connections of a tap have the direction that it has lost since this time?
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+/// Where do the connections of a tap have the direction that it has lost `since` some time?
+#[derive(Clone, Copy, Debug)]
 pub struct Question {
     tap: TapId,
     since: CaptureTime,
+    /// Only those count that have had a packet from this time on.
+    from: CaptureTime,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Whereabouts {
     elsewhere: u32,
     nowhere: u32,
+    /// New connections that the tap shows both ways after all.
+    here: u32,
 }
 
 struct Inquiry {
     span: Range<CaptureTime>,
     both_ways_percent: u32,
-    finding: Finding,
+    /// `None` once the direction has shown elsewhere.
+    count: Option<Count>,
+    gap: Option<Gap>,
 }
 
-enum Finding {
-    Open {
-        due: CaptureTime,
-        answers: BTreeMap<u16, Whereabouts>,
-    },
-    Rerouted,
-    /// Each shard has been given the gap up to some time.
-    Gap(BTreeMap<u16, CaptureTime>),
+struct Count {
+    from: CaptureTime,
+    due: CaptureTime,
+    answers: BTreeMap<u16, Whereabouts>,
+}
+
+struct Gap {
+    /// The end of time, until two counts in a row have found the direction.
+    until: CaptureTime,
+    is_doubted: bool,
+    /// Each shard has been given it up to some time.
+    given: BTreeMap<u16, CaptureTime>,
 }
 
 impl LostDirections {
     /// `heard_at` is the capture time of the packets that it came with.
     pub fn handle_loss(&mut self, tap: TapId, lost: &LostDirection, heard_at: CaptureTime) {
         let start = lost.span.start.max(heard_at.saturating_sub(REACH));
-        let inquiry = self.0.entry(Question { tap, since: lost.span.start }).or_insert(Inquiry {
+        let inquiry = self.0.entry((tap, lost.span.start)).or_insert(Inquiry {
             span: start..start,
             both_ways_percent: lost.both_ways_percent.into(),
-            finding: Finding::Open { due: start.saturating_add(FIRST_COUNT), answers: BTreeMap::new() },
+            count: Some(Count::new(start.saturating_add(ONSET), start.saturating_add(ONSET + FIRST_COUNT))),
+            gap: None,
         });
         inquiry.span.end = inquiry.span.end.max(lost.span.end);
     }
 
     /// The earliest position at which a shard has a question to answer.
     pub fn next_due(&self) -> Option<CaptureTime> {
-        let due = |inquiry: &Inquiry| {
-            if let Finding::Open { due, .. } = inquiry.finding { Some(due) } else { None }
-        };
-        self.0.values().filter_map(due).min()
+        self.0.values().filter_map(Inquiry::next_count).map(|count| count.due).min()
     }
 
     pub fn questions(&self, shard: u16, position: CaptureTime) -> Vec<Question> {
-        let is_asked = |finding: &Finding| matches!(finding, Finding::Open { due, answers } if *due <= position && !answers.contains_key(&shard));
-        self.0
-            .iter()
-            .filter(|(_, inquiry)| is_asked(&inquiry.finding))
-            .map(|(&question, _)| question)
-            .collect()
+        let ask = |(&(tap, since), inquiry): (&_, &Inquiry)| {
+            let count = inquiry.next_count()?;
+            (count.due <= position && !count.answers.contains_key(&shard)).then_some(Question {
+                tap,
+                since,
+                from: count.from,
+            })
+        };
+        self.0.iter().filter_map(ask).collect()
     }
 
     /// Takes what one of so many `shards` has counted at its `position`.
@@ -100,70 +112,103 @@ impl LostDirections {
         (shard, shards): (u16, usize),
         position: CaptureTime,
     ) {
-        let Some(Inquiry { span, both_ways_percent, finding }) = self.0.get_mut(&question) else { return };
-        let Finding::Open { due, answers } = finding else { return };
-        answers.insert(shard, answer);
-        let nowhere: u32 = answers.values().map(|answer| answer.nowhere).sum();
-        let all = nowhere + answers.values().map(|answer| answer.elsewhere).sum::<u32>();
+        let Some(inquiry) = self.0.get_mut(&(question.tap, question.since)) else { return };
+        let Some(count) = inquiry.count.as_mut().filter(|count| count.from == question.from) else { return };
+        count.answers.insert(shard, answer);
+        let sum = |part: fn(&Whereabouts) -> u32| count.answers.values().map(part).sum::<u32>();
+        // A return after a short loss must not make up for it.
+        let here = if inquiry.gap.is_some() { sum(|answer| answer.here) } else { 0 };
+        let nowhere = sum(|answer| answer.nowhere);
+        let all = nowhere + here + sum(|answer| answer.elsewhere);
         // Some connections always had a direction at no tap. A failure adds all that the tap showed both ways.
-        let allowed = all * (*both_ways_percent / 2).clamp(1, MOST_LACKING_PERCENT) / 100;
-        let (is_complete, age) = (answers.len() >= shards, position.saturating_since(span.start));
-        let is_clear = nowhere >= SURE || (is_complete && age >= PATIENCE && nowhere >= FEW.min(all));
-        if nowhere > allowed && is_clear && (is_complete || allowed >= SURE) {
-            *finding = Finding::Gap(BTreeMap::new());
-        } else if nowhere <= allowed && allowed >= SURE {
-            *finding = Finding::Rerouted;
-        } else if is_complete {
-            *due = position.saturating_add(age / 2);
-            answers.clear();
+        let allowed = all * (inquiry.both_ways_percent / 2).clamp(1, MOST_LACKING_PERCENT) / 100;
+        if count.answers.len() < shards && allowed < 4 * SURE {
+            return;
+        }
+        let age = position.saturating_since(inquiry.span.start);
+        let is_found = nowhere <= allowed && allowed >= SURE;
+        let is_lost = nowhere > allowed && (nowhere >= SURE || (age >= PATIENCE && nowhere >= FEW.min(all)));
+        // A count that decides nothing is repeated for a longer time. Its start tells each count's answers from the last's.
+        let from = if is_found || is_lost { position } else { count.from + MICROSECOND };
+        inquiry.count = Some(Count::new(from, position.saturating_add(age / 2)));
+        match &mut inquiry.gap {
+            None if is_lost => {
+                inquiry.gap = Some(Gap { until: CaptureTime::MAX, is_doubted: false, given: BTreeMap::new() })
+            }
+            None if is_found => inquiry.count = None,
+            Some(gap) if is_found && gap.is_doubted => (gap.until, inquiry.count) = (position, None),
+            Some(gap) => gap.is_doubted = is_found,
+            None => {}
         }
     }
 
     /// The gaps before `to` that a shard has yet to be given.
     pub fn gaps(&mut self, shard: u16, to: CaptureTime) -> Vec<(TapId, Range<CaptureTime>)> {
-        self.0.retain(|_, inquiry| to.saturating_since(inquiry.span.end) < KEPT);
         let mut gaps = Vec::new();
-        for (question, Inquiry { span, finding, .. }) in &mut self.0 {
-            let Finding::Gap(given) = finding else { continue };
-            let (from, until) = (given.entry(shard).or_insert(span.start), span.end.min(to));
+        for (&(tap, _), Inquiry { span, gap, .. }) in &mut self.0 {
+            let Some(gap) = gap else { continue };
+            let (from, until) =
+                (gap.given.entry(shard).or_insert(span.start), span.end.min(gap.until).min(to));
             if *from < until {
-                gaps.push((question.tap, std::mem::replace(from, until)..until));
+                gaps.push((tap, std::mem::replace(from, until)..until));
             }
         }
+        self.0.retain(|_, inquiry| to.saturating_since(inquiry.span.end) < KEPT);
         gaps
+    }
+}
+
+impl Inquiry {
+    /// There is none for a time in which the tap had both ways again.
+    fn next_count(&self) -> Option<&Count> {
+        self.count.as_ref().filter(|count| self.gap.is_none() || count.from < self.span.end)
+    }
+}
+
+impl Count {
+    fn new(from: CaptureTime, due: CaptureTime) -> Count {
+        Count { from, due, answers: BTreeMap::new() }
     }
 }
 
 impl Tracker {
     /// It reads the open connections until it has found plenty of the tap's.
     pub fn answer(&mut self, question: Question) -> (Question, Whereabouts) {
-        let (mut cursor, mut count) = (ScanCursor::default(), Count(question, Whereabouts::default()));
-        while !self.inspect(&mut cursor, &mut count) && count.1.elsewhere + count.1.nowhere < PLENTY {}
-        (question, count.1)
+        let (mut cursor, mut answer) = (ScanCursor::default(), Answer(question, Whereabouts::default()));
+        while !self.inspect(&mut cursor, &mut answer)
+            && answer.1.elsewhere + answer.1.nowhere + answer.1.here < PLENTY
+        {}
+        (question, answer.1)
     }
 }
 
-struct Count(Question, Whereabouts);
+struct Answer(Question, Whereabouts);
 
-impl Inspector for Count {
+impl Inspector for Answer {
     fn wants(&self, _: &FlowKey) -> bool {
         true
     }
 
     fn take(&mut self, _: (FlowKey, u8), record: Record) {
-        let (Count(Question { tap, since }, whereabouts), taps) =
-            (self, [&record.c2s.taps, &record.s2c.taps]);
-        let is_counted = record.path != Path::NoReply
-            && record.last_seen >= since.saturating_add(ONSET)
-            && taps.iter().any(|taps| taps.contains(tap));
-        // The tap may have shown the lost direction earlier, and a tap in series shows both.
-        let is_elsewhere = |[kept, lost]: [usize; 2]| {
-            taps[kept].contains(tap) && taps[lost].iter().any(|other| !taps[kept].contains(other))
-        };
-        if is_counted {
-            let is_found = [[0, 1], [1, 0]].into_iter().any(is_elsewhere);
-            *if is_found { &mut whereabouts.elsewhere } else { &mut whereabouts.nowhere } += 1;
+        let (Answer(Question { tap, since, from }, found), Record { c2s, s2c, .. }) = (self, &record);
+        let is_here = |side: &Direction| side.taps.contains(tap);
+        let is_stray = record.path == Path::NoReply || c2s.packets + s2c.packets < 2;
+        if is_stray || record.last_seen < *from || !(is_here(c2s) || is_here(s2c)) {
+            return;
         }
+        // A tap in series with this one has always shown the lost direction. One that shares its packets may have all now.
+        let is_elsewhere = |(kept, lost): (&Direction, &Direction)| {
+            let is_sprayed = kept.taps.len() > 1 && 2 * kept.sightings < 3 * kept.packets;
+            let shows_it =
+                |other| !kept.taps.contains(other) || (other != tap && is_sprayed && !record.lacks_bytes());
+            is_here(kept) && lost.taps.iter().any(shows_it)
+        };
+        let is_new = record.first_seen >= since.saturating_add(ONSET);
+        *match () {
+            _ if [(c2s, s2c), (s2c, c2s)].into_iter().any(is_elsewhere) => &mut found.elsewhere,
+            _ if is_new && is_here(c2s) && is_here(s2c) && !record.lacks_bytes() => &mut found.here,
+            _ => &mut found.nowhere,
+        } += 1;
     }
 }
 
@@ -187,7 +232,7 @@ mod tests {
             for shard in 0..2 {
                 for question in inquiries.questions(shard, position) {
                     inquiries.handle_answer(
-                        (question, Whereabouts { elsewhere, nowhere }),
+                        (question, Whereabouts { elsewhere, nowhere, here: 0 }),
                         (shard, 2),
                         position,
                     );
@@ -200,7 +245,7 @@ mod tests {
     }
 
     #[test]
-    fn many_connections_decide_at_once_and_for_good() {
+    fn many_connections_decide_at_once() {
         assert_eq!(first_gap(&[(0, 10, 10)]), Some((3, LOST_AT)));
         assert_eq!(first_gap(&[(0, 18, 2), (10, 0, 20)]), None);
     }

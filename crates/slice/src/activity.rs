@@ -33,7 +33,7 @@ impl Activity {
         let place = Activity::connection(&packet.flow);
         self.note(place, kind.into(), time.as_micros() << 1 | u64::from(closes));
         self.both_ways.advance(time);
-        self.both_ways.note(place, direction_hash(packet), || *packet);
+        self.both_ways.note(place, direction_hash(packet), || (*packet, time));
     }
 
     /// The place of a flow's connection, which is the same for both directions.

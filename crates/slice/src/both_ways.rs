@@ -5,12 +5,12 @@
 //!
 //! In each second, each place of the [`Activity`](crate::activity::Activity) follows the first direction that comes to
 //! it. A reply shows both ways. A direction that moves on without one has replies that pass elsewhere. One that only
-//! repeats itself, as before a dead link, shows nothing, and neither does a flood of single packets.
+//! sends a burst and repeats it, as before a dead link, shows nothing, and neither does a flood of single packets.
 
 use std::ops::Range;
 
 use crosstap_packet::Parsed;
-use crosstap_timing::{CaptureTime, SECOND};
+use crosstap_timing::{CaptureTime, Micros, SECOND};
 use serde::{Deserialize, Serialize};
 
 use crate::activity::CONNECTIONS;
@@ -22,6 +22,12 @@ const FEW: u32 = 5;
 const STAYS: u32 = 3;
 /// A direction is lost once so many replies that were to be expected have not come.
 const MISSED: u32 = 16;
+/// A second lacks a direction if its share of replies is under this part of the usual one. Both ways are there from
+/// the second part on.
+const LACKING: (u32, u32) = (1, 8);
+const THERE: (u32, u32) = (2, 3);
+/// New data after this time shows that the first was acknowledged.
+const BURST: Micros = Micros::from_millis(100);
 /// No direction has this hash, or hardly any.
 const DONE: u32 = 1;
 
@@ -47,17 +53,24 @@ impl LostDirection {
 pub(crate) struct BothWays {
     /// For each place, the hashes of the direction that it follows and of the reply. Zeros while it follows none.
     awaited: [[u32; 2]; CONNECTIONS],
-    /// The sum of that direction's sequence and acknowledgement numbers.
-    positions: [u32; CONNECTIONS],
+    positions: [Position; CONNECTIONS],
     second: Range<CaptureTime>,
     answered: u32,
     unanswered: u32,
-    /// The seconds in a row that had replies, and those that had at least `FEW`.
+    /// The seconds in a row in which both ways were there, and those with at least `FEW` replies and none missed.
     streaks: [u32; 2],
     usual: Option<Usual>,
-    /// The start of the last second that had replies, unless they have been lost since.
+    /// The start of the last second after which no reply was missed.
     last_answered: CaptureTime,
     missed: u32,
+}
+
+/// A direction's first time in this second, its acknowledgement then, and the end of its data so far.
+#[derive(Clone, Copy, Default)]
+struct Position {
+    time: CaptureTime,
+    ack: u32,
+    end: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -70,7 +83,7 @@ impl Default for BothWays {
     fn default() -> BothWays {
         BothWays {
             awaited: [[0; 2]; _],
-            positions: [0; _],
+            positions: [Position::default(); _],
             second: Range::default(),
             answered: 0,
             unanswered: 0,
@@ -93,22 +106,22 @@ impl BothWays {
 
     /// Takes a packet by its connection's place and its [`direction_hash`]. Few need more than that.
     #[inline(always)]
-    pub fn note(&mut self, place: u8, hash: u32, packet: impl FnOnce() -> Parsed) {
+    pub fn note(&mut self, place: u8, hash: u32, packet: impl FnOnce() -> (Parsed, CaptureTime)) {
         let [own, reply] = self.awaited[usize::from(place)];
         if (hash == own) | (hash == reply) | (reply == 0) {
             std::hint::cold_path();
             if hash != 0 {
-                self.follow(place.into(), hash, &packet());
+                self.follow(place.into(), hash, packet());
             }
         }
     }
 
     #[inline(never)]
-    fn follow(&mut self, place: usize, hash: u32, packet: &Parsed) {
-        let position = packet.identity().seq().wrapping_add(packet.identity().ack);
+    fn follow(&mut self, place: usize, hash: u32, (packet, time): (Parsed, CaptureTime)) {
+        let position = Position { time, ack: packet.identity().ack, end: packet.identity().end };
         match self.awaited[place] {
             [_, 0] => {
-                let reply = direction_hash(&Parsed { flow: packet.flow.reversed(), ..*packet });
+                let reply = direction_hash(&Parsed { flow: packet.flow.reversed(), ..packet });
                 (self.awaited[place], self.positions[place]) = ([hash, reply], position);
             }
             [own, reply] if hash == reply && reply != DONE => {
@@ -116,9 +129,15 @@ impl BothWays {
                 self.unanswered -= u32::from(own == DONE);
                 self.awaited[place] = [DONE; 2];
             }
-            [_, reply] if hash != DONE && position != self.positions[place] => {
-                self.unanswered += 1;
-                self.awaited[place] = [DONE, reply];
+            [_, reply] if hash != DONE => {
+                let first = &mut self.positions[place];
+                let has_new_data = position.end.wrapping_sub(first.end).cast_signed() > 0;
+                if position.ack != first.ack || (has_new_data && time.saturating_since(first.time) >= BURST) {
+                    self.unanswered += 1;
+                    self.awaited[place] = [DONE, reply];
+                } else if has_new_data {
+                    first.end = position.end;
+                }
             }
             _ => {}
         }
@@ -130,25 +149,31 @@ impl BothWays {
             (std::mem::take(&mut self.answered), std::mem::take(&mut self.unanswered));
         let start = time.floor(SECOND);
         let last = std::mem::replace(&mut self.second, start..start.saturating_add(SECOND));
-        if answered > 0 {
-            self.streaks = [self.streaks[0] + 1, if answered >= FEW { self.streaks[1] + 1 } else { 0 }];
-            if self.missed < MISSED || self.streaks[0] >= STAYS {
-                (self.missed, self.last_answered) = (0, last.start);
-            }
-            if self.streaks[1] >= STAYS {
-                let percent = 100 * answered / (answered + unanswered);
-                let earlier = self.usual.map_or(percent, |usual| usual.percent);
-                // The cluster notes the share, so it follows only a clear change, and slowly.
-                let is_clear = earlier.abs_diff(percent) > earlier / 2 || percent > earlier + 25;
-                let percent = if is_clear { (3 * earlier + percent).div_ceil(4) } else { earlier };
-                self.usual = Some(Usual { answered, percent });
-            }
-        } else if unanswered >= FEW {
-            self.streaks = [0; 2];
-            let expected = self.usual.map_or(0, |usual| usual.answered.max(FEW).min(unanswered));
+        let usual = self.usual.unwrap_or(Usual { answered: 0, percent: 0 });
+        let is_under =
+            |(part, whole)| 100 * answered * whole < (answered + unanswered) * usual.percent * part;
+        let is_lacking = unanswered >= FEW && (answered == 0 || is_under(LACKING));
+        if is_lacking {
+            let expected = if self.usual.is_some() { usual.answered.max(FEW).min(unanswered) } else { 0 };
             self.missed = self.missed.saturating_add(expected.min(MISSED / 2));
-        } else {
-            self.streaks[1] = 0;
+            self.streaks[0] = 0;
+        } else if answered > 0 {
+            self.streaks[0] = if is_under(THERE) { 0 } else { self.streaks[0] + 1 };
+            self.missed = match self.streaks[0] {
+                STAYS.. => 0,
+                _ if self.missed >= MISSED => self.missed,
+                _ => self.missed.saturating_sub(1),
+            };
+            self.last_answered = if self.missed == 0 { last.start } else { self.last_answered };
+        }
+        self.streaks[1] = if answered >= FEW && self.missed == 0 { self.streaks[1] + 1 } else { 0 };
+        if self.streaks[1] >= STAYS {
+            let percent = 100 * answered / (answered + unanswered);
+            let earlier = self.usual.map_or(percent, |usual| usual.percent);
+            // The cluster notes the share, so it follows only a clear change, and slowly.
+            let is_clear = earlier.abs_diff(percent) > earlier / 4;
+            let percent = if is_clear { (3 * earlier + percent).div_ceil(4) } else { earlier };
+            self.usual = Some(Usual { answered, percent });
         }
         self.awaited = [[0; 2]; _];
     }
@@ -173,7 +198,7 @@ impl BothWays {
 
     /// Takes the source for one that never showed both ways, unless it does so now.
     pub fn forgive(&mut self) {
-        if self.streaks[0] < STAYS {
+        if self.missed > 0 || self.streaks[0] < STAYS {
             (self.usual, self.missed) = (None, 0);
         }
     }

@@ -49,6 +49,8 @@ pub(crate) struct Darkness {
     steady_from: CaptureTime,
     /// Since then, of those up to `PAUSE`.
     longest_pause: Micros,
+    /// What that was when it was cut. Stray frames have pauses of their own.
+    usual_pause: Micros,
     /// Since when a crowd may have been there without a pause.
     crowd_from: CaptureTime,
     /// When it was last cut, or came out of a long silence.
@@ -98,6 +100,7 @@ impl Darkness {
             last_frame: CaptureTime::ZERO,
             steady_from: CaptureTime::MAX,
             longest_pause: Micros::ZERO,
+            usual_pause: Micros::ZERO,
             crowd_from: CaptureTime::MAX,
             cut_at: CaptureTime::ZERO,
             dropout: None,
@@ -248,7 +251,7 @@ impl Darkness {
             State::Cut if silence >= DARK => self.darken(self.last_frame),
             // A drained link's silences lie between its control frames.
             State::Cut
-                if silence >= SHORTEST_DARK.max(UNUSUAL * self.longest_pause)
+                if silence >= SHORTEST_DARK.max(UNUSUAL * self.usual_pause)
                     && self.last_frame.saturating_since(Census::of(activity).last_packet) <= PAUSE =>
             {
                 self.dropout = Some(self.last_frame..time)
@@ -289,7 +292,7 @@ impl Darkness {
             self.cut_at = self.cut_at.max(census.last_packet);
             // A thin crowd's usual pause is no cut, but its traffic still counts as steady.
             if self.state == State::Sound && (census.is_dense || pause >= UNUSUAL * self.longest_pause) {
-                self.state = State::Cut;
+                (self.state, self.usual_pause) = (State::Cut, self.longest_pause);
             }
             return None;
         }

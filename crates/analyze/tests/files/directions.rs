@@ -109,3 +109,66 @@ fn senders_that_repeat_themselves_before_a_dead_link_make_no_gap() {
     let repeats = Vec::from_iter((1..100).flat_map(|count| shifted(&last_segments, count * 200_000)));
     assert!(!has_gap(&run(&[&sorted(&[&before, &repeats])])));
 }
+
+fn changed_at_us(frame: &Frame) -> i64 {
+    frame.time_us - START_US - CHANGE_S * SECOND
+}
+
+#[test]
+fn a_gap_ends_once_another_tap_shows_the_lost_direction() {
+    let [frames, ..] = loads();
+    let (kept, moved) = lose(&frames, |frame| !frame.is_clients);
+    let found = run(&[&kept, &during(&moved, CHANGE_S + 4..99)]);
+    let last = found.records.iter().filter(|record| record.partial_reasons.contains(PartialReason::TapGap));
+    let last_s = last.map(|record| (record.first_seen.as_micros() as i64 - START_US) / SECOND).max();
+    // A record is marked for a gap in the 18 s before it.
+    assert!((CHANGE_S + 4..CHANGE_S + 35).contains(&last_s.unwrap()), "{last_s:?}");
+}
+
+#[test]
+fn stray_packets_beside_a_change_of_route_make_no_gap() {
+    let [frames, ..] = loads();
+    let (kept, moved) = lose(&frames, |frame| !frame.is_clients);
+    let strays = Vec::from_iter(
+        (0..4000).map(|at| split(&download(40_000 + at, i64::from(at) * 20_000, 1, 1)).1.remove(1)),
+    );
+    assert!(!has_gap(&run(&[&sorted(&[&kept, &strays]), &moved])));
+}
+
+#[test]
+fn a_sprayed_direction_that_leaves_one_tap_is_a_gap_only_if_its_packets_are_missed() {
+    let one = |at: u16| download(20_000 + at, i64::from(at) * 20_000, 10, 10_000);
+    let frames = sorted(&[&Vec::from_iter((0..3000).flat_map(one))]);
+    // The two taps take turns with each direction's packets, by their IP IDs.
+    let (a, b): (Vec<_>, Vec<_>) = frames.into_iter().partition(|frame| frame.data[19] % 3 == 0);
+    let (kept, moved) = lose(&a, |frame| !frame.is_clients);
+    assert!(!has_gap(&run(&[&kept, &sorted(&[&b, &moved])])));
+    assert!(has_gap(&run(&[&kept, &b])));
+}
+
+#[test]
+fn requests_of_several_segments_before_a_dead_link_make_no_gap() {
+    let [frames, ..] = loads();
+    let request = |at: u16| {
+        let start_us = CHANGE_S * SECOND + i64::from(at) * 20_000;
+        let segments = split(&download(20_000 + at, start_us, 2, 100)).1[1..3].to_vec();
+        [shifted(&segments[1..], 150_000), shifted(&segments[..1], 400_000), segments].concat()
+    };
+    let requests = Vec::from_iter((3000..3500).flat_map(request));
+    assert!(!has_gap(&run(&[&sorted(&[&during(&frames, 0..CHANGE_S), &shifted(&requests, -60 * SECOND)])])));
+}
+
+#[test]
+fn one_connection_and_brief_returns_hide_no_lost_direction() {
+    let ([frames, ..], long) = (loads(), download(50_000, 0, 800, 100_000));
+    let whole = run(&[&sorted(&[&frames, &long])]);
+    let is_lost: [fn(&Frame) -> bool; 3] = [
+        |_| true,
+        |frame| changed_at_us(frame) % (2 * SECOND) > SECOND / 5,
+        |frame| changed_at_us(frame) < 10 * SECOND || changed_at_us(frame) % SECOND > SECOND / 10,
+    ];
+    for is_lost in is_lost {
+        let kept = lose(&frames, |frame| !frame.is_clients && is_lost(frame)).0;
+        run(&[&sorted(&[&kept, &long])]).assert_right_or_partial(&whole);
+    }
+}

@@ -243,3 +243,12 @@ fn uneven_traffic_that_peters_out_is_quiet_and_a_crowd_that_fails_after_its_usua
     (9500..20_000).step_by(1000).for_each(|ms| tap.traffic(ms..ms + 500, 8));
     assert_eq!(tap.at(30_000), (30_000, Some(19_990)));
 }
+
+#[test]
+fn stray_packets_in_quick_succession_make_no_later_silence_usual() {
+    let mut tap = Tap::after_traffic_of(8);
+    for ms in (5500..60_000).step_by(2000).flat_map(|ms| [ms, ms + 290]) {
+        tap.frame(ms, Some(((ms / 10) as u16, Flags::RST)));
+    }
+    assert_eq!(tap.at(61_000), (61_000, Some(5790)));
+}

@@ -78,7 +78,9 @@ impl GroupSurvey {
             |at| {
                 let place = group.routes[at].connection as u8;
                 activity.note(place, self.kinds[at], self.notes[at]);
-                activity.both_ways.note(place, group.hashes[at], || packets.packet(at));
+                activity.both_ways.note(place, group.hashes[at], || {
+                    (packets.packet(at), CaptureTime::from_micros(self.notes[at] >> 1))
+                });
             },
         );
     }
