@@ -20,14 +20,15 @@ pub struct Bounds {
 
 /// What the delays of one way's connections bound, if they are many.
 ///
-/// Copies take the same time in every connection, so their median counts, with as much added as the stamps scatter below it.
+/// Copies take the same time in every connection, so their median counts, with as much added as they scatter to both sides of it.
 /// Answers take as long as their hosts are away, so the bound is the least that an eighth of them, and two more, reach. No few
 /// forgers can set either.
 pub(crate) fn bound_of(proof: Proof, mut delays: Vec<SignedMicros>) -> Option<SignedMicros> {
     delays.get(MANY_CONNECTIONS - 1)?;
     delays.sort_unstable();
-    let [low, median] = [delays.len() / 8 + 2, delays.len() / 2].map(|at| delays[at]);
-    Some(if proof == Proof::Answer { low } else { median + (median - low) })
+    let few = delays.len() / 8 + 2;
+    let [low, median, high] = [few, delays.len() / 2, delays.len() - 1 - few].map(|at| delays[at]);
+    Some(if proof == Proof::Answer { low } else { median + (median - low).min(high - median) })
 }
 
 impl Bounds {

@@ -60,8 +60,15 @@ impl Bounds {
         for &tap in &order {
             moves[tap] = left.room(tap, &moves).allows(0).then_some(0);
         }
-        for &tap in &order {
-            moves[tap] = moves[tap].or_else(|| left.room(tap, &moves).middle());
+        let mut moved = Vec::<usize>::new();
+        for tap in Vec::from_iter(order.iter().copied().filter(|&tap| moves[tap].is_none())) {
+            // Clocks that agree with each other move together, as those of one site or one host.
+            let room = left.room(tap, &moves);
+            let agreeing =
+                moved.iter().filter(|&&other| left.most[tap][other].min(left.most[other][tap]) >= 0);
+            let together = agreeing.filter_map(|&other| moves[other]).find(|&by| room.has_inside(by));
+            moves[tap] = together.or(room.middle());
+            moved.push(tap);
         }
         // A clock that has been set right needs its correction no more.
         for &tap in order.iter().rev().filter(|&&tap| current[tap] != 0) {
@@ -117,6 +124,10 @@ struct Room {
 impl Room {
     fn allows(self, by: i64) -> bool {
         self.low.is_none_or(|low| low - ROUNDING <= by) && self.high.is_none_or(|high| by <= high + ROUNDING)
+    }
+
+    fn has_inside(self, by: i64) -> bool {
+        self.low.zip(self.high).is_some_and(|(low, high)| low + ROUNDING < by && by < high - ROUNDING)
     }
 
     /// As in NTP (RFC 5905 section 8).

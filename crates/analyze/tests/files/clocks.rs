@@ -869,3 +869,15 @@ fn many_connections_in_series_move_the_one_clock_that_puts_effects_before_causes
     }
     assert_eq!(three_in_series(300, [0, 250, 0]).offsets_us, [0; 3]);
 }
+
+/// Each capture is stopped at 3 s by its own clock.
+#[test]
+fn acknowledgements_that_outlast_a_corrected_capture_by_its_offset_are_no_gap() {
+    let one = |at: u16| download(20_000 + at, i64::from(at) * 50_000, 200, 25_000);
+    let (a, b) = split(&Vec::from_iter((0..20).flat_map(one)));
+    let run = run_sorted(&[&during(&a, 0..3)], &[&during(&shifted(&b, 200_000), 0..3)]);
+    assert_offsets(&run, &[0, 200_000]);
+    assert!(
+        run.records.iter().all(|record| record.s2c.gap_bytes.is_none() && record.c2s.gap_bytes == Some(0))
+    );
+}

@@ -1,3 +1,4 @@
 mod correction;
+mod solver;
 mod steering;
 mod traffic;

@@ -14,8 +14,9 @@ pub(crate) mod unwatched;
 use std::borrow::Cow;
 use std::ops::Range;
 
-use crosstap_packet::TapId;
+use crosstap_packet::{Side, TapId};
 use crosstap_record::{Bare, PartialReason, PartialReasons, PartialScope, Path, Record, Taps};
+use crosstap_tcp::Connection;
 use crosstap_timing::{CaptureTime, MICROSECOND};
 
 use self::clock_moves::ClockMoves;
@@ -141,6 +142,19 @@ impl FeedMarks {
             record.missing_taps = Taps::from_slice(&missing);
         }
         record.partial_reasons = reasons;
+    }
+
+    /// Captures that end together do so only to within their clocks' tolerance. So the last acknowledgements may be of bytes
+    /// that passed their own tap just after its end. Those are no gap, and nothing tells them from one.
+    pub fn clear_gaps_of_the_cut(&self, connection: &Connection, record: &mut Record, time: &Timeline) {
+        let client = if record.client < record.server { Side::Low } else { Side::High };
+        for (sender, own) in [(client, &mut record.c2s), (client.other(), &mut record.s2c)] {
+            let was_cut = |&tap: &TapId| self.unwatched.was_cut_before(tap, record.last_seen, time.horizon());
+            if own.gap_bytes > Some(0) && own.taps.iter().any(was_cut) && connection.is_outrun_by_acks(sender)
+            {
+                (own.gaps, own.gap_bytes) = (None, None);
+            }
+        }
     }
 
     /// An open connection's record up to the horizon, with its marks so far.

@@ -56,6 +56,9 @@ impl TrackerState {
         let mut record = entry.record(self.time.rules());
         let own_ending = record.ending;
         record.ending = cause.ending(own_ending);
+        if let Some(connection) = entry.conn.connection().filter(|_| cause == CloseCause::EndOfFeed) {
+            self.marks.clear_gaps_of_the_cut(connection, &mut record, &self.time);
+        }
         if cause == CloseCause::Evicted {
             record.partial_reasons.insert(PartialReason::Evicted);
             self.note_eviction(hash, record.last_seen);

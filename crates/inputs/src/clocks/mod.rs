@@ -116,7 +116,7 @@ fn correct(
     precedences.retain_mut(|own| {
         own.delay -= far[usize::from(own.to)] - far[usize::from(own.from)];
         // Only a step, which is found later, explains more.
-        own.delay >= -tolerance
+        own.delay.abs() <= tolerance
     });
     let bounds = Bounds::of(taps.len(), Precedence::by_connection(precedences));
     let clocks = far.iter().map(|far| Clock { doubt: u64::from(!far.is_zero()), ..Clock::default() });

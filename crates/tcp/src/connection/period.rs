@@ -42,6 +42,14 @@ impl Connection {
         self.full().is_ok_and(|full| full.rtt.may_hide_recent_rise())
     }
 
+    /// Whether the peer has acknowledged more than any tap has shown of `sender`.
+    pub fn is_outrun_by_acks(&self, sender: Side) -> bool {
+        self.full().is_ok_and(|full| {
+            let (sender, peer) = full.pair(sender);
+            peer.ack.is_after(sender.stream.next)
+        })
+    }
+
     /// A frame with more payload than this was merged from several segments, or may have been if no handshake says
     /// that it is a jumbo frame.
     #[inline]

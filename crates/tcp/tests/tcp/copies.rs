@@ -378,3 +378,10 @@ fn the_late_copy_of_a_syn_ack_at_the_second_tap_of_a_series_may_follow_the_clien
         assert_eq!(counts(&record(&mirrored).s2c), counts(&record(&shown).s2c), "{headers:?} {late_ms}");
     }
 }
+
+#[test]
+fn a_syn_acks_late_copy_may_follow_the_servers_acknowledgement_of_data() {
+    let rest = [handshake()[0].later(-1_000.0), data(40.1, 0), ack(41.0, 1), data(200.0, 1), ack(210.0, 2)];
+    let sent = dressed(after_handshake(rest), Headers::Timestamps);
+    assert_copies_vanish(&sent, &Vec::from_iter(sent.iter().map(|own| own.later(45.0))), "45 ms");
+}

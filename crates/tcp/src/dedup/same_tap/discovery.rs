@@ -236,11 +236,15 @@ impl LatestPacket<'_> {
         let sender = self.sender;
         // A TTL of zero marks a round that the compact state plays back.
         let is_plain = !self.context.handshake_retried && segment.ttl != 0;
-        // A sender that has acknowledged the other's SYN, or a server that has sent data, no longer
+        // A sender that has acknowledged the other's SYN, or a server that has sent or acknowledged data, no longer
         // retransmits its own.
         let is_clients = !segment.flags.any(Flags::ACK) && sender.has(SeenFlags::SYN);
-        if segment.ttl != 0 && self.ack.is_some() && (is_clients || self.stream.next.is_after(segment.end()))
-        {
+        let has_gone_on = |ack: SeqNumber| {
+            is_clients
+                || self.stream.next.is_after(segment.end())
+                || (segment.flags.any(Flags::ACK) && ack.is_after(segment.ack()))
+        };
+        if segment.ttl != 0 && self.ack.is_some_and(has_gone_on) {
             return true;
         }
         match segment.flags.any(Flags::ACK) {
@@ -262,6 +266,18 @@ impl LatestPacket<'_> {
             && self.context.handshake_retried
             && self.context.peer_is_established
             && self.seen_len(segment) > 0
+            && self.silence(segment) <= LATE_COPY_DELAY
+    }
+
+    /// Whether a SYN-ACK comes just after one that was sent later.
+    pub(super) fn repeats_earlier_syn_ack(&self, segment: &Segment) -> bool {
+        segment.flags.any(Flags::ACK)
+            && segment.ttl != 0
+            && self.seen_len(segment) > 0
+            && segment.marks.any(Marks::TIMESTAMPS)
+            && self.ts_val.is_some_and(|ts_val| {
+                (1..=LATE_COPY_DELAY.as_millis()).contains(&(ts_val - segment.ts_val()))
+            })
             && self.silence(segment) <= LATE_COPY_DELAY
     }
 
