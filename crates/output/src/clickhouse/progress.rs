@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 
 use super::block::put_text;
 use super::presence::Tally;
-use super::{TableAddress, insert_compressed, is_denied};
+use super::{TableAddress, insert_compressed, is_denied, query};
 
 /// One serves all tables of its database.
 const NAME: &str = "crosstap_progress";
@@ -155,15 +155,19 @@ pub fn list_text(blocks: &[Block]) -> String {
     Vec::from_iter(blocks.iter().map(Block::to_string)).join(" ")
 }
 
-/// The blocks under `key`. `None` if they are damaged, or older than the `list` says.
-pub async fn listed_blocks(
+/// Those of the blocks under `key` that the table lacks. `None` if they are damaged, or older than the `list` says. The server
+/// picks them, since a day may have a million.
+pub async fn absent_blocks(
     client: &Client,
     records: &TableAddress,
     key: &str,
     list: &BlockList,
 ) -> Result<Option<Vec<Block>>, Error> {
+    let id = "reinterpretAsUInt64(reverse(unhex(substringIndex(word, ':', 1))))";
     let sql = format!(
-        "SELECT progress FROM {} WHERE records = ? AND as_of_us >= ? ORDER BY as_of_us DESC LIMIT 1",
+        "SELECT arrayStringConcat(arrayFilter(word -> {id} NOT IN ({}), splitByChar(' ', progress)), ' ') FROM \
+         (SELECT progress FROM {} WHERE records = ? AND as_of_us >= ? ORDER BY as_of_us DESC LIMIT 1)",
+        query::blocks_of_days(&records.in_sql(), &list.days),
         beside(records).in_sql()
     );
     let text = client.query(&sql).bind(key).bind(list.written.0).fetch_optional::<String>().await?;

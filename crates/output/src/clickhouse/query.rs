@@ -41,12 +41,18 @@ pub fn blocks_of_day(table: &str, block: &Block) -> String {
     format!("SELECT {0} FROM {table} WHERE {1} GROUP BY {0}", BATCH.0, in_day_of(block))
 }
 
+/// The same for these days, counted from the Unix epoch. There must be some.
+pub fn blocks_of_days(table: &str, days: &[u64]) -> String {
+    let days = Vec::from_iter(days.iter().map(|&day| date(day))).join(", ");
+    format!("SELECT {0} FROM {table} WHERE {DAY} IN ({days}) GROUP BY {0}", BATCH.0)
+}
+
 /// Gives each day's number, its number of blocks, and the exclusive or of their ids.
 pub fn tallies(table: &str, days: RangeInclusive<u64>) -> String {
-    let [first, last] = [days.start(), days.end()].map(|&day| u16::try_from(day).unwrap_or(u16::MAX));
+    let [first, last] = [days.start(), days.end()].map(|&day| date(day));
     format!(
         "SELECT toUInt64(toUInt16(day)), count(), groupBitXor({0}) FROM (SELECT {DAY} AS day, {0} FROM {table} \
-         WHERE {DAY} BETWEEN toDate(0) + {first} AND toDate(0) + {last} GROUP BY day, {0}) GROUP BY day",
+         WHERE {DAY} BETWEEN {first} AND {last} GROUP BY day, {0}) GROUP BY day",
         BATCH.0
     )
 }
@@ -93,6 +99,10 @@ pub fn detached_parts(block: &Block) -> String {
 
 fn in_day_of(block: &Block) -> String {
     format!("{DAY} = toDate({})", second(block.last))
+}
+
+fn date(day: u64) -> String {
+    format!("toDate(0) + {}", u16::try_from(day).unwrap_or(u16::MAX))
 }
 
 fn second(second: u64) -> String {

@@ -61,7 +61,7 @@ async fn lack(
     let (tallies, mut missing) = (Tallies::read(client, table, first..=last).await?, Vec::new());
     for (&day, list) in lists.filter(|(_, list)| list.whole_at != Some(tallies.of(&list.days))) {
         let key = progress::list_key(table, sink_id, day);
-        let Some(blocks) = progress::listed_blocks(client, table, &key, list).await? else {
+        let Some(blocks) = progress::absent_blocks(client, table, &key, list).await? else {
             return Ok(Some(
                 "crosstap_progress has lost rows, as by a restore. Start the shipper again".into(),
             ));

@@ -135,6 +135,14 @@ async fn the_views_count_a_connection_once_while_its_later_piece_arrives() {
     });
 }
 
+/// The engine that these tests run is later than 25.8, which `ship` supports too.
+#[test]
+fn no_ready_query_has_the_comparison_that_clickhouse_25_8_cannot_parse() {
+    for file in std::fs::read_dir(format!("{QUERIES}/clickhouse")).unwrap().map(Result::unwrap) {
+        assert!(!std::fs::read_to_string(file.path()).unwrap().contains("DISTINCT FROM"), "{file:?}");
+    }
+}
+
 #[tokio::test]
 async fn clickhouse_reads_every_value() {
     let mut fixture = sink_with_pieces().await;
