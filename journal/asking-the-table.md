@@ -28,7 +28,7 @@ A block that a `WHERE` rule has wiped out looks like one that a restore has take
 | Read `system.mutations` and `system.part_log` | They need more rights, are bounded or optional, and are restored with the server |
 | Report it, spare its file, and let the operator say which it was | Chosen. Neither mistake can be undone, and waiting costs only room in the sink |
 
-The cost is that a restore no longer heals by itself, and that dropping days by hand takes a command. The one case that needs no word is a table that the shipper has just created.
+The cost is that a restore no longer heals by itself, and that dropping days by hand takes a command.
 
 ## What a search knows
 
@@ -39,6 +39,13 @@ The cost is that a restore no longer heals by itself, and that dropping days by 
 | Each day's list of blocks, as a row of `crosstap_progress` | Chosen. The search makes the shipper's own comparison, and reads a list only if its day's tally has changed |
 
 Statements are keyed by sink, and a search judges each. A sink's id comes from its cluster's marker or its place, so that a new cursor replaces the old one's statement.
+
+With a day of 900,900 blocks, as at full load, in a development build on four busy cores: a search took 0.22 s while the day's tally was unchanged. Once it had changed, fetching both lists took 2.2 s, and letting the server pick the absent blocks 0.45 s.
+A run of `--once` took 17 s and 490 MB to compare that day. So a follower pauses for four times as long as its last round took.
+
+A tester, a model that wrote none of this, found three faults in the first version. A table that was restored at a new address got a new cursor, which knew nothing of its losses and drops: 7,091 of 8,540 rows passed for whole. A new cursor now copies the receipts of one whose blocks the table has.
+`--accept-missing` forgot a day that was only detached, so that its later loss went unnoticed. It now refuses, as `--refill` does.
+And a table that the shipper had just created was refilled unasked, which seemed safe. But the usual restore begins with `DROP TABLE`, and the backup's parts came on top: 9,584 rows for 5,291. That exception is gone.
 
 ## Replicas
 

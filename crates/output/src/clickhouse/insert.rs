@@ -52,8 +52,6 @@ pub struct Inserter {
     engine: Engine,
     server: Server,
     expiry_warning: Once,
-    /// Whether this process has created it, so that it cannot be waiting for a backup's parts.
-    pub is_new: bool,
     /// The rules that this process has replaced. They excuse the blocks that they had deleted.
     earlier_rules: Mutex<Option<TtlRules>>,
     refills: AtomicU32,
@@ -64,7 +62,7 @@ impl Inserter {
     pub async fn connect(table: &TableAddress, needs: &Needs) -> Result<Inserter, DeliveryFailure> {
         let mut client = table.client().map_err(DeliveryFailure::Lasting)?;
         let exact = ask(table, Profile::read(&client)).await?.for_shipping(&client);
-        let Prepared { engine, is_new, earlier_rules } = ask(table, prepare(&exact, table, needs)).await?;
+        let Prepared { engine, earlier_rules } = ask(table, prepare(&exact, table, needs)).await?;
         let server = ask(table, Server::ask(&exact)).await?;
         match engine {
             Engine::Plain => {}
@@ -85,7 +83,6 @@ impl Inserter {
             table: table.clone(),
             addresses: needs.addresses.clone(),
             expiry_warning: Once::new(),
-            is_new,
             earlier_rules: earlier_rules.into(),
             refills: 0.into(),
         })
@@ -161,7 +158,7 @@ impl Inserter {
         }
         match self.ask(presence::is_restoring).await? {
             true => {
-                refusal(anyhow!("{}: its server runs a RESTORE. Refill once that is complete", self.table))
+                refusal(anyhow!("{}: its server runs a RESTORE. Wait until that is complete", self.table))
             }
             false => Ok(()),
         }
@@ -272,7 +269,7 @@ impl Inserter {
 
     fn detached(&self, block: &Block) -> anyhow::Error {
         anyhow!(
-            "{}: it has detached parts that may hold the rows of {}, which would then come twice. Attach or drop them",
+            "{}: it has detached parts that may hold the rows of {}. Attach or drop them first",
             self.table,
             spans_text(&times_of([block])).unwrap_or_default()
         )

@@ -13,8 +13,6 @@ const CURE: &str = "Give the same as then, or ship to a new table";
 
 pub struct Prepared {
     pub engine: Engine,
-    /// Whether there was no such table.
-    pub is_new: bool,
     /// Its rules until now, if they have been changed.
     pub earlier_rules: Option<TtlRules>,
 }
@@ -26,9 +24,8 @@ pub async fn prepare(client: &Client, table: &TableAddress, needs: &Needs) -> Re
             "searchers can read clients' addresses in crosstap_progress until an administrator runs: {sql}"
         );
     }
-    let found = Definition::read(client, table).await?;
-    match &found {
-        Some(found) => update(client, &name, found, needs).await?,
+    match Definition::read(client, table).await? {
+        Some(found) => update(client, &name, &found, needs).await?,
         None => {
             let database =
                 client.query("SELECT count() FROM system.databases WHERE name = ?").bind(&table.database);
@@ -63,7 +60,7 @@ pub async fn prepare(client: &Client, table: &TableAddress, needs: &Needs) -> Re
     if let Some(wanted) = &wanted {
         run(&format!("ALTER TABLE {name} MODIFY TTL {}", wanted.in_sql())).await?;
     }
-    Ok(Prepared { engine, is_new: found.is_none(), earlier_rules: wanted.map(|_| present) })
+    Ok(Prepared { engine, earlier_rules: wanted.map(|_| present) })
 }
 
 /// Fails unless the table says that it holds these `addresses`.

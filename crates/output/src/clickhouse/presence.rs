@@ -70,6 +70,11 @@ pub struct Comparison {
 }
 
 impl Comparison {
+    /// Whether the table has this one of the blocks.
+    pub fn has(&self, block: &Block) -> bool {
+        !self.expired.contains(&block.id) && !self.missing.contains_key(&block.id)
+    }
+
     pub async fn make(
         client: &Client,
         table: &TableAddress,

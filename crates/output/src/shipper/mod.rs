@@ -3,6 +3,7 @@
 //! A file gets its receipt only once the target has confirmed all its batches. So after a crash some batches are sent
 //! again, and none is lost.
 
+mod adoption;
 mod agenda;
 mod backlog;
 mod batches;
@@ -124,7 +125,9 @@ impl Shipper {
         match destination {
             Destination::ClickHouse(table) => {
                 let target = self.insist(async || Inserter::connect(table, &needs).await).await?;
-                register_for(&target.id(), false).await?;
+                self.register(cursor, &registration).await?;
+                self.adopt_receipts(&target, &registration).await?;
+                self.claim(cursor, &target.id(), false).await?;
                 self.ship(&target, Some(&target), &registration).await
             }
             Destination::Kafka(topic) => {
@@ -148,10 +151,8 @@ impl Shipper {
         registration: &Registration,
     ) -> anyhow::Result<()> {
         let mut sink = self.cursor.sink().clone();
-        let mut is_new_table = table.is_some_and(|table| table.is_new);
         loop {
-            let outcome =
-                self.ship_from(&sink, target, table, registration, std::mem::take(&mut is_new_table)).await;
+            let outcome = self.ship_from(&sink, target, table, registration).await;
             tracing::info!(
                 "delivered {} records in {} files",
                 self.metrics.records.get(),
@@ -181,7 +182,6 @@ impl Shipper {
         target: &impl Target,
         table: Option<&Inserter>,
         wanted: &Registration,
-        is_new_table: bool,
     ) -> anyhow::Result<()> {
         let cursor = &ShipperCursor::new(sink, &self.options.name);
         let registration = self.register(cursor, wanted).await?;
@@ -201,10 +201,8 @@ impl Shipper {
         let Some(table) = table else { return delivery.await };
         let sink_id = self.insist_on(sink, async || cursor.sink_id().await).await?;
         let stock = &Stock::new(&self.metrics, table, (cursor, sink_id), &steps.written);
-        match self.options.cure {
-            _ if is_new_table => self.insist(async || stock.round(Some(Cure::Refill)).await).await?,
-            Some(cure) => self.insist(async || stock.apply(cure).await).await?,
-            None => {}
+        if let Some(cure) = self.options.cure {
+            self.insist(async || stock.apply(cure).await).await?;
         }
         let watched = async {
             let outcome = tokio::select! {
@@ -226,7 +224,7 @@ impl Shipper {
             stock,
             backlog: Backlog::new(cursor, &steps.registration, &steps.sightings),
             single_pass: (!self.options.follows).then(SystemTime::now),
-            is_refilling: is_new_table || self.options.cure == Some(Cure::Refill),
+            is_refilling: self.options.cure == Some(Cure::Refill),
         };
         stater.accompany(watched).await
     }

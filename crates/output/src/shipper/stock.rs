@@ -41,6 +41,15 @@ pub enum Cure {
     Accept(CaptureTime),
 }
 
+impl Cure {
+    fn covers(self, block: &Block) -> bool {
+        match self {
+            Cure::Refill => true,
+            Cure::Accept(end) => CaptureTime::from_secs(block.last) < end,
+        }
+    }
+}
+
 pub struct Stock<'a> {
     metrics: &'a ShipperMetrics,
     table: &'a Inserter,
@@ -141,12 +150,15 @@ impl<'a> Stock<'a> {
         Ok(())
     }
 
-    /// Orders nothing again while the table may yet get the blocks in another way, or will not say.
+    /// Does nothing while the table may yet get the blocks in another way, or will not say.
     pub async fn apply(&self, cure: Cure) -> Result<(), DeliveryFailure> {
         self.round(None).await?;
-        let missing = self.missing();
-        if cure == Cure::Refill && !missing.is_empty() {
-            self.table.check_settled(&missing).await?;
+        let missing = Vec::from_iter(self.missing().into_iter().filter(|block| cure.covers(block)));
+        if missing.is_empty() {
+            return Ok(());
+        }
+        self.table.check_settled(&missing).await?;
+        if cure == Cure::Refill {
             self.ask(self.cursor.note_refill()).await?;
         }
         self.round(Some(cure)).await
@@ -187,12 +199,11 @@ impl<'a> Stock<'a> {
             self.name_blocks(list).await?;
         }
         let found = self.table.compare(&expected(&lists)).await?;
-        let is_present =
-            |block: &Block| !found.expired.contains(&block.id) && !found.missing.contains_key(&block.id);
-        let lifetimes =
-            self.table.lifetimes(&Vec::from_iter(expected(&lists).into_iter().filter(is_present))).await?;
+        let present = Vec::from_iter(expected(&lists).into_iter().filter(|block| found.has(block)));
+        let lifetimes = self.table.lifetimes(&present).await?;
         let is_missing = |block: &Block| found.missing.contains_key(&block.id);
-        let is_accepted = |block: &Block| matches!(cure, Some(Cure::Accept(end)) if is_missing(block) && CaptureTime::from_secs(block.last) < end);
+        let is_cured = |block: &Block| is_missing(block) && cure.is_some_and(|cure| cure.covers(block));
+        let is_accepted = |block: &Block| cure != Some(Cure::Refill) && is_cured(block);
         for list in &mut lists {
             let mut amended = list.receipts.clone();
             for Receipt { blocks, is_withdrawn, .. } in &mut amended {

@@ -10,7 +10,7 @@ use super::{ShipperCursor, last_part};
 use crate::SinkError;
 
 const MISSING: &str = "missing";
-const REFILLS: &str = "refills";
+pub(super) const REFILLS: &str = "refills";
 
 impl ShipperCursor {
     /// Replaces the note of a day's `files`.

@@ -16,7 +16,7 @@ use super::{ShipperCursor, folder_of};
 use crate::audit::find_losses_without_expiry;
 use crate::{Expired, FileKind, MinuteWalk, RecordWalk, SinkError, WalkOrder};
 
-const ACCOUNTED: &str = "accounted";
+pub(super) const ACCOUNTED: &str = "accounted";
 
 impl ShipperCursor {
     /// Marks what has been lost from `from_minute` on, up to `reach` minutes after the sink's oldest file.

@@ -115,6 +115,14 @@ impl ShipperCursor {
         self.sink.location(&self.path(&registration.to_mark()))
     }
 
+    /// When a shipper last wrote the text. Retention renews only the mark.
+    pub(super) async fn last_registered(&self) -> Result<Option<std::time::SystemTime>, SinkError> {
+        match self.sink.modified(&self.path(REGISTERED)).await {
+            Err(error) if error.is_not_found() => Ok(None),
+            time => time.map(Some),
+        }
+    }
+
     pub(super) async fn mark(&self, registration: &Registration) -> Result<(), SinkError> {
         self.sink.put(&self.path(&registration.to_mark()), Default::default()).await
     }

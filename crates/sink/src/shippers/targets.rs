@@ -2,13 +2,17 @@
 
 use crosstap_export::layout::{MARKER_PREFIX, RECORDS};
 use crosstap_host::state_file::seal;
+use futures::{StreamExt, TryStreamExt, stream};
 use siphasher::sip::SipHasher;
 
-use super::{ShipperCursor, last_part};
+use super::missing::REFILLS;
+use super::oldest::ACCOUNTED;
+use super::{Registration, SHIPPERS, ShipperCursor, Standing, last_part};
 use crate::SinkError;
 
 const MARK: &str = ".table";
 const SINK_ID: &str = "sink-id";
+const COPIES_AT_ONCE: usize = 16;
 /// Begins the id of a table, which ends with `@` and its server's.
 pub const TABLE_ID_PREFIX: &str = "table-";
 
@@ -56,6 +60,45 @@ impl ShipperCursor {
         self.delete_under(&self.path(RECORDS)).await
     }
 
+    /// The cursors that ship the same addresses to a table of the same name as this `id`'s, the latest to run first. There are none
+    /// once this one has a target.
+    pub async fn forerunners(&self, id: &str, own: &Registration) -> Result<Vec<ShipperCursor>, SinkError> {
+        let mut found = Vec::new();
+        if self.target_marks("").await?.1.is_empty() {
+            for folder in self.sink.folders(SHIPPERS).await? {
+                let other = ShipperCursor::new(&self.sink, last_part(&folder));
+                if other.target_marks("").await?.1.iter().any(|mark| table_name(mark) == table_name(id))
+                    && matches!(other.standing().await?, Standing::Registered(its) if its.addresses == own.addresses)
+                {
+                    found.push((other.last_registered().await?, other));
+                }
+            }
+        }
+        found.sort_by_key(|(time, _)| std::cmp::Reverse(*time));
+        Ok(found.into_iter().map(|(_, other)| other).collect())
+    }
+
+    /// Copies what the `other` knows of its table. What is already there stays, so that another try gets further.
+    pub async fn adopt(&self, other: &ShipperCursor) -> Result<(), SinkError> {
+        let present = std::collections::BTreeSet::from_iter(self.sink.list(&self.folder()).await?);
+        let copy = async |path: String| {
+            let place = &path[other.path("").len()..];
+            let is_of_table = place.contains('/') || [SINK_ID, REFILLS, ACCOUNTED].contains(&place);
+            if !is_of_table || present.contains(&self.path(place)) {
+                return Ok(());
+            }
+            match self.sink.get(&path).await {
+                Err(error) if error.is_not_found() => Ok(()),
+                bytes => self.sink.put(&self.path(place), bytes?).await,
+            }
+        };
+        stream::iter(self.sink.list(&other.folder()).await?)
+            .map(copy)
+            .buffer_unordered(COPIES_AT_ONCE)
+            .try_collect()
+            .await
+    }
+
     /// A word that tells this sink from others that are shipped to the same table. The cursor keeps it, so that it moves with
     /// the sink. A new cursor of the same sink comes to the same word: from its cluster's marker, or else from its place.
     pub async fn sink_id(&self) -> Result<String, SinkError> {
@@ -99,7 +142,11 @@ impl ShipperCursor {
 /// only by 32 digits.
 fn shares_receipts(id: &str, other: &str) -> bool {
     let is_number = other.len() == 32 && u128::from_str_radix(other, 16).is_ok();
-    id.starts_with(TABLE_ID_PREFIX) && (is_number || id.split('@').next() == other.split('@').next())
+    id.starts_with(TABLE_ID_PREFIX) && (is_number || table_name(id) == table_name(other))
+}
+
+fn table_name(id: &str) -> &str {
+    id.split_once('@').map_or(id, |(name, _)| name)
 }
 
 #[cfg(test)]

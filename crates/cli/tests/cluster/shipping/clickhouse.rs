@@ -127,18 +127,6 @@ fn the_table_itself_says_what_it_has_whatever_the_cursor_and_the_servers_tokens_
 }
 
 #[test]
-fn a_table_that_was_dropped_is_filled_again_in_spite_of_the_receipts() {
-    let Some(server) = ClickHouse::start() else { return };
-    let (mut source, table) = (Source::new(), server.table("records"));
-    source.add("a", 10);
-    for _ in 0..2 {
-        succeed(&mut source.ship(&format!("--to {table} --once")));
-        assert_same_lines(&look_up(&table, ""), &source.lines(), "the table");
-        server.sql("DROP TABLE flows.records SYNC");
-    }
-}
-
-#[test]
 fn a_table_keeps_its_retention_and_is_searched_through_its_pseudonyms() {
     let Some(server) = ClickHouse::start() else { return };
     let (mut source, table) = (Source::new(), server.table("records"));

@@ -236,17 +236,20 @@ fn a_detached_day_comes_twice_by_no_running_shipper_start_refill_or_lost_cursor(
     follower.terminate();
     follower.succeeds();
     rig.assert_reported();
-    fail_with(&mut rig.ship("--refill"), "has detached parts");
+    for cure in ["--refill", "--accept-missing"] {
+        fail_with(&mut rig.ship(cure), "has detached parts");
+    }
     // A question that is denied has no answer.
     rig.server.deny(r"system\.detached_parts");
     fail_with(&mut rig.ship("--refill"), "system.detached_parts");
     rig.assert_reported();
     rig.server.deny("");
 
-    let anew = Job::start(&mut rig.source.ship(&format!("--to {} --name anew", rig.table)));
+    std::fs::remove_dir_all(rig.source.sink().join("shippers")).unwrap();
+    let anew = Job::start(&mut rig.ship(""));
     wait_for("a warning", || anew.has_printed("has detached parts").then_some(()));
     rig.alter("ATTACH PARTITION '2026-01-02'");
-    wait_for("its receipts", || (rig.source.receipts() == 4).then_some(()));
+    wait_for("its receipts", || (rig.source.receipts() == 2).then_some(()));
     drop(anew);
     rig.assert_whole();
 }
@@ -286,4 +289,42 @@ fn a_rule_that_no_longer_deletes_a_block_does_not_excuse_its_loss() {
     assert_eq!(rig.rows(), 3);
     rig.server.sql("TRUNCATE TABLE flows.records");
     rig.assert_reported();
+}
+
+#[test]
+fn a_table_at_a_new_address_keeps_its_losses_and_its_drops_and_another_table_gets_everything() {
+    let Some(mut rig) = Rig::start() else { return };
+    rig.ship_three_days(2);
+    rig.add_day(4);
+    succeed(&mut rig.ship("--once"));
+    rig.alter("DROP PARTITION '2026-01-05'");
+    succeed(&mut rig.ship("--accept-missing"));
+    rig.source.expire_before(day_start(4));
+    rig.restore();
+    rig.server.sql("DROP TABLE flows.crosstap_progress");
+    // Without --name, this is a new cursor.
+    fail_with(&mut rig.source.ship(&format!("--to {} --refill", rig.table)), "rows of 2026-01-04 23:59 that");
+    fail_with(&mut rig.search(""), LOST);
+    assert_eq!(rig.rows(), 6);
+
+    let Some(other) = ClickHouse::start() else { return };
+    succeed(&mut rig.source.ship(&format!("--to {} --once", other.table("records"))));
+    assert_eq!(look_up(other.table("records"), ""), rig.source.lines());
+}
+
+#[test]
+fn a_dropped_table_that_a_shipper_makes_anew_waits_for_its_backup_and_its_refill() {
+    let Some(mut rig) = Rig::start() else { return };
+    rig.ship_three_days(2);
+    rig.server.sql("DROP TABLE flows.records");
+    rig.add_day(4);
+    fail_with(&mut rig.ship("--once"), LOST);
+    assert_eq!(rig.rows(), 3);
+    rig.alter("ATTACH PARTITION ALL FROM flows.backup");
+    succeed(&mut rig.ship("--refill"));
+    rig.assert_whole();
+
+    rig.server.sql("DROP TABLE flows.records");
+    succeed(&mut rig.ship("--refill"));
+    rig.assert_whole();
 }
