@@ -45,6 +45,7 @@ replacement of a connection that is days old. These were judged on paper:
 | **In the first minute for ten minutes, and then in a table of the present minute that names the first** | Chosen. Digests wait 15 minutes, so none is disturbed. `report asymmetry` reads on to the end of the sink, through its digests |
 
 A baseline and a dormant entry now hold the counted handshake, path and taps. The dormant entry's list of earlier taps follows from those, and is left empty.
+In `tracker load`, the tables grew by 6.5% and the deltas by 5% on `silences,seed=203,scale=0.3`, which is mostly dormant connections. On `carrier,seed=7,pps=100k,duration=100s` they grew by 0.0% and 1%.
 
 ## The bounds
 

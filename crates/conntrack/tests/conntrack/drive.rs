@@ -180,9 +180,9 @@ impl Plan {
         let of_records = Sums::of(&records);
         assert_eq!(sums.totals(), of_records.totals(), "{self:?}");
         if outages.is_empty() && self.budget_bytes == usize::MAX {
-            // A handshake is followed for as long as it is pending.
-            let pending = |sums: &Sums| ["unanswered", "half_open"].map(|what| sums.sum(what, |_| true));
-            assert_eq!(pending(&sums), pending(&of_records), "{self:?}");
+            let kinds = ["unanswered", "half_open", "symmetric", "asymmetric", "one_way", "no_reply"];
+            let counts = |sums: &Sums| kinds.map(|what| sums.sum(what, |_| true));
+            assert_eq!(counts(&sums), counts(&of_records), "{self:?}");
         }
         (records, sums)
     }

@@ -30,7 +30,7 @@ pub struct Row {
 }
 
 impl Sums {
-    /// A handshake that the first piece left pending counts as the joined row has it.
+    /// A connection counts with the handshake and the path of its joined row.
     pub fn of(records: &[Record]) -> Sums {
         let mut sums = Sums::default();
         let mut later = BTreeMap::<_, Vec<&Record>>::new();
@@ -41,7 +41,7 @@ impl Sums {
         }
         for record in records {
             let mut booking = Booking::of(record);
-            if record.handshake.is_pending()
+            if record.resumed_from.is_none()
                 && let Some(pieces) =
                     later.remove(&(record.client, record.server, record.client_isn, record.first_seen))
             {
@@ -135,8 +135,7 @@ impl Sums {
         std::array::from_fn(|minute| self.sum(what, |row| row.minute == minute as u64))
     }
 
-    /// Over all rows, of all that is a sum of records' columns however the records are divided into periods. A
-    /// connection's handshake and path can change after it has been counted.
+    /// Over all rows, of all that is a sum of records' columns however the records are divided into periods.
     pub fn totals(&self) -> BTreeMap<&'static str, i64> {
         let mut totals = BTreeMap::new();
         self.sums.iter().for_each(|((_, what), sum)| *totals.entry(*what).or_default() += sum);
