@@ -12,12 +12,19 @@ CREATE OR REPLACE MACRO ordered_reasons(reasons) AS list_filter(
     ['tap_gap', 'evicted', 'after_eviction', 'overflow', 'state_lost', 'ambiguous', 'earlier_tap_gap', 'tap_behind', 'after_gap', 'unwatched', 'skipped_tunnel'],
     lambda reason: reason IN reasons);
 
--- The gaps that were found after some of their records had left. They lie beside the sink's connections/.
+-- Where a pattern's sinks may have their late gaps: beside each folder in it that may be connections/, or under a **.
+CREATE OR REPLACE MACRO late_gap_patterns(parts) AS [
+    array_to_string(parts[:place - (part != '**')::INT] || ['late-gaps/*/*/*/*.json'], '/')
+    FOR part, place IN parts IF 'connections' GLOB part AND '**' NOT IN parts[:place - 1]];
+
+-- The gaps that were found after some of their records had left. `records` may be one pattern, or a list.
 CREATE OR REPLACE VIEW late_gaps AS
 SELECT unnest(json_transform_strict(content, '{"tap": "VARCHAR", "missing_from": "TIMESTAMPTZ", "missing_to": "TIMESTAMPTZ",
     "last_seen_from": "TIMESTAMPTZ", "last_seen_to": "TIMESTAMPTZ", "began_before": "TIMESTAMPTZ",
     "picked_up_before": "TIMESTAMPTZ", "retried_before": "TIMESTAMPTZ"}'))
-FROM read_text(regexp_replace(getvariable('records'), '(connections/(long/)?[0-9*]|\*).*', '') || 'late-gaps/**/*.json');
+-- read_text takes no empty list.
+FROM read_text(['late-gaps/none*'] || flatten([late_gap_patterns(string_split(pattern, '/'))
+    FOR pattern IN regexp_extract_all(to_json(getvariable('records'))::VARCHAR, '"([^"]*)"', 1)]));
 
 -- The files' rows, with the marks of late gaps. Those of version 1 get the two columns that they lack.
 CREATE OR REPLACE VIEW versioned_records AS

@@ -345,11 +345,11 @@ impl Audit<'_> {
                 }
             }
         }
+        self.seek_late_gaps(stated).await?;
         if matches!(self.sought, Sought::Losses(_)) {
             self.lost.extend(runs.into_iter().flatten());
             return Ok(());
         }
-        self.seek_late_gaps(stated).await?;
         let text = "it is damaged, so some missing files would go unnoticed. Delete it";
         self.found.problems.extend(stated.damaged.iter().map(|path| sink.problem(path, text)));
         for run in runs.into_iter().take(MAX_PROBLEMS) {
@@ -378,9 +378,20 @@ impl Audit<'_> {
             return Ok(());
         };
         let present = BTreeMap::from_iter(list_late_gaps(self.sink, start..u64::MAX).await?);
-        for (path, minutes) in stated.counts.late_gaps().filter(|(path, _)| !present.contains_key(*path)) {
-            let has_files = self.counted.range(minutes.clone()).any(|(_, &files)| files > 0);
-            if has_files && !self.expired.is_gone(self.source, minutes.start) {
+        let sent = match self.sought {
+            Sought::Losses(Some(shipper)) => shipper.sent_late_gaps().await?,
+            _ => Default::default(),
+        };
+        let is_missing = |path: &str| !present.contains_key(path) && !sent.contains(path);
+        for (path, minutes) in stated.counts.late_gaps().filter(|(path, _)| is_missing(path)) {
+            let with_files = self.counted.range(minutes.clone()).filter(|&(_, &files)| files > 0);
+            let with_files = Vec::from_iter(with_files.map(|(&minute, _)| minute));
+            if with_files.is_empty() || self.expired.is_gone(self.source, minutes.start) {
+                continue;
+            }
+            if matches!(self.sought, Sought::Losses(_)) {
+                self.lost.extend(with_files);
+            } else {
                 let minutes = layout::minutes_text(minutes);
                 let text = format!("it is missing. Records of {minutes} may be partial without saying so");
                 self.found.problems.push(self.sink.problem(path, text));

@@ -242,7 +242,7 @@ impl Shipper {
         // An analysis that ends during the pass may have added files behind it.
         let unfinished = self.insist_on(sink, async || unfinished_analysis(sink).await).await?;
         Delivery::new(steps).run().await?;
-        steps.tell_late_gaps(&mut Default::default()).await?;
+        steps.tell_late_gaps().await?;
         self.check_claim(cursor).await?;
         match unfinished {
             Some(problem) => bail!("{}: {}", problem.location, problem.text),

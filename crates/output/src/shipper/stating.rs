@@ -103,19 +103,27 @@ impl Stater<'_> {
     async fn put_late_gaps(&self, as_of: ServerTime, progress: &mut Progress) -> Result<(), DeliveryFailure> {
         let (sink, sink_id) = (self.cursor.sink(), &self.stock.sink_id);
         let listed = within(HUNG_AFTER, (sink, ""), list_late_gaps(sink, 0..u64::MAX)).await;
-        for (path, minutes) in
-            self.table.lacking_late_gaps(sink_id, listed.map_err(DeliveryFailure::passing)?).await?
-        {
+        let mut held = listed.map_err(DeliveryFailure::passing)?;
+        for (path, minutes) in self.table.lacking_late_gaps(sink_id, held.clone()).await? {
             let gap = within(HUNG_AFTER, (sink, &path), read_late_gap(sink, &path)).await;
             match gap.map_err(DeliveryFailure::passing)? {
                 Some(Ok(gap)) => self.table.put_late_gap((sink_id, &path), as_of, &gap).await?,
-                Some(Err(_)) => {
-                    progress.late_records.insert(minute_start(minutes.start)..minute_start(minutes.end))
+                Some(Err(_)) | None => {
+                    progress.late_records.insert(minute_start(minutes.start)..minute_start(minutes.end));
+                    held.retain(|(other, _)| *other != path);
                 }
-                None => {}
             }
         }
-        Ok(())
+        // Retention spares the others.
+        let note = async {
+            let sent =
+                if held.is_empty() { Default::default() } else { self.cursor.sent_late_gaps().await? };
+            for (path, _) in held.iter().filter(|(path, _)| !sent.contains(path)) {
+                self.cursor.note_late_gap(path).await?;
+            }
+            Ok(())
+        };
+        within(HUNG_AFTER, (sink, ""), note).await.map_err(DeliveryFailure::passing)
     }
 
     async fn write(

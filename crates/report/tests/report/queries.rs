@@ -71,11 +71,21 @@ async fn the_views_mark_records_with_late_gaps_as_the_look_up_does() {
     late_gaps::publish(&fixture, &late_gaps::several()).await;
     assert!(partial().await > before + 1000);
     check_connections(&fixture, Versions::One).await;
-    // A pattern that is narrowed to some folders finds the gaps too.
-    let count = "SELECT count(*) AS count FROM records WHERE partial";
-    let narrowed = fixture.glob().replace("**/", "connections/2027-01-15/08/**/");
-    let all = ask_duckdb(&fixture, &format!("{count} AND client_port % 10 != 0"));
-    assert_eq!(ask_duckdb(&fixture, &format!("SET VARIABLE records = '{narrowed}'; {count}")), all);
+    // Any pattern that finds the records finds the gaps too.
+    let count = "SELECT count(*) AS count FROM records WHERE partial AND client_port % 10 != 0";
+    let (all, sink) = (ask_duckdb(&fixture, count), fixture.dir.path().display());
+    for pattern in [
+        format!("'{sink}/connections/2027-01-15/08/**/*.parquet'"),
+        format!("'{sink}*/connections/**/*.parquet'"),
+        format!("'{sink}/*/*/*/*/*.parquet'"),
+        format!("['{sink}/connections/*/08/0[0-2]/*.parquet', '{sink}/connections/*/08/0[3-9]/*.parquet']"),
+    ] {
+        assert_eq!(
+            ask_duckdb(&fixture, &format!("SET VARIABLE records = {pattern}; {count}")),
+            all,
+            "{pattern}"
+        );
+    }
 }
 
 #[tokio::test]

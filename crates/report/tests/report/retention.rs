@@ -434,3 +434,21 @@ async fn a_late_gap_stays_until_its_minutes_have_neither_records_nor_summaries()
         assert_eq!(list_late_gaps(&sink, 0..u64::MAX).await.unwrap().len(), kept, "{summary_hours}");
     }
 }
+
+#[tokio::test]
+async fn a_late_gap_stays_until_every_shipper_has_sent_it() {
+    let (from, to) = (minute_start(START + 10), minute_start(START + 12));
+    let gap = crate::late_gaps::late_gap(0, 0..1, 1).at("t".to_owned());
+    let gap = late_gaps::file(&LateGap { missing: from..to, last_seen: from..to, ..gap });
+    let (_dir, sink) = directory(commits(0..300));
+    keeping(1, 1).sweep(&sink, START + 300).await.unwrap();
+    sink.put(&gap.path, gap.bytes).await.unwrap();
+    let cursor = ShipperCursor::new(&sink, "one");
+    cursor.note_target("table").await.unwrap();
+    for kept in [1, 0] {
+        keeping(1, 1).sweep(&sink, START + 300).await.unwrap();
+        assert_eq!(list_late_gaps(&sink, 0..u64::MAX).await.unwrap().len(), kept);
+        assert!(cursor.sent_late_gaps().await.unwrap().is_empty());
+        cursor.note_late_gap(&gap.path).await.unwrap();
+    }
+}

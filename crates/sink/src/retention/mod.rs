@@ -128,15 +128,22 @@ impl Expirer {
     }
 }
 
-/// Deletes the late gaps whose minutes have neither records nor summaries left.
+/// Deletes the late gaps whose minutes have neither records nor summaries left, and that every shipper has sent.
 async fn delete_late_gaps(sink: &Sink, swept: &mut Swept) -> Result<(), SinkError> {
     let expired = Expired::read(sink).await?;
     let first_kept = expired.before(FileKind::Records).min(expired.before(FileKind::Summaries)).unwrap_or(0);
-    for (path, minutes) in list_late_gaps(sink, 0..first_kept).await? {
+    let mut gaps = list_late_gaps(sink, 0..first_kept).await?;
+    if gaps.is_empty() {
+        return Ok(());
+    }
+    let shippers = Shippers::registered(sink).await?;
+    shippers.keep_sent(&mut gaps).await?;
+    for (path, minutes) in gaps {
         let mut records = RecordWalk::new(sink, minutes.clone(), WalkOrder::OldestFirst);
         if minutes.end <= first_kept && records.next().await?.is_none() {
             swept.deleted_files += 1;
-            sink.delete_all(&minute_folder(LATE_GAPS, minutes.end - 1), vec![path]).await?;
+            sink.delete_all(&minute_folder(LATE_GAPS, minutes.end - 1), vec![path.clone()]).await?;
+            shippers.forget_late_gap(&path).await?;
         }
     }
     Ok(())

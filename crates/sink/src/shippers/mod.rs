@@ -17,6 +17,7 @@
 //! A file can appear in any minute's folder at any time, so no position in time could say what has been delivered.
 //! Each share of a shipper writes its own receipts and reads everyone's, so the number of shares may change.
 
+mod late_gaps;
 mod losses;
 mod missing;
 mod oldest;

@@ -27,6 +27,7 @@ impl ShipperCursor {
             self.forget_losses().await?;
             self.delete_under(&self.path(RECORDS)).await?;
             self.forget_missing().await?;
+            self.forget_late_gaps().await?;
         }
         // Two that start together each find the other's mark. The slower must leave the winner's alone.
         if !self.target_marks(id).await?.0 {
@@ -57,6 +58,7 @@ impl ShipperCursor {
             return Ok(());
         }
         self.forget_accounted().await?;
+        self.forget_late_gaps().await?;
         self.delete_under(&self.path(RECORDS)).await
     }
 

@@ -1,6 +1,6 @@
 //! Gaps that are found after their records have been shipped.
 
-use crosstap_export::late_gaps;
+use crosstap_export::{FileCounts, late_gaps};
 use crosstap_record::LateGap;
 use crosstap_timing::{MILLISECOND, SECOND};
 use serde_json::Value;
@@ -91,4 +91,22 @@ fn standard_output_has_the_marks_that_are_known_and_a_warning_names_each_late_ga
     assert!(output.status.success() && String::from_utf8_lossy(&output.stderr).contains(&line));
     assert_same_lines(&json_lines(&String::from_utf8_lossy(&output.stdout)), &source.lines(), "the lines");
     assert_ne!(source.lines(), unmarked);
+    assert!(!succeed(&mut source.ship("--to - --once")).contains(&line));
+}
+
+#[test]
+fn a_late_gap_that_leaves_the_sink_before_it_is_sent_is_a_loss() {
+    let source = source();
+    succeed(&mut source.ship("--to - --once"));
+    let ((path, line), sink) = (find_gap(&source), open(&source.sink()));
+    let mut counts = FileCounts::default();
+    counts.add_file(&path);
+    block_on(sink.put_all(vec![crosstap_sink::open_page("leader", 0, &counts)])).unwrap();
+    block_on(sink.delete(&path)).unwrap();
+    fail_with(&mut source.ship("--to - --once"), "left the sink before");
+    block_on(sink.put(&path, (line + "\n").into())).unwrap();
+    succeed(&mut source.ship("--to - --once"));
+    // Its receipt vouches for it from now on.
+    block_on(sink.delete(&path)).unwrap();
+    succeed(&mut source.ship("--to - --once"));
 }
