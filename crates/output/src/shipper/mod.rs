@@ -152,7 +152,7 @@ impl Shipper {
     ) -> anyhow::Result<()> {
         let mut sink = self.cursor.sink().clone();
         loop {
-            let outcome = self.ship_from(&sink, target, table, registration).await;
+            let outcome = Box::pin(self.ship_from(&sink, target, table, registration)).await;
             tracing::info!(
                 "delivered {} records in {} files",
                 self.metrics.records.get(),
@@ -192,19 +192,20 @@ impl Shipper {
         self.look_at_oldest(cursor, &registration).await;
         let (sightings, written) = Default::default();
         let steps = Steps { shipper: self, target, sink, cursor, registration, sightings, written };
-        let delivery = async {
+        // These futures are large, and each that holds another would copy it on the stack.
+        let delivery = Box::pin(async {
             tokio::select! {
                 outcome = self.deliver(&steps) => outcome,
                 Err(error) = self.stay_registered(cursor, steps.registration.clone()) => Err(error),
             }
-        };
+        });
         let Some(table) = table else { return delivery.await };
         let sink_id = self.insist_on(sink, async || cursor.sink_id().await).await?;
         let stock = &Stock::new(&self.metrics, table, (cursor, sink_id), &steps.written);
         if let Some(cure) = self.options.cure {
             self.insist(async || stock.apply(cure).await).await?;
         }
-        let watched = async {
+        let watched = Box::pin(async {
             let outcome = tokio::select! {
                 outcome = delivery => outcome,
                 never = stock.watch(self.options.follows) => match never {},
@@ -216,7 +217,7 @@ impl Shipper {
             }
             self.insist(async || stock.round(None).await).await?;
             stock.check_whole()
-        };
+        });
         let stater = Stater {
             table,
             cursor,
@@ -226,7 +227,7 @@ impl Shipper {
             single_pass: (!self.options.follows).then(SystemTime::now),
             is_refilling: self.options.cure == Some(Cure::Refill),
         };
-        stater.accompany(watched).await
+        Box::pin(stater.accompany(watched)).await
     }
 
     /// A single pass succeeds only if the target then has every record.
