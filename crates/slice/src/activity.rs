@@ -6,6 +6,7 @@ use fearless_simd::prelude::*;
 use fearless_simd::u32x8;
 
 use crate::both_ways::BothWays;
+use crate::resumption::Resumption;
 use crate::step::direction_hash;
 
 /// When connections last had a packet, and whether they are closed. Those that share a place count as one.
@@ -16,13 +17,14 @@ use crate::step::direction_hash;
 pub(crate) struct Activity {
     notes: [u64; 4 * CONNECTIONS],
     pub both_ways: BothWays,
+    pub resumption: Resumption,
 }
 
 pub(crate) const CONNECTIONS: usize = 256;
 
 impl Default for Activity {
     fn default() -> Activity {
-        Activity { notes: [0; _], both_ways: BothWays::default() }
+        Activity { notes: [0; _], both_ways: BothWays::default(), resumption: Resumption::default() }
     }
 }
 
@@ -33,7 +35,11 @@ impl Activity {
         let place = Activity::connection(&packet.flow);
         self.note(place, kind.into(), time.as_micros() << 1 | u64::from(closes));
         self.both_ways.advance(time);
-        self.both_ways.note(place, direction_hash(packet), || (*packet, time));
+        let hash = direction_hash(packet);
+        self.both_ways.note(place, hash, || (*packet, time));
+        if self.resumption.advance(time..=time) {
+            self.resumption.note(hash, packet);
+        }
     }
 
     /// The place of a flow's connection, which is the same for both directions.

@@ -2,7 +2,7 @@
 //!
 //! Many connections do not all fall silent at once, in mid-flight. A source whose TCP is *cut* like that owes it from
 //! then on. While other mirrored frames keep coming, its link is only drained. Once they fail too, it is *dark*, and
-//! stays so until TCP is back and stays. No other frame ends that.
+//! stays so until TCP is back and stays, or shows that it [missed nothing](crate::resumption). No other frame ends that.
 
 #[cfg(test)]
 mod tests;
@@ -16,10 +16,10 @@ use crate::{Grid, WINDOW};
 
 /// Traffic is steady once it has gone on for `STEADY` with no pause longer than `PAUSE`.
 pub(crate) const PAUSE: Micros = Micros::from_millis(300);
-const STEADY: Micros = Micros::from_secs(3);
+pub(crate) const STEADY: Micros = Micros::from_secs(3);
 /// So many connections are a crowd if they had a packet in so much time before the last one.
 const CROWD: [(usize, Micros); 2] = [(FEW, PAUSE), (8, SECOND)];
-const FEW: usize = 5;
+pub(crate) const FEW: usize = 5;
 /// One of them must be open, or else the traffic may simply be over. But short connections are often all closed. So it is
 /// enough that this many began in the last second, if the traffic has been steady for longer than a burst.
 const ARRIVALS: usize = 16;
@@ -210,11 +210,13 @@ impl Darkness {
     /// Whether a silence after the last frame is darkness.
     pub fn owes<'a>(&mut self, activity: impl FnOnce() -> &'a Activity) -> bool {
         let owes = self.owes.unwrap_or_else(|| match self.state {
-            State::Sound => {
-                self.has_lasted(STEADY, self.last_frame) && self.is_in_flight(&Census::of(activity()))
-            }
-            State::Cut => !self.has_thinned(activity()),
             State::Dark { .. } => true,
+            State::Sound if !self.has_lasted(STEADY, self.last_frame) => false,
+            state => match activity() {
+                activity if activity.resumption.is_unbroken() => false,
+                activity if state == State::Cut => !self.has_thinned(activity),
+                activity => self.is_in_flight(&Census::of(activity)),
+            },
         });
         *self.owes.insert(owes)
     }
@@ -276,6 +278,11 @@ impl Darkness {
         if is_silent && self.state == State::Sound && !self.has_lasted(STEADY, self.last_frame) {
             self.begin_anew(time);
             return None;
+        }
+        if activity.resumption.is_unbroken() && (is_silent || self.state != State::Sound) {
+            self.begin_anew(time);
+            let State::Dark { from } = std::mem::replace(&mut self.state, State::Sound) else { return None };
+            return (from < self.last_frame).then_some(from..self.last_frame);
         }
         let census = Census::of(activity);
         let pause = time.saturating_since(census.last_packet);

@@ -172,3 +172,30 @@ fn one_connection_and_brief_returns_hide_no_lost_direction() {
         run(&[&sorted(&[&kept, &long])]).assert_right_or_partial(&whole);
     }
 }
+
+#[test]
+fn senders_that_back_off_before_a_dead_link_leave_its_tap_sound() {
+    let [_, frames, _] = loads();
+    let before = during(&frames, 0..CHANGE_S);
+    let last_segments = Vec::from_iter(split(&before).1.into_iter().rev().take(12));
+    let retries =
+        Vec::from_iter((1..9).flat_map(|count| shifted(&last_segments, ((1 << count) - 1) * 250_000)));
+    assert!(!has_gap(&run(&[&sorted(&[&before, &retries])])));
+}
+
+#[test]
+fn bursts_that_skip_no_data_end_darkness_and_brief_returns_of_the_same_connections_do_not() {
+    let [_, frames, _] = loads();
+    let second = |frame: &Frame| (frame.time_us - START_US) / SECOND;
+    let delay_us = |frame: &Frame| (second(frame) - 9).max(0) * 4 * SECOND;
+    let polled = during(&frames, 0..30)
+        .into_iter()
+        .map(|frame| Frame { time_us: frame.time_us + delay_us(&frame), ..frame });
+    let flapping = frames.iter().filter(|frame| second(frame) < 10 || second(frame) % 5 == 4).cloned();
+    let late = download(9, 70 * SECOND, 3, 1000);
+    let is_late_marked = |frames: Vec<Frame>| {
+        let found = run(&[&frames, &late]).records.into_iter().find(|record| record.client.port() == 9);
+        found.unwrap().partial_reasons.contains(PartialReason::TapGap)
+    };
+    assert_eq!([polled.collect(), flapping.collect()].map(is_late_marked), [false, true]);
+}

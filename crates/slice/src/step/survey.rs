@@ -63,9 +63,14 @@ impl GroupSurvey {
         huge: u64,
         activity: &mut Activity,
     ) {
+        let time = |notes: &Each<u64>, at: usize| CaptureTime::from_micros(notes[at] >> 1);
         if group.len > 0 {
-            // No group reaches across a window's end.
-            activity.both_ways.advance(CaptureTime::from_micros(self.notes[0] >> 1));
+            // No group reaches across a window's end, so none holds a pause.
+            let span = time(&self.notes, 0)..=time(&self.notes, group.len - 1);
+            activity.both_ways.advance(*span.start());
+            if activity.resumption.advance(span) {
+                (0..group.len).for_each(|at| activity.resumption.note(group.hashes[at], &packets.packet(at)));
+            }
         }
         if let GroupSource::Parsed(packets) = packets.form() {
             for at in places(huge) {
@@ -78,9 +83,9 @@ impl GroupSurvey {
             |at| {
                 let place = group.routes[at].connection as u8;
                 activity.note(place, self.kinds[at], self.notes[at]);
-                activity.both_ways.note(place, group.hashes[at], || {
-                    (packets.packet(at), CaptureTime::from_micros(self.notes[at] >> 1))
-                });
+                activity
+                    .both_ways
+                    .note(place, group.hashes[at], || (packets.packet(at), time(&self.notes, at)));
             },
         );
     }
