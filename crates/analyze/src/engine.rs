@@ -67,7 +67,7 @@ pub fn run<W: TrackerOutput + Send>(
     let written = Mutex::new(Written::default());
     let mut round = Round::default();
     let (mut stopped, mut lost_directions) = (false, LostDirections::default());
-    let (mut gaps, mut start) = (Vec::new(), CaptureTime::MAX);
+    let (mut gaps, mut one_sided, mut start) = (Vec::new(), Vec::new(), CaptureTime::MAX);
     loop {
         start = round.steps.first().map_or(start, |step| step.span.start.min(start));
         let connections = shards.iter().map(|shard| shard.stats().established).sum();
@@ -102,7 +102,15 @@ pub fn run<W: TrackerOutput + Send>(
         let mut counters = ParseCounters::default();
         taps.iter().for_each(|tap| counters.merge(tap.inlet.counters()));
         gaps.append(&mut round.gaps);
+        one_sided.append(&mut round.lost_directions);
         if round.is_last {
+            for id in BTreeSet::from_iter(one_sided.iter().map(|&(id, _)| usize::from(id))) {
+                let name = &taps[id].name;
+                tracing::warn!(
+                    "tap {name} lost a direction that no other tap shows, so records of that time are `unwatched`"
+                );
+            }
+            gaps.append(&mut one_sided);
             gaps.retain_mut(|(_, gap)| {
                 *gap = gap.start.max(start)..gap.end.min(round.horizon);
                 !gap.is_empty()

@@ -26,6 +26,8 @@ const GROWTH: u64 = 4;
 pub struct Round {
     pub steps: Vec<RoundStep>,
     pub gaps: Vec<(TapId, Range<CaptureTime>)>,
+    /// The gaps of one direction.
+    pub lost_directions: Vec<(TapId, Range<CaptureTime>)>,
     /// See [`SkippedTunnels`](crosstap_slice::SkippedTunnels).
     pub tunnels: Vec<Range<CaptureTime>>,
     pub clock_moves: Vec<(TapId, ClockMove)>,
@@ -80,7 +82,7 @@ impl Round {
             round.clock_moves.extend(begun.map(|own| (id, own)));
             round.gaps.extend(tap.inlet.gaps().drain(..).map(|gap| (id, gap)));
         }
-        round.gaps.extend(lost_directions.gaps(0, horizon));
+        round.lost_directions = lost_directions.gaps(0, horizon);
         portions.sort_by_key(|&(step, ..)| step);
         let mut latest = None;
         for (step, id, portion) in portions {

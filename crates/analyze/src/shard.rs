@@ -47,6 +47,9 @@ impl ShardTracker {
         for (tap, gap) in &round.gaps {
             self.tracker.declare_gap(*tap, gap.clone());
         }
+        for (tap, gap) in &round.lost_directions {
+            self.tracker.declare_lost_direction(*tap, gap.clone());
+        }
         round.tunnels.iter().for_each(|span| self.tracker.declare_skipped_tunnels(span.clone()));
         for (tap, clock_move) in &round.clock_moves {
             self.tracker.declare_clock_move(*tap, clock_move.clone(), clock_move.span.start);

@@ -12,6 +12,8 @@ const BROADCAST: u8 = 1;
 const MULTICAST: u8 = 2;
 const OUTGOING: u8 = 4;
 
+const UDP: u8 = 17;
+
 static CAPTURE_HOSTS: OnceLock<Vec<[u8; 6]>> = OnceLock::new();
 
 /// From now on, Ethernet frames from or to these addresses are the capturing host's own. Call it at most once, and
@@ -50,15 +52,13 @@ impl Frame<'_> {
         }
     }
 
-    /// For a frame without TCP. Linux's own link types tell the direction. Ethernet does not, so there it goes by
+    /// For IP without TCP. Linux's own link types tell the direction. Ethernet does not, so there it goes by
     /// what any host sends on an interface that is merely up. Its programs may send any other ICMP or UDP, but not from
     /// the address of one of the `stations`.
     pub fn may_be_hosts_own(&self, stations: &Stations) -> bool {
         match self.link_type {
             link_type::LINUX_SLL | link_type::LINUX_SLL2 => self.is_outgoing(),
-            link_type::ETHERNET => {
-                self.is_usual(stations.0.iter().all(|address| self.data.get(6..12) != Some(address)))
-            }
+            link_type::ETHERNET => self.is_usual(!self.is_from(stations)),
             _ => self.is_usual(false),
         }
     }
@@ -92,53 +92,60 @@ impl Frame<'_> {
         }
     }
 
-    fn is_usual(&self, is_strangers: bool) -> bool {
-        link::first(self.link_type, Rest::of(self.data, self.wire_len))
-            .is_ok_and(|(layer, rest)| is_usual(layer, rest, is_strangers))
+    /// Whether one of the `stations` has sent it for OSPF or LDP. Those run between routers, on a link that seldom
+    /// has a switch with other ports.
+    pub fn is_routing_hello_of(&self, stations: &Stations) -> bool {
+        const OSPF: u8 = 89;
+        const LDP: [u8; 2] = 646u16.to_be_bytes();
+        self.link_type == link_type::ETHERNET
+            && self.is_from(stations)
+            && self.ip_payload().is_some_and(|(protocol, payload)| {
+                protocol == OSPF || (protocol == UDP && payload.get(2..4) == Some(&LDP))
+            })
     }
-}
 
-/// Looks behind VLAN tags, but into no tunnel or label.
-fn is_usual(mut layer: Layer, mut rest: Rest<'_>, is_strangers: bool) -> bool {
-    const ARP: u16 = 0x0806;
-    const LLDP: u16 = 0x88cc;
-    loop {
-        match layer {
-            Layer::Typed(ARP | LLDP) => return true,
-            Layer::Typed(ether_type::IPV4 | ether_type::IPV6) | Layer::Ip => {
-                return is_usual_ip(rest.data, is_strangers);
+    fn is_from(&self, stations: &Stations) -> bool {
+        stations.0.iter().any(|address| self.data.get(6..12) == Some(address))
+    }
+
+    fn is_usual(&self, is_strangers: bool) -> bool {
+        self.ip_payload().is_some_and(|(protocol, payload)| is_usual(protocol, payload, is_strangers))
+    }
+
+    /// IP's protocol, and what follows its header. It looks behind VLAN tags, but into no tunnel or label.
+    fn ip_payload(&self) -> Option<(u8, &[u8])> {
+        const HOP_BY_HOP: u8 = 0;
+        let (mut layer, mut rest) = link::first(self.link_type, Rest::of(self.data, self.wire_len)).ok()?;
+        loop {
+            match layer {
+                Layer::Typed(ether_type::IPV4 | ether_type::IPV6) | Layer::Ip => break,
+                Layer::Typed(kind) if !is_vlan(kind) => return None,
+                _ => (layer, rest) = layer.enter(rest).ok()?,
             }
-            Layer::Typed(kind) if !is_vlan(kind) => return false,
-            _ => match layer.enter(rest) {
-                Ok(next) => (layer, rest) = next,
-                Err(_) => return false,
-            },
+        }
+        let (ip, after) = (rest.data, |len: usize| rest.data.get(len..).unwrap_or_default());
+        match *ip {
+            [first @ 0x45..=0x4f, _, _, _, _, _, _, _, _, protocol, ..] => {
+                Some((protocol, after(4 * usize::from(first & 15))))
+            }
+            [0x60..=0x6f, _, _, _, _, _, HOP_BY_HOP, ..] if ip.len() > 40 => Some((ip[40], after(48))),
+            [0x60..=0x6f, _, _, _, _, _, protocol, ..] => Some((protocol, after(40))),
+            _ => None,
         }
     }
 }
 
 /// Whether an IP packet looks for neighbours, an address or a name, or joins a multicast group, or is a stranger's
 /// ICMP or UDP that is no routers' protocol.
-fn is_usual_ip(ip: &[u8], is_strangers: bool) -> bool {
-    const HOP_BY_HOP: u8 = 0;
+fn is_usual(protocol: u8, payload: &[u8], is_strangers: bool) -> bool {
     const ICMP: u8 = 1;
     const IGMP: u8 = 2;
-    const UDP: u8 = 17;
     const ICMPV6: u8 = 58;
     /// DHCP's and DHCPv6's servers, mDNS and LLMNR.
     const PORTS: [u16; 4] = [67, 547, 5353, 5355];
     /// RIP, RIPng, LDP, HSRP for IPv4 and IPv6, GLBP, and BFD's control, echo, multihop and bundle ports.
     const ROUTERS_PORTS: [u16; 10] = [520, 521, 646, 1985, 2029, 3222, 3784, 3785, 4784, 6784];
     const ROUTER_ADVERTISEMENT: u8 = 134;
-    let after = |len: usize| ip.get(len..).unwrap_or_default();
-    let (protocol, payload) = match *ip {
-        [first @ 0x45..=0x4f, _, _, _, _, _, _, _, _, protocol, ..] => {
-            (protocol, after(4 * usize::from(first & 15)))
-        }
-        [0x60..=0x6f, _, _, _, _, _, HOP_BY_HOP, ..] if ip.len() > 40 => (ip[40], after(48)),
-        [0x60..=0x6f, _, _, _, _, _, protocol, ..] => (protocol, after(40)),
-        _ => return false,
-    };
     match (protocol, payload) {
         // Listeners' reports, and solicitations of routers and neighbours.
         (IGMP, _) | (ICMPV6, [131..=133 | 135 | 143, ..]) => true,

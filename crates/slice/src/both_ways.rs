@@ -26,8 +26,10 @@ const MISSED: u32 = 16;
 /// the second part on.
 const LACKING: (u32, u32) = (1, 8);
 const THERE: (u32, u32) = (2, 3);
-/// New data after this time shows that the first was acknowledged.
-const BURST: Micros = Micros::from_millis(100);
+/// A sender that hears nothing may still send a probe with new data. New data twice more, each this much later, shows
+/// that it is being acknowledged.
+const BURST: Micros = Micros::from_millis(250);
+const BURSTS: u8 = 2;
 /// No direction has this hash, or hardly any.
 const DONE: u32 = 1;
 
@@ -65,12 +67,13 @@ pub(crate) struct BothWays {
     missed: u32,
 }
 
-/// A direction's first time in this second, its acknowledgement then, and the end of its data so far.
+/// A direction in this second: when its last burst began, its first acknowledgement, and the end of its data so far.
 #[derive(Clone, Copy, Default)]
 struct Position {
     time: CaptureTime,
     ack: u32,
     end: u32,
+    later_bursts: u8,
 }
 
 #[derive(Clone, Copy)]
@@ -118,7 +121,8 @@ impl BothWays {
 
     #[inline(never)]
     fn follow(&mut self, place: usize, hash: u32, (packet, time): (Parsed, CaptureTime)) {
-        let position = Position { time, ack: packet.identity().ack, end: packet.identity().end };
+        let position =
+            Position { time, ack: packet.identity().ack, end: packet.identity().end, later_bursts: 0 };
         match self.awaited[place] {
             [_, 0] => {
                 let reply = direction_hash(&Parsed { flow: packet.flow.reversed(), ..packet });
@@ -130,13 +134,16 @@ impl BothWays {
                 self.awaited[place] = [DONE; 2];
             }
             [_, reply] if hash != DONE => {
-                let first = &mut self.positions[place];
-                let has_new_data = position.end.wrapping_sub(first.end).cast_signed() > 0;
-                if position.ack != first.ack || (has_new_data && time.saturating_since(first.time) >= BURST) {
+                let known = &mut self.positions[place];
+                if position.end.wrapping_sub(known.end).cast_signed() > 0 {
+                    known.end = position.end;
+                    if time.saturating_since(known.time) >= BURST {
+                        (known.time, known.later_bursts) = (time, known.later_bursts + 1);
+                    }
+                }
+                if position.ack != known.ack || known.later_bursts >= BURSTS {
                     self.unanswered += 1;
                     self.awaited[place] = [DONE, reply];
-                } else if has_new_data {
-                    first.end = position.end;
                 }
             }
             _ => {}

@@ -12,14 +12,11 @@ use std::ops::Range;
 use crosstap_timing::{CaptureTime, Micros, SECOND};
 
 use crate::activity::Activity;
+use crate::steady::{FEW, PAUSE, STEADY};
 use crate::{Grid, WINDOW};
 
-/// Traffic is steady once it has gone on for `STEADY` with no pause longer than `PAUSE`.
-pub(crate) const PAUSE: Micros = Micros::from_millis(300);
-pub(crate) const STEADY: Micros = Micros::from_secs(3);
 /// So many connections are a crowd if they had a packet in so much time before the last one.
 const CROWD: [(usize, Micros); 2] = [(FEW, PAUSE), (8, SECOND)];
-pub(crate) const FEW: usize = 5;
 /// One of them must be open, or else the traffic may simply be over. But short connections are often all closed. So it is
 /// enough that this many began in the last second, if the traffic has been steady for longer than a burst.
 const ARRIVALS: usize = 16;

@@ -9,7 +9,7 @@ use std::ops::RangeInclusive;
 use crosstap_packet::Parsed;
 use crosstap_timing::CaptureTime;
 
-use crate::darkness::{FEW, PAUSE, STEADY};
+use crate::steady::{FEW, PAUSE, STEADY};
 
 const PLACES: usize = 256;
 /// A direction that has skipped data outweighs so many that have not.

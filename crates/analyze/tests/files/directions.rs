@@ -1,6 +1,6 @@
 //! A tap stops showing one direction. That is a gap unless another tap shows it.
 
-use crosstap_record::PartialReason;
+use crosstap_record::PartialScope;
 
 use crate::build::*;
 
@@ -19,7 +19,7 @@ fn run(taps: &[&[Frame]]) -> Run {
 }
 
 fn has_gap(run: &Run) -> bool {
-    run.records.iter().any(|record| record.partial_reasons.contains(PartialReason::TapGap))
+    run.records.iter().any(|record| !record.missing_taps.is_empty())
 }
 
 /// Short downloads, long ones, and few short ones, each for 80 s.
@@ -53,6 +53,11 @@ fn a_mirror_that_loses_a_direction_has_a_gap_alone_and_in_series() {
                 let is_wrong = |record| !whole.records.contains(record);
                 let wrong = Vec::from_iter(found.records.iter().filter(|record| is_wrong(*record)));
                 assert!(wrong.len() >= 12 && wrong.iter().all(|record| record.missing_taps[..] == [0]));
+                // Reports go on using the direction that is shown.
+                let mut whole_directions = wrong.iter().filter(|record| !record.lacks_bytes());
+                assert!(
+                    whole_directions.all(|record| record.partial_scope() == Some(PartialScope::OtherTaps))
+                );
                 let ends_early = |record: &&crosstap_record::Record| {
                     (record.last_seen.as_micros() as i64) < START_US + (CHANGE_S - 20) * SECOND
                 };
@@ -119,7 +124,7 @@ fn a_gap_ends_once_another_tap_shows_the_lost_direction() {
     let [frames, ..] = loads();
     let (kept, moved) = lose(&frames, |frame| !frame.is_clients);
     let found = run(&[&kept, &during(&moved, CHANGE_S + 4..99)]);
-    let last = found.records.iter().filter(|record| record.partial_reasons.contains(PartialReason::TapGap));
+    let last = found.records.iter().filter(|record| !record.missing_taps.is_empty());
     let last_s = last.map(|record| (record.first_seen.as_micros() as i64 - START_US) / SECOND).max();
     // A record is marked for a gap in the 18 s before it.
     assert!((CHANGE_S + 4..CHANGE_S + 35).contains(&last_s.unwrap()), "{last_s:?}");
@@ -195,7 +200,7 @@ fn bursts_that_skip_no_data_end_darkness_and_brief_returns_of_the_same_connectio
     let late = download(9, 70 * SECOND, 3, 1000);
     let is_late_marked = |frames: Vec<Frame>| {
         let found = run(&[&frames, &late]).records.into_iter().find(|record| record.client.port() == 9);
-        found.unwrap().partial_reasons.contains(PartialReason::TapGap)
+        !found.unwrap().missing_taps.is_empty()
     };
     assert_eq!([polled.collect(), flapping.collect()].map(is_late_marked), [false, true]);
 }

@@ -142,7 +142,7 @@ impl Workers {
         self.stepping.insert((position, id));
         let shard = self.shards.get_mut(&id).expect("ready shards are loaded");
         let mut step = shard.plan_step(&self.taps, id >= self.tiers.first_paused);
-        step.gaps.extend(self.lost_directions.gaps(id.0, step.to));
+        step.lost_directions = self.lost_directions.gaps(id.0, step.to);
         let questions = self.lost_directions.questions(id.0, step.to);
         self.minutes.extend((step.to > position).then_some(minute_of(step.to)));
         if shard.is_ready(&self.taps) {

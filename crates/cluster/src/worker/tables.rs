@@ -75,6 +75,8 @@ pub struct Step {
     pub to: CaptureTime,
     pub slices: Vec<(TapId, Slice)>,
     pub gaps: Vec<(TapId, Range<CaptureTime>)>,
+    /// The gaps of one direction.
+    pub lost_directions: Vec<(TapId, Range<CaptureTime>)>,
     /// The end of all feeds, if this reaches it.
     pub end: Option<CaptureTime>,
     /// Whether the shard is stopped or paused, and has refused the packets of this time.
@@ -178,6 +180,10 @@ impl ShardTables {
         for (tap, gap) in &step.gaps {
             out.note_gap(*tap, gap.clone());
             self.tracker.declare_gap(*tap, gap.clone()).inspect(|late| out.note_late_gap(late));
+        }
+        for (tap, gap) in &step.lost_directions {
+            out.note_gap(*tap, gap.clone());
+            self.tracker.declare_lost_direction(*tap, gap.clone()).inspect(|late| out.note_late_gap(late));
         }
         if step.is_refused {
             self.tracker.declare_state_lost(from..to);

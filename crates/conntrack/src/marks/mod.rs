@@ -31,6 +31,8 @@ use crate::table::entry::{Entry, Tracked, only_reason};
 #[derive(Default)]
 pub(crate) struct FeedMarks {
     outages: FeedOutages,
+    /// The times in which a tap has shown one direction only. They leave that direction unwatched.
+    lost_directions: FeedOutages,
     tunnels: TunnelTimes,
     unwatched: Unwatched,
     pub clock_moves: ClockMoves,
@@ -40,6 +42,15 @@ impl FeedMarks {
     /// Says that `tap` may have missed packets. Without a tap, it is the shard's own state that is lost.
     pub fn declare_outage(&mut self, tap: Option<TapId>, interval: Range<CaptureTime>, time: &Timeline) {
         self.outages.declare(Outage { tap, start: interval.start, end: interval.end }, time.horizon());
+    }
+
+    pub fn declare_lost_direction(
+        &mut self,
+        tap: TapId,
+        Range { start, end }: Range<CaptureTime>,
+        time: &Timeline,
+    ) {
+        self.lost_directions.declare(Outage { tap: Some(tap), start, end }, time.horizon());
     }
 
     pub fn declare_skipped_tunnels(&mut self, interval: Range<CaptureTime>, time: &Timeline) {
@@ -88,6 +99,7 @@ impl FeedMarks {
         let (path, seen) = (bare.shape.path, (bare.first_seen, bare.last_seen()));
         let window = time.silent_before(bare.first_seen)..until;
         if self.tunnels.touch(&window, || path == Path::OneWay)
+            || self.lost_directions.overlap(window.clone())
             || self.unwatched.touches(|| Exposure::new(path, seen, window.clone()))
         {
             return None;
@@ -205,13 +217,16 @@ impl FeedMarks {
             reasons.insert(PartialReason::SkippedTunnel);
         }
         let exposure = || Exposure::new(record.path, (began(record), record.last_seen), window.clone());
-        if !self.unwatched.touches(exposure) {
+        let (is_outside_a_span, one_sided) =
+            (self.unwatched.touches(exposure), self.lost_directions.during(window.clone()).1);
+        if !is_outside_a_span && one_sided.is_empty() {
             return gaps.into();
         }
         // Beside a gap, a tap of its own among the missing would read as having had that gap, and reports would
         // leave the record out.
         let spares_own = reasons.names_gaps() && !record.lacks_bytes();
-        let mut missing = self.unwatched.taps(&exposure());
+        let mut missing = if is_outside_a_span { self.unwatched.taps(&exposure()) } else { Vec::new() };
+        missing.extend_from_slice(one_sided);
         if spares_own {
             missing.retain(|tap| !is_own(tap));
         }
@@ -224,11 +239,14 @@ impl FeedMarks {
 
     #[inline]
     pub fn memory_bytes(&self) -> usize {
-        self.outages.memory_bytes()
+        self.outages.memory_bytes() + self.lost_directions.memory_bytes()
     }
 
     pub fn delta_bytes_estimate(&self) -> usize {
-        self.outages.stored_bytes() + self.tunnels.stored_bytes() + self.clock_moves.stored_bytes()
+        self.outages.stored_bytes()
+            + self.lost_directions.stored_bytes()
+            + self.tunnels.stored_bytes()
+            + self.clock_moves.stored_bytes()
     }
 
     /// Appends its part of a delta. The captures' spans are not stored.
@@ -236,6 +254,7 @@ impl FeedMarks {
         self.outages.put(out);
         self.tunnels.put(out);
         self.clock_moves.put(out);
+        self.lost_directions.put(out);
     }
 
     /// Reads its part of a delta of `version`.
@@ -248,6 +267,7 @@ impl FeedMarks {
         }
         if version >= 5 {
             marks.clock_moves = ClockMoves::take(input)?;
+            marks.lost_directions = FeedOutages::take(input, time.horizon())?;
         }
         Some(marks)
     }

@@ -130,6 +130,13 @@ impl Tracker {
         late_gap(tap, interval, &self.state.time)
     }
 
+    /// Says that `tap` may have missed one direction during `interval`. What it showed still counts. Otherwise it is like
+    /// [`declare_gap`](Self::declare_gap).
+    pub fn declare_lost_direction(&mut self, tap: TapId, interval: Range<CaptureTime>) -> Option<LateGap> {
+        self.state.marks.declare_lost_direction(tap, interval.clone(), &self.state.time);
+        late_gap(tap, interval, &self.state.time)
+    }
+
     /// Says what time each tap's capture covers. A capture's start must be given before any packet is analysed, and its
     /// end before the tracker advances past it. They are no part of the deltas.
     pub fn set_spans(&mut self, spans: &CaptureSpans) {

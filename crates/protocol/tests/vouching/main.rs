@@ -306,6 +306,24 @@ fn a_sound_or_drained_source_has_no_gap() {
 }
 
 #[test]
+fn multicast_routing_hellos_show_a_drained_link_only_if_they_come_from_its_routers() {
+    for case in Case::all().filter(|case| case.mirror.0 == "port" && case.background == Background::Nothing) {
+        for (sender, faulty_ms) in [(ROUTER, 0..0), (ROUTER + 4, 6000..16_000)] {
+            let (mut frames, data) = (
+                case.capture(Fault::Absent, &(6000..16_000)),
+                [&[1, 0, 0x5e, 0, 0, 2], &datagram(sender, 646)[6..]].concat(),
+            );
+            let hello =
+                |ms| Captured { ms, link_type: link_type::ETHERNET, data: data.clone(), is_hosts: false };
+            frames.extend((501..END_MS).step_by(1000).map(hello));
+            frames.sort_by_key(|frame| frame.ms);
+            let lossy = case.batches(&frames).into_iter().filter(|batch| batch.lossy);
+            case.assert_gaps(&Vec::from_iter(lossy.map(|batch| batch.from..batch.to)), &faulty_ms, sender);
+        }
+    }
+}
+
+#[test]
 fn a_tap_that_shows_only_its_hosts_traffic_is_dark_when_that_stops() {
     let case = Case { mirror: MIRRORS[0], background: Background::HostsTcp, input: Input::Interface };
     let (mut feed, mut frames) = (case.feed(), case.capture(Fault::Absent, &(0..END_MS)));

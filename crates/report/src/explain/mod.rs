@@ -156,7 +156,7 @@ fn doubts(record: &Record, labels: &Labels) -> Vec<String> {
         PartialReason::TapGap => "A tap's feed had a gap at the time.",
         PartialReason::EarlierTapGap => "A tap that saw an earlier part of it had a gap.",
         PartialReason::TapBehind => "A tap's feed was late.",
-        PartialReason::Unwatched => "It may reach outside the time that a capture covers.",
+        PartialReason::Unwatched => "It may reach outside the time, or the direction, that a capture covers.",
         PartialReason::SkippedTunnel => {
             "The packets that it lacks may have been in a tunnel that was not read."
         }

@@ -13,7 +13,8 @@ use super::PlainStretch;
 use super::destinations::Destinations;
 use crate::activity::Activity;
 use crate::both_ways::BothWays;
-use crate::darkness::{Darkness, PAUSE, Routine, Verdict};
+use crate::darkness::{Darkness, Routine, Verdict};
+use crate::steady::PAUSE;
 
 /// Each takes 8 KiB. Any further mirrors are watched only as a part of all tunnels.
 const MAX_MIRRORS: usize = 256;
@@ -99,7 +100,11 @@ impl Sources {
             }
             return true;
         }
-        if packet.is_none() && !is_hosts && (outcome.err() == Some(Skip::NotIp) || frame.is_flooded()) {
+        if packet.is_none()
+            && !is_hosts
+            && (outcome.err() == Some(Skip::NotIp)
+                || (frame.is_flooded() && !frame.is_routing_hello_of(&self.stations)))
+        {
             return false;
         }
         // A control frame shows that a link which carried tunnels is only drained.
