@@ -38,4 +38,4 @@ One more small upload every 2 s for each cluster, and four files a day that noth
 | A commit from before this release that no name covers | Nothing in the sink tells of it. A commit without files leaves the same hole in the sequence numbers |
 | A file that goes before the leader's next count | The sink is then the same as one in which the upload is on its way |
 | `counts/` is deleted with the files | A second fault. The leader restates the last eight days when it next changes |
-| A `.health.summary` | Not counted: listings do not tell a commit's from the leader's samples, which never pass the outbox |
+| A leader's sample | It never passes the outbox, and a leader that dies leaves one out too. A commit's `.health.summary` is counted: its name tells it apart |

@@ -7,7 +7,9 @@ use std::sync::Mutex;
 use anyhow::{Context, ensure};
 use crosstap_export::{ExportChunk, Exporter, FileCounts, layout, seal};
 use crosstap_packet::TapId;
-use crosstap_sink::{Claim, MinuteWalk, Sink, WalkOrder, digest_all, forget_counts, open_page, roll_up};
+use crosstap_sink::{
+    Claim, MinuteWalk, Sink, WalkOrder, digest_all, forget_counts_if_emptied, open_page, roll_up,
+};
 use crosstap_timing::CaptureTime;
 use siphasher::sip::SipHasher13;
 use tokio::runtime::Runtime;
@@ -50,7 +52,7 @@ impl RunSink {
 
     pub(crate) fn begin(&mut self) -> anyhow::Result<()> {
         self.is_begun = true;
-        self.runtime.block_on(forget_counts(&self.sink))?;
+        self.runtime.block_on(forget_counts_if_emptied(&self.sink))?;
         Ok(self.runtime.block_on(self.sink.delete(layout::NOTHING_FOUND))?)
     }
 
@@ -60,7 +62,7 @@ impl RunSink {
 
     async fn close(&self) -> anyhow::Result<()> {
         roll_up(&self.sink).await?;
-        if self.sink.folders("").await?.iter().any(|folder| is_exported(folder)) {
+        if self.sink.folders("").await?.iter().any(|folder| layout::is_exported(folder)) {
             let page =
                 open_page("analyze", 0, &self.written.lock().expect("no panic happens under this lock"));
             self.sink.put_all(vec![page]).await?;
@@ -118,15 +120,11 @@ impl Drop for RunSink {
     }
 }
 
-fn is_exported(folder: &str) -> bool {
-    [layout::RECORDS, layout::SUMMARIES].contains(&folder)
-}
-
 async fn check_unused(sink: &Sink) -> anyhow::Result<()> {
     let found = sink.entries("").await?;
     let is_unfinished = found.files.iter().any(|path| path == layout::UNFINISHED);
     ensure!(
-        !found.folders.iter().any(|folder| is_exported(folder)),
+        !found.folders.iter().any(|folder| layout::is_exported(folder)),
         "{} already holds {} run's records; choose another place, or remove its {} and {}",
         sink.address(),
         if is_unfinished { "an unfinished" } else { "another" },

@@ -6,14 +6,14 @@ use std::ops::Range;
 use serde::{Deserialize, Serialize};
 
 use crate::late_gaps::minutes_of_path;
-use crate::layout::{RecordPath, summary_minute};
+use crate::layout::{RecordPath, is_committed_summary, summary_minute};
 
 /// The files of one minute.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct FileCount {
     /// Those whose span has the minute.
     pub records: u32,
-    /// Without those of the taps' health.
+    /// Without the leader's samples.
     pub summaries: u32,
 }
 
@@ -28,7 +28,9 @@ impl FileCounts {
     pub fn add_file(&mut self, path: &str) {
         if let Some(file) = RecordPath::parse(path) {
             file.minutes.for_each(|minute| self.minutes.entry(minute).or_default().records += 1);
-        } else if let Some(minute) = summary_minute(path).filter(|_| !path.ends_with(".health.summary")) {
+        } else if let Some(minute) =
+            summary_minute(path).filter(|_| path.rsplit('/').take(1).all(is_committed_summary))
+        {
             self.minutes.entry(minute).or_default().summaries += 1;
         } else if minutes_of_path(path).is_some() {
             self.late_gaps.insert(path.into());

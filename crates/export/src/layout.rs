@@ -177,3 +177,19 @@ pub fn folder_range(root: &str, minutes: &Range<u64>) -> Range<u64> {
         _ => minutes.clone(),
     }
 }
+
+/// Whether `analyze` or a node gives this name.
+pub fn is_commit(name: &str) -> bool {
+    is_analyzes_commit(name) || crate::CommitName::parse(name).is_some()
+}
+
+/// Whether a summary's file name is a commit's, and not that of a leader's sample.
+pub fn is_committed_summary(name: &str) -> bool {
+    let name = name.strip_suffix(".summary");
+    name.is_some_and(|name| name.strip_suffix(PAUSED).or(name.strip_suffix(".health")).is_none_or(is_commit))
+}
+
+/// Whether a folder at the sink's top holds records or summaries.
+pub fn is_exported(folder: &str) -> bool {
+    [RECORDS, SUMMARIES].contains(&folder)
+}

@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Error, ensure};
 use crosstap_cluster::sink_identity::founding::{self, FoundingTicket};
 use crosstap_config::Config;
-use crosstap_sink::{Sink, off_thread};
+use crosstap_sink::{Sink, forget_counts_if_emptied, off_thread};
 use crosstap_timing::Micros;
 
 use crate::sink_files::Requests;
@@ -50,6 +50,7 @@ impl Founder {
             founding::prepare(&Requests::retried(&sink), marker, &*self, is_ordered)
                 .await
                 .map_err(Error::msg)?;
+            forget_counts_if_emptied(&sink).await?;
             Ok(sink)
         };
         let prepared = tokio::time::timeout(SINK_TIMEOUT, prepare).await;
@@ -307,5 +308,20 @@ mod tests {
         let ordered = founder(&sink);
         ordered.order();
         ordered.prepare().await.unwrap();
+    }
+
+    #[tokio::test]
+    async fn a_new_cluster_forgets_the_counts_of_an_emptied_sink_and_no_others() {
+        for has_files in [false, true] {
+            let (_dir, sink) = init();
+            let counts = sink.join("counts/analyze.open");
+            fs::create_dir_all(counts.parent().unwrap()).unwrap();
+            fs::write(&counts, "").unwrap();
+            if has_files {
+                fs::create_dir(sink.join("summaries")).unwrap();
+            }
+            founder(&sink).prepare().await.unwrap();
+            assert_eq!(counts.exists(), has_files);
+        }
     }
 }

@@ -337,8 +337,8 @@ impl Audit<'_> {
         };
         let mut runs = Vec::<Range<u64>>::new();
         for (minute, count) in short.into_iter().filter(|&(minute, _)| minute >= start) {
-            // Summaries that have outlived their records were not listed.
-            if self.minutes.contains(&minute) || counts::listed(sink, source, minute).await? < count {
+            // Files of gaps were not listed, and nor were summaries that have outlived their records.
+            if counts::listed(sink, source, minute).await? < count {
                 match runs.last_mut() {
                     Some(run) if run.end == minute => run.end += 1,
                     _ => runs.push(minute..minute + 1),

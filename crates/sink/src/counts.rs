@@ -11,7 +11,9 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::time::{Duration, SystemTime};
 
-use crosstap_export::layout::{COUNTS, DAY_MINUTES, USUAL_SPAN_MINUTES, minute_folder, minutes_text};
+use crosstap_export::layout::{
+    COUNTS, DAY_MINUTES, USUAL_SPAN_MINUTES, is_committed_summary, is_exported, minute_folder, minutes_text,
+};
 use crosstap_export::{ExportFile, FileCount, FileCounts};
 use crosstap_host::state_file::{seal, unseal};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -37,8 +39,11 @@ pub fn closed_page(writer: &str, number: u64, counts: &FileCounts) -> ExportFile
     }
 }
 
-/// For a sink whose files have all been removed on purpose.
-pub async fn forget_counts(sink: &Sink) -> Result<(), SinkError> {
+/// For a new writer. If the sink's files have all been removed, that was done to make room for it.
+pub async fn forget_counts_if_emptied(sink: &Sink) -> Result<(), SinkError> {
+    if sink.folders("").await?.iter().any(|folder| is_exported(folder)) {
+        return Ok(());
+    }
     sink.delete_all(COUNTS, sink.list(COUNTS).await?).await
 }
 
@@ -98,7 +103,8 @@ fn span_of(path: &str) -> Option<Range<u64>> {
 /// How many files of this kind the sink has for the minute.
 pub(crate) async fn listed(sink: &Sink, kind: FileKind, minute: u64) -> Result<u32, SinkError> {
     if kind == FileKind::Summaries {
-        return Ok(Listing::of(sink, minute).await?.commits(sink).await?.len() as u32);
+        let names = Listing::of(sink, minute).await?.held(sink).await?;
+        return Ok(names.keys().filter(|name| is_committed_summary(name)).count() as u32);
     }
     let (mut files, mut count) = (RecordWalk::new(sink, minute..minute + 1, WalkOrder::OldestFirst), 0);
     while files.next().await?.is_some() {

@@ -24,7 +24,7 @@ mod summaries;
 mod walk;
 
 pub use audit::{AuditFindings, PUBLISHING_TIME, audit, inspect, unfinished_analysis};
-pub use counts::{closed_page, forget_counts, open_page, removal_note};
+pub use counts::{closed_page, forget_counts_if_emptied, open_page, removal_note};
 pub use digester::{Digester, digest_all};
 pub use digests::{
     MinuteStretch, SETTLING_MINUTES, read_digest, stretches, unchecked_stretches, withdraw_digests,

@@ -1,7 +1,6 @@
 //! Tells the names that crosstap gives its files from any that a person might, so that only its own are deleted.
 
-use crosstap_export::CommitName;
-use crosstap_export::layout::{PAUSED, WITHOUT_RECORDS, is_analyzes_commit, is_name, minute_of};
+use crosstap_export::layout::{PAUSED, WITHOUT_RECORDS, is_commit, is_name, minute_of};
 use crosstap_timing::CaptureTime;
 
 /// A file of crosstap's among a minute's summaries.
@@ -36,11 +35,6 @@ impl SummaryFile {
             }
         }
     }
-}
-
-/// Whether `analyze` or a node gives this name.
-pub fn is_commit(name: &str) -> bool {
-    is_analyzes_commit(name) || CommitName::parse(name).is_some()
 }
 
 fn is_decimal(text: &str) -> bool {

@@ -184,11 +184,17 @@ impl Listing {
 
     /// The names of the commits that have a summary here, each with the path of that or of the roll-up that holds it.
     pub async fn commits(&self, sink: &Sink) -> Result<BTreeMap<String, String>, SinkError> {
-        let mut commits = BTreeMap::new();
-        let mut add = |file: &str, holder: &str| {
-            let name = file.strip_suffix(".summary").filter(|name| !name.ends_with(".health"));
-            commits.extend(name.map(|name| (name.to_owned(), self.path(holder))));
+        let commit = |(file, holder): (String, String)| {
+            let name = file.strip_suffix(".summary").filter(|name| !name.ends_with(".health"))?;
+            Some((name.to_owned(), holder))
         };
+        Ok(self.held(sink).await?.into_iter().filter_map(commit).collect())
+    }
+
+    /// The names of all summaries, each with its path or that of the roll-up that holds it.
+    pub async fn held(&self, sink: &Sink) -> Result<BTreeMap<String, String>, SinkError> {
+        let mut held = BTreeMap::new();
+        let mut add = |file: &str, holder: &str| _ = held.insert(file.to_owned(), self.path(holder));
         if let Some(roll_up) = self.best_roll_up().filter(|roll_up| !roll_up.stands_for(&self.summaries)) {
             match sink.get(&self.path(&roll_up.name)).await {
                 // A damaged one is named by whoever reads the minute.
@@ -201,7 +207,7 @@ impl Listing {
             }
         }
         self.summaries.iter().for_each(|file| add(file, file));
-        Ok(commits)
+        Ok(held)
     }
 
     async fn read(&self, sink: &Sink, wanted: Wanted) -> Result<MinuteReading, SinkError> {

@@ -9,7 +9,7 @@ mod reopening;
 use std::collections::BTreeSet;
 
 use crosstap_export::layout::{
-    LATE_GAPS, RecordPath, SUMMARIES, abandoned_path, folder_minutes, minute_folder,
+    LATE_GAPS, RecordPath, SUMMARIES, abandoned_path, folder_minutes, is_commit, minute_folder,
 };
 
 use self::age::PassedMinutes;
@@ -17,7 +17,7 @@ pub use self::periods::Retention;
 pub use self::reopening::reopen_expired_minutes;
 use crate::digests::{list_day, list_notes};
 use crate::misdated::misdated_path;
-use crate::own_names::{SummaryFile, is_commit};
+use crate::own_names::SummaryFile;
 use crate::store::DELETES_AT_ONCE;
 use crate::{
     Expired, FileKind, MinuteWalk, RecordWalk, Shippers, Sink, SinkError, WalkOrder, list_late_gaps,

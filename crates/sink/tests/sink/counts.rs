@@ -128,3 +128,22 @@ async fn a_late_gap_is_missed_while_its_minutes_have_files() {
     }
     assert_whole(&sink, 15..20).await;
 }
+
+#[tokio::test]
+async fn a_commits_file_of_gaps_or_pauses_is_missed_and_a_leaders_sample_stands_for_none() {
+    for kind in ["health", "paused.health"] {
+        let (_dir, sink) = whole_sink().await;
+        let folder = minute_folder(SUMMARIES, 14);
+        let (path, mut page) =
+            (format!("{folder}/a-5bb685d854b93886-14-2.{kind}.summary"), FileCounts::default());
+        page.add_file(&path);
+        for path in [&path, &format!("{folder}/a-723724fe-1767225600000000.health.summary")] {
+            sink.put(path, Default::default()).await.unwrap();
+        }
+        sink.put_all(vec![open_page("d", 0, &page)]).await.unwrap();
+        assert_whole(&sink, ALL).await;
+        sink.delete(&path).await.unwrap();
+        let said = said(&sink, Summaries, ALL).await;
+        assert!(matches!(&said[..], [text] if text.ends_with("lack part of 1970-01-01 00:14")), "{said:?}");
+    }
+}
