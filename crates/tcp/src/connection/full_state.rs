@@ -213,7 +213,7 @@ impl FullState {
         if let Some(handshake) = handshake.filter(|_| observed.timed) {
             pair.rtt.note_handshake(handshake, pair.sender.has(SeenFlags::SYN));
         }
-        pair.sender.note_passage(tap, segment);
+        pair.sender.note_passage(tap, segment, pair.peer);
         pair.time(segment, observed, timed_silence, rules);
         if pair.sender.has(SeenFlags::TIMING_PARALLEL) || pair.sender.needs_parallel_timing() {
             self.time_parallel(tap, segment, observed, before, rules);

@@ -31,7 +31,9 @@ impl FullState {
         let [server, client] = [client, client.other()].map(|side| {
             let (sender, peer) = self.pair(side);
             let time = self.rtt.side_rtt(side)?;
-            sender.near_side().unwrap_or(NearSide { time, tap: sender.tap }).read_at(peer.tap)
+            let near = sender.near_side().unwrap_or(NearSide { time, tap: sender.tap });
+            // Otherwise the last tap has missed all the quick samples.
+            near.read_at(peer.tap).filter(|_| near.time <= time)
         });
         let mixes_clocks = server.into_iter().chain(client).map(|(_, mixes_clocks)| mixes_clocks).max();
         SideColumns {

@@ -114,8 +114,8 @@ impl Roles<'_, '_> {
     #[inline(always)]
     fn show_copies<S: Simd>(&mut self, train: &Train<S>, order: u32) {
         if self.data_view.series.len() | self.ack_view.series.len() != 0 {
-            self.data_view.show_copies(train, self.pair.sender, order);
-            self.ack_view.show_copies(train, self.pair.peer, order);
+            self.data_view.show_copies(train, self.pair.sender, self.pair.peer, order);
+            self.ack_view.show_copies(train, self.pair.peer, self.pair.sender, order);
         }
     }
 
@@ -165,7 +165,13 @@ impl<'a> PeerView<'a> {
 
     /// Shows `sender` those copies of its timed segment that come before `order`.
     #[inline(always)]
-    fn show_copies<S: Simd>(&self, train: &Train<S>, sender: &mut HalfConnection, order: u32) {
+    fn show_copies<S: Simd>(
+        &self,
+        train: &Train<S>,
+        sender: &mut HalfConnection,
+        peer: &HalfConnection,
+        order: u32,
+    ) {
         let Some(end) = sender.sample.timed_end() else { return };
         for part in self.series.iter().filter(|part| part.start != self.timed) {
             let slot = train.seek_end(part.start, part.end, end);
@@ -173,7 +179,7 @@ impl<'a> PeerView<'a> {
                 && train.order(slot) < order
                 && let Some(vantages) = &sender.vantages
             {
-                sender.note_passage(vantages.tap_of(part.vantage), &train.segment(slot));
+                sender.note_passage(vantages.tap_of(part.vantage), &train.segment(slot), peer);
             }
         }
     }

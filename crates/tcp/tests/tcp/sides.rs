@@ -134,3 +134,27 @@ fn a_first_try_that_was_lost_between_the_taps_leaves_the_round_trip_timed() {
         }
     }
 }
+
+#[test]
+fn a_side_is_read_at_its_answers_first_tap_although_its_segment_goes_on_to_another() {
+    for exchange in Exchange::all([&[C, B], &[B, C, A]]) {
+        // The client's packets bypass A, and the backbone's first half with it.
+        let own = record(&exchange.sightings());
+        assert_eq!((own.client_rtt_us, own.rtt_mixes_clocks), (Some(15_000), Some(false)));
+    }
+}
+
+#[test]
+fn a_side_is_null_if_the_last_tap_showed_only_its_slow_samples() {
+    for exchange in Exchange::all([&[A, B], &[B, A]]) {
+        let mut seen = exchange.sightings();
+        // Of the server's segments, A shows only the last, which the client acknowledges after 100 ms.
+        let last_round = seen.len() - 4;
+        seen[last_round + 2..].iter_mut().for_each(|own| *own = own.later(100.0));
+        let is_shown = |&(at, own): &(usize, Sighting)| {
+            at >= last_round || (own.tap, own.segment.sender) != (A, Side::High)
+        };
+        let own = record(&Vec::from_iter(seen.into_iter().enumerate().filter(is_shown).map(|(_, own)| own)));
+        assert_eq!(sides(&own), (None, SIDES_US.1));
+    }
+}

@@ -56,9 +56,10 @@ impl Vantages {
 }
 
 impl HalfConnection {
-    /// Takes in any sighting, in case it is a copy of the segment that is being timed.
+    /// Takes in any sighting, in case it is a copy of the segment that is being timed. One at the tap that times the
+    /// `peer`'s answers is preferred to any other.
     #[inline(always)]
-    pub fn note_passage(&mut self, tap: TapId, segment: &Segment) {
+    pub fn note_passage(&mut self, tap: TapId, segment: &Segment, peer: &HalfConnection) {
         if tap != self.tap
             && let Some(took) = self.sample.age_of(segment)
             && took.cast_signed() > SignedShortMicros::ZERO
@@ -66,12 +67,13 @@ impl HalfConnection {
             && let Some(vantages) = &mut self.vantages
         {
             let (end, ttl) = (segment.end(), segment.ttl);
-            let is_further = vantages.near.passage.is_none_or(|(known_end, known)| {
-                known_end != end
-                    || ttl < known.ttl
-                    || (ttl == known.ttl && tap != known.tap && took > known.took)
+            let answers_at = |tap| peer.sightings > 0 && peer.tap == tap;
+            let is_better = vantages.near.passage.is_none_or(|(known_end, known)| {
+                let is_further =
+                    ttl < known.ttl || (ttl == known.ttl && tap != known.tap && took > known.took);
+                known_end != end || (answers_at(tap), is_further) > (answers_at(known.tap), false)
             });
-            if is_further {
+            if is_better {
                 vantages.near.passage = Some((end, TimedPassage { took, tap, ttl }));
             }
         }
