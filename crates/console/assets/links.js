@@ -67,11 +67,10 @@ async function oneLink(question, showEarly) {
       card("Delay", "From tap to tap. It includes the offset between their clocks, so trust its changes.",
         overTime([["mean", (row) => row.delay_mean_us], ["highest", (row) => row.delay_max_us]], millis))),
   ];
-  if (link.lost_between_taps === 0) return [...top, card(AFFECTED, "", "No loss was counted in this range.")];
   const address = location.search;
   if (ranked?.address !== address || Date.now() - ranked.at > RANKING_KEPT_MS) {
     showEarly([...top, ranked?.address === address ? ranked.card : card(AFFECTED, "", "Searching the records…")]);
-    const found = await affected({ ...question, link: nameOf(link) }, link.lost_between_taps);
+    const found = await affected({ ...question, link: nameOf(link) });
     ranked = { address, card: found, at: Date.now() };
   }
   return [...top, ranked.card];
@@ -82,13 +81,10 @@ const AFFECTED = "Who lost segments on it";
 // The latest ranking, and the page's address that it is for.
 let ranked;
 
-// A connection that reaches beyond the range does not say how much of its loss fell in it. That is at most the link's.
-function lostInRange(row, ofLink) {
-  const [least, most] = [row.lost_in_range_min, Math.min(row.lost_between_taps, ofLink ?? Infinity)];
-  return least < most ? `${exact(least)} to ${exact(most)}` : exact(least);
-}
+// A connection that reaches beyond the range does not say how much of its loss fell in it.
+const lostInRange = ({ lost_in_range_min: least, lost_between_taps: most }) => (least < most ? `${exact(least)} to ${exact(most)}` : exact(least));
 
-async function affected(question, ofLink) {
+async function affected(question) {
   const [deadline, lists] = [AbortSignal.timeout(RANKING_MS), []];
   const connections = (address) => linkTo("connections", { link: question.link, address });
   // An answer's first note says how it was counted, and the others what it may lack.
@@ -102,9 +98,8 @@ async function affected(question, ofLink) {
       answer.notes.slice(1).forEach((note) => doubts.add(note));
       lists.push(table([
         [heading, (row) => html("a", { class: "name", href: connections(row[by]) }, row[by])],
-        ["#Lost in range", (row) => lostInRange(row, ofLink)],
-        ["#In all", (row) => exact(row.lost_between_taps)],
-        ["#Up to", (row) => plain(row.last_seen, 19).slice(5)],
+        ["#Lost in range", lostInRange],
+        ["#Counted up to", (row) => plain(row.last_seen, 19).slice(5)],
         ["#Open", (row) => exact(row.open)],
       ], objects(answer), `${heading}: ${problems.size || doubts.size ? "none in what was searched" : "none"}.`));
     }

@@ -164,7 +164,7 @@ async fn a_links_page_ranks_a_download_that_is_still_open_and_names_silent_shard
     let ask = move || std::future::ready(Ok(Survey::of(2, vec![Ok(answer.clone())])));
     let server = incident(Some(Box::new(move |_, _| Box::pin(ask())))).await;
     let page = render(&chromium, &server, "?link=east%3Ewest").await;
-    let row = ">9,000</td><td class=\"number\">01-15 10:03:40</td><td class=\"number\">1</td>";
+    let row = ">0 to 9,000</td><td class=\"number\">01-15 10:03:40</td><td class=\"number\">1</td>";
     assert!(page.contains(row) && page.contains("1 of 2 shards did not answer"), "{page}");
 }
 
@@ -201,8 +201,8 @@ async fn a_links_page_does_not_give_a_long_connections_loss_as_that_of_the_range
         render(&chromium, &server, "?link=east%3Ewest&from=2027-01-15T10:03&to=2027-01-15T10:04").await;
     let cells = |address: &str| {
         let row = page.split_once(&format!(">{address}</a></td>")).unwrap().1.split("</tr>").next().unwrap();
-        Vec::from_iter(row.split("</td>").filter_map(|cell| Some(cell.rsplit_once('>')?.1)).take(3))
+        Vec::from_iter(row.split("</td>").filter_map(|cell| Some(cell.rsplit_once('>')?.1)).take(2))
     };
-    assert_eq!(cells("192.0.2.77"), ["0 to 9", "249", "01-15 10:09:40"], "{page}");
-    assert_eq!(cells("2001:db8:2::7"), ["9", "9", "01-15 10:03:30"], "{page}");
+    assert_eq!(cells("192.0.2.77"), ["0 to 249", "01-15 10:09:40"], "{page}");
+    assert_eq!(cells("2001:db8:2::7"), ["9", "01-15 10:03:30"], "{page}");
 }
