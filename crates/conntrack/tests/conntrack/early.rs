@@ -1,7 +1,7 @@
 //! Records and bookings that are made before their time, while a tap is waited for.
 
 use crosstap_conntrack::Due;
-use crosstap_packet::{Flags, Marks, Packet, Segment, Side};
+use crosstap_packet::{Flags, Packet, Segment, Side};
 use crosstap_record::{Ending, Handshake, PartialReason, PartialScope, Record, Traffic};
 use crosstap_timing::{CaptureTime, SECOND};
 use crosstap_verify::{connections, early_pieces_add_up, is_behind};
@@ -168,9 +168,7 @@ fn acks_around_an_export(drops: bool) -> Vec<Record> {
         let all = numbers.flat_map(|number| [0u16, 1].map(|tap| (number, tap)));
         let sighting = |(number, tap): (u32, u16)| {
             let time = START + u64::from(number / 8) * SECOND + u64::from(2 * number + u32::from(tap)) * MS;
-            let (ts_val, marks, ttl) = (7_000 + number, Marks::TIMESTAMPS, 60 - tap as u8);
-            let segment =
-                Segment { time, ack: 90_000 + 2_896 * number, ip_id: 0, ts_val, marks, ttl, ..ack.segment };
+            let segment = Segment { time, ack: 90_000 + 2_896 * number, ttl: 60 - tap as u8, ..ack.segment };
             (tap, Packet { segment, ..ack })
         };
         Vec::from_iter(all.filter(|&(number, tap)| !drops || number != 1 + u32::from(tap)).map(sighting))

@@ -197,9 +197,10 @@ fn direction(full: &FullState, side: Side, established: bool, taps: Taps) -> Dir
     }
     let mut counters = sender.stream.counters();
     let vantages = sender.vantages.as_deref();
-    let (mut copies, mut copied_bytes) =
-        vantages.map_or((0, 0), |vantages| (vantages.copies, vantages.copied_bytes));
-    if let bytes @ 1.. = sender.doubtful_copied_bytes() {
+    let (copies, copied_bytes) = vantages.map_or((0, 0), |vantages| (vantages.copies, vantages.copied_bytes));
+    let (mut copies, mut copied_bytes) = counters.old.add_to(copies, copied_bytes);
+    let correction = vantages.and_then(|vantages| vantages.correction(peer));
+    if let (bytes @ 1.., None) = (sender.doubtful_copied_bytes(), correction) {
         (copies, copied_bytes, counters.repeats) = (copies - 1, 0, counters.repeats.saturating_add(1));
         counters.count_retransmissions(1, bytes);
         counters.doubtful = counters.doubtful.saturating_add(1);
@@ -210,7 +211,11 @@ fn direction(full: &FullState, side: Side, established: bool, taps: Taps) -> Dir
             *count = count.saturating_sub(1);
         }
     }
-    if let Some(layers) = sender.layers(peer) {
+    if let Some(surplus) = correction.map(|own| own.surplus) {
+        copies = copies.saturating_add_signed(surplus.packets);
+        copied_bytes = copied_bytes.saturating_add_signed(surplus.bytes);
+        counters.take_back_repeats(surplus.repeats, surplus.bytes);
+    } else if let Some(layers) = sender.layers(peer) {
         copies = copies.min(sender.sightings - sender.sightings.div_ceil(layers));
         copied_bytes = copied_bytes.min(sender.sighted_bytes - sender.sighted_bytes.div_ceil(layers));
     }
@@ -245,7 +250,7 @@ fn direction(full: &FullState, side: Side, established: bool, taps: Taps) -> Dir
     let counted = || Direction {
         sightings: sender.sightings,
         sighted_bytes: sender.sighted_bytes,
-        packets: sender.sightings.saturating_sub(copies),
+        packets: sender.sightings.saturating_sub(copies).max(1),
         bytes: sender.sighted_bytes.saturating_sub(copied_bytes),
         taps,
         retransmissions: Some(counters.retransmissions),
@@ -271,7 +276,9 @@ fn direction(full: &FullState, side: Side, established: bool, taps: Taps) -> Dir
     if vantages.is_some_and(|vantages| vantages.all_see_part_of(&sender.stream)) {
         return Direction { reordered: None, ..without_loss_counts(counted()) };
     }
-    if doubtful > counters.retransmissions / RETRANSMISSIONS_PER_DOUBT {
+    if doubtful > counters.retransmissions / RETRANSMISSIONS_PER_DOUBT
+        || correction.is_some_and(|own| own.doubts_repeats)
+    {
         return without_loss_counts(counted());
     }
     if between.is_none()

@@ -5,6 +5,7 @@ use crosstap_packet::{Flags, Marks, Segment};
 use super::cause::{Cause, Overtaken};
 use super::context::SegmentContext;
 use super::coverage::SeqCoverage;
+use super::old_repeats::OldRepeats;
 use crate::dedup::same_tap::LATE_COPY_DELAY;
 use crate::seq::{SegmentExt, SeqNumber};
 use crate::stored::{Stored, stored_struct};
@@ -35,6 +36,7 @@ pub struct SequenceCounters {
     /// latest possible copy ended.
     pub doubtful: u32,
     pub(super) doubtful_end: SeqNumber,
+    pub old: OldRepeats,
     /// The retransmissions that two taps may each have added, if one of them shows only samples.
     pub maybe_twice: u32,
     /// The retransmissions that are [rests](super::rests). They count neither as repeats nor as filling a hole.
@@ -63,7 +65,8 @@ stored_struct!(SequenceCounters {
     maybe_twice @ 4,
     rests @ 5,
     probed @ 5,
-    unplaced @ 5
+    unplaced @ 5,
+    old @ 6
 });
 
 /// A maximum segment size in four bits, rounded up. It only serves to count the segments in a merged frame.
@@ -139,6 +142,7 @@ impl SequenceCounters {
                 if context.may_be_copy || (self.doubtful > 0 && segment.seq() == self.doubtful_end) {
                     add(&mut self.doubtful, segments);
                     self.doubtful_end = segment.end();
+                    self.old.take(segment, context.may_be_copy);
                 }
                 // No timer is this short, so such a SYN was sent before the one ahead of it reached the tap. A
                 // TTL of zero marks a round that the compact state plays back.
@@ -224,6 +228,15 @@ impl SequenceCounters {
         }
     }
 
+    /// Takes back repeats of so many `bytes` in all. Negative ones are added.
+    pub fn take_back_repeats(&mut self, count: i64, bytes: i64) {
+        if count != 0 {
+            let lower = |own: u32| i64::from(own).saturating_sub(count).clamp(0, u32::MAX.into()) as u32;
+            (self.retransmissions, self.repeats) = (lower(self.retransmissions), lower(self.repeats));
+            self.retransmitted_bytes = self.retransmitted_bytes.saturating_sub_signed(bytes);
+        }
+    }
+
     pub(super) fn is_saturated(&self) -> bool {
         [self.retransmissions, self.repeats, self.reordered, self.unclassified, self.zero_windows]
             .contains(&u32::MAX)
@@ -263,6 +276,7 @@ impl SequenceCounters {
             repeated_bytes: self.repeated_bytes.max(other.repeated_bytes),
             doubtful: self.doubtful.max(other.doubtful),
             doubtful_end: self.doubtful_end,
+            old: self.old.max(other.old),
             maybe_twice: self.maybe_twice,
             rests: self.rests.max(other.rests),
             probed: self.probed,

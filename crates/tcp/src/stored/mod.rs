@@ -167,6 +167,16 @@ impl Stored for i32 {
     }
 }
 
+impl Stored for i64 {
+    fn put(&self, out: &mut Vec<u8>) {
+        (self << 1 ^ self >> 63).cast_unsigned().put(out);
+    }
+
+    fn get(input: &mut StateReader) -> Option<i64> {
+        u64::get(input).map(|number| (number >> 1).cast_signed() ^ -(number & 1).cast_signed())
+    }
+}
+
 macro_rules! stored_fixed {
     ($($integer:ty),*) => {$(
         impl Stored for $integer {

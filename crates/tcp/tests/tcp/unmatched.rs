@@ -38,13 +38,11 @@ fn assert_exact_of(upload: Upload, show: impl Fn(&Upload, &Packet, &mut StdRng) 
 }
 
 #[test]
-#[should_panic(expected = "miscounted")]
 fn no_packet_of_a_sampled_mirror_counts_twice() {
     assert_exact(|_, packet, rng| packet.along(if rng.random_ratio(1, 10) { &[A, C] } else { &[A] }, 2));
 }
 
 #[test]
-#[should_panic(expected = "miscounted")]
 fn a_ttl_that_changes_by_one_at_both_sides_of_a_router_changes_no_count() {
     for more in [1, -1] {
         assert_exact(|upload, packet, _| {
@@ -55,7 +53,6 @@ fn a_ttl_that_changes_by_one_at_both_sides_of_a_router_changes_no_count() {
 }
 
 #[test]
-#[should_panic(expected = "miscounted")]
 fn a_move_to_taps_whose_clocks_differ_changes_no_count() {
     assert_exact(|upload, packet, _| {
         let has_moved = packet.sighting.ms() > upload.sent_ms(30);
@@ -64,7 +61,6 @@ fn a_move_to_taps_whose_clocks_differ_changes_no_count() {
 }
 
 #[test]
-#[should_panic(expected = "miscounted")]
 fn a_handover_during_a_recovery_changes_no_count() {
     let [_, with_only_ids, ..] = Upload::all(&LOST);
     assert_exact_of(with_only_ids, |upload, packet, _| {
@@ -74,7 +70,6 @@ fn a_handover_during_a_recovery_changes_no_count() {
 }
 
 #[test]
-#[should_panic(expected = "miscounted")]
 fn two_sprayed_layers_change_no_count_of_a_short_connection() {
     let [upload, ..] = Upload::all(&[2]);
     assert_exact_of(Upload { burst: 4, bursts: 2, ..upload }, |_, packet, rng| {

@@ -5,13 +5,11 @@
 //! the number of copies.
 
 use super::Vantages;
+use super::ledger::LEAST_LAYERED;
 use super::loss_between::PARTIAL_SHARE;
 use super::vantage::Vantage;
 use crate::connection::{FullState, HalfConnection};
 use crate::sequence::Stream;
-
-/// Two layers of two.
-const LEAST_VANTAGES: usize = 4;
 
 impl Vantages {
     /// Whether a probe has reached a second vantage with the TTL of a first one, as it does across a bridge.
@@ -29,12 +27,12 @@ impl Vantages {
 
     #[inline]
     fn may_be_layers(&self) -> bool {
-        self.list.len() >= LEAST_VANTAGES && self.in_series() && !self.has_bridge()
+        self.list.len() >= LEAST_LAYERED && self.in_series() && !self.has_bridge()
     }
 
     /// Lets a vantage that joins answer the probe that is under way. A short connection has no other.
     pub(super) fn join_layers(&mut self, at: usize) {
-        if self.list.len() >= LEAST_VANTAGES {
+        if self.list.len() >= LEAST_LAYERED {
             self.list[at].timing.await_probe();
         }
     }
@@ -47,7 +45,7 @@ impl Vantages {
 
     /// Whether there are enough vantages for layers, and several have this TTL.
     pub(super) fn has_room_for_layer(&self, ttl: u8) -> bool {
-        self.list.len() >= LEAST_VANTAGES && self.layer(ttl).count() > 1
+        self.list.len() >= LEAST_LAYERED && self.layer(ttl).count() > 1
     }
 
     /// Whether the vantages of each TTL lack much of `union` between them. Those that came first may have been taken
@@ -64,7 +62,7 @@ impl Vantages {
     /// Whether enough taps for two layers have one TTL, and about half of the direction's `sightings` are copies. That shows
     /// layers also where no tap lacks many bytes. A route that has moved from one pair of taps to another has only two left.
     fn are_bridged_layers(&self, sightings: u64) -> bool {
-        self.list.len() >= LEAST_VANTAGES
+        self.list.len() >= LEAST_LAYERED
             && self.series_score.is_proof()
             && self.list.iter().all(|vantage| vantage.active && vantage.ttl == self.list[0].ttl)
             && (sightings / 3..sightings - sightings / 3).contains(&self.copies)
@@ -86,7 +84,7 @@ impl HalfConnection {
     #[inline]
     pub fn layers(&self, peer: &HalfConnection) -> Option<u64> {
         let vantages =
-            self.vantages.as_deref().filter(|own| own.list.len() >= LEAST_VANTAGES && own.in_series())?;
+            self.vantages.as_deref().filter(|own| own.list.len() >= LEAST_LAYERED && own.in_series())?;
         let is_shared_out =
             |side: &HalfConnection| side.vantages.as_ref().is_some_and(|own| own.shares_out(&side.stream));
         let mut ttls: Vec<_> = vantages.list.iter().map(|vantage| vantage.ttl).collect();
@@ -96,7 +94,7 @@ impl HalfConnection {
         // A duplicate ACK at another sprayed tap looks like a probe that has crossed a bridge. But where every tap sees
         // only a part, a bridge takes two layers with one TTL.
         let lacks_room_for_bridge =
-            || sizes.clone().all(|size| size < LEAST_VANTAGES) && (self.is_layered() || peer.is_layered());
+            || sizes.clone().all(|size| size < LEAST_LAYERED) && (self.is_layered() || peer.is_layered());
         let is_counted = (count > 1 && sizes.clone().all(|size| size > 1))
             && !vantages.duplicates.as_ref().is_some_and(|filter| filter.is_proved_mirror(self.sightings))
             && ((!vantages.has_bridge() && (is_shared_out(self) || is_shared_out(peer)))

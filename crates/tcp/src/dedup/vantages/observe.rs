@@ -59,11 +59,15 @@ impl HalfConnection {
         let mut vantages = self.take_vantages();
         let was_timing = (self.tap, self.ttl) == (tap, segment.ttl) || self.ttl == 0;
         let is_probe = vantages.is_next_bare_probe(tap, segment);
-        let (mut observed, counted) = match vantages.find(tap, segment, self, context) {
+        let found = vantages.find(tap, segment, self, context);
+        let before = found.and_then(|found| vantages.prepare_ledger(found, segment, self, context));
+        let mut is_duplicate = false;
+        let (mut observed, counted) = match found.map(|(at, _)| at) {
             Some(at) if is_probe => self.observe_in_vantage(&mut vantages, at, segment, fingerprint, context),
             Some(at) => match vantages.filter_duplicates(at, segment, self, context) {
                 Copied::Nothing => self.observe_in_vantage(&mut vantages, at, segment, fingerprint, context),
                 Copied::Head(head) if head < segment.seq_len() => {
+                    is_duplicate = true;
                     vantages.count_copies(0, head.min(segment.len));
                     // A merged frame has the IP ID of its first segment.
                     self.seen.insert(SeenFlags::UNRELIABLE_IP_IDS);
@@ -77,6 +81,7 @@ impl HalfConnection {
                     )
                 }
                 copied => {
+                    is_duplicate = true;
                     vantages.count_copies((copied == Copied::Packet).into(), segment.len);
                     (Observation::default(), false)
                 }
@@ -86,6 +91,9 @@ impl HalfConnection {
                 (Observation { timed: false, ..self.observe_alone(segment, context) }, true)
             }
         };
+        if let Some(before) = before {
+            vantages.enter_in_ledger((tap, segment), &before, is_duplicate, self, context);
+        }
         self.vantages = Some(vantages);
         // A first packet with another TTL may have been injected on the way.
         observed.timed &= was_timing || self.ttl != segment.ttl || observed.moved;

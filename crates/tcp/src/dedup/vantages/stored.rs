@@ -25,6 +25,7 @@ const HAS_HIGH_HALVES: u8 = 8;
 const HAS_RESENDS: u8 = 16;
 const HAS_EARLIER_PROBE: u8 = 32;
 const HAS_NEAR_TIMING: u8 = 64;
+const HAS_RECOUNT: u8 = 128;
 
 impl Stored for Extras {
     /// A number's bits say which parts follow, since few have more than one.
@@ -97,7 +98,8 @@ impl Vantages {
             | (u8::from(is_large) * HAS_HIGH_HALVES)
             | (u8::from(self.resends.is_some()) * HAS_RESENDS)
             | (u8::from(self.probe.earlier().is_some()) * HAS_EARLIER_PROBE)
-            | (u8::from(self.near != NearTiming::default()) * HAS_NEAR_TIMING);
+            | (u8::from(self.near != NearTiming::default()) * HAS_NEAR_TIMING)
+            | (u8::from(self.recount.is_some()) * HAS_RECOUNT);
         let shape = u32::from_le_bytes([
             self.list.len() as u8,
             self.series_score.0.cast_unsigned(),
@@ -108,6 +110,7 @@ impl Vantages {
         self.duplicates.iter().for_each(|duplicates| duplicates.put(rare));
         self.extras.iter().for_each(|extras| extras.put(rare));
         self.resends.iter().for_each(|resends| resends.put(rare));
+        self.recount.iter().for_each(|recount| recount.put(rare));
         self.probe.earlier().iter().for_each(|earlier| earlier.put(rare));
         (parts & HAS_NEAR_TIMING != 0).then(|| self.near.put(rare));
         [
@@ -154,6 +157,7 @@ impl Vantages {
             duplicates: input.rare_if(parts & HAS_DUPLICATES != 0)?,
             extras: input.rare_if(parts & HAS_EXTRAS != 0)?,
             resends: input.rare_if(parts & HAS_RESENDS != 0)?,
+            recount: input.rare_if(parts & HAS_RECOUNT != 0)?,
             probe: Probe::from_lanes([mark, age], sender.last)
                 .with_earlier(input.rare_if(parts & HAS_EARLIER_PROBE != 0)?.unwrap_or_default()),
             near: input.rare_if(parts & HAS_NEAR_TIMING != 0)?.unwrap_or_default(),
@@ -191,6 +195,7 @@ impl Vantages {
             duplicates,
             extras,
             resends: None,
+            recount: None,
             series_score,
             joining_packet,
             probe,

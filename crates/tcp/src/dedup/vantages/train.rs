@@ -178,6 +178,7 @@ impl Vantages {
     pub(super) fn is_plain_series(&self) -> bool {
         self.series_score.is_proof()
             && self.duplicates.is_none()
+            && !self.has_ledger()
             && self.join().is_none()
             && self.held_flight().is_none()
             && !self

@@ -20,14 +20,14 @@ const MAX_VANTAGES_PER_TAP: usize = 4;
 const MAX_FORMER_TTLS: usize = 16;
 
 impl Vantages {
-    /// The index of a sighting's vantage, which is inactive if new. `None` if there is no room for it.
+    /// The index of a sighting's vantage, which is inactive if new, and the TTL that this had. `None` if there is no room for it.
     pub(super) fn find(
         &mut self,
         tap: TapId,
         segment: &Segment,
         sender: &mut HalfConnection,
         context: &SegmentContext,
-    ) -> Option<usize> {
+    ) -> Option<(usize, u8)> {
         let ttl = segment.ttl;
         let at_tap = || self.list.iter().enumerate().filter(|(_, vantage)| vantage.tap == tap);
         let with_ttl =
@@ -36,12 +36,12 @@ impl Vantages {
             || at_tap().find(|(_, own)| own.active && self.has_not_shown(own, segment, sender, context));
         let Some((at, _)) = with_ttl(true).or_else(rerouted).or_else(|| with_ttl(false)) else {
             if at_tap().count() >= MAX_VANTAGES_PER_TAP || self.list.len() >= MAX_VANTAGES {
-                return at_tap().next_back().map(|(at, _)| at);
+                return at_tap().next_back().map(|(at, own)| (at, own.ttl));
             }
             // Few directions get a fourth.
             self.list.reserve_exact(1);
             self.list.push(Vantage { tap, ttl, ..Vantage::default() });
-            return Some(self.list.len() - 1);
+            return Some((self.list.len() - 1, ttl));
         };
         let former = std::mem::replace(&mut self.list[at].ttl, ttl);
         if sender.tap == tap && [former, 0].contains(&sender.ttl) {
@@ -54,7 +54,7 @@ impl Vantages {
                     [(tap, former)].into_iter().chain(earlier).take(MAX_FORMER_TTLS).collect();
             });
         }
-        Some(at)
+        Some((at, former))
     }
 
     /// Whether only its TTL tells a traceroute's probe from the earlier ones at a tap.

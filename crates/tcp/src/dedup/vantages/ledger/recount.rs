@@ -1,0 +1,37 @@
+//! A direction's open ledger, and what its closed ones have found.
+
+use super::Ledger;
+use super::entry::Entry;
+use super::lane::Lane;
+use super::verdict::Correction;
+use crate::ageing::Ageing;
+use crate::stored::{Stored, stored_struct};
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Recount {
+    /// That of the closed ledgers.
+    pub(super) correction: Correction,
+    /// A closed ledger has shown a series of which only one vantage was left. A sampled mirror is retired like that, and comes back.
+    pub(super) was_in_series: bool,
+    pub(super) open: Option<Box<Ledger>>,
+}
+
+stored_struct!(Recount { correction, was_in_series, open });
+
+impl Recount {
+    pub fn heap_bytes(&self) -> usize {
+        let of_ledger = |own: &Ledger| {
+            size_of::<Ledger>()
+                + own.entries.0.capacity() * size_of::<Entry>()
+                + own.lanes.capacity() * size_of::<Lane>()
+        };
+        size_of::<Recount>() + self.open.as_deref().map_or(0, of_ledger)
+    }
+
+    pub fn age(&mut self, ageing: Ageing) {
+        if let Some(ledger) = &mut self.open {
+            let times = ledger.entries.0.iter_mut().map(|entry| &mut entry.time);
+            times.chain([&mut ledger.front_time, &mut ledger.since]).for_each(|time| ageing.limit(time));
+        }
+    }
+}

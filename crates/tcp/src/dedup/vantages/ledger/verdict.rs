@@ -1,0 +1,175 @@
+//! Whether a ledger's count is believed, and when it is no longer needed.
+
+use std::ops::Add;
+
+use super::lane::Lane;
+use super::volume::Volume;
+use super::{Findings, LEAST_LAYERED, Ledger, MAX_LANES};
+use crate::stored::{Stored, stored_struct};
+
+/// Fewer packets with other headers than this may be retransmissions, even if their lane has shown little else.
+const LEAST_REWRITTEN: u32 = 4;
+/// Spraying seldom gives a lane so many segments in a row...
+const LEAST_RUN: u8 = 6;
+/// ...or under one packet in this many.
+const PACKETS_PER_SAMPLE: i64 = 5;
+/// Bare packets in parallel lanes may match a few times.
+const LEAST_BARE_MATCHES: u32 = 4;
+/// A series has shown by so many sightings whether it is sprayed or sampled.
+const PLAIN_SIGHTINGS: u8 = 16;
+/// Or by so many packets that each lane has shown, without one that a lane has missed.
+const PLAIN_PACKETS: usize = 3;
+/// A lossy link or mirror misses fewer than one packet in this many.
+const PACKETS_PER_MISS: usize = 8;
+
+/// What the vantages have counted too much.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Correction {
+    pub surplus: Volume,
+    /// The vantages and a ledger disagree on the retransmissions, and either may be right.
+    pub doubts_repeats: bool,
+}
+
+stored_struct!(Correction { surplus, doubts_repeats });
+
+impl Add for Correction {
+    type Output = Correction;
+
+    fn add(self, other: Correction) -> Correction {
+        Correction {
+            surplus: self.surplus + other.surplus,
+            doubts_repeats: self.doubts_repeats || other.doubts_repeats,
+        }
+    }
+}
+
+/// What is known apart from a ledger of whether its lanes are in series.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum SeriesEvidence {
+    None,
+    /// The other direction, or an earlier ledger, has shown a series.
+    Hint,
+    Proof,
+}
+
+impl Ledger {
+    /// `None` if the vantages' count is the better one.
+    pub(super) fn correction(&self, evidence: SeriesEvidence) -> Option<Correction> {
+        let shows_series = self.shows_series();
+        let least_misfits = |lane: &Lane| match () {
+            _ if lane.is_late => 2 * LEAST_REWRITTEN,
+            _ if shows_series => LEAST_REWRITTEN,
+            _ => 1,
+        };
+        let is_rewritten = |lane: &Lane| lane.misfits >= least_misfits(lane) && lane.misfits > lane.fresh / 2;
+        if self.has(Findings::PLAIN | Findings::VOID | Findings::BARE) || self.lanes.iter().any(is_rewritten)
+        {
+            return None;
+        }
+        let (has_moved, shares_out, has_alike) =
+            (self.has_moved(), self.shares_out(), self.alike.packets > 0);
+        let is_series = match evidence {
+            SeriesEvidence::None => false,
+            SeriesEvidence::Hint => has_alike || !shares_out,
+            SeriesEvidence::Proof => true,
+        };
+        let copies = match is_series || shows_series || self.shows_samples() {
+            true => {
+                self.alike + self.recalled + if has_moved { Volume::NONE } else { self.recalled_if_unmoved }
+            }
+            false => (shares_out && !has_alike).then_some(Volume::NONE)?,
+        };
+        // Among parallel lanes alone, and beside a sampled mirror, the vantages have rules for the retransmissions.
+        let knows_repeats = (has_moved || self.lanes.len() >= LEAST_LAYERED)
+            && (shows_series || self.lanes.iter().any(|lane| lane.is_proven))
+            && !self.has(Findings::ODD_REPEATS);
+        let mut surplus = self.surplus + copies;
+        surplus.repeats *= i64::from(knows_repeats);
+        Some(Correction {
+            surplus,
+            doubts_repeats: knows_repeats
+                && self.has(Findings::FILLS)
+                && (surplus.repeats != 0 || self.has(Findings::LATE_ORIGINAL)),
+        })
+    }
+
+    /// Whether some lanes show the same packets.
+    pub(super) fn shows_series(&self) -> bool {
+        let least = if self.has(Findings::BARE) { LEAST_BARE_MATCHES } else { 2 };
+        let is_matched = |lane: &Lane| lane.matched >= least && lane.matched > lane.fresh / 2;
+        let shows_all = |lane: &Lane| {
+            lane.is_gapless()
+                && lane.segments >= LEAST_RUN
+                && !self.lanes.iter().any(|other| other.is_ahead_of(lane))
+        };
+        self.has(Findings::SURE_MATCH)
+            || self.lanes.iter().any(|lane| is_matched(lane) || (self.recalled.bytes > 0 && shows_all(lane)))
+    }
+
+    /// Whether one lane has all the new packets, and the others have shown only a few old ones.
+    pub(super) fn shows_samples(&self) -> bool {
+        let old = (self.recalled + self.recalled_if_unmoved + self.alike).packets;
+        let fresh = self.lanes.iter().map(|lane| i64::from(lane.fresh));
+        let others = fresh.fold(self.unlisted.volume.packets, i64::saturating_add);
+        old > 0 && others / PACKETS_PER_SAMPLE >= old && !self.shares_out()
+    }
+
+    fn may_be_layers(&self) -> bool {
+        self.lanes.len() > 2
+            && (0..self.lanes.len().min(MAX_LANES)).any(|at| !self.layers_of(1 << at).is_power_of_two())
+    }
+
+    fn has_two_sided_tap(&self) -> bool {
+        self.lanes.iter().any(|own| !self.lanes_where(|other| other.tap == own.tap).is_power_of_two())
+    }
+
+    fn has_moved(&self) -> bool {
+        self.lanes_where(|lane| lane.fresh > 0) & !self.old_route != 0
+    }
+
+    fn shares_out(&self) -> bool {
+        self.has_moved() || self.lanes_where(|lane| lane.fresh > 0).count_ones() > 1
+    }
+
+    /// Whether these `lanes` of a proven series show each packet once, so that the vantages can go on alone. Once it `is_old`, the lanes that it has lost can show no more.
+    pub(super) fn is_settled(&mut self, lanes: u16, correction: Option<Correction>, is_old: bool) -> bool {
+        let (whole, missed) = self.whole_and_missed(lanes);
+        if self.has(Findings::PLAIN) && self.sightings >= PLAIN_SIGHTINGS && missed >= PLAIN_PACKETS {
+            self.findings.remove(Findings::PLAIN);
+            return false;
+        }
+        // A lane that trails far shows its copies only when they are unlisted.
+        let agrees = correction.is_none_or(|own| own.surplus.bytes == 0);
+        let recalls = if agrees && !self.has_two_sided_tap() { self.recalls.into() } else { 0 };
+        let follows = !self.may_be_layers()
+            && ((missed == 0 && whole + recalls >= PLAIN_PACKETS) || self.recalls == u8::MAX);
+        match correction {
+            None => follows || self.sightings >= PLAIN_SIGHTINGS || self.has(Findings::VOID | Findings::BARE),
+            Some(_) => {
+                (is_old || lanes.count_ones() as usize == self.lanes.len())
+                    && (follows || whole >= PACKETS_PER_MISS * missed.max(1))
+            }
+        }
+    }
+
+    /// How many listed packets all of these `lanes` have shown, and how many others are not just on their way.
+    fn whole_and_missed(&self, lanes: u16) -> (usize, usize) {
+        let (mut whole, mut missed, mut latest, mut leaders) = (0, 0, 0, lanes);
+        for entry in self.entries.0.iter().filter(|entry| entry.spared == 0) {
+            if entry.shown_by & lanes == lanes {
+                (whole, missed, latest, leaders) = (whole + 1, missed + latest, 0, lanes);
+            } else {
+                (latest, leaders) = (latest + 1, leaders & entry.shown_by);
+            }
+        }
+        (whole, missed + if leaders == 0 { latest } else { 0 })
+    }
+
+    /// How many packets the `lane` with this bit has yet to show.
+    pub(super) fn unshown(&self, lane: u16) -> u32 {
+        let listed =
+            self.entries.0.iter().filter(|entry| (entry.shown_by | entry.spared) & lane == 0).count();
+        let owed = self.lanes_in(lane).next().map_or(0, |own| own.owed.volume.packets);
+        u32::try_from(owed).unwrap_or(u32::MAX).saturating_add(listed as u32)
+    }
+}
