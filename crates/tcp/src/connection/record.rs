@@ -31,7 +31,9 @@ impl FullState {
         let (client, server) = self.pair(side);
         let handshake = if known_client.is_some() { handshake(client, server) } else { Handshake::Midstream };
         let established =
-            matches!(handshake, Handshake::Complete | Handshake::Inferred | Handshake::Midstream);
+            matches!(handshake, Handshake::Complete | Handshake::Inferred | Handshake::Midstream)
+                || (self.resumed.as_ref().is_some_and(|resumed| resumed.is_past_handshake())
+                    && !self.is_half_open());
         // A later piece can have vantages that have shown nothing.
         let taps = |sender: &HalfConnection| if sender.sightings == 0 { Taps::new() } else { sender.taps() };
         let (c2s_taps, s2c_taps) = (taps(client), taps(server));

@@ -61,6 +61,11 @@ impl ConnectionOrigin {
 }
 
 impl Resumed {
+    /// Whether the earlier pieces left no handshake pending. No stray SYN-ACK makes the connection an attempt again.
+    pub fn is_past_handshake(&self) -> bool {
+        self.count.as_ref().is_none_or(|count| !count.outcome.handshake.is_pending())
+    }
+
     /// Whether the earlier pieces have ended the handshake.
     #[inline]
     pub fn follows_handshake(&self) -> bool {
