@@ -186,6 +186,7 @@ async fn tabulate(sink: &Sink, blank: View<'_>, prefixes: &[IpNet]) -> Result<Re
     }
 
     let problems = before.into_iter().flat_map(|(_, before)| before.problems);
+    let unrevised = revisions::note(&amendments.revisions, &all.problems);
     let problems = std::mem::take(&mut all.problems)
         .into_iter()
         .chain(problems)
@@ -230,7 +231,7 @@ async fn tabulate(sink: &Sink, blank: View<'_>, prefixes: &[IpNet]) -> Result<Re
             view.dead_link_notes(),
             doubts.notes(view, is_of_links),
             pauses::report_notes(&paused, sample),
-            earlier_doubt.into_iter().chain(unfollowed).chain(expiry).collect(),
+            earlier_doubt.into_iter().chain(unfollowed).chain(unrevised).chain(expiry).collect(),
         ]
         .concat(),
         problems,

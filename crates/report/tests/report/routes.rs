@@ -8,7 +8,7 @@ use crosstap_conntrack::{Rules, Tracker, TrackerScratch};
 use crosstap_export::layout::minute_of;
 use crosstap_export::{Exporter, Labels, PrefixGroups, seal};
 use crosstap_packet::{Packet, Parser, TapId};
-use crosstap_report::{JoinLimits, ReportKind, parse_time};
+use crosstap_report::{JoinLimits, ReportKind, parse_time, report};
 use crosstap_sink::digest_all;
 use crosstap_slice::Encoder;
 use crosstap_timing::{
@@ -161,6 +161,18 @@ async fn a_route_that_changes_after_hours_counts_in_the_first_minute_and_adds_no
         let taps = fixture.report(ReportKind::Handshakes, &options("--tap t1")).await;
         assert_eq!(taps[0]["connections"], if after_minutes == 3 { 6 } else { 0 });
     }
+}
+
+#[tokio::test]
+async fn the_report_says_if_it_cannot_read_a_later_minute_for_its_changes_of_path() {
+    let fixture = analysed(&rerouted_after(40), None).await;
+    let ask = async || {
+        report(&fixture.sink, ReportKind::Asymmetry, &options("--to 2027-01-15T08:01")).await.unwrap()
+    };
+    assert!(ask().await.notes.is_empty());
+    let path = fixture.sink.list("summaries/2027-01-15/08/40").await.unwrap().remove(0);
+    fixture.sink.put(&path, "damaged".into()).await.unwrap();
+    assert!(ask().await.notes.concat().contains(&path));
 }
 
 #[tokio::test]
