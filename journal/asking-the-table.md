@@ -43,9 +43,10 @@ Statements are keyed by sink, and a search judges each. A sink's id comes from i
 With a day of 900,900 blocks, as at full load, in a development build on four busy cores: a search took 0.22 s while the day's tally was unchanged. Once it had changed, fetching both lists took 2.2 s, and letting the server pick the absent blocks 0.45 s.
 A run of `--once` took 17 s and 490 MB to compare that day. So a follower pauses for four times as long as its last round took.
 
-A tester, a model that wrote none of this, found three faults in the first version. A table that was restored at a new address got a new cursor, which knew nothing of its losses and drops: 7,091 of 8,540 rows passed for whole. A new cursor now copies the receipts of one whose blocks the table has.
+A tester, a model that wrote none of this, found six faults in the first version. A table that was restored at a new address got a new cursor, which knew nothing of its losses and drops: 7,091 of 8,540 rows passed for whole. A new cursor now copies the receipts of one whose blocks the table has.
 `--accept-missing` forgot a day that was only detached, so that its later loss went unnoticed. It now refuses, as `--refill` does.
 And a table that the shipper had just created was refilled unasked, which seemed safe. But the usual restore begins with `DROP TABLE`, and the backup's parts came on top: 9,584 rows for 5,291. That exception is gone.
+Blocks of 0.8.0 whose files had expired were not watched, on the belief that only files could name them. The table can, so an upgrade takes in all that it has. A user who was denied `system.detached_parts` could still send a block's first token, which `DETACH` frees: 4,308 rows for 2,854. That right is now required. Last, a shipper that began in an empty sink did not miss [that sink's first files](#the-oldest-files).
 
 ## Replicas
 

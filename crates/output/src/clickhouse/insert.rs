@@ -23,7 +23,7 @@ use super::progress::{self, BlockList, ServerTime, Statement};
 use super::replicas::{LATEST_PARTS, Server};
 use super::settings::Profile;
 use super::ttl::TtlRules;
-use super::{TableAddress, explain, insert_compressed, is_denied};
+use super::{TableAddress, explain, insert_compressed};
 use crate::lock;
 use crate::target::{DeliveryFailure, Needs, Target};
 
@@ -67,15 +67,11 @@ impl Inserter {
         match engine {
             Engine::Plain => {}
             Engine::Shared => client = client.with_setting(LATEST_PARTS.0, LATEST_PARTS.1),
-            // An earlier run may have shipped to another replica. Its latest tokens cover a user who may not ask.
-            Engine::Replicated => {
-                ask(table, async {
-                    let caught_up = server.await_replica(&exact, table, true).await;
-                    caught_up.or_else(|error| if is_denied(&error) { Ok(()) } else { Err(error) })
-                })
-                .await?
-            }
+            // An earlier run may have shipped to another replica.
+            Engine::Replicated => ask(table, server.await_replica(&exact, table, true)).await?,
         }
+        // Each insert needs this right, so a user without it is told at once.
+        ask(table, presence::may_be_detached(&exact, table, &Block::of_day(0, 0))).await?;
         Ok(Inserter {
             engine,
             server,
@@ -117,6 +113,12 @@ impl Inserter {
 
     pub async fn tallies(&self) -> Result<Tallies, DeliveryFailure> {
         self.ask(async |client| Tallies::read(client, &self.table, 0..=u64::MAX).await).await
+    }
+
+    pub async fn blocks_of_day(&self, day: u64) -> Result<Vec<Block>, DeliveryFailure> {
+        let sql = super::query::blocks_of_days(&self.table.in_sql(), &[day]);
+        let ids = self.ask(async |client| client.query_raw(&sql).fetch_all::<u64>().await).await?;
+        Ok(ids.into_iter().map(|id| Block::of_day(id, day)).collect())
     }
 
     pub async fn compare(&self, blocks: &[Block]) -> Result<Comparison, DeliveryFailure> {
@@ -275,16 +277,9 @@ impl Inserter {
         )
     }
 
-    /// A shipper that was killed may have sent the block before its day was detached. For a user who may not see detached
-    /// parts, only a block's first token is safe enough.
+    /// A shipper that was killed may have sent the block before its day was detached. That frees its token.
     async fn insert(&self, client: &Client, native: &NativeBlock, token: u32) -> Result<(), DeliveryFailure> {
-        let detached = async {
-            match presence::may_be_detached(client, &self.table, &native.block).await {
-                Err(error) if is_denied(&error) && token == 0 => Ok(false),
-                answer => answer,
-            }
-        };
-        if ask(&self.table, detached).await? {
+        if ask(&self.table, presence::may_be_detached(client, &self.table, &native.block)).await? {
             return Err(DeliveryFailure::Passing(self.detached(&native.block)));
         }
         let token = format!("{:016x}-{}-{token}", native.block.id, native.latest.as_micros());

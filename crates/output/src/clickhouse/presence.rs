@@ -51,6 +51,10 @@ impl Tallies {
         Ok(Tallies(rows.into_iter().map(|(day, count, ids)| (day, Tally(count, ids))).collect()))
     }
 
+    pub fn days(&self) -> impl Iterator<Item = u64> {
+        self.0.keys().copied()
+    }
+
     pub fn of(&self, days: &[u64]) -> Tally {
         days.iter().filter_map(|day| self.0.get(day).copied()).fold(Tally::default(), Tally::and)
     }
@@ -89,7 +93,7 @@ impl Comparison {
             found.tally = present.iter().map(|&id| Tally(1, id)).fold(found.tally, Tally::and);
             absent.extend(blocks.into_iter().filter(|block| !present.contains(&block.id)));
         }
-        let ends = Vec::from_iter(BTreeSet::from_iter(absent.iter().map(|block| block.last)));
+        let ends = Vec::from_iter(BTreeSet::from_iter(absent.iter().map(|block| block.ends_from())));
         let mut expiry = HashMap::new();
         for ends in ends.chunks(TIMES_IN_A_QUERY) {
             let rows = client.query_raw(&query::expiry(definition, ends)).fetch_all::<(u64, bool, u64)>();
@@ -97,7 +101,7 @@ impl Comparison {
         }
         let rules = definition.ttl.checksum();
         for block in absent {
-            let (is_sure, now) = expiry.get(&block.last).copied().unwrap_or_default();
+            let (is_sure, now) = expiry.get(&block.ends_from()).copied().unwrap_or_default();
             if is_sure || block.lifetime.is_some_and(|own| own.rules == rules && own.end <= now) {
                 found.expired.insert(block.id);
             } else {

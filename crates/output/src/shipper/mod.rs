@@ -125,6 +125,9 @@ impl Shipper {
         match destination {
             Destination::ClickHouse(table) => {
                 let target = self.insist(async || Inserter::connect(table, &needs).await).await?;
+                if standing != Standing::New {
+                    self.insist_on(sink, async || cursor.begin_upgrade().await).await?;
+                }
                 self.register(cursor, &registration).await?;
                 self.adopt_receipts(&target, &registration).await?;
                 self.claim(cursor, &target.id(), false).await?;

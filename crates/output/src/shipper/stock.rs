@@ -166,6 +166,7 @@ impl<'a> Stock<'a> {
 
     /// Compares the days in which anything has changed or is missing.
     pub async fn round(&self, cure: Option<Cure>) -> Result<(), DeliveryFailure> {
+        self.take_in_earlier_blocks().await?;
         let mut changed = std::mem::take(&mut *lock(self.written));
         changed.iter().for_each(|&day| lock(&self.days).entry(day).or_default().rules = None);
         let days = self.ask(self.cursor.receipt_days()).await?;
@@ -187,6 +188,18 @@ impl<'a> Stock<'a> {
         Ok(())
     }
 
+    /// An earlier release kept no receipts for files that had expired. So after an upgrade, all that the table has is expected.
+    async fn take_in_earlier_blocks(&self) -> Result<(), DeliveryFailure> {
+        if self.ask(self.cursor.is_upgrading()).await? {
+            for day in self.table.tallies().await?.days() {
+                self.read(self.cursor.note_earlier_blocks(day, self.table.blocks_of_day(day).await?)).await?;
+                lock(self.written).insert(day);
+            }
+            self.ask(self.cursor.end_upgrade()).await?;
+        }
+        Ok(())
+    }
+
     fn missing(&self) -> Vec<Block> {
         lock(&self.days).values().flat_map(|day| day.missing.clone()).collect()
     }
@@ -198,18 +211,27 @@ impl<'a> Stock<'a> {
         for list in &mut lists {
             self.name_blocks(list).await?;
         }
-        let found = self.table.compare(&expected(&lists)).await?;
-        let present = Vec::from_iter(expected(&lists).into_iter().filter(|block| found.has(block)));
+        let sought = expected(&lists);
+        let found = self.table.compare(&sought).await?;
+        let present = Vec::from_iter(sought.iter().copied().filter(|block| found.has(block)));
         let lifetimes = self.table.lifetimes(&present).await?;
         let is_missing = |block: &Block| found.missing.contains_key(&block.id);
         let is_cured = |block: &Block| is_missing(block) && cure.is_some_and(|cure| cure.covers(block));
         let is_accepted = |block: &Block| cure != Some(Cure::Refill) && is_cured(block);
+        let is_named_better = |block: &Block| {
+            block.has_only_day()
+                && sought
+                    .binary_search_by_key(&block.id, |own| own.id)
+                    .is_ok_and(|at| !sought[at].has_only_day())
+        };
         for list in &mut lists {
             let mut amended = list.receipts.clone();
             for Receipt { blocks, is_withdrawn, .. } in &mut amended {
                 let Some(blocks) = blocks else { continue };
                 *is_withdrawn &= !blocks.iter().any(is_accepted);
-                blocks.retain(|block| !found.expired.contains(&block.id) && !is_accepted(block));
+                blocks.retain(|block| {
+                    !found.expired.contains(&block.id) && !is_accepted(block) && !is_named_better(block)
+                });
                 *is_withdrawn |= cure == Some(Cure::Refill) && blocks.iter().any(is_missing);
                 for block in blocks {
                     block.lifetime = lifetimes.get(&block.id).copied().or(block.lifetime);
@@ -290,7 +312,11 @@ fn in_force(lists: &[ReceiptList]) -> impl Iterator<Item = &Receipt> {
     all.filter(move |own| !own.is_withdrawn || !delivered.contains(&own.file))
 }
 
+/// In the order of their ids, each with its exact times if any receipt has those.
 fn expected(lists: &[ReceiptList]) -> Vec<Block> {
-    let blocks = in_force(lists).flat_map(|receipt| receipt.blocks.iter().flatten());
-    BTreeMap::from_iter(blocks.map(|block| (block.id, *block))).into_values().collect()
+    let mut blocks =
+        Vec::from_iter(in_force(lists).flat_map(|receipt| receipt.blocks.iter().flatten().copied()));
+    blocks.sort_unstable_by_key(|block| (block.id, block.has_only_day()));
+    blocks.dedup_by_key(|block| block.id);
+    blocks
 }

@@ -25,15 +25,14 @@ impl ShipperCursor {
         let end = oldest.as_ref().map_or(u64::MAX, |file| file.minutes.start + reach);
         let (noted, first_kept) =
             (self.accounted().await?, Expired::read(&self.sink).await?.before(FileKind::Records));
-        let start = match (noted, self.receipt_minute(0..u64::MAX, WalkOrder::OldestFirst).await?, &oldest) {
-            (Some(minute), ..) => minute,
+        let start = match (noted, self.receipt_minute(0..u64::MAX, WalkOrder::OldestFirst).await?) {
+            (Some(minute), _) => minute,
             // Files of its first minute may have gone before the shipper began.
-            (None, Some(first), _) => (first + 1).max(first_kept.unwrap_or(0)),
-            (None, None, Some(file)) => {
-                let start = file.minutes.start.max(first_kept.unwrap_or(0));
+            (None, Some(first)) => (first + 1).max(first_kept.unwrap_or(0)),
+            (None, None) => {
+                let start = oldest.as_ref().map(|file| file.minutes.start).max(first_kept).unwrap_or(0);
                 self.lost_within(start..end).await?.last().map_or(start, |minute| minute + 1)
             }
-            (None, None, None) => return Ok(()),
         };
         let lost = self.lost_within(start.max(from_minute)..end).await?;
         for &minute in &lost {
@@ -41,11 +40,13 @@ impl ShipperCursor {
         }
         if let Some(file) = &oldest {
             let stretch = self.traceless(start.max(from_minute)..file.minutes.start).await?;
-            // A node's file names the commit before it. Nothing shows what came before one of `analyze`.
-            let may_follow_others = !is_nodes_commit(&file.name)
+            // A node's file names the commit before it. Nothing shows what came before one of `analyze`, so it may be
+            // the first that an empty sink has got.
+            let may_follow_others = start > 0
+                && !is_nodes_commit(&file.name)
                 && first_kept.is_none()
                 && !self.delivered(folder_of(&file.path)).await?.contains(&file.path);
-            if !stretch.is_empty() && (may_follow_others || lost.range(stretch.start..).next().is_some()) {
+            if !stretch.is_empty() && (may_follow_others || lost.range(stretch.clone()).next().is_some()) {
                 self.note_lost(stretch).await?;
             }
         }

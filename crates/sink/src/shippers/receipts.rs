@@ -22,6 +22,7 @@ use crate::SinkError;
 
 const DELIVERED: &str = "-";
 const WITHDRAWN: &str = "again";
+const DAY_SECONDS: u64 = 60 * DAY_MINUTES;
 const READS_AT_ONCE: usize = 16;
 
 /// Rows of one file and one UTC day, which a table has stored at once. Times are in seconds.
@@ -45,6 +46,20 @@ pub struct Lifetime {
 }
 
 impl Block {
+    /// One of which only the day is known.
+    pub fn of_day(id: u64, day: u64) -> Block {
+        Block { id, first: day * DAY_SECONDS, last: (day + 1) * DAY_SECONDS - 1, lifetime: None }
+    }
+
+    pub fn has_only_day(&self) -> bool {
+        self.last - self.first == DAY_SECONDS - 1
+    }
+
+    /// The earliest second in which its last row may lie.
+    pub fn ends_from(&self) -> u64 {
+        if self.has_only_day() { self.first } else { self.last }
+    }
+
     pub fn parse(word: &str) -> Option<Block> {
         let mut numbers = word.split(':').map(|number| u64::from_str_radix(number, 16).ok());
         let (id, first, length) = (numbers.next()??, numbers.next()??, numbers.next()??);
@@ -125,6 +140,13 @@ impl ShipperCursor {
             self.write_receipts(&place, all.into_values()).await?;
         }
         Ok(())
+    }
+
+    /// Expects blocks that an earlier release has shipped, whose files and receipts may be gone.
+    pub async fn note_earlier_blocks(&self, day: u64, blocks: Vec<Block>) -> Result<(), SinkError> {
+        let file = format!("{}/earlier", day_folder(RECORDS, day));
+        let receipt = Receipt { blocks: Some(blocks), ..Receipt::plain(&file) };
+        self.write_receipts(&format!("{file}.blocks"), [&receipt].into_iter()).await
     }
 
     /// The days that have receipts, counted from the Unix epoch.

@@ -12,6 +12,8 @@ use crate::SinkError;
 
 const MARK: &str = ".table";
 const SINK_ID: &str = "sink-id";
+/// It is there while the receipts lack the blocks that an earlier release has shipped.
+const UPGRADING: &str = "upgrading";
 const COPIES_AT_ONCE: usize = 16;
 /// Begins the id of a table, which ends with `@` and its server's.
 pub const TABLE_ID_PREFIX: &str = "table-";
@@ -60,6 +62,22 @@ impl ShipperCursor {
         self.forget_accounted().await?;
         self.forget_late_gaps().await?;
         self.delete_under(&self.path(RECORDS)).await
+    }
+
+    /// For a cursor that was registered before this run. If its marks are an earlier release's, it begins an upgrade.
+    pub async fn begin_upgrade(&self) -> Result<(), SinkError> {
+        if self.target_marks("").await?.1.iter().all(|mark| is_table_number(mark)) {
+            self.sink.put(&self.path(UPGRADING), Default::default()).await?;
+        }
+        Ok(())
+    }
+
+    pub async fn is_upgrading(&self) -> Result<bool, SinkError> {
+        Ok(self.sink.entries(&self.folder()).await?.files.contains(&self.path(UPGRADING)))
+    }
+
+    pub async fn end_upgrade(&self) -> Result<(), SinkError> {
+        self.sink.delete(&self.path(UPGRADING)).await
     }
 
     /// The cursors that ship the same addresses to a table of the same name as this `id`'s, the latest to run first. There are none
@@ -140,11 +158,14 @@ impl ShipperCursor {
     }
 }
 
-/// A table is asked for the blocks in its receipts, so those may follow its name to another server. Release 0.8.0 knew a table
-/// only by 32 digits.
+/// A table is asked for the blocks in its receipts, so those may follow its name to another server.
 fn shares_receipts(id: &str, other: &str) -> bool {
-    let is_number = other.len() == 32 && u128::from_str_radix(other, 16).is_ok();
-    id.starts_with(TABLE_ID_PREFIX) && (is_number || table_name(id) == table_name(other))
+    id.starts_with(TABLE_ID_PREFIX) && (is_table_number(other) || table_name(id) == table_name(other))
+}
+
+/// Release 0.8.0 knew a table only by 32 digits.
+fn is_table_number(id: &str) -> bool {
+    id.len() == 32 && u128::from_str_radix(id, 16).is_ok()
 }
 
 fn table_name(id: &str) -> &str {

@@ -100,3 +100,22 @@ fn a_search_fails_on_the_minutes_of_oldest_files_that_were_deleted_unshipped() {
     fail_with(&mut rig.search(""), "records of 2026-01-02 23:59, which left the sink");
     succeed(&mut rig.search("--from 2026-01-03"));
 }
+
+#[test]
+fn a_shipper_that_began_in_an_empty_sink_misses_its_first_files_only_if_they_are_deleted() {
+    for is_deleted in [false, true] {
+        let mut source = Source::new();
+        let pass = |source: &Source| source.ship("--to - --once --from 2025-01-01");
+        succeed(&mut pass(&source));
+        for day in 0..2 {
+            source.maker.time = START + day * DAY;
+            source.add(&format!("analyze-0-{day}"), 3);
+        }
+        if is_deleted {
+            delete(&source, &["connections"], &DAYS[..1]);
+            fail_with(&mut pass(&source), "records of 2026-01-01 23:59,");
+        } else {
+            succeed(&mut pass(&source));
+        }
+    }
+}

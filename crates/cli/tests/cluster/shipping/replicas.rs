@@ -34,8 +34,6 @@ fn one_server_of_a_replicated_table_gets_each_record_once_and_can_be_refilled() 
     rig.assert_whole();
     rig.alter("DELETE WHERE client_port >= 0");
     succeed(&mut rig.ship("--refill"));
-    // The rights that release 0.8.0 named are enough to go on.
-    rig.server.deny(r"system\.(replicas|detached_parts)");
     rig.add_day(2);
     rig.assert_whole();
 }
@@ -56,12 +54,12 @@ fn a_replica_that_is_behind_is_waited_for_and_makes_no_block_come_twice() {
 }
 
 #[test]
-fn a_replica_that_does_not_say_how_far_it_is_gets_no_block_a_second_time() {
+fn a_replica_that_does_not_say_how_far_it_is_gets_no_block() {
     let Some(rig) = start() else { return };
     rig.server.rewrite(&[REPLICATED, BEHIND]);
     rig.server.deny(r"system\.replicas");
-    (0..2).for_each(|_| _ = fail_with(&mut rig.ship("--once"), "system.replicas"));
-    assert_eq!(rig.rows(), 3);
+    fail_with(&mut rig.ship("--once"), "system.replicas");
+    assert_eq!(rig.rows(), 0);
 }
 
 #[test]

@@ -239,11 +239,6 @@ fn a_detached_day_comes_twice_by_no_running_shipper_start_refill_or_lost_cursor(
     for cure in ["--refill", "--accept-missing"] {
         fail_with(&mut rig.ship(cure), "has detached parts");
     }
-    // A question that is denied has no answer.
-    rig.server.deny(r"system\.detached_parts");
-    fail_with(&mut rig.ship("--refill"), "system.detached_parts");
-    rig.assert_reported();
-    rig.server.deny("");
 
     std::fs::remove_dir_all(rig.source.sink().join("shippers")).unwrap();
     let anew = Job::start(&mut rig.ship(""));

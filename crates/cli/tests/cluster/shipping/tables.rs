@@ -57,17 +57,22 @@ fn a_share_that_finds_the_table_empty_leaves_the_others_receipts() {
 }
 
 #[test]
-fn a_shipper_with_few_rights_delivers_and_reports_but_refills_nothing() {
+fn a_shipper_needs_only_the_manuals_rights_and_sends_nothing_on_a_denied_question() {
     let Some(mut rig) = Rig::start() else { return };
     succeed(&mut rig.ship("--once"));
-    rig.server.deny(r"system\.(detached_parts|backups)|^(ALTER|CREATE)");
+    rig.server.deny(r"system\.backups|^(ALTER|CREATE)");
     (1..3).for_each(|day| rig.add_day(day));
     rig.assert_whole();
-    rig.server.sql("TRUNCATE TABLE flows.records");
-    fail_with(&mut rig.ship("--refill"), "system.detached_parts");
-    rig.assert_reported();
     rig.server.deny(r"system\.backups");
+    rig.alter("DROP PARTITION '2026-01-02'");
     fail_with(&mut rig.ship("--refill"), "system.backups");
+    rig.assert_reported();
+
+    // As after a kill between an insert and its receipt.
+    rig.alter("DETACH PARTITION '2026-01-03'");
+    std::fs::remove_dir_all(rig.source.sink().join("shippers")).unwrap();
+    rig.server.deny(r"system\.detached_parts");
+    fail_with(&mut rig.ship("--once"), "system.detached_parts");
     assert_eq!(rig.rows(), 0);
 }
 

@@ -3,7 +3,7 @@
 use super::servers::ClickHouse;
 use super::source::{Source, look_up};
 use super::{KEY, assert_same_lines, json_lines, wait_for};
-use crate::harness::{fail_with, succeed};
+use crate::harness::{crosstap, fail_with, succeed};
 
 const SAMPLES: &str = "cluster/shipping/released";
 const RELEASES: [&str; 2] = ["0.7.0", "0.8.0"];
@@ -60,6 +60,26 @@ fn a_released_cursor_misses_no_restore_and_undoes_no_drop() {
         assert_eq!(look_up(&table, "--from 2026-01-02"), look_up(source.sink(), "--from 2026-01-02"));
         assert_eq!(server.sql("SELECT count() FROM flows.real WHERE last_seen < '2026-01-02'"), "0");
         succeed(&mut ship("--refill"));
+        assert_same_lines(&look_up(&table, ""), &source.lines(), release);
+    }
+}
+
+#[test]
+fn blocks_whose_files_had_left_the_sink_before_the_upgrade_are_missed_too() {
+    for release in RELEASES {
+        let Some(server) = ClickHouse::start() else { return };
+        let (source, table) = (released_source(release), restore_table(&server, release, "real"));
+        let all = source.lines();
+        for root in ["connections", "summaries", "shippers/real/connections"] {
+            std::fs::remove_dir_all(source.sink().join(root).join("2026-01-01")).unwrap();
+        }
+        let ship = |options: &str| source.ship(&format!("--name real --to {table} {options}"));
+        succeed(&mut ship("--once"));
+        assert_same_lines(&look_up(&table, ""), &all, release);
+        server.sql("ALTER TABLE flows.real DROP PARTITION '2026-01-01', DROP PARTITION '2026-01-02'");
+        fail_with(&mut crosstap(&format!("records {table}")), "rows of 2026-01-01 00:00 to 2026-01-02 12:00");
+        fail_with(&mut ship("--refill"), "rows of 2026-01-01 00:00 to 2026-01-01 23:59");
+        succeed(&mut ship("--accept-missing"));
         assert_same_lines(&look_up(&table, ""), &source.lines(), release);
     }
 }
