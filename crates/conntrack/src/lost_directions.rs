@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::ops::Range;
 
 use crosstap_packet::{FlowKey, TapId};
-use crosstap_record::{Direction, Path, Record};
+use crosstap_record::{Direction, Ending, Path, Record};
 use crosstap_slice::LostDirection;
 use crosstap_timing::{CaptureTime, MICROSECOND, MINUTE, Micros, SECOND};
 
@@ -51,12 +51,18 @@ pub struct Whereabouts {
     nowhere: u32,
     /// New connections that the tap shows both ways after all.
     here: u32,
+    /// Those that it showed both ways until the loss, and which have ended with nothing missing or have not.
+    ended: u32,
+    broken: u32,
+    /// Those that it showed one way before the loss.
+    earlier_elsewhere: u32,
+    earlier_nowhere: u32,
 }
 
 struct Inquiry {
     span: Range<CaptureTime>,
     both_ways_percent: u32,
-    /// `None` once the direction has shown elsewhere.
+    /// `None` once the direction has shown elsewhere, or was not lost.
     count: Option<Count>,
     gap: Option<Gap>,
 }
@@ -128,14 +134,21 @@ impl LostDirections {
         let age = position.saturating_since(inquiry.span.start);
         let is_found = nowhere <= allowed && allowed >= SURE;
         let is_lost = nowhere > allowed && (nowhere >= SURE || (age >= PATIENCE && nowhere >= FEW.min(all)));
+        // Two-way traffic may simply be over, and leave those that always lacked a direction.
+        let earlier_nowhere = sum(|answer| answer.earlier_nowhere);
+        let earlier = earlier_nowhere + sum(|answer| answer.earlier_elsewhere);
+        let is_as_before = sum(|answer| answer.broken) == 0
+            && sum(|answer| answer.ended) >= FEW
+            && earlier_nowhere >= SURE
+            && 2 * u64::from(nowhere) * u64::from(earlier) <= 3 * u64::from(earlier_nowhere) * u64::from(all);
         // A count that decides nothing is repeated for a longer time. Its start tells each count's answers from the last's.
         let from = if is_found || is_lost { position } else { count.from + MICROSECOND };
         inquiry.count = Some(Count::new(from, position.saturating_add(age / 2)));
         match &mut inquiry.gap {
+            None if is_found || is_as_before => inquiry.count = None,
             None if is_lost => {
                 inquiry.gap = Some(Gap { until: CaptureTime::MAX, is_doubted: false, given: BTreeMap::new() })
             }
-            None if is_found => inquiry.count = None,
             Some(gap) if is_found && gap.is_doubted => (gap.until, inquiry.count) = (position, None),
             Some(gap) => gap.is_doubted = is_found,
             None => {}
@@ -193,7 +206,7 @@ impl Inspector for Answer {
         let (Answer(Question { tap, since, from }, found), Record { c2s, s2c, .. }) = (self, &record);
         let is_here = |side: &Direction| side.taps.contains(tap);
         let is_stray = record.path == Path::NoReply || c2s.packets + s2c.packets < 2;
-        if is_stray || record.last_seen < *from || !(is_here(c2s) || is_here(s2c)) {
+        if is_stray || !(is_here(c2s) || is_here(s2c)) {
             return;
         }
         // A tap in series with this one has always shown the lost direction. One that shares its packets may have all now.
@@ -203,10 +216,20 @@ impl Inspector for Answer {
                 |other| !kept.taps.contains(other) || (other != tap && is_sprayed && !record.lacks_bytes());
             is_here(kept) && lost.taps.iter().any(shows_it)
         };
-        let is_new = record.first_seen >= since.saturating_add(ONSET);
+        let is_elsewhere = [(c2s, s2c), (s2c, c2s)].into_iter().any(is_elsewhere);
+        let (has_both, is_new) =
+            (is_here(c2s) && is_here(s2c), record.first_seen >= since.saturating_add(ONSET));
+        if has_both && !is_new && record.last_seen >= *since {
+            let has_ended =
+                record.ending != Ending::Idle && !record.lacks_bytes() && record.last_seen < *from;
+            *if has_ended { &mut found.ended } else { &mut found.broken } += 1;
+        } else if !has_both && record.first_seen < *since {
+            *if is_elsewhere { &mut found.earlier_elsewhere } else { &mut found.earlier_nowhere } += 1;
+        }
         *match () {
-            _ if [(c2s, s2c), (s2c, c2s)].into_iter().any(is_elsewhere) => &mut found.elsewhere,
-            _ if is_new && is_here(c2s) && is_here(s2c) && !record.lacks_bytes() => &mut found.here,
+            _ if record.last_seen < *from => return,
+            _ if is_elsewhere => &mut found.elsewhere,
+            _ if is_new && has_both && !record.lacks_bytes() => &mut found.here,
             _ => &mut found.nowhere,
         } += 1;
     }
@@ -232,7 +255,7 @@ mod tests {
             for shard in 0..2 {
                 for question in inquiries.questions(shard, position) {
                     inquiries.handle_answer(
-                        (question, Whereabouts { elsewhere, nowhere, here: 0 }),
+                        (question, Whereabouts { elsewhere, nowhere, ..Whereabouts::default() }),
                         (shard, 2),
                         position,
                     );

@@ -204,3 +204,17 @@ fn bursts_that_skip_no_data_end_darkness_and_brief_returns_of_the_same_connectio
     };
     assert_eq!([polled.collect(), flapping.collect()].map(is_late_marked), [false, true]);
 }
+
+#[test]
+fn two_way_traffic_that_ends_beside_one_way_traffic_is_no_gap_and_one_that_loses_its_replies_is() {
+    let downloads = |port: u16, count: u16| {
+        let one = |at: u16| download(port + at, i64::from(at) * 20_000, 5, 100_000);
+        sorted(&[&Vec::from_iter((0..count).flat_map(one))])
+    };
+    let one_way = split(&downloads(20_000, 3000)).0;
+    assert!(!has_gap(&run(&[&sorted(&[&one_way, &downloads(40_000, 2000)])])));
+    for is_clients in [false, true] {
+        let kept = lose(&downloads(40_000, 3000), |frame| frame.is_clients == is_clients).0;
+        assert!(has_gap(&run(&[&sorted(&[&one_way, &kept])])));
+    }
+}
