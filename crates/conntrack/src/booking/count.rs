@@ -24,14 +24,14 @@ const UNSCALED_WINDOW_BYTES: u32 = u16::MAX as u32;
 #[inline(always)]
 pub(super) fn first(
     record: &Record,
-    scope: Option<PartialScope>,
+    (scope, may_be_symmetric): (Option<PartialScope>, bool),
     traffic: Option<&mut Booking>,
     out: &mut dyn TrackerOutput,
 ) -> Counted {
     let is_surely_one_way = is_picked_up_one_way(record.handshake, record.path)
         && scope != Some(PartialScope::OwnTaps)
         && !may_be_two_way(record);
-    let standing = Standing { is_surely_one_way, ..Standing::of(scope) };
+    let standing = Standing { scope, is_surely_one_way, is_unsure: may_be_symmetric };
     let timed = Opening::of(record).filter(|_| !record.handshake.is_attempt());
     let opening = Some(standing.apply(timed.unwrap_or(Opening::untimed(record.handshake, record.path))));
     let time = first_time(record);
@@ -74,7 +74,7 @@ pub(super) fn follow(
     conn: &impl Tracked,
     record: &Record,
     (counted, baseline): (Counted, Option<&Baseline>),
-    whole: Option<PartialScope>,
+    (whole, may_be_symmetric): (Option<PartialScope>, bool),
     out: &mut dyn TrackerOutput,
 ) -> Counted {
     let earlier = conn.connection().and_then(Connection::count);
@@ -88,7 +88,9 @@ pub(super) fn follow(
         (_, None) => return Counted::Finally,
     };
     let (Some(old), Some(new)) = (old, outcome(conn, record)) else { return Counted::Finally };
-    let (standing, time) = (restated(stood, [old, &new], record, whole), began(record));
+    let (mut standing, time) = (restated(stood, [old, &new], record, whole), began(record));
+    standing.is_unsure |=
+        may_be_symmetric && old.path != new.path && standing.scope != Some(PartialScope::OwnTaps);
     let (scope, has_succeeded) = (standing.scope, old.handshake.is_attempt() && !new.handshake.is_attempt());
     for tries in earlier.filter(|_| has_succeeded).iter().flat_map(|earlier| &earlier.tries) {
         let (taps, traffic) =

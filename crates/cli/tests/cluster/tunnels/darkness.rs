@@ -5,6 +5,7 @@ use std::ops::Range;
 use crosstap_timing::{MILLISECOND, Micros, SECOND};
 
 use super::build::*;
+use crate::harness::{crosstap, succeed};
 
 const SETTING: Setting = Setting::PLAIN;
 
@@ -128,4 +129,26 @@ fn a_named_hosts_tcp_hides_no_dark_mirror_in_an_ethernet_file_and_is_counted() {
         records.iter().any(|record| record["missing_taps"][0] == "a")
     };
     assert!(has_gap(&[0..4, 9..20]) && !has_gap(&[0..4, 4..20]));
+}
+
+#[test]
+fn a_direction_that_a_tap_in_series_has_lost_widens_the_bounds_of_both_taps_and_leaves_nothing_out() {
+    let packets =
+        Vec::from_iter((0..1000).flat_map(|at| SETTING.download(at, u64::from(at) * 20 * MILLISECOND, 3)));
+    let is_kept = |(is_clients, (time, _)): &&(bool, Frame)| *is_clients || *time < 8 * SECOND;
+    let kept = Vec::from_iter(packets.iter().filter(is_kept).cloned());
+    let captures = Captures::of(&[SETTING.taps(&kept).remove(0), SETTING.taps(&packets).remove(0)]);
+    let sink = captures.dir.path().join("sink");
+    succeed(crosstap(&format!("analyze --complete {}", captures.files)).arg("--out").arg(&sink));
+    let report = crosstap("report asymmetry --by tap --format jsonl").arg(sink).output().unwrap().stdout;
+    let rows = Vec::from_iter(
+        serde_json::Deserializer::from_slice(&report).into_iter::<serde_json::Value>().map(Result::unwrap),
+    );
+    assert_eq!(rows.len(), 2);
+    for row in rows {
+        assert!(
+            row["asymmetric_min_pct"] == 0.0 && row["missing_taps"][0] == "a" && row["partial"] == 0,
+            "{row}"
+        );
+    }
 }
