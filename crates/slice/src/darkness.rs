@@ -54,6 +54,8 @@ pub(crate) struct Darkness {
     cut_at: CaptureTime,
     /// A silence that was darkness if TCP follows it at once.
     dropout: Option<Range<CaptureTime>>,
+    /// Until then, the darkness of a dropout is not told, since the connections may yet show that it hid nothing.
+    excusable_until: CaptureTime,
     /// The connections are looked at after every pause, and once in each window, where the fast paths stop anyway.
     next_look: CaptureTime,
     /// From when a crowd first stayed, and whether a long silence lay between the first frame and that.
@@ -101,6 +103,7 @@ impl Darkness {
             crowd_from: CaptureTime::MAX,
             cut_at: CaptureTime::ZERO,
             dropout: None,
+            excusable_until: CaptureTime::ZERO,
             next_look: CaptureTime::ZERO,
             first_stay: None,
             has_been_silent: false,
@@ -181,6 +184,7 @@ impl Darkness {
     pub fn verdict<'a>(&mut self, now: CaptureTime, activity: impl FnOnce() -> &'a Activity) -> Verdict {
         let silence = now.saturating_since(self.last_frame);
         let (settled, is_dark) = match (self.state, self.dropout.clone()) {
+            (State::Dark { from }, _) if now < self.excusable_until => (from, false),
             (State::Dark { .. }, _) => (if silence <= PAUSE { self.crowd_from } else { now }, true),
             (_, Some(dropout)) if now <= dropout.end + PAUSE => (dropout.start, false),
             _ if !self.owes(activity) => (now, false),
@@ -242,6 +246,9 @@ impl Darkness {
             self.next_look = Grid::new(WINDOW).step_at(time).end;
             dark = self.look(time, activity);
         }
+        if silence > PAUSE {
+            self.excusable_until = CaptureTime::ZERO;
+        }
         if silence >= DARK {
             self.has_been_silent |= !is_first && self.first_stay.is_none();
             self.cut_at = time;
@@ -260,6 +267,9 @@ impl Darkness {
         self.dropout.take_if(|dropout| time > dropout.end.saturating_add(PAUSE));
         if let Some(dropout) = self.dropout.take_if(|_| is_packet) {
             self.darken(dropout.start);
+            if activity.resumption.is_watching() {
+                self.excusable_until = dropout.start.saturating_add(DARK + PAUSE);
+            }
         }
         dark
     }
@@ -279,7 +289,7 @@ impl Darkness {
         if activity.resumption.is_unbroken() && (is_silent || self.state != State::Sound) {
             self.begin_anew(time);
             let State::Dark { from } = std::mem::replace(&mut self.state, State::Sound) else { return None };
-            return (from < self.last_frame).then_some(from..self.last_frame);
+            return (from < self.last_frame && time >= self.excusable_until).then_some(from..self.last_frame);
         }
         let census = Census::of(activity);
         let pause = time.saturating_since(census.last_packet);

@@ -56,12 +56,18 @@ impl Resumption {
             self.handle_pause(*span.start());
         }
         self.last_packet = *span.end();
+        self.is_watching()
+    }
+
+    /// Whether it will be able to tell after the next pause.
+    #[inline(always)]
+    pub fn is_watching(&self) -> bool {
         self.last_packet < self.watched_until
     }
 
     #[cold]
     fn handle_pause(&mut self, end: CaptureTime) {
-        let was_watched = self.last_packet < self.watched_until;
+        let was_watched = self.is_watching();
         for (before, since) in self.before.iter_mut().zip(&mut self.since) {
             *before = since.take().or(*before).filter(|_| was_watched);
         }
@@ -89,7 +95,7 @@ impl Resumption {
 
     /// Whether that holds for the last pause, and for most of the data since.
     pub fn is_unbroken(&self) -> bool {
-        self.last_packet < self.watched_until
+        self.is_watching()
             && self.unbroken >= FEW + self.skipped
             && 2 * self.unbroken >= self.since.iter().flatten().count()
     }

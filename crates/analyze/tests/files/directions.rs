@@ -183,9 +183,16 @@ fn senders_that_back_off_before_a_dead_link_leave_its_tap_sound() {
     let [_, frames, _] = loads();
     let before = during(&frames, 0..CHANGE_S);
     let last_segments = Vec::from_iter(split(&before).1.into_iter().rev().take(12));
-    let retries =
-        Vec::from_iter((1..9).flat_map(|count| shifted(&last_segments, ((1 << count) - 1) * 250_000)));
-    assert!(!has_gap(&run(&[&sorted(&[&before, &retries])])));
+    // With the longer timeout, the second pause is long enough to be darkness.
+    for timeout_us in [350_000, 700_000] {
+        let retries =
+            Vec::from_iter((1..8).flat_map(|count| shifted(&last_segments, ((1 << count) - 1) * timeout_us)));
+        let spread = retries
+            .iter()
+            .zip((0..12).cycle())
+            .map(|(frame, at)| Frame { time_us: frame.time_us + at * 30_000, ..frame.clone() });
+        assert!(!has_gap(&run(&[&sorted(&[&before, &Vec::from_iter(spread)])])), "{timeout_us}");
+    }
 }
 
 #[test]
