@@ -14,3 +14,44 @@ The test is `no_sound_link_is_blamed_once_the_clocks_of_close_taps_are_corrected
 | ±5 ms | 95 → 0 | 68 → 0 |
 | One 20 ms off | 84 → 0 | 56 → 0 |
 | One 200 ms off | 70 → 0 | 47 → 0 |
+
+## Options
+
+| Option | Result |
+|---|---|
+| Teach the analysis more about wrong clocks | Each earlier fix did, and left rarer seeds. |
+| Join sightings into passages first | A prototype lost 25 right answers, 19 of them without IP IDs or timestamps. Those match only by time, so it needs right clocks anyway. |
+| Correct every second, by the middle of the bounds | In the prototype it spoiled 31 of 2,169 RTTs on exact clocks, and gained nothing at 500 ppm. |
+| **Move a clock only where an effect precedes its cause** | True clocks stay. A wrong one is left off by half the difference between the delays each way: 0.5 to 2.4 ms in the prototype's lab captures with split directions. |
+| Let a shard's owner shift the slices | Not built. Packets would cross steps, and records would depend on when the owner heard. The agent corrects instead, so a slice is the same for every owner. |
+| Step a live clock | Not built. Its stamps would go back, or pile up. A slew of 1 in 64 depends on the stamp alone, so a successor cuts the same batches. |
+
+A cluster samples 16 keys a step for each tap, chosen by the tables' secret hash. Every other key costs one comparison.
+
+## On real TCP
+Three taps lay some microseconds apart, on veths between Linux routers. One link dropped 4%, and 40 connections began each second. At d0a43451:
+
+| Set-up | Result |
+|---|---|
+| Live pipes, the third clock 200 ms behind; 3,449 connections | It was named, and corrected by 0.200000 s. The order came 8 s after the start. One connection put 4 losses on two taps that are no neighbours, during the slew. |
+| Interfaces, the middle mirror 200 ms late; a takeover, then the leader's and the agent's deaths | The correction held, and the takeover left no gap. |
+
+Hence a tap's links are not named while its clock is out of order.
+
+## Wrong guesses
+The testers that found the last five are models.
+
+| Guess | What showed | Now |
+|---|---|---|
+| A dead band of 20 µs keeps scatter from moving sound clocks | 13 of 3,000 connections blamed a sound link again | Each bound of copies allows for its own scatter |
+| Each wrong clock can go to its own middle | Two sprayed taps on one wrong clock were parted, and `reordered` was null in 153 directions | Clocks that agree move together |
+| Right clocks can only help the accuracy gate | Seven cells failed. Wrong clocks had hidden three misreadings of a mirror's copies, and acknowledgements that outlast a capture | Those are mended. See [accuracy](../docs/accuracy.md#against-the-last-release) for the rest |
+| The scatter below the median will do | A step made it as wide as the step, and the correction half as large again | The smaller side counts |
+| One offset fits a file | A step moved the time in which the clock was true | Files are followed stretch by stretch |
+| The clock with the most conflicts is the wrong one | Beside two clocks 3 ms apart, one that was an hour off stayed | Conflicts count by their size |
+| Of two, the later tap may as well be moved | The sound one was named | Wider bounds with a third decide |
+| A lower TTL is downstream | A firewall that raised it moved a true clock by 7.6 ms. Trusting only worn TTLs did not help | Without traffic back, a TTL only places a clock that is wrong anyway |
+
+## Closed connections
+A clock that errs by over `idle-timeout` shows a connection twice. Keeping every closed connection as a dormant one would take some 180 M entries at full load, in every chain of deltas.
+Live agents refuse such stamps, and `analyze` and `replay` correct them. So only shards that separate agents feed from files remember closed connections, in memory.

@@ -17,4 +17,4 @@ if an established one has its ISN, and was seen only at other taps. A device tha
 
 Test: `a_tap_in_series_whose_clock_errs_by_over_the_timeout_gives_no_second_whole_record`.
 
-Left: nothing is remembered of a connection that has closed. Keeping its ISN for the resume window would cure that, and was not tried.
+Connections that have closed are [remembered too](../one-clock-estimator.md#closed-connections), where it can matter.

@@ -41,5 +41,6 @@ Correcting only that time was not built. A download without timestamps times its
 **Cost.** Large captures of several taps are read once or twice more. The gap also marks short connections of that time, whose round trips are right. In the tester's capture of 300 s, half of it slewed, no record stayed whole.
 
 **Left.** We slewed one tap of five generated sets. 20 ms in 40 s and a step of 100 ms were each found in four, and 5 ms in one. The set that showed nothing had 200 packets a second.
-A cluster compares no clocks. One connection alone cannot always tell: a download without timestamps whose tap's clock gains has the same headers as one whose queue grows, until it ends.
-The expected failure is `a_slew_that_nothing_has_found_leaves_a_round_trip_right_or_null`.
+One connection alone cannot always tell: a download without timestamps whose tap's clock gains has the same headers as one whose queue grows, until it ends.
+
+[One estimator](../one-clock-estimator.md) has since replaced the gap by nulls, also in a cluster. The code is in `clocks/src/moves.rs`.

@@ -47,7 +47,8 @@ impl PrescanReader for IntoBlocks {
 }
 
 fn open_captured(captured: CapturedTap, prescanned: Prescanned<Inlet>) -> TapInput {
-    let (clock_correction, span, depth) = (captured.clock_offset, captured.span(), captured.tunnel_depth);
+    let (clock_correction, span, depth) =
+        (captured.largest_clock_offset(), captured.span(), captured.tunnel_depth);
     let clock_moves = captured.clock_moves.clone().into();
     let (mut inlet, end) = prescanned.unzip();
     let block_bytes = inlet.as_mut().map_or(0, |inlet| inlet.queue().held_bytes());

@@ -9,6 +9,8 @@ use crate::evidence::{Precedence, Proof};
 
 /// Fewer connections bound no clock.
 const MANY_CONNECTIONS: usize = 10;
+/// No packet takes longer from one tap to the next.
+const LONGEST_LINK: SignedMicros = SignedMicros::from_millis(100);
 /// Stands for no bound. Two of these can be added.
 pub(crate) const UNBOUND: i64 = 1 << 60;
 
@@ -16,6 +18,8 @@ pub(crate) const UNBOUND: i64 = 1 << 60;
 pub struct Bounds {
     /// In microseconds, by the first tap and then the second.
     pub(crate) most: Vec<Vec<i64>>,
+    /// These prove no clock wrong. They only place one that others do.
+    pub(crate) doubtful: Vec<(usize, usize, SignedMicros)>,
 }
 
 /// What the delays of one way's connections bound, if they are many.
@@ -34,7 +38,7 @@ pub(crate) fn bound_of(proof: Proof, mut delays: Vec<SignedMicros>) -> Option<Si
 impl Bounds {
     pub fn none(taps: usize) -> Bounds {
         let row = |from| (0..taps).map(|to| if from == to { 0 } else { UNBOUND }).collect();
-        Bounds { most: (0..taps).map(row).collect() }
+        Bounds { most: (0..taps).map(row).collect(), doubtful: Vec::new() }
     }
 
     /// Takes one precedence for each connection and way.
@@ -50,9 +54,14 @@ impl Bounds {
     pub(crate) fn of_ways(taps: usize, ways: BTreeMap<(TapId, TapId, Proof), SignedMicros>) -> Bounds {
         let mut bounds = Bounds::none(taps);
         for (&(from, to, proof), &most) in &ways {
-            // A firewall may raise the TTL.
-            if proof != Proof::Ttl || !ways.contains_key(&(from, to, Proof::RoundTrip)) {
-                bounds.add(from.into(), to.into(), most);
+            // A firewall that raises the TTL turns the link round, and the packets that come back show that.
+            let has = |from, to, proof| ways.contains_key(&(from, to, proof));
+            match proof {
+                Proof::Ttl if has(from, to, Proof::RoundTrip) => {}
+                Proof::Ttl if most >= -LONGEST_LINK && !has(to, from, Proof::Ttl) => {
+                    bounds.doubtful.push((from.into(), to.into(), most))
+                }
+                _ => bounds.add(from.into(), to.into(), most),
             }
         }
         bounds

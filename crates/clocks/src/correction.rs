@@ -2,13 +2,15 @@
 
 use std::ops::Range;
 
-use crosstap_timing::{CaptureTime, ClockMove, SignedMicros};
+use crosstap_timing::{CaptureTime, ClockMove, Micros, SignedMicros};
 use serde::{Deserialize, Serialize};
 
 use crate::solver::Offset;
 
 /// A correction changes by one part in so many of the time that passes. Times on one clock are wrong by as much meanwhile.
 const SLEW: u64 = 64;
+/// No drift calls for so large a change. The clock has stepped or slewed within its evidence.
+const SUDDEN: Micros = Micros::from_millis(25);
 
 /// It depends on the stamp alone, so two agents of a tap give a frame the same time. No time goes back.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -40,12 +42,23 @@ impl Correction {
         (0..4).fold(self.before, |taken, _| self.at(time.saturating_add_signed(taken)))
     }
 
-    /// Its slew, unless that is harmless.
-    pub fn as_move(self) -> Option<ClockMove> {
+    /// Whether it changes by more than is harmless.
+    pub fn is_large(self) -> bool {
+        self.target.abs_diff(self.before) >= ClockMove::HARMLESS
+    }
+
+    /// What a large one spoils: round trips while it slews, and the order of the taps until then. `found` is the time of its evidence.
+    pub fn as_moves(self, found: Range<CaptureTime>) -> Vec<ClockMove> {
         let Range { start, end } = self.slew();
-        let clock_move =
-            ClockMove { span: self.apply(start)..self.apply(end), grace: SLEW * ClockMove::HARMLESS };
-        (self.target.abs_diff(self.before) >= ClockMove::HARMLESS).then_some(clock_move)
+        let slew = ClockMove { span: self.apply(start)..self.apply(end), grace: SLEW * ClockMove::HARMLESS };
+        let disorder = ClockMove::disorder(found.start..found.end.max(slew.span.end));
+        let step = ClockMove { span: found, grace: Micros::ZERO };
+        let is_sudden = self.target.abs_diff(self.before) >= SUDDEN;
+        [Some(disorder), is_sudden.then_some(step), Some(slew)]
+            .into_iter()
+            .flatten()
+            .filter(|_| self.is_large())
+            .collect()
     }
 
     /// The stamps during which it changes.

@@ -11,12 +11,14 @@
 //! | `far` | Does so by few, for files whose clocks are further apart than live ones may be. |
 //! | `solver` | Decides which clocks to move, and how far. |
 //! | `moves` | Finds when two clocks moved against each other, which spoils round trips. |
+//! | `course` | Follows such clocks through their files. |
 //! | `sampler`, `steering`, `correction` | Follow a cluster's running clocks, and change their stamps without a step. |
 //!
 //! journal/one-clock-estimator.md has the reasons.
 
 mod bounds;
 mod correction;
+mod course;
 mod evidence;
 pub mod far;
 pub mod flows;
@@ -29,6 +31,7 @@ mod steering;
 
 pub use bounds::Bounds;
 pub use correction::{ClockOrder, Correction, Finding};
+pub use course::Course;
 pub use evidence::{Evidence, Precedence, Proof};
 pub use matching::{TapSample, for_each_match};
 pub use sampler::KeySampler;

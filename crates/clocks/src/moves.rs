@@ -52,7 +52,7 @@ impl Delay {
 
 /// Whether the series moves as it would if a clock did.
 pub fn moves(series: &[Delay]) -> bool {
-    Course::of(series).is_some()
+    Trend::of(series).is_some()
 }
 
 impl Delays {
@@ -77,6 +77,11 @@ impl Delays {
         delays
     }
 
+    /// Whether the copies between some two taps move as they would if a clock did.
+    pub fn have_moving_copies(&self) -> bool {
+        self.0.values().filter_map(|all| all.get(&COPIES)).any(|copies| moves(copies))
+    }
+
     /// Those from `time` on. The series are in order.
     pub(crate) fn since(&self, time: CaptureTime) -> Delays {
         let recent = |all: &Vec<Delay>| all[all.partition_point(|own| own.time < time)..].to_vec();
@@ -94,9 +99,9 @@ impl Delays {
         let mut found = BTreeMap::<_, Vec<ClockMove>>::new();
         for (&(from, to), forth) in &self.0 {
             let Some(back) = self.0.get(&(to, from)) else { continue };
-            for course in forth.values().filter_map(|series| Course::of(series)) {
-                if course.is_shared_by(back.values(), -1) && course.is_shared_by(forth.values(), 1) {
-                    found.entry((from.min(to), from.max(to))).or_default().extend(course.moves());
+            for trend in forth.values().filter_map(|series| Trend::of(series)) {
+                if trend.is_shared_by(back.values(), -1) && trend.is_shared_by(forth.values(), 1) {
+                    found.entry((from.min(to), from.max(to))).or_default().extend(trend.moves());
                 }
             }
         }
@@ -134,24 +139,24 @@ fn without_overlaps(mut moves: Vec<ClockMove>) -> Vec<ClockMove> {
 type Levels = [Option<(SignedMicros, CaptureTime)>; PARTS];
 
 /// How one series' least delays go, if they move by much more than their noise.
-struct Course {
+struct Trend {
     first: CaptureTime,
     part: Micros,
     levels: Levels,
     noise: SignedMicros,
 }
 
-impl Course {
-    fn of(series: &[Delay]) -> Option<Course> {
+impl Trend {
+    fn of(series: &[Delay]) -> Option<Trend> {
         series.get(LEAST_LEVELS - 1)?;
         // The timers of two applications can part just as two clocks do.
         let series = &Vec::from_iter(series.iter().copied().filter(|delay| delay.is_bare));
         let times = series.iter().map(|delay| delay.time);
         let (first, last) = (times.clone().min()?, times.max()?);
         let part = Micros::from_micros((last - first).as_micros() / PARTS as u64 + 1);
-        let mut course = Course { first, part, levels: [None; PARTS], noise: SignedMicros::ZERO };
-        course.levels = course.levels_of(series);
-        let known = Vec::from_iter(course.levels.into_iter().flatten());
+        let mut trend = Trend { first, part, levels: [None; PARTS], noise: SignedMicros::ZERO };
+        trend.levels = trend.levels_of(series);
+        let known = Vec::from_iter(trend.levels.into_iter().flatten());
         // How far a level lies from the line between its neighbours. A slew has only two such corners.
         let off_line = |&[(before, start), (level, time), (after, end)]: &[(SignedMicros, CaptureTime);
                              3]| {
@@ -161,15 +166,15 @@ impl Course {
         };
         let mut corners = Vec::from_iter(known.array_windows().map(off_line));
         corners.sort_unstable();
-        course.noise = *corners.get(corners.len() / 2).filter(|_| known.len() >= LEAST_LEVELS)?;
+        trend.noise = *corners.get(corners.len() / 2).filter(|_| known.len() >= LEAST_LEVELS)?;
         // A queue or a delayed ACK raises a level or two, whereas a clock stays where it has moved.
-        for (at, (level, _)) in course.levels.iter_mut().flatten().enumerate() {
+        for (at, (level, _)) in trend.levels.iter_mut().flatten().enumerate() {
             let at = at.clamp(1, known.len() - 2);
             let reach = at.min(known.len() - 1 - at).min(2);
             let mut around = Vec::from_iter(known[at - reach..=at + reach].iter().map(|&(level, _)| level));
             *level = *around.select_nth_unstable(reach).1;
         }
-        course.is_followed_by(&course.levels, 1).map(|_| course)
+        trend.is_followed_by(&trend.levels, 1).map(|_| trend)
     }
 
     /// A connection's other direction may begin a little earlier, and end later.
@@ -194,7 +199,7 @@ impl Course {
         let apart = Vec::from_iter(both.iter().map(|&(own, other)| other * sign - own));
         let usual = *apart.clone().select_nth_unstable(both.len() / 2).1;
         let follows = Vec::from_iter(apart.iter().map(|&apart| (apart - usual).abs() <= widest / AGREEMENT));
-        // Standing still must not pass for following a course that mostly does.
+        // Standing still must not pass for following a trend that mostly does.
         let ends = [both[0].0, both[0].0 + widest].map(|end| {
             both.iter()
                 .zip(&follows)

@@ -17,7 +17,7 @@ pub struct Clock {
     pub correction: SignedMicros,
     /// It is wrong, however many agree with it.
     pub is_unset: bool,
-    /// Of two clocks that contradict as many others, the one with more of this is moved, or else the later one.
+    /// Of two clocks that contradict the others alike, the one with more of this is moved.
     pub doubt: u64,
 }
 
@@ -42,18 +42,47 @@ impl std::fmt::Display for Offset {
 impl Bounds {
     /// What to take off each clock's stamps. The bounds are those of the uncorrected clocks.
     pub fn solve(&self, clocks: &[Clock]) -> Vec<SignedMicros> {
+        let targets = self.place(clocks);
+        let of_moved = self
+            .doubtful
+            .iter()
+            .filter(|&&(from, to, _)| !(targets[from].is_zero() && targets[to].is_zero()));
+        let mut closer = self.clone();
+        match of_moved.map(|&(from, to, most)| closer.add(from, to, most)).count() {
+            0 => targets,
+            _ => closer.place(clocks),
+        }
+    }
+
+    pub(crate) fn are_kept_by(&self, clocks: &[Clock]) -> bool {
         let current = Vec::from_iter(clocks.iter().map(|clock| clock.correction.as_micros()));
-        let left = self.clone().less(&current);
-        if current.iter().all(|&own| own == 0) && left.most.iter().flatten().all(|&most| most >= -ROUNDING) {
+        self.clone().less(&current).most.iter().flatten().all(|&most| most >= -ROUNDING)
+    }
+
+    fn place(&self, clocks: &[Clock]) -> Vec<SignedMicros> {
+        if clocks.iter().all(|clock| clock.correction.is_zero()) && self.are_kept_by(clocks) {
             return vec![SignedMicros::ZERO; clocks.len()];
         }
-        let left = left.closed();
+        let current = Vec::from_iter(clocks.iter().map(|clock| clock.correction.as_micros()));
+        let left = self.clone().less(&current).closed();
+        // It is least for the median clock.
         let faults = |a: usize| {
-            (0..clocks.len()).filter(|&b| left.most[a][b].min(left.most[b][a]) < -ROUNDING).count()
+            let broken = (0..clocks.len()).map(|b| left.most[a][b].min(left.most[b][a]));
+            broken.filter(|&most| most < -ROUNDING).map(|most| -i128::from(most)).sum::<i128>()
+        };
+        // Of two clocks that contradict each other, the wrong one also lies off the middle of its wider bounds.
+        let eccentricity = |a: usize| {
+            let pairs = (0..clocks.len()).map(|b| [left.most[a][b], left.most[b][a]]);
+            let sound = pairs.filter(|both| both.iter().all(|most| (0..UNBOUND).contains(most)));
+            sound
+                .map(|[ahead, behind]| {
+                    1000 * u128::from(ahead.abs_diff(behind)) / (ahead + behind + 1) as u128
+                })
+                .sum::<u128>()
         };
         let mut order = Vec::from_iter(0..clocks.len());
         order.sort_by_cached_key(|&tap| {
-            (clocks[tap].is_unset, faults(tap), current[tap] != 0, clocks[tap].doubt)
+            (clocks[tap].is_unset, faults(tap), current[tap] != 0, clocks[tap].doubt, eccentricity(tap))
         });
 
         let mut moves = vec![None; clocks.len()];

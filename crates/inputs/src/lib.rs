@@ -146,7 +146,7 @@ impl Grouped {
                 return Vec::from_iter(taps.iter().map(|_| None));
             }
             let prescanned = clocks::align(taps, tolerance, memory_bytes, reader);
-            let is_right = |tap: &CapturedTap| tap.clock_offset == SignedMicros::ZERO && tap.gaps.is_empty();
+            let is_right = |tap: &CapturedTap| tap.largest_clock_offset().is_zero() && tap.gaps.is_empty();
             prescanned
                 .into_iter()
                 .zip(&*taps)

@@ -132,7 +132,7 @@ impl TapReader {
             has_ended: false,
             warnings: 0,
             lacks_clock: timed().next().is_some() && timed().all(|file| file.head.lacks_clock),
-            clock: TapClock::new(tap.clock_offset, gaps, step_finder),
+            clock: TapClock::new(tap.clock_offset, gaps, step_finder).following(&tap.clock_changes),
             tap,
         }
     }

@@ -7,6 +7,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use crosstap_capture::{Compression, Interfaces, Sorting};
+use crosstap_clocks::Correction;
 use crosstap_slice::CaptureSpan;
 use crosstap_timing::{CaptureTime, ClockMove, SignedMicros};
 
@@ -25,6 +26,8 @@ pub struct CapturedTap {
     pub(crate) interfaces: Interfaces,
     /// How far the tap's clock is ahead. It is taken off every timestamp.
     pub clock_offset: SignedMicros,
+    /// What is then taken off the result, if the clock moves. See [`Course`](crosstap_clocks::Course).
+    pub(crate) clock_changes: Vec<Correction>,
     /// When the corrected clock still moves against the others, in order.
     pub clock_moves: Vec<ClockMove>,
     /// See [`Parser::depth`](crosstap_packet::Parser::depth).
@@ -45,6 +48,7 @@ impl CapturedTap {
             files,
             interfaces,
             clock_offset: SignedMicros::ZERO,
+            clock_changes: Vec::new(),
             clock_moves: Vec::new(),
             tunnel_depth: 0,
             gaps: Vec::new(),
@@ -76,6 +80,18 @@ impl CapturedTap {
 
     pub(crate) fn corrected(&self, time: CaptureTime) -> CaptureTime {
         time.saturating_add_signed(-self.clock_offset)
+    }
+
+    /// As [`corrected`](Self::corrected), with the changes of a clock that moves.
+    pub(crate) fn followed(&self, stamp: CaptureTime) -> CaptureTime {
+        let time = self.corrected(stamp);
+        self.clock_changes.iter().rfind(|own| own.from <= time).map_or(time, |own| own.apply(time))
+    }
+
+    /// The most that is taken off any timestamp, either way.
+    pub fn largest_clock_offset(&self) -> SignedMicros {
+        let later = self.clock_changes.iter().map(|own| self.clock_offset + own.target);
+        later.chain([self.clock_offset]).max_by_key(|own| own.abs()).unwrap_or_default()
     }
 
     /// How its files were grouped, for the user. `None` if it is just one file.
@@ -135,6 +151,7 @@ impl CapturedTap {
         if self.interfaces != Interfaces::All || self.clock_offset != SignedMicros::ZERO {
             (&self.interfaces, self.clock_offset).hash(hasher);
         }
+        self.clock_changes.iter().for_each(|own| (own.from, own.target).hash(hasher));
         Ok(!self.files.iter().any(|file| file.is_pipe()))
     }
 }

@@ -4,6 +4,7 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use crosstap_capture::{Burst, CaptureFile, Repair};
+use crosstap_clocks::Correction;
 use crosstap_packet::Frame;
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SignedMicros};
 
@@ -11,6 +12,9 @@ use crate::clocks::StepFinder;
 
 pub struct TapClock {
     pub offset: SignedMicros,
+    /// The changes of the offset that are not over, and how much of it is theirs.
+    changes: VecDeque<Correction>,
+    changed: SignedMicros,
     /// The time of the last frame.
     last: CaptureTime,
     has_begun: bool,
@@ -35,6 +39,8 @@ impl TapClock {
         gaps.sort_by_key(|gap| gap.start);
         TapClock {
             offset,
+            changes: VecDeque::new(),
+            changed: SignedMicros::ZERO,
             last: CaptureTime::ZERO,
             has_begun: false,
             planned: gaps.into(),
@@ -45,6 +51,23 @@ impl TapClock {
             shift: Micros::ZERO,
             unplanned_gaps: 0,
         }
+    }
+
+    pub fn following(self, changes: &[Correction]) -> TapClock {
+        TapClock { changes: changes.iter().copied().collect(), ..self }
+    }
+
+    /// Brings the offset up to a frame's timestamp. Returns the time from which it changes again.
+    fn follow_changes(&mut self, stamp: CaptureTime) -> CaptureTime {
+        let time = stamp.saturating_add_signed(self.changed - self.offset);
+        while let Some(&change) = self.changes.front().filter(|own| own.from <= time) {
+            self.offset += change.at(time) - std::mem::replace(&mut self.changed, change.at(time));
+            if time < change.slew().end && self.changes.get(1).is_none_or(|next| time < next.from) {
+                break;
+            }
+            self.changes.pop_front();
+        }
+        self.changes.front().map_or(CaptureTime::MAX, |next| next.from.saturating_add_signed(-self.changed))
     }
 
     /// Turns an ordinary frame's timestamp into its time. Any other needs [`TapClock::advance`].
@@ -81,6 +104,7 @@ impl TapClock {
         report: &mut dyn FnMut(Range<CaptureTime>),
     ) -> CaptureTime {
         let has_stepped = self.follow_step(&frame, repair);
+        let next_change = self.follow_changes(frame.time);
         let time = frame.time.saturating_add_signed(-self.offset);
         let is_after_gap = repair.after_gap || has_stepped;
         self.unplanned_gaps += u64::from(is_after_gap);
@@ -96,7 +120,7 @@ impl TapClock {
         }
         // A negative time wraps round to beyond this.
         let wrapped = CaptureTime::from_micros(i64::MAX as u64);
-        self.next_gap = self.planned.front().map_or(wrapped, |gap| gap.start.min(wrapped));
+        self.next_gap = self.planned.front().map_or(wrapped, |gap| gap.start.min(wrapped)).min(next_change);
         (self.has_begun, self.shift) = (true, repair.shift);
         self.last = time;
         time

@@ -17,6 +17,15 @@ impl ClockMove {
     /// A smaller move spoils no round trip.
     pub const HARMLESS: Micros = Micros::from_millis(1);
 
+    /// A time in which the clock stood so far off that it stamped effects before their causes.
+    pub fn disorder(span: Range<CaptureTime>) -> ClockMove {
+        ClockMove { span, grace: Micros::MAX }
+    }
+
+    pub fn is_disorder(&self) -> bool {
+        self.grace == Micros::MAX
+    }
+
     /// How far the clock moved in this time, up to what is harmless. `None` if it lies outside the move.
     pub fn within(&self, time: &Range<CaptureTime>) -> Option<Micros> {
         let shared = self.span.end.min(time.end).checked_since(self.span.start.max(time.start))?;

@@ -844,19 +844,49 @@ fn a_steady_drift_leaves_short_connections_whole_and_their_round_trips_right() {
     assert_eq!(ports, [100, 40_000]);
 }
 
-/// Forty downloads past three taps in series that are `hop_us` apart, with these clock errors.
-fn three_in_series(hop_us: i64, errors_us: [i64; 3]) -> Run {
+/// Ten downloads a second past three taps in series that are `hop_us` apart. `error_us` gives a tap's error at a time.
+fn three_in_series_for(seconds: u16, hop_us: i64, error_us: impl Fn(usize, i64) -> i64) -> Run {
     let files = ["a", "b", "c"].into_iter().zip(0..).map(|(name, place)| {
-        let mut frames = short_downloads(4, 3);
+        let mut frames = short_downloads(seconds, 3);
         for frame in &mut frames {
             let hops = if frame.is_clients { place } else { 2 - place };
-            frame.time_us += hops * hop_us + errors_us[place as usize];
+            frame.time_us += hops * hop_us + error_us(place as usize, frame.time_us - START_US);
             frame.data[22] -= hops as u8;
         }
         frames.sort_by_key(|frame| frame.time_us);
         (name, pcap(&frames))
     });
     Folder::of(&Vec::from_iter(files)).run("a b c")
+}
+
+fn three_in_series(hop_us: i64, errors_us: [i64; 3]) -> Run {
+    three_in_series_for(4, hop_us, |tap, _| errors_us[tap])
+}
+
+#[test]
+fn a_clock_that_steps_or_drifts_is_followed_and_not_moved_where_it_was_true() {
+    let true_run = three_in_series_for(60, 300, |_, _| 0);
+    let errors_us: [fn(i64) -> i64; 3] = [
+        |time_us| if time_us < 20 * SECOND { 0 } else { 200_000 },
+        |time_us| if time_us < 20 * SECOND { 0 } else { 5000 },
+        |time_us| -(time_us - 20 * SECOND).max(0) / 10_000,
+    ];
+    for (at, error_us) in errors_us.into_iter().enumerate() {
+        let run = three_in_series_for(60, 300, |tap, time_us| if tap == 0 { error_us(time_us) } else { 0 });
+        assert!(run.offsets_us[0] != 0 && run.offsets_us[1..] == [0, 0], "{at}: {:?}", run.offsets_us);
+        for right in &true_run.records {
+            let record = run.records.iter().find(|own| own.client == right.client).unwrap();
+            let is_near_step = (160..=380).contains(&(record.client.port() - 20_000));
+            let is_right = |own: Option<i32>, right: Option<i32>| {
+                own.map_or(is_near_step, |own| own.abs_diff(right.unwrap()) <= 1000)
+            };
+            assert!(is_right(record.server_rtt_us, right.server_rtt_us), "{at}: {record:?}");
+            assert!(
+                is_near_step || record.first_seen.abs_diff(right.first_seen).as_micros() <= 1000,
+                "{at}: {record:?}"
+            );
+        }
+    }
 }
 
 #[test]
@@ -880,4 +910,16 @@ fn acknowledgements_that_outlast_a_corrected_capture_by_its_offset_are_no_gap() 
     assert!(
         run.records.iter().all(|record| record.s2c.gap_bytes.is_none() && record.c2s.gap_bytes == Some(0))
     );
+}
+
+#[test]
+fn a_fast_slew_under_short_connections_with_split_directions_leaves_round_trips_right_or_null() {
+    let one = |at: u16| download(20_000 + at, i64::from(at) * 100_000, 3, 200_000);
+    let (a, mut b) = split(&Vec::from_iter((0..600).flat_map(one)));
+    b.iter_mut()
+        .for_each(|frame| frame.time_us += (frame.time_us - START_US - 20 * SECOND).clamp(0, 2_400_000) / 12);
+    for record in run_sorted(&[&a], &[&b]).records {
+        let is_near = (150..=450).contains(&(record.client.port() - 20_000));
+        assert!(record.rtt_min_us.map_or(is_near, |rtt_us| rtt_us.abs_diff(20_000) <= 1000), "{record:?}");
+    }
 }

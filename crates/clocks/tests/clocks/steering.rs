@@ -120,3 +120,16 @@ fn a_path_that_grows_longer_is_no_move() {
     };
     assert_eq!(run(120, longer, |_, _| 0).orders, <[_; 3]>::default());
 }
+
+#[test]
+fn a_firewall_that_raises_the_ttl_on_a_one_way_link_moves_no_clock() {
+    const ONE_WAY: Routes = [&[0], &[2, 1]];
+    let raised = |second| {
+        let mut talks = short(ONE_WAY)(second);
+        let behind = talks.iter_mut().flat_map(|(_, all)| all).filter(|(tap, _)| *tap == 1);
+        behind.for_each(|(_, segment)| segment.ttl = 254);
+        talks
+    };
+    assert_eq!(run(40, raised, |_, _| 0).targets_us(), [0; 3]);
+    assert_ne!(run(40, short(ONE_WAY), only(1, |_| -200_000)).targets_us(), [0; 3]);
+}

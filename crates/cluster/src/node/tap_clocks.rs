@@ -84,7 +84,7 @@ impl Node {
         let old = cluster.clock_order(tap);
         let mut order = old.clone();
         order.follow(applied, finding, self.tap_clocks.steering.newest(), latest + LEAD);
-        if order.correction != old.correction && order.correction.as_move().is_some() {
+        if order.correction != old.correction && order.correction.is_large() {
             let (name, taken) = (&cluster.taps[usize::from(tap)].spec.name, order.correction.target);
             tracing::warn!("correcting the clock of tap {name} by {:+.6} s", (-taken).as_secs_f64());
         }

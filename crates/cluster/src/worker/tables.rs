@@ -86,6 +86,8 @@ pub struct Step {
     pub paused_until: CaptureTime,
     /// About so many keys are to give evidence of the taps' clocks.
     pub sampled_keys: u32,
+    /// Whether several taps are fed from files, whose clocks may be any.
+    pub has_several_captures: bool,
 }
 
 impl Step {
@@ -141,6 +143,7 @@ impl ShardTables {
             Change::Step { step, budget_bytes, spans, .. } => {
                 self.tracker.set_budget(*budget_bytes);
                 self.tracker.set_spans(spans);
+                self.tracker.remember_closed(step.has_several_captures);
                 self.step(step, scratch, out)
             }
             &Change::Shrink { position, budget_bytes } => {

@@ -6,7 +6,7 @@ use crosstap_record::{
     Traffic,
 };
 use crosstap_tcp::{BookedDirection, Connection, Rules};
-use crosstap_timing::CaptureTime;
+use crosstap_timing::{BOOKING_PERIOD, CaptureTime};
 
 use crate::marks::FeedMarks;
 
@@ -49,7 +49,18 @@ impl BookedLinks {
             scope: period.scope,
         };
         if booking.passages.iter().flatten().any(Passage::is_news) {
-            out.book_links(&booking);
+            let time =
+                record.first_seen.max(record.last_seen.saturating_sub(BOOKING_PERIOD))..record.last_seen;
+            let is_sure = |own: &&Passage| {
+                own.is_of_stall() || !marks.clock_moves.disorder((own.up, own.down), &time, now)
+            };
+            if booking.passages.iter().flatten().all(|own| is_sure(&own)) {
+                out.book_links(&booking);
+            } else {
+                let passages =
+                    booking.passages.each_ref().map(|all| all.iter().filter(is_sure).cloned().collect());
+                out.book_links(&LinkBooking { passages, ..booking });
+            }
             book_stalls(&booking.passages, period, out);
         }
         if is_left_out {

@@ -1,7 +1,10 @@
 //! The times in which taps' clocks moved against each other.
 //!
 //! A round trip across two taps adds times that were taken at different moments, so it is wrong by as much as the clocks
-//! have moved in between. It is then null. No count depends on that, so the record stays whole.
+//! have moved in between. It is then null. While a clock stamps effects before their causes, loss may be put on the wrong one
+//! of its tap's links, so those are not named. The record stays whole.
+
+use std::ops::Range;
 
 use crosstap_packet::TapId;
 use crosstap_record::Record;
@@ -26,18 +29,20 @@ struct Known {
 
 impl ClockMoves {
     pub fn declare(&mut self, tap: TapId, clock_move: ClockMove, from: CaptureTime, time: &Timeline) {
-        let known = Known { tap, from, clock_move };
+        let (kind, known) = ((tap, clock_move.is_disorder()), Known { tap, from, clock_move });
         if !self.0.contains(&known) {
             self.0.push(known);
             self.0.sort_by_key(|own| own.clock_move.span.start);
-            self.forget(tap, time);
+            self.forget(kind, time);
         }
     }
 
     /// Every open connection that has met a past move has met all later ones.
-    fn forget(&mut self, tap: TapId, time: &Timeline) {
+    fn forget(&mut self, kind: (TapId, bool), time: &Timeline) {
         let past = time.silent_before(time.horizon());
-        let is_past = |own: &Known| own.tap == tap && own.from.max(own.clock_move.span.end) < past;
+        let is_past = |own: &Known| {
+            (own.tap, own.clock_move.is_disorder()) == kind && own.from.max(own.clock_move.span.end) < past
+        };
         let mut excess = self.0.iter().filter(|own| is_past(own)).count().saturating_sub(MOST_PAST_MOVES);
         self.0.retain(|own| {
             let goes = excess > 0 && is_past(own);
@@ -62,10 +67,25 @@ impl ClockMoves {
         self.under(record, now) >= Some(ClockMove::HARMLESS)
     }
 
+    /// Whether the clock at either end of a link was out of order in this `time`, as far as that is known at `now`.
+    #[inline]
+    pub fn disorder(&self, (up, down): (TapId, TapId), time: &Range<CaptureTime>, now: CaptureTime) -> bool {
+        self.0.iter().any(|Known { tap, from, clock_move }| {
+            clock_move.is_disorder()
+                && *from < now
+                && [up, down].contains(tap)
+                && clock_move.within(time).is_some()
+        })
+    }
+
     /// Makes null what the moves have spoiled. A side holds the clocks' whole offset, so it goes with any move.
     #[inline]
-    pub fn clear_round_trips(&self, record: &mut Record, now: CaptureTime) {
+    pub fn clear_spoiled(&self, record: &mut Record, now: CaptureTime) {
         let Some(moved) = self.under(record, now) else { return };
+        for own in [&mut record.c2s, &mut record.s2c] {
+            own.lost_between
+                .take_if(|link| self.disorder(*link, &(record.first_seen..record.last_seen), now));
+        }
         (record.client_rtt_us, record.server_rtt_us) = (None, None);
         (record.rtt_taps, record.rtt_mixes_clocks) = (None, None);
         if moved >= ClockMove::HARMLESS {

@@ -4,6 +4,7 @@
 //! exported record is marked for its whole life, and each booking only for its period.
 
 mod clock_moves;
+mod closed;
 pub(crate) mod early;
 pub(crate) mod exposure;
 pub(crate) mod late;
@@ -20,6 +21,7 @@ use crosstap_tcp::Connection;
 use crosstap_timing::{CaptureTime, MICROSECOND};
 
 use self::clock_moves::ClockMoves;
+use self::closed::ClosedConnections;
 use self::outages::{FeedOutages, Outage};
 use self::skipped_tunnels::TunnelTimes;
 use self::unwatched::{CaptureSpans, Exposure, Unwatched};
@@ -36,6 +38,7 @@ pub(crate) struct FeedMarks {
     tunnels: TunnelTimes,
     unwatched: Unwatched,
     pub clock_moves: ClockMoves,
+    pub closed: ClosedConnections,
 }
 
 impl FeedMarks {
@@ -142,7 +145,7 @@ impl FeedMarks {
         time: &Timeline,
     ) {
         if conn.connection().is_some() {
-            self.clock_moves.clear_round_trips(record, window.end);
+            self.clock_moves.clear_spoiled(record, window.end);
         }
         let mut reasons = record.partial_reasons;
         // The summaries count it all the same, so only the exported record has this reason.
@@ -221,6 +224,9 @@ impl FeedMarks {
         {
             reasons.insert(PartialReason::EarlierTapGap);
         }
+        if self.closed.is_repeated_by(record) {
+            reasons.insert(PartialReason::Ambiguous);
+        }
         if self.tunnels.touch(&window, || record.path == Path::OneWay || record.lacks_bytes()) {
             reasons.insert(PartialReason::SkippedTunnel);
         }
@@ -247,7 +253,7 @@ impl FeedMarks {
 
     #[inline]
     pub fn memory_bytes(&self) -> usize {
-        self.outages.memory_bytes() + self.lost_directions.memory_bytes()
+        self.outages.memory_bytes() + self.lost_directions.memory_bytes() + self.closed.memory_bytes()
     }
 
     pub fn delta_bytes_estimate(&self) -> usize {

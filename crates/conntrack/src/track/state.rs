@@ -72,6 +72,7 @@ impl TrackerState {
         self.dormant.handle_closed(&closed, counted, &mut self.marks, &self.time);
 
         self.marks.mark(&entry.conn, &mut record, window, &self.time);
+        self.marks.closed.add(&record);
         if self.early.close(entry, &mut record) {
             out.push(record);
         }

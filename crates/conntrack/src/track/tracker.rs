@@ -143,6 +143,11 @@ impl Tracker {
         self.state.marks.set_spans(spans, &self.state.time);
     }
 
+    /// Has it remember closed connections in a sixteenth of its budget, to mark one that a wrong clock shows again.
+    pub fn remember_closed(&mut self, remembers: bool) {
+        self.state.marks.closed.set_room(if remembers { self.budget_bytes / 16 } else { 0 });
+    }
+
     /// Says that some tap skipped TCP in tunnels that may be real, throughout `interval`.
     pub fn declare_skipped_tunnels(&mut self, interval: Range<CaptureTime>) {
         self.state.marks.declare_skipped_tunnels(interval, &self.state.time);

@@ -5,7 +5,7 @@ use crosstap_record::Record;
 use crosstap_timing::{CaptureTime, ClockMove, Micros, SECOND};
 
 use crate::drive::Shard;
-use crate::traffic::Endpoints;
+use crate::traffic::{Endpoints, in_order};
 use crate::{IDLE, MS, START};
 
 /// A connection of 0.3 s, whose server is seen at `server_tap`. The clock of tap 0 has moved around that time, which is
@@ -34,4 +34,31 @@ fn a_move_voids_only_the_round_trips_that_it_spoils_also_after_a_failover() {
     let without_any = Record { rtt_min_us, rtt_mean_us, rtt_max_us, rtt_samples, ..without_sides };
     assert_eq!(record(1, 100 * MS, START), without_any);
     assert_eq!(record(0, Micros::ZERO, START), record(0, Micros::ZERO, CaptureTime::MAX));
+}
+
+#[test]
+fn no_link_of_a_tap_is_named_while_its_clock_is_out_of_order() {
+    let links = |wrong_tap: Option<u16>| {
+        let (mut ends, mut shard) = (Endpoints::new(1, 7), Shard::new());
+        let mut sent = Vec::from(ends.establish(START, 100 * MS));
+        sent.extend((4..14).map(|at| ends.data(START + at * 100 * MS)));
+        let at_tap = |mut packet: Packet, tap: u16| {
+            let hops = if packet.segment.sender == Side::Low { tap } else { 2 - tap };
+            packet.segment.time += u64::from(hops) * MS;
+            packet.segment.ttl = 60 - hops as u8;
+            (tap, packet)
+        };
+        if let Some(tap) = wrong_tap {
+            shard.tracker.declare_clock_move(tap, ClockMove::disorder(START..START + SECOND), START);
+        }
+        shard.feed(&in_order(
+            sent.into_iter().flat_map(|packet| (0..3).map(move |tap| at_tap(packet, tap))).collect(),
+        ));
+        shard.finish(START + 3 * IDLE);
+        shard.sums.links
+    };
+    assert!(links(None).is_superset(&[(0, 1), (1, 2)].into()));
+    assert!(
+        links(Some(2)).contains(&(0, 1)) && links(Some(2)).iter().all(|&(up, down)| up != 2 && down != 2)
+    );
 }

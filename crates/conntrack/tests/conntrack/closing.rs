@@ -123,9 +123,10 @@ fn a_connection_that_is_closed_early_for_a_65th_is_marked_in_both_pieces() {
 }
 
 /// The whole first pieces of a connection that a second tap shows `error` later than the first.
-fn whole_records_with_a_clock_error(error: Micros, closes: bool) -> usize {
+fn whole_records_with_a_clock_error(second_tap: u16, error: Micros, closes: bool) -> usize {
     let mut shard = Shard::new();
-    for (tap, start) in [(0, START), (1, START + error)] {
+    shard.tracker.remember_closed(true);
+    for (tap, start) in [(0, START), (second_tap, START + error)] {
         let mut ends = Endpoints::new(1, 7);
         shard.feed(&ends.establish(start, SECOND / 100).map(|packet| (tap, packet)));
         if closes {
@@ -140,12 +141,20 @@ fn whole_records_with_a_clock_error(error: Micros, closes: bool) -> usize {
 /// The first tap's record has left before the second tap's copies come, so only the second can be marked.
 #[test]
 fn a_tap_in_series_whose_clock_errs_by_over_the_timeout_gives_no_second_whole_record() {
-    assert_eq!(whole_records_with_a_clock_error(IDLE / 2, false), 0);
-    assert_eq!(whole_records_with_a_clock_error(2 * IDLE, false), 1, "one connection has two whole records");
+    assert_eq!(whole_records_with_a_clock_error(1, IDLE / 2, false), 0);
+    assert_eq!(
+        whole_records_with_a_clock_error(1, 2 * IDLE, false),
+        1,
+        "one connection has two whole records"
+    );
 }
 
 #[test]
-#[should_panic(expected = "one connection has two whole records")]
 fn a_clock_that_errs_by_over_the_timeout_doubles_no_closed_connection() {
-    assert_eq!(whole_records_with_a_clock_error(2 * IDLE, true), 1, "one connection has two whole records");
+    assert_eq!(whole_records_with_a_clock_error(0, 2 * IDLE, true), 2, "a device may always use one ISN");
+    assert_eq!(
+        whole_records_with_a_clock_error(1, 2 * IDLE, true),
+        1,
+        "one connection has two whole records"
+    );
 }

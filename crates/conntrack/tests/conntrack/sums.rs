@@ -1,6 +1,6 @@
 //! Bookings, added up.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crosstap_packet::TapId;
 use crosstap_record::{Booking, HandshakeOutcome, LinkBooking, Opening, PartialScope, Record, Traffic};
@@ -16,6 +16,7 @@ pub struct Sums {
     lost_on_links: i64,
     /// Also of what they leave out.
     packets_on_links: u64,
+    pub links: BTreeSet<(TapId, TapId)>,
     /// By minute.
     rtt_extremes_us: BTreeMap<u64, (u32, u32)>,
 }
@@ -87,6 +88,8 @@ impl Sums {
     pub fn book_links(&mut self, booking: &LinkBooking) {
         self.packets_on_links +=
             booking.passages.iter().flatten().map(|passage| passage.packets).sum::<u64>();
+        let with_packets = booking.passages.iter().flatten().filter(|passage| passage.packets > 0);
+        self.links.extend(with_packets.map(|passage| (passage.up, passage.down)));
         let counted = (booking.passages.iter().flatten())
             .filter(|passage| booking.scope != Some(PartialScope::OwnTaps) || passage.is_of_stall());
         self.lost_on_links += counted.map(|passage| i64::from(passage.lost)).sum::<i64>();
@@ -112,6 +115,7 @@ impl Sums {
         other.sums.iter().for_each(|((row, what), &sum)| self.add(row, what, sum));
         self.lost_on_links += other.lost_on_links;
         self.packets_on_links += other.packets_on_links;
+        self.links.extend(&other.links);
         other
             .rtt_extremes_us
             .iter()

@@ -15,9 +15,9 @@ use std::sync::Arc;
 
 use crosstap_capture::Interfaces;
 use crosstap_clocks::far::{self, Comparison, compare};
-use crosstap_clocks::moves::LEAST_SPAN;
+use crosstap_clocks::moves::{Delays, LEAST_SPAN};
 use crosstap_clocks::sieve::{HashRole, HashSighting};
-use crosstap_clocks::{Bounds, Clock, Offset, Precedence, for_each_match};
+use crosstap_clocks::{Bounds, Clock, Course, Offset, Precedence, for_each_match};
 use crosstap_timing::{CaptureTime, Micros, SignedMicros};
 use rayon::prelude::*;
 
@@ -68,8 +68,10 @@ pub fn align<R: PrescanReader>(
     }
     let widest = wholes.as_ref().unwrap_or(&samples);
     let precedences = Precedence::all(widest);
-    let delays = share_a_long_time(taps, &ties).then(|| moves::follow(taps, widest, &precedences));
-    let mut conflicts = correct(taps, &ties, precedences, tolerance);
+    let delays =
+        widest.iter().all(|sample| sample.is_whole).then(|| moves::follow(taps, widest, &precedences));
+    let copies_move = delays.as_ref().is_some_and(Delays::have_moving_copies);
+    let mut conflicts = correct(taps, &ties, precedences, copies_move, tolerance);
     for at in 0..taps.len() {
         taps[at].step_finder =
             StepFinder::new(&taps[at], &samples[at], ties.neighbours(at).map(|peer| &taps[peer]), tolerance);
@@ -104,6 +106,7 @@ fn correct(
     taps: &mut [CapturedTap],
     ties: &Ties,
     mut precedences: Vec<Precedence>,
+    copies_move: bool,
     tolerance: SignedMicros,
 ) -> BTreeSet<(usize, usize)> {
     let clocks = Vec::from_iter(taps.iter().map(|tap| Clock {
@@ -115,21 +118,28 @@ fn correct(
 
     precedences.retain_mut(|own| {
         own.delay -= far[usize::from(own.to)] - far[usize::from(own.from)];
+        own.time = own.time.saturating_add_signed(-far[usize::from(own.from)]);
         // Only a step, which is found later, explains more.
         own.delay.abs() <= tolerance
     });
-    let bounds = Bounds::of(taps.len(), Precedence::by_connection(precedences));
     let clocks = far.iter().map(|far| Clock { doubt: u64::from(!far.is_zero()), ..Clock::default() });
-    let near = bounds.solve(&Vec::from_iter(clocks));
-
-    let corrections = Vec::from_iter(far.iter().zip(&near).map(|(&far, &near)| far + near));
-    for ((tap, &correction), offset) in taps.iter_mut().zip(&corrections).zip(bounds.offsets(&near)) {
-        tap.clock_offset = correction;
-        if !correction.is_zero() {
-            let offset = Offset { ahead: correction, error: offset.and_then(|offset| offset.error) };
-            tracing::warn!("the clock of tap {} is {offset}; its times are corrected", tap.name);
+    let mut clocks = Vec::from_iter(clocks);
+    let bounds = Bounds::of(taps.len(), Precedence::by_connection(precedences.clone()));
+    let near = bounds.solve(&clocks);
+    clocks.iter_mut().zip(&near).for_each(|(clock, &near)| clock.correction = near);
+    let (courses, offsets) = (Course::all(precedences, &clocks, copies_move), bounds.offsets(&near));
+    for (((tap, far), course), offset) in taps.iter_mut().zip(far).zip(courses).zip(offsets) {
+        (tap.clock_offset, tap.clock_changes, tap.clock_moves) =
+            (far + course.first, course.changes, course.moves);
+        tap.clock_moves.sort_by_key(|own| own.span.start);
+        let error = offset.and_then(|offset| offset.error).filter(|_| tap.clock_changes.is_empty());
+        let offset = Offset { ahead: tap.largest_clock_offset(), error };
+        if !offset.ahead.is_zero() {
+            let at_most = if tap.clock_changes.is_empty() { "" } else { "up to " };
+            tracing::warn!("the clock of tap {} is {at_most}{offset}; its times are corrected", tap.name);
         }
     }
+    let corrections = Vec::from_iter(taps.iter().map(|tap| tap.clock_offset));
     far::conflicts(&ties.comparisons, &corrections, tolerance).collect()
 }
 

@@ -31,7 +31,7 @@ pub fn follow(taps: &[CapturedTap], wholes: &[Sample], precedences: &[Precedence
 /// Notes the times at which the corrected clocks still move against each other.
 pub fn note(taps: &mut [CapturedTap], delays: &Delays) {
     let find = |undo_steps: &dyn Fn(usize, CaptureTime) -> CaptureTime| {
-        let correct = |tap: usize, stamp| taps[tap].corrected(undo_steps(tap, stamp));
+        let correct = |tap: usize, stamp| taps[tap].followed(undo_steps(tap, stamp));
         let mut delays = delays.clone();
         for (&(from, to), all) in &mut delays.0 {
             for Delay { time, delay, .. } in all.values_mut().flatten() {
@@ -52,6 +52,7 @@ pub fn note(taps: &mut [CapturedTap], delays: &Delays) {
             "the clock of tap {} drifts or steps; round trips across taps are null where it moved under them",
             taps[tap].name
         );
-        taps[tap].clock_moves = moves;
+        taps[tap].clock_moves.extend(moves);
+        taps[tap].clock_moves.sort_by_key(|own| own.span.start);
     }
 }

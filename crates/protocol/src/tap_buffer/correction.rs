@@ -3,7 +3,10 @@
 use std::ops::Range;
 
 use crosstap_clocks::{ClockOrder, Correction};
-use crosstap_timing::{CaptureTime, ClockMove};
+use crosstap_timing::{CaptureTime, ClockMove, Micros};
+
+/// Busy taps show a wrong clock, and get its order, within this time.
+const FOUND_WITHIN: Micros = Micros::from_secs(16);
 
 #[derive(Default)]
 pub(super) struct ClockFollower {
@@ -47,7 +50,9 @@ impl ClockFollower {
         };
         let told = followed.as_ref().map_or(CaptureTime::ZERO, |(earlier, _)| earlier.moved_until());
         let mut moves = Vec::from_iter(order.moves.iter().filter(|own| own.span.end > told).cloned());
-        moves.extend(correction.as_move().filter(|_| correction != own));
+        if correction != own {
+            moves.extend(correction.as_moves(correction.from.saturating_sub(FOUND_WITHIN)..correction.from));
+        }
         self.followed = Some((order.clone(), correction));
         Some((correction, moves))
     }

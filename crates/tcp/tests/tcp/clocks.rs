@@ -121,18 +121,3 @@ fn a_slow_tap_whose_mirror_drops_probes_marks_nothing() {
         }
     }
 }
-
-/// Only `analyze` compares the taps' clocks, and only by long connections: see journal/bugs/clocks-that-drift.md.
-#[test]
-#[should_panic(expected = "the slew passes for another path")]
-fn a_slew_that_nothing_has_found_leaves_a_round_trip_right_or_null() {
-    let sent = transfer(ALL_HEADERS[0]);
-    let figures = |share: f64| {
-        let slew = |own: &Sighting| own.later(if own.tap == A { own.ms() * share } else { 0.0 });
-        let record = records(&Vec::from_iter(sent.iter().map(slew))).remove(0);
-        record.rtt_min_us.zip(record.rtt_max_us).filter(|_| record.partial_reasons.is_empty())
-    };
-    let (least, most) = figures(0.0).expect("the set-up is wrong");
-    let is_right = |(min, max): (u32, u32)| min.abs_diff(least).max(max.abs_diff(most)) <= 1000;
-    assert!(figures(0.001).is_none_or(is_right), "the slew passes for another path");
-}

@@ -26,6 +26,32 @@ fn corrections_ms(connections: &[Vec<Sighting>]) -> Vec<f64> {
     corrections.iter().map(|own| own.as_secs_f64() * 1e3).collect()
 }
 
+/// A connection's sightings, corrected by twenty others that pass each of the `routes` with the same wrong clock.
+pub fn corrected(
+    sightings: &[Sighting],
+    routes: [&'static [TapId]; 2],
+    (tap, ms): (TapId, f64),
+) -> Vec<Sighting> {
+    struct Sound(&'static [TapId]);
+    impl Network for Sound {
+        fn route(&self, sender: Side, _: f64) -> Vec<TapId> {
+            let taps = self.0.iter().copied();
+            if sender == Side::Low { taps.collect() } else { taps.rev().collect() }
+        }
+
+        fn drops(&mut self, _: Link, _: &Sighting) -> bool {
+            false
+        }
+    }
+    let others = routes.map(|route| {
+        let mut talk = Talk::new(Sound(route), Stack { has_ids: true, has_timestamps: true });
+        talk.open();
+        talk.burst(Side::Low, 3);
+        vec![shifted(&talk.sightings, tap, ms); 20]
+    });
+    with_errors(sightings, &Vec::from_iter(corrections_ms(&others.concat()).iter().map(|taken| -taken)))
+}
+
 fn with_errors(sightings: &[Sighting], errors_ms: &[f64]) -> Vec<Sighting> {
     sightings.iter().map(|own| own.later(errors_ms[usize::from(own.tap)])).collect()
 }

@@ -26,7 +26,7 @@ fn taken_up(is_successor: bool, now_s: u64) -> Correction {
     let taken = buffer.poll_correction(second(now_s)..second(now_s + 1)).unwrap();
     assert_eq!(buffer.poll_correction(second(now_s)..second(now_s + 1)), None);
     let moves = &buffer.queues[0].clock_moves;
-    assert!(moves.iter().map(|(_, own)| own).eq(&taken.as_move()));
+    assert!(moves.iter().map(|(_, own)| own).eq(&taken.as_moves(taken.from - 16 * SECOND..taken.from)));
     taken
 }
 
