@@ -40,7 +40,7 @@ impl Precedence {
         let sightings = samples.iter().flat_map(|sample| &sample.as_ref().sightings);
         let established: HashSet<_> =
             sightings.filter(|own| own.is_plain_ack).map(|own| own.connection).collect();
-        let mut all = Vec::new();
+        let (mut all, mut handshakes) = (Vec::new(), Vec::new());
         for group in Groups::of(samples).iter() {
             let group = Vec::from_iter(group);
             let (_, any) = group[0];
@@ -50,10 +50,15 @@ impl Precedence {
                 prove(&group, &mut |proof, (from, cause), (to, effect)| {
                     let (time, delay) = (cause.time, effect.time.signed_since(cause.time));
                     let [from, to] = [from, to].map(|tap| tap as TapId);
-                    all.push(Precedence { from, to, proof, connection: cause.connection, time, delay });
+                    let is_handshake = proof == Proof::Answer && !effect.is_plain_ack;
+                    let kind = if is_handshake { &mut handshakes } else { &mut all };
+                    kind.push(Precedence { from, to, proof, connection: cause.connection, time, delay });
                 });
             }
         }
+        // A SYN proxy answers before it replays the SYN. It also shifts the server's numbers, so nothing matches the other way.
+        let ways: HashSet<_> = all.iter().map(|own| (own.connection, own.from, own.to)).collect();
+        all.extend(handshakes.into_iter().filter(|own| ways.contains(&(own.connection, own.to, own.from))));
         all
     }
 

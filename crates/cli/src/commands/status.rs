@@ -38,8 +38,8 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     print_summary(&mut out, &status)?;
     let columns = "node site address role state shards half_open established dormant tables budget busy";
     print_table(&mut out, columns, status.nodes.iter().map(|node| node_row(node, &status)))?;
-    let columns =
-        "tap site state lag_ms gaps_ms read skipped counted refused dropped pending capture_drops clock_us";
+    let columns = "tap site state lag_ms gaps_ms read skipped counted refused dropped pending capture_drops \
+                   clock_us clock_error_us";
     Ok(print_table(&mut out, columns, status.taps.iter().map(tap_row))?)
 }
 
@@ -286,6 +286,7 @@ fn tap_row(tap: &TapStatus) -> Vec<Value> {
     });
     row.extend(counters.into_iter().map(number));
     row.push(tap.clock_offset.map_or(Value::Null, |offset| Value::Number(offset.ahead.as_micros())));
+    row.push(number(tap.clock_offset.and_then(|offset| offset.error).map(|error| error.as_micros())));
     row
 }
 

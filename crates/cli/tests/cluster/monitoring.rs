@@ -72,9 +72,10 @@ fn summed_metrics_count_everything_once_and_cover_the_alert_rules() {
     let used = used
         .into_iter()
         .filter(|name| !name.starts_with("crosstap_traffic_") && !name.starts_with("crosstap_ship_"));
-    // A finished tap has no lag.
+    // A finished tap has no lag, and these two have shown nothing of their clocks.
     let absent = used.filter(|name| values(&all, name).is_empty());
-    assert_eq!(absent.collect::<Vec<_>>(), ["crosstap_tap_lag_seconds"]);
+    let expected = ["clock_error", "clock_offset", "lag"].map(|name| format!("crosstap_tap_{name}_seconds"));
+    assert_eq!(absent.collect::<Vec<_>>(), expected);
 }
 
 #[test]

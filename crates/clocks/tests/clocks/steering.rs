@@ -1,6 +1,6 @@
 //! Running clocks that are true, off, set right, drifting or lied about.
 
-use crosstap_packet::TapId;
+use crosstap_packet::{Flags, Segment, Side, TapId};
 use crosstap_timing::{ClockMove, Micros, SECOND};
 
 use crate::traffic::*;
@@ -132,4 +132,23 @@ fn a_firewall_that_raises_the_ttl_on_a_one_way_link_moves_no_clock() {
     };
     assert_eq!(run(40, raised, |_, _| 0).targets_us(), [0; 3]);
     assert_ne!(run(40, short(ONE_WAY), only(1, |_| -200_000)).targets_us(), [0; 3]);
+}
+
+#[test]
+fn a_syn_proxy_that_answers_before_it_replays_the_syn_moves_no_clock() {
+    // Tap 0 shows what the client gets, and tap 1 what the server gets.
+    let proxied = |second: u64, at: u16| {
+        let seen = |tap, ms, sender, flags, seq, ack| {
+            let time = START + second * SECOND + Micros::from_millis(ms);
+            (tap, Segment { time, sender, flags, seq, ack, ip_id: 1 + ms as u16, ..Segment::default() })
+        };
+        let sightings = vec![
+            seen(0, 0, Side::High, Flags::SYN | Flags::ACK, 7000, 101),
+            seen(1, 20, Side::Low, Flags::SYN, 100, 0),
+            seen(1, 30, Side::Low, Flags::ACK, 101, 900_001),
+        ];
+        (1000 + 5 * second as u16 + at, sightings)
+    };
+    let outcome = run(40, |second| (0..5).map(|at| proxied(second, at)).collect(), |_, _| 0);
+    assert_eq!(outcome.targets_us(), [0; 3]);
 }
