@@ -9,7 +9,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 
 use crate::corrected::corrected;
-use crate::network::{Link, Network, Talk, link_losses};
+use crate::network::{Link, Network, Talk, link_losses, links_with_ended_stalls};
 use crate::script::*;
 
 const D: TapId = 3;
@@ -416,5 +416,22 @@ fn so_is_every_flight_although_clocks_are_far_apart() {
         let shown = corrected(&shown, [&[A, B, C], talk.network.later], (wrong.tap, wrong.ms() - right.ms()));
         let found = sum(&records(&shown), |own| own.retransmissions);
         assert_eq!(found, talk.resent, "a flight is miscounted: {about}");
+    }
+}
+
+/// The middle tap's feed stops before the link ahead of it dies, and is back before that link is.
+#[test]
+fn a_stall_that_began_in_a_middle_taps_gap_ends_on_no_later_link() {
+    for stack in Stack::ALL {
+        let mut talk = Talk::new(Outage { dead: (A, B), dead_ms: 1e3..9e3, later: &[A, B, C] }, stack);
+        talk.open();
+        talk.burst(Side::Low, 3);
+        let gap_from_ms = talk.ms;
+        talk.burst(Side::Low, 3);
+        talk.ms = 1e3;
+        talk.burst(Side::Low, 3);
+        talk.sightings.retain(|own| own.tap != B || !(gap_from_ms..5e3).contains(&own.ms()));
+        let stalled = links_with_ended_stalls(&talk.sightings);
+        assert!(!stalled.contains(&(B, C)), "{stack:?}: {stalled:?}");
     }
 }

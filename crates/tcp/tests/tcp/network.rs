@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crosstap_packet::{Flags, Marks, Side, TapId};
-use crosstap_record::Record;
+use crosstap_record::{Passage, Record};
 use crosstap_tcp::{BookedDirection, Connection, Siblings};
 use crosstap_timing::CaptureTime;
 
@@ -138,7 +138,21 @@ impl<N: Network> Talk<N> {
 
 /// The records, and the links that their pieces book loss on.
 pub fn link_losses(sightings: &[Sighting]) -> (Vec<Record>, BTreeMap<Link, u32>) {
-    let (pieces, mut losses) = (pieces_of(&KEY, sightings), BTreeMap::new());
+    let (records, passages) = passages(sightings);
+    let mut losses = BTreeMap::new();
+    for passage in passages.iter().filter(|passage| passage.lost != 0) {
+        *losses.entry((passage.up, passage.down)).or_default() += passage.lost.cast_unsigned();
+    }
+    (records, losses)
+}
+
+pub fn links_with_ended_stalls(sightings: &[Sighting]) -> Vec<Link> {
+    let stalled = passages(sightings).1.into_iter().filter(|passage| passage.ended_stall.is_some());
+    stalled.map(|passage| (passage.up, passage.down)).collect()
+}
+
+fn passages(sightings: &[Sighting]) -> (Vec<Record>, Vec<Passage>) {
+    let (pieces, mut all) = (pieces_of(&KEY, sightings), Vec::new());
     let records = Vec::from_iter(pieces.records(&RULES));
     for (member, record) in records.iter().enumerate() {
         for (sender, own) in [(Side::Low, &record.c2s), (Side::High, &record.s2c)] {
@@ -151,11 +165,8 @@ pub fn link_losses(sightings: &[Sighting]) -> (Vec<Record>, BTreeMap<Link, u32>)
                 open_after: CaptureTime::MAX,
                 now: CaptureTime::MAX,
             };
-            let passages = pieces.read(member, |piece: &Connection| piece.passages(direction, &RULES));
-            for passage in passages.iter().filter(|passage| passage.lost != 0) {
-                *losses.entry((passage.up, passage.down)).or_default() += passage.lost.cast_unsigned();
-            }
+            all.extend(pieces.read(member, |piece: &Connection| piece.passages(direction, &RULES)));
         }
     }
-    (records, losses)
+    (records, all)
 }

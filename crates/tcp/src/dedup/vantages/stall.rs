@@ -84,7 +84,10 @@ impl Vantages {
         let ended = hops.iter().find(|hop| is_over(hop));
         let ended = ended.map(|hop| (hop.link(), hop.down.since, hop.may_hide_later_stop(&hops)));
         // The retries never reached the links further on, so they say nothing of those.
-        let further = hops.iter().skip_while(|hop| !(hop.at[0] == at && hop.up.is_cut_off()));
+        // Nor is it known that they did if this vantage missed them too, in a gap of its feed.
+        let has_missed_all =
+            |Hop { up, down, .. }: &Hop| up.is_cut_off() || (down.is_cut_off() && up.missed >= down.missed);
+        let further = hops.iter().skip_while(|hop| !(hop.at[0] == at && has_missed_all(hop)));
         let further: VantageSet = further.map(|hop| hop.at[1]).collect();
         drop(hops);
         for (_, vantage) in self.list.iter_mut().enumerate().filter(|(at, _)| further.contains(*at)) {
