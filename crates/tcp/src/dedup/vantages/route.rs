@@ -255,7 +255,11 @@ impl Vantages {
         let is_old = context.is_resumed || segment.short_time() - context.origin.time > context.lag;
         match segment.flags.any(Flags::SYN) {
             // It may be the first to show the first retry.
-            true => is_old && (sender.has(SeenFlags::SYN_UNTIMED) || !sender.has(SeenFlags::PLAIN_ACK)),
+            true => {
+                is_old
+                    && (sender.has(SeenFlags::SYN_UNTIMED)
+                        || (!sender.has(SeenFlags::PLAIN_ACK) && context.silence > context.lag))
+            }
             false => is_old || sender.has(SeenFlags::ANY_SYN),
         }
     }
