@@ -15,7 +15,7 @@
 ## What is missing
 
 Receipts now name their blocks, and the projection `by_batch` lists those of the table. A prototype listed the 200 blocks of 40 M rows in 25 ms, and stayed right through a `WHERE` rule, an erasure and an exchange.
-Presence is compared, since rules and erasures change counts. Each day has a *tally*, its number of blocks and the exclusive or of their ids. A day whose tally has not changed is not read again.
+Fewer rows prove nothing, since rules and erasures take some. More rows than were sent prove a double. Each day has a *tally*, its numbers of blocks and rows and the exclusive or of their ids. A day whose tally has not changed is not read again.
 
 A block that a `WHERE` rule has wiped out looks like one that a restore has taken. So while the block is there, the shipper asks when the rules will delete its last row, and notes that.
 

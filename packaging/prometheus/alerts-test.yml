@@ -441,7 +441,7 @@ tests:
         eval_time: 10m
         exp_alerts:
           - exp_labels: {job: crosstap-ship, instance: a, severity: warning}
-            exp_annotations: {summary: "The table of the shipper at a has lost rows. Run that once with --refill or --accept-missing."}
+            exp_annotations: {summary: "The table of the shipper at a has lost or doubled rows. The shipper's log says what to do."}
       - alertname: CrosstapTableLostRows
         eval_time: 15m
 

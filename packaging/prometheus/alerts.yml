@@ -243,7 +243,7 @@ groups:
         for: 5m
         labels: {severity: warning}
         annotations:
-          summary: The table of the shipper at {{ $labels.instance }} has lost rows. Run that once with --refill or --accept-missing.
+          summary: The table of the shipper at {{ $labels.instance }} has lost or doubled rows. The shipper's log says what to do.
 
   # The network's own figures, from the console. Each is of one finished minute, and is absent if it is unknown.
   # Most alerts compare it with the usual one: the median of the last hour's whole minutes.

@@ -158,6 +158,7 @@ pub fn spans_text(spans: &Spans) -> Option<String> {
     Some(match all.end {
         CaptureTime::MAX if all.start == CaptureTime::ZERO => "any time".into(),
         CaptureTime::MAX => format!("{} and later", time_text(all.start)),
+        end if all.start == CaptureTime::ZERO => format!("any time before {}", time_text(end)),
         end => minutes_text(minute_of(all.start)..minutes_until(end)),
     })
 }

@@ -97,7 +97,8 @@ async fn ship(args: Args) -> anyhow::Result<()> {
     let options = Options {
         name: args.name.unwrap_or_else(|| destination.shipper_name()),
         target_name: destination.shipper_name(),
-        share: args.share,
+        // The other shares may not run, and a refill is done only once the table has every file.
+        share: if args.refill { Share::ALL } else { args.share },
         from: args.from,
         follows,
         files_at_once: args.workers.get().into(),

@@ -56,7 +56,7 @@ impl Packer for BlockNamer {
     fn finish(self, origin: &str) -> Block {
         let id = SipHasher::new().hash(format!("{origin} {}", self.rows).as_bytes());
         let [first, last] = [self.earliest, self.latest].map(|time| time.since_zero() / SECOND);
-        Block { id, first, last, lifetime: None }
+        Block { id, rows: self.rows as u64, first, last, lifetime: None }
     }
 }
 

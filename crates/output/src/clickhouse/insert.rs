@@ -71,7 +71,7 @@ impl Inserter {
             Engine::Replicated => ask(table, server.await_replica(&exact, table, true)).await?,
         }
         // Each insert needs this right, so a user without it is told at once.
-        ask(table, presence::may_be_detached(&exact, table, &Block::of_day(0, 0))).await?;
+        ask(table, presence::may_be_detached(&exact, table, &Block::of_day(Block::UNKNOWN, 0, 0))).await?;
         Ok(Inserter {
             engine,
             server,
@@ -117,8 +117,8 @@ impl Inserter {
 
     pub async fn blocks_of_day(&self, day: u64) -> Result<Vec<Block>, DeliveryFailure> {
         let sql = super::query::blocks_of_days(&self.table.in_sql(), &[day]);
-        let ids = self.ask(async |client| client.query_raw(&sql).fetch_all::<u64>().await).await?;
-        Ok(ids.into_iter().map(|id| Block::of_day(id, day)).collect())
+        let found = self.ask(async |client| client.query_raw(&sql).fetch_all::<(u64, u64)>().await).await?;
+        Ok(found.into_iter().map(|(id, rows)| Block::of_day(id, rows, day)).collect())
     }
 
     pub async fn compare(&self, blocks: &[Block]) -> Result<Comparison, DeliveryFailure> {

@@ -28,6 +28,7 @@ pub use insert::Inserter;
 pub use presence::times_of;
 pub use progress::{BlockList, ServerTime, Statement};
 pub use search::TableSearch;
+pub use verdict::{doubling, gone_note};
 
 /// Less than the time for which a server keeps an idle connection.
 const IDLE_TIME: Duration = Duration::from_secs(2);

@@ -27,13 +27,13 @@ pub enum BlockState {
     MaybeExpired,
 }
 
-/// How many blocks some days have, and the exclusive or of their ids. While that stays the same, so do the blocks.
+/// How many blocks and rows some days have, and the exclusive or of their ids. While that stays the same, so do the blocks.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Tally(u64, u64);
+pub struct Tally(u64, u64, u64);
 
 impl Tally {
     fn and(self, other: Tally) -> Tally {
-        Tally(self.0 + other.0, self.1 ^ other.1)
+        Tally(self.0 + other.0, self.1 + other.1, self.2 ^ other.2)
     }
 }
 
@@ -46,9 +46,13 @@ impl Tallies {
         table: &TableAddress,
         days: RangeInclusive<u64>,
     ) -> Result<Tallies, Error> {
-        let rows =
-            client.query_raw(&query::tallies(&table.in_sql(), days)).fetch_all::<(u64, u64, u64)>().await?;
-        Ok(Tallies(rows.into_iter().map(|(day, count, ids)| (day, Tally(count, ids))).collect()))
+        let rows = client
+            .query_raw(&query::tallies(&table.in_sql(), days))
+            .fetch_all::<(u64, u64, u64, u64)>()
+            .await?;
+        Ok(Tallies(
+            rows.into_iter().map(|(day, blocks, rows, ids)| (day, Tally(blocks, rows, ids))).collect(),
+        ))
     }
 
     pub fn days(&self) -> impl Iterator<Item = u64> {
@@ -71,6 +75,8 @@ pub struct Comparison {
     pub expired: HashSet<u64>,
     /// The others, by id.
     pub missing: HashMap<u64, Block>,
+    /// Those of which it has more rows than were sent.
+    pub doubled: Vec<Block>,
 }
 
 impl Comparison {
@@ -88,10 +94,14 @@ impl Comparison {
         let (mut found, mut absent) = (Comparison::default(), Vec::<&Block>::new());
         for (day, blocks) in by_day(blocks) {
             let sql = query::blocks_of_day(&table.in_sql(), blocks[0]);
-            let present = HashSet::<u64>::from_iter(client.query_raw(&sql).fetch_all::<u64>().await?);
+            let present =
+                HashMap::<u64, u64>::from_iter(client.query_raw(&sql).fetch_all::<(u64, u64)>().await?);
             found.days.push(day);
-            found.tally = present.iter().map(|&id| Tally(1, id)).fold(found.tally, Tally::and);
-            absent.extend(blocks.into_iter().filter(|block| !present.contains(&block.id)));
+            found.tally = present.iter().map(|(&id, &rows)| Tally(1, rows, id)).fold(found.tally, Tally::and);
+            found
+                .doubled
+                .extend(blocks.iter().copied().filter(|block| present.get(&block.id) > Some(&block.rows)));
+            absent.extend(blocks.into_iter().filter(|block| !present.contains_key(&block.id)));
         }
         let ends = Vec::from_iter(BTreeSet::from_iter(absent.iter().map(|block| block.ends_from())));
         let mut expiry = HashMap::new();

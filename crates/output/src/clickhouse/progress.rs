@@ -36,6 +36,8 @@ pub struct Statement {
     /// The sink's address, as the shipper was given it.
     pub sink: String,
     pub progress: Progress,
+    /// The minute before which records had left the sink when the shipper began.
+    pub gone_before: Option<u64>,
     /// The lists of blocks, by the day of their files.
     pub lists: BTreeMap<u64, BlockList>,
 }
@@ -155,17 +157,18 @@ pub fn list_text(blocks: &[Block]) -> String {
     Vec::from_iter(blocks.iter().map(Block::to_string)).join(" ")
 }
 
-/// Those of the blocks under `key` that the table lacks. `None` if they are damaged, or older than the `list` says. The server
+/// Those of the blocks under `key` that the table lacks, or has with another number of rows. `None` if they are damaged, or older than the `list` says. The server
 /// picks them, since a day may have a million.
-pub async fn absent_blocks(
+pub async fn differing_blocks(
     client: &Client,
     records: &TableAddress,
     key: &str,
     list: &BlockList,
 ) -> Result<Option<Vec<Block>>, Error> {
-    let id = "reinterpretAsUInt64(reverse(unhex(substringIndex(word, ':', 1))))";
+    let [id, rows] =
+        [1, 2].map(|place| format!("reinterpretAsUInt64(reverse(unhex(splitByChar(':', word)[{place}])))"));
     let sql = format!(
-        "SELECT arrayStringConcat(arrayFilter(word -> {id} NOT IN ({}), splitByChar(' ', progress)), ' ') FROM \
+        "SELECT arrayStringConcat(arrayFilter(word -> ({id}, {rows}) NOT IN ({}), splitByChar(' ', progress)), ' ') FROM \
          (SELECT progress FROM {} WHERE records = ? AND as_of_us >= ? ORDER BY as_of_us DESC LIMIT 1)",
         query::blocks_of_days(&records.in_sql(), &list.days),
         beside(records).in_sql()

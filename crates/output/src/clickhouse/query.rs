@@ -36,22 +36,23 @@ pub fn block_state(table: &str, definition: &Definition, block: &Block) -> Strin
     )
 }
 
-/// Gives the ids of all blocks in the day of this one.
+/// Gives the id and the number of rows of each block in the day of this one.
 pub fn blocks_of_day(table: &str, block: &Block) -> String {
-    format!("SELECT {0} FROM {table} WHERE {1} GROUP BY {0}", BATCH.0, in_day_of(block))
+    format!("SELECT {0}, count() FROM {table} WHERE {1} GROUP BY {0}", BATCH.0, in_day_of(block))
 }
 
 /// The same for these days, counted from the Unix epoch. There must be some.
 pub fn blocks_of_days(table: &str, days: &[u64]) -> String {
     let days = Vec::from_iter(days.iter().map(|&day| date(day))).join(", ");
-    format!("SELECT {0} FROM {table} WHERE {DAY} IN ({days}) GROUP BY {0}", BATCH.0)
+    format!("SELECT {0}, count() FROM {table} WHERE {DAY} IN ({days}) GROUP BY {0}", BATCH.0)
 }
 
-/// Gives each day's number, its number of blocks, and the exclusive or of their ids.
+/// Gives each day's number, its numbers of blocks and rows, and the exclusive or of their ids.
 pub fn tallies(table: &str, days: RangeInclusive<u64>) -> String {
     let [first, last] = [days.start(), days.end()].map(|&day| date(day));
     format!(
-        "SELECT toUInt64(toUInt16(day)), count(), groupBitXor({0}) FROM (SELECT {DAY} AS day, {0} FROM {table} \
+        "SELECT toUInt64(toUInt16(day)), count(), sum(rows), groupBitXor({0}) FROM \
+         (SELECT {DAY} AS day, {0}, count() AS rows FROM {table} \
          WHERE {DAY} BETWEEN {first} AND {last} GROUP BY day, {0}) GROUP BY day",
         BATCH.0
     )

@@ -3,8 +3,10 @@
 use clickhouse::Client;
 use clickhouse::error::Error;
 use crosstap_export::Problem;
+use crosstap_export::layout::{minute_start, minutes_text};
 use crosstap_report::{Evidence, RecordFilter, Verdict, Writer, spans_text};
 use crosstap_sink::Stated;
+use crosstap_timing::spans::Spans;
 use crosstap_timing::{CaptureTime, DAY};
 
 use super::TableAddress;
@@ -38,6 +40,10 @@ pub async fn of_search(
                 let lack = lack(client, table, (&sink_id, &statement), filter.covered(is_joined)).await?;
                 problem = lack.map(|text| Problem { location: location.clone(), text });
             }
+            let gone = statement
+                .gone_before
+                .filter(|&minute| filter.covered(is_joined).start < minute_start(minute));
+            notes.extend(gone.map(|minute| lead.clone() + &gone_note(minute)));
             stated = Stated::Progress { progress: statement.progress, age };
         }
         let verdict = Evidence { writer: Writer::Shipper, location, stated }.of_search(filter, is_joined);
@@ -47,7 +53,22 @@ pub async fn of_search(
     Ok(Verdict { problem, note: (!notes.is_empty()).then(|| notes.join(" ")) })
 }
 
-/// Says so if the table no longer has all blocks of the `asked` time that a sink's shipper has listed.
+pub fn gone_note(minute: u64) -> String {
+    let time = minutes_text(minute..minute + 1);
+    format!("Records from before {time} had left the sink when the shipper began, and may be missing.")
+}
+
+/// What to say of a table that has more rows of these `times` than were sent.
+pub fn doubling(times: &Spans) -> Option<String> {
+    spans_text(times).map(|minutes| {
+        format!(
+            "has rows of {minutes} more than once, as when a backup is attached twice. Drop those days, attach the backup once, \
+             and run the shipper with --refill"
+        )
+    })
+}
+
+/// Says so if the table no longer has all blocks of the `asked` time that a sink's shipper has listed, or has one twice.
 async fn lack(
     client: &Client,
     table: &TableAddress,
@@ -58,16 +79,22 @@ async fn lack(
     let lists = statement.lists.iter().filter(|(_, list)| list.days.iter().any(|day| days.contains(day)));
     let all_days = lists.clone().flat_map(|(_, list)| list.days.iter().copied());
     let Some((first, last)) = all_days.clone().min().zip(all_days.max()) else { return Ok(None) };
-    let (tallies, mut missing) = (Tallies::read(client, table, first..=last).await?, Vec::new());
+    let tallies = Tallies::read(client, table, first..=last).await?;
+    let (mut missing, mut doubled) = (Vec::new(), Vec::new());
     for (&day, list) in lists.filter(|(_, list)| list.whole_at != Some(tallies.of(&list.days))) {
         let key = progress::list_key(table, sink_id, day);
-        let Some(blocks) = progress::absent_blocks(client, table, &key, list).await? else {
+        let Some(blocks) = progress::differing_blocks(client, table, &key, list).await? else {
             return Ok(Some(
                 "crosstap_progress has lost rows, as by a restore. Start the shipper again".into(),
             ));
         };
         let definition = Definition::of_existing(client, table).await?;
-        missing.extend(Comparison::make(client, table, &definition, &blocks).await?.missing.into_values());
+        let found = Comparison::make(client, table, &definition, &blocks).await?;
+        missing.extend(found.missing.into_values());
+        doubled.extend(found.doubled);
+    }
+    if let Some(text) = doubling(&times_of(&doubled).clipped(asked.clone())) {
+        return Ok(Some(format!("it {text}")));
     }
     Ok(spans_text(&times_of(&missing).clipped(asked)).map(|minutes| {
         format!(

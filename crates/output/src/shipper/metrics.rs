@@ -43,7 +43,7 @@ impl ShipperMetrics {
         );
         registry.register(
             "missing_blocks",
-            "Blocks that were shipped, and that the table lacks",
+            "Blocks that were shipped, and that the table lacks or has twice",
             self.missing_blocks,
         );
         let registry = Arc::new(registry);

@@ -118,8 +118,15 @@ impl Shipper {
             keep: self.options.keep,
         };
         // Receipts must be for records that this very target has.
-        let register_for = async |id: &str, is_empty| {
+        let register_for = async |id: &str, is_empty: bool| {
             self.register(cursor, &registration).await?;
+            if !is_empty && self.insist_on(sink, async || cursor.has_unnamed_target().await).await? {
+                tracing::warn!(
+                    "the receipts in {} do not say for which target they are, and are believed. If this is another, delete that \
+                     folder",
+                    cursor.location()
+                );
+            }
             self.claim(cursor, id, is_empty).await
         };
         match destination {
@@ -193,6 +200,9 @@ impl Shipper {
             cursor.location()
         );
         self.look_at_oldest(cursor, &registration).await;
+        let gone_before = self.insist_on(sink, async || cursor.gone_before().await).await?;
+        let gone_before = gone_before.filter(|&minute| minute > registration.from_minute);
+        gone_before.inspect(|&minute| tracing::warn!("{}", crate::clickhouse::gone_note(minute)));
         let (sightings, written) = Default::default();
         let steps = Steps { shipper: self, target, sink, cursor, registration, sightings, written };
         // These futures are large, and each that holds another would copy it on the stack.
@@ -226,6 +236,7 @@ impl Shipper {
             cursor,
             name: &self.options.name,
             stock,
+            gone_before,
             backlog: Backlog::new(cursor, &steps.registration, &steps.sightings),
             single_pass: (!self.options.follows).then(SystemTime::now),
             is_refilling: self.options.cure == Some(Cure::Refill),

@@ -30,6 +30,8 @@ pub struct Stater<'a> {
     /// The cursor's name.
     pub name: &'a str,
     pub stock: &'a Stock<'a>,
+    /// See [`Statement::gone_before`].
+    pub gone_before: Option<u64>,
     pub backlog: Backlog<'a>,
     /// The start of a single pass, which answers for all earlier files and no later one.
     pub single_pass: Option<SystemTime>,
@@ -140,6 +142,7 @@ impl Stater<'_> {
             shipper: self.name.into(),
             sink: self.cursor.sink().address().into(),
             progress: Progress { pace: progress.pace.max(best), ..progress },
+            gone_before: self.gone_before,
             lists: lists.unwrap_or_default(),
         };
         self.table.state(&self.stock.sink_id, as_of, &statement).await

@@ -21,7 +21,7 @@ use tokio::time::sleep;
 use super::batches;
 use super::hangs::{HUNG_AFTER, Pauses, within};
 use super::metrics::ShipperMetrics;
-use crate::clickhouse::{BlockList, BlockNamer, Inserter, times_of};
+use crate::clickhouse::{BlockList, BlockNamer, Inserter, doubling, times_of};
 use crate::lock;
 use crate::target::DeliveryFailure;
 
@@ -73,6 +73,7 @@ struct Day {
     /// The table's rules at that time. `None` if this share has written receipts since.
     rules: Option<u64>,
     missing: Vec<Block>,
+    doubled: Vec<Block>,
 }
 
 impl<'a> Stock<'a> {
@@ -131,20 +132,28 @@ impl<'a> Stock<'a> {
             match &lack {
                 _ if lack == reported || !logs_losses => {}
                 Some(text) => tracing::error!("{text}"),
-                None => tracing::info!("the table lacks no block any more"),
+                None => tracing::info!("the table has each block once again"),
             }
             reported = lack;
             sleep(pauses.after(outcome.is_ok()).max(PAUSE_PER_WORK * began.elapsed())).await;
         }
     }
 
-    /// Fails if the table lacked blocks in the last round.
+    /// Fails if the table lacked blocks in the last round, or had some twice.
     pub fn check_whole(&self) -> anyhow::Result<()> {
-        if let Some(minutes) = spans_text(&times_of(&self.missing())) {
+        if let Some(text) = doubling(&times_of(&self.doubled())) {
+            bail!("the table {text}");
+        }
+        let missing = self.missing();
+        let unknown = spans_text(&times_of(missing.iter().filter(|block| block.id == Block::UNKNOWN)));
+        let doubt = unknown.map_or(String::new(), |days| {
+            format!(". Of {days} that is not sure, since its receipts are damaged")
+        });
+        if let Some(minutes) = spans_text(&times_of(&missing)) {
             bail!(
                 "the table has lost rows of {minutes} that were shipped to it. Retention spares their files. Once a restore \
                  is complete, run this shipper with --refill. If the rows were deleted on purpose, or their files have left \
-                 the sink, run it with --accept-missing. Detached parts need only be attached"
+                 the sink, run it with --accept-missing. Detached parts need only be attached{doubt}"
             );
         }
         Ok(())
@@ -184,7 +193,7 @@ impl<'a> Stock<'a> {
         }
         self.has_lists.store(true, Ordering::Relaxed);
         self.table.forget_earlier_rules();
-        self.metrics.missing_blocks.set(self.missing().len() as i64);
+        self.metrics.missing_blocks.set((self.missing().len() + self.doubled().len()) as i64);
         Ok(())
     }
 
@@ -198,6 +207,10 @@ impl<'a> Stock<'a> {
             self.ask(self.cursor.end_upgrade()).await?;
         }
         Ok(())
+    }
+
+    fn doubled(&self) -> Vec<Block> {
+        lock(&self.days).values().flat_map(|day| day.doubled.clone()).collect()
     }
 
     fn missing(&self) -> Vec<Block> {
@@ -250,9 +263,12 @@ impl<'a> Stock<'a> {
             lock(&self.days).get(&day).filter(|own| !own.was_compared).and_then(|own| own.list.clone());
         let (written, checksum) =
             self.table.list_blocks((&self.sink_id, day), as_of, &blocks, earlier).await?;
-        let whole_at = missing.is_empty().then_some(found.tally);
+        let whole_at = (missing.is_empty() && found.doubled.is_empty()).then_some(found.tally);
         let list = Some(BlockList { written, checksum, days: found.days, whole_at });
-        lock(&self.days).insert(day, Day { list, was_compared: true, rules: Some(rules), missing });
+        lock(&self.days).insert(
+            day,
+            Day { list, was_compared: true, rules: Some(rules), missing, doubled: found.doubled },
+        );
         Ok(())
     }
 

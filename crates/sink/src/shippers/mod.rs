@@ -10,6 +10,7 @@
 //! shippers/NAME/missing/2027-01-05                              that day's files of which the table has lost blocks
 //! shippers/NAME/refills                                         how often such were ordered again
 //! shippers/NAME/accounted                                       the minute before which all is delivered or marked as lost
+//! shippers/NAME/gone-before                                     the minute before which records had left when it began
 //! shippers/NAME/lost/29500000-29500001                          empty: the target lacks records of these minutes
 //! shippers/NAME/connections/2027-01-05/09/41/2-of-4.delivered   receipts for that folder's files, one a line
 //! ```

@@ -14,9 +14,10 @@ use crosstap_host::state_file::seal;
 
 use super::{ShipperCursor, folder_of};
 use crate::audit::find_losses_without_expiry;
-use crate::{Expired, FileKind, MinuteWalk, RecordWalk, SinkError, WalkOrder};
+use crate::{Expired, FileKind, MinuteWalk, RecordWalk, SinkError, WalkOrder, removal_note};
 
 pub(super) const ACCOUNTED: &str = "accounted";
+pub(super) const GONE_BEFORE: &str = "gone-before";
 
 impl ShipperCursor {
     /// Marks what has been lost from `from_minute` on, up to `reach` minutes after the sink's oldest file.
@@ -31,7 +32,11 @@ impl ShipperCursor {
             (None, Some(first)) => (first + 1).max(first_kept.unwrap_or(0)),
             (None, None) => {
                 let start = oldest.as_ref().map(|file| file.minutes.start).max(first_kept).unwrap_or(0);
-                self.lost_within(start..end).await?.last().map_or(start, |minute| minute + 1)
+                let start = self.lost_within(start..end).await?.last().map_or(start, |minute| minute + 1);
+                if start > 0 && removal_note(&self.sink, FileKind::Records, &(0..start)).await?.is_some() {
+                    self.note_minute(GONE_BEFORE, start).await?;
+                }
+                start
             }
         };
         let lost = self.lost_within(start.max(from_minute)..end).await?;
@@ -52,17 +57,30 @@ impl ShipperCursor {
         }
         let accounted = start.max(oldest.map_or(0, |file| file.minutes.start));
         if noted != Some(accounted) {
-            self.sink.put(&self.path(ACCOUNTED), seal(accounted.to_string().as_bytes()).into()).await?;
+            self.note_minute(ACCOUNTED, accounted).await?;
         }
         Ok(())
     }
 
+    /// The minute before which records had already left the sink when this shipper began, if any had.
+    pub async fn gone_before(&self) -> Result<Option<u64>, SinkError> {
+        self.minute(GONE_BEFORE).await
+    }
+
     pub(super) async fn accounted(&self) -> Result<Option<u64>, SinkError> {
-        Ok(self.sound_lines(&self.path(ACCOUNTED)).await?.and_then(|minute| minute.parse().ok()))
+        self.minute(ACCOUNTED).await
     }
 
     pub(super) async fn forget_accounted(&self) -> Result<(), SinkError> {
-        self.sink.delete(&self.path(ACCOUNTED)).await
+        self.delete_paths(&[GONE_BEFORE, ACCOUNTED].map(|name| self.path(name))).await
+    }
+
+    async fn minute(&self, name: &str) -> Result<Option<u64>, SinkError> {
+        Ok(self.sound_lines(&self.path(name)).await?.and_then(|minute| minute.parse().ok()))
+    }
+
+    async fn note_minute(&self, name: &str, minute: u64) -> Result<(), SinkError> {
+        self.sink.put(&self.path(name), seal(minute.to_string().as_bytes()).into()).await
     }
 
     /// Those of `minutes` that lack a file without a receipt. They must not be accounted for yet.

@@ -12,7 +12,9 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use crosstap_export::layout::{DAY_MINUTES, LONG_RECORDS, RECORDS, folder_minutes, minute_folder};
+use crosstap_export::layout::{
+    DAY_MINUTES, LONG_RECORDS, RECORDS, RecordPath, folder_minutes, minute_folder,
+};
 use crosstap_host::state_file::{seal, unseal};
 use futures::{StreamExt, TryStreamExt, stream};
 use siphasher::sip::SipHasher;
@@ -30,6 +32,8 @@ const READS_AT_ONCE: usize = 16;
 pub struct Block {
     /// Each of its rows carries this.
     pub id: u64,
+    /// How many rows were sent.
+    pub rows: u64,
     /// The earliest `last_seen` of its rows.
     pub first: u64,
     pub last: u64,
@@ -46,9 +50,12 @@ pub struct Lifetime {
 }
 
 impl Block {
+    /// The id of a block that stands for those of damaged receipts. No table has it, so it is missed until it is accepted.
+    pub const UNKNOWN: u64 = 0;
+
     /// One of which only the day is known.
-    pub fn of_day(id: u64, day: u64) -> Block {
-        Block { id, first: day * DAY_SECONDS, last: (day + 1) * DAY_SECONDS - 1, lifetime: None }
+    pub fn of_day(id: u64, rows: u64, day: u64) -> Block {
+        Block { id, rows, first: day * DAY_SECONDS, last: (day + 1) * DAY_SECONDS - 1, lifetime: None }
     }
 
     pub fn has_only_day(&self) -> bool {
@@ -62,19 +69,20 @@ impl Block {
 
     pub fn parse(word: &str) -> Option<Block> {
         let mut numbers = word.split(':').map(|number| u64::from_str_radix(number, 16).ok());
-        let (id, first, length) = (numbers.next()??, numbers.next()??, numbers.next()??);
+        let (id, rows, first, length) =
+            (numbers.next()??, numbers.next()??, numbers.next()??, numbers.next()??);
         let lifetime = numbers
             .next()
             .flatten()
             .zip(numbers.next().flatten())
             .map(|(end, rules)| Lifetime { end, rules });
-        Some(Block { id, first, last: first.checked_add(length)?, lifetime })
+        Some(Block { id, rows, first, last: first.checked_add(length)?, lifetime })
     }
 }
 
 impl fmt::Display for Block {
     fn fmt(&self, out: &mut fmt::Formatter) -> fmt::Result {
-        write!(out, "{:x}:{:x}:{:x}", self.id, self.first, self.last - self.first)?;
+        write!(out, "{:x}:{:x}:{:x}:{:x}", self.id, self.rows, self.first, self.last - self.first)?;
         self.lifetime.iter().try_for_each(|Lifetime { end, rules }| write!(out, ":{end:x}:{rules:x}"))
     }
 }
@@ -125,7 +133,9 @@ impl ShipperCursor {
         let mut paths = BTreeSet::new();
         for place in self.places_under(folder).await? {
             let receipts = self.read_receipts(&place).await?.unwrap_or_default().into_iter();
-            paths.extend(receipts.filter(|receipt| !receipt.is_withdrawn).map(|receipt| receipt.file));
+            let is_delivered =
+                |receipt: &Receipt| !receipt.is_withdrawn && RecordPath::parse(&receipt.file).is_some();
+            paths.extend(receipts.filter(is_delivered).map(|receipt| receipt.file));
         }
         Ok(paths)
     }
@@ -222,14 +232,25 @@ impl ShipperCursor {
         Ok(paths.iter().map(|path| path[self.path("").len()..].to_owned()).collect())
     }
 
-    /// `None` if there is no such file. A damaged one has no receipts.
+    /// `None` if there is no such file. A damaged one has no receipts if its record files can be delivered again.
     async fn read_receipts(&self, place: &str) -> Result<Option<Vec<Receipt>>, SinkError> {
         let bytes = match self.sink.get(&self.path(place)).await {
             Err(error) if error.is_not_found() => return Ok(None),
             bytes => bytes?,
         };
-        let text = String::from_utf8_lossy(unseal(&bytes).unwrap_or_default());
-        Ok(Some(text.lines().filter_map(|line| Receipt::parse(folder_of(place), line)).collect()))
+        let folder = folder_of(place);
+        let parse =
+            |text| String::from_utf8_lossy(text).lines().map(|line| Receipt::parse(folder, line)).collect();
+        if let Some(receipts) = unseal(&bytes).and_then(parse) {
+            return Ok(Some(receipts));
+        }
+        let time =
+            folder.trim_start_matches(LONG_RECORDS).trim_start_matches(RECORDS).trim_start_matches('/');
+        let Some(minutes) = folder_minutes(time) else { return Ok(Some(Vec::new())) };
+        let is_past_repair = self.sink.entries(folder).await?.files.is_empty();
+        let blocks = Some(vec![Block::of_day(Block::UNKNOWN, 0, minutes.start / DAY_MINUTES)]);
+        let stand_in = Receipt { blocks, ..Receipt::plain(&format!("{folder}/damaged")) };
+        Ok(Some(Vec::from_iter(is_past_repair.then_some(stand_in))))
     }
 
     async fn write_receipts(
@@ -257,6 +278,7 @@ mod tests {
     fn receipt(name: &str, ids: &[u64]) -> Receipt {
         let blocks = ids.iter().map(|&id| Block {
             id,
+            rows: 4,
             first: 7,
             last: 9,
             lifetime: id.checked_sub(2).map(|end| Lifetime { end, rules: 5 }),

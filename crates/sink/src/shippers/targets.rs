@@ -6,7 +6,7 @@ use futures::{StreamExt, TryStreamExt, stream};
 use siphasher::sip::SipHasher;
 
 use super::missing::REFILLS;
-use super::oldest::ACCOUNTED;
+use super::oldest::{ACCOUNTED, GONE_BEFORE};
 use super::{Registration, SHIPPERS, ShipperCursor, Standing, last_part};
 use crate::SinkError;
 
@@ -72,6 +72,11 @@ impl ShipperCursor {
         Ok(())
     }
 
+    /// Whether it has receipts for a target that it does not name, as release 0.7.0 left them.
+    pub async fn has_unnamed_target(&self) -> Result<bool, SinkError> {
+        Ok(self.target_marks("").await?.1.is_empty() && !self.receipt_days().await?.is_empty())
+    }
+
     pub async fn is_upgrading(&self) -> Result<bool, SinkError> {
         Ok(self.sink.entries(&self.folder()).await?.files.contains(&self.path(UPGRADING)))
     }
@@ -103,7 +108,8 @@ impl ShipperCursor {
         let present = std::collections::BTreeSet::from_iter(self.sink.list(&self.folder()).await?);
         let copy = async |path: String| {
             let place = &path[other.path("").len()..];
-            let is_of_table = place.contains('/') || [SINK_ID, REFILLS, ACCOUNTED].contains(&place);
+            let is_of_table =
+                place.contains('/') || [SINK_ID, REFILLS, ACCOUNTED, GONE_BEFORE].contains(&place);
             if !is_of_table || present.contains(&self.path(place)) {
                 return Ok(());
             }

@@ -119,3 +119,18 @@ fn a_shipper_that_began_in_an_empty_sink_misses_its_first_files_only_if_they_are
         }
     }
 }
+
+#[test]
+fn a_shipper_and_a_search_say_what_had_left_the_sink_before_the_first_run() {
+    const NOTE: &str = "from before 2026-01-03 23:59 had left the sink";
+    for is_first_shipped in [false, true] {
+        let Some(mut rig) = Rig::start() else { return };
+        (1..4).for_each(|day| rig.add_day(day));
+        is_first_shipped.then(|| succeed(&mut rig.ship("--once")));
+        rig.source.expire_before(START + 2 * DAY);
+        for mut command in [rig.ship("--once"), rig.search("")] {
+            assert_eq!(succeed(&mut command).contains(NOTE), !is_first_shipped);
+        }
+        assert!(!succeed(&mut rig.search("--from 2026-01-04")).contains(NOTE));
+    }
+}

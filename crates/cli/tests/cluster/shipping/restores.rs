@@ -323,3 +323,52 @@ fn a_dropped_table_that_a_shipper_makes_anew_waits_for_its_backup_and_its_refill
     succeed(&mut rig.ship("--refill"));
     rig.assert_whole();
 }
+
+#[test]
+fn a_backup_that_is_attached_twice_is_reported_until_its_rows_are_single() {
+    let Some(mut rig) = Rig::start() else { return };
+    rig.ship_three_days(2);
+    rig.alter("ATTACH PARTITION ALL FROM flows.backup");
+    for mut command in [rig.search(""), rig.ship("--once"), rig.ship("--accept-missing"), rig.search("")] {
+        fail_with(&mut command, "rows of 2026-01-02 23:59 to 2026-01-03 23:59 more than once");
+    }
+    assert_eq!(look_up(&rig.table, "--from 2026-01-04").len(), 3);
+    rig.alter("DROP PARTITION '2026-01-02', DROP PARTITION '2026-01-03'");
+    succeed(&mut rig.ship("--refill"));
+    rig.assert_whole();
+}
+
+#[test]
+fn damaged_receipts_of_expired_files_clear_no_loss() {
+    // With a pass after the expiry, the day's receipts are in one file.
+    for is_tidied in [false, true] {
+        let Some(mut rig) = Rig::start() else { return };
+        rig.ship_three_days(1);
+        rig.source.expire_before(day_start(3));
+        is_tidied.then(|| succeed(&mut rig.ship("--once")));
+        rig.alter("DROP PARTITION '2026-01-03'");
+        let sink = crate::harness::open(&rig.source.sink());
+        let places = crate::harness::block_on(sink.list("shippers/archive/connections/2026-01-03")).unwrap();
+        let file = std::fs::File::options().write(true).open(sink.location(&places[0])).unwrap();
+        file.set_len(40).unwrap();
+        if !is_tidied {
+            // The file also counts as never delivered.
+            fail_with(&mut rig.ship("--once"), "left the sink");
+            std::fs::remove_dir_all(sink.location("shippers/archive/lost")).unwrap();
+        }
+        fail_with(&mut rig.ship("--refill"), "receipts are damaged");
+        rig.assert_reported();
+        succeed(&mut rig.ship("--accept-missing"));
+        assert_eq!(look_up(&rig.table, "").len(), 6);
+    }
+}
+
+#[test]
+fn a_refill_by_one_share_delivers_the_files_of_all() {
+    let Some(mut rig) = Rig::start() else { return };
+    (1..9).for_each(|day| rig.add_day(day));
+    succeed(&mut rig.ship("--once"));
+    rig.server.sql("TRUNCATE TABLE flows.records");
+    succeed(&mut rig.ship("--refill --share 2/2"));
+    assert_eq!(look_up(&rig.table, ""), rig.source.lines());
+}

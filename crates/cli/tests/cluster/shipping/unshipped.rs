@@ -106,23 +106,6 @@ fn a_named_cursors_receipts_count_only_for_the_table_that_gave_them() {
 }
 
 #[test]
-fn a_running_share_delivers_again_what_another_has_ordered_again() {
-    let Some(server) = ClickHouse::start() else { return };
-    let table = server.table("records");
-    let source = half_shipped(&table);
-    let _first = Job::start(&mut source.ship(&format!("--to {table} --name archive --share 1/2")));
-    // By its third statement it has long seen that it has nothing to do.
-    let mut statements = std::collections::BTreeSet::new();
-    wait_for("its statements", || {
-        statements.insert(server.sql("SELECT max(as_of_us) FROM flows.crosstap_progress"));
-        (statements.len() > 3).then_some(())
-    });
-    server.sql("TRUNCATE TABLE flows.records");
-    _ = source.ship(&format!("--to {table} --name archive --share 2/2 --refill")).output().unwrap();
-    wait_for("all rows", || (server.sql("SELECT count() FROM flows.records") == "16").then_some(()));
-}
-
-#[test]
 fn an_unfinished_analysis_passes_for_whole_neither_in_a_single_pass_nor_in_its_table() {
     let Some(server) = ClickHouse::start() else { return };
     let (table, mut source) = (server.table("records"), Source::new());

@@ -116,7 +116,9 @@ fn no_address_stays_in_the_progress_table_or_the_cursor_and_none_is_added() {
 #[test]
 fn a_released_receipt_still_counts() {
     let source = released_source("0.7.0");
-    let shipped = json_lines(&succeed(&mut source.ship("--once --name real --to -")));
+    let said = succeed(&mut source.ship("--once --name real --to -"));
+    assert!(said.contains("do not say for which target"), "{said}");
+    let shipped = json_lines(&said);
     assert_same_lines(&shipped, &look_up(source.sink(), "--from 2026-01-02"), "the files without a receipt");
 }
 
