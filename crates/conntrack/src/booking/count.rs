@@ -3,6 +3,7 @@
 //! Whenever it shows another handshake, path or taps, in any of its pieces, that count is replaced. The count and its
 //! replacement belong to the same minute, so no range of minutes holds the one without the other.
 
+use crosstap_packet::TapId;
 use crosstap_record::{
     Booking, Direction, Ending, Handshake, HandshakeOutcome, Opening, PartialScope, Path, Record, Standing,
     TrackerOutput, Traffic,
@@ -24,14 +25,17 @@ const UNSCALED_WINDOW_BYTES: u32 = u16::MAX as u32;
 #[inline(always)]
 pub(super) fn first(
     record: &Record,
-    (scope, may_be_symmetric): (Option<PartialScope>, bool),
+    (scope, one_sided): (Option<PartialScope>, &[TapId]),
     traffic: Option<&mut Booking>,
     out: &mut dyn TrackerOutput,
 ) -> Counted {
     let is_surely_one_way = is_picked_up_one_way(record.handshake, record.path)
         && scope != Some(PartialScope::OwnTaps)
         && !may_be_two_way(record);
-    let standing = Standing { scope, is_surely_one_way, is_unsure: may_be_symmetric };
+    let is_unsure = !one_sided.is_empty()
+        && scope != Some(PartialScope::OwnTaps)
+        && is_half_seen(&HandshakeOutcome::of(record), one_sided);
+    let standing = Standing { scope, is_surely_one_way, is_unsure };
     let timed = Opening::of(record).filter(|_| !record.handshake.is_attempt());
     let opening = Some(standing.apply(timed.unwrap_or(Opening::untimed(record.handshake, record.path))));
     let time = first_time(record);
@@ -74,7 +78,7 @@ pub(super) fn follow(
     conn: &impl Tracked,
     record: &Record,
     (counted, baseline): (Counted, Option<&Baseline>),
-    (whole, may_be_symmetric): (Option<PartialScope>, bool),
+    (whole, one_sided): (Option<PartialScope>, &[TapId]),
     out: &mut dyn TrackerOutput,
 ) -> Counted {
     let earlier = conn.connection().and_then(Connection::count);
@@ -89,8 +93,9 @@ pub(super) fn follow(
     };
     let (Some(old), Some(new)) = (old, outcome(conn, record)) else { return Counted::Finally };
     let (mut standing, time) = (restated(stood, [old, &new], record, whole), began(record));
-    standing.is_unsure |=
-        may_be_symmetric && old.path != new.path && standing.scope != Some(PartialScope::OwnTaps);
+    standing.is_unsure |= is_half_seen(&new, one_sided)
+        && (*old != new || !is_old(record))
+        && standing.scope != Some(PartialScope::OwnTaps);
     let (scope, has_succeeded) = (standing.scope, old.handshake.is_attempt() && !new.handshake.is_attempt());
     for tries in earlier.filter(|_| has_succeeded).iter().flat_map(|earlier| &earlier.tries) {
         let (taps, traffic) =
@@ -133,6 +138,13 @@ fn restated(
     // Every gap would otherwise revise all old connections, which are millions.
     let is_unsure = stood.is_unsure || (is_in_doubt && (!is_old(record) || record.lacks_bytes()));
     Standing { scope, is_unsure, is_surely_one_way }
+}
+
+/// Whether one of its taps is `one_sided`, having lost a direction, and may so make it look asymmetric, now or later.
+fn is_half_seen(outcome: &HandshakeOutcome, one_sided: &[TapId]) -> bool {
+    let [c2s, s2c] = outcome.taps.each_ref().map(|taps| taps.iter().filter(|tap| !one_sided.contains(tap)));
+    outcome.taps.iter().flatten().any(|tap| one_sided.contains(tap))
+        && (outcome.path != Path::Asymmetric || c2s.eq(s2c))
 }
 
 fn began(record: &Record) -> CaptureTime {

@@ -201,7 +201,14 @@ impl<'a> Bookkeeper<'a> {
             match counted {
                 Counted::As(standing) if whole != standing.scope || record.path == Path::OneWay => {
                     let baseline = entry.booked(record, self.baselines);
-                    count::follow(&entry.conn, record, (counted, baseline.as_ref()), (whole, false), self.out)
+                    let one_sided = self.marks.one_sided(self.whole_since(&entry.conn, record)..closed_at);
+                    count::follow(
+                        &entry.conn,
+                        record,
+                        (counted, baseline.as_ref()),
+                        (whole, one_sided),
+                        self.out,
+                    )
                 }
                 _ => counted,
             }
@@ -240,20 +247,20 @@ impl<'a> Bookkeeper<'a> {
         if let Some(baseline) = baseline.filter(|_| entry.reasons.counted() == Counted::No) {
             count::move_early_retries(&booking, record, baseline, self.out);
         }
-        let may_be_symmetric = whole == Some(PartialScope::OtherTaps)
-            && self.marks.may_be_symmetric(record, self.whole_since(conn, record)..now);
+        let one_sided =
+            if whole.is_some() { self.marks.one_sided(self.whole_since(conn, record)..now) } else { &[] };
         let counted = match entry.reasons.counted() {
             Counted::Finally => Counted::Finally,
             Counted::No if record.resumed_from.is_none() => match can_wait {
                 true => Counted::No,
                 false => count::first(
                     record,
-                    (whole, may_be_symmetric),
+                    (whole, one_sided),
                     baseline.is_none().then_some(&mut booking),
                     self.out,
                 ),
             },
-            counted => count::follow(conn, record, (counted, baseline), (whole, may_be_symmetric), self.out),
+            counted => count::follow(conn, record, (counted, baseline), (whole, one_sided), self.out),
         };
         if let Some(connection) = conn.connection().filter(|connection| connection.has_links()) {
             links.book(

@@ -198,12 +198,9 @@ impl FeedMarks {
         record.partial_scope_under(reasons, &missing)
     }
 
-    /// Whether a record is asymmetric only by taps that had lost a direction in `window`.
-    pub fn may_be_symmetric(&mut self, record: &Record, window: Range<CaptureTime>) -> bool {
-        let one_sided = self.lost_directions.during(window).1;
-        let [c2s, s2c] =
-            [&record.c2s, &record.s2c].map(|side| side.taps.iter().filter(|tap| !one_sided.contains(tap)));
-        record.path == Path::Asymmetric && c2s.eq(s2c)
+    /// The taps that had lost a direction in `window`.
+    pub fn one_sided(&mut self, window: Range<CaptureTime>) -> &[TapId] {
+        self.lost_directions.during(window).1
     }
 
     /// Adds to `reasons` those of the outages, skipped tunnels and unwatched time in `window`. Returns the missing taps.

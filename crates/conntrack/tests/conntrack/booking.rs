@@ -552,3 +552,25 @@ fn a_connection_whose_route_changes_is_counted_with_the_path_of_its_record() {
     let path = record.path.as_str();
     assert_eq!(shard.sums.sum(path, |_| true), 1, "it is counted with its early path, not as {path}");
 }
+
+/// Both directions move to tap 1 while that shows only one, in a first piece or in a later one.
+#[test]
+fn asymmetry_that_only_a_lost_direction_makes_is_in_doubt_in_whichever_piece_it_shows() {
+    for taps in [[0, 1], [1, 0]] {
+        let (mut shard, mut ends) = (Shard::with_rules(DEFAULTS), Endpoints::new(1, 7));
+        let mut sightings = Vec::new();
+        for (tap, now) in taps.into_iter().zip([START, START + 2 * MINUTE]) {
+            let mut packets = if now == START { ends.establish(now, MS).to_vec() } else { Vec::new() };
+            packets
+                .extend([ends.data(now + SECOND), ends.send(now + SECOND + MS, Side::High, Flags::ACK, 0)]);
+            packets.retain(|packet| tap == 0 || packet.segment.sender == Side::Low);
+            sightings.extend(packets.into_iter().map(|packet| (tap, packet)));
+            if tap == 1 {
+                shard.tracker.declare_lost_direction(1, now..now + 2 * SECOND);
+            }
+        }
+        follow(&mut shard, &sightings, 4 * MINUTE, |_, _| {});
+        let counts = ["connections", "asymmetric", "unsure"].map(|what| shard.sums.sum(what, |_| true));
+        assert_eq!((shard.records.len(), counts), (2, [1; 3]), "{taps:?}");
+    }
+}

@@ -71,6 +71,7 @@ impl Sums {
             for what in ["connections", opening.handshake.as_str(), opening.path.as_str()] {
                 self.add(&row, what, sign);
             }
+            self.add(&row, "unsure", sign * i64::from(opening.is_unsure));
             self.add(&row, "rtt_handshake_us", sign * i64::from(opening.handshake_rtt_us.unwrap_or(0)));
             self.add(&row, "rtt_base_us", sign * i64::from(opening.rtt_min_us.unwrap_or(0)));
         }
