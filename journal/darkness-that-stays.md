@@ -1,0 +1,65 @@
+# A mirror stays dark until TCP is back
+
+## Problem
+In 0.8.0, darkness was one silence of a source that was busy at its last frame. So any frame ended it, and that frame made the source no longer busy. One LLDP frame left 546 of 1,623 records whole and wrong.
+Two returns of half a second did the same. A mirror that lost one direction was no silence at all, and read as 55% asymmetry. Independent checks by models found all three.
+
+## Darkness
+A source now has a state. Its TCP is *cut* if it stops in mid-flight, and is then owed. A silence makes a cut source dark, and only TCP that stays ends that. A new agent inherits whether the tap was dark.
+
+| Option | Verdict |
+|---|---|
+| Dark whenever TCP stops, whatever else comes | Every drained link would mark all records until an operator acts. Reasoned |
+| Control frames vouch as before, and only no longer end darkness | Spanning tree comes every 2 s from the switch itself, so it would hide a dead mirror for good |
+| Only unicast IP vouches | Built first. A tester's polled link with LDP hellos lost all 150 records, which 0.8.0 kept |
+| **That, and OSPF or LDP from a router that carried the TCP** | Wrong only if the dead port falls into the routers' own VLAN, and their hellos are under 3 s apart |
+| End the gap when the return is proved | Up to 3 s of needless gap, which the oracle forbids. The watermark waits instead, as it does for a silence |
+
+Two wrong guesses about when TCP is owed:
+
+- **Any pause of a crowd.** The tail of a lab capture, with a few SYN retries, was then dark. The accuracy gate left out 892 and 960 records in two cases, for 0. Generated traffic had not shown it. A thin crowd's usual pause now only keeps it steady.
+- **Until traffic is steady again.** Senders that back off before a dead link never are, so the tap before the link was dark. What tells them from a flapping mirror is that they skip no data. `resumption.rs` checks that, and looks at packets only for 3 s after a pause.
+
+Four generated captures of 140 taps (`carrier` at 40k and 10k packets/s, `nat` and `silences`) have no false gap, as in 0.8.0.
+
+## A lost direction
+Only the tap knows at once that it has stopped showing both ways, and only the shards know whether another tap shows the rest.
+
+| Option | Verdict |
+|---|---|
+| Watch each Ethernet source address | A LAN has many, and raw IP has none. Reasoned |
+| Mark each record that lacks a direction while a tap is one-sided | After a real change of route it would mark for good the 7% or so of generated connections that always were one way, and every unanswered SYN. Reasoned |
+| Let each shard decide | At 1,024 shards a light tap gives each a connection a minute. Reasoned |
+| Let the leader decide | It needs new replicated state, and `analyze` would need a second way |
+| **The tap samples 256 connections a second, and all shards of a process count together** | One type serves nodes and `analyze`. Nothing is marked before the count |
+
+The first version was wrong in ways that a tester, a model, showed within half an hour:
+
+| Fault | Cure |
+|---|---|
+| A real outage behind the tap passed for a lost direction, since a request of two segments "moves". Reports had 0 of 3,467 real retransmissions | Only an acknowledgement that advances counts, or new data in three bursts. A later run had 3,494 of 3,494 |
+| The result was a whole gap, which hid the direction that was still shown | Records are `unwatched`. A new reason would have changed every stored enumeration |
+| The finding was final, so a route that took 2 s to converge left a sound tap missing | The shards count again at growing intervals |
+| Sprayed taps, stray packets, and two-way traffic that merely ended passed for a failure | The count tells each |
+| One two-way connection, or returns of 0.1 s, hid a loss | The tap goes by shares |
+
+Subtracting the earlier share of one-way connections was not built. With small samples it would miss real failures, so that share only clears a tap whose two-way connections have all ended whole.
+
+## Cost
+`tap_speed` on an AMD EPYC with no steal time, four alternating runs each, before the tester's finds were mended. Medians and worst runs, in ns a packet:
+
+| case | before | after |
+|---|--:|--:|
+| `full` | 57.4, 59.5 | 57.4, 61.1 |
+| `bench` | 49.8, 51.6 | 51.8, 55.7 |
+| `elephant` | 38.7, 41.2 | 41.2, 48.6 |
+| `lone-syns` | 111.8, 112.7 | 118.7, 123.5 |
+| `gtp` | 115.4, 120.8 | 123.3, 136.5 |
+
+The two rules were not timed apart. Tunnels pay twice, since they are a source beside the port.
+
+## What is left
+- TCP that goes on without a silence of 1 s is taken for mirrored, however thin. A route change that leaves one connection has the same frames.
+- A loss of one direction is missed if it lasts under 2 to 4 s, or if the tap shows fewer than five connections both ways among the 256 that it samples.
+- Bursts after a busy start have a gap for their first two pauses, unless routers' frames fill them.
+- Each node counts by itself, so on a light tap one may mark what another does not.
