@@ -181,6 +181,8 @@ pub fn weight(kind: ReportKind, aggregate: &Aggregate) -> (u64, u64) {
 /// The counts behind the asymmetric share.
 struct PathCounts {
     asymmetric: u64,
+    /// Those of them that may be symmetric after all.
+    unsure_asymmetric: u64,
     answered: u64,
     /// The connections that are asymmetric too if a missing or retired tap saw one direction alone, or if a side that
     /// was silent speaks at another tap. Summaries do not say which partial connections those are, so this is an upper
@@ -203,6 +205,7 @@ impl PathCounts {
         let partial_others = other_taps(aggregate).saturating_sub(one_way.get() + no_reply.get());
         PathCounts {
             asymmetric: paths(Path::Asymmetric),
+            unsure_asymmetric: aggregate.unsure.asymmetric.get(),
             answered: answered(aggregate),
             open_others: open(Path::Symmetric, partial_others + aggregate.may_be_two_way.get()).min(others),
             open_one_way,
@@ -232,7 +235,7 @@ impl PathCounts {
 
     /// A lone SYN is usually just that, so open `no_reply` connections only keep the share from being zero.
     fn is_share_known(&self) -> bool {
-        self.open_one_way * ASYMMETRIC_PER_OPEN <= self.asymmetric
+        (self.open_one_way + self.unsure_asymmetric) * ASYMMETRIC_PER_OPEN <= self.asymmetric
             && (self.asymmetric > 0 || self.open_no_reply == 0)
     }
 }

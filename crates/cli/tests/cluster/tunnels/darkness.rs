@@ -146,6 +146,7 @@ fn a_direction_that_a_tap_in_series_has_lost_widens_the_bounds_of_both_taps_and_
     );
     assert_eq!(rows.len(), 2);
     for row in rows {
+        assert!(row["asymmetric_pct"].is_null(), "{row}");
         assert!(
             row["asymmetric_min_pct"] == 0.0 && row["missing_taps"][0] == "a" && row["partial"] == 0,
             "{row}"
