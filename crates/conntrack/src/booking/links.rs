@@ -37,7 +37,17 @@ impl BookedLinks {
         let direction = |sender, own: &Direction, traffic: &Traffic| {
             let packets = if record.is_attempt() { 0 } else { traffic.packets().max(0).cast_unsigned() };
             let counts_loss = own.lost_between_taps.is_some();
-            BookedDirection { sender, packets, counts_loss, is_left_out, had_gap, open_after: line, now }
+            let new_loss = traffic.counts[Traffic::LOST_BETWEEN_TAPS].try_into().unwrap_or(0);
+            BookedDirection {
+                sender,
+                packets,
+                counts_loss,
+                new_loss,
+                is_left_out,
+                had_gap,
+                open_after: line,
+                now,
+            }
         };
         let booking = LinkBooking {
             record,

@@ -43,7 +43,7 @@ fn stall(further: &[TapId]) -> Vec<Sighting> {
 
 /// Books one direction after each of `periods`, with the state stored and read back in between.
 fn book(sender: Side, periods: &[Vec<Sighting>]) -> (Vec<Passages>, Record) {
-    let (mut connections, mut booked_packets) = (Vec::<Connection>::new(), 0);
+    let (mut connections, mut booked_packets, mut booked_loss) = (Vec::<Connection>::new(), 0, 0);
     let mut book_period = |(number, period): (usize, &Vec<Sighting>)| {
         let mut period = period.clone();
         period.sort_by_key(|sighting| sighting.segment.time);
@@ -58,11 +58,14 @@ fn book(sender: Side, periods: &[Vec<Sighting>]) -> (Vec<Passages>, Record) {
         let packets = direction.packets - std::mem::replace(&mut booked_packets, direction.packets);
         let open_after = if number == periods.len() { CaptureTime::MAX } else { connections[0].last_seen() };
         let counts_loss = direction.lost_between_taps.is_some();
+        let lost = direction.lost_between_taps.unwrap_or(0);
+        let new_loss = lost.saturating_sub(std::mem::replace(&mut booked_loss, lost));
         let passages = connections[0].passages(
             BookedDirection {
                 sender,
                 packets,
                 counts_loss,
+                new_loss,
                 is_left_out: false,
                 had_gap: &|_, _| false,
                 open_after,
@@ -142,6 +145,21 @@ fn a_retransmission_on_its_way_is_no_loss_until_a_later_packet_arrives_without_i
         let (booked, _) = book(Side::Low, &[before.clone(), rest.to_vec()]);
         assert_eq!([booked[0][0].lost, booked[1][0].lost], [0, lost]);
     }
+}
+
+#[test]
+fn a_loss_that_leaves_no_hole_is_booked_while_its_connection_goes_on() {
+    let repaired = [vec![sent(1_050.0, 10)], through(sent(1_500.0, 10), &[C]), vec![ack(1_520.0, 11)]];
+    let before = [start(&[C]), repaired.concat()].concat();
+    let lost =
+        |periods: &[Vec<Sighting>]| Vec::from_iter(book(Side::Low, periods).0.iter().map(|own| own[0].lost));
+    assert_eq!(lost(&[before.clone(), through(sent(2_000.0, 11), &[C])]), [1, 0]);
+    // With a packet on the link at every booking, it waits for one period.
+    let [first, second] = [11, 12].map(|index| through(sent(200.0 * f64::from(index), index), &[C]));
+    assert_eq!(
+        lost(&[[before, vec![first[0]]].concat(), vec![first[1], second[0]], vec![second[1]]]),
+        [0, 1, 0]
+    );
 }
 
 #[test]

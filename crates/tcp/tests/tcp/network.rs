@@ -160,6 +160,7 @@ fn passages(sightings: &[Sighting]) -> (Vec<Record>, Vec<Passage>) {
                 sender,
                 packets: own.packets,
                 counts_loss: own.lost_between_taps.is_some(),
+                new_loss: own.lost_between_taps.unwrap_or(0),
                 is_left_out: false,
                 had_gap: &|_, _| false,
                 open_after: CaptureTime::MAX,

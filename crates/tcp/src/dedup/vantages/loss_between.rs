@@ -333,8 +333,7 @@ impl Vantages {
     fn lost_on(&self, hop @ Hop { up, down, .. }: &Hop, ack: Option<SeqNumber>) -> u32 {
         let unrepeated = self.unrepeated(hop);
         // With an early clock, the downstream tap only seems to miss the packets that it has shown already.
-        let is_level = (up.fingerprint, up.stream.next) == (down.fingerprint, down.stream.next)
-            && !down.is_overdue(up.since, LONGEST_LEAD);
+        let is_level = hop.is_level() && !down.is_overdue(up.since, LONGEST_LEAD);
         if unrepeated == 0 || is_level || down.is_cut_off() || hop.holds_up(ack) {
             return unrepeated;
         }
@@ -350,16 +349,28 @@ impl Vantages {
         unrepeated.saturating_sub(doubted).max(unrepeated.min(filled_behind(up, down)))
     }
 
-    /// How much of a link's loss may only be retransmissions that are still on their way.
-    pub(super) fn maybe_in_flight(&self, hop @ Hop { up, down, .. }: &Hop, ack: Option<SeqNumber>) -> u32 {
+    /// How much of a link's loss may only be retransmissions that are still on their way. Only `new_loss` can be, and
+    /// none once the downstream tap has shown the other's latest packet.
+    pub(super) fn maybe_in_flight(
+        &self,
+        hop @ Hop { up, down, .. }: &Hop,
+        ack: Option<SeqNumber>,
+        new_loss: u32,
+    ) -> u32 {
         const MOST: u32 = 3;
         let is_behind = down.pending_copies > 0 && !down.is_cut_off();
-        let most = MOST + hop.retries_so_far(ack);
+        let has_caught_up = down.missed == 0 && hop.is_level();
+        let most = if has_caught_up { 0 } else { MOST.min(new_loss) } + hop.retries_so_far(ack);
         if is_behind { self.lost_on(hop, ack).saturating_sub(filled_behind(up, down)).min(most) } else { 0 }
     }
 }
 
 impl Hop<'_> {
+    /// Whether its taps' latest packets are alike.
+    fn is_level(&self) -> bool {
+        (self.up.fingerprint, self.up.stream.next) == (self.down.fingerprint, self.down.stream.next)
+    }
+
     /// Whether the receiver waits for bytes that entered the link and never came out. Then nothing has gone round the
     /// downstream tap. With the receiver's `ack` unseen, a retransmission of those bytes says so.
     pub(super) fn holds_up(&self, ack: Option<SeqNumber>) -> bool {

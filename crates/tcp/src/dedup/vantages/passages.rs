@@ -24,6 +24,8 @@ pub struct BookedDirection<'a> {
     pub packets: u64,
     /// Whether its record has a count of the loss between taps.
     pub counts_loss: bool,
+    /// By how much that count has grown since the last booking.
+    pub new_loss: u32,
     /// Whether reports leave the period out, since one of its taps had a gap.
     pub is_left_out: bool,
     /// Whether a tap has had a gap since a time.
@@ -243,7 +245,8 @@ impl Vantages {
                 passage_on(passages, link).maybe_lost = maybe_lost.wrapping_sub(maybe_booked).cast_signed();
             }
             let flowing = hops.iter().filter(|hop| is_flowing && hop.link() == link);
-            let held_back = flowing.map(|hop| self.maybe_in_flight(hop, moment.ack)).sum();
+            let held_back =
+                flowing.map(|hop| self.maybe_in_flight(hop, moment.ack, direction.new_loss)).sum();
             let lost = lost.saturating_sub(held_back).max(lost.min(booked));
             if lost != booked {
                 let passage = passage_on(passages, link);
