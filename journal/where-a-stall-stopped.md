@@ -63,3 +63,18 @@ Those have neither IP IDs nor timestamps.
 
 Counting each address and port would make a link dead under one host with three connections. So a client's connections count apart if their timestamps come from different clocks or, without timestamps, if their servers differ.
 A host that gives each connection its own clock looks like a NAT. If it hangs behind the far tap, its retries still cross, and no link is named.
+
+## Loss that waited for the close
+
+A booking held back three losses of a flowing direction, since their retransmissions might still be on the link. A loss that left no hole kept the far tap waiting for a copy for good, so 24 losses of one minute were booked as 6, 0 and 18.
+Now nothing waits once the far tap has shown the near one's latest packet, and only the period's own loss can wait. Keeping the time of each repeat would be exact, but needs more state.
+
+## Sprayed branches
+
+Two taps that shared out the packets between two full ones passed for a link, and got 80 of 292 losses of real Linux TCP. They have one TTL, and each shows bytes that the other lacks. Their links and the record now have null.
+
+## What is left
+
+Retransmissions of bytes from before a tap joined count on no link, since their originals may have taken another route. That also holds for taps that stay on the route: 46 of 298 losses were missed around a move.
+It is the likely cause beside a sampled mirror too, which joins late: a link between two full taps had 222 of 258. A remedy needs that count for each pair of taps, not for each tap.
+Sampling shows only after three skipped ranges, so short connections put 6 to 8 losses on a sound link, of 298.

@@ -1,6 +1,7 @@
 mod black_holes;
 mod blame;
 mod bounds;
+mod branches;
 mod bursts;
 mod clocks;
 mod copies;

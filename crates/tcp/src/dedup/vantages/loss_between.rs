@@ -66,7 +66,7 @@ impl Vantages {
         if !hops.is_empty() && self.all_lack_much_of(union) {
             return None;
         }
-        if hops.iter().any(|hop| self.may_hide_proxy(hop, sender, peer)) {
+        if hops.iter().any(|hop| hop.is_sprayed || self.may_hide_proxy(hop, sender, peer)) {
             return None;
         }
         let losses = self.losses(&hops, peer.highest_ack());
@@ -152,7 +152,8 @@ impl Vantages {
 
     /// What [`Self::losses`] leaves out, because it may have been lost on another link.
     pub(super) fn lost_among_unordered(&self, hops: &[Hop], ack: Option<SeqNumber>) -> u32 {
-        let unordered = hops.iter().filter(|hop| hop.may_skip_tap && !self.has_sampled_end(hop, ack));
+        let unordered =
+            hops.iter().filter(|hop| hop.may_skip_tap && !hop.is_sprayed && !self.has_sampled_end(hop, ack));
         unordered.fold(0, |sum, hop| sum.saturating_add(self.lost_on(hop, ack)))
     }
 
@@ -423,6 +424,21 @@ impl Vantage {
     #[inline]
     pub(super) fn repeats(&self) -> u32 {
         self.stream.counters().repeats
+    }
+
+    /// Whether it and `other` stand side by side, and share out what `full` shows: each has shown bytes that the other
+    /// awaits, or has given up much. Behind a lossy link, two in series await the same bytes.
+    pub(super) fn shares_out_with(&self, other: &Vantage, full: &Vantage) -> bool {
+        if self.tap == other.tap || self.ttl != other.ttl || self.ttl == full.ttl {
+            return false;
+        }
+        let much = u64::from(full.stream.next - full.stream.start) / PARTIAL_SHARE;
+        let skips = |own: &Vantage, other: &Vantage| {
+            own.lacks(&full.stream) > 0
+                && (own.stream.capture_loss().bytes > full.stream.capture_loss().bytes.saturating_add(much)
+                    || own.stream.holes().any(|hole| !other.has_yet_to_show(hole.start)))
+        };
+        skips(self, other) && skips(other, self)
     }
 
     /// The bytes that it has skipped and other vantages have shown.

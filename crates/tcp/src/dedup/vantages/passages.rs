@@ -235,13 +235,24 @@ impl Vantages {
                 losses.push((entry.link, 0));
             }
         }
+        let repeats = self.on_route().map(|(_, vantage)| vantage.repeats()).max().unwrap_or(0);
+        for hop in hops.iter().filter(|hop| hop.is_sprayed) {
+            if losses.iter().all(|&(link, _)| link != hop.link()) {
+                losses.push((hop.link(), 0));
+            }
+        }
         for (link, lost) in losses {
             let lost = if direction.counts_loss { lost } else { 0 };
             let LinkLoss { booked, maybe_settled, maybe_booked, .. } =
                 self.link_losses().iter().find(|entry| entry.link == link).copied().unwrap_or_default();
             let is_unordered = hops.iter().any(|hop| hop.may_skip_tap && hop.link() == link);
-            let maybe_lost = maybe_settled.saturating_add(if is_unordered { unordered } else { 0 });
-            if direction.counts_loss && maybe_lost != maybe_booked {
+            let is_sprayed = hops.iter().any(|hop| hop.is_sprayed && hop.link() == link);
+            let maybe_lost = maybe_settled.saturating_add(match () {
+                _ if is_sprayed => repeats,
+                _ if is_unordered => unordered,
+                _ => 0,
+            });
+            if (direction.counts_loss || is_sprayed) && maybe_lost != maybe_booked {
                 passage_on(passages, link).maybe_lost = maybe_lost.wrapping_sub(maybe_booked).cast_signed();
             }
             let flowing = hops.iter().filter(|hop| is_flowing && hop.link() == link);

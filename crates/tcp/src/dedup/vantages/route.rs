@@ -44,6 +44,8 @@ pub(super) struct Hop<'a> {
     pub(super) is_guessed: bool,
     /// Nothing orders one of them and a third, which may therefore stand between the two.
     pub(super) may_skip_tap: bool,
+    /// One of them stands on a [sprayed branch](Vantage::shares_out_with), so their repeats do not compare.
+    pub(super) is_sprayed: bool,
 }
 
 impl Hop<'_> {
@@ -109,7 +111,14 @@ impl Vantages {
                 let votes = self.upstream_votes(first, second, peer);
                 let (up, down, at) =
                     if votes < 0 { (second, first, [1, 0]) } else { (first, second, [0, 1]) };
-                hops.push(Hop { up, down, at, is_guessed: votes == 0, may_skip_tap: false });
+                hops.push(Hop {
+                    up,
+                    down,
+                    at,
+                    is_guessed: votes == 0,
+                    may_skip_tap: false,
+                    is_sprayed: false,
+                });
             }
             return hops;
         }
@@ -135,14 +144,22 @@ impl Vantages {
         let skips_handshakes_tap = |ends: Range<usize>| {
             chain.iter().any(|&(at, own)| own.ttl == 0 && at > ends.start && at < ends.end)
         };
+        let is_on_branch = |end: &Vantage| {
+            let all = || chain.iter().map(|&(_, own)| own);
+            all().any(|other| {
+                all().any(|full| end.shares_out_with(other, full) && order_by_time(end, other, peer) == 0)
+            })
+        };
         let hop = |(&(first, up), &(second, down))| Hop {
             up,
             down,
             at: [first, second],
             is_guessed: self.upstream_votes(up, down, peer) <= 0,
+            is_sprayed: is_on_branch(up) || is_on_branch(down),
             may_skip_tap: has_rival(up, down) || has_rival(down, up) || skips_handshakes_tap(first..second),
         };
         hops.extend(chain.iter().zip(chain.iter().skip(1)).map(hop).filter(|hop| hop.up.tap != hop.down.tap));
+        hops.iter_mut().for_each(|hop| hop.may_skip_tap |= hop.is_sprayed);
         hops
     }
 
