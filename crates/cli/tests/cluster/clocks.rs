@@ -15,6 +15,7 @@ use crate::harness::capture_now;
 use crate::harness::*;
 use crate::live::{PCAP_HEADER, pcap_syn};
 use crate::live_pipe::LivePipe;
+use crate::monitoring;
 use crate::monitoring::{await_reply, values};
 
 const HOUR_S: i64 = 3600;
@@ -297,6 +298,11 @@ fn a_live_taps_clock_is_corrected_and_named_and_stays_so_when_its_agent_and_the_
         text.contains("clock      that of tap b is 0.020000 s behind") && !text.contains("of tap a"),
         "{text}"
     );
+    let scrape = |node| monitoring::await_reply(&rig, node, "/metrics", "# EOF");
+    let metrics: String = (0..3).map(scrape).collect();
+    let gauges = |name| monitoring::values(&metrics, name);
+    assert!(gauges("crosstap_tap_clock_offset_seconds").contains(&-0.02), "{metrics}");
+    assert!(!gauges("crosstap_tap_clock_error_seconds").is_empty(), "{metrics}");
     (0..50).for_each(|_| show(&mut taps, ports.next().unwrap()));
     show(&mut taps, 255);
     let shown = capture_now();
