@@ -4,7 +4,7 @@
 //! own. A link is dead only if connections to several receivers stop on it together, and nothing crosses it or goes
 //! round it. A second is judged from its own booking period and earlier ones, so a spell stays in the history.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Range;
 
 use crosstap_export::layout::{minute_of, minute_start};
@@ -106,6 +106,38 @@ impl DeadLinkFinder {
             for now in telling_seconds(link).map(|second| minute_start(minute) + second * SECOND) {
                 watch.add_second(now, link, !self.unsettled.contains(&now));
             }
+            if link.stopped_seconds != 0 {
+                let missing =
+                    summary.tables.absences.rows().iter().filter(|(_, own)| own.missing_seconds != 0);
+                watch.missing_taps.extend(missing.map(|&((tap, _), _)| name(tap)));
+            }
+        }
+        self.end_spells_across_returned_taps(minute, summary);
+    }
+
+    /// While a tap is missing, its neighbours seem to have a link of their own. Nothing crosses that once the tap is back.
+    fn end_spells_across_returned_taps(&mut self, minute: u64, summary: &Summary) {
+        let crossed_seconds = |up: &str, down: &str| {
+            let key = summary.names.find(up).zip(summary.names.find(down));
+            key.and_then(|key| summary.tables.links.get(key)).map_or(0, |link| link.crossed_seconds)
+        };
+        for ((up, down), watch) in &mut self.links {
+            let Some(since) =
+                watch.spells.last().filter(|spell| spell.until.is_none()).map(|spell| spell.since)
+            else {
+                continue;
+            };
+            let ways =
+                watch.missing_taps.iter().map(|tap| crossed_seconds(up, tap) & crossed_seconds(tap, down));
+            let seconds = ways.fold(0, |all, own| all | own);
+            let times = (0..60).filter(|second| seconds >> second & 1 == 1);
+            if let Some(now) =
+                times.map(|second| minute_start(minute) + second * SECOND).find(|&now| now > since)
+            {
+                watch.end_spell(now);
+                (watch.silence, watch.missing_taps) =
+                    (LinkSilence { start: now, ..Default::default() }, BTreeSet::new());
+            }
         }
     }
 
@@ -157,6 +189,8 @@ struct Watch {
     recent: VecDeque<(CaptureTime, Stops)>,
     /// Whether any has been seen.
     has_stops: bool,
+    /// The taps that had a gap in a minute in which it stopped packets.
+    missing_taps: BTreeSet<String>,
     silence: LinkSilence,
 }
 

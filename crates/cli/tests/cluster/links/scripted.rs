@@ -841,6 +841,19 @@ fn a_stall_in_a_gap_of_the_middle_tap_names_only_the_link_that_later_retries_sho
     }
 }
 
+/// Only connections that began without b have crossed from a to c, and they never come back.
+#[test]
+fn a_link_that_spans_a_missing_tap_is_dead_only_until_traffic_passes_that_tap() {
+    for (later, expected) in [(150..170, "a>c 01:35-02:30"), (0..0, "a>c 01:35-")] {
+        let mut captures = Captures::new();
+        for _ in 0..3 {
+            captures.transfer(62..94, THREE).stall(95..130, &["a"], 32);
+        }
+        captures.requests(later, THREE).gap_of_b = 60..140;
+        assert_eq!(captures.dead_links(), [expected]);
+    }
+}
+
 #[test]
 fn a_link_that_dies_under_running_transfers_is_named_although_it_darkens_the_middle_tap() {
     let mut captures = Captures::new();
