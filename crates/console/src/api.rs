@@ -19,8 +19,8 @@ use crosstap_record::Record;
 use crosstap_report::text::{Value, record_columns, shown_values};
 use crosstap_report::{
     Explanation, JoinLimits, JoinedConnection, RecordFilter, RecordStore, ReportError, ReportKind,
-    ReportTable, TimeRange, community_id, find_connections, find_records, latest_minute, pause_notes,
-    reached, report_with_open,
+    ReportTable, TimeRange, Verdict, community_id, find_connections, find_records, latest_minute,
+    pause_notes, reached, report_with_open,
 };
 use crosstap_sink::{Sink, SinkError, WalkOrder};
 use crosstap_timing::{CaptureTime, Micros};
@@ -140,12 +140,17 @@ async fn records(
     let _turn = api.turns.acquire().await;
     let sink = if api.table.is_none() { api.sink.pinned().await? } else { api.sink.clone() };
     let store = api.table.as_ref().map_or(&sink as &dyn RecordStore, |table| table);
-    let verdict = in_search_time(store, store.verdict(filter.clone(), joined)).await?;
+    let silence = || Problem { location: store.address().into(), text: "it does not answer".into() };
+    let verdict = timeout(SEARCH_TIME, store.verdict(filter.clone(), joined)).await;
+    // A store that has stopped answering has used up the search's time.
+    let limit = |time| if verdict.is_ok() { time } else { Duration::ZERO };
+    let (join_time, search_time) = (limit(JOIN_TIME), limit(SEARCH_TIME));
+    let verdict = verdict.unwrap_or_else(|_| Ok(Verdict { problem: Some(silence()), note: None }))?;
     let mut found = Latest::default();
     let search = async {
         match joined {
-            true => timeout(JOIN_TIME, found.add_connections(store, filter.clone())).await,
-            false => timeout(SEARCH_TIME, found.add_records(&api, &sink, filter.clone())).await,
+            true => timeout(join_time, found.add_connections(store, filter.clone())).await,
+            false => timeout(search_time, found.add_records(&api, &sink, filter.clone())).await,
         }
     };
     let last_seen = TimeRange { to: filter.time.to.filter(|_| !joined && !filter.active), ..filter.time };
@@ -166,10 +171,11 @@ async fn records(
         None => filter.expiry_note(&sink).await?,
     };
     let keyless = OptionFuture::from(
-        api.table.as_ref().map(|table| in_search_time(table, table.keyless_doubt(&filter))),
+        api.table.as_ref().map(|table| timeout(RECEIPTS_TIME, table.keyless_doubt(&filter))),
     )
     .await;
-    let mut keyless = keyless.transpose()?.flatten();
+    let mut keyless =
+        keyless.map(|doubt| doubt.unwrap_or_else(|_| Ok(Some(silence())))).transpose()?.flatten();
     found.problems.extend(keyless.take_if(|_| found.rows.is_empty()));
     let unchecked = unchecked.into_iter().chain(keyless.map(|doubt| doubt.text));
     let columns = columns(joined);
@@ -185,16 +191,6 @@ async fn records(
         "expired": expired,
         "table": api.table.as_ref().map(RecordStore::address),
     })))
-}
-
-/// Gives up on a store that has stopped answering.
-async fn in_search_time<T>(
-    store: &dyn RecordStore,
-    question: impl Future<Output = Result<T, crosstap_sink::SinkError>>,
-) -> Result<T, ErrorResponse> {
-    let silence =
-        |_| ErrorResponse(StatusCode::GATEWAY_TIMEOUT, format!("{} does not answer.", store.address()));
-    Ok(timeout(SEARCH_TIME, question).await.map_err(silence)??)
 }
 
 /// A file that the searched table lacks, or else a note if that is not known.

@@ -83,5 +83,9 @@ fn the_console_gives_up_on_a_server_that_has_stopped_answering() {
     let options =
         format!("console --listen 127.0.0.1:0 --search clickhouse://{}", silent.local_addr().unwrap());
     let console = Job::start(crosstap(&options).arg(source.sink()));
-    assert!(fetch(&console, "api/records").contains("does not answer"));
+    let answer: serde_json::Value = fetch(&console, "api/records?address=192.0.2.1").parse().unwrap();
+    assert!(
+        answer["stopped_by"] == "time" && answer["problems"].to_string().contains("does not answer"),
+        "{answer}"
+    );
 }
