@@ -2,3 +2,73 @@
 
 **Question.** At 875 M packets a second on 21 nodes, how long does each phase of a batch take on each machine, and do the nodes compute, send or wait meanwhile?
 One machine of 32 cores carries about a twentieth of that load, and has no round trips, links or slow neighbours. So this takes 21 nodes of 8 cores, and machines to generate 140 full taps.
+
+## The runs
+
+78 virtual Zen 3 machines of 8 cores, in seven sites 10 to 40 ms apart: 21 nodes with `--memory 8GiB`, 56 for the taps and the sink, and a watcher.
+[`scripts/load`](../scripts/load/README.md) ran `syn-burst,packets=288,burst-at=60s` for 140 s, with no fault and one tap 3 s late, and `phases.py` made the tables.
+Each run was made once, in this order. Traffic between the machines passes a tunnel that uses their cores. Capture is left out, since the taps generate.
+Zen 3 lacks AVX-512 and [had not carried full load before](full-load-with-turns.md) either. No other processor was to be had.
+
+| Run | Packets | Counted once, and the sample true | Worst delay | Late records | Nodes' ns a packet | Commit bytes a packet | Tables |
+|---|--:|---|--:|--:|--:|--:|--:|
+| 0.8.0, full load | 122 G | yes | **46.8 s** | **299 M of 766 M** | 115 | 1.84 | 31.6 GB |
+| 0.8.0, half load | 61 G | yes | 21.6 s | 0 | 132 | 1.85 | 15.9 GB |
+| 519b371b, half load | 61 G | yes | 21.4 s | 0 | 140 | 1.96 | 17.0 GB |
+
+The last has the clock estimator, the rule for a lost direction and the sides at the nearest tap. It moved no clock, and both runs at half load marked the same number of records, 100.
+
+## The limit
+
+A batch covers 2 s, and brings each node 83 M packets at full load. No shard can begin it before the late tap has sealed it, so times run from then.
+
+| Bound | How it was counted | Full load | Half |
+|---|---|--:|--:|
+| Analysis | 678 instructions a packet (callgrind, AVX2), at the [best 0.07 ns an instruction](column-codec.md) seen on any machine, on 8 cores | 0.49 s | 0.25 s |
+| Commit | a copy, a Raft entry and the answer: three round trips of 25 ms | 0.08 s | 0.08 s |
+| Slices | 332 MB a node, but all except the late tap's 2 MB can come during the wait for it | 0 | 0 |
+| **To the answer** | | **0.57 s** | **0.33 s** |
+| **To the sink** | 18 s of silence must pass first | **18.6 s** | **18.3 s** |
+
+This is the limit of today's instructions. Running fewer would lower it.
+
+## The table
+
+All is of 0.8.0. A cell has the seconds until half of the machines, 90% and the last had finished, as the median over batches. Steady is from second 30 to 56, and the burst from 80 to 116.
+
+| Phase | Full, steady | Full, burst | Half, steady | Half, burst |
+|---|--:|--:|--:|--:|
+| Taps have sealed the batch, from its end | 0, 0, 3.0 | 0, 0, 3.0 | 0, 0, 3.0 | 0, 0, 3.0 |
+| Nodes have analysed it | most never rest | none rests | 0.64, 0.77, 0.84 | 0.70, 0.81, 0.91 |
+| Shards have committed and answered | 3.6, 8.2, 10.2 | 10.0, 19.3, 23.7 | 1.12, 1.40, 1.51 | 1.32, 1.56, 1.76 |
+| Nodes' records are in the sink | 22.9, 28.4, 33.0 | 33.1, 39.2, 45.3 | 19.5, 19.8, 20.0 | 19.7, 19.9, 20.2 |
+| One slice's answer: typical, 99% | 3.7, 11.9 | 11.0, 25.5 | 1.14, 2.51 | 1.35, 2.73 |
+| One record: typical, 99% | 23.2, 35.2 | 32.3, 45.6 | 19.6, 20.8 | 19.7, 21.1 |
+| **The last answer, to the limit** | **18 times, and growing** | **42 times** | **4.6 times** | **5.3 times** |
+
+What the 8 cores of a node did, as the mean of all nodes. Threads' run and wait times were read from the kernel 20 times a second.
+
+| Cores | Full, steady | Full, burst | Half, steady: until 90% have analysed | and from then to the next batch |
+|---|--:|--:|--:|--:|
+| Computing: workers | 4.5 | 4.3 | 5.6 | 0.05 |
+| Sending and receiving: the node's TLS and logic | 0.4 | 0.5 | 0.2 | 0.35 |
+| Sending and receiving: the tunnel, and all else on the machine | 1.3 | 1.4 | 0.6 | 1.1 |
+| Disk: its threads, and idle while waiting for it | 0.15 | 0.2 | 0.1 | 0.2 |
+| Taken by the host | 0.25 | 0.3 | 0.06 | 0.01 |
+| **Idle** | **1.3** | **1.4** | **1.4** | 6.3, waiting for the late tap's next batch |
+| Workers that were ready, and had no core | 1.1 | 1.2 | 0.4 | 0.01 |
+| MB/s received, sent | 223, 76 | 227, 95 | 48, 49 | 163, 32 |
+
+## Why the last were last
+
+- **Taps:** one was made 3 s late.
+- **Nodes at half load:** slower machines, with equal work. All had 48 or 49 shards, and a shard's batch took the last three 108 to 116 ms, the median 96 and the first 83. The tail is a tenth of the time.
+- **Nodes at full load:** the same, but it adds up. A node that needs a little over 2 s for a batch falls further behind with each, so the tail is seconds. In the burst the slowest took 244 ms a shard, for a median of 161, and lost 0.56 cores to its host. Shards left the slow nodes only after about 90 s.
+- No node was fenced, and none waited for a peer's fault.
+
+## What stands in the way
+
+1. **The machines are busy, so each needs less to do.** Workers take about 100 ns a packet, twice the bound above, and the network takes 1.7 cores at full load.
+2. **A node that is far behind still leaves 1.3 cores idle,** while 1.2 workers wait for a core and 2.5 of the 8 sleep. That is a sixth of the machine. It was not traced. The kernel's placing of threads and the wait for a batch's last shard are candidates.
+3. **At half load, a commit takes 0.5 to 0.7 s after the analysis,** against 0.08. Its copies begin only once the node's last shard is done. The worst batch took 2.7 s in all.
+4. **Capture is not in these figures,** and costs several times all of this.
