@@ -733,29 +733,46 @@ fn a_slew_within_max_skew_leaves_a_round_trip_right_or_null() {
     }
 }
 
+/// The ports of the records that a change has made partial, and of the others whose round trips it made null, or moved by over 1 ms.
+#[derive(Debug, Default, PartialEq)]
+struct Effects {
+    partial: Vec<u16>,
+    voided: Vec<u16>,
+    altered: Vec<u16>,
+}
+
 /// One download lasts from 330 to 630 s, and short ones begin every ten seconds. `change` gets each frame's time since the start.
-/// Returns the ports of the records that are partial or lack a round trip, without those that do anyway.
-fn marked_by(has_timestamps: bool, change: impl Fn(&mut Frame, i64)) -> Vec<u16> {
+fn effects_of(has_timestamps: bool, change: impl Fn(&mut Frame, i64)) -> Effects {
     let short = (1..70).flat_map(|at| download(at, i64::from(at) * 10 * SECOND, 3, 100_000));
     let frames =
         short.chain(download(100, 0, 700, SECOND)).chain(download(40_000, 330 * SECOND, 3000, 100_000));
     let frames = if has_timestamps { with_timestamps(frames.collect()) } else { frames.collect() };
-    let partial = |frames: &[Frame]| {
+    let records = |frames: &[Frame]| {
         let (a, b) = split(frames);
-        let records = run_sorted(&[&a], &[&b]).records.into_iter();
-        Vec::from_iter(
-            records
-                .filter(|record| {
-                    record.partial_scope() == Some(PartialScope::OwnTaps) || record.rtt_min_us.is_none()
-                })
-                .map(|record| record.client.port()),
-        )
+        let mut records = run_sorted(&[&a], &[&b]).records;
+        records.sort_by_key(|record| record.client.port());
+        records
     };
-    let (anyway, mut frames) = (partial(&frames), frames);
+    let (before, mut frames) = (records(&frames), frames);
     frames.iter_mut().for_each(|frame| change(frame, frame.time_us - START_US));
-    let mut ports = Vec::from_iter(partial(&frames).into_iter().filter(|port| !anyway.contains(port)));
-    ports.sort_unstable();
-    ports
+    let after = records(&frames);
+    assert_eq!(after.len(), before.len());
+    let is_partial = |record: &Record| record.partial_scope() == Some(PartialScope::OwnTaps);
+    let rtts_us = |record: &Record| [record.rtt_min_us, record.rtt_mean_us, record.rtt_max_us];
+    let is_kept = |pair| match pair {
+        (Some(old_us), Some(new_us)) => u32::abs_diff(old_us, new_us) <= 1000,
+        (old, new) => old == new,
+    };
+    let mut effects = Effects::default();
+    for (old, new) in before.iter().zip(&after).filter(|(old, _)| !is_partial(old)) {
+        if is_partial(new) {
+            effects.partial.push(new.client.port());
+        } else if !rtts_us(old).into_iter().zip(rtts_us(new)).all(is_kept) {
+            let kind = if rtts_us(new) == [None; 3] { &mut effects.voided } else { &mut effects.altered };
+            kind.push(new.client.port());
+        }
+    }
+    effects
 }
 
 #[test]
@@ -768,11 +785,13 @@ fn a_slew_or_a_small_step_voids_the_round_trips_of_its_time_only() {
     ];
     for (at, error_us) in errors.into_iter().enumerate() {
         for has_timestamps in [false, true] {
-            let ports = marked_by(has_timestamps, |frame, time_us| {
+            let effects = effects_of(has_timestamps, |frame, time_us| {
                 frame.time_us += if frame.is_clients { 0 } else { error_us(time_us) };
             });
             let is_near = |port: &u16| (36..=52).contains(port) || [100, 40_000].contains(port);
-            assert!(ports.contains(&40_000) && ports.iter().all(is_near), "error {at}: {ports:?}");
+            let Effects { partial, voided, altered } = &effects;
+            assert!(voided.contains(&40_000) && voided.iter().all(is_near), "error {at}: {effects:?}");
+            assert!(partial.is_empty() && altered.is_empty(), "error {at}: {effects:?}");
         }
     }
 }
@@ -780,11 +799,11 @@ fn a_slew_or_a_small_step_voids_the_round_trips_of_its_time_only() {
 #[test]
 fn a_path_that_grows_longer_is_no_slew() {
     for has_timestamps in [false, true] {
-        let ports = marked_by(has_timestamps, |frame, time_us| {
+        let effects = effects_of(has_timestamps, |frame, time_us| {
             let is_later_ack = frame.is_clients && time_us > 440 * SECOND;
             frame.time_us += if is_later_ack || time_us > 629 * SECOND + 950_000 { 8000 } else { 0 };
         });
-        assert_eq!(ports, [0; 0]);
+        assert!(effects.partial.is_empty() && effects.voided.is_empty(), "{effects:?}");
     }
 }
 
@@ -839,9 +858,9 @@ fn a_drift_is_found_beside_an_offset_that_is_as_long_as_the_connection() {
 
 #[test]
 fn a_steady_drift_leaves_short_connections_whole_and_their_round_trips_right() {
-    let ports =
-        marked_by(true, |frame, time_us| frame.time_us += i64::from(!frame.is_clients) * time_us / 20_000);
-    assert_eq!(ports, [100, 40_000]);
+    let effects =
+        effects_of(true, |frame, time_us| frame.time_us += i64::from(!frame.is_clients) * time_us / 20_000);
+    assert_eq!(effects, Effects { voided: vec![100, 40_000], ..Effects::default() });
 }
 
 /// Ten downloads a second past three taps in series that are `hop_us` apart. `error_us` gives a tap's error at a time.
