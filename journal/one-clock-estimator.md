@@ -33,7 +33,7 @@ Three taps lay some microseconds apart, on veths between Linux routers. One link
 
 | Set-up | Result |
 |---|---|
-| Live pipes, the third clock 200 ms behind; 3,449 connections | It was named, and corrected by 0.200000 s. The order came 8 s after the start. One connection put 4 losses on two taps that are no neighbours, during the slew. |
+| Live pipes, the third clock 200 ms behind; 3,449 connections | It was named, and corrected by 0.200000 s. The order came 8 s after the start. One connection put 4 losses on two taps that are no neighbours, during the slew. Links are no longer named then, and a second run of 3,425 had no such row. |
 | Interfaces, the middle mirror 200 ms late; a takeover, then the leader's and the agent's deaths | The correction held, and the takeover left no gap. |
 
 Hence a tap's links are not named while its clock is out of order.

@@ -942,3 +942,44 @@ fn a_fast_slew_under_short_connections_with_split_directions_leaves_round_trips_
         assert!(record.rtt_min_us.map_or(is_near, |rtt_us| rtt_us.abs_diff(20_000) <= 1000), "{record:?}");
     }
 }
+
+/// The link that each of 400 downloads names, which lose a segment between b and a. The taps are 300 µs apart, on one switch.
+fn links_of_one_loss(error_us: impl Fn(usize, i64) -> i64) -> Vec<Option<(u16, u16)>> {
+    let files = ["a", "b", "c"].into_iter().zip(0..).map(|(name, place)| {
+        let one = |at: u16| {
+            let mut frames = download(20_000 + at, i64::from(at) * 100_000, 3, 300_000);
+            let mut lost = frames.iter().find(|frame| frame.wire_len > 1000).unwrap().clone();
+            lost.time_us -= 250_000;
+            lost.data[18] = 0xff;
+            frames.extend((place > 0).then_some(lost));
+            frames
+        };
+        let mut frames = Vec::from_iter((0..400).flat_map(one));
+        for frame in &mut frames {
+            let hops = if frame.is_clients { place } else { 2 - place };
+            frame.time_us += hops * 300 + error_us(place as usize, frame.time_us - START_US);
+        }
+        frames.sort_by_key(|frame| frame.time_us);
+        (name, pcap(&frames))
+    });
+    let run = Folder::of(&Vec::from_iter(files)).run("a b c");
+    run.records.iter().map(|record| record.s2c.lost_between).collect()
+}
+
+#[test]
+#[should_panic(expected = "the step hides the link")]
+fn a_clock_that_steps_leaves_each_loss_on_its_link() {
+    assert_eq!(links_of_one_loss(|tap, _| if tap == 0 { 200_000 } else { 0 }), [Some((1, 0)); 400]);
+    let links = links_of_one_loss(|tap, time_us| if tap == 0 && time_us > 12 * SECOND { 200_000 } else { 0 });
+    assert!(links.iter().flatten().all(|&link| link == (1, 0)), "{links:?}");
+    assert!(!links.contains(&None), "the step hides the link");
+}
+
+#[test]
+#[should_panic(expected = "the taps are no neighbours")]
+fn stamps_that_jitter_past_another_taps_name_only_neighbours() {
+    assert_eq!(links_of_one_loss(|_, _| 0), [Some((1, 0)); 400]);
+    let scatter_us = |time_us: i64| time_us.wrapping_mul(0x9e37_79b9_7f4a_7c15_u64 as i64) >> 51;
+    let links = links_of_one_loss(|tap, time_us| if tap == 1 { scatter_us(time_us) } else { 0 });
+    assert!(!links.contains(&Some((2, 0))), "the taps are no neighbours");
+}
