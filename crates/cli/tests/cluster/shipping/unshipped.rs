@@ -4,6 +4,7 @@ use std::path::PathBuf;
 
 use crosstap_sink::{Pace, Progress};
 use crosstap_timing::{DAY, MINUTE};
+use rustix::process::Signal;
 use serde_json::Value;
 
 use super::servers::ClickHouse;
@@ -103,6 +104,33 @@ fn a_named_cursors_receipts_count_only_for_the_table_that_gave_them() {
         ship_share(&source, &server.table(name), "1/1");
         assert_eq!(look_up(server.table(name), ""), source.lines());
     }
+}
+
+#[test]
+fn a_running_share_delivers_again_what_a_refill_has_ordered_and_left() {
+    let Some(server) = ClickHouse::start() else { return };
+    let table = server.table("records");
+    let source = half_shipped(&table);
+    ship_share(&source, &table, "2/2");
+    let mut follower = Job::start(&mut source.ship(&format!("--to {table} --name archive")));
+    // By its third statement it has long seen that it has nothing to do.
+    let mut statements = std::collections::BTreeSet::new();
+    wait_for("its statements", || {
+        statements.insert(
+            server.sql("SELECT max(as_of_us) FROM flows.crosstap_progress WHERE records LIKE '% sink %'"),
+        );
+        (statements.len() > 3).then_some(())
+    });
+    follower.process.signal(Signal::STOP).unwrap();
+    server.sql("TRUNCATE TABLE flows.records");
+    server.deny("^INSERT INTO `flows`.`records`");
+    fail_with(&mut source.ship(&format!("--to {table} --name archive --refill")), "ACCESS_DENIED");
+    fail_with(&mut crosstap(&format!("records {table}")), "has lost rows");
+    server.deny("");
+    follower.process.signal(Signal::CONT).unwrap();
+    wait_for("all rows", || (server.sql("SELECT count() FROM flows.records") == "16").then_some(()));
+    ship_share(&source, &table, "1/1");
+    assert_eq!(look_up(&table, ""), source.lines());
 }
 
 #[test]

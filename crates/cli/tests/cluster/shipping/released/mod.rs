@@ -34,8 +34,7 @@ fn a_released_cursor_and_table_go_on_with_no_row_lost_or_doubled() {
             let ship = |options: &str| source.ship(&format!("--once --name {name} --to {table} {options}"));
             let expected =
                 json_lines(&succeed(&mut source.ship(&format!("--once --name all-{name} --to - {own}"))));
-            let rows = server.sql(&format!("SELECT count() FROM flows.{name}"));
-            assert!((1..expected.len()).contains(&rows.parse().unwrap()));
+            assert!((1..expected.len()).contains(&look_up(&table, "").len()));
             fail_with(&mut ship(other), "began with another");
             succeed(&mut ship(own));
             assert_same_lines(&look_up(&table, own), &expected, name);
