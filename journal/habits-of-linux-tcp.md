@@ -15,7 +15,7 @@ Two taps in series and one tap each way gave figures like these.
 | Path MTU of 1,280 to 1,492 | 91, and 26 null | 4 | A bare ACK opens the hole in the middle of the parts |
 | The same without timestamps | 102 | 4 | The same |
 | The same with 4% loss | 91, and 25 null | 6 | A tail that fits is lost too, and resent with the parts |
-| The same at a tap that merges frames | 147, and 26 null | 153, and 26 null | Merged parts have the bounds of their originals |
+| The same at a tap that merges frames | 147, and 26 null | 153, and 26 null | [Now mostly null](#parts-that-are-merged-again) |
 | SYN-ACKs lost | 72 | 0 | |
 | The same without timestamps | 71 | 18 | Nothing says which of two arrived |
 | Late pushes, snap length 96 | 103 | 4 | Needless repeats without a D-SACK, as with whole headers |
@@ -36,6 +36,34 @@ was too big starts in it. That replaced two rules in the search for copies.
 | Any part that fills a hole is a retransmission | One generated connection's counts became null. A part must now leave some of its hole open |
 | A rest is never spurious, as in 0.8.0 | 25 of 400 directions of the first seed lacked a spurious retransmission, since Linux often resends the parts. Now only a rest's first try is exempt |
 | A D-SACK must cover each segment of a run wholly | The error in `lost_after_tap` with merged parts rose from 145 to 165 directions, as a frame's segments differ in length. Only a lone segment must be covered wholly |
+
+### Parts that are merged again
+
+A tap that merges frames joins the parts, often into a frame with the bounds and the timestamp of the original. It passes for a copy, a late original
+or an ordinary repeat. This was first listed as a limit. But the receiver's ACKs or later frames often show the new size, so it is a bug, as a model
+that checked the limits found. The number of packets stays unknown, so the counts become null on any of three signs:
+
+- A merged frame of old bytes lies in a flight that is known to be cut anew.
+- It has as many segments as its original, but shorter ones.
+- A D-SACK also acknowledges less than a segment of new bytes, just before the reported ones. So one packet has crossed an old bound.
+
+These are the directions that are wrong in any column, and those that are null. They are of 400 at one merging tap, on the second seed.
+
+| Scenario | Before | Now |
+|---|--:|--:|
+| The MTU falls | 225, and 26 null | 9, and 242 null |
+| The same without timestamps | 259 | 10, and 249 null |
+| The same with 4% loss | 224, and 26 null | 21, and 229 null |
+| Loss, late pushes or both, with a steady MTU | 0, 4 and 21 | The same, and none null |
+
+| Option, on the first seed | Result |
+|---|---|
+| A SACK that acknowledges a part of its hole, in place of the D-SACK | `lost_after_tap` was wrong in 122 directions, against 152 before and 8 now. Most SACKs take the fast path, which does not look |
+| The new bytes must be whole words | 26 were wrong, since an MTU of 1,450 is common |
+| No exception for reported bytes that were resent alone | 1 in 400 sound directions was null, as when one ACK answers new data and a repeated FIN |
+| That exception at taps in series too | 16 had a wrong `lost_between_taps`, against 3 |
+
+Left: flights whose new size shows only in plain ACKs, or in later frames. That needs the exact old size, and a check in the fast path.
 
 ## Cut-off D-SACKs
 

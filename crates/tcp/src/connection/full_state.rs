@@ -93,6 +93,7 @@ impl FullState {
         let is_resumed = self.resumed.as_ref().is_some_and(|resumed| resumed.continues(segment.sender));
         let (sender, peer) = self.pair(segment.sender);
         let payloads = self.payloads[segment.sender as usize];
+        let peer_payloads = self.payloads[segment.sender.other() as usize];
         let is_of_earlier_piece = self.resumed.as_ref().is_some_and(|resumed| resumed.had_sent(segment));
         let is_rest =
             sender.sends_rest(segment, peer, Some(payloads.longest()).filter(|_| !is_of_earlier_piece));
@@ -138,6 +139,9 @@ impl FullState {
         pair.follow_isn(&segment);
         pair.sender.check_crossing_syns(&mut segment);
         pair.sender.check_sack(&segment, pair.peer, &context);
+        if segment.marks.any(Marks::DSACK) {
+            pair.peer.look_for_hidden_part(&segment, pair.sender, peer_payloads);
+        }
         let segment = &segment;
         let ack_jumps = segment.flags.any(Flags::ACK)
             && pair.sender.highest_ack().is_some_and(|ack| segment.ack().distance_to(ack) > MAX_JUMP);

@@ -51,9 +51,13 @@ impl Payloads {
         self.packed & HAS_JUMBO_FRAMES != 0
     }
 
+    pub fn has_longer_frames(self) -> bool {
+        self.packed & HAS_LONGER_FRAMES != 0
+    }
+
     /// No packet of this piece has had more bytes.
     pub fn longest(self) -> u32 {
-        if self.packed & HAS_LONGER_FRAMES == 0 { self.longest_unmerged() } else { u32::MAX }
+        if self.has_longer_frames() { u32::MAX } else { self.longest_unmerged() }
     }
 
     /// The same among those that fit into an Ethernet frame.

@@ -275,7 +275,8 @@ fn direction(full: &FullState, side: Side, established: bool, taps: Taps) -> Dir
     if !established && full.resumed.is_some() {
         return counted();
     }
-    if vantages.is_some_and(|vantages| vantages.all_see_part_of(&sender.stream)) {
+    if sender.has_merged_parts() || vantages.is_some_and(|vantages| vantages.all_see_part_of(&sender.stream))
+    {
         return Direction { reordered: None, ..without_loss_counts(counted()) };
     }
     if doubtful > counters.retransmissions / RETRANSMISSIONS_PER_DOUBT

@@ -38,6 +38,7 @@ pub struct Boxed {
     counters: SequenceCounters,
     unmatched: Unmatched,
     pub(super) recut: Option<Recut>,
+    pub(super) has_merged_parts: bool,
     /// Of the acknowledgements that this stream's sender has sent.
     pub(super) cut_sacks: CutSacks,
 }
@@ -47,7 +48,7 @@ type Small = ([u8; 7], u32, u32);
 
 const _: () = assert!(size_of::<LossState>() == 16);
 
-stored_struct!(Boxed { holes, capture_loss, counters, unmatched @ 4, recut @ 6, cut_sacks @ 6 });
+stored_struct!(Boxed { holes, capture_loss, counters, unmatched @ 4, recut @ 6, cut_sacks @ 6, has_merged_parts @ 6 });
 
 const NONE: LossState = LossState::Inline { counts: [0; 7], retransmitted_bytes: 0, repeated_bytes: 0 };
 
@@ -263,7 +264,7 @@ impl LossState {
         boxed.holes.free_list();
         if let (Some(small), Unmatched::Few(runs)) = (small(&boxed.counters), &mut boxed.unmatched)
             && boxed.capture_loss == CaptureLoss::default()
-            && (boxed.recut, boxed.cut_sacks) == Default::default()
+            && (boxed.recut, boxed.cut_sacks, boxed.has_merged_parts) == Default::default()
         {
             let smaller = LossState::of(small, std::mem::take(runs));
             self.replace(smaller);

@@ -161,3 +161,74 @@ fn an_overtaken_full_segment_and_its_short_successor_stay_reordered() {
         assert_eq!([s2c.retransmissions, s2c.reordered], [Some(0), Some(2)], "{layout:?} {stack:?}");
     }
 }
+
+/// Each tap joins a message's segments into frames, up to a short one.
+fn merged(mut shown: Vec<Sighting>) -> Vec<Sighting> {
+    let mut frames = Vec::<(Sighting, u32)>::new();
+    shown.sort_by_key(|own| own.segment.time);
+    for own in shown {
+        let Sighting { tap, segment, .. } = own;
+        match frames.iter_mut().rfind(|(frame, _)| frame.tap == tap && frame.segment.len > 0) {
+            Some((Sighting { segment: frame, .. }, size))
+                if frame.seq + frame.len == segment.seq
+                    && (1..=*size).contains(&segment.len)
+                    && frame.len.is_multiple_of(*size) =>
+            {
+                (frame.len, frame.flags) = (frame.len + segment.len, segment.flags);
+            }
+            _ => frames.push((own, segment.len)),
+        }
+    }
+    frames.into_iter().map(|(frame, _)| frame).collect()
+}
+
+#[track_caller]
+fn assert_right_or_null_if_merged(message: &Message, answers: &[Sighting]) {
+    for (layout, stack, shown) in message.laid_out(26.0, answers) {
+        let (right, found) = (outcome(&record(&shown).s2c), outcome(&record(&merged(shown)).s2c));
+        let name = format!("{} {layout:?} {stack:?}", message.name());
+        assert!(found == right || found == [None; 3], "wrong counts: {found:?} for {right:?}, {name}");
+    }
+}
+
+#[test]
+fn merged_parts_leave_the_counts_right_or_null_if_a_dsack_shows_their_bounds() {
+    for message in Message::all() {
+        let tail = message.len - message.len % message.whole;
+        let starts = message.parts(0.0).into_iter().map(|own| own.segment.seq - 7_000);
+        let before_tail = acked(159.0, starts.filter(|&start| start < tail).max().unwrap());
+        assert_right_or_null_if_merged(&message, &[before_tail, message.answer(160.0)]);
+    }
+}
+
+#[test]
+fn a_frame_of_parts_that_ends_short_of_its_original_makes_the_counts_null() {
+    let story =
+        [sent(100.0, 0, 2_880).at(LOST), sent(126.0, 0, 2_696), sent(126.1, 2_696, 184), acked(160.0, 2_880)];
+    for (layout, stack, shown) in laid_out(&[&opening(), &story]) {
+        assert_eq!(outcome(&record(&shown).s2c), [None; 3], "{layout:?} {stack:?}");
+    }
+}
+
+#[test]
+fn a_needless_repeat_behind_a_merged_frame_keeps_its_counts_although_one_ack_answers_both() {
+    let answer = acked(430.0, 3_200).sacking(10_000, 10_200, Marks::DSACK);
+    let story = [
+        sent(100.0, 0, 3_000),
+        sent(100.1, 3_000, 200),
+        acked(130.0, 2_896),
+        sent(400.0, 3_000, 200),
+        answer,
+    ];
+    for (layout, stack, shown) in laid_out(&[&opening(), &story]) {
+        assert_eq!(outcome(&record(&shown).s2c), [1, 1, 0].map(Some), "{layout:?} {stack:?}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "wrong counts")]
+fn merged_parts_leave_the_counts_right_or_null_if_only_a_plain_ack_shows_their_bounds() {
+    let message =
+        Message { mss: 1_440, whole: 1_428, part: 1_348, len: 4_284, together: 3, has_timestamps: true };
+    assert_right_or_null_if_merged(&message, &[acked(159.0, 1_348), acked(160.0, message.len)]);
+}

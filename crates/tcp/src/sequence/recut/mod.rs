@@ -4,6 +4,7 @@
 //! Their length tells them apart. And they outnumber the packets that were lost, so a part stands for a loss only if a
 //! packet that was too big starts in it. The others are [rests](super::rests).
 
+mod merged;
 mod observe;
 
 use crosstap_packet::Segment;
@@ -38,6 +39,10 @@ pub enum Cut {
 }
 
 impl Recut {
+    fn covers(&self, seq: SeqNumber) -> bool {
+        seq - self.start < self.end - self.start
+    }
+
     /// What a segment is that follows `offset` bytes of parts. Those start where a packet did.
     fn place(&self, segment: &Segment, offset: u32) -> Cut {
         let (whole, part) = (u32::from(self.whole), u32::from(self.part));

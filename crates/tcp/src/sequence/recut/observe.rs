@@ -1,5 +1,7 @@
 //! Finds the first part of a flight that is cut anew, and places the others.
 
+use std::ops::RangeInclusive;
+
 use crosstap_packet::{Flags, Marks, Segment, TapId};
 
 use super::{Cut, Recut};
@@ -24,6 +26,9 @@ impl HalfConnection {
         payloads: Payloads,
     ) -> Cut {
         let is_old = segment.len > 0 && self.stream.next.is_after(segment.seq());
+        if is_old && segment.len > MAX_UNMERGED_BYTES {
+            self.look_for_merged_parts(segment, peer, payloads);
+        }
         if !is_old || self.continues_at(tap, segment) {
             return Cut::AsBefore;
         }
@@ -44,7 +49,7 @@ impl HalfConnection {
     /// `None` unless the segment is one of the flight's parts.
     fn place_in(&mut self, mut recut: Recut, tap: TapId, segment: &Segment) -> Option<Cut> {
         let (seq, part) = (segment.seq(), u32::from(recut.part));
-        if seq - recut.start >= recut.end - recut.start || segment.len > part {
+        if !recut.covers(seq) || segment.len > part {
             return None;
         }
         let first =
@@ -103,23 +108,27 @@ impl HalfConnection {
             // A sender tries its old size again after some minutes (RFC 1191, section 3).
             Some(earlier) if usual == len => u32::from(earlier.whole)..=earlier.whole.into(),
             _ if longest == len => return None,
-            _ => {
-                let offers = [self.mss_towards(peer), peer.mss_towards(self)].map(|mss| mss.bytes().into());
-                let [most, own] =
-                    offers.map(|bytes: u32| if bytes == 0 { MAX_UNMERGED_BYTES } else { bytes });
-                let options = options_bytes(segment);
-                (most.min(own) - u32::from(Mss::UNIT)).saturating_sub(options)
-                    ..=most.min(MAX_UNMERGED_BYTES) - options
-            }
+            _ => self.full_sizes(peer, options_bytes(segment)),
         };
         let ends = if hole.is_some() { [hole, None] } else { [timed_end, Some(self.stream.next)] };
-        let spans = ends.into_iter().flatten().filter(|end| end.is_after(seq)).map(|end| end - seq);
-        spans.filter(|span| !span.is_multiple_of(len)).find_map(|span| {
-            let counts =
-                (span.div_ceil(*sizes.end())..).take(MOST_TRIES).filter(|&count| span.is_multiple_of(count));
-            counts
-                .map(|count| span / count)
-                .find(|whole| *whole > len && sizes.contains(whole) && whole.is_multiple_of(4))
-        })
+        let mut spans = ends.into_iter().flatten().filter(|end| end.is_after(seq)).map(|end| end - seq);
+        spans.find_map(|span| size_that_fills(span, len, &sizes))
     }
+
+    /// How long the handshake allows this sender's full segments to be.
+    pub(super) fn full_sizes(&self, peer: &HalfConnection, options: u32) -> RangeInclusive<u32> {
+        let offers = [self.mss_towards(peer), peer.mss_towards(self)].map(|mss| mss.bytes().into());
+        let [most, own] = offers.map(|bytes: u32| if bytes == 0 { MAX_UNMERGED_BYTES } else { bytes });
+        (most.min(own) - u32::from(Mss::UNIT)).saturating_sub(options)
+            ..=most.min(MAX_UNMERGED_BYTES) - options
+    }
+}
+
+/// The one of `sizes` that fills `span` with equal segments, if it is longer than `part`, which does not.
+pub(super) fn size_that_fills(span: u32, part: u32, sizes: &RangeInclusive<u32>) -> Option<u32> {
+    let counts = (span.div_ceil(*sizes.end())..).take(MOST_TRIES).filter(|&count| span.is_multiple_of(count));
+    counts
+        .map(|count| span / count)
+        .find(|whole| *whole > part && sizes.contains(whole) && whole.is_multiple_of(4))
+        .filter(|_| !span.is_multiple_of(part))
 }

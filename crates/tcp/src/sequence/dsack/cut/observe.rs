@@ -37,6 +37,11 @@ impl HalfConnection {
         self.stream.loss.runs().filter(|run| run.kind == RunKind::Repeat)
     }
 
+    /// Whether a run of repeats that no D-SACK has reported starts at `seq`.
+    pub fn has_repeat_from(&self, seq: SeqNumber) -> bool {
+        self.unreported_repeats().any(|run| run.start == seq)
+    }
+
     fn has_unreported_repeat_at(&self, seq: SeqNumber) -> bool {
         self.unreported_repeats().any(|run| run.overlaps(seq, seq + 1))
     }
