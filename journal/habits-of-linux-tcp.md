@@ -17,7 +17,7 @@ Two taps in series and one tap each way gave figures like these.
 | The same with 4% loss | 91, and 25 null | 6 | A tail that fits is lost too, and resent with the parts |
 | The same at a tap that merges frames | 147, and 26 null | 153, and 26 null | [Now mostly null](#parts-that-are-merged-again) |
 | SYN-ACKs lost | 72 | 0 | |
-| The same without timestamps | 71 | 18 | Nothing says which of two arrived |
+| The same without timestamps | 71 | 18 | Only the number of ACKs says which of two arrived |
 | Late pushes, snap length 96 | 103 | 4 | Needless repeats without a D-SACK, as with whole headers |
 | The same with no edge of a SACK in the capture | 200 | 0, and 200 null | |
 | The same, picked up midway | 33 | 4 | As with whole headers |
@@ -76,6 +76,9 @@ repeat raises a doubt. In a series, a tap that shows whole blocks takes over fro
 The compact handshake keeps no times of retries, and has one bit to spare. So it now gives way to the full state when a retry crosses a resent
 SYN-ACK. A flood of single SYNs stays compact. The rule of 50 ms alone is wrong if the first of the two is lost as well, so the client's echo decides.
 Giving way for any packet after a resent SYN-ACK also took ordinary retries at taps with differing clocks out of the compact state.
+
+Without timestamps the rule of 50 ms decides. That was first listed as a limit. But a model that checked the limits found that the client's bare ACKs
+equalled the SYN-ACKs that arrived, in all 400 connections. Counting them was not tried. In IPv6 they look like a mirror's copies.
 
 ## Merged frames without a handshake
 

@@ -40,3 +40,12 @@ fn the_clients_echo_says_which_syn_ack_arrived() {
         }
     }
 }
+
+/// Linux acknowledges each SYN-ACK that arrives.
+#[test]
+#[should_panic(expected = "a lost SYN-ACK counts as needless")]
+fn without_timestamps_a_lone_ack_shows_that_only_one_syn_ack_arrived() {
+    for (_, _, shown) in laid_out_tries(12.0, 2).filter(|own| !own.1.has_timestamps) {
+        assert_eq!(outcome(&record(&shown).s2c), [2, 0, 2].map(Some), "a lost SYN-ACK counts as needless");
+    }
+}
