@@ -46,20 +46,21 @@ The first version was wrong in ways that a tester, a model, showed within half a
 Subtracting the earlier share of one-way connections was not built. With small samples it would miss real failures, so that share only clears a tap whose two-way connections have all ended whole.
 
 ## Cost
-`tap_speed` on an AMD EPYC with no steal time, four alternating runs each, before the tester's finds were mended. Medians and worst runs, in ns a packet:
+`tap_speed` on an AMD EPYC with no steal time, three alternating runs each of a2bd5dce and 0f944a8d. Medians and worst runs, in ns a packet:
 
 | case | before | after |
 |---|--:|--:|
-| `full` | 57.4, 59.5 | 57.4, 61.1 |
-| `bench` | 49.8, 51.6 | 51.8, 55.7 |
-| `elephant` | 38.7, 41.2 | 41.2, 48.6 |
-| `lone-syns` | 111.8, 112.7 | 118.7, 123.5 |
-| `gtp` | 115.4, 120.8 | 123.3, 136.5 |
+| `full` | 57.7, 59.0 | 60.7, 61.3 |
+| `bench` | 50.9, 58.8 | 52.4, 68.7 |
+| `elephant` | 39.6, 40.7 | 43.5, 46.0 |
+| `lone-syns` | 114.8, 129.9 | 119.1, 121.9 |
+| `gtp` | 117.7, 118.5 | 123.0, 132.6 |
 
-The two rules were not timed apart. Tunnels pay twice, since they are a source beside the port.
+The rules were not timed apart, nor from other changes between those commits. Tunnels pay twice, since they are a source beside the port.
 
 ## What is left
 - TCP that goes on without a silence of 1 s is taken for mirrored, however thin. A route change that leaves one connection has the same frames.
 - A loss of one direction is missed if it lasts under 2 to 4 s, or if the tap shows fewer than five connections both ways among the 256 that it samples.
 - Bursts after a busy start have a gap for their first two pauses, unless routers' frames fill them.
 - Each node counts by itself, so on a light tap one may mark what another does not.
+- A cluster finds a lost direction some seconds late, and readers join those seconds as a whole gap. So records near its start also have `tap_gap`, and reports leave the tap's own out.
