@@ -72,10 +72,11 @@ fn summed_metrics_count_everything_once_and_cover_the_alert_rules() {
     let used = used
         .into_iter()
         .filter(|name| !name.starts_with("crosstap_traffic_") && !name.starts_with("crosstap_ship_"));
-    // A finished tap has no lag, and these two have shown nothing of their clocks.
+    // So short a run may end before the leader has reviewed the clocks. The test of a live tap's clock checks these.
+    let used = used.filter(|name| !name.starts_with("crosstap_tap_clock_"));
+    // A finished tap has no lag.
     let absent = used.filter(|name| values(&all, name).is_empty());
-    let expected = ["clock_error", "clock_offset", "lag"].map(|name| format!("crosstap_tap_{name}_seconds"));
-    assert_eq!(absent.collect::<Vec<_>>(), expected);
+    assert_eq!(absent.collect::<Vec<_>>(), ["crosstap_tap_lag_seconds"]);
 }
 
 #[test]
