@@ -60,7 +60,7 @@ To find more, 14 generated runs were each repeated with five random gaps of 1 to
 The two were pairs that a left-out connection joined only after it was counted.
 
 The cost is wider bounds in the minutes before a gap, as far back as connections live into it. On `carrier,seed=2,pps=3k`, a tap that dies at 125 s gives the first minute 31 to 53% for a true 33.3%.
-Past ten minutes, only a connection that lacks bytes is put in doubt. Otherwise each gap would revise millions of them.
+Past ten minutes, only a connection that lacks bytes, or a whole period's ACKs, is put in doubt. Otherwise each gap would revise millions of them.
 
 ## Left as it is
 

@@ -574,3 +574,22 @@ fn asymmetry_that_only_a_lost_direction_makes_is_in_doubt_in_whichever_piece_it_
         assert_eq!((shard.records.len(), counts), (2, [1; 3]), "{taps:?}");
     }
 }
+
+#[test]
+fn an_old_connection_is_in_doubt_if_its_acks_vanish_during_another_taps_gap() {
+    for hides_acks in [false, true] {
+        let mut ends = Endpoints::new(1, 7);
+        let mut packets = ends.establish(START, MS).to_vec();
+        for second in 1..700 {
+            let now = START + second * SECOND;
+            let (data, ack) = (ends.data(now), ends.send(now + MS, Side::High, Flags::ACK, 0));
+            packets.push(data);
+            packets.extend((!hides_acks || !(630..670).contains(&second)).then_some(ack));
+        }
+        let mut shard = Shard::with_rules(DEFAULTS);
+        shard.tracker.declare_gap(1, START + 630 * SECOND..START + 670 * SECOND);
+        follow(&mut shard, &at_one_tap(packets), 13 * MINUTE, |_, _| {});
+        let counts = ["symmetric", "unsure"].map(|what| shard.sums.sum(what, |_| true));
+        assert_eq!(counts, [1, hides_acks.into()]);
+    }
+}
