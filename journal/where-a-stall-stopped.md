@@ -76,5 +76,6 @@ Two taps that shared out the packets between two full ones passed for a link, an
 ## What is left
 
 Retransmissions of bytes from before a tap joined count on no link, since their originals may have taken another route. That also holds for taps that stay on the route: 46 of 298 losses were missed around a move.
-It is the likely cause beside a sampled mirror too, which joins late: a link between two full taps had 222 of 258. A remedy needs that count for each pair of taps, not for each tap.
-Sampling shows only after three skipped ranges, so short connections put 6 to 8 losses on a sound link, of 298.
+A sampled mirror joins late too, and a link between two full taps behind it had 222 of 258. Taps behind a new first tap now go on counting, which gives 252, and 245 if it shows every second packet.
+The price is that the new first link's later loss can be low by those repeats. A whole remedy needs the count for each pair of taps, not for each tap.
+Sampling shows only after three skipped ranges, so short connections book 6 to 8 of 298 losses on a sound link. The longer ones make its figure null.

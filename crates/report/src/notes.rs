@@ -23,7 +23,7 @@ pub struct Doubts {
     has_open_handshake: bool,
     /// A link that lost something has bare ACKs among its segments.
     has_acks: bool,
-    /// Segments were lost among taps whose order is unknown.
+    /// Segments may have been lost on links whose taps cannot place them.
     has_unordered: bool,
     /// Runs of minutes.
     abandoned: Vec<Range<u64>>,
@@ -106,8 +106,8 @@ impl Doubts {
         );
         note(
             self.has_unordered && kind.has_loss() && is_of_links,
-            "Some segments were lost among taps whose order nothing shows, and are on no link. A link's loss is null where \
-             that may be over a tenth of it.",
+            "Some segments may have been lost among taps whose order nothing shows, or that see only a share of the packets, \
+             and are on no link. A link's loss is null where that may be over a tenth of it.",
         );
         note(
             self.has_unjudged && kind.has_loss() && !is_of_links,

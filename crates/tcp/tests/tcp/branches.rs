@@ -73,13 +73,22 @@ fn sampled(seed: u64, tap: TapId, every: u32) -> (Talk<Diamond>, Vec<Sighting>) 
     (talk, shown)
 }
 
-#[test]
-#[should_panic(expected = "the link has")]
-fn a_link_between_full_taps_has_all_its_loss_behind_a_sampled_mirror() {
-    for (talk, shown) in (0..20).map(|seed| sampled(seed, A, 10)) {
+fn assert_loss_behind_sampled_mirror(seeds: std::ops::Range<u64>) {
+    for (talk, shown) in seeds.map(|seed| sampled(seed, A, 10)) {
         let losses = link_losses(&shown).1;
         assert!(losses.get(&(B, C)) == talk.lost.get(&(B, C)), "the link has {losses:?} for {:?}", talk.lost);
     }
+}
+
+#[test]
+fn a_link_between_full_taps_has_all_its_loss_behind_a_sampled_mirror() {
+    assert_loss_behind_sampled_mirror(0..20);
+}
+
+#[test]
+#[should_panic(expected = "the link has")]
+fn a_link_between_full_taps_has_even_its_rarest_losses_behind_a_sampled_mirror() {
+    assert_loss_behind_sampled_mirror(20..1_000);
 }
 
 #[test]

@@ -458,3 +458,15 @@ fn no_link_skips_a_tap_whose_stamps_cross_the_next_in_a_handshake() {
         assert!(links.iter().all(|&((up, down), _)| up == C || down == C), "a link skips a tap: {links:?}");
     }
 }
+
+#[test]
+fn the_loss_of_a_link_to_a_sampled_mirror_is_unknown() {
+    let all = [start(&[C]), flow(2_000.0, 10, &[C], Some(&[]))].concat();
+    let is_skipped =
+        |own: &Sighting| own.tap == C && (100.0..1_000.0).contains(&own.ms()) && own.ms() % 300.0 < 200.0;
+    let sampled = Vec::from_iter(all.iter().copied().filter(|own| !is_skipped(own)));
+    for (shown, expected) in [(all, (1, 0)), (sampled, (0, 1))] {
+        let passage = book(Side::Low, &[shown]).0[0][0];
+        assert_eq!((passage.lost, passage.maybe_lost), expected);
+    }
+}

@@ -169,7 +169,7 @@ impl Vantages {
 
     /// Whether one of a link's taps keeps skipping bytes that arrive, and that the other shows. Its repeats then say
     /// nothing of loss.
-    fn has_sampled_end(&self, hop: &Hop, ack: Option<SeqNumber>) -> bool {
+    pub(super) fn has_sampled_end(&self, hop: &Hop, ack: Option<SeqNumber>) -> bool {
         let [up, down] = [&hop.up.stream, &hop.down.stream].map(|stream| skipped(stream, ack));
         let stream_len = u64::from(hop.up.stream.next - hop.up.stream.start).max(self.copied_bytes);
         up.count.abs_diff(down.count) >= PARTIAL_RANGES
@@ -296,7 +296,7 @@ impl Vantages {
         if is_stranded {
             self.add_stranded(at, repeats, context);
         }
-        if is_stranded || precedes_join {
+        if is_stranded || (precedes_join && !self.is_behind_new_first_tap(at)) {
             self.edit_extras(|extras| extras.leave_out(at, repeats));
         }
         if precedes_join {
@@ -321,6 +321,18 @@ impl Vantages {
         if is_first {
             self.note_retry(segment, [awaited, next], context);
         }
+    }
+
+    /// Whether another vantage has joined before two or more, which leaves the links among those as they were.
+    fn is_behind_new_first_tap(&self, at: usize) -> bool {
+        let Some(joined) = self.join().map(|join| usize::from(join.vantage)).filter(|&joined| joined != at)
+        else {
+            return false;
+        };
+        let is_behind =
+            |own: &&Vantage| self.list.get(joined).is_some_and(|new| (1..new.ttl).contains(&own.ttl));
+        let behind = self.active().filter(is_behind).count();
+        behind > 1 && behind + 1 == self.active().count()
     }
 
     /// The repeats that only a link's upstream tap has shown since the route last changed.

@@ -230,29 +230,28 @@ impl Vantages {
             && direction.open_after.saturating_since(moment.last) <= moment.lag.widen();
         let unordered = self.lost_among_unordered(hops, moment.ack);
         let mut losses = self.losses(hops, moment.ack);
-        for entry in self.link_losses() {
-            if losses.iter().all(|&(link, _)| link != entry.link) {
-                losses.push((entry.link, 0));
+        // Any repeat may have been lost on a link whose taps do not both see all packets.
+        let half_seen = || {
+            hops.iter().filter(|hop| hop.is_sprayed || self.has_sampled_end(hop, moment.ack)).map(Hop::link)
+        };
+        for link in self.link_losses().iter().map(|entry| entry.link).chain(half_seen()) {
+            if losses.iter().all(|&(own, _)| own != link) {
+                losses.push((link, 0));
             }
         }
         let repeats = self.on_route().map(|(_, vantage)| vantage.repeats()).max().unwrap_or(0);
-        for hop in hops.iter().filter(|hop| hop.is_sprayed) {
-            if losses.iter().all(|&(link, _)| link != hop.link()) {
-                losses.push((hop.link(), 0));
-            }
-        }
         for (link, lost) in losses {
             let lost = if direction.counts_loss { lost } else { 0 };
             let LinkLoss { booked, maybe_settled, maybe_booked, .. } =
                 self.link_losses().iter().find(|entry| entry.link == link).copied().unwrap_or_default();
             let is_unordered = hops.iter().any(|hop| hop.may_skip_tap && hop.link() == link);
-            let is_sprayed = hops.iter().any(|hop| hop.is_sprayed && hop.link() == link);
+            let is_half_seen = half_seen().any(|own| own == link);
             let maybe_lost = maybe_settled.saturating_add(match () {
-                _ if is_sprayed => repeats,
+                _ if is_half_seen => repeats,
                 _ if is_unordered => unordered,
                 _ => 0,
             });
-            if (direction.counts_loss || is_sprayed) && maybe_lost != maybe_booked {
+            if (direction.counts_loss || is_half_seen) && maybe_lost != maybe_booked {
                 passage_on(passages, link).maybe_lost = maybe_lost.wrapping_sub(maybe_booked).cast_signed();
             }
             let flowing = hops.iter().filter(|hop| is_flowing && hop.link() == link);
