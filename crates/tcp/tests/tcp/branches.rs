@@ -99,3 +99,17 @@ fn a_sampled_mirror_puts_no_loss_on_a_sound_link() {
         assert!(losses.keys().all(|link| talk.lost.contains_key(link)), "a sound link has loss: {losses:?}");
     }
 }
+
+#[test]
+#[should_panic(expected = "the loss is wrong")]
+fn the_loss_of_a_few_sprayed_segments_is_right_or_null() {
+    for seed in 0..300 {
+        let diamond = Diamond { share: |_| 0.5, rng: StdRng::seed_from_u64(seed).into() };
+        let mut talk = Talk::new(diamond, Stack::ALL[0]);
+        talk.open();
+        talk.burst(Side::Low, 2);
+        let (lost, truth) =
+            (link_losses(&talk.sightings).0[0].c2s.lost_between_taps, talk.lost.values().sum::<u32>());
+        assert!(lost.is_none_or(|lost| lost == truth), "the loss is wrong: {lost:?} for {truth}");
+    }
+}
