@@ -62,6 +62,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [Connection state](connection-state.md) | A 36-byte form for handshakes, which the full state wraps, and a short cut for ordinary packets. |
 | [Telling copies](telling-copies.md) | Sequence state for each tap, against a table of packet fingerprints. |
 | [Queues and handovers](queues-and-handovers.md) | A copy at the next tap has no time limit. What each rule for copies is worth. |
+| [Identity](identity.md) | A ledger of the latest headers corrects the vantages' count, while they are no plain series. |
 | [Changing TTLs](changing-ttls.md) | A tap's vantage follows a new TTL; four more faults of taps in series. |
 | [The same transmission](the-same-transmission.md) | Runs of retransmissions for D-SACKs, copies of single packets, and late originals. |
 | [Lookalikes](lookalikes.md) | Which real retransmissions passed for copies on new captures, and how the rules were narrowed. |

@@ -21,7 +21,7 @@ A model judged each row by reading, without new captures. A limit is a bug if wh
 | Bugs where IP IDs or timestamps tell the packets apart, all for want of matching single packets | Short connections at sprayed taps behind sprayed taps. A sampled mirror's packets that count twice. A TTL that changes by one at a router's two sides. A move to taps whose clocks differ. A handover during a recovery. Shifted timestamps without a handshake |
 | Other bugs | A `one_way` connection that acknowledges more after its FIN and a silence, which is now marked. A rise of the RTT that only echoes show, which is [now null](bugs/rise-that-pauses-hide.md) |
 
-Of the six, [shifted timestamps](bugs/shifted-timestamps-in-midstream.md) are fixed where IP IDs count. The other five each have an expected failure in `unmatched.rs`.
+Of the six, [shifted timestamps](bugs/shifted-timestamps-in-midstream.md) are fixed where IP IDs count. The other five were expected failures in `unmatched.rs`, until [the ledger](identity.md).
 
 For a move to taps whose clocks differ, [a rule by IP IDs](experiments/ids-around-a-join.patch) was built on d1418ba8. If a new tap's clock is early, its first packets and the old taps' last ones pass for each other's copies.
 The rule counts a packet that no other tap's IDs have reached, or only the one that joined after it. It passed the expected failure and all other tests of the crate.

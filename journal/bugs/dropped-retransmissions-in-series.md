@@ -21,7 +21,7 @@ A segment that is in order at its tap counts as such a one if it is 9 ms later t
 **Left.** With neither IP ID nor timestamp, the sightings are those of an original that has queued between the taps. At first nothing was credited before a probe had passed all taps. With clocks far apart, or a lost probe, that left 22 of 1,500 random uploads short, and the test allowed 2%.
 A retransmission is now also credited if all taps' timestamps or IP IDs are near each other. The test asks for exact counts.
 At first that held only for one that fills a hole, which left 12 of the 1,500 wrong: an uncredited repeat still cancelled a loss of the link. And the IDs had to be near in one order, which left 24 of 15,000.
-Now 5 of 15,000 are wrong, and are the expected failure `nor_do_the_rarest_that_the_first_mirror_drops`. In the two that were looked at, all retransmissions were credited, and a packet without data is missing too. The cause was not found.
+That left 5 of 15,000, which [are mended](../identity.md#merged-frames-optimisers-and-a-mirrors-drops) and tested by `nor_do_the_rarest_that_the_first_mirror_drops`. 3 of 60,000 are still wrong.
 Crediting first retransmissions from before a tap joined changed none of the 12, and was undone.
 
 **Tests.** `a_retransmission_that_a_mirror_drops_after_the_link_lost_its_original`, `retransmissions_that_the_first_mirror_drops_hide_no_loss`.

@@ -57,7 +57,10 @@ impl FullState {
         if has_overflowed(client) || has_overflowed(server) || count == u32::MAX {
             partial_reasons.insert(PartialReason::Overflow);
         }
-        if (client.seen | server.seen).contains(SeenFlags::AMBIGUOUS) || self.has_uncounted_layers() {
+        if (client.seen | server.seen).contains(SeenFlags::AMBIGUOUS)
+            || self.has_uncounted_layers()
+            || self.has_doubted_packets()
+        {
             partial_reasons.insert(PartialReason::Ambiguous);
         }
         Record {

@@ -23,6 +23,7 @@ mod network;
 mod path_mtu;
 mod queues;
 mod random;
+mod recounts;
 mod recuts;
 mod released;
 mod resets;

@@ -120,4 +120,12 @@ impl FullState {
         };
         (is_layered(low) || is_layered(high)) && (is_uncounted(low, high) || is_uncounted(high, low))
     }
+
+    /// Whether a ledger doubts the counts, and no layers have been found that explain them.
+    pub fn has_doubted_packets(&self) -> bool {
+        let [low, high] = &self.halves;
+        let is_doubted =
+            |side: &HalfConnection, peer| side.vantages.as_ref().is_some_and(|own| own.doubts_packets(peer));
+        (is_doubted(low, high) || is_doubted(high, low)) && !low.is_layered() && !high.is_layered()
+    }
 }

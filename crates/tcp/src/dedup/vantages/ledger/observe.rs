@@ -49,6 +49,13 @@ impl Vantages {
         }
     }
 
+    /// Whether the counts depend on which of several packets with equal, bare headers are copies.
+    pub fn doubts_packets(&self, peer: &HalfConnection) -> bool {
+        let evidence = || self.series_evidence(peer.vantages.as_deref());
+        self.recount.as_ref().is_some_and(|recount| recount.is_in_doubt)
+            || self.ledger().is_some_and(|ledger| ledger.doubts_packets(evidence()))
+    }
+
     fn series_evidence(&self, peer: Option<&Vantages>) -> SeriesEvidence {
         let was_in_series =
             |own: &Vantages| own.recount.as_ref().is_some_and(|recount| recount.was_in_series);
@@ -246,24 +253,26 @@ impl Vantages {
             ledger.lanes_where(|lane| (lane.tap, lane.ttl) == (own.tap, own.ttl))
         };
         let lanes = self.list.iter().filter(|own| own.active).fold(0, |set, own| set | lane_of(ledger, own));
-        let (correction, age) = (ledger.correction(evidence), now - ledger.since);
+        let (difference, age) = (ledger.difference(evidence), now - ledger.since);
         let is_over = match is_alone {
-            true if ledger.has(Findings::VOID | Findings::BARE) => true,
+            true if ledger.has(Findings::VOID) => true,
             true => {
                 age > lag
-                    && (correction.is_none() || ledger.entries.0.iter().all(|entry| entry.shown_by == lanes))
+                    && (difference.is_none() || ledger.entries.0.iter().all(|entry| entry.shown_by == lanes))
             }
-            false => ledger.is_settled(lanes, correction, age > lag),
+            false => ledger.is_settled(lanes, difference, age > lag),
         };
         if !is_over {
             return;
         }
+        let correction = difference.and(ledger.correction(evidence));
         if !is_alone && correction.is_some() {
             for own in self.list.iter_mut().filter(|own| own.active) {
                 own.pending_copies = ledger.unshown(lane_of(ledger, own));
             }
         }
         recount.correction = recount.correction + correction.unwrap_or_default();
+        recount.is_in_doubt |= difference.is_some() && ledger.doubts_packets(evidence);
         recount.was_in_series |= is_alone && ledger.shows_series();
         recount.open = None;
         self.recount.take_if(|recount| **recount == Recount::default());

@@ -13,10 +13,12 @@ pub struct Recount {
     pub(super) correction: Correction,
     /// A closed ledger has shown a series of which only one vantage was left. A sampled mirror is retired like that, and comes back.
     pub(super) was_in_series: bool,
+    /// A closed ledger has [doubted](Ledger::doubts_packets) the count.
+    pub(super) is_in_doubt: bool,
     pub(super) open: Option<Box<Ledger>>,
 }
 
-stored_struct!(Recount { correction, was_in_series, open });
+stored_struct!(Recount { correction, was_in_series, is_in_doubt, open });
 
 impl Recount {
     pub fn heap_bytes(&self) -> usize {

@@ -53,8 +53,32 @@ pub(super) enum SeriesEvidence {
 }
 
 impl Ledger {
-    /// `None` if the vantages' count is the better one.
+    /// `None` if the vantages' count may be the better one.
     pub(super) fn correction(&self, evidence: SeriesEvidence) -> Option<Correction> {
+        self.difference(evidence).filter(|_| !self.has(Findings::BARE))
+    }
+
+    /// Whether it counts other packets than the vantages, but by headers that are too bare to decide.
+    pub(super) fn doubts_packets(&self, evidence: SeriesEvidence) -> bool {
+        if !self.has(Findings::BARE) || self.has_loop_or_reroute() {
+            return false;
+        }
+        // The vantages count a lossy series, or parallel taps, at least as well.
+        let is_series = self.shows_series() || self.lanes.iter().any(|lane| lane.is_proven);
+        let most = self.lanes.iter().map(|lane| lane.fresh).max().unwrap_or(0);
+        let is_unusual = match () {
+            _ if self.has_two_sided_tap() => self.lanes.len() % 2 == 1,
+            _ if self.has_moved() || self.lanes.len() >= LEAST_LAYERED => is_series,
+            _ => {
+                evidence != SeriesEvidence::None
+                    && self.lanes.iter().any(|lane| lane.fresh <= most - most / 4)
+            }
+        };
+        is_unusual && self.difference(evidence).is_some_and(|own| own.surplus != Volume::NONE)
+    }
+
+    /// `None` if it has no count of its own.
+    pub(super) fn difference(&self, evidence: SeriesEvidence) -> Option<Correction> {
         let shows_series = self.shows_series();
         let least_misfits = |lane: &Lane| match () {
             _ if lane.is_late => 2 * LEAST_REWRITTEN,
@@ -62,8 +86,7 @@ impl Ledger {
             _ => 1,
         };
         let is_rewritten = |lane: &Lane| lane.misfits >= least_misfits(lane) && lane.misfits > lane.fresh / 2;
-        if self.has(Findings::PLAIN | Findings::VOID | Findings::BARE) || self.lanes.iter().any(is_rewritten)
-        {
+        if self.has(Findings::PLAIN | Findings::VOID) || self.lanes.iter().any(is_rewritten) {
             return None;
         }
         let (has_moved, shares_out, has_alike) =
@@ -123,6 +146,17 @@ impl Ledger {
         self.lanes.iter().any(|own| !self.lanes_where(|other| other.tap == own.tap).is_power_of_two())
     }
 
+    /// Whether a tap has shown several TTLs, and not because it shows both sides of one router. The vantages tell those apart.
+    fn has_loop_or_reroute(&self) -> bool {
+        let is_odd = |own: &Lane| {
+            let at_tap = || self.lanes.iter().filter(|other| other.tap == own.tap);
+            let is_steady = |lane: &&Lane| lane.is_proven || lane.segments >= LEAST_RUN;
+            let next_ttl = at_tap().map(|other| other.ttl).filter(|&ttl| ttl < own.ttl).max();
+            next_ttl.is_some_and(|ttl| own.ttl - ttl > 1 || at_tap().filter(is_steady).count() < 2)
+        };
+        self.lanes.iter().any(is_odd)
+    }
+
     fn has_moved(&self) -> bool {
         self.lanes_where(|lane| lane.fresh > 0) & !self.old_route != 0
     }
@@ -132,23 +166,29 @@ impl Ledger {
     }
 
     /// Whether these `lanes` of a proven series show each packet once, so that the vantages can go on alone. Once it `is_old`, the lanes that it has lost can show no more.
-    pub(super) fn is_settled(&mut self, lanes: u16, correction: Option<Correction>, is_old: bool) -> bool {
+    pub(super) fn is_settled(&mut self, lanes: u16, difference: Option<Correction>, is_old: bool) -> bool {
         let (whole, missed) = self.whole_and_missed(lanes);
         if self.has(Findings::PLAIN) && self.sightings >= PLAIN_SIGHTINGS && missed >= PLAIN_PACKETS {
             self.findings.remove(Findings::PLAIN);
             return false;
         }
         // A lane that trails far shows its copies only when they are unlisted.
-        let agrees = correction.is_none_or(|own| own.surplus.bytes == 0);
+        let agrees = difference.is_none_or(|own| own.surplus.bytes == 0);
         let recalls = if agrees && !self.has_two_sided_tap() { self.recalls.into() } else { 0 };
         let follows = !self.may_be_layers()
             && ((missed == 0 && whole + recalls >= PLAIN_PACKETS) || self.recalls == u8::MAX);
-        match correction {
-            None => follows || self.sightings >= PLAIN_SIGHTINGS || self.has(Findings::VOID | Findings::BARE),
-            Some(_) => {
-                (is_old || lanes.count_ones() as usize == self.lanes.len())
-                    && (follows || whole >= PACKETS_PER_MISS * missed.max(1))
+        let has_all_lanes = lanes.count_ones() as usize == self.lanes.len();
+        match difference {
+            _ if self.has(Findings::BARE)
+                && has_all_lanes
+                && self.lanes.len() == 2
+                && !self.has_two_sided_tap()
+                && missed == 0 =>
+            {
+                true
             }
+            None => follows || self.sightings >= PLAIN_SIGHTINGS || self.has(Findings::VOID),
+            Some(_) => (is_old || has_all_lanes) && (follows || whole >= PACKETS_PER_MISS * missed.max(1)),
         }
     }
 

@@ -1,0 +1,133 @@
+//! Random uploads past taps that are no plain series, and the bounds that `docs/accuracy.md` states for them.
+
+use crosstap_packet::TapId;
+use rand::prelude::*;
+
+use crate::misreadings::upload;
+use crate::routes::{LAYOUTS, route, with_hops};
+use crate::script::*;
+use crate::transfer::*;
+
+const D: TapId = 3;
+const UPLOADS: u64 = 300;
+
+#[derive(Clone, Copy, PartialEq)]
+enum Scene {
+    SampledMirror,
+    TtlChangeByOne,
+    Move,
+    MoveToOneTap,
+    Handover,
+    Layers,
+    ShortLayers,
+}
+
+/// Whether a whole record has a wrong count of packets, bytes or sure retransmissions. `None` if it is partial.
+fn is_wrong(scene: Scene, seed: u64, stack: Stack, has_far_clock: bool) -> Option<bool> {
+    let rng = &mut StdRng::seed_from_u64(seed);
+    let (mut upload, far_ms) = upload(rng, 0.03);
+    (upload.has_ids, upload.has_timestamps) = (stack.has_ids, stack.has_timestamps);
+    if scene == Scene::ShortLayers {
+        (upload.burst, upload.bursts, upload.lost) = (4, 2, [rng.random_range(0..6)].into());
+    }
+    let offset_ms = if has_far_clock { far_ms } else { rng.random_range(-3.0..3.0) };
+    let (sampled, one_in) = (*[A, C].choose(rng).unwrap(), *[2, 3, 5, 10, 30].choose(rng).unwrap());
+    let first = rng.random_range(upload.burst..upload.burst * upload.bursts);
+    let (held, held_ms) = (first..first + rng.random_range(1..8), f64::from(rng.random_range(10..120)));
+    let (more_hops, layout) = (*[1, -1].choose(rng).unwrap(), *LAYOUTS.choose(rng).unwrap());
+    let (mut all, mut truth) = (Vec::new(), [(0, 0); 2]);
+    for packet in upload.packets() {
+        let is_changed = packet.sighting.ms() > upload.sent_ms(first);
+        let past = |layout| packet.along(route(layout, &packet), 2);
+        all.extend(match scene {
+            Scene::SampledMirror => {
+                let is_sample = rng.random_ratio(1, one_in);
+                past(LAYOUTS[2]).into_iter().filter(|own| own.tap != sampled || is_sample).collect()
+            }
+            Scene::TtlChangeByOne => {
+                let more = if is_changed { more_hops } else { 0 };
+                past([&[A, A], &[A, A]]).into_iter().map(|own| with_hops(own, more)).collect()
+            }
+            Scene::Move if is_changed => past([&[C, D], &[D, C]]),
+            Scene::MoveToOneTap if is_changed => past([&[C], &[C]]),
+            Scene::Move | Scene::MoveToOneTap => past([&[A, B], &[B, A]]),
+            Scene::Handover => {
+                let is_held =
+                    index_of(&packet).is_some_and(|index| held.contains(&index)) && !packet.is_retry(&upload);
+                packet.delayed_by(&[0.0, held_ms][..=is_held.into()], layout)
+            }
+            Scene::Layers | Scene::ShortLayers => {
+                let mut taps = [*[A, B].choose(rng).unwrap(), *[C, D].choose(rng).unwrap()];
+                taps.rotate_left(usize::from(!packet.is_clients()));
+                packet.along(&taps, 2)
+            }
+        });
+        let (packets, bytes) = &mut truth[usize::from(!packet.is_clients())];
+        (*packets, *bytes) = (*packets + 1, *bytes + u64::from(packet.sighting.segment.len));
+    }
+    let record = record(&shifted(&all, C, offset_ms));
+    let (c2s, lost) = (&record.c2s, upload.lost.len() as u32);
+    let has_wrong_retransmissions = c2s
+        .retransmissions
+        .zip(c2s.unclassified)
+        .is_some_and(|(counted, doubted)| !(lost..=lost + doubted).contains(&counted));
+    let counts = [c2s, &record.s2c].map(|own| (own.packets, own.bytes));
+    record.partial_reasons.is_empty().then_some(counts != truth || has_wrong_retransmissions)
+}
+
+/// The bounds are percentages of wrong records, with clocks within 3 ms and with clocks up to 120 ms apart: for headers with
+/// IP IDs, with timestamps alone, and with neither. Only the last may make a record partial.
+#[track_caller]
+fn assert_bounds(scene: Scene, [with_ids, with_timestamps, bare]: [[u64; 2]; 3]) {
+    for stack in Stack::ALL {
+        let bounds = match (stack.has_ids, stack.has_timestamps) {
+            (true, _) => with_ids,
+            (false, true) => with_timestamps,
+            (false, false) => bare,
+        };
+        for (has_far_clock, bound) in [false, true].into_iter().zip(bounds) {
+            let whole =
+                Vec::from_iter((0..UPLOADS).filter_map(|seed| is_wrong(scene, seed, stack, has_far_clock)));
+            let wrong = whole.iter().filter(|&&is_wrong| is_wrong).count() as u64;
+            assert!(
+                100 * wrong <= bound * UPLOADS,
+                "{wrong} are wrong: {stack:?}, far clock {has_far_clock}"
+            );
+            assert!(whole.len() as u64 == UPLOADS || !(stack.has_ids || stack.has_timestamps), "{stack:?}");
+        }
+    }
+}
+
+#[test]
+fn a_sampled_mirror_seldom_changes_a_count() {
+    assert_bounds(Scene::SampledMirror, [[1, 4], [3, 5], [15, 22]]);
+}
+
+#[test]
+#[should_panic(expected = "are wrong: Stack { has_ids: false, has_timestamps: false }")]
+fn bare_headers_beside_a_sampled_mirror_are_counted_rightly_or_marked() {
+    assert_bounds(Scene::SampledMirror, [[1, 4], [3, 5], [3, 5]]);
+}
+
+#[test]
+fn a_ttl_that_changes_by_one_seldom_changes_a_count() {
+    assert_bounds(Scene::TtlChangeByOne, [[0, 0], [2, 2], [6, 8]]);
+}
+
+#[test]
+fn a_move_to_other_taps_seldom_changes_a_count() {
+    assert_bounds(Scene::Move, [[0, 2], [2, 3], [0, 3]]);
+    assert_bounds(Scene::MoveToOneTap, [[0, 2], [2, 3], [0, 3]]);
+}
+
+/// With bare headers a forwarded segment looks just like a retransmission.
+#[test]
+fn a_handover_seldom_changes_a_count() {
+    assert_bounds(Scene::Handover, [[0, 0], [0, 1], [100, 100]]);
+}
+
+#[test]
+fn sprayed_layers_seldom_change_a_count() {
+    assert_bounds(Scene::Layers, [[0, 2], [1, 2], [2, 4]]);
+    assert_bounds(Scene::ShortLayers, [[0, 2], [1, 2], [2, 4]]);
+}
