@@ -54,4 +54,5 @@ The testers that found the last five are models.
 
 ## Closed connections
 A clock that errs by over `idle-timeout` shows a connection twice. Keeping every closed connection as a dormant one would take some 180 M entries at full load, in every chain of deltas.
-Live agents refuse such stamps, and `analyze` and `replay` correct them. So only shards that separate agents feed from files remember closed connections, in memory.
+Live agents refuse such stamps, and `analyze` and `replay` correct them. So only shards that separate agents feed from files remember closed connections.
+At first a failover lost them. Now each takes 10 bytes in the deltas, where it is repeated once in an `idle-timeout`. That is at most a 64th of the tables' memory.

@@ -13,6 +13,7 @@
 //! | IPv6 | the same |
 //! | dormant | from version 2 on: see `dormant` |
 //! | early exports | from version 3 on: see `early` |
+//! | closed connections | from version 6 on: see `closed` |
 //!
 //! Numbers are little-endian `u64`, and each list starts with its length. Storage checks for damage;
 //! this module only promises not to panic on it.
@@ -36,7 +37,7 @@ use crate::track::state::TrackerState;
 use crate::track::tracker::Tracker;
 
 /// A restore reads every version from 1 on.
-const VERSION: u8 = 5;
+const VERSION: u8 = 6;
 
 impl Tracker {
     /// Switches on the change tracking that [`Tracker::take_delta`] needs. Call it before the first delta.
@@ -56,6 +57,7 @@ impl Tracker {
         }
         let TrackerState { time, marks, filter, removals, patches, .. } = &self.state;
         176 + marks.delta_bytes_estimate()
+            + marks.closed.delta_bytes_estimate(time.silent_before(time.horizon()))
             + patches.log_bytes()
             + filter.changed_bytes()
             + self.state.dormant.delta_bytes_estimate(removals.start(), time)
@@ -107,6 +109,7 @@ impl Tracker {
         put_store(&mut self.v6, &removals, patches, baselines, horizon, out);
         dormant.put(needed_from, time, out);
         early.put(needed_from, horizon, out);
+        marks.closed.put(needed_from, horizon, out);
     }
 }
 

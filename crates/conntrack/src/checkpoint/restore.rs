@@ -97,6 +97,9 @@ impl Tracker {
         if header.version >= 3 {
             state.early.load(input, header.horizon, is_newest)?;
         }
+        if header.version >= 6 {
+            state.marks.closed.load(input, header.horizon, is_newest)?;
+        }
         input.is_empty().then_some(())
     }
 }

@@ -158,3 +158,26 @@ fn a_clock_that_errs_by_over_the_timeout_doubles_no_closed_connection() {
         "one connection has two whole records"
     );
 }
+
+/// Connections close in several commits, and the deltas of the first are deleted before the second tap shows them.
+#[test]
+fn failovers_forget_no_closed_connection_that_a_wrong_clock_shows_again() {
+    let mut shard = Shard::new();
+    shard.tracker.remember_closed(true);
+    for (tap, isn, round) in [(0, 7, 0), (1, 7, 1), (1, 1 << 30, 2)] {
+        for number in 0..20 {
+            let start = START + SECOND * (30 * round + number);
+            let mut ends = Endpoints::new(number as _, isn);
+            shard.feed(&ends.establish(start, SECOND / 100).map(|packet| (tap, packet)));
+            shard.feed(&ends.close(start + SECOND / 2).map(|packet| (tap, packet)));
+            shard.commit(start + SECOND);
+            shard.fail_over();
+        }
+    }
+    let records = shard.finish(START + 100 * SECOND);
+    let whole = |round: u64| {
+        let time = START + SECOND * (30 * round)..START + SECOND * (30 * round + 30);
+        records.iter().filter(|own| time.contains(&own.first_seen) && own.partial_reasons.is_empty()).count()
+    };
+    assert_eq!([0, 1, 2].map(whole), [20, 0, 20]);
+}
