@@ -1,7 +1,7 @@
 //! Records and bookings that are made before their time, while a tap is waited for.
 
 use crosstap_conntrack::Due;
-use crosstap_packet::{Flags, Packet, Segment, Side};
+use crosstap_packet::{Flags, Marks, Packet, Segment, Side};
 use crosstap_record::{Ending, Handshake, PartialReason, PartialScope, Record, Traffic};
 use crosstap_timing::{CaptureTime, SECOND};
 use crosstap_verify::{connections, early_pieces_add_up, is_behind};
@@ -161,15 +161,16 @@ fn early_records_that_prove_to_be_one_connection_are_tied_together_by_its_next_p
 }
 
 /// Nine ACKs pass two taps, and the last comes after an export. If each mirror `drops` one, only that last ACK proves the
-/// taps to be in series.
-fn acks_around_an_export(drops: bool) -> Vec<Record> {
+/// taps to be in series, unless their timestamps have matched.
+fn acks_around_an_export(drops: bool, has_timestamps: bool) -> Vec<Record> {
     let (mut shard, ack) = (Shard::new(), Endpoints::new(1, 7).send(START, Side::Low, Flags::ACK, 0));
     let shown = |numbers: std::ops::Range<u32>| {
         let all = numbers.flat_map(|number| [0u16, 1].map(|tap| (number, tap)));
         let sighting = |(number, tap): (u32, u16)| {
             let time = START + u64::from(number / 8) * SECOND + u64::from(2 * number + u32::from(tap)) * MS;
             let segment = Segment { time, ack: 90_000 + 2_896 * number, ttl: 60 - tap as u8, ..ack.segment };
-            (tap, Packet { segment, ..ack })
+            let stamped = Segment { ip_id: 0, ts_val: 7_000 + number, marks: Marks::TIMESTAMPS, ..segment };
+            (tap, Packet { segment: if has_timestamps { stamped } else { segment }, ..ack })
         };
         Vec::from_iter(all.filter(|&(number, tap)| !drops || number != 1 + u32::from(tap)).map(sighting))
     };
@@ -183,11 +184,14 @@ fn acks_around_an_export(drops: bool) -> Vec<Record> {
 
 #[test]
 fn copies_that_an_early_record_took_for_packets_are_taken_back() {
-    for drops in [false, true] {
-        let records = acks_around_an_export(drops);
+    for (drops, has_timestamps) in [(false, false), (true, false), (false, true), (true, true)] {
+        let records = acks_around_an_export(drops, has_timestamps);
         let packets = |piece: &Record| Traffic::of(piece).iter().map(Traffic::packets).sum::<i64>();
         assert_eq!(records.iter().map(packets).sum::<i64>(), 9, "packets in all pieces");
-        assert_eq!((packets(&records[1]) < 0, reasons(&records[1])), (drops, vec![PartialReason::TapBehind]));
+        assert_eq!(
+            (packets(&records[1]) < 0, reasons(&records[1])),
+            (drops && !has_timestamps, vec![PartialReason::TapBehind])
+        );
     }
 }
 
