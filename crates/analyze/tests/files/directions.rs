@@ -225,3 +225,41 @@ fn two_way_traffic_that_ends_beside_one_way_traffic_is_no_gap_and_one_that_loses
         assert!(has_gap(&run(&[&sorted(&[&one_way, &kept])])));
     }
 }
+
+/// Asserts that a tap which shows only `kept` of its `frames` has no wrong record without a mark.
+#[track_caller]
+fn assert_loss_is_marked(kept: &[Frame], frames: &[Frame]) {
+    let [found, whole] = [kept, frames].map(|tap| run(&[tap]));
+    let unmarked = found.records.iter().filter(|record| record.partial_reasons.is_empty());
+    let wrong = unmarked.filter(|record| !whole.records.contains(record)).count();
+    assert!(wrong == 0, "the loss goes unnoticed in {wrong} records");
+}
+
+#[test]
+#[should_panic(expected = "the loss goes unnoticed")]
+fn a_direction_that_is_lost_for_a_second_is_a_gap() {
+    let [frames, ..] = loads();
+    let kept = lose(&frames, |frame| !frame.is_clients && changed_at_us(frame) < SECOND).0;
+    assert_loss_is_marked(&kept, &frames);
+}
+
+#[test]
+#[should_panic(expected = "the loss goes unnoticed")]
+fn a_tap_that_shows_few_connections_both_ways_has_a_gap_when_it_loses_a_direction() {
+    // Of one in fifty, the tap shows the replies too. For the others they pass no tap.
+    let one = |at: u16| {
+        let frames = download(20_000 + at, i64::from(at) * 20_000, 3, 1000);
+        if at.is_multiple_of(50) { frames } else { split(&frames).0 }
+    };
+    let frames = sorted(&[&Vec::from_iter((0..4000).flat_map(one))]);
+    assert_loss_is_marked(&lose(&frames, |frame| !frame.is_clients).0, &frames);
+}
+
+#[test]
+#[should_panic(expected = "the loss goes unnoticed")]
+fn a_mirror_that_loses_a_direction_is_a_gap_although_another_of_its_tap_shows_both_ways() {
+    let [frames, ..] = loads();
+    // The connections with odd client ports come from the mirror that fails.
+    let kept = lose(&frames, |frame| !frame.is_clients && frame.data[37] % 2 == 1).0;
+    assert_loss_is_marked(&kept, &frames);
+}

@@ -593,3 +593,59 @@ fn an_old_connection_is_in_doubt_if_its_acks_vanish_during_another_taps_gap() {
         assert_eq!(counts, [1, hides_acks.into()]);
     }
 }
+
+/// Follows a transfer at tap 0. In the `moved_s`, its ACKs, and maybe its data, pass tap 1, whose gap hides them.
+fn assert_hidden_route_is_in_doubt(moved_s: Range<u64>, moves_data: bool) {
+    let mut ends = Endpoints::new(1, 7);
+    let mut packets = ends.establish(START, MS).to_vec();
+    for second in 1..700 {
+        let (now, is_moved) = (START + second * SECOND, moved_s.contains(&second));
+        if is_moved && moves_data {
+            // Only keep-alives and their ACKs pass then, which leave no hole in the bytes.
+            continue;
+        }
+        let (data, ack) = (ends.data(now), ends.send(now + MS, Side::High, Flags::ACK, 0));
+        packets.push(data);
+        packets.extend((!is_moved).then_some(ack));
+    }
+    let mut shard = Shard::with_rules(DEFAULTS);
+    shard.tracker.declare_gap(1, START + moved_s.start * SECOND..START + moved_s.end * SECOND);
+    follow(&mut shard, &at_one_tap(packets), 13 * MINUTE, |_, _| {});
+    assert_eq!(shard.sums.sum("symmetric", |_| true), 1);
+    assert_eq!(shard.sums.sum("unsure", |_| true), 1, "its path passes for certain");
+}
+
+#[test]
+fn a_young_connection_is_in_doubt_if_a_gap_may_hide_a_change_of_its_route() {
+    assert_hidden_route_is_in_doubt(332..337, false);
+    assert_hidden_route_is_in_doubt(332..347, true);
+}
+
+#[test]
+#[should_panic(expected = "its path passes for certain")]
+fn an_old_connection_is_in_doubt_if_a_gap_hides_its_acks_for_a_few_seconds() {
+    assert_hidden_route_is_in_doubt(632..637, false);
+}
+
+#[test]
+#[should_panic(expected = "its path passes for certain")]
+fn an_old_connection_is_in_doubt_if_a_gap_hides_both_its_directions() {
+    assert_hidden_route_is_in_doubt(632..647, true);
+}
+
+/// A cluster's shards hear of a lost direction seconds after it began, and up to a minute after if they have changed node.
+#[test]
+#[should_panic(expected = "it passes for a whole gap")]
+fn a_lost_direction_that_is_found_late_marks_records_as_one_that_is_known_in_time() {
+    let sightings = at_one_tap(Endpoints::new(1, 7).establish(START, MS));
+    let lost = START + 16 * SECOND..START + 20 * SECOND;
+    let [mut in_time, mut late] = [(); 2].map(|()| Shard::with_rules(DEFAULTS));
+    in_time.tracker.declare_lost_direction(0, lost.clone());
+    for shard in [&mut in_time, &mut late] {
+        follow(shard, &sightings, 20 * SECOND, |_, _| {});
+    }
+    late.records[0].mark_late(late.tracker.declare_lost_direction(0, lost).as_slice());
+    let [in_time, late] = [in_time, late].map(|shard| shard.records[0].partial_scope());
+    assert_eq!(in_time, Some(PartialScope::OtherTaps));
+    assert_eq!(late, in_time, "it passes for a whole gap");
+}

@@ -164,6 +164,14 @@ async fn a_route_that_changes_after_hours_counts_in_the_first_minute_and_adds_no
 }
 
 #[tokio::test]
+#[should_panic(expected = "the report lacks the new path")]
+async fn a_route_that_changes_after_ten_minutes_reaches_the_other_reports_too() {
+    let fixture = analysed(&rerouted_after(40), None).await;
+    let taps = fixture.report(ReportKind::Handshakes, &options("--tap t1")).await;
+    assert_eq!(taps[0]["connections"], 6, "the report lacks the new path");
+}
+
+#[tokio::test]
 async fn the_report_says_if_it_cannot_read_a_later_minute_for_its_changes_of_path() {
     let fixture = analysed(&rerouted_after(40), None).await;
     let ask = async || {
