@@ -66,15 +66,20 @@ impl Ledger {
         // The vantages count a lossy series, or parallel taps, at least as well.
         let is_series = self.shows_series() || self.lanes.iter().any(|lane| lane.is_proven);
         let most = self.lanes.iter().map(|lane| lane.fresh).max().unwrap_or(0);
+        let surplus = self.difference(evidence).map_or(Volume::NONE, |own| own.surplus);
         let is_unusual = match () {
             _ if self.has_two_sided_tap() => self.lanes.len() % 2 == 1,
             _ if self.has_moved() || self.lanes.len() >= LEAST_LAYERED => is_series,
+            // A lone sample can only add a packet. A tap that trails far is just as sparse at first.
             _ => {
                 evidence != SeriesEvidence::None
-                    && self.lanes.iter().any(|lane| lane.fresh <= most - most / 4)
+                    && self
+                        .lanes
+                        .iter()
+                        .any(|lane| lane.fresh <= most - most / 4 && (lane.fresh > 1 || surplus.packets >= 0))
             }
         };
-        is_unusual && self.difference(evidence).is_some_and(|own| own.surplus != Volume::NONE)
+        is_unusual && surplus != Volume::NONE
     }
 
     /// `None` if it has no count of its own.
