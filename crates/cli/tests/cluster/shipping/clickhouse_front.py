@@ -28,7 +28,9 @@ REWRITES = Path(FOLDER, "rewrites")
 
 def run(sql: str, output_format: str, settings: dict[str, str]) -> bytes:
     if DENIED.exists() and (denied := re.search(DENIED.read_text() or "(?!)", sql)):
-        raise RuntimeError(f"Code: 497. Not enough privileges for {denied[0]}. (ACCESS_DENIED)")
+        raise RuntimeError(
+            f"Code: 497. Not enough privileges for {denied[0]}. (ACCESS_DENIED)"
+        )
     for line in REWRITES.read_text().splitlines() if REWRITES.exists() else []:
         text, replacement = line.split("\t")
         sql = sql.replace(text, replacement)
