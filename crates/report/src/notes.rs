@@ -106,8 +106,8 @@ impl Doubts {
         );
         note(
             self.has_unordered && kind.has_loss() && is_of_links,
-            "Some segments may have been lost among taps whose order nothing shows, or that see only a share of the packets, \
-             and are on no link. A link's loss is null where that may be over a tenth of it.",
+            "Some segments may have been lost among taps whose order nothing shows, that see only a share of the packets, \
+             or whose clocks moved, and are on no link. A link's loss is null where that may be over a tenth of it.",
         );
         note(
             self.has_unjudged && kind.has_loss() && !is_of_links,

@@ -7,8 +7,12 @@ use std::io::Write;
 use std::path::{Path, PathBuf};
 
 use crosstap_analyze::{Analysis, AnalysisSettings, Rules, open_taps};
+use crosstap_export::{Labels, PrefixGroups};
 use crosstap_inputs::Options;
 use crosstap_record::{PartialReason, PartialScope, Record};
+use crosstap_report::text::TextFormat;
+use crosstap_report::{Query, ReportKind, report};
+use crosstap_sink::Sink;
 use crosstap_timing::Micros;
 use crosstap_traffic::{Block, Traffic};
 use tempfile::TempDir;
@@ -249,6 +253,25 @@ impl Folder {
             assert!(run == self.run_within(arguments, 0)?, "reading early made a difference");
         }
         Ok(run)
+    }
+
+    /// The rows of `report links` for these files.
+    pub fn links(&self, names: &[&str]) -> anyhow::Result<Vec<serde_json::Value>> {
+        let inside = |name: &&str| self.dir.path().join(name).display().to_string();
+        let options = Options { max_skew: RULES.max_skew, threads: 2, memory_bytes: 1 << 30 };
+        let inputs = crosstap_inputs::open(&Vec::from_iter(names.iter().map(inside)), options)?;
+        let settings = AnalysisSettings { rules: RULES, threads: 2, memory_bytes: 1 << 30 };
+        let taps = names.iter().map(|&name| (name.to_owned(), String::new())).collect();
+        let labels = Labels::new(taps, PrefixGroups::default());
+        Analysis::new(open_taps(inputs.with_complete(true), RULES)?, settings)?
+            .export(&inside(&"out"), labels)?;
+        let table = tokio::runtime::Runtime::new()?.block_on(async {
+            let sink = Sink::open_for_reading(&inside(&"out")).await?;
+            anyhow::Ok(report(&sink, ReportKind::Links, &Query::default()).await?)
+        })?;
+        let mut text = Vec::new();
+        table.print(&mut text, TextFormat::Jsonl, None)?;
+        Ok(serde_json::Deserializer::from_slice(&text).into_iter().collect::<Result<_, _>>()?)
     }
 
     fn run_within(&self, arguments: &str, memory_bytes: u64) -> anyhow::Result<Run> {

@@ -1,5 +1,7 @@
 //! Clocks that are off, step or stand still.
 
+use std::collections::BTreeMap;
+
 use crosstap_analyze::{Analysis, AnalysisSettings, open_taps};
 use crosstap_inputs::Options;
 use crosstap_record::{PartialReason, PartialScope, Record};
@@ -943,8 +945,8 @@ fn a_fast_slew_under_short_connections_with_split_directions_leaves_round_trips_
     }
 }
 
-/// The link that each of 400 downloads names, which lose a segment between b and a. The taps are 300 µs apart, on one switch.
-fn links_of_one_loss(error_us: impl Fn(usize, i64) -> i64) -> Vec<Option<(u16, u16)>> {
+/// 400 downloads, each of which loses a segment between b and a. The taps are 300 µs apart, on one switch.
+fn downloads_with_one_loss(error_us: impl Fn(usize, i64) -> i64) -> Folder {
     let files = ["a", "b", "c"].into_iter().zip(0..).map(|(name, place)| {
         let one = |at: u16| {
             let mut frames = download(20_000 + at, i64::from(at) * 100_000, 3, 300_000);
@@ -962,17 +964,45 @@ fn links_of_one_loss(error_us: impl Fn(usize, i64) -> i64) -> Vec<Option<(u16, u
         frames.sort_by_key(|frame| frame.time_us);
         (name, pcap(&frames))
     });
-    let run = Folder::of(&Vec::from_iter(files)).run("a b c");
+    Folder::of(&Vec::from_iter(files))
+}
+
+/// The link that each of those downloads names.
+fn links_of_one_loss(error_us: impl Fn(usize, i64) -> i64) -> Vec<Option<(u16, u16)>> {
+    let run = downloads_with_one_loss(error_us).run("a b c");
     run.records.iter().map(|record| record.s2c.lost_between).collect()
 }
 
+/// Each row of `report links` for those downloads: its taps, and its loss.
+fn reported_losses(error_us: impl Fn(usize, i64) -> i64) -> BTreeMap<String, Option<i64>> {
+    let row = |row: &serde_json::Value| {
+        let ends = ["upstream_tap", "downstream_tap"].map(|end| row[end].as_str().unwrap());
+        (ends.concat(), row["lost_between_taps"].as_i64())
+    };
+    downloads_with_one_loss(error_us).links(&["a", "b", "c"]).unwrap().iter().map(row).collect()
+}
+
 #[test]
-#[should_panic(expected = "the step hides the link")]
-fn a_clock_that_steps_leaves_each_loss_on_its_link() {
+fn a_clock_that_steps_leaves_its_links_loss_right_or_null() {
+    let truth = [("ab", 0), ("ba", 400), ("bc", 0), ("cb", 0)];
+    let truth = BTreeMap::from(truth.map(|(link, lost)| (link.to_owned(), Some(lost))));
+    let stepping = |tap, time_us| if tap == 0 && time_us > 12 * SECOND { 200_000 } else { 0 };
+    assert_eq!(reported_losses(|_, _| 0), truth);
+    assert_eq!(reported_losses(|tap, _| if tap == 0 { 200_000 } else { 0 }), truth);
+    let losses = reported_losses(stepping);
+    for (link, lost) in &truth {
+        assert!([*lost, None].contains(&losses[link]), "{losses:?}");
+    }
+    assert_eq!(losses["cb"], Some(0));
     assert_eq!(links_of_one_loss(|tap, _| if tap == 0 { 200_000 } else { 0 }), [Some((1, 0)); 400]);
-    let links = links_of_one_loss(|tap, time_us| if tap == 0 && time_us > 12 * SECOND { 200_000 } else { 0 });
-    assert!(links.iter().flatten().all(|&link| link == (1, 0)), "{links:?}");
-    assert!(!links.contains(&None), "the step hides the link");
+    assert!(links_of_one_loss(stepping).iter().flatten().all(|&link| link == (1, 0)));
+}
+
+#[test]
+#[should_panic(expected = "the taps are no neighbours")]
+fn a_clock_that_steps_lists_only_neighbours_as_links() {
+    let losses = reported_losses(|tap, time_us| if tap == 0 && time_us > 12 * SECOND { 200_000 } else { 0 });
+    assert!(losses.keys().eq(["ab", "ba", "bc", "cb"]), "the taps are no neighbours: {losses:?}");
 }
 
 #[test]

@@ -67,8 +67,11 @@ impl BookedLinks {
             if booking.passages.iter().flatten().all(|own| is_sure(&own)) {
                 out.book_links(&booking);
             } else {
-                let passages =
-                    booking.passages.each_ref().map(|all| all.iter().filter(is_sure).cloned().collect());
+                let passages = [0, 1].map(|at| {
+                    let new = period.traffic[at].counts[Traffic::LOST_BETWEEN_TAPS];
+                    let told = |own| if is_sure(&own) { *own } else { doubted(own, new) };
+                    booking.passages[at].iter().map(told).collect()
+                });
                 out.book_links(&LinkBooking { passages, ..booking });
             }
             book_stalls(&booking.passages, period, out);
@@ -92,6 +95,14 @@ impl BookedLinks {
         connection.mark_booked(client, &self.passages[0]);
         connection.mark_booked(client.other(), &self.passages[1]);
     }
+}
+
+/// What is left of a passage while a clock at one of its ends is out of order. Any of its direction's `new` loss may be its own.
+fn doubted(passage: &Passage, new: i64) -> Passage {
+    let &Passage { up, down, packets, segments, is_guessed, lost, maybe_lost, .. } = passage;
+    let unplaced = lost.saturating_abs().max(new.try_into().unwrap_or(i32::MAX));
+    let maybe_lost = maybe_lost.saturating_add(unplaced);
+    Passage { packets, segments, is_guessed, maybe_lost, ..Passage::between(up, down) }
 }
 
 /// Books the loss of stalls in the totals as the links have it: in the minute of the fault, and whatever the gaps.

@@ -37,8 +37,8 @@ fn a_move_voids_only_the_round_trips_that_it_spoils_also_after_a_failover() {
 }
 
 #[test]
-fn no_link_of_a_tap_is_named_while_its_clock_is_out_of_order() {
-    let links = |wrong_tap: Option<u16>| {
+fn a_taps_links_count_only_their_packets_while_its_clock_is_out_of_order() {
+    let sums = |wrong_tap: Option<u16>| {
         let (mut ends, mut shard) = (Endpoints::new(1, 7), Shard::new());
         let mut sent = Vec::from(ends.establish(START, 100 * MS));
         sent.extend((4..14).map(|at| ends.data(START + at * 100 * MS)));
@@ -55,10 +55,11 @@ fn no_link_of_a_tap_is_named_while_its_clock_is_out_of_order() {
             sent.into_iter().flat_map(|packet| (0..3).map(move |tap| at_tap(packet, tap))).collect(),
         ));
         shard.finish(START + 3 * IDLE);
-        shard.sums.links
+        shard.sums
     };
-    assert!(links(None).is_superset(&[(0, 1), (1, 2)].into()));
-    assert!(
-        links(Some(2)).contains(&(0, 1)) && links(Some(2)).iter().all(|&(up, down)| up != 2 && down != 2)
-    );
+    let (sound, doubted) = (sums(None), sums(Some(2)));
+    assert!(sound.measured_links.is_superset(&[(0, 1), (1, 2)].into()));
+    assert!(doubted.measured_links.contains(&(0, 1)));
+    assert!(doubted.measured_links.iter().all(|&(up, down)| up != 2 && down != 2));
+    assert_eq!((&doubted.links, doubted.packets_on_links()), (&sound.links, sound.packets_on_links()));
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crosstap_packet::TapId;
-use crosstap_record::{Booking, HandshakeOutcome, LinkBooking, Opening, PartialScope, Record, Traffic};
+use crosstap_record::{Booking, Fate, HandshakeOutcome, LinkBooking, Opening, PartialScope, Record, Traffic};
 use crosstap_timing::MINUTE;
 
 use crate::START;
@@ -17,6 +17,8 @@ pub struct Sums {
     /// Also of what they leave out.
     packets_on_links: u64,
     pub links: BTreeSet<(TapId, TapId)>,
+    /// Those with a loss, a delay or a fate.
+    pub measured_links: BTreeSet<(TapId, TapId)>,
     /// By minute.
     rtt_extremes_us: BTreeMap<u64, (u32, u32)>,
 }
@@ -91,6 +93,9 @@ impl Sums {
             booking.passages.iter().flatten().map(|passage| passage.packets).sum::<u64>();
         let with_packets = booking.passages.iter().flatten().filter(|passage| passage.packets > 0);
         self.links.extend(with_packets.map(|passage| (passage.up, passage.down)));
+        let measured = (booking.passages.iter().flatten())
+            .filter(|own| own.lost != 0 || own.delay_us.is_some() || own.fate != Fate::Unknown);
+        self.measured_links.extend(measured.map(|passage| (passage.up, passage.down)));
         let counted = (booking.passages.iter().flatten())
             .filter(|passage| booking.scope != Some(PartialScope::OwnTaps) || passage.is_of_stall());
         self.lost_on_links += counted.map(|passage| i64::from(passage.lost)).sum::<i64>();
@@ -117,6 +122,7 @@ impl Sums {
         self.lost_on_links += other.lost_on_links;
         self.packets_on_links += other.packets_on_links;
         self.links.extend(&other.links);
+        self.measured_links.extend(&other.measured_links);
         other
             .rtt_extremes_us
             .iter()
