@@ -56,5 +56,5 @@ This is about a tenth of the tracker's time, and nothing was tuned. Valgrind can
 | A sampled mirror in a series of three | Its links got up to 21 lost segments, before it was known to be sampled |
 | Bare headers beside a sampled mirror | 14% to about 20% of the uploads are miscounted and not marked, mostly by a few ACKs |
 | A mirror that drops 1 packet in 30 | `packets` is one too high in about 1 of 100 uploads |
-| An optimiser, bare headers and early ACKs | The order of the taps can be reversed, in 266 of 1,500 uploads |
+| An optimiser, bare headers and early ACKs | The order of the taps can be reversed, in 266 of 1,500 uploads at first. In `optimisers.rs`, 1,139 of 1,500 have loss on the reversed link |
 | An optimiser without IP IDs | Its own retransmission passes for a copy, in about 1 of 100 uploads |

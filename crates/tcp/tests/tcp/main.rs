@@ -20,6 +20,7 @@ mod merges;
 mod middleboxes;
 mod misreadings;
 mod network;
+mod optimisers;
 mod path_mtu;
 mod queues;
 mod random;

@@ -70,3 +70,33 @@ fn frames_that_only_some_taps_merge_add_no_retransmission_and_no_loss() {
         assert!((packets - u64::from(lost[1].unwrap())..=packets).contains(&c2s.packets), "{seed}");
     }
 }
+
+/// Only the first tap merges, and no link loses anything, so a later tap shows each segment on its own.
+#[test]
+#[should_panic(expected = "packets are missing")]
+fn frames_that_only_one_tap_merges_hide_no_packet_when_the_route_moves() {
+    const D: TapId = 3;
+    let is_short = |seed: u64, merges: bool, moves: bool| {
+        let rng = &mut StdRng::seed_from_u64(seed);
+        let (upload, _) = upload(rng, 0.03);
+        let moved_ms = upload.sent_ms(upload.burst * rng.random_range(1..upload.bursts)) - 1.0;
+        let show = |packet: &Packet| {
+            let mut taps = [A, if moves && packet.sighting.ms() > moved_ms { D } else { B }, C];
+            if !packet.is_clients() {
+                taps.reverse();
+            }
+            packet.along(&taps, 3)
+        };
+        let mut shown = Vec::from_iter(upload.packets().iter().flat_map(show));
+        shown
+            .iter_mut()
+            .filter(|own| own.segment.flags.any(Flags::SYN))
+            .for_each(|own| own.segment.mss = 1_000);
+        merge_at(&mut shown, A, if merges { rng.random_range(2..10) } else { 1 });
+        let record = record(&shown);
+        record.partial_reasons.is_empty() && record.c2s.packets < upload.volume().0
+    };
+    let short = |merges, moves| (0..300).filter(|&seed| is_short(seed, merges, moves)).count();
+    assert_eq!([short(true, false), short(false, true)], [0, 0], "merging or a move is enough");
+    assert_eq!(short(true, true), 0, "packets are missing");
+}

@@ -110,6 +110,18 @@ fn bare_headers_beside_a_sampled_mirror_are_counted_rightly_or_marked() {
 }
 
 #[test]
+#[should_panic(expected = "are wrong: Stack { has_ids: true")]
+fn headers_with_ip_ids_beside_a_sampled_mirror_are_counted_rightly() {
+    assert_bounds(Scene::SampledMirror, [[0, 0], [3, 5], [15, 22]]);
+}
+
+#[test]
+#[should_panic(expected = "are wrong: Stack { has_ids: false, has_timestamps: true }")]
+fn headers_with_only_timestamps_beside_a_sampled_mirror_are_counted_rightly() {
+    assert_bounds(Scene::SampledMirror, [[1, 4], [0, 0], [15, 22]]);
+}
+
+#[test]
 fn a_ttl_that_changes_by_one_seldom_changes_a_count() {
     assert_bounds(Scene::TtlChangeByOne, [[0, 0], [2, 2], [6, 8]]);
 }
