@@ -7,6 +7,7 @@ use crosstap_record::Direction;
 use rand::prelude::*;
 
 use crate::misreadings::upload;
+use crate::network::link_losses;
 use crate::routes::losses;
 use crate::script::*;
 use crate::transfer::*;
@@ -99,4 +100,40 @@ fn frames_that_only_one_tap_merges_hide_no_packet_when_the_route_moves() {
     let short = |merges, moves| (0..300).filter(|&seed| is_short(seed, merges, moves)).count();
     assert_eq!([short(true, false), short(false, true)], [0, 0], "merging or a move is enough");
     assert_eq!(short(true, true), 0, "packets are missing");
+}
+
+/// The link from tap B to tap C drops a flight of full segments, which the sender then resends in smaller ones.
+fn probed_black_hole(stack: Stack, flight: u32, small: u32) -> Vec<Sighting> {
+    let end = 1_000 + flight * SEGMENT_BYTES;
+    let full = |ms, index: u32| client(ms, "A", 1_000 + index * SEGMENT_BYTES, 5_000, SEGMENT_BYTES);
+    let mut sent = after_handshake((0..flight).map(|index| full(100.0 + 0.01 * f64::from(index), index)));
+    sent[..2].iter_mut().for_each(|own| own.segment.mss = 1_000);
+    sent.extend([full(400.0, 0), full(1_000.0, 0)]);
+    for (seq, index) in (1_000..end).step_by(small as usize).zip(1u32..) {
+        let (ms, len) =
+            (2_200.0 + 40.0 * f64::from(index.ilog2()) + 0.01 * f64::from(index), small.min(end - seq));
+        sent.extend([client(ms, "A", seq, 5_000, len), server(ms + 10.0, "A", 5_000, seq + len, 0)]);
+    }
+    sent.sort_by_key(|own| own.segment.time);
+    let mut ids = [100, 7_000];
+    let show = |own: Sighting| {
+        let id = &mut ids[own.segment.sender as usize];
+        *id += 1;
+        let sighting = stack.dress(own, *id, [1_000 + own.ms() as u32, 0]);
+        let packet = Packet { sighting, is_lost: own.segment.len == SEGMENT_BYTES };
+        packet.along(if packet.is_clients() { &[A, B, C] } else { &[C, B, A] }, 2)
+    };
+    sent.into_iter().flat_map(show).collect()
+}
+
+#[test]
+#[should_panic(expected = "merging changes the loss")]
+fn frames_that_only_one_tap_merges_add_nothing_to_a_black_holes_loss() {
+    for stack in Stack::ALL {
+        let mut shown = probed_black_hole(stack, 2, 700);
+        let dropped = BTreeMap::from([((B, C), 4)]);
+        assert_eq!(link_losses(&shown).1, dropped, "{stack:?}");
+        merge_at(&mut shown, B, 10);
+        assert_eq!(link_losses(&shown).1, dropped, "merging changes the loss: {stack:?}");
+    }
 }
