@@ -68,6 +68,12 @@ impl Vantages {
             && (sightings / 3..sightings - sightings / 3).contains(&self.copies)
             && self.on_route().count() > 2
     }
+
+    /// Whether there are several, and each has shown every packet that they have counted.
+    fn all_show_each(&self, sender: &HalfConnection) -> bool {
+        let packets = sender.sightings.saturating_sub(sender.copies());
+        self.list.len() > 1 && packets.checked_mul(self.list.len() as u64) == Some(sender.sightings)
+    }
 }
 
 impl HalfConnection {
@@ -124,8 +130,9 @@ impl FullState {
     /// Whether a ledger doubts the counts, and no layers have been found that explain them.
     pub fn has_doubted_packets(&self) -> bool {
         let [low, high] = &self.halves;
-        let is_doubted =
-            |side: &HalfConnection, peer| side.vantages.as_ref().is_some_and(|own| own.doubts_packets(peer));
+        let is_doubted = |side: &HalfConnection, peer| {
+            side.vantages.as_ref().is_some_and(|own| own.doubts_packets(peer) && !own.all_show_each(side))
+        };
         (is_doubted(low, high) || is_doubted(high, low)) && !low.is_layered() && !high.is_layered()
     }
 }
