@@ -24,4 +24,7 @@ The nodes' own memory was up to 32 MiB in samples four times a second, so about 
 
 **Cost.** Budgets within 9 MiB of the old least are refused, which [was turned down once](roll-ups-beyond-the-budget.md). The margin at the least budget is under 2 MiB, and code that grows will use it up.
 
+**Still open.** At ff67d72e, the same model ran random faults twice with 80 MiB. The highest peaks were 82 and 77 MiB, and 377,379 and 54,788 records were evicted. 0.8.0 peaked at 71 and 70 MiB, and evicted none,
+since the margin comes out of the tables. The faults differ between runs.
+
 **Test.** `a_small_budget_has_room_for_the_code_and_a_larger_one_pays_nothing_for_that` holds the arithmetic only.
