@@ -15,6 +15,8 @@ async fn only_the_proxy_can_name_a_user_and_each_look_up_is_logged() {
     let (dir, log) = (tempfile::tempdir().unwrap(), tempfile::NamedTempFile::new().unwrap());
     let logger = tracing_subscriber::fmt().with_ansi(false).with_writer(Arc::new(log.reopen().unwrap()));
     let logger = tracing::Dispatch::new(logger.finish());
+    // With only one dispatcher, tracing lets the first thread that reaches a log line switch it off for all.
+    let _second = tracing::Dispatch::new(tracing::subscriber::NoSubscriber::new());
     let _logging = tracing::dispatcher::set_default(&logger);
     let log_at_once = move |event: &dyn Fn()| {
         tracing::dispatcher::with_default(&logger, event);
