@@ -458,6 +458,7 @@ with an R. The others say who found them. Bugs that came before this list are in
 - [Searches, the outbox's list and tables of autonomous systems passed the memory budget](bugs/searches-and-lists-beyond-the-budget.md)
 - [A leader's roll-up took a small node past its memory budget](bugs/roll-ups-beyond-the-budget.md)
 - [The program's code outgrew its reserve](bugs/code-outgrew-its-reserve.md)
+- [A needless retransmission at a change of route was loss on a sound link](bugs/needless-repeat-at-a-reroute.md)
 - [`restart safe` although the nodes that would stay could not store each other's copies](bugs/restart-safe-beside-a-slow-store.md)
 - [The console answered look-ups that it had not logged](bugs/look-ups-that-were-not-logged.md)
 - [A pack file with a damaged index passed for a copy](bugs/damaged-index-of-a-pack-file.md)

@@ -470,3 +470,24 @@ fn the_loss_of_a_link_to_a_sampled_mirror_is_unknown() {
         assert_eq!((passage.lost, passage.maybe_lost), expected);
     }
 }
+
+#[test]
+fn a_needless_retransmission_that_is_on_the_new_link_as_the_old_one_is_retired_is_no_loss() {
+    let moved = (10..20).flat_map(|at| {
+        let ms = 1_000.0 + 5.0 * f64::from(at);
+        through(sent(ms, at), &[D]).into_iter().chain([ack(ms + 3.0, at + 1)])
+    });
+    let late = [sent(4_000.0, 19), sent(4_000.2, 20)].into_iter().flat_map(|own| through(own, &[D]));
+    let all = start(&[C]).into_iter().chain(moved).chain(late).chain([ack(4_010.0, 21)]).collect();
+    let direction = book(Side::Low, &[all]).1.c2s;
+    assert_eq!((direction.retransmissions, direction.lost_between_taps), (Some(1), Some(0)));
+}
+
+#[test]
+fn a_needless_retransmission_that_takes_a_new_route_while_its_original_queues_on_the_old_is_no_loss() {
+    let original = sent(1_050.0, 10);
+    let rerouted = [sent(1_130.0, 10), sent(1_131.0, 11)].map(|own| [own, own.routed(D, 4.0)]);
+    let all = [start(&[C]), vec![original, original.routed(C, 82.0), ack(1_140.0, 12)], rerouted.concat()];
+    let direction = book(Side::Low, &[all.concat()]).1.c2s;
+    assert_eq!((direction.retransmissions, direction.lost_between_taps), (Some(1), Some(0)));
+}

@@ -159,11 +159,16 @@ impl Vantages {
 
     /// How much of a link's loss may only be retransmissions that have taken the route of a tap that joins.
     fn maybe_rerouted(&self, hop @ Hop { up, down, .. }: &Hop, ack: Option<SeqNumber>) -> u32 {
-        if down.is_cut_off() || down.missed <= up.missed || hop.may_skip_tap || self.has_sampled_end(hop, ack)
-        {
+        // The old route's last packets may come out after the first have taken the new one.
+        let trails = down.missed == 0 && up.stream.next.is_after(down.stream.next);
+        let unseen = match trails {
+            true => down.pending_copies.saturating_sub(up.pending_copies),
+            false => down.missed.saturating_sub(up.missed).into(),
+        };
+        if down.is_cut_off() || unseen == 0 || hop.may_skip_tap || self.has_sampled_end(hop, ack) {
             return 0;
         }
-        let certain = self.unrepeated(hop).saturating_sub((down.missed - up.missed).into());
+        let certain = self.unrepeated(hop).saturating_sub(unseen);
         self.lost_on(hop, ack).saturating_sub(certain.max(filled_behind(up, down)))
     }
 

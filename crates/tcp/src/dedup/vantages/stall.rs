@@ -147,7 +147,9 @@ impl Vantages {
         {
             vantage.miss(now, packets);
         }
-        if !self.list.iter().any(is_gone) {
+        // The links' losses are about to be settled, and a retransmission that is still on its way is none.
+        let awaits_repeat = |own: &Vantage| own.missed_repeats > 0 && !own.is_overdue(now, progress.lag);
+        if !self.list.iter().any(is_gone) || self.active().any(awaits_repeat) {
             return;
         }
         // The direction has gone on without them, so the retries that they missed were not in vain.
