@@ -13,6 +13,7 @@ LOGIC = [
     "clocks",
     "packet",
     "slice",
+    "feed",
     "tcp",
     "conntrack",
     "record",

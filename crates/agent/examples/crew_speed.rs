@@ -7,8 +7,9 @@
 use std::time::Instant;
 
 use crosstap_agent::Crew;
+use crosstap_feed::ClockGuard;
 use crosstap_packet::Frame;
-use crosstap_protocol::clock::{ClockGuard, ClockReading, Estimate};
+use crosstap_protocol::clock::{ClockReading, Estimate};
 use crosstap_slice::Sharding;
 use crosstap_timing::{CaptureTime, Micros, SECOND, SignedMicros, SteadyTime};
 use crosstap_traffic::{Block, Profile, Traffic};

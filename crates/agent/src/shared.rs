@@ -104,7 +104,7 @@ pub struct Delivery {
     /// Batches on a wrong clock, or without room, which go to the spool and not to the cluster.
     pub strays: Vec<Batch>,
     /// Totals since the source began.
-    pub counters: crosstap_slice::ParseCounters,
+    pub counters: crosstap_feed::ParseCounters,
     pub capture_drops: Option<u64>,
     /// Set if the input has ended with these batches.
     pub end: Option<InputEnd>,

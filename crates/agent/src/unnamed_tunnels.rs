@@ -1,7 +1,7 @@
 //! Tells the operator of tunnelled TCP that a tap skips because no tunnel ends are named.
 
+use crosstap_feed::ParseCounters;
 use crosstap_packet::TcpDepths;
-use crosstap_slice::ParseCounters;
 use crosstap_timing::{Micros, SteadyTime};
 
 /// The share is that of the last one to two such periods.

@@ -7,9 +7,9 @@ use std::sync::atomic::Ordering;
 
 use anyhow::Context;
 use crosstap_conntrack::{LostDirections, TrackerOutput};
+use crosstap_feed::ParseCounters;
 use crosstap_packet::TapId;
 use crosstap_record::{PartialReason, RecordBatch};
-use crosstap_slice::ParseCounters;
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
 use crate::block::SHARDS;

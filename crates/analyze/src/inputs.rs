@@ -1,7 +1,7 @@
 //! From the user's files to taps.
 
+use crosstap_feed::FeedBuilder;
 use crosstap_inputs::{CaptureEvent, CapturedTap, Grouped, Inputs, PrescanReader, Prescanned, TapReader};
-use crosstap_slice::FeedBuilder;
 use crosstap_timing::CaptureTime;
 
 use crate::queue::{ReadQuota, TapQueue};

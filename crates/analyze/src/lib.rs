@@ -25,9 +25,9 @@ use std::sync::atomic::AtomicBool;
 use anyhow::{bail, ensure};
 pub use crosstap_conntrack::{Rules, Schedule};
 use crosstap_export::{Labels, PrefixGroups};
+use crosstap_feed::ParseCounters;
 use crosstap_packet::TapId;
 use crosstap_record::Record;
-use crosstap_slice::ParseCounters;
 use crosstap_timing::{CaptureTime, SignedMicros};
 pub use destination::RunSink;
 

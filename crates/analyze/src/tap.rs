@@ -3,8 +3,9 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
+use crosstap_feed::{FeedBuilder, ParseCounters};
 use crosstap_packet::{Frame, Marks, Packet};
-use crosstap_slice::{CaptureSpan, FeedBuilder, ParseCounters};
+use crosstap_slice::CaptureSpan;
 use crosstap_timing::{CaptureTime, ClockMove, MICROSECOND, SignedMicros};
 
 use crate::queue::{ReadQuota, TapQueue};

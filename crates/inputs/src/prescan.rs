@@ -4,8 +4,9 @@
 //! into a feed on the way. If a timestamp needs repair or frames are missing, the feed is dropped and the file is read again.
 
 use crosstap_capture::{CaptureFile, Repair};
+use crosstap_feed::FeedBuilder;
 use crosstap_packet::{Frame, Parsed};
-use crosstap_slice::{Batcher, Cutter, FeedBuilder};
+use crosstap_slice::{Batcher, Cutter};
 use crosstap_timing::CaptureTime;
 
 use crate::input::SMALL_BYTES;

@@ -14,7 +14,7 @@ use crate::step::direction_hash;
 /// A connection has three notes: of its last bare ACK, of its last SYN, and of its last other packet. So a packet costs
 /// one store. A note is a time, above a bit for a FIN or RST.
 #[derive(Clone)]
-pub(crate) struct Activity {
+pub struct Activity {
     notes: [u64; 4 * CONNECTIONS],
     pub both_ways: BothWays,
     pub resumption: Resumption,

@@ -52,7 +52,7 @@ impl LostDirection {
 }
 
 #[derive(Clone)]
-pub(crate) struct BothWays {
+pub struct BothWays {
     /// For each place, the hashes of the direction that it follows and of the reply. Zeros while it follows none.
     awaited: [[u32; 2]; CONNECTIONS],
     positions: [Position; CONNECTIONS],
@@ -107,7 +107,7 @@ impl BothWays {
         }
     }
 
-    /// Takes a packet by its connection's place and its [`direction_hash`]. Few need more than that.
+    /// Takes a packet by its connection's place and its direction's hash. Few need more than that.
     #[inline(always)]
     pub fn note(&mut self, place: u8, hash: u32, packet: impl FnOnce() -> (Parsed, CaptureTime)) {
         let [own, reply] = self.awaited[usize::from(place)];

@@ -14,18 +14,18 @@ use siphasher::sip::SipHasher13;
 /// How much earlier or later the tap's previous agent may have timed a packet.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Slack {
-    pub(crate) earlier: Micros,
-    pub(crate) later: Micros,
+    pub earlier: Micros,
+    pub later: Micros,
 }
 
 impl Slack {
-    pub(crate) const NONE: Slack = Slack { earlier: Micros::ZERO, later: Micros::ZERO };
+    pub const NONE: Slack = Slack { earlier: Micros::ZERO, later: Micros::ZERO };
     /// A host can keep a virtual CPU waiting for tenths of a second.
     const UNBOUNDED: Micros = Micros::from_millis(500);
 
     /// The kernel hands a frame to the newest ring first. The next reads the clock about a microsecond later, unless the
     /// CPU is interrupted.
-    pub(crate) fn of(notes: FrameNotes) -> Slack {
+    pub fn of(notes: FrameNotes) -> Slack {
         if notes.restamped {
             return Slack { earlier: Slack::UNBOUNDED, later: Slack::UNBOUNDED };
         }

@@ -48,7 +48,7 @@ pub struct OpenStep {
     window_end: CaptureTime,
     /// Its window ends early once it holds this much, so that its [`Cutter`] is asked.
     pub(crate) most_bytes: usize,
-    pub(crate) sorter: StepSorter,
+    pub sorter: StepSorter,
 }
 
 impl OpenStep {
@@ -107,14 +107,14 @@ impl OpenStep {
 
     /// The times that packets may have to go in these places, and what the places count time from.
     #[inline(always)]
-    pub(crate) fn free_places(&mut self) -> (Range<CaptureTime>, CaptureTime, &mut [Parsed]) {
+    pub fn free_places(&mut self) -> (Range<CaptureTime>, CaptureTime, &mut [Parsed]) {
         let (origin, places) = self.sorter.free_places();
         (self.end.saturating_sub(MICROSECOND)..self.window_end, origin, places)
     }
 
     /// Takes so many packets from the [`free_places`](Self::free_places).
     #[inline(always)]
-    pub(crate) fn accept_many(&mut self, packets: usize, last: CaptureTime) {
+    pub fn accept_many(&mut self, packets: usize, last: CaptureTime) {
         self.end = last + MICROSECOND;
         self.sorter.accept_many(packets);
         self.watch_size();
@@ -122,12 +122,7 @@ impl OpenStep {
 
     /// Takes some of a parcel's packets, which could go in the [`free_places`](Self::free_places). They count their
     /// times from the start of the `span`, and the last is at its end.
-    pub(crate) fn accept_all(
-        &mut self,
-        parcel: &Parcel,
-        places: Range<usize>,
-        span: RangeInclusive<CaptureTime>,
-    ) {
+    pub fn accept_all(&mut self, parcel: &Parcel, places: Range<usize>, span: RangeInclusive<CaptureTime>) {
         self.end = *span.end() + MICROSECOND;
         let delay = *span.start() - self.sorter.free_places().0;
         self.sorter.accept_all(parcel, places, delay.as_narrow());
@@ -143,7 +138,7 @@ impl OpenStep {
 }
 
 /// How packets get into any cutter's open step.
-pub(crate) trait Fill: Cutter {
+pub trait Fill: Cutter {
     fn push_parsed(&mut self, packet: &Parsed, time: CaptureTime) {
         *self.next_place() = *packet;
         self.accept(time);

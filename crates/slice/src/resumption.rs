@@ -16,7 +16,7 @@ const PLACES: usize = 256;
 const SKIP_WEIGHT: usize = 8;
 
 #[derive(Clone)]
-pub(crate) struct Resumption {
+pub struct Resumption {
     last_packet: CaptureTime,
     watched_until: CaptureTime,
     /// By their hashes, the last directions that had data before the pause, until they have more.
@@ -74,7 +74,7 @@ impl Resumption {
         (self.watched_until, self.unbroken, self.skipped) = (end.saturating_add(STEADY), 0, self.skipped / 2);
     }
 
-    /// Takes a packet with its [`direction_hash`](crate::step::direction_hash).
+    /// Takes a packet with its direction's hash.
     #[inline(never)]
     pub fn note(&mut self, hash: u32, packet: &Parsed) {
         let (place, packet) = (hash as usize % PLACES, packet.identity());

@@ -3,7 +3,7 @@
 use crosstap_timing::Micros;
 
 /// Traffic is steady once it has gone on for `STEADY` with no pause longer than `PAUSE`.
-pub(crate) const PAUSE: Micros = Micros::from_millis(300);
-pub(crate) const STEADY: Micros = Micros::from_secs(3);
+pub const PAUSE: Micros = Micros::from_millis(300);
+pub const STEADY: Micros = Micros::from_secs(3);
 /// It takes so many connections to show anything.
-pub(crate) const FEW: usize = 5;
+pub const FEW: usize = 5;

@@ -1,7 +1,8 @@
 //! Each host's clock, a capture that stamps its frames by one, and the checks that a wrong clock does no harm.
 
+use crosstap_feed::{ClockGuard, Guarded};
 use crosstap_packet::Frame;
-use crosstap_protocol::clock::{ClockGuard, ClockId, ClusterClock, Guarded, Now};
+use crosstap_protocol::clock::{ClockId, ClusterClock, Now};
 use crosstap_protocol::tap_buffer::AckStatus;
 use crosstap_slice::{Batch, Sharding};
 use crosstap_timing::{CaptureTime, Micros, SECOND, SignedMicros, SteadyTime};

@@ -9,9 +9,8 @@ mod tests;
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering};
 
+use crosstap_feed::{ClockGuard, ParsedAhead};
 use crosstap_packet::{FrameNotes, LiveFrame};
-use crosstap_protocol::clock::ClockGuard;
-use crosstap_slice::ParsedAhead;
 use parking_lot::Mutex;
 use rayon::prelude::*;
 use rayon::{ThreadPool, ThreadPoolBuildError, ThreadPoolBuilder};

@@ -5,9 +5,10 @@ use std::sync::Arc;
 
 use crosstap_capture::{Interface, InterfaceOptions, PollRound};
 use crosstap_clocks::Correction;
+use crosstap_feed::{ClockGuard, Guarded};
 use crosstap_host::clock::wall_time;
 use crosstap_packet::{Frame, FrameNotes, LiveFrame, TcpSearch};
-use crosstap_protocol::clock::{ClockGuard, Guarded, describe_time_ahead};
+use crosstap_protocol::clock::describe_time_ahead;
 use crosstap_timing::{CaptureTime, Micros, SignedMicros};
 
 use super::Slicing;

@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use crosstap_capture::{Burst, CaptureError, CaptureFile, FrameOrigin, Listener, Repair};
 use crosstap_config::{Config, Identity};
+use crosstap_feed::{FeedBuilder, ParseCounters};
 use crosstap_inputs::{CapturedTap, Grouped, Pipe, PrescanReader, Prescanned};
 use crosstap_packet::Frame;
-use crosstap_slice::{Batch, Batcher, FeedBuilder, ParseCounters, Sharding};
+use crosstap_slice::{Batch, Batcher, Sharding};
 use crosstap_timing::{CaptureTime, Micros};
 use rayon::prelude::*;
 use siphasher::sip::SipHasher13;

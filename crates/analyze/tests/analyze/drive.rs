@@ -4,9 +4,10 @@ use std::collections::BTreeMap;
 
 use crosstap_analyze::{Analysis, AnalysisResult, AnalysisSettings, Rules, TapInput};
 use crosstap_conntrack::{Tracker, TrackerScratch};
+use crosstap_feed::FeedBuilder;
 use crosstap_packet::TapId;
 use crosstap_record::Record;
-use crosstap_slice::{Batch, FeedBuilder, Sharding};
+use crosstap_slice::{Batch, Sharding};
 use crosstap_timing::{CaptureTime, Micros};
 use crosstap_traffic::{Block, Traffic};
 

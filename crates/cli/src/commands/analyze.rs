@@ -14,8 +14,8 @@ use crosstap_analyze::{
     Analysis, AnalysisProgress, AnalysisResult, AnalysisSettings, Rules, RunSink, open_taps,
 };
 use crosstap_config::{Config, IDLE_TIMEOUTS, MAX_SKEW, RESUME_WINDOWS};
+use crosstap_feed::ParseCounters;
 use crosstap_report::text::{RecordPrinter, TextFormat};
-use crosstap_slice::ParseCounters;
 use crosstap_timing::Micros;
 use humantime::{format_duration, parse_duration};
 

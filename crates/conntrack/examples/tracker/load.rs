@@ -8,9 +8,10 @@ use std::time::Duration;
 use bytesize::ByteSize;
 use crosstap_conntrack::{Rules, Tracker, TrackerOutput, TrackerScratch};
 use crosstap_export::{Exporter, Labels};
+use crosstap_feed::FeedBuilder;
 use crosstap_packet::TapId;
 use crosstap_record::{Booking, Ending, Handshake, LinkBooking, PartialReason, Record, RecordBatch};
-use crosstap_slice::{FeedBuilder, Sharding, Slice};
+use crosstap_slice::{Sharding, Slice};
 use crosstap_timing::{CaptureTime, Micros};
 use crosstap_traffic::{Block, Profile, Traffic};
 

@@ -3,9 +3,10 @@
 use std::collections::BTreeMap;
 
 use crosstap_conntrack::TrackerScratch;
+use crosstap_feed::FeedBuilder;
 use crosstap_packet::{FlowKey, Frame, Packet, Parsed, Parser, TapId};
 use crosstap_record::Record;
-use crosstap_slice::{FeedBuilder, Sharding, Slice, StepRoom, check};
+use crosstap_slice::{Sharding, Slice, StepRoom, check};
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SECOND};
 use crosstap_traffic::{Block, Traffic};
 use rand::prelude::*;

@@ -3,10 +3,9 @@
 //! A watermark cannot be taken back, so a clock that is believed while it is ahead makes the cluster refuse all
 //! packets until its time really comes. Each process therefore watches its own clock for steps ([`HostClock`]), nodes
 //! pass on the clocks that they hear, each tap and node holds a vote among them ([`ClusterClock`]), and a
-//! [`ClockGuard`] keeps its watermark to the result.
+//! live feed keeps its watermark to the result.
 
 mod cluster;
-mod guard;
 mod guess;
 mod host;
 mod remote;
@@ -15,7 +14,6 @@ mod tests;
 mod vote;
 
 pub use cluster::{ClockReading, ClusterClock, Estimate};
-pub use guard::{ClockGuard, Guarded};
 pub use guess::Guess;
 pub use host::{ClockId, ClockSample, HostClock, Now};
 pub use remote::RemoteClock;
@@ -28,7 +26,7 @@ use crosstap_timing::{CaptureTime, Micros, SECOND};
 pub const TAPS_PASSED_ON: usize = 4;
 
 /// A sudden change of the wall clock by more than this is a step. Time daemons slew smaller errors.
-const CLOCK_JUMP: Micros = Micros::from_millis(10);
+pub const CLOCK_JUMP: Micros = Micros::from_millis(10);
 
 /// How far the committed position can be ahead of a right clock, beyond `max-skew`. A tap is declared from a few
 /// seconds ahead, and the position goes there if all other taps end.

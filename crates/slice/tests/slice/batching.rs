@@ -1,7 +1,8 @@
 use std::num::NonZeroU16;
 
+use crosstap_feed::FeedBuilder;
 use crosstap_packet::{FlowKey, Frame, FrameNotes, Marks, Packet, Parsed, Parser, Segment, link_type};
-use crosstap_slice::{Batch, Batcher, Cutter, FeedBuilder, Sharding, StepRoom, StepSize, check};
+use crosstap_slice::{Batch, Batcher, Cutter, Sharding, StepRoom, StepSize, check};
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SECOND};
 use crosstap_traffic::{Block, Traffic};
 use rand::prelude::*;

@@ -4,7 +4,8 @@ use std::collections::VecDeque;
 use std::ops::Range;
 
 use crosstap_cluster::node::LinkId;
-use crosstap_protocol::clock::{ClockGuard, ClusterClock};
+use crosstap_feed::ClockGuard;
+use crosstap_protocol::clock::ClusterClock;
 use crosstap_protocol::messages::{ToNode, ToTap};
 use crosstap_protocol::tap_buffer::{Ack, TapBuffer};
 use crosstap_slice::Batch;

@@ -1,7 +1,8 @@
 //! A live pipe on a given clock, judged by what it delivers and by its heartbeats.
 
+use crosstap_feed::ClockGuard;
 use crosstap_packet::link_type;
-use crosstap_protocol::clock::{ClockGuard, ClockReading, Estimate};
+use crosstap_protocol::clock::{ClockReading, Estimate};
 use crosstap_protocol::ids::ShardId;
 use crosstap_protocol::messages::{Heartbeat, Hello, NodeAddress, ShardAck, ToNode, ToTap};
 use crosstap_protocol::spans::Spans;

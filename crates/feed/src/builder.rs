@@ -1,12 +1,5 @@
 //! From frames to packets and batches, with every frame accounted for.
 
-mod ahead;
-mod destinations;
-mod mirror_order;
-mod overlay;
-mod sources;
-mod switch_clock;
-
 use std::collections::BTreeSet;
 use std::ops::Range;
 
@@ -14,18 +7,15 @@ use crosstap_packet::{
     BusiestTunnels, Erspan, Frame, FrameNotes, Parsed, Parser, Skip, SkipCounts, TrafficSource,
     capture_hosts, tunnel_ends,
 };
+use crosstap_slice::{Batcher, Cutter, Fill, Grid, Sharding, Slack, WINDOW};
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 use fearless_simd::{Simd, dispatch};
 use serde::{Deserialize, Serialize};
 
-pub use self::ahead::{ParsedAhead, PlainStretch};
-use self::mirror_order::{HeldPacket, MirrorOrder};
-use self::overlay::Overlay;
-use self::sources::Sources;
 use crate::darkness::Routine;
-use crate::movable::Slack;
-use crate::open_step::Fill;
-use crate::{Batcher, Cutter, Grid, Sharding, WINDOW};
+use crate::mirror_order::{HeldPacket, MirrorOrder};
+use crate::overlay::Overlay;
+use crate::sources::Sources;
 
 /// What became of a tap's frames.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
@@ -56,10 +46,10 @@ impl ParseCounters {
 /// [`flush`](Self::flush) it. Finish and poll on `batcher`.
 pub struct FeedBuilder<C = Batcher> {
     parser: Parser,
-    counters: ParseCounters,
-    sources: Sources,
+    pub(crate) counters: ParseCounters,
+    pub(crate) sources: Sources,
     overlay: Overlay,
-    mirror_order: MirrorOrder,
+    pub(crate) mirror_order: MirrorOrder,
     /// The time of the frames with an unknown link type that are no gap yet, because the tap has shown no TCP.
     unknown_link: Option<Range<CaptureTime>>,
     /// Up to here the batcher knows whether a direction is lost.
@@ -364,7 +354,7 @@ impl<C: Cutter> FeedBuilder<C> {
         }
     }
 
-    /// Whether it has [lost a direction](crate::LostDirection).
+    /// Whether it has [lost a direction](crosstap_slice::LostDirection).
     pub fn is_one_sided(&self) -> bool {
         self.is_one_sided
     }

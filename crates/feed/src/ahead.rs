@@ -6,13 +6,12 @@
 use std::ops::{Range, RangeInclusive};
 
 use crosstap_packet::{Frame, Parsed, Parser, Row, Skip, Stations, capture_hosts};
+use crosstap_slice::{Cutter, GROUP_PACKETS, Parcel, ParcelPacker, WINDOW};
 use crosstap_timing::{CaptureTime, Micros};
 use fearless_simd::{Level, Simd, dispatch};
 
 use super::FeedBuilder;
 use crate::darkness::Routine;
-use crate::step::{GROUP_PACKETS, Parcel, ParcelPacker};
-use crate::{Cutter, WINDOW};
 
 /// Consecutive frames, parsed for a [`FeedBuilder`] whose tunnel depth has not been set. Reuse it.
 #[derive(Default)]

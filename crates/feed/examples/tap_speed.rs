@@ -1,7 +1,7 @@
 //! Measures one tap, from frames to slices.
 //!
-//!     cargo run --release -p crosstap-slice --example tap_speed -- [CASE...]
-//!     cargo run --release -p crosstap-slice --example tap_speed -- PROFILE/SHARDS/WRAPPING
+//!     cargo run --release -p crosstap-feed --example tap_speed -- [CASE...]
+//!     cargo run --release -p crosstap-feed --example tap_speed -- PROFILE/SHARDS/WRAPPING
 //!
 //! Without arguments it runs all of [`CASES`]. The wrapping is `plain`, `vlan`, `mpls` or `gtp`.
 //!
@@ -12,8 +12,9 @@ use std::ops::Range;
 use std::time::Duration;
 
 use anyhow::{bail, ensure};
+use crosstap_feed::FeedBuilder;
 use crosstap_packet::Frame;
-use crosstap_slice::{FeedBuilder, Sharding};
+use crosstap_slice::Sharding;
 use crosstap_testkit::thread_cpu_time;
 use crosstap_timing::{CaptureTime, Micros};
 use crosstap_traffic::{Block, Traffic};

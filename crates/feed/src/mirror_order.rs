@@ -6,10 +6,10 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use crosstap_packet::{Erspan, MirrorSession, Parsed};
+use crosstap_slice::Slack;
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros};
 
 use super::switch_clock::{FrameTimes, SwitchClock};
-use crate::Slack;
 
 /// How long a frame waits at least. One that was delayed by more cannot be put back.
 const HOLD: Micros = Micros::from_millis(500);

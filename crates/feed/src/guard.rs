@@ -5,11 +5,11 @@ use std::ops::Range;
 
 use crosstap_clocks::Correction;
 use crosstap_packet::{Frame, FrameNotes, LiveFrame, TrafficSource};
-use crosstap_slice::{Batch, Cutter, FeedBuilder, Grid, ParseCounters, ParsedAhead, Sharding, StepRoom};
-
+use crosstap_protocol::clock::{CLOCK_JUMP, ClockReading};
+use crosstap_slice::{Batch, Cutter, Grid, Sharding, StepRoom};
 use crosstap_timing::{CaptureTime, MICROSECOND, Micros, SignedMicros, SteadyTime};
 
-use super::{CLOCK_JUMP, ClockReading};
+use crate::{FeedBuilder, ParseCounters, ParsedAhead};
 
 /// So many items are written in 10 to 20 ms. A full tap's rings hold 200 ms, and its batch has fifteen times as many.
 const ROUND_ITEMS: usize = 250_000;
@@ -366,7 +366,7 @@ mod tests {
     use crosstap_packet::link_type;
 
     use super::*;
-    use crate::clock::Estimate;
+    use crosstap_protocol::clock::Estimate;
     use crosstap_timing::{MILLISECOND, SECOND, WallTime};
 
     const EPOCH: CaptureTime = CaptureTime::from_secs(1_800_000_000);

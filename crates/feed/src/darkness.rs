@@ -2,18 +2,16 @@
 //!
 //! Many connections do not all fall silent at once, in mid-flight. A source whose TCP is *cut* like that owes it from
 //! then on. While other mirrored frames keep coming, its link is only drained. Once they fail too, it is *dark*, and
-//! stays so until TCP is back and stays, or shows that it [missed nothing](crate::resumption). No other frame ends that.
+//! stays so until TCP is back and stays, or shows that it [missed nothing](Activity::resumption). No other frame ends that.
 
 #[cfg(test)]
 mod tests;
 
 use std::ops::Range;
 
+use crosstap_slice::steady::{FEW, PAUSE, STEADY};
+use crosstap_slice::{Activity, Grid, WINDOW};
 use crosstap_timing::{CaptureTime, Micros, SECOND};
-
-use crate::activity::Activity;
-use crate::steady::{FEW, PAUSE, STEADY};
-use crate::{Grid, WINDOW};
 
 /// So many connections are a crowd if they had a packet in so much time before the last one.
 const CROWD: [(usize, Micros); 2] = [(FEW, PAUSE), (8, SECOND)];

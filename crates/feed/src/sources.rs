@@ -7,14 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 use crosstap_packet::{Frame, Parsed, Skip, Stations, TrafficSource};
+use crosstap_slice::steady::PAUSE;
+use crosstap_slice::{Activity, BothWays};
 use crosstap_timing::{CaptureTime, Micros};
 
 use super::PlainStretch;
 use super::destinations::Destinations;
-use crate::activity::Activity;
-use crate::both_ways::BothWays;
 use crate::darkness::{Darkness, Routine, Verdict};
-use crate::steady::PAUSE;
 
 /// Each takes 8 KiB. Any further mirrors are watched only as a part of all tunnels.
 const MAX_MIRRORS: usize = 256;

@@ -10,8 +10,9 @@ mod restarts;
 use std::ops::Range;
 use std::sync::Once;
 
+use crosstap_feed::{FeedBuilder, ParsedAhead};
 use crosstap_packet::{Frame, FrameNotes, link_type, name_tunnel_ends};
-use crosstap_slice::{Batch, FeedBuilder, ParsedAhead, Sharding};
+use crosstap_slice::{Batch, Sharding};
 use crosstap_timing::{CaptureTime, MILLISECOND, Micros};
 use frames::*;
 
