@@ -42,7 +42,7 @@ replacement of a connection that is days old. These were judged on paper:
 | In the present minute's counts | The totals add up, but that minute has a connection of -1 and one of +1. This is [the 600%](booking.md#counting-once) again |
 | Count a path only when its connection closes | A connection that stays open would be in no report |
 | Keep the path of the first ten minutes, and widen the bounds for older connections | The answer can be known |
-| **In the first minute for ten minutes, and then in a table of the present minute that names the first** | Chosen. Digests wait 15 minutes, so none is disturbed. `report asymmetry` reads on to the end of the sink, through its digests |
+| **In the first minute for ten minutes, and then in a table of the present minute that names the first** | Chosen. Digests wait 15 minutes, so none is disturbed. Reports read on to the end of the sink, through its digests |
 
 A baseline and a dormant entry now hold the counted handshake, path and taps. The dormant entry's list of earlier taps follows from those, and is left empty.
 In `tracker load`, the tables grew by 6.5% and the deltas by 5% on `silences,seed=203,scale=0.3`, which is mostly dormant connections. On `carrier,seed=7,pps=100k,duration=100s` they grew by 0.0% and 1%.
@@ -60,7 +60,11 @@ To find more, 14 generated runs were each repeated with five random gaps of 1 to
 The two were pairs that a left-out connection joined only after it was counted.
 
 The cost is wider bounds in the minutes before a gap, as far back as connections live into it. On `carrier,seed=2,pps=3k`, a tap that dies at 125 s gives the first minute 31 to 53% for a true 33.3%.
-Past ten minutes, only a connection that lacks bytes, or a whole period's ACKs, is put in doubt. Otherwise each gap would revise millions of them.
+
+At first, a connection of over ten minutes was put in doubt only if it lacked bytes or a whole period's ACKs, because each gap would otherwise revise millions of them.
+An independent check (a model) showed bounds of 0 to 0 for a true 50%. A change of route can leave no trace, so no such rule is sound, and it is gone.
+What made it costly was the table of pairs: a row for each pair and first minute is about a row for each connection. Now only taps, sites, groups and systems hold that doubt,
+and a pair gets the lesser of its two taps'. That is exact for a pair of the missing tap, and for a tap with itself, and wider otherwise. A connection is put in doubt once in its life.
 
 ## Left as it is
 

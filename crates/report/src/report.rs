@@ -113,9 +113,9 @@ async fn tabulate(sink: &Sink, blank: View<'_>, prefixes: &[IpNet]) -> Result<Re
     let (mut ends_with_traffic, mut last_minute) = (false, 0);
     let mut time_rows = unit.map(|unit| TimeRows::new(unit, blank));
     let late = LateMinutes::read(sink, &range).await?;
-    let revisions = match kind {
-        ReportKind::Asymmetry => revisions::gather(sink, &range, scope).await?,
-        _ => Summary::default(),
+    let revisions = match is_of_links || wanted.servers || kind == ReportKind::Gaps {
+        true => Summary::default(),
+        false => revisions::gather(sink, &range, scope).await?,
     };
     let amendments = Amendments { late, revisions };
     let longest = unit.map_or(u64::MAX, |unit| unit.minutes);
@@ -160,6 +160,7 @@ async fn tabulate(sink: &Sink, blank: View<'_>, prefixes: &[IpNet]) -> Result<Re
     });
     let ((), found) = futures::try_join!(read, inspect_undigested(sink, &stretches).err_into())?;
     moves.check()?;
+    all.doubt_pairs(&amendments.revisions);
     if !ends_with_traffic {
         look_ahead(sink, range.end, &mut missing).await?;
     }

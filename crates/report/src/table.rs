@@ -46,14 +46,16 @@ impl ReportTable {
                     && !self.rows.iter().any(|row| matches!(row[at], Value::Decimal(..100.0))))
                 || (name == "missing_taps" && !TIME_COLUMNS.contains(&self.columns[0]))
         };
-        let shown = (0..self.columns.len()).filter(|&at| format != TextFormat::Table || !is_noted(at));
-        let columns: Vec<String> = shown.clone().map(|at| self.columns[at].to_owned()).collect();
+        let shown = Vec::from_iter(
+            (0..self.columns.len()).filter(|&at| format != TextFormat::Table || !is_noted(at)),
+        );
+        let columns: Vec<String> = shown.iter().map(|&at| self.columns[at].to_owned()).collect();
         let mut out = io::BufWriter::new(out);
         let mut printer = RowPrinter::new(&mut out, format, columns)?;
         printer.fit(width, self.key_columns());
         self.rows
             .iter()
-            .try_for_each(|row| printer.print(&Vec::from_iter(shown.clone().map(|at| row[at].clone()))))?;
+            .try_for_each(|row| printer.print(&Vec::from_iter(shown.iter().map(|&at| row[at].clone()))))?;
         printer.finish()?;
         if format == TextFormat::Table && !self.notes.is_empty() {
             writeln!(out)?;

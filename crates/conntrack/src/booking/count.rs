@@ -92,10 +92,8 @@ pub(super) fn follow(
         (_, None) => return Counted::Finally,
     };
     let (Some(old), Some(new)) = (old, outcome(conn, record)) else { return Counted::Finally };
-    let (mut standing, time) = (restated(stood, [old, &new], (record, baseline), whole), began(record));
-    standing.is_unsure |= is_half_seen(&new, one_sided)
-        && (*old != new || !is_old(record))
-        && standing.scope != Some(PartialScope::OwnTaps);
+    let (mut standing, time) = (restated(stood, [old, &new], record, whole), began(record));
+    standing.is_unsure |= is_half_seen(&new, one_sided) && standing.scope != Some(PartialScope::OwnTaps);
     let (scope, has_succeeded) = (standing.scope, old.handshake.is_attempt() && !new.handshake.is_attempt());
     for tries in earlier.filter(|_| has_succeeded).iter().flat_map(|earlier| &earlier.tries) {
         let (taps, traffic) =
@@ -122,7 +120,7 @@ pub(super) fn follow(
 fn restated(
     stood: Standing,
     [old, new]: [&HandshakeOutcome; 2],
-    (record, baseline): (&Record, Option<&Baseline>),
+    record: &Record,
     whole: Option<PartialScope>,
 ) -> Standing {
     let is_open = old.handshake.is_attempt() && record.resumed_from.is_none();
@@ -135,19 +133,7 @@ fn restated(
     // A later gap takes nothing from what the connection has shown. A tap that saw none of it cannot make it symmetric.
     let is_in_doubt = whole == Some(PartialScope::OwnTaps)
         || (whole.is_some() && scope.is_none() && new.path != Path::Asymmetric);
-    // Every gap would otherwise revise all old connections, which are millions.
-    let is_unsure = stood.is_unsure
-        || (is_in_doubt && (!is_old(record) || record.lacks_bytes() || lacks_acks(record, baseline)));
-    Standing { scope, is_unsure, is_surely_one_way }
-}
-
-/// Whether one side has sent data since `baseline`, and no tap has shown anything of the other.
-#[cold]
-fn lacks_acks(record: &Record, baseline: Option<&Baseline>) -> bool {
-    let (now, nothing) = (Traffic::of(record), Traffic::default());
-    let booked = baseline.map_or([&nothing; 2], |baseline| baseline.traffic_of(record));
-    let added = [0, 1].map(|at| now[at].since(booked[at]));
-    (0..2).any(|at| added[at].counts[Traffic::BYTES] > 0 && added[1 - at].packets() == 0)
+    Standing { scope, is_unsure: stood.is_unsure || is_in_doubt, is_surely_one_way }
 }
 
 /// Whether one of its taps is `one_sided`, having lost a direction, and may so make it look asymmetric, now or later.

@@ -576,21 +576,18 @@ fn asymmetry_that_only_a_lost_direction_makes_is_in_doubt_in_whichever_piece_it_
 }
 
 #[test]
-fn an_old_connection_is_in_doubt_if_its_acks_vanish_during_another_taps_gap() {
-    for hides_acks in [false, true] {
+fn an_old_connection_is_in_doubt_only_if_it_lived_during_a_gap() {
+    for (gap_s, is_in_doubt) in [(630..670, true), (730..770, false)] {
         let mut ends = Endpoints::new(1, 7);
         let mut packets = ends.establish(START, MS).to_vec();
-        for second in 1..700 {
-            let now = START + second * SECOND;
-            let (data, ack) = (ends.data(now), ends.send(now + MS, Side::High, Flags::ACK, 0));
-            packets.push(data);
-            packets.extend((!hides_acks || !(630..670).contains(&second)).then_some(ack));
+        for now in (1..700).map(|second| START + second * SECOND) {
+            packets.extend([ends.data(now), ends.send(now + MS, Side::High, Flags::ACK, 0)]);
         }
         let mut shard = Shard::with_rules(DEFAULTS);
-        shard.tracker.declare_gap(1, START + 630 * SECOND..START + 670 * SECOND);
-        follow(&mut shard, &at_one_tap(packets), 13 * MINUTE, |_, _| {});
+        shard.tracker.declare_gap(1, START + gap_s.start * SECOND..START + gap_s.end * SECOND);
+        follow(&mut shard, &at_one_tap(packets), 14 * MINUTE, |_, _| {});
         let counts = ["symmetric", "unsure"].map(|what| shard.sums.sum(what, |_| true));
-        assert_eq!(counts, [1, hides_acks.into()]);
+        assert_eq!(counts, [1, is_in_doubt.into()]);
     }
 }
 
@@ -622,13 +619,11 @@ fn a_young_connection_is_in_doubt_if_a_gap_may_hide_a_change_of_its_route() {
 }
 
 #[test]
-#[should_panic(expected = "its path passes for certain")]
 fn an_old_connection_is_in_doubt_if_a_gap_hides_its_acks_for_a_few_seconds() {
     assert_hidden_route_is_in_doubt(632..637, false);
 }
 
 #[test]
-#[should_panic(expected = "its path passes for certain")]
 fn an_old_connection_is_in_doubt_if_a_gap_hides_both_its_directions() {
     assert_hidden_route_is_in_doubt(632..647, true);
 }

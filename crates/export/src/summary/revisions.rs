@@ -8,7 +8,7 @@ use crosstap_record::{Booking, Handshake, Opening, PartialScope, Path};
 use serde::{Deserialize, Serialize};
 
 use super::lasting::each_place;
-use super::{NO_NAME, NameId, RowKey, Scope, Summary};
+use super::{Count, NO_NAME, NameId, RowKey, Scope, Summary, Unsure};
 use crate::Labels;
 use crate::layout::minute_of;
 
@@ -46,6 +46,9 @@ impl Revisions {
         for (opening, sign) in [(booking.counted, 1), (booking.replaced, -1)] {
             let Some(Opening { handshake, path, may_be_two_way, is_unsure, .. }) = opening else { continue };
             for &(scope, key) in &rows {
+                // One gap puts all old connections in doubt, which would take a row for each pair and first minute. So
+                // pairs get that doubt from their taps, in `doubt_pairs`.
+                let is_unsure = is_unsure && scope != Scope::Pair;
                 self.add(
                     RevisedCount { minute, scope, key, handshake, path, partial, may_be_two_way, is_unsure },
                     sign,
@@ -82,6 +85,28 @@ impl Summary {
             .0
             .retain(|count, _| minutes.contains(&count.minute) && [scope, Scope::Tap].contains(&count.scope));
         self.tables.revisions.merge(revisions, |(first, second)| (own(first), own(second)));
+    }
+
+    /// If the `gathered` revisions put connections in doubt, gives each pair of taps as many as both taps have.
+    pub fn doubt_pairs(&mut self, gathered: &Summary) {
+        if !gathered.tables.revisions.0.keys().any(|count| count.is_unsure) {
+            return;
+        }
+        let [taps, pairs] = (self.tables.aggregates)
+            .get_disjoint_mut([Scope::Tap as usize, Scope::Pair as usize])
+            .expect("the scopes differ");
+        for ((out, back), row) in &mut pairs.rows {
+            let asymmetric = row.paths[Path::Asymmetric as usize].get();
+            let own = [asymmetric, row.connections().saturating_sub(asymmetric), row.connections()];
+            let of_taps = [*out, *back].into_iter().filter_map(|tap| taps.get((tap, NO_NAME)));
+            let [asymmetric, others, unanswered] = of_taps
+                .fold(own, |most, tap| {
+                    let Unsure { asymmetric, others, unanswered } = tap.unsure;
+                    [most[0].min(asymmetric.get()), most[1].min(others.get()), most[2].min(unanswered.get())]
+                })
+                .map(|count| Count(count.cast_signed()));
+            row.unsure = Unsure { asymmetric, others, unanswered };
+        }
     }
 
     /// Adds to this summary of `minutes` what has been `gathered` for them.

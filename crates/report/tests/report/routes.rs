@@ -1,5 +1,6 @@
 //! The asymmetry report on what a tracker books of generated traffic, beside the joined records and a run without gaps.
 
+use crosstap_export::summary::{NO_NAME, Scope, Wanted};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
@@ -157,18 +158,40 @@ async fn a_route_that_changes_after_hours_counts_in_the_first_minute_and_adds_no
                 assert_eq!([&rows[0]["symmetric"], &rows[0]["asymmetric"]], [6, 6], "{by}");
             }
         }
-        // Only the asymmetry report reads the later minutes, so this one shows what the first ones hold.
-        let taps = fixture.report(ReportKind::Handshakes, &options("--tap t1")).await;
-        assert_eq!(taps[0]["connections"], if after_minutes == 3 { 6 } else { 0 });
+        let mut held =
+            crosstap_sink::read_minute(&fixture.sink, minute_of(START), Wanted::ALL).await.unwrap();
+        let moved = held.names.id("t1");
+        let moved =
+            held.tables.aggregates(Scope::Tap).get((moved, NO_NAME)).map_or(0, |row| row.connections());
+        assert_eq!(moved, if after_minutes == 3 { 2 } else { 0 });
     }
 }
 
 #[tokio::test]
-#[should_panic(expected = "the report lacks the new path")]
 async fn a_route_that_changes_after_ten_minutes_reaches_the_other_reports_too() {
     let fixture = analysed(&rerouted_after(40), None).await;
-    let taps = fixture.report(ReportKind::Handshakes, &options("--tap t1")).await;
-    assert_eq!(taps[0]["connections"], 6, "the report lacks the new path");
+    for kind in [ReportKind::Handshakes, ReportKind::Loss, ReportKind::Rtt, ReportKind::Taps] {
+        let taps = fixture.report(kind, &options("--tap t1")).await;
+        assert_eq!(taps[0]["connections"], 6, "{kind:?}");
+    }
+}
+
+#[tokio::test]
+async fn the_bounds_hold_if_a_gap_hides_all_of_a_change_of_route_after_ten_minutes() {
+    let sightings = rerouted_after(40);
+    let partial = analysed(&sightings, Some((1, START + 39 * MINUTE..START + 60 * MINUTE))).await;
+    let whole = analysed(&sightings[..sightings.len() / 2], None).await;
+    for by in ["total", "tap", "pair"] {
+        let query = options(&format!("--by {by} --to 2027-01-15T08:05"));
+        for (fixture, bounds) in [(&partial, [0.0, 100.0]), (&whole, [0.0, 0.0])] {
+            let row = &fixture.report(ReportKind::Asymmetry, &query).await[0];
+            assert_eq!(
+                ["min", "max"].map(|end| &row[format!("asymmetric_{end}_pct")]),
+                bounds.each_ref(),
+                "{by}"
+            );
+        }
+    }
 }
 
 #[tokio::test]
