@@ -130,6 +130,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [Old disks, clones, strangers and revoked keys](old-disks-clones-and-keys.md) | Six rules, and what no observer can tell. |
 | [The last known losses](last-rows.md) | Four fixes, four proofs that no observer can tell, and five attempts that were not kept. |
 | [Commands apply once](commands-apply-once.md) | Each command names the state that it was made for. |
+| [Three copies](three-copies.md) | A third disk and site are asked for while the cluster has them, and never stop its commits. |
 | [Copies in two sites](copies-in-two-sites.md) | A commit needs its copies in two sites, not on any two disks. |
 | [Ledger versions](ledger-versions.md) | Keep the old rules frozen, and upgrade at the log's first new entry. |
 | [One version for the wire](wire-version.md) | It ends in a digest of every message's layout, so it cannot be forgotten. |

@@ -45,6 +45,7 @@ pub struct Config {
     /// The path by which `dir` was reached, if that is another. Files that are watched follow a link in it that is switched.
     pub linked_dir: Option<PathBuf>,
     pub shards: u16,
+    pub copies: u8,
     pub batch: Duration,
     pub idle_timeout: Duration,
     pub resume_window: Duration,
@@ -116,6 +117,7 @@ impl Default for Config {
         Self {
             dir: PathBuf::new(),
             shards: 1024,
+            copies: 2,
             batch: crosstap_timing::DEFAULT_BATCH.to_duration(),
             idle_timeout: crosstap_timing::DEFAULT_IDLE_TIMEOUT.to_duration(),
             resume_window: crosstap_timing::DEFAULT_RESUME_WINDOW.to_duration(),

@@ -53,6 +53,9 @@ struct RawConfig {
     #[serde(rename = "version")]
     _version: Option<i64>,
     shards: Option<Spanned<i64>>,
+    // Three outlast the loss of two disks, or of a site and a disk, within seconds. Off, since it doubles the bytes that
+    // commits send between sites. Set it where such a loss of seconds of records matters. See journal/three-copies.md.
+    copies: Option<Spanned<i64>>,
     batch: Quantity,
     idle_timeout: Quantity,
     resume_window: Quantity,
@@ -123,6 +126,7 @@ pub(crate) fn parse(text: &str, dir: PathBuf, linked_dir: Option<PathBuf>) -> Re
     let (ms, s) = (Duration::from_millis, Duration::from_secs);
     let config = Config {
         shards: file.shards.as_ref().map_or(Ok(default.shards), shards)?,
+        copies: file.copies.as_ref().map_or(Ok(default.copies), copies)?,
         batch: duration("batch", &file.batch, UNSTATED_BATCH, ms(1)..=s(10))?,
         idle_timeout: duration("idle-timeout", &file.idle_timeout, default.idle_timeout, IDLE_TIMEOUTS)?,
         resume_window: duration("resume-window", &file.resume_window, default.resume_window, RESUME_WINDOWS)?,
@@ -197,6 +201,13 @@ fn shards(value: &Spanned<i64>) -> Result<u16, ConfigFault> {
     shards.ok_or_else(|| {
         ConfigFault::at(value, "shards", format!("{} is not from 1 to 65535", value.get_ref()))
     })
+}
+
+fn copies(value: &Spanned<i64>) -> Result<u8, ConfigFault> {
+    match *value.get_ref() {
+        count @ (2 | 3) => Ok(count as u8),
+        count => Err(ConfigFault::at(value, "copies", format!("{count} is neither 2 nor 3"))),
+    }
 }
 
 fn retention_period(key: &str, value: &Quantity) -> Result<Option<Duration>, ConfigFault> {

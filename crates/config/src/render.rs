@@ -31,6 +31,8 @@ pub(crate) fn render(config: &Config) -> String {
         Some(path) => format!("prefix-groups = {}", quote(&path.to_string_lossy())),
         None => "# prefix-groups = \"prefixes.txt\"".into(),
     };
+    let copies =
+        if config.copies == 2 { "# copies = 3".into() } else { format!("copies = {}", config.copies) };
     let memory = match config.memory {
         Some(bytes) if bytes % (1 << 30) == 0 => format!("memory = \"{}GiB\"", bytes >> 30),
         Some(bytes) if bytes % (1 << 20) == 0 => format!("memory = \"{}MiB\"", bytes >> 20),
@@ -74,6 +76,10 @@ max-lag = {max_lag}
 
 # An MMDB file or a routing table as text, for reports by autonomous system.
 {autonomous_systems}
+
+# On how many disks each commit is kept. The default is 2. With five voters, 3 outlast two losses at once.
+# Once the cluster has started, change it with `crosstap admin set`.
+{copies}
 
 # Connections are spread over this many shards. Fixed once the cluster has started.
 shards = {shards}

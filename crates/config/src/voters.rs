@@ -8,7 +8,7 @@ impl Config {
     /// Marks 1, 3 or 5 nodes as voters, taking one from each site in turn.
     ///
     /// Five are taken from five sites on, or from seven nodes on. With fewer, three outlast a site's loss
-    /// just as well. Five are not taken where three of them would be in one of three sites.
+    /// just as well, but not the two losses that three copies are for. Five are not taken where three of them would be in one of three sites.
     pub fn choose_voters(&mut self) {
         let rank_in_site =
             |at: usize| self.nodes[..at].iter().filter(|node| node.site == self.nodes[at].site).count();
@@ -19,7 +19,8 @@ impl Config {
         let five = first(5).map(|(at, voter)| (self.nodes[at].site.as_str(), voter));
         let voters = match self.nodes.len() {
             0..3 => 1,
-            3..7 if sites < 5 => 3,
+            3..5 => 3,
+            5..7 if sites < 5 && self.copies < 3 => 3,
             _ if lopsided_votes(five).is_some() => 3,
             _ => 5,
         };

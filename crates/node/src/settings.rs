@@ -22,21 +22,24 @@ pub fn check_file(config: &Config, cluster: &ClusterState) -> anyhow::Result<()>
     }
     let (latest, set) = (settings.schedule.latest(), settings.set);
     let max_lag = settings.max_lag(Micros::from_duration(config.max_lag));
+    let check = |name, here: String, there: String, is_set: bool| {
+        if here != there {
+            let advice = "put that back, and change it with `crosstap admin set`";
+            ensure!(is_set, "{}; {advice}", differs(name, &format_args!("{here}"), &format_args!("{there}")));
+            tracing::warn!(
+                "{name} is {there} by `crosstap admin set`; the configuration's {here} is ignored"
+            );
+        }
+        Ok(())
+    };
     for (name, here, in_force, is_set) in [
         ("idle-timeout", config.idle_timeout, latest.idle_timeout, set.idle_timeout.is_some()),
         ("resume-window", config.resume_window, latest.resume_window, set.resume_window.is_some()),
         ("max-lag", config.max_lag, max_lag, set.max_lag.is_some()),
     ] {
-        let there = in_force.to_duration();
-        if here != there {
-            let advice = "put that back, and change it with `crosstap admin set`";
-            ensure!(is_set, "{}; {advice}", differs(name, &here, &there));
-            tracing::warn!(
-                "{name} is {there:?} by `crosstap admin set`; the configuration's {here:?} is ignored"
-            );
-        }
+        check(name, format!("{here:?}"), format!("{:?}", in_force.to_duration()), is_set)?;
     }
-    Ok(())
+    check("copies", config.copies.to_string(), cluster.copies.count.to_string(), cluster.copies.is_set)
 }
 
 /// The new values must be such that a file could hold them. Each is related only to fixed settings, so every

@@ -31,7 +31,9 @@ pub fn genesis(config: &Config) -> ClusterState {
     };
     let nodes = config.nodes.iter().map(node_spec);
     let taps = config.taps.iter().map(|tap| TapSpec { name: tap.name.clone(), site: tap.site.clone() });
-    ClusterState::genesis(layout, rules.into(), nodes.collect(), taps.collect())
+    let mut cluster = ClusterState::genesis(layout, rules.into(), nodes.collect(), taps.collect());
+    cluster.copies.count = config.copies;
+    cluster
 }
 
 pub fn tuning(options: &NodeOptions) -> anyhow::Result<Tuning> {

@@ -109,6 +109,8 @@ pub enum Admin {
         address: String,
         own_addresses: BTreeMap<String, String>,
     },
+    /// Keeps every object on so many disks.
+    SetCopies(u8),
 }
 
 impl Admin {

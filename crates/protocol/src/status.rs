@@ -61,6 +61,16 @@ pub struct Status {
     pub sink_obstacle: Option<String>,
     /// Those of the node that answered and of its callers. The node's logic knows none, so its driver adds them.
     pub certificates: Vec<CertificateStatus>,
+    pub abandoned: Abandoned,
+}
+
+/// What operators have given up. The [`Totals`] include its packets and records, which will never reach the sink.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Abandoned {
+    /// Those that were open in a shard.
+    pub connections: u64,
+    /// Files of records or summaries.
+    pub files: u64,
 }
 
 /// The latest values of the settings that `admin set` changes.
@@ -77,6 +87,7 @@ pub struct SettingsStatus {
     pub max_lag: Micros,
     /// Whether `max_lag` is from the configuration file of the node that answered.
     pub max_lag_from_file: bool,
+    pub copies: u8,
 }
 
 impl Status {

@@ -40,6 +40,9 @@ struct Timing {
     /// Let a short cut only hold stores up, and not lose them
     #[arg(long)]
     stores_outlast_cuts: bool,
+    /// On how many disks each commit is kept
+    #[arg(long, default_value_t = 2)]
+    copies: u8,
 }
 
 impl Timing {
@@ -47,6 +50,7 @@ impl Timing {
         let mut scenario = Scenario::from_seed(seed);
         self.batch_ms.inspect(|&ms| scenario.layout.step = ms * MILLISECOND);
         self.commit_ms.inspect(|&ms| scenario.tuning.commit_interval = ms * MILLISECOND);
+        scenario.copies = self.copies;
         scenario.stores_outlast_cuts |= self.stores_outlast_cuts;
         scenario
     }

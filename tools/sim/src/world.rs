@@ -168,6 +168,7 @@ impl<'a> World<'a> {
             nodes.collect(),
             taps.collect(),
         ));
+        Arc::make_mut(&mut world.raft.cluster).copies.count = scenario.copies;
         world.declarations = Declarations::of_founding(world.raft.cluster.taps.len());
         let sink = Arc::make_mut(&mut Arc::make_mut(&mut world.raft.cluster).sink);
         (0..=scenario.nodes).for_each(|node| sink.note_address(sink.id(), &node.to_string(), FIRST_SINK));

@@ -190,3 +190,10 @@ fn the_rarest_seed_marks_no_record_without_need() {
 fn the_rarest_seed_has_its_worst_delay_in_the_status() {
     check([4_700_723].into_iter());
 }
+
+#[test]
+fn seeds_keep_the_promises_with_three_copies() {
+    for seed in (0..4).chain(FIRST_OPERATIONS_SEED..FIRST_OPERATIONS_SEED + 4) {
+        check_scenario(&Scenario { copies: 3, ..Scenario::from_seed(seed) });
+    }
+}

@@ -96,6 +96,9 @@ enum Action {
         /// How long to wait for a tap that is silent or behind, or `file` to go by the files again
         #[arg(long, group = "settings", value_name = "DURATION", value_parser = parse_max_lag)]
         max_lag: Option<MaxLag>,
+        /// On how many disks each commit is kept: 2 or 3
+        #[arg(long, group = "settings", value_name = "N", value_parser = clap::value_parser!(u8).range(2..=3))]
+        copies: Option<u8>,
     },
     /// Publish to the configuration's sink from now on. Copy the old sink's files there afterwards
     MoveSink {
@@ -195,8 +198,12 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
         Action::Revoke { parties, cut_off } => {
             crate::certificates::revoke(&client, &config, &parties, cut_off).await?
         }
-        Action::Set { idle_timeout, resume_window, max_lag } => {
-            client.change(Admin::Set(SettingsChange { idle_timeout, resume_window, max_lag })).await?;
+        Action::Set { idle_timeout, resume_window, max_lag, copies } => {
+            let change = SettingsChange { idle_timeout, resume_window, max_lag };
+            let timeouts = (change != SettingsChange::default()).then_some(Admin::Set(change));
+            for order in timeouts.into_iter().chain(copies.map(Admin::SetCopies)) {
+                client.change(order).await?;
+            }
             println!("The cluster has {}.", super::status::describe_settings(&client.status().await?));
         }
         Action::ResumeShards => {

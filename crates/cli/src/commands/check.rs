@@ -25,6 +25,7 @@ pub fn run(args: Args) -> anyhow::Result<()> {
     println!("The configuration is valid: {}.", summary(&config));
     println!("sink             {}", config.sink);
     println!("shards           {}", config.shards);
+    println!("copies           {}", config.copies);
     for (key, value) in [
         ("batch", config.batch),
         ("idle-timeout", config.idle_timeout),

@@ -58,6 +58,9 @@ struct ClusterArgs {
     /// How long to wait for a tap that is silent or behind [default: 24s]
     #[arg(long, value_name = "DURATION", value_parser = parse_duration)]
     max_lag: Option<Duration>,
+    /// On how many disks each commit is kept. Three outlast the loss of two at once [default: 2]
+    #[arg(value_parser = clap::value_parser!(u8).range(2..=3), long, value_name = "N")]
+    copies: Option<u8>,
     /// Each node's memory budget, such as 24GiB [default: a share of its machine or cgroup]
     #[arg(long, value_name = "SIZE")]
     memory: Option<ByteSize>,
@@ -135,6 +138,7 @@ impl ClusterArgs {
         let default = self.timeouts.config();
         let mut config = Config {
             shards: self.shards.unwrap_or(default.shards),
+            copies: self.copies.unwrap_or(default.copies),
             batch: self.batch.unwrap_or(default.batch),
             max_skew: self.max_skew.unwrap_or(default.max_skew),
             max_lag: self.max_lag.unwrap_or(default.max_lag),

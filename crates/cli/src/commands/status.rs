@@ -7,7 +7,7 @@ use crosstap_net::{AdminClient, Identity};
 use crosstap_protocol::clock::describe_time_ahead;
 use crosstap_protocol::messages::LongStep;
 use crosstap_protocol::status::{
-    Membership, NodeStatus, SettingsStatus, Status, StoppedShard, TapState, TapStatus,
+    Abandoned, Membership, NodeStatus, SettingsStatus, Status, StoppedShard, TapState, TapStatus,
 };
 use crosstap_report::text::{RowPrinter, TextFormat, Value};
 use crosstap_timing::{CaptureTime, Micros};
@@ -69,6 +69,12 @@ fn print_summary(out: &mut impl Write, status: &Status) -> io::Result<()> {
         totals.late_records,
         totals.worst_delay.as_secs_f64()
     )?;
+    if let Abandoned { connections, files } = status.abandoned
+        && connections + files > 0
+    {
+        let lost = format!("{connections} open connections and {files} files");
+        writeln!(out, "abandoned  {lost}; the totals above include them, but the sink does not")?;
+    }
     if totals.evicted_dormant > 0 {
         writeln!(out, "dormant    {} evicted, so their connections may count again", totals.evicted_dormant)?;
     }
@@ -198,7 +204,10 @@ pub fn describe_settings(status: &Status) -> String {
         _ => format!(" from {}", humantime::format_rfc3339_millis(output::system_time(from_time))),
     };
     let source = if status.settings.max_lag_from_file { "from the file" } else { "by `admin set`" };
-    format!("idle-timeout {idle_timeout} and resume-window {resume_window}{from}; max-lag {max_lag} {source}")
+    let copies = if status.settings.copies > 2 { "; three copies" } else { "" };
+    format!(
+        "idle-timeout {idle_timeout} and resume-window {resume_window}{from}; max-lag {max_lag} {source}{copies}"
+    )
 }
 
 /// Names the ends of the tunnels that taps skip, the taps that skip most first.

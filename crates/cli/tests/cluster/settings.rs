@@ -67,6 +67,22 @@ fn the_file_counts_until_a_setting_is_set() {
 }
 
 #[test]
+fn the_number_of_copies_is_the_files_until_it_is_set() {
+    let mut rig = Rig::with_settings(1, &["a"], Config { copies: 3, ..Config::default() });
+    assert_eq!(settings(&mut rig).copies, 3);
+    restart_with(&mut rig, "copies = 2");
+    let node = &mut rig.cluster.nodes[0];
+    assert!(!node.wait(LIMIT).unwrap().unwrap().success());
+    assert!(node.last_line().contains("copies is 2 in the configuration"), "{}", node.last_line());
+    restart_with(&mut rig, "copies = 3");
+    settings(&mut rig);
+    fail_with(&mut rig.command("admin set --copies 4"), "2..=3");
+    succeed(&mut rig.command("admin set --copies 2"));
+    restart_with(&mut rig, "copies = 3");
+    assert_eq!(settings(&mut rig).copies, 2);
+}
+
+#[test]
 fn a_longer_timeout_spares_what_is_open_and_a_shorter_one_closes_it() {
     let mut rig = Rig::start(3, &["a"], Duration::from_secs(1));
     let (_tap, mut pipe) = LivePipe::start(&mut rig.command("tap --name a --read -"));

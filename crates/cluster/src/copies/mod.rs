@@ -1,4 +1,4 @@
-//! Keeps every delta and unpublished file on two disks.
+//! Keeps every delta and unpublished file on two disks, or on three.
 //!
 //! [`rule`] says when an object has enough copies. A [`Replication`] makes a commit's first ones, and [`Copies`]
 //! replaces those that are lost. The [`Fetcher`] reads them, and the [`census`] counts them for the operator.

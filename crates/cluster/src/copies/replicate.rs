@@ -1,4 +1,4 @@
-//! Gets one commit's objects onto two disks each, going around disks that are slow, full or gone.
+//! Gets one commit's objects onto enough disks, going around disks that are slow, full or gone.
 
 use std::collections::{BTreeMap, BTreeSet};
 

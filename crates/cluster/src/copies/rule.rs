@@ -8,23 +8,28 @@ use crate::state::{ClusterState, Member, ObjectRef};
 use crosstap_protocol::ids::NodeId;
 use crosstap_protocol::status::Membership;
 
-/// Two disks, in two sites whenever two sites have a node that takes copies.
+/// A third copy is not waited for if so many bad disks could keep it from being made.
+const BAD_DISKS: usize = 2;
+
+/// Two disks, in two sites whenever two sites have a node that takes copies. With `copies = 3` a third disk and a third site
+/// are needed too, each while the cluster has one.
 #[derive(Clone, Copy)]
 pub(crate) struct CopyRule<'a> {
     cluster: &'a ClusterState,
     disks: usize,
-    needs_two_sites: bool,
+    sites: usize,
 }
 
 impl<'a> CopyRule<'a> {
     pub fn of(cluster: &'a ClusterState) -> CopyRule<'a> {
-        CopyRule::among(cluster, |_| true)
+        CopyRule::among(cluster, |_| true).with_third(|_| true, |_| true)
     }
 
     /// The rule as it will be once `leaving` is retired.
     pub fn without(cluster: &'a ClusterState, leaving: NodeId) -> CopyRule<'a> {
-        let disks = cluster.nodes().filter(|&(node, _)| node != leaving).take(2).count();
-        CopyRule { disks, ..CopyRule::among(cluster, |node| node != leaving) }
+        let stays = |node| node != leaving;
+        let disks = cluster.nodes().filter(|&(node, _)| stays(node)).take(2).count();
+        CopyRule { disks, ..CopyRule::among(cluster, stays) }.with_third(stays, |_| true)
     }
 
     /// The rule for a commit that cannot wait for slow or failing disks.
@@ -35,34 +40,65 @@ impl<'a> CopyRule<'a> {
     pub fn despite(cluster: &'a ClusterState, is_slow: impl Fn(NodeId) -> bool) -> CopyRule<'a> {
         let outlasts_a_site = outlasts_a_site(cluster);
         CopyRule::among(cluster, |node| outlasts_a_site || !is_slow(node))
+            .with_third(|_| true, |node| !is_slow(node))
     }
 
     /// Whether commits would go on without `leaving`, if only the `sound` disks took copies.
     pub fn allows_commits(cluster: &'a ClusterState, leaving: NodeId, sound: &[NodeId]) -> bool {
-        let rule = CopyRule::without(cluster, leaving);
-        let others = cluster.nodes().filter(|&(node, member)| node != leaving && cluster.counts_on(member));
-        let needs_two_sites = rule.needs_two_sites && outlasts_a_site(cluster);
-        CopyRule { disks: others.take(2).count(), needs_two_sites, ..rule }.is_met(sound)
+        let stays = |node| node != leaving;
+        let others = cluster.nodes().filter(|&(node, member)| stays(node) && cluster.counts_on(member));
+        let sites = if outlasts_a_site(cluster) { CopyRule::among(cluster, stays).sites } else { 1 };
+        let rule = CopyRule { cluster, disks: others.take(2).count(), sites };
+        rule.with_third(stays, |node| sound.contains(&node)).is_met(sound)
     }
 
     fn among(cluster: &'a ClusterState, is_usable: impl Fn(NodeId) -> bool) -> CopyRule<'a> {
         let sites = count_sites(cluster, |node| cluster.member(node).up && is_usable(node));
-        CopyRule { cluster, disks: count_nodes(cluster).min(2), needs_two_sites: sites > 1 }
+        CopyRule { cluster, disks: count_nodes(cluster).min(2), sites: sites.clamp(1, 2) }
+    }
+
+    /// Asks for the third copy that the running nodes which `stay` can take.
+    fn with_third(mut self, stays: impl Fn(NodeId) -> bool, is_quick: impl Fn(NodeId) -> bool) -> Self {
+        let cluster = self.cluster;
+        if cluster.copies.count < 3 {
+            return self;
+        }
+        let runs = |node| cluster.member(node).up && stays(node);
+        let has_three = |count: fn(&ClusterState, &dyn Fn(NodeId) -> bool) -> usize| {
+            count(cluster, &runs) >= 3 + BAD_DISKS
+                || count(cluster, &|node| runs(node) && is_quick(node)) >= 3
+        };
+        if has_three(|cluster, test| active_nodes(cluster, test).count()) {
+            self.disks = 3;
+        }
+        if has_three(|cluster, test| count_sites(cluster, test)) {
+            self.sites = 3;
+        }
+        self
     }
 
     pub fn is_met(&self, holders: &[NodeId]) -> bool {
-        holders.len() >= self.disks && holders.iter().any(|&node| !self.crowds(holders, node))
+        holders.len() >= self.disks && self.spread(holders) >= self.sites
     }
 
-    /// Whether a copy on `node` would leave all copies in one site, although they belong in two.
+    /// Whether a copy on `node` would add no site, although the copies belong in more.
     pub fn crowds(&self, holders: &[NodeId], node: NodeId) -> bool {
-        let site = |node: NodeId| &self.cluster.member(node).spec.site;
-        self.needs_two_sites && !holders.is_empty() && holders.iter().all(|&other| site(other) == site(node))
+        self.spread(holders) < self.sites && self.shares_site(holders, node)
     }
 
     /// Whether a copy on `node` would bring `holders` closer to the rule.
     pub fn gains_from(&self, holders: &[NodeId], node: NodeId) -> bool {
         !self.is_met(holders) && (holders.len() < self.disks || !self.crowds(holders, node))
+    }
+
+    /// In how many sites the `holders` are.
+    fn spread(&self, holders: &[NodeId]) -> usize {
+        (0..holders.len()).filter(|&at| !self.shares_site(&holders[..at], holders[at])).count()
+    }
+
+    fn shares_site(&self, holders: &[NodeId], node: NodeId) -> bool {
+        let site = |node: NodeId| &self.cluster.member(node).spec.site;
+        holders.iter().any(|&other| site(other) == site(node))
     }
 }
 
@@ -92,9 +128,13 @@ fn outlasts_a_site(cluster: &ClusterState) -> bool {
 
 /// The sites that have an active node which passes `test`.
 fn count_sites(cluster: &ClusterState, test: impl Fn(NodeId) -> bool) -> usize {
-    let nodes =
-        cluster.nodes().filter(|&(node, member)| member.membership == Membership::Active && test(node));
-    nodes.map(|(_, member)| &member.spec.site).collect::<BTreeSet<_>>().len()
+    active_nodes(cluster, test).map(|member| &member.spec.site).collect::<BTreeSet<_>>().len()
+}
+
+fn active_nodes(cluster: &ClusterState, test: impl Fn(NodeId) -> bool) -> impl Iterator<Item = &Member> {
+    let is_wanted =
+        move |&(node, member): &(_, &Member)| member.membership == Membership::Active && test(node);
+    cluster.nodes().filter(is_wanted).map(|(_, member)| member)
 }
 
 #[cfg(test)]
@@ -158,6 +198,45 @@ pub(crate) mod tests {
         assert!(CopyRule::despite(&cluster("aab"), |node| node == NodeId(2)).is_met(&[0, 1].map(NodeId)));
         assert!(!CopyRule::despite(&cluster("aabb"), |node| node == NodeId(2)).is_met(&[0, 1].map(NodeId)));
         assert!(!CopyRule::despite(&cluster("aabc"), |node| node >= NodeId(2)).is_met(&[0, 1].map(NodeId)));
+    }
+
+    fn with_three_copies(sites: &str, down: &[usize]) -> ClusterState {
+        let mut cluster = cluster(sites);
+        cluster.copies.count = 3;
+        down.iter().for_each(|&node| Arc::make_mut(&mut cluster.members[node]).up = false);
+        cluster
+    }
+
+    #[test]
+    fn three_copies_go_to_as_many_disks_and_sites_as_are_up() {
+        let cases: [(_, &[_], &[u16], _); 8] = [
+            ("aabc", &[], &[0, 2, 3], true),
+            ("aabc", &[], &[0, 1, 2], false),
+            ("aabc", &[3], &[0, 1, 2], true),
+            ("aabc", &[3], &[0, 2], false),
+            ("abc", &[2], &[0, 1], true),
+            ("abc", &[1, 2], &[0], false),
+            ("aaa", &[], &[0, 1], false),
+            ("aaa", &[], &[0, 1, 2], true),
+        ];
+        for (sites, down, holders, is_met) in cases {
+            let holders = Vec::from_iter(holders.iter().copied().map(NodeId));
+            let cluster = with_three_copies(sites, down);
+            assert_eq!(CopyRule::of(&cluster).is_met(&holders), is_met, "{sites} {down:?} {holders:?}");
+        }
+    }
+
+    #[test]
+    fn slow_disks_excuse_the_third_copy_only_where_two_bad_ones_could_stop_all_commits() {
+        for (sites, is_met) in [("abc", true), ("abcd", true), ("abcde", false)] {
+            let cluster = with_three_copies(sites, &[]);
+            let rule = CopyRule::despite(&cluster, |node| node >= NodeId(2));
+            assert_eq!(
+                [rule.is_met(&[0, 1].map(NodeId)), rule.is_met(&[NodeId(0)])],
+                [is_met, false],
+                "{sites}"
+            );
+        }
     }
 
     /// One that has committed, and whose nodes have all started.

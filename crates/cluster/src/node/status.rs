@@ -197,6 +197,7 @@ impl Node {
             sink: cluster.sink.address(&cluster.member(self.cx.me).spec.name).map(String::from),
             sink_obstacle: self.sink.obstacle().map(String::from),
             certificates: Vec::new(),
+            abandoned: cluster.abandoned,
         }
     }
 
@@ -209,6 +210,7 @@ impl Node {
             from,
             max_lag: self.lags.max_lag(),
             max_lag_from_file: !matches!(settings.set.max_lag, Some(MaxLag::Micros(_))),
+            copies: self.cx.cluster.copies.count,
         }
     }
 

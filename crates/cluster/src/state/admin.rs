@@ -77,6 +77,7 @@ impl ClusterState {
                 unknown.map(|name| format!("there is no node {name}"))
             }
             Admin::ResumeShards | Admin::Set(_) => None,
+            Admin::SetCopies(count) => (!matches!(count, 2 | 3)).then(|| "copies must be 2 or 3".into()),
             Admin::ResetTime(_) | Admin::ResetTimeV2(_) if !self.is_finished() => {
                 Some("a tap is still declared, or records have yet to reach the sink".into())
             }
@@ -160,6 +161,7 @@ impl ClusterState {
                 Arc::make_mut(&mut self.sink).move_to(addresses)
             }
             Admin::Set(change) => self.settings.change(*change, self.version, self.uncommitted_time()),
+            Admin::SetCopies(count) => self.copies = WantedCopies { count: *count, is_set: true },
             Admin::Abandon { shards, files } => {
                 for &(shard, assigned_version) in shards {
                     if self.shard(shard).assigned_version == assigned_version {
@@ -168,6 +170,7 @@ impl ClusterState {
                 }
                 for file in files {
                     let file = self.member_mut(file.commit.node).outbox.remove(file);
+                    self.abandoned.files += u64::from(file.is_some());
                     self.abandoned_minutes.extend(file.and_then(|file| summary_minute(&file.path)));
                 }
             }
@@ -176,7 +179,9 @@ impl ClusterState {
 
     fn abandon_shard(&mut self, id: ShardId) {
         let Shard { owner, position, ref chain, .. } = *self.shard(id);
-        if chain.last().is_some_and(|delta| delta.open_connections > 0) {
+        let open_connections = chain.last().map_or(0, |delta| delta.open_connections);
+        if open_connections > 0 {
+            self.abandoned.connections += open_connections;
             let minutes = minute_of(position.saturating_sub(UNBOOKED))
                 ..=minute_of(position.saturating_sub(MICROSECOND));
             self.abandoned_minutes.extend(minutes);

@@ -40,7 +40,7 @@ use crosstap_packet::TapId;
 use crosstap_protocol::admin::{NodeSpec, TapSpec};
 use crosstap_protocol::boot::Peer;
 use crosstap_protocol::ids::{CommitId, Content, NodeId, ObjectId, ObjectKey, ShardId};
-use crosstap_protocol::status::{Membership, Totals};
+use crosstap_protocol::status::{Abandoned, Membership, Totals};
 use crosstap_timing::{CaptureTime, Micros};
 pub use gaps::MissedTime;
 pub use last_files::LastFiles;
@@ -48,7 +48,7 @@ pub use objects::{Deadline, Delta, ObjectRef, OutboxFile, Silence};
 pub use pause::Pause;
 pub use published::PublishedFiles;
 use serde::{Deserialize, Serialize};
-pub use settings::Settings;
+pub use settings::{Settings, WantedCopies};
 pub use sink::{SinkId, StatedSink};
 pub use stop::{ShardFailure, ShardMode, Stop};
 pub use stored::{StoredCommand, StoredState};
@@ -87,6 +87,8 @@ pub struct ClusterState {
     pub published: Arc<PublishedFiles>,
     /// For each tap whose clock has been corrected, or has moved.
     pub clock_orders: Arc<BTreeMap<TapId, ClockOrder>>,
+    pub copies: WantedCopies,
+    pub abandoned: Abandoned,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -152,6 +154,8 @@ impl ClusterState {
             last_files: LastFiles::default(),
             clock_orders: Arc::default(),
             published: Arc::default(),
+            copies: WantedCopies::default(),
+            abandoned: Abandoned::default(),
         };
         nodes.into_iter().for_each(|spec| cluster.add_node(spec));
         cluster.add_taps(taps);

@@ -15,6 +15,20 @@ pub struct Settings {
     pub set: SettingsChange,
 }
 
+/// On how many disks each object is kept.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct WantedCopies {
+    pub count: u8,
+    /// Whether the operator has set it since the founding, so that the configuration files no longer count.
+    pub is_set: bool,
+}
+
+impl Default for WantedCopies {
+    fn default() -> WantedCopies {
+        WantedCopies { count: 2, is_set: false }
+    }
+}
+
 impl Settings {
     pub fn new(schedule: Schedule) -> Settings {
         Settings { schedule, changes: Vec::new(), set: SettingsChange::default() }

@@ -83,6 +83,8 @@ impl ClusterState {
             last_files: Default::default(),
             published: Default::default(),
             clock_orders: Default::default(),
+            copies: Default::default(),
+            abandoned: Default::default(),
             taps: Arc::new(self.taps.iter().map(|tap| tap.upgrade(run_from)).collect()),
         }
     }

@@ -63,6 +63,8 @@ impl ClusterState {
             last_files: self.last_files,
             published: Default::default(),
             clock_orders: Default::default(),
+            copies: Default::default(),
+            abandoned: Default::default(),
         }
     }
 }

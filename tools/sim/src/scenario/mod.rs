@@ -65,6 +65,7 @@ pub struct Scenario {
     /// Whether TCP sends again what a short cut drops of a store. If not, the link is dead from then on and its sender
     /// is not told, as when a firewall has lost its state.
     pub stores_outlast_cuts: bool,
+    pub copies: u8,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -306,6 +307,7 @@ impl Scenario {
             taps_change: seed >= FIRST_OPERATIONS_SEED,
             wrong_clock: None,
             stores_outlast_cuts: false,
+            copies: 2,
         }
     }
 

@@ -166,7 +166,8 @@ impl Census<'_> {
             _ => None,
         };
         let (sound, capacities): (Vec<_>, Vec<_>) = self.staying(leaving).filter_map(with_capacity).unzip();
-        let has_room = capacities.iter().sum::<u64>() >= sound.len().min(2) as u64 * bytes.total;
+        let has_room = capacities.iter().sum::<u64>()
+            >= sound.len().min(self.cluster.copies.count.into()) as u64 * bytes.total;
         if has_room && CopyRule::allows_commits(self.cluster, leaving, &sound) {
             return self.staying(leaving).find_map(|node| self.lacks_quick_disks(node, leaving, &sound));
         }
@@ -203,7 +204,7 @@ impl Census<'_> {
             .then(|| passing("no admitted node that hears the taps could take the shards".into()))
     }
 
-    /// Only a file's two holders publish it, and any node can come to be the last one that runs.
+    /// Only a file's holders publish it, and any node can come to be the last one that runs.
     fn lacks_publisher(&self, leaving: NodeId) -> Option<Obstacle> {
         let publishes = |node| self.reports.get(&node).is_some_and(|report| report.publishes);
         let mute = self.staying(leaving).find(|&node| !publishes(node)).filter(|_| publishes(leaving))?;

@@ -112,6 +112,8 @@ impl ClusterState {
             last_files: Default::default(),
             published: Default::default(),
             clock_orders: Default::default(),
+            copies: Default::default(),
+            abandoned: Default::default(),
         }
     }
 }
