@@ -23,7 +23,7 @@ LOGIC = [
     "timing",
 ]
 # `report` needs it only in a test.
-NEED_UNSAFE = ["capture", "packet", "report", "testkit"]
+NEED_UNSAFE = ["capture", "mirror", "packet", "report", "testkit"]
 
 
 def dependencies(crate: str) -> list[str]:

@@ -22,6 +22,8 @@ pub struct Entry {
     pub partial: bool,
     /// Its only doubt is that some capture may not have covered its time.
     pub is_only_unwatched: bool,
+    /// Its only doubt is that some tap had a gap, in its time or before.
+    pub is_only_for_gaps: bool,
     pub handshake: Handshake,
     pub client_isn: Option<u32>,
     pub rtt_min_us: Option<u32>,
@@ -70,6 +72,9 @@ impl Entry {
             roles_guessed: record.roles_guessed,
             partial: !record.partial_reasons.is_empty(),
             is_only_unwatched: is_only_unwatched(record),
+            is_only_for_gaps: record.partial_reasons.iter().all(|reason| {
+                matches!(reason, PartialReason::TapGap | PartialReason::AfterGap | PartialReason::Unwatched)
+            }),
             handshake: record.handshake,
             client_isn: record.client_isn,
             rtt_min_us: record.rtt_min_us,

@@ -23,13 +23,13 @@ pub fn key(truths: &[Truth], entries: &[Entry], options: Options, report: &mut R
     let accounted =
         counted == expected || (options.gaps && counted[0] < expected[0] && counted[1] <= expected[1]);
 
-    for entry in entries.iter().filter(|entry| owner(truths, entry).is_none()) {
+    for entry in entries.iter().filter(|entry| owner(truths, entry, options).is_none()) {
         report.fault(Fault::Extra, || entry.to_string());
     }
     let mut pieces = Vec::new();
     for (index, truth) in truths.iter().enumerate() {
         pieces.clear();
-        pieces.extend(entries.iter().filter(|entry| owner(truths, entry) == Some(index)));
+        pieces.extend(entries.iter().filter(|entry| owner(truths, entry, options) == Some(index)));
         let describe = || {
             let records = pieces.iter().map(|piece| format!("\n      record: {piece}"));
             describe(truth) + &records.collect::<String>()
@@ -76,8 +76,9 @@ pub fn key(truths: &[Truth], entries: &[Entry], options: Options, report: &mut R
 }
 
 /// The connection whose packet began this record.
-fn owner(truths: &[Truth], entry: &Entry) -> Option<usize> {
-    let covers = |truth: &Truth| (truth.first_seen..=truth.last_seen).contains(&entry.first_seen);
+fn owner(truths: &[Truth], entry: &Entry, options: Options) -> Option<usize> {
+    let lateness = Micros::from_duration(options.lateness.unwrap_or_default());
+    let covers = |truth: &Truth| (truth.first_seen..=truth.last_seen + lateness).contains(&entry.first_seen);
     let candidates = truths.iter().enumerate().filter(|(_, truth)| covers(truth));
     let likeness =
         |truth: &Truth| (truth.first_seen == entry.first_seen, Some(truth.client_isn) == entry.client_isn);

@@ -45,6 +45,9 @@ pub struct Options {
     pub resume_window: Duration,
     /// Whether feeds had gaps, so that partial records may fall short and connections may be missing.
     pub gaps: bool,
+    /// Set if live taps captured the frames, and stamped them up to this much after their time. They lost none, so the
+    /// gaps before and after the traffic excuse nothing.
+    pub lateness: Option<Duration>,
 }
 
 impl Default for Options {
@@ -54,6 +57,7 @@ impl Default for Options {
             idle_timeout: DEFAULT_IDLE_TIMEOUT.to_duration(),
             resume_window: DEFAULT_RESUME_WINDOW.to_duration(),
             gaps: false,
+            lateness: None,
         }
     }
 }
@@ -127,6 +131,7 @@ fn check(mut entries: Vec<Entry>, all: Totals, traffic: &Traffic, options: Optio
         sampled += entry.totals();
         // Unless feeds had gaps, every capture was complete, so that doubt excuses nothing.
         entry.partial &= options.gaps || !entry.is_only_unwatched;
+        entry.partial &= options.lateness.is_none() || !entry.is_only_for_gaps;
     }
     entries.par_sort_unstable_by_key(|entry| (entry.hash, entry.key, entry.first_seen));
     // The entries of each range of hashes start at a known place, so a key is found without a search.

@@ -57,7 +57,7 @@ pub async fn run(args: Args) -> anyhow::Result<()> {
     if let Some(profile) = args.profile {
         let idle_timeout = args.idle_timeout.unwrap_or(Options::default().idle_timeout);
         let resume_window = args.resume_window.unwrap_or(Options::default().resume_window);
-        let options = Options { sample, idle_timeout, resume_window, gaps: args.gaps };
+        let options = Options { sample, idle_timeout, resume_window, gaps: args.gaps, lateness: None };
         let report = check_sink(&sink, &Traffic::new(&profile), options).await?;
         let text = if args.examples { format!("{report:#}") } else { report.to_string() };
         let printed = writeln!(out, "{text}");

@@ -140,6 +140,28 @@ fn bench_checks_its_answers_and_ends_with_its_figure() {
 }
 
 #[test]
+fn bench_through_interfaces_checks_its_answers_in_every_encapsulation() {
+    if !crosstap_testkit::enter_namespace() {
+        return;
+    }
+    let run = |kind: &str| {
+        let traffic = "carrier,taps=1,pps=4k,packets=20,duration=2s --nodes 1 --shards 4 --queues 2";
+        let words = format!("bench --wire --encapsulation {kind} --profile {traffic} -- --ring-size 64MiB");
+        let text = succeed(&mut crosstap(&words));
+        assert!(
+            text.contains("connections against the truth") && text.contains("kernel's capture"),
+            "{text}"
+        );
+        assert!(text.trim_end().ends_with(" packets per CPU-second"), "{text}");
+    };
+    std::thread::scope(|scope| {
+        for kind in ["none", "vlan", "mpls", "gtp-u", "erspan", "vxlan"] {
+            scope.spawn(move || run(kind));
+        }
+    });
+}
+
+#[test]
 fn init_syncs_every_file_and_folder_that_a_start_needs() {
     let strace = || std::process::Command::new("strace");
     if strace().arg("-V").output().is_err() {
