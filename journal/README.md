@@ -142,6 +142,7 @@ Entries also keep the words of their time, such as *ledger* for the cluster stat
 | [Counting late records](counting-late-records.md) | A commit stores when its records' deadlines began, so any node can count them. |
 | [21 nodes on one machine](21-nodes-on-one-machine.md) | After a wait, the analysis keeps near what has reached the sink, and few taps of a site send at once. |
 | [Turns](turns.md) | A node lets only a few taps send at a time, which leaves room for copies. |
+| [Dark links](dark-links.md) | A tap whose way to one node is dark sends through another. |
 | [Commits in flight](commits-in-flight.md) | A node has up to four commits under way at once. |
 | [Capacity](capacity.md) | Place shards by how busy each node is. Any thread takes any shard. |
 | [A flat profile](flat-profile.md) | Some twenty attempts at a node's processor time, and why the target is missed. |

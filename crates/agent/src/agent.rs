@@ -18,6 +18,7 @@ use tokio::runtime::Handle;
 use tokio::task::JoinSet;
 
 use crate::company::Presence;
+use crate::detour::Detours;
 use crate::history::{History, HistoryEvent};
 use crate::hold_note::{HoldFile, HoldNote};
 use crate::link::NodeLink;
@@ -146,11 +147,13 @@ impl Agent {
         let result = std::thread::scope(|scope| {
             scope.spawn(|| scribe.run(&is_over));
             let (mut links, mut calls) = (JoinSet::new(), BTreeMap::new());
+            let detours = Arc::new(Detours::new(Arc::clone(&shared), client.clone()));
             let review_links = |buffer: &TapBuffer| {
                 for node in 0..buffer.nodes().len() {
                     if buffer.is_called(node) {
                         calls.entry(node).or_insert_with(|| {
-                            let session = NodeLink::new(Arc::clone(&shared), node, warns);
+                            let session =
+                                NodeLink::new(Arc::clone(&shared), Arc::clone(&detours), node, warns);
                             links.spawn_on(client.clone().run(session), runtime)
                         });
                     } else if let Some(call) = calls.remove(&node) {

@@ -8,6 +8,7 @@ mod agent;
 mod busy_mark;
 mod cluster_mark;
 mod company;
+mod detour;
 mod fleet;
 pub mod history;
 mod hold_note;

@@ -1,6 +1,7 @@
 //! A tap's connection to one node.
 
 use std::io::{self, ErrorKind};
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -8,14 +9,17 @@ use crosstap_net::{LinkReader, LinkWriter, Retry, Session, TargetNode, TlsLink};
 use crosstap_protocol::messages::{self, ToTap};
 use crosstap_timing::{MICROSECOND, Micros};
 use serde::de::DeserializeOwned;
-use tokio::sync::Notify;
+use tokio::sync::{Notify, watch};
 use tokio::time::{sleep, timeout};
 
+use crate::detour::Detours;
 use crate::link_log::{LinkLog, Trouble};
 use crate::shared::SharedTap;
 
 /// A node sends more than a message a second, so a link that is silent for this long is dead.
 pub const LINK_TIMEOUT: Duration = crosstap_timing::LINK_TIMEOUT.to_duration();
+/// After so long a silence, the tap looks for another way to the node.
+const DOUBTFUL: Duration = crosstap_timing::SILENT.plus(crosstap_timing::TRANSMIT_POLL).to_duration();
 /// Idle links wake at multiples of this on the wall clock. So all of a process's do so together, and a node gets the
 /// heartbeats of many taps in one wake-up.
 const WAKE_GRID: Micros = crosstap_timing::TRANSMIT_POLL;
@@ -28,6 +32,7 @@ const MAX_TRANSIT: Micros = Micros::from_millis(200);
 /// Carries messages between the tap's buffer and one node, for as long as its task runs.
 pub struct NodeLink {
     shared: Arc<SharedTap>,
+    detours: Arc<Detours>,
     /// An index into the buffer's nodes.
     node: usize,
     /// Whether trouble is logged as a warning. One tap of a process does so, since all would say the same.
@@ -36,8 +41,75 @@ pub struct NodeLink {
 }
 
 impl NodeLink {
-    pub fn new(shared: Arc<SharedTap>, node: usize, warns: bool) -> NodeLink {
-        NodeLink { shared, node, warns, log: LinkLog::default() }
+    pub fn new(shared: Arc<SharedTap>, detours: Arc<Detours>, node: usize, warns: bool) -> NodeLink {
+        NodeLink { shared, detours, node, warns, log: LinkLog::default() }
+    }
+
+    /// Uses a link until it fails, or until there is a better way. Returns the detour that takes its place, if any.
+    async fn carry(&mut self, link: TlsLink, handshake: Duration) -> Option<(TlsLink, Duration)> {
+        let (shared, detours, node) = (&*self.shared, &*self.detours, self.node);
+        // An upper bound on the time that a message spends on the link.
+        let transit =
+            MAX_TRANSIT.min(Micros::from_duration(handshake) / crosstap_timing::HANDSHAKE_ROUND_TRIPS);
+        let name = {
+            let mut state = shared.state.lock();
+            state.incompatible_nodes.remove(&node);
+            state.answering_nodes.insert(node);
+            state.buffer.nodes()[node].name.clone()
+        };
+        let (resetter, is_relayed) = (link.resetter(), link.is_relayed());
+        if is_relayed && self.warns {
+            tracing::warn!(
+                tap = shared.name,
+                "the way to node {name} is dark, and goes through another node"
+            );
+        }
+        let (doubt, mut next) = (watch::Sender::new(false), None);
+        let ((mut reader, writer), heard) = (link.split(), Notify::new());
+        let handle_heard = |may_free_data| {
+            if may_free_data {
+                heard.notify_one();
+            }
+            if self.log.handle_message() && self.warns {
+                tracing::info!(tap = shared.name, "connected to node {name}");
+            }
+        };
+        let (trouble, error) = match meet(shared, node, &mut reader).await {
+            Ok(true) => tokio::select! {
+                Err(error) = receive(shared, node, reader, transit, &doubt, handle_heard) => (Trouble::Lost, error),
+                detour = find_detour(detours, node, transit.to_duration(), is_relayed, doubt.subscribe()) => {
+                    next = Some(detour);
+                    (Trouble::Lost, io::Error::other("it does not answer"))
+                }
+                () = detours.until_needless(node), if is_relayed => {
+                    (Trouble::Lost, io::Error::other("the detour is no longer needed"))
+                }
+                Err(error) = transmit(shared, node, writer, &heard) => (Trouble::Lost, error),
+            },
+            Ok(false) => {
+                (Trouble::OtherCluster, io::Error::other("it is in another cluster than this tap feeds"))
+            }
+            Err(error) => (Trouble::Lost, error),
+        };
+        detours.set_relay(node, None);
+        // A node that still hears this agent would take a close for its death.
+        if let Err(error) = resetter.and_then(|reset| reset()) {
+            tracing::debug!(tap = shared.name, "cannot reset the link to node {name}: {error}");
+        }
+        let mut state = shared.state.lock();
+        state.buffer.handle_disconnected(node);
+        // A node ends the link of a successor that holds for long, as it does any that it has not welcomed.
+        let is_expected = state.buffer.is_leaving()
+            || !state.buffer.is_called(node)
+            || state.buffer.is_holding()
+            || state.buffer.rejection().is_some()
+            || state.buffer.replaced_from().is_some();
+        drop(state);
+        shared.changed.notify_all();
+        if !is_expected {
+            self.log(trouble, &format!("lost node {name}: {error}"));
+        }
+        next
     }
 
     fn log(&mut self, trouble: Trouble, text: &str) {
@@ -56,10 +128,7 @@ impl Session for NodeLink {
     const RETRY: Retry = Retry::Persistent;
 
     fn target(&self) -> TargetNode {
-        let state = self.shared.state.lock();
-        let node = &state.buffer.nodes()[self.node];
-        let other = state.other_addresses.get(&node.name).unwrap_or(&node.address);
-        TargetNode::new(&node.name, &node.address).or_at(other)
+        self.shared.target(self.node)
     }
 
     async fn wait_for_demand(&mut self) -> bool {
@@ -67,52 +136,17 @@ impl Session for NodeLink {
     }
 
     async fn use_link(&mut self, link: TlsLink, handshake: Duration) {
-        let (shared, node) = (&*self.shared, self.node);
-        // An upper bound on the time that a message spends on the link.
-        let transit =
-            MAX_TRANSIT.min(Micros::from_duration(handshake) / crosstap_timing::HANDSHAKE_ROUND_TRIPS);
-        let name = {
-            let mut state = shared.state.lock();
-            state.incompatible_nodes.remove(&node);
-            state.answering_nodes.insert(node);
-            state.buffer.nodes()[node].name.clone()
-        };
-        let resetter = link.resetter();
-        let ((mut reader, writer), heard) = (link.split(), Notify::new());
-        let handle_heard = |may_free_data| {
-            if may_free_data {
-                heard.notify_one();
-            }
-            if self.log.handle_message() && self.warns {
-                tracing::info!(tap = shared.name, "connected to node {name}");
-            }
-        };
-        let (trouble, error) = match meet(shared, node, &mut reader).await {
-            Ok(true) => tokio::select! {
-                Err(error) = receive(shared, node, reader, transit, handle_heard) => (Trouble::Lost, error),
-                Err(error) = transmit(shared, node, writer, &heard) => (Trouble::Lost, error),
-            },
-            Ok(false) => {
-                (Trouble::OtherCluster, io::Error::other("it is in another cluster than this tap feeds"))
-            }
-            Err(error) => (Trouble::Lost, error),
-        };
-        // A node that still hears this agent would take a close for its death.
-        if let Err(error) = resetter.and_then(|reset| reset()) {
-            tracing::debug!(tap = shared.name, "cannot reset the link to node {name}: {error}");
+        let mut next = Some((link, handshake));
+        while let Some((link, handshake)) = next {
+            next = self.carry(link, handshake).await;
         }
-        let mut state = shared.state.lock();
-        state.buffer.handle_disconnected(node);
-        // A node ends the link of a successor that holds for long, as it does any that it has not welcomed.
-        let is_expected = state.buffer.is_leaving()
-            || !state.buffer.is_called(node)
-            || state.buffer.is_holding()
-            || state.buffer.rejection().is_some()
-            || state.buffer.replaced_from().is_some();
-        drop(state);
-        shared.changed.notify_all();
-        if !is_expected {
-            self.log(trouble, &format!("lost node {name}: {error}"));
+    }
+
+    fn detour(&self) -> impl Future<Output = (TlsLink, Duration)> + Send + use<> {
+        let (detours, node) = (Arc::clone(&self.detours), self.node);
+        async move {
+            sleep(DOUBTFUL / 2).await;
+            detours.find(node, Duration::ZERO).await
         }
     }
 
@@ -162,13 +196,44 @@ async fn receive(
     node: usize,
     mut reader: LinkReader,
     transit: Micros,
+    doubt: &watch::Sender<bool>,
     mut handle_heard: impl FnMut(bool),
 ) -> io::Result<()> {
+    let set_doubt =
+        |is_doubtful| doubt.send_if_modified(|was| std::mem::replace(was, is_doubtful) != is_doubtful);
     loop {
-        let message = next_message(&mut reader).await?;
+        let mut next = pin!(next_message(&mut reader));
+        let message = match timeout(DOUBTFUL, &mut next).await {
+            Ok(message) => message?,
+            Err(_) => {
+                set_doubt(true);
+                next.await?
+            }
+        };
+        set_doubt(matches!(message, ToTap::Unheard));
         let may_free_data = !matches!(message, ToTap::Clocks(_));
         shared.handle_message(node, message, transit);
         handle_heard(may_free_data);
+    }
+}
+
+/// Looks for another way to the node whenever `doubt` is set. Meanwhile the node is no relay for others.
+async fn find_detour(
+    detours: &Detours,
+    node: usize,
+    round_trip: Duration,
+    is_relayed: bool,
+    mut doubt: watch::Receiver<bool>,
+) -> (TlsLink, Duration) {
+    loop {
+        detours.set_relay(node, (!is_relayed).then_some(round_trip));
+        _ = doubt.wait_for(|&is_doubtful| is_doubtful).await;
+        detours.set_relay(node, None);
+        tokio::select! {
+            biased;
+            _ = doubt.wait_for(|&is_doubtful| !is_doubtful) => {}
+            detour = detours.find(node, round_trip) => return detour,
+        }
     }
 }
 

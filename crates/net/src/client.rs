@@ -1,6 +1,7 @@
 //! The calling side of every link: connecting to a node, and connecting again when the link fails.
 
 use std::io;
+use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -64,13 +65,18 @@ pub trait Session: Send {
     fn use_link(&mut self, link: TlsLink, handshake: Duration) -> impl Future<Output = ()> + Send;
 
     fn handle_connect_error(&mut self, error: io::Error);
+
+    /// A link that is made in another way while persistent attempts go on, with the time that it took.
+    fn detour(&self) -> impl Future<Output = (TlsLink, Duration)> + Send + use<Self> {
+        std::future::pending()
+    }
 }
 
 /// Makes links to one service, on any node.
 #[derive(Clone)]
 pub struct Client {
-    tls: Tls,
-    service: Service,
+    pub(crate) tls: Tls,
+    pub(crate) service: Service,
 }
 
 impl Client {
@@ -86,6 +92,11 @@ impl Client {
             .map(|address| Box::pin(self.tls.connect(address, &target.name, self.service)))
             .collect();
         Ok(select_ok(attempts).await?.0)
+    }
+
+    /// Waits until the node's host answers a SYN, and says whether it has accepted it.
+    pub async fn is_reachable(&self, target: &TargetNode) -> bool {
+        select_ok(target.addresses.iter().map(|address| Box::pin(self.tls.probe(address)))).await.is_ok()
     }
 
     /// Supplies `session` with one link after another, until it ends or this future is dropped.
@@ -111,9 +122,10 @@ impl Client {
 
     async fn connect_persistently(&self, session: &mut impl Session) -> (TlsLink, Duration) {
         let (mut attempts, mut next_attempt) = (JoinSet::new(), Some(Instant::now()));
-        let answered = Arc::new(Notify::new());
+        let (answered, mut detour) = (Arc::new(Notify::new()), pin!(session.detour()));
         loop {
             tokio::select! {
+                connected = &mut detour => return connected,
                 Some(attempt) = attempts.join_next() => match attempt.unwrap_or_else(|error| Err(error.into())) {
                     Ok(connected) => return connected,
                     Err(error) => {

@@ -28,6 +28,7 @@ pub struct TlsLink {
     stream: Box<TlsStream>,
     herald: Herald,
     peer: Arc<FarEnd>,
+    is_relayed: bool,
 }
 
 impl std::fmt::Debug for TlsLink {
@@ -38,7 +39,20 @@ impl std::fmt::Debug for TlsLink {
 
 impl TlsLink {
     pub(crate) fn new(stream: TlsStream, herald: Herald, peer: Arc<FarEnd>) -> TlsLink {
-        TlsLink { stream: Box::new(stream), herald, peer }
+        TlsLink { stream: Box::new(stream), herald, peer, is_relayed: false }
+    }
+
+    pub(crate) fn relayed(self) -> TlsLink {
+        TlsLink { is_relayed: true, ..self }
+    }
+
+    pub(crate) fn into_stream(self) -> TlsStream {
+        *self.stream
+    }
+
+    /// For a link that this party has made: whether it goes through another node.
+    pub fn is_relayed(&self) -> bool {
+        self.is_relayed
     }
 
     /// For an accepted link: whether its TCP connection ends at the peer's own host, and not at a proxy.

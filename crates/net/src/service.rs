@@ -4,7 +4,7 @@ use crosstap_config::Identity;
 
 /// The version of all services. Raise the number when a message comes to mean something else. The rest is a digest
 /// of the messages' layouts, which a test of `crosstap-node` works out.
-pub const WIRE_VERSION: &str = "6.073867a2";
+pub const WIRE_VERSION: &str = "6.143e8578";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Service {
@@ -20,11 +20,13 @@ pub enum Service {
     Admin,
     /// Questions about open connections.
     Connections,
+    /// A tap's way to a node through another.
+    Relay,
 }
 
 impl Service {
-    pub(crate) const ALL: [Self; 6] =
-        [Self::Raft, Self::Control, Self::Copies, Self::Feed, Self::Admin, Self::Connections];
+    pub(crate) const ALL: [Self; 7] =
+        [Self::Raft, Self::Control, Self::Copies, Self::Feed, Self::Admin, Self::Connections, Self::Relay];
 
     /// The ALPN name.
     pub(crate) fn protocol(self) -> String {
@@ -35,6 +37,7 @@ impl Service {
             Self::Feed => "feed",
             Self::Admin => "admin",
             Self::Connections => "connections",
+            Self::Relay => "relay",
         };
         format!("crosstap-{name}/{WIRE_VERSION}")
     }
@@ -42,7 +45,7 @@ impl Service {
     pub(crate) fn admits(self, identity: &Identity) -> bool {
         match identity {
             Identity::Node(_) => matches!(self, Self::Raft | Self::Control | Self::Copies),
-            Identity::Tap(_) => self == Self::Feed,
+            Identity::Tap(_) => matches!(self, Self::Feed | Self::Relay),
             Identity::Admin | Identity::Console => matches!(self, Self::Admin | Self::Connections),
         }
     }

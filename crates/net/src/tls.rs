@@ -46,7 +46,7 @@ const LINK_SECRET_LABEL: &[u8] = b"EXPERIMENTAL crosstap link secret";
 pub struct Tls {
     trust: Arc<Trust>,
     files: Arc<TrustFiles>,
-    names: Arc<Names>,
+    pub(crate) names: Arc<Names>,
 }
 
 impl Tls {
@@ -140,27 +140,39 @@ impl Tls {
         interval: Duration,
         on_answer: impl FnOnce(),
     ) -> io::Result<TlsLink> {
-        let handshake = async |socket| {
-            let socket = tune(socket)?;
-            let server_name = ServerName::try_from(NODE_SERVER_NAME).map_err(io::Error::other)?;
-            let keys = self.trust.keys();
-            let connector = TlsConnector::from(keys.client.clone());
-            let stream =
-                connector.with_alpn(vec![service.protocol().into()]).connect(server_name, socket).await?;
-            let ((node, link_secret), mut stream) = (peer_of(stream.get_ref().1)?, TlsStream::from(stream));
-            if !matches!(&node.party, Identity::Node(name) if name == node_name) {
-                return Err(denied(format!("{} answered instead", node.party)));
-            }
-            let shared = self.greet(&mut stream, &keys.certificate.party, &node).await?;
-            let peer = FarEnd::new(self.trust.clone(), End::Listener, node, link_secret);
-            Ok(TlsLink::new(stream, Herald::new(&peer, keys, shared), peer))
-        };
         let link = async {
             let socket = in_time(dial(&self.names, address, interval)).await?;
             on_answer();
-            in_time(handshake(socket)).await
+            in_time(self.call(socket, node_name, service)).await
         };
         link.await.map_err(|e| io::Error::new(e.kind(), format!("node {node_name} at {address}: {e}")))
+    }
+
+    /// The caller's handshake.
+    pub(crate) async fn call(
+        &self,
+        socket: TcpStream,
+        node_name: &str,
+        service: Service,
+    ) -> io::Result<TlsLink> {
+        let socket = tune(socket)?;
+        let server_name = ServerName::try_from(NODE_SERVER_NAME).map_err(io::Error::other)?;
+        let keys = self.trust.keys();
+        let connector = TlsConnector::from(keys.client.clone());
+        let stream =
+            connector.with_alpn(vec![service.protocol().into()]).connect(server_name, socket).await?;
+        let ((node, link_secret), mut stream) = (peer_of(stream.get_ref().1)?, TlsStream::from(stream));
+        if !matches!(&node.party, Identity::Node(name) if name == node_name) {
+            return Err(denied(format!("{} answered instead", node.party)));
+        }
+        let shared = self.greet(&mut stream, &keys.certificate.party, &node).await?;
+        let peer = FarEnd::new(self.trust.clone(), End::Listener, node, link_secret);
+        Ok(TlsLink::new(stream, Herald::new(&peer, keys, shared), peer))
+    }
+
+    /// Returns once a SYN is answered. It fails if that is a refusal.
+    pub(crate) async fn probe(&self, address: &str) -> io::Result<()> {
+        dial(&self.names, address, ATTEMPT_INTERVAL).await.map(drop)
     }
 
     /// A retired node's key stays valid, but must not help an expired one in.
@@ -278,7 +290,7 @@ async fn connect_to_any(addresses: &[SocketAddr]) -> io::Result<TcpStream> {
     outcome
 }
 
-fn tune(socket: TcpStream) -> io::Result<TcpStream> {
+pub(crate) fn tune(socket: TcpStream) -> io::Result<TcpStream> {
     socket.set_nodelay(true)?;
     let options = SockRef::from(&socket);
     options.set_tcp_keepalive(
@@ -291,7 +303,7 @@ fn tune(socket: TcpStream) -> io::Result<TcpStream> {
 }
 
 /// Bounds a handshake, and words the two failures that an operator can mend.
-async fn in_time<T>(handshake: impl Future<Output = io::Result<T>>) -> io::Result<T> {
+pub(crate) async fn in_time<T>(handshake: impl Future<Output = io::Result<T>>) -> io::Result<T> {
     let timed_out =
         |_| io::Error::new(ErrorKind::TimedOut, format!("no handshake within {HANDSHAKE_TIMEOUT:?}"));
     timeout(HANDSHAKE_TIMEOUT, handshake).await.map_err(timed_out)?.map_err(|error| {

@@ -79,6 +79,10 @@ async fn serve(socket: TcpStream, id: LinkId, services: Services) {
         (Identity::Tap(name), Service::Feed) => {
             tap_link::serve(name, id, link, &node, consensus.cluster()).await
         }
+        (Identity::Tap(name), Service::Relay) => {
+            let cluster = consensus.state().borrow().0.current().clone();
+            tap_link::relay(name, link, &tls, cluster).await
+        }
         (Identity::Node(name), Service::Raft) => {
             consensus.serve(name.clone(), link).await;
             Ok(())

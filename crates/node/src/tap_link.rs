@@ -4,11 +4,13 @@
 //! gets small frames at a slow pace, and not for long.
 
 use std::io::{self, ErrorKind};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::Context;
 use crosstap_cluster::node::{Input, LinkId};
-use crosstap_net::{LinkReader, LinkWriter, TlsLink};
+use crosstap_cluster::state::ClusterState;
+use crosstap_net::{LinkReader, LinkWriter, Tls, TlsLink, serve_relay};
 use crosstap_protocol::messages::{self, Introduction, MAX_FEED_FRAME_BYTES, ToNode, ToTap};
 use tokio::sync::{mpsc, watch};
 use tokio::time::{sleep, timeout};
@@ -30,6 +32,8 @@ const UNPACED_FRAMES: u64 = 8;
 const STRANGER_TIMEOUT: Duration = crosstap_timing::LINK_TIMEOUT.times(2).to_duration();
 /// How many links may wait for a welcome, with one tap's key and with all.
 const STRANGERS: Limits = Limits { each: 16, all: 16_384 };
+/// How many links a node passes on, for one tap and for all.
+const RELAYS: Limits = Limits { each: 16, all: 1024 };
 
 #[derive(Clone, Copy, PartialEq)]
 enum LinkStanding {
@@ -56,6 +60,8 @@ pub async fn serve(
     let (mut reader, mut writer) = link.split();
     writer.send(&[messages::encode(&Introduction { cluster })]).await?;
     let (outbound, messages) = mpsc::channel(TAP_BACKLOG);
+    let to_tap = outbound.downgrade();
+    let tell_unheard = || drop(to_tap.upgrade().map(|outbound| outbound.try_send(ToTap::Unheard)));
     node.send(DriverEvent::TapOpened { link: id, name: name.into(), outbound });
     let standing = watch::Sender::new(LinkStanding::Unknown);
     let expire = async {
@@ -68,7 +74,7 @@ pub async fn serve(
         }
     };
     let (is_drained, result) = tokio::select! {
-        result = read(name, id, &mut reader, standing.subscribe(), node) => (result.is_ok(), result),
+        result = read(name, id, &mut reader, standing.subscribe(), node, tell_unheard) => (result.is_ok(), result),
         result = write(writer, messages, &standing) => (false, result),
         () = expire => (false, Ok(())),
     };
@@ -76,6 +82,18 @@ pub async fn serve(
     let by_peer = is_closed(is_drained, &result) || error_kind(&result) == Some(ErrorKind::ConnectionReset);
     node.input(Input::TapClosed { link: id, by_agent, by_peer });
     result
+}
+
+/// Passes a tap's link on to another node. That must be admitted, so that no detour hides a new node's firewall.
+pub async fn relay(name: &str, link: TlsLink, tls: &Tls, cluster: Arc<ClusterState>) -> anyhow::Result<()> {
+    static RELAYED: Quota<String> = Quota::new(RELAYS);
+    let is_in_service = cluster.tap_named(name).is_some_and(|tap| !cluster.taps[usize::from(tap)].retired);
+    let Some(_ticket) = RELAYED.take(name.into()).filter(|_| is_in_service) else { return Ok(()) };
+    let address_of = move |node: &str| {
+        let member = cluster.member(cluster.node_named(node)?);
+        member.admitted.then(|| member.spec.address.clone())
+    };
+    Ok(serve_relay(tls, link, address_of).await?)
 }
 
 /// Whether the agent's host has closed a link, as it does for a dying process. A reset is no such sign, since a firewall
@@ -98,6 +116,7 @@ async fn read(
     reader: &mut LinkReader,
     mut standing: watch::Receiver<LinkStanding>,
     node: &Handle,
+    tell_unheard: impl Fn(),
 ) -> anyhow::Result<()> {
     let mut frames = 0;
     while *standing.borrow_and_update() == LinkStanding::Unknown {
@@ -117,17 +136,26 @@ async fn read(
     tokio::select! {
         biased;
         true = async { standing.wait_for(|&now| now == LinkStanding::Rejected).await.is_ok() } => {}
-        result = read_welcome(name, id, reader, node) => return result,
+        result = read_welcome(name, id, reader, node, tell_unheard) => return result,
     }
     Ok(reader.discard().await?)
 }
 
-async fn read_welcome(name: &str, id: LinkId, reader: &mut LinkReader, node: &Handle) -> anyhow::Result<()> {
+async fn read_welcome(
+    name: &str,
+    id: LinkId,
+    reader: &mut LinkReader,
+    node: &Handle,
+    tell_unheard: impl Fn(),
+) -> anyhow::Result<()> {
     let mut silent = Duration::ZERO;
     loop {
         let before_bytes = reader.partial_bytes();
         let received = timeout(SENDING_INTERVAL, reader.recv(MAX_FEED_FRAME_BYTES)).await;
         if received.is_err() && reader.partial_bytes() == before_bytes {
+            if silent.is_zero() {
+                tell_unheard();
+            }
             silent += SENDING_INTERVAL;
         } else if silent > Duration::ZERO {
             tracing::debug!(tap = name, ms = std::mem::take(&mut silent).as_millis(), "silence");

@@ -10,6 +10,7 @@ mod commands;
 mod connections;
 mod cut_off;
 mod damaged_files;
+mod dark_link;
 mod directions;
 mod distance;
 mod founding;

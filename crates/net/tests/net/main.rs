@@ -3,6 +3,7 @@
 mod admin;
 mod client;
 mod direct;
+mod relay;
 mod trust;
 
 use std::io::{self, ErrorKind};
@@ -79,10 +80,10 @@ async fn each_party_is_known_by_its_certificate_and_gets_only_its_own_services()
     for identity in cluster.config.identities() {
         let allowed: &[Service] = match identity {
             Identity::Node(_) => &[Raft, Control, Copies],
-            Identity::Tap(_) => &[Feed],
+            Identity::Tap(_) => &[Feed, Relay],
             Identity::Admin | Identity::Console => &[Admin, Connections],
         };
-        for service in [Raft, Control, Copies, Feed, Admin, Connections] {
+        for service in [Raft, Control, Copies, Feed, Admin, Connections, Relay] {
             let (near, far) = meet(&cluster.tls(&identity), &server, service).await;
             let expected = allowed.contains(&service).then(|| (identity.clone(), service));
             assert_eq!(
